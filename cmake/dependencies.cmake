@@ -1,0 +1,14 @@
+# Third-party libraries. tools/packages/ lists the Debian packages that provide them.
+
+find_package(PkgConfig REQUIRED)
+find_package(Threads REQUIRED)
+find_package(tl-expected REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(tomlplusplus REQUIRED)
+find_package(SQLite3 REQUIRED)
+pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+find_library(MBEDCRYPTO_LIBRARY mbedcrypto REQUIRED)
+find_library(CSV_LIBRARY csv REQUIRED)

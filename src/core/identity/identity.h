@@ -1,0 +1,20 @@
+#pragma once
+
+#include "core/identity/certificate.h"
+
+namespace fieldmesh {
+
+/// What provisioning gives a device. It is immutable and kept apart from the device's stores.
+struct Identity {
+  Certificate certificate;
+  PrivateKey private_key;
+  RootPublicKey root_key{};
+  SymmetricKey initial_epoch_key;
+  /// The pump that a controller exchanges messages with; kNoNode on a pump.
+  NodeId pump_id{};
+
+  NodeId get_id() const { return certificate.id; }
+  bool is_pump() const { return certificate.role == Role::kPump; }
+};
+
+}  // namespace fieldmesh

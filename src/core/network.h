@@ -1,0 +1,47 @@
+// The boundary between the mesh (links, epochs, routing) and the end-to-end transport.
+//
+// The mesh carries segments between a controller and a pump. It retries each hop and applies
+// backpressure, so loss is rare, but it may lose, duplicate, reorder and delay, and a relay may
+// forge `origin`. A pump reaches a controller over the path of that controller's last segments.
+#pragma once
+
+#include "core/base/types.h"
+#include "core/limits.h"
+
+namespace fieldmesh {
+
+/// A pump's end-to-end acknowledgement, opaque to the mesh.
+using Receipt = Bytes<kReceiptBytes>;
+
+class Network {
+ public:
+  /// True if the node has reconciled with its neighbours since boot, holds its state's key and
+  /// has a route or reverse path to `destination`.
+  virtual bool is_reachable(NodeId destination) const = 0;
+  /// True if the queue has room for one more of this node's own segments.
+  virtual bool has_segment_capacity() const = 0;
+  /// Queues at most kMaxSegmentBytes. Returns false unless both conditions above hold.
+  [[nodiscard]] virtual bool send_segment(NodeId destination, ByteView segment) = 0;
+  /// Pumps only. The mesh holds a receipt for up to get_receipt_delay() to aggregate it with
+  /// others, and replaces a queued one for the same destination. Returns false if `destination`
+  /// is unreachable or the queue is full.
+  [[nodiscard]] virtual bool send_receipt(NodeId destination, const Receipt& receipt) = 0;
+  virtual Duration get_receipt_delay() const = 0;
+
+ protected:
+  ~Network() = default;
+};
+
+/// Handlers may call the Network.
+class NetworkClient {
+ public:
+  virtual void handle_segment(NodeId origin, ByteView segment) = 0;
+  virtual void handle_receipt(NodeId origin, const Receipt& receipt) = 0;
+  /// The RevocationLog's state has changed.
+  virtual void handle_state_change() = 0;
+
+ protected:
+  ~NetworkClient() = default;
+};
+
+}  // namespace fieldmesh

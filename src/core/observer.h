@@ -1,0 +1,39 @@
+#pragma once
+
+#include "core/base/types.h"
+#include "core/transport/message.h"
+
+namespace fieldmesh {
+
+/// Events that a node reports to its host. A handler must not call back into the node.
+class Observer {
+ public:
+  /// The node durably adopted a key. Also reported once at start, for the stored key.
+  virtual void on_epoch_adopted(Epoch /*epoch*/, const KeyCommitment& /*commitment*/) {}
+  /// The node stopped accepting frames under the keys of `epoch`.
+  virtual void on_epoch_retired(Epoch /*epoch*/) {}
+  /// The node durably learned that `id` is revoked.
+  virtual void on_revocation(NodeId /*id*/) {}
+  /// The controller gained or lost the route to its pump.
+  virtual void on_route_changed(bool /*is_reachable*/) {}
+  /// The durable inbox has new messages.
+  virtual void on_inbox_changed() {}
+  /// A sent message became kAcknowledged or kFailed. May be repeated after a restart.
+  virtual void on_message_settled(NodeId /*destination*/, MessageId /*id*/,
+                                  MessageState /*state*/) {}
+
+  // Audit events, from which a host can check the revocation and retirement rules.
+
+  /// A frame from `neighbor` was accepted under a key of `epoch`.
+  virtual void on_frame_accepted(NodeId /*neighbor*/, Epoch /*epoch*/) {}
+  /// A packet or receipt, relayed or the node's own, was handed to the radio.
+  virtual void on_packet_forwarded(NodeId /*origin*/, NodeId /*destination*/, NodeId /*next_hop*/) {
+  }
+  /// The key with `commitment` was wrapped for `neighbor`.
+  virtual void on_key_wrapped(NodeId /*neighbor*/, const KeyCommitment& /*commitment*/) {}
+
+ protected:
+  ~Observer() = default;
+};
+
+}  // namespace fieldmesh

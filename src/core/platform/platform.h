@@ -1,0 +1,45 @@
+// Everything that the core needs from its host.
+#pragma once
+
+#include "core/base/time.h"
+#include "core/platform/crypto.h"
+#include "core/platform/flash.h"
+#include "core/platform/radio.h"
+
+namespace fieldmesh {
+
+class Clock {
+ public:
+  /// Monotonic time since boot. It advances during cryptography and flash operations.
+  virtual Instant get_time() = 0;
+
+ protected:
+  ~Clock() = default;
+};
+
+class Entropy {
+ public:
+  /// Cryptographically secure bytes that do not depend on stored state.
+  virtual void fill_random(MutableByteView output) = 0;
+
+  /// Returns a random Bytes<N> or Secret<N>.
+  template <typename Array>
+  Array generate_array() {
+    Array array{};
+    fill_random(array);
+    return array;
+  }
+
+ protected:
+  ~Entropy() = default;
+};
+
+struct Platform {
+  Clock& clock;
+  Entropy& entropy;
+  Crypto& crypto;
+  Flash& flash;
+  Radio& radio;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,140 @@
+// The interface to the radio co-processor, which does the microsecond work with parameters that
+// the node chooses.
+//
+// An idle radio listens on kControlChannel, continuously or in short periodic samples. There are
+// four ways to send:
+//
+//   unicast, control channel    Carrier sense, then each frame with its link acknowledgement.
+//   unicast, data channel       Carrier sense, then an 8-byte call that names the destination and
+//                               the channel, repeated until it is acknowledged. Both radios retune,
+//                               exchange the frames and acknowledgements, and return.
+//   broadcast, control channel  Carrier sense, then the frame.
+//   broadcast, data channel     Short announcements that name the channel and count down to the
+//                               frame, repeated for `call_duration`; then the frame, once.
+#pragma once
+
+#include <optional>
+
+#include "core/base/time.h"
+#include "core/base/types.h"
+#include "core/wire/frame.h"
+
+namespace fieldmesh {
+
+inline constexpr std::uint8_t kChannelCount = 16;
+inline constexpr std::uint8_t kControlChannel = 0;
+inline constexpr std::size_t kMaxBurstFrameCount = 4;
+/// Sizes on the air, with the checksum.
+inline constexpr std::size_t kLinkAckBytes = 5;
+inline constexpr std::size_t kCallBytes = 8;
+inline constexpr std::size_t kPreambleBytes = 8;
+
+struct RadioProfile {
+  std::uint32_t bits_per_second;
+  Duration turnaround;
+  Duration backoff_slot;
+
+  /// `air_bytes` counts the checksum.
+  constexpr Duration get_airtime(std::size_t air_bytes) const {
+    return Duration{static_cast<std::int64_t>(air_bytes + kPreambleBytes) * 8'000'000 /
+                    bits_per_second};
+  }
+  /// The shortest time between two repeated calls. The radio adds up to one backoff slot.
+  constexpr Duration get_call_period() const {
+    return get_airtime(kCallBytes) + get_airtime(kLinkAckBytes) + 2 * turnaround;
+  }
+  bool operator==(const RadioProfile&) const = default;
+};
+
+inline constexpr RadioProfile kGfsk2m{2'000'000, 60us, 80us};
+inline constexpr RadioProfile kGfsk1m{1'000'000, 60us, 80us};
+inline constexpr RadioProfile kOqpsk250k{250'000, 192us, 320us};
+
+/// The instants anchor + k * interval, for every integer k.
+struct PeriodicSchedule {
+  Instant anchor{};
+  Duration interval{};
+
+  constexpr Instant get_next(Instant earliest) const {
+    const Duration offset = (anchor - earliest) % interval;
+    return earliest + (offset < Duration::zero() ? offset + interval : offset);
+  }
+  bool operator==(const PeriodicSchedule&) const = default;
+};
+
+struct ListenSettings {
+  NodeId address{};
+  /// The receiver is on continuously before this instant and samples afterwards.
+  Instant continuous_until = kNever;
+  /// When each sample starts, and how long it listens for the start of a frame.
+  PeriodicSchedule samples;
+  Duration sample_window{};
+  /// How long the receiver stays on after a unicast exchange, for further callers.
+  Duration linger{};
+  /// Backpressure: if false, bulk transmissions are answered with kLinkBusy and not delivered.
+  bool accepts_bulk = true;
+
+  bool operator==(const ListenSettings&) const = default;
+};
+
+struct TransmitRequest {
+  NodeId destination{};  // kNoNode broadcasts exactly one frame.
+  StaticVector<FrameBuffer, kMaxBurstFrameCount> frames;
+  std::uint8_t channel = kControlChannel;
+  /// Subject to the destination's ListenSettings::accepts_bulk.
+  bool is_bulk = false;
+  /// If set, each attempt starts at the next instant of this schedule. The radio keeps receiving
+  /// while it waits, as it does during a backoff.
+  std::optional<PeriodicSchedule> start;
+  /// Each attempt, and each retry of a busy carrier sense, first waits a uniform number of slots
+  /// in [0, backoff_slot_count).
+  std::uint16_t backoff_slot_count = 8;
+  /// An attempt fails if no call is answered, if a frame is unacknowledged, or if the carrier is
+  /// busy 16 times in a row.
+  std::uint8_t max_attempt_count = 1;
+  /// How long one attempt repeats its call or announcement. Zero sends one.
+  Duration call_duration{};
+};
+
+enum class TransmitStatus : std::uint8_t {
+  kSent,
+  kNoAcknowledgement,
+  kReceiverBusy,
+  kChannelBusy,
+  kCancelled,
+};
+
+struct TransmitResult {
+  TransmitStatus status{};
+  /// The number of leading frames that were acknowledged.
+  std::uint8_t acknowledged_count = 0;
+  /// Transmissions of the request's frames, retries included and calls excluded.
+  std::uint8_t transmission_count = 0;
+  /// The start of the last call that was answered, if any.
+  std::optional<Instant> answered_at;
+  /// That call started inside one of the destination's sample windows (kLinkAckSampled).
+  bool was_sampled = false;
+};
+
+/// A broadcast, or a unicast to ListenSettings::address, with its checksum verified and removed.
+struct ReceivedFrame {
+  ByteView bytes;
+  std::int8_t snr_db = 0;  // Signal strength above the noise floor.
+  Instant received_at{};   // The start of the frame.
+};
+
+class Radio {
+ public:
+  /// The radio is off until the first call.
+  virtual void configure_listening(const ListenSettings& settings) = 0;
+  /// At most one request is outstanding. The host answers each with exactly one later call of
+  /// Node::handle_transmit_result(), even if the radio is lost.
+  virtual void start_transmit(const TransmitRequest& request) = 0;
+  /// Ends the outstanding request without starting another frame. Its result still follows.
+  virtual void cancel_transmit() = 0;
+
+ protected:
+  ~Radio() = default;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,60 @@
+// Messages as a node's clients see them.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string_view>
+
+#include "core/base/static_vector.h"
+#include "core/base/types.h"
+#include "core/limits.h"
+
+namespace fieldmesh {
+
+/// The random name of the stream that one boot of a sender starts.
+enum class StreamId : std::uint64_t {};
+enum class SequenceNumber : std::uint32_t {};
+
+/// Unique among the messages from one sender to one destination.
+struct MessageId {
+  StreamId stream{};
+  SequenceNumber sequence{};
+
+  auto operator<=>(const MessageId&) const = default;
+};
+
+/// Selects the consumer at the destination. Both kinds share one ordered stream.
+enum class MessageKind : std::uint8_t { kApplication = 0, kValve = 1 };
+
+using Payload = ByteBuffer<kMaxPayloadBytes>;
+
+/// A position in a node's inbox. It increases with each stored message; 0 precedes the first.
+enum class InboxCursor : std::uint64_t {};
+
+struct InboxMessage {
+  InboxCursor cursor{};
+  NodeId source{};
+  MessageId id;
+  MessageKind kind{};
+  Payload payload;
+};
+
+enum class SendError : std::uint8_t {
+  kPayloadTooLarge,
+  kInvalidDestination,
+  kDestinationRevoked,
+  kSenderRevoked,
+  kOutboxFull,
+  kStorageFailure,
+};
+
+std::string_view describe_send_error(SendError error);
+
+enum class MessageState : std::uint8_t {
+  kUnknown,       // Not in this node's store.
+  kQueued,        // In the durable outbox.
+  kAcknowledged,  // The destination has stored it durably.
+  kFailed,        // Its stream was closed or its destination revoked before an acknowledgement.
+};
+
+}  // namespace fieldmesh

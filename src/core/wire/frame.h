@@ -1,0 +1,87 @@
+// The cleartext header that starts every frame. docs/protocol.md has the byte layouts.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "core/base/static_vector.h"
+#include "core/base/types.h"
+#include "core/limits.h"
+
+namespace fieldmesh {
+
+/// The first byte of a frame: the wire version (1) in the top 3 bits, then the type.
+enum class FrameType : std::uint8_t {
+  // Built and consumed by the radio; see platform/radio.h.
+  kLinkAck = 0x20,
+  kLinkAckSampled = 0x21,
+  kLinkBusy = 0x22,
+  kCall = 0x23,
+  kAnnouncement = 0x24,
+  // Broadcast.
+  kBeacon = 0x28,    // State summary and route advert, MACed under the epoch key.
+  kKeyOffer = 0x29,  // An order and key wraps for several neighbours.
+  // Neighbour handshake.
+  kHello = 0x2C,
+  kHelloReply = 0x2D,
+  kHelloConfirm = 0x2E,
+  kHelloReject = 0x2F,
+  // Encrypted under the pairwise key alone, so they work across any number of epochs.
+  kStatus = 0x30,
+  kOrderRequest = 0x31,
+  kOrderInventory = 0x32,
+  kOrderChunk = 0x33,
+  // Encrypted under the pairwise key mixed with the epoch key.
+  kPacket = 0x38,
+  kReceipts = 0x39,
+  kRouteUpdate = 0x3A,
+  kRouteRequest = 0x3B,
+};
+
+/// Returns the name used in reports, or "unknown".
+std::string_view get_frame_type_name(FrameType type);
+
+constexpr bool is_broadcast(FrameType type) {
+  return type == FrameType::kBeacon || type == FrameType::kKeyOffer;
+}
+constexpr bool is_handshake(FrameType type) {
+  return type >= FrameType::kHello && type <= FrameType::kHelloReject;
+}
+constexpr bool uses_control_key(FrameType type) {
+  return type >= FrameType::kStatus && type <= FrameType::kOrderChunk;
+}
+constexpr bool uses_traffic_key(FrameType type) {
+  return type >= FrameType::kPacket && type <= FrameType::kRouteRequest;
+}
+
+/// The first 2 bytes of a KeyCommitment, big-endian.
+enum class KeyId : std::uint16_t {};
+/// Shown by a node that has no key for its state.
+inline constexpr KeyId kNoKeyId{0};
+
+constexpr KeyId get_key_id(const KeyCommitment& commitment) {
+  return static_cast<KeyId>(commitment[0] << 8U | commitment[1]);
+}
+
+using FrameBuffer = ByteBuffer<kMaxFrameBytes>;
+
+struct FrameHeader {
+  FrameType type{};
+  NodeId source{};
+  NodeId destination{};  // kNoNode in a broadcast, which omits the field.
+  KeyId key_id{};
+};
+
+/// A parsed frame. Nothing in it is authenticated.
+struct Frame {
+  FrameHeader header;
+  ByteView body;   // Everything after the header.
+  ByteView bytes;  // The whole frame.
+};
+
+/// Returns nullopt for a truncated or oversized frame, an unknown type and the radio's own types.
+[[nodiscard]] std::optional<Frame> parse_frame(ByteView bytes);
+
+FrameBuffer encode_frame_header(const FrameHeader& header);
+
+}  // namespace fieldmesh
