@@ -1,0 +1,54 @@
+// An asynchronous client of one node's local socket.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "client/protocol.h"
+
+namespace fieldmesh::client {
+
+template <typename T>
+using ReplyHandler = std::function<void(Reply<T>)>;
+template <typename T>
+using ItemHandler = std::function<void(const T&)>;
+
+class Connection;
+
+/// Handlers run on the io_context, never inside the call that registered them, and may call or
+/// destroy the client. Each ReplyHandler runs exactly once unless the client is destroyed first.
+/// Requests may follow connect() at once and take effect in call order. Not thread-safe.
+class NodeClient {
+ public:
+  explicit NodeClient(asio::io_context& io_context);
+  NodeClient(const NodeClient&) = delete;
+  NodeClient& operator=(const NodeClient&) = delete;
+  ~NodeClient();
+
+  /// Makes one attempt, after ending any earlier connection. A node that is not yet listening
+  /// yields kNotConnected.
+  void connect(const std::filesystem::path& socket_path, ReplyHandler<Greeting> on_reply);
+  /// Fails the outstanding requests with kConnectionLost.
+  void disconnect();
+
+  /// `destination` defaults to a controller's pump.
+  void send_message(std::optional<NodeId> destination, ByteView payload,
+                    ReplyHandler<SendResult> on_reply);
+  /// Replies once the message is no longer kQueued.
+  void await_message(NodeId destination, MessageId id, ReplyHandler<MessageState> on_reply);
+  void read_inbox(const InboxQuery& query, ItemHandler<InboxItem> on_item,
+                  ReplyHandler<InboxResult> on_reply);
+  void submit_order(ByteView order, ReplyHandler<SubmitResult> on_reply);
+  void get_status(ReplyHandler<Status> on_reply);
+  /// Streams the events after `after` until the connection ends, which `on_end` reports.
+  void subscribe_events(const EventPosition& after, ItemHandler<Event> on_event,
+                        ItemHandler<RequestError> on_end);
+
+ private:
+  asio::io_context& io_context_;
+  std::shared_ptr<Connection> connection_;
+};
+
+}  // namespace fieldmesh::client

@@ -1,0 +1,142 @@
+// The values that travel over a node's local socket. docs/local-socket.md describes the protocol.
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <optional>
+#include <string>
+#include <tl/expected.hpp>
+#include <variant>
+#include <vector>
+
+#include "core/transport/message.h"
+
+namespace fieldmesh::client {
+
+inline constexpr int kProtocolVersion = 1;
+/// The socket's default file name inside the data directory.
+inline constexpr std::string_view kSocketFileName = "node.sock";
+/// Fits the largest order in hex.
+inline constexpr std::size_t kMaxLineBytes = std::size_t{128} * 1024;
+
+using WallTime = std::chrono::sys_time<std::chrono::microseconds>;
+
+/// Random for each start of fieldmeshd.
+enum class BootId : std::uint64_t {};
+
+/// The first 8 bytes of a key commitment.
+using KeyId = Bytes<8>;
+
+struct RequestError {
+  std::string code;
+  std::string message;
+};
+
+/// The request was never written to the socket.
+inline constexpr const char* kNotConnected = "not_connected";
+/// The connection ended before the reply, so the request may or may not have taken effect.
+inline constexpr const char* kConnectionLost = "connection_lost";
+
+template <typename T>
+using Reply = tl::expected<T, RequestError>;
+
+struct Greeting {
+  NodeId node{};
+  Role role{};
+  BootId boot{};
+};
+
+struct SendResult {
+  NodeId destination{};
+  MessageId message_id;
+  WallTime time;  // Just before the message was stored.
+};
+
+struct InboxQuery {
+  InboxCursor after{};
+  /// The boot during which `after` was read. With it, the node rewinds past whatever a replaced
+  /// or restored data directory has renumbered.
+  std::optional<BootId> boot;
+  std::optional<std::uint64_t> limit;
+  bool follow = false;
+};
+
+struct InboxItem {
+  InboxMessage message;
+  WallTime time;  // When the node read the message for this client.
+};
+
+struct InboxResult {
+  InboxCursor cursor{};  // The `after` of the next query.
+};
+
+struct SubmitResult {
+  bool is_applied = false;  // False if the node's state already covered the order.
+  Epoch epoch{};
+  std::uint32_t revoked_count = 0;
+  std::uint32_t rotation_count = 0;
+  WallTime time;  // Just before the order was handed to the node.
+};
+
+struct Route {
+  NodeId pump{};
+  NodeId next_hop{};
+  double expected_transmissions = 0;
+};
+
+struct Status {
+  NodeId node{};
+  Role role{};
+  std::optional<NodeId> pump;  // Controllers only.
+  double uptime_s = 0;
+  Epoch epoch{};
+  std::optional<KeyId> key_id;  // Empty while the node has no key for `epoch`.
+  std::uint32_t revoked_count = 0;
+  std::uint32_t rotation_count = 0;
+  bool is_reconciled = false;
+  std::size_t neighbor_count = 0;
+  std::vector<Route> routes;
+  std::size_t queued_packet_count = 0;
+  std::size_t queued_message_count = 0;
+  InboxCursor last_inbox_cursor{};
+  std::map<std::string, std::uint32_t> drop_counts;
+};
+
+struct EpochEvent {
+  Epoch epoch{};
+  KeyId key_id{};
+};
+struct RetireEvent {
+  Epoch epoch{};
+};
+struct RevocationEvent {
+  std::vector<NodeId> revoked;
+};
+struct RouteEvent {
+  bool is_reachable = false;
+};
+struct SettledEvent {
+  NodeId destination{};
+  MessageId message_id;
+  MessageState state{};
+};
+/// The node restarted or compacted its event log. The events that follow restate the revocations,
+/// the epoch and the route; the client calls await_message() for each of its unsettled messages.
+struct GapEvent {};
+
+/// The default value precedes every event.
+struct EventPosition {
+  std::optional<BootId> boot;
+  std::uint64_t sequence = 0;
+};
+
+using EventDetail =
+    std::variant<EpochEvent, RetireEvent, RevocationEvent, RouteEvent, SettledEvent, GapEvent>;
+
+struct Event {
+  EventPosition position;
+  WallTime time;
+  EventDetail detail;
+};
+
+}  // namespace fieldmesh::client
