@@ -3,9 +3,15 @@
 //
 // An encoded order is a concatenation of chunks. The first, the head, carries the signature, and
 // each chunk carries the hash of the next. A node therefore verifies every chunk on arrival and
-// never holds a whole order in RAM. An order for one id has at most 74 bytes.
+// never holds a whole order in RAM. An order for one id has 73 bytes.
+//
+//   head:         version 1, rotation count 3, id count 2, ids, [next hash 16], signature 64
+//   later chunks: ids, [next hash 16]
+//
+// Ids have 3 bytes each and ascend strictly through the order. The last chunk has no next hash.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string_view>
 #include <tl/expected.hpp>
@@ -13,12 +19,76 @@
 #include "core/base/static_vector.h"
 #include "core/base/types.h"
 #include "core/limits.h"
+#include "core/platform/crypto.h"
 
 namespace fieldmesh {
 
 /// The first 8 bytes of the order's signature.
 using OrderId = Bytes<8>;
 using OrderChunk = ByteBuffer<kMaxOrderChunkBytes>;
+using ChunkHash = Bytes<16>;
+
+inline constexpr std::size_t kRevokedIdBytes = 3;
+/// Keeps the epoch within kMaxEpoch for any number of revoked ids.
+inline constexpr std::uint32_t kMaxRotationCount = kMaxEpoch - kMaxRevokedCount;
+
+/// The sizes and offsets within an encoded order, all of which follow from its id count.
+class OrderLayout {
+ public:
+  static constexpr std::size_t kHeaderBytes = 6;
+  static constexpr std::size_t kHeadOverheadBytes = kHeaderBytes + sizeof(Signature);
+  /// The largest order that consists of its head alone.
+  static constexpr std::size_t kMaxSingleChunkIdCount =
+      (kMaxOrderHeadBytes - kHeadOverheadBytes) / kRevokedIdBytes;
+
+  constexpr explicit OrderLayout(std::size_t id_count) : id_count_(id_count) {}
+
+  /// Includes the head.
+  constexpr std::size_t get_chunk_count() const {
+    return id_count_ == 0 ? 1 : find_chunk_index(id_count_ - 1) + 1;
+  }
+  constexpr std::size_t get_total_size() const {
+    return kHeadOverheadBytes + id_count_ * kRevokedIdBytes +
+           (get_chunk_count() - 1) * sizeof(ChunkHash);
+  }
+  constexpr std::size_t get_chunk_offset(std::size_t chunk_index) const {
+    if (chunk_index == 0) return 0;
+    if (chunk_index >= get_chunk_count()) return get_total_size();
+    return kChainedHeadBytes + (chunk_index - 1) * kChainedChunkBytes;
+  }
+  constexpr std::size_t get_chunk_size(std::size_t chunk_index) const {
+    return get_chunk_offset(chunk_index + 1) - get_chunk_offset(chunk_index);
+  }
+  /// Returns the offset from the start of the order of the id with rank `id_index`.
+  constexpr std::size_t get_id_offset(std::size_t id_index) const {
+    const std::size_t chunk_index = find_chunk_index(id_index);
+    return (chunk_index == 0 ? kHeaderBytes : kHeadOverheadBytes) + id_index * kRevokedIdBytes +
+           chunk_index * sizeof(ChunkHash);
+  }
+  /// `order` has get_total_size() bytes.
+  constexpr ByteView get_chunk(ByteView order, std::size_t chunk_index) const {
+    return order.subspan(get_chunk_offset(chunk_index), get_chunk_size(chunk_index));
+  }
+
+ private:
+  static constexpr std::size_t kChainedHeadIdCount =
+      (kMaxOrderHeadBytes - kHeadOverheadBytes - sizeof(ChunkHash)) / kRevokedIdBytes;
+  static constexpr std::size_t kChunkIdCount =
+      (kMaxOrderChunkBytes - sizeof(ChunkHash)) / kRevokedIdBytes;
+  static constexpr std::size_t kChainedHeadBytes =
+      kHeadOverheadBytes + kChainedHeadIdCount * kRevokedIdBytes + sizeof(ChunkHash);
+  static constexpr std::size_t kChainedChunkBytes =
+      kChunkIdCount * kRevokedIdBytes + sizeof(ChunkHash);
+
+  constexpr std::size_t find_chunk_index(std::size_t id_index) const {
+    if (id_count_ <= kMaxSingleChunkIdCount || id_index < kChainedHeadIdCount) return 0;
+    return 1 + (id_index - kChainedHeadIdCount) / kChunkIdCount;
+  }
+
+  std::size_t id_count_;
+};
+
+inline constexpr std::size_t kMaxOrderBytes = OrderLayout(kMaxRevokedCount).get_total_size();
 
 enum class OrderError : std::uint8_t {
   kTruncated,
@@ -40,12 +110,60 @@ struct OrderHead {
   std::size_t chunk_count = 0;  // Including the head.
   ByteView ids;                 // The head's share of the ids: 3 bytes each, ascending.
   ByteView bytes;
+  ChunkHash next_hash{};  // All zero if chunk_count is 1.
 
+  OrderLayout get_layout() const { return OrderLayout(id_count); }
   /// Searches `ids`, which is complete only if chunk_count is 1.
   bool contains_id(NodeId node_id) const;
 };
 
 /// `bytes` is exactly one head.
 [[nodiscard]] tl::expected<OrderHead, OrderError> parse_order_head(ByteView bytes);
+
+/// Returns the head of a whole encoded order after checking the order's size. Verifies nothing.
+[[nodiscard]] tl::expected<OrderHead, OrderError> parse_order(ByteView order);
+
+/// Returns the id with rank `id_index`. `order` extends at least to the chunk that holds it.
+NodeId read_revoked_id(ByteView order, OrderLayout layout, std::size_t id_index);
+
+[[nodiscard]] bool verify_order_head(Crypto& crypto, const RootPublicKey& root_key,
+                                     const OrderHead& head);
+
+/// Parses a whole encoded order, and verifies its signature and every chunk.
+[[nodiscard]] tl::expected<OrderHead, OrderError> verify_order(Crypto& crypto,
+                                                               const RootPublicKey& root_key,
+                                                               ByteView order);
+
+/// Follows the hash chain from a verified head. It keeps no reference to the head's bytes.
+class ChunkVerifier {
+ public:
+  explicit ChunkVerifier(const OrderHead& head);
+
+  bool is_complete() const { return next_index_ == layout_.get_chunk_count(); }
+  std::size_t get_next_index() const { return next_index_; }
+
+  /// Advances if `chunk` is the next chunk. On an error nothing changes: kUnexpectedChunk if the
+  /// hash differs, kMalformed if the root signed ids that do not ascend.
+  [[nodiscard]] tl::expected<void, OrderError> verify_chunk(Crypto& crypto, ByteView chunk);
+
+ private:
+  OrderLayout layout_;
+  std::size_t next_index_ = 1;
+  ChunkHash next_hash_;
+  NodeId last_id_;
+};
+
+/// The holder of the root private key.
+class RootSigner {
+ public:
+  virtual Signature sign_message(ByteView message) const = 0;
+
+ protected:
+  ~RootSigner() = default;
+};
+
+/// `ids` ascend strictly, and `output` has OrderLayout(ids.size()).get_total_size() bytes.
+void encode_order(Crypto& crypto, const RootSigner& signer, std::uint32_t rotation_count,
+                  std::span<const NodeId> ids, MutableByteView output);
 
 }  // namespace fieldmesh

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "core/base/static_vector.h"
 #include "core/base/types.h"
 #include "core/platform/crypto.h"
 
@@ -24,6 +25,9 @@ Bytes<kCertificateBytes> encode_certificate(const Certificate& certificate);
 
 /// Checks the size, version, id and role, but not the signature.
 [[nodiscard]] std::optional<Certificate> parse_certificate(ByteView bytes);
+
+/// Returns what the root signs: a domain label and every field but the signature.
+ByteBuffer<kCertificateBytes> build_signed_message(const Certificate& certificate);
 
 [[nodiscard]] bool verify_certificate(Crypto& crypto, const RootPublicKey& root_key,
                                       const Certificate& certificate);

@@ -1,0 +1,1 @@
+fieldmesh_add_library(authority LINK fieldmesh::host)

@@ -1,0 +1,73 @@
+#include "authority/authority.h"
+
+#include <sodium.h>
+
+namespace fieldmesh {
+namespace {
+
+constexpr std::string_view kSigningSeedLabel = "fieldmesh root signing seed:";
+constexpr std::string_view kInitialEpochKeyLabel = "fieldmesh initial epoch key:";
+
+}  // namespace
+
+Authority::Authority(Entropy& entropy) : Authority(entropy.generate_array<RootSecret>(), {}) {}
+
+Authority::Authority(const RootSecret& root_secret, OrderLedger ledger)
+    : initial_epoch_key_(take_prefix<SymmetricKey>(
+          crypto_.compute_prf(root_secret, {to_bytes(kInitialEpochKeyLabel)}))),
+      ledger_(std::move(ledger)) {
+  const Secret<32> seed = crypto_.compute_prf(root_secret, {to_bytes(kSigningSeedLabel)});
+  crypto_sign_seed_keypair(root_key_.data(), signing_key_.data(), seed.data());
+}
+
+Identity Authority::issue_identity(Entropy& entropy, NodeId id, Role role, NodeId pump_id) const {
+  const auto private_key = entropy.generate_array<PrivateKey>();
+  Identity identity = certify_key(crypto_.derive_public_key(private_key), id, role, pump_id);
+  identity.private_key = private_key;
+  return identity;
+}
+
+Identity Authority::certify_key(const PublicKey& public_key, NodeId id, Role role,
+                                NodeId pump_id) const {
+  Certificate certificate{.id = id, .role = role, .public_key = public_key};
+  certificate.signature = sign_message(build_signed_message(certificate));
+  return {.certificate = certificate,
+          .root_key = root_key_,
+          .initial_epoch_key = initial_epoch_key_,
+          .pump_id = pump_id};
+}
+
+Result<SignedOrder> Authority::sign_revocation(std::span<const NodeId> ids) {
+  FIELDMESH_TRY_ASSIGN(const NodeIdSet listed_ids,
+                       ledger_.record_revocation(NodeIdSet(ids.begin(), ids.end())));
+  return sign_order(listed_ids);
+}
+
+Result<SignedOrder> Authority::sign_rotation(std::optional<std::uint32_t> rotation_count) {
+  FIELDMESH_TRY(ledger_.record_rotation(rotation_count.value_or(ledger_.get_rotation_count() + 1)));
+  return sign_order({});
+}
+
+Result<SignedOrder> Authority::sign_cumulative_rotation(
+    std::optional<std::uint32_t> rotation_count) {
+  FIELDMESH_TRY(ledger_.record_rotation(rotation_count.value_or(ledger_.get_rotation_count() + 1)));
+  ledger_.record_cumulative_order();
+  return sign_order(ledger_.get_revoked_ids());
+}
+
+Signature Authority::sign_message(ByteView message) const {
+  Signature signature;
+  crypto_sign_detached(signature.data(), nullptr, message.data(), message.size(),
+                       signing_key_.data());
+  return signature;
+}
+
+SignedOrder Authority::sign_order(const NodeIdSet& ids) const {
+  SignedOrder order{.bytes = ByteVector(OrderLayout(ids.size()).get_total_size()),
+                    .ids = {ids.begin(), ids.end()},
+                    .rotation_count = ledger_.get_rotation_count()};
+  encode_order(crypto_, *this, order.rotation_count, order.ids, order.bytes);
+  return order;
+}
+
+}  // namespace fieldmesh

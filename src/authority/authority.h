@@ -1,0 +1,60 @@
+// The root of trust, in memory: it issues identities and signs orders.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "authority/order_ledger.h"
+#include "core/epoch/order.h"
+#include "core/identity/identity.h"
+#include "crypto/host_crypto.h"
+#include "host/text.h"
+
+namespace fieldmesh {
+
+/// Every other secret of an authority is derived from this one.
+using RootSecret = Secret<32>;
+
+struct SignedOrder {
+  ByteVector bytes;
+  /// Every id that the order lists, ascending: those requested, and any that compaction repeats.
+  std::vector<NodeId> ids;
+  std::uint32_t rotation_count = 0;
+};
+
+/// All output is a deterministic function of the root secret and the sequence of calls. The const
+/// methods may run concurrently.
+class Authority final : private RootSigner {
+ public:
+  /// Creates a new network.
+  explicit Authority(Entropy& entropy);
+  Authority(const RootSecret& root_secret, OrderLedger ledger);
+
+  const RootPublicKey& get_root_key() const { return root_key_; }
+  const OrderLedger& get_ledger() const { return ledger_; }
+
+  /// Draws the device's private key from `entropy`. `pump_id` is kNoNode for a pump.
+  Identity issue_identity(Entropy& entropy, NodeId id, Role role, NodeId pump_id) const;
+  /// Certifies a key that the device generated. The result's private key is all zero.
+  Identity certify_key(const PublicKey& public_key, NodeId id, Role role, NodeId pump_id) const;
+
+  /// `ids` may be unsorted, repeated or already revoked. Refuses to exceed kMaxRevokedCount.
+  [[nodiscard]] Result<SignedOrder> sign_revocation(std::span<const NodeId> ids);
+  /// Raises the rotation count to `rotation_count`, by default by one.
+  [[nodiscard]] Result<SignedOrder> sign_rotation(std::optional<std::uint32_t> rotation_count = {});
+  /// As sign_rotation(), but also lists every revoked id, and so replaces all earlier orders.
+  [[nodiscard]] Result<SignedOrder> sign_cumulative_rotation(
+      std::optional<std::uint32_t> rotation_count = {});
+
+ private:
+  Signature sign_message(ByteView message) const override;
+  SignedOrder sign_order(const NodeIdSet& ids) const;
+
+  mutable HostCrypto crypto_;
+  Secret<64> signing_key_;
+  RootPublicKey root_key_{};
+  SymmetricKey initial_epoch_key_;
+  OrderLedger ledger_;
+};
+
+}  // namespace fieldmesh

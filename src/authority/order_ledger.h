@@ -1,0 +1,50 @@
+// The authority's model of a node's order log, and the compaction policy that bounds the log.
+//
+// A node drops an order when a single newer order lists all of its ids. The authority therefore
+// compacts every log by repeating the ids of earlier orders in a new one. Small orders spread
+// fastest, so it does that rarely, and within one chunk whenever it can.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "core/base/types.h"
+#include "host/result.h"
+
+namespace fieldmesh {
+
+using NodeIdSet = std::set<NodeId>;
+
+class OrderLedger {
+ public:
+  /// Well below a node's capacity, because a node that never receives a compacting order keeps
+  /// the orders that it covers.
+  static constexpr std::size_t kMaxLiveOrderCount = 320;
+
+  OrderLedger() = default;
+  OrderLedger(std::uint32_t rotation_count, std::vector<NodeIdSet> live_orders);
+
+  std::uint32_t get_rotation_count() const { return rotation_count_; }
+  const NodeIdSet& get_revoked_ids() const { return revoked_ids_; }
+  /// The epoch of a node that has received every order.
+  Epoch get_epoch() const;
+  /// The ids of each revocation that no later order covers. The sets are disjoint.
+  const std::vector<NodeIdSet>& get_live_orders() const { return live_orders_; }
+
+  /// Returns the ids that the order must list: `ids`, and those of the orders that it replaces.
+  /// Changes nothing on an error, or if all of `ids` are already revoked.
+  [[nodiscard]] Result<NodeIdSet> record_revocation(const NodeIdSet& ids);
+  /// `rotation_count` must exceed the current count.
+  [[nodiscard]] Result<> record_rotation(std::uint32_t rotation_count);
+  /// Records an order that lists every revoked id.
+  void record_cumulative_order();
+
+ private:
+  std::size_t count_orders_to_merge(std::size_t new_id_count) const;
+
+  std::uint32_t rotation_count_ = 0;
+  std::vector<NodeIdSet> live_orders_;  // Smallest first.
+  NodeIdSet revoked_ids_;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,178 @@
+#include "core/epoch/order.h"
+
+#include "core/wire/codec.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr std::uint8_t kOrderVersion = 1;
+constexpr std::string_view kSignatureLabel = "fieldmesh order:";
+constexpr std::string_view kChunkLabel = "fieldmesh order chunk:";
+
+ByteBuffer<kMaxOrderHeadBytes> build_signed_message(ByteView unsigned_head) {
+  ByteBuffer<kMaxOrderHeadBytes> message;
+  Writer(message).write_bytes(to_bytes(kSignatureLabel)).write_bytes(unsigned_head);
+  return message;
+}
+
+ChunkHash compute_chunk_hash(Crypto& crypto, std::size_t chunk_index, ByteView chunk) {
+  return take_prefix<ChunkHash>(
+      crypto.compute_hash({to_bytes(kChunkLabel), encode_integer<2>(chunk_index), chunk}));
+}
+
+bool has_next_hash(OrderLayout layout, std::size_t chunk_index) {
+  return chunk_index + 1 < layout.get_chunk_count();
+}
+
+std::size_t count_id_bytes(OrderLayout layout, std::size_t chunk_index) {
+  return layout.get_chunk_size(chunk_index) -
+         (chunk_index == 0 ? OrderLayout::kHeadOverheadBytes : 0) -
+         (has_next_hash(layout, chunk_index) ? sizeof(ChunkHash) : 0);
+}
+
+bool are_ids_ascending(NodeId previous_id, ByteView ids) {
+  for (Reader reader(ids); reader.get_remaining_size() > 0;) {
+    const NodeId id = reader.read_node_id();
+    if (id <= previous_id) return false;
+    previous_id = id;
+  }
+  return true;
+}
+
+NodeId read_last_id(ByteView ids) {
+  return ids.empty() ? kNoNode : Reader(ids.last(kRevokedIdBytes)).read_node_id();
+}
+
+/// Parses the head at the start of `bytes` and ignores what follows it.
+tl::expected<OrderHead, OrderError> parse_leading_head(ByteView bytes) {
+  if (bytes.empty()) return tl::unexpected(OrderError::kTruncated);
+  Reader reader(bytes);
+  if (reader.read_u8() != kOrderVersion) return tl::unexpected(OrderError::kUnsupportedVersion);
+
+  OrderHead head;
+  head.rotation_count = reader.read_u24();
+  head.id_count = reader.read_u16();
+  if (head.id_count > kMaxRevokedCount || head.rotation_count > kMaxRotationCount) {
+    return tl::unexpected(OrderError::kLimitExceeded);
+  }
+  const OrderLayout layout = head.get_layout();
+  head.chunk_count = layout.get_chunk_count();
+  head.ids = reader.read_view(count_id_bytes(layout, 0));
+  if (has_next_hash(layout, 0)) head.next_hash = reader.read_array<ChunkHash>();
+  head.id = take_prefix<OrderId>(reader.read_array<Signature>());
+  if (!reader.is_valid()) return tl::unexpected(OrderError::kTruncated);
+  if (!are_ids_ascending(kNoNode, head.ids)) return tl::unexpected(OrderError::kMalformed);
+  head.bytes = layout.get_chunk(bytes, 0);
+  return head;
+}
+
+}  // namespace
+
+std::string_view describe_order_error(OrderError error) {
+  switch (error) {
+    case OrderError::kTruncated:
+      return "the order is truncated";
+    case OrderError::kMalformed:
+      return "the order is malformed";
+    case OrderError::kUnsupportedVersion:
+      return "the order has an unsupported format version";
+    case OrderError::kBadSignature:
+      return "the order's signature is invalid: it is forged, corrupted or from another network";
+    case OrderError::kUnexpectedChunk:
+      return "a chunk of the order does not match its signed hash";
+    case OrderError::kLimitExceeded:
+      return "the order exceeds the limit on revoked ids, rotations or stored orders";
+    case OrderError::kStorageFailure:
+      return "the order could not be written to storage";
+  }
+  return "unknown order error";
+}
+
+bool OrderHead::contains_id(NodeId node_id) const {
+  for (Reader reader(ids); reader.get_remaining_size() > 0;) {
+    if (reader.read_node_id() == node_id) return true;
+  }
+  return false;
+}
+
+tl::expected<OrderHead, OrderError> parse_order_head(ByteView bytes) {
+  auto head = parse_leading_head(bytes);
+  if (head && head->bytes.size() != bytes.size()) return tl::unexpected(OrderError::kMalformed);
+  return head;
+}
+
+tl::expected<OrderHead, OrderError> parse_order(ByteView order) {
+  auto head = parse_leading_head(order);
+  if (!head) return head;
+  const std::size_t expected_size = head->get_layout().get_total_size();
+  if (order.size() < expected_size) return tl::unexpected(OrderError::kTruncated);
+  if (order.size() > expected_size) return tl::unexpected(OrderError::kMalformed);
+  return head;
+}
+
+NodeId read_revoked_id(ByteView order, OrderLayout layout, std::size_t id_index) {
+  return Reader(order.subspan(layout.get_id_offset(id_index))).read_node_id();
+}
+
+bool verify_order_head(Crypto& crypto, const RootPublicKey& root_key, const OrderHead& head) {
+  Reader reader(head.bytes);
+  const ByteView unsigned_head = reader.read_view(head.bytes.size() - sizeof(Signature));
+  return crypto.verify_signature(root_key, build_signed_message(unsigned_head),
+                                 reader.read_array<Signature>());
+}
+
+tl::expected<OrderHead, OrderError> verify_order(Crypto& crypto, const RootPublicKey& root_key,
+                                                 ByteView order) {
+  auto head = parse_order(order);
+  if (!head) return head;
+  if (!verify_order_head(crypto, root_key, *head)) return tl::unexpected(OrderError::kBadSignature);
+  for (ChunkVerifier verifier(*head); !verifier.is_complete();) {
+    const ByteView chunk = head->get_layout().get_chunk(order, verifier.get_next_index());
+    const auto verified = verifier.verify_chunk(crypto, chunk);
+    if (!verified) return tl::unexpected(verified.error());
+  }
+  return head;
+}
+
+ChunkVerifier::ChunkVerifier(const OrderHead& head)
+    : layout_(head.get_layout()), next_hash_(head.next_hash), last_id_(read_last_id(head.ids)) {}
+
+tl::expected<void, OrderError> ChunkVerifier::verify_chunk(Crypto& crypto, ByteView chunk) {
+  if (is_complete() || chunk.size() != layout_.get_chunk_size(next_index_) ||
+      compute_chunk_hash(crypto, next_index_, chunk) != next_hash_) {
+    return tl::unexpected(OrderError::kUnexpectedChunk);
+  }
+  Reader reader(chunk);
+  const ByteView ids = reader.read_view(count_id_bytes(layout_, next_index_));
+  if (!are_ids_ascending(last_id_, ids)) return tl::unexpected(OrderError::kMalformed);
+  if (has_next_hash(layout_, next_index_)) next_hash_ = reader.read_array<ChunkHash>();
+  last_id_ = read_last_id(ids);
+  ++next_index_;
+  return {};
+}
+
+void encode_order(Crypto& crypto, const RootSigner& signer, std::uint32_t rotation_count,
+                  std::span<const NodeId> ids, MutableByteView output) {
+  const auto id_count = static_cast<std::uint16_t>(ids.size());
+  const OrderLayout layout(id_count);
+  assert(output.size() == layout.get_total_size());
+
+  // Each chunk contains the hash of its successor, so encoding starts with the last one.
+  ChunkHash next_hash{};
+  for (std::size_t chunk_index = layout.get_chunk_count(); chunk_index-- > 0;) {
+    const bool is_head = chunk_index == 0;
+    const std::size_t chunk_id_count = count_id_bytes(layout, chunk_index) / kRevokedIdBytes;
+    OrderChunk chunk;
+    Writer writer(chunk);
+    if (is_head) writer.write_u8(kOrderVersion).write_u24(rotation_count).write_u16(id_count);
+    for (const NodeId id : ids.last(chunk_id_count)) writer.write_node_id(id);
+    if (has_next_hash(layout, chunk_index)) writer.write_bytes(next_hash);
+    if (is_head) writer.write_bytes(signer.sign_message(build_signed_message(chunk)));
+
+    std::copy(chunk.begin(), chunk.end(), output.data() + layout.get_chunk_offset(chunk_index));
+    next_hash = compute_chunk_hash(crypto, chunk_index, chunk);
+    ids = ids.first(ids.size() - chunk_id_count);
+  }
+}
+
+}  // namespace fieldmesh

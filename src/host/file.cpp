@@ -1,0 +1,105 @@
+#include "host/file.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+
+namespace fieldmesh {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path get_parent_directory(const fs::path& path) {
+  return path.has_parent_path() ? path.parent_path() : fs::path(".");
+}
+
+FileDescriptor open_read_only(const fs::path& path) {
+  return FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+bool write_contents(const FileDescriptor& file, std::string_view contents) {
+  while (!contents.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::write(file.get(), contents.data(), contents.size()));
+    if (size < 0) return false;
+    contents.remove_prefix(static_cast<std::size_t>(size));
+  }
+  return true;
+}
+
+Result<> sync_path(const fs::path& path, int (*sync_function)(int)) {
+  const FileDescriptor file = open_read_only(path);
+  if (file.is_open() && sync_function(file.get()) == 0) return {};
+  return make_failure("cannot sync {}: {}", path.native(), describe_errno());
+}
+
+}  // namespace
+
+FileDescriptor::~FileDescriptor() {
+  if (is_open()) ::close(descriptor_);
+}
+
+Result<std::string> read_file(const fs::path& path, std::size_t max_size) {
+  const FileDescriptor file = open_read_only(path);
+  if (!file.is_open())
+    return make_input_error("cannot read {}: {}", path.native(), describe_errno());
+  std::string contents;
+  std::array<char, 16384> buffer;
+  while (contents.size() <= max_size) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::read(file.get(), buffer.data(), buffer.size()));
+    if (size < 0) return make_input_error("cannot read {}: {}", path.native(), describe_errno());
+    if (size == 0) return contents;
+    contents.append(buffer.data(), static_cast<std::size_t>(size));
+  }
+  return make_input_error("{} is larger than the limit of {} bytes", path.native(), max_size);
+}
+
+Result<> write_file_atomically(const fs::path& path, std::string_view contents,
+                               WriteOptions options) {
+  std::string temporary_path = path.native() + ".tmp-XXXXXX";
+  const FileDescriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!file.is_open()) return make_failure("cannot write {}: {}", path.native(), describe_errno());
+
+  const bool is_written = ::fchmod(file.get(), options.mode) == 0 &&
+                          write_contents(file, contents) &&
+                          (!options.sync || ::fsync(file.get()) == 0) &&
+                          ::renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(),
+                                      options.overwrite ? 0 : RENAME_NOREPLACE) == 0;
+  if (!is_written) {
+    auto error = errno == EEXIST
+                     ? make_input_error("{} already exists and is not overwritten", path.native())
+                     : make_failure("cannot write {}: {}", path.native(), describe_errno());
+    ::unlink(temporary_path.c_str());
+    return error;
+  }
+  return options.sync ? sync_directory(get_parent_directory(path)) : Result<>{};
+}
+
+Result<> ensure_directory(const fs::path& path, mode_t mode) {
+  std::error_code ignored_error;
+  if (path.empty() || fs::is_directory(path, ignored_error)) return {};
+  if (!path.has_filename()) return ensure_directory(path.parent_path(), mode);
+  FIELDMESH_TRY(ensure_directory(path.parent_path()));
+  if (::mkdir(path.c_str(), mode) != 0) {
+    const std::string reason = describe_errno();
+    if (!fs::is_directory(path, ignored_error)) {  // Another process may have created it.
+      return make_failure("cannot create directory {}: {}", path.native(), reason);
+    }
+  }
+  return sync_directory(get_parent_directory(path));
+}
+
+Result<> sync_directory(const fs::path& directory) { return sync_path(directory, ::fsync); }
+
+Result<> sync_file_system(const fs::path& directory) { return sync_path(directory, ::syncfs); }
+
+Result<FileDescriptor> lock_path(const fs::path& path) {
+  FileDescriptor file = open_read_only(path);
+  if (file.is_open() && ::flock(file.get(), LOCK_EX | LOCK_NB) == 0) return file;
+  if (errno == EWOULDBLOCK) return make_failure("{} is in use by another process", path.native());
+  return make_failure("cannot lock {}: {}", path.native(), describe_errno());
+}
+
+}  // namespace fieldmesh
