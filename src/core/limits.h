@@ -44,6 +44,9 @@ inline constexpr std::size_t kMaxOrderHeadBytes = 172;
 
 // ---- Transport ----
 
+/// Streams from its pump whose end a controller remembers, for a pump with a restored disk.
+inline constexpr std::size_t kInboxMarkCount = 8;
+
 // ---- Valves ----
 
 // ---- Links ----

@@ -1,0 +1,69 @@
+// A controller's durable outbox, inbox and valve state.
+#pragma once
+
+#include <optional>
+#include <tl/expected.hpp>
+
+#include "core/transport/message.h"
+
+namespace fieldmesh {
+
+/// Outbox sequence numbers are consecutive and continue across boots, whatever the stream.
+/// oldest <= first_queued <= end.
+struct OutboxRange {
+  SequenceNumber oldest{};        // Settled messages are kept, to refill a pump that lost its disk.
+  SequenceNumber first_queued{};  // Every earlier message is acknowledged or failed.
+  SequenceNumber end{};           // The sequence number of the next appended message.
+};
+
+struct OutboxMessage {
+  MessageId id;
+  MessageKind kind{};
+  MessageState state = MessageState::kQueued;
+  Payload payload;
+};
+
+/// The next expected message of each recent stream from the pump, oldest stream first. The last
+/// stream is open and the others are closed.
+using InboxMarks = StaticVector<MessageId, kInboxMarkCount>;
+
+/// Opaque to the store; empty on a new disk.
+using ValveRecord = ByteBuffer<32>;
+
+/// Unless stated otherwise, a write is atomic and is durable when it returns. A write that returns
+/// false or an error leaves the state that the other methods report unchanged.
+class MessageStore {
+ public:
+  /// Does not read flash.
+  virtual OutboxRange get_outbox_range() const = 0;
+  /// Appends the message {stream, get_outbox_range().end}. It may evict the oldest settled
+  /// messages, never a queued one. The error is kOutboxFull or kStorageFailure.
+  [[nodiscard]] virtual tl::expected<MessageId, SendError> append_outbox(StreamId stream,
+                                                                         MessageKind kind,
+                                                                         ByteView payload) = 0;
+  /// Returns nullopt if `sequence` is out of range or its record is corrupt.
+  virtual std::optional<OutboxMessage> read_outbox(SequenceNumber sequence) const = 0;
+  /// Gives the messages in [first_queued, end) the `state` kAcknowledged or kFailed, even when the
+  /// outbox is full. Power loss may return the latest acknowledged messages to kQueued.
+  [[nodiscard]] virtual bool settle_outbox(SequenceNumber end, MessageState state) = 0;
+
+  virtual const InboxMarks& get_inbox_marks() const = 0;
+  [[nodiscard]] virtual bool save_inbox_marks(const InboxMarks& marks) = 0;
+  /// Appends a message at the next cursor and, in the same atomic write, increments the sequence
+  /// number of the last mark, which equals `id`. It may evict the oldest inbox messages, and it
+  /// works when the outbox is full.
+  [[nodiscard]] virtual bool append_inbox(NodeId source, MessageId id, MessageKind kind,
+                                          ByteView payload) = 0;
+  /// Returns the first message still held after `cursor`.
+  virtual std::optional<InboxMessage> read_inbox(InboxCursor cursor) const = 0;
+  /// Does not read flash.
+  virtual InboxCursor get_last_inbox_cursor() const = 0;
+
+  virtual const ValveRecord& get_valve_record() const = 0;
+  [[nodiscard]] virtual bool save_valve_record(const ValveRecord& record) = 0;
+
+ protected:
+  ~MessageStore() = default;
+};
+
+}  // namespace fieldmesh

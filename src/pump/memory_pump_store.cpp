@@ -1,0 +1,70 @@
+#include "pump/memory_pump_store.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace fieldmesh {
+
+bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
+  if (is_disk_full_) return false;
+  messages_.insert(messages_.end(), batch.messages.begin(), batch.messages.end());
+  for (const ControllerRow& row : batch.controllers) controllers_[row.id] = row;
+  for (const auto& [source, end] : batch.closed_streams) {
+    closed_streams_[{source, end.stream}] = end.sequence;
+  }
+  for (const Command& command : batch.commands) {
+    const auto [entry, is_new] =
+        command_indexes_.try_emplace({command.destination, command.id}, commands_.size());
+    if (is_new) commands_.emplace_back();
+    commands_[entry->second] = command;
+  }
+  return true;
+}
+
+std::vector<ControllerRow> MemoryPumpStore::load_controllers() const {
+  std::vector<ControllerRow> rows;
+  rows.reserve(controllers_.size());
+  for (const auto& [id, row] : controllers_) rows.push_back(row);
+  return rows;
+}
+
+std::vector<Command> MemoryPumpStore::load_queued_commands() const {
+  std::vector<Command> queued;
+  std::copy_if(commands_.begin(), commands_.end(), std::back_inserter(queued),
+               [](const Command& command) { return command.state == MessageState::kQueued; });
+  return queued;
+}
+
+std::optional<SequenceNumber> MemoryPumpStore::find_closed_stream(NodeId source,
+                                                                  StreamId stream) const {
+  const auto entry = closed_streams_.find({source, stream});
+  if (entry == closed_streams_.end()) return std::nullopt;
+  return entry->second;
+}
+
+std::optional<Command> MemoryPumpStore::find_command(NodeId destination, MessageId id) const {
+  const auto entry = command_indexes_.find({destination, id});
+  if (entry == command_indexes_.end()) return std::nullopt;
+  return commands_[entry->second];
+}
+
+std::vector<Command> MemoryPumpStore::list_valve_commands(NodeId destination,
+                                                          std::size_t max_count) const {
+  std::vector<Command> matches;
+  for (auto command = commands_.rbegin(); command != commands_.rend() && matches.size() < max_count;
+       ++command) {
+    if (command->destination == destination && command->kind == MessageKind::kValve) {
+      matches.push_back(*command);
+    }
+  }
+  return matches;
+}
+
+std::optional<InboxMessage> MemoryPumpStore::read_inbox(InboxCursor cursor) const {
+  if (cursor >= get_last_inbox_cursor()) return std::nullopt;
+  return messages_[to_underlying(cursor)];
+}
+
+InboxCursor MemoryPumpStore::get_last_inbox_cursor() const { return InboxCursor{messages_.size()}; }
+
+}  // namespace fieldmesh

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <utility>
+
+#include "pump/pump_store.h"
+
+namespace fieldmesh {
+
+/// A PumpStore for the simulator and tests. A copy is a snapshot of the disk. Uncommitted writes
+/// are in the PumpNode, so destroying the node is a power loss.
+class MemoryPumpStore : public PumpStore {
+ public:
+  virtual ~MemoryPumpStore() = default;
+
+  /// While set, commit_batch() fails.
+  void set_disk_full(bool is_disk_full) { is_disk_full_ = is_disk_full; }
+
+  bool commit_batch(const PumpBatch& batch) override;
+  std::vector<ControllerRow> load_controllers() const override;
+  std::vector<Command> load_queued_commands() const override;
+  std::optional<SequenceNumber> find_closed_stream(NodeId source, StreamId stream) const override;
+  std::optional<Command> find_command(NodeId destination, MessageId id) const override;
+  std::vector<Command> list_valve_commands(NodeId destination,
+                                           std::size_t max_count) const override;
+  std::optional<InboxMessage> read_inbox(InboxCursor cursor) const override;
+  InboxCursor get_last_inbox_cursor() const override;
+
+ private:
+  bool is_disk_full_ = false;
+  std::deque<InboxMessage> messages_;  // The message at index i has cursor i + 1.
+  std::map<NodeId, ControllerRow> controllers_;
+  std::map<std::pair<NodeId, StreamId>, SequenceNumber> closed_streams_;
+  std::deque<Command> commands_;  // In insertion order.
+  std::map<std::pair<NodeId, MessageId>, std::size_t> command_indexes_;
+};
+
+}  // namespace fieldmesh

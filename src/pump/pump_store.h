@@ -1,0 +1,80 @@
+// A pump's durable inbox, outbox and sessions.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/transport/message.h"
+#include "core/valve/valve_message.h"
+#include "pump/wall_clock.h"
+
+namespace fieldmesh {
+
+/// The transport's state for one controller. `bytes` is versioned, opaque to the store, and
+/// contains a session key.
+struct ControllerRow {
+  NodeId id{};
+  std::vector<std::uint8_t> bytes;
+};
+
+/// A stream from `source` that accepts no more messages. `end` follows its last stored message.
+struct ClosedStream {
+  NodeId source{};
+  MessageId end;
+};
+
+/// A message from the pump to a controller.
+struct Command {
+  NodeId destination{};
+  MessageId id;
+  MessageKind kind{};
+  Payload payload;
+  WallTime created_at{};
+  // Only these fields change after the first commit.
+  MessageState state = MessageState::kQueued;
+  ValveOutcome valve_outcome = ValveOutcome::kNone;
+  WallTime updated_at{};
+};
+
+/// The writes of one transaction.
+struct PumpBatch {
+  /// Appended. The cursors continue from get_last_inbox_cursor().
+  std::vector<InboxMessage> messages;
+  /// Inserted or replaced by `id`.
+  std::vector<ControllerRow> controllers;
+  /// Inserted or replaced by (source, end.stream).
+  std::vector<ClosedStream> closed_streams;
+  /// Inserted, or updated by (destination, id) without changing the insertion order.
+  std::vector<Command> commands;
+};
+
+/// PumpNode groups its writes in memory, so a store holds only committed state. A read that fails
+/// must throw or end the process: reporting a row as absent could cause a duplicate delivery.
+class PumpStore {
+ public:
+  /// Applies `batch` atomically and durably. Returns false, with nothing applied, on an I/O error
+  /// or a full disk; the caller retries later.
+  [[nodiscard]] virtual bool commit_batch(const PumpBatch& batch) = 0;
+
+  virtual std::vector<ControllerRow> load_controllers() const = 0;
+  /// Returns the commands in state kQueued, in insertion order.
+  virtual std::vector<Command> load_queued_commands() const = 0;
+
+  /// Returns ClosedStream::end.sequence.
+  virtual std::optional<SequenceNumber> find_closed_stream(NodeId source,
+                                                           StreamId stream) const = 0;
+  virtual std::optional<Command> find_command(NodeId destination, MessageId id) const = 0;
+  /// Returns the last `max_count` commands of kind kValve for `destination`, newest first.
+  virtual std::vector<Command> list_valve_commands(NodeId destination,
+                                                   std::size_t max_count) const = 0;
+
+  /// Returns the first message after `cursor`.
+  virtual std::optional<InboxMessage> read_inbox(InboxCursor cursor) const = 0;
+  /// The highest cursor ever committed, even if that message has since been deleted.
+  virtual InboxCursor get_last_inbox_cursor() const = 0;
+
+ protected:
+  ~PumpStore() = default;
+};
+
+}  // namespace fieldmesh
