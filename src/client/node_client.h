@@ -48,6 +48,8 @@ class NodeClient {
 
  private:
   asio::io_context& io_context_;
+  /// Expires with the client, which silences the handlers of all its connections.
+  std::shared_ptr<const void> lifetime_;
   std::shared_ptr<Connection> connection_;
 };
 

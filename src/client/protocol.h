@@ -100,6 +100,8 @@ struct Status {
   std::size_t queued_message_count = 0;
   InboxCursor last_inbox_cursor{};
   std::map<std::string, std::uint32_t> drop_counts;
+  /// Set from a failed write to the data directory until that store next succeeds.
+  std::optional<std::string> storage_error;
 };
 
 struct EpochEvent {

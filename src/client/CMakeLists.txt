@@ -1,0 +1,1 @@
+fieldmesh_add_library(client LINK fieldmesh::host Threads::Threads)

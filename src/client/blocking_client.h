@@ -1,0 +1,40 @@
+#pragma once
+
+#include "client/node_client.h"
+
+namespace fieldmesh::client {
+
+/// No reply came in time. The request may still take effect.
+inline constexpr const char* kTimedOut = "timed_out";
+
+/// Runs one NodeClient request at a time on a private event loop:
+///
+///   client.call_method<Greeting>(10s, &NodeClient::connect, socket_path);
+///   Reply<Status> status = client.call_method<Status>(10s, &NodeClient::get_status);
+class BlockingClient {
+ public:
+  using Timeout = std::optional<std::chrono::milliseconds>;
+
+  /// Appends the reply handler to `arguments` and waits for it, indefinitely without `timeout`.
+  template <typename T, typename Method, typename... Arguments>
+  Reply<T> call_method(Timeout timeout, Method method, Arguments&&... arguments) {
+    using SteadyClock = std::chrono::steady_clock;
+    const auto deadline = timeout ? SteadyClock::now() + *timeout : SteadyClock::time_point::max();
+    const auto reply = std::make_shared<std::optional<Reply<T>>>();
+    (client_.*method)(std::forward<Arguments>(arguments)...,
+                      [reply](Reply<T> value) { reply->emplace(std::move(value)); });
+    io_context_.restart();
+    while (!reply->has_value()) {
+      if (io_context_.run_one_until(deadline) == 0) {
+        return tl::unexpected(RequestError{kTimedOut, "timed out waiting for the node's reply"});
+      }
+    }
+    return std::move(**reply);
+  }
+
+ private:
+  asio::io_context io_context_{1};
+  NodeClient client_{io_context_};
+};
+
+}  // namespace fieldmesh::client
