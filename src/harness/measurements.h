@@ -1,0 +1,49 @@
+// What a back end measured beside the history.
+#pragma once
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "harness/scenario.h"
+#include "harness/violation.h"
+#include "radio/observation.h"
+
+namespace fieldmesh::harness {
+
+inline constexpr Duration kRadioSampleInterval = 250ms;
+
+struct RadioSample {
+  ScenarioTime time{};
+  radio::MediumCounters counters;  // Totals since the cold start.
+};
+
+/// One node's consumption from time 0 to Scenario::duration.
+struct NodeUsage {
+  /// Radio, CPU and flash, in mA x s.
+  double charge_millicoulombs = 0;
+  /// Erases per page, in the flash region that wears fastest. Empty if not measured.
+  std::optional<double> erases_per_page;
+};
+
+struct Measurements {
+  /// "sim" or "cluster".
+  std::string backend;
+  /// When the run stopped.
+  ScenarioTime end_time{};
+  /// In time order: about one per kRadioSampleInterval from the cold start, and one at `end_time`.
+  std::vector<RadioSample> radio_samples;
+  /// Indexed by NodeIndex.
+  std::vector<NodeUsage> usage;
+  /// Indexed by DropReason; summed over honest nodes and their boots.
+  std::array<std::uint64_t, kDropReasonNames.size()> drop_counts{};
+  /// Indexed by Attack.
+  std::array<std::uint64_t, kAttackNames.size()> attack_attempts{};
+  /// From the back end's own checks.
+  std::vector<Violation> violations;
+  /// Further top-level members of report.json, such as "secrecy" or "medium_lag_s".
+  nlohmann::ordered_json extra = nlohmann::ordered_json::object();
+};
+
+}  // namespace fieldmesh::harness

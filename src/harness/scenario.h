@@ -1,0 +1,159 @@
+// A scenario as written, before any selector is resolved. docs/scenarios.md lists the keys.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "core/mesh_status.h"
+#include "harness/scenario_time.h"
+#include "host/result.h"
+#include "radio/link_table.h"
+
+namespace fieldmesh::harness {
+
+using radio::NodeIndex;
+using radio::Position;
+
+enum class Action : std::uint8_t {
+  kSteal,
+  kRevoke,
+  kRotate,
+  kPartition,
+  kHeal,
+  kKill,
+  kSnapshot,
+  kRestart,
+  kPause,
+  kResume,
+  kSetLoss,
+  kBlockLinks,  // Blocks one direction of links until the next heal.
+  kFillDisk,    // Every write of the node fails, across restarts, until kFreeDisk.
+  kFreeDisk,
+};
+inline constexpr std::array<std::string_view, 14> kActionNames{
+    "steal",   "revoke", "rotate", "partition", "heal",        "kill",      "snapshot",
+    "restart", "pause",  "resume", "set_loss",  "block_links", "fill_disk", "free_disk"};
+
+enum class Attack : std::uint8_t {
+  kReplay,
+  kImpersonate,
+  kSinkhole,
+  kForgeAck,
+  kForgeEpoch,
+  kRequestKey,
+  kHandshakeFlood,
+};
+inline constexpr std::array<std::string_view, 7> kAttackNames{
+    "replay",      "impersonate", "sinkhole",       "forge_ack",
+    "forge_epoch", "request_key", "handshake_flood"};
+
+/// kCorrupt keeps the stored state but overwrites some of its bytes at random.
+enum class DiskMode : std::uint8_t { kKeep, kSnapshot, kEmpty, kCorrupt };
+inline constexpr std::array<std::string_view, 4> kDiskModeNames{"keep", "snapshot", "empty",
+                                                                "corrupt"};
+
+struct NearSelector {
+  Position center;
+  std::size_t count = 1;
+};
+struct RectSelector {
+  Position min;
+  Position max;
+};
+struct FractionSelector {
+  double fraction = 0;
+  std::uint64_t seed = 0;
+};
+/// The neighbour of the pump that has transmitted most when the selector is first used.
+struct BusiestRelaySelector {
+  NodeId pump_id{};
+};
+using Selector = std::variant<std::vector<NodeId>, NearSelector, RectSelector, FractionSelector,
+                              BusiestRelaySelector>;
+
+/// The part of an event that needs no resolution.
+struct ActionSettings {
+  ScenarioTime time{};
+  Action action{};
+  std::vector<Attack> attacks;      // kSteal
+  std::optional<Position> move_to;  // kSteal
+  DiskMode disk = DiskMode::kKeep;  // kRestart
+  double loss = 0;                  // kSetLoss
+};
+
+struct ScenarioEvent : ActionSettings {
+  std::optional<Selector> nodes;
+  std::optional<Selector> via;
+  std::optional<Selector> to;
+  std::size_t line_number = 0;
+};
+
+struct FieldNode {
+  NodeId id{};
+  Role role = Role::kController;
+  Position position;
+  /// kNoNode on a pump. On a controller of FieldSettings, kNoNode means the nearest pump.
+  NodeId pump_id{};
+  std::string site_name;
+
+  bool is_pump() const { return role == Role::kPump; }
+};
+
+enum class Layout : std::uint8_t { kUniform, kValley, kClusters };
+inline constexpr std::array<std::string_view, 3> kLayoutNames{"uniform", "valley", "clusters"};
+
+struct Circle {
+  Position center;
+  double radius_m = 0;
+};
+
+struct FieldSettings {
+  /// From a roster or an inline list. If empty, the other members generate the field.
+  std::vector<FieldNode> nodes;
+  std::size_t node_count = 0;
+  std::size_t pump_count = 1;
+  double width_m = 0;
+  double height_m = 0;
+  Layout layout = Layout::kUniform;
+  std::vector<Circle> holes;
+  /// If empty, the pumps are on an even grid.
+  std::vector<Position> pump_positions;
+};
+
+struct TrafficSettings {
+  /// Zero disables readings.
+  Duration reading_interval = 30s;
+  std::size_t reading_bytes = 200;
+  bool is_synchronized = false;
+  double commands_per_s = 1.0;
+  double command_zipf_exponent = 1.1;
+};
+
+struct Scenario {
+  std::string name;
+  std::uint64_t seed = 1;
+  Duration warmup = 120s;
+  Duration duration = 180s;
+  Duration drain = 120s;
+  FieldSettings field;
+  MeshSettings mesh;
+  double range_m = 268;
+  double loss = 0.05;
+  TrafficSettings traffic;
+  /// In order of time, then of the file.
+  std::vector<ScenarioEvent> events;
+
+  ScenarioTime get_start_time() const { return -warmup; }
+  ScenarioTime get_end_time() const { return duration + drain; }
+};
+
+/// `path` names the scenario in errors, and a roster is relative to its directory.
+[[nodiscard]] Result<Scenario> parse_scenario(std::string_view toml_text,
+                                              const std::filesystem::path& path = "scenario");
+[[nodiscard]] Result<Scenario> load_scenario(const std::filesystem::path& path);
+
+}  // namespace fieldmesh::harness

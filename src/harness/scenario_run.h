@@ -1,0 +1,65 @@
+// One run of a scenario, as a back end sees it. The back end starts every node at
+// Scenario::get_start_time(), executes steps and offers when they are due (a step first, at equal
+// times), records what it observes in the history, and ends with finish_run().
+#pragma once
+
+#include <chrono>
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "harness/history.h"
+#include "harness/step.h"
+
+namespace fieldmesh::harness {
+
+class StepResolver;
+
+/// Returns how long the node's radio has transmitted so far: RadioUsage::transmit_time.
+using TransmitTimeProbe = std::function<Duration(NodeIndex)>;
+
+class ScenarioRun {
+ public:
+  /// Generates the field and checks that every event can be resolved.
+  [[nodiscard]] static Result<std::unique_ptr<ScenarioRun>> create(Scenario scenario);
+  ~ScenarioRun();
+
+  const Scenario& get_scenario() const { return scenario_; }
+  const Field& get_field() const { return field_; }
+  Workload& get_workload() { return workload_; }
+  History& get_history() { return history_; }
+  const History& get_history() const { return history_; }
+  /// A pure function of the seed and the node, which costs one signature. Thread-safe.
+  Identity issue_identity(NodeIndex node) const;
+
+  /// Returns kMaxTime after the last step.
+  ScenarioTime get_next_step_time() const;
+  /// Resolves the next step and records its `fault` event at `now`. The back end then executes
+  /// it, and records each `submit`. The result lives as long as the run.
+  const Step& take_step(ScenarioTime now, const TransmitTimeProbe& probe);
+  /// The steps taken so far, each with the time at which it was taken.
+  const std::deque<Step>& get_steps() const { return steps_; }
+
+  /// True if the drain may end: no step or offer remains, every message between connected honest
+  /// nodes is settled, and they agree on a key and have retired the earlier ones. It reads the
+  /// whole history, so call it about once per second from Scenario::duration on.
+  bool is_settled(ScenarioTime now);
+
+  std::chrono::duration<double> get_wall_time() const;
+
+ private:
+  ScenarioRun(Scenario scenario, std::vector<FieldNode> nodes);
+
+  std::chrono::steady_clock::time_point created_at_ = std::chrono::steady_clock::now();
+  Scenario scenario_;
+  Field field_;
+  Workload workload_;
+  History history_;
+  Authority authority_;
+  std::unique_ptr<StepResolver> resolver_;
+  std::size_t next_event_index_ = 0;
+  std::deque<Step> resolved_steps_;
+  std::deque<Step> steps_;
+};
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,33 @@
+// A scenario event with its selectors resolved and its order signed.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "authority/authority.h"
+#include "harness/scenario.h"
+#include "radio/medium.h"
+
+namespace fieldmesh::harness {
+
+/// Sender and receiver.
+using DirectedLink = std::pair<NodeIndex, NodeIndex>;
+
+/// A back end skips a node that is in the wrong state for the action, such as a kill or pause of a
+/// stopped node. A kill or restart ends a pause. A second steal replaces the node's attacks.
+struct Step : ActionSettings {
+  /// Ascending. A kSetLoss without a selector lists every node.
+  std::vector<NodeIndex> nodes;
+  /// kRevoke and kRotate: the running nodes that are handed `order`.
+  std::vector<NodeIndex> via;
+  SignedOrder order;
+  /// The links that kBlockLinks blocks, or that kHeal unblocks.
+  std::vector<DirectedLink> links;
+  /// The steal that precedes the revocation of nodes that no event stole.
+  bool is_implicit = false;
+};
+
+/// Applies partitions, heals, blocked links, loss and `move_to`. Other steps change nothing.
+void apply_step_to_medium(const Step& step, radio::Medium& medium);
+
+}  // namespace fieldmesh::harness
