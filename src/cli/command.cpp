@@ -1,0 +1,35 @@
+#include "cli/command.h"
+
+#include <iostream>
+
+namespace fieldmesh {
+
+void Output::print_result(const nlohmann::ordered_json& json, std::string_view text) {
+  if (is_json_) {
+    std::cout << json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) << std::endl;
+  } else {
+    std::cout << text << std::endl;
+  }
+  has_result_ = true;
+}
+
+void Output::print_error(const Error& error) {
+  std::cerr << "fieldmesh: error: " << error.message << '\n';
+  if (is_json_ && !has_result_) print_result({{"error", error.message}}, {});
+}
+
+void set_action(CLI::App& command, std::function<Result<>(Output&)> action) {
+  const CLI::Option* json_flag =
+      command.add_flag("--json")->description("Print the result as JSON");
+  command.callback([json_flag, action = std::move(action)] {
+    Output output(json_flag->as<bool>());
+    Result<> result = action(output);
+    if (result && !std::cout) result = make_failure("cannot write to standard output");
+    if (result) return;
+    output.print_error(result.error());
+    throw CLI::RuntimeError(result.error().kind == ErrorKind::kBadInput ? kExitBadInput
+                                                                        : kExitFailure);
+  });
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,278 @@
+#include "host/roster.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <unordered_map>
+
+#include "core/limits.h"
+#include "host/credential.h"
+#include "host/file.h"
+#include "host/number.h"
+#include "host/table.h"
+
+namespace fieldmesh {
+namespace {
+
+/// Over 600 bytes a row at 100,000 devices.
+constexpr std::size_t kMaxRosterBytes = std::size_t{64} << 20U;
+constexpr std::size_t kMaxReportedErrorCount = 10;
+constexpr std::size_t kMaxSiteNameBytes = 200;
+/// Large enough for UTM and national grid coordinates.
+constexpr double kMaxCoordinateMetres = 1e8;
+constexpr double kEarthRadiusMetres = 6371008.8;
+constexpr double kRadiansPerDegree = std::numbers::pi / 180;
+
+/// Indices into get_columns().
+enum Column : std::size_t { kId, kRole, kSite, kX, kY, kLatitude, kLongitude, kPump, kPublicKey };
+
+std::span<const TableColumn> get_columns() {
+  static const TableColumn columns[] = {
+      {{"id", "device id", "node id", "controller id"}, true},
+      {{"role", "type", "device type"}, true},
+      {{"site", "site name", "name"}},
+      {{"x_m", "x", "x metres", "x meters", "easting", "easting m"}},
+      {{"y_m", "y", "y metres", "y meters", "northing", "northing m"}},
+      {{"latitude", "lat", "latitude deg"}},
+      {{"longitude", "lon", "long", "lng", "longitude deg"}},
+      {{"pump_id", "pump", "pump station", "pump name"}},
+      {{"public_key"}},
+  };
+  return columns;
+}
+
+/// Also accepts "17.0" and "17.00", as written for a column with a decimal number format.
+std::optional<NodeId> parse_id_cell(std::string_view cell) {
+  for (const std::string_view suffix : {".0", ".00", ",0", ",00"}) {
+    if (cell.ends_with(suffix)) return parse_node_id(cell.substr(0, cell.size() - suffix.size()));
+  }
+  return parse_node_id(cell);
+}
+
+tl::unexpected<Error> make_cell_error(const TableRow& row, Column column, std::string_view reason) {
+  return make_input_error("{} {:?} {}", get_columns()[column].names.front(),
+                          row.cells[column].substr(0, kMaxSiteNameBytes), reason);
+}
+
+Result<Role> parse_role(const TableRow& row) {
+  const std::string name = to_lower_case(row.cells[kRole]);
+  if (name == "controller") return Role::kController;
+  if (name == "pump" || name == "pump station") return Role::kPump;
+  return make_cell_error(row, kRole, "must be pump or controller");
+}
+
+Result<std::string> parse_site_name(const TableRow& row) {
+  std::string name = row.cells[kSite];
+  if (name.size() > kMaxSiteNameBytes) {
+    return make_cell_error(row, kSite, fmt::format("exceeds {} bytes", kMaxSiteNameBytes));
+  }
+  std::erase(name, '\r');
+  std::ranges::replace_if(
+      name, [](unsigned char byte) { return std::iscntrl(byte) != 0; }, ' ');
+  return name;
+}
+
+Result<double> parse_degrees(const TableRow& row, Column column, double limit) {
+  const std::string& cell = row.cells[column];
+  // Degrees are below 1,000, so a comma can only be the decimal separator.
+  const auto value = parse_decimal(cell, cell.find(',') == cell.npos ? '.' : ',');
+  if (value && std::abs(*value) <= limit) return *value;
+  return make_cell_error(row, column,
+                         fmt::format("must be decimal degrees from -{0} to {0}", limit));
+}
+
+/// Equirectangular projection, with the origin at the south-west corner of the sites.
+void project_geo_positions(Roster& roster) {
+  std::vector<Site*> sites;
+  for (Site& site : roster) {
+    if (site.geo_position) sites.push_back(&site);
+  }
+  if (sites.empty()) return;
+  const auto get_latitude = [](const Site* site) { return site->geo_position->latitude; };
+  // Relative to the first site, so that a field may span the antimeridian.
+  const auto get_longitude = [&](const Site* site) {
+    return std::remainder(site->geo_position->longitude - sites[0]->geo_position->longitude, 360);
+  };
+  const double south = get_latitude(std::ranges::min(sites, {}, get_latitude));
+  const double north = get_latitude(std::ranges::max(sites, {}, get_latitude));
+  const double west = get_longitude(std::ranges::min(sites, {}, get_longitude));
+  const double y_scale = kEarthRadiusMetres * kRadiansPerDegree;
+  const double x_scale = y_scale * std::cos((south + north) / 2 * kRadiansPerDegree);
+  for (Site* site : sites) {
+    site->position = {(get_longitude(site) - west) * x_scale,
+                      (get_latitude(site) - south) * y_scale};
+  }
+}
+
+class RosterParser {
+ public:
+  RosterParser(const Table& table, bool require_positions)
+      : table_(table),
+        require_positions_(require_positions),
+        decimal_separator_(find_decimal_separator()),
+        roster_(table.rows.size()) {}
+
+  Result<Roster> parse_rows() {
+    FIELDMESH_TRY(apply_to_rows(&RosterParser::parse_row));
+    // Metres and projected degrees have different origins, so a roster never mixes them.
+    if (std::ranges::none_of(roster_, [](const Site& site) { return site.position.has_value(); })) {
+      project_geo_positions(roster_);
+    }
+    if (require_positions_) FIELDMESH_TRY(apply_to_rows(&RosterParser::check_position));
+
+    for (const RosterEntry& entry : roster_) {
+      if (entry.role == Role::kPump) pumps_.push_back(&entry);
+    }
+    if (pumps_.empty() || pumps_.size() > kMaxPumpCount) {
+      return make_input_error("the roster lists {} pumps, but must list 1 to {}", pumps_.size(),
+                              kMaxPumpCount);
+    }
+    FIELDMESH_TRY(apply_to_rows(&RosterParser::assign_pump));
+    return std::move(roster_);
+  }
+
+ private:
+  using RowStep = Result<> (RosterParser::*)(const TableRow&, RosterEntry&);
+
+  /// Continues after an error, so that one run reports several rows.
+  Result<> apply_to_rows(RowStep step) {
+    std::vector<std::string> messages;
+    std::size_t error_count = 0;
+    for (std::size_t index = 0; index < roster_.size(); ++index) {
+      const TableRow& row = table_.rows[index];
+      const Result<> result = (this->*step)(row, roster_[index]);
+      if (result || ++error_count > kMaxReportedErrorCount) continue;
+      messages.push_back(fmt::format("row {}: {}", row.row_number, result.error().message));
+    }
+    if (error_count == 0) return {};
+    if (error_count > messages.size()) {
+      messages.push_back(fmt::format("and {} more invalid rows", error_count - messages.size()));
+    }
+    return make_input_error("{}", fmt::join(messages, "\n  "));
+  }
+
+  Result<> parse_row(const TableRow& row, RosterEntry& entry) {
+    const std::optional<NodeId> id = parse_id_cell(row.cells[kId]);
+    if (!id) {
+      return make_cell_error(
+          row, kId, fmt::format("must be an integer from 1 to {}, in digits only", kMaxNodeId));
+    }
+    if (const auto [first, is_new] = row_numbers_.emplace(*id, row.row_number); !is_new) {
+      return make_cell_error(row, kId, fmt::format("is already used in row {}", first->second));
+    }
+    entry.id = *id;
+    entry.row_number = row.row_number;
+    FIELDMESH_TRY_ASSIGN(entry.role, parse_role(row));
+    FIELDMESH_TRY_ASSIGN(entry.name, parse_site_name(row));
+    if (!row.cells[kPublicKey].empty()) {
+      FIELDMESH_TRY_ASSIGN(entry.public_key, parse_public_key(row.cells[kPublicKey]));
+    }
+    return parse_positions(row, entry);
+  }
+
+  Result<> parse_positions(const TableRow& row, Site& site) const {
+    if (!row.cells[kX].empty() || !row.cells[kY].empty()) {
+      SitePosition& position = site.position.emplace();
+      FIELDMESH_TRY_ASSIGN(position.x_m, parse_metres(row, kX));
+      FIELDMESH_TRY_ASSIGN(position.y_m, parse_metres(row, kY));
+    }
+    if (!row.cells[kLatitude].empty() || !row.cells[kLongitude].empty()) {
+      GeoPosition& position = site.geo_position.emplace();
+      FIELDMESH_TRY_ASSIGN(position.latitude, parse_degrees(row, kLatitude, 90));
+      FIELDMESH_TRY_ASSIGN(position.longitude, parse_degrees(row, kLongitude, 180));
+    }
+    return {};
+  }
+
+  /// The first unambiguous value in metres determines the separator for the whole table.
+  std::optional<char> find_decimal_separator() const {
+    for (const TableRow& row : table_.rows) {
+      for (const Column column : {kX, kY}) {
+        if (auto separator = infer_decimal_separator(row.cells[column])) return separator;
+      }
+    }
+    return std::nullopt;
+  }
+
+  Result<double> parse_metres(const TableRow& row, Column column) const {
+    const std::string& cell = row.cells[column];
+    const std::optional<double> value = parse_decimal(cell, decimal_separator_.value_or('.'));
+    if (!value || std::abs(*value) > kMaxCoordinateMetres) {
+      return make_cell_error(row, column,
+                             fmt::format("must be a number of metres up to {:.0f}, such as 1234{}5",
+                                         kMaxCoordinateMetres, decimal_separator_.value_or('.')));
+    }
+    // Locales that delimit with semicolons group digits with periods.
+    const char* const ambiguous_separators = table_.delimiter == ';' ? ".," : ",";
+    if (!decimal_separator_ && cell.find_first_of(ambiguous_separators) != cell.npos) {
+      return make_cell_error(row, column,
+                             "is ambiguous; remove the thousands separator or use 2 decimals");
+    }
+    return *value;
+  }
+
+  Result<> check_position(const TableRow& /*row*/, RosterEntry& entry) {
+    if (entry.position) return {};
+    return make_input_error(
+        "id {} has no position; give x_m and y_m, or latitude and longitude, in every row",
+        entry.id);
+  }
+
+  Result<> assign_pump(const TableRow& row, RosterEntry& entry) {
+    entry.has_explicit_pump = !row.cells[kPump].empty();
+    if (entry.role == Role::kPump) return {};
+    FIELDMESH_TRY_ASSIGN(entry.pump_id,
+                         entry.has_explicit_pump ? find_named_pump(row) : find_nearest_pump(entry));
+    return {};
+  }
+
+  Result<NodeId> find_named_pump(const TableRow& row) const {
+    const std::optional<NodeId> id = parse_id_cell(row.cells[kPump]);
+    const std::string name = to_lower_case(row.cells[kPump]);
+    std::vector<NodeId> matches;
+    for (const Site* pump : pumps_) {
+      if (pump->id == id || to_lower_case(pump->name) == name) matches.push_back(pump->id);
+    }
+    if (matches.size() == 1) return matches.front();
+    if (matches.empty()) return make_cell_error(row, kPump, "is not the id or site name of a pump");
+    return make_cell_error(row, kPump, fmt::format("matches pumps {}", fmt::join(matches, ", ")));
+  }
+
+  Result<NodeId> find_nearest_pump(const Site& site) const {
+    if (pumps_.size() == 1) return pumps_.front()->id;
+    const auto has_position = [](const Site* pump) { return pump->position.has_value(); };
+    if (!site.position || !std::ranges::all_of(pumps_, has_position)) {
+      return make_input_error("id {} has no pump; name one, or give positions for it and all pumps",
+                              site.id);
+    }
+    const auto compute_distance = [&](const Site* pump) {
+      return std::hypot(pump->position->x_m - site.position->x_m,
+                        pump->position->y_m - site.position->y_m);
+    };
+    return std::ranges::min(pumps_, {}, compute_distance)->id;
+  }
+
+  const Table& table_;
+  bool require_positions_;
+  std::optional<char> decimal_separator_;
+  Roster roster_;
+  std::unordered_map<NodeId, std::size_t> row_numbers_;
+  std::vector<const Site*> pumps_;
+};
+
+}  // namespace
+
+Result<Roster> parse_roster(std::string_view bytes, const RosterOptions& options) {
+  FIELDMESH_TRY_ASSIGN(const std::string text, decode_text(bytes, options.encoding));
+  FIELDMESH_TRY_ASSIGN(const Table table, parse_table(text, get_columns()));
+  if (options.on_ignored_column)
+    std::ranges::for_each(table.ignored_headers, options.on_ignored_column);
+  return RosterParser(table, options.require_positions).parse_rows();
+}
+
+Result<Roster> read_roster(const std::filesystem::path& path, const RosterOptions& options) {
+  FIELDMESH_TRY_ASSIGN(const std::string bytes, read_file(path, kMaxRosterBytes));
+  return add_context(path.native(), parse_roster(bytes, options));
+}
+
+}  // namespace fieldmesh

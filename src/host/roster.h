@@ -1,0 +1,37 @@
+// The roster: the spreadsheet of devices that provisioning and scenarios read.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "host/result.h"
+#include "host/site.h"
+
+namespace fieldmesh {
+
+struct RosterEntry : Site {
+  /// As a spreadsheet program counts it, from 1.
+  std::size_t row_number = 0;
+  /// False if the pump cell is empty, and pump_id is therefore the nearest pump.
+  bool has_explicit_pump = false;
+};
+
+/// In file order. Ids are unique, and each controller's pump_id names a pump of the roster.
+using Roster = std::vector<RosterEntry>;
+
+struct RosterOptions {
+  /// If true, every entry of the result has a position.
+  bool require_positions = true;
+  /// An iconv name.
+  std::string encoding = "UTF-8";
+  /// Optional. Receives the header of each column that is not part of a roster.
+  std::function<void(const std::string&)> on_ignored_column;
+};
+
+/// An error names the row and the value of each of the first few invalid cells.
+[[nodiscard]] Result<Roster> parse_roster(std::string_view bytes,
+                                          const RosterOptions& options = {});
+[[nodiscard]] Result<Roster> read_roster(const std::filesystem::path& path,
+                                         const RosterOptions& options = {});
+
+}  // namespace fieldmesh

@@ -1,0 +1,47 @@
+// A site: the location of one device, which keeps its history when the device is replaced.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/types.h"
+
+namespace fieldmesh {
+
+/// Metres east and north of the field's origin.
+struct SitePosition {
+  double x_m = 0;
+  double y_m = 0;
+
+  bool operator==(const SitePosition&) const = default;
+};
+
+/// WGS 84 degrees.
+struct GeoPosition {
+  double latitude = 0;
+  double longitude = 0;
+
+  bool operator==(const GeoPosition&) const = default;
+};
+
+struct Site {
+  /// The device that is installed now.
+  NodeId id{};
+  Role role = Role::kController;
+  /// UTF-8 without control characters. May be empty or shared with other sites.
+  std::string name;
+  /// Projected from `geo_position` if the roster gives no metres.
+  std::optional<SitePosition> position;
+  std::optional<GeoPosition> geo_position;
+  /// kNoNode on a pump.
+  NodeId pump_id{};
+  /// The devices that were installed here earlier, oldest first.
+  std::vector<NodeId> replaced_ids;
+  /// Set if the device generated its own key pair.
+  std::optional<PublicKey> public_key;
+
+  bool operator==(const Site&) const = default;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,66 @@
+#include "host/site_list.h"
+
+#include "host/json_document.h"
+
+namespace fieldmesh {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr DocumentFormat kSiteListFormat{"fieldmesh-sites", 1};
+
+NodeId convert_node_id(const Json& json) {
+  if (const std::optional<NodeId> id = parse_node_id(json.dump())) return *id;
+  throw std::invalid_argument(fmt::format("{} is not a valid id", json.dump()));
+}
+
+Role convert_role(const std::string& name) {
+  for (const Role role : {Role::kController, Role::kPump}) {
+    if (name == get_role_name(role)) return role;
+  }
+  throw std::invalid_argument(fmt::format("{:?} is not a valid role", name));
+}
+
+std::vector<Site> convert_sites(Json& document) { return document.at("sites"); }
+
+}  // namespace
+
+void to_json(Json& json, const Site& site) {
+  json = {{"id", site.id}, {"role", get_role_name(site.role)}, {"site", site.name}};
+  if (site.position) {
+    json["x_m"] = site.position->x_m;
+    json["y_m"] = site.position->y_m;
+  }
+  if (site.geo_position) {
+    json["latitude"] = site.geo_position->latitude;
+    json["longitude"] = site.geo_position->longitude;
+  }
+  if (site.pump_id != kNoNode) json["pump_id"] = site.pump_id;
+  if (!site.replaced_ids.empty()) json["replaced_ids"] = site.replaced_ids;
+  if (site.public_key) json["public_key"] = encode_hex(*site.public_key);
+}
+
+void from_json(const Json& json, Site& site) {
+  site = {.id = convert_node_id(json.at("id")),
+          .role = convert_role(json.at("role")),
+          .name = json.at("site")};
+  if (json.contains("x_m")) site.position = {json.at("x_m"), json.at("y_m")};
+  if (json.contains("latitude")) site.geo_position = {json.at("latitude"), json.at("longitude")};
+  if (json.contains("pump_id")) site.pump_id = convert_node_id(json.at("pump_id"));
+  for (const Json& id : json.value("replaced_ids", Json::array())) {
+    site.replaced_ids.push_back(convert_node_id(id));
+  }
+  if (json.contains("public_key")) site.public_key = parse_hex_field<PublicKey>(json, "public_key");
+}
+
+Result<> save_site_list(const std::filesystem::path& path, const std::vector<Site>& sites) {
+  Json document = create_document(kSiteListFormat);
+  document["sites"] = sites;
+  return write_file_atomically(path, document.dump(1) + '\n');
+}
+
+Result<std::vector<Site>> load_site_list(const std::filesystem::path& path) {
+  return load_document(path, kSiteListFormat, convert_sites);
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,40 @@
+// Reads a table as spreadsheet programs save it: separated by commas, semicolons or tabs, with
+// any line ending, title rows above the header, empty rows and extra columns.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "host/result.h"
+
+namespace fieldmesh {
+
+struct TableColumn {
+  /// Accepted headers; the first is used in messages. Case, spaces and punctuation are ignored.
+  std::vector<std::string_view> names;
+  bool is_required = false;
+};
+
+struct TableRow {
+  /// As a spreadsheet program counts it, from 1.
+  std::size_t row_number = 0;
+  /// One trimmed cell per requested column; empty if the table lacks that column.
+  std::vector<std::string> cells;
+};
+
+struct Table {
+  char delimiter = ',';
+  std::vector<TableRow> rows;
+  /// The headers that match no requested column.
+  std::vector<std::string> ignored_headers;
+};
+
+/// Converts `bytes` from the iconv encoding `encoding` to valid UTF-8 with no byte order mark.
+[[nodiscard]] Result<std::string> decode_text(std::string_view bytes, const std::string& encoding);
+
+/// The header is the first row of `text` that names every required column.
+[[nodiscard]] Result<Table> parse_table(std::string_view text,
+                                        std::span<const TableColumn> columns);
+
+}  // namespace fieldmesh
