@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "core/base/types.h"
-#include "core/platform/flash.h"
+#include "core/storage/record_log.h"
 
 namespace fieldmesh {
 
@@ -16,6 +16,7 @@ struct StoredKey {
 
 class KeyStore {
  public:
+  /// Wipes whatever an interrupted save_key() left of any other key.
   explicit KeyStore(Flash& flash);
 
   /// Returns the key that was saved last, and never an earlier one.
@@ -24,6 +25,13 @@ class KeyStore {
   [[nodiscard]] bool save_key(const StoredKey& key);
   /// As RevocationLog::step_maintenance().
   bool step_maintenance();
+
+ private:
+  bool wipe_other_keys();
+
+  RecordLog log_;
+  std::optional<LogPosition> key_position_;
+  bool has_unwiped_keys_ = false;
 };
 
 }  // namespace fieldmesh

@@ -1,0 +1,70 @@
+#include "core/epoch/key_store.h"
+
+#include <utility>
+
+#include "core/wire/codec.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr std::size_t kSparePageCount = 1;
+constexpr std::size_t kKeyPayloadBytes = sizeof(SymmetricKey) + 3 + sizeof(StateDigest);
+/// The key comes first in its record, so that wiping it takes as few words as possible.
+constexpr std::size_t kSecretPrefixBytes =
+    round_up_to_word(kRecordHeaderBytes + sizeof(SymmetricKey));
+
+}  // namespace
+
+KeyStore::KeyStore(Flash& flash) : log_(flash, kKeyRegion, kSparePageCount) {
+  for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
+    if (record->type == RecordType::kEpochKey) key_position_ = record->position;
+    wipe_bytes(record->payload);
+  }
+  has_unwiped_keys_ = !wipe_other_keys();
+}
+
+std::optional<StoredKey> KeyStore::load_key() const {
+  std::optional<Record> record = key_position_ ? log_.read_record(*key_position_) : std::nullopt;
+  if (!record) return std::nullopt;
+  Reader reader(record->payload);
+  StoredKey stored;
+  stored.key = reader.read_array<SymmetricKey>();
+  stored.epoch = Epoch{reader.read_u24()};
+  stored.state_digest = reader.read_array<StateDigest>();
+  wipe_bytes(record->payload);
+  return stored;
+}
+
+bool KeyStore::save_key(const StoredKey& key) {
+  ByteBuffer<kKeyPayloadBytes> payload;
+  Writer writer(payload);
+  writer.write_bytes(key.key).write_u24(to_underlying(key.epoch)).write_bytes(key.state_digest);
+  const auto position = log_.append_record(RecordType::kEpochKey, payload);
+  wipe_bytes(payload);
+  if (!position) return false;
+
+  const std::optional<LogPosition> previous = std::exchange(key_position_, *position);
+  if (has_unwiped_keys_) {
+    has_unwiped_keys_ = !wipe_other_keys();
+  } else if (previous) {
+    has_unwiped_keys_ = !log_.wipe_range(*previous, *previous + kSecretPrefixBytes);
+  }
+  if (has_unwiped_keys_) return false;
+  log_.release_pages_before(*position);
+  return true;
+}
+
+bool KeyStore::step_maintenance() { return log_.step_maintenance(); }
+
+/// Wipes the whole log except the current key, and frees the pages before it.
+bool KeyStore::wipe_other_keys() {
+  const LogPosition key_begin = key_position_.value_or(log_.get_end());
+  if (!log_.wipe_range(log_.get_begin(), key_begin) ||
+      !log_.wipe_range(key_begin + get_record_bytes(kKeyPayloadBytes), log_.get_end())) {
+    return false;
+  }
+  log_.release_pages_before(key_begin);
+  return true;
+}
+
+}  // namespace fieldmesh

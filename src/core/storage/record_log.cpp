@@ -1,0 +1,239 @@
+#include "core/storage/record_log.h"
+
+#include <utility>
+
+#include "core/storage/crc32.h"
+#include "core/wire/codec.h"
+
+namespace fieldmesh {
+namespace {
+
+using Word = Bytes<kFlashWordBytes>;
+
+constexpr std::uint8_t kFormatVersion = 1;
+constexpr std::size_t kPageHeaderPayloadBytes = 5;
+static_assert(get_record_bytes(kPageHeaderPayloadBytes) == kPageHeaderBytes);
+
+constexpr std::uint8_t kErasedByte = 0xFF;
+constexpr Word kErasedWord{kErasedByte, kErasedByte, kErasedByte, kErasedByte};
+constexpr Word kWipedWord{};
+
+std::uint32_t get_page(LogPosition position) {
+  return static_cast<std::uint32_t>(position / kFlashPageBytes);
+}
+
+LogPosition get_page_begin(std::uint32_t page) { return LogPosition{page} * kFlashPageBytes; }
+
+/// Covers `address`, so that a copy of a record inside a payload is not itself a record.
+Word compute_checksum(std::size_t address, RecordType type, ByteView payload) {
+  const std::uint64_t prefix =
+      std::uint64_t{address} << 16U | std::uint64_t{to_underlying(type)} << 8U | payload.size();
+  return encode_integer<4>(compute_crc32(payload, compute_crc32(encode_integer<6>(prefix))));
+}
+
+}  // namespace
+
+RecordLog::RecordLog(Flash& flash, FlashRegion region, std::size_t spare_page_count)
+    : flash_(flash), region_(region), spare_page_count_(spare_page_count) {
+  load_page_headers();
+  if (next_page_ != 0) recover_end();
+}
+
+std::optional<Record> RecordLog::read_record(LogPosition position) const {
+  if (position < get_begin() || position >= end_ || position % kFlashPageBytes < kPageHeaderBytes) {
+    return std::nullopt;
+  }
+  std::optional<Record> record = load_record(get_address(position));
+  if (record) record->position = position;
+  return record;
+}
+
+std::optional<Record> RecordLog::find_record(LogPosition position) const {
+  for (position = std::max(position, get_begin()); position < end_; position += kFlashWordBytes) {
+    if (std::optional<Record> record = read_record(position)) return record;
+  }
+  return std::nullopt;
+}
+
+void RecordLog::read_payload(LogPosition position, std::size_t offset,
+                             MutableByteView output) const {
+  flash_.read_bytes(get_address(position) + kRecordHeaderBytes + offset, output);
+}
+
+tl::expected<LogPosition, LogError> RecordLog::append_record(RecordType type, ByteView payload) {
+  if (has_unsupported_version_) return tl::unexpected(LogError::kUnsupportedVersion);
+  if (!wipe_failed_append()) return tl::unexpected(LogError::kIoFailure);
+  const LogPosition position = get_append_position(end_, payload.size());
+  if (get_page(position) == next_page_) {
+    if (get_free_page_count() == 0) return tl::unexpected(LogError::kFull);
+    if (!open_page()) return tl::unexpected(LogError::kIoFailure);
+  }
+  const LogPosition record_end = position + get_record_bytes(payload.size());
+  if (!write_record(get_address(position), type, payload) || !flash_.sync_writes()) {
+    failed_append_end_ = record_end;
+    wipe_failed_append();  // If this fails too, the next append retries it.
+    return tl::unexpected(LogError::kIoFailure);
+  }
+  end_ = record_end;
+  return position;
+}
+
+bool RecordLog::wipe_range(LogPosition begin, LogPosition end) {
+  for (LogPosition position = begin; position < end; position += kFlashWordBytes) {
+    if (position % kFlashPageBytes < kPageHeaderBytes) continue;
+    Word word;
+    flash_.read_bytes(get_address(position), word);
+    if (word == kErasedWord || word == kWipedWord) continue;
+    if (!flash_.write_bytes(get_address(position), kWipedWord)) return false;
+  }
+  return begin >= end || flash_.sync_writes();
+}
+
+void RecordLog::release_pages_before(LogPosition position) {
+  if (next_page_ != 0) first_page_ = std::clamp(get_page(position), first_page_, next_page_ - 1);
+}
+
+bool RecordLog::discard_pages_after(LogPosition position) {
+  if (!wipe_failed_append()) return false;
+  // Newest first, so that power loss leaves no gap in the sequence numbers.
+  while (next_page_ > first_page_ + 1 && get_page_begin(next_page_ - 1) >= position) {
+    while (is_erasing_) {
+      if (!step_spare_page()) return false;
+    }
+    // Closes the page: if invalidation fails, its header may be invalid nevertheless.
+    end_ = get_page_begin(next_page_);
+    if (!invalidate_page(next_page_ - 1)) return false;
+    end_ = get_page_begin(--next_page_);
+    erased_page_count_ = 0;
+  }
+  return true;
+}
+
+bool RecordLog::step_maintenance() {
+  if (has_unsupported_version_) return false;
+  if (next_page_ == 0 && erased_page_count_ != 0) return open_page();
+  return erased_page_count_ < std::min(spare_page_count_, get_free_page_count()) &&
+         step_spare_page();
+}
+
+std::size_t RecordLog::get_page_index(std::uint32_t page) const {
+  return region_.first_page + page % region_.page_count;
+}
+
+std::size_t RecordLog::get_address(LogPosition position) const {
+  return get_page_index(get_page(position)) * kFlashPageBytes +
+         static_cast<std::size_t>(position % kFlashPageBytes);
+}
+
+std::optional<Record> RecordLog::load_record(std::size_t address) const {
+  Bytes<kRecordHeaderBytes> header;
+  flash_.read_bytes(address, header);
+  const auto [type, size] = header;
+  if (type == 0 || type == kErasedByte || size > kMaxRecordPayloadBytes ||
+      address % kFlashPageBytes + get_record_bytes(size) > kFlashPageBytes) {
+    return std::nullopt;
+  }
+  Record record{.type = RecordType{type}};
+  record.payload.resize(size);
+  flash_.read_bytes(address + kRecordHeaderBytes, record.payload);
+  Word checksum;
+  flash_.read_bytes(address + get_record_bytes(size) - checksum.size(), checksum);
+  if (checksum != compute_checksum(address, record.type, record.payload)) return std::nullopt;
+  return record;
+}
+
+bool RecordLog::write_record(std::size_t address, RecordType type, ByteView payload) {
+  ByteBuffer<get_record_bytes(kMaxRecordPayloadBytes)> bytes;
+  Writer writer(bytes);
+  writer.write_u8(to_underlying(type)).write_u8(static_cast<std::uint8_t>(payload.size()));
+  writer.write_bytes(payload);
+  bytes.resize(round_up_to_word(bytes.size()));
+  writer.write_bytes(compute_checksum(address, type, payload));
+  const bool is_written = flash_.write_bytes(address, bytes);
+  wipe_bytes(bytes);
+  return is_written;
+}
+
+/// Returns the size of the shortest word-aligned prefix of `page` after which all is erased.
+std::size_t RecordLog::measure_written_bytes(std::uint32_t page) const {
+  Bytes<256> block;
+  for (std::size_t end = kFlashPageBytes; end != 0; end -= block.size()) {
+    flash_.read_bytes(get_address(get_page_begin(page) + end - block.size()), block);
+    const auto last_written = std::find_if(block.rbegin(), block.rend(),
+                                           [](std::uint8_t byte) { return byte != kErasedByte; });
+    if (last_written != block.rend()) return round_up_to_word(end - (last_written - block.rbegin()));
+  }
+  return 0;
+}
+
+void RecordLog::load_page_headers() {
+  for (std::uint32_t slot = 0; slot < region_.page_count; ++slot) {
+    const std::optional<Record> header = load_record(get_address(get_page_begin(slot)));
+    if (!header || header->type != RecordType::kPageHeader) continue;
+    Reader reader(header->payload);
+    if (reader.read_u8() != kFormatVersion) {
+      has_unsupported_version_ = true;
+      first_page_ = next_page_ = 0;
+      return;
+    }
+    const std::uint32_t page = reader.read_u32();
+    first_page_ = next_page_ == 0 ? page : std::min(first_page_, page);
+    next_page_ = std::max(next_page_, page + 1);
+  }
+  const auto page_count = static_cast<std::uint32_t>(region_.page_count);
+  if (next_page_ - first_page_ > page_count) first_page_ = next_page_ - page_count;
+}
+
+void RecordLog::recover_end() {
+  const LogPosition page_begin = get_page_begin(next_page_ - 1);
+  end_ = page_begin + std::max(kPageHeaderBytes, measure_written_bytes(next_page_ - 1));
+  // The last record can end in words that read as erased.
+  for (auto record = find_record(page_begin); record; record = find_record(record->get_end())) {
+    end_ = std::max(end_, record->get_end());
+  }
+}
+
+bool RecordLog::invalidate_page(std::uint32_t page) {
+  return flash_.write_bytes(get_address(get_page_begin(page)), kWipedWord) && flash_.sync_writes();
+}
+
+bool RecordLog::step_spare_page() {
+  const std::uint32_t page = next_page_ + erased_page_count_;
+  if (is_erasing_) {
+    const EraseProgress progress = flash_.step_erase(get_page_index(page));
+    if (progress == EraseProgress::kInProgress) return true;
+    if (progress == EraseProgress::kFailed || !flash_.sync_writes()) return false;
+    is_erasing_ = false;
+  } else if (measure_written_bytes(page) != 0) {
+    // An interrupted erase must not leave a valid header in front of undefined contents.
+    is_erasing_ = invalidate_page(page);
+    return is_erasing_;
+  }
+  ++erased_page_count_;
+  return true;
+}
+
+/// The header becomes durable with the first record of the page.
+bool RecordLog::open_page() {
+  while (erased_page_count_ == 0) {
+    if (!step_spare_page()) return false;
+  }
+  ByteBuffer<kPageHeaderPayloadBytes> header;
+  Writer(header).write_u8(kFormatVersion).write_u32(next_page_);
+  // A retry after a failure writes the same bytes, so the page needs no further erase.
+  const LogPosition page_begin = get_page_begin(next_page_);
+  if (!write_record(get_address(page_begin), RecordType::kPageHeader, header)) return false;
+  end_ = page_begin + kPageHeaderBytes;
+  ++next_page_;
+  --erased_page_count_;
+  return true;
+}
+
+bool RecordLog::wipe_failed_append() {
+  if (failed_append_end_ == 0) return true;
+  if (!wipe_range(end_, failed_append_end_)) return false;
+  end_ = std::exchange(failed_append_end_, 0);
+  return true;
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,116 @@
+// An append-only log of checksummed records in a ring of flash pages. Pages are reused strictly in
+// turn, which levels wear. docs/storage.md has the format and the recovery rules.
+#pragma once
+
+#include <optional>
+#include <tl/expected.hpp>
+
+#include "core/base/static_vector.h"
+#include "core/platform/flash.h"
+
+namespace fieldmesh {
+
+/// Page sequence number * kFlashPageBytes + offset in the page. It increases along the log.
+using LogPosition = std::uint64_t;
+
+inline constexpr std::size_t kMaxRecordPayloadBytes = 250;
+inline constexpr std::size_t kRecordHeaderBytes = 2;  // Type and payload size.
+inline constexpr std::size_t kPageHeaderBytes = 12;
+inline constexpr std::size_t kPageCapacityBytes = kFlashPageBytes - kPageHeaderBytes;
+
+constexpr std::size_t round_up_to_word(std::size_t size) {
+  return (size + kFlashWordBytes - 1) / kFlashWordBytes * kFlashWordBytes;
+}
+
+/// The size in flash, with header, padding and checksum.
+constexpr std::size_t get_record_bytes(std::size_t payload_bytes) {
+  return round_up_to_word(kRecordHeaderBytes + payload_bytes) + sizeof(std::uint32_t);
+}
+
+/// The position of a record appended to a log that ends at `end`. A record never spans pages.
+constexpr LogPosition get_append_position(LogPosition end, std::size_t payload_bytes) {
+  const LogPosition remaining = (kFlashPageBytes - end % kFlashPageBytes) % kFlashPageBytes;
+  return get_record_bytes(payload_bytes) <= remaining ? end : end + remaining + kPageHeaderBytes;
+}
+
+/// Part of the stored format. 0x00 (wiped) and 0xFF (erased) are never types.
+enum class RecordType : std::uint8_t {
+  kPageHeader = 1,
+  kEpochKey = 2,
+  kOrderHead = 3,
+  kOrderChunk = 4,
+};
+
+struct Record {
+  LogPosition position = 0;
+  RecordType type{};
+  ByteBuffer<kMaxRecordPayloadBytes> payload;
+
+  LogPosition get_end() const { return position + get_record_bytes(payload.size()); }
+};
+
+enum class LogError : std::uint8_t { kFull, kIoFailure, kUnsupportedVersion };
+
+class RecordLog {
+ public:
+  /// Finds the ends of the log without writing. step_maintenance() keeps `spare_page_count` pages
+  /// erased. A region in another format version reads as empty and is never changed.
+  RecordLog(Flash& flash, FlashRegion region, std::size_t spare_page_count);
+
+  LogPosition get_begin() const { return LogPosition{first_page_} * kFlashPageBytes; }
+  LogPosition get_end() const { return end_; }
+  /// Pages that appends can still open, erased or not.
+  std::size_t get_free_page_count() const {
+    return region_.page_count - (next_page_ - first_page_);
+  }
+
+  /// Returns nullopt unless an intact record starts exactly at `position`.
+  std::optional<Record> read_record(LogPosition position) const;
+  /// Returns the first intact record at or after `position`, skipping torn and corrupt ones.
+  std::optional<Record> find_record(LogPosition position) const;
+  /// Reads part of the payload of the record at `position` without verifying its checksum.
+  void read_payload(LogPosition position, std::size_t offset, MutableByteView output) const;
+
+  /// Returns once the record is durable. It erases only if no spare page is left. After a failure
+  /// the record can still appear at the next boot, unless a later append has succeeded.
+  [[nodiscard]] tl::expected<LogPosition, LogError> append_record(RecordType type,
+                                                                  ByteView payload);
+  /// Durably zeroes the written words in [begin, end), except page headers.
+  [[nodiscard]] bool wipe_range(LogPosition begin, LogPosition end);
+  /// Frees the pages that end at or before `position`, except the last page of the log. A freed
+  /// page reappears at the next boot unless its erase has started.
+  void release_pages_before(LogPosition position);
+  /// Durably frees the pages that start at or after `position`, except the first page of the log.
+  [[nodiscard]] bool discard_pages_after(LogPosition position);
+
+  /// Runs one step of preparing spare pages. Returns false if there was nothing to do or it failed.
+  bool step_maintenance();
+
+ private:
+  std::size_t get_page_index(std::uint32_t page) const;
+  std::size_t get_address(LogPosition position) const;
+  std::optional<Record> load_record(std::size_t address) const;
+  bool write_record(std::size_t address, RecordType type, ByteView payload);
+  std::size_t measure_written_bytes(std::uint32_t page) const;
+  void load_page_headers();
+  void recover_end();
+  bool invalidate_page(std::uint32_t page);
+  bool step_spare_page();
+  bool open_page();
+  bool wipe_failed_append();
+
+  Flash& flash_;
+  FlashRegion region_;
+  std::size_t spare_page_count_;
+  // The log holds the pages with sequence numbers in [first_page_, next_page_). They are followed
+  // by erased_page_count_ erased pages and, if is_erasing_, by a partly erased one.
+  std::uint32_t first_page_ = 0;
+  std::uint32_t next_page_ = 0;
+  std::uint32_t erased_page_count_ = 0;
+  bool is_erasing_ = false;
+  bool has_unsupported_version_ = false;
+  LogPosition end_ = 0;
+  LogPosition failed_append_end_ = 0;  // Nonzero while a failed append awaits wiping.
+};
+
+}  // namespace fieldmesh
