@@ -161,7 +161,8 @@ std::size_t RecordLog::measure_written_bytes(std::uint32_t page) const {
     flash_.read_bytes(get_address(get_page_begin(page) + end - block.size()), block);
     const auto last_written = std::find_if(block.rbegin(), block.rend(),
                                            [](std::uint8_t byte) { return byte != kErasedByte; });
-    if (last_written != block.rend()) return round_up_to_word(end - (last_written - block.rbegin()));
+    if (last_written != block.rend())
+      return round_up_to_word(end - (last_written - block.rbegin()));
   }
   return 0;
 }

@@ -1,0 +1,159 @@
+#include "core/storage/order_store.h"
+
+namespace fieldmesh {
+namespace {
+
+static_assert(kOrderRegion.page_count * kFlashPageBytes / kFlashWordBytes <= UINT16_MAX);
+
+constexpr std::size_t count_pages(std::size_t chunk_count) {
+  return (chunk_count + kChunksPerPage - 1) / kChunksPerPage;
+}
+
+constexpr std::size_t kMaxOrderPageCount =
+    count_pages(OrderLayout(kMaxRevokedCount).get_chunk_count());
+/// New orders leave these pages free, so that compaction can always copy the orders of one page.
+constexpr std::size_t kReservedPageCount = kMaxOrderPageCount + 2;
+/// Room for the largest order, and for a single-chunk order that interrupts it.
+constexpr std::size_t kSparePageCount = kMaxOrderPageCount + 1;
+constexpr std::size_t kTargetFreePageCount = kReservedPageCount + kSparePageCount;
+static_assert(kMaxStoredOrderBytes / (kPageCapacityBytes - kMaxChunkRecordBytes) + 2 <=
+                  kOrderRegion.page_count - kTargetFreePageCount,
+              "compaction must reach its target after copying each order once");
+
+std::uint16_t to_head_word(LogPosition position) {
+  return static_cast<std::uint16_t>(position / kFlashWordBytes);
+}
+
+}  // namespace
+
+OrderStore::OrderStore(Flash& flash) : log_(flash, kOrderRegion, kSparePageCount) { load_orders(); }
+
+StoredOrder OrderStore::get_order(std::size_t order_index) const {
+  return {log_, get_head_position(order_index)};
+}
+
+bool OrderStore::has_capacity_for(const StoredOrder& order) const {
+  std::size_t order_count = 1;
+  std::size_t stored_bytes = order.count_stored_bytes();
+  for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
+    const StoredOrder stored = get_order(order_index);
+    if (order.covers_order(stored)) continue;
+    ++order_count;
+    stored_bytes += stored.count_stored_bytes();
+  }
+  return order_count <= kMaxStoredOrderCount && stored_bytes <= kMaxStoredOrderBytes;
+}
+
+bool OrderStore::begin_order(std::size_t chunk_count) {
+  abandon_order();
+  while (log_.get_free_page_count() < kReservedPageCount + count_pages(chunk_count)) {
+    if (!step_compaction()) return false;
+  }
+  relocation_.reset();  // The chunks of an order must be consecutive.
+  return true;
+}
+
+bool OrderStore::append_chunk(ByteView chunk) {
+  const auto head_position = append_order_chunk(log_, new_head_position_, chunk);
+  new_head_position_ = head_position ? std::optional(*head_position) : std::nullopt;
+  return head_position.has_value();
+}
+
+StoredOrder OrderStore::view_new_order(ByteView last_chunk) const {
+  return {log_, *new_head_position_, last_chunk};
+}
+
+void OrderStore::finish_order() {
+  index_order(*new_head_position_);
+  new_head_position_.reset();
+  release_unused_pages();
+}
+
+void OrderStore::drop_corrupt_orders() {
+  for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
+    if (!get_order(order_index).is_intact()) return load_orders();
+  }
+}
+
+bool OrderStore::step_maintenance() {
+  if (log_.step_maintenance()) return true;
+  if (new_head_position_ || log_.get_free_page_count() >= kTargetFreePageCount) return false;
+  return step_compaction();
+}
+
+LogPosition OrderStore::get_head_position(std::size_t order_index) const {
+  const auto word_offset =
+      static_cast<std::uint16_t>(head_words_[order_index] - to_head_word(log_.get_begin()));
+  return log_.get_begin() + word_offset * kFlashWordBytes;
+}
+
+void OrderStore::load_orders() {
+  ++load_count_;
+  head_words_.clear();
+  relocation_.reset();
+  for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
+    if (record->type == RecordType::kOrderHead && StoredOrder(log_, record->position).is_intact()) {
+      index_order(record->position);
+    }
+  }
+  release_unused_pages();
+}
+
+void OrderStore::index_order(LogPosition head_position) {
+  const StoredOrder order(log_, head_position);
+  for (std::size_t order_index = get_order_count(); order_index-- > 0;) {
+    if (order.covers_order(get_order(order_index))) head_words_.erase(&head_words_[order_index]);
+  }
+  // The index can be full only if corruption destroyed an order that had dropped others.
+  if (!head_words_.full()) head_words_.push_back(to_head_word(head_position));
+}
+
+std::size_t OrderStore::find_first_in_log() const {
+  std::size_t first_index = 0;
+  for (std::size_t order_index = 1; order_index < get_order_count(); ++order_index) {
+    if (get_head_position(order_index) < get_head_position(first_index)) first_index = order_index;
+  }
+  return first_index;
+}
+
+void OrderStore::release_unused_pages() {
+  log_.release_pages_before(head_words_.empty() ? log_.get_end()
+                                                : get_head_position(find_first_in_log()));
+}
+
+bool OrderStore::step_compaction() {
+  if (relocation_) return copy_next_chunk();
+
+  // Abandoned orders and interrupted copies at the end of the log may occupy the reserved pages.
+  const std::size_t free_page_count = log_.get_free_page_count();
+  LogPosition used_end = 0;
+  for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
+    used_end = std::max(used_end, get_order(order_index).get_end());
+  }
+  release_unused_pages();
+  if (!log_.discard_pages_after(used_end)) return false;
+  if (log_.get_free_page_count() == free_page_count) relocation_ = Relocation{find_first_in_log()};
+  return true;
+}
+
+bool OrderStore::copy_next_chunk() {
+  const auto [order_index, chunk_index, copy_position] = *relocation_;
+  relocation_.reset();
+  const StoredOrder order = get_order(order_index);
+  const std::optional<OrderChunk> chunk = order.read_chunk(chunk_index);
+  if (!chunk) {
+    load_orders();
+    return true;
+  }
+  const auto head_position = append_order_chunk(log_, copy_position, *chunk);
+  if (!head_position) return false;
+  if (chunk_index + 1 < order.get_chunk_count()) {
+    relocation_ = Relocation{order_index, chunk_index + 1, *head_position};
+  } else {
+    head_words_[order_index] = to_head_word(*head_position);
+    release_unused_pages();
+  }
+  return true;
+}
+
+}  // namespace fieldmesh

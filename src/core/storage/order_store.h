@@ -1,0 +1,63 @@
+// The orders in kOrderRegion: their index, their space and its compaction. It verifies nothing.
+//
+// An order counts once the record of its last chunk is durable. Dropping one writes nothing: the
+// order that covers it is later in the log, so loading drops it again.
+#pragma once
+
+#include "core/storage/stored_order.h"
+
+namespace fieldmesh {
+
+class OrderStore {
+ public:
+  explicit OrderStore(Flash& flash);
+
+  std::size_t get_order_count() const { return head_words_.size(); }
+  StoredOrder get_order(std::size_t order_index) const;
+
+  /// True if `order` fits beside the stored orders that it does not cover.
+  bool has_capacity_for(const StoredOrder& order) const;
+  /// Abandons any unfinished order and makes room for a new one.
+  [[nodiscard]] bool begin_order(std::size_t chunk_count);
+  /// Appends the next chunk of the new order. After a failure, call begin_order() again.
+  [[nodiscard]] bool append_chunk(ByteView chunk);
+  /// Views the new order when all chunks but `last_chunk`, and at least one, are appended.
+  StoredOrder view_new_order(ByteView last_chunk) const;
+  /// Indexes the new order, whose chunks are all appended, and drops the orders that it covers.
+  void finish_order();
+  void abandon_order() { new_head_position_.reset(); }
+
+  /// Verifies every checksum and, if one fails, loads the intact orders as a boot would.
+  void drop_corrupt_orders();
+  /// Increases whenever corrupt orders are dropped, which compaction can also cause.
+  std::uint32_t get_load_count() const { return load_count_; }
+
+  /// Erases for one step or copies one chunk. Returns false if there was nothing to do or it
+  /// failed.
+  bool step_maintenance();
+
+ private:
+  /// An order that is being copied from the start of the log to its end.
+  struct Relocation {
+    std::size_t order_index = 0;
+    std::size_t chunk_index = 0;
+    std::optional<LogPosition> head_position;
+  };
+
+  LogPosition get_head_position(std::size_t order_index) const;
+  void load_orders();
+  void index_order(LogPosition head_position);
+  std::size_t find_first_in_log() const;
+  void release_unused_pages();
+  bool step_compaction();
+  bool copy_next_chunk();
+
+  RecordLog log_;
+  /// The low 16 bits of each head's position in words, which identify it within the region.
+  StaticVector<std::uint16_t, kMaxStoredOrderCount> head_words_;
+  std::optional<LogPosition> new_head_position_;
+  std::optional<Relocation> relocation_;
+  std::uint32_t load_count_ = 0;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,132 @@
+#include "core/storage/stored_order.h"
+
+#include "core/wire/codec.h"
+
+namespace fieldmesh {
+
+static_assert(OrderLayout(kMaxRevokedCount).get_chunk_size(1) == kMaxOrderChunkBytes,
+              "all chunks between the head and the last one must have the maximum size");
+
+tl::expected<LogPosition, LogError> append_order_chunk(RecordLog& log,
+                                                       std::optional<LogPosition> head_position,
+                                                       ByteView chunk) {
+  if (!head_position) return log.append_record(RecordType::kOrderHead, chunk);
+  ByteBuffer<kMaxOrderChunkBytes + kHeadReferenceBytes> payload(chunk);
+  Writer(payload).write_bytes(encode_integer<kHeadReferenceBytes>(*head_position));
+  const auto position = log.append_record(RecordType::kOrderChunk, payload);
+  if (!position) return position;
+  return *head_position;
+}
+
+StoredOrder::StoredOrder(const RecordLog& log, LogPosition head_position, ByteView unwritten_chunk)
+    : log_(&log), head_position_(head_position), unwritten_suffix_(unwritten_chunk) {
+  Bytes<OrderLayout::kHeaderBytes> header;
+  log.read_payload(head_position, 0, header);
+  Reader reader(header);
+  reader.read_u8();  // The version.
+  rotation_count_ = reader.read_u24();
+  id_count_ = reader.read_u16();
+}
+
+StoredOrder::StoredOrder(const OrderHead& head, ByteView order)
+    : unwritten_suffix_(order), rotation_count_(head.rotation_count), id_count_(head.id_count) {}
+
+OrderId StoredOrder::read_order_id() const {
+  OrderId id;
+  log_->read_payload(head_position_, get_payload_bytes(0) - sizeof(Signature), id);
+  return id;
+}
+
+EncodedId StoredOrder::read_id(std::size_t id_index) const {
+  const OrderLayout layout = get_layout();
+  const std::size_t offset = layout.get_id_offset(id_index);
+  const std::size_t offset_from_end = layout.get_total_size() - offset;
+  if (offset_from_end <= unwritten_suffix_.size()) {
+    return Reader(unwritten_suffix_.last(offset_from_end)).read_array<EncodedId>();
+  }
+  const std::size_t head_bytes = layout.get_chunk_size(0);
+  const std::size_t chunk_index =
+      offset < head_bytes ? 0 : 1 + (offset - head_bytes) / kMaxOrderChunkBytes;
+  EncodedId id;
+  log_->read_payload(get_chunk_position(chunk_index), offset - layout.get_chunk_offset(chunk_index),
+                     id);
+  return id;
+}
+
+std::size_t StoredOrder::find_upper_bound(const EncodedId& id) const {
+  std::size_t low = 0;
+  for (std::size_t high = id_count_; low < high;) {
+    const std::size_t middle = (low + high) / 2;
+    if (read_id(middle) <= id) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return low;
+}
+
+bool StoredOrder::contains_id(const EncodedId& id) const {
+  const std::size_t upper_bound = find_upper_bound(id);
+  return upper_bound != 0 && read_id(upper_bound - 1) == id;
+}
+
+bool StoredOrder::covers_order(const StoredOrder& other) const {
+  if (other.rotation_count_ > rotation_count_ || other.id_count_ > id_count_) return false;
+  for (std::size_t id_index = 0; id_index < other.id_count_; ++id_index) {
+    if (!contains_id(other.read_id(id_index))) return false;
+  }
+  return true;
+}
+
+std::size_t StoredOrder::count_stored_bytes() const {
+  std::size_t total = 0;
+  for (std::size_t chunk_index = 0; chunk_index < get_chunk_count(); ++chunk_index) {
+    total += get_record_bytes(get_payload_bytes(chunk_index));
+  }
+  return total;
+}
+
+LogPosition StoredOrder::get_end() const {
+  const std::size_t last_index = get_chunk_count() - 1;
+  return get_chunk_position(last_index) + get_record_bytes(get_payload_bytes(last_index));
+}
+
+std::optional<OrderChunk> StoredOrder::read_chunk(std::size_t chunk_index) const {
+  if (chunk_index >= get_chunk_count()) return std::nullopt;
+  const std::optional<Record> record = log_->read_record(get_chunk_position(chunk_index));
+  const RecordType type = chunk_index == 0 ? RecordType::kOrderHead : RecordType::kOrderChunk;
+  if (!record || record->type != type) return std::nullopt;
+  Reader reader(record->payload);
+  const OrderChunk chunk(reader.read_view(get_layout().get_chunk_size(chunk_index)));
+  if (chunk_index != 0 && reader.read_u32() != static_cast<std::uint32_t>(head_position_)) {
+    return std::nullopt;
+  }
+  return reader.is_complete() ? std::optional(chunk) : std::nullopt;
+}
+
+bool StoredOrder::is_intact() const {
+  for (std::size_t chunk_index = 0; chunk_index < get_chunk_count(); ++chunk_index) {
+    if (!read_chunk(chunk_index)) return false;
+  }
+  return true;
+}
+
+std::size_t StoredOrder::get_payload_bytes(std::size_t chunk_index) const {
+  return get_layout().get_chunk_size(chunk_index) + (chunk_index == 0 ? 0 : kHeadReferenceBytes);
+}
+
+LogPosition StoredOrder::get_chunk_position(std::size_t chunk_index) const {
+  if (chunk_index == 0) return head_position_;
+  LogPosition end = head_position_ + get_record_bytes(get_payload_bytes(0));
+  for (std::size_t remaining_count = chunk_index - 1; remaining_count != 0;) {
+    end = get_append_position(end, get_payload_bytes(1));
+    const auto free_bytes = static_cast<std::size_t>(kFlashPageBytes - end % kFlashPageBytes);
+    const std::size_t count_in_page = std::min(remaining_count, free_bytes / kMaxChunkRecordBytes);
+    end += count_in_page * kMaxChunkRecordBytes;
+    remaining_count -= count_in_page;
+  }
+  return get_append_position(end, get_payload_bytes(chunk_index));
+}
+
+}  // namespace fieldmesh

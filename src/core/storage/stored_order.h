@@ -1,0 +1,61 @@
+// Random access to an order whose chunks are consecutive records of a RecordLog.
+#pragma once
+
+#include "core/epoch/order.h"
+#include "core/storage/record_log.h"
+
+namespace fieldmesh {
+
+/// A node id as orders hold it. It is big-endian, so it sorts like the id.
+using EncodedId = Bytes<kRevokedIdBytes>;
+
+/// A chunk's record ends with the low bytes of its head's position. Otherwise an abandoned order
+/// could be completed by the chunks of the one after it.
+inline constexpr std::size_t kHeadReferenceBytes = 4;
+inline constexpr std::size_t kMaxChunkRecordBytes =
+    get_record_bytes(kMaxOrderChunkBytes + kHeadReferenceBytes);
+inline constexpr std::size_t kChunksPerPage = kPageCapacityBytes / kMaxChunkRecordBytes;
+
+/// Appends one chunk of the order at `head_position`, or its head if that is nullopt. Returns the
+/// position of the head.
+[[nodiscard]] tl::expected<LogPosition, LogError> append_order_chunk(
+    RecordLog& log, std::optional<LogPosition> head_position, ByteView chunk);
+
+/// Only read_chunk() and is_intact() verify checksums.
+class StoredOrder {
+ public:
+  /// `unwritten_chunk`, if not empty, is the order's last chunk, which is not in `log` yet.
+  StoredOrder(const RecordLog& log, LogPosition head_position, ByteView unwritten_chunk = {});
+  /// Views a whole encoded order that is not in a log yet.
+  StoredOrder(const OrderHead& head, ByteView order);
+
+  std::uint32_t get_rotation_count() const { return rotation_count_; }
+  std::size_t get_id_count() const { return id_count_; }
+  OrderId read_order_id() const;
+  EncodedId read_id(std::size_t id_index) const;
+  /// Returns the index of the first id above `id`, or get_id_count().
+  std::size_t find_upper_bound(const EncodedId& id) const;
+  bool contains_id(const EncodedId& id) const;
+  /// True if `other` adds nothing to this order.
+  bool covers_order(const StoredOrder& other) const;
+
+  /// The total size of the order's records.
+  std::size_t count_stored_bytes() const;
+  LogPosition get_end() const;
+  std::optional<OrderChunk> read_chunk(std::size_t chunk_index) const;
+  bool is_intact() const;
+  std::size_t get_chunk_count() const { return get_layout().get_chunk_count(); }
+
+ private:
+  OrderLayout get_layout() const { return OrderLayout(id_count_); }
+  std::size_t get_payload_bytes(std::size_t chunk_index) const;
+  LogPosition get_chunk_position(std::size_t chunk_index) const;
+
+  const RecordLog* log_ = nullptr;
+  LogPosition head_position_ = 0;
+  ByteView unwritten_suffix_;
+  std::uint32_t rotation_count_ = 0;
+  std::size_t id_count_ = 0;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,1 @@
+fieldmesh_add_test(storage LINK fieldmesh::flash fieldmesh::crypto fieldmesh::host rapidcheck)
