@@ -19,7 +19,7 @@ inline constexpr std::string_view kSocketFileName = "node.sock";
 /// Fits the largest order in hex.
 inline constexpr std::size_t kMaxLineBytes = std::size_t{128} * 1024;
 
-using WallTime = std::chrono::sys_time<std::chrono::microseconds>;
+using Timestamp = std::chrono::sys_time<std::chrono::microseconds>;
 
 /// Random for each start of fieldmeshd.
 enum class BootId : std::uint64_t {};
@@ -49,7 +49,7 @@ struct Greeting {
 struct SendResult {
   NodeId destination{};
   MessageId message_id;
-  WallTime time;  // Just before the message was stored.
+  Timestamp time;  // Just before the message was stored.
 };
 
 struct InboxQuery {
@@ -63,7 +63,7 @@ struct InboxQuery {
 
 struct InboxItem {
   InboxMessage message;
-  WallTime time;  // When the node read the message for this client.
+  Timestamp time;  // When the node read the message for this client.
 };
 
 struct InboxResult {
@@ -75,7 +75,7 @@ struct SubmitResult {
   Epoch epoch{};
   std::uint32_t revoked_count = 0;
   std::uint32_t rotation_count = 0;
-  WallTime time;  // Just before the order was handed to the node.
+  Timestamp time;  // Just before the order was handed to the node.
 };
 
 struct Route {
@@ -137,7 +137,7 @@ using EventDetail =
 
 struct Event {
   EventPosition position;
-  WallTime time;
+  Timestamp time;
   EventDetail detail;
 };
 

@@ -53,10 +53,10 @@ KeyId parse_key_id(const Json& text) {
   return key_id;
 }
 
-std::int64_t to_microseconds(WallTime time) { return time.time_since_epoch().count(); }
+std::int64_t to_microseconds(Timestamp time) { return time.time_since_epoch().count(); }
 
-WallTime parse_time(const Json& object) {
-  return WallTime{std::chrono::microseconds{object.at("time_us").get<std::int64_t>()}};
+Timestamp parse_time(const Json& object) {
+  return Timestamp{std::chrono::microseconds{object.at("time_us").get<std::int64_t>()}};
 }
 
 Json encode_detail(const EpochEvent& event) {
