@@ -1,0 +1,328 @@
+/* The epoch rules on a line of honest nodes, with two thieves in range of all of them.
+ * README.md lists the abstractions. Each MUTATE_* macro breaks one rule. */
+
+#ifndef NODE_COUNT
+#define NODE_COUNT 3
+#endif
+#ifndef ATTACK_COUNT
+#define ATTACK_COUNT 2
+#endif
+#ifndef CRASH_COUNT
+#define CRASH_COUNT 1
+#endif
+
+/* One bit names a thief and the order that revokes it, so a revocation state is a bit mask. */
+#define HONEST 0
+#define THIEF_A 1
+#define THIEF_B 2
+#define ALL_THIEVES 3
+#define is_revoked(sender, state) (((sender) & (state)) != 0)
+#define get_unrevoked_thieves(state) (ALL_THIEVES & ~(state))
+#define get_epoch(state) (((state) & 1) + ((state) >> 1))
+
+/* A key packs its rank (1 or 2), the state that it is bound to and the thieves that know it. */
+#define NO_KEY 0
+#define make_key(rank, state, thieves) ((rank) << 4 | (state) << 2 | (thieves))
+#define get_rank(key) ((key) >> 4)
+#define get_bound_state(key) ((key) >> 2 & 3)
+#define get_informed_thieves(key) ((key) & 3)
+#define is_key_for(key, state) ((key) != NO_KEY && get_bound_state(key) == (state))
+#define INITIAL_KEY make_key(2, 0, ALL_THIEVES)
+
+typedef Node {
+  /* Durable. */
+  byte state;
+  byte key = INITIAL_KEY;
+
+  /* Volatile: a received order, and the key wrapped with it, that await verification. */
+  byte pending_order;
+  byte pending_key;
+  byte pending_sender;
+  bool is_pending_forged;
+  bool is_relaying_early;
+  bool has_seen_forgery;
+}
+
+Node nodes[NODE_COUNT];
+byte signed_orders;
+byte attacks_left = ATTACK_COUNT;
+byte crashes_left = CRASH_COUNT;
+bool is_calm; /* No further order, attack or fault occurs. */
+
+#define self nodes[index]
+#define peer nodes[peer_index]
+#define has_current_key(node) is_key_for(node.key, node.state)
+#define get_current_key(node) (has_current_key(node) * node.key)
+#define preview_state(node) (node.state | node.pending_order)
+
+/* ---- Rules ---- */
+
+#ifdef MUTATE_WRAP_FOR_REVOKED
+#define get_wrap_receivers(node) ALL_THIEVES
+#else
+#define get_wrap_receivers(node) get_unrevoked_thieves(node.state)
+#endif
+
+#ifdef MUTATE_ADOPT_FOR_OLDER_STATE
+#define matches_state(node, offer) ((offer) != NO_KEY && (get_bound_state(offer) & ~node.state) == 0)
+#else
+#define matches_state(node, offer) is_key_for(offer, node.state)
+#endif
+
+#if defined(MUTATE_KEEP_FIRST_KEY)
+#define outranks(offer, current) false
+#elif defined(MUTATE_KEEP_LAST_KEY)
+#define outranks(offer, current) (get_rank(offer) != get_rank(current))
+#else
+#define outranks(offer, current) (get_rank(offer) > get_rank(current))
+#endif
+
+#ifdef MUTATE_CHECK_SENDER_BEFORE_MERGE
+#define is_sender_valid(node, sender) (!is_revoked(sender, node.state & ~node.pending_order))
+#else
+#define is_sender_valid(node, sender) (!is_revoked(sender, node.state))
+#endif
+
+#define may_adopt(node, offer, sender) \
+  (matches_state(node, offer) && is_sender_valid(node, sender) && \
+   (!has_current_key(node) || outranks(offer, node.key)))
+
+#ifdef MUTATE_NO_GENERATION_TIMEOUT
+#define may_generate(node) false
+#else
+#define may_generate(node) (!has_current_key(node))
+#endif
+
+#if defined(MUTATE_RELAY_FROM_REVOKED)
+#define is_relay_valid(node) is_key_for(node.pending_key, preview_state(node))
+#elif defined(MUTATE_RELAY_UNBOUND_KEY)
+#define is_relay_valid(node) \
+  (node.pending_key != NO_KEY && !is_revoked(node.pending_sender, preview_state(node)))
+#else
+#define is_relay_valid(node) \
+  (is_key_for(node.pending_key, preview_state(node)) && \
+   !is_revoked(node.pending_sender, preview_state(node)))
+#endif
+
+#ifdef MUTATE_RELAY_AFTER_FORGERY
+#define may_relay_early(node) is_relay_valid(node)
+#else
+#define may_relay_early(node) (is_relay_valid(node) && !node.has_seen_forgery)
+#endif
+
+#ifdef MUTATE_RELAY_TO_REVOKED
+#define get_relay_receivers(node) get_unrevoked_thieves(node.state)
+#else
+#define get_relay_receivers(node) get_unrevoked_thieves(preview_state(node))
+#endif
+
+#ifdef MUTATE_STORE_UNVERIFIED
+#define is_signature_valid(node) true
+#else
+#define is_signature_valid(node) (!node.is_pending_forged)
+#endif
+
+/* ---- Properties ---- */
+
+/* Spin prints the asserted expression, so check.sh identifies a violation by these names. */
+hidden byte secrecy, monotonicity, authenticity, bounded_forgery;
+
+inline check_property(property, condition) {
+  property = (condition);
+  assert(property)
+}
+
+inline check_secrecy(checked_key) {
+  check_property(secrecy,
+                 !is_revoked(get_informed_thieves(checked_key), get_bound_state(checked_key)))
+}
+
+#define agrees_with_first(node) \
+  (has_current_key(node) && node.state == nodes[0].state && node.key == nodes[0].key)
+
+bool is_converged = true;
+hidden byte scan_index;
+
+inline update_convergence() {
+  is_converged = true;
+  for (scan_index : 0 .. NODE_COUNT - 1) {
+    is_converged = is_converged && agrees_with_first(nodes[scan_index])
+  }
+  skip
+}
+
+ltl convergence { <>[] (is_calm && is_converged) }
+
+/* ---- Steps of node `index` ---- */
+
+/* The thieves request every key at once, so adoption includes the wraps that they are given. */
+inline adopt_key(new_key) {
+  check_property(monotonicity,
+                 get_epoch(get_bound_state(new_key)) >= get_epoch(get_bound_state(self.key)));
+  self.key = new_key | get_wrap_receivers(self);
+  check_secrecy(self.key);
+  update_convergence()
+}
+
+inline store_state(new_state) {
+  check_property(monotonicity, (self.state & ~(new_state)) == 0);
+  check_property(authenticity, ((new_state) & ~signed_orders) == 0);
+  self.state = new_state;
+#ifdef MUTATE_REUSE_KEY_AFTER_MERGE
+  if
+  :: self.state == ALL_THIEVES ->
+     adopt_key(make_key(get_rank(self.key), self.state, get_informed_thieves(self.key)))
+  :: else
+  fi;
+#endif
+  update_convergence()
+}
+
+inline receive_order(order, is_forged, wrapped_key, sender) {
+  self.pending_order = order;
+  self.is_pending_forged = is_forged;
+  self.pending_key = wrapped_key;
+  self.pending_sender = sender;
+  if
+  :: may_relay_early(self) ->
+     check_property(bounded_forgery, !(self.is_pending_forged && self.has_seen_forgery));
+     self.is_relaying_early = true;
+     self.pending_key = self.pending_key | get_relay_receivers(self);
+     check_secrecy(self.pending_key)
+  :: else
+  fi
+}
+
+inline clear_pending() {
+  self.pending_order = 0;
+  self.pending_key = NO_KEY;
+  self.pending_sender = HONEST;
+  self.is_pending_forged = false;
+  self.is_relaying_early = false
+}
+
+/* Storing the order and adopting its key are two steps, so a crash can separate them. */
+inline process_pending() {
+  if
+  :: !is_signature_valid(self) ->
+     self.has_seen_forgery = true;
+     clear_pending()
+  :: is_signature_valid(self) && self.state != preview_state(self) ->
+     store_state(preview_state(self))
+  :: else ->
+     if
+     :: may_adopt(self, self.pending_key, self.pending_sender) -> adopt_key(self.pending_key)
+     :: else
+     fi;
+     clear_pending()
+  fi
+}
+
+inline restart_node() {
+  crashes_left--;
+#ifdef MUTATE_VOLATILE_REVOCATION
+  store_state(get_bound_state(self.key));
+#endif
+  self.has_seen_forgery = false;
+  clear_pending()
+}
+
+#define is_idle(node) (node.pending_order == 0)
+#define needs_order(node, order) (is_idle(node) && ((order) & ~node.state) != 0)
+
+/* ---- Processes ---- */
+
+proctype run_node(byte index) {
+end:
+  do
+  :: d_step { !is_idle(self) -> process_pending() }
+  :: d_step { crashes_left > 0 -> restart_node() }
+  :: d_step { /* A restart with an empty disk. */
+       crashes_left > 0 -> restart_node();
+       self.state = 0;
+       self.key = INITIAL_KEY;
+       update_convergence()
+     }
+  od
+}
+
+/* The node generates a key on a hand-over and on its timeout, which may expire at any moment. */
+#define generate_key() adopt_key(make_key(rank, self.state, HONEST))
+#define submit_order(order) \
+  !is_calm && needs_order(self, (order) & signed_orders) -> \
+  store_state(self.state | (order)); generate_key()
+
+proctype run_generator(byte index; byte rank) {
+end:
+  do
+  :: d_step { submit_order(THIEF_A) }
+  :: d_step { submit_order(THIEF_B) }
+  :: d_step { is_idle(self) && may_generate(self) -> generate_key() }
+  od
+}
+
+#define transfer_order(order) \
+  needs_order(self, (order) & peer.state) -> \
+  receive_order(order, false, get_current_key(peer), HONEST)
+
+/* Frames from `peer_index` to `index`. Frames that change nothing are not modelled. A lossy or
+ * partitioned link is one whose process is not scheduled, for any finite number of steps. */
+proctype run_link(byte peer_index; byte index) {
+end:
+  do
+  :: d_step { transfer_order(THIEF_A) }
+  :: d_step { transfer_order(THIEF_B) }
+  :: d_step {
+       peer.is_relaying_early && needs_order(self, peer.pending_order) &&
+       !(peer.is_pending_forged && self.has_seen_forgery) ->
+       receive_order(peer.pending_order, peer.is_pending_forged, peer.pending_key, HONEST)
+     }
+  :: d_step {
+       is_idle(self) && has_current_key(peer) && may_adopt(self, peer.key, HONEST) ->
+       adopt_key(peer.key)
+     }
+  od
+}
+
+/* The order is a forgery unless the operator has signed it. */
+#define inject_order(order, injected_key) \
+  attacks_left > 0 && needs_order(self, order) -> attacks_left--; \
+  receive_order(order, ((order) & signed_orders) == 0, injected_key, thief)
+#define make_thief_key(order) make_key(2, self.state | (order), thief)
+
+proctype run_thief(byte thief; byte index) {
+end:
+  do
+  :: d_step { inject_order(THIEF_A, NO_KEY) }
+  :: d_step { inject_order(THIEF_B, NO_KEY) }
+  :: d_step { inject_order(THIEF_A, make_thief_key(THIEF_A)) }
+  :: d_step { inject_order(THIEF_B, make_thief_key(THIEF_B)) }
+  :: d_step {
+       attacks_left > 0 && is_idle(self) && may_adopt(self, make_thief_key(0), thief) ->
+       attacks_left--;
+       adopt_key(make_thief_key(0))
+     }
+  od
+}
+
+init {
+  byte index;
+  atomic {
+    for (index : 0 .. NODE_COUNT - 1) {
+      run run_node(index);
+      run run_generator(index, 1);
+      run run_generator(index, 2);
+      run run_thief(THIEF_A, index);
+      run run_thief(THIEF_B, index)
+    }
+    for (index : 1 .. NODE_COUNT - 1) {
+      run run_link(index - 1, index);
+      run run_link(index, index - 1)
+    }
+  }
+  do
+  :: d_step { signed_orders == 0 -> signed_orders = THIEF_A } /* The thieves are symmetric. */
+  :: d_step { signed_orders == THIEF_A -> signed_orders = ALL_THIEVES }
+  :: atomic { is_calm = true; attacks_left = 0; crashes_left = 0; break }
+  od
+}
