@@ -21,7 +21,7 @@ ADOPT_FOR_OLDER_STATE monotonicity 2 2 1
 VOLATILE_REVOCATION monotonicity 2 2 1
 NO_GENERATION_TIMEOUT convergence 2 2 1
 KEEP_FIRST_KEY convergence 2 2 1
-KEEP_LAST_KEY convergence 2 2 1'
+KEEP_LAST_KEY convergence 3 0 0'
 
 # Prints the property that the verifier output in file $1 reports as violated.
 get_violation() {
