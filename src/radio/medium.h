@@ -20,6 +20,13 @@ struct MediumOptions {
   std::uint64_t seed = 0;
 };
 
+/// An announcement counts down in 24 bits of microseconds.
+inline constexpr Duration kMaxCallDuration = 16s;
+
+/// Returns the reason why a radio refuses `request`, if any. The type of its frames already limits
+/// them to kMaxAirFrameBytes.
+std::optional<std::string_view> find_request_error(const TransmitRequest& request);
+
 /// Called only from Medium::advance_to(), with Medium::get_time() at the time of the event. A
 /// handler may call every method of the medium except advance_to().
 class MediumListener {
@@ -60,7 +67,7 @@ class Medium {
   void set_clock(NodeIndex node, LocalClock clock);
 
   /// The methods of Radio, for a powered node. start_transmit() throws std::invalid_argument if a
-  /// request is outstanding, or if `request` has no frame, an empty frame or no such channel.
+  /// request is outstanding, or if find_request_error() rejects `request`.
   void configure_listening(NodeIndex node, const ListenSettings& settings);
   void start_transmit(NodeIndex node, const TransmitRequest& request);
   void cancel_transmit(NodeIndex node);

@@ -1,0 +1,65 @@
+// The physical layer: who locks on to a frame, interference, carrier sense and delivery.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "radio/air_frame.h"
+#include "radio/bursty_loss.h"
+#include "radio/receiver.h"
+#include "radio/topology.h"
+
+namespace fieldmesh::radio {
+
+/// One frame in the air.
+struct Signal {
+  AirFrame frame;
+  MediumTime start_time{};
+  MediumTime end_time{};
+  NodeIndex sender = 0;
+  std::uint8_t channel = 0;
+};
+
+enum class DecodeOutcome : std::uint8_t { kDelivered, kLost, kCollided };
+
+class Channel {
+ public:
+  Channel(LinkTable links, double loss, Random random);
+
+  Topology& get_topology() { return topology_; }
+  BurstyLoss& get_bursty_loss() { return bursty_loss_; }
+  Receiver& get_receiver(NodeIndex node) { return receivers_[node]; }
+
+  /// Locks every receiver in range that listens on the signal's channel and is not locked.
+  void start_signal(const Signal& signal);
+  /// Returns the links to the receivers that stayed locked and whose filter passes the frame. The
+  /// result is valid until the next call of start_signal().
+  std::span<const PowerLink> end_signal(const Signal& signal);
+  /// Ends a signal at `now`, before its end time. Its receivers stay locked and decode nothing.
+  void truncate_signal(const Signal& signal, MediumTime now);
+
+  /// Draws the outcome for one of the links that end_signal() has just returned.
+  DecodeOutcome decode_signal(const Signal& signal, const PowerLink& link);
+  bool is_carrier_busy(NodeIndex node, MediumTime now) const;
+
+ private:
+  struct Level {
+    double power = 0;
+    double peak_power = 0;
+  };
+
+  bool lock_receiver(const Signal& signal, const PowerLink& link);
+
+  Topology topology_;
+  BurstyLoss bursty_loss_;
+  Random random_;
+  float busy_power_ = to_power(kUsableSnrDb);
+  std::vector<ReceiverState> states_;
+  std::vector<Receiver> receivers_;
+  std::array<std::vector<Level>, kChannelCount> levels_;
+  /// By sender, for its signal in the air.
+  std::vector<std::vector<PowerLink>> reached_links_;
+  std::vector<std::vector<PowerLink>> decoding_links_;
+};
+
+}  // namespace fieldmesh::radio

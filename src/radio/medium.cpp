@@ -1,0 +1,172 @@
+#include "radio/medium.h"
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+
+#include "radio/coprocessor.h"
+
+namespace fieldmesh::radio {
+namespace {
+
+// LinkTable derives its streams from the same seed, with keys that are below these.
+constexpr std::uint64_t kChannelStreamKey = UINT64_MAX;
+constexpr std::uint64_t kCoprocessorStreamKey = UINT64_MAX - 1;
+
+static_assert(FrameBuffer::capacity() + kChecksumBytes == kMaxAirFrameBytes);
+
+}  // namespace
+
+std::optional<std::string_view> find_request_error(const TransmitRequest& request) {
+  if (request.frames.empty()) return "frames is empty";
+  if (std::ranges::any_of(request.frames, &FrameBuffer::empty)) return "a frame has 0 bytes";
+  if (request.destination == kNoNode && request.frames.size() > 1) {
+    return "a broadcast has more than 1 frame";
+  }
+  if (request.channel >= kChannelCount) return "channel is not in [0, 15]";
+  if (request.start && request.start->interval <= 0us) return "start.interval is not positive";
+  if (request.call_duration < 0us || request.call_duration > kMaxCallDuration) {
+    return "call_duration is not in [0 s, 16 s]";
+  }
+  return std::nullopt;
+}
+
+struct Medium::State {
+  Environment environment;
+  MediumListener& listener;
+  std::vector<std::unique_ptr<Coprocessor>> radios;
+
+  Coprocessor& get_powered_radio(NodeIndex node) {
+    if (!radios[node]->is_powered()) {
+      throw std::invalid_argument(fmt::format("the radio at index {} is powered off", node));
+    }
+    return *radios[node];
+  }
+
+  Receiver& get_powered_receiver(NodeIndex node) {
+    return get_powered_radio(node).get_transceiver().get_receiver();
+  }
+
+  void run_event(const Event& event) {
+    environment.now = event.time;
+    Coprocessor& radio = *radios[event.node];
+    if (!radio.get_transceiver().take_due_timer(event.kind)) return;
+    if (event.kind != EventKind::kFrameEnd) return radio.handle_timer(event.kind);
+    const Signal& signal = radio.get_transceiver().get_signal();
+    for (const PowerLink& link : environment.channel.end_signal(signal)) {
+      radios[link.receiver]->handle_signal_end(signal, link);
+    }
+  }
+
+  /// Runs between events, so that the listener's commands find every radio in a consistent state.
+  void notify_listener() {
+    while (!environment.notifications.empty()) {
+      const Notification notification = environment.notifications.front();
+      environment.notifications.pop_front();
+      if (notification.result) {
+        listener.handle_transmit_result(notification.node, *notification.result);
+      } else {
+        listener.handle_frame_queued(notification.node);
+      }
+    }
+  }
+};
+
+Medium::Medium(LinkTable links, const MediumOptions& options, MediumListener& listener)
+    : state_(new State{{.profile = options.profile,
+                        .channel = Channel(std::move(links), options.loss,
+                                           Random(options.seed).derive_stream(kChannelStreamKey)),
+                        .random = Random(options.seed).derive_stream(kCoprocessorStreamKey)},
+                       listener}) {
+  for (NodeIndex node = 0; node < get_link_table().get_node_count(); ++node) {
+    state_->radios.push_back(std::make_unique<Coprocessor>(state_->environment, node));
+  }
+}
+
+Medium::~Medium() = default;
+
+MediumTime Medium::get_time() const { return state_->environment.now; }
+
+MediumTime Medium::get_next_event_time() const {
+  return state_->environment.events.get_next_time();
+}
+
+void Medium::advance_to(MediumTime time) {
+  Environment& environment = state_->environment;
+  while (environment.events.get_next_time() <= std::min(time, kMaxTime - 1us)) {
+    state_->run_event(environment.events.pop_event());
+    state_->notify_listener();
+  }
+  environment.now = std::max(environment.now, time);
+}
+
+void Medium::power_on(NodeIndex node, LocalClock clock) { state_->radios[node]->power_on(clock); }
+
+void Medium::power_off(NodeIndex node) { state_->radios[node]->power_off(); }
+
+void Medium::set_clock(NodeIndex node, LocalClock clock) {
+  state_->get_powered_receiver(node).set_clock(get_time(), clock);
+}
+
+void Medium::configure_listening(NodeIndex node, const ListenSettings& settings) {
+  state_->get_powered_receiver(node).configure_listening(get_time(), settings);
+}
+
+void Medium::start_transmit(NodeIndex node, const TransmitRequest& request) {
+  Initiator& initiator = state_->get_powered_radio(node).get_initiator();
+  const std::optional<std::string_view> error =
+      initiator.has_request() ? "another request is outstanding" : find_request_error(request);
+  if (error) {
+    throw std::invalid_argument(
+        fmt::format("the radio at index {} refuses a transmit request: {}", node, *error));
+  }
+  initiator.start_request(request);
+}
+
+void Medium::cancel_transmit(NodeIndex node) {
+  state_->radios[node]->get_initiator().cancel_request();
+}
+
+std::span<const QueuedFrame> Medium::get_queued_frames(NodeIndex node) const {
+  return state_->radios[node]->get_responder().get_queued_frames();
+}
+
+std::optional<QueuedFrame> Medium::pop_frame(NodeIndex node) {
+  return state_->radios[node]->get_responder().pop_frame();
+}
+
+void Medium::set_promiscuous(NodeIndex node, bool is_promiscuous) {
+  state_->get_powered_receiver(node).get_state().is_promiscuous = is_promiscuous;
+}
+
+void Medium::add_partition(std::span<const NodeIndex> nodes) {
+  state_->environment.channel.get_topology().add_partition(nodes);
+}
+
+void Medium::heal_partitions() { state_->environment.channel.get_topology().heal_partitions(); }
+
+void Medium::set_link_blocked(NodeIndex sender, NodeIndex receiver, bool is_blocked) {
+  state_->environment.channel.get_topology().set_link_blocked(sender, receiver, is_blocked);
+}
+
+void Medium::set_loss(double loss) { state_->environment.channel.get_bursty_loss().set_loss(loss); }
+
+void Medium::set_loss(double loss, std::span<const NodeIndex> nodes) {
+  state_->environment.channel.get_bursty_loss().set_loss(loss, nodes);
+}
+
+void Medium::move_node(NodeIndex node, Position position) {
+  state_->environment.channel.get_topology().move_node(node, position);
+}
+
+void Medium::add_tap(Tap tap) { state_->environment.taps.push_back(std::move(tap)); }
+
+const LinkTable& Medium::get_link_table() const {
+  return state_->environment.channel.get_topology().get_link_table();
+}
+
+const MediumCounters& Medium::get_counters() const { return state_->environment.counters; }
+
+RadioUsage Medium::get_usage(NodeIndex node) const { return state_->radios[node]->compute_usage(); }
+
+}  // namespace fieldmesh::radio

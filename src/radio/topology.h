@@ -1,0 +1,47 @@
+#pragma once
+
+#include <set>
+#include <span>
+#include <vector>
+
+#include "radio/link_table.h"
+
+namespace fieldmesh::radio {
+
+/// Converts to a multiple of the noise power.
+float to_power(float snr_db);
+float to_snr_db(float power);
+
+struct PowerLink {
+  NodeIndex receiver;
+  float power;
+};
+
+/// The links of a LinkTable that no partition or block currently cuts.
+class Topology {
+ public:
+  explicit Topology(LinkTable table);
+
+  const LinkTable& get_link_table() const { return table_; }
+  /// The links of kInterferenceSnrDb or more, strongest first.
+  std::span<const PowerLink> get_links(NodeIndex sender) const { return links_[sender]; }
+  bool is_cut(NodeIndex sender, NodeIndex receiver) const;
+
+  void add_partition(std::span<const NodeIndex> nodes);
+  void heal_partitions();
+  void set_link_blocked(NodeIndex sender, NodeIndex receiver, bool is_blocked);
+  void move_node(NodeIndex node, Position position);
+
+ private:
+  void rebuild_links(NodeIndex sender);
+
+  LinkTable table_;
+  std::vector<std::vector<PowerLink>> links_;
+  /// Two nodes have the same value if they are on the same side of every partition.
+  std::vector<std::uint32_t> sides_;
+  std::set<std::pair<NodeIndex, NodeIndex>> blocked_links_;
+  /// The senders whose list omits a link because of a partition or block.
+  std::set<NodeIndex> cut_senders_;
+};
+
+}  // namespace fieldmesh::radio
