@@ -18,12 +18,6 @@ constexpr std::uint8_t kErasedByte = 0xFF;
 constexpr Word kErasedWord{kErasedByte, kErasedByte, kErasedByte, kErasedByte};
 constexpr Word kWipedWord{};
 
-std::uint32_t get_page(LogPosition position) {
-  return static_cast<std::uint32_t>(position / kFlashPageBytes);
-}
-
-LogPosition get_page_begin(std::uint32_t page) { return LogPosition{page} * kFlashPageBytes; }
-
 /// Covers `address`, so that a copy of a record inside a payload is not itself a record.
 Word compute_checksum(std::size_t address, RecordType type, ByteView payload) {
   const std::uint64_t prefix =
@@ -214,7 +208,6 @@ bool RecordLog::step_spare_page() {
   return true;
 }
 
-/// The header becomes durable with the first record of the page.
 bool RecordLog::open_page() {
   while (erased_page_count_ == 0) {
     if (!step_spare_page()) return false;
@@ -224,6 +217,8 @@ bool RecordLog::open_page() {
   // A retry after a failure writes the same bytes, so the page needs no further erase.
   const LogPosition page_begin = get_page_begin(next_page_);
   if (!write_record(get_address(page_begin), RecordType::kPageHeader, header)) return false;
+  // A record that outlived its page header would be outside the log, where nothing wipes it.
+  if (!flash_.sync_writes()) return false;
   end_ = page_begin + kPageHeaderBytes;
   ++next_page_;
   --erased_page_count_;

@@ -18,6 +18,14 @@ inline constexpr std::size_t kRecordHeaderBytes = 2;  // Type and payload size.
 inline constexpr std::size_t kPageHeaderBytes = 12;
 inline constexpr std::size_t kPageCapacityBytes = kFlashPageBytes - kPageHeaderBytes;
 
+constexpr std::uint32_t get_page(LogPosition position) {
+  return static_cast<std::uint32_t>(position / kFlashPageBytes);
+}
+
+constexpr LogPosition get_page_begin(std::uint32_t page) {
+  return LogPosition{page} * kFlashPageBytes;
+}
+
 constexpr std::size_t round_up_to_word(std::size_t size) {
   return (size + kFlashWordBytes - 1) / kFlashWordBytes * kFlashWordBytes;
 }
@@ -39,6 +47,10 @@ enum class RecordType : std::uint8_t {
   kEpochKey = 2,
   kOrderHead = 3,
   kOrderChunk = 4,
+  kOutboxMessage = 5,
+  kOutboxSettlement = 6,
+  kInboxMessage = 7,
+  kInboxCheckpoint = 8,
 };
 
 struct Record {
@@ -57,7 +69,7 @@ class RecordLog {
   /// erased. A region in another format version reads as empty and is never changed.
   RecordLog(Flash& flash, FlashRegion region, std::size_t spare_page_count);
 
-  LogPosition get_begin() const { return LogPosition{first_page_} * kFlashPageBytes; }
+  LogPosition get_begin() const { return get_page_begin(first_page_); }
   LogPosition get_end() const { return end_; }
   /// Pages that appends can still open, erased or not.
   std::size_t get_free_page_count() const {

@@ -1,0 +1,54 @@
+// The MessageStore of a controller, in kMessageRegion.
+#pragma once
+
+#include "core/storage/inbox_log.h"
+#include "core/storage/outbox_log.h"
+#include "core/transport/message_store.h"
+
+namespace fieldmesh {
+
+class FlashMessageStore final : public MessageStore {
+ public:
+  explicit FlashMessageStore(Flash& flash) : outbox_(flash), inbox_(flash) {}
+
+  /// Runs about 2 ms of erasing, so that a write rarely waits for an erase. Returns false, at
+  /// negligible cost, if there was nothing to do.
+  bool step_maintenance() { return inbox_.step_maintenance() || outbox_.step_maintenance(); }
+
+  OutboxRange get_outbox_range() const override { return outbox_.get_range(); }
+  tl::expected<MessageId, SendError> append_outbox(StreamId stream, MessageKind kind,
+                                                   ByteView payload) override {
+    return outbox_.append_message(stream, kind, payload);
+  }
+  std::optional<OutboxMessage> read_outbox(SequenceNumber sequence) const override {
+    return outbox_.read_message(sequence);
+  }
+  bool settle_outbox(SequenceNumber end, MessageState state) override {
+    return outbox_.settle_messages(end, state);
+  }
+
+  const InboxMarks& get_inbox_marks() const override { return inbox_.get_checkpoint().marks; }
+  bool save_inbox_marks(const InboxMarks& marks) override {
+    return inbox_.save_checkpoint(marks, get_valve_record());
+  }
+  bool append_inbox(NodeId source, MessageId id, MessageKind kind, ByteView payload) override {
+    return inbox_.append_message(source, id, kind, payload);
+  }
+  std::optional<InboxMessage> read_inbox(InboxCursor cursor) const override {
+    return inbox_.read_message_after(cursor);
+  }
+  InboxCursor get_last_inbox_cursor() const override { return inbox_.get_checkpoint().last_cursor; }
+
+  const ValveRecord& get_valve_record() const override {
+    return inbox_.get_checkpoint().valve_record;
+  }
+  bool save_valve_record(const ValveRecord& record) override {
+    return inbox_.save_checkpoint(get_inbox_marks(), record);
+  }
+
+ private:
+  OutboxLog outbox_;
+  InboxLog inbox_;
+};
+
+}  // namespace fieldmesh

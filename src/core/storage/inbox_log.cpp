@@ -1,0 +1,125 @@
+#include "core/storage/inbox_log.h"
+
+#include "core/storage/message_id_codec.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr std::size_t kSparePageCount = 1;
+/// The checkpoint is repeated at this distance, long before its page is needed again.
+constexpr std::size_t kCheckpointIntervalBytes = kInboxRegion.page_count / 3 * kFlashPageBytes;
+
+Record encode_checkpoint(const InboxCheckpoint& checkpoint) {
+  Record record{.type = RecordType::kInboxCheckpoint};
+  Writer writer(record.payload);
+  writer.write_u64(to_underlying(checkpoint.last_cursor));
+  writer.write_u8(static_cast<std::uint8_t>(checkpoint.marks.size()));
+  for (const MessageId mark : checkpoint.marks) write_stored_id(writer, mark);
+  writer.write_bytes(checkpoint.valve_record);
+  return record;
+}
+
+InboxCheckpoint decode_checkpoint(const Record& record) {
+  Reader reader(record.payload);
+  InboxCheckpoint checkpoint{InboxCursor{reader.read_u64()}};
+  checkpoint.marks.resize(reader.read_u8());
+  for (MessageId& mark : checkpoint.marks) mark = read_stored_id(reader);
+  checkpoint.valve_record.assign(reader.read_remaining());
+  return checkpoint;
+}
+
+Record encode_message(const InboxMessage& message) {
+  Record record{.type = RecordType::kInboxMessage};
+  Writer writer(record.payload);
+  writer.write_u64(to_underlying(message.cursor)).write_node_id(message.source);
+  write_stored_id(writer, message.id);
+  writer.write_u8(to_underlying(message.kind)).write_bytes(message.payload);
+  return record;
+}
+
+InboxMessage decode_message(const Record& record) {
+  Reader reader(record.payload);
+  return {InboxCursor{reader.read_u64()}, reader.read_node_id(), read_stored_id(reader),
+          MessageKind{reader.read_u8()}, Payload(reader.read_remaining())};
+}
+
+}  // namespace
+
+InboxLog::InboxLog(Flash& flash) : log_(flash, kInboxRegion, kSparePageCount) {
+  for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
+    if (record->type == RecordType::kInboxCheckpoint) {
+      checkpoint_ = decode_checkpoint(*record);
+      checkpoint_position_ = record->position;
+    } else {
+      apply_message(decode_message(*record));
+    }
+  }
+  evict_oldest_page();
+}
+
+bool InboxLog::save_checkpoint(const InboxMarks& marks, const ValveRecord& valve_record) {
+  const InboxCheckpoint checkpoint{checkpoint_.last_cursor, marks, valve_record};
+  const auto position = append_record(encode_checkpoint(checkpoint));
+  if (!position) return false;
+  checkpoint_ = checkpoint;
+  checkpoint_position_ = *position;
+  return true;
+}
+
+bool InboxLog::append_message(NodeId source, MessageId id, MessageKind kind, ByteView payload) {
+  if (log_.get_end() - checkpoint_position_ > kCheckpointIntervalBytes &&
+      !save_checkpoint(checkpoint_.marks, checkpoint_.valve_record)) {
+    return false;
+  }
+  const InboxCursor cursor{to_underlying(checkpoint_.last_cursor) + 1};
+  const InboxMessage message{cursor, source, id, kind, Payload(payload)};
+  if (!append_record(encode_message(message))) return false;
+  apply_message(message);
+  return true;
+}
+
+std::optional<InboxMessage> InboxLog::read_message_after(InboxCursor cursor) const {
+  if (cursor >= checkpoint_.last_cursor) return std::nullopt;
+  // Readers are usually near the end, so the search for the page to scan starts there.
+  LogPosition page_begin = get_page_begin(get_page(log_.get_end()));
+  for (; page_begin > log_.get_begin(); page_begin -= kFlashPageBytes) {
+    const std::optional<InboxMessage> first = find_message(page_begin, InboxCursor{0});
+    if (first && first->cursor <= cursor) break;
+  }
+  return find_message(page_begin, cursor);
+}
+
+tl::expected<LogPosition, LogError> InboxLog::append_record(const Record& record) {
+  const auto position = log_.append_record(record.type, record.payload);
+  evict_oldest_page();
+  return position;
+}
+
+void InboxLog::apply_message(const InboxMessage& message) {
+  checkpoint_.last_cursor = message.cursor;
+  InboxMarks& marks = checkpoint_.marks;
+  // The stream has no mark if the checkpoint that opened it is corrupt.
+  if (marks.empty() || marks[marks.size() - 1].stream != message.id.stream) {
+    if (marks.full()) marks.erase(marks.begin());
+    marks.push_back(message.id);
+  }
+  marks[marks.size() - 1].sequence = SequenceNumber{to_underlying(message.id.sequence) + 1};
+}
+
+/// Keeps one page free, for step_maintenance() to erase.
+void InboxLog::evict_oldest_page() {
+  if (log_.get_free_page_count() != 0) return;
+  log_.release_pages_before(std::min(log_.get_begin() + kFlashPageBytes, checkpoint_position_));
+}
+
+std::optional<InboxMessage> InboxLog::find_message(LogPosition position, InboxCursor after) const {
+  for (auto record = log_.find_record(position); record;
+       record = log_.find_record(record->get_end())) {
+    if (record->type != RecordType::kInboxMessage) continue;
+    const InboxMessage message = decode_message(*record);
+    if (message.cursor > after) return message;
+  }
+  return std::nullopt;
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,152 @@
+#include "core/storage/outbox_log.h"
+
+#include "core/storage/message_id_codec.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr std::size_t kSparePageCount = 1;
+/// Messages leave these pages free for settlements. A settlement is smaller than any message, so
+/// settling the messages of the oldest page always takes less space than it frees.
+constexpr std::size_t kReservedPageCount = 2;
+
+struct Settlement {
+  SequenceNumber begin;
+  SequenceNumber end;
+  MessageState state;
+};
+
+Record encode_settlement(const Settlement& settlement) {
+  Record record{.type = RecordType::kOutboxSettlement};
+  Writer writer(record.payload);
+  writer.write_u32(to_underlying(settlement.begin)).write_u32(to_underlying(settlement.end));
+  writer.write_u8(settlement.state == MessageState::kAcknowledged ? 1 : 0);
+  return record;
+}
+
+Settlement decode_settlement(const Record& record) {
+  Reader reader(record.payload);
+  return {SequenceNumber{reader.read_u32()}, SequenceNumber{reader.read_u32()},
+          reader.read_u8() == 1 ? MessageState::kAcknowledged : MessageState::kFailed};
+}
+
+Record encode_message(MessageId id, MessageKind kind, ByteView payload) {
+  Record record{.type = RecordType::kOutboxMessage};
+  Writer writer(record.payload);
+  write_stored_id(writer, id);
+  writer.write_u8(to_underlying(kind)).write_bytes(payload);
+  return record;
+}
+
+OutboxMessage decode_message(const Record& record) {
+  Reader reader(record.payload);
+  return {read_stored_id(reader), MessageKind{reader.read_u8()}, MessageState::kQueued,
+          Payload(reader.read_remaining())};
+}
+
+}  // namespace
+
+OutboxLog::OutboxLog(Flash& flash)
+    : log_(flash, kOutboxRegion, kSparePageCount), last_indexed_page_(get_page(log_.get_begin())) {
+  std::optional<SequenceNumber> oldest;
+  for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
+    if (!oldest && record->type == RecordType::kOutboxMessage) {
+      oldest = decode_message(*record).id.sequence;
+    }
+    index_record(*record);
+  }
+  range_.oldest = oldest.value_or(range_.end);
+  range_.first_queued = std::max(range_.first_queued, range_.oldest);
+  evict_settled_pages();
+}
+
+tl::expected<MessageId, SendError> OutboxLog::append_message(StreamId stream, MessageKind kind,
+                                                             ByteView payload) {
+  const MessageId id{stream, range_.end};
+  Record record = encode_message(id, kind, payload);
+  const bool opens_page =
+      get_append_position(log_.get_end(), record.payload.size()) != log_.get_end();
+  if (log_.get_free_page_count() < kReservedPageCount + (opens_page ? 1 : 0)) {
+    return tl::unexpected(SendError::kOutboxFull);
+  }
+  if (!append_record(record)) return tl::unexpected(SendError::kStorageFailure);
+  return id;
+}
+
+std::optional<OutboxMessage> OutboxLog::read_message(SequenceNumber sequence) const {
+  for (auto record = seek_page(&PageSummary::end, sequence); record;
+       record = log_.find_record(record->get_end())) {
+    if (record->type != RecordType::kOutboxMessage) continue;
+    OutboxMessage message = decode_message(*record);
+    if (message.id.sequence < sequence) continue;
+    if (message.id.sequence > sequence) break;
+    message.state = read_state(sequence);
+    return message;
+  }
+  return std::nullopt;
+}
+
+bool OutboxLog::settle_messages(SequenceNumber end, MessageState state) {
+  assert(end <= range_.end);
+  if (end <= range_.first_queued) return true;
+  Record record = encode_settlement({range_.first_queued, end, state});
+  return append_record(record);
+}
+
+bool OutboxLog::append_record(Record& record) {
+  const auto position = log_.append_record(record.type, record.payload);
+  if (position) {
+    record.position = *position;
+    index_record(record);
+  }
+  evict_settled_pages();  // A failed append can have opened a page too.
+  return position.has_value();
+}
+
+void OutboxLog::index_record(const Record& record) {
+  const auto update_summary = [this] {
+    summaries_[last_indexed_page_ % summaries_.size()] = {range_.first_queued, range_.end};
+  };
+  for (; last_indexed_page_ < get_page(record.position); ++last_indexed_page_) update_summary();
+  if (record.type == RecordType::kOutboxMessage) {
+    range_.end = SequenceNumber{to_underlying(decode_message(record).id.sequence) + 1};
+  } else {
+    range_.first_queued = decode_settlement(record).end;
+    range_.end = std::max(range_.end, range_.first_queued);
+  }
+  update_summary();
+}
+
+void OutboxLog::evict_settled_pages() {
+  while (log_.get_free_page_count() <= kReservedPageCount) {
+    const std::uint32_t page = std::min(get_page(log_.get_begin()), last_indexed_page_);
+    const SequenceNumber page_end = summaries_[page % summaries_.size()].end;
+    if (page_end > range_.first_queued) return;
+    range_.oldest = std::max(range_.oldest, page_end);
+    log_.release_pages_before(log_.get_begin() + kFlashPageBytes);
+  }
+}
+
+std::optional<Record> OutboxLog::seek_page(SequenceNumber PageSummary::*field,
+                                           SequenceNumber sequence) const {
+  for (std::uint32_t page = get_page(log_.get_begin()); page <= last_indexed_page_; ++page) {
+    if (summaries_[page % summaries_.size()].*field > sequence) {
+      return log_.find_record(get_page_begin(page));
+    }
+  }
+  return std::nullopt;
+}
+
+MessageState OutboxLog::read_state(SequenceNumber sequence) const {
+  if (sequence >= range_.first_queued) return MessageState::kQueued;
+  for (auto record = seek_page(&PageSummary::first_queued, sequence); record;
+       record = log_.find_record(record->get_end())) {
+    if (record->type != RecordType::kOutboxSettlement) continue;
+    const Settlement settlement = decode_settlement(*record);
+    if (sequence < settlement.begin) break;
+    if (sequence < settlement.end) return settlement.state;
+  }
+  return MessageState::kUnknown;
+}
+
+}  // namespace fieldmesh

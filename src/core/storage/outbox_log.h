@@ -1,0 +1,47 @@
+// A controller's outgoing messages, and the settlement records that give ranges of them a state.
+#pragma once
+
+#include "core/storage/record_log.h"
+#include "core/transport/message_store.h"
+
+namespace fieldmesh {
+
+/// 17 settled readings fill a page, so these pages last over 11 years at one reading every 30 s.
+inline constexpr FlashRegion kOutboxRegion{kMessageRegion.first_page, 72};
+
+/// The methods behave as their counterparts in MessageStore.
+class OutboxLog {
+ public:
+  explicit OutboxLog(Flash& flash);
+
+  OutboxRange get_range() const { return range_; }
+  [[nodiscard]] tl::expected<MessageId, SendError> append_message(StreamId stream, MessageKind kind,
+                                                                  ByteView payload);
+  /// The state is kUnknown if the message's settlement record is corrupt.
+  std::optional<OutboxMessage> read_message(SequenceNumber sequence) const;
+  [[nodiscard]] bool settle_messages(SequenceNumber end, MessageState state);
+  bool step_maintenance() { return log_.step_maintenance(); }
+
+ private:
+  /// OutboxRange's fields as of the last record of a page.
+  struct PageSummary {
+    SequenceNumber first_queued{};
+    SequenceNumber end{};
+  };
+
+  bool append_record(Record& record);
+  void index_record(const Record& record);
+  void evict_settled_pages();
+  /// Returns the first record of the first page whose summary has `field` above `sequence`.
+  std::optional<Record> seek_page(SequenceNumber PageSummary::*field,
+                                  SequenceNumber sequence) const;
+  MessageState read_state(SequenceNumber sequence) const;
+
+  RecordLog log_;
+  OutboxRange range_;
+  /// Indexed by page sequence number, modulo the size. Valid up to last_indexed_page_.
+  std::array<PageSummary, kOutboxRegion.page_count> summaries_;
+  std::uint32_t last_indexed_page_;
+};
+
+}  // namespace fieldmesh

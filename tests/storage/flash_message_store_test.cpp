@@ -1,0 +1,159 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "storage/message_store_model.h"
+
+namespace fieldmesh {
+namespace {
+
+static_assert(sizeof(FlashMessageStore) <= 1024);
+
+/// A flash image and the model of its contents.
+struct Image {
+  MemoryFlash flash;
+  MessageStoreModel model;
+};
+
+/// Both rings have wrapped, and the last `queued_count` readings are not acknowledged.
+Image make_wrapped_image(std::size_t queued_count) {
+  Image image;
+  FlashMessageStore store(image.flash);
+  bool is_stored = image.model.apply_action(store, Action::kOpenStream, 0) &&
+                   image.model.apply_action(store, Action::kSaveValve, 20);
+  for (std::size_t index = 0; index < 1500; ++index) {
+    is_stored &=
+        image.model.apply_action(store, Action::kSend, kMaxPayloadBytes) &&
+        image.model.apply_action(store, Action::kAcknowledge, index < queued_count ? 0 : 1) &&
+        image.model.apply_action(store, Action::kReceive, kMaxPayloadBytes);
+  }
+  EXPECT_TRUE(is_stored);
+  return image;
+}
+
+TEST(FlashMessageStoreTest, WrappedRingsKeepRecentMessagesMarksAndValveRecord) {
+  auto [flash, model] = make_wrapped_image(10);
+  const FlashMessageStore store(flash);
+  EXPECT_EQ(model.find_difference(store), "");
+  EXPECT_GE(model.outbox.size() - to_underlying(store.get_outbox_range().oldest), 1150U);
+  EXPECT_FALSE(store.read_outbox(SequenceNumber{0}));
+  EXPECT_GT(store.read_inbox(InboxCursor{0}).value().cursor, InboxCursor{1});
+}
+
+class FullOutboxTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(FullOutboxTest, RefusesMessagesButReceivesAndSettles) {
+  auto [flash, model] = make_wrapped_image(0);
+  FlashMessageStore store(flash);
+  while (model.apply_action(store, Action::kSend, GetParam())) continue;
+  model.outbox.pop_back();
+  EXPECT_GE(model.outbox.size() - model.first_queued, 1240U);
+  EXPECT_EQ(store.append_outbox(kModelStream, {}, make_payload(0, GetParam())),
+            tl::unexpected(SendError::kOutboxFull));
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_TRUE(model.apply_action(store, Action::kReceive, kMaxPayloadBytes));
+  }
+  EXPECT_EQ(model.find_difference(FlashMessageStore(flash), 1300), "");
+  while (model.first_queued < model.outbox.size()) {
+    ASSERT_TRUE(model.apply_action(store, Action::kAcknowledge, 1));
+    ASSERT_TRUE(model.apply_action(store, Action::kFail, 1));
+  }
+  EXPECT_TRUE(model.apply_action(store, Action::kSend, GetParam()));
+  EXPECT_EQ(model.find_difference(FlashMessageStore(flash), 100), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(PayloadSizes, FullOutboxTest, testing::Values(0, kMaxPayloadBytes));
+
+TEST(FlashMessageStoreTest, WearAllowsTenYearsAndWritesNeverWaitForErase) {
+  constexpr std::uint64_t kReadingCount = 25'000;
+  constexpr std::uint64_t kTenYearReadingCount = 3653ULL * 24 * 3600 / 30;
+  auto [flash, model] = Image{};
+  FlashMessageStore store(flash);
+  for (std::uint64_t index = 0; index < kReadingCount; ++index) {
+    const std::uint64_t erase_step_count = flash.get_counters().erase_step_count;
+    ASSERT_TRUE(model.apply_action(store, Action::kSend, kMaxPayloadBytes));
+    ASSERT_TRUE(model.apply_action(store, Action::kAcknowledge, 1));
+    ASSERT_EQ(flash.get_counters().erase_step_count, erase_step_count);
+    finish_maintenance(store);
+  }
+  for (std::size_t page_index = 0; page_index < kFlashPageCount; ++page_index) {
+    const std::uint64_t write_cycle_count = flash.get_erase_count(page_index) + 1;
+    EXPECT_LE(write_cycle_count * kTenYearReadingCount / kReadingCount, 10'000U);
+  }
+}
+
+TEST(FlashMessageStoreTest, PowerLossAtEachOperationIsAtomic) {
+  const Image initial = make_wrapped_image(5);
+  MessageStoreModel confirmed;
+  MessageStoreModel attempted;
+  const auto run_actions = [&](MemoryFlash& flash) {
+    FlashMessageStore store(flash);
+    confirmed = attempted = initial.model;
+    for (std::size_t index = 0; index < 120; ++index) {  // Enough to erase a page of each ring.
+      const auto action = static_cast<Action>(index % 6);
+      const bool is_message = action == Action::kSend || action == Action::kReceive;
+      if (!attempted.apply_action(store, action, is_message ? kMaxPayloadBytes : index % 5)) return;
+      confirmed = attempted;
+    }
+  };
+  interrupt_each_operation(initial.flash, 2, run_actions, [&](MemoryFlash& flash) {
+    FlashMessageStore store(flash);
+    MessageStoreModel model = attempted.find_difference(store, 0).empty() ? attempted : confirmed;
+    EXPECT_TRUE(model.apply_action(store, Action::kSend, kMaxPayloadBytes));
+    EXPECT_TRUE(model.apply_action(store, Action::kReceive, kMaxPayloadBytes));
+    EXPECT_EQ(model.find_difference(FlashMessageStore(flash), 30), "");
+  });
+}
+
+RC_GTEST_PROP(FlashMessageStoreTest, MatchesModelUnderFaults, ()) {
+  static const std::array images{make_wrapped_image(0), make_wrapped_image(1150)};
+  auto [flash, model] = images.at(*rc::gen::element(0, 1));
+  for (int boot_count = 0; boot_count < 3; ++boot_count) {
+    FlashMessageStore store(flash);
+    flash.schedule_power_loss(*rc::gen::inRange(0, 1000));
+    flash.inject_io_errors(*rc::gen::inRange(0, 500), *rc::gen::inRange(0, 8));
+    std::vector<MessageStoreModel> possible_models;  // A failed write can still be durable.
+    while (!flash.has_lost_power()) {
+      const auto action = static_cast<Action>(*rc::gen::element(0, 0, 0, 1, 2, 3, 4, 4, 5));
+      MessageStoreModel next = model;
+      const bool is_accepted =
+          next.apply_action(store, action, *rc::gen::element(0, 1, 3, 32, 200));
+      (is_accepted ? model : possible_models.emplace_back()) = std::move(next);
+      store.step_maintenance();
+      RC_ASSERT(model.find_difference(store, 1).empty());
+    }
+    flash.cycle_power(*rc::gen::arbitrary<std::uint64_t>());
+    const FlashMessageStore loaded(flash);
+    for (const MessageStoreModel& possible : possible_models) {
+      if (possible.find_difference(loaded, 200).empty()) model = possible;
+    }
+    const std::string difference = model.find_difference(loaded, 40);
+    RC_LOG() << difference;
+    RC_ASSERT(difference.empty());
+  }
+}
+
+TEST(FlashMessageStoreTest, CorruptPageLosesOnlyItsOwnRecords) {
+  const Image initial = make_wrapped_image(100);
+  for (std::size_t page = 0; page < kMessageRegion.page_count; page += 3) {
+    SCOPED_TRACE(page);
+    MemoryFlash flash = initial.flash;
+    flash.corrupt_page(kMessageRegion.first_page + page, page);
+    FlashMessageStore store(flash);
+    std::size_t lost_count = 0;
+    for (std::size_t index = 1200; index < initial.model.outbox.size(); ++index) {
+      const auto message = store.read_outbox(to_sequence(index));
+      lost_count += message ? 0 : 1;
+      if (!message) continue;
+      EXPECT_TRUE(std::ranges::equal(message->payload, make_payload(index, kMaxPayloadBytes)));
+      EXPECT_TRUE(index < initial.model.first_queued || message->state == MessageState::kQueued);
+    }
+    EXPECT_LE(lost_count, 18U);
+    EXPECT_TRUE(std::ranges::equal(store.get_valve_record(), initial.model.valve_record));
+    EXPECT_GE(store.get_last_inbox_cursor(), InboxCursor{initial.model.inbox.size() - 18});
+    const MessageId id = store.append_outbox(StreamId{9}, {}, {}).value();
+    EXPECT_EQ(FlashMessageStore(flash).read_outbox(id.sequence).value().id, id);
+  }
+}
+
+}  // namespace
+}  // namespace fieldmesh

@@ -1,0 +1,51 @@
+// A reference model of MessageStore that never evicts, and operations that run on both.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/storage/flash_message_store.h"
+#include "storage/flash_faults.h"
+
+namespace fieldmesh {
+
+inline constexpr NodeId kModelPump{3};
+inline constexpr StreamId kModelStream{0x0102030405060708};
+
+/// The payload is `size` copies of a byte that depends on `index`, and includes 0x00 and 0xFF.
+inline std::vector<std::uint8_t> make_payload(std::size_t index, std::size_t size) {
+  return std::vector<std::uint8_t>(size, static_cast<std::uint8_t>(index % 6 * 51));
+}
+
+inline SequenceNumber to_sequence(std::size_t index) {
+  return SequenceNumber{static_cast<std::uint32_t>(index)};
+}
+
+enum class Action : std::uint8_t { kSend, kAcknowledge, kFail, kOpenStream, kReceive, kSaveValve };
+
+struct MessageStoreModel {
+  struct Sent {
+    std::size_t size;
+    MessageState state;
+  };
+  struct Received {
+    std::size_t size;
+    MessageId id;
+  };
+
+  /// Applies the action to the model unconditionally, and returns whether `store` accepted it.
+  /// `size` is a payload size or a number of messages.
+  bool apply_action(MessageStore& store, Action action, std::size_t size);
+  /// Returns the first difference from `store`, or an empty string. Compares at most
+  /// `message_count` of the newest messages in each direction.
+  std::string find_difference(const MessageStore& store,
+                              std::size_t message_count = SIZE_MAX) const;
+
+  std::vector<Sent> outbox;
+  std::size_t first_queued = 0;
+  std::vector<Received> inbox;
+  InboxMarks marks;
+  ValveRecord valve_record;
+};
+
+}  // namespace fieldmesh
