@@ -3,6 +3,7 @@
 
 #include <cstddef>
 
+#include "core/base/rate_limiter.h"
 #include "core/base/time.h"
 
 namespace fieldmesh {
@@ -55,5 +56,53 @@ inline constexpr std::size_t kInboxMarkCount = 8;
 // ---- Valves ----
 
 // ---- Links ----
+
+/// Twice the typical neighbourhood. A set of neighbours is a 32-bit mask.
+inline constexpr std::size_t kNeighborCapacity = 32;
+/// The other entries are kept for handshakes, so an unauthenticated hello never evicts a session.
+inline constexpr std::size_t kMaxSessionCount = 28;
+/// Beyond this count a node only adds a neighbour that it needs for a route or a key.
+inline constexpr std::size_t kOptionalSessionCount = 24;
+/// Beyond this count an optional neighbour must have at least kGoodSnrDb.
+inline constexpr std::size_t kSparseSessionCount = 8;
+inline constexpr int kGoodSnrDb = 9;
+/// Handshake steps that lead to no session, per signal strength: burst and sustained interval.
+inline constexpr RateLimit kHandshakeRate{6, 2s};
+/// Status queries that unauthenticated frames may cause.
+inline constexpr RateLimit kHintRate{8, 1s};
+/// Five beacon intervals without an authenticated frame.
+inline constexpr Duration kSilenceTimeout = 40s;
+/// Six mean loss bursts: 1 burst in 400 is mistaken for a dead neighbour.
+inline constexpr Duration kLinkFailureTimeout = 1200ms;
+
+// ---- Epochs ----
+
+/// How long unicast frames under the previous state's key are still accepted.
+inline constexpr Duration kKeyOverlap = 3s;
+/// Competing keys that are kept for one state.
+inline constexpr std::size_t kKeysPerState = 4;
+/// A node that lacks its state's key generates one after one to two times this timeout.
+inline constexpr Duration kKeyTimeout = 2s;
+/// Replacements within one state that are immediate; later ones back off exponentially.
+inline constexpr unsigned kImmediateReplacementCount = 3;
+inline constexpr Duration kMaxReplacementDelay = 15s;
+/// A neighbour that sent a forged order gets no signature check for this long.
+inline constexpr Duration kForgeryPenalty = 10s;
+
+// ---- Routing ----
+
+/// Mean steady-state interval. A healed link that loses half of its frames carries 12 beacons in
+/// 48 s, so it stays undiscovered with a probability below 1 in 2,000.
+inline constexpr Duration kBeaconInterval = 8s;
+/// A pump advances its sequence number on request at most this often.
+inline constexpr Duration kMinSequenceInterval = 250ms;
+/// A counter further ahead than this is ignored while the node has a route.
+inline constexpr std::uint32_t kMaxSequenceJump = 1U << 16U;
+/// Four times the longest supported path of 250 hops; the field has 10 bits.
+inline constexpr std::uint16_t kMaxHopCount = 1023;
+/// A relay drops a packet that has had no next hop for this long. The sender still holds it.
+inline constexpr Duration kNoRouteTimeout = 3s;
+/// Bounds how long opposing flows can block each other's queues.
+inline constexpr Duration kQueueTimeout = 30s;
 
 }  // namespace fieldmesh

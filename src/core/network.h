@@ -18,6 +18,8 @@ class Network {
   /// True if the node has reconciled with its neighbours since boot, holds its state's key and
   /// has a route or reverse path to `destination`.
   virtual bool is_reachable(NodeId destination) const = 0;
+  /// Returns the expected transmissions to `pump`, or 0 if there is no route.
+  virtual std::uint32_t get_route_cost(NodeId pump) const = 0;
   /// True if the queue has room for one more of this node's own segments.
   virtual bool has_segment_capacity() const = 0;
   /// Queues at most kMaxSegmentBytes. Returns false unless both conditions above hold.

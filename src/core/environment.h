@@ -1,0 +1,60 @@
+// What every mesh layer shares: the platform, the node's identity, jitter and drop counters.
+#pragma once
+
+#include <random>
+
+#include "core/identity/identity.h"
+#include "core/mesh_status.h"
+#include "core/observer.h"
+#include "core/platform/platform.h"
+#include "core/wire/codec.h"
+
+namespace fieldmesh {
+
+class Environment {
+ public:
+  Environment(const Platform& platform, const Identity& node_identity,
+              const MeshSettings& mesh_settings, Observer& node_observer)
+      : crypto(platform.crypto),
+        entropy(platform.entropy),
+        observer(node_observer),
+        identity(node_identity),
+        own_id(node_identity.get_id()),
+        settings(mesh_settings),
+        clock_(platform.clock),
+        generator_(Reader(entropy.generate_array<Bytes<4>>()).read_u32()) {}
+
+  Instant get_time() const { return clock_.get_time(); }
+
+  /// Uniform in [0, count). Not for secrets.
+  std::uint32_t draw_index(std::size_t count) {
+    return static_cast<std::uint32_t>(generator_() % count);
+  }
+  /// Uniform in [minimum, maximum].
+  Duration draw_delay(Duration minimum, Duration maximum) {
+    return minimum +
+           Duration{draw_index(static_cast<std::size_t>((maximum - minimum).count() + 1))};
+  }
+
+  /// The time that one frame needs to cross one contended link. Short timers are multiples of it.
+  Duration get_hop_time() const { return 4 * settings.profile.get_airtime(kMaxAirFrameBytes); }
+  /// Allows for a neighbour whose CPU is busy with two public-key operations.
+  Duration get_reply_timeout() const { return 100ms + 4 * get_hop_time(); }
+
+  void count_drop(DropReason reason) { ++drop_counts_[to_underlying(reason)]; }
+  const DropCounts& get_drop_counts() const { return drop_counts_; }
+
+  Crypto& crypto;
+  Entropy& entropy;
+  Observer& observer;
+  const Identity& identity;
+  const NodeId own_id;
+  const MeshSettings settings;
+
+ private:
+  Clock& clock_;
+  std::minstd_rand generator_;
+  DropCounts drop_counts_{};
+};
+
+}  // namespace fieldmesh

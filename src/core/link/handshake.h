@@ -1,0 +1,65 @@
+// The neighbour handshake: static-static X25519 with a nonce and a key confirmation from each side.
+//
+//   A -> B  kHello         nonce A, certificate A, whether A needs the link
+//   B -> A  kHelloReply    nonce B, certificate B, tag
+//   A -> B  kHelloConfirm  nonce A, tag
+//
+// A node keeps its nonce for a neighbour until a session uses it. A replayed hello therefore
+// changes no state, and a replayed reply or confirmation fails its tag. kHelloReject, which has no
+// body, tells a sender that there is no session for its frames.
+#pragma once
+
+#include "core/link/link_keys.h"
+#include "core/link/neighbor_schedule.h"
+#include "core/link/transmitter.h"
+
+namespace fieldmesh {
+
+/// Whether a link is the only known way to a route or a key. A required link may evict another.
+enum class LinkDemand : std::uint8_t { kOptional = 0, kRequired = 1 };
+
+class Handshake final : public FrameSource {
+ public:
+  Handshake(Environment& environment, NeighborTable& neighbors, Transmitter& transmitter);
+
+  /// Starts a handshake with a node that was heard without a session, if the link is worth it.
+  void request_session(NodeId id, std::int8_t snr_db, LinkDemand demand);
+  /// Answers a unicast frame from a node that wrongly assumes a session.
+  void handle_missing_session(NodeId id, std::int8_t snr_db);
+  /// The caller has checked that the source is not revoked.
+  void handle_frame(const Frame& frame, std::int8_t snr_db);
+
+  Instant get_transmit_deadline() const override { return schedule_.get_deadline(); }
+  void transmit_next(Instant now) override;
+  void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
+
+ private:
+  struct Peer {
+    std::optional<SymmetricKey> static_secret;  // Set once the certificate is verified.
+    HandshakeNonce own_nonce{};
+    /// What the pending frame needs: the peer's nonce for a reply, ours as used for a confirmation.
+    HandshakeNonce pending_nonce{};
+    FrameType pending_type = FrameType::kHello;
+    LinkDemand demand = LinkDemand::kOptional;
+  };
+
+  void handle_hello(const Frame& frame, std::int8_t snr_db);
+  void handle_proof(const Frame& frame, std::int8_t snr_db);
+  bool has_capacity(LinkDemand demand) const;
+  bool consume_budget(std::int8_t snr_db);
+  RateLimiter<kHandshakeRate>& get_budget(std::int8_t snr_db);
+  Neighbor& find_or_add_neighbor(NodeId id);
+  std::optional<SymmetricKey> authenticate_certificate(NodeId id, ByteView certificate_bytes);
+  void schedule_frame(const Neighbor& neighbor, FrameType type, Duration delay = {});
+
+  NeighborSchedule schedule_;
+  Environment& environment_;
+  NeighborTable& neighbors_;
+  Transmitter& transmitter_;
+  /// A first contact cannot be authenticated cheaply. Budgets are separate per signal strength,
+  /// so a flood from one transmitter does not use up those of most honest nodes.
+  std::array<RateLimiter<kHandshakeRate>, 16> budgets_{};
+  PerNeighbor<Peer> peers_{};
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "core/link/link_cipher.h"
+
+namespace fieldmesh {
+
+/// The link layer, as the epoch and routing layers use it.
+struct Links {
+  Links(Environment& environment, Radio& radio, LinkListener& listener)
+      : boot_id(Reader(environment.entropy.generate_array<Bytes<4>>()).read_u32()),
+        cipher(environment, keys),
+        transmitter(environment, radio, neighbors),
+        neighbors(listener) {}
+
+  /// Seals and sends one control frame.
+  void send_frame(Neighbor& neighbor, FrameType type, ByteView payload) {
+    transmitter.send_unicast(neighbor, cipher.seal_frame(neighbor, type, payload));
+  }
+
+  /// Beacons are fresh if they continue the boot id and counter of the sender's last status.
+  const std::uint32_t boot_id;
+  std::uint32_t beacon_counter = 0;
+  KeyRing keys;
+  LinkCipher cipher;
+  Transmitter transmitter;
+  NeighborTable neighbors;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,76 @@
+#include "core/link/neighbor_table.h"
+
+#include <utility>
+
+namespace fieldmesh {
+namespace {
+
+/// Prevents more than kMaxSessionCount neighbours from evicting each other in a cycle.
+constexpr Duration kMinIdleTimeForEviction = 5s;
+
+}  // namespace
+
+Neighbor* NeighborTable::find_neighbor(NodeId id) {
+  const auto* position = std::find(ids_.begin(), ids_.end(), id);
+  return id == kNoNode || position == ids_.end() ? nullptr : &neighbors_[position - ids_.begin()];
+}
+
+Neighbor* NeighborTable::find_session(NodeId id) {
+  Neighbor* neighbor = find_neighbor(id);
+  return neighbor != nullptr && neighbor->has_session() ? neighbor : nullptr;
+}
+
+Neighbor& NeighborTable::add_neighbor(NodeId id, Instant now) {
+  auto* oldest = std::ranges::min_element(neighbors_, {}, [](const Neighbor& neighbor) {
+    return std::pair(neighbor.has_session(), neighbor.used_at);
+  });
+  const auto index = static_cast<NeighborIndex>(oldest - neighbors_.begin());
+  ids_[index] = id;
+  return *oldest = Neighbor{.id = id, .index = index, .used_at = now};
+}
+
+void NeighborTable::remove_neighbor(Neighbor& neighbor) {
+  set_state(neighbor, LinkState::kUnauthenticated);
+  ids_[neighbor.index] = kNoNode;
+  neighbor = Neighbor{.index = neighbor.index};
+}
+
+bool NeighborTable::has_session_capacity(Instant now) const {
+  if (sessions_.size() < kMaxSessionCount) return true;
+  const Neighbor& candidate = neighbors_[find_eviction_candidate()];
+  return !candidate.is_alive() || now - candidate.used_at >= kMinIdleTimeForEviction;
+}
+
+void NeighborTable::start_session(Neighbor& neighbor, const LinkSession& session, Instant now) {
+  // A new session may mean that the neighbour restarted, which voids its adverts.
+  set_state(neighbor, LinkState::kUnauthenticated);
+  if (sessions_.size() >= kMaxSessionCount) {
+    set_state(neighbors_[find_eviction_candidate()], LinkState::kUnauthenticated);
+  }
+  neighbor.session = session;
+  neighbor.quality = {};
+  neighbor.heard_at = now;
+  neighbor.used_at = now;
+  set_state(neighbor, LinkState::kMismatched);
+}
+
+void NeighborTable::set_state(Neighbor& neighbor, LinkState state) {
+  const LinkState previous_state = std::exchange(neighbor.state, state);
+  if (state == previous_state) return;
+  if (neighbor.has_session()) {
+    sessions_.insert(neighbor.index);
+  } else {
+    sessions_.erase(neighbor.index);
+    neighbor.session = {};
+  }
+  listener_.handle_link_change(neighbor, previous_state);
+}
+
+NeighborIndex NeighborTable::find_eviction_candidate() const {
+  const auto get_value = [this](NeighborIndex index) {
+    return std::pair(neighbors_[index].is_alive(), neighbors_[index].used_at);
+  };
+  return sessions_.find_minimum(get_value).value_or(0);
+}
+
+}  // namespace fieldmesh

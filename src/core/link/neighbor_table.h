@@ -1,0 +1,96 @@
+// The bounded table of neighbours, with their sessions and link states.
+#pragma once
+
+#include <optional>
+
+#include "core/link/link_quality.h"
+#include "core/link/neighbor_set.h"
+#include "core/link/replay_window.h"
+
+namespace fieldmesh {
+
+/// The pairwise key mixed with one epoch key.
+struct TrafficKey {
+  KeyId id{};
+  SymmetricKey key;
+};
+
+/// The result of one handshake. Its keys include fresh nonces and are never stored, so counters
+/// start at 0 and no rolled-back disk can repeat one.
+struct LinkSession {
+  /// The neighbour's Links::boot_id and its last beacon counter.
+  std::uint32_t boot_id = 0;
+  std::uint32_t beacon_counter = 0;
+  SymmetricKey pairwise_key;  // Keys the PRF for wraps and traffic keys.
+  SymmetricKey control_key;
+  /// For the current state only. It outlives the replacement of its epoch key by a better one.
+  std::optional<TrafficKey> traffic_key;
+  /// The neighbour has sent under this epoch, so its frames under earlier ones are rejected.
+  Epoch highest_epoch{};
+  std::uint32_t send_counter = 0;
+  ReplayWindow replay_window;
+};
+
+enum class LinkState : std::uint8_t {
+  kUnauthenticated,  // No session.
+  kSilent,           // A session, but no recent proof that the neighbour is alive.
+  kMismatched,       // Alive, but not known to share our state and a key. Traffic waits.
+  kReady,
+};
+
+struct Neighbor {
+  NodeId id{};
+  NeighborIndex index = 0;
+  LinkState state = LinkState::kUnauthenticated;
+  /// The last authenticated frame.
+  Instant heard_at{};
+  /// When the link last carried traffic or a selected route. The oldest is evicted first.
+  Instant used_at{};
+  LinkQuality quality;
+  LinkSession session;
+
+  bool has_session() const { return state != LinkState::kUnauthenticated; }
+  bool is_alive() const { return state >= LinkState::kMismatched; }
+  bool accepts_traffic(Instant now) const {
+    return state == LinkState::kReady && quality.get_retry_time() <= now;
+  }
+};
+
+class LinkListener {
+ public:
+  virtual void handle_link_change(Neighbor& neighbor, LinkState previous_state) = 0;
+
+ protected:
+  ~LinkListener() = default;
+};
+
+class NeighborTable {
+ public:
+  explicit NeighborTable(LinkListener& listener) : listener_(listener) {}
+
+  Neighbor& operator[](NeighborIndex index) { return neighbors_[index]; }
+  const Neighbor& operator[](NeighborIndex index) const { return neighbors_[index]; }
+  Neighbor* find_neighbor(NodeId id);
+  Neighbor* find_session(NodeId id);
+  NeighborSet get_sessions() const { return sessions_; }
+
+  /// Replaces the least recently used entry that has no session; there always is one.
+  Neighbor& add_neighbor(NodeId id, Instant now);
+  void remove_neighbor(Neighbor& neighbor);
+
+  /// True if start_session() would evict no neighbour that is in use.
+  bool has_session_capacity(Instant now) const;
+  /// Replaces the neighbour's session, if any. Beyond kMaxSessionCount it evicts another's.
+  void start_session(Neighbor& neighbor, const LinkSession& session, Instant now);
+  void set_state(Neighbor& neighbor, LinkState state);
+
+ private:
+  NeighborIndex find_eviction_candidate() const;
+
+  LinkListener& listener_;
+  NeighborSet sessions_;
+  PerNeighbor<NodeId> ids_{};  // A dense copy of the ids, for the lookup that every frame needs.
+  PerNeighbor<Neighbor> neighbors_{};
+};
+
+}  // namespace fieldmesh
