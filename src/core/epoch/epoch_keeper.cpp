@@ -1,0 +1,192 @@
+#include "core/epoch/epoch_keeper.h"
+
+namespace fieldmesh {
+namespace {
+
+/// Leaves the CPU free for frames between the 2 ms steps of a flash erase.
+constexpr Duration kMaintenanceStepInterval = 10ms;
+constexpr Duration kInitialReplacementDelay = 100ms;
+
+}  // namespace
+
+EpochKeeper::EpochKeeper(Environment& environment, Flash& flash, RevocationLog& revocations,
+                         Links& links, EpochListener& listener)
+    : environment_(environment),
+      revocations_(revocations),
+      links_(links),
+      listener_(listener),
+      key_store_(flash) {
+  load_key();
+}
+
+void EpochKeeper::load_key() {
+  const RevocationState& state = get_state();
+  std::optional<StoredKey> stored = key_store_.load_key();
+  if (state.epoch == Epoch{0}) {
+    stored = StoredKey{state.epoch, state.digest, environment_.identity.initial_epoch_key};
+  }
+  if (stored && stored->epoch <= state.epoch) {
+    const EpochKey key =
+        bind_key(environment_.crypto, stored->epoch, stored->state_digest, stored->key);
+    environment_.observer.on_epoch_adopted(key.epoch, key.commitment);
+    if (stored->state_digest == state.digest) {
+      links_.keys.current.push_back(key);
+      return;
+    }
+    environment_.observer.on_epoch_retired(key.epoch);
+  }
+  // Power was lost between storing an order and storing its key.
+  schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
+}
+
+OrderChunk EpochKeeper::read_newest_order() const {
+  const std::size_t order_count = revocations_.get_order_count();
+  if (order_count == 0 || revocations_.read_chunk(order_count - 1, 1)) return {};
+  return revocations_.read_chunk(order_count - 1, 0).value_or(OrderChunk{});
+}
+
+RevocationLog::Result EpochKeeper::submit_order(ByteView order) {
+  links_.transmitter.cancel_transmit();
+  const RevocationLog::Result result = revocations_.add_order(order);
+  if (result == OrderOutcome::kApplied) {
+    enter_state();
+    generation_origin_ = KeyOrigin::kHandOver;
+    generate_own_key();
+  }
+  return result;
+}
+
+RevocationLog::Result EpochKeeper::merge_head(const Neighbor& sender, Epoch sender_epoch,
+                                              const OrderHead& head) {
+  if (revocations_.find_order(head.id)) return OrderOutcome::kRedundant;
+  Instant& penalized_until = penalized_until_[sender.index];
+  if (environment_.get_time() < penalized_until) {
+    environment_.count_drop(DropReason::kRateLimited);
+    return tl::unexpected(OrderError::kBadSignature);
+  }
+  // The radio works on its own, so a frame under the old key is withdrawn before the state changes.
+  links_.transmitter.cancel_transmit();
+  const RevocationLog::Result result = revocations_.add_head(head);
+  if (!result) penalized_until = environment_.get_time() + kForgeryPenalty;
+  return finish_merge(result, sender_epoch);
+}
+
+RevocationLog::Result EpochKeeper::merge_chunk(Epoch sender_epoch, ByteView chunk) {
+  links_.transmitter.cancel_transmit();
+  return finish_merge(revocations_.add_chunk(chunk), sender_epoch);
+}
+
+RevocationLog::Result EpochKeeper::finish_merge(RevocationLog::Result result, Epoch sender_epoch) {
+  if (!result) environment_.count_drop(DropReason::kBadOrder);
+  if (result != OrderOutcome::kApplied) return result;
+  enter_state();
+  // A state above the sender's is a merge of two diverged states, for which nobody has a key yet.
+  if (get_state().epoch > sender_epoch) {
+    schedule_generation(KeyOrigin::kMerge, environment_.get_reply_timeout());
+  } else {
+    schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
+  }
+  return result;
+}
+
+void EpochKeeper::enter_state() {
+  KeyRing& keys = links_.keys;
+  const Instant overlap_end = environment_.get_time() + kKeyOverlap;
+  if (keys.has_key()) {
+    retire_previous_keys();
+    std::swap(keys.current, keys.previous);
+    retire_at_ = overlap_end;
+  }
+  replace_at_ = kNever;
+  replacement_count_ = 0;
+  maintain_at_ = overlap_end;
+  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
+    Neighbor& neighbor = links_.neighbors[index];
+    neighbor.session.traffic_key.reset();
+    if (revocations_.is_revoked(neighbor.id)) links_.neighbors.remove_neighbor(neighbor);
+  }
+  listener_.handle_state_change();
+}
+
+void EpochKeeper::add_key(const EpochKey& key) {
+  assert(key.epoch == get_state().epoch);
+  EpochKeys& keys = links_.keys.current;
+  if (keys.empty()) return adopt_key(key);
+  // The key of epoch 0 is provisioned and has no competitors.
+  if (key.epoch == Epoch{0} || links_.keys.find_key(key.commitment) != nullptr) return;
+
+  // The oldest competitor is evicted, unless it is the one that awaits adoption.
+  if (keys.full()) keys.erase(&find_best_key() == &keys[1] ? &keys[2] : &keys[1]);
+  keys.push_back(key);
+  if (&find_best_key() == keys.begin() || replace_at_ != kNever) return;
+  if (replacement_count_++ < kImmediateReplacementCount) return adopt_key(key);
+  replace_at_ =
+      environment_.get_time() + compute_backoff(kInitialReplacementDelay,
+                                                replacement_count_ - kImmediateReplacementCount - 1,
+                                                kMaxReplacementDelay);
+}
+
+KeyWrap EpochKeeper::wrap_key_for(const Neighbor& neighbor, const RevocationState& state,
+                                  const EpochKey& key, ByteView order) {
+  assert(neighbor.has_session() && !revocations_.is_revoked(neighbor.id));
+  environment_.observer.on_key_wrapped(neighbor.id, key.commitment);
+  return wrap_key(environment_.crypto, neighbor.session.pairwise_key,
+                  {environment_.own_id, neighbor.id, state, key.commitment, order}, key.key);
+}
+
+Instant EpochKeeper::run_timers(Instant now) {
+  if (now >= retire_at_) retire_previous_keys();
+  if (now >= generate_at_) generate_own_key();
+  if (now >= replace_at_) {
+    replace_at_ = kNever;
+    adopt_key(EpochKey(find_best_key()));
+  }
+  if (now >= maintain_at_) {
+    const bool has_worked = key_store_.step_maintenance() || revocations_.step_maintenance();
+    maintain_at_ = has_worked ? now + kMaintenanceStepInterval : kNever;
+  }
+  return std::min({retire_at_, generate_at_, replace_at_, maintain_at_});
+}
+
+void EpochKeeper::schedule_generation(KeyOrigin origin, Duration delay) {
+  generation_origin_ = origin;
+  generate_at_ = environment_.get_time() + environment_.draw_delay(delay, 2 * delay);
+}
+
+void EpochKeeper::generate_own_key() {
+  generate_at_ = kNever;
+  if (revocations_.is_revoked(environment_.own_id)) return;
+  const EpochKeys& previous = links_.keys.previous;
+  adopt_key(generate_key(environment_.crypto, environment_.entropy, get_state(), generation_origin_,
+                         previous.empty() ? kNoKeyId : previous[0].get_id()));
+}
+
+void EpochKeeper::adopt_key(const EpochKey& key) {
+  EpochKeys& keys = links_.keys.current;
+  if (!key_store_.save_key({key.epoch, get_state().digest, key.key})) {
+    // A key is never used before it is durable, so the adoption is retried later.
+    if (keys.empty()) return schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
+    replace_at_ = environment_.get_time() + kKeyTimeout;
+    return;
+  }
+  if (keys.empty()) keys.push_back(key);
+  std::swap(keys[0], *std::ranges::find(keys, key.commitment, &EpochKey::commitment));
+  generate_at_ = kNever;
+  maintain_at_ = environment_.get_time() + kKeyOverlap;
+  environment_.observer.on_epoch_adopted(key.epoch, key.commitment);
+  listener_.handle_key_adoption();
+}
+
+const EpochKey& EpochKeeper::find_best_key() const {
+  return *std::ranges::min_element(links_.keys.current, has_better_rank, &EpochKey::commitment);
+}
+
+void EpochKeeper::retire_previous_keys() {
+  retire_at_ = kNever;
+  EpochKeys& previous = links_.keys.previous;
+  if (previous.empty()) return;
+  environment_.observer.on_epoch_retired(previous[0].epoch);
+  previous = {};
+}
+
+}  // namespace fieldmesh

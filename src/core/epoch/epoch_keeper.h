@@ -1,0 +1,69 @@
+// The epoch rules: applies orders, and generates, adopts, replaces and retires keys.
+#pragma once
+
+#include "core/epoch/key_store.h"
+#include "core/epoch/key_wrap.h"
+#include "core/link/links.h"
+
+namespace fieldmesh {
+
+class EpochListener {
+ public:
+  /// The state is durable, revoked neighbours are removed, and the node has no key.
+  virtual void handle_state_change() = 0;
+  virtual void handle_key_adoption() = 0;
+
+ protected:
+  ~EpochListener() = default;
+};
+
+class EpochKeeper {
+ public:
+  EpochKeeper(Environment& environment, Flash& flash, RevocationLog& revocations, Links& links,
+              EpochListener& listener);
+
+  const RevocationLog& get_revocations() const { return revocations_; }
+  const RevocationState& get_state() const { return revocations_.get_state(); }
+  /// Returns the newest order if it has a single chunk, and an empty buffer otherwise.
+  OrderChunk read_newest_order() const;
+
+  RevocationLog::Result submit_order(ByteView order);
+  /// Merge part of an order from `sender`, which claims to be at `sender_epoch`. Both remove
+  /// `sender` if the order revokes it.
+  RevocationLog::Result merge_head(const Neighbor& sender, Epoch sender_epoch,
+                                   const OrderHead& head);
+  RevocationLog::Result merge_chunk(Epoch sender_epoch, ByteView chunk);
+
+  /// Adds a key of the current state that an unrevoked neighbour wrapped for this node.
+  void add_key(const EpochKey& key);
+  /// Wraps `key`, of `state`, for a neighbour that neither `state` nor the node's own revokes.
+  KeyWrap wrap_key_for(const Neighbor& neighbor, const RevocationState& state, const EpochKey& key,
+                       ByteView order = {});
+
+  Instant run_timers(Instant now);
+
+ private:
+  void load_key();
+  RevocationLog::Result finish_merge(RevocationLog::Result result, Epoch sender_epoch);
+  void enter_state();
+  void schedule_generation(KeyOrigin origin, Duration delay);
+  void generate_own_key();
+  void adopt_key(const EpochKey& key);
+  const EpochKey& find_best_key() const;
+  void retire_previous_keys();
+
+  Instant generate_at_ = kNever;
+  Instant replace_at_ = kNever;
+  Instant retire_at_ = kNever;
+  Instant maintain_at_{};
+  Environment& environment_;
+  RevocationLog& revocations_;
+  Links& links_;
+  EpochListener& listener_;
+  KeyOrigin generation_origin_ = KeyOrigin::kTimeout;
+  unsigned replacement_count_ = 0;
+  KeyStore key_store_;
+  PerNeighbor<Instant> penalized_until_{};
+};
+
+}  // namespace fieldmesh

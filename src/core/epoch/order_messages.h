@@ -1,0 +1,36 @@
+// The payloads with which a node fetches orders that it lacks from a neighbour.
+#pragma once
+
+#include "core/epoch/revocation_log.h"
+#include "core/link/link_keys.h"
+
+namespace fieldmesh {
+
+inline constexpr std::size_t kInventoryPageSize = 24;
+
+/// Asks for `chunks` or, if there are none, for the inventory page at `inventory_offset`.
+struct OrderRequest {
+  std::uint16_t inventory_offset = 0;
+  StaticVector<ExpectedChunk, kMaxBurstFrameCount> chunks;
+};
+
+/// Order ids, newest first. A page that is not full is the last.
+struct OrderInventory {
+  std::uint16_t offset = 0;
+  StaticVector<OrderId, kInventoryPageSize> order_ids;
+};
+
+struct OrderChunkMessage {
+  ExpectedChunk position;
+  ByteView chunk;
+};
+
+LinkPayload encode_order_request(const OrderRequest& request);
+LinkPayload encode_order_inventory(const OrderInventory& inventory);
+LinkPayload encode_order_chunk_message(const OrderChunkMessage& message);
+
+[[nodiscard]] std::optional<OrderRequest> parse_order_request(ByteView payload);
+[[nodiscard]] std::optional<OrderInventory> parse_order_inventory(ByteView payload);
+[[nodiscard]] std::optional<OrderChunkMessage> parse_order_chunk_message(ByteView payload);
+
+}  // namespace fieldmesh

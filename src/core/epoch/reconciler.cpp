@@ -1,0 +1,221 @@
+#include "core/epoch/reconciler.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr unsigned kMaxAttemptCount = 6;
+constexpr std::int8_t kUnknownSnrDb = INT8_MAX;
+/// After a boot, how long other neighbours get to report once the first link is ready.
+constexpr int kSettleReplyTimeouts = 8;
+/// Bounds the delay that an insider can cause by claiming an epoch that it cannot prove.
+constexpr Duration kMaxReconciliationTime = 20s;
+/// A session is closed long before its frame counter can wrap.
+constexpr std::uint32_t kMaxSendCounter = 0xF0000000;
+
+}  // namespace
+
+Reconciler::Reconciler(Environment& environment, Links& links, EpochKeeper& keeper,
+                       OrderFetcher& fetcher)
+    : schedule_(environment),
+      environment_(environment),
+      links_(links),
+      keeper_(keeper),
+      fetcher_(fetcher) {}
+
+void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_db) {
+  const auto status = parse_status(frame.payload);
+  if (!status) return environment_.count_drop(DropReason::kMalformed);
+  Neighbor& sender = frame.sender;
+  const NeighborIndex index = sender.index;
+
+  // Merge first, then check the sender: the order may revoke the node that relays it.
+  if (status->digest != keeper_.get_state().digest) {
+    const auto head = parse_order_head(status->order);
+    if (head && head->chunk_count == 1) keeper_.merge_head(sender, status->epoch, *head);
+    if (!sender.has_session()) return;
+  }
+
+  received_snr_db_[index] = snr_db;
+  sender.quality.set_signal(std::min(snr_db, status->snr_db));
+  sender.session.boot_id = status->boot_id;
+  sender.session.beacon_counter = status->beacon_counter;
+  const bool is_ready = receive_key(sender, *status);
+
+  const RevocationState& state = keeper_.get_state();
+  hinted_.erase(index);
+  ahead_.erase(index);
+  same_state_.erase(index);
+  if (status->epoch > state.epoch) ahead_.insert(index);
+  if (status->digest == state.digest) {
+    same_state_.insert(index);
+    fetcher_.remove_source(sender);
+  } else if (status->epoch >= state.epoch) {
+    // The node with the lower epoch fetches first; that raises its epoch to at least the other's.
+    fetcher_.add_source(sender, status->epoch);
+  }
+
+  if (is_ready) {
+    queried_.erase(index);
+    schedule_.cancel_timer(index);
+  } else {
+    queried_.insert(index);
+    schedule_.schedule_retry(index, environment_.get_reply_timeout());
+  }
+  const bool needs_better_key =
+      is_ready &&
+      has_better_rank(links_.keys.get_adopted_key().commitment, status->key->commitment);
+  if (status->is_query || needs_better_key)
+    schedule_.schedule_first(index, environment_.get_time());
+  if (status->is_query) answering_.insert(index);
+  links_.neighbors.set_state(sender, is_ready ? LinkState::kReady : LinkState::kMismatched);
+}
+
+bool Reconciler::receive_key(Neighbor& sender, const StatusMessage& status) {
+  if (!status.key || status.digest != keeper_.get_state().digest) return false;
+  const auto key =
+      unwrap_key(environment_.crypto, sender.session.pairwise_key,
+                 {sender.id, environment_.own_id, keeper_.get_state(), status.key->commitment},
+                 status.key->wrap);
+  if (!key) return false;
+  keeper_.add_key(*key);
+  if (links_.keys.find_key(key->commitment) == nullptr) return false;
+  links_.cipher.select_traffic_key(sender, *key);
+  return true;
+}
+
+void Reconciler::handle_hint(const Neighbor& neighbor) {
+  if (queried_.contains(neighbor.index) && neighbor.is_alive()) return;
+  hinted_.insert(neighbor.index);
+  // During a rotation the key usually arrives unasked within this delay.
+  const Instant earliest = environment_.get_time() + environment_.get_reply_timeout() / 2;
+  hint_at_ = std::min(hint_at_, std::max(earliest, hint_budget_.get_available_time()));
+}
+
+void Reconciler::handle_link_change(const Neighbor& neighbor, LinkState previous_state) {
+  const NeighborIndex index = neighbor.index;
+  if (!neighbor.is_alive()) ahead_.erase(index);
+  if (!neighbor.has_session()) {
+    for (NeighborSet* set : {&queried_, &answering_, &same_state_, &hinted_}) set->erase(index);
+    schedule_.cancel_timer(index);
+  } else if (previous_state == LinkState::kUnauthenticated) {
+    received_snr_db_[index] = kUnknownSnrDb;
+    // One query and its answer serve both ends, so the end with the higher id waits.
+    schedule_query(
+        index, environment_.own_id < neighbor.id ? Duration{} : environment_.get_reply_timeout());
+  } else if (!neighbor.is_alive() && previous_state == LinkState::kReady &&
+             neighbor.quality.get_failure_count() > 0 && !queried_.contains(index)) {
+    schedule_query(index, environment_.get_reply_timeout());  // It may be a long loss burst.
+  }
+}
+
+void Reconciler::handle_state_change() {
+  same_state_.clear();
+  hint_budget_ = {};
+  // A node that learns of its own revocation gets no key, but still passes the order on.
+  if (!keeper_.get_revocations().is_revoked(environment_.own_id)) return;
+  for (const NeighborIndex index : links_.neighbors.get_sessions()) schedule_query(index);
+}
+
+void Reconciler::handle_key_adoption() {
+  hinted_.clear();
+  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
+    schedule_.schedule_first(index, environment_.get_time());
+  }
+}
+
+void Reconciler::schedule_query(NeighborIndex index, Duration delay) {
+  queried_.insert(index);
+  schedule_.schedule_first(index, environment_.get_time() + delay);
+}
+
+Instant Reconciler::run_timers(Instant now) {
+  if (now >= hint_at_) query_hinted_neighbor(now);
+  if (now >= liveness_check_at_) check_liveness(now);
+  if (!is_reconciled_) check_reconciliation(now);
+  return std::min({hint_at_, liveness_check_at_, reconciliation_check_at_});
+}
+
+void Reconciler::query_hinted_neighbor(Instant now) {
+  hint_at_ = kNever;
+  if (hinted_.empty()) return;
+  // Round robin, so that forged hints about some neighbours cannot starve a true one.
+  last_hinted_ = hinted_.get_successor(last_hinted_);
+  hinted_.erase(last_hinted_);
+  hint_budget_.consume_token(now);
+  schedule_query(last_hinted_);
+  if (hinted_.empty()) return;
+  hint_at_ =
+      std::max(now + environment_.get_reply_timeout() / 2, hint_budget_.get_available_time());
+}
+
+void Reconciler::check_liveness(Instant now) {
+  liveness_check_at_ = now + kBeaconInterval;
+  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
+    Neighbor& neighbor = links_.neighbors[index];
+    if (neighbor.session.send_counter > kMaxSendCounter) {
+      links_.neighbors.set_state(neighbor, LinkState::kUnauthenticated);
+    }
+    if (!neighbor.is_alive() || now - neighbor.heard_at < kSilenceTimeout) continue;
+    if (now - neighbor.used_at > kSilenceTimeout) {
+      links_.neighbors.set_state(neighbor, LinkState::kSilent);
+    } else if (!queried_.contains(index)) {
+      schedule_query(index);
+    }
+  }
+}
+
+void Reconciler::check_reconciliation(Instant now) {
+  const Duration settle_time = kSettleReplyTimeouts * environment_.get_reply_timeout();
+  if (reconciliation_limit_ == kNever) {
+    if (same_state_.empty()) return;
+    reconciliation_limit_ = now + kMaxReconciliationTime;
+  } else if (now < reconciliation_check_at_) {
+    return;
+  } else {
+    is_reconciled_ = ahead_.empty() || now >= reconciliation_limit_;
+  }
+  reconciliation_check_at_ = is_reconciled_ ? kNever : now + settle_time;
+}
+
+void Reconciler::transmit_next(Instant now) {
+  const NeighborIndex index = schedule_.pop_earliest();
+  Neighbor& neighbor = links_.neighbors[index];
+  if (queried_.contains(index)) {
+    const bool is_unanswered =
+        schedule_.get_attempt_count(index) > kMaxAttemptCount &&
+        (neighbor.state != LinkState::kMismatched || now - neighbor.heard_at > 2 * kBeaconInterval);
+    if (is_unanswered) {
+      links_.neighbors.set_state(neighbor, LinkState::kSilent);
+      return queried_.erase(index);
+    }
+    schedule_.schedule_retry(index, environment_.get_reply_timeout());
+  }
+
+  const RevocationState& state = keeper_.get_state();
+  const OrderChunk order = same_state_.contains(index) ? OrderChunk{} : keeper_.read_newest_order();
+  // An answer is never a query, or two mismatched nodes would exchange them without a pause.
+  StatusMessage status{.is_query = queried_.contains(index) && !answering_.contains(index),
+                       .snr_db = received_snr_db_[index],
+                       .boot_id = links_.boot_id,
+                       .beacon_counter = links_.beacon_counter,
+                       .epoch = state.epoch,
+                       .digest = state.digest,
+                       .order = order};
+  answering_.erase(index);
+  if (links_.keys.has_key()) {
+    const EpochKey& key = links_.keys.get_adopted_key();
+    status.key = {key.commitment, keeper_.wrap_key_for(neighbor, state, key)};
+  }
+  links_.send_frame(neighbor, FrameType::kStatus, encode_status(status));
+}
+
+void Reconciler::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
+  if (neighbor == nullptr || !neighbor->has_session() || result.status == TransmitStatus::kSent) {
+    return;
+  }
+  if (schedule_.get_attempt_count(neighbor->index) < kMaxAttemptCount) {
+    schedule_.schedule_retry(neighbor->index, environment_.get_reply_timeout() / 2);
+  }
+}
+
+}  // namespace fieldmesh

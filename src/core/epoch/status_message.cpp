@@ -1,0 +1,45 @@
+#include "core/epoch/status_message.h"
+
+#include "core/wire/codec.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr unsigned kQueryFlag = 0x01;
+constexpr unsigned kKeyFlag = 0x02;
+
+}  // namespace
+
+LinkPayload encode_status(const StatusMessage& status) {
+  LinkPayload payload;
+  Writer writer(payload);
+  const unsigned flags = (status.is_query ? kQueryFlag : 0) | (status.key ? kKeyFlag : 0);
+  writer.write_u8(static_cast<std::uint8_t>(flags))
+      .write_u8(static_cast<std::uint8_t>(status.snr_db))
+      .write_u32(status.boot_id)
+      .write_u32(status.beacon_counter)
+      .write_u24(to_underlying(status.epoch))
+      .write_bytes(status.digest);
+  if (status.key) writer.write_bytes(status.key->commitment).write_bytes(status.key->wrap);
+  if (status.order.size() <= writer.get_remaining_size()) writer.write_bytes(status.order);
+  return payload;
+}
+
+std::optional<StatusMessage> parse_status(ByteView payload) {
+  Reader reader(payload);
+  const unsigned flags = reader.read_u8();
+  StatusMessage status{.is_query = (flags & kQueryFlag) != 0,
+                       .snr_db = static_cast<std::int8_t>(reader.read_u8()),
+                       .boot_id = reader.read_u32(),
+                       .beacon_counter = reader.read_u32(),
+                       .epoch = Epoch{reader.read_u24()},
+                       .digest = reader.read_array<StateDigest>()};
+  if ((flags & kKeyFlag) != 0) {
+    status.key = {reader.read_array<KeyCommitment>(), reader.read_array<KeyWrap>()};
+  }
+  status.order = reader.read_remaining();
+  if (!reader.is_valid()) return std::nullopt;
+  return status;
+}
+
+}  // namespace fieldmesh

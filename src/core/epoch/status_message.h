@@ -1,0 +1,29 @@
+// The payload of kStatus: a node's state, its key wrapped for the receiver, and its newest order.
+#pragma once
+
+#include "core/epoch/key_wrap.h"
+#include "core/link/link_keys.h"
+
+namespace fieldmesh {
+
+struct StatusMessage {
+  struct Key {
+    KeyCommitment commitment{};
+    KeyWrap wrap{};
+  };
+
+  bool is_query = false;   // The receiver answers with its own status.
+  std::int8_t snr_db = 0;  // Of the receiver's frames at the sender.
+  std::uint32_t boot_id = 0;
+  std::uint32_t beacon_counter = 0;
+  Epoch epoch{};
+  StateDigest digest{};
+  std::optional<Key> key;
+  ByteView order;  // Empty, or a single-chunk order.
+};
+
+/// Omits an order that does not fit.
+LinkPayload encode_status(const StatusMessage& status);
+[[nodiscard]] std::optional<StatusMessage> parse_status(ByteView payload);
+
+}  // namespace fieldmesh
