@@ -1,0 +1,123 @@
+#include "core/mesh.h"
+
+#include <utility>
+
+namespace fieldmesh {
+
+Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSettings& settings,
+           MeshTables tables, RevocationLog& revocations, NetworkClient& client, Observer& observer)
+    : environment_(platform, identity, settings, observer),
+      revocations_(revocations),
+      client_(client),
+      links_(environment_, platform.radio, *this),
+      handshake_(environment_, links_.neighbors, links_.transmitter),
+      keeper_(environment_, platform.flash, revocations, links_, *this),
+      order_server_(environment_, links_, revocations),
+      order_fetcher_(environment_, links_, keeper_),
+      reconciler_(environment_, links_, keeper_, order_fetcher_),
+      advertiser_(environment_, links_, revocations, routes_),
+      router_(environment_, links_, revocations, routes_, advertiser_),
+      reverse_paths_(tables.reverse_paths),
+      next_hops_(environment_, links_.neighbors, routes_, reverse_paths_),
+      forwarder_(environment_, links_, revocations, routes_, router_, reverse_paths_, next_hops_,
+                 client, tables.packets),
+      receipt_relay_(environment_, links_, revocations, next_hops_, client, tables.receipts) {}
+
+Instant Mesh::run_timers() {
+  const Instant now = environment_.get_time();
+  Instant deadline = keeper_.run_timers(now);
+  if (std::exchange(has_new_key_, false)) retry_deferred_frames();
+  deadline = std::min({deadline, reconciler_.run_timers(now), router_.run_timers(now),
+                       reverse_paths_.run_timers(now)});
+  return std::min(deadline, start_next_transmission());
+}
+
+Instant Mesh::start_next_transmission() {
+  if (!links_.transmitter.is_idle()) return kNever;
+  // In order of priority, each with the condition under which it may send.
+  const bool can_send = can_send_traffic();
+  const std::initializer_list<std::pair<FrameSource*, bool>> sources{
+      {&handshake_, true},         {&reconciler_, true},   {&order_fetcher_, true},
+      {&order_server_, true},      {&router_, can_send},   {&advertiser_, links_.keys.has_key()},
+      {&receipt_relay_, can_send}, {&forwarder_, can_send}};
+  const Instant now = environment_.get_time();
+  Instant earliest = kNever;
+  for (const auto& [source, is_enabled] : sources) {
+    if (!is_enabled) continue;
+    earliest = std::min(earliest, source->get_transmit_deadline());
+    if (earliest > now) continue;
+    transmitting_source_ = source;
+    source->transmit_next(now);
+    return links_.transmitter.is_idle() ? now : kNever;
+  }
+  return earliest;
+}
+
+void Mesh::handle_transmit_result(const TransmitResult& result) {
+  if (links_.transmitter.is_idle()) return;
+  Neighbor* neighbor = links_.transmitter.complete_transmit(result);
+  if (neighbor != nullptr && neighbor->is_alive()) router_.update_link_cost(*neighbor);
+  transmitting_source_->handle_transmit_result(neighbor, result);
+}
+
+void Mesh::handle_link_change(Neighbor& neighbor, LinkState previous_state) {
+  if (!neighbor.is_alive()) order_fetcher_.remove_source(neighbor);
+  reconciler_.handle_link_change(neighbor, previous_state);
+  forwarder_.handle_link_change(neighbor);
+  router_.handle_link_change(neighbor, previous_state);
+}
+
+void Mesh::handle_state_change() {
+  reconciler_.handle_state_change();
+  router_.handle_state_change();
+  forwarder_.drop_revoked_packets();
+  client_.handle_state_change();
+}
+
+void Mesh::handle_key_adoption() {
+  has_new_key_ = true;
+  reconciler_.handle_key_adoption();
+}
+
+bool Mesh::is_reachable(NodeId destination) const {
+  if (!can_send_traffic()) return false;
+  if (!environment_.identity.is_pump()) return get_route_cost(destination) > 0;
+  return !revocations_.is_revoked(destination) &&
+         next_hops_.choose_downward(destination, environment_.get_time()).retry_at != kNever;
+}
+
+std::uint32_t Mesh::get_route_cost(NodeId pump) const {
+  const Route* route = routes_.find_route(pump);
+  return route != nullptr && route->is_reachable() ? route->cost / kUnitCost : 0;
+}
+
+bool Mesh::send_segment(NodeId destination, ByteView segment) {
+  if (!is_reachable(destination) || !has_segment_capacity()) return false;
+  const bool is_pump = environment_.identity.is_pump();
+  forwarder_.send_packet(is_pump ? PacketKind::kDownward : PacketKind::kUpward, destination,
+                         segment);
+  return true;
+}
+
+bool Mesh::send_receipt(NodeId destination, const Receipt& receipt) {
+  return is_reachable(destination) && receipt_relay_.send_receipt({destination, receipt});
+}
+
+MeshStatus Mesh::get_status() const {
+  MeshStatus status{.state = revocations_.get_state(),
+                    .is_reconciled = reconciler_.is_reconciled(),
+                    .queued_packet_count = forwarder_.get_queued_count(),
+                    .drop_counts = environment_.get_drop_counts()};
+  if (links_.keys.has_key()) status.key_commitment = links_.keys.get_adopted_key().commitment;
+  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
+    if (links_.neighbors[index].is_alive()) ++status.neighbor_count;
+  }
+  for (const Route& route : routes_.get_routes()) {
+    if (!route.is_reachable() || route.pump_id == environment_.own_id) continue;
+    status.routes.push_back({route.pump_id, links_.neighbors[route.next_hop].id,
+                             static_cast<float>(route.cost) / kUnitCost});
+  }
+  return status;
+}
+
+}  // namespace fieldmesh

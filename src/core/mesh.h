@@ -1,0 +1,69 @@
+// Wires the link, epoch and routing layers together: dispatches frames and events to them and
+// gives the radio to the one with the highest priority.
+#pragma once
+
+#include "core/epoch/order_server.h"
+#include "core/epoch/reconciler.h"
+#include "core/link/handshake.h"
+#include "core/mesh_memory.h"
+
+namespace fieldmesh {
+
+class Mesh final : public Network, private LinkListener, private EpochListener {
+ public:
+  /// `identity`, `tables`, `revocations`, `client` and `observer` must outlive the Mesh.
+  Mesh(const Platform& platform, const Identity& identity, const MeshSettings& settings,
+       MeshTables tables, RevocationLog& revocations, NetworkClient& client, Observer& observer);
+  Mesh(const Mesh&) = delete;
+  Mesh& operator=(const Mesh&) = delete;
+
+  // As in Node.
+  void handle_frame(const ReceivedFrame& received);
+  void handle_transmit_result(const TransmitResult& result);
+  Instant run_timers();
+  RevocationLog::Result submit_order(ByteView order) { return keeper_.submit_order(order); }
+  MeshStatus get_status() const;
+
+  bool is_reachable(NodeId destination) const override;
+  std::uint32_t get_route_cost(NodeId pump) const override;
+  bool has_segment_capacity() const override { return forwarder_.has_capacity(); }
+  bool send_segment(NodeId destination, ByteView segment) override;
+  bool send_receipt(NodeId destination, const Receipt& receipt) override;
+  Duration get_receipt_delay() const override { return receipt_relay_.get_delay(); }
+
+ private:
+  void handle_link_change(Neighbor& neighbor, LinkState previous_state) override;
+  void handle_state_change() override;
+  void handle_key_adoption() override;
+
+  bool can_send_traffic() const { return links_.keys.has_key() && reconciler_.is_reconciled(); }
+  void handle_beacon(const Frame& frame, std::int8_t snr_db);
+  void handle_reject(const Frame& frame);
+  void handle_sealed_frame(const Frame& frame, std::int8_t snr_db);
+  void dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db);
+  void retry_deferred_frames();
+  Instant start_next_transmission();
+
+  Environment environment_;
+  RevocationLog& revocations_;
+  NetworkClient& client_;
+  FrameSource* transmitting_source_ = nullptr;
+  bool has_new_key_ = false;
+  Links links_;
+  Handshake handshake_;
+  EpochKeeper keeper_;
+  OrderServer order_server_;
+  OrderFetcher order_fetcher_;
+  Reconciler reconciler_;
+  RouteTable routes_;
+  Advertiser advertiser_;
+  Router router_;
+  ReversePaths reverse_paths_;
+  NextHops next_hops_;
+  Forwarder forwarder_;
+  ReceiptRelay receipt_relay_;
+  /// Acknowledged frames under a key that has not arrived yet. The oldest is dropped.
+  StaticVector<FrameBuffer, kMaxBurstFrameCount> deferred_frames_;
+};
+
+}  // namespace fieldmesh

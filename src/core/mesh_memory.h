@@ -1,0 +1,30 @@
+// The tables whose size depends on the node's role.
+#pragma once
+
+#include "core/routing/forwarder.h"
+#include "core/routing/receipt_relay.h"
+
+namespace fieldmesh {
+
+struct MeshTables {
+  std::span<QueuedPacket> packets;
+  std::span<QueuedReceipt> receipts;
+  std::span<ReversePaths::Entry> reverse_paths;
+};
+
+template <std::size_t PacketCount, std::size_t ReceiptCount, std::size_t ReversePathCount>
+class MeshMemory {
+ public:
+  MeshTables get_tables() { return {packets_, receipts_, reverse_paths_}; }
+
+ private:
+  std::array<QueuedPacket, PacketCount> packets_{};
+  std::array<QueuedReceipt, ReceiptCount> receipts_{};
+  std::array<ReversePaths::Entry, ReversePathCount> reverse_paths_{};
+};
+
+/// One controller may relay for all 3,333 of a pump.
+using ControllerMeshMemory = MeshMemory<20, 64, 3584>;
+using PumpMeshMemory = MeshMemory<64, 1024, 65536>;
+
+}  // namespace fieldmesh

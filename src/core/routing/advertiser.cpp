@@ -1,0 +1,108 @@
+#include "core/routing/advertiser.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr Duration kMinBeaconInterval = 2s;
+constexpr int kFirstBeaconReplyTimeouts = 8;
+
+}  // namespace
+
+Advertiser::Advertiser(Environment& environment, Links& links, const RevocationLog& revocations,
+                       RouteTable& table)
+    : beacon_at_(
+          environment.get_time() +
+          environment.draw_delay({}, kFirstBeaconReplyTimeouts * environment.get_reply_timeout())),
+      updates_(environment),
+      environment_(environment),
+      links_(links),
+      revocations_(revocations),
+      table_(table),
+      beacon_interval_(kMinBeaconInterval) {}
+
+void Advertiser::enable_adverts() {
+  is_enabled_ = true;
+  if (std::ranges::any_of(table_.get_routes(), &Route::is_reachable)) {
+    trigger_beacon(environment_.get_reply_timeout());
+  }
+}
+
+void Advertiser::trigger_beacon(Duration max_delay) {
+  if (!is_enabled_) return;
+  beacon_interval_ = kMinBeaconInterval;
+  const Instant earliest = std::max(environment_.get_time(), trigger_budget_.get_available_time());
+  if (beacon_at_ > earliest + max_delay) {
+    beacon_at_ = earliest + environment_.draw_delay(max_delay / 4, max_delay);
+  }
+}
+
+void Advertiser::send_update(NeighborIndex neighbor) {
+  if (is_enabled_) updates_.schedule_first(neighbor, environment_.get_time());
+}
+
+void Advertiser::transmit_next(Instant now) {
+  if (beacon_at_ <= updates_.get_deadline()) {
+    transmit_beacon(now);
+  } else {
+    transmit_update();
+  }
+}
+
+void Advertiser::transmit_beacon(Instant now) {
+  const Beacon beacon{.boot_id = links_.boot_id,
+                      .counter = ++links_.beacon_counter,
+                      .state = take_prefix<StateFingerprint>(revocations_.get_state().digest),
+                      .adverts = collect_adverts(next_page_index_)};
+  for (Route& route : get_page(next_page_index_)) {
+    route.advertised_cost = route.cost;
+    // A selected next hop may be the only link to a part of the mesh, so it is kept from eviction.
+    if (route.is_reachable() && route.cost > 0) links_.neighbors[route.next_hop].used_at = now;
+  }
+  if (++next_page_index_ >= get_page_count()) {
+    next_page_index_ = 0;
+    trigger_budget_.consume_token(now);
+    beacon_at_ = now + environment_.draw_delay(beacon_interval_ * 3 / 4, beacon_interval_ * 5 / 4);
+    beacon_interval_ = std::min(2 * beacon_interval_, kBeaconInterval);
+  }
+  links_.transmitter.send_broadcast(encode_beacon(environment_.crypto, environment_.own_id,
+                                                  links_.keys.get_adopted_key(), beacon));
+}
+
+void Advertiser::transmit_update() {
+  Neighbor& neighbor = links_.neighbors[updates_.pop_earliest()];
+  if (neighbor.state != LinkState::kReady) return;
+  Burst frames;
+  for (std::size_t page_index = 0; page_index < get_page_count(); ++page_index) {
+    const RouteAdverts adverts = collect_adverts(page_index);
+    if (adverts.empty()) continue;
+    frames.push_back(
+        links_.cipher.seal_frame(neighbor, FrameType::kRouteUpdate, encode_route_adverts(adverts)));
+  }
+  if (!frames.empty()) links_.transmitter.send_unicast(neighbor, frames, TrafficClass::kControl);
+}
+
+void Advertiser::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
+  if (neighbor != nullptr && result.status != TransmitStatus::kSent) {
+    updates_.schedule_first(neighbor->index, neighbor->quality.get_retry_time());
+  }
+}
+
+std::size_t Advertiser::get_page_count() const {
+  return (table_.get_routes().size() + kMaxAdvertsPerFrame - 1) / kMaxAdvertsPerFrame;
+}
+
+std::span<Route> Advertiser::get_page(std::size_t page_index) {
+  const std::span<Route> rest = table_.get_routes().subspan(page_index * kMaxAdvertsPerFrame);
+  return rest.first(is_enabled_ ? std::min(rest.size(), kMaxAdvertsPerFrame) : 0);
+}
+
+RouteAdverts Advertiser::collect_adverts(std::size_t page_index) {
+  RouteAdverts adverts;
+  for (const Route& route : get_page(page_index)) {
+    if (route.distance != Distance{})
+      adverts.push_back({route.pump_id, route.distance, route.cost});
+  }
+  return adverts;
+}
+
+}  // namespace fieldmesh

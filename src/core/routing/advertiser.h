@@ -1,0 +1,50 @@
+// Sends route adverts: in beacons on a Trickle timer, and by unicast to neighbours that wait.
+#pragma once
+
+#include "core/link/links.h"
+#include "core/link/neighbor_schedule.h"
+#include "core/routing/beacon.h"
+#include "core/routing/route_table.h"
+
+namespace fieldmesh {
+
+class Advertiser final : public FrameSource {
+ public:
+  Advertiser(Environment& environment, Links& links, const RevocationLog& revocations,
+             RouteTable& table);
+
+  /// Until this call, beacons carry no routes.
+  void enable_adverts();
+  /// Sends a beacon within `max_delay`, subject to a rate limit, and repeats it with backoff.
+  void trigger_beacon(Duration max_delay);
+  void send_update(NeighborIndex neighbor);
+
+  Instant get_transmit_deadline() const override {
+    return std::min(beacon_at_, updates_.get_deadline());
+  }
+  void transmit_next(Instant now) override;
+  void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
+
+ private:
+  /// Bounds the airtime that flapping routes can use.
+  static constexpr RateLimit kTriggerRate{4, 2s};
+
+  void transmit_beacon(Instant now);
+  void transmit_update();
+  std::size_t get_page_count() const;
+  std::span<Route> get_page(std::size_t page_index);
+  RouteAdverts collect_adverts(std::size_t page_index);
+
+  Instant beacon_at_;
+  NeighborSchedule updates_;
+  Environment& environment_;
+  Links& links_;
+  const RevocationLog& revocations_;
+  RouteTable& table_;
+  bool is_enabled_ = false;
+  Duration beacon_interval_;
+  std::size_t next_page_index_ = 0;
+  RateLimiter<kTriggerRate> trigger_budget_;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,26 @@
+// The periodic broadcast: a summary of the sender's state and its route adverts.
+#pragma once
+
+#include "core/link/key_ring.h"
+#include "core/routing/route_messages.h"
+
+namespace fieldmesh {
+
+/// Enough of a StateDigest to notice a difference.
+using StateFingerprint = Bytes<4>;
+
+struct Beacon {
+  std::uint32_t boot_id = 0;
+  std::uint32_t counter = 0;
+  StateFingerprint state{};
+  RouteAdverts adverts;
+};
+
+/// The tag is a PRF under the epoch key, which needs no nonce.
+FrameBuffer encode_beacon(Crypto& crypto, NodeId source, const EpochKey& key, const Beacon& beacon);
+/// Does not check the tag.
+[[nodiscard]] std::optional<Beacon> parse_beacon(const Frame& frame);
+/// `frame` must have passed parse_beacon().
+[[nodiscard]] bool verify_beacon(Crypto& crypto, const EpochKey& key, const Frame& frame);
+
+}  // namespace fieldmesh

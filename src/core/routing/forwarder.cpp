@@ -1,0 +1,210 @@
+#include "core/routing/forwarder.h"
+
+namespace fieldmesh {
+namespace {
+
+/// Shorter than the transport's retransmission timeout, whose copies must pass.
+constexpr std::uint32_t kDuplicateWindowMs = 300;
+/// A controller's own packets leave the rest of the queue to the nodes behind it.
+constexpr std::size_t kMaxOwnPacketCount = 2;
+
+}  // namespace
+
+Forwarder::Forwarder(Environment& environment, Links& links, const RevocationLog& revocations,
+                     RouteTable& routes, Router& router, ReversePaths& reverse_paths,
+                     const NextHops& next_hops, NetworkClient& client,
+                     std::span<QueuedPacket> storage)
+    : environment_(environment),
+      links_(links),
+      revocations_(revocations),
+      routes_(routes),
+      router_(router),
+      reverse_paths_(reverse_paths),
+      next_hops_(next_hops),
+      client_(client),
+      queue_(storage) {}
+
+bool Forwarder::has_capacity() const {
+  if (queue_.size() >= queue_.capacity() * 3 / 4) return false;
+  const auto is_own = [this](const QueuedPacket& queued) {
+    return queued.packet.origin == environment_.own_id;
+  };
+  return environment_.identity.is_pump() ||
+         static_cast<std::size_t>(std::ranges::count_if(queue_, is_own)) < kMaxOwnPacketCount;
+}
+
+void Forwarder::send_packet(PacketKind kind, NodeId destination, ByteView body) {
+  Packet packet{.kind = kind, .origin = environment_.own_id, .destination = destination};
+  packet.body.assign(body);
+  enqueue_packet(packet);
+}
+
+void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
+  auto packet = parse_packet(frame.payload);
+  if (!packet) return environment_.count_drop(DropReason::kMalformed);
+  if (is_revoked(*packet)) return environment_.count_drop(DropReason::kRevoked);
+  const Instant now = environment_.get_time();
+  frame.sender.used_at = now;
+  if (is_duplicate(*packet, now)) return environment_.count_drop(DropReason::kDuplicate);
+  if (!packet->is_downward()) learn_paths(*packet, frame.sender);
+
+  if (packet->destination == environment_.own_id) {
+    if (packet->kind != PacketKind::kPathUpdate)
+      client_.handle_segment(packet->origin, packet->body);
+    return;
+  }
+  if (!packet->is_downward()) router_.validate_hop(frame.sender, *packet);
+  if (packet->hop_count++ >= kMaxHopCount) return environment_.count_drop(DropReason::kHopLimit);
+  enqueue_packet(*packet);
+}
+
+bool Forwarder::is_revoked(const Packet& packet) const {
+  return revocations_.is_revoked(packet.origin) || revocations_.is_revoked(packet.destination);
+}
+
+bool Forwarder::is_duplicate(const Packet& packet, Instant now) {
+  // A lost link acknowledgement duplicates a packet, and copies would multiply at every hop.
+  // A segment ends in a tag, so its last bytes identify it.
+  const ByteView body(packet.body);
+  const std::uint32_t fingerprint =
+      Reader(body.last(std::min<std::size_t>(body.size(), 4))).read_u32() ^
+      to_underlying(packet.origin) ^ to_underlying(packet.destination) << 8U;
+  const auto now_ms = static_cast<std::uint32_t>(now.time_since_epoch() / 1ms);
+  for (const RecentPacket& recent : recent_packets_) {
+    if (recent.fingerprint == fingerprint && now_ms - recent.received_at_ms < kDuplicateWindowMs) {
+      return true;
+    }
+  }
+  recent_packets_[next_recent_index_++ % recent_packets_.size()] = {fingerprint, now_ms};
+  return false;
+}
+
+void Forwarder::learn_paths(const Packet& packet, const Neighbor& sender) {
+  reverse_paths_.learn_path(packet.origin, sender.index);
+  if (packet.kind == PacketKind::kPathUpdate) {
+    Reader reader(packet.body);
+    for (NodeId id = reader.read_node_id(); id != kNoNode; id = reader.read_node_id()) {
+      reverse_paths_.learn_path(id, sender.index);
+    }
+  }
+  handle_route_change();
+}
+
+void Forwarder::enqueue_packet(const Packet& packet) {
+  if (queue_.full()) return environment_.count_drop(DropReason::kQueueFull);
+  queue_.push_back({.queued_at = environment_.get_time(), .packet = packet});
+  transmit_at_ = {};
+  update_backpressure();
+}
+
+void Forwarder::handle_link_change(const Neighbor& neighbor) {
+  // The reverse paths through a lost next hop are broken, so they are announced over the new one.
+  for (const Route& route : routes_.get_routes()) {
+    if (!neighbor.is_alive() && route.is_reachable() && route.cost > 0 &&
+        route.next_hop == neighbor.index && environment_.get_time() < route.active_until) {
+      path_update_pump_ = route.pump_id;
+      path_update_index_ = 0;
+      break;
+    }
+  }
+  handle_route_change();
+}
+
+void Forwarder::handle_route_change() {
+  if (!queue_.empty() || path_update_pump_ != kNoNode) transmit_at_ = {};
+}
+
+void Forwarder::continue_path_update() {
+  const Route* route = routes_.find_route(path_update_pump_);
+  if (route == nullptr || !route->is_reachable() || !has_capacity()) return;
+  const auto entries = reverse_paths_.get_entries();
+  ByteBuffer<kMaxSegmentBytes> body;
+  Writer writer(body);
+  for (; path_update_index_ < entries.size() && writer.get_remaining_size() >= 3;
+       ++path_update_index_) {
+    if (entries[path_update_index_].id != 0) writer.write_u24(entries[path_update_index_].id);
+  }
+  send_packet(PacketKind::kPathUpdate, path_update_pump_, body);
+  if (path_update_index_ == entries.size()) path_update_pump_ = kNoNode;
+}
+
+void Forwarder::drop_revoked_packets() {
+  // A packet in flight stays until its result arrives, which indexes the burst.
+  queue_.erase_if([this](const QueuedPacket& queued) {
+    return !queued.is_in_flight && is_revoked(queued.packet);
+  });
+  update_backpressure();
+}
+
+NextHop Forwarder::choose_next_hop(const Packet& packet, Instant now) const {
+  return packet.is_downward() ? next_hops_.choose_downward(packet.destination, now)
+                              : next_hops_.choose_upward(packet.destination, now);
+}
+
+void Forwarder::transmit_next(Instant now) {
+  continue_path_update();
+  transmit_at_ = kNever;
+  queue_.erase_if([&](const QueuedPacket& queued) {
+    const NextHop hop = choose_next_hop(queued.packet, now);
+    const bool has_route = hop.neighbor != nullptr || hop.retry_at != kNever;
+    const Instant expiry = queued.queued_at + (has_route ? kQueueTimeout : kNoRouteTimeout);
+    if (now < expiry) {
+      transmit_at_ = std::min({transmit_at_, hop.retry_at, expiry});
+      return false;
+    }
+    environment_.count_drop(has_route ? DropReason::kQueueFull : DropReason::kNoRoute);
+    return true;
+  });
+  update_backpressure();
+
+  // Downward packets go first, because nothing holds them back when the queue is full.
+  for (const bool is_downward : {true, false}) {
+    for (QueuedPacket& queued : queue_) {
+      if (queued.packet.is_downward() != is_downward) continue;
+      if (Neighbor* neighbor = choose_next_hop(queued.packet, now).neighbor) {
+        return transmit_burst(queued, *neighbor, now);
+      }
+    }
+  }
+}
+
+void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant now) {
+  const bool is_downward = first.packet.is_downward();
+  Burst frames;
+  for (QueuedPacket* queued = &first; queued != queue_.end() && !frames.full(); ++queued) {
+    Packet& packet = queued->packet;
+    if (packet.is_downward() != is_downward) continue;
+    if (packet.destination != first.packet.destination &&
+        choose_next_hop(packet, now).neighbor != &neighbor) {
+      continue;
+    }
+    if (!is_downward) router_.stamp_rank(packet);
+    queued->is_in_flight = true;
+    frames.push_back(links_.cipher.seal_frame(neighbor, FrameType::kPacket, encode_packet(packet)));
+    environment_.observer.on_packet_forwarded(packet.origin, packet.destination, neighbor.id);
+  }
+  neighbor.used_at = now;
+  // A destination consumes its packets, so it never has to refuse them.
+  const bool is_bulk = !is_downward && first.packet.destination != neighbor.id;
+  links_.transmitter.send_unicast(neighbor, frames,
+                                  is_bulk ? TrafficClass::kBulk : TrafficClass::kControl);
+}
+
+void Forwarder::handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& result) {
+  std::size_t burst_index = 0;
+  queue_.erase_if([&](QueuedPacket& queued) {
+    if (!queued.is_in_flight) return false;
+    queued.is_in_flight = false;
+    return burst_index++ < result.acknowledged_count || is_revoked(queued.packet);
+  });
+  update_backpressure();
+  transmit_at_ = kNever;
+  handle_route_change();
+}
+
+void Forwarder::update_backpressure() {
+  // The remainder holds the frames that the radio has already acknowledged, and downward packets.
+  links_.transmitter.set_accepts_bulk(queue_.size() < queue_.capacity() / 2);
+}
+
+}  // namespace fieldmesh

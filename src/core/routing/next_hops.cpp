@@ -1,0 +1,42 @@
+#include "core/routing/next_hops.h"
+
+namespace fieldmesh {
+namespace {
+
+/// An alternate that adds more than this is worse than waiting for the selected next hop.
+constexpr Cost kMaxAlternateCost = 3 * kUnitCost;
+
+}  // namespace
+
+NextHop NextHops::choose_upward(NodeId pump_id, Instant now) const {
+  const Route* route = routes_.find_route(pump_id);
+  if (route == nullptr || !route->is_reachable()) return {};
+  if (neighbors_[route->next_hop].accepts_traffic(now)) return {&neighbors_[route->next_hop]};
+
+  NextHop result;
+  NeighborSet available;
+  for (const NeighborIndex index : routes_.find_feasible(*route, route->distance)) {
+    if (routes_.get_cost_via(*route, index) > route->cost + kMaxAlternateCost) continue;
+    if (neighbors_[index].accepts_traffic(now)) available.insert(index);
+    result.retry_at = std::min(result.retry_at, get_retry_time(neighbors_[index], now));
+  }
+  if (const auto index = routes_.find_cheapest(*route, available))
+    result.neighbor = &neighbors_[*index];
+  return result;
+}
+
+NextHop NextHops::choose_downward(NodeId controller_id, Instant now) const {
+  const auto index = reverse_paths_.find_path(controller_id);
+  Neighbor* neighbor = index && neighbors_[*index].is_alive()
+                           ? &neighbors_[*index]
+                           : neighbors_.find_neighbor(controller_id);
+  if (neighbor == nullptr || !neighbor->is_alive()) return {};
+  return {neighbor->accepts_traffic(now) ? neighbor : nullptr, get_retry_time(*neighbor, now)};
+}
+
+Instant NextHops::get_retry_time(const Neighbor& neighbor, Instant now) const {
+  return neighbor.state == LinkState::kReady ? neighbor.quality.get_retry_time()
+                                             : now + environment_.get_reply_timeout();
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,39 @@
+// Chooses the neighbour that a packet is handed to.
+#pragma once
+
+#include "core/environment.h"
+#include "core/routing/packet.h"
+#include "core/routing/reverse_paths.h"
+#include "core/routing/route_table.h"
+
+namespace fieldmesh {
+
+struct NextHop {
+  /// Null if no neighbour takes the packet now.
+  Neighbor* neighbor = nullptr;
+  /// When to choose again if `neighbor` is null; kNever if there is no route at all.
+  Instant retry_at = kNever;
+};
+
+class NextHops {
+ public:
+  NextHops(Environment& environment, NeighborTable& neighbors, const RouteTable& routes,
+           const ReversePaths& reverse_paths)
+      : environment_(environment),
+        neighbors_(neighbors),
+        routes_(routes),
+        reverse_paths_(reverse_paths) {}
+
+  NextHop choose_upward(NodeId pump_id, Instant now) const;
+  NextHop choose_downward(NodeId controller_id, Instant now) const;
+
+ private:
+  Instant get_retry_time(const Neighbor& neighbor, Instant now) const;
+
+  Environment& environment_;
+  NeighborTable& neighbors_;
+  const RouteTable& routes_;
+  const ReversePaths& reverse_paths_;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,47 @@
+// The payloads of kPacket and kReceipts.
+#pragma once
+
+#include "core/link/link_keys.h"
+#include "core/network.h"
+
+namespace fieldmesh {
+
+enum class PacketKind : std::uint8_t {
+  kUpward = 0,      // A segment for a pump, forwarded by the route table.
+  kDownward = 1,    // A segment for a controller, forwarded along reverse paths.
+  kPathUpdate = 2,  // Upward; lists the controllers that are reached through the origin.
+};
+
+struct Packet {
+  PacketKind kind{};
+  std::uint16_t hop_count = 0;
+  NodeId origin{};
+  NodeId destination{};
+  /// The last sender's rank. A receiver whose own is not lower corrects the sender's adverts.
+  Cost rank = 0;
+  /// The low 3 bits of the sequence number that `rank` belongs to.
+  std::uint8_t sequence_bits = 0;
+  ByteBuffer<kMaxSegmentBytes> body;
+
+  bool is_downward() const { return kind == PacketKind::kDownward; }
+};
+
+struct AddressedReceipt {
+  NodeId destination{};
+  Receipt receipt{};
+};
+
+inline constexpr std::size_t kMaxReceiptsPerFrame = 14;
+
+struct ReceiptBatch {
+  NodeId origin{};
+  std::uint16_t hop_count = 0;
+  StaticVector<AddressedReceipt, kMaxReceiptsPerFrame> receipts;
+};
+
+LinkPayload encode_packet(const Packet& packet);
+LinkPayload encode_receipt_batch(const ReceiptBatch& batch);
+[[nodiscard]] std::optional<Packet> parse_packet(ByteView payload);
+[[nodiscard]] std::optional<ReceiptBatch> parse_receipt_batch(ByteView payload);
+
+}  // namespace fieldmesh

@@ -1,0 +1,86 @@
+#include "core/routing/receipt_relay.h"
+
+#include <utility>
+
+namespace fieldmesh {
+
+ReceiptRelay::ReceiptRelay(Environment& environment, Links& links, const RevocationLog& revocations,
+                           const NextHops& next_hops, NetworkClient& client,
+                           std::span<QueuedReceipt> storage)
+    : environment_(environment),
+      links_(links),
+      revocations_(revocations),
+      next_hops_(next_hops),
+      client_(client),
+      queue_(storage) {}
+
+bool ReceiptRelay::send_receipt(const AddressedReceipt& content) {
+  transmit_at_ = {};
+  return enqueue_receipt({environment_.own_id, content});
+}
+
+void ReceiptRelay::handle_batch(const AuthenticatedFrame& frame) {
+  const auto batch = parse_receipt_batch(frame.payload);
+  if (!batch) return environment_.count_drop(DropReason::kMalformed);
+  if (revocations_.is_revoked(batch->origin)) return environment_.count_drop(DropReason::kRevoked);
+  if (batch->hop_count >= kMaxHopCount) return environment_.count_drop(DropReason::kHopLimit);
+  const auto hop_count = static_cast<std::uint16_t>(batch->hop_count + 1);
+  for (const AddressedReceipt& content : batch->receipts) {
+    if (content.destination == environment_.own_id) {
+      client_.handle_receipt(batch->origin, content.receipt);
+    } else if (enqueue_receipt({batch->origin, content, hop_count})) {
+      transmit_at_ = {};
+    } else {
+      environment_.count_drop(DropReason::kQueueFull);
+    }
+  }
+}
+
+bool ReceiptRelay::enqueue_receipt(const QueuedReceipt& receipt) {
+  for (QueuedReceipt& queued : queue_) {
+    if (queued.content.destination != receipt.content.destination) continue;
+    if (queued.content.receipt == receipt.content.receipt) return true;
+    // Receipts are cumulative, but only their pump knows which of two is the later.
+    if (queued.hop_count == 0 && receipt.hop_count == 0 && !queued.is_in_flight) {
+      queued = receipt;
+      return true;
+    }
+  }
+  if (queue_.full()) return false;
+  queue_.push_back(receipt);
+  return true;
+}
+
+void ReceiptRelay::transmit_next(Instant now) {
+  transmit_at_ = kNever;
+  queue_.erase_if([&](const QueuedReceipt& queued) {
+    const NodeId destination = queued.content.destination;
+    if (revocations_.is_revoked(queued.origin) || revocations_.is_revoked(destination)) return true;
+    const NextHop hop = next_hops_.choose_downward(destination, now);
+    transmit_at_ = std::min(transmit_at_, hop.retry_at);
+    if (hop.retry_at == kNever) environment_.count_drop(DropReason::kNoRoute);
+    return hop.retry_at == kNever;
+  });
+  for (QueuedReceipt& queued : queue_) {
+    if (Neighbor* neighbor = next_hops_.choose_downward(queued.content.destination, now).neighbor) {
+      return transmit_batch(queued, *neighbor, now);
+    }
+  }
+}
+
+void ReceiptRelay::transmit_batch(QueuedReceipt& first, Neighbor& neighbor, Instant /*now*/) {
+  ReceiptBatch batch{.origin = first.origin, .hop_count = first.hop_count};
+  batch.receipts.push_back(first.content);
+  first.is_in_flight = true;
+  environment_.observer.on_packet_forwarded(first.origin, first.content.destination, neighbor.id);
+  links_.send_frame(neighbor, FrameType::kReceipts, encode_receipt_batch(batch));
+}
+
+void ReceiptRelay::handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& result) {
+  queue_.erase_if([&](QueuedReceipt& queued) {
+    return std::exchange(queued.is_in_flight, false) && result.status == TransmitStatus::kSent;
+  });
+  transmit_at_ = queue_.empty() ? kNever : Instant{};
+}
+
+}  // namespace fieldmesh

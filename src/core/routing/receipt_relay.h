@@ -1,0 +1,45 @@
+// Carries end-to-end receipts from a pump down the reverse paths.
+#pragma once
+
+#include "core/base/span_vector.h"
+#include "core/link/links.h"
+#include "core/routing/next_hops.h"
+
+namespace fieldmesh {
+
+struct QueuedReceipt {
+  NodeId origin{};
+  AddressedReceipt content;
+  std::uint16_t hop_count = 0;
+  bool is_in_flight = false;
+};
+
+class ReceiptRelay final : public FrameSource {
+ public:
+  ReceiptRelay(Environment& environment, Links& links, const RevocationLog& revocations,
+               const NextHops& next_hops, NetworkClient& client, std::span<QueuedReceipt> storage);
+
+  /// The longest time for which a pump holds a receipt.
+  Duration get_delay() const { return {}; }
+  /// Returns false if the queue is full.
+  [[nodiscard]] bool send_receipt(const AddressedReceipt& content);
+  void handle_batch(const AuthenticatedFrame& frame);
+
+  Instant get_transmit_deadline() const override { return transmit_at_; }
+  void transmit_next(Instant now) override;
+  void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
+
+ private:
+  bool enqueue_receipt(const QueuedReceipt& receipt);
+  void transmit_batch(QueuedReceipt& first, Neighbor& neighbor, Instant now);
+
+  Instant transmit_at_ = kNever;
+  Environment& environment_;
+  Links& links_;
+  const RevocationLog& revocations_;
+  const NextHops& next_hops_;
+  NetworkClient& client_;
+  SpanVector<QueuedReceipt> queue_;
+};
+
+}  // namespace fieldmesh

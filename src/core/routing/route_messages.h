@@ -1,0 +1,63 @@
+// Route adverts and sequence requests.
+#pragma once
+
+#include "core/link/link_keys.h"
+#include "core/wire/codec.h"
+
+namespace fieldmesh {
+
+/// A pump's sequence number: its epoch in the upper 24 bits and a counter in the lower 24. A
+/// counter that a thief inflated is therefore void after its revocation.
+enum class RouteSequence : std::uint64_t {};
+
+constexpr RouteSequence get_first_sequence(Epoch epoch) {
+  return RouteSequence{std::uint64_t{to_underlying(epoch)} << 24U};
+}
+constexpr Epoch get_epoch(RouteSequence sequence) {
+  return static_cast<Epoch>(to_underlying(sequence) >> 24U);
+}
+constexpr RouteSequence get_next(RouteSequence sequence) {
+  return RouteSequence{to_underlying(sequence) + 1};
+}
+
+/// A node's feasibility distance: a sequence number and its rank, the lowest cost that the node
+/// has had under that number. It only improves and a next hop's is strictly better, so routes
+/// cannot form a loop.
+class Distance {
+ public:
+  constexpr Distance() = default;
+  constexpr Distance(RouteSequence sequence, Cost rank)
+      : value_(to_underlying(sequence) << 16U | (kInfiniteCost - rank)) {}
+
+  constexpr RouteSequence get_sequence() const { return RouteSequence{value_ >> 16U}; }
+  constexpr Cost get_rank() const { return static_cast<Cost>(~value_); }
+  constexpr bool is_better_than(Distance other) const { return value_ > other.value_; }
+  bool operator==(const Distance&) const = default;
+
+ private:
+  std::uint64_t value_ = 0;
+};
+
+struct RouteAdvert {
+  NodeId pump_id{};
+  Distance distance;
+  /// The current cost, which may exceed the rank. kInfiniteCost retracts the route.
+  Cost cost = kInfiniteCost;
+};
+
+inline constexpr std::size_t kRouteAdvertBytes = 13;
+inline constexpr std::size_t kMaxAdvertsPerFrame = 15;
+using RouteAdverts = StaticVector<RouteAdvert, kMaxAdvertsPerFrame>;
+
+/// Asks for a route with at least this sequence number.
+struct RouteRequest {
+  NodeId pump_id{};
+  RouteSequence sequence{};
+};
+
+LinkPayload encode_route_adverts(const RouteAdverts& adverts);
+LinkPayload encode_route_request(const RouteRequest& request);
+[[nodiscard]] std::optional<RouteAdverts> parse_route_adverts(ByteView bytes);
+[[nodiscard]] std::optional<RouteRequest> parse_route_request(ByteView bytes);
+
+}  // namespace fieldmesh

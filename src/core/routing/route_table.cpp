@@ -1,0 +1,111 @@
+#include "core/routing/route_table.h"
+
+#include <utility>
+
+namespace fieldmesh {
+namespace {
+
+constexpr Cost kHysteresis = kUnitCost / 2;
+
+}  // namespace
+
+RouteTable::RouteTable() {
+  for (Adverts& adverts : adverts_) adverts.costs.fill(kInfiniteCost);
+}
+
+const Route* RouteTable::find_route(NodeId pump_id) const {
+  const Route* route = std::ranges::find(routes_, pump_id, &Route::pump_id);
+  return pump_id == kNoNode || route == routes_.end() ? nullptr : route;
+}
+
+Route* RouteTable::find_route(NodeId pump_id) {
+  return const_cast<Route*>(std::as_const(*this).find_route(pump_id));
+}
+
+Route* RouteTable::add_route(NodeId pump_id) {
+  if (!routes_.full()) return &routes_.push_back({.pump_id = pump_id});
+  Route* route = std::find_if(routes_.begin() + 1, routes_.end(), [](const Route& entry) {
+    return !entry.is_reachable() && entry.advertised_cost == kInfiniteCost;
+  });
+  if (route == routes_.end()) return nullptr;
+  remove_route(*route);
+  route->pump_id = pump_id;
+  return route;
+}
+
+void RouteTable::remove_route(Route& route) {
+  for (Adverts& adverts : adverts_) adverts.costs[get_index(route)] = kInfiniteCost;
+  route = {};
+}
+
+bool RouteTable::record_advert(const Route& route, NeighborIndex neighbor,
+                               const RouteAdvert& advert) {
+  Cost& cost = adverts_[neighbor].costs[get_index(route)];
+  Distance& distance = adverts_[neighbor].distances[get_index(route)];
+  if (cost == advert.cost && distance == advert.distance) return false;
+  cost = advert.cost;
+  distance = advert.distance;
+  advertisers_.insert(neighbor);
+  return neighbor == route.next_hop || !route.requesters.empty() ||
+         get_cost_via(route, neighbor) + kHysteresis < route.cost;
+}
+
+void RouteTable::clear_adverts(NeighborIndex neighbor) {
+  adverts_[neighbor].costs.fill(kInfiniteCost);
+  advertisers_.erase(neighbor);
+}
+
+void RouteTable::select_next_hop(Route& route) {
+  NeighborSet candidates = find_feasible(route, route.distance);
+  if (!route.requesters.empty()) {
+    // The answer to a request must pass through this node even if it arrives over a longer path.
+    const NeighborSet newer =
+        find_feasible(route, {get_next(route.distance.get_sequence()), kInfiniteCost});
+    if (!newer.empty()) candidates = newer;
+  }
+  const auto cheapest = find_cheapest(route, candidates);
+  if (!cheapest) {
+    route.cost = kInfiniteCost;
+    return;
+  }
+  if (!candidates.contains(route.next_hop) ||
+      get_cost_via(route, *cheapest) + kHysteresis < get_cost_via(route, route.next_hop)) {
+    route.next_hop = *cheapest;
+  }
+  route.cost = get_cost_via(route, route.next_hop);
+
+  const Distance next_hop = adverts_[route.next_hop].distances[get_index(route)];
+  const Distance distance(next_hop.get_sequence(), route.cost);
+  if (distance.is_better_than(route.distance)) route.distance = distance;
+}
+
+NeighborSet RouteTable::find_advertisers(const Route& route) const {
+  NeighborSet result;
+  for (const NeighborIndex neighbor : advertisers_) {
+    if (get_cost_via(route, neighbor) != kInfiniteCost) result.insert(neighbor);
+  }
+  return result;
+}
+
+NeighborSet RouteTable::find_feasible(const Route& route, Distance limit) const {
+  NeighborSet result;
+  for (const NeighborIndex neighbor : find_advertisers(route)) {
+    if (adverts_[neighbor].distances[get_index(route)].is_better_than(limit)) {
+      result.insert(neighbor);
+    }
+  }
+  return result;
+}
+
+std::optional<NeighborIndex> RouteTable::find_cheapest(const Route& route,
+                                                       NeighborSet candidates) const {
+  return candidates.find_minimum(
+      [&](NeighborIndex neighbor) { return get_cost_via(route, neighbor); });
+}
+
+Cost RouteTable::get_cost_via(const Route& route, NeighborIndex neighbor) const {
+  const int cost = adverts_[neighbor].costs[get_index(route)] + link_costs_[neighbor];
+  return static_cast<Cost>(std::min<int>(cost, kInfiniteCost));
+}
+
+}  // namespace fieldmesh

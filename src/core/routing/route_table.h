@@ -1,0 +1,69 @@
+// The neighbours' adverts and the selection of loop-free next hops towards each pump.
+#pragma once
+
+#include "core/routing/route_messages.h"
+
+namespace fieldmesh {
+
+struct Route {
+  NodeId pump_id{};  // kNoNode in a free entry.
+  Cost cost = kInfiniteCost;
+  NeighborIndex next_hop = 0;
+  Distance distance;
+  Cost advertised_cost = kInfiniteCost;
+  std::uint8_t request_count = 0;
+  /// The neighbours that wait for `requested_sequence`.
+  NeighborSet requesters;
+  RouteSequence requested_sequence{};
+  Instant requested_at{};
+  /// Traffic has used the route recently, so its changes are urgent until this instant.
+  Instant active_until{};
+
+  bool is_reachable() const { return cost != kInfiniteCost; }
+};
+
+class RouteTable {
+ public:
+  RouteTable();
+
+  /// May contain free entries.
+  std::span<Route> get_routes() { return routes_; }
+  std::span<const Route> get_routes() const { return routes_; }
+  std::size_t get_index(const Route& route) const { return &route - routes_.begin(); }
+  Route* find_route(NodeId pump_id);
+  const Route* find_route(NodeId pump_id) const;
+  /// A full table replaces an unreachable route other than the first, or else returns null.
+  Route* add_route(NodeId pump_id);
+  void remove_route(Route& route);
+
+  /// Returns true if the advert can change the selection.
+  [[nodiscard]] bool record_advert(const Route& route, NeighborIndex neighbor,
+                                   const RouteAdvert& advert);
+  void clear_adverts(NeighborIndex neighbor);
+  Cost get_link_cost(NeighborIndex neighbor) const { return link_costs_[neighbor]; }
+  void set_link_cost(NeighborIndex neighbor, Cost cost) { link_costs_[neighbor] = cost; }
+
+  /// Selects the next hop and updates the route's cost and distance.
+  void select_next_hop(Route& route);
+
+  /// The neighbours that advertise `route`, whether feasible or not.
+  NeighborSet find_advertisers(const Route& route) const;
+  /// The advertisers whose distance is better than `limit`.
+  NeighborSet find_feasible(const Route& route, Distance limit) const;
+  std::optional<NeighborIndex> find_cheapest(const Route& route, NeighborSet candidates) const;
+  Cost get_cost_via(const Route& route, NeighborIndex neighbor) const;
+
+ private:
+  /// Separate arrays avoid 6 bytes of padding in each of the 1,024 adverts.
+  struct Adverts {
+    std::array<Cost, kMaxPumpCount> costs;
+    std::array<Distance, kMaxPumpCount> distances;
+  };
+
+  NeighborSet advertisers_;
+  PerNeighbor<Cost> link_costs_{};
+  StaticVector<Route, kMaxPumpCount> routes_;
+  PerNeighbor<Adverts> adverts_{};
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,271 @@
+#include "core/routing/router.h"
+
+#include <cstdlib>
+
+namespace fieldmesh {
+namespace {
+
+/// Longer than the interval between a controller's keepalives.
+constexpr Duration kActivityTimeout = 90s;
+/// How long a change waits if no traffic uses the route.
+constexpr Duration kInactiveDelay = 4s;
+/// A new sequence number resets ranks, which makes more neighbours feasible again.
+constexpr Duration kSequenceRefreshInterval = 10min;
+constexpr Cost kConsiderableCost = 4 * kUnitCost;
+
+std::uint8_t get_sequence_bits(Distance distance) {
+  return to_underlying(distance.get_sequence()) & 7U;
+}
+
+}  // namespace
+
+Router::Router(Environment& environment, Links& links, const RevocationLog& revocations,
+               RouteTable& table, Advertiser& advertiser)
+    : environment_(environment),
+      links_(links),
+      revocations_(revocations),
+      table_(table),
+      advertiser_(advertiser) {
+  request_deadlines_.fill(kNever);
+  const Identity& identity = environment.identity;
+  Route& home = *table_.add_route(identity.is_pump() ? identity.get_id() : identity.pump_id);
+  home.active_until = kNever;
+  if (identity.is_pump()) {
+    home.cost = 0;
+    schedule_sequence(get_first_sequence(revocations.get_state().epoch));
+  }
+}
+
+void Router::handle_frame(const AuthenticatedFrame& frame) {
+  if (frame.type == FrameType::kRouteUpdate) {
+    if (const auto adverts = parse_route_adverts(frame.payload)) {
+      return handle_adverts(frame.sender, *adverts);
+    }
+  } else if (const auto request = parse_route_request(frame.payload)) {
+    return handle_request(frame.sender, *request);
+  }
+  environment_.count_drop(DropReason::kMalformed);
+}
+
+void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts) {
+  update_link_cost(sender);
+  for (const RouteAdvert& advert : adverts) {
+    Route* route = table_.find_route(advert.pump_id);
+    if (!is_acceptable(advert, route)) continue;
+    if (route == nullptr) route = table_.add_route(advert.pump_id);
+    if (route == nullptr) continue;
+    if (!is_own(*route)) {
+      if (table_.record_advert(*route, sender.index, advert)) update_route(*route);
+    } else if (advert.distance.get_sequence() > route->distance.get_sequence()) {
+      schedule_sequence(get_next(advert.distance.get_sequence()));  // From before a restart.
+    }
+  }
+}
+
+bool Router::is_acceptable(const RouteAdvert& advert, const Route* route) const {
+  const RouteSequence sequence = advert.distance.get_sequence();
+  if (get_epoch(sequence) > revocations_.get_state().epoch) return false;
+  if (advert.cost < advert.distance.get_rank()) return false;
+  if (route == nullptr) {
+    return advert.cost != kInfiniteCost && advert.pump_id != environment_.own_id &&
+           !revocations_.is_revoked(advert.pump_id);
+  }
+  const RouteSequence base =
+      std::max(route->distance.get_sequence(), get_first_sequence(get_epoch(sequence)));
+  return is_own(*route) || !route->is_reachable() ||
+         to_underlying(sequence) <= to_underlying(base) + kMaxSequenceJump;
+}
+
+bool Router::is_improved_by(const RouteAdverts& adverts, std::int8_t snr_db) const {
+  LinkQuality quality;
+  quality.set_signal(snr_db);
+  return std::ranges::any_of(adverts, [&](const RouteAdvert& advert) {
+    const Route* route = table_.find_route(advert.pump_id);
+    if (advert.cost == kInfiniteCost || !is_acceptable(advert, route)) return false;
+    if (route == nullptr || !route->is_reachable()) return true;
+    return route->active_until == kNever &&
+           advert.cost + quality.get_cost() + kConsiderableCost < route->cost;
+  });
+}
+
+void Router::handle_request(const Neighbor& sender, const RouteRequest& request) {
+  Route* route = table_.find_route(request.pump_id);
+  if (route == nullptr || get_epoch(request.sequence) > revocations_.get_state().epoch) return;
+  if (route->is_reachable() && route->distance.get_sequence() >= request.sequence) {
+    return advertiser_.send_update(sender.index);
+  }
+  route->requesters.insert(sender.index);
+  if (is_own(*route)) return schedule_sequence(request.sequence);
+
+  const Instant now = environment_.get_time();
+  const bool is_forwarded = request.sequence <= route->requested_sequence &&
+                            now - route->requested_at < 2 * environment_.get_reply_timeout();
+  route->requested_sequence = std::max(route->requested_sequence, request.sequence);
+  // A starved node repeats its own request with backoff, so requests cannot circulate.
+  if (route->is_reachable() && !is_forwarded) schedule_request(*route, now);
+  if (!route->is_reachable()) advertiser_.send_update(sender.index);
+}
+
+void Router::stamp_rank(Packet& packet) const {
+  const Route* route = table_.find_route(packet.destination);
+  const Distance distance = route != nullptr ? route->distance : Distance{};
+  packet.rank = distance.get_rank();
+  packet.sequence_bits = get_sequence_bits(distance);
+}
+
+void Router::validate_hop(const Neighbor& sender, const Packet& packet) {
+  Route* route = table_.find_route(packet.destination);
+  if (route == nullptr) return;
+  const Instant now = environment_.get_time();
+  if (route->active_until <= now && !route->is_reachable()) schedule_request(*route, now);
+  route->active_until = std::max(route->active_until, now + kActivityTimeout);
+
+  const bool is_rank_inverted = packet.sequence_bits == get_sequence_bits(route->distance) &&
+                                packet.rank <= route->distance.get_rank();
+  const bool is_retracted = !route->is_reachable() && route->advertised_cost == kInfiniteCost;
+  if (is_rank_inverted || is_retracted) advertiser_.send_update(sender.index);
+}
+
+void Router::update_link_cost(const Neighbor& neighbor) {
+  const Cost cost = neighbor.quality.get_cost();
+  if (std::abs(cost - table_.get_link_cost(neighbor.index)) < cost / 4) return;
+  table_.set_link_cost(neighbor.index, cost);
+  for (Route& route : table_.get_routes()) {
+    if (route.next_hop == neighbor.index ||
+        table_.get_cost_via(route, neighbor.index) < route.cost) {
+      update_route(route);
+    }
+  }
+}
+
+void Router::handle_link_change(const Neighbor& neighbor, LinkState previous_state) {
+  if (!neighbor.is_alive()) {
+    table_.clear_adverts(neighbor.index);
+    for (Route& route : table_.get_routes()) {
+      route.requesters.erase(neighbor.index);
+      if (route.next_hop == neighbor.index) update_route(route);
+    }
+    return;
+  }
+  if (previous_state < LinkState::kMismatched) awaiting_first_update_.insert(neighbor.index);
+  if (neighbor.state == LinkState::kReady && awaiting_first_update_.contains(neighbor.index)) {
+    awaiting_first_update_.erase(neighbor.index);
+    advertiser_.send_update(neighbor.index);
+  }
+}
+
+void Router::handle_state_change() {
+  for (Route& route : table_.get_routes()) {
+    if (is_own(route)) {
+      schedule_sequence(get_first_sequence(revocations_.get_state().epoch));
+    } else if (revocations_.is_revoked(route.pump_id)) {
+      if (&route == &get_home_route() && route.is_reachable()) {
+        environment_.observer.on_route_changed(false);
+      }
+      table_.remove_route(route);
+    }
+  }
+}
+
+void Router::update_route(Route& route) {
+  if (is_own(route)) return;
+  const bool was_reachable = route.is_reachable();
+  const RouteSequence previous_sequence = route.distance.get_sequence();
+  table_.select_next_hop(route);
+
+  const Instant now = environment_.get_time();
+  if (route.is_reachable() != was_reachable) {
+    route.request_count = 0;
+    if (&route == &get_home_route()) environment_.observer.on_route_changed(route.is_reachable());
+  }
+  if (!route.is_reachable()) {
+    if (was_reachable || request_deadlines_[table_.get_index(route)] == kNever) {
+      schedule_request(route, now < route.active_until ? now : now + kInactiveDelay / 8);
+    }
+  } else if (!was_reachable || route.distance.get_sequence() > previous_sequence) {
+    notify_requesters(route);
+  }
+  // A retraction waits until a sequence request has failed; see transmit_next().
+  if (route.is_reachable()) announce_change(route);
+}
+
+void Router::announce_change(const Route& route) {
+  const bool is_active = environment_.get_time() < route.active_until;
+  const int change = std::abs(route.cost - route.advertised_cost);
+  if (route.advertised_cost == kInfiniteCost) {
+    advertiser_.trigger_beacon(is_active ? environment_.get_reply_timeout() : kInactiveDelay);
+  } else if (is_active && change > kConsiderableCost + route.cost / 8) {
+    advertiser_.trigger_beacon(4 * environment_.get_reply_timeout());
+  }
+}
+
+void Router::notify_requesters(Route& route) {
+  for (const NeighborIndex requester : route.requesters) advertiser_.send_update(requester);
+  if (route.distance.get_sequence() >= route.requested_sequence) route.requesters.clear();
+}
+
+void Router::schedule_request(const Route& route, Instant deadline) {
+  Instant& request_at = request_deadlines_[table_.get_index(route)];
+  request_at = std::min(request_at, deadline);
+  earliest_request_at_ = std::min(earliest_request_at_, deadline);
+}
+
+void Router::schedule_sequence(RouteSequence sequence) {
+  Route& own = get_home_route();
+  own.requested_sequence = std::max(own.requested_sequence, sequence);
+  advance_at_ = advanced_at_ + kMinSequenceInterval;
+}
+
+Instant Router::run_timers(Instant now) {
+  if (now < advance_at_) return advance_at_;
+  Route& own = get_home_route();
+  const RouteSequence sequence =
+      std::max(own.requested_sequence, get_next(own.distance.get_sequence()));
+  if (get_epoch(sequence) <= revocations_.get_state().epoch) own.distance = {sequence, 0};
+  own.requested_sequence = {};
+  notify_requesters(own);
+  advanced_at_ = now;
+  return advance_at_ = now + kSequenceRefreshInterval;
+}
+
+void Router::transmit_next(Instant now) {
+  auto* deadline = std::ranges::min_element(request_deadlines_);
+  requesting_route_index_ = deadline - request_deadlines_.begin();
+  *deadline = kNever;
+  earliest_request_at_ = std::ranges::min(request_deadlines_);
+
+  Route& route = table_.get_routes()[requesting_route_index_];
+  if (route.is_reachable() && route.requesters.empty()) return;
+  const NeighborSet candidates = route.is_reachable() ? table_.find_feasible(route, route.distance)
+                                                      : table_.find_advertisers(route);
+  const auto target = candidates.find_minimum([&](NeighborIndex index) {
+    return std::pair(!links_.neighbors[index].accepts_traffic(now),
+                     table_.get_cost_via(route, index));
+  });
+  if (!route.is_reachable()) {
+    const Duration reply_timeout = environment_.get_reply_timeout();
+    if ((!target || route.request_count > 0) && route.advertised_cost != kInfiniteCost) {
+      advertiser_.trigger_beacon(now < route.active_until ? reply_timeout : kInactiveDelay);
+    }
+    const Duration delay = compute_backoff(4 * reply_timeout, route.request_count, kBeaconInterval);
+    route.request_count =
+        static_cast<std::uint8_t>(target ? std::min(route.request_count + 1, 16) : 0);
+    if (target) schedule_request(route, now + delay);
+  }
+  if (!target || links_.neighbors[*target].state != LinkState::kReady) return;
+
+  route.requested_sequence =
+      std::max(route.requested_sequence, get_next(route.distance.get_sequence()));
+  route.requested_at = now;
+  links_.send_frame(links_.neighbors[*target], FrameType::kRouteRequest,
+                    encode_route_request({route.pump_id, route.requested_sequence}));
+}
+
+void Router::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
+  if (result.status == TransmitStatus::kSent) return;
+  Route& route = table_.get_routes()[requesting_route_index_];
+  if (route.request_count > 0) --route.request_count;
+  schedule_request(route, neighbor != nullptr ? neighbor->quality.get_retry_time() : Instant{});
+}
+
+}  // namespace fieldmesh

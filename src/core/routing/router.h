@@ -1,0 +1,59 @@
+// The distance-vector protocol: applies adverts and link changes to the table, decides which
+// changes are announced at once, and recovers from starvation with sequence requests.
+#pragma once
+
+#include "core/routing/advertiser.h"
+#include "core/routing/packet.h"
+
+namespace fieldmesh {
+
+class Router final : public FrameSource {
+ public:
+  Router(Environment& environment, Links& links, const RevocationLog& revocations,
+         RouteTable& table, Advertiser& advertiser);
+
+  void handle_adverts(const Neighbor& sender, const RouteAdverts& adverts);
+  /// Handles kRouteUpdate and kRouteRequest.
+  void handle_frame(const AuthenticatedFrame& frame);
+  /// True if a link to the sender of `adverts` would add a route or shorten one considerably.
+  bool is_improved_by(const RouteAdverts& adverts, std::int8_t snr_db) const;
+  /// Writes this node's rank into an upward packet.
+  void stamp_rank(Packet& packet) const;
+  /// Marks the route of an upward packet active, and corrects a sender whose adverts are stale.
+  void validate_hop(const Neighbor& sender, const Packet& packet);
+
+  void update_link_cost(const Neighbor& neighbor);
+  void handle_link_change(const Neighbor& neighbor, LinkState previous_state);
+  void handle_state_change();
+
+  Instant run_timers(Instant now);
+  Instant get_transmit_deadline() const override { return earliest_request_at_; }
+  void transmit_next(Instant now) override;
+  void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
+
+ private:
+  /// The first route: a controller's to its pump, or a pump's to itself.
+  Route& get_home_route() { return table_.get_routes()[0]; }
+  bool is_own(const Route& route) const { return route.pump_id == environment_.own_id; }
+  bool is_acceptable(const RouteAdvert& advert, const Route* route) const;
+  void handle_request(const Neighbor& sender, const RouteRequest& request);
+  void update_route(Route& route);
+  void announce_change(const Route& route);
+  void notify_requesters(Route& route);
+  void schedule_request(const Route& route, Instant deadline);
+  void schedule_sequence(RouteSequence sequence);
+
+  Instant earliest_request_at_ = kNever;
+  Instant advance_at_ = kNever;  // Of a pump's own sequence number.
+  Instant advanced_at_{};
+  Environment& environment_;
+  Links& links_;
+  const RevocationLog& revocations_;
+  RouteTable& table_;
+  Advertiser& advertiser_;
+  NeighborSet awaiting_first_update_;
+  std::size_t requesting_route_index_ = 0;
+  std::array<Instant, kMaxPumpCount> request_deadlines_;
+};
+
+}  // namespace fieldmesh
