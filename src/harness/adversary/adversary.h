@@ -1,0 +1,44 @@
+// What the thieves of one run share: the recording of the air, stolen secrets and public orders.
+//
+// A back end passes it every transmission from the cold start and every step, runs one Thief for
+// each boot of a stolen node, and ends with add_results(). Not thread-safe.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "harness/measurements.h"
+#include "harness/scenario_run.h"
+
+namespace fieldmesh::harness {
+
+struct Knowledge;
+
+class Adversary {
+ public:
+  explicit Adversary(ScenarioRun& run);
+  ~Adversary();
+
+  /// The medium's tap.
+  void record_transmission(const radio::Transmission& transmission);
+  /// A kSteal takes the identities of the step's nodes and sets their attacks. A kRevoke or
+  /// kRotate discloses its order before any node has it. Other steps change nothing.
+  void handle_step(const Step& step);
+  /// Takes the epoch key from the flash of a stolen node.
+  void read_flash(NodeIndex node, Flash& flash);
+
+  bool is_stolen(NodeIndex node) const { return attacks_.contains(node); }
+
+  /// Runs the secrecy check, and adds its violations, its "secrecy" report and the attempt counts.
+  void add_results(Measurements& measurements);
+
+ private:
+  friend class Thief;
+
+  ScenarioRun& run_;
+  std::unique_ptr<Knowledge> knowledge_;
+  std::map<NodeIndex, std::vector<Attack>> attacks_;
+  std::array<std::uint64_t, kAttackNames.size()> attempt_counts_{};
+};
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,1 @@
+fieldmesh_add_library(audit LINK fieldmesh::harness)

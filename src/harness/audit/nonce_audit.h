@@ -1,0 +1,37 @@
+// Detects a key and nonce that seal two different inputs, on any nodes and across any boots.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "harness/audit/crypto_decorator.h"
+
+namespace fieldmesh::harness {
+
+/// Stores 12 bytes of fingerprints for each sealed message. With 20 million messages, a false
+/// report has a probability of about 1e-5.
+class NonceAudit final : public CryptoDecorator {
+ public:
+  using ReuseHandler = std::function<void(const AeadNonce&)>;
+
+  NonceAudit(Crypto& inner, ReuseHandler handle_reuse);
+
+  void seal_aead(const SymmetricKey& key, const AeadNonce& nonce, ByteView associated_data,
+                 ByteView plaintext, MutableByteView output) override;
+
+ private:
+  struct [[gnu::packed]] Entry {
+    std::uint64_t key_and_nonce_hash = 0;  // 0 marks an empty slot.
+    /// Under one key and nonce, the tag is a fingerprint of the input.
+    std::uint32_t tag_prefix = 0;
+  };
+
+  Entry& find_slot(std::uint64_t key_and_nonce_hash);
+  void grow_table();
+
+  ReuseHandler handle_reuse_;
+  std::vector<Entry> slots_;  // Linear probing; the size is a power of two.
+  std::size_t entry_count_ = 0;
+};
+
+}  // namespace fieldmesh::harness
