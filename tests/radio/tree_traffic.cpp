@@ -95,6 +95,7 @@ void TreeTraffic::build_tree() {
     const NodeIndex parent = queue[index];
     for (const Link& link : links.find_links(parent, kParentSnrDb)) {
       if (link.receiver < options_.sink_count || relays_[link.receiver].parent) continue;
+      if (links.get_snr_db(link.receiver, parent) < kParentSnrDb) continue;
       relays_[link.receiver].parent = parent;
       queue.push_back(link.receiver);
     }
