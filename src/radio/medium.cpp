@@ -31,6 +31,12 @@ std::optional<std::string_view> find_request_error(const TransmitRequest& reques
   return std::nullopt;
 }
 
+void check_request(const TransmitRequest& request, bool has_outstanding_request) {
+  const std::optional<std::string_view> error =
+      has_outstanding_request ? "another request is outstanding" : find_request_error(request);
+  if (error) throw std::invalid_argument(fmt::format("invalid transmit request: {}", *error));
+}
+
 struct Medium::State {
   Environment environment;
   MediumListener& listener;
@@ -114,12 +120,7 @@ void Medium::configure_listening(NodeIndex node, const ListenSettings& settings)
 
 void Medium::start_transmit(NodeIndex node, const TransmitRequest& request) {
   Initiator& initiator = state_->get_powered_radio(node).get_initiator();
-  const std::optional<std::string_view> error =
-      initiator.has_request() ? "another request is outstanding" : find_request_error(request);
-  if (error) {
-    throw std::invalid_argument(
-        fmt::format("the radio at index {} refuses a transmit request: {}", node, *error));
-  }
+  check_request(request, initiator.has_request());
   initiator.start_request(request);
 }
 

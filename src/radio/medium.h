@@ -26,6 +26,8 @@ inline constexpr Duration kMaxCallDuration = 16s;
 /// Returns the reason why a radio refuses `request`, if any. The type of its frames already limits
 /// them to kMaxAirFrameBytes.
 std::optional<std::string_view> find_request_error(const TransmitRequest& request);
+/// Throws std::invalid_argument with that reason, or if `has_outstanding_request` is true.
+void check_request(const TransmitRequest& request, bool has_outstanding_request);
 
 /// Called only from Medium::advance_to(), with Medium::get_time() at the time of the event. A
 /// handler may call every method of the medium except advance_to().
@@ -66,8 +68,7 @@ class Medium {
   /// Steps the clock of a powered radio.
   void set_clock(NodeIndex node, LocalClock clock);
 
-  /// The methods of Radio, for a powered node. start_transmit() throws std::invalid_argument if a
-  /// request is outstanding, or if find_request_error() rejects `request`.
+  /// The methods of Radio, for a powered node. start_transmit() calls check_request().
   void configure_listening(NodeIndex node, const ListenSettings& settings);
   void start_transmit(NodeIndex node, const TransmitRequest& request);
   void cancel_transmit(NodeIndex node);

@@ -1,10 +1,14 @@
 #pragma once
 
+#include "core/platform/radio.h"
 #include "core/wire/codec.h"
-#include "core/wire/frame.h"
 #include "radio/link_table.h"
 
 namespace fieldmesh::radio {
+
+inline constexpr std::uint8_t kDataChannel = 7;
+inline constexpr Duration kSampleInterval = 32ms;
+inline constexpr Duration kSampleWindow = 350us;
 
 constexpr NodeId get_address(NodeIndex node) { return NodeId{node + 1}; }
 
@@ -20,6 +24,33 @@ inline FrameBuffer make_frame(NodeIndex sender, NodeId destination, std::size_t 
 
 inline std::uint32_t get_sequence(ByteView frame) {
   return Reader(frame.last(sizeof(std::uint32_t))).read_u32();
+}
+
+/// Returns a request without backoff for full frames with the sequences 0 to frame_count - 1.
+inline TransmitRequest make_unicast(NodeIndex sender, NodeIndex receiver,
+                                    std::uint8_t channel = kControlChannel,
+                                    std::uint32_t frame_count = 1) {
+  TransmitRequest request{
+      .destination = get_address(receiver), .channel = channel, .backoff_slot_count = 1};
+  for (std::uint32_t sequence = 0; sequence < frame_count; ++sequence) {
+    request.frames.push_back(make_frame(sender, request.destination, kMaxFrameBytes, sequence));
+  }
+  return request;
+}
+
+/// Returns a request without backoff.
+inline TransmitRequest make_broadcast(NodeIndex sender, std::uint8_t channel = kControlChannel,
+                                      std::size_t size = kMaxFrameBytes) {
+  TransmitRequest request{.channel = channel, .backoff_slot_count = 1};
+  request.frames.push_back(make_frame(sender, kNoNode, size));
+  return request;
+}
+
+inline ListenSettings make_sampling_settings(NodeIndex node, Duration phase = 0us) {
+  return {.address = get_address(node),
+          .continuous_until = Instant{},
+          .samples = {Instant{phase}, kSampleInterval},
+          .sample_window = kSampleWindow};
 }
 
 }  // namespace fieldmesh::radio

@@ -10,8 +10,6 @@ namespace {
 
 constexpr double kAreaPerNodeM2 = 15'000;
 constexpr float kParentSnrDb = 10;
-constexpr Duration kSampleInterval = 32ms;
-constexpr Duration kSampleWindow = 350us;
 constexpr std::size_t kBeaconBytes = 100;
 
 }  // namespace

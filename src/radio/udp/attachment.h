@@ -1,0 +1,39 @@
+#pragma once
+
+#include "radio/medium.h"
+#include "radio/udp/protocol.h"
+
+namespace fieldmesh::radio {
+
+/// The medium's side of the protocol for one session. The node's radio has power while it exists.
+class Attachment {
+ public:
+  Attachment(Medium& medium, NodeIndex node, const NodeMessage& first_message);
+  Attachment(const Attachment&) = delete;
+  Attachment& operator=(const Attachment&) = delete;
+  ~Attachment() { medium_.power_off(node_); }
+
+  std::uint64_t get_session_id() const { return reply_.session_id; }
+
+  /// Applies a message of this session. Returns true if a reply is due.
+  [[nodiscard]] bool apply_message(const NodeMessage& message);
+  void set_result(const TransmitResult& result);
+  /// Encodes the current state with the oldest frames of the receive queue.
+  Datagram encode_reply();
+
+ private:
+  void track_clock(Instant sent_at);
+  void apply_request(const NodeMessage& message);
+
+  Medium& medium_;
+  NodeIndex node_;
+  MediumMessage reply_;
+  std::uint64_t started_request_id_ = 0;
+  std::uint64_t sent_frame_count_ = 0;
+  LocalClock clock_;
+  /// The smallest apparent delay of a datagram since `delay_window_start_`.
+  Duration min_delay_{};
+  MediumTime delay_window_start_;
+};
+
+}  // namespace fieldmesh::radio
