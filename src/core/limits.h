@@ -52,8 +52,41 @@ inline constexpr std::size_t kMaxStoredOrderBytes = 80'000;
 
 /// Streams from its pump whose end a controller remembers, for a pump with a restored disk.
 inline constexpr std::size_t kInboxMarkCount = 8;
+/// Messages in flight. The maximum must stay below 128, because a segment carries 8 bits of its
+/// sequence number.
+inline constexpr std::size_t kInitialWindowSize = 4;
+inline constexpr std::size_t kMaxWindowSize = 32;
+/// The mesh retries each hop, so a shorter timeout would mostly repeat segments still under way.
+inline constexpr Duration kMinRetransmitTimeout = 700ms;
+/// Bounds the recovery from a fault that the sender cannot observe. Only a long measured round
+/// trip raises a timeout past this, and then at most to kMaxCongestedTimeout.
+inline constexpr Duration kMaxRetransmitTimeout = 35s;
+inline constexpr Duration kMaxCongestedTimeout = 10min;
+/// An idle controller refreshes the pump's reverse path, and finds out if the pump lost its disk.
+inline constexpr Duration kKeepaliveInterval = 48s;
+/// The number of controllers nearer to the pump grows with the square of the route cost. Spreading
+/// the first handshakes over that square bounds their rate at the pump, whatever the mesh's size.
+inline constexpr Duration kHelloSpreadPerSquaredCost = 100ms;
+inline constexpr Duration kMaxHelloSpread = 50s;
+/// No round trip has been measured before the handshake, so the route cost stands in for it.
+inline constexpr Duration kMinHelloTimeout = 1500ms;
+inline constexpr Duration kHelloTimeoutPerCost = 400ms;
+/// A session reject is not authenticated. This bounds the public-key work that a relay can cause.
+inline constexpr Duration kMinSessionInterval = 5s;
+/// A shorter loss of the route, such as a key change, leaves the transport's timers unchanged.
+inline constexpr Duration kMinOutage = 2s;
+/// Spreads the backlog of the controllers that regain their routes at the same instant.
+inline constexpr Duration kMaxResumeSpread = 10s;
+/// Leaves the CPU to received frames between two steps of a page erase.
+inline constexpr Duration kMessageMaintenanceInterval = 20ms;
 
 // ---- Valves ----
+
+/// Bounds the water that one mistyped command can waste.
+inline constexpr std::chrono::seconds kMaxValveDuration = 24h;
+inline constexpr std::chrono::seconds kMaxValveExpiry = 24h;
+/// How soon a report is retried that the outbox refused.
+inline constexpr Duration kValveReportRetryInterval = 5s;
 
 // ---- Links ----
 

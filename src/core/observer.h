@@ -21,6 +21,10 @@ class Observer {
   /// A sent message became kAcknowledged or kFailed. May be repeated after a restart.
   virtual void on_message_settled(NodeId /*destination*/, MessageId /*id*/,
                                   MessageState /*state*/) {}
+  /// A controller's valve must open or close now. It is closed at every start.
+  virtual void on_valve_changed(bool /*is_open*/) {}
+  /// A pump durably recorded what `controller` did with the valve command `id`.
+  virtual void on_valve_reported(NodeId /*controller*/, MessageId /*id*/) {}
 
   // Audit events, from which a host can check the revocation and retirement rules.
 

@@ -15,6 +15,13 @@ namespace fieldmesh {
 enum class StreamId : std::uint64_t {};
 enum class SequenceNumber : std::uint32_t {};
 
+constexpr SequenceNumber operator+(SequenceNumber sequence, std::size_t count) {
+  return SequenceNumber{to_underlying(sequence) + static_cast<std::uint32_t>(count)};
+}
+constexpr std::size_t operator-(SequenceNumber later, SequenceNumber earlier) {
+  return to_underlying(later) - to_underlying(earlier);
+}
+
 /// Unique among the messages from one sender to one destination.
 struct MessageId {
   StreamId stream{};
@@ -46,6 +53,7 @@ enum class SendError : std::uint8_t {
   kSenderRevoked,
   kOutboxFull,
   kStorageFailure,
+  kInvalidValveCommand,
 };
 
 std::string_view describe_send_error(SendError error);

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/mesh.h"
+#include "core/node.h"
+#include "core/transport/transport_context.h"
+
+namespace fieldmesh {
+
+/// Joins a Mesh and a transport: what ControllerNode and PumpNode have in common.
+template <typename MeshMemoryType, typename Transport>
+class BasicNode : public Node, private NetworkClient {
+ public:
+  BasicNode(const BasicNode&) = delete;
+  BasicNode& operator=(const BasicNode&) = delete;
+
+  void handle_frame(const ReceivedFrame& frame) final { mesh_.handle_frame(frame); }
+  void handle_transmit_result(const TransmitResult& result) final {
+    mesh_.handle_transmit_result(result);
+  }
+  Instant run_timers() final {
+    // The mesh transmits what the transport has queued, which may make room for more.
+    transport_.run_timers();
+    const Instant mesh_deadline = mesh_.run_timers();
+    return std::min(mesh_deadline, transport_.get_deadline());
+  }
+
+  tl::expected<MessageId, SendError> send_message(NodeId destination, ByteView payload) final {
+    return transport_.send_message(destination, payload);
+  }
+  MessageState get_message_state(NodeId destination, MessageId id) const final {
+    return transport_.get_message_state(destination, id);
+  }
+  std::optional<InboxMessage> read_inbox(InboxCursor cursor) const final {
+    return transport_.read_inbox(cursor);
+  }
+
+  RevocationLog::Result submit_order(ByteView order) final { return mesh_.submit_order(order); }
+  NodeStatus get_status() const final {
+    return {mesh_.get_status(), transport_.get_queued_count(), transport_.get_last_inbox_cursor()};
+  }
+  const RevocationLog& get_revocation_log() const { return revocations_; }
+
+ protected:
+  /// `transport_arguments` follow the TransportContext in the Transport's constructor.
+  template <typename... Arguments>
+  BasicNode(const Platform& platform, const Identity& identity, const MeshSettings& settings,
+            Observer& observer, Arguments&... transport_arguments)
+      : identity_(identity),
+        revocations_(platform.flash, platform.crypto, identity_.root_key, observer),
+        mesh_(platform, identity_, settings, mesh_memory_.get_tables(), revocations_, *this,
+              observer),
+        transport_({platform.clock, platform.entropy, platform.crypto, identity_, revocations_,
+                    mesh_, observer},
+                   transport_arguments...) {}
+  ~BasicNode() = default;
+
+  Transport& get_transport() { return transport_; }
+  const Transport& get_transport() const { return transport_; }
+
+ private:
+  void handle_segment(NodeId origin, ByteView segment) final {
+    transport_.handle_segment(origin, segment);
+  }
+  void handle_receipt(NodeId origin, const Receipt& receipt) final {
+    transport_.handle_receipt(origin, receipt);
+  }
+  void handle_state_change() final { transport_.handle_state_change(); }
+
+  Identity identity_;
+  RevocationLog revocations_;
+  MeshMemoryType mesh_memory_;
+  Mesh mesh_;
+  Transport transport_;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "core/basic_node.h"
+#include "core/transport/controller_transport.h"
+
+namespace fieldmesh {
+
+/// A battery-powered controller's node. It holds all of its state inline and uses no heap.
+class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTransport> {
+ public:
+  /// Copies `identity`.
+  ControllerNode(const Platform& platform, const Identity& identity, const MeshSettings& settings,
+                 Observer& observer)
+      : BasicNode(platform, identity, settings, observer, platform.flash) {}
+
+  /// Sets the level that each later segment reports to the pump. It is unknown at the start.
+  void set_battery_percent(std::optional<std::uint8_t> percent) {
+    get_transport().set_battery_percent(percent);
+  }
+  /// Returns when the valve closes by itself, or nullopt if it is closed.
+  std::optional<Instant> get_valve_close_time() const {
+    return get_transport().get_valve().get_close_time();
+  }
+};
+
+}  // namespace fieldmesh

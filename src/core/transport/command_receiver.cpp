@@ -1,0 +1,77 @@
+#include "core/transport/command_receiver.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace fieldmesh {
+namespace {
+
+const MessageId* find_mark(const InboxMarks& marks, StreamId stream) {
+  const MessageId* mark = std::find_if(marks.begin(), marks.end(),
+                                       [&](const MessageId& id) { return id.stream == stream; });
+  return mark == marks.end() ? nullptr : mark;
+}
+
+}  // namespace
+
+MessageId CommandReceiver::get_position() const {
+  const InboxMarks& marks = store_.get_inbox_marks();
+  return marks.empty() ? MessageId{} : marks[marks.size() - 1];
+}
+
+void CommandReceiver::handle_request(const StreamRequest& request, std::uint32_t timestamp) {
+  closed_end_ = find_closed_end(request);
+  if (!closed_end_ && request.is_applicable(get_position()) && !move_position(request.first)) {
+    return;
+  }
+  echo_ = timestamp;
+  is_status_due_ = true;
+}
+
+void CommandReceiver::handle_message(const DownHeader& header, MessageId id,
+                                     const Payload& payload) {
+  const MessageId position = get_position();
+  if (id > position || (id == position && !store_message(header, id, payload))) return;
+  echo_ = header.timestamp;
+  is_status_due_ = true;
+}
+
+StreamStatus CommandReceiver::take_status() {
+  is_status_due_ = false;
+  return {get_position(), std::exchange(echo_, 0), context_.clock.get_time(),
+          std::exchange(closed_end_, std::nullopt)};
+}
+
+std::optional<MessageId> CommandReceiver::find_closed_end(const StreamRequest& request) const {
+  const StreamId open_stream = get_position().stream;
+  if (request.first.stream == open_stream) return std::nullopt;
+  const InboxMarks& marks = store_.get_inbox_marks();
+  if (const MessageId* mark = find_mark(marks, request.first.stream)) return *mark;
+  if (!request.anchor || *request.anchor == open_stream) return std::nullopt;
+  // One of the two disks has been restored or replaced. Failing the stream's commands is safer
+  // than applying them a second time or after later ones.
+  const bool is_superseded = request.first.stream < open_stream;
+  const bool may_be_evicted = marks.full() && !find_mark(marks, *request.anchor);
+  if (is_superseded || may_be_evicted) return MessageId{request.first.stream, {}};
+  return std::nullopt;
+}
+
+bool CommandReceiver::move_position(MessageId position) {
+  InboxMarks marks = store_.get_inbox_marks();
+  if (!marks.empty() && position.stream == get_position().stream) marks.erase(marks.end() - 1);
+  if (marks.full()) marks.erase(marks.begin());
+  marks.push_back(position);
+  return store_.save_inbox_marks(marks);
+}
+
+bool CommandReceiver::store_message(const DownHeader& header, MessageId id,
+                                    const Payload& payload) {
+  const bool is_stored =
+      header.type == SegmentType::kDownValve
+          ? valve_.store_command(id, payload, header.deadline)
+          : store_.append_inbox(context_.identity.pump_id, id, MessageKind::kApplication, payload);
+  if (is_stored) context_.observer.on_inbox_changed();
+  return is_stored;
+}
+
+}  // namespace fieldmesh

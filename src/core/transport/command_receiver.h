@@ -1,0 +1,41 @@
+#pragma once
+
+#include "core/transport/message_store.h"
+#include "core/transport/segment.h"
+#include "core/transport/stream_control.h"
+#include "core/transport/transport_context.h"
+#include "core/valve/valve.h"
+
+namespace fieldmesh {
+
+/// Stores the pump's messages in a controller's inbox, once each and in order.
+class CommandReceiver {
+ public:
+  CommandReceiver(const TransportContext& context, MessageStore& store, Valve& valve)
+      : context_(context), store_(store), valve_(valve) {}
+
+  MessageId get_position() const;
+  /// `timestamp` is echoed in the next status.
+  void handle_request(const StreamRequest& request, std::uint32_t timestamp);
+  /// Takes an authenticated message of the open stream.
+  void handle_message(const DownHeader& header, MessageId id, const Payload& payload);
+
+  bool is_status_due() const { return is_status_due_; }
+  /// Returns the status for the caller to send.
+  StreamStatus take_status();
+
+ private:
+  /// Returns the end of the requested stream if it is closed, or may have been.
+  std::optional<MessageId> find_closed_end(const StreamRequest& request) const;
+  [[nodiscard]] bool move_position(MessageId position);
+  [[nodiscard]] bool store_message(const DownHeader& header, MessageId id, const Payload& payload);
+
+  const TransportContext& context_;
+  MessageStore& store_;
+  Valve& valve_;
+  bool is_status_due_ = false;
+  std::uint32_t echo_ = 0;
+  std::optional<MessageId> closed_end_;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,104 @@
+#include "core/transport/controller_session.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "core/transport/send_window.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr unsigned kRepliesPerHello = 3;
+
+}  // namespace
+
+Duration get_spread_interval(const TransportContext& context) {
+  const std::int64_t cost = context.network.get_route_cost(context.identity.pump_id);
+  return std::min(kHelloSpreadPerSquaredCost * cost * cost, kMaxHelloSpread);
+}
+
+void ControllerSession::close_session() {
+  keys_.reset();
+  hello_deadline_ = earliest_hello_;
+}
+
+void ControllerSession::schedule_hello() {
+  if (is_open()) return;
+  hello_timeout_count_ = 0;
+  hello_deadline_ = initiator_ ? std::min(hello_deadline_, compute_hello_deadline())
+                               : std::max(context_.clock.get_time(), earliest_hello_) +
+                                     context_.generate_delay(get_spread_interval(context_));
+}
+
+void ControllerSession::expedite_hello() {
+  if (!is_open() && !initiator_) hello_deadline_ = earliest_hello_;
+}
+
+void ControllerSession::send_hello() {
+  if (!initiator_) initiator_.emplace(context_.crypto, context_.entropy, context_.identity);
+  transmit_segment(initiator_->encode_hello());
+  reply_budget_ = kRepliesPerHello;
+  hello_deadline_ = compute_hello_deadline();
+  ++hello_timeout_count_;
+}
+
+std::optional<SessionOffer> ControllerSession::handle_reply(ByteView segment) {
+  if (!initiator_ || reply_budget_ == 0) return std::nullopt;
+  --reply_budget_;
+  const auto result = initiator_->open_reply(segment);
+  if (!result) return std::nullopt;
+
+  initiator_.reset();
+  hello_deadline_ = kNever;
+  hello_timeout_count_ = 0;
+  earliest_hello_ = context_.clock.get_time() + kMinSessionInterval;
+  keys_ = result->keys;
+  pump_epoch_ = result->offer.epoch;
+  next_counter_ = first_rejectable_counter_ = 1;
+  sent_segments_ = {};
+  return result->offer;
+}
+
+void ControllerSession::handle_reject(ByteView segment) {
+  const auto reject = parse_reject(segment);
+  if (is_open() && reject && reject->counter >= first_rejectable_counter_ &&
+      *reject == sent_segments_[reject->counter % sent_segments_.size()].expected_reject) {
+    close_session();
+  }
+}
+
+void ControllerSession::send_segment(SegmentType type, MessageId id, ByteView payload) {
+  const StateDigest& digest = context_.revocations.get_state().digest;
+  const UpHeader header{type, static_cast<std::uint16_t>(next_counter_++),
+                        truncate_sequence(id.sequence), battery_percent_, digest[0]};
+  const Segment segment = seal_up_segment(context_.crypto, *keys_, header, {digest, id}, payload);
+  transmit_segment(segment);
+  sent_segments_[header.counter % sent_segments_.size()] = {last_sent_at_, make_reject(segment)};
+  if (header.counter == UINT16_MAX) close_session();
+}
+
+std::optional<Duration> ControllerSession::get_segment_age(std::uint32_t counter) const {
+  const SentSegment& sent = sent_segments_[counter % sent_segments_.size()];
+  if (sent.expected_reject.counter != counter) return std::nullopt;
+  return context_.clock.get_time() - sent.sent_at;
+}
+
+void ControllerSession::set_battery_percent(std::optional<std::uint8_t> percent) {
+  battery_percent_ = percent ? std::min<std::uint8_t>(*percent, 100) : kUnknownBatteryPercent;
+}
+
+Instant ControllerSession::compute_hello_deadline() const {
+  const Duration timeout =
+      kMinHelloTimeout +
+      kHelloTimeoutPerCost * context_.network.get_route_cost(context_.identity.pump_id);
+  return context_.clock.get_time() +
+         context_.add_jitter(apply_backoff(timeout, hello_timeout_count_, kMaxRetransmitTimeout));
+}
+
+void ControllerSession::transmit_segment(ByteView segment) {
+  // A refusal is handled like a loss, by the retransmission timers.
+  std::ignore = context_.network.send_segment(context_.identity.pump_id, segment);
+  last_sent_at_ = context_.clock.get_time();
+}
+
+}  // namespace fieldmesh

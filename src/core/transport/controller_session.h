@@ -1,0 +1,76 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "core/transport/session_handshake.h"
+#include "core/transport/transport_context.h"
+
+namespace fieldmesh {
+
+/// A controller's session with its pump: when to start a handshake, the keys and the counter.
+/// Nothing of it is stored, so each boot has a new session.
+class ControllerSession {
+ public:
+  explicit ControllerSession(const TransportContext& context) : context_(context) {}
+
+  bool is_open() const { return keys_.has_value(); }
+  /// Requires is_open().
+  const SessionKeys& get_keys() const { return *keys_; }
+  /// True if the pump has shown a later epoch than this controller's.
+  bool is_behind_pump() const { return context_.revocations.get_state().epoch < pump_epoch_; }
+  /// Discards the keys and schedules a new handshake.
+  void close_session();
+
+  Instant get_hello_deadline() const { return hello_deadline_; }
+  /// The route has appeared: schedules the first hello, or cancels the backoff of a repeated one.
+  void schedule_hello();
+  /// A message is waiting: skips the random delay before the first hello.
+  void expedite_hello();
+  void send_hello();
+  /// Returns the pump's offer if `segment` opened the session.
+  std::optional<SessionOffer> handle_reply(ByteView segment);
+  /// Closes the session if `segment` quotes a recent segment of it.
+  void handle_reject(ByteView segment);
+  /// The pump is about to leave the stream of the segments sent so far, and will reject copies.
+  void ignore_earlier_rejects() { first_rejectable_counter_ = next_counter_; }
+
+  /// Requires is_open(). Closes the session when its counter is exhausted.
+  void send_segment(SegmentType type, MessageId id, ByteView payload);
+  std::uint32_t get_next_counter() const { return next_counter_; }
+  Instant get_last_send_time() const { return last_sent_at_; }
+  /// Returns the time since the segment with `counter` was sent, if it is among the latest.
+  std::optional<Duration> get_segment_age(std::uint32_t counter) const;
+
+  void set_battery_percent(std::optional<std::uint8_t> percent);
+
+ private:
+  struct SentSegment {
+    Instant sent_at{};
+    Reject expected_reject;
+  };
+
+  Instant compute_hello_deadline() const;
+  void transmit_segment(ByteView segment);
+
+  const TransportContext& context_;
+  std::optional<SessionInitiator> initiator_;
+  Instant hello_deadline_ = kNever;
+  Instant earliest_hello_{};
+  unsigned hello_timeout_count_ = 0;
+  /// Replies that may still be tried. A forged one costs two X25519 operations.
+  unsigned reply_budget_ = 0;
+
+  std::optional<SessionKeys> keys_;
+  Epoch pump_epoch_{};
+  std::uint32_t next_counter_ = 1;
+  std::uint32_t first_rejectable_counter_ = 1;
+  std::array<SentSegment, kMaxWindowSize> sent_segments_{};  // Indexed by counter, modulo the size.
+  Instant last_sent_at_{};
+  std::uint8_t battery_percent_ = kUnknownBatteryPercent;
+};
+
+/// The interval over which the controllers at this one's distance from the pump spread an action.
+Duration get_spread_interval(const TransportContext& context);
+
+}  // namespace fieldmesh

@@ -1,0 +1,143 @@
+#include "core/transport/controller_transport.h"
+
+#include <algorithm>
+
+namespace fieldmesh {
+
+ControllerTransport::ControllerTransport(const TransportContext& context, Flash& flash)
+    : context_(context),
+      store_(flash),
+      session_(context_),
+      outbox_(context_, store_),
+      valve_(context_, store_, outbox_),
+      receiver_(context_, store_, valve_),
+      sender_(context_, session_, outbox_, receiver_),
+      unreachable_since_(context.clock.get_time() - kMinOutage) {
+  handle_state_change();
+}
+
+void ControllerTransport::handle_segment(NodeId origin, ByteView segment) {
+  if (is_revoked_ || origin != context_.identity.pump_id) return;
+  const SegmentType type = get_segment_type(segment);
+  if (type == SegmentType::kHelloReply) return handle_reply(segment);
+  if (type == SegmentType::kReject) return session_.handle_reject(segment);
+  const auto header = parse_down_header(segment);
+  if (!header) return;
+  // Without a session, this is a command under the session of an earlier boot.
+  if (!session_.is_open()) return session_.expedite_hello();
+  handle_session_segment(*header, segment);
+}
+
+void ControllerTransport::handle_receipt(NodeId origin, const Receipt& receipt) {
+  if (!session_.is_open() || origin != context_.identity.pump_id) return;
+  const auto content =
+      open_receipt(context_.crypto, session_.get_keys(), outbox_.get_head(), receipt);
+  if (content) sender_.handle_status({content->position, content->echo});
+}
+
+void ControllerTransport::handle_state_change() {
+  is_revoked_ = context_.is_either_revoked(context_.identity.pump_id);
+  if (!is_revoked_) return;
+  session_.close_session();
+  outbox_.fail_queued_messages();
+  valve_.disable_valve();
+}
+
+void ControllerTransport::run_timers() {
+  valve_.run_timers();
+  track_reachability();
+  if (outbox_.get_backlog_count() > 0) session_.expedite_hello();
+  while (get_send_deadline() <= context_.clock.get_time()) send_next_segment();
+  maintain_store();
+}
+
+Instant ControllerTransport::get_deadline() const {
+  if (is_pump_reachable() == unreachable_since_.has_value()) return Instant{};
+  return std::min(
+      {valve_.get_deadline(), get_send_deadline(), next_maintenance_at_.value_or(kNever)});
+}
+
+tl::expected<MessageId, SendError> ControllerTransport::send_message(NodeId destination,
+                                                                     ByteView payload) {
+  return context_.check_message(destination, payload).and_then([&] {
+    return outbox_.append_message(MessageKind::kApplication, payload);
+  });
+}
+
+MessageState ControllerTransport::get_message_state(NodeId destination, MessageId id) const {
+  if (destination != context_.identity.pump_id) return MessageState::kUnknown;
+  return outbox_.get_message_state(id);
+}
+
+bool ControllerTransport::is_pump_reachable() const {
+  return !is_revoked_ && !session_.is_behind_pump() &&
+         context_.network.is_reachable(context_.identity.pump_id);
+}
+
+void ControllerTransport::track_reachability() {
+  const Instant now = context_.clock.get_time();
+  if (!is_pump_reachable()) {
+    if (!unreachable_since_) unreachable_since_ = now;
+    return;
+  }
+  const Duration outage = now - unreachable_since_.value_or(now);
+  unreachable_since_.reset();
+  if (outage < kMinOutage) return;
+  resume_at_ = now + context_.generate_delay(
+                         std::min({outage / 4, get_spread_interval(context_), kMaxResumeSpread}));
+  session_.schedule_hello();
+  sender_.reset_backoff();
+}
+
+void ControllerTransport::maintain_store() {
+  if (next_maintenance_at_ > context_.clock.get_time()) return;
+  next_maintenance_at_.reset();
+  if (store_.step_maintenance()) {
+    next_maintenance_at_ = context_.clock.get_time() + kMessageMaintenanceInterval;
+  }
+}
+
+Instant ControllerTransport::get_send_deadline() const {
+  if (unreachable_since_ || !context_.network.has_segment_capacity()) return kNever;
+  if (!session_.is_open()) return std::max(session_.get_hello_deadline(), resume_at_);
+  return receiver_.is_status_due() ? Instant{} : std::max(sender_.get_deadline(), resume_at_);
+}
+
+void ControllerTransport::send_next_segment() {
+  if (!session_.is_open()) {
+    session_.send_hello();
+  } else if (receiver_.is_status_due() && !sender_.is_request_due()) {
+    session_.send_segment(SegmentType::kUpControl, {},
+                          encode_stream_control({.status = receiver_.take_status()}));
+  } else {
+    sender_.send_next_segment();
+  }
+}
+
+void ControllerTransport::handle_reply(ByteView segment) {
+  const auto offer = session_.handle_reply(segment);
+  if (!offer) return;
+  // The reply is newer than the position, which cannot change without a session.
+  receiver_.handle_request({offer->first_command, receiver_.get_position(), offer->command_anchor},
+                           0);
+  sender_.start_session(*offer);
+}
+
+void ControllerTransport::handle_session_segment(const DownHeader& header, ByteView segment) {
+  const bool is_control = header.type == SegmentType::kDownControl;
+  MessageId id;
+  if (!is_control) {
+    id = receiver_.get_position();
+    id.sequence = expand_sequence(header.sequence_bits, id.sequence);
+  }
+  const auto payload = open_down_segment(context_.crypto, session_.get_keys(), id, segment);
+  if (!payload) return;
+  if (!is_control) return receiver_.handle_message(header, id, *payload);
+
+  const auto control = parse_stream_control(*payload);
+  if (!control) return;
+  if (control->request) receiver_.handle_request(*control->request, header.timestamp);
+  if (control->status) sender_.handle_status(*control->status);
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "core/storage/flash_message_store.h"
+#include "core/transport/command_receiver.h"
+#include "core/transport/controller_session.h"
+#include "core/transport/outbox.h"
+#include "core/transport/outbox_sender.h"
+#include "core/valve/valve.h"
+
+namespace fieldmesh {
+
+/// Everything of a controller above the Network. It sends only from run_timers().
+class ControllerTransport {
+ public:
+  ControllerTransport(const TransportContext& context, Flash& flash);
+  ControllerTransport(const ControllerTransport&) = delete;
+  ControllerTransport& operator=(const ControllerTransport&) = delete;
+
+  // As in NetworkClient.
+  void handle_segment(NodeId origin, ByteView segment);
+  void handle_receipt(NodeId origin, const Receipt& receipt);
+  void handle_state_change();
+
+  void run_timers();
+  /// When run_timers() is due. It depends on the Network's reachability and capacity.
+  Instant get_deadline() const;
+
+  // As in Node.
+  [[nodiscard]] tl::expected<MessageId, SendError> send_message(NodeId destination,
+                                                                ByteView payload);
+  MessageState get_message_state(NodeId destination, MessageId id) const;
+  std::optional<InboxMessage> read_inbox(InboxCursor cursor) const {
+    return store_.read_inbox(cursor);
+  }
+  InboxCursor get_last_inbox_cursor() const { return store_.get_last_inbox_cursor(); }
+  std::size_t get_queued_count() const { return outbox_.get_queued_count(); }
+
+  void set_battery_percent(std::optional<std::uint8_t> percent) {
+    session_.set_battery_percent(percent);
+  }
+  const Valve& get_valve() const { return valve_; }
+
+ private:
+  bool is_pump_reachable() const;
+  void track_reachability();
+  void maintain_store();
+  Instant get_send_deadline() const;
+  void send_next_segment();
+  void handle_reply(ByteView segment);
+  void handle_session_segment(const DownHeader& header, ByteView segment);
+
+  TransportContext context_;
+  FlashMessageStore store_;
+  ControllerSession session_;
+  Outbox outbox_;
+  Valve valve_;
+  CommandReceiver receiver_;
+  OutboxSender sender_;
+  /// This controller or its pump is revoked.
+  bool is_revoked_ = false;
+  /// Empty while the pump is reachable.
+  std::optional<Instant> unreachable_since_;
+  Instant resume_at_{};
+  /// Set while the store is erasing a page.
+  std::optional<Instant> next_maintenance_at_;
+};
+
+}  // namespace fieldmesh

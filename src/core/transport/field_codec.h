@@ -1,0 +1,32 @@
+// Encodings of the fields that several transport and valve formats share.
+#pragma once
+
+#include "core/base/time.h"
+#include "core/transport/message.h"
+#include "core/wire/codec.h"
+
+namespace fieldmesh {
+
+inline ByteBuffer<12> encode_message_id(MessageId id) {
+  ByteBuffer<12> bytes;
+  Writer(bytes).write_u64(to_underlying(id.stream)).write_u32(to_underlying(id.sequence));
+  return bytes;
+}
+
+inline MessageId read_message_id(Reader& reader) {
+  return {StreamId{reader.read_u64()}, SequenceNumber{reader.read_u32()}};
+}
+
+inline constexpr std::size_t kInstantBytes = 6;
+
+/// Rounds down to whole milliseconds. `instant` is not negative.
+inline Bytes<kInstantBytes> encode_instant(Instant instant) {
+  return encode_integer<kInstantBytes>(instant.time_since_epoch() / 1ms);
+}
+
+inline Instant read_instant(Reader& reader) {
+  const std::int64_t high_bits = reader.read_u16();
+  return Instant{std::chrono::milliseconds{high_bits << 32U | reader.read_u32()}};
+}
+
+}  // namespace fieldmesh

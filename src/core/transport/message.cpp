@@ -1,0 +1,25 @@
+#include "core/transport/message.h"
+
+namespace fieldmesh {
+
+std::string_view describe_send_error(SendError error) {
+  switch (error) {
+    case SendError::kPayloadTooLarge:
+      return "the payload exceeds 200 bytes";
+    case SendError::kInvalidDestination:
+      return "invalid destination: a controller sends to its own pump, and a pump to a controller";
+    case SendError::kDestinationRevoked:
+      return "the destination is revoked";
+    case SendError::kSenderRevoked:
+      return "this node is revoked";
+    case SendError::kOutboxFull:
+      return "the outbox is full";
+    case SendError::kStorageFailure:
+      return "the message could not be written to storage";
+    case SendError::kInvalidValveCommand:
+      return "a valve command needs an expiry, and an open also a duration, from 1 s to 24 h";
+  }
+  return "unknown send error";
+}
+
+}  // namespace fieldmesh

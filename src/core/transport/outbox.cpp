@@ -1,0 +1,82 @@
+#include "core/transport/outbox.h"
+
+#include <algorithm>
+
+namespace fieldmesh {
+
+Outbox::Outbox(const TransportContext& context, MessageStore& store)
+    : context_(context), store_(store), stream_(context.generate_stream_id()) {
+  seek_to(store_.get_outbox_range().first_queued);
+}
+
+tl::expected<MessageId, SendError> Outbox::append_message(MessageKind kind, ByteView payload) {
+  return store_.append_outbox(stream_, kind, payload);
+}
+
+MessageState Outbox::get_message_state(MessageId id) const {
+  const auto message = store_.read_outbox(id.sequence);
+  return message && message->id == id ? message->state : MessageState::kUnknown;
+}
+
+std::size_t Outbox::get_queued_count() const {
+  const OutboxRange range = store_.get_outbox_range();
+  return range.end - range.first_queued;
+}
+
+std::optional<OutboxMessage> Outbox::read_message(std::size_t offset) const {
+  const auto message = store_.read_outbox(head_.sequence + offset);
+  if (!message || message->id.stream != head_.stream || message->state == MessageState::kFailed) {
+    return std::nullopt;
+  }
+  return message;
+}
+
+void Outbox::seek_after(MessageId last_stored) {
+  const OutboxRange range = store_.get_outbox_range();
+  const bool is_in_log = get_message_state(last_stored) != MessageState::kUnknown;
+  seek_to(is_in_log ? std::min(last_stored.sequence + 1, range.first_queued) : range.oldest);
+}
+
+void Outbox::seek_to(SequenceNumber sequence) {
+  const OutboxRange range = store_.get_outbox_range();
+  for (sequence = std::max(sequence, range.oldest); sequence < range.end; sequence = sequence + 1) {
+    const auto message = store_.read_outbox(sequence);
+    if (!message) {
+      settle_message(sequence, MessageState::kFailed);
+    } else if (message->state != MessageState::kFailed) {
+      head_ = message->id;
+      return;
+    }
+  }
+  head_ = {stream_, range.end};
+}
+
+std::size_t Outbox::apply_status(const StreamStatus& status) {
+  std::size_t count = 0;
+  for (; get_backlog_count() > 0; ++count) {
+    const MessageState state = status.get_message_state(head_);
+    if (state == MessageState::kQueued) break;
+    settle_message(head_.sequence, state);
+    seek_to(head_.sequence + 1);
+  }
+  return count;
+}
+
+void Outbox::fail_queued_messages() {
+  const OutboxRange range = store_.get_outbox_range();
+  for (auto sequence = range.first_queued; sequence < range.end; sequence = sequence + 1) {
+    settle_message(sequence, MessageState::kFailed);
+  }
+  seek_to(range.end);
+}
+
+void Outbox::settle_message(SequenceNumber sequence, MessageState state) {
+  if (sequence != store_.get_outbox_range().first_queued) return;
+  const auto message = store_.read_outbox(sequence);
+  if (store_.settle_outbox(sequence + 1, state) && message &&
+      message->kind == MessageKind::kApplication) {
+    context_.observer.on_message_settled(context_.identity.pump_id, message->id, state);
+  }
+}
+
+}  // namespace fieldmesh

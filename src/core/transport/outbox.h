@@ -1,0 +1,50 @@
+#pragma once
+
+#include "core/transport/message_store.h"
+#include "core/transport/stream_control.h"
+#include "core/transport/transport_context.h"
+
+namespace fieldmesh {
+
+/// A controller's log of sent messages, with a head: the oldest message that the pump's disk is not
+/// known to hold. The head moves back over acknowledged messages if the pump has lost them.
+class Outbox {
+ public:
+  Outbox(const TransportContext& context, MessageStore& store);
+
+  [[nodiscard]] tl::expected<MessageId, SendError> append_message(MessageKind kind,
+                                                                  ByteView payload);
+  MessageState get_message_state(MessageId id) const;
+  std::size_t get_queued_count() const;
+
+  /// The id of the message at the head, or of the next appended one if the backlog is empty.
+  MessageId get_head() const { return head_; }
+  /// The number of messages from the head to the end of the log.
+  std::size_t get_backlog_count() const { return store_.get_outbox_range().end - head_.sequence; }
+  /// Returns the message `offset` after the head, if it is in the head's stream.
+  std::optional<OutboxMessage> read_message(std::size_t offset) const;
+
+  /// Moves the head to just after `last_stored`, or to the oldest message if the log does not have
+  /// that one. It never skips a queued message.
+  void seek_after(MessageId last_stored);
+  /// Moves the head to the first message at or after `sequence` that can be sent.
+  void seek_to(SequenceNumber sequence);
+  /// Moves the head past the messages that `status` settles, and returns their number.
+  std::size_t apply_status(const StreamStatus& status);
+  /// True if a failed flash write has left a message before the head queued.
+  bool has_unsettled_message() const {
+    return store_.get_outbox_range().first_queued < head_.sequence;
+  }
+  void fail_queued_messages();
+
+ private:
+  /// Does nothing unless `sequence` is the first queued message.
+  void settle_message(SequenceNumber sequence, MessageState state);
+
+  const TransportContext& context_;
+  MessageStore& store_;
+  StreamId stream_;
+  MessageId head_;
+};
+
+}  // namespace fieldmesh

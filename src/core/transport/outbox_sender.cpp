@@ -1,0 +1,122 @@
+#include "core/transport/outbox_sender.h"
+
+namespace fieldmesh {
+
+OutboxSender::OutboxSender(const TransportContext& context, ControllerSession& session,
+                           Outbox& outbox, CommandReceiver& receiver)
+    : context_(context),
+      session_(session),
+      outbox_(outbox),
+      receiver_(receiver),
+      window_(context),
+      keepalive_interval_(context.add_jitter(kKeepaliveInterval)) {}
+
+void OutboxSender::start_session(const SessionOffer& offer) {
+  outbox_.seek_after(offer.last_stored);
+  pump_position_ = offer.position;
+  outbox_.apply_status({.position = offer.position});
+  is_confirmed_ = false;
+  highest_echo_ = 0;
+  window_.record_round_trip(context_.clock.get_time() - session_.get_last_send_time());
+  restart_window();
+}
+
+void OutboxSender::handle_status(const StreamStatus& status) {
+  const MessageId head = outbox_.get_head();
+  const bool is_rolled_back =
+      status.position.stream == pump_position_.stream && status.position < pump_position_;
+  const bool is_other_stream =
+      status.position.stream != head.stream && status.position != pump_position_;
+  // On one disk the position grows with the echo, so only a new echo proves that it moved back.
+  if (status.echo > highest_echo_) {
+    highest_echo_ = status.echo;
+    if (const auto age = session_.get_segment_age(status.echo)) window_.record_round_trip(*age);
+  } else if (status.echo < highest_echo_ || is_rolled_back || is_other_stream) {
+    return;
+  }
+
+  const bool was_stream_open = is_stream_open();
+  is_confirmed_ = true;
+  pump_position_ = status.position;
+  if (is_rolled_back && !is_other_stream) outbox_.seek_to(status.position.sequence);
+  const std::size_t settled_count = outbox_.apply_status(status);
+  if (settled_count > 0) window_.record_progress(settled_count);
+
+  const bool is_loss_confirmed = recovery_counter_ && status.echo >= *recovery_counter_;
+  if (is_rolled_back || is_loss_confirmed || is_stream_open() != was_stream_open) restart_window();
+  if (settled_count > 0) recovery_counter_.reset();
+  if (outbox_.get_head().stream != head.stream) session_.ignore_earlier_rejects();
+  // Only a handshake tells from which message to continue in these cases.
+  if (is_other_stream || outbox_.has_unsettled_message()) session_.close_session();
+}
+
+Instant OutboxSender::get_deadline() const {
+  if (has_unsent_segment()) return Instant{};
+  if (window_.get_in_flight_count() > 0) return window_.get_deadline();
+  return session_.get_last_send_time() + window_.scale_interval(keepalive_interval_);
+}
+
+void OutboxSender::send_next_segment() {
+  const std::size_t in_flight_count = window_.get_in_flight_count();
+  if (!has_unsent_segment()) {
+    if (in_flight_count > 0) return handle_timeout();
+    return session_.send_segment(SegmentType::kKeepalive, outbox_.get_head(), {});
+  }
+  if (!is_stream_open()) {
+    send_request();
+    window_.record_send();
+  } else if (send_message(in_flight_count)) {
+    window_.record_send();
+  }
+}
+
+bool OutboxSender::has_unsent_segment() const {
+  const std::size_t in_flight_count = window_.get_in_flight_count();
+  if (in_flight_count == 0) return !is_stream_open() || outbox_.get_backlog_count() > 0;
+  return is_stream_open() && window_.has_room() && !is_stream_exhausted_ &&
+         in_flight_count < outbox_.get_backlog_count();
+}
+
+void OutboxSender::send_request() {
+  const StreamControl control{receiver_.take_status(),
+                              StreamRequest{outbox_.get_head(), pump_position_},
+                              outbox_.get_backlog_count() == 0};
+  session_.send_segment(SegmentType::kUpControl, {}, encode_stream_control(control));
+}
+
+bool OutboxSender::send_message(std::size_t offset) {
+  const auto message = outbox_.read_message(offset);
+  is_stream_exhausted_ = !message;
+  if (message) {
+    const bool is_valve = message->kind == MessageKind::kValve;
+    session_.send_segment(is_valve ? SegmentType::kUpValve : SegmentType::kUpApplication,
+                          message->id, message->payload);
+  } else if (offset == 0) {
+    // The head was evicted during a refill, or has become corrupt. A request will skip it.
+    outbox_.seek_to(outbox_.get_head().sequence);
+    restart_window();
+  }
+  return message.has_value();
+}
+
+void OutboxSender::handle_timeout() {
+  const bool is_first_timeout = !recovery_counter_;
+  if (is_first_timeout) recovery_counter_ = session_.get_next_counter();
+  window_.record_timeout();
+  if (!is_stream_open()) {
+    send_request();
+  } else if (is_first_timeout) {
+    send_message(0);
+  } else {
+    // Two losses in a row are less likely than congestion or an outage, so save the airtime.
+    session_.send_segment(SegmentType::kProbe, outbox_.get_head(), {});
+  }
+}
+
+void OutboxSender::restart_window() {
+  window_.clear_in_flight();
+  window_.reset_backoff();
+  recovery_counter_.reset();
+}
+
+}  // namespace fieldmesh

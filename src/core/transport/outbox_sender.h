@@ -1,0 +1,56 @@
+#pragma once
+
+#include "core/transport/command_receiver.h"
+#include "core/transport/controller_session.h"
+#include "core/transport/outbox.h"
+#include "core/transport/send_window.h"
+
+namespace fieldmesh {
+
+/// Delivers a controller's outbox over its open session, one stream at a time.
+class OutboxSender {
+ public:
+  OutboxSender(const TransportContext& context, ControllerSession& session, Outbox& outbox,
+               CommandReceiver& receiver);
+
+  void start_session(const SessionOffer& offer);
+  /// Handles a control segment's status, or a receipt in the same form.
+  void handle_status(const StreamStatus& status);
+  void reset_backoff() { window_.reset_backoff(); }
+
+  /// True if the next segment is a stream request, which also carries the receiver's status.
+  bool is_request_due() const { return !is_stream_open() && window_.get_in_flight_count() == 0; }
+  /// When send_next_segment() is due.
+  Instant get_deadline() const;
+  /// Sends at most one segment: a stream request, a message, a probe or a keepalive.
+  void send_next_segment();
+
+ private:
+  /// True if the pump expects the outbox's head next.
+  bool is_stream_open() const { return is_confirmed_ && pump_position_ == outbox_.get_head(); }
+  bool has_unsent_segment() const;
+  void send_request();
+  /// Returns false if the message `offset` after the head cannot be sent in the open stream.
+  bool send_message(std::size_t offset);
+  void handle_timeout();
+  void restart_window();
+
+  const TransportContext& context_;
+  ControllerSession& session_;
+  Outbox& outbox_;
+  CommandReceiver& receiver_;
+  SendWindow window_;
+  Duration keepalive_interval_;
+
+  MessageId pump_position_;
+  /// The pump has answered a segment of this session, so it has stored the keys.
+  bool is_confirmed_ = false;
+  /// The message after those in flight is in another stream or unreadable, so it has to wait.
+  bool is_stream_exhausted_ = false;
+  std::uint32_t highest_echo_ = 0;
+  /// The counter of the first segment sent after a timeout. Its echo shows that whatever was sent
+  /// earlier and is still unacknowledged is lost, rather than delayed.
+  std::optional<std::uint32_t> recovery_counter_;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,188 @@
+#include "core/transport/segment.h"
+
+#include "core/transport/field_codec.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr std::size_t kHeaderBytes = 6;
+static_assert(kHeaderBytes + kTagBytes == kSegmentOverheadBytes);
+
+using ReceiptTag = Bytes<kTagBytes>;
+using UpAssociatedData = ByteBuffer<sizeof(StateDigest) + 12>;
+
+/// CCM authenticates its nonce, so the header need not also be associated data.
+AeadNonce make_nonce(ByteView header) {
+  AeadNonce nonce{};
+  std::copy(header.begin(), header.end(), nonce.begin());
+  return nonce;
+}
+
+/// Appends the sealed payload to `segment`, which holds the header.
+void append_sealed(Crypto& crypto, const SymmetricKey& key, ByteView associated_data,
+                   ByteView payload, Segment& segment) {
+  const std::size_t header_size = segment.size();
+  const AeadNonce nonce = make_nonce(segment);
+  segment.resize(header_size + payload.size() + kTagBytes);
+  crypto.seal_aead(key, nonce, associated_data, payload,
+                   MutableByteView(segment).subspan(header_size));
+}
+
+std::optional<Payload> open_payload(Crypto& crypto, const SymmetricKey& key,
+                                    ByteView associated_data, ByteView segment,
+                                    std::size_t header_size) {
+  Payload payload;
+  payload.resize(segment.size() - header_size - kTagBytes);
+  if (!crypto.open_aead(key, make_nonce(segment.first(header_size)), associated_data,
+                        segment.subspan(header_size), payload)) {
+    return std::nullopt;
+  }
+  return payload;
+}
+
+bool has_valid_size(ByteView segment, std::size_t header_size) {
+  return segment.size() >= header_size + kTagBytes &&
+         segment.size() <= header_size + kMaxPayloadBytes + kTagBytes;
+}
+
+UpAssociatedData encode_binding(const UpBinding& binding) {
+  UpAssociatedData bytes;
+  Writer(bytes).write_bytes(binding.state_digest).write_bytes(encode_message_id(binding.id));
+  return bytes;
+}
+
+std::size_t get_down_header_size(SegmentType type) {
+  if (type == SegmentType::kDownValve) return kHeaderBytes + kInstantBytes;
+  if (type == SegmentType::kDownControl) return kHeaderBytes + sizeof(DownHeader::salt);
+  return kHeaderBytes;
+}
+
+SymmetricKey derive_down_key(Crypto& crypto, const SessionKeys& keys, MessageId id) {
+  return take_prefix<SymmetricKey>(
+      crypto.compute_prf(keys.down, {to_bytes("fieldmesh/1/command-key"), encode_message_id(id)}));
+}
+
+ReceiptTag compute_receipt_tag(Crypto& crypto, const SessionKeys& keys,
+                               const ReceiptContent& content) {
+  return take_prefix<ReceiptTag>(crypto.compute_prf(
+      keys.down, {to_bytes("fieldmesh/1/receipt-tag"), encode_message_id(content.position),
+                  encode_integer<2>(content.echo)}));
+}
+
+template <typename SignedBits>
+SequenceNumber expand_bits(std::uint32_t low_bits, SequenceNumber reference) {
+  const auto offset = static_cast<SignedBits>(low_bits - to_underlying(reference));
+  return SequenceNumber{to_underlying(reference) + offset};
+}
+
+}  // namespace
+
+SequenceNumber expand_sequence(std::uint8_t low_bits, SequenceNumber reference) {
+  return expand_bits<std::int8_t>(low_bits, reference);
+}
+
+Segment seal_up_segment(Crypto& crypto, const SessionKeys& keys, const UpHeader& header,
+                        const UpBinding& binding, ByteView payload) {
+  Segment segment;
+  Writer(segment)
+      .write_u8(to_underlying(header.type))
+      .write_u16(header.counter)
+      .write_u8(header.sequence_bits)
+      .write_u8(header.battery_percent)
+      .write_u8(header.state_hint);
+  append_sealed(crypto, keys.up, encode_binding(binding), payload, segment);
+  return segment;
+}
+
+std::optional<UpHeader> parse_up_header(ByteView segment) {
+  Reader reader(segment);
+  const UpHeader header{SegmentType{reader.read_u8()}, reader.read_u16(), reader.read_u8(),
+                        reader.read_u8(), reader.read_u8()};
+  if (header.type < SegmentType::kUpControl || header.type > SegmentType::kProbe ||
+      !has_valid_size(segment, kHeaderBytes)) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+std::optional<Payload> open_up_segment(Crypto& crypto, const SessionKeys& keys,
+                                       const UpBinding& binding, ByteView segment) {
+  return open_payload(crypto, keys.up, encode_binding(binding), segment, kHeaderBytes);
+}
+
+Segment seal_down_segment(Crypto& crypto, const SessionKeys& keys, const DownHeader& header,
+                          MessageId id, ByteView payload) {
+  Segment segment;
+  Writer writer(segment);
+  writer.write_u8(to_underlying(header.type))
+      .write_u8(header.sequence_bits)
+      .write_u32(header.timestamp);
+  if (header.type == SegmentType::kDownValve) writer.write_bytes(encode_instant(header.deadline));
+  if (header.type == SegmentType::kDownControl) writer.write_bytes(header.salt);
+  append_sealed(crypto, derive_down_key(crypto, keys, id), {}, payload, segment);
+  return segment;
+}
+
+std::optional<DownHeader> parse_down_header(ByteView segment) {
+  Reader reader(segment);
+  DownHeader header{SegmentType{reader.read_u8()}, reader.read_u8(), reader.read_u32()};
+  if (header.type < SegmentType::kDownControl || header.type > SegmentType::kDownValve ||
+      !has_valid_size(segment, get_down_header_size(header.type))) {
+    return std::nullopt;
+  }
+  if (header.type == SegmentType::kDownValve) header.deadline = read_instant(reader);
+  if (header.type == SegmentType::kDownControl) header.salt = reader.read_array<Bytes<7>>();
+  return header;
+}
+
+std::optional<Payload> open_down_segment(Crypto& crypto, const SessionKeys& keys, MessageId id,
+                                         ByteView segment) {
+  return open_payload(crypto, derive_down_key(crypto, keys, id), {}, segment,
+                      get_down_header_size(get_segment_type(segment)));
+}
+
+Receipt seal_receipt(Crypto& crypto, const SessionKeys& keys, const ReceiptContent& content) {
+  ByteBuffer<kReceiptBytes> bytes;
+  Writer(bytes)
+      .write_u16(static_cast<std::uint16_t>(content.position.sequence))
+      .write_u16(content.echo)
+      .write_bytes(compute_receipt_tag(crypto, keys, content));
+  return Reader(bytes).read_array<Receipt>();
+}
+
+std::optional<ReceiptContent> open_receipt(Crypto& crypto, const SessionKeys& keys,
+                                           MessageId reference, const Receipt& receipt) {
+  Reader reader(receipt);
+  const ReceiptContent content{
+      {reference.stream, expand_bits<std::int16_t>(reader.read_u16(), reference.sequence)},
+      reader.read_u16()};
+  if (!is_equal_constant_time(reader.read_remaining(),
+                              compute_receipt_tag(crypto, keys, content))) {
+    return std::nullopt;
+  }
+  return content;
+}
+
+Reject make_reject(ByteView up_segment) {
+  return {Reader(up_segment.subspan(1)).read_u16(),
+          Reader(up_segment.last(4)).read_array<Bytes<4>>()};
+}
+
+Segment encode_reject(const Reject& reject) {
+  Segment segment;
+  Writer(segment)
+      .write_u8(to_underlying(SegmentType::kReject))
+      .write_u16(reject.counter)
+      .write_bytes(reject.tag_suffix);
+  return segment;
+}
+
+std::optional<Reject> parse_reject(ByteView segment) {
+  Reader reader(segment);
+  if (SegmentType{reader.read_u8()} != SegmentType::kReject) return std::nullopt;
+  const Reject reject{reader.read_u16(), reader.read_array<Bytes<4>>()};
+  if (!reader.is_complete()) return std::nullopt;
+  return reject;
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,129 @@
+// The layout and protection of the segments of a session. docs/transport.md has the bytes.
+//
+// A data segment carries 8 bits of its message id, but its tag covers all 96. A receiver whose
+// position is wrong, for example after a restored backup, therefore fails to open the segment and
+// cannot store it under another id.
+#pragma once
+
+#include <optional>
+
+#include "core/network.h"
+#include "core/platform/crypto.h"
+#include "core/transport/message.h"
+
+namespace fieldmesh {
+
+using Segment = ByteBuffer<kMaxSegmentBytes>;
+
+/// The first byte of a segment: the version (1) in the top 4 bits, then the type.
+enum class SegmentType : std::uint8_t {
+  // From a controller to its pump.
+  kHello = 0x10,
+  kUpControl = 0x11,
+  kUpApplication = 0x12,
+  kUpValve = 0x13,
+  kKeepalive = 0x14,  // Answered only if the pump's position differs.
+  kProbe = 0x15,      // A keepalive that is always answered.
+  // From a pump to a controller.
+  kHelloReply = 0x18,
+  kDownControl = 0x19,
+  kDownApplication = 0x1A,
+  kDownValve = 0x1B,
+  kReject = 0x1C,
+};
+
+inline SegmentType get_segment_type(ByteView segment) {
+  return segment.empty() ? SegmentType{} : SegmentType{segment[0]};
+}
+
+struct SessionKeys {
+  SymmetricKey up;
+  SymmetricKey down;  // Used only as a PRF key: for receipts and for each command's key.
+};
+
+/// Returns the sequence number nearest to `reference` whose low 8 bits are `low_bits`.
+SequenceNumber expand_sequence(std::uint8_t low_bits, SequenceNumber reference);
+
+constexpr std::uint8_t truncate_sequence(SequenceNumber sequence) {
+  return static_cast<std::uint8_t>(sequence);
+}
+
+// ---- Upward ----
+
+inline constexpr std::uint8_t kUnknownBatteryPercent = 0xFF;
+
+struct UpHeader {
+  SegmentType type{};
+  /// The nonce. A controller keeps its session only in RAM, so no disk can bring a value back.
+  std::uint16_t counter = 0;
+  std::uint8_t sequence_bits = 0;
+  std::uint8_t battery_percent = kUnknownBatteryPercent;
+  std::uint8_t state_hint = 0;  // The first byte of UpBinding::state_digest.
+};
+
+/// Authenticated, but not sent.
+struct UpBinding {
+  StateDigest state_digest{};
+  MessageId id;  // Zero in kUpControl.
+};
+
+Segment seal_up_segment(Crypto& crypto, const SessionKeys& keys, const UpHeader& header,
+                        const UpBinding& binding, ByteView payload);
+[[nodiscard]] std::optional<UpHeader> parse_up_header(ByteView segment);
+/// `segment` has passed parse_up_header().
+[[nodiscard]] std::optional<Payload> open_up_segment(Crypto& crypto, const SessionKeys& keys,
+                                                     const UpBinding& binding, ByteView segment);
+
+// ---- Downward ----
+
+/// The whole header is the nonce, and each message id has its own key. An id names one payload on
+/// every copy of the pump's disk, so equal keys and nonces imply equal segments.
+struct DownHeader {
+  SegmentType type{};
+  std::uint8_t sequence_bits = 0;
+  /// The pump's clock in milliseconds, from an origin that is random for each boot.
+  std::uint32_t timestamp = 0;
+  /// kDownValve only: the last instant on the controller's clock at which the command is valid.
+  Instant deadline{};
+  /// kDownControl only: random, because control segments have no message id.
+  Bytes<7> salt{};
+};
+
+/// `id` is zero for kDownControl.
+Segment seal_down_segment(Crypto& crypto, const SessionKeys& keys, const DownHeader& header,
+                          MessageId id, ByteView payload);
+[[nodiscard]] std::optional<DownHeader> parse_down_header(ByteView segment);
+/// `segment` has passed parse_down_header().
+[[nodiscard]] std::optional<Payload> open_down_segment(Crypto& crypto, const SessionKeys& keys,
+                                                       MessageId id, ByteView segment);
+
+// ---- Receipts ----
+
+struct ReceiptContent {
+  MessageId position;      // Every earlier message of this stream is durable.
+  std::uint16_t echo = 0;  // The highest UpHeader::counter that the pump has seen.
+};
+
+Receipt seal_receipt(Crypto& crypto, const SessionKeys& keys, const ReceiptContent& content);
+/// Succeeds only for a position in the stream of `reference` and within 32,767 of it.
+[[nodiscard]] std::optional<ReceiptContent> open_receipt(Crypto& crypto, const SessionKeys& keys,
+                                                         MessageId reference,
+                                                         const Receipt& receipt);
+
+// ---- Rejects ----
+
+/// Quotes an upward segment that the pump could not open. Only a node that saw that segment can
+/// forge it.
+struct Reject {
+  std::uint16_t counter = 0;
+  Bytes<4> tag_suffix{};
+
+  bool operator==(const Reject&) const = default;
+};
+
+/// `up_segment` has passed parse_up_header().
+Reject make_reject(ByteView up_segment);
+Segment encode_reject(const Reject& reject);
+[[nodiscard]] std::optional<Reject> parse_reject(ByteView segment);
+
+}  // namespace fieldmesh

@@ -1,0 +1,66 @@
+#include "core/transport/send_window.h"
+
+#include <algorithm>
+
+namespace fieldmesh {
+
+Duration SendWindow::scale_interval(Duration interval) const {
+  return std::clamp(3 * smoothed_round_trip_, interval, kMaxCongestedTimeout);
+}
+
+void SendWindow::record_round_trip(Duration sample) {
+  if (smoothed_round_trip_ == Duration::zero()) {
+    smoothed_round_trip_ = sample;
+    round_trip_deviation_ = sample / 2;
+    return;
+  }
+  // TCP's estimator, with a higher gain because samples are half a minute apart.
+  const Duration error = sample - smoothed_round_trip_;
+  round_trip_deviation_ += (std::chrono::abs(error) - round_trip_deviation_) / 4;
+  smoothed_round_trip_ += error / 4;
+}
+
+void SendWindow::record_send() {
+  if (in_flight_count_++ == 0) deadline_ = compute_deadline();
+}
+
+void SendWindow::record_progress(std::size_t count) {
+  // Only a window that limited the sender has been shown to be too small.
+  if (!has_room()) {
+    size_ = std::min(size_ + std::min(count, size_), kMaxWindowSize);
+  } else if (count >= in_flight_count_) {
+    size_ = kInitialWindowSize;
+  }
+  in_flight_count_ -= std::min(count, in_flight_count_);
+  timeout_count_ = 0;
+  deadline_ = in_flight_count_ == 0 ? kNever : compute_deadline();
+}
+
+void SendWindow::record_timeout() {
+  ++timeout_count_;
+  size_ = 1;
+  deadline_ = compute_deadline();
+}
+
+void SendWindow::clear_in_flight() {
+  in_flight_count_ = 0;
+  deadline_ = kNever;
+}
+
+void SendWindow::reset_backoff() {
+  if (timeout_count_ == 0) return;
+  timeout_count_ = 0;
+  if (in_flight_count_ > 0) deadline_ = std::min(deadline_, compute_deadline());
+}
+
+Instant SendWindow::compute_deadline() const {
+  Duration timeout =
+      std::max(smoothed_round_trip_ + std::max(4 * round_trip_deviation_, smoothed_round_trip_ / 2),
+               kMinRetransmitTimeout);
+  // A controller is answered by receipts, which the mesh may hold.
+  if (!context_.identity.is_pump()) timeout += context_.network.get_receipt_delay();
+  timeout = apply_backoff(timeout, timeout_count_, scale_interval(kMaxRetransmitTimeout));
+  return context_.clock.get_time() + context_.add_jitter(timeout);
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "core/transport/transport_context.h"
+
+namespace fieldmesh {
+
+/// One sender's congestion window, round-trip estimate and retransmission timer.
+class SendWindow {
+ public:
+  explicit SendWindow(const TransportContext& context) : context_(context) {}
+
+  std::size_t get_in_flight_count() const { return in_flight_count_; }
+  bool has_room() const { return in_flight_count_ < size_; }
+  /// Consecutive timeouts without an acknowledgement.
+  unsigned get_timeout_count() const { return timeout_count_; }
+  /// kNever while nothing is in flight.
+  Instant get_deadline() const { return deadline_; }
+  /// Returns `interval`, or a multiple of the round trip if the path is slower than that.
+  Duration scale_interval(Duration interval) const;
+
+  void record_round_trip(Duration sample);
+  void record_send();
+  /// The oldest `count` messages are settled.
+  void record_progress(std::size_t count);
+  /// Shrinks the window to one message and restarts the timer with twice the timeout.
+  void record_timeout();
+  /// Treats everything in flight as lost, so that it is sent again.
+  void clear_in_flight();
+  /// The path works again: cancels the backoff of the running timer and of later ones.
+  void reset_backoff();
+
+ private:
+  Instant compute_deadline() const;
+
+  const TransportContext& context_;
+  Duration smoothed_round_trip_{};  // Zero before the first sample.
+  Duration round_trip_deviation_{};
+  Instant deadline_ = kNever;
+  std::size_t size_ = kInitialWindowSize;
+  std::size_t in_flight_count_ = 0;
+  unsigned timeout_count_ = 0;
+};
+
+/// Returns `timeout` doubled `count` times, and at most `limit`.
+constexpr Duration apply_backoff(Duration timeout, unsigned count, Duration limit) {
+  return std::min(timeout * (1 << std::min(count, 12U)), limit);
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,168 @@
+#include "core/transport/session_handshake.h"
+
+#include "core/transport/field_codec.h"
+
+namespace fieldmesh {
+namespace {
+
+/// Epoch 3, three message ids 36, anchor flag 1, anchor 8.
+constexpr std::size_t kOfferBytes = 48;
+static_assert(1 + sizeof(PublicKey) + kCertificateBytes + kOfferBytes + 2 * kTagBytes <=
+                  kMaxSegmentBytes,
+              "a reply must fit in one segment");
+
+/// Noise's SymmetricState. Each key seals one field, so the nonce is always zero.
+class SymmetricState {
+ public:
+  /// Absorbs the prologue (the root key), the hello and the reply's ephemeral key.
+  SymmetricState(Crypto& crypto, const RootPublicKey& root_key, ByteView hello,
+                 const PublicKey& pump_ephemeral_key)
+      : crypto_(crypto),
+        hash_(crypto.compute_hash(
+            {to_bytes("fieldmesh/1/session-start"), root_key, hello, pump_ephemeral_key})),
+        chaining_key_(take_prefix<Secret<32>>(hash_)) {}
+
+  [[nodiscard]] bool mix_shared_secret(const PrivateKey& private_key, const PublicKey& public_key) {
+    const auto secret = crypto_.compute_shared_secret(private_key, public_key);
+    if (!secret) return false;
+    chaining_key_ =
+        crypto_.compute_prf(chaining_key_, {to_bytes("fieldmesh/1/session-chain"), *secret});
+    return true;
+  }
+
+  void encrypt_and_hash(ByteView plaintext, Segment& segment) {
+    segment.resize(segment.size() + plaintext.size() + kTagBytes);
+    const MutableByteView sealed = MutableByteView(segment).last(plaintext.size() + kTagBytes);
+    crypto_.seal_aead(derive_key("fieldmesh/1/session-field"), {}, hash_, plaintext, sealed);
+    mix_hash(sealed);
+  }
+
+  [[nodiscard]] bool decrypt_and_hash(ByteView sealed, MutableByteView plaintext) {
+    if (!crypto_.open_aead(derive_key("fieldmesh/1/session-field"), {}, hash_, sealed, plaintext)) {
+      return false;
+    }
+    mix_hash(sealed);
+    return true;
+  }
+
+  SessionKeys split_keys() const {
+    return {derive_key("fieldmesh/1/session-up"), derive_key("fieldmesh/1/session-down")};
+  }
+
+ private:
+  void mix_hash(ByteView bytes) {
+    hash_ = crypto_.compute_hash({to_bytes("fieldmesh/1/session-hash"), hash_, bytes});
+  }
+  SymmetricKey derive_key(std::string_view label) const {
+    return take_prefix<SymmetricKey>(crypto_.compute_prf(chaining_key_, {to_bytes(label)}));
+  }
+
+  Crypto& crypto_;
+  Digest hash_;
+  Secret<32> chaining_key_;
+};
+
+Segment encode_session_hello(const SessionHello& hello) {
+  Segment segment;
+  Writer(segment)
+      .write_u8(to_underlying(SegmentType::kHello))
+      .write_bytes(hello.ephemeral_key)
+      .write_bytes(encode_certificate(hello.certificate));
+  return segment;
+}
+
+ByteBuffer<kOfferBytes> encode_offer(const SessionOffer& offer) {
+  ByteBuffer<kOfferBytes> bytes;
+  Writer(bytes)
+      .write_u24(to_underlying(offer.epoch))
+      .write_bytes(encode_message_id(offer.position))
+      .write_bytes(encode_message_id(offer.last_stored))
+      .write_bytes(encode_message_id(offer.first_command))
+      .write_u8(offer.command_anchor.has_value())
+      .write_u64(to_underlying(offer.command_anchor.value_or(StreamId{})));
+  return bytes;
+}
+
+SessionOffer parse_offer(const Bytes<kOfferBytes>& bytes) {
+  Reader reader(bytes);
+  SessionOffer offer{Epoch{reader.read_u24()}, read_message_id(reader), read_message_id(reader),
+                     read_message_id(reader)};
+  if (reader.read_u8() != 0) offer.command_anchor = StreamId{reader.read_u64()};
+  return offer;
+}
+
+}  // namespace
+
+SessionInitiator::SessionInitiator(Crypto& crypto, Entropy& entropy, const Identity& identity)
+    : crypto_(crypto),
+      identity_(identity),
+      ephemeral_private_key_(entropy.generate_array<PrivateKey>()),
+      ephemeral_public_key_(crypto.derive_public_key(ephemeral_private_key_)) {}
+
+Segment SessionInitiator::encode_hello() const {
+  return encode_session_hello({ephemeral_public_key_, identity_.certificate});
+}
+
+std::optional<SessionInitiator::Result> SessionInitiator::open_reply(ByteView reply) const {
+  Reader reader(reply);
+  const SegmentType type{reader.read_u8()};
+  const auto pump_ephemeral_key = reader.read_array<PublicKey>();
+  const ByteView sealed_certificate = reader.read_view(kCertificateBytes + kTagBytes);
+  const ByteView sealed_offer = reader.read_view(kOfferBytes + kTagBytes);
+  if (type != SegmentType::kHelloReply || !reader.is_complete()) return std::nullopt;
+
+  SymmetricState state(crypto_, identity_.root_key, encode_hello(), pump_ephemeral_key);  // e
+  Bytes<kCertificateBytes> certificate_bytes{};
+  if (!state.mix_shared_secret(ephemeral_private_key_, pump_ephemeral_key) ||  // ee
+      !state.mix_shared_secret(identity_.private_key, pump_ephemeral_key) ||   // se
+      !state.decrypt_and_hash(sealed_certificate, certificate_bytes)) {        // s
+    return std::nullopt;
+  }
+  const auto certificate = parse_certificate(certificate_bytes);
+  if (!certificate || certificate->id != identity_.pump_id || certificate->role != Role::kPump ||
+      !verify_certificate(crypto_, identity_.root_key, *certificate)) {
+    return std::nullopt;
+  }
+  Bytes<kOfferBytes> offer_bytes{};
+  if (!state.mix_shared_secret(ephemeral_private_key_, certificate->public_key) ||  // es
+      !state.decrypt_and_hash(sealed_offer, offer_bytes)) {
+    return std::nullopt;
+  }
+  return Result{state.split_keys(), parse_offer(offer_bytes)};
+}
+
+std::optional<SessionHello> parse_session_hello(ByteView segment) {
+  Reader reader(segment);
+  if (SegmentType{reader.read_u8()} != SegmentType::kHello) return std::nullopt;
+  const auto ephemeral_key = reader.read_array<PublicKey>();
+  const auto certificate = parse_certificate(reader.read_remaining());
+  if (!certificate) return std::nullopt;
+  return SessionHello{ephemeral_key, *certificate};
+}
+
+std::optional<SessionResponse> respond_to_hello(Crypto& crypto, Entropy& entropy,
+                                                const Identity& identity, const SessionHello& hello,
+                                                const SessionOffer& offer) {
+  if (hello.certificate.role != Role::kController ||
+      !verify_certificate(crypto, identity.root_key, hello.certificate)) {
+    return std::nullopt;
+  }
+  const auto ephemeral_private_key = entropy.generate_array<PrivateKey>();
+  const PublicKey ephemeral_key = crypto.derive_public_key(ephemeral_private_key);
+  Segment reply;
+  Writer(reply).write_u8(to_underlying(SegmentType::kHelloReply)).write_bytes(ephemeral_key);
+
+  SymmetricState state(crypto, identity.root_key, encode_session_hello(hello), ephemeral_key);  // e
+  if (!state.mix_shared_secret(ephemeral_private_key, hello.ephemeral_key) ||           // ee
+      !state.mix_shared_secret(ephemeral_private_key, hello.certificate.public_key)) {  // se
+    return std::nullopt;
+  }
+  state.encrypt_and_hash(encode_certificate(identity.certificate), reply);    // s
+  if (!state.mix_shared_secret(identity.private_key, hello.ephemeral_key)) {  // es
+    return std::nullopt;
+  }
+  state.encrypt_and_hash(encode_offer(offer), reply);
+  return SessionResponse{state.split_keys(), reply};
+}
+
+}  // namespace fieldmesh

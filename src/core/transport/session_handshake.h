@@ -1,0 +1,72 @@
+// The handshake between a controller and its pump. It follows the Noise pattern IX, with a
+// certificate in place of each bare static key:
+//
+//   hello  -> e, s
+//   reply  <- e, ee, se, s, es
+//
+// A hello proves nothing, so the pump uses the keys only after a segment has arrived under them.
+#pragma once
+
+#include <optional>
+
+#include "core/identity/identity.h"
+#include "core/platform/platform.h"
+#include "core/transport/segment.h"
+
+namespace fieldmesh {
+
+/// The encrypted payload of a reply.
+struct SessionOffer {
+  /// The controller sends nothing until it has reached this epoch.
+  Epoch epoch{};
+  /// The pump's position, and the last message that it stored from this controller (zero if none).
+  MessageId position;
+  MessageId last_stored;
+  /// As StreamRequest::first and StreamRequest::anchor, for commands.
+  MessageId first_command;
+  std::optional<StreamId> command_anchor;
+};
+
+/// The controller's side of one handshake.
+class SessionInitiator {
+ public:
+  struct Result {
+    SessionKeys keys;
+    SessionOffer offer;
+  };
+
+  SessionInitiator(Crypto& crypto, Entropy& entropy, const Identity& identity);
+
+  /// Returns the same bytes on each call, without public-key work.
+  Segment encode_hello() const;
+  /// Succeeds only for a reply to this hello from Identity::pump_id.
+  [[nodiscard]] std::optional<Result> open_reply(ByteView reply) const;
+
+ private:
+  Crypto& crypto_;
+  const Identity& identity_;
+  PrivateKey ephemeral_private_key_;
+  PublicKey ephemeral_public_key_;
+};
+
+struct SessionHello {
+  PublicKey ephemeral_key{};
+  Certificate certificate;  // Unverified.
+
+  bool operator==(const SessionHello&) const = default;
+};
+
+[[nodiscard]] std::optional<SessionHello> parse_session_hello(ByteView segment);
+
+struct SessionResponse {
+  SessionKeys keys;
+  Segment reply;
+};
+
+/// The pump's side. Returns nullopt unless the hello has a controller's valid certificate.
+[[nodiscard]] std::optional<SessionResponse> respond_to_hello(Crypto& crypto, Entropy& entropy,
+                                                              const Identity& identity,
+                                                              const SessionHello& hello,
+                                                              const SessionOffer& offer);
+
+}  // namespace fieldmesh

@@ -1,0 +1,65 @@
+#include "core/transport/stream_control.h"
+
+#include "core/transport/field_codec.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr std::uint8_t kHasStatus = 0x01;
+constexpr std::uint8_t kHasClosedEnd = 0x02;
+constexpr std::uint8_t kHasRequest = 0x04;
+constexpr std::uint8_t kHasAnchor = 0x08;
+constexpr std::uint8_t kAcceptsReceipt = 0x10;
+
+}  // namespace
+
+MessageState StreamStatus::get_message_state(MessageId id) const {
+  if (id.stream == position.stream && id < position) return MessageState::kAcknowledged;
+  if (!closed_end || id.stream != closed_end->stream) return MessageState::kQueued;
+  return id < *closed_end ? MessageState::kAcknowledged : MessageState::kFailed;
+}
+
+Payload encode_stream_control(const StreamControl& control) {
+  Payload bytes;
+  Writer writer(bytes);
+  writer.write_u8(control.accepts_receipt ? kAcceptsReceipt : 0);
+  std::uint8_t& flags = bytes[0];
+  if (const auto& status = control.status) {
+    flags |= kHasStatus;
+    writer.write_bytes(encode_message_id(status->position))
+        .write_u32(status->echo)
+        .write_bytes(encode_instant(status->time));
+    if (status->closed_end) {
+      flags |= kHasClosedEnd;
+      writer.write_bytes(encode_message_id(*status->closed_end));
+    }
+  }
+  if (const auto& request = control.request) {
+    flags |= kHasRequest;
+    writer.write_bytes(encode_message_id(request->first))
+        .write_bytes(encode_message_id(request->expected_position));
+    if (request->anchor) {
+      flags |= kHasAnchor;
+      writer.write_u64(to_underlying(*request->anchor));
+    }
+  }
+  return bytes;
+}
+
+std::optional<StreamControl> parse_stream_control(ByteView bytes) {
+  Reader reader(bytes);
+  const std::uint8_t flags = reader.read_u8();
+  StreamControl control{.accepts_receipt = (flags & kAcceptsReceipt) != 0};
+  if (flags & kHasStatus) {
+    control.status = StreamStatus{read_message_id(reader), reader.read_u32(), read_instant(reader)};
+    if (flags & kHasClosedEnd) control.status->closed_end = read_message_id(reader);
+  }
+  if (flags & kHasRequest) {
+    control.request = StreamRequest{read_message_id(reader), read_message_id(reader)};
+    if (flags & kHasAnchor) control.request->anchor = StreamId{reader.read_u64()};
+  }
+  if (!reader.is_complete()) return std::nullopt;
+  return control;
+}
+
+}  // namespace fieldmesh

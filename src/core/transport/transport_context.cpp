@@ -1,0 +1,37 @@
+#include "core/transport/transport_context.h"
+
+#include "core/wire/codec.h"
+
+namespace fieldmesh {
+namespace {
+
+std::uint64_t generate_u64(Entropy& entropy) {
+  return Reader(entropy.generate_array<Bytes<8>>()).read_u64();
+}
+
+}  // namespace
+
+bool TransportContext::is_either_revoked(NodeId peer) const {
+  return revocations.is_revoked(peer) || revocations.is_revoked(identity.get_id());
+}
+
+tl::expected<void, SendError> TransportContext::check_message(NodeId destination,
+                                                              ByteView payload) const {
+  if (payload.size() > kMaxPayloadBytes) return tl::unexpected(SendError::kPayloadTooLarge);
+  const bool is_peer =
+      identity.is_pump() ? destination != identity.get_id() : destination == identity.pump_id;
+  if (!is_peer || destination == kNoNode || to_underlying(destination) > kMaxNodeId) {
+    return tl::unexpected(SendError::kInvalidDestination);
+  }
+  if (revocations.is_revoked(identity.get_id())) return tl::unexpected(SendError::kSenderRevoked);
+  if (revocations.is_revoked(destination)) return tl::unexpected(SendError::kDestinationRevoked);
+  return {};
+}
+
+StreamId TransportContext::generate_stream_id() const { return StreamId{generate_u64(entropy)}; }
+
+Duration TransportContext::generate_delay(Duration limit) const {
+  return Duration{generate_u64(entropy) % static_cast<std::uint64_t>(limit.count() + 1)};
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <tl/expected.hpp>
+
+#include "core/epoch/revocation_log.h"
+#include "core/identity/identity.h"
+#include "core/network.h"
+#include "core/observer.h"
+#include "core/platform/platform.h"
+
+namespace fieldmesh {
+
+/// What every part of a controller's or a pump's transport depends on.
+struct TransportContext {
+  Clock& clock;
+  Entropy& entropy;
+  Crypto& crypto;
+  const Identity& identity;
+  const RevocationLog& revocations;
+  Network& network;
+  Observer& observer;
+
+  /// True if this node or `peer` is revoked.
+  bool is_either_revoked(NodeId peer) const;
+  /// The checks of Node::send_message() that both roles share.
+  [[nodiscard]] tl::expected<void, SendError> check_message(NodeId destination,
+                                                            ByteView payload) const;
+  StreamId generate_stream_id() const;
+  /// Returns a uniformly distributed duration in [0, limit].
+  Duration generate_delay(Duration limit) const;
+  /// Returns `interval` plus up to a quarter of it.
+  Duration add_jitter(Duration interval) const { return interval + generate_delay(interval / 4); }
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,119 @@
+#include "pump/command_sender.h"
+
+#include <tuple>
+
+#include "pump/valve_status.h"
+
+namespace fieldmesh {
+
+void CommandSender::enqueue_command(const Command& command) {
+  queue_.push_back(command);
+  if (command.id.stream == context_.stream) next_sequence_ = command.id.sequence + 1;
+}
+
+void CommandSender::fail_queued_commands() {
+  while (!queue_.empty()) settle_head(MessageState::kFailed);
+  window_.clear_in_flight();
+}
+
+StreamRequest CommandSender::make_request(const ControllerRecord& record) const {
+  StreamRequest request{get_head(), position_.value_or(record.command_position)};
+  if (request.first.stream != context_.stream) request.anchor = record.command_position.stream;
+  return request;
+}
+
+void CommandSender::start_session(Duration handshake_round_trip) {
+  position_.reset();
+  status_counter_ = 0;
+  controller_clock_ = {};
+  window_.record_round_trip(handshake_round_trip);
+  window_.clear_in_flight();
+}
+
+void CommandSender::handle_status(const StreamStatus& status, std::uint16_t counter,
+                                  ControllerRecord& record) {
+  if (counter <= status_counter_) return;
+  status_counter_ = counter;
+  unanswered_count_ = 0;
+  const bool was_requesting = !queue_.empty() && !is_sendable(queue_.front());
+  position_ = status.position;
+  controller_clock_.add_sample(status.time, context_.clock.get_time());
+  // An echo from an earlier boot gives an arbitrary value, which is almost always above the limit.
+  const std::chrono::milliseconds round_trip{context_.get_timestamp() - status.echo};
+  if (status.echo != 0 && round_trip < kMaxCongestedTimeout) window_.record_round_trip(round_trip);
+
+  std::size_t settled_count = 0;
+  for (; !queue_.empty(); ++settled_count) {
+    const MessageState state = status.get_message_state(get_head());
+    if (state == MessageState::kQueued) break;
+    if (status.position.stream == get_head().stream) record.command_position = status.position;
+    settle_head(state);
+  }
+  if (status.position == get_head()) record.command_position = status.position;
+  if (settled_count > 0) window_.record_progress(settled_count);
+  if (was_requesting) window_.clear_in_flight();
+}
+
+Instant CommandSender::get_deadline() const {
+  return has_unsent_segment() ? Instant{} : window_.get_deadline();
+}
+
+void CommandSender::send_next_segment(const ControllerRecord& record) {
+  if (!has_unsent_segment()) {
+    // A controller discards commands that arrive out of order, so all in flight are sent again.
+    window_.record_timeout();
+    window_.clear_in_flight();
+    // A request is shorter than a command, and corrects a position taken from a replayed status.
+    if (++unanswered_count_ > 2) position_.reset();
+  }
+  const Command& command = get_command(window_.get_in_flight_count());
+  const Segment segment =
+      is_sendable(command) ? seal_command(record.keys, command)
+                           : context_.seal_control(record.keys, {.request = make_request(record)});
+  // A refusal is handled like a loss, by the retransmission timer.
+  std::ignore = context_.network.send_segment(controller_, segment);
+  window_.record_send();
+}
+
+const Command& CommandSender::get_command(std::size_t index) const {
+  return *std::next(queue_.begin(), static_cast<std::ptrdiff_t>(index));
+}
+
+bool CommandSender::is_sendable(const Command& command) const {
+  return position_ == get_head() && command.id.stream == get_head().stream &&
+         (command.kind != MessageKind::kValve ||
+          controller_clock_.is_fresh(context_.clock.get_time()));
+}
+
+bool CommandSender::has_unsent_segment() const {
+  const std::size_t in_flight_count = window_.get_in_flight_count();
+  if (in_flight_count >= queue_.size()) return false;
+  return in_flight_count == 0 || (window_.has_room() && is_sendable(queue_.front()) &&
+                                  is_sendable(get_command(in_flight_count)));
+}
+
+void CommandSender::settle_head(MessageState state) {
+  writes_.stage_command_state(controller_, queue_.front().id, state);
+  queue_.pop_front();
+}
+
+Segment CommandSender::seal_command(const SessionKeys& keys, const Command& command) const {
+  DownHeader header{SegmentType::kDownApplication, truncate_sequence(command.id.sequence),
+                    context_.get_timestamp()};
+  if (command.kind == MessageKind::kValve) {
+    header.type = SegmentType::kDownValve;
+    header.deadline = compute_valve_deadline(command);
+  }
+  return seal_down_segment(context_.crypto, keys, header, command.id, command.payload);
+}
+
+Instant CommandSender::compute_valve_deadline(const Command& command) const {
+  // Read in this order, a pause between the two clocks makes the deadline earlier.
+  const Instant now = context_.clock.get_time();
+  const Duration remaining =
+      make_valve_status(command).expires_at - context_.wall_clock.get_wall_time();
+  if (remaining <= Duration::zero()) return Instant{};
+  return controller_clock_.get_lower_bound(now + remaining);
+}
+
+}  // namespace fieldmesh

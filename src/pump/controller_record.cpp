@@ -1,0 +1,53 @@
+#include "pump/controller_record.h"
+
+#include <stdexcept>
+#include <string>
+
+#include "core/transport/field_codec.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr std::uint8_t kVersion = 1;
+
+}  // namespace
+
+ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
+  ByteBuffer<128> bytes;
+  Writer(bytes)
+      .write_u8(kVersion)
+      .write_bytes(record.keys.up)
+      .write_bytes(record.keys.down)
+      .write_u16(record.highest_counter)
+      .write_bytes(encode_message_id(record.position))
+      .write_bytes(encode_message_id(record.last_stored))
+      .write_bytes(encode_message_id(record.command_position))
+      .write_u64(record.last_seen_at.time_since_epoch().count())
+      .write_u8(record.battery_percent)
+      .write_u24(to_underlying(record.epoch))
+      .write_bytes(record.state_digest);
+  return {id, {bytes.begin(), bytes.end()}};
+}
+
+ControllerRecord parse_controller_row(const ControllerRow& row) {
+  Reader reader(row.bytes);
+  const std::uint8_t version = reader.read_u8();
+  ControllerRecord record{
+      .keys = {reader.read_array<SymmetricKey>(), reader.read_array<SymmetricKey>()},
+      .highest_counter = reader.read_u16(),
+      .position = read_message_id(reader),
+      .last_stored = read_message_id(reader),
+      .command_position = read_message_id(reader),
+      .last_seen_at = WallTime{WallTime::duration{reader.read_u64()}},
+      .battery_percent = reader.read_u8(),
+      .epoch = Epoch{reader.read_u24()},
+      .state_digest = reader.read_array<StateDigest>()};
+  if (version != kVersion || !reader.is_complete()) {
+    throw std::runtime_error("the stored record of controller " +
+                             std::to_string(to_underlying(row.id)) +
+                             " is malformed or has an unsupported version");
+  }
+  return record;
+}
+
+}  // namespace fieldmesh

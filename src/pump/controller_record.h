@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+
+#include "core/transport/segment.h"
+#include "pump/pump_store.h"
+
+namespace fieldmesh {
+
+/// What a pump stores about a controller that has completed a handshake.
+struct ControllerRecord {
+  SessionKeys keys;
+  std::uint16_t highest_counter = 0;
+  /// The id of the next message to store, and of the last one stored.
+  MessageId position;
+  MessageId last_stored;
+  /// The controller's position in the last command stream that this disk opened.
+  MessageId command_position;
+
+  // From the segment with `highest_counter`.
+  WallTime last_seen_at{};
+  std::uint8_t battery_percent = kUnknownBatteryPercent;
+  Epoch epoch{};
+  StateDigest state_digest{};
+};
+
+ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record);
+/// Throws std::runtime_error if `row` is malformed: without the position, messages would repeat.
+ControllerRecord parse_controller_row(const ControllerRow& row);
+
+}  // namespace fieldmesh

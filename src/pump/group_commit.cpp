@@ -1,0 +1,107 @@
+#include "pump/group_commit.h"
+
+#include "pump/pump_limits.h"
+
+namespace fieldmesh {
+
+GroupCommit::GroupCommit(const TransportContext& context, PumpStore& store, WallClock& wall_clock)
+    : context_(context),
+      store_(store),
+      wall_clock_(wall_clock),
+      last_cursor_(store.get_last_inbox_cursor()) {}
+
+bool GroupCommit::has_message_capacity() const {
+  return batch_.messages.size() < kMaxUncommittedMessageCount;
+}
+
+void GroupCommit::stage_message(NodeId source, MessageId id, MessageKind kind,
+                                const Payload& payload) {
+  last_cursor_ = InboxCursor{to_underlying(last_cursor_) + 1};
+  batch_.messages.push_back({last_cursor_, source, id, kind, payload});
+  if (kind == MessageKind::kValve) stage_valve_report(source, payload);
+  schedule_commit();
+}
+
+void GroupCommit::stage_controller(NodeId id, const ControllerRecord& record) {
+  controllers_[id] = &record;
+  schedule_commit();
+}
+
+void GroupCommit::stage_closed_stream(NodeId source, MessageId end) {
+  batch_.closed_streams.push_back({source, end});
+  schedule_commit();
+}
+
+void GroupCommit::stage_command_state(NodeId destination, MessageId id, MessageState state) {
+  if (CommandUpdate* update = stage_command(destination, id)) {
+    update->command.state = state;
+    update->command.updated_at = wall_clock_.get_wall_time();
+    update->is_settled = true;
+  }
+}
+
+std::optional<MessageId> GroupCommit::find_closed_end(NodeId source, StreamId stream) const {
+  for (const ClosedStream& closed : batch_.closed_streams) {
+    if (closed.source == source && closed.end.stream == stream) return closed.end;
+  }
+  const auto sequence = store_.find_closed_stream(source, stream);
+  if (!sequence) return std::nullopt;
+  return MessageId{stream, *sequence};
+}
+
+GroupCommit::CommandUpdate* GroupCommit::stage_command(NodeId destination, MessageId id) {
+  auto entry = command_updates_.find({destination, id});
+  if (entry == command_updates_.end()) {
+    const auto command = store_.find_command(destination, id);
+    if (!command) return nullptr;
+    entry = command_updates_.insert({{destination, id}, {*command}}).first;
+  }
+  schedule_commit();
+  return &entry->second;
+}
+
+void GroupCommit::stage_valve_report(NodeId source, ByteView payload) {
+  const auto report = parse_valve_report(payload);
+  CommandUpdate* update = report ? stage_command(source, report->command_id) : nullptr;
+  if (!update || update->command.kind != MessageKind::kValve) return;
+  update->command.valve_outcome = report->outcome;
+  update->command.updated_at = wall_clock_.get_wall_time();
+  update->is_reported = true;
+}
+
+void GroupCommit::schedule_commit() {
+  if (deadline_ == kNever) deadline_ = context_.clock.get_time() + kGroupCommitDelay;
+}
+
+bool GroupCommit::commit_with_commands(std::vector<Command> new_commands) {
+  batch_.commands = std::move(new_commands);
+  for (const auto& [key, update] : command_updates_) batch_.commands.push_back(update.command);
+  batch_.controllers.clear();
+  for (const auto& [id, record] : controllers_) {
+    batch_.controllers.push_back(encode_controller_row(id, *record));
+  }
+  has_failed_ = !store_.commit_batch(batch_);
+  if (has_failed_) {
+    deadline_ = context_.clock.get_time() + kCommitRetryInterval;
+    return false;
+  }
+  notify_observer();
+  batch_ = {};
+  controllers_.clear();
+  command_updates_.clear();
+  deadline_ = kNever;
+  return true;
+}
+
+void GroupCommit::notify_observer() const {
+  if (!batch_.messages.empty()) context_.observer.on_inbox_changed();
+  for (const auto& [key, update] : command_updates_) {
+    const Command& command = update.command;
+    if (update.is_settled) {
+      context_.observer.on_message_settled(command.destination, command.id, command.state);
+    }
+    if (update.is_reported) context_.observer.on_valve_reported(command.destination, command.id);
+  }
+}
+
+}  // namespace fieldmesh

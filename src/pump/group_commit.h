@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "core/transport/transport_context.h"
+#include "pump/controller_record.h"
+#include "pump/pump_store.h"
+
+namespace fieldmesh {
+
+/// Collects a pump's writes and commits them in one transaction. A failed commit keeps them for the
+/// next attempt. The Observer hears of a write only after it is durable.
+class GroupCommit {
+ public:
+  GroupCommit(const TransportContext& context, PumpStore& store, WallClock& wall_clock);
+
+  bool has_message_capacity() const;
+  void stage_message(NodeId source, MessageId id, MessageKind kind, const Payload& payload);
+  /// `record` is read at the commit, so it must outlive it.
+  void stage_controller(NodeId id, const ControllerRecord& record);
+  void stage_closed_stream(NodeId source, MessageId end);
+  void stage_command_state(NodeId destination, MessageId id, MessageState state);
+
+  /// Searches both the staged and the committed streams.
+  std::optional<MessageId> find_closed_end(NodeId source, StreamId stream) const;
+
+  /// When commit_writes() is due; kNever if nothing is staged.
+  Instant get_deadline() const { return deadline_; }
+  [[nodiscard]] bool commit_writes() { return commit_with_commands({}); }
+  /// Commits the staged writes and inserts `command`, which is discarded if the commit fails.
+  [[nodiscard]] bool commit_new_command(const Command& command) {
+    return commit_with_commands({command});
+  }
+  bool has_failed() const { return has_failed_; }
+
+ private:
+  struct CommandUpdate {
+    Command command;
+    bool is_settled = false;
+    bool is_reported = false;
+  };
+
+  /// Returns nullptr if this disk does not have the command.
+  CommandUpdate* stage_command(NodeId destination, MessageId id);
+  void stage_valve_report(NodeId source, ByteView payload);
+  void schedule_commit();
+  [[nodiscard]] bool commit_with_commands(std::vector<Command> new_commands);
+  void notify_observer() const;
+
+  const TransportContext& context_;
+  PumpStore& store_;
+  WallClock& wall_clock_;
+  PumpBatch batch_;
+  std::map<NodeId, const ControllerRecord*> controllers_;
+  std::map<std::pair<NodeId, MessageId>, CommandUpdate> command_updates_;
+  InboxCursor last_cursor_;
+  Instant deadline_ = kNever;
+  bool has_failed_ = false;
+};
+
+}  // namespace fieldmesh

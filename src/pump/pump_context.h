@@ -1,0 +1,23 @@
+#pragma once
+
+#include "core/transport/segment.h"
+#include "core/transport/stream_control.h"
+#include "core/transport/transport_context.h"
+#include "pump/wall_clock.h"
+
+namespace fieldmesh {
+
+struct PumpContext : TransportContext {
+  PumpContext(const TransportContext& context, WallClock& host_wall_clock);
+
+  /// Returns DownHeader::timestamp for the present.
+  std::uint32_t get_timestamp() const;
+  Segment seal_control(const SessionKeys& keys, const StreamControl& control) const;
+
+  WallClock& wall_clock;
+  /// The stream of the commands accepted in this boot. It starts with the wall time, so that a
+  /// controller that has lost its disk can still tell which of two streams is the later one.
+  StreamId stream;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,28 @@
+// The limits and timers that apply only to a pump, each with its reason.
+#pragma once
+
+#include <cstddef>
+
+#include "core/base/time.h"
+
+namespace fieldmesh {
+
+/// A commit blocks for about 5 ms, during which the radio queues only 8 frames.
+inline constexpr Duration kGroupCommitDelay = 25ms;
+inline constexpr Duration kCommitRetryInterval = 1s;
+/// While commits fail, further messages are dropped unacknowledged.
+inline constexpr std::size_t kMaxUncommittedMessageCount = 1024;
+/// Handshake replies, statuses and rejects that wait for the mesh. Further ones are dropped.
+inline constexpr std::size_t kMaxQueuedReplyCount = 1024;
+inline constexpr std::size_t kMaxQueuedCommandsPerController = 1024;
+inline constexpr std::size_t kMaxQueuedCommandCount = 65536;
+/// How often the path to a controller with queued commands is checked. Nothing is transmitted.
+inline constexpr Duration kReachabilityPollInterval = 200ms;
+/// Segments sealed under this many of the pump's latest revocation states are accepted.
+inline constexpr std::size_t kRecentStateCount = 16;
+/// Two clocks of 40 ppm each, with a margin.
+inline constexpr int kMaxClockDriftPpm = 200;
+/// An older clock sample would shorten an expiry by more than 0.72 s.
+inline constexpr Duration kMaxClockSampleAge = 1h;
+
+}  // namespace fieldmesh

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "core/basic_node.h"
+#include "pump/pump_transport.h"
+
+namespace fieldmesh {
+
+/// A pump station's node. It is large, so allocate it on the heap.
+class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
+ public:
+  /// Copies `identity`. Throws std::runtime_error if `store` has a malformed controller row.
+  PumpNode(const Platform& platform, const Identity& identity, const MeshSettings& settings,
+           PumpStore& store, WallClock& wall_clock, Observer& observer)
+      : BasicNode(platform, identity, settings, observer, store, wall_clock) {}
+
+  /// As send_message(). The PumpStore and make_valve_status() give the command's progress.
+  [[nodiscard]] tl::expected<MessageId, SendError> send_valve_command(NodeId destination,
+                                                                      const ValveCommand& command) {
+    return get_transport().send_valve_command(destination, command);
+  }
+  /// Returns the controllers that have ever completed a handshake with this disk, ordered by id.
+  std::vector<ControllerStatus> list_controllers() const {
+    return get_transport().list_controllers();
+  }
+  /// True while commits fail, for example on a full disk. Nothing is acknowledged meanwhile.
+  bool has_storage_failure() const { return get_transport().has_storage_failure(); }
+};
+
+}  // namespace fieldmesh

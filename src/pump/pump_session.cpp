@@ -1,0 +1,117 @@
+#include "pump/pump_session.h"
+
+#include <utility>
+
+namespace fieldmesh {
+
+PumpSession::PumpSession(const PumpContext& context, GroupCommit& writes, NodeId controller)
+    : context_(context),
+      writes_(writes),
+      controller_(controller),
+      receiver_(writes, controller),
+      sender_(context, writes, controller) {}
+
+void PumpSession::handle_hello(const SessionHello& hello) {
+  if (hello == last_hello_) {
+    if (handshake_) handshake_->is_reply_due = true;
+    return;
+  }
+  const ControllerRecord record = record_.value_or(ControllerRecord{});
+  const StreamRequest request = sender_.make_request(record);
+  const SessionOffer offer{context_.revocations.get_state().epoch, record.position,
+                           record.last_stored, request.first, request.anchor};
+  const auto response =
+      respond_to_hello(context_.crypto, context_.entropy, context_.identity, hello, offer);
+  if (!response) return;
+  handshake_ = std::make_unique<Handshake>(Handshake{*response});
+  last_hello_ = hello;
+}
+
+bool PumpSession::handle_segment(const UpHeader& header, ByteView segment,
+                                 const RevocationState& state) {
+  const MessageId id = get_expected_id(header);
+  const auto payload = open_segment({state.digest, id}, segment);
+  if (!payload) return false;
+  if (header.counter > record_->highest_counter) record_contact(header, state);
+
+  switch (header.type) {
+    case SegmentType::kUpControl:
+      handle_control(header, *payload);
+      return true;
+    case SegmentType::kUpApplication:
+      receiver_.handle_message(id.sequence, MessageKind::kApplication, *payload, *record_);
+      break;
+    case SegmentType::kUpValve:
+      receiver_.handle_message(id.sequence, MessageKind::kValve, *payload, *record_);
+      break;
+    default:
+      break;
+  }
+  if (header.type != SegmentType::kKeepalive || id != record_->position) is_receipt_due_ = true;
+  return true;
+}
+
+void PumpSession::queue_replies(ReplyQueue& replies) {
+  if (handshake_ && std::exchange(handshake_->is_reply_due, false)) {
+    handshake_->replied_at = context_.clock.get_time();
+    replies.push_segment(controller_, handshake_->response.reply);
+  }
+  if (is_status_due_) {
+    const StreamStatus status{
+        .position = record_->position, .echo = record_->highest_counter, .closed_end = closed_end_};
+    replies.push_segment(controller_, context_.seal_control(record_->keys, {.status = status}));
+  } else if (is_receipt_due_) {
+    replies.push_receipt(controller_, seal_receipt(context_.crypto, record_->keys,
+                                                   {record_->position, record_->highest_counter}));
+  }
+  is_status_due_ = is_receipt_due_ = false;
+}
+
+MessageId PumpSession::get_expected_id(const UpHeader& header) const {
+  if (header.type == SegmentType::kUpControl || !record_) return {};
+  const MessageId position = record_->position;
+  return {position.stream, expand_sequence(header.sequence_bits, position.sequence)};
+}
+
+std::optional<Payload> PumpSession::open_segment(const UpBinding& binding, ByteView segment) {
+  std::optional<Payload> payload;
+  if (record_) payload = open_up_segment(context_.crypto, record_->keys, binding, segment);
+  if (payload || !handshake_) return payload;
+  payload = open_up_segment(context_.crypto, handshake_->response.keys, binding, segment);
+  if (!payload) return payload;
+
+  if (!record_) record_.emplace();
+  record_->keys = handshake_->response.keys;
+  record_->highest_counter = 0;
+  sender_.start_session(context_.clock.get_time() - handshake_->replied_at);
+  handshake_.reset();
+  return payload;
+}
+
+void PumpSession::record_contact(const UpHeader& header, const RevocationState& state) {
+  record_->highest_counter = header.counter;
+  record_->last_seen_at = context_.wall_clock.get_wall_time();
+  record_->battery_percent = header.battery_percent;
+  record_->epoch = state.epoch;
+  record_->state_digest = state.digest;
+  writes_.stage_controller(controller_, *record_);
+  sender_.reset_backoff();
+}
+
+void PumpSession::handle_control(const UpHeader& header, ByteView payload) {
+  const auto control = parse_stream_control(payload);
+  if (!control) return;
+  if (control->status) {
+    sender_.handle_status(*control->status, header.counter, *record_);
+    writes_.stage_controller(controller_, *record_);
+  }
+  if (!control->request) return;
+  closed_end_ = receiver_.handle_request(*control->request, *record_);
+  if (control->accepts_receipt && record_->position == control->request->first) {
+    is_receipt_due_ = true;
+  } else {
+    is_status_due_ = true;
+  }
+}
+
+}  // namespace fieldmesh

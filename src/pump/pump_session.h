@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+
+#include "core/transport/session_handshake.h"
+#include "pump/command_sender.h"
+#include "pump/reading_receiver.h"
+#include "pump/reply_queue.h"
+
+namespace fieldmesh {
+
+/// A pump's side of the exchange with one controller.
+class PumpSession {
+ public:
+  PumpSession(const PumpContext& context, GroupCommit& writes, NodeId controller);
+
+  void restore_record(const ControllerRecord& record) { record_ = record; }
+  /// Empty until a handshake has completed on this disk.
+  const std::optional<ControllerRecord>& get_record() const { return record_; }
+  CommandSender& get_sender() { return sender_; }
+  const CommandSender& get_sender() const { return sender_; }
+  /// True if the session holds nothing that was authenticated or accepted from a client.
+  bool is_unused() const { return !record_ && !handshake_ && sender_.get_queued_count() == 0; }
+
+  void handle_hello(const SessionHello& hello);
+  /// Returns false if `segment` cannot be opened under `state`.
+  [[nodiscard]] bool handle_segment(const UpHeader& header, ByteView segment,
+                                    const RevocationState& state);
+  /// Queues the answers to what was handled. They state the position, so the caller first commits.
+  void queue_replies(ReplyQueue& replies);
+
+ private:
+  /// A handshake that the controller has not confirmed. It leaves the stored session usable.
+  struct Handshake {
+    SessionResponse response;
+    Instant replied_at{};
+    bool is_reply_due = true;
+  };
+
+  /// Returns the id that the sender of a segment with `header` must have bound it to.
+  MessageId get_expected_id(const UpHeader& header) const;
+  std::optional<Payload> open_segment(const UpBinding& binding, ByteView segment);
+  void record_contact(const UpHeader& header, const RevocationState& state);
+  void handle_control(const UpHeader& header, ByteView payload);
+
+  const PumpContext& context_;
+  GroupCommit& writes_;
+  NodeId controller_;
+  std::optional<ControllerRecord> record_;
+  std::unique_ptr<Handshake> handshake_;
+  SessionHello last_hello_;
+  ReadingReceiver receiver_;
+  CommandSender sender_;
+  bool is_receipt_due_ = false;
+  bool is_status_due_ = false;
+  std::optional<MessageId> closed_end_;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,179 @@
+#include "pump/pump_transport.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace fieldmesh {
+
+PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
+                             WallClock& wall_clock)
+    : context_(context, wall_clock),
+      store_(store),
+      writes_(context_, store, wall_clock),
+      replies_(context_) {
+  for (const ControllerRow& row : store.load_controllers()) {
+    get_or_create_session(row.id).restore_record(parse_controller_row(row));
+  }
+  for (const Command& command : store.load_queued_commands()) {
+    get_or_create_session(command.destination).get_sender().enqueue_command(command);
+    schedule_sender(command.destination, Instant{});
+  }
+  handle_state_change();
+}
+
+void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
+  if (context_.is_either_revoked(origin)) return;
+  if (const auto header = parse_up_header(segment)) {
+    handle_session_segment(origin, *header, segment);
+  } else if (const auto hello = parse_session_hello(segment)) {
+    handle_hello(origin, *hello);
+  }
+}
+
+void PumpTransport::handle_state_change() {
+  recent_states_.push_front(context_.revocations.get_state());
+  if (recent_states_.size() > kRecentStateCount) recent_states_.pop_back();
+  for (auto& [controller, session] : sessions_) {
+    if (session.get_sender().get_queued_count() > 0 && context_.is_either_revoked(controller)) {
+      session.get_sender().fail_queued_commands();
+      schedule_sender(controller, kNever);
+    }
+  }
+}
+
+void PumpTransport::run_timers() {
+  if (writes_.get_deadline() <= context_.clock.get_time()) std::ignore = writes_.commit_writes();
+  const bool is_committed = writes_.get_deadline() == kNever;
+  if (is_committed) {
+    for (const NodeId controller : unanswered_) sessions_.at(controller).queue_replies(replies_);
+    unanswered_.clear();
+  }
+  send_due_commands();
+  replies_.send_replies();
+}
+
+Instant PumpTransport::get_deadline() const {
+  Instant deadline = writes_.get_deadline();
+  if (replies_.has_receipts()) {
+    deadline = std::min(deadline, context_.clock.get_time() + kGroupCommitDelay);
+  }
+  if (!context_.network.has_segment_capacity()) return deadline;
+  if (replies_.has_segments()) return Instant{};
+  return schedule_.empty() ? deadline : std::min(deadline, schedule_.begin()->first);
+}
+
+tl::expected<MessageId, SendError> PumpTransport::send_valve_command(NodeId destination,
+                                                                     const ValveCommand& command) {
+  if (!command.is_valid()) return tl::unexpected(SendError::kInvalidValveCommand);
+  return send_command(destination, MessageKind::kValve, encode_valve_command(command));
+}
+
+MessageState PumpTransport::get_message_state(NodeId destination, MessageId id) const {
+  const auto command = store_.find_command(destination, id);
+  return command ? command->state : MessageState::kUnknown;
+}
+
+std::size_t PumpTransport::get_queued_count() const {
+  std::size_t count = 0;
+  for (const auto& [id, session] : sessions_) count += session.get_sender().get_queued_count();
+  return count;
+}
+
+std::vector<ControllerStatus> PumpTransport::list_controllers() const {
+  std::vector<ControllerStatus> controllers;
+  for (const auto& [id, session] : sessions_) {
+    const auto& record = session.get_record();
+    if (!record) continue;
+    ControllerStatus status{
+        .id = id,
+        .last_seen_at = record->last_seen_at,
+        .epoch = record->epoch,
+        .has_current_key = record->state_digest == context_.revocations.get_state().digest,
+        .is_revoked = context_.revocations.is_revoked(id),
+        .queued_command_count = session.get_sender().get_queued_count()};
+    if (record->battery_percent <= 100) status.battery_percent = record->battery_percent;
+    controllers.push_back(status);
+  }
+  return controllers;
+}
+
+PumpSession& PumpTransport::get_or_create_session(NodeId controller) {
+  return sessions_.try_emplace(controller, context_, writes_, controller).first->second;
+}
+
+tl::expected<MessageId, SendError> PumpTransport::send_command(NodeId destination, MessageKind kind,
+                                                               ByteView payload) {
+  if (const auto checked = context_.check_message(destination, payload); !checked) {
+    return tl::unexpected(checked.error());
+  }
+  if (get_queued_count() >= kMaxQueuedCommandCount) return tl::unexpected(SendError::kOutboxFull);
+  CommandSender& sender = get_or_create_session(destination).get_sender();
+  if (sender.get_queued_count() >= kMaxQueuedCommandsPerController) {
+    return tl::unexpected(SendError::kOutboxFull);
+  }
+  const WallTime now = context_.wall_clock.get_wall_time();
+  const Command command{.destination = destination,
+                        .id = sender.get_next_id(),
+                        .kind = kind,
+                        .payload = Payload(payload),
+                        .created_at = now,
+                        .updated_at = now};
+  if (!writes_.commit_new_command(command)) return tl::unexpected(SendError::kStorageFailure);
+  sender.enqueue_command(command);
+  schedule_sender(destination, context_.clock.get_time());
+  return command.id;
+}
+
+void PumpTransport::handle_hello(NodeId origin, const SessionHello& hello) {
+  if (hello.certificate.id != origin || replies_.is_full()) return;
+  PumpSession& session = get_or_create_session(origin);
+  session.handle_hello(hello);
+  if (session.is_unused()) {
+    sessions_.erase(origin);
+    unanswered_.erase(origin);
+  } else {
+    unanswered_.insert(origin);
+  }
+}
+
+void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header,
+                                           ByteView segment) {
+  const auto session = sessions_.find(origin);
+  bool is_state_known = false;
+  for (const RevocationState& state : recent_states_) {
+    if (state.digest[0] != header.state_hint) continue;
+    is_state_known = true;
+    if (session != sessions_.end() && session->second.handle_segment(header, segment, state)) {
+      unanswered_.insert(origin);
+      return schedule_sender(origin, context_.clock.get_time());
+    }
+  }
+  // A state that the pump has never held is transient, and says nothing about the session.
+  if (is_state_known) replies_.push_segment(origin, encode_reject(make_reject(segment)));
+}
+
+void PumpTransport::send_due_commands() {
+  const Instant now = context_.clock.get_time();
+  while (!schedule_.empty() && schedule_.begin()->first <= now &&
+         context_.network.has_segment_capacity()) {
+    const NodeId controller = schedule_.begin()->second;
+    if (context_.network.is_reachable(controller)) {
+      PumpSession& session = sessions_.at(controller);
+      session.get_sender().send_next_segment(*session.get_record());
+      schedule_sender(controller, now);
+    } else {
+      schedule_sender(controller, now + kReachabilityPollInterval);
+    }
+  }
+}
+
+void PumpTransport::schedule_sender(NodeId controller, Instant earliest) {
+  if (const auto entry = schedule_entries_.extract(controller)) schedule_.erase(entry.mapped());
+  const PumpSession& session = sessions_.at(controller);
+  const Instant deadline = std::max(session.get_sender().get_deadline(), earliest);
+  if (session.get_record() && deadline != kNever) {
+    schedule_entries_[controller] = schedule_.emplace(deadline, controller);
+  }
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "pump/pump_session.h"
+#include "pump/valve_status.h"
+
+namespace fieldmesh {
+
+/// What a controller's latest authenticated segment said.
+struct ControllerStatus {
+  NodeId id{};
+  WallTime last_seen_at{};
+  std::optional<std::uint8_t> battery_percent;
+  /// The epoch whose key the controller held.
+  Epoch epoch{};
+  /// That key is for exactly the pump's current revocation state.
+  bool has_current_key = false;
+  bool is_revoked = false;
+  std::size_t queued_command_count = 0;
+};
+
+/// Everything of a pump above the Network. It sends only from run_timers().
+class PumpTransport {
+ public:
+  /// Throws std::runtime_error if `store` has a malformed controller row.
+  PumpTransport(const TransportContext& context, PumpStore& store, WallClock& wall_clock);
+  PumpTransport(const PumpTransport&) = delete;
+  PumpTransport& operator=(const PumpTransport&) = delete;
+
+  // As in NetworkClient.
+  void handle_segment(NodeId origin, ByteView segment);
+  void handle_receipt(NodeId /*origin*/, const Receipt& /*receipt*/) {}
+  void handle_state_change();
+
+  void run_timers();
+  /// When run_timers() is due. It depends on the Network's capacity.
+  Instant get_deadline() const;
+
+  // As in Node and PumpNode.
+  [[nodiscard]] tl::expected<MessageId, SendError> send_message(NodeId destination,
+                                                                ByteView payload) {
+    return send_command(destination, MessageKind::kApplication, payload);
+  }
+  [[nodiscard]] tl::expected<MessageId, SendError> send_valve_command(NodeId destination,
+                                                                      const ValveCommand& command);
+  MessageState get_message_state(NodeId destination, MessageId id) const;
+  std::optional<InboxMessage> read_inbox(InboxCursor cursor) const {
+    return store_.read_inbox(cursor);
+  }
+  InboxCursor get_last_inbox_cursor() const { return store_.get_last_inbox_cursor(); }
+  std::size_t get_queued_count() const;
+  std::vector<ControllerStatus> list_controllers() const;
+  bool has_storage_failure() const { return writes_.has_failed(); }
+
+ private:
+  PumpSession& get_or_create_session(NodeId controller);
+  [[nodiscard]] tl::expected<MessageId, SendError> send_command(NodeId destination,
+                                                                MessageKind kind, ByteView payload);
+  void handle_hello(NodeId origin, const SessionHello& hello);
+  void handle_session_segment(NodeId origin, const UpHeader& header, ByteView segment);
+  void send_due_commands();
+  /// Puts `controller` in the schedule, no earlier than `earliest`, if it has a segment to send.
+  void schedule_sender(NodeId controller, Instant earliest);
+
+  PumpContext context_;
+  PumpStore& store_;
+  GroupCommit writes_;
+  ReplyQueue replies_;
+  std::map<NodeId, PumpSession> sessions_;
+  /// Newest first.
+  std::deque<RevocationState> recent_states_;
+  /// The sessions whose replies wait for the next commit.
+  std::set<NodeId> unanswered_;
+  /// The deadline of each CommandSender, ordered by time and indexed by controller.
+  std::multimap<Instant, NodeId> schedule_;
+  std::map<NodeId, std::multimap<Instant, NodeId>::iterator> schedule_entries_;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "pump/group_commit.h"
+#include "pump/pump_context.h"
+
+namespace fieldmesh {
+
+/// Stages one controller's messages for the pump's inbox, once each and in order.
+class ReadingReceiver {
+ public:
+  ReadingReceiver(GroupCommit& writes, NodeId controller)
+      : writes_(writes), controller_(controller) {}
+
+  /// Takes an authenticated message of the open stream.
+  void handle_message(SequenceNumber sequence, MessageKind kind, const Payload& payload,
+                      ControllerRecord& record);
+  /// Returns the end of the requested stream if that is closed.
+  std::optional<MessageId> handle_request(const StreamRequest& request, ControllerRecord& record);
+
+ private:
+  struct BufferedMessage {
+    MessageKind kind{};
+    Payload payload;
+  };
+
+  GroupCommit& writes_;
+  NodeId controller_;
+  std::map<SequenceNumber, BufferedMessage> reorder_buffer_;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,36 @@
+#include "pump/reply_queue.h"
+
+#include "pump/pump_limits.h"
+
+namespace fieldmesh {
+
+void ReplyQueue::push_segment(NodeId destination, const Segment& segment) {
+  for (Reply& reply : segments_) {
+    if (reply.destination == destination &&
+        get_segment_type(reply.segment) == get_segment_type(segment)) {
+      reply.segment = segment;
+      return;
+    }
+  }
+  if (!is_full()) segments_.push_back({destination, segment});
+}
+
+bool ReplyQueue::is_full() const { return segments_.size() >= kMaxQueuedReplyCount; }
+
+void ReplyQueue::send_replies() {
+  Network& network = context_.network;
+  for (; !receipts_.empty(); receipts_.erase(receipts_.begin())) {
+    const auto& [destination, receipt] = *receipts_.begin();
+    if (is_deliverable(destination) && !network.send_receipt(destination, receipt)) break;
+  }
+  for (; !segments_.empty() && network.has_segment_capacity(); segments_.pop_front()) {
+    const auto& [destination, segment] = segments_.front();
+    if (is_deliverable(destination)) std::ignore = network.send_segment(destination, segment);
+  }
+}
+
+bool ReplyQueue::is_deliverable(NodeId destination) const {
+  return !context_.is_either_revoked(destination) && context_.network.is_reachable(destination);
+}
+
+}  // namespace fieldmesh
