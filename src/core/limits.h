@@ -71,8 +71,9 @@ inline constexpr Duration kMaxHelloSpread = 50s;
 /// No round trip has been measured before the handshake, so the route cost stands in for it.
 inline constexpr Duration kMinHelloTimeout = 1500ms;
 inline constexpr Duration kHelloTimeoutPerCost = 400ms;
-/// A session reject is not authenticated. This bounds the public-key work that a relay can cause.
-inline constexpr Duration kMinSessionInterval = 5s;
+/// A session reject is not authenticated. This interval doubles with each short session, which
+/// bounds the public-key work that a relay can cause.
+inline constexpr Duration kMinSessionInterval = 2s;
 /// A shorter loss of the route, such as a key change, leaves the transport's timers unchanged.
 inline constexpr Duration kMinOutage = 2s;
 /// Spreads the backlog of the controllers that regain their routes at the same instant.

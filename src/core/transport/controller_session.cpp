@@ -51,7 +51,10 @@ std::optional<SessionOffer> ControllerSession::handle_reply(ByteView segment) {
   initiator_.reset();
   hello_deadline_ = kNever;
   hello_timeout_count_ = 0;
-  earliest_hello_ = context_.clock.get_time() + kMinSessionInterval;
+  const Instant now = context_.clock.get_time();
+  if (now > earliest_hello_ + kMaxRetransmitTimeout) short_session_count_ = 0;
+  earliest_hello_ =
+      now + apply_backoff(kMinSessionInterval, short_session_count_++, kMaxRetransmitTimeout);
   keys_ = result->keys;
   pump_epoch_ = result->offer.epoch;
   next_counter_ = first_rejectable_counter_ = 1;

@@ -57,6 +57,8 @@ class ControllerSession {
   std::optional<SessionInitiator> initiator_;
   Instant hello_deadline_ = kNever;
   Instant earliest_hello_{};
+  /// Consecutive sessions that ended soon after they opened.
+  unsigned short_session_count_ = 0;
   unsigned hello_timeout_count_ = 0;
   /// Replies that may still be tried. A forged one costs two X25519 operations.
   unsigned reply_budget_ = 0;

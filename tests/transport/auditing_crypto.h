@@ -1,0 +1,55 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "crypto/host_crypto.h"
+
+namespace fieldmesh::test {
+
+/// Real cryptography that counts public-key operations and fails the test if one key and nonce seal
+/// two different inputs.
+class AuditingCrypto final : public Crypto {
+ public:
+  std::size_t get_public_key_operation_count() const { return public_key_operation_count_; }
+
+  Digest compute_hash(ByteParts parts) override { return host_.compute_hash(parts); }
+  Secret<32> compute_prf(ByteView key, ByteParts parts) override {
+    return host_.compute_prf(key, parts);
+  }
+  void seal_aead(const SymmetricKey& key, const AeadNonce& nonce, ByteView associated_data,
+                 ByteView plaintext, MutableByteView output) override {
+    host_.seal_aead(key, nonce, associated_data, plaintext, output);
+    const Digest digest = host_.compute_hash({output});
+    EXPECT_EQ(sealed_digests_.try_emplace({key, nonce}, digest).first->second, digest)
+        << "a key and nonce were reused";
+  }
+  bool open_aead(const SymmetricKey& key, const AeadNonce& nonce, ByteView associated_data,
+                 ByteView sealed, MutableByteView output) override {
+    return host_.open_aead(key, nonce, associated_data, sealed, output);
+  }
+  PublicKey derive_public_key(const PrivateKey& private_key) override {
+    ++public_key_operation_count_;
+    return host_.derive_public_key(private_key);
+  }
+  std::optional<Secret<32>> compute_shared_secret(const PrivateKey& private_key,
+                                                  const PublicKey& public_key) override {
+    ++public_key_operation_count_;
+    return host_.compute_shared_secret(private_key, public_key);
+  }
+  bool verify_signature(const RootPublicKey& root_key, ByteView message,
+                        const Signature& signature) override {
+    ++public_key_operation_count_;
+    return host_.verify_signature(root_key, message, signature);
+  }
+
+ private:
+  HostCrypto host_;
+  std::size_t public_key_operation_count_ = 0;
+  std::map<std::pair<Bytes<16>, AeadNonce>, Digest> sealed_digests_;
+};
+
+}  // namespace fieldmesh::test

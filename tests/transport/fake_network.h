@@ -1,0 +1,94 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <random>
+#include <vector>
+
+#include "core/platform/platform.h"
+#include "core/transport/segment.h"
+
+namespace fieldmesh::test {
+
+struct Datagram {
+  NodeId origin{};
+  NodeId destination{};
+  bool is_receipt = false;
+  Segment bytes;
+
+  bool has_type(SegmentType type) const { return !is_receipt && get_segment_type(bytes) == type; }
+};
+
+struct PathSettings {
+  bool is_reachable = true;
+  bool has_capacity = true;
+  std::uint32_t route_cost = 3;
+  Duration latency = 50ms;
+  /// A random extra delay of up to this much, which reorders datagrams.
+  Duration jitter{};
+  Duration receipt_delay = 1s;
+  double loss_probability = 0;
+  double duplicate_probability = 0;
+  /// Drops the datagrams for which it returns true.
+  std::function<bool(const Datagram&)> drop_filter;
+};
+
+/// The mesh between two nodes, reduced to its faults.
+class FakePath {
+ public:
+  FakePath(Clock& clock, std::uint64_t seed) : clock_(clock), random_(seed) {}
+
+  void send_datagram(const Datagram& datagram) {
+    history.push_back(datagram);
+    if (settings.drop_filter && settings.drop_filter(datagram)) return;
+    if (std::bernoulli_distribution(settings.loss_probability)(random_)) return;
+    do {
+      const Duration max_extra_delay =
+          settings.jitter + (datagram.is_receipt ? settings.receipt_delay : 0s);
+      const Duration extra_delay{random_() % (max_extra_delay.count() + 1)};
+      in_flight.emplace(clock_.get_time() + settings.latency + extra_delay, datagram);
+    } while (std::bernoulli_distribution(settings.duplicate_probability)(random_));
+  }
+  std::size_t count_segments(SegmentType type) const {
+    return std::count_if(history.begin(), history.end(),
+                         [&](const Datagram& datagram) { return datagram.has_type(type); });
+  }
+
+  PathSettings settings;
+  std::multimap<Instant, Datagram> in_flight;
+  /// Everything sent, including what was dropped.
+  std::vector<Datagram> history;
+
+ private:
+  Clock& clock_;
+  std::mt19937_64 random_;
+};
+
+/// One node's end of a FakePath.
+class FakeNetwork final : public Network {
+ public:
+  FakeNetwork(FakePath& path, NodeId own_id) : path_(path), own_id_(own_id) {}
+
+  bool is_reachable(NodeId /*destination*/) const override { return path_.settings.is_reachable; }
+  std::uint32_t get_route_cost(NodeId /*pump*/) const override { return path_.settings.route_cost; }
+  bool has_segment_capacity() const override { return path_.settings.has_capacity; }
+  bool send_segment(NodeId destination, ByteView segment) override {
+    return send_datagram({own_id_, destination, false, Segment(segment)});
+  }
+  bool send_receipt(NodeId destination, const Receipt& receipt) override {
+    return send_datagram({own_id_, destination, true, Segment(receipt)});
+  }
+  Duration get_receipt_delay() const override { return path_.settings.receipt_delay; }
+
+ private:
+  bool send_datagram(const Datagram& datagram) {
+    if (!path_.settings.is_reachable || !path_.settings.has_capacity) return false;
+    path_.send_datagram(datagram);
+    return true;
+  }
+
+  FakePath& path_;
+  NodeId own_id_;
+};
+
+}  // namespace fieldmesh::test

@@ -1,0 +1,234 @@
+// One controller's and one pump's transport in virtual time, with real stores and cryptography.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <memory>
+#include <numeric>
+#include <set>
+
+#include "authority/authority.h"
+#include "core/transport/controller_transport.h"
+#include "core/wire/codec.h"
+#include "flash/memory_flash.h"
+#include "pump/memory_pump_store.h"
+#include "pump/pump_transport.h"
+#include "transport/auditing_crypto.h"
+#include "transport/fake_network.h"
+
+namespace fieldmesh::test {
+
+inline constexpr NodeId kPumpId{1};
+inline constexpr NodeId kControllerId{2};
+
+/// Identifies a test message. Numbers increase in send order.
+using MessageNumber = std::uint32_t;
+using MessageNumbers = std::vector<MessageNumber>;
+
+inline MessageNumbers make_numbers(MessageNumber first, MessageNumber end) {
+  MessageNumbers numbers(end - first);
+  std::iota(numbers.begin(), numbers.end(), first);
+  return numbers;
+}
+
+inline bool is_strictly_increasing(const MessageNumbers& numbers) {
+  return std::adjacent_find(numbers.begin(), numbers.end(), std::greater_equal{}) == numbers.end();
+}
+
+inline Payload make_payload(MessageNumber number) {
+  Payload payload;
+  while (!payload.full()) Writer(payload).write_u32(number);
+  return payload;
+}
+
+struct TestEnvironment final : Clock, WallClock, Entropy {
+  explicit TestEnvironment(std::uint64_t seed)
+      : random(seed), path(*this, seed), authority(*this) {}
+
+  Instant get_time() override { return now; }
+  WallTime get_wall_time() override {
+    return WallTime{500'000h} + std::chrono::floor<WallTime::duration>(now.time_since_epoch());
+  }
+  void fill_random(MutableByteView output) override {
+    for (std::uint8_t& byte : output) byte = static_cast<std::uint8_t>(random());
+  }
+
+  Instant now{};
+  std::mt19937_64 random;
+  FakePath path;
+  AuditingCrypto crypto;
+  Authority authority;
+};
+
+struct Disk {
+  MemoryFlash flash;
+  MemoryPumpStore pump_store;
+};
+
+/// Runs one node's transport and records what it reports.
+template <typename Transport>
+class TestNode final : public Clock, private Observer {
+ public:
+  static constexpr bool kIsPump = std::is_same_v<Transport, PumpTransport>;
+  static constexpr NodeId kPeerId = kIsPump ? kControllerId : kPumpId;
+
+  explicit TestNode(TestEnvironment& environment)
+      : identity(kIsPump ? environment.authority.issue_identity(environment, kPumpId, Role::kPump,
+                                                                kNoNode)
+                         : environment.authority.issue_identity(environment, kControllerId,
+                                                                Role::kController, kPumpId)),
+        environment_(environment),
+        network_(environment.path, identity.get_id()) {
+    restart_node();
+  }
+
+  /// Cuts the power and starts again, from `replacement` if given.
+  void restart_node(const std::optional<Disk>& replacement = {}) {
+    if (replacement) {
+      record_stored_messages();
+      recorded_cursor_ = {};
+      disk = *replacement;
+    }
+    transport.reset();
+    disk.flash.cycle_power(environment_.random());
+    booted_at_ = environment_.now;
+    is_valve_open = false;
+    revocations.emplace(disk.flash, environment_.crypto, identity.root_key, get_observer());
+    const TransportContext context{*this,        environment_, environment_.crypto, identity,
+                                   *revocations, network_,     get_observer()};
+    if constexpr (kIsPump) {
+      transport.emplace(context, disk.pump_store, environment_);
+    } else {
+      transport.emplace(context, disk.flash);
+    }
+  }
+
+  tl::expected<MessageId, SendError> send_message() {
+    const MessageNumber number = next_number_++;
+    const auto id = transport->send_message(kPeerId, make_payload(number));
+    if (id) {
+      EXPECT_TRUE(accepted.emplace(*id, number).second) << "a message id was reused";
+    }
+    return id;
+  }
+  void send_messages(std::size_t count) {
+    while (count-- > 0) ASSERT_TRUE(send_message());
+  }
+
+  void apply_order(const SignedOrder& order) {
+    if (revocations->add_order(order.bytes) == OrderOutcome::kApplied) {
+      transport->handle_state_change();
+    }
+  }
+
+  std::vector<InboxMessage> read_messages() const {
+    std::vector<InboxMessage> messages;
+    for (auto message = transport->read_inbox({}); message;
+         message = transport->read_inbox(message->cursor)) {
+      if (message->kind == MessageKind::kApplication) messages.push_back(*message);
+    }
+    return messages;
+  }
+  MessageNumbers read_numbers() const {
+    MessageNumbers numbers;
+    for (const InboxMessage& message : read_messages()) {
+      numbers.push_back(Reader(message.payload).read_u32());
+      EXPECT_TRUE(is_equal_constant_time(message.payload, make_payload(numbers.back())));
+    }
+    return numbers;
+  }
+
+  /// True if any of this node's disks has held the message.
+  bool has_stored(MessageNumber number) {
+    if (!stored_.contains(number)) record_stored_messages();
+    return stored_.contains(number);
+  }
+
+  void handle_datagram(const Datagram& datagram) {
+    if (disk.flash.has_lost_power()) return;
+    if (datagram.is_receipt) {
+      transport->handle_receipt(datagram.origin, Reader(datagram.bytes).read_array<Receipt>());
+    } else {
+      transport->handle_segment(datagram.origin, datagram.bytes);
+    }
+  }
+  /// Returns the next deadline on the environment's clock. Restarts after a scheduled power loss.
+  Instant run_timers() {
+    if (disk.flash.has_lost_power()) restart_node();
+    transport->run_timers();
+    if (disk.flash.has_lost_power()) return environment_.now;
+    const Instant deadline = transport->get_deadline();
+    return deadline == kNever ? kNever : booted_at_ + deadline.time_since_epoch();
+  }
+  Instant get_time() override { return Instant{environment_.now - booted_at_}; }
+
+  Identity identity;
+  Disk disk;
+  std::optional<RevocationLog> revocations;
+  std::optional<Transport> transport;
+
+  // Kept across restarts.
+  std::map<MessageId, MessageNumber> accepted;
+  std::set<MessageNumber> acknowledged;
+  std::set<MessageNumber> failed;
+  /// Called for each acknowledgement.
+  std::function<void(MessageNumber)> acknowledgement_check;
+  bool is_valve_open = false;
+  std::size_t valve_open_count = 0;
+
+ private:
+  Observer& get_observer() { return *this; }
+  void record_stored_messages() {
+    while (const auto message = transport->read_inbox(recorded_cursor_)) {
+      recorded_cursor_ = message->cursor;
+      if (message->kind == MessageKind::kApplication)
+        stored_.insert(Reader(message->payload).read_u32());
+    }
+  }
+  void on_message_settled(NodeId /*destination*/, MessageId id, MessageState state) override {
+    const auto entry = accepted.find(id);
+    if (entry == accepted.end()) return;
+    (state == MessageState::kAcknowledged ? acknowledged : failed).insert(entry->second);
+    if (state == MessageState::kAcknowledged) acknowledgement_check(entry->second);
+  }
+  void on_valve_changed(bool is_open) override {
+    is_valve_open = is_open;
+    valve_open_count += is_open;
+  }
+
+  TestEnvironment& environment_;
+  FakeNetwork network_;
+  Instant booted_at_{};
+  MessageNumber next_number_ = 0;
+  std::set<MessageNumber> stored_;
+  InboxCursor recorded_cursor_{};
+};
+
+/// Fails the test if a message is acknowledged before its destination has stored it.
+struct Testbed {
+  explicit Testbed(std::uint64_t seed = 1);
+
+  void run_for(Duration duration);
+  void deliver_datagram(const Datagram& datagram);
+  /// Hands a new order for `id` to both nodes.
+  void revoke_node(NodeId id);
+
+  TestEnvironment environment;
+  FakePath& path = environment.path;
+  TestNode<PumpTransport> pump{environment};
+  TestNode<ControllerTransport> controller{environment};
+};
+
+/// Starts with an open session and an empty history.
+struct SessionTest : testing::Test, Testbed {
+  SessionTest() {
+    run_for(10s);
+    path.history.clear();
+  }
+};
+
+inline bool drop_all(const Datagram& /*datagram*/) { return true; }
+inline bool drop_upward(const Datagram& datagram) { return datagram.destination == kPumpId; }
+inline bool drop_downward(const Datagram& datagram) { return datagram.origin == kPumpId; }
+
+}  // namespace fieldmesh::test

@@ -1,0 +1,210 @@
+#include "transport/testbed.h"
+
+namespace fieldmesh::test {
+namespace {
+
+struct ValveTest : SessionTest {
+  MessageId open_valve(std::chrono::seconds duration, std::chrono::seconds expiry = 60s) {
+    return pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, duration, expiry})
+        .value();
+  }
+  MessageId close_valve() {
+    return pump.transport->send_valve_command(kControllerId, {ValveAction::kClose, 0s, 60s})
+        .value();
+  }
+  ValveCommandStatus get_status(MessageId id) const {
+    return make_valve_status(pump.disk.pump_store.find_command(kControllerId, id).value());
+  }
+};
+
+TEST_F(ValveTest, CommandIsQueuedThenStoredThenApplied) {
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kUpValve);
+  };
+  const MessageId id = open_valve(10min);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kQueued);
+  run_for(1s);
+  EXPECT_TRUE(controller.is_valve_open);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kStored);
+  pump.restart_node();
+  path.settings.drop_filter = nullptr;
+  run_for(5s);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
+
+  const MessageId close_id = close_valve();
+  run_for(1s);
+  EXPECT_FALSE(controller.is_valve_open);
+  EXPECT_EQ(get_status(close_id).state, ValveCommandState::kApplied);
+}
+
+TEST_F(ValveTest, ValveClosesItselfDuringAPartition) {
+  const MessageId id = open_valve(100s);
+  run_for(1s);
+  path.settings.is_reachable = false;
+  run_for(99s);
+  EXPECT_TRUE(controller.is_valve_open);
+  run_for(50ms);
+  EXPECT_FALSE(controller.is_valve_open);
+  path.settings.is_reachable = true;
+  run_for(10s);
+  EXPECT_EQ(get_status(id).outcome, ValveOutcome::kElapsed);
+}
+
+TEST_F(ValveTest, RestartLeavesTheValveClosedAndIsReported) {
+  const MessageId id = open_valve(1h);
+  path.settings.drop_filter = drop_upward;  // The pump will retransmit the command.
+  run_for(1s);
+  ASSERT_TRUE(controller.is_valve_open);
+  controller.restart_node();
+  path.settings.drop_filter = nullptr;
+  run_for(30s);
+  EXPECT_EQ(controller.valve_open_count, 1);
+  EXPECT_EQ(controller.transport->get_valve().get_close_time(), std::nullopt);
+  EXPECT_EQ(get_status(id).outcome, ValveOutcome::kInterrupted);
+}
+
+TEST_F(ValveTest, LaterOpenReplacesTheDurationAndADuplicateDoesNot) {
+  open_valve(1h);
+  open_valve(20s);
+  run_for(15s);
+  for (const Datagram& datagram : path.history) deliver_datagram(datagram);
+  run_for(6s);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(ValveTest, ExpiredCommandBlocksNothing) {
+  path.settings.is_reachable = false;
+  pump.send_messages(1);
+  const MessageId expired_id = open_valve(1h, 30s);
+  pump.send_messages(1);
+  run_for(40s);
+  const MessageId close_id = close_valve();
+  path.settings.is_reachable = true;
+  run_for(10s);
+  EXPECT_EQ(controller.valve_open_count, 0);
+  EXPECT_EQ(get_status(expired_id).state, ValveCommandState::kExpired);
+  EXPECT_EQ(get_status(close_id).state, ValveCommandState::kApplied);
+  EXPECT_EQ(controller.read_numbers(), make_numbers(0, 2));
+}
+
+TEST_F(ValveTest, CommandDelayedByARelayIsAppliedOnlyBeforeItsExpiry) {
+  for (const Duration delay : {29'900ms, 30'001ms}) {
+    path.history.clear();
+    path.settings.drop_filter = drop_all;
+    const MessageId id = open_valve(5s, 30s);
+    run_for(delay);
+    ASSERT_TRUE(path.history.front().has_type(SegmentType::kDownValve));
+    deliver_datagram(path.history.front());
+    EXPECT_EQ(controller.is_valve_open, delay < 30s);
+    path.settings.drop_filter = nullptr;
+    run_for(10s);
+    EXPECT_EQ(get_status(id).state,
+              delay < 30s ? ValveCommandState::kApplied : ValveCommandState::kExpired);
+  }
+}
+
+TEST_F(ValveTest, DelayedClockSampleCannotExtendTheExpiry) {
+  pump.restart_node();
+  path.settings.latency = 11s;  // The request, the status and the command take 33 s.
+  const MessageId id = open_valve(1h, 30s);
+  run_for(3min);
+  EXPECT_EQ(controller.valve_open_count, 0);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kExpired);
+}
+
+TEST_F(ValveTest, ExpiryCountsAcrossRestartsOfBothNodes) {
+  path.settings.is_reachable = false;
+  const MessageId expired_id = open_valve(1h, 30s);
+  const MessageId valid_id = open_valve(1h, 60s);
+  run_for(40s);
+  pump.restart_node();
+  controller.restart_node();
+  path.settings.is_reachable = true;
+  run_for(10s);
+  EXPECT_EQ(get_status(expired_id).state, ValveCommandState::kExpired);
+  EXPECT_EQ(get_status(valid_id).state, ValveCommandState::kApplied);
+}
+
+TEST_F(ValveTest, ShortExpiryWorksInAnOldSession) {
+  run_for(10 * 24h);
+  open_valve(10s, 2s);
+  run_for(1s);
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
+TEST_F(ValveTest, FullOutboxDelaysOnlyTheReports) {
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kUpApplication);
+  };
+  while (controller.transport->send_message(kPumpId, {})) {
+  }
+  const MessageId open_id = open_valve(1h);
+  run_for(1s);
+  EXPECT_TRUE(controller.is_valve_open);
+  const MessageId close_id = close_valve();
+  run_for(1s);
+  EXPECT_FALSE(controller.is_valve_open);
+  path.settings.drop_filter = nullptr;
+  run_for(10min);
+  EXPECT_EQ(get_status(open_id).state, ValveCommandState::kApplied);
+  EXPECT_EQ(get_status(close_id).state, ValveCommandState::kApplied);
+}
+
+TEST_F(ValveTest, RevocationOfThePumpClosesTheValve) {
+  open_valve(1h);
+  run_for(1s);
+  const MessageId queued_id = open_valve(1h);
+  revoke_node(kPumpId);
+  run_for(1s);
+  EXPECT_FALSE(controller.is_valve_open);
+  EXPECT_EQ(get_status(queued_id).state, ValveCommandState::kRefused);
+}
+
+TEST_F(ValveTest, PumpRefusesOutOfRangeCommands) {
+  for (const ValveCommand& command : {ValveCommand{ValveAction::kOpen, 0s, 60s},
+                                      ValveCommand{ValveAction::kOpen, kMaxValveDuration + 1s, 60s},
+                                      ValveCommand{ValveAction::kOpen, 60s, 0s},
+                                      ValveCommand{ValveAction::kClose, 0s, kMaxValveExpiry + 1s},
+                                      ValveCommand{ValveAction::kClose, 1s, 60s}}) {
+    EXPECT_EQ(pump.transport->send_valve_command(kControllerId, command).error(),
+              SendError::kInvalidValveCommand);
+  }
+}
+
+TEST_F(ValveTest, ControllerRefusesAnOutOfRangeCommand) {
+  const Command command{kControllerId,
+                        {StreamId{UINT64_MAX}, {}},
+                        MessageKind::kValve,
+                        encode_valve_command({ValveAction::kOpen, kMaxValveDuration + 1s, 60s})};
+  ASSERT_TRUE(pump.disk.pump_store.commit_batch({.commands = {command}}));
+  pump.restart_node();
+  run_for(5s);
+  EXPECT_EQ(controller.valve_open_count, 0);
+  EXPECT_EQ(get_status(command.id).outcome, ValveOutcome::kRefused);
+}
+
+TEST_F(ValveTest, PowerLossAtEveryWriteOpensAtMostOnceAndReportsTheEnd) {
+  for (std::uint64_t operation_count = 0; operation_count < 40; ++operation_count) {
+    SCOPED_TRACE(operation_count);
+    controller.valve_open_count = 0;
+    controller.disk.flash.schedule_power_loss(operation_count);
+    const MessageId id = open_valve(10s);
+    run_for(1min);
+    EXPECT_LE(controller.valve_open_count, 1);
+    EXPECT_FALSE(controller.is_valve_open);
+    EXPECT_THAT(get_status(id).outcome,
+                testing::AnyOf(ValveOutcome::kElapsed, ValveOutcome::kInterrupted));
+  }
+}
+
+TEST(ClockBoundTest, BoundAllowsForASlowControllerClock) {
+  ClockBound bound;
+  bound.add_sample(Instant{100s}, Instant{0s});
+  bound.add_sample(Instant{101s}, Instant{50s});     // A delayed sample is ignored.
+  const Instant slow_clock{100s + 10'000s - 800ms};  // 80 ppm slower than the pump's.
+  EXPECT_LE(bound.get_lower_bound(Instant{10'000s}), slow_clock);
+  EXPECT_GE(bound.get_lower_bound(Instant{10'000s}), slow_clock - 2s);
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
