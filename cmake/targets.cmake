@@ -31,7 +31,8 @@ function(fieldmesh_add_library name)
 endfunction()
 
 # fieldmesh_add_test(NAME [LINK libraries...]) builds one GoogleTest program from the .cpp files
-# of the current directory.
+# of the current directory. Suites with "Heavy" in their name get the label heavy, and `make test`
+# runs them in the release build instead of under the sanitizers.
 function(fieldmesh_add_test name)
   cmake_parse_arguments(ARG "" "" "LINK" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
@@ -40,5 +41,7 @@ function(fieldmesh_add_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name}_test PRIVATE FIELDMESH_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(${name}_test PRIVATE ${ARG_LINK} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  set(discovery TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "-*Heavy*.*")
+  gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "*Heavy*.*" PROPERTIES LABELS heavy)
 endfunction()

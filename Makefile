@@ -1,0 +1,53 @@
+# Entry points for Debian 12. Each target installs the packages that it needs.
+
+# One job per core, as long as each has 2 GiB of memory. Override with `make JOBS=N`.
+JOBS := $(shell awk -v cores="$$(nproc)" '/^MemAvailable:/ { jobs = int($$2 / 2097152); \
+          print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
+CTEST := ctest --parallel $(JOBS) --output-on-failure --timeout 900
+
+.NOTPARALLEL:
+.PHONY: build demo test lint test-sanitize test-heavy test-blackbox test-model format clean \
+        build-tests build-packages test-packages
+
+build: build-packages
+	cmake --preset release -DFIELDMESH_BUILD_TESTS=OFF
+	cmake --build build/release --parallel $(JOBS)
+
+demo: build
+	build/release/bin/fieldmesh demo
+
+test: test-sanitize test-heavy test-blackbox test-model lint
+
+test-sanitize: test-packages
+	cmake --preset sanitize
+	cmake --build build/sanitize --parallel $(JOBS)
+	$(CTEST) --test-dir build/sanitize --label-exclude heavy --no-tests=error
+
+# Simulations that are too slow under the sanitizers.
+test-heavy: build-tests
+	$(CTEST) --test-dir build/release --label-regex heavy
+
+test-blackbox: build-tests
+	FIELDMESH_BIN_DIR="$(CURDIR)/build/release/bin" /usr/bin/python3 -m pytest tests/blackbox
+
+test-model: test-packages
+	spec/check.sh
+
+lint: build-tests
+	tools/lint.sh $(JOBS)
+
+format: test-packages
+	git ls-files -z --cached --others --exclude-standard '*.h' '*.cpp' | xargs -0 clang-format -i
+
+clean:
+	rm -rf build
+
+build-tests: test-packages
+	cmake --preset release -DFIELDMESH_BUILD_TESTS=ON
+	cmake --build build/release --parallel $(JOBS)
+
+build-packages:
+	@tools/install_packages.sh tools/packages/build.txt
+
+test-packages:
+	@tools/install_packages.sh tools/packages/build.txt tools/packages/test.txt

@@ -1,0 +1,79 @@
+// The expected bytes follow docs/storage.md, with checksums from zlib. A change to them needs a new
+// format version.
+
+#include "core/epoch/key_store.h"
+#include "core/storage/crc32.h"
+#include "core/storage/flash_message_store.h"
+#include "core/storage/stored_order.h"
+#include "core/wire/codec.h"
+#include "host/text.h"
+#include "storage/flash_faults.h"
+
+namespace fieldmesh {
+namespace {
+
+std::string dump_region(MemoryFlash& flash, FlashRegion region) {
+  std::vector<std::uint8_t> bytes = read_region(flash, region);
+  while (!bytes.empty() && bytes.back() == 0xFF) bytes.pop_back();
+  return encode_hex(bytes);
+}
+
+TEST(StoredFormatTest, EpochKey) {
+  MemoryFlash flash;
+  StoredKey stored{Epoch{7}, StateDigest{0xBB}};
+  stored.key[0] = 0xAA;
+  ASSERT_TRUE(KeyStore(flash).save_key(stored));
+  EXPECT_EQ(
+      dump_region(flash, kKeyRegion),
+      "0105010000000000a05d025b"
+      "0223aa000000000000000000000000000000000007bb000000000000000000000000000000000000f1cfc137");
+}
+
+TEST(StoredFormatTest, OrderChunks) {
+  MemoryFlash flash;
+  RecordLog log(flash, kOrderRegion, 1);
+  const LogPosition head = append_order_chunk(log, std::nullopt, to_bytes("head")).value();
+  ASSERT_TRUE(append_order_chunk(log, head, to_bytes("next")));
+  EXPECT_EQ(dump_region(flash, kOrderRegion),
+            "01050100000000007ecf015c"
+            "0304686561640000f8143d01"
+            "04086e6578740000000c0000b9a4bd98");
+}
+
+TEST(StoredFormatTest, Messages) {
+  constexpr MessageId kId{StreamId{0x0102030405060708}, SequenceNumber{5}};
+  MemoryFlash flash;
+  FlashMessageStore store(flash);
+  ASSERT_TRUE(store.append_outbox(kId.stream, MessageKind::kApplication, to_bytes("hi")));
+  ASSERT_TRUE(store.settle_outbox(SequenceNumber{1}, MessageState::kAcknowledged));
+  ASSERT_TRUE(store.save_inbox_marks(InboxMarks(std::array{kId})));
+  ASSERT_TRUE(store.append_inbox(NodeId{3}, kId, MessageKind::kValve, to_bytes("hi")));
+  ASSERT_TRUE(store.save_valve_record(ValveRecord(to_bytes("v"))));
+  EXPECT_EQ(dump_region(flash, kOutboxRegion),
+            "01050100000000001c6fd12e"
+            "050f0102030405060708000000000068690000008eb0af1d"
+            "0609000000000000000101004ad1732f");
+  EXPECT_EQ(dump_region(flash, kInboxRegion),
+            "01050100000000009c131a25"
+            "081500000000000000000101020304050607080000000500fef39ca6"
+            "071a0000000000000001000003010203040506070800000005016869684f2c45"
+            "081600000000000000010101020304050607080000000676f08caed1");
+}
+
+TEST(StoredFormatTest, RegionWithUnknownVersionIsNeverChanged) {
+  constexpr Bytes<11> kAddressAndHeader{0, 0, 0, 0, 1, 5, /*version=*/2, 0, 0, 0, 0};
+  ByteBuffer<kPageHeaderBytes> header(ByteView(kAddressAndHeader).subspan(4));
+  Writer(header).write_u8(0).write_u32(compute_crc32(kAddressAndHeader));
+  MemoryFlash flash;
+  ASSERT_TRUE(flash.write_bytes(0, header));
+
+  RecordLog log(flash, kKeyRegion, 1);
+  EXPECT_EQ(log.append_record(RecordType::kEpochKey, {}),
+            tl::unexpected(LogError::kUnsupportedVersion));
+  EXPECT_FALSE(log.step_maintenance());
+  EXPECT_FALSE(KeyStore(flash).save_key({}));
+  EXPECT_EQ(dump_region(flash, kKeyRegion), encode_hex(header));
+}
+
+}  // namespace
+}  // namespace fieldmesh
