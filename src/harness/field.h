@@ -20,7 +20,9 @@ class Field {
   const FieldNode& get_node(NodeIndex node) const { return nodes_[node]; }
   NodeId get_id(NodeIndex node) const { return nodes_[node].id; }
   bool is_pump(NodeIndex node) const { return nodes_[node].is_pump(); }
+  std::vector<NodeId> get_ids(std::span<const NodeIndex> nodes) const;
   std::optional<NodeIndex> find_index(NodeId id) const;
+  const std::vector<NodeIndex>& get_pumps() const { return pump_list_; }
   /// A pump is its own pump.
   NodeIndex get_pump(NodeIndex node) const { return pumps_[node]; }
 
@@ -34,9 +36,10 @@ class Field {
  private:
   std::vector<FieldNode> nodes_;
   radio::LinkTable links_;
+  std::vector<NodeIndex> pump_list_;
   std::vector<NodeIndex> pumps_;
   std::vector<std::vector<NodeIndex>> neighbors_;
-  std::vector<NodeIndex> components_;  // The first pump of the node's component, if it has one.
+  std::vector<NodeIndex> components_;
 };
 
 double get_distance_m(Position first, Position second);

@@ -86,6 +86,7 @@ class History {
   using MessageKey = std::tuple<NodeIndex, NodeId, MessageId>;  // Sender, destination, id.
 
   HistoryEvent make_send_event(ScenarioTime time, const Offer& offer) const;
+  void track_message(const MessageKey& key, MessageNumber number);
   void append_event(const HistoryEvent& event);
   void close_revocation();
 
@@ -98,7 +99,7 @@ class History {
   std::map<MessageKey, MessageNumber> unsettled_;
   /// The id of an unconfirmed message is known only at its delivery, which may be recorded after
   /// its settlement.
-  std::multimap<NodeIndex, MessageNumber> unconfirmed_;
+  std::map<MessageNumber, NodeIndex> unconfirmed_;
   std::map<MessageKey, std::pair<ScenarioTime, MessageState>> unmatched_settlements_;
 };
 

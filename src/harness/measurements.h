@@ -32,6 +32,8 @@ struct Measurements {
   std::string backend;
   /// When the run stopped.
   ScenarioTime end_time{};
+  /// The longest time from a commit to a running node's inbox until its `deliver` event.
+  Duration max_read_lag = 100ms;
   /// In time order: about one per kRadioSampleInterval from the cold start, and one at `end_time`.
   std::vector<RadioSample> radio_samples;
   /// Indexed by NodeIndex.

@@ -56,6 +56,11 @@ enum class DiskMode : std::uint8_t { kKeep, kSnapshot, kEmpty, kCorrupt };
 inline constexpr std::array<std::string_view, 4> kDiskModeNames{"keep", "snapshot", "empty",
                                                                 "corrupt"};
 
+/// Indexed by PowerMode.
+inline constexpr std::array<std::string_view, 2> kPowerNames{"always_on", "low"};
+/// While false, the loader refuses `power = "low"` and random scenarios do not use it.
+inline constexpr bool kIsLowPowerSupported = false;
+
 struct NearSelector {
   Position center;
   std::size_t count = 1;
@@ -83,6 +88,9 @@ struct ActionSettings {
   std::optional<Position> move_to;  // kSteal
   DiskMode disk = DiskMode::kKeep;  // kRestart
   double loss = 0;                  // kSetLoss
+
+  bool has_order() const { return action == Action::kRevoke || action == Action::kRotate; }
+  bool loses_disk() const { return action == Action::kRestart && disk != DiskMode::kKeep; }
 };
 
 struct ScenarioEvent : ActionSettings {
@@ -131,6 +139,11 @@ struct TrafficSettings {
   bool is_synchronized = false;
   double commands_per_s = 1.0;
   double command_zipf_exponent = 1.1;
+
+  /// For one controller.
+  double get_readings_per_s() const {
+    return reading_interval == 0s ? 0 : 1 / to_seconds(reading_interval);
+  }
 };
 
 struct Scenario {

@@ -25,6 +25,8 @@ struct Step : ActionSettings {
   std::vector<DirectedLink> links;
   /// The steal that precedes the revocation of nodes that no event stole.
   bool is_implicit = false;
+  /// The event's `at_s`. In real time, `time` is slightly later.
+  ScenarioTime scheduled_time{};
 };
 
 /// Applies partitions, heals, blocked links, loss and `move_to`. Other steps change nothing.

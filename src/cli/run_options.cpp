@@ -1,0 +1,74 @@
+#include "cli/run_options.h"
+
+#include "harness/random_scenario.h"
+#include "host/file.h"
+
+namespace fieldmesh {
+namespace {
+
+Result<harness::Scenario> read_scenario(const RunOptions& options) {
+  if (options.random_seed) {
+    return harness::parse_scenario(harness::generate_random_scenario(*options.random_seed),
+                                   "random");
+  }
+  if (options.scenario_path.empty()) return make_input_error("SCENARIO or --random is required");
+  return harness::load_scenario(options.scenario_path);
+}
+
+/// Runs before the scenario, so that an unusable directory is reported at once, and a random
+/// scenario is on disk even if its run crashes.
+Result<> prepare_output_directory(const RunOptions& options) {
+  FIELDMESH_TRY(ensure_directory(options.output_directory));
+  if (!options.random_seed) return {};
+  return write_file_atomically(options.output_directory / "scenario.toml",
+                               harness::generate_random_scenario(*options.random_seed));
+}
+
+}  // namespace
+
+void add_run_options(CLI::App& command, RunOptions& options) {
+  const auto seed_range = CLI::Range(std::int64_t{0}, INT64_MAX).description("");
+  CLI::Option* path = command.add_option("SCENARIO", options.scenario_path, "Scenario file (TOML)");
+  command
+      .add_option("-o,--output", options.output_directory,
+                  "Directory for history.jsonl, report.json and report.html")
+      ->type_name("DIR");
+  CLI::Option* seed =
+      command.add_option("--seed", options.seed, "Override the scenario's seed")->check(seed_range);
+  command.add_option("--random", options.random_seed, "Generate the scenario from a seed")
+      ->type_name("SEED")
+      ->check(seed_range)
+      ->excludes(path)
+      ->excludes(seed);
+}
+
+Result<std::unique_ptr<harness::ScenarioRun>> prepare_run(const RunOptions& options) {
+  FIELDMESH_TRY_ASSIGN(harness::Scenario scenario, read_scenario(options));
+  if (options.seed) scenario.seed = *options.seed;
+  FIELDMESH_TRY_ASSIGN(auto run, add_context(options.scenario_path.native(),
+                                             harness::ScenarioRun::create(std::move(scenario))));
+  if (options.output_directory.empty()) return run;
+  if (const Result<> prepared = prepare_output_directory(options); !prepared) {
+    return make_input_error("--output: {}", prepared.error().message);
+  }
+  return run;
+}
+
+Result<> conclude_run(harness::ScenarioRun& run, const harness::Measurements& measurements,
+                      const RunOptions& options, Output& output) {
+  FIELDMESH_TRY_ASSIGN(const harness::Outcome outcome,
+                       harness::finish_run(run, measurements, options.output_directory));
+  if (options.random_seed && !outcome.violations.empty()) {
+    fmt::print(stderr, "{}\n", harness::generate_random_scenario(*options.random_seed));
+  }
+  output.print_result(outcome.report, outcome.summary);
+  if (outcome.violations.empty()) return {};
+  const std::string arguments =
+      options.random_seed
+          ? fmt::format("--random {}", *options.random_seed)
+          : fmt::format("{} --seed {}", options.scenario_path.native(), run.get_scenario().seed);
+  return make_failure("a promise was violated; to reproduce: fieldmesh {} {}",
+                      measurements.backend == "cluster" ? "cluster run" : "sim", arguments);
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,113 @@
+// Liveness of rotations: every connected honest node gets the new key, and the same one.
+#include "harness/check/checks.h"
+#include "harness/check/tally.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+/// How long a drain waits for a node to retire its previous key.
+constexpr Duration kRetirementTimeout = 30s;
+
+/// A node's timer runs while it is connected to a holder of the order, and a restart resets it.
+void check_order_adoption(const Evidence& evidence, const Step& step, ViolationList& violations) {
+  std::vector<ScenarioTime> timer_starts(evidence.field.get_node_count(), kMaxTime);
+  for (const Phase& phase : evidence.truth.get_phases_from(step.time)) {
+    const std::vector<ScenarioTime> hold_times = evidence.find_hold_times(phase, step.order);
+    for (NodeIndex node = 0; node < timer_starts.size(); ++node) {
+      const ScenarioTime hold_time =
+          phase.is_active(node) ? hold_times[phase.components[node]] : kMaxTime;
+      ScenarioTime& start = timer_starts[node];
+      if (start == kMaxTime || hold_time > phase.start || phase.restarts_node(node)) {
+        start = std::max(hold_time, step.time);
+      }
+      if (start == kMaxTime) continue;
+      const ScenarioTime deadline = start + kAdoptionLimit;
+      if (deadline < phase.start || deadline >= phase.end || deadline > evidence.end_time) continue;
+      const KeyEntry& entry = evidence.keys.get_entry(node, deadline);
+      if (evidence.keys.has_key_for_order(entry, step.order)) continue;
+      violations.add_violation(
+          "adoption_deadline", deadline, evidence.field.get_id(node),
+          "is at epoch {} with no key for the order signed at {:.3f} s, although it has been "
+          "connected to a holder since {:.3f} s",
+          entry.epoch, to_seconds(step.time), to_seconds(start));
+    }
+  }
+}
+
+/// Returns the active nodes whose last key differs from the most common one of their component.
+std::vector<NodeIndex> find_disagreeing_nodes(const Evidence& evidence) {
+  const Phase& phase = evidence.truth.get_phases().back();
+  std::map<Component, Tally<std::uint64_t>> tallies;
+  for (NodeIndex node = 0; node < evidence.field.get_node_count(); ++node) {
+    tallies[phase.components[node]].add_value(evidence.keys.get_entry(node, kMaxTime).key_id);
+  }
+  std::vector<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < evidence.field.get_node_count(); ++node) {
+    const std::uint64_t key_id = evidence.keys.get_entry(node, kMaxTime).key_id;
+    if (phase.is_active(node) && key_id != tallies[phase.components[node]].get_mode()) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+bool has_order_spread(const Evidence& evidence, const SignedOrder& order) {
+  const Phase& phase = evidence.truth.get_phases().back();
+  const std::vector<ScenarioTime> hold_times = evidence.find_hold_times(phase, order);
+  for (NodeIndex node = 0; node < evidence.field.get_node_count(); ++node) {
+    if (!phase.is_active(node) || hold_times[phase.components[node]] == kMaxTime) continue;
+    const KeyEntry& entry = evidence.keys.get_entry(node, kMaxTime);
+    if (!evidence.keys.has_key_for_order(entry, order)) return false;
+  }
+  return true;
+}
+
+bool is_retirement_pending(const Evidence& evidence, NodeIndex node) {
+  const KeyEntry& entry = evidence.keys.get_entry(node, kMaxTime);
+  return entry.min_accepted_epoch < entry.epoch &&
+         evidence.keys.get_entry(node, evidence.end_time - kRetirementTimeout).epoch < entry.epoch;
+}
+
+ScenarioTime get_last_step_time(const ScenarioRun& run) {
+  return run.get_steps().empty() ? run.get_scenario().get_start_time()
+                                 : run.get_steps().back().time;
+}
+
+}  // namespace
+
+void check_adoption_deadline(const Evidence& evidence, ViolationList& violations) {
+  for (const Step& step : evidence.run.get_steps()) {
+    if (step.has_order()) check_order_adoption(evidence, step, violations);
+  }
+}
+
+void check_key_agreement(const Evidence& evidence, ViolationList& violations) {
+  const ScenarioTime stable_since = evidence.end_time - kAdoptionLimit;
+  if (get_last_step_time(evidence.run) > stable_since) return;
+  const Phase& phase = evidence.truth.get_phases().back();
+  // An insider can keep releasing keys of a better rank.
+  const auto insider_end_times = evidence.find_insider_end_times(phase);
+  for (const NodeIndex node : find_disagreeing_nodes(evidence)) {
+    const auto insider = insider_end_times.find(phase.components[node]);
+    if (insider != insider_end_times.end() && insider->second > stable_since) continue;
+    const KeyEntry& entry = evidence.keys.get_entry(node, kMaxTime);
+    violations.add_violation("key_agreement", evidence.end_time, evidence.field.get_id(node),
+                             "ends with key {:016x} of epoch {}, unlike most of its component",
+                             entry.key_id, entry.epoch);
+  }
+}
+
+bool are_keys_settled(const Evidence& evidence) {
+  // The history may not yet show the effect of a recent step, such as its `submit`.
+  if (evidence.end_time < get_last_step_time(evidence.run) + 5s) return false;
+  for (const Step& step : evidence.run.get_steps()) {
+    if (step.has_order() && !has_order_spread(evidence, step.order)) return false;
+  }
+  const Phase& phase = evidence.truth.get_phases().back();
+  for (NodeIndex node = 0; node < evidence.field.get_node_count(); ++node) {
+    if (phase.is_active(node) && is_retirement_pending(evidence, node)) return false;
+  }
+  return find_disagreeing_nodes(evidence).empty();
+}
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,86 @@
+#include "harness/check/delivery_deadlines.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+/// Half of the time that a rotation may take, so traffic that waits for one is late.
+constexpr Duration kLatencyLimit = 30s;
+/// After a fault that leaves the two ends connected, for routes to be repaired.
+constexpr Duration kRepairLimit = 60s;
+/// After a cold start, a heal or an outage, for streams to reopen and backlogs to clear.
+constexpr Duration kRecoveryLimit = 120s;
+
+/// The share of a channel that the last hop to a pump can take, given the relaying around it.
+constexpr double kAlwaysOnChannelShare = 0.25;
+constexpr double kLowPowerChannelShare = 0.125;
+
+double get_capacity_per_s(const Scenario& scenario) {
+  const bool is_low_power = scenario.mesh.power_mode == PowerMode::kLow;
+  return (is_low_power ? kLowPowerChannelShare : kAlwaysOnChannelShare) * (1 - scenario.loss) /
+         to_seconds(scenario.mesh.profile.get_airtime(kMaxAirFrameBytes));
+}
+
+/// Returns how long the start of `phase` may delay any message.
+Duration get_allowance(const Phase& phase) {
+  if (phase.step == nullptr || phase.step->action == Action::kHeal) return kRecoveryLimit;
+  return phase.step->is_implicit ? kLatencyLimit : kRepairLimit;
+}
+
+/// Returns twice the time in which the spare capacity carries the backlog of `outage`.
+Duration get_backlog_time(Duration outage, double load) {
+  load = std::min(load, 0.95);
+  return from_seconds(2 * to_seconds(outage) * load / (1 - load));
+}
+
+}  // namespace
+
+DeliveryDeadlines::DeliveryDeadlines(const Evidence& evidence) : evidence_(evidence) {
+  const Scenario& scenario = evidence.run.get_scenario();
+  const double capacity_per_s = std::max(get_capacity_per_s(scenario), 1e-9);
+  for (NodeIndex node = 0; node < evidence.field.get_node_count(); ++node) {
+    const double rate = evidence.field.is_pump(node) ? scenario.traffic.commands_per_s
+                                                     : scenario.traffic.get_readings_per_s();
+    loads_[evidence.field.get_pump(node)] += rate / capacity_per_s;
+  }
+  for (const Phase& phase : evidence.truth.get_phases()) {
+    insider_end_times_.push_back(evidence.find_insider_end_times(phase));
+  }
+}
+
+ScenarioTime DeliveryDeadlines::get_base_deadline(const MessageRecord& message) const {
+  const TrafficSettings& traffic = evidence_.run.get_scenario().traffic;
+  const ScenarioTime deadline = message.send_time + kLatencyLimit;
+  if (!traffic.is_synchronized) return deadline;
+  // One burst of readings occupies the pump for this share of the interval.
+  const double load = std::min(loads_.at(message.get_pump()), 1.0);
+  return deadline + from_seconds(load * to_seconds(traffic.reading_interval));
+}
+
+ScenarioTime DeliveryDeadlines::get_deadline(const MessageRecord& message) const {
+  const std::vector<Phase>& phases = evidence_.truth.get_phases();
+  ScenarioTime deadline = get_base_deadline(message);
+  ScenarioTime outage_start = kMaxTime;
+  for (std::size_t index = 0; index < phases.size() && phases[index].start <= deadline; ++index) {
+    const Phase& phase = phases[index];
+    deadline = std::max(deadline, phase.start + get_allowance(phase));
+
+    std::optional<ScenarioTime> outage_end;
+    const auto insider = insider_end_times_[index].find(phase.components[message.source]);
+    if (!phase.are_connected(message.source, message.destination)) {
+      outage_end = phase.end;
+    } else if (insider != insider_end_times_[index].end()) {
+      outage_end = insider->second;
+    } else if (phase.restarts_node(message.get_pump())) {
+      outage_end = phase.start;
+    }
+    if (outage_end == kMaxTime) return kMaxTime;
+    outage_start = outage_end ? std::min(outage_start, phase.start) : kMaxTime;
+    if (!outage_end) continue;
+    const Duration backlog_time =
+        get_backlog_time(*outage_end - outage_start, loads_.at(message.get_pump()));
+    deadline = std::max(deadline, *outage_end + std::max(kRecoveryLimit, backlog_time));
+  }
+  return deadline;
+}
+
+}  // namespace fieldmesh::harness

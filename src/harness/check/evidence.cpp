@@ -1,0 +1,50 @@
+#include "harness/check/evidence.h"
+
+namespace fieldmesh::harness {
+
+Evidence::Evidence(const ScenarioRun& scenario_run, ScenarioTime end, Duration read_lag)
+    : run(scenario_run),
+      field(run.get_field()),
+      events(run.get_history().get_events()),
+      end_time(end),
+      max_read_lag(read_lag),
+      truth(run),
+      keys(run),
+      messages(build_message_table(field, run.get_history())) {}
+
+ScenarioTime Evidence::find_hold_time(const Phase& phase, const SignedOrder& order,
+                                      NodeIndex node) const {
+  if (!phase.is_active(node)) return kMaxTime;
+  const ScenarioTime time = keys.find_time(node, phase.start, [&](const KeyEntry& entry) {
+    return keys.includes_order(entry.held, order);
+  });
+  return time < phase.end || time == phase.start ? time : kMaxTime;
+}
+
+std::vector<ScenarioTime> Evidence::find_hold_times(const Phase& phase,
+                                                    const SignedOrder& order) const {
+  std::vector<ScenarioTime> times(field.get_node_count(), kMaxTime);
+  for (NodeIndex node = 0; node < field.get_node_count(); ++node) {
+    if (!phase.is_active(node)) continue;
+    ScenarioTime& time = times[phase.components[node]];
+    if (time > phase.start) time = std::min(time, find_hold_time(phase, order, node));
+  }
+  return times;
+}
+
+std::map<Component, ScenarioTime> Evidence::find_insider_end_times(const Phase& phase) const {
+  std::map<Component, ScenarioTime> end_times;
+  for (const Exposure& exposure : phase.exposures) {
+    const ScenarioTime learned_at =
+        keys.find_time(exposure.receiver, phase.start, [&](const KeyEntry& entry) {
+          return keys.contains_id(entry.held.revoked, field.get_id(exposure.attacker));
+        });
+    if (learned_at == phase.start) continue;
+    ScenarioTime& time =
+        end_times.try_emplace(phase.components[exposure.receiver], phase.start).first->second;
+    time = std::max(time, std::min(learned_at, phase.end));
+  }
+  return end_times;
+}
+
+}  // namespace fieldmesh::harness

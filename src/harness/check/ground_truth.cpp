@@ -1,0 +1,65 @@
+#include "harness/check/ground_truth.h"
+
+#include <algorithm>
+
+#include "harness/check/topology.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+Phase make_phase(const Field& field, const Topology& topology, ScenarioTime start,
+                 const Step* step) {
+  Phase phase{.start = start,
+              .step = step,
+              .components = label_components(field, topology.get_link_filter())};
+  for (NodeIndex node = 0; node < field.get_node_count(); ++node) {
+    const NodeCondition& condition = topology.get_condition(node);
+    if (!condition.is_active()) phase.components[node] = kInactive;
+    if (!condition.has_attacks || !condition.is_running()) continue;
+    for (const NodeIndex receiver : topology.find_receivers(node)) {
+      if (topology.get_condition(receiver).is_active()) phase.exposures.push_back({node, receiver});
+    }
+  }
+  return phase;
+}
+
+}  // namespace
+
+bool Phase::restarts_node(NodeIndex node) const {
+  return step != nullptr && step->action == Action::kRestart &&
+         std::ranges::binary_search(step->nodes, node);
+}
+
+GroundTruth::GroundTruth(const ScenarioRun& run)
+    : steal_times_(run.get_field().get_node_count(), kMaxTime),
+      last_disk_loss_times_(run.get_field().get_node_count(), ScenarioTime::min()) {
+  const Field& field = run.get_field();
+  Topology topology(field, run.get_scenario().loss);
+  phases_.push_back(make_phase(field, topology, run.get_scenario().get_start_time(), nullptr));
+  for (const Step& step : run.get_steps()) {
+    if (step.has_order() || step.action == Action::kSnapshot) continue;
+    for (const NodeIndex node : step.nodes) {
+      if (step.action == Action::kSteal && !is_ever_stolen(node)) steal_times_[node] = step.time;
+      if (step.loses_disk()) last_disk_loss_times_[node] = step.time;
+    }
+    topology.apply_step(step);
+    phases_.back().end = step.time;
+    phases_.push_back(make_phase(field, topology, step.time, &step));
+  }
+}
+
+std::span<const Phase> GroundTruth::get_phases_from(ScenarioTime time) const {
+  return {std::ranges::upper_bound(phases_.begin(), phases_.end() - 1, time, {}, &Phase::end),
+          phases_.end()};
+}
+
+bool GroundTruth::is_active_throughout(NodeIndex node, ScenarioTime from,
+                                       ScenarioTime until) const {
+  for (const Phase& phase : get_phases_from(from)) {
+    if (phase.start > until) break;
+    if (!phase.is_active(node) || (phase.start >= from && phase.restarts_node(node))) return false;
+  }
+  return true;
+}
+
+}  // namespace fieldmesh::harness

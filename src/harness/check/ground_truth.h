@@ -1,0 +1,61 @@
+// Who was running, honest and connected at each time. It follows from the field and the steps
+// alone, never from what the protocol achieved.
+#pragma once
+
+#include "harness/graph.h"
+#include "harness/scenario_run.h"
+
+namespace fieldmesh::harness {
+
+/// Names a set of active nodes that usable links join, by its lowest node index.
+using Component = NodeIndex;
+inline constexpr Component kInactive = kUnreached;
+
+/// An attacking node and an active node that hears it.
+struct Exposure {
+  NodeIndex attacker;
+  NodeIndex receiver;
+};
+
+/// An interval [start, end) in which the topology is constant. It may be empty.
+struct Phase {
+  ScenarioTime start{};
+  ScenarioTime end = kMaxTime;
+  /// The step that starts the phase; null for the cold start.
+  const Step* step = nullptr;
+  std::vector<Component> components;
+  std::vector<Exposure> exposures;
+
+  bool is_active(NodeIndex node) const { return components[node] != kInactive; }
+  bool are_connected(NodeIndex first, NodeIndex second) const {
+    return is_active(first) && components[first] == components[second];
+  }
+  bool restarts_node(NodeIndex node) const;
+};
+
+class GroundTruth {
+ public:
+  explicit GroundTruth(const ScenarioRun& run);
+
+  const std::vector<Phase>& get_phases() const { return phases_; }
+  /// Returns the phase that contains `time`, and those that follow it.
+  std::span<const Phase> get_phases_from(ScenarioTime time) const;
+  const Phase& get_phase(ScenarioTime time) const { return get_phases_from(time).front(); }
+
+  /// False from the time at which the node is stolen.
+  bool is_honest(NodeIndex node, ScenarioTime time) const { return time < steal_times_[node]; }
+  bool is_ever_stolen(NodeIndex node) const { return steal_times_[node] != kMaxTime; }
+  /// True if the node is active, with no restart, from `from` to `until` inclusive.
+  bool is_active_throughout(NodeIndex node, ScenarioTime from, ScenarioTime until) const;
+  /// True if the node restarts with an old, empty or corrupt disk at or after `time`.
+  bool loses_disk_after(NodeIndex node, ScenarioTime time) const {
+    return last_disk_loss_times_[node] >= time;
+  }
+
+ private:
+  std::vector<Phase> phases_;
+  std::vector<ScenarioTime> steal_times_;
+  std::vector<ScenarioTime> last_disk_loss_times_;
+};
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,168 @@
+// Safety of messages: intact, stored before the acknowledgement, once, in order and never lost.
+#include <unordered_map>
+
+#include "harness/check/checks.h"
+#include "harness/check/disk_model.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+/// A controller's log holds at least its last this many readings and commands.
+constexpr std::size_t kMinRetainedMessageCount = 256;
+
+/// The highest message number that one inbox holds from each source.
+using HighWaterMarks = std::unordered_map<NodeId, MessageNumber>;
+
+bool are_ends_honest(const Evidence& evidence, const MessageRecord& message, ScenarioTime time) {
+  return evidence.truth.is_honest(message.source, time) &&
+         evidence.truth.is_honest(message.destination, time);
+}
+
+/// A stolen node may send anything under its own id, and its inbox proves nothing.
+bool is_honest_delivery(const Evidence& evidence, const HistoryEvent& event) {
+  if (event.type != EventType::kDeliver) return false;
+  const std::optional<NodeIndex> source = evidence.field.find_index(event.peer);
+  return evidence.truth.is_honest(event.node, event.time) &&
+         (!source || evidence.truth.is_honest(*source, event.time));
+}
+
+/// Returns what is wrong with a delivery, or an empty string.
+std::string_view find_delivery_defect(const Evidence& evidence, const HistoryEvent& delivery) {
+  if (delivery.value >= evidence.messages.size()) return "was never sent";
+  const MessageRecord& message = evidence.messages[delivery.value];
+  if (message.send_time > delivery.time) return "was never sent";
+  if (message.outcome == SendOutcome::kRefused) return "had been refused";
+  if (message.digest != delivery.detail) return "has a modified payload";
+  if (message.destination != delivery.node) return "was sent to another node";
+  if (evidence.field.get_id(message.source) != delivery.peer) return "was sent by another node";
+  return {};
+}
+
+/// Returns, by MessageNumber, whether the message is on the last disk of its destination.
+std::vector<bool> find_finally_stored(const Evidence& evidence) {
+  DiskModel<std::vector<MessageNumber>> inboxes(evidence.field.get_node_count());
+  for (const HistoryEvent& event : evidence.events) {
+    if (event.type == EventType::kDeliver) inboxes[event.node].push_back(event.value);
+    if (event.type != EventType::kFault) continue;
+    // The history does not show which messages a corruption destroyed.
+    const Step& step = evidence.run.get_steps()[event.value];
+    if (step.disk != DiskMode::kCorrupt) inboxes.apply_step(step);
+  }
+  std::vector<bool> is_stored(evidence.messages.size());
+  for (NodeIndex node = 0; node < evidence.field.get_node_count(); ++node) {
+    for (const MessageNumber number : inboxes[node]) {
+      if (number < is_stored.size()) is_stored[number] = true;
+    }
+  }
+  return is_stored;
+}
+
+}  // namespace
+
+void check_message_integrity(const Evidence& evidence, ViolationList& violations) {
+  for (const HistoryEvent& event : evidence.events) {
+    if (!is_honest_delivery(evidence, event)) continue;
+    const std::string_view defect = find_delivery_defect(evidence, event);
+    if (defect.empty()) continue;
+    violations.add_violation("message_integrity", event.time, evidence.field.get_id(event.node),
+                             "message {}, delivered from node {}, {}", event.value, event.peer,
+                             defect);
+  }
+}
+
+void check_acknowledged_stored(const Evidence& evidence, ViolationList& violations) {
+  const GroundTruth& truth = evidence.truth;
+  const Duration lag = evidence.max_read_lag;
+  for (const MessageRecord& message : evidence.messages) {
+    const ScenarioTime ack_time = message.ack_time;
+    if (!message.is_acknowledged() || message.delivery_time <= ack_time + lag) continue;
+    if (!are_ends_honest(evidence, message, ack_time)) continue;
+    // A destination that stopped before its client read the message shows it when it runs again.
+    const NodeIndex destination = message.destination;
+    const bool was_interrupted =
+        ack_time + lag > evidence.end_time ||
+        !truth.is_active_throughout(destination, message.send_time, ack_time + lag);
+    const bool is_finally_readable =
+        truth.is_active_throughout(destination, evidence.end_time - lag, evidence.end_time) &&
+        !truth.loses_disk_after(destination, message.send_time) &&
+        ack_time + lag <= evidence.end_time;
+    if (was_interrupted && (message.is_delivered() || !is_finally_readable)) continue;
+    violations.add_violation("acknowledged_stored", ack_time, evidence.field.get_id(message.source),
+                             "message {} was acknowledged, but was not in the inbox of node {}",
+                             message.number, evidence.field.get_id(destination));
+  }
+}
+
+void check_once_and_in_order(const Evidence& evidence, ViolationList& violations) {
+  DiskModel<HighWaterMarks> inboxes(evidence.field.get_node_count());
+  std::vector<bool> was_delivered(evidence.messages.size());
+  for (const HistoryEvent& event : evidence.events) {
+    if (event.type == EventType::kFault) inboxes.apply_step(evidence.run.get_steps()[event.value]);
+    if (!is_honest_delivery(evidence, event) || event.value >= was_delivered.size()) continue;
+    const NodeId node = evidence.field.get_id(event.node);
+    MessageNumber& mark = inboxes[event.node][event.peer];
+    if (event.value > mark) {
+      mark = event.value;
+    } else if (was_delivered[event.value]) {
+      violations.add_violation("exactly_once", event.time, node,
+                               "message {} from node {} was delivered again, after message {}",
+                               event.value, event.peer, mark);
+    } else {
+      violations.add_violation("send_order", event.time, node,
+                               "message {} from node {} was delivered after message {}",
+                               event.value, event.peer, mark);
+    }
+    was_delivered[event.value] = true;
+  }
+}
+
+void check_no_loss(const Evidence& evidence, ViolationList& violations) {
+  // By controller and TrafficKind.
+  std::vector<std::array<MessageNumber, 2>> last_delivered(evidence.field.get_node_count());
+  const auto get_last_delivered = [&](const MessageRecord& message) -> MessageNumber& {
+    return last_delivered[message.get_controller()][to_underlying(message.kind)];
+  };
+  for (const MessageRecord& message : evidence.messages) {
+    if (message.is_delivered()) get_last_delivered(message) = message.number;
+  }
+  for (const MessageRecord& message : evidence.messages) {
+    if (!message.is_accepted() || !are_ends_honest(evidence, message, evidence.end_time)) continue;
+    if (evidence.truth.loses_disk_after(message.source, message.send_time) ||
+        evidence.truth.loses_disk_after(message.destination, message.send_time)) {
+      continue;
+    }
+    const bool was_skipped =
+        !message.is_delivered() && message.number < get_last_delivered(message);
+    if (!message.has_failed && !was_skipped) continue;
+    violations.add_violation("no_loss", message.send_time, evidence.field.get_id(message.source),
+                             "message {} to node {} {}, although both nodes kept their disks",
+                             message.number, evidence.field.get_id(message.destination),
+                             message.has_failed ? "failed" : "was skipped");
+  }
+}
+
+void check_pump_refill(const Evidence& evidence, ViolationList& violations) {
+  const std::vector<bool> is_stored = find_finally_stored(evidence);
+  std::vector<std::size_t> later_message_counts(evidence.field.get_node_count());
+  // Delivery is in order, so a later reading on the pump's last disk means that the refill is over.
+  std::vector<bool> has_later_reading_stored(evidence.field.get_node_count());
+  for (auto message = evidence.messages.rbegin(); message != evidence.messages.rend(); ++message) {
+    const NodeIndex controller = message->get_controller();
+    if (!message->is_accepted() || ++later_message_counts[controller] > kMinRetainedMessageCount ||
+        message->kind != TrafficKind::kReading) {
+      continue;
+    }
+    if (is_stored[message->number]) {
+      has_later_reading_stored[controller] = true;
+    } else if (message->is_delivered() && has_later_reading_stored[controller] &&
+               are_ends_honest(evidence, *message, evidence.end_time) &&
+               !evidence.truth.loses_disk_after(controller, message->send_time)) {
+      violations.add_violation(
+          "pump_refill", evidence.end_time, evidence.field.get_id(message->destination),
+          "message {} was lost with the pump's disk, and node {} did not refill it",
+          message->number, evidence.field.get_id(controller));
+    }
+  }
+}
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,50 @@
+#include "harness/check/message_table.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+bool is_offer(const HistoryEvent& event) {
+  return event.type == EventType::kSend || event.type == EventType::kRefuse;
+}
+
+MessageRecord make_record(const Field& field, const HistoryEvent& offer) {
+  SendOutcome outcome = offer.is_unconfirmed ? SendOutcome::kUnconfirmed : SendOutcome::kAccepted;
+  if (offer.type == EventType::kRefuse) outcome = SendOutcome::kRefused;
+  return {.send_time = offer.time,
+          .digest = offer.detail,
+          .number = offer.value,
+          .source = offer.node,
+          .destination = field.find_index(offer.peer).value(),
+          .outcome = outcome,
+          .kind = offer.kind};
+}
+
+void update_record(MessageRecord& message, const HistoryEvent& event) {
+  if (event.type == EventType::kAck) message.ack_time = std::min(message.ack_time, event.time);
+  if (event.type == EventType::kFail) message.has_failed = true;
+  if (event.type == EventType::kDeliver && event.node == message.destination &&
+      event.detail == message.digest) {
+    message.delivery_time = std::min(message.delivery_time, event.time);
+    if (message.outcome == SendOutcome::kUnconfirmed) message.outcome = SendOutcome::kAccepted;
+  }
+}
+
+}  // namespace
+
+std::vector<MessageRecord> build_message_table(const Field& field, const History& history) {
+  std::size_t last_number = 0;
+  for (const HistoryEvent& event : history.get_events()) {
+    if (is_offer(event)) last_number = std::max<std::size_t>(last_number, event.value);
+  }
+  std::vector<MessageRecord> messages(last_number + 1);
+  for (const HistoryEvent& event : history.get_events()) {
+    if (is_offer(event)) {
+      messages[event.value] = make_record(field, event);
+    } else if (event.value < messages.size()) {
+      update_record(messages[event.value], event);
+    }
+  }
+  return messages;
+}
+
+}  // namespace fieldmesh::harness

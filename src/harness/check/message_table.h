@@ -1,0 +1,34 @@
+// The history's events about each message, joined into one record.
+#pragma once
+
+#include "harness/history.h"
+
+namespace fieldmesh::harness {
+
+enum class SendOutcome : std::uint8_t { kNotOffered, kAccepted, kRefused, kUnconfirmed };
+
+/// A time is that of the first such event, or kMaxTime.
+struct MessageRecord {
+  ScenarioTime send_time = kMaxTime;
+  ScenarioTime delivery_time = kMaxTime;
+  ScenarioTime ack_time = kMaxTime;
+  std::uint64_t digest = 0;
+  MessageNumber number = 0;
+  NodeIndex source = 0;
+  NodeIndex destination = 0;
+  /// An unconfirmed message that was delivered is kAccepted.
+  SendOutcome outcome = SendOutcome::kNotOffered;
+  TrafficKind kind{};
+  bool has_failed = false;
+
+  bool is_accepted() const { return outcome == SendOutcome::kAccepted; }
+  bool is_delivered() const { return delivery_time != kMaxTime; }
+  bool is_acknowledged() const { return ack_time != kMaxTime; }
+  NodeIndex get_controller() const { return kind == TrafficKind::kReading ? source : destination; }
+  NodeIndex get_pump() const { return kind == TrafficKind::kReading ? destination : source; }
+};
+
+/// The result is indexed by MessageNumber.
+std::vector<MessageRecord> build_message_table(const Field& field, const History& history);
+
+}  // namespace fieldmesh::harness

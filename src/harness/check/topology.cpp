@@ -1,0 +1,54 @@
+#include "harness/check/topology.h"
+
+#include <map>
+
+namespace fieldmesh::harness {
+
+Topology::Topology(const Field& field, double loss)
+    : links_(field.get_links()), nodes_(field.get_node_count(), Node{.loss = loss}) {}
+
+void Topology::apply_step(const Step& step) {
+  ++step_count_;
+  std::map<std::uint32_t, std::uint32_t> split_sides;
+  for (const NodeIndex index : step.nodes) {
+    Node& node = nodes_[index];
+    node.condition.apply_step(step);
+    if (step.move_to) links_.move_node(index, *step.move_to);
+    if (step.action == Action::kPartition) {
+      if (!split_sides.contains(node.side)) split_sides[node.side] = ++last_side_;
+      node.side = split_sides[node.side];
+    } else if (step.action == Action::kSetLoss) {
+      node.loss = step.loss;
+      node.loss_version = step_count_;
+    }
+  }
+  if (step.action == Action::kBlockLinks) {
+    blocked_links_.insert(step.links.begin(), step.links.end());
+  } else if (step.action == Action::kHeal) {
+    blocked_links_.clear();
+    for (Node& node : nodes_) node.side = 0;
+  }
+}
+
+LinkFilter Topology::get_link_filter() const {
+  return [this](NodeIndex first, NodeIndex second) { return is_link_open(first, second); };
+}
+
+std::vector<NodeIndex> Topology::find_receivers(NodeIndex sender) const {
+  std::vector<NodeIndex> receivers;
+  for (const radio::Link link : links_.find_links(sender, radio::kLockSnrDb)) {
+    if (nodes_[sender].side == nodes_[link.receiver].side) receivers.push_back(link.receiver);
+  }
+  return receivers;
+}
+
+bool Topology::is_link_open(NodeIndex first, NodeIndex second) const {
+  const Node& left = nodes_[first];
+  const Node& right = nodes_[second];
+  const double loss = left.loss_version > right.loss_version ? left.loss : right.loss;
+  return left.condition.is_active() && right.condition.is_active() && left.side == right.side &&
+         loss < kCutLinkLoss && !blocked_links_.contains({first, second}) &&
+         !blocked_links_.contains({second, first});
+}
+
+}  // namespace fieldmesh::harness

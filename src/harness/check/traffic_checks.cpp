@@ -1,0 +1,79 @@
+// Liveness of traffic between connected honest nodes.
+#include <algorithm>
+
+#include "harness/check/checks.h"
+#include "harness/check/delivery_deadlines.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+/// An overloaded pump whose traffic gets no acknowledgement for this long has stalled.
+constexpr Duration kStallTimeout = 60s;
+
+/// True if the message is still to be acknowledged, between nodes that end up connected.
+bool is_outstanding(const Evidence& evidence, const MessageRecord& message) {
+  return message.is_accepted() && !message.is_acknowledged() && !message.has_failed &&
+         evidence.truth.get_phases().back().are_connected(message.source, message.destination) &&
+         !evidence.truth.loses_disk_after(message.source, message.send_time);
+}
+
+/// True if the destination's client has yet to read an acknowledged message.
+bool is_unread(const Evidence& evidence, const MessageRecord& message) {
+  return message.is_acknowledged() && !message.is_delivered() &&
+         evidence.truth.get_phases().back().is_active(message.destination) &&
+         !evidence.truth.loses_disk_after(message.destination, message.send_time);
+}
+
+}  // namespace
+
+void check_traffic_flows(const Evidence& evidence, ViolationList& violations) {
+  const DeliveryDeadlines deadlines(evidence);
+  for (const MessageRecord& message : evidence.messages) {
+    const bool is_refused = message.outcome == SendOutcome::kRefused;
+    if (!is_refused && !(message.is_accepted() && message.is_delivered())) continue;
+    if (deadlines.is_overloaded(message.get_pump())) continue;
+    const ScenarioTime base_deadline = deadlines.get_base_deadline(message);
+    if (!is_refused && message.delivery_time <= base_deadline) continue;
+
+    const ScenarioTime deadline = deadlines.get_deadline(message);
+    const NodeId source = evidence.field.get_id(message.source);
+    const NodeId destination = evidence.field.get_id(message.destination);
+    if (is_refused && deadline == base_deadline) {
+      violations.add_violation("traffic_flows", message.send_time, source,
+                               "refused message {} to connected node {} without overload",
+                               message.number, destination);
+    } else if (!is_refused && message.delivery_time > deadline) {
+      violations.add_violation("traffic_flows", deadline, source,
+                               "message {} to connected node {}, sent at {:.3f} s, took {:.3f} s",
+                               message.number, destination, to_seconds(message.send_time),
+                               to_seconds(message.delivery_time - message.send_time));
+    }
+  }
+}
+
+void check_eventual_delivery(const Evidence& evidence, ViolationList& violations) {
+  const DeliveryDeadlines deadlines(evidence);
+  std::vector<bool> is_draining(evidence.field.get_node_count());
+  for (const MessageRecord& message : evidence.messages) {
+    if (message.is_acknowledged() && message.ack_time > evidence.end_time - kStallTimeout) {
+      is_draining[message.get_pump()] = deadlines.is_overloaded(message.get_pump());
+    }
+  }
+  for (const MessageRecord& message : evidence.messages) {
+    if (!is_outstanding(evidence, message) || is_draining[message.get_pump()]) continue;
+    if (deadlines.get_deadline(message) > evidence.end_time) continue;
+    violations.add_violation(
+        "eventual_delivery", evidence.end_time, evidence.field.get_id(message.source),
+        "message {} to connected node {}, sent at {:.3f} s, was never {}", message.number,
+        evidence.field.get_id(message.destination), to_seconds(message.send_time),
+        message.is_delivered() ? "acknowledged" : "delivered");
+  }
+}
+
+bool is_traffic_settled(const Evidence& evidence) {
+  return std::ranges::none_of(evidence.messages, [&](const MessageRecord& message) {
+    return is_outstanding(evidence, message) || is_unread(evidence, message);
+  });
+}
+
+}  // namespace fieldmesh::harness

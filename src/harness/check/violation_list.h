@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "harness/violation.h"
+#include "host/text.h"
+
+namespace fieldmesh::harness {
+
+/// Counts every violation and keeps the first few of each check.
+class ViolationList {
+ public:
+  static constexpr std::size_t kMaxKeptPerCheck = 20;
+
+  template <typename... Arguments>
+  void add_violation(const std::string& check, ScenarioTime time, NodeId node,
+                     fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (++counts_[check] > kMaxKeptPerCheck) return;
+    kept_.push_back(
+        {check, time, node, fmt::format(format, std::forward<Arguments>(arguments)...)});
+  }
+
+  const std::vector<Violation>& get_kept() const { return kept_; }
+  const std::map<std::string, std::size_t>& get_counts() const { return counts_; }
+
+ private:
+  std::vector<Violation> kept_;
+  std::map<std::string, std::size_t> counts_;
+};
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,100 @@
+#include "harness/outcome.h"
+
+#include <sys/resource.h>
+
+#include "harness/check/checks.h"
+#include "harness/report/field_report.h"
+#include "harness/report/history_file.h"
+#include "harness/report/radio_report.h"
+#include "harness/report/rotation_report.h"
+#include "harness/report/summary.h"
+#include "host/file.h"
+#include "radio/profile_names.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+constexpr int kReportVersion = 1;
+
+long get_peak_rss_mib() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return (usage.ru_maxrss + 1023) / 1024;
+}
+
+Json describe_counts(std::span<const std::string_view> names,
+                     std::span<const std::uint64_t> counts) {
+  Json json = Json::object();
+  for (std::size_t index = 0; index < names.size(); ++index) json[names[index]] = counts[index];
+  return json;
+}
+
+Json describe_violations(const ViolationList& violations) {
+  Json json = Json::array();
+  for (const Violation& violation : violations.get_kept()) {
+    json.push_back({{"check", violation.check},
+                    {"t", to_seconds(violation.time)},
+                    {"node", violation.node},
+                    {"message", violation.message}});
+  }
+  return json;
+}
+
+Json build_report(const Evidence& evidence, const TrafficReport& traffic,
+                  const Measurements& measurements, const ViolationList& violations) {
+  const Scenario& scenario = evidence.run.get_scenario();
+  const TimeBuckets buckets(evidence.end_time);
+  Json report{{"version", kReportVersion},
+              {"scenario", scenario.name},
+              {"seed", scenario.seed},
+              {"backend", measurements.backend},
+              {"profile", radio::get_profile_name(scenario.mesh.profile)},
+              {"power", kPowerNames[to_underlying(scenario.mesh.power_mode)]},
+              {"end_s", to_seconds(evidence.end_time)}};
+  report.update(describe_field(evidence));
+  report["violations"] = describe_violations(violations);
+  report["violation_counts"] = violations.get_counts();
+  report["rotations"] = describe_rotations(evidence, traffic, measurements.radio_samples);
+  report["readings"] = traffic.describe_totals(TrafficKind::kReading);
+  report["commands"] = traffic.describe_totals(TrafficKind::kCommand);
+  report["recoveries"] = traffic.describe_recoveries();
+  report["radio"] = describe_radio(measurements.radio_samples);
+  report["drop_counts"] = describe_counts(kDropReasonNames, measurements.drop_counts);
+  report["attack_attempts"] = describe_counts(kAttackNames, measurements.attack_attempts);
+  report["timeline"] = traffic.describe_timeline(buckets);
+  report["timeline"].update(describe_radio_timeline(measurements.radio_samples, buckets));
+  report["unreachable_sites"] = describe_unreachable_sites(evidence.field);
+  report["flash"] = describe_flash_wear(evidence, measurements.usage);
+  report["energy"] = describe_energy(evidence, measurements.usage);
+  report["wall_time_s"] = round_to_digits(evidence.run.get_wall_time().count(), 3);
+  report["peak_rss_mib"] = get_peak_rss_mib();
+  report.update(measurements.extra);
+  return report;
+}
+
+}  // namespace
+
+Result<Outcome> finish_run(ScenarioRun& run, const Measurements& measurements,
+                           const std::filesystem::path& output_directory) {
+  run.get_history().sort_events();
+  const Evidence evidence(run, measurements.end_time, measurements.max_read_lag);
+  ViolationList violations = check_promises(evidence);
+  for (const auto& [check, time, node, message] : measurements.violations) {
+    violations.add_violation(check, time, node, "{}", message);
+  }
+  const TrafficReport traffic(evidence);
+  Outcome outcome;
+  outcome.report = build_report(evidence, traffic, measurements, violations);
+  outcome.summary = format_summary(outcome.report);
+  outcome.violations = violations.get_kept();
+  if (output_directory.empty()) return outcome;
+
+  FIELDMESH_TRY(ensure_directory(output_directory));
+  FIELDMESH_TRY(write_history_file(evidence, output_directory / "history.jsonl"));
+  // The scenario's name comes from a path, which need not be valid UTF-8.
+  const std::string text = outcome.report.dump(2, ' ', false, Json::error_handler_t::replace);
+  FIELDMESH_TRY(write_file_atomically(output_directory / "report.json", text + '\n'));
+  return outcome;
+}
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,66 @@
+#include "harness/random_scenario.h"
+
+#include <algorithm>
+
+#include "harness/random_faults.h"
+#include "harness/random_field.h"
+#include "radio/profile_names.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+/// Bounds the cost of a run: messages per second times their mean hop count.
+constexpr double kMaxHopsPerSecond = 250;
+constexpr double kFaultFreeTrafficS = 30;
+constexpr double kDrainS = 400;
+
+/// Low power is drawn only if the scenario loader accepts it.
+std::string_view draw_power(Sampler& sampler) {
+  const bool is_low = sampler.draw_boolean(0.5) && kIsLowPowerSupported;
+  return kPowerNames[to_underlying(is_low ? PowerMode::kLow : PowerMode::kAlwaysOn)];
+}
+
+std::string draw_traffic(Sampler& sampler, const RandomField& field, const RadioProfile& profile) {
+  // Overload is affordable only on the slowest profile and a field of few hops.
+  const bool is_overloaded =
+      profile == kOqpsk250k && field.mean_hop_count < 5 && sampler.draw_boolean(0.3);
+  const double channel_share = is_overloaded ? sampler.draw_real(0.3, 0.6) * field.pump_count
+                                             : sampler.draw_real(0.005, 0.04);
+  double rate = channel_share / to_seconds(profile.get_airtime(kMaxAirFrameBytes));
+  if (!is_overloaded) rate = std::min(rate, kMaxHopsPerSecond / field.mean_hop_count);
+
+  const double interval_s = std::max(double(field.nodes.size()) / rate, is_overloaded ? 0.2 : 2.0);
+  const int reading_bytes = sampler.draw_choice({200, 200, 200, 64, 4});
+  const bool is_synchronized = sampler.draw_boolean(0.2);
+  const double command_rate = std::min(rate * sampler.draw_real(0.02, 0.3), 3.0);
+  const double zipf_exponent = sampler.draw_real(0, 2);
+  return fmt::format(
+      "[traffic]\nreading_interval_s = {:.2f}\nreading_bytes = {}\nsynchronized = {}\n"
+      "commands_per_s = {:.2f}\ncommand_zipf_exponent = {:.1f}\n",
+      interval_s, reading_bytes, is_synchronized, command_rate / field.pump_count, zipf_exponent);
+}
+
+}  // namespace
+
+std::string generate_random_scenario(std::uint64_t seed) {
+  seed &= INT64_MAX;  // The largest integer of TOML.
+  Sampler sampler(seed);
+  const RandomField field = draw_field(sampler, seed);
+  const RadioProfile profile = sampler.draw_choice({kGfsk2m, kGfsk2m, kGfsk1m, kOqpsk250k});
+  const double loss = sampler.draw_choice({0.0, 0.05, 0.05, 0.1, 0.2});
+  const std::string_view power = draw_power(sampler);
+  const int warmup_s = sampler.draw_choice({0, 20, 60, 60, 120});
+  const int fault_phase_s = sampler.draw_integer(40, 160);
+
+  std::string text = fmt::format(
+      "# Random scenario {0}: {1} layout, faults until {2} s.\n"
+      "seed = {0}\nwarmup_s = {3}\nduration_s = {4}\ndrain_s = {5}\n\n"
+      "[radio]\nprofile = \"{6}\"\nrange_m = {7}\nloss = {8}\npower = \"{9}\"\n\n",
+      seed, field.layout_name, fault_phase_s, warmup_s, fault_phase_s + kFaultFreeTrafficS, kDrainS,
+      radio::get_profile_name(profile), kRandomRangeM, loss, power);
+  text += draw_traffic(sampler, field, profile);
+  text += draw_fault_events(sampler, field, fault_phase_s);
+  return text + '\n' + format_field(field);
+}
+
+}  // namespace fieldmesh::harness

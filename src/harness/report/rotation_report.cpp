@@ -1,0 +1,89 @@
+#include "harness/report/rotation_report.h"
+
+#include <algorithm>
+
+#include "harness/report/radio_report.h"
+#include "harness/report/rotation_trace.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+/// The time that a controller needs to verify and commit an order.
+constexpr Duration kVerifyAndCommitTime = 32ms;
+constexpr Duration kLatencyWindow = 60s;
+/// Frames are counted this long past the last adoption, while beacon intervals grow back.
+constexpr Duration kFrameCountTail = 20s;
+constexpr std::size_t kCurveStepPercent = 2;
+
+double get_floor_s(const RadioProfile& profile, std::uint32_t hop_count) {
+  return to_seconds((hop_count + 1) * kVerifyAndCommitTime +
+                    hop_count * profile.get_airtime(kMaxAirFrameBytes));
+}
+
+/// The tail stops at the next step, whose frames are not this rotation's.
+ScenarioTime find_frame_count_end(const Evidence& evidence, ScenarioTime last_adoption_time) {
+  ScenarioTime end = std::min(last_adoption_time + kFrameCountTail, evidence.end_time);
+  for (const Step& step : evidence.run.get_steps()) {
+    if (step.time > last_adoption_time) end = std::min(end, step.time);
+  }
+  return end;
+}
+
+Json describe_adoption_curve(const std::vector<double>& sorted_delays) {
+  Json delays = Json::array();
+  for (std::size_t percent = 0; percent <= 100; percent += kCurveStepPercent) {
+    delays.push_back(get_percentile(sorted_delays, percent));
+  }
+  return {{"step_percent", kCurveStepPercent}, {"adoption_s", delays}};
+}
+
+Json describe_rotation(const Evidence& evidence, const TrafficReport& traffic,
+                       std::span<const RadioSample> samples, const RotationTrace& trace) {
+  const ScenarioTime start = trace.step->time;
+  const std::size_t eligible_count = trace.eligible_nodes.size();
+  std::size_t adopted_count = 0;
+  std::vector<double> adoption_delays;
+  std::vector<double> retirement_delays;
+  for (const NodeRotation& node : trace.eligible_nodes) {
+    adopted_count += node.adoption_time != kMaxTime;
+    adoption_delays.push_back(evidence.get_elapsed_s(start, node.adoption_time));
+    retirement_delays.push_back(evidence.get_elapsed_s(start, node.retirement_time));
+  }
+  std::ranges::sort(adoption_delays);
+
+  const ScenarioTime last_adoption_time =
+      start + from_seconds(get_percentile(adoption_delays, 100));
+  const auto frame_counts =
+      count_rotation_frames(samples, start, find_frame_count_end(evidence, last_adoption_time));
+  double frame_count = 0;
+  for (const auto& [type_name, count] : frame_counts) frame_count += count;
+  const double frames_per_node = eligible_count == 0 ? 0 : frame_count / double(eligible_count);
+
+  const ScenarioTime window_end = start + kLatencyWindow;
+  return {{"trigger", kActionNames[to_underlying(trace.step->action)]},
+          {"at_s", to_seconds(trace.step->scheduled_time)},
+          {"max_hop_count", trace.max_hop_count},
+          {"floor_s", get_floor_s(evidence.run.get_scenario().mesh.profile, trace.max_hop_count)},
+          {"eligible_count", eligible_count},
+          {"adopted_count", adopted_count},
+          {"adoption_s", summarize_distribution(adoption_delays)},
+          {"retirement_s", summarize_distribution(retirement_delays)},
+          {"frames_per_node", round_to_digits(frames_per_node, 3)},
+          {"frames_by_type", frame_counts},
+          {"reading_latency_s", traffic.describe_latency(TrafficKind::kReading, start, window_end)},
+          {"command_latency_s", traffic.describe_latency(TrafficKind::kCommand, start, window_end)},
+          {"adoption_curve", describe_adoption_curve(adoption_delays)}};
+}
+
+}  // namespace
+
+Json describe_rotations(const Evidence& evidence, const TrafficReport& traffic,
+                        std::span<const RadioSample> samples) {
+  Json rotations = Json::array();
+  for (const RotationTrace& trace : trace_rotations(evidence)) {
+    rotations.push_back(describe_rotation(evidence, traffic, samples, trace));
+  }
+  return rotations;
+}
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,185 @@
+#include "harness/report/rotation_trace.h"
+
+#include <algorithm>
+
+#include "harness/check/checks.h"
+#include "harness/check/tally.h"
+#include "harness/check/topology.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+/// Returns the phase in which the step takes effect: for an order, the first in which an active
+/// node holds it.
+const Phase& find_initial_phase(const Evidence& evidence, const Step& step) {
+  for (const Phase& phase : evidence.truth.get_phases_from(step.time)) {
+    if (!step.has_order() || phase.start > step.time + 1s) break;
+    if (std::ranges::min(evidence.find_hold_times(phase, step.order)) != kMaxTime) return phase;
+  }
+  return evidence.truth.get_phase(step.time);
+}
+
+class RotationTracer {
+ public:
+  RotationTracer(const Evidence& evidence, const Step& step)
+      : evidence_(evidence), step_(step), phase_(find_initial_phase(evidence, step)) {
+    for (const Step& other : evidence.run.get_steps()) {
+      if (other.has_order() && other.scheduled_time <= step.scheduled_time) {
+        orders_.push_back({&other, evidence.find_hold_times(phase_, other.order)});
+      }
+      if (other.action == Action::kHeal && other.scheduled_time > step.scheduled_time) {
+        horizon_ = std::min(horizon_, other.time);
+      }
+    }
+  }
+
+  RotationTrace trace_rotation() {
+    std::map<std::pair<Component, std::uint32_t>, Tally<std::uint64_t>> keys_by_epoch;
+    std::vector<std::pair<NodeIndex, const KeyEntry*>> candidates;
+    for (NodeIndex node = 0; node < evidence_.field.get_node_count(); ++node) {
+      if (!is_eligible_in(phase_, node)) continue;
+      const KeyEntry* key = find_settled_key(node);
+      candidates.emplace_back(node, key);
+      if (key != nullptr)
+        keys_by_epoch[{phase_.components[node], key->epoch}].add_value(key->key_id);
+    }
+    RotationTrace trace{.step = &step_};
+    for (const auto& [node, key] : candidates) {
+      NodeRotation rotation{node};
+      if (key != nullptr) {
+        const auto& tally = keys_by_epoch[{phase_.components[node], key->epoch}];
+        rotation = trace_node(node, key->epoch, tally.get_mode());
+      }
+      if (stays_eligible(node, rotation.adoption_time)) trace.eligible_nodes.push_back(rotation);
+    }
+    trace.max_hop_count = find_max_hop_count(trace.eligible_nodes);
+    return trace;
+  }
+
+ private:
+  struct HeldOrder {
+    const Step* step;
+    std::vector<ScenarioTime> hold_times;  // By component of the initial phase.
+  };
+
+  /// A heal concerns every order; a hand-over concerns its own.
+  bool is_relevant(const HeldOrder& order) const {
+    return !step_.has_order() || order.step == &step_;
+  }
+
+  bool is_eligible_in(const Phase& phase, NodeIndex node) {
+    if (orders_.empty()) return phase.are_connected(node, evidence_.field.get_pump(node));
+    std::vector<bool>& has_holder = holder_cache_[&phase];
+    if (has_holder.empty()) {
+      has_holder.resize(evidence_.field.get_node_count());
+      for (const HeldOrder& order : orders_) {
+        if (!is_relevant(order)) continue;
+        const auto times = evidence_.find_hold_times(phase, order.step->order);
+        for (Component component = 0; component < times.size(); ++component) {
+          if (times[component] != kMaxTime) has_holder[component] = true;
+        }
+      }
+    }
+    return phase.is_active(node) && has_holder[phase.components[node]];
+  }
+
+  bool stays_eligible(NodeIndex node, ScenarioTime adoption_time) {
+    const ScenarioTime until = std::min(adoption_time, step_.time + kAdoptionLimit);
+    for (const Phase& phase : evidence_.truth.get_phases_from(phase_.start)) {
+      if (phase.start >= until) break;
+      if (!is_eligible_in(phase, node)) return false;
+    }
+    return true;
+  }
+
+  /// True if the key of `entry` covers every order that the component of `node` holds.
+  bool covers_orders(NodeIndex node, const KeyEntry& entry) const {
+    return std::all_of(orders_.rbegin(), orders_.rend(), [&](const HeldOrder& order) {
+      return order.hold_times[phase_.components[node]] == kMaxTime ||
+             evidence_.keys.has_key_for_order(entry, order.step->order);
+    });
+  }
+
+  /// Returns the node's last key, up to the horizon, of its first epoch that covers the orders.
+  const KeyEntry* find_settled_key(NodeIndex node) const {
+    const KeyEntry* key = nullptr;
+    for (const KeyEntry& entry : evidence_.keys.get_entries(node, step_.time)) {
+      if (key != nullptr && (entry.epoch != key->epoch || entry.time > horizon_)) break;
+      if (entry.key_id != 0 && covers_orders(node, entry)) key = &entry;
+    }
+    return key;
+  }
+
+  NodeRotation trace_node(NodeIndex node, std::uint32_t epoch, std::uint64_t agreed_key_id) const {
+    const KeyTimeline& keys = evidence_.keys;
+    const std::uint32_t previous_epoch = keys.get_entry(node, step_.time - 1us).epoch;
+    NodeRotation rotation{node};
+    rotation.adoption_time = keys.find_time(node, step_.time, [&](const KeyEntry& entry) {
+      return entry.key_id == agreed_key_id || (entry.epoch > epoch && covers_orders(node, entry));
+    });
+    rotation.retirement_time = keys.find_time(node, step_.time, [&](const KeyEntry& entry) {
+      return epoch == previous_epoch || entry.min_accepted_epoch > previous_epoch;
+    });
+    // A node that stops running accepts nothing, and a stolen one no longer counts.
+    for (const Phase& phase : evidence_.truth.get_phases_from(phase_.start)) {
+      if (phase.start >= rotation.retirement_time) break;
+      if (!phase.is_active(node)) rotation.retirement_time = phase.start;
+    }
+    return rotation;
+  }
+
+  /// Returns the nodes from which `order` spreads in the initial phase.
+  std::vector<NodeIndex> find_sources(const HeldOrder& order) const {
+    std::vector<NodeIndex> sources;
+    for (NodeIndex node = 0; node < evidence_.field.get_node_count(); ++node) {
+      const ScenarioTime time = evidence_.find_hold_time(phase_, order.step->order, node);
+      if (time == kMaxTime) continue;
+      if (time == order.hold_times[phase_.components[node]] ||
+          std::ranges::binary_search(step_.via, node)) {
+        sources.push_back(node);
+      }
+    }
+    return sources;
+  }
+
+  std::uint32_t find_max_hop_count(const std::vector<NodeRotation>& nodes) const {
+    Topology topology(evidence_.field, evidence_.run.get_scenario().loss);
+    for (const Phase* phase = evidence_.truth.get_phases().data() + 1; phase <= &phase_; ++phase) {
+      topology.apply_step(*phase->step);
+    }
+    std::uint32_t max_hop_count = 0;
+    for (const HeldOrder& order : orders_) {
+      if (!is_relevant(order)) continue;
+      const std::vector<std::uint32_t> hop_counts =
+          count_hops(evidence_.field, topology.get_link_filter(), find_sources(order));
+      for (const NodeRotation& rotation : nodes) {
+        const std::uint32_t hop_count = hop_counts[rotation.node];
+        if (hop_count != kUnreached) max_hop_count = std::max(max_hop_count, hop_count);
+      }
+    }
+    return max_hop_count;
+  }
+
+  const Evidence& evidence_;
+  const Step& step_;
+  const Phase& phase_;
+  /// A later change of key within one epoch belongs to another event.
+  ScenarioTime horizon_ = step_.time + kAdoptionLimit;
+  /// Every order signed up to the time of the step.
+  std::vector<HeldOrder> orders_;
+  /// By phase and component: whether a node holds a relevant order.
+  std::map<const Phase*, std::vector<bool>> holder_cache_;
+};
+
+}  // namespace
+
+std::vector<RotationTrace> trace_rotations(const Evidence& evidence) {
+  std::vector<RotationTrace> traces;
+  for (const Step& step : evidence.run.get_steps()) {
+    if (!step.has_order() && step.action != Action::kHeal) continue;
+    traces.push_back(RotationTracer(evidence, step).trace_rotation());
+  }
+  return traces;
+}
+
+}  // namespace fieldmesh::harness

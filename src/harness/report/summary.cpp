@@ -1,0 +1,82 @@
+#include "harness/report/summary.h"
+
+#include <fmt/format.h>
+
+namespace fieldmesh::harness {
+namespace {
+
+constexpr std::size_t kMaxRotationLineCount = 8;
+constexpr std::size_t kMaxLineCountPerCheck = 3;
+
+double get_number(const Json& json, const char* pointer) {
+  return json.at(Json::json_pointer(pointer));
+}
+
+std::string get_text(const Json& json, const char* key) { return json.at(key); }
+
+std::string format_rotation(const Json& rotation) {
+  return fmt::format(
+      "{} at {} s: {} of {} nodes adopted, the last after {:.2f} s ({} hops, floor {:.2f} s), "
+      "{:.2f} frames per node",
+      get_text(rotation, "trigger"), get_number(rotation, "/at_s"),
+      get_number(rotation, "/adopted_count"), get_number(rotation, "/eligible_count"),
+      get_number(rotation, "/adoption_s/max"), get_number(rotation, "/max_hop_count"),
+      get_number(rotation, "/floor_s"), get_number(rotation, "/frames_per_node"));
+}
+
+std::string format_traffic(const Json& report, const char* kind) {
+  const Json& traffic = report.at(kind);
+  return fmt::format(
+      "{}: {} sent, {} delivered, {} acknowledged, {} refused; latency p50 {:.3f} s, p99 {:.3f} s, "
+      "max {:.3f} s",
+      kind, get_number(traffic, "/sent"), get_number(traffic, "/delivered"),
+      get_number(traffic, "/acked"), get_number(traffic, "/refused"),
+      get_number(traffic, "/latency_s/p50"), get_number(traffic, "/latency_s/p99"),
+      get_number(traffic, "/latency_s/max"));
+}
+
+void append_violations(const Json& report, std::vector<std::string>& lines) {
+  if (report.at("violations").empty()) lines.emplace_back("every promise held");
+  for (const auto& [check, count] : report.at("violation_counts").items()) {
+    lines.push_back(fmt::format("VIOLATED {} ({} in all)", check, count.dump()));
+    std::size_t line_count = 0;
+    for (const Json& violation : report.at("violations")) {
+      if (get_text(violation, "check") != check || ++line_count > kMaxLineCountPerCheck) continue;
+      lines.push_back(fmt::format("  at {:.3f} s, node {}: {}", get_number(violation, "/t"),
+                                  get_number(violation, "/node"), get_text(violation, "message")));
+    }
+  }
+}
+
+}  // namespace
+
+std::string format_summary(const Json& report) {
+  std::vector<std::string> lines;
+  lines.push_back(fmt::format(
+      "{} (seed {}): {} nodes, {} connected, {:.1f} neighbours each; {} {:.1f} s",
+      get_text(report, "scenario"), report.at("seed").dump(), get_number(report, "/node_count"),
+      get_number(report, "/connected_node_count"), get_number(report, "/mean_neighbor_count"),
+      report.at("formed") == true ? "formed in" : "not formed after",
+      get_number(report, "/formation_s")));
+  const Json& rotations = report.at("rotations");
+  for (std::size_t index = 0; index < std::min(rotations.size(), kMaxRotationLineCount); ++index) {
+    lines.push_back(format_rotation(rotations[index]));
+  }
+  if (rotations.size() > kMaxRotationLineCount) {
+    lines.push_back(fmt::format("and {} more rotations", rotations.size() - kMaxRotationLineCount));
+  }
+  lines.push_back(format_traffic(report, "readings"));
+  lines.push_back(format_traffic(report, "commands"));
+  lines.push_back(fmt::format(
+      "radio: {} frames, {} collisions; current p50 {:.3f} mA, p99 {:.3f} mA",
+      get_number(report, "/radio/frame_count"), get_number(report, "/radio/collision_count"),
+      get_number(report, "/energy/mean_current_ma/p50"),
+      get_number(report, "/energy/mean_current_ma/p99")));
+  lines.push_back(fmt::format("ended at {:.1f} s; wall time {:.1f} s, peak RSS {} MiB",
+                              get_number(report, "/end_s"), get_number(report, "/wall_time_s"),
+                              get_number(report, "/peak_rss_mib")));
+  append_violations(report, lines);
+  return fmt::to_string(fmt::join(lines, "\n"));
+}
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,99 @@
+#include "harness/scenario_run.h"
+
+#include "harness/check/checks.h"
+#include "harness/layout.h"
+#include "harness/random_streams.h"
+#include "harness/seeded_entropy.h"
+#include "harness/step_resolver.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+/// The history of this many messages takes about 10 GiB.
+constexpr double kMaxMessageCount = 1e8;
+
+Authority create_authority(std::uint64_t seed) {
+  SeededEntropy entropy(create_random(seed, RandomStream::kAuthority));
+  return Authority(entropy);
+}
+
+Result<> check_message_count(const Scenario& scenario) {
+  const TrafficSettings& traffic = scenario.traffic;
+  const double rate = traffic.commands_per_s * double(scenario.field.pump_count) +
+                      traffic.get_readings_per_s() * double(scenario.field.node_count);
+  const double count = rate * to_seconds(scenario.duration);
+  if (count <= kMaxMessageCount) return {};
+  return make_input_error("duration_s and [traffic] give {:.0f} messages; the limit is {:.0f}",
+                          count, kMaxMessageCount);
+}
+
+/// Resolves every event on a copy of the resolver.
+Result<> check_events(const Scenario& scenario, StepResolver resolver) {
+  for (const ScenarioEvent& event : scenario.events) {
+    const auto steps = resolver.resolve_event(event, [](NodeIndex) { return Duration{}; });
+    if (!steps) return make_input_error("line {}: {}", event.line_number, steps.error().message);
+    if (event.has_order() && steps->back().via.empty()) {
+      return make_input_error("line {}: via selects no running node", event.line_number);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ScenarioRun>> ScenarioRun::create(Scenario scenario) {
+  FIELDMESH_TRY(check_message_count(scenario));
+  FIELDMESH_TRY_ASSIGN(std::vector<FieldNode> nodes, generate_layout(scenario));
+  std::unique_ptr<ScenarioRun> run(new ScenarioRun(std::move(scenario), std::move(nodes)));
+  FIELDMESH_TRY(check_events(run->scenario_, *run->resolver_));
+  return run;
+}
+
+ScenarioRun::ScenarioRun(Scenario scenario, std::vector<FieldNode> nodes)
+    : scenario_(std::move(scenario)),
+      field_(std::move(nodes), scenario_.range_m, scenario_.seed),
+      workload_(scenario_, field_),
+      history_(field_),
+      authority_(create_authority(scenario_.seed)),
+      resolver_(std::make_unique<StepResolver>(field_, authority_)) {}
+
+ScenarioRun::~ScenarioRun() = default;
+
+Identity ScenarioRun::issue_identity(NodeIndex node) const {
+  SeededEntropy entropy(create_random(scenario_.seed, RandomStream::kIdentity).derive_stream(node));
+  const FieldNode& entry = field_.get_node(node);
+  return authority_.issue_identity(entropy, entry.id, entry.role, entry.pump_id);
+}
+
+ScenarioTime ScenarioRun::get_next_step_time() const {
+  if (!resolved_steps_.empty()) return resolved_steps_.front().time;
+  if (next_event_index_ == scenario_.events.size()) return kMaxTime;
+  return scenario_.events[next_event_index_].time;
+}
+
+const Step& ScenarioRun::take_step(ScenarioTime now, const TransmitTimeProbe& probe) {
+  if (resolved_steps_.empty()) {
+    auto steps = resolver_->resolve_event(scenario_.events.at(next_event_index_++), probe);
+    // Only busiest_relay can resolve differently than it did in create().
+    if (!steps) throw std::runtime_error(steps.error().message);
+    resolved_steps_ = std::move(*steps);
+  }
+  history_.record_fault(now, steps_.size());
+  Step& step = steps_.emplace_back(std::move(resolved_steps_.front()));
+  resolved_steps_.pop_front();
+  step.scheduled_time = std::exchange(step.time, now);
+  return step;
+}
+
+bool ScenarioRun::is_settled(ScenarioTime now) {
+  if (get_next_step_time() != kMaxTime || workload_.get_next_time() != kMaxTime) return false;
+  history_.sort_events();
+  const Evidence evidence(*this, now, /*read_lag=*/{});
+  return is_traffic_settled(evidence) && are_keys_settled(evidence);
+}
+
+std::chrono::duration<double> ScenarioRun::get_wall_time() const {
+  return std::chrono::steady_clock::now() - created_at_;
+}
+
+}  // namespace fieldmesh::harness
