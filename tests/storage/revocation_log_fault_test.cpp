@@ -113,6 +113,17 @@ TEST(RevocationLogFaultTest, CorruptionAfterBootDoesNotEnterNextState) {
   EXPECT_TRUE(make_id_range(1, 2).matches_state(node.log.get_state()));
 }
 
+TEST(RevocationLogFaultTest, DroppingLastCorruptOrderKeepsPagesOfPartialOrder) {
+  MemoryFlash flash;
+  ObservedLog node(flash);
+  ASSERT_TRUE(node.log.add_order(make_id_range(1, 1).sign_order()));
+  flash.corrupt_byte(kOrderRegion.first_page * kFlashPageBytes + kPageHeaderBytes, 0x40);
+  const Revocations large = make_id_range(2, 3000);
+  ASSERT_EQ(node.receive_order(large.sign_order()), OrderOutcome::kApplied);
+  EXPECT_EQ(node.read_order(0), large.sign_order());
+  EXPECT_TRUE(large.matches_state(node.log.get_state()));
+}
+
 Revocations generate_revocations() {
   Revocations revocations =
       make_id_range(*rc::gen::inRange(1, 300), *rc::gen::element(0, 1, 2, 34, 35, 94, 95, 340, 900),

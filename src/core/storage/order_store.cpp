@@ -117,7 +117,7 @@ std::size_t OrderStore::find_first_in_log() const {
 }
 
 void OrderStore::release_unused_pages() {
-  log_.release_pages_before(head_words_.empty() ? log_.get_end()
+  log_.release_pages_before(head_words_.empty() ? new_head_position_.value_or(log_.get_end())
                                                 : get_head_position(find_first_in_log()));
 }
 
