@@ -6,7 +6,7 @@ JOBS := $(shell awk -v cores="$$(nproc)" '/^MemAvailable:/ { jobs = int($$2 / 20
 CTEST := ctest --parallel $(JOBS) --output-on-failure --timeout 900
 
 .NOTPARALLEL:
-.PHONY: build demo test lint test-sanitize test-heavy test-blackbox test-model format clean \
+.PHONY: build demo test lint test-sanitize test-heavy test-blackbox test-model firmware format clean \
         build-tests build-packages test-packages
 
 build: build-packages
@@ -16,7 +16,7 @@ build: build-packages
 demo: build
 	build/release/bin/fieldmesh demo
 
-test: test-sanitize test-heavy test-blackbox test-model lint
+test: test-sanitize test-heavy test-blackbox test-model firmware lint
 
 test-sanitize: test-packages
 	cmake --preset sanitize
@@ -32,6 +32,11 @@ test-blackbox: build-tests
 
 test-model: test-packages
 	spec/check.sh
+
+firmware: test-packages
+	cmake -S tools/firmware -B build/firmware -G Ninja --toolchain cortex-m4.cmake
+	cmake --build build/firmware --parallel $(JOBS)
+	/usr/bin/python3 tools/firmware/report_size.py build/firmware
 
 lint: build-tests
 	tools/lint.sh $(JOBS)

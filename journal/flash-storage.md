@@ -1,0 +1,45 @@
+# Flash storage on a controller
+
+## Problem
+
+Keys, orders and messages share 128 pages of NOR flash. Three constraints conflict. Every word written
+while adopting a key costs 41 us on each of about 125 hops. Ten years of readings allow about 310 bytes
+each. And 8,192 revoked ids (24 KiB) cannot live in 2.5 KiB of RAM.
+
+Only the chosen design was built. The alternatives below were rejected by calculation, not measurement.
+
+## Decisions
+
+**One ring log for all four stores.** Strict rotation levels wear without erase counters, and recovery
+exists once. A record costs 6 bytes plus padding, which makes a 73-byte order 20 words.
+
+**Resynchronize word by word after a bad record.** Closing the page at the first bad checksum is
+simpler, but wastes up to 4 KiB at each power loss, and zeroing an old key would hide the new key
+behind it. The checksum covers the flash address, so a record copied into a payload is not a record.
+
+**Two message rings.** In one ring, a queued reading pins the oldest page, and commands then fill the
+remainder. The split costs lifetime: 11.6 years on 72 pages against 13.6 on 84.
+
+**Settlement records instead of a mark word in each message.** A mark word saves 12 bytes a reading (18
+readings a page against 17), but has no checksum and makes settling a range non-atomic. A settlement
+names its whole range, so a corrupt one yields "unknown", never "acknowledged".
+
+**No sorted id table.** A merged table makes `is_revoked()` one binary search, but rewriting it costs up
+to 6,144 words (252 ms) an order, and two copies need 14 of the 40 pages. Instead the digest merges the
+orders in passes of 340 ids. The price is 25 passes over 512 orders in the worst case, and up to 512
+searches on a Bloom filter hit. The hardware model charges nothing for flash reads, so the simulator
+does not show this cost, and it has not been measured on a Cortex-M4.
+
+**A corrupt order drops only itself.** Truncating the log there would also be a rolled-back disk, but any
+subset of the signed orders is a valid state, and this one keeps more thieves revoked.
+
+## Hazards found
+
+- In design: an abandoned multi-chunk order could be completed by the chunks of the next one, because
+  chunk positions are computed. Each chunk now names its head; 18 chunks still fit in a page.
+- In design: repeated power loss while compaction copies a 7-page order would fill the reserve with
+  partial copies. Compaction first discards the pages after the last complete order.
+- By the power-loss test of the key store: the first version synced a page header together with the
+  page's first record, on the wrong guess that losing either was equivalent. The header could be lost
+  and the key kept, outside the log, where the boot-time wipe did not reach it. Headers are now synced
+  first.

@@ -1,0 +1,21 @@
+# Links the core for a Cortex-M4 with no system call library. Any use of the heap, of I/O or of the
+# system clock is therefore an undefined symbol.
+
+cmake_minimum_required(VERSION 3.25)
+project(fieldmesh_firmware LANGUAGES CXX)
+
+include(../../cmake/targets.cmake)
+cmake_path(SET source_root NORMALIZE ${PROJECT_SOURCE_DIR}/../../src)
+file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS ${source_root}/core/*.cpp)
+
+# A copy keeps the host's other headers off the include path.
+find_file(EXPECTED_HEADER tl/expected.hpp PATHS /usr/include REQUIRED)
+configure_file(${EXPECTED_HEADER} include/tl/expected.hpp COPYONLY)
+
+add_executable(controller.elf main.cpp ${core_sources})
+target_include_directories(controller.elf PRIVATE ${source_root})
+target_include_directories(controller.elf SYSTEM PRIVATE ${PROJECT_BINARY_DIR}/include)
+target_compile_options(controller.elf PRIVATE -Os -Werror -Wno-psabi -fno-exceptions -fno-rtti
+                       -ffunction-sections -fdata-sections -fcallgraph-info=su)
+target_link_options(controller.elf PRIVATE -nostartfiles
+                    LINKER:--gc-sections,--entry=create_controller)
