@@ -1,0 +1,53 @@
+#include "radio/udp/attachment.h"
+
+#include <gtest/gtest.h>
+
+#include "radio/test_field.h"
+
+namespace fieldmesh::radio {
+namespace {
+
+/// Node 0 is attached in virtual time, and its true clock is `node_clock`.
+class AttachmentClockTest : public testing::Test {
+ protected:
+  void send_heartbeat(Duration delay) {
+    field.run_for(kHeartbeatInterval);
+    ++message.sequence;
+    message.sent_at = node_clock.to_local_time(field.medium.get_time() - delay);
+    if (!attachment) attachment.emplace(field.medium, 0, message);
+    ASSERT_TRUE(attachment->apply_message(message));
+    message.attachment_id = parse_medium_message(attachment->encode_reply()).value().attachment_id;
+  }
+
+  Duration measure_clock_error() {
+    field.run_for(1ms);
+    field.run_request(1, make_broadcast(1));
+    return field.frames[0].at(0).received_at -
+           node_clock.to_local_time(field.records[0].start_time);
+  }
+
+  TestField field{TestField::make_clique(2)};
+  LocalClock node_clock{.boot_time = -1h};
+  NodeMessage message{.needs_reply = true, .settings = ListenSettings{}};
+  std::optional<Attachment> attachment;
+};
+
+TEST_F(AttachmentClockTest, JitterDoesNotMoveTheClock) {
+  for (int index = 0; index < 100; ++index) send_heartbeat(100us + index % 5 * 20ms);
+  EXPECT_EQ(measure_clock_error(), -100us);
+}
+
+TEST_F(AttachmentClockTest, DelayedFirstDatagramIsCorrectedByTheNext) {
+  send_heartbeat(300ms);
+  send_heartbeat(100us);
+  EXPECT_EQ(measure_clock_error(), -100us);
+}
+
+TEST_F(AttachmentClockTest, FollowsASlowHostClock) {
+  node_clock.drift_ppb = -kMaxDriftPpb;
+  for (int index = 0; index < 1000; ++index) send_heartbeat(100us);
+  EXPECT_LT(std::chrono::abs(measure_clock_error()), 3ms);
+}
+
+}  // namespace
+}  // namespace fieldmesh::radio

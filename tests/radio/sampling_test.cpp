@@ -1,0 +1,147 @@
+#include <gtest/gtest.h>
+
+#include "radio/test_field.h"
+
+namespace fieldmesh::radio {
+namespace {
+
+constexpr Duration kPhase = 10ms;
+constexpr Duration kSampleCost = 200us + kSampleWindow;
+
+/// Node 0 samples at kPhase; the others listen continuously.
+class SamplingTest : public testing::Test {
+ protected:
+  SamplingTest() { field.medium.configure_listening(0, make_sampling_settings(0, kPhase)); }
+
+  /// Starts `request` so that its first frame starts at `time`.
+  TransmitResult send_at(MediumTime time, const TransmitRequest& request) {
+    field.medium.advance_to(time - kGfsk2m.turnaround);
+    return field.run_request(1, request);
+  }
+
+  /// Returns node 0's listen time from when it began to sample until `time`.
+  Duration measure_listen_time(MediumTime time) {
+    field.medium.advance_to(time);
+    return field.medium.get_usage(0).listen_time - TestField::kStartTime;
+  }
+
+  TestField field{TestField::make_clique(3)};
+};
+
+TEST_F(SamplingTest, IdleSamplesCostEnergyButNoEvents) {
+  EXPECT_EQ(field.medium.get_next_event_time(), kMaxTime);
+  EXPECT_EQ(measure_listen_time(kPhase - 150us), 50us);
+  EXPECT_EQ(measure_listen_time(32s), 1000 * kSampleCost);
+  const RadioUsage usage = field.medium.get_usage(0);
+  EXPECT_EQ(usage.wake_up_count, 1001U);
+  EXPECT_EQ(usage.listen_time + usage.sleep_time, 32s);
+  EXPECT_NEAR(usage.get_charge_millicoulombs(), 0.551 * 5 + 31.449 * 0.003, 1e-9);
+}
+
+TEST_F(SamplingTest, UsageSeparatesTransmissionAndExcludesTimeWithoutPower) {
+  field.run_request(1, make_broadcast(1));
+  field.medium.advance_to(1s);
+  field.medium.power_off(1);
+  field.run_for(1s);
+  const RadioUsage usage = field.medium.get_usage(1);
+  EXPECT_EQ(usage.transmit_time, 1032us);
+  EXPECT_EQ(usage.sleep_time, 0us);
+  EXPECT_NEAR(usage.get_charge_millicoulombs(), 5 + 0.001032 * 10, 1e-9);
+}
+
+TEST_F(SamplingTest, AnswersOnlyCallsThatStartInAWindow) {
+  MediumTime sample_time = kPhase;
+  for (const auto& [offset, is_answered] :
+       {std::pair{-1us, false}, {0us, true}, {350us, true}, {351us, false}}) {
+    const TransmitResult result = send_at(sample_time + offset, make_unicast(1, 0, kDataChannel));
+    EXPECT_EQ(result.was_sampled, is_answered);
+    EXPECT_EQ(result.answered_at == Instant{sample_time + offset}, is_answered);
+    sample_time += kSampleInterval;
+  }
+  EXPECT_EQ(field.frames[0].size(), 2U);
+}
+
+TEST_F(SamplingTest, WindowsFollowTheDriftingClock) {
+  field.medium.set_clock(0, {.drift_ppb = kMaxDriftPpb});
+  const TransmitRequest request = make_unicast(1, 0, kDataChannel);
+  EXPECT_TRUE(send_at(320s + kPhase - 12'800us + 100us, request).was_sampled);
+  EXPECT_FALSE(send_at(320s + kPhase + 100us, request).answered_at);
+}
+
+TEST_F(SamplingTest, RepetitionForOneIntervalReachesEveryPhase) {
+  for (TransmitRequest request :
+       {make_unicast(1, 0, kDataChannel), make_broadcast(1, kDataChannel)}) {
+    request.call_duration = kSampleInterval;
+    const MediumTime start_time = field.medium.get_time();
+    field.frames[0].clear();
+    for (int trial = 1; trial <= 1000; ++trial) {
+      send_at(start_time + trial * (2 * kSampleInterval + 32us), request);
+    }
+    EXPECT_EQ(field.frames[0].size(), 1000U);
+  }
+}
+
+TEST_F(SamplingTest, SleepsAfterACallForAnotherNode) {
+  send_at(kPhase + 10us, make_unicast(1, 99, kDataChannel));
+  EXPECT_EQ(measure_listen_time(30ms), 200us + 10us + 64us);
+}
+
+TEST_F(SamplingTest, SleepsBetweenAnAnnouncementAndItsFrame) {
+  TransmitRequest request = make_broadcast(1, kDataChannel);
+  request.call_duration = 20ms;
+  send_at(kPhase, request);
+  EXPECT_EQ(field.frames[0].size(), 1U);
+  EXPECT_EQ(measure_listen_time(40ms), (200us + 60us) + (200us + 10us + 1032us));
+}
+
+TEST_F(SamplingTest, EnergyAtTheStartExtendsTheWindow) {
+  send_at(kPhase - 500us, make_broadcast(1));
+  const TransmitResult result = send_at(kPhase + 800us, make_unicast(1, 0, kDataChannel));
+  EXPECT_EQ(result.status, TransmitStatus::kSent);
+  EXPECT_FALSE(result.was_sampled);
+}
+
+TEST_F(SamplingTest, UndecodableFramesExtendTheWindowByABoundedTime) {
+  field.medium.set_loss(1);
+  TransmitRequest request = make_unicast(1, 0, kDataChannel);
+  request.call_duration = 20ms;
+  field.run_request(1, request);
+  const Duration extension = measure_listen_time(30ms) - kSampleCost;
+  EXPECT_GE(extension, 3 * kSampleWindow);
+  EXPECT_LE(extension, 3 * kSampleWindow + 64us);
+}
+
+TEST_F(SamplingTest, LingersAfterAnExchange) {
+  ListenSettings settings = make_sampling_settings(0, kPhase);
+  settings.linger = 3ms;
+  field.medium.configure_listening(0, settings);
+  const TransmitRequest request = make_unicast(1, 0, kDataChannel);
+  send_at(kPhase, request);
+  EXPECT_TRUE(send_at(field.medium.get_time() + 3ms, request).answered_at);
+  EXPECT_FALSE(send_at(field.medium.get_time() + 3200us, request).answered_at);
+}
+
+TEST_F(SamplingTest, ListensContinuouslyUntilTheConfiguredInstant) {
+  ListenSettings settings = make_sampling_settings(0, kPhase);
+  settings.continuous_until = Instant{20ms};
+  field.medium.advance_to(5ms);
+  field.medium.configure_listening(0, settings);
+  send_at(15ms, make_broadcast(1));
+  send_at(21ms, make_broadcast(1));
+  EXPECT_EQ(field.frames[0].size(), 1U);
+  EXPECT_EQ(measure_listen_time(50ms), 15ms + kSampleCost);
+}
+
+TEST_F(SamplingTest, SleepingSenderPaysTheWakeUp) {
+  field.medium.advance_to(2ms);
+  TransmitRequest request = make_broadcast(0);
+  field.run_request(0, request);
+  EXPECT_EQ(field.records.back().start_time, 2ms + 200us + 60us);
+  request.start = {Instant{106ms}, 100ms};
+  field.run_request(0, request);
+  EXPECT_EQ(field.records.back().start_time, 6ms + 60us);
+  EXPECT_EQ(measure_listen_time(9ms), 2 * (200us + 60us));
+}
+
+}  // namespace
+}  // namespace fieldmesh::radio
