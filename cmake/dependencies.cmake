@@ -12,3 +12,6 @@ find_package(SQLite3 REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 find_library(MBEDCRYPTO_LIBRARY mbedcrypto REQUIRED)
 find_library(CSV_LIBRARY csv REQUIRED)
+
+# Asio 1.22 selects its allocator by include order, so two translation units can disagree.
+add_compile_definitions(ASIO_DISABLE_STD_ALIGNED_ALLOC)

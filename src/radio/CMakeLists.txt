@@ -1,1 +1,1 @@
-fieldmesh_add_library(radio RECURSE LINK fieldmesh::core fmt::fmt spdlog::spdlog Threads::Threads)
+fieldmesh_add_library(radio RECURSE LINK fieldmesh::core fieldmesh::host spdlog::spdlog Threads::Threads)

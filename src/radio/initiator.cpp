@@ -200,6 +200,9 @@ void Initiator::end_commitment() {
     Receiver& receiver = transceiver_->get_receiver();
     const MediumTime now = transceiver_->get_time();
     receiver.keep_awake(now, now + receiver.get_settings().linger);
+    if (request_.channel != kControlChannel) {
+      callee_return_time_ = now + transceiver_->get_profile().turnaround + kGuardTime;
+    }
   }
 }
 
@@ -209,6 +212,7 @@ std::optional<MediumTime> Initiator::find_deferral() const {
   const RadioProfile& profile = transceiver_->get_profile();
   const ReceiverState& state = transceiver_->get_receiver().get_state();
   if (now < state.listen_from) return state.listen_from;
+  if (now < callee_return_time_) return callee_return_time_;
   // The channel is silent between a frame and its answer, but it is not free.
   if (now >= state.locked_until && now < state.locked_until + profile.turnaround) {
     return state.locked_until + profile.turnaround;

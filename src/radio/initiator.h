@@ -73,6 +73,8 @@ class Initiator {
   /// kScheduled: the start of the attempt. kCalling: the last carrier sense. kAnnouncing: the
   /// start of the turnaround before the frame.
   MediumTime phase_end_{};
+  /// The callee of the last exchange cannot hear a call whose carrier sense is earlier.
+  MediumTime callee_return_time_{};
   TransmitResult result_;
   TransmitRequest request_;
 };

@@ -6,10 +6,6 @@
 namespace fieldmesh::radio {
 namespace {
 
-/// How long a radio listens on either side of the expected start of a frame. It covers the
-/// relative drift of two clocks over a countdown of 125 ms.
-constexpr Duration kGuardTime = 10us;
-
 std::size_t hash_bytes(ByteView bytes) {
   return std::hash<std::string_view>()({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }

@@ -14,6 +14,10 @@ namespace fieldmesh::radio {
 /// How often one frame is sent during one visit to a data channel.
 inline constexpr int kMaxTransmissionsPerVisit = 3;
 
+/// How long a radio listens on either side of the expected start of a frame. It covers the
+/// relative drift of two clocks over a countdown of 125 ms.
+inline constexpr Duration kGuardTime = 10us;
+
 /// A call of MediumListener that is due: a transmit result, or else a queued frame.
 struct Notification {
   NodeIndex node;

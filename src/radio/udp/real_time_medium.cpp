@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "radio/udp/attachment.h"
+#include "radio/udp/endpoint.h"
 #include "radio/udp/timed_socket.h"
 
 namespace fieldmesh::radio {
@@ -121,7 +122,7 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
   void reject_datagram(const TimedSocket::Endpoint& source, std::string_view reason) {
     ++statistics_.rejected_datagram_count;
     if (!take_warning(next_reject_warning_time_)) return;
-    spdlog::warn("rejected a datagram from {}: {}", source.address().to_string(), reason);
+    spdlog::warn("rejected a datagram from {}: {}", format_endpoint(source), reason);
   }
 
   void send_reply(NodeIndex node) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "radio/medium.h"
+#include "radio/udp/endpoint.h"
 #include "radio/udp/timed_socket.h"
 
 namespace fieldmesh::radio {
@@ -76,8 +77,8 @@ class UdpRadio::Client final : private TimedSocket::Handler {
 
   void handle_timer() override {
     if (is_connected() && ++unanswered_count_ > kMaxUnansweredCount) {
-      spdlog::warn("the medium at {} port {} does not answer; reconnecting",
-                   medium_endpoint_.address().to_string(), medium_endpoint_.port());
+      spdlog::warn("the medium at {} does not answer; reconnecting",
+                   format_endpoint(medium_endpoint_));
       // A new session makes a medium that is only slow discard the request that fails here.
       state_.session_id = generate_id();
       return change_attachment(0);
