@@ -7,22 +7,25 @@ namespace {
 constexpr unsigned kStreamRandomBitCount = 26;
 constexpr auto kStreamTick = 16ms;
 
-StreamId make_stream_id(WallTime time, StreamId random_id) {
-  const auto tick_count = static_cast<std::uint64_t>(time.time_since_epoch() / kStreamTick);
-  return StreamId{tick_count << kStreamRandomBitCount |
-                  to_underlying(random_id) >> (64 - kStreamRandomBitCount)};
-}
-
 }  // namespace
 
 PumpContext::PumpContext(const TransportContext& context, WallClock& host_wall_clock)
     : TransportContext(context),
       wall_clock(host_wall_clock),
-      stream(make_stream_id(wall_clock.get_wall_time(), generate_stream_id())) {}
+      timestamp_origin_(static_cast<std::uint32_t>(generate_u64())) {
+  start_stream();
+}
+
+void PumpContext::start_stream() {
+  const auto tick_count =
+      static_cast<std::uint64_t>(wall_clock.get_wall_time().time_since_epoch() / kStreamTick);
+  const std::uint64_t base =
+      std::max(tick_count << kStreamRandomBitCount, to_underlying(stream) + 1);
+  stream = StreamId{base + (generate_u64() >> (64 - kStreamRandomBitCount))};
+}
 
 std::uint32_t PumpContext::get_timestamp() const {
-  return static_cast<std::uint32_t>(to_underlying(stream) +
-                                    clock.get_time().time_since_epoch() / 1ms);
+  return timestamp_origin_ + static_cast<std::uint32_t>(clock.get_time().time_since_epoch() / 1ms);
 }
 
 Segment PumpContext::seal_control(const SessionKeys& keys, const StreamControl& control) const {

@@ -10,14 +10,19 @@ namespace fieldmesh {
 struct PumpContext : TransportContext {
   PumpContext(const TransportContext& context, WallClock& host_wall_clock);
 
+  /// Replaces `stream` with a greater id.
+  void start_stream();
   /// Returns DownHeader::timestamp for the present.
   std::uint32_t get_timestamp() const;
   Segment seal_control(const SessionKeys& keys, const StreamControl& control) const;
 
   WallClock& wall_clock;
-  /// The stream of the commands accepted in this boot. It starts with the wall time, so that a
+  /// The stream that new commands are appended to. It starts with the wall time, so that a
   /// controller that has lost its disk can still tell which of two streams is the later one.
-  StreamId stream;
+  StreamId stream{};
+
+ private:
+  std::uint32_t timestamp_origin_;
 };
 
 }  // namespace fieldmesh

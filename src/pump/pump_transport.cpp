@@ -118,7 +118,11 @@ tl::expected<MessageId, SendError> PumpTransport::send_command(NodeId destinatio
                         .payload = Payload(payload),
                         .created_at = now,
                         .updated_at = now};
-  if (!writes_.commit_new_command(command)) return tl::unexpected(SendError::kStorageFailure);
+  if (!writes_.commit_new_command(command)) {
+    // The write may have reached the disk, or a backup of it, so its id must not be used again.
+    context_.start_stream();
+    return tl::unexpected(SendError::kStorageFailure);
+  }
   sender.enqueue_command(command);
   schedule_sender(destination, context_.clock.get_time());
   return command.id;

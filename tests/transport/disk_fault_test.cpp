@@ -115,6 +115,22 @@ TEST_F(DiskFaultTest, NewCommandOfARolledBackOrEmptyPumpIsNotADuplicate) {
   EXPECT_THAT(pump.failed, IsEmpty());
 }
 
+TEST_F(DiskFaultTest, IdOfAFailedWriteIsNotReused) {
+  const MessageId first_id = controller.send_message().value();
+  controller.disk.flash.inject_io_errors(1, 2);
+  ASSERT_EQ(controller.send_message().error(), SendError::kStorageFailure);
+  EXPECT_NE(controller.send_message().value().stream, first_id.stream);
+
+  const MessageId first_command_id = pump.send_message().value();
+  pump.disk.pump_store.set_disk_full(true);
+  ASSERT_EQ(pump.send_message().error(), SendError::kStorageFailure);
+  pump.disk.pump_store.set_disk_full(false);
+  EXPECT_GT(pump.send_message().value().stream, first_command_id.stream);
+  run_for(10s);
+  EXPECT_THAT(pump.read_numbers(), ElementsAre(0, 2));
+  EXPECT_THAT(controller.read_numbers(), ElementsAre(0, 2));
+}
+
 TEST_F(DiskFaultTest, ReadingOnAClosedStreamFailsExplicitly) {
   controller.send_messages(1);
   const Disk snapshot = controller.disk;

@@ -16,7 +16,11 @@ struct DiskModel {
   void send_message() {
     if (const auto id = node.send_message()) outbox.insert(*id);
   }
-  void save_snapshot() { snapshot = {node.disk, outbox}; }
+  void save_snapshot(std::uint64_t seed) {
+    snapshot = {node.disk, outbox};
+    // Decides the unsynced writes now, so that every restore has the same bytes.
+    snapshot.disk.flash.cycle_power(seed);
+  }
   void restore_snapshot() {
     node.restart_node(snapshot.disk);
     outbox = snapshot.outbox;
@@ -66,8 +70,8 @@ class Campaign : Testbed {
         [this] { pump_model_.send_message(); },
         [this] { controller.restart_node(); },
         [this] { pump.restart_node(); },
-        [this] { controller_model_.save_snapshot(); },
-        [this] { pump_model_.save_snapshot(); },
+        [this] { controller_model_.save_snapshot(path.history.size()); },
+        [this] { pump_model_.save_snapshot(path.history.size()); },
         [this] { controller_model_.restore_snapshot(); },
         [this] { pump_model_.restore_snapshot(); },
         [this] { controller_model_.erase_disk(); },

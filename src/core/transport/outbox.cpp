@@ -5,12 +5,19 @@
 namespace fieldmesh {
 
 Outbox::Outbox(const TransportContext& context, MessageStore& store)
-    : context_(context), store_(store), stream_(context.generate_stream_id()) {
+    : context_(context), store_(store), stream_{context.generate_u64()} {
   seek_to(store_.get_outbox_range().first_queued);
 }
 
 tl::expected<MessageId, SendError> Outbox::append_message(MessageKind kind, ByteView payload) {
-  return store_.append_outbox(stream_, kind, payload);
+  const auto id = store_.append_outbox(stream_, kind, payload);
+  if (id) {
+    if (id->sequence == head_.sequence) head_ = *id;
+  } else if (id.error() == SendError::kStorageFailure) {
+    // The write may have reached the flash, or a backup of it, so its id must not be used again.
+    stream_ = StreamId{context_.generate_u64()};
+  }
+  return id;
 }
 
 MessageState Outbox::get_message_state(MessageId id) const {

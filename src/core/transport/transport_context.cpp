@@ -3,13 +3,6 @@
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
-namespace {
-
-std::uint64_t generate_u64(Entropy& entropy) {
-  return Reader(entropy.generate_array<Bytes<8>>()).read_u64();
-}
-
-}  // namespace
 
 bool TransportContext::is_either_revoked(NodeId peer) const {
   return revocations.is_revoked(peer) || revocations.is_revoked(identity.get_id());
@@ -28,10 +21,12 @@ tl::expected<void, SendError> TransportContext::check_message(NodeId destination
   return {};
 }
 
-StreamId TransportContext::generate_stream_id() const { return StreamId{generate_u64(entropy)}; }
+std::uint64_t TransportContext::generate_u64() const {
+  return Reader(entropy.generate_array<Bytes<8>>()).read_u64();
+}
 
 Duration TransportContext::generate_delay(Duration limit) const {
-  return Duration{generate_u64(entropy) % static_cast<std::uint64_t>(limit.count() + 1)};
+  return Duration{generate_u64() % static_cast<std::uint64_t>(limit.count() + 1)};
 }
 
 }  // namespace fieldmesh

@@ -25,7 +25,7 @@ struct TransportContext {
   /// The checks of Node::send_message() that both roles share.
   [[nodiscard]] tl::expected<void, SendError> check_message(NodeId destination,
                                                             ByteView payload) const;
-  StreamId generate_stream_id() const;
+  std::uint64_t generate_u64() const;
   /// Returns a uniformly distributed duration in [0, limit].
   Duration generate_delay(Duration limit) const;
   /// Returns `interval` plus up to a quarter of it.
