@@ -202,7 +202,9 @@ TEST_F(DiskFaultTest, StreamsOfManyOfflineBootsDrainInOrder) {
   EXPECT_EQ(controller.read_numbers(), make_numbers(0, 50));
 }
 
-TEST_F(DiskFaultTest, ThousandsOfRestartsLoseNothing) {
+using HeavyRestartTest = SessionTest;
+
+TEST_F(HeavyRestartTest, ThousandsOfRestartsLoseNothing) {
   constexpr MessageNumber kRestartCount = 2000;
   for (MessageNumber index = 0; index < kRestartCount; ++index) {
     controller.send_messages(1);
