@@ -2,18 +2,22 @@
 
 #include <sodium.h>
 
+#include "core/wire/codec.h"
+
 namespace fieldmesh {
 namespace {
 
 constexpr std::string_view kSigningSeedLabel = "fieldmesh root signing seed:";
 constexpr std::string_view kInitialEpochKeyLabel = "fieldmesh initial epoch key:";
+constexpr std::string_view kDeviceKeyLabel = "fieldmesh device key:";
 
 }  // namespace
 
 Authority::Authority(Entropy& entropy) : Authority(entropy.generate_array<RootSecret>(), {}) {}
 
 Authority::Authority(const RootSecret& root_secret, OrderLedger ledger)
-    : initial_epoch_key_(take_prefix<SymmetricKey>(
+    : root_secret_(root_secret),
+      initial_epoch_key_(take_prefix<SymmetricKey>(
           crypto_.compute_prf(root_secret, {to_bytes(kInitialEpochKeyLabel)}))),
       ledger_(std::move(ledger)) {
   const Secret<32> seed = crypto_.compute_prf(root_secret, {to_bytes(kSigningSeedLabel)});
@@ -21,20 +25,15 @@ Authority::Authority(const RootSecret& root_secret, OrderLedger ledger)
 }
 
 Identity Authority::issue_identity(Entropy& entropy, NodeId id, Role role, NodeId pump_id) const {
-  const auto private_key = entropy.generate_array<PrivateKey>();
-  Identity identity = certify_key(crypto_.derive_public_key(private_key), id, role, pump_id);
-  identity.private_key = private_key;
-  return identity;
+  return certify_private_key(entropy.generate_array<PrivateKey>(),
+                             {.id = id, .role = role, .pump_id = pump_id});
 }
 
-Identity Authority::certify_key(const PublicKey& public_key, NodeId id, Role role,
-                                NodeId pump_id) const {
-  Certificate certificate{.id = id, .role = role, .public_key = public_key};
-  certificate.signature = sign_message(build_signed_message(certificate));
-  return {.certificate = certificate,
-          .root_key = root_key_,
-          .initial_epoch_key = initial_epoch_key_,
-          .pump_id = pump_id};
+Identity Authority::derive_identity(const Site& site) const {
+  if (site.public_key) return certify_public_key(*site.public_key, site);
+  return certify_private_key(
+      crypto_.compute_prf(root_secret_, {to_bytes(kDeviceKeyLabel), encode_node_id(site.id)}),
+      site);
 }
 
 Result<SignedOrder> Authority::sign_revocation(std::span<const NodeId> ids) {
@@ -60,6 +59,21 @@ Signature Authority::sign_message(ByteView message) const {
   crypto_sign_detached(signature.data(), nullptr, message.data(), message.size(),
                        signing_key_.data());
   return signature;
+}
+
+Identity Authority::certify_public_key(const PublicKey& public_key, const Site& site) const {
+  Certificate certificate{.id = site.id, .role = site.role, .public_key = public_key};
+  certificate.signature = sign_message(build_signed_message(certificate));
+  return {.certificate = certificate,
+          .root_key = root_key_,
+          .initial_epoch_key = initial_epoch_key_,
+          .pump_id = site.pump_id};
+}
+
+Identity Authority::certify_private_key(const PrivateKey& private_key, const Site& site) const {
+  Identity identity = certify_public_key(crypto_.derive_public_key(private_key), site);
+  identity.private_key = private_key;
+  return identity;
 }
 
 SignedOrder Authority::sign_order(const NodeIdSet& ids) const {

@@ -8,6 +8,7 @@
 #include "core/epoch/order.h"
 #include "core/identity/identity.h"
 #include "crypto/host_crypto.h"
+#include "host/site.h"
 #include "host/text.h"
 
 namespace fieldmesh {
@@ -35,8 +36,9 @@ class Authority final : private RootSigner {
 
   /// Draws the device's private key from `entropy`. `pump_id` is kNoNode for a pump.
   Identity issue_identity(Entropy& entropy, NodeId id, Role role, NodeId pump_id) const;
-  /// Certifies a key that the device generated. The result's private key is all zero.
-  Identity certify_key(const PublicKey& public_key, NodeId id, Role role, NodeId pump_id) const;
+  /// Derives the private key from the root secret and the id, so that a repeated call gives the
+  /// same identity. If the site has a public key, certifies it and leaves the private key zero.
+  Identity derive_identity(const Site& site) const;
 
   /// `ids` may be unsorted, repeated or already revoked. Refuses to exceed kMaxRevokedCount.
   [[nodiscard]] Result<SignedOrder> sign_revocation(std::span<const NodeId> ids);
@@ -48,9 +50,12 @@ class Authority final : private RootSigner {
 
  private:
   Signature sign_message(ByteView message) const override;
+  Identity certify_public_key(const PublicKey& public_key, const Site& site) const;
+  Identity certify_private_key(const PrivateKey& private_key, const Site& site) const;
   SignedOrder sign_order(const NodeIdSet& ids) const;
 
   mutable HostCrypto crypto_;
+  RootSecret root_secret_;
   Secret<64> signing_key_;
   RootPublicKey root_key_{};
   SymmetricKey initial_epoch_key_;

@@ -9,6 +9,8 @@ namespace {
 
 /// The number of orders merged into a multi-chunk order when the log reaches its limit.
 constexpr std::size_t kOverflowMergeCount = 16;
+/// Prevents one mistyped count from exhausting the range, which cannot be undone.
+constexpr std::uint32_t kMaxRotationStep = 10000;
 
 bool has_common_id(const NodeIdSet& left, const NodeIdSet& right) {
   if (left.size() > right.size()) return has_common_id(right, left);
@@ -59,9 +61,10 @@ Result<NodeIdSet> OrderLedger::record_revocation(const NodeIdSet& ids) {
 }
 
 Result<> OrderLedger::record_rotation(std::uint32_t rotation_count) {
-  if (rotation_count <= rotation_count_ || rotation_count > kMaxRotationCount) {
+  const std::uint32_t max_count = std::min(rotation_count_ + kMaxRotationStep, kMaxRotationCount);
+  if (rotation_count <= rotation_count_ || rotation_count > max_count) {
     return make_input_error("rotation count {} must be above the current count {} and at most {}",
-                            rotation_count, rotation_count_, kMaxRotationCount);
+                            rotation_count, rotation_count_, max_count);
   }
   rotation_count_ = rotation_count;
   return {};

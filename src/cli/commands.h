@@ -3,4 +3,12 @@
 
 #include "cli/command.h"
 
-namespace fieldmesh {}  // namespace fieldmesh
+namespace fieldmesh {
+
+void add_authority_commands(CLI::App& parent);
+void add_provisioning_commands(CLI::App& parent);
+void add_order_commands(CLI::App& parent);
+void add_device_commands(CLI::App& parent);
+void add_inspect_command(CLI::App& parent);
+
+}  // namespace fieldmesh

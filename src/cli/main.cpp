@@ -11,6 +11,11 @@ int run_command_line(int argument_count, char** arguments) {
   app.require_subcommand(0, 1);
 
   // Commands, in the order of --help.
+  add_authority_commands(app);
+  add_provisioning_commands(app);
+  add_order_commands(app);
+  add_device_commands(app);
+  add_inspect_command(app);
 
   try {
     app.parse(argument_count, arguments);

@@ -32,6 +32,7 @@ class FileDescriptor {
 
 inline constexpr mode_t kPublicFileMode = 0644;
 inline constexpr mode_t kSecretFileMode = 0600;
+inline constexpr mode_t kSecretDirectoryMode = 0700;
 inline constexpr std::size_t kDefaultMaxFileBytes = std::size_t{256} << 20U;
 
 struct WriteOptions {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
 #include <unordered_map>
 
 #include "core/limits.h"
@@ -20,17 +19,15 @@ constexpr std::size_t kMaxReportedErrorCount = 10;
 constexpr std::size_t kMaxSiteNameBytes = 200;
 /// Large enough for UTM and national grid coordinates.
 constexpr double kMaxCoordinateMetres = 1e8;
-constexpr double kEarthRadiusMetres = 6371008.8;
-constexpr double kRadiansPerDegree = std::numbers::pi / 180;
 
 /// Indices into get_columns().
 enum Column : std::size_t { kId, kRole, kSite, kX, kY, kLatitude, kLongitude, kPump, kPublicKey };
 
 std::span<const TableColumn> get_columns() {
   static const TableColumn columns[] = {
-      {{"id", "device id", "node id", "controller id"}, true},
+      {get_id_headers(), true},
       {{"role", "type", "device type"}, true},
-      {{"site", "site name", "name"}},
+      {get_site_headers()},
       {{"x_m", "x", "x metres", "x meters", "easting", "easting m"}},
       {{"y_m", "y", "y metres", "y meters", "northing", "northing m"}},
       {{"latitude", "lat", "latitude deg"}},
@@ -81,29 +78,6 @@ Result<double> parse_degrees(const TableRow& row, Column column, double limit) {
                          fmt::format("must be decimal degrees from -{0} to {0}", limit));
 }
 
-/// Equirectangular projection, with the origin at the south-west corner of the sites.
-void project_geo_positions(Roster& roster) {
-  std::vector<Site*> sites;
-  for (Site& site : roster) {
-    if (site.geo_position) sites.push_back(&site);
-  }
-  if (sites.empty()) return;
-  const auto get_latitude = [](const Site* site) { return site->geo_position->latitude; };
-  // Relative to the first site, so that a field may span the antimeridian.
-  const auto get_longitude = [&](const Site* site) {
-    return std::remainder(site->geo_position->longitude - sites[0]->geo_position->longitude, 360);
-  };
-  const double south = get_latitude(std::ranges::min(sites, {}, get_latitude));
-  const double north = get_latitude(std::ranges::max(sites, {}, get_latitude));
-  const double west = get_longitude(std::ranges::min(sites, {}, get_longitude));
-  const double y_scale = kEarthRadiusMetres * kRadiansPerDegree;
-  const double x_scale = y_scale * std::cos((south + north) / 2 * kRadiansPerDegree);
-  for (Site* site : sites) {
-    site->position = {(get_longitude(site) - west) * x_scale,
-                      (get_latitude(site) - south) * y_scale};
-  }
-}
-
 class RosterParser {
  public:
   RosterParser(const Table& table, bool require_positions)
@@ -116,7 +90,12 @@ class RosterParser {
     FIELDMESH_TRY(apply_to_rows(&RosterParser::parse_row));
     // Metres and projected degrees have different origins, so a roster never mixes them.
     if (std::ranges::none_of(roster_, [](const Site& site) { return site.position.has_value(); })) {
-      project_geo_positions(roster_);
+      std::vector<Site*> sites;
+      for (RosterEntry& entry : roster_) {
+        entry.is_position_projected = entry.geo_position.has_value();
+        sites.push_back(&entry);
+      }
+      project_geo_positions(std::move(sites));
     }
     if (require_positions_) FIELDMESH_TRY(apply_to_rows(&RosterParser::check_position));
 
@@ -261,6 +240,12 @@ class RosterParser {
 };
 
 }  // namespace
+
+std::vector<std::string_view> get_id_headers() {
+  return {"id", "device id", "node id", "controller id"};
+}
+
+std::vector<std::string_view> get_site_headers() { return {"site", "site name", "name"}; }
 
 Result<Roster> parse_roster(std::string_view bytes, const RosterOptions& options) {
   FIELDMESH_TRY_ASSIGN(const std::string text, decode_text(bytes, options.encoding));

@@ -14,6 +14,7 @@ struct RosterEntry : Site {
   std::size_t row_number = 0;
   /// False if the pump cell is empty, and pump_id is therefore the nearest pump.
   bool has_explicit_pump = false;
+  bool is_position_projected = false;
 };
 
 /// In file order. Ids are unique, and each controller's pump_id names a pump of the roster.
@@ -27,6 +28,10 @@ struct RosterOptions {
   /// Optional. Receives the header of each column that is not part of a roster.
   std::function<void(const std::string&)> on_ignored_column;
 };
+
+/// The accepted headers of the id column and of the site name column.
+std::vector<std::string_view> get_id_headers();
+std::vector<std::string_view> get_site_headers();
 
 /// An error names the row and the value of each of the first few invalid cells.
 [[nodiscard]] Result<Roster> parse_roster(std::string_view bytes,

@@ -44,4 +44,8 @@ struct Site {
   bool operator==(const Site&) const = default;
 };
 
+/// Sets the position of each site that has a geo_position, by an equirectangular projection whose
+/// origin is the south-west corner of those sites.
+void project_geo_positions(std::vector<Site*> sites);
+
 }  // namespace fieldmesh

@@ -71,13 +71,21 @@ std::optional<std::size_t> find_field_index(const Record& header, const TableCol
   return std::nullopt;
 }
 
-std::optional<std::size_t> find_header_index(const std::vector<Record>& records,
-                                             std::span<const TableColumn> columns) {
-  for (std::size_t index = 0; index < records.size(); ++index) {
-    const auto is_satisfied = [&](const TableColumn& column) {
-      return !column.is_required || find_field_index(records[index], column);
-    };
-    if (std::ranges::all_of(columns, is_satisfied)) return index;
+struct HeaderLocation {
+  char delimiter;
+  std::size_t record_index;
+};
+
+std::optional<HeaderLocation> find_header(std::string_view text,
+                                          std::span<const TableColumn> columns) {
+  for (const char delimiter : {',', ';', '\t'}) {
+    const auto records = split_records(text.substr(0, kHeaderSearchBytes), delimiter).records;
+    for (std::size_t index = 0; index < records.size(); ++index) {
+      const auto is_satisfied = [&](const TableColumn& column) {
+        return !column.is_required || find_field_index(records[index], column);
+      };
+      if (std::ranges::all_of(columns, is_satisfied)) return HeaderLocation{delimiter, index};
+    }
   }
   return std::nullopt;
 }
@@ -155,12 +163,13 @@ Result<std::string> decode_text(std::string_view bytes, const std::string& encod
   return text;
 }
 
+bool has_table_header(std::string_view text, std::span<const TableColumn> columns) {
+  return find_header(text, columns).has_value();
+}
+
 Result<Table> parse_table(std::string_view text, std::span<const TableColumn> columns) {
-  for (const char delimiter : {',', ';', '\t'}) {
-    const RecordList leading = split_records(text.substr(0, kHeaderSearchBytes), delimiter);
-    if (const auto header_index = find_header_index(leading.records, columns)) {
-      return build_table(text, delimiter, *header_index, columns);
-    }
+  if (const std::optional<HeaderLocation> header = find_header(text, columns)) {
+    return build_table(text, header->delimiter, header->record_index, columns);
   }
   std::vector<std::string_view> required_names;
   for (const TableColumn& column : columns) {

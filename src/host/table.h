@@ -33,6 +33,9 @@ struct Table {
 /// Converts `bytes` from the iconv encoding `encoding` to valid UTF-8 with no byte order mark.
 [[nodiscard]] Result<std::string> decode_text(std::string_view bytes, const std::string& encoding);
 
+/// True if a row of `text` names every required column.
+bool has_table_header(std::string_view text, std::span<const TableColumn> columns);
+
 /// The header is the first row of `text` that names every required column.
 [[nodiscard]] Result<Table> parse_table(std::string_view text,
                                         std::span<const TableColumn> columns);

@@ -41,7 +41,8 @@ std::string to_lower_case(std::string_view text);
 
 template <>
 struct fmt::formatter<fieldmesh::NodeId> : fmt::formatter<std::uint32_t> {
-  auto format(fieldmesh::NodeId id, format_context& context) const {
+  template <typename Context>
+  auto format(fieldmesh::NodeId id, Context& context) const {
     return formatter<std::uint32_t>::format(fieldmesh::to_underlying(id), context);
   }
 };

@@ -1,0 +1,51 @@
+// The durable state of an authority. It is one file, so every change is atomic and a backup is a
+// copy of that file.
+#pragma once
+
+#include "authority/sealed_secret.h"
+#include "host/file.h"
+
+namespace fieldmesh {
+
+struct AuthorityState {
+  RootPublicKey root_key{};
+  SealedSecret sealed_secret{};
+  OrderLedger ledger;
+  std::vector<Site> sites;
+};
+
+/// Creates the state of a new network.
+[[nodiscard]] Result<AuthorityState> create_authority_state(std::string_view passphrase,
+                                                            Entropy& entropy);
+[[nodiscard]] Result<Authority> unlock_authority(const AuthorityState& state,
+                                                 std::string_view passphrase);
+
+std::filesystem::path get_authority_file_path(const std::filesystem::path& directory);
+[[nodiscard]] Result<AuthorityState> load_authority_file(const std::filesystem::path& path);
+/// Never replaces an existing file.
+[[nodiscard]] Result<> create_authority_file(const std::filesystem::path& path,
+                                             const AuthorityState& state);
+
+/// An authority directory, locked against other processes while the object exists.
+class AuthorityStore {
+ public:
+  /// Returns an error if `directory` already holds an authority.
+  [[nodiscard]] static Result<> check_unused(const std::filesystem::path& directory);
+  [[nodiscard]] static Result<> create_directory(const std::filesystem::path& directory,
+                                                 const AuthorityState& state);
+  [[nodiscard]] static Result<AuthorityStore> open_directory(
+      const std::filesystem::path& directory);
+
+  AuthorityState& get_state() { return state_; }
+  /// Must succeed before a credential that depends on the change leaves the process.
+  [[nodiscard]] Result<> save_state() const;
+
+ private:
+  AuthorityStore() = default;
+
+  std::filesystem::path path_;
+  FileDescriptor lock_;
+  AuthorityState state_;
+};
+
+}  // namespace fieldmesh

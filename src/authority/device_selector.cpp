@@ -1,0 +1,53 @@
+#include "authority/device_selector.h"
+
+#include <sstream>
+
+#include "host/table.h"
+#include "host/text.h"
+
+namespace fieldmesh {
+
+using Kind = DeviceSelector::Kind;
+
+Result<std::vector<DeviceSelector>> parse_selectors(std::string_view text) {
+  std::vector<DeviceSelector> selectors;
+  for (const auto& [names, kind] :
+       {std::pair{get_id_headers(), Kind::kId}, std::pair{get_site_headers(), Kind::kSiteName}}) {
+    const TableColumn columns[] = {{.names = names, .is_required = true}};
+    if (!has_table_header(text, columns)) continue;
+    FIELDMESH_TRY_ASSIGN(const Table table, parse_table(text, columns));
+    for (const TableRow& row : table.rows) {
+      if (row.cells[0].empty())
+        return make_input_error("row {}: {} is empty", row.row_number, names[0]);
+      selectors.push_back({row.cells[0], kind});
+    }
+    return selectors;
+  }
+  std::istringstream lines{std::string(text)};
+  for (std::string line; std::getline(lines, line);) {
+    if (const auto cell = trim_whitespace(line); !cell.empty())
+      selectors.push_back({std::string(cell)});
+  }
+  return selectors;
+}
+
+Result<NodeId> resolve_selector(const SiteRegistry& registry, const DeviceSelector& selector,
+                                bool allow_unknown_id) {
+  NodeIdSet matches;
+  if (selector.kind != Kind::kId) {
+    for (const NodeId id : registry.find_ids_by_name(selector.text)) matches.insert(id);
+  }
+  const NodeId id =
+      selector.kind == Kind::kSiteName ? kNoNode : parse_node_id(selector.text).value_or(kNoNode);
+  if (id != kNoNode && (allow_unknown_id || registry.find_site(id) != nullptr)) matches.insert(id);
+
+  if (matches.size() == 1) return *matches.begin();
+  if (matches.size() > 1) {
+    return make_input_error("{:?} is ambiguous: it matches ids {}; select with --id", selector.text,
+                            fmt::join(matches, ", "));
+  }
+  if (id != kNoNode) return make_input_error("id {} is not provisioned by this authority", id);
+  return make_input_error("{:?} is not a provisioned id or site name", selector.text);
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,162 @@
+#include "authority/site_registry.h"
+
+#include <algorithm>
+
+#include "core/limits.h"
+#include "host/text.h"
+
+namespace fieldmesh {
+
+SiteRegistry::SiteRegistry(std::vector<Site> sites, NodeIdSet revoked_ids)
+    : sites_(std::move(sites)), revoked_ids_(std::move(revoked_ids)) {
+  rebuild_indices();
+}
+
+const Site* SiteRegistry::find_site(NodeId id) const {
+  const auto entry = site_indices_.find(id);
+  return entry == site_indices_.end() ? nullptr : &sites_[entry->second];
+}
+
+std::vector<NodeId> SiteRegistry::find_ids_by_name(std::string_view name) const {
+  const auto entry = ids_by_name_.find(to_lower_case(name));
+  return entry == ids_by_name_.end() ? std::vector<NodeId>{} : entry->second;
+}
+
+Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
+  RosterChanges changes;
+  const std::vector<Site> previous_sites = sites_;
+  for (const RosterEntry& entry : roster) {
+    if (revoked_ids_.contains(entry.id)) {
+      changes.skipped_ids.push_back(entry.id);
+      continue;
+    }
+    FIELDMESH_TRY(add_context(fmt::format("row {}", entry.row_number), merge_entry(entry)));
+    changes.active_ids.push_back(entry.id);
+  }
+  FIELDMESH_TRY(check_pump_count());
+  if (std::ranges::any_of(roster, &RosterEntry::is_position_projected)) {
+    // The roster may list only part of the field, and all sites must share one origin.
+    std::vector<Site*> sites;
+    sites.reserve(sites_.size());
+    for (Site& site : sites_) sites.push_back(&site);
+    project_geo_positions(std::move(sites));
+  }
+  rebuild_indices();
+
+  changes.added_count = sites_.size() - previous_sites.size();
+  for (const NodeId id : changes.active_ids) {
+    const std::size_t index = site_indices_.at(id);
+    if (index >= previous_sites.size() || sites_[index] == previous_sites[index]) continue;
+    ++changes.updated_count;
+    if (sites_[index].pump_id != previous_sites[index].pump_id)
+      changes.reassigned_ids.push_back(id);
+  }
+  return changes;
+}
+
+Result<> SiteRegistry::merge_entry(const RosterEntry& entry) {
+  const auto [index, is_new] = site_indices_.emplace(entry.id, sites_.size());
+  if (is_new)
+    sites_.push_back({.id = entry.id, .role = entry.role, .public_key = entry.public_key});
+  Site& site = sites_[index->second];
+  if (entry.role != site.role) {
+    return make_input_error("id {} is already provisioned as a {}; a new role needs a new id",
+                            entry.id, get_role_name(site.role));
+  }
+  if (entry.public_key && entry.public_key != site.public_key) {
+    return make_input_error(
+        "id {} is already provisioned with another key; a new key needs a new id", entry.id);
+  }
+  if (!entry.name.empty()) site.name = entry.name;
+  if (entry.position) site.position = entry.position;
+  if (entry.geo_position) site.geo_position = entry.geo_position;
+
+  // Adding a nearer pump must not silently reassign a controller that is already installed.
+  if (site.role == Role::kPump || (!is_new && !entry.has_explicit_pump)) return {};
+  const Site* const pump = find_site(entry.pump_id);  // Resolves the id of a replaced pump.
+  const NodeId pump_id = pump != nullptr ? pump->id : entry.pump_id;
+  if (pump_id != site.pump_id && revoked_ids_.contains(pump_id)) {
+    return make_input_error("pump {} of id {} is revoked", pump_id, entry.id);
+  }
+  site.pump_id = pump_id;
+  return {};
+}
+
+Result<> SiteRegistry::check_pump_count() const {
+  const std::size_t pump_count = std::ranges::count_if(sites_, [&](const Site& site) {
+    return site.role == Role::kPump && !revoked_ids_.contains(site.id);
+  });
+  if (pump_count <= kMaxPumpCount) return {};
+  return make_input_error("the network would have {} pumps; the limit is {}", pump_count,
+                          kMaxPumpCount);
+}
+
+Result<std::vector<NodeId>> SiteRegistry::replace_device(const Replacement& replacement) {
+  const Site* const site = find_site(replacement.old_id);
+  if (site == nullptr) return make_input_error("id {} is not provisioned", replacement.old_id);
+  if (replacement.new_id == replacement.old_id || revoked_ids_.contains(replacement.new_id)) {
+    return make_input_error("id {} cannot be reused; the replacement needs a new id",
+                            replacement.new_id);
+  }
+  if (site->id == replacement.old_id) {
+    FIELDMESH_TRY(install_replacement(replacement));
+  } else if (site->id != replacement.new_id) {
+    return make_input_error("id {} was already replaced by id {}", replacement.old_id, site->id);
+  }
+
+  std::vector<NodeId> changed_ids{replacement.new_id};
+  for (Site& controller : sites_) {
+    if (controller.pump_id == replacement.old_id) controller.pump_id = replacement.new_id;
+    if (controller.pump_id == replacement.new_id && !revoked_ids_.contains(controller.id)) {
+      changed_ids.push_back(controller.id);
+    }
+  }
+  return changed_ids;
+}
+
+Result<> SiteRegistry::install_replacement(const Replacement& replacement) {
+  std::optional<PublicKey> public_key = replacement.public_key;
+  if (site_indices_.contains(replacement.new_id)) {
+    FIELDMESH_TRY_ASSIGN(public_key, release_spare(replacement));
+  }
+  Site& site = sites_[site_indices_.at(replacement.old_id)];
+  site.replaced_ids.push_back(replacement.old_id);
+  site.id = replacement.new_id;
+  site.public_key = public_key;
+  revoked_ids_.insert(replacement.old_id);
+  rebuild_indices();
+  return check_pump_count();
+}
+
+/// Removes the spare's own site and returns its public key.
+Result<std::optional<PublicKey>> SiteRegistry::release_spare(const Replacement& replacement) {
+  const Site spare = *find_site(replacement.new_id);
+  if (!replacement.is_spare) {
+    return make_input_error("id {} is already provisioned at site {:?}; pass --spare to move it",
+                            spare.id, spare.name);
+  }
+  if (spare.role != find_site(replacement.old_id)->role) {
+    return make_input_error("id {} is a {}, unlike id {}", spare.id, get_role_name(spare.role),
+                            replacement.old_id);
+  }
+  if (!spare.replaced_ids.empty()) {
+    return make_input_error("id {} is not a spare: it replaced id {} at site {:?}", spare.id,
+                            spare.replaced_ids.back(), spare.name);
+  }
+  std::erase(sites_, spare);
+  rebuild_indices();
+  return spare.public_key;
+}
+
+void SiteRegistry::rebuild_indices() {
+  site_indices_.clear();
+  ids_by_name_.clear();
+  for (std::size_t index = 0; index < sites_.size(); ++index) {
+    const Site& site = sites_[index];
+    site_indices_[site.id] = index;
+    for (const NodeId id : site.replaced_ids) site_indices_[id] = index;
+    if (!site.name.empty()) ids_by_name_[to_lower_case(site.name)].push_back(site.id);
+  }
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,63 @@
+// The rules for changing an authority's sites: ids are never reused, and an id keeps its role and
+// its key.
+#pragma once
+
+#include <unordered_map>
+
+#include "authority/order_ledger.h"
+#include "host/roster.h"
+
+namespace fieldmesh {
+
+struct RosterChanges {
+  /// The roster's devices, without the revoked ones.
+  std::vector<NodeId> active_ids;
+  std::size_t added_count = 0;
+  std::size_t updated_count = 0;
+  /// Updated controllers whose pump changed, and which therefore need their new identity file.
+  std::vector<NodeId> reassigned_ids;
+  /// Listed in the roster, but revoked.
+  std::vector<NodeId> skipped_ids;
+};
+
+struct Replacement {
+  NodeId old_id{};
+  NodeId new_id{};
+  std::optional<PublicKey> public_key;
+  /// Allows `new_id` to be a provisioned spare, whose own site is then removed.
+  bool is_spare = false;
+};
+
+/// A working copy of the sites. Discard it after an error, which may leave a partial change.
+class SiteRegistry {
+ public:
+  SiteRegistry(std::vector<Site> sites, NodeIdSet revoked_ids);
+
+  const std::vector<Site>& get_sites() const { return sites_; }
+  /// Returns the site where `id` is or was installed, or nullptr.
+  const Site* find_site(NodeId id) const;
+  /// Returns the current ids of the sites with `name`, ignoring ASCII letter case.
+  std::vector<NodeId> find_ids_by_name(std::string_view name) const;
+
+  /// Adds new devices and updates known ones. An empty cell keeps the known value, and a site
+  /// that the roster omits stays unchanged.
+  [[nodiscard]] Result<RosterChanges> apply_roster(const Roster& roster);
+
+  /// Returns the ids whose identity changes: `new_id`, and the controllers of a replaced pump.
+  /// Repeating a replacement changes nothing. The caller revokes `old_id`.
+  [[nodiscard]] Result<std::vector<NodeId>> replace_device(const Replacement& replacement);
+
+ private:
+  Result<> merge_entry(const RosterEntry& entry);
+  Result<> check_pump_count() const;
+  Result<std::optional<PublicKey>> release_spare(const Replacement& replacement);
+  Result<> install_replacement(const Replacement& replacement);
+  void rebuild_indices();
+
+  std::vector<Site> sites_;
+  NodeIdSet revoked_ids_;
+  std::unordered_map<NodeId, std::size_t> site_indices_;
+  std::unordered_map<std::string, std::vector<NodeId>> ids_by_name_;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,102 @@
+// fieldmesh authority init, status, backup and restore.
+
+#include <iostream>
+
+#include "cli/authority_options.h"
+#include "cli/commands.h"
+
+namespace fieldmesh {
+namespace {
+
+struct BackupOptions {
+  AuthorityOptions authority;
+  std::string backup_file;
+};
+
+void print_state(Output& output, std::string_view heading, const AuthorityState& state) {
+  const OrderLedger& ledger = state.ledger;
+  const std::string root_key = encode_hex(state.root_key);
+  output.print_result(
+      {{"root_key", root_key},
+       {"site_count", state.sites.size()},
+       {"revoked_ids", ledger.get_revoked_ids()},
+       {"rotation_count", ledger.get_rotation_count()},
+       {"epoch", ledger.get_epoch()}},
+      fmt::format("{}\n"
+                  "  root key:       {}\n"
+                  "  sites:          {}\n"
+                  "  revoked ids:    {}\n"
+                  "  rotation count: {}\n"
+                  "  epoch:          {}",
+                  heading, root_key, state.sites.size(), ledger.get_revoked_ids().size(),
+                  ledger.get_rotation_count(), to_underlying(ledger.get_epoch())));
+}
+
+Result<> run_init(const AuthorityOptions& options, Output& output) {
+  FIELDMESH_TRY(AuthorityStore::check_unused(options.directory));
+  FIELDMESH_TRY_ASSIGN(const auto passphrase, options.read_passphrase(PassphraseUse::kCreate));
+  SystemEntropy entropy;
+  FIELDMESH_TRY_ASSIGN(const AuthorityState state, create_authority_state(passphrase, entropy));
+  FIELDMESH_TRY(AuthorityStore::create_directory(options.directory, state));
+  print_state(
+      output,
+      fmt::format("Created an authority in {}. Keep it offline and back it up.", options.directory),
+      state);
+  return {};
+}
+
+Result<> run_status(const AuthorityOptions& options, Output& output) {
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.open_store());
+  print_state(output, fmt::format("Authority in {}", options.directory), store.get_state());
+  return {};
+}
+
+Result<> run_backup(const BackupOptions& options, Output& output) {
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
+  // Unlocking proves that the operator will be able to use the backup.
+  FIELDMESH_TRY(options.authority.unlock_state(store.get_state()));
+  FIELDMESH_TRY(create_authority_file(options.backup_file, store.get_state()));
+  print_state(output, fmt::format("Wrote the backup {}", options.backup_file), store.get_state());
+  return {};
+}
+
+Result<> run_restore(const BackupOptions& options, Output& output) {
+  const std::string& directory = options.authority.directory;
+  FIELDMESH_TRY(AuthorityStore::check_unused(directory));
+  FIELDMESH_TRY_ASSIGN(const AuthorityState state, load_authority_file(options.backup_file));
+  FIELDMESH_TRY(options.authority.unlock_state(state));
+  FIELDMESH_TRY(AuthorityStore::create_directory(directory, state));
+  print_state(output, fmt::format("Restored the authority to {}", directory), state);
+  std::cerr
+      << "If `fieldmesh status` shows a higher epoch on a node, orders were signed after this "
+         "backup:\nrepeat those revocations, and use `fieldmesh rotate --count N`.\n";
+  return {};
+}
+
+void add_backup_options(CLI::App& command, BackupOptions& options) {
+  command.add_option("file", options.backup_file, "The backup file")->required();
+  options.authority.add_options(command);
+}
+
+}  // namespace
+
+void add_authority_commands(CLI::App& parent) {
+  CLI::App& group =
+      *parent.add_subcommand("authority", "Create, back up and restore the offline root key");
+  group.require_subcommand(1);
+
+  CLI::App& init = *group.add_subcommand("init", "Create the root key of a new network");
+  bind_action(init, run_init).add_options(init);
+  CLI::App& status = *group.add_subcommand("status", "Show the root key, revocations and epoch");
+  bind_action(status, run_status).add_directory_option(status);
+  CLI::App& backup = *group.add_subcommand("backup", "Copy the authority to a new file");
+  add_backup_options(backup, bind_action(backup, run_backup));
+  CLI::App& restore = *group.add_subcommand("restore", "Restore a backup into a new directory");
+  add_backup_options(restore, bind_action(restore, run_restore));
+
+  // Every command that uses the root key is also available under this group.
+  add_provisioning_commands(group);
+  add_order_commands(group);
+}
+
+}  // namespace fieldmesh

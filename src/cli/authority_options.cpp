@@ -1,0 +1,56 @@
+#include "cli/authority_options.h"
+
+#include "cli/terminal.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr const char* kPassphraseVariable = "FIELDMESH_PASSPHRASE";
+constexpr std::size_t kMaxPassphraseFileBytes = 4096;
+
+}  // namespace
+
+void AuthorityOptions::add_directory_option(CLI::App& command) {
+  command.add_option("--authority", directory, "The authority's directory")
+      ->type_name("DIR")
+      ->envname("FIELDMESH_AUTHORITY")
+      ->capture_default_str();
+}
+
+void AuthorityOptions::add_options(CLI::App& command) {
+  add_directory_option(command);
+  command
+      .add_option("--passphrase-file", passphrase_file,
+                  "Use this file's first line instead of FIELDMESH_PASSPHRASE or a prompt")
+      ->type_name("FILE");
+}
+
+Result<AuthorityStore> AuthorityOptions::open_store() const {
+  return AuthorityStore::open_directory(directory);
+}
+
+Result<std::string> AuthorityOptions::read_passphrase(PassphraseUse use) const {
+  if (!passphrase_file.empty()) {
+    FIELDMESH_TRY_ASSIGN(const auto text, read_file(passphrase_file, kMaxPassphraseFileBytes));
+    return text.substr(0, text.find_first_of("\r\n"));
+  }
+  if (const char* const value = std::getenv(kPassphraseVariable)) return value;
+  if (!is_interactive()) {
+    return make_input_error(
+        "a passphrase is required, but stdin is not a terminal; pass --passphrase-file or set {}",
+        kPassphraseVariable);
+  }
+  if (use == PassphraseUse::kUnlock) return read_hidden_line("Passphrase: ");
+
+  FIELDMESH_TRY_ASSIGN(std::string passphrase, read_hidden_line("New passphrase: "));
+  FIELDMESH_TRY_ASSIGN(const std::string repeated, read_hidden_line("Repeat the passphrase: "));
+  if (passphrase != repeated) return make_input_error("the two passphrases differ");
+  return passphrase;
+}
+
+Result<Authority> AuthorityOptions::unlock_state(const AuthorityState& state) const {
+  FIELDMESH_TRY_ASSIGN(const std::string passphrase, read_passphrase(PassphraseUse::kUnlock));
+  return unlock_authority(state, passphrase);
+}
+
+}  // namespace fieldmesh

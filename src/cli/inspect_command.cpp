@@ -1,0 +1,158 @@
+// fieldmesh inspect: explains a credential. It never prints a secret.
+
+#include "authority/site_registry.h"
+#include "cli/authority_options.h"
+#include "cli/commands.h"
+#include "core/wire/codec.h"
+#include "host/credential.h"
+#include "host/identity_file.h"
+
+namespace fieldmesh {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr const char* kInvalidSignature = "invalid";
+
+struct InspectOptions {
+  AuthorityOptions authority;
+  std::string credential;
+  std::string identity_file;
+};
+
+/// What a credential is checked against.
+struct TrustAnchor {
+  std::optional<RootPublicKey> root_key;
+  SiteRegistry registry{{}, {}};
+  std::optional<NodeIdSet> revoked_ids;
+};
+
+Result<TrustAnchor> load_trust_anchor(const InspectOptions& options) {
+  if (!options.identity_file.empty()) {
+    FIELDMESH_TRY_ASSIGN(const Identity identity, load_identity(options.identity_file));
+    return TrustAnchor{identity.root_key};
+  }
+  const std::string& directory = options.authority.directory;
+  if (directory == AuthorityOptions().directory && AuthorityStore::check_unused(directory)) {
+    return TrustAnchor{};
+  }
+  // The file is replaced atomically, so reading it needs no lock.
+  FIELDMESH_TRY_ASSIGN(AuthorityState state,
+                       load_authority_file(get_authority_file_path(directory)));
+  return TrustAnchor{state.root_key, SiteRegistry(std::move(state.sites), {}),
+                     state.ledger.get_revoked_ids()};
+}
+
+const char* describe_validity(bool is_valid) { return is_valid ? "valid" : kInvalidSignature; }
+
+Result<> describe_order(ByteView order, const TrustAnchor& anchor, Json& json) {
+  const auto head = parse_order(order);
+  if (!head) return make_input_error("{}", describe_order_error(head.error()));
+  HostCrypto crypto;
+  json["signature"] =
+      anchor.root_key ? describe_validity(verify_order(crypto, *anchor.root_key, order).has_value())
+                      : "unchecked";
+  json["order_id"] = encode_hex(head->id);
+  json["size_bytes"] = order.size();
+  json["chunk_count"] = head->chunk_count;
+  json["rotation_count"] = head->rotation_count;
+  json["revoked_ids"] = Json::array();
+  for (std::size_t index = 0; index < head->id_count; ++index) {
+    const NodeId id = read_revoked_id(order, head->get_layout(), index);
+    json["revoked_ids"].push_back(id);
+    const Site* const site = anchor.registry.find_site(id);
+    if (site != nullptr && !site->name.empty()) json["revoked_sites"].push_back(site->name);
+  }
+  return {};
+}
+
+void describe_certificate(const Certificate& certificate, const TrustAnchor& anchor, Json& json) {
+  HostCrypto crypto;
+  json["signature"] =
+      anchor.root_key ? describe_validity(verify_certificate(crypto, *anchor.root_key, certificate))
+                      : "unchecked";
+  json["id"] = certificate.id;
+  json["role"] = get_role_name(certificate.role);
+  if (const Site* const site = anchor.registry.find_site(certificate.id)) json["site"] = site->name;
+  if (anchor.revoked_ids) json["revoked"] = anchor.revoked_ids->contains(certificate.id);
+  json["public_key"] = format_credential(CredentialKind::kPublicKey, certificate.public_key);
+}
+
+Result<> describe_identity(ByteView payload, const TrustAnchor& anchor, Json& json) {
+  FIELDMESH_TRY_ASSIGN(const Identity identity, parse_identity(payload));
+  describe_certificate(identity.certificate, anchor, json);
+  if (!identity.is_pump()) json["pump_id"] = identity.pump_id;
+  json["root_key"] = encode_hex(identity.root_key);
+  json["certificate"] =
+      format_credential(CredentialKind::kCertificate, encode_certificate(identity.certificate));
+  return {};
+}
+
+Result<> describe_credential(const Credential& credential, const TrustAnchor& anchor, Json& json) {
+  const ByteView payload = credential.payload;
+  switch (credential.kind) {
+    case CredentialKind::kOrder:
+      return describe_order(payload, anchor, json);
+    case CredentialKind::kIdentity:
+    case CredentialKind::kEnrollment:
+      return describe_identity(payload, anchor, json);
+    case CredentialKind::kCertificate: {
+      const std::optional<Certificate> certificate = parse_certificate(payload);
+      if (!certificate) return make_input_error("the certificate is truncated or malformed");
+      describe_certificate(*certificate, anchor, json);
+      break;
+    }
+    case CredentialKind::kPublicKey:
+      json["public_key"] = format_credential(CredentialKind::kPublicKey, payload);
+      break;
+    case CredentialKind::kPrivateKey:
+      json["public_key"] = format_credential(
+          CredentialKind::kPublicKey,
+          HostCrypto().derive_public_key(Reader(payload).read_array<PrivateKey>()));
+      break;
+  }
+  return {};
+}
+
+std::string format_fields(const Json& json) {
+  std::vector<std::string> lines;
+  for (const auto& [key, value] : json.items()) {
+    std::string label = key + ':';
+    std::ranges::replace(label, '_', ' ');
+    lines.push_back(fmt::format("{:<16}{}", label,
+                                value.is_string() ? value.get<std::string>() : value.dump()));
+  }
+  if (json.value("signature", "") == "unchecked") {
+    lines.emplace_back("Pass --authority or --identity to verify the signature.");
+  }
+  return fmt::to_string(fmt::join(lines, "\n"));
+}
+
+Result<> run_inspect(const InspectOptions& options, Output& output) {
+  FIELDMESH_TRY_ASSIGN(const std::string text, read_credential_text(options.credential));
+  FIELDMESH_TRY_ASSIGN(const Credential credential, parse_credential(text));
+  FIELDMESH_TRY_ASSIGN(const TrustAnchor anchor, load_trust_anchor(options));
+  Json json{{"kind", get_credential_name(credential.kind)}};
+  FIELDMESH_TRY(describe_credential(credential, anchor, json));
+  output.print_result(json, format_fields(json));
+  if (json.value("signature", "") != kInvalidSignature) return {};
+  return make_input_error("the {} is forged, corrupted or from another network",
+                          get_credential_name(credential.kind));
+}
+
+}  // namespace
+
+void add_inspect_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand(
+      "inspect", "Explain and verify an order, certificate, identity or key");
+  InspectOptions& options = bind_action(command, run_inspect);
+  command.add_option("credential", options.credential, "The text itself, a file, or - for stdin")
+      ->required();
+  command
+      .add_option("--identity", options.identity_file,
+                  "Verify against the root key in this identity file")
+      ->type_name("FILE");
+  options.authority.add_directory_option(command);
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,221 @@
+// fieldmesh provision and replace.
+
+#include <iostream>
+
+#include "authority/device_selector.h"
+#include "authority/identity_export.h"
+#include "cli/authority_options.h"
+#include "cli/commands.h"
+#include "cli/order_report.h"
+#include "cli/terminal.h"
+#include "host/credential.h"
+#include "host/site_list.h"
+
+namespace fieldmesh {
+namespace {
+
+struct ExportOptions {
+  AuthorityOptions authority;
+  std::string output_directory = "identities";
+  bool is_dry_run = false;
+};
+
+struct ProvisionOptions : ExportOptions {
+  std::string roster_file;
+  std::string encoding = "UTF-8";
+};
+
+struct ReplaceOptions : ExportOptions {
+  std::string device;
+  std::string old_id;
+  std::string new_id;
+  std::string public_key;
+  bool is_spare = false;
+  bool is_confirmed = false;
+};
+
+/// Saves the authority before it writes an identity, so that no device exists without a record.
+/// Returns the number of identity files written.
+Result<std::size_t> commit_and_export(AuthorityStore& store, const Authority& authority,
+                                      const SiteRegistry& registry, std::span<const NodeId> ids,
+                                      const std::filesystem::path& directory) {
+  FIELDMESH_TRY_ASSIGN(
+      const std::vector<Identity> identities,
+      prepare_identities(directory, authority, registry, ids, ProgressBar("Signing")));
+  FIELDMESH_TRY(ensure_directory(directory, kSecretDirectoryMode));
+  store.get_state().sites = registry.get_sites();
+  store.get_state().ledger = authority.get_ledger();
+  FIELDMESH_TRY(store.save_state());
+  FIELDMESH_TRY(
+      export_identities(directory, identities, registry.get_sites(), ProgressBar("Writing")));
+  return identities.size();
+}
+
+std::string format_id_summary(std::span<const NodeId> ids) {
+  const std::size_t shown_count = std::min<std::size_t>(ids.size(), 20);
+  std::string text = fmt::to_string(fmt::join(ids.first(shown_count), ", "));
+  if (ids.size() > shown_count) text += fmt::format(" and {} more", ids.size() - shown_count);
+  return text;
+}
+
+std::string format_changes(const RosterChanges& changes) {
+  std::string text =
+      fmt::format("{} device(s): {} added, {} updated, {} unchanged\n", changes.active_ids.size(),
+                  changes.added_count, changes.updated_count,
+                  changes.active_ids.size() - changes.added_count - changes.updated_count);
+  if (!changes.skipped_ids.empty()) {
+    text += fmt::format("Skipped because revoked: {}\n", format_id_summary(changes.skipped_ids));
+  }
+  if (!changes.reassigned_ids.empty()) {
+    text += fmt::format("Pump changed; install the new identity file on: {}\n",
+                        format_id_summary(changes.reassigned_ids));
+  }
+  return text;
+}
+
+void report_ignored_column(const std::string& header) {
+  std::cerr << fmt::format("Note: column {:?} is not used.\n", header);
+}
+
+Result<> run_provision(const ProvisionOptions& options, Output& output) {
+  const RosterOptions roster_options{.require_positions = false,
+                                     .encoding = options.encoding,
+                                     .on_ignored_column = report_ignored_column};
+  FIELDMESH_TRY_ASSIGN(const Roster roster, read_roster(options.roster_file, roster_options));
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
+  const AuthorityState& state = store.get_state();
+  SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
+  FIELDMESH_TRY_ASSIGN(const RosterChanges changes,
+                       add_context(options.roster_file, registry.apply_roster(roster)));
+
+  nlohmann::ordered_json json{{"dry_run", options.is_dry_run},
+                              {"device_count", changes.active_ids.size()},
+                              {"added_count", changes.added_count},
+                              {"updated_count", changes.updated_count},
+                              {"reassigned_ids", changes.reassigned_ids},
+                              {"skipped_ids", changes.skipped_ids}};
+  if (options.is_dry_run) {
+    json["sites"] = registry.get_sites();
+    output.print_result(json, format_changes(changes) + "Dry run: nothing was written.");
+    return {};
+  }
+
+  FIELDMESH_TRY_ASSIGN(const Authority authority, options.authority.unlock_state(state));
+  FIELDMESH_TRY_ASSIGN(
+      const std::size_t written_count,
+      commit_and_export(store, authority, registry, changes.active_ids, options.output_directory));
+  json["written_count"] = written_count;
+  json["output_directory"] = options.output_directory;
+  output.print_result(json,
+                      fmt::format("{}Wrote {} secret identity file(s) and the public {} to {}",
+                                  format_changes(changes), written_count, kSiteListFileName,
+                                  options.output_directory));
+  return {};
+}
+
+Result<Replacement> resolve_replacement(const ReplaceOptions& options,
+                                        const SiteRegistry& registry) {
+  const std::optional<NodeId> new_id = parse_node_id(options.new_id);
+  if (!new_id) {
+    return make_input_error("--with {:?} must be an id from 1 to {}", options.new_id, kMaxNodeId);
+  }
+  Replacement replacement{.new_id = *new_id, .is_spare = options.is_spare};
+  const DeviceSelector selector = options.old_id.empty()
+                                      ? DeviceSelector{options.device}
+                                      : DeviceSelector{options.old_id, DeviceSelector::Kind::kId};
+  if (selector.text.empty())
+    return make_input_error("no device is selected; give an id or a site name");
+  FIELDMESH_TRY_ASSIGN(replacement.old_id, resolve_selector(registry, selector));
+  // When the command is repeated, a site name already resolves to the new device.
+  const Site& site = *registry.find_site(replacement.old_id);
+  if (replacement.old_id == *new_id && !site.replaced_ids.empty()) {
+    replacement.old_id = site.replaced_ids.back();
+  }
+  if (!options.public_key.empty()) {
+    FIELDMESH_TRY_ASSIGN(replacement.public_key,
+                         read_credential_text(options.public_key).and_then(parse_public_key));
+  }
+  return replacement;
+}
+
+Result<> run_replace(const ReplaceOptions& options, Output& output) {
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
+  const AuthorityState& state = store.get_state();
+  SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
+  FIELDMESH_TRY_ASSIGN(const Replacement replacement, resolve_replacement(options, registry));
+  std::string preview = format_revocation_preview(registry, state.ledger, {replacement.old_id});
+  FIELDMESH_TRY_ASSIGN(const std::vector<NodeId> changed_ids, registry.replace_device(replacement));
+  preview +=
+      fmt::format("\nId {} replaces it. Install the identity files from {} on: {}",
+                  replacement.new_id, options.output_directory, format_id_summary(changed_ids));
+
+  const nlohmann::ordered_json json{{"dry_run", options.is_dry_run},
+                                    {"old_id", replacement.old_id},
+                                    {"new_id", replacement.new_id},
+                                    {"changed_ids", changed_ids},
+                                    {"output_directory", options.output_directory}};
+  if (options.is_dry_run) {
+    output.print_result(json, preview + "\nDry run: nothing was signed.");
+    return {};
+  }
+  std::cerr << preview << '\n';
+  if (!options.is_confirmed) FIELDMESH_TRY(request_confirmation("This cannot be undone."));
+
+  FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
+  FIELDMESH_TRY_ASSIGN(const auto order, authority.sign_revocation({&replacement.old_id, 1}));
+  FIELDMESH_TRY(
+      commit_and_export(store, authority, registry, changed_ids, options.output_directory));
+  return emit_order(output, order, state.ledger, {}, json);
+}
+
+void add_export_options(CLI::App& command, ExportOptions& options) {
+  command
+      .add_option("-o,--output", options.output_directory,
+                  "Directory for the identity files and the site list")
+      ->type_name("DIR")
+      ->capture_default_str();
+  command.add_flag("-n,--dry-run", options.is_dry_run, "Show the changes and write nothing");
+  options.authority.add_options(command);
+}
+
+void add_provision_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand(
+      "provision", "Issue identities for the devices in a spreadsheet (offline)");
+  ProvisionOptions& options = bind_action(command, run_provision);
+  command
+      .add_option("roster", options.roster_file,
+                  "CSV file with id, role, site, pump, and latitude and longitude or x_m and y_m")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("--encoding", options.encoding, "The roster's encoding, such as windows-1252")
+      ->capture_default_str();
+  add_export_options(command, options);
+}
+
+void add_replace_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand(
+      "replace", "Revoke a device and assign its site to another one (offline)");
+  ReplaceOptions& options = bind_action(command, run_replace);
+  CLI::Option* device =
+      command.add_option("device", options.device, "The old device's id or site name");
+  command.add_option("--id", options.old_id, "The old device's id, never read as a site name")
+      ->excludes(device);
+  command.add_option("--with", options.new_id, "The new device's id")->type_name("ID")->required();
+  CLI::Option* spare = command.add_flag("--spare", options.is_spare,
+                                        "The new device is already provisioned as a spare");
+  command
+      .add_option("--public-key", options.public_key,
+                  "The output of `fieldmesh device keygen`, as text or a file")
+      ->excludes(spare);
+  command.add_flag("-y,--yes", options.is_confirmed, "Do not ask for confirmation");
+  add_export_options(command, options);
+}
+
+}  // namespace
+
+void add_provisioning_commands(CLI::App& parent) {
+  add_provision_command(parent);
+  add_replace_command(parent);
+}
+
+}  // namespace fieldmesh
