@@ -23,6 +23,7 @@ std::vector<NodeId> SiteRegistry::find_ids_by_name(std::string_view name) const 
 }
 
 Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
+  FIELDMESH_TRY(check_replacements(roster));
   RosterChanges changes;
   const std::vector<Site> previous_sites = sites_;
   for (const RosterEntry& entry : roster) {
@@ -79,6 +80,23 @@ Result<> SiteRegistry::merge_entry(const RosterEntry& entry) {
     return make_input_error("pump {} of id {} is revoked", pump_id, entry.id);
   }
   site.pump_id = pump_id;
+  return {};
+}
+
+/// A roster from before a spare was installed would overwrite the site with the spare's old row.
+Result<> SiteRegistry::check_replacements(const Roster& roster) const {
+  NodeIdSet listed_ids;
+  for (const RosterEntry& entry : roster) listed_ids.insert(entry.id);
+  for (const RosterEntry& entry : roster) {
+    const Site* const site = find_site(entry.id);
+    if (site == nullptr || site->id != entry.id || site->replaced_ids.empty()) continue;
+    if (listed_ids.contains(site->replaced_ids.back())) {
+      return make_input_error(
+          "row {0}: id {1} replaced id {2} at site {3:?}, but both are listed; keep one row for "
+          "that site, with id {1}",
+          entry.row_number, entry.id, site->replaced_ids.back(), site->name);
+    }
+  }
   return {};
 }
 

@@ -49,6 +49,7 @@ class SiteRegistry {
 
  private:
   Result<> merge_entry(const RosterEntry& entry);
+  Result<> check_replacements(const Roster& roster) const;
   Result<> check_pump_count() const;
   Result<std::optional<PublicKey>> release_spare(const Replacement& replacement);
   Result<> install_replacement(const Replacement& replacement);

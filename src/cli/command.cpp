@@ -27,8 +27,7 @@ void set_action(CLI::App& command, std::function<Result<>(Output&)> action) {
     if (result && !std::cout) result = make_failure("cannot write to standard output");
     if (result) return;
     output.print_error(result.error());
-    throw CLI::RuntimeError(result.error().kind == ErrorKind::kBadInput ? kExitBadInput
-                                                                        : kExitFailure);
+    throw CLI::RuntimeError(get_exit_code(result.error()));
   });
 }
 

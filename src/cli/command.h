@@ -20,9 +20,6 @@
 
 namespace fieldmesh {
 
-inline constexpr int kExitFailure = 1;
-inline constexpr int kExitBadInput = 2;
-
 /// Results go to stdout. Errors, prompts and progress go to stderr.
 class Output {
  public:

@@ -91,6 +91,8 @@ Result<> ensure_directory(const fs::path& path, mode_t mode) {
   return sync_directory(get_parent_directory(path));
 }
 
+Result<> sync_file(const fs::path& path) { return sync_path(path, ::fsync); }
+
 Result<> sync_directory(const fs::path& directory) { return sync_path(directory, ::fsync); }
 
 Result<> sync_file_system(const fs::path& directory) { return sync_path(directory, ::syncfs); }

@@ -54,6 +54,9 @@ struct WriteOptions {
 /// Durably creates `path` and its missing parents. `mode` applies to `path` alone, if it is new.
 [[nodiscard]] Result<> ensure_directory(const std::filesystem::path& path, mode_t mode = 0755);
 
+/// Makes the contents of the existing file `path` durable.
+[[nodiscard]] Result<> sync_file(const std::filesystem::path& path);
+
 /// Makes the creation, renaming and removal of the entries of `directory` durable.
 [[nodiscard]] Result<> sync_directory(const std::filesystem::path& directory);
 

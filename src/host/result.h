@@ -21,6 +21,13 @@ struct Error {
   std::string message;
 };
 
+inline constexpr int kExitFailure = 1;
+inline constexpr int kExitBadInput = 2;
+
+inline int get_exit_code(const Error& error) {
+  return error.kind == ErrorKind::kBadInput ? kExitBadInput : kExitFailure;
+}
+
 template <typename T = void>
 using Result = tl::expected<T, Error>;
 

@@ -1,0 +1,94 @@
+#include <gtest/gtest.h>
+
+#include "authority/authority.h"
+
+namespace fieldmesh {
+namespace {
+
+class OrderTest : public testing::Test {
+ protected:
+  static SignedOrder sign_order(std::uint32_t id_count) {
+    std::vector<NodeId> ids(id_count);
+    for (std::uint32_t index = 0; index < id_count; ++index)
+      ids[index] = NodeId{kMaxNodeId - index * 7};
+    Authority signer({}, {});
+    return (id_count == 0 ? signer.sign_rotation() : signer.sign_revocation(ids)).value();
+  }
+
+  std::optional<OrderError> find_error(ByteView order) {
+    const auto head = verify_order(crypto, authority.get_root_key(), order);
+    return head ? std::nullopt : std::optional(head.error());
+  }
+
+  HostCrypto crypto;
+  Authority authority{{}, {}};
+};
+
+TEST_F(OrderTest, EncodesOneIdIn73Bytes) {
+  ASSERT_TRUE(authority.sign_rotation(258));
+  const ByteVector order = authority.sign_revocation(std::array{NodeId{17}}).value().bytes;
+  EXPECT_EQ(order.size(), 73U);
+  EXPECT_EQ(encode_hex(ByteView(order).first(9)), "010001020001000011");
+}
+
+TEST_F(OrderTest, VerifiesAndLocatesIdsAtEveryChunkBoundary) {
+  const std::pair<std::uint32_t, std::size_t> cases[] = {
+      {0, 1}, {1, 1}, {28, 1}, {34, 1}, {35, 2}, {94, 2}, {95, 3}, {1000, 16}, {8192, 125}};
+  for (const auto& [id_count, chunk_count] : cases) {
+    const SignedOrder order = sign_order(id_count);
+    const OrderHead head = verify_order(crypto, authority.get_root_key(), order.bytes).value();
+    EXPECT_EQ(head.chunk_count, chunk_count);
+    EXPECT_LE(head.bytes.size(), kMaxOrderHeadBytes);
+    EXPECT_EQ(parse_order_head(head.bytes).value().id, head.id);
+    ASSERT_EQ(head.id_count, id_count);
+    for (std::size_t index = 0; index < id_count; ++index) {
+      ASSERT_EQ(read_revoked_id(order.bytes, head.get_layout(), index), order.ids[index]);
+    }
+  }
+}
+
+TEST_F(OrderTest, RejectsEveryModificationTruncationAndExtension) {
+  ByteVector order = sign_order(100).bytes;
+  for (std::size_t index = 0; index < order.size(); ++index) {
+    EXPECT_EQ(find_error(ByteView(order).first(index)), OrderError::kTruncated);
+    order[index] ^= 1U;
+    EXPECT_TRUE(find_error(order)) << index;
+    order[index] ^= 1U;
+  }
+  order.push_back(0);
+  EXPECT_EQ(find_error(order), OrderError::kMalformed);
+}
+
+TEST_F(OrderTest, RejectsAnOrderOfAnotherNetwork) {
+  SystemEntropy entropy;
+  EXPECT_EQ(find_error(Authority(entropy).sign_rotation()->bytes), OrderError::kBadSignature);
+}
+
+TEST_F(OrderTest, ChunkVerifierResumesAfterAnUnexpectedChunk) {
+  const ByteVector order = sign_order(200).bytes;
+  const OrderLayout layout(200);
+  ChunkVerifier verifier(parse_order(order).value());
+  EXPECT_FALSE(verifier.verify_chunk(crypto, layout.get_chunk(order, 2)));
+  for (std::size_t index = 1; index < layout.get_chunk_count(); ++index) {
+    EXPECT_TRUE(verifier.verify_chunk(crypto, layout.get_chunk(order, index)));
+    EXPECT_FALSE(verifier.verify_chunk(crypto, layout.get_chunk(order, index)));
+  }
+  EXPECT_TRUE(verifier.is_complete());
+}
+
+TEST_F(OrderTest, CertificateSignatureCoversEveryByte) {
+  auto bytes = encode_certificate(authority.derive_identity({.id = NodeId{5}}).certificate);
+  const auto is_valid = [&] {
+    const std::optional<Certificate> certificate = parse_certificate(bytes);
+    return certificate && verify_certificate(crypto, authority.get_root_key(), *certificate);
+  };
+  EXPECT_TRUE(is_valid());
+  for (std::uint8_t& byte : bytes) {
+    byte ^= 3U;  // In the role byte, this changes a controller to a pump.
+    EXPECT_FALSE(is_valid());
+    byte ^= 3U;
+  }
+}
+
+}  // namespace
+}  // namespace fieldmesh
