@@ -7,6 +7,8 @@
 namespace fieldmesh {
 namespace {
 
+static_assert(OrderLedger::kMaxLiveOrderCount < kMaxStoredOrderCount);
+
 /// The number of orders merged into a multi-chunk order when the log reaches its limit.
 constexpr std::size_t kOverflowMergeCount = 16;
 /// Prevents one mistyped count from exhausting the range, which cannot be undone.

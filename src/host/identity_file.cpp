@@ -13,7 +13,9 @@ constexpr std::size_t kIdentityBytes =
 
 }  // namespace
 
-bool has_private_key(const Identity& identity) { return !(identity.private_key == PrivateKey()); }
+bool has_private_key(const Identity& identity) {
+  return !is_equal_constant_time(identity.private_key, PrivateKey());
+}
 
 std::string format_identity(const Identity& identity) {
   ByteBuffer<kIdentityBytes> payload;
