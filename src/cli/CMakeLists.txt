@@ -5,4 +5,5 @@ target_link_libraries(fieldmesh PRIVATE
   CLI11::CLI11
   fieldmesh::authority
   fieldmesh::harness
+  fieldmesh::sim
 )

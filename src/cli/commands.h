@@ -10,5 +10,6 @@ void add_provisioning_commands(CLI::App& parent);
 void add_order_commands(CLI::App& parent);
 void add_device_commands(CLI::App& parent);
 void add_inspect_command(CLI::App& parent);
+void add_sim_command(CLI::App& parent);
 
 }  // namespace fieldmesh

@@ -16,6 +16,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_order_commands(app);
   add_device_commands(app);
   add_inspect_command(app);
+  add_sim_command(app);
 
   try {
     app.parse(argument_count, arguments);

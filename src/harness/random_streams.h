@@ -13,6 +13,8 @@ enum class RandomStream : std::uint64_t {
   kIdentity,
   kSelector,
   kScenario,
+  kHardware,
+  kAdversary,
 };
 
 inline radio::Random create_random(std::uint64_t seed, RandomStream stream) {

@@ -35,7 +35,10 @@ class Adversary {
  private:
   friend class Thief;
 
+  void steal_nodes(const Step& step);
+
   ScenarioRun& run_;
+  bool is_recording_;
   std::unique_ptr<Knowledge> knowledge_;
   std::map<NodeIndex, std::vector<Attack>> attacks_;
   std::array<std::uint64_t, kAttackNames.size()> attempt_counts_{};

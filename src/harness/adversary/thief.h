@@ -10,6 +10,8 @@
 
 namespace fieldmesh::harness {
 
+class AttackContext;
+
 struct ThiefHardware {
   Clock& clock;
   Radio& radio;
@@ -33,6 +35,32 @@ class Thief final : public Radio {
   void configure_listening(const ListenSettings& settings) override;
   void start_transmit(const TransmitRequest& request) override;
   void cancel_transmit() override;
+
+ private:
+  enum class RadioUser : std::uint8_t { kNone, kFirmware, kAttack };
+
+  bool has_attack(Attack attack) const;
+  void learn_own_beacon(const Frame& frame);
+  void start_attack(Instant now);
+  void start_firmware_request();
+  /// Returns when the mode changes next.
+  Instant update_promiscuous_mode(Instant now);
+
+  Adversary& adversary_;
+  const std::vector<Attack>& attacks_;
+  ThiefHardware hardware_;
+  std::unique_ptr<AttackContext> context_;
+  RadioUser radio_user_;
+  /// Waits for the radio.
+  std::optional<TransmitRequest> firmware_request_;
+  /// Answers a request that never reached the radio.
+  std::optional<TransmitResult> synthetic_result_;
+  Instant last_attack_at_{};
+  Instant next_attack_at_{};
+  bool is_promiscuous_ = false;
+  /// Those of the firmware's longest call, so that attack frames reach sleeping receivers.
+  std::uint8_t channel_ = kControlChannel;
+  Duration call_duration_{};
 };
 
 }  // namespace fieldmesh::harness

@@ -1,0 +1,67 @@
+#include <fstream>
+
+#include "cli/commands.h"
+#include "cli/run_options.h"
+#include "cli/terminal.h"
+#include "harness/sim/simulation.h"
+#include "radio/pcap_writer.h"
+
+namespace fieldmesh {
+namespace {
+
+struct SimOptions {
+  RunOptions run;
+  bool records_pcap = false;
+};
+
+void run_with_progress(harness::Simulation& simulation, const harness::Scenario& scenario) {
+  const auto count_seconds = [&](harness::ScenarioTime time) {
+    return static_cast<std::size_t>((time - scenario.get_start_time()) / 1s);
+  };
+  const std::size_t total_seconds =
+      std::max<std::size_t>(count_seconds(scenario.get_end_time()), 1);
+  ProgressBar draw_progress("Simulated seconds");
+  simulation.run_to_end(
+      [&] { draw_progress(count_seconds(simulation.get_time()), total_seconds); });
+  draw_progress(total_seconds, total_seconds);
+}
+
+Result<> run_with_pcap(harness::Simulation& simulation, const harness::ScenarioRun& run,
+                       const std::filesystem::path& path) {
+  std::ofstream stream(path, std::ios::binary);
+  if (!stream) return make_failure("cannot create {}: {}", path.string(), describe_errno());
+  radio::PcapWriter writer(stream);
+  simulation.get_medium().add_tap([&](const radio::Transmission& transmission) {
+    writer.write_transmission(transmission, run.get_field().get_id(transmission.sender));
+  });
+  run_with_progress(simulation, run.get_scenario());
+  stream.close();
+  if (!stream) return make_failure("cannot write {}: {}", path.string(), describe_errno());
+  return {};
+}
+
+Result<> run_sim(const SimOptions& options, Output& output) {
+  FIELDMESH_TRY_ASSIGN(const auto run, prepare_run(options.run));
+  harness::Simulation simulation(*run);
+  if (options.records_pcap) {
+    FIELDMESH_TRY(run_with_pcap(simulation, *run, options.run.output_directory / "air.pcap"));
+  } else {
+    run_with_progress(simulation, run->get_scenario());
+  }
+  return conclude_run(*run, simulation.collect_measurements(), options.run, output);
+}
+
+}  // namespace
+
+void add_sim_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand(
+      "sim", "Run a scenario in one process and in virtual time, and check every promise");
+  auto& options = bind_action(command, run_sim);
+  add_run_options(command, options.run);
+  command
+      .add_flag("--pcap", options.records_pcap,
+                "Record every frame in air.pcap in the output directory")
+      ->needs("--output");
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,1 @@
+fieldmesh_add_library(adversary LINK fieldmesh::audit fieldmesh::flash)

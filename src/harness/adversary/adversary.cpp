@@ -1,0 +1,82 @@
+#include "harness/adversary/adversary.h"
+
+#include "core/epoch/key_store.h"
+#include "harness/adversary/secrecy_check.h"
+#include "harness/random_streams.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+bool steals_nodes(const ScenarioEvent& event) {
+  return event.action == Action::kSteal || event.action == Action::kRevoke;
+}
+
+}  // namespace
+
+Adversary::Adversary(ScenarioRun& run)
+    : run_(run),
+      is_recording_(std::ranges::any_of(run.get_scenario().events, steals_nodes)),
+      knowledge_(std::make_unique<Knowledge>(
+          run.issue_identity(0).root_key,
+          create_random(run.get_scenario().seed, RandomStream::kAdversary))) {}
+
+Adversary::~Adversary() = default;
+
+void Adversary::record_transmission(const radio::Transmission& transmission) {
+  if (!is_recording_) return;
+  const auto frame = parse_frame(transmission.bytes);
+  // A frame with a false source is a thief's own forgery or replay.
+  if (!frame || frame->header.source != run_.get_field().get_id(transmission.sender)) return;
+  knowledge_->recording.add_frame(*frame);
+  knowledge_->secrets.analyze_frame(*frame);
+}
+
+void Adversary::handle_step(const Step& step) {
+  if (step.action == Action::kSteal) steal_nodes(step);
+  if (step.action == Action::kPartition) knowledge_->is_field_partitioned = true;
+  if (step.action == Action::kHeal) knowledge_->is_field_partitioned = false;
+  if (step.action == Action::kRevoke || step.action == Action::kRotate) {
+    // An order that this log refuses is refused by every node too.
+    std::ignore = knowledge_->public_orders.add_order(step.order.bytes);
+  }
+}
+
+void Adversary::steal_nodes(const Step& step) {
+  StolenSecrets& secrets = knowledge_->secrets;
+  const StateDigest& digest = knowledge_->initial_state.digest;
+  std::set<NodeId> new_ids;
+  for (const NodeIndex node : step.nodes) {
+    if (!attacks_.insert_or_assign(node, step.attacks).second) continue;
+    const Identity identity = run_.issue_identity(node);
+    new_ids.insert(identity.get_id());
+    secrets.add_identity(identity);
+    secrets.add_epoch_key(
+        bind_key(knowledge_->crypto, Epoch{0}, digest, identity.initial_epoch_key), digest,
+        identity.get_id());
+  }
+  for (const ByteVector& bytes : knowledge_->recording.get_key_frames()) {
+    const Frame frame = parse_frame(bytes).value();
+    if (is_broadcast(frame.header.type) || new_ids.contains(frame.header.source) ||
+        new_ids.contains(frame.header.destination)) {
+      secrets.analyze_frame(frame);
+    }
+  }
+}
+
+void Adversary::read_flash(NodeIndex node, Flash& flash) {
+  const std::optional<StoredKey> stored = KeyStore(flash).load_key();
+  if (!stored) return;
+  knowledge_->secrets.add_epoch_key(
+      bind_key(knowledge_->crypto, stored->epoch, stored->state_digest, stored->key),
+      stored->state_digest, run_.get_field().get_id(node));
+}
+
+void Adversary::add_results(Measurements& measurements) {
+  measurements.attack_attempts = attempt_counts_;
+  if (attacks_.empty()) return;
+  ViolationLog log;
+  measurements.extra["secrecy"] = check_secrecy(*knowledge_, run_, measurements.end_time, log);
+  std::ranges::copy(log.get_violations(), std::back_inserter(measurements.violations));
+}
+
+}  // namespace fieldmesh::harness

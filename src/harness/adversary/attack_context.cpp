@@ -1,0 +1,90 @@
+#include "harness/adversary/attack_context.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+/// Above every counter that the firmware can have used on a session.
+constexpr std::uint32_t kFirstForgedCounter = 1U << 30U;
+
+}  // namespace
+
+AttackContext::AttackContext(Knowledge& shared_knowledge, const Field& run_field, NodeIndex node)
+    : knowledge(shared_knowledge),
+      field(run_field),
+      own_id(field.get_id(node)),
+      entropy(radio::Random(knowledge.random.draw_bits())) {}
+
+void AttackContext::observe_frame(const Frame& frame) {
+  const NodeId source = frame.header.source;
+  if (!field.find_index(source) || knowledge.secrets.get_identities().contains(source)) return;
+  knowledge.recording.watch_source(source);
+  std::erase(neighbors_, source);
+  if (neighbors_.size() == kNeighborCapacity) neighbors_.erase(neighbors_.begin());
+  neighbors_.push_back(source);
+
+  const auto opened = knowledge.secrets.open_frame(frame);
+  if (!opened) return;
+  if (frame.header.type == FrameType::kPacket) captured_packet = parse_packet(opened->payload);
+  if (frame.header.type == FrameType::kReceipts) {
+    captured_receipts = parse_receipt_batch(opened->payload);
+  }
+}
+
+std::optional<NodeId> AttackContext::draw_neighbor() {
+  if (neighbors_.empty()) return std::nullopt;
+  return draw_item(neighbors_);
+}
+
+std::optional<RecordedBeacon> AttackContext::find_latest_beacon(NodeId source) {
+  const Recording::SamplesByType& samples = knowledge.recording.watch_source(source);
+  const auto entry = samples.find(FrameType::kBeacon);
+  if (entry == samples.end()) return std::nullopt;
+  const Frame frame = parse_frame(entry->second.get_latest()).value();
+  const auto beacon = parse_beacon(frame);
+  if (!beacon) return std::nullopt;
+  return RecordedBeacon{frame.header.key_id, *beacon};
+}
+
+const StolenEpochKey& AttackContext::select_epoch_key(KeyId key_id) const {
+  const auto compute_preference = [&](const auto& entry) {
+    const StolenEpochKey& stolen = entry.second;
+    const bool is_available = std::ranges::any_of(stolen.holders, [this](NodeId holder) {
+      return knowledge.is_available_to(own_id, holder);
+    });
+    return std::tuple{is_available, stolen.key.get_id() == key_id, stolen.is_genuine,
+                      stolen.key.epoch};
+  };
+  return std::ranges::max_element(knowledge.secrets.get_epoch_keys(), {}, compute_preference)
+      ->second;
+}
+
+const StolenEpochKey& AttackContext::select_epoch_key_for(NodeId neighbor) {
+  return select_epoch_key(find_latest_beacon(neighbor).value_or(RecordedBeacon{}).key_id);
+}
+
+std::optional<FrameBuffer> AttackContext::seal_frame(FrameType type, NodeId destination,
+                                                     ByteView payload,
+                                                     std::optional<NodeId> claimed_source) {
+  LinkSession* session = knowledge.secrets.find_session(own_id, destination);
+  if (session == nullptr) return std::nullopt;
+  const EpochKey& epoch_key = select_epoch_key_for(destination).key;
+  const SymmetricKey key =
+      uses_control_key(type)
+          ? session->control_key
+          : derive_traffic_key(knowledge.crypto, session->pairwise_key, epoch_key.key);
+  session->send_counter = std::max(session->send_counter, kFirstForgedCounter);
+  return seal_link_frame(knowledge.crypto, key,
+                         {type, claimed_source.value_or(own_id), destination, epoch_key.get_id()},
+                         session->send_counter++, payload);
+}
+
+void AttackContext::reseal_frame(FrameBuffer& bytes) {
+  const auto frame = parse_frame(bytes);
+  if (!frame) return;
+  const auto opened = knowledge.secrets.open_frame(*frame);
+  if (!opened || opened->session.send_counter == 0) return;
+  bytes = seal_link_frame(knowledge.crypto, opened->key, frame->header,
+                          opened->session.send_counter++, opened->payload);
+}
+
+}  // namespace fieldmesh::harness

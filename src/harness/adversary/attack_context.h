@@ -1,0 +1,64 @@
+// One thief's view of its surroundings, and the primitives from which attacks build frames.
+#pragma once
+
+#include "core/routing/beacon.h"
+#include "core/routing/packet.h"
+#include "harness/adversary/knowledge.h"
+#include "harness/field.h"
+#include "harness/seeded_entropy.h"
+
+namespace fieldmesh::harness {
+
+struct RecordedBeacon {
+  KeyId key_id{};
+  Beacon beacon;
+};
+
+class AttackContext {
+ public:
+  AttackContext(Knowledge& shared_knowledge, const Field& run_field, NodeIndex node);
+
+  /// Learns the sender of a received frame, and captures its payload.
+  void observe_frame(const Frame& frame);
+
+  /// Uniform in [0, count).
+  std::uint32_t draw_index(std::size_t count) {
+    return knowledge.random.draw_below(static_cast<std::uint32_t>(count));
+  }
+  /// `items` is not empty.
+  template <typename Range>
+  const auto& draw_item(const Range& items) {
+    return *std::next(items.begin(), draw_index(items.size()));
+  }
+  /// Returns an honest node that the thief has recently heard.
+  std::optional<NodeId> draw_neighbor();
+
+  std::optional<RecordedBeacon> find_latest_beacon(NodeId source);
+  /// Returns the available key with `key_id` if there is one, and otherwise the newest.
+  const StolenEpochKey& select_epoch_key(KeyId key_id) const;
+  /// Returns the available key that `neighbor` most likely uses.
+  const StolenEpochKey& select_epoch_key_for(NodeId neighbor);
+
+  /// Seals under the thief's session with `destination`, if it has one. The header names
+  /// `claimed_source`, by default the thief.
+  std::optional<FrameBuffer> seal_frame(FrameType type, NodeId destination, ByteView payload,
+                                        std::optional<NodeId> claimed_source = {});
+  /// Renumbers a frame of the firmware on a session that seal_frame() has used, so that it stays
+  /// within the receiver's replay window.
+  void reseal_frame(FrameBuffer& bytes);
+
+  Knowledge& knowledge;
+  const Field& field;
+  const NodeId own_id;
+  SeededEntropy entropy;
+  /// The last payloads that were routed through the thief.
+  std::optional<Packet> captured_packet;
+  std::optional<ReceiptBatch> captured_receipts;
+  /// The boot id and counter that the thief's neighbours expect of its beacons.
+  Beacon own_beacon;
+
+ private:
+  std::vector<NodeId> neighbors_;  // The most recently heard last.
+};
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "crypto/host_crypto.h"
+#include "flash/memory_flash.h"
+#include "harness/adversary/recording.h"
+#include "harness/adversary/stolen_secrets.h"
+
+namespace fieldmesh::harness {
+
+/// What the adversary has collected. Its computation takes no virtual time.
+struct Knowledge {
+  Knowledge(const RootPublicKey& root_key, radio::Random seed)
+      : random(seed),
+        recording(seed.derive_stream(0)),
+        public_orders(order_flash, crypto, root_key, null_observer),
+        initial_state(public_orders.get_state()) {}
+
+  /// Thieves pool what revoked nodes know. An unreported theft helps only its own thief.
+  bool is_available_to(NodeId thief, NodeId holder) const {
+    return holder == thief || public_orders.is_revoked(holder);
+  }
+
+  struct NullObserver final : Observer {};
+
+  HostCrypto crypto;
+  radio::Random random;
+  Recording recording;
+  StolenSecrets secrets{crypto};
+  MemoryFlash order_flash;
+  NullObserver null_observer;
+  /// Holds each order from the moment that it is signed.
+  RevocationLog public_orders;
+  const RevocationState initial_state;
+  /// No signal crosses a partition, so thieves relay no order while one lasts.
+  bool is_field_partitioned = false;
+};
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,139 @@
+#include "harness/adversary/stolen_secrets.h"
+
+#include "core/epoch/status_message.h"
+#include "harness/adversary/handshake_frames.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+/// Bounds the trials per frame on a link that an attack floods with handshakes.
+constexpr std::size_t kMaxPartyCount = 32;
+
+}  // namespace
+
+void StolenSecrets::add_epoch_key(const EpochKey& key, const StateDigest& state_digest,
+                                  NodeId holder, bool is_genuine) {
+  StolenEpochKey& stolen =
+      epoch_keys_.try_emplace(key.commitment, StolenEpochKey{key, state_digest}).first->second;
+  stolen.holders.insert(holder);
+  stolen.is_genuine |= is_genuine;
+}
+
+void StolenSecrets::analyze_frame(const Frame& frame) {
+  if (!has_stolen_end(frame.header)) return;
+  if (is_handshake(frame.header.type)) analyze_handshake(frame);
+  if (frame.header.type == FrameType::kStatus) analyze_status(frame);
+}
+
+bool StolenSecrets::has_stolen_end(const FrameHeader& header) const {
+  return identities_.contains(header.source) || identities_.contains(header.destination);
+}
+
+std::vector<const StolenEpochKey*> StolenSecrets::find_epoch_keys(KeyId id) const {
+  KeyCommitment lowest{};
+  std::ranges::copy(encode_integer<sizeof(id)>(to_underlying(id)), lowest.begin());
+  std::vector<const StolenEpochKey*> keys;
+  for (auto entry = epoch_keys_.lower_bound(lowest);
+       entry != epoch_keys_.end() && get_key_id(entry->first) == id; ++entry) {
+    keys.push_back(&entry->second);
+  }
+  return keys;
+}
+
+std::vector<LinkSession> StolenSecrets::list_sessions() const {
+  std::vector<LinkSession> sessions;
+  for (const auto& [ends, link] : links_) {
+    sessions.insert(sessions.end(), link.sessions.begin(), link.sessions.end());
+  }
+  return sessions;
+}
+
+LinkSession* StolenSecrets::find_session(NodeId first, NodeId second) {
+  Link* link = find_link(first, second);
+  return link == nullptr || link->sessions.empty() ? nullptr : &link->sessions.back();
+}
+
+std::optional<OpenedFrame> StolenSecrets::open_frame(const Frame& frame) {
+  const FrameHeader& header = frame.header;
+  Link* link = find_link(header.source, header.destination);
+  if (link == nullptr || is_handshake(header.type)) return std::nullopt;
+  for (auto session = link->sessions.rbegin(); session != link->sessions.rend(); ++session) {
+    std::vector<SymmetricKey> keys;
+    if (uses_control_key(header.type)) {
+      keys.push_back(session->control_key);
+    } else {
+      for (const StolenEpochKey* stolen : find_epoch_keys(header.key_id)) {
+        keys.push_back(derive_traffic_key(crypto_, session->pairwise_key, stolen->key.key));
+      }
+    }
+    for (const SymmetricKey& key : keys) {
+      LinkPayload payload;
+      if (!open_link_frame(crypto_, key, frame, payload)) continue;
+      std::rotate(link->sessions.rbegin(), session, session + 1);
+      return OpenedFrame{link->sessions.back(), key, payload};
+    }
+  }
+  return std::nullopt;
+}
+
+StolenSecrets::Link* StolenSecrets::find_link(NodeId first, NodeId second) {
+  const auto entry = links_.find(std::minmax(first, second));
+  return entry == links_.end() ? nullptr : &entry->second;
+}
+
+void StolenSecrets::analyze_handshake(const Frame& frame) {
+  const FrameHeader& header = frame.header;
+  const auto fields = parse_handshake_fields(frame);
+  if (!fields) return;
+  Link& link = links_[std::minmax(header.source, header.destination)];
+  const auto receiver = identities_.find(header.destination);
+  if (!link.static_secret && fields->certificate && receiver != identities_.end()) {
+    link.static_secret =
+        derive_static_secret(crypto_, receiver->second, fields->certificate->public_key);
+  }
+
+  const HandshakeParty sender{header.source, fields->nonce};
+  if (header.type != FrameType::kHello) derive_session(link, sender, frame);
+  std::erase_if(link.parties,
+                [&](const HandshakeParty& party) { return party.nonce == sender.nonce; });
+  if (link.parties.size() == kMaxPartyCount) link.parties.erase(link.parties.begin());
+  link.parties.push_back(sender);
+}
+
+void StolenSecrets::derive_session(Link& link, const HandshakeParty& sender, const Frame& frame) {
+  if (!link.static_secret) return;
+  const ByteView unsigned_frame = frame.bytes.first(frame.bytes.size() - kTagBytes);
+  for (const HandshakeParty& party : link.parties) {
+    if (party.id == sender.id) continue;
+    const LinkSession session = derive_link_session(crypto_, *link.static_secret, sender, party);
+    const Tag tag = compute_handshake_tag(crypto_, session, unsigned_frame);
+    if (!std::ranges::equal(tag, frame.bytes.last(kTagBytes))) continue;
+    if (std::ranges::count(link.sessions, session.control_key, &LinkSession::control_key) == 0) {
+      link.sessions.push_back(session);
+    }
+    return;
+  }
+}
+
+void StolenSecrets::analyze_status(const Frame& frame) {
+  const auto opened = open_frame(frame);
+  if (!opened) return;
+  const auto status = parse_status(opened->payload);
+  if (!status || !status->key) return;
+  const RevocationState state{status->epoch, status->digest};
+  open_wrap(opened->session,
+            {frame.header.source, frame.header.destination, state, status->key->commitment},
+            status->key->wrap);
+}
+
+void StolenSecrets::open_wrap(const LinkSession& session, const WrapContext& context,
+                              const KeyWrap& wrap) {
+  const auto key = unwrap_key(crypto_, session.pairwise_key, context, wrap);
+  if (!key) return;
+  const bool is_genuine = !identities_.contains(context.sender);
+  for (const NodeId id : {context.sender, context.receiver}) {
+    if (identities_.contains(id)) add_epoch_key(*key, context.state.digest, id, is_genuine);
+  }
+}
+
+}  // namespace fieldmesh::harness

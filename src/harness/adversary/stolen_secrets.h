@@ -1,0 +1,72 @@
+// Everything that follows from stolen device keys and recorded frames: the sessions of every link
+// that has a stolen end, and each epoch key that was wrapped on one of those links.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "core/epoch/key_wrap.h"
+#include "core/link/link_keys.h"
+
+namespace fieldmesh::harness {
+
+struct StolenEpochKey {
+  EpochKey key;
+  StateDigest state_digest{};
+  /// The stolen nodes each of which suffices to obtain the key.
+  std::set<NodeId> holders;
+  /// False while only thieves have sent it, as with a key that an attack generated.
+  bool is_genuine = false;
+};
+
+struct OpenedFrame {
+  /// Valid until the next non-const call. The thief may use its send_counter, which starts at 0.
+  LinkSession& session;
+  SymmetricKey key;
+  LinkPayload payload;
+};
+
+class StolenSecrets {
+ public:
+  explicit StolenSecrets(Crypto& crypto) : crypto_(crypto) {}
+
+  void add_identity(const Identity& identity) { identities_[identity.get_id()] = identity; }
+  void add_epoch_key(const EpochKey& key, const StateDigest& state_digest, NodeId holder,
+                     bool is_genuine = true);
+  /// Derives what `frame` discloses. The frames of each link must arrive in their original order.
+  void analyze_frame(const Frame& frame);
+
+  const std::map<NodeId, Identity>& get_identities() const { return identities_; }
+  const std::map<KeyCommitment, StolenEpochKey>& get_epoch_keys() const { return epoch_keys_; }
+  bool has_stolen_end(const FrameHeader& header) const;
+  /// Returns the keys whose id is `id`.
+  std::vector<const StolenEpochKey*> find_epoch_keys(KeyId id) const;
+  std::vector<LinkSession> list_sessions() const;
+
+  /// Returns the session that the link established or used last.
+  LinkSession* find_session(NodeId first, NodeId second);
+  /// Opens a sealed unicast frame.
+  std::optional<OpenedFrame> open_frame(const Frame& frame);
+
+ private:
+  struct Link {
+    std::optional<SymmetricKey> static_secret;
+    /// Both are ordered by last use, the most recent last.
+    std::vector<HandshakeParty> parties;
+    std::vector<LinkSession> sessions;
+  };
+
+  Link* find_link(NodeId first, NodeId second);
+  void analyze_handshake(const Frame& frame);
+  void derive_session(Link& link, const HandshakeParty& sender, const Frame& frame);
+  void analyze_status(const Frame& frame);
+  void open_wrap(const LinkSession& session, const WrapContext& context, const KeyWrap& wrap);
+
+  Crypto& crypto_;
+  std::map<NodeId, Identity> identities_;
+  std::map<std::pair<NodeId, NodeId>, Link> links_;  // By the lower id, then the higher.
+  std::map<KeyCommitment, StolenEpochKey> epoch_keys_;
+};
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,130 @@
+#include "harness/adversary/thief.h"
+
+#include <utility>
+
+#include "harness/adversary/attacks.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+/// 40 frames a second, shared by the attacks: at most 4% of the channel at 2 Mbit/s.
+constexpr Duration kAttackInterval = 25ms;
+/// The thief idles this many times as long as its last attack frame took. That bounds its share of
+/// a slow channel, where 40 frames a second would be plain jamming.
+constexpr int kMinIdleRatio = 4;
+/// A forged link acknowledgement collides with the genuine one, so forging all of them would be
+/// plain jamming too. The thief forges them in the first window of each period.
+constexpr Duration kAckForgeryWindow = 1s;
+constexpr Duration kAckForgeryPeriod = 4s;
+
+}  // namespace
+
+Thief::Thief(Adversary& adversary, NodeIndex node, ThiefHardware hardware)
+    : adversary_(adversary),
+      attacks_(adversary.attacks_.at(node)),
+      hardware_(std::move(hardware)),
+      context_(
+          std::make_unique<AttackContext>(*adversary.knowledge_, adversary.run_.get_field(), node)),
+      radio_user_(hardware_.has_outstanding_request ? RadioUser::kFirmware : RadioUser::kNone) {}
+
+Thief::~Thief() = default;
+
+void Thief::handle_frame(Node& firmware, const ReceivedFrame& frame) {
+  if (const auto parsed = parse_frame(frame.bytes)) context_->observe_frame(*parsed);
+  firmware.handle_frame(frame);
+}
+
+void Thief::handle_transmit_result(Node& firmware, const TransmitResult& result) {
+  if (std::exchange(radio_user_, RadioUser::kNone) == RadioUser::kFirmware) {
+    return firmware.handle_transmit_result(result);
+  }
+  const Instant now = hardware_.clock.get_time();
+  next_attack_at_ = std::max(next_attack_at_, now + kMinIdleRatio * (now - last_attack_at_));
+}
+
+Instant Thief::run_timers(Node& firmware) {
+  if (const auto result = std::exchange(synthetic_result_, std::nullopt)) {
+    firmware.handle_transmit_result(*result);
+  }
+  Instant deadline = firmware.run_timers();
+  const Instant now = hardware_.clock.get_time();
+  if (synthetic_result_) deadline = now;
+
+  const bool is_attacking = !attacks_.empty();
+  if (radio_user_ == RadioUser::kNone && is_attacking && now >= next_attack_at_) start_attack(now);
+  if (radio_user_ == RadioUser::kNone && firmware_request_) start_firmware_request();
+  if (radio_user_ == RadioUser::kNone && is_attacking)
+    deadline = std::min(deadline, next_attack_at_);
+  return std::min(deadline, update_promiscuous_mode(now));
+}
+
+void Thief::configure_listening(const ListenSettings& settings) {
+  hardware_.radio.configure_listening(settings);
+}
+
+void Thief::start_transmit(const TransmitRequest& request) {
+  const Frame frame = parse_frame(request.frames[0]).value();
+  learn_own_beacon(frame);
+  if (request.call_duration > call_duration_) {
+    call_duration_ = request.call_duration;
+    channel_ = request.channel;
+  }
+  // A sinkhole relays nothing, and its true adverts would contradict the false ones.
+  if (has_attack(Attack::kSinkhole) &&
+      (uses_traffic_key(frame.header.type) || frame.header.type == FrameType::kBeacon)) {
+    const auto frame_count = static_cast<std::uint8_t>(request.frames.size());
+    synthetic_result_ = {TransmitStatus::kSent, frame_count, frame_count};
+  } else {
+    firmware_request_ = request;
+  }
+}
+
+void Thief::cancel_transmit() {
+  if (radio_user_ == RadioUser::kFirmware) return hardware_.radio.cancel_transmit();
+  if (std::exchange(firmware_request_, std::nullopt)) {
+    synthetic_result_ = {.status = TransmitStatus::kCancelled};
+  }
+}
+
+bool Thief::has_attack(Attack attack) const { return std::ranges::count(attacks_, attack) > 0; }
+
+void Thief::learn_own_beacon(const Frame& frame) {
+  if (frame.header.type != FrameType::kBeacon) return;
+  const Beacon beacon = parse_beacon(frame).value();
+  if (beacon.boot_id != context_->own_beacon.boot_id) context_->own_beacon = beacon;
+}
+
+void Thief::start_attack(Instant now) {
+  last_attack_at_ = now;
+  next_attack_at_ = now + kAttackInterval;
+  const Attack attack = context_->draw_item(attacks_);
+  const std::optional<FrameBuffer> frame = build_attack_frame(*context_, attack);
+  if (!frame) return;
+  TransmitRequest request{.destination = parse_frame(*frame).value().header.destination,
+                          .channel = channel_,
+                          .call_duration = call_duration_};
+  request.frames.push_back(*frame);
+  ++adversary_.attempt_counts_[to_underlying(attack)];
+  radio_user_ = RadioUser::kAttack;
+  hardware_.radio.start_transmit(request);
+}
+
+void Thief::start_firmware_request() {
+  TransmitRequest request = std::exchange(firmware_request_, std::nullopt).value();
+  for (FrameBuffer& frame : request.frames) context_->reseal_frame(frame);
+  radio_user_ = RadioUser::kFirmware;
+  hardware_.radio.start_transmit(request);
+}
+
+Instant Thief::update_promiscuous_mode(Instant now) {
+  const bool forges_acks = has_attack(Attack::kForgeAck);
+  const Duration phase = now.time_since_epoch() % kAckForgeryPeriod;
+  const bool is_promiscuous = forges_acks && phase < kAckForgeryWindow;
+  if (std::exchange(is_promiscuous_, is_promiscuous) != is_promiscuous) {
+    hardware_.set_promiscuous(is_promiscuous);
+  }
+  if (!forges_acks) return kNever;
+  return now - phase + (is_promiscuous ? kAckForgeryWindow : kAckForgeryPeriod);
+}
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,99 @@
+#include "harness/sim/measurement_recorder.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+/// A short run may erase nothing, so each page of written bytes counts as the erase that it will
+/// need.
+double compute_erases_per_page(const FlashWear& start, const FlashWear& end) {
+  double highest = 0;
+  for (std::size_t index = 0; index < kFlashRegions.size(); ++index) {
+    const std::uint64_t worn_byte_count =
+        std::max(end[index].written_byte_count - start[index].written_byte_count,
+                 (end[index].erase_count - start[index].erase_count) * kFlashPageBytes);
+    const std::size_t region_bytes = kFlashRegions[index].page_count * kFlashPageBytes;
+    highest =
+        std::max(highest, static_cast<double>(worn_byte_count) / static_cast<double>(region_bytes));
+  }
+  return highest;
+}
+
+}  // namespace
+
+MeasurementRecorder::MeasurementRecorder(World& world, const SimulatedNodes& nodes)
+    : world_(world),
+      nodes_(nodes),
+      loop_audit_(world.run.get_field(), world.violations),
+      next_radio_time_(world.start_time),
+      next_route_time_(world.start_time) {}
+
+ScenarioTime MeasurementRecorder::get_next_time() const {
+  return std::min({next_radio_time_, next_route_time_, get_next_usage_time()});
+}
+
+ScenarioTime MeasurementRecorder::get_next_usage_time() const {
+  const std::array times{ScenarioTime{0}, world_.run.get_scenario().duration, kMaxTime};
+  return times[usage_samples_.size()];
+}
+
+void MeasurementRecorder::take_samples() {
+  const ScenarioTime now = world_.scheduler.get_time();
+  if (now >= next_radio_time_) {
+    next_radio_time_ += kRadioSampleInterval;
+    radio_samples_.push_back({now, world_.medium.get_counters()});
+  }
+  if (now >= next_route_time_) {
+    next_route_time_ += LoopAudit::kSampleInterval;
+    sample_routes();
+  }
+  if (now >= get_next_usage_time()) usage_samples_.push_back(sample_usage());
+}
+
+void MeasurementRecorder::sample_routes() {
+  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+    const SimulatedNode& node = *nodes_[index];
+    if (!node.is_running() || node.is_paused() || world_.adversary.is_stolen(index)) continue;
+    const NodeStatus status = node.get_firmware().get_status();
+    loop_audit_.add_routes(index, status.mesh.routes);
+  }
+  loop_audit_.check_sample(world_.scheduler.get_time());
+}
+
+MeasurementRecorder::UsageSample MeasurementRecorder::sample_usage() const {
+  UsageSample sample;
+  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+    const double cpu_charge = to_seconds(nodes_[index]->get_cpu().get_busy_time()) * kCpuCurrentMa;
+    sample.push_back({world_.medium.get_usage(index).get_charge_millicoulombs() + cpu_charge,
+                      nodes_[index]->get_disk().get_wear()});
+  }
+  return sample;
+}
+
+std::vector<NodeUsage> MeasurementRecorder::compute_usage() const {
+  std::vector<UsageSample> samples = usage_samples_;
+  samples.resize(2, sample_usage());  // A test may stop before Scenario::duration.
+  std::vector<NodeUsage> usage;
+  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+    const UsageTotals& start = samples[0][index];
+    const UsageTotals& end = samples[1][index];
+    usage.push_back({end.charge_millicoulombs - start.charge_millicoulombs,
+                     compute_erases_per_page(start.wear, end.wear)});
+  }
+  return usage;
+}
+
+Measurements MeasurementRecorder::collect_measurements() const {
+  Measurements measurements{.backend = "sim",
+                            .end_time = world_.scheduler.get_time(),
+                            .radio_samples = radio_samples_,
+                            .usage = compute_usage()};
+  measurements.radio_samples.push_back({measurements.end_time, world_.medium.get_counters()});
+  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+    if (world_.adversary.is_stolen(index)) continue;
+    std::ranges::transform(measurements.drop_counts, nodes_[index]->get_drop_counts(),
+                           measurements.drop_counts.begin(), std::plus{});
+  }
+  return measurements;
+}
+
+}  // namespace fieldmesh::harness

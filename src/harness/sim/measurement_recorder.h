@@ -1,0 +1,40 @@
+// The periodic measurements of a simulation: radio counters, routes, energy and flash wear.
+#pragma once
+
+#include "harness/audit/loop_audit.h"
+#include "harness/sim/simulated_node.h"
+
+namespace fieldmesh::harness {
+
+class MeasurementRecorder {
+ public:
+  MeasurementRecorder(World& world, const SimulatedNodes& nodes);
+
+  ScenarioTime get_next_time() const;
+  /// Call at get_next_time().
+  void take_samples();
+  /// Returns everything except the violations and the adversary's results.
+  Measurements collect_measurements() const;
+
+ private:
+  struct UsageTotals {
+    double charge_millicoulombs;
+    FlashWear wear;
+  };
+  using UsageSample = std::vector<UsageTotals>;
+
+  ScenarioTime get_next_usage_time() const;
+  void sample_routes();
+  UsageSample sample_usage() const;
+  std::vector<NodeUsage> compute_usage() const;
+
+  World& world_;
+  const SimulatedNodes& nodes_;
+  LoopAudit loop_audit_;
+  ScenarioTime next_radio_time_;
+  ScenarioTime next_route_time_;
+  std::vector<RadioSample> radio_samples_;
+  std::vector<UsageSample> usage_samples_;  // At time 0, then at Scenario::duration.
+};
+
+}  // namespace fieldmesh::harness

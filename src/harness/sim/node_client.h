@@ -1,0 +1,52 @@
+// The client and operator of one simulated node. It passes what it observes to the history and the
+// audit, each at the virtual time that the node's CPU had reached.
+#pragma once
+
+#include "core/node.h"
+#include "harness/sim/cpu.h"
+#include "harness/sim/world.h"
+
+namespace fieldmesh::harness {
+
+class NodeClient final : public Observer {
+ public:
+  NodeClient(World& world, NodeIndex node, Cpu& cpu) : world_(world), cpu_(cpu), node_(node) {}
+
+  void send_offer(Node& firmware, const Offer& offer);
+  void submit_order(Node& firmware, const SignedOrder& order, ScenarioTime hand_over_time);
+  /// Reads the messages that arrived since the last call.
+  void read_inbox(const Node& firmware);
+  void report_state(const Node& firmware);
+
+  /// Checks that the inbox still holds what was read, and reports the settlements that a power loss
+  /// hid.
+  void handle_boot(const Node& firmware, DiskMode disk_mode);
+  void handle_power_loss();
+
+  InboxCursor get_inbox_cursor() const { return inbox_cursor_; }
+  void set_inbox_cursor(InboxCursor cursor) { inbox_cursor_ = cursor; }
+
+  void on_epoch_adopted(Epoch epoch, const KeyCommitment& commitment) override;
+  void on_epoch_retired(Epoch epoch) override;
+  void on_revocation(NodeId id) override;
+  void on_route_changed(bool is_reachable) override;
+  void on_inbox_changed() override { has_unread_messages_ = true; }
+  void on_message_settled(NodeId destination, MessageId id, MessageState state) override;
+  void on_frame_accepted(NodeId neighbor, Epoch epoch) override;
+  void on_packet_forwarded(NodeId origin, NodeId destination, NodeId next_hop) override;
+  void on_key_wrapped(NodeId neighbor, const KeyCommitment& commitment) override;
+
+ private:
+  ScenarioTime get_time() const { return world_.scheduler.get_time(); }
+  History& get_history() { return world_.run.get_history(); }
+
+  World& world_;
+  Cpu& cpu_;
+  NodeIndex node_;
+  bool has_unread_messages_ = false;
+  InboxCursor inbox_cursor_{};  // The last message whose delivery is in the history.
+  InboxCursor read_cursor_{};   // Ahead of it while deliveries are deferred.
+  std::unique_ptr<Offer> unanswered_offer_;
+};
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,220 @@
+#include "harness/sim/simulated_node.h"
+
+#include "core/controller_node.h"
+#include "harness/random_streams.h"
+#include "pump/pump_node.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+/// The calendar time of every pump at scenario time 0.
+constexpr WallTime kWallTimeOrigin = std::chrono::sys_days{std::chrono::year{2030} / 1 / 1};
+/// More consecutive handlers than this at one virtual time mean that the firmware spins.
+constexpr int kMaxZeroCostHandlerCount = 1'000'000;
+
+}  // namespace
+
+SimulatedNode::SimulatedNode(World& world, NodeIndex index)
+    : world_(world),
+      index_(index),
+      cpu_(world.scheduler, world.run.get_field().is_pump(index) ? kPumpCosts : kControllerCosts),
+      crypto_(world.crypto, cpu_),
+      radio_(world.medium, index, cpu_),
+      firmware_radio_(radio_),
+      client_(world, index, cpu_),
+      disk_(world.scheduler, cpu_, world.run.get_field().is_pump(index)),
+      random_(create_random(world.run.get_scenario().seed, RandomStream::kHardware)
+                  .derive_stream(index)),
+      entropy_(random_.derive_stream(0)),
+      drift_ppb_(static_cast<std::int32_t>(random_.draw_below(2 * radio::kMaxDriftPpb + 1)) -
+                 radio::kMaxDriftPpb),
+      identity_(world.run.issue_identity(index)) {}
+
+DropCounts SimulatedNode::get_drop_counts() const {
+  DropCounts counts = is_running() ? firmware_->get_status().mesh.drop_counts : DropCounts{};
+  std::ranges::transform(counts, earlier_drop_counts_, counts.begin(), std::plus{});
+  return counts;
+}
+
+WallTime SimulatedNode::get_wall_time() {
+  return kWallTimeOrigin + std::chrono::floor<WallTime::duration>(cpu_.get_scenario_time());
+}
+
+void SimulatedNode::send_offer(const Offer& offer) {
+  if (!is_paused_) post_call([this, offer](Node& node) { client_.send_offer(node, offer); });
+}
+
+void SimulatedNode::submit_order(const SignedOrder& order) {
+  post_call([this, order, time = world_.scheduler.get_time()](Node& node) {
+    client_.submit_order(node, order, time);
+  });
+}
+
+void SimulatedNode::inject_frame(ByteView bytes, std::int8_t snr_db) {
+  post_call([this, frame = FrameBuffer(bytes), snr_db](Node& node) {
+    node.handle_frame({frame, snr_db, cpu_.get_time()});
+  });
+}
+
+void SimulatedNode::post_call(std::function<void(Node&)> call) {
+  if (!is_running()) return;
+  calls_.push_back(std::move(call));
+  run_handlers();
+}
+
+void SimulatedNode::boot_firmware(DiskMode disk_mode) {
+  cut_power();
+  replace_disk(disk_mode);
+  world_.current_node = index_;
+  cpu_.power_on(drift_ppb_);
+  world_.medium.power_on(index_, {world_.medium.get_time(), drift_ppb_});
+  if (world_.adversary.is_stolen(index_)) attach_thief();
+  if (disk_.get_operation_count() > 0) restate_revocations();
+
+  const Platform platform{cpu_, entropy_, crypto_, disk_, firmware_radio_};
+  const MeshSettings& settings = world_.run.get_scenario().mesh;
+  if (identity_.is_pump()) {
+    WallClock& wall_clock = *this;
+    firmware_ = std::make_shared<PumpNode>(platform, identity_, settings, disk_.get_pump_store(),
+                                           wall_clock, client_);
+  } else {
+    firmware_ = std::make_shared<ControllerNode>(platform, identity_, settings, client_);
+  }
+  client_.handle_boot(*firmware_, disk_mode);
+  run_timers();
+  run_handlers();
+}
+
+void SimulatedNode::replace_disk(DiskMode disk_mode) {
+  if (disk_mode == DiskMode::kKeep) return;
+  if (disk_mode == DiskMode::kCorrupt) return disk_.corrupt_flash(random_);
+  Snapshot contents = disk_mode == DiskMode::kSnapshot && snapshot_ ? *snapshot_ : Snapshot{};
+  disk_.restore_image(std::move(contents.image), random_.draw_bits());
+  client_.set_inbox_cursor(contents.inbox_cursor);
+}
+
+/// An order may have become durable in a power loss that hid its on_revocation() events.
+void SimulatedNode::restate_revocations() {
+  DiskImage image = disk_.capture_image();
+  const RevocationLog log(image.flash, world_.crypto, identity_.root_key, client_);
+  for (auto id = log.find_next_revoked(kNoNode); id; id = log.find_next_revoked(*id)) {
+    client_.on_revocation(*id);
+  }
+}
+
+void SimulatedNode::cut_power() {
+  if (!is_running()) return;
+  earlier_drop_counts_ = get_drop_counts();
+  firmware_.reset();
+  firmware_radio_.set_target(radio_);
+  thief_.reset();
+  calls_.clear();
+  transmit_result_.reset();
+  is_paused_ = false;
+  is_waiting_for_cpu_ = false;
+  world_.timers.set_deadline(index_, kMaxTime);
+  world_.medium.power_off(index_);
+  radio_.end_request();
+  cpu_.power_off();
+  disk_.restore_image(disk_.capture_image(), random_.draw_bits());
+  client_.handle_power_loss();
+}
+
+void SimulatedNode::schedule_power_loss(std::uint64_t skipped_count) {
+  disk_.interrupt_operation(skipped_count, [this] { cut_power(); });
+}
+
+void SimulatedNode::take_snapshot() {
+  snapshot_ =
+      std::make_unique<Snapshot>(Snapshot{disk_.capture_image(), client_.get_inbox_cursor()});
+}
+
+void SimulatedNode::set_paused(bool is_paused) {
+  is_paused_ = is_paused && is_running();
+  run_handlers();
+}
+
+void SimulatedNode::surrender_to_thief() {
+  DiskImage image = disk_.capture_image();
+  image.flash.cycle_power(random_.draw_bits());
+  world_.adversary.read_flash(index_, image.flash);
+  if (!is_running()) return;
+  if (!thief_) attach_thief();
+  deadline_ = world_.scheduler.get_time();
+  run_handlers();
+}
+
+void SimulatedNode::attach_thief() {
+  thief_ = std::make_unique<Thief>(
+      world_.adversary, index_,
+      ThiefHardware{cpu_, radio_,
+                    [this](bool is_promiscuous) { radio_.set_promiscuous(is_promiscuous); },
+                    radio_.has_outstanding_request()});
+  firmware_radio_.set_target(*thief_);
+}
+
+void SimulatedNode::handle_transmit_result(const TransmitResult& result) {
+  transmit_result_ = result;
+  run_handlers();
+}
+
+void SimulatedNode::run_handlers() {
+  if (!is_running() || is_paused_ || is_waiting_for_cpu_) return;
+  world_.current_node = index_;
+  const ScenarioTime now = world_.scheduler.get_time();
+  bool is_input_waiting = has_input();
+  for (int count = 0; cpu_.is_idle() && (is_input_waiting || deadline_ <= now); ++count) {
+    if (count == kMaxZeroCostHandlerCount) {
+      throw std::logic_error(
+          fmt::format("run_timers() of node {} keeps returning a past deadline at {} s",
+                      identity_.get_id(), to_seconds(now)));
+    }
+    if (is_input_waiting) handle_input();
+    run_timers();
+    is_input_waiting = has_input();
+  }
+  if (!is_input_waiting) {
+    return world_.timers.set_deadline(index_, std::max(deadline_, cpu_.get_scenario_time()));
+  }
+  is_waiting_for_cpu_ = true;
+  cpu_.defer_effect([this] {
+    is_waiting_for_cpu_ = false;
+    run_handlers();
+  });
+}
+
+bool SimulatedNode::has_input() const {
+  return transmit_result_ || !calls_.empty() || !world_.medium.get_queued_frames(index_).empty();
+}
+
+void SimulatedNode::handle_input() {
+  if (const auto result = std::exchange(transmit_result_, std::nullopt)) {
+    radio_.end_request();
+    if (thief_) return thief_->handle_transmit_result(*firmware_, *result);
+    firmware_->handle_transmit_result(*result);
+  } else if (!calls_.empty()) {
+    calls_.front()(*firmware_);
+    calls_.pop_front();
+  } else {
+    handle_frame(world_.medium.pop_frame(index_)->get_view());
+  }
+}
+
+void SimulatedNode::handle_frame(const ReceivedFrame& frame) {
+  if (world_.should_drop) {
+    const auto parsed = parse_frame(frame.bytes);
+    if (parsed && world_.should_drop(identity_.get_id(), *parsed)) return;
+  }
+  if (thief_) return thief_->handle_frame(*firmware_, frame);
+  firmware_->handle_frame(frame);
+}
+
+void SimulatedNode::run_timers() {
+  if (disk_.take_order_write_flag()) client_.report_state(*firmware_);
+  client_.read_inbox(*firmware_);
+  const Instant deadline = thief_ ? thief_->run_timers(*firmware_) : firmware_->run_timers();
+  deadline_ = cpu_.to_scenario_time(deadline);
+  client_.read_inbox(*firmware_);
+}
+
+}  // namespace fieldmesh::harness

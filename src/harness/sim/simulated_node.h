@@ -1,0 +1,103 @@
+// The hardware of one node, which runs the production firmware: a ControllerNode or a PumpNode.
+#pragma once
+
+#include <list>
+
+#include "harness/adversary/thief.h"
+#include "harness/seeded_entropy.h"
+#include "harness/sim/metered_crypto.h"
+#include "harness/sim/node_client.h"
+#include "harness/sim/radio_port.h"
+#include "harness/sim/simulated_disk.h"
+
+namespace fieldmesh::harness {
+
+/// A method that does not apply in the node's state, such as pausing a stopped node, does nothing.
+class SimulatedNode final : private WallClock {
+ public:
+  SimulatedNode(World& world, NodeIndex index);
+
+  // ---- Inspection ----
+
+  bool is_running() const { return firmware_ != nullptr; }
+  bool is_paused() const { return is_paused_; }
+  /// The node must be running. The firmware's state is that at the end of its current handler.
+  const Node& get_firmware() const { return *firmware_; }
+  const Identity& get_identity() const { return identity_; }
+  const Cpu& get_cpu() const { return cpu_; }
+  SimulatedDisk& get_disk() { return disk_; }
+  /// Summed over all boots.
+  DropCounts get_drop_counts() const;
+
+  // ---- Input, which waits for the CPU ----
+
+  void send_offer(const Offer& offer);
+  void submit_order(const SignedOrder& order);
+  /// Passes `bytes` to the firmware as a received frame, bypassing the medium.
+  void inject_frame(ByteView bytes, std::int8_t snr_db = 20);
+  /// Runs `call` as a handler, with its costs charged.
+  void post_call(std::function<void(Node&)> call);
+
+  // ---- Faults ----
+
+  /// Cuts the power first if the node is running. kSnapshot without a snapshot is an empty disk.
+  void boot_firmware(DiskMode disk_mode = DiskMode::kKeep);
+  void cut_power();
+  /// Cuts the power in the middle of the disk operation that follows `skipped_count` others.
+  void schedule_power_loss(std::uint64_t skipped_count);
+  void take_snapshot();
+  /// The current handler completes. The clock and the radio co-processor keep running.
+  void set_paused(bool is_paused);
+  /// Hands the disk and the running firmware to the adversary, which has stolen this node.
+  void surrender_to_thief();
+
+  // ---- Events ----
+
+  void handle_transmit_result(const TransmitResult& result);
+  /// Runs handlers while the CPU is idle and work is due, and then arranges the next call.
+  void run_handlers();
+
+ private:
+  struct Snapshot {
+    DiskImage image;
+    InboxCursor inbox_cursor{};
+  };
+
+  WallTime get_wall_time() override;
+  void replace_disk(DiskMode disk_mode);
+  void restate_revocations();
+  void attach_thief();
+  bool has_input() const;
+  void handle_input();
+  void handle_frame(const ReceivedFrame& frame);
+  void run_timers();
+
+  // Members that every frame needs come first, so that they share cache lines.
+  World& world_;
+  NodeIndex index_;
+  bool is_paused_ = false;
+  bool is_waiting_for_cpu_ = false;
+  ScenarioTime deadline_ = kMaxTime;
+  std::shared_ptr<Node> firmware_;  // Shared only for its deleter: ~Node() is not virtual.
+  std::unique_ptr<Thief> thief_;
+  std::optional<TransmitResult> transmit_result_;
+  std::list<std::function<void(Node&)>> calls_;
+  Cpu cpu_;
+  MeteredCrypto crypto_;
+  RadioPort radio_;
+  RadioProxy firmware_radio_;
+  NodeClient client_;
+  SimulatedDisk disk_;
+
+  radio::Random random_;
+  SeededEntropy entropy_;
+  std::int32_t drift_ppb_;
+  Identity identity_;
+  DropCounts earlier_drop_counts_{};
+  std::unique_ptr<Snapshot> snapshot_;
+};
+
+/// Indexed by NodeIndex.
+using SimulatedNodes = std::vector<std::unique_ptr<SimulatedNode>>;
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,88 @@
+#include <gmock/gmock.h>
+
+#include "sim/simulated_mesh.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr NodeId kThief{3};
+
+/// The theft is at 5 s and the revocation at 25 s.
+std::string build_theft_scenario(Attack attack) {
+  return build_small_scenario(fmt::format(
+      R"(event = [{{ at_s = 5, action = "steal", nodes = [3], attacks = ["{}"] }},
+                  {{ at_s = 25, action = "revoke", nodes = [3], via = [2] }}])",
+      kAttackNames[to_underlying(attack)]));
+}
+
+std::uint64_t count_drops_before_revocation(Attack attack, DropReason reason) {
+  SimulatedMesh mesh(build_theft_scenario(attack));
+  const auto count_drops_until = [&](ScenarioTime time) {
+    mesh.simulation.run_until(time);
+    return mesh.simulation.collect_measurements().drop_counts[to_underlying(reason)];
+  };
+  const std::uint64_t initial_count = count_drops_until(5s);
+  return count_drops_until(24s) - initial_count;
+}
+
+class AttackTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(AttackTest, ContinuesAfterRevocationAndBreaksNoPromise) {
+  SimulatedMesh mesh(build_theft_scenario(static_cast<Attack>(GetParam())));
+  mesh.simulation.run_until(25s);
+  const std::uint64_t insider_count =
+      mesh.simulation.collect_measurements().attack_attempts[GetParam()];
+  EXPECT_GT(insider_count, 100U);
+  EXPECT_THAT(mesh.run_and_check().violations, IsEmpty());
+  EXPECT_GT(mesh.simulation.collect_measurements().attack_attempts[GetParam()],
+            insider_count + 100);
+}
+
+INSTANTIATE_TEST_SUITE_P(Attacks, AttackTest, testing::Range<std::size_t>(0, kAttackNames.size()),
+                         [](const auto& test) { return std::string(kAttackNames[test.param]); });
+
+TEST(AttackEffectTest, FramesReachTheDefenseThatTheyTarget) {
+  EXPECT_GT(count_drops_before_revocation(Attack::kReplay, DropReason::kReplay), 20U);
+  EXPECT_GT(count_drops_before_revocation(Attack::kImpersonate, DropReason::kBadTag), 20U);
+  EXPECT_GT(count_drops_before_revocation(Attack::kForgeEpoch, DropReason::kBadOrder), 2U);
+  EXPECT_GT(count_drops_before_revocation(Attack::kHandshakeFlood, DropReason::kBadCertificate),
+            10U);
+}
+
+TEST(AttackEffectTest, SinkholeAttractsRoutesUntilRevoked) {
+  Scenario scenario = take_value_or_throw(parse_scenario(build_theft_scenario(Attack::kSinkhole)));
+  scenario.field = {.node_count = 40, .width_m = 1600, .height_m = 300};
+  scenario.events[0].time = -20s;
+  scenario.events[0].move_to = Position{0, 150};
+  SimulatedMesh mesh(scenario);
+  const auto count_routes_through_thief = [&] {
+    return std::ranges::count_if(mesh.run->get_field().get_nodes(), [&](const FieldNode& node) {
+      const MeshStatus status = mesh.get_status(node.id);
+      return !status.routes.empty() && status.routes[0].next_hop == kThief;
+    });
+  };
+  EXPECT_TRUE(
+      mesh.simulation.wait_until([&] { return count_routes_through_thief() >= 3; }, 44s, 1s));
+  mesh.simulation.run_until(35s);
+  EXPECT_EQ(count_routes_through_thief(), 0);
+  EXPECT_THAT(mesh.run_and_check().violations, IsEmpty());
+}
+
+TEST(AttackEffectTest, ThiefWithoutAttacksFollowsProtocolThroughRestart) {
+  SimulatedMesh mesh(build_small_scenario(
+      R"(event = [{ at_s = 5, action = "steal", nodes = [3], attacks = [] },
+                  { at_s = 10, action = "restart", nodes = [3] },
+                  { at_s = 20, action = "rotate", via = [2] }])"));
+  mesh.simulation.run_until(60s);
+  EXPECT_THAT(mesh.find_events(EventType::kAck, kThief), testing::SizeIs(8));
+  EXPECT_EQ(mesh.get_status(kThief).key_commitment, mesh.get_status(NodeId{1}).key_commitment);
+  const Measurements measurements = mesh.simulation.collect_measurements();
+  EXPECT_THAT(measurements.attack_attempts, testing::Each(0U));
+  EXPECT_THAT(measurements.violations, IsEmpty());
+  EXPECT_EQ(measurements.extra["secrecy"]["obtained_epoch_key_count"], 2);
+}
+
+}  // namespace
+}  // namespace fieldmesh::harness

@@ -1,0 +1,104 @@
+#include <gmock/gmock.h>
+
+#include "core/epoch/key_store.h"
+#include "core/epoch/status_message.h"
+#include "core/routing/beacon.h"
+#include "harness/adversary/stolen_secrets.h"
+#include "sim/simulated_mesh.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr NodeId kPump{1};
+constexpr NodeId kThief{3};
+
+/// Runs a rotation and then a revocation. Each test replays the air, with or without a leak, to an
+/// adversary of its own.
+class SecrecyTest : public testing::Test {
+ protected:
+  SecrecyTest() {
+    mesh.simulation.get_medium().add_tap([this](const radio::Transmission& transmission) {
+      if (parse_frame(transmission.bytes)) air.emplace_back(transmission.bytes);
+    });
+    mesh.simulation.run_until(30s);
+  }
+
+  Measurements check_air() {
+    Adversary adversary(*mesh.run);
+    for (const FrameBuffer& bytes : air) {
+      const auto sender = mesh.run->get_field().find_index(parse_frame(bytes)->header.source);
+      adversary.record_transmission({.sender = sender.value(), .bytes = bytes});
+    }
+    for (const Step& step : mesh.run->get_steps()) adversary.handle_step(step);
+    Measurements measurements;
+    adversary.add_results(measurements);
+    return measurements;
+  }
+
+  const Identity& get_thief_identity() { return mesh.simulation.get_node(kThief).get_identity(); }
+
+  HostCrypto crypto;
+  std::vector<FrameBuffer> air;
+  SimulatedMesh mesh{build_small_scenario(
+      R"(event = [{ at_s = 2, action = "rotate", via = [2] },
+                  { at_s = 15, action = "revoke", nodes = [3], via = [2] }])")};
+};
+
+TEST_F(SecrecyTest, ThiefOpensEverythingBeforeRevocationAndNothingAfter) {
+  const Measurements measurements = check_air();
+  EXPECT_THAT(measurements.violations, testing::IsEmpty());
+  const auto& secrecy = measurements.extra["secrecy"];
+  EXPECT_EQ(secrecy["obtained_epoch_key_count"], 2);
+  for (const auto& [kind, counts] : secrecy["control"].items()) {
+    EXPECT_GT(counts["opened"], 0) << kind;
+    EXPECT_EQ(counts["opened"], counts["tried"]) << kind;
+  }
+  EXPECT_GT(secrecy["trials"]["tried"], 1000);
+  EXPECT_EQ(secrecy["trials"]["opened"], 0);
+}
+
+TEST_F(SecrecyTest, DetectsNewKeyWrappedForThief) {
+  StolenSecrets secrets(crypto);
+  secrets.add_identity(get_thief_identity());
+  for (const FrameBuffer& bytes : air) secrets.analyze_frame(*parse_frame(bytes));
+  const NodeId neighbor =
+      std::ranges::find_if(mesh.run->get_field().get_nodes(), [&](const FieldNode& node) {
+        return secrets.find_session(node.id, kThief) != nullptr;
+      })->id;
+  const LinkSession& session = *secrets.find_session(neighbor, kThief);
+
+  DiskImage image = mesh.simulation.get_node(neighbor).get_disk().capture_image();
+  const SymmetricKey new_key = KeyStore(image.flash).load_key().value().key;
+  const MeshStatus status = mesh.get_status(neighbor);
+  const WrapContext context{neighbor, kThief, status.state, status.key_commitment.value()};
+  const StatusMessage leak{
+      .epoch = status.state.epoch,
+      .digest = status.state.digest,
+      .key = {{context.commitment, wrap_key(crypto, session.pairwise_key, context, new_key)}}};
+  air.push_back(seal_link_frame(crypto, session.control_key, {FrameType::kStatus, neighbor, kThief},
+                                1000, encode_status(leak)));
+  EXPECT_THAT(collect_check_names(check_air().violations), ElementsAre("secrecy"));
+}
+
+TEST_F(SecrecyTest, DetectsWrapProtectedOnlyByOldEpochKey) {
+  air.push_back(seal_link_frame(crypto, get_thief_identity().initial_epoch_key,
+                                {FrameType::kStatus, kPump, NodeId{2}}, 0, encode_status({})));
+  EXPECT_THAT(collect_check_names(check_air().violations), ElementsAre("secrecy"));
+}
+
+TEST_F(SecrecyTest, DetectsEpochKeyDerivedFromOldOne) {
+  const auto key =
+      take_prefix<SymmetricKey>(crypto.compute_hash({get_thief_identity().initial_epoch_key}));
+  air.push_back(encode_beacon(crypto, kPump, bind_key(crypto, Epoch{2}, {}, key), {}));
+  EXPECT_THAT(collect_check_names(check_air().violations), ElementsAre("secrecy"));
+}
+
+TEST_F(SecrecyTest, ControlFailsIfAdversaryCannotDeriveSessions) {
+  std::erase_if(air, [](const FrameBuffer& bytes) { return is_handshake(FrameType{bytes[0]}); });
+  EXPECT_THAT(collect_check_names(check_air().violations), ElementsAre("secrecy_control"));
+}
+
+}  // namespace
+}  // namespace fieldmesh::harness

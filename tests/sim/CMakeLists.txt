@@ -1,0 +1,1 @@
+fieldmesh_add_test(sim LINK fieldmesh::sim)
