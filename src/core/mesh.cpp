@@ -29,6 +29,7 @@ Instant Mesh::run_timers() {
   if (std::exchange(has_new_key_, false)) retry_deferred_frames();
   deadline = std::min({deadline, reconciler_.run_timers(now), router_.run_timers(now),
                        reverse_paths_.run_timers(now)});
+  if (reconciler_.is_reconciled()) advertiser_.enable_adverts();
   return std::min(deadline, start_next_transmission());
 }
 

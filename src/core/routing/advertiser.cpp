@@ -21,6 +21,7 @@ Advertiser::Advertiser(Environment& environment, Links& links, const RevocationL
       beacon_interval_(kMinBeaconInterval) {}
 
 void Advertiser::enable_adverts() {
+  if (is_enabled_) return;
   is_enabled_ = true;
   if (std::ranges::any_of(table_.get_routes(), &Route::is_reachable)) {
     trigger_beacon(environment_.get_reply_timeout());
