@@ -87,4 +87,8 @@ void NodeClient::subscribe_events(const EventPosition& after, ItemHandler<Event>
       {.decode_item = make_decoder<Event>(std::move(on_event)), .on_error = std::move(on_end)});
 }
 
+void NodeClient::send_request(const Json& request, ReplyHandler<Json> on_reply) {
+  connection_->start_request(request, make_handlers(std::move(on_reply)));
+}
+
 }  // namespace fieldmesh::client

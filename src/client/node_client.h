@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <nlohmann/json_fwd.hpp>
 
 #include "client/protocol.h"
 
@@ -45,6 +46,9 @@ class NodeClient {
   /// Streams the events after `after` until the connection ends, which `on_end` reports.
   void subscribe_events(const EventPosition& after, ItemHandler<Event> on_event,
                         ItemHandler<RequestError> on_end);
+  /// Calls any method that streams no items. `request` has `method` and its parameters.
+  void send_request(const nlohmann::ordered_json& request,
+                    ReplyHandler<nlohmann::ordered_json> on_reply);
 
  private:
   asio::io_context& io_context_;

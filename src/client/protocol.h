@@ -18,6 +18,7 @@ inline constexpr int kProtocolVersion = 1;
 inline constexpr std::string_view kSocketFileName = "node.sock";
 /// Fits the largest order in hex.
 inline constexpr std::size_t kMaxLineBytes = std::size_t{128} * 1024;
+inline constexpr std::chrono::seconds kDefaultValveExpiry{300};
 
 using Timestamp = std::chrono::sys_time<std::chrono::microseconds>;
 

@@ -53,8 +53,6 @@ KeyId parse_key_id(const Json& text) {
   return key_id;
 }
 
-std::int64_t to_microseconds(Timestamp time) { return time.time_since_epoch().count(); }
-
 Timestamp parse_time(const Json& object) {
   return Timestamp{std::chrono::microseconds{object.at("time_us").get<std::int64_t>()}};
 }

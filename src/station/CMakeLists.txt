@@ -1,0 +1,1 @@
+fieldmesh_add_library(station LINK fieldmesh::pump fieldmesh::client SQLite::SQLite3)

@@ -1,0 +1,112 @@
+// Owning wrappers of a SQLite connection and its prepared statements.
+#pragma once
+
+#include <sqlite3.h>
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <stdexcept>
+#include <string>
+
+#include "core/base/bytes.h"
+#include "pump/wall_clock.h"
+
+namespace fieldmesh::station {
+
+/// Thrown by every method in this file. The message names the database file.
+class DatabaseError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+template <typename T>
+concept IntegerColumn = std::is_integral_v<T> || std::is_enum_v<T>;
+
+/// One execution of a prepared statement. Unsigned 64-bit values are stored in two's complement.
+class Query {
+ public:
+  explicit Query(sqlite3_stmt* statement) : statement_(statement, sqlite3_reset) {}
+
+  template <IntegerColumn T>
+  void bind_value(T value) {
+    bind_integer(static_cast<std::int64_t>(value));
+  }
+  void bind_value(WallTime time) { bind_integer(time.time_since_epoch().count()); }
+  void bind_value(ByteView blob);
+
+  /// Returns false after the last row.
+  bool fetch_row();
+
+  template <IntegerColumn T>
+  T get_integer(int column) const {
+    return static_cast<T>(sqlite3_column_int64(statement_.get(), column));
+  }
+  WallTime get_time(int column) const;
+  /// Valid until the next fetch_row(). A blob larger than `max_size` is an error.
+  ByteView get_blob(int column, std::size_t max_size = SIZE_MAX) const;
+
+ private:
+  void bind_integer(std::int64_t value);
+
+  std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> statement_;
+  int bound_count_ = 0;
+};
+
+/// A connection to an existing file, for one thread at a time.
+class Database {
+ public:
+  enum class Access { kReadOnly = SQLITE_OPEN_READONLY, kReadWrite = SQLITE_OPEN_READWRITE };
+
+  Database(const std::filesystem::path& path, Access access);
+
+  /// The statement is cached, so only one Query with the same `sql` may exist at a time.
+  template <typename... Values>
+  Query start_query(std::string_view sql, const Values&... values) const {
+    Query query(prepare_statement(sql));
+    (query.bind_value(values), ...);
+    return query;
+  }
+
+  /// Returns the number of rows that an INSERT, UPDATE or DELETE changed.
+  template <typename... Values>
+  std::size_t execute_statement(std::string_view sql, const Values&... values) {
+    start_query(sql, values...).fetch_row();
+    return sqlite3_changes64(get_handle());
+  }
+
+  /// Returns the first column of the first row; 0 if it is NULL or there is no row.
+  template <IntegerColumn T, typename... Values>
+  T query_integer(std::string_view sql, const Values&... values) const {
+    Query query = start_query(sql, values...);
+    return query.fetch_row() ? query.get_integer<T>(0) : T{};
+  }
+
+  void execute_script(const std::string& sql);
+
+  /// Commits the statements that `write_rows` executes, or rolls them back and rethrows.
+  template <typename Function>
+  void run_transaction(Function write_rows) {
+    execute_statement("BEGIN IMMEDIATE");
+    try {
+      write_rows();
+      execute_statement("COMMIT");
+    } catch (...) {
+      // After some errors, SQLite has already rolled back.
+      if (sqlite3_get_autocommit(get_handle()) == 0) execute_statement("ROLLBACK");
+      throw;
+    }
+  }
+
+  sqlite3* get_handle() const { return connection_.get(); }
+
+ private:
+  using Statement = std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>;
+
+  sqlite3_stmt* prepare_statement(std::string_view sql) const;
+
+  std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_{nullptr, sqlite3_close};
+  mutable std::map<std::string, Statement, std::less<>> statements_;
+};
+
+}  // namespace fieldmesh::station

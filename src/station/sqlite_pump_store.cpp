@@ -1,0 +1,159 @@
+#include "station/sqlite_pump_store.h"
+
+#include "station/inbox_query.h"
+
+namespace fieldmesh::station {
+namespace {
+
+template <typename... Values>
+std::vector<Command> select_commands(const Database& database, std::string_view clauses,
+                                     const Values&... values) {
+  Query row = database.start_query(
+      fmt::format("SELECT destination, stream, sequence, kind, payload, created_at_ms, state, "
+                  "valve_outcome, updated_at_ms FROM commands {}",
+                  clauses),
+      values...);
+  std::vector<Command> commands;
+  while (row.fetch_row()) {
+    commands.push_back({.destination = row.get_integer<NodeId>(0),
+                        .id = {row.get_integer<StreamId>(1), row.get_integer<SequenceNumber>(2)},
+                        .kind = row.get_integer<MessageKind>(3),
+                        .payload = Payload(row.get_blob(4, kMaxPayloadBytes)),
+                        .created_at = row.get_time(5),
+                        .state = row.get_integer<MessageState>(6),
+                        .valve_outcome = row.get_integer<ValveOutcome>(7),
+                        .updated_at = row.get_time(8)});
+  }
+  return commands;
+}
+
+}  // namespace
+
+SqlitePumpStore::SqlitePumpStore(Database database, WallClock& clock, std::uintmax_t reserved_bytes)
+    : database_(std::move(database)),
+      clock_(clock),
+      reserved_bytes_(reserved_bytes),
+      last_cursor_(database_.query_integer<InboxCursor>(
+          "SELECT coalesce((SELECT max(cursor) FROM inbox), last_pruned_cursor) "
+          "FROM inbox_pruning")) {}
+
+bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
+  try {
+    if (!batch.messages.empty()) check_available_space();
+    database_.run_transaction([&] {
+      if (!batch.messages.empty()) insert_messages(batch.messages);
+      for (const auto& [id, bytes] : batch.controllers) {
+        database_.execute_statement("REPLACE INTO controllers VALUES (?, ?)", id, bytes);
+      }
+      for (const auto& [source, end] : batch.closed_streams) {
+        database_.execute_statement("REPLACE INTO closed_streams VALUES (?, ?, ?)", source,
+                                    end.stream, end.sequence);
+      }
+      for (const Command& command : batch.commands) upsert_command(command);
+    });
+  } catch (const std::runtime_error& error) {
+    commit_error_ = error.what();
+    return false;
+  }
+  if (!batch.messages.empty()) last_cursor_ = batch.messages.back().cursor;
+  commit_error_.reset();
+  return true;
+}
+
+void SqlitePumpStore::check_available_space() const {
+  const char* path = sqlite3_db_filename(database_.get_handle(), "main");
+  std::uintmax_t available_bytes = std::filesystem::space(path).available;
+  if (available_bytes >= reserved_bytes_) return;
+  available_bytes += database_.query_integer<std::uintmax_t>(
+      "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size");
+  if (available_bytes >= reserved_bytes_) return;
+  throw DatabaseError(
+      fmt::format("{}: the disk is full, with less than the reserve of {} bytes available", path,
+                  reserved_bytes_));
+}
+
+void SqlitePumpStore::insert_messages(const std::vector<InboxMessage>& messages) {
+  const WallTime now = clock_.get_wall_time();
+  database_.execute_statement(
+      "INSERT INTO inbox_minutes SELECT ?1, ?2 "
+      "WHERE ?2 IS NOT (SELECT minute_ms FROM inbox_minutes ORDER BY first_cursor DESC LIMIT 1)",
+      messages.front().cursor, WallTime{std::chrono::floor<std::chrono::minutes>(now)});
+  for (const InboxMessage& message : messages) {
+    database_.execute_statement("INSERT INTO inbox VALUES (?, ?, ?, ?, ?, ?, ?)", message.cursor,
+                                message.source, message.id.stream, message.id.sequence,
+                                message.kind, now, message.payload);
+  }
+}
+
+void SqlitePumpStore::upsert_command(const Command& command) {
+  database_.execute_statement(
+      "INSERT INTO commands VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) "
+      "ON CONFLICT DO UPDATE SET state = ?7, valve_outcome = ?8, updated_at_ms = ?9",
+      command.destination, command.id.stream, command.id.sequence, command.kind, command.payload,
+      command.created_at, command.state, command.valve_outcome, command.updated_at);
+}
+
+std::vector<ControllerRow> SqlitePumpStore::load_controllers() const {
+  std::vector<ControllerRow> rows;
+  Query query = database_.start_query("SELECT id, state FROM controllers ORDER BY id");
+  while (query.fetch_row()) {
+    const ByteView state = query.get_blob(1);
+    rows.push_back({query.get_integer<NodeId>(0), {state.begin(), state.end()}});
+  }
+  return rows;
+}
+
+std::vector<Command> SqlitePumpStore::load_queued_commands() const {
+  return select_commands(database_, "WHERE state = ? ORDER BY position", MessageState::kQueued);
+}
+
+std::optional<SequenceNumber> SqlitePumpStore::find_closed_stream(NodeId source,
+                                                                  StreamId stream) const {
+  Query query = database_.start_query(
+      "SELECT end_sequence FROM closed_streams WHERE source = ? AND stream = ?", source, stream);
+  if (!query.fetch_row()) return std::nullopt;
+  return query.get_integer<SequenceNumber>(0);
+}
+
+std::optional<Command> SqlitePumpStore::find_command(NodeId destination, MessageId id) const {
+  const auto commands =
+      select_commands(database_, "WHERE destination = ? AND stream = ? AND sequence = ?",
+                      destination, id.stream, id.sequence);
+  if (commands.empty()) return std::nullopt;
+  return commands.front();
+}
+
+std::vector<Command> SqlitePumpStore::list_valve_commands(NodeId destination,
+                                                          std::size_t max_count) const {
+  return select_commands(database_,
+                         "WHERE destination = ? AND kind = ? ORDER BY position DESC LIMIT ?",
+                         destination, MessageKind::kValve, max_count);
+}
+
+std::optional<InboxMessage> SqlitePumpStore::read_inbox(InboxCursor cursor) const {
+  const auto messages = query_inbox(database_, {.after = cursor, .max_count = 1});
+  if (messages.empty()) return std::nullopt;
+  return messages.front().message;
+}
+
+Result<std::size_t> SqlitePumpStore::prune_inbox(InboxCursor last, std::uint32_t max_count) {
+  std::size_t deleted_count = 0;
+  try {
+    database_.run_transaction([&] {
+      database_.execute_statement(
+          "UPDATE inbox_pruning SET last_pruned_cursor = min(?1, last_pruned_cursor + ?2) "
+          "WHERE last_pruned_cursor < ?1",
+          std::min(last, last_cursor_), max_count);
+      deleted_count = database_.execute_statement(
+          "DELETE FROM inbox WHERE cursor <= (SELECT last_pruned_cursor FROM inbox_pruning)");
+      database_.execute_statement(
+          "DELETE FROM inbox_minutes WHERE first_cursor < (SELECT max(first_cursor) "
+          "FROM inbox_minutes, inbox_pruning WHERE first_cursor <= last_pruned_cursor + 1)");
+    });
+  } catch (const DatabaseError& error) {
+    return make_failure("cannot prune {}", error.what());
+  }
+  return deleted_count;
+}
+
+}  // namespace fieldmesh::station

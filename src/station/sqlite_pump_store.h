@@ -1,0 +1,49 @@
+#pragma once
+
+#include "host/result.h"
+#include "pump/pump_store.h"
+#include "station/database.h"
+
+namespace fieldmesh::station {
+
+/// The PumpStore of fieldmeshd, and the database's only writer. A failed read throws DatabaseError.
+class SqlitePumpStore final : public PumpStore {
+ public:
+  /// Pruning needs space for its write-ahead log, so it could not run on a completely full disk.
+  static constexpr std::uintmax_t kDefaultReservedBytes = std::uintmax_t{32} << 20U;
+
+  /// `database` comes from open_station_database(), and `clock` gives the receive times. Batches
+  /// with messages are refused while less than `reserved_bytes` of space is available.
+  SqlitePumpStore(Database database, WallClock& clock,
+                  std::uintmax_t reserved_bytes = kDefaultReservedBytes);
+
+  bool commit_batch(const PumpBatch& batch) override;
+  std::vector<ControllerRow> load_controllers() const override;
+  std::vector<Command> load_queued_commands() const override;
+  std::optional<SequenceNumber> find_closed_stream(NodeId source, StreamId stream) const override;
+  std::optional<Command> find_command(NodeId destination, MessageId id) const override;
+  std::vector<Command> list_valve_commands(NodeId destination,
+                                           std::size_t max_count) const override;
+  std::optional<InboxMessage> read_inbox(InboxCursor cursor) const override;
+  InboxCursor get_last_inbox_cursor() const override { return last_cursor_; }
+
+  /// Deletes the oldest messages up to and including `last`, but at most `max_count`, which bounds
+  /// the time that the node waits. Returns the number deleted. Later messages reuse the space.
+  [[nodiscard]] Result<std::size_t> prune_inbox(InboxCursor last, std::uint32_t max_count);
+
+  /// Why the latest commit_batch() failed, if it did.
+  const std::optional<std::string>& get_commit_error() const { return commit_error_; }
+
+ private:
+  void check_available_space() const;
+  void insert_messages(const std::vector<InboxMessage>& messages);
+  void upsert_command(const Command& command);
+
+  Database database_;
+  WallClock& clock_;
+  std::uintmax_t reserved_bytes_;
+  InboxCursor last_cursor_;
+  std::optional<std::string> commit_error_;
+};
+
+}  // namespace fieldmesh::station
