@@ -1,0 +1,9 @@
+#pragma once
+
+#include "daemon/node_role.h"
+
+namespace fieldmesh::daemon {
+
+[[nodiscard]] Result<std::unique_ptr<NodeRole>> create_controller_role(const RoleContext& context);
+
+}  // namespace fieldmesh::daemon

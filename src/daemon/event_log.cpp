@@ -1,0 +1,49 @@
+#include "daemon/event_log.h"
+
+namespace fieldmesh::daemon {
+
+using client::Event;
+using client::GapEvent;
+using client::RevocationEvent;
+
+void EventLog::append_event(client::EventDetail detail, client::Timestamp time) {
+  recent_.push_back({{boot_, ++last_sequence_}, time, std::move(detail)});
+  if (recent_.size() <= capacity_) return;
+  compact_event(std::move(recent_.front()));
+  recent_.pop_front();
+}
+
+void EventLog::compact_event(Event event) {
+  const auto previous = std::find_if(compacted_.begin(), compacted_.end(), [&](const Event& other) {
+    return other.detail.index() == event.detail.index();
+  });
+  if (previous != compacted_.end()) {
+    if (auto* revocation = std::get_if<RevocationEvent>(&event.detail)) {
+      const auto& earlier_ids = std::get<RevocationEvent>(previous->detail).revoked;
+      revocation->revoked.insert(revocation->revoked.begin(), earlier_ids.begin(),
+                                 earlier_ids.end());
+    }
+    compacted_.erase(previous);
+  }
+  compacted_.push_back(std::move(event));
+}
+
+std::optional<Event> EventLog::find_next_event(const client::EventPosition& after,
+                                               client::Timestamp now) const {
+  if (after.boot.value_or(boot_) != boot_ || after.sequence > last_sequence_) {
+    return Event{{boot_, 0}, now, GapEvent{}};
+  }
+  if (after.sequence == last_sequence_) return std::nullopt;
+  const Event& event = get_retained_event(after.sequence + 1);
+  if (event.position.sequence == after.sequence + 1) return event;
+  return Event{{boot_, event.position.sequence - 1}, now, GapEvent{}};
+}
+
+const Event& EventLog::get_retained_event(std::uint64_t min_sequence) const {
+  for (const Event& event : compacted_) {
+    if (event.position.sequence >= min_sequence) return event;
+  }
+  return recent_[min_sequence - recent_.front().position.sequence];
+}
+
+}  // namespace fieldmesh::daemon

@@ -1,0 +1,58 @@
+#include "daemon/event_recorder.h"
+
+#include <spdlog/spdlog.h>
+
+#include "daemon/host_clock.h"
+#include "host/text.h"
+
+namespace fieldmesh::daemon {
+
+std::optional<Changes> EventRecorder::take_changes() {
+  flush_revocations();
+  if (!std::exchange(has_changes_, false)) return std::nullopt;
+  return std::exchange(changes_, {});
+}
+
+void EventRecorder::on_epoch_adopted(Epoch epoch, const KeyCommitment& commitment) {
+  const auto key_id = take_prefix<client::KeyId>(commitment);
+  record_event(client::EpochEvent{epoch, key_id});
+  spdlog::info("adopted key {} of epoch {}", encode_hex(key_id), to_underlying(epoch));
+}
+
+void EventRecorder::on_epoch_retired(Epoch epoch) {
+  record_event(client::RetireEvent{epoch});
+  spdlog::info("retired epoch {}", to_underlying(epoch));
+}
+
+void EventRecorder::on_revocation(NodeId id) {
+  if (revoked_ids_.empty()) revoked_at_ = get_timestamp();
+  revoked_ids_.push_back(id);
+  has_changes_ = true;
+}
+
+void EventRecorder::on_route_changed(bool is_reachable) {
+  record_event(client::RouteEvent{is_reachable});
+  spdlog::info("{} the route to the pump", is_reachable ? "gained" : "lost");
+}
+
+void EventRecorder::on_message_settled(NodeId destination, MessageId id, MessageState state) {
+  changes_.settled_messages.push_back({destination, id, state});
+  record_event(changes_.settled_messages.back());
+}
+
+void EventRecorder::record_event(client::EventDetail detail) {
+  flush_revocations();
+  log_.append_event(std::move(detail), get_timestamp());
+  has_changes_ = true;
+}
+
+void EventRecorder::flush_revocations() {
+  if (revoked_ids_.empty()) return;
+  const auto logged_ids =
+      std::span(revoked_ids_).first(std::min<std::size_t>(revoked_ids_.size(), 16));
+  spdlog::info("revoked ids ({}): {}{}", revoked_ids_.size(), fmt::join(logged_ids, " "),
+               logged_ids.size() < revoked_ids_.size() ? " ..." : "");
+  log_.append_event(client::RevocationEvent{std::exchange(revoked_ids_, {})}, revoked_at_);
+}
+
+}  // namespace fieldmesh::daemon

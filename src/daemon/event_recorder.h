@@ -1,0 +1,44 @@
+#pragma once
+
+#include <utility>
+
+#include "core/observer.h"
+#include "daemon/event_log.h"
+
+namespace fieldmesh::daemon {
+
+/// What happened during some calls into the node.
+struct Changes {
+  std::vector<client::SettledEvent> settled_messages;
+};
+
+/// Records the node's events. An Observer must not call the node, so clients are served afterwards,
+/// from take_changes().
+class EventRecorder final : public Observer {
+ public:
+  explicit EventRecorder(client::BootId boot) : log_(boot) {}
+
+  const EventLog& get_log() const { return log_; }
+  /// Returns nullopt if there was no event and no new message since the previous call.
+  std::optional<Changes> take_changes();
+
+  void on_epoch_adopted(Epoch epoch, const KeyCommitment& commitment) override;
+  void on_epoch_retired(Epoch epoch) override;
+  void on_revocation(NodeId id) override;
+  void on_route_changed(bool is_reachable) override;
+  void on_inbox_changed() override { has_changes_ = true; }
+  void on_message_settled(NodeId destination, MessageId id, MessageState state) override;
+
+ private:
+  void record_event(client::EventDetail detail);
+  void flush_revocations();
+
+  EventLog log_;
+  /// Consecutive revocations become one event.
+  std::vector<NodeId> revoked_ids_;
+  client::Timestamp revoked_at_;
+  Changes changes_;
+  bool has_changes_ = false;
+};
+
+}  // namespace fieldmesh::daemon

@@ -1,0 +1,97 @@
+#include "daemon/methods.h"
+
+namespace fieldmesh::daemon {
+namespace {
+
+const char* get_error_code(OrderError error) {
+  switch (error) {
+    case OrderError::kTruncated:
+      return "order_truncated";
+    case OrderError::kMalformed:
+      return "order_malformed";
+    case OrderError::kUnsupportedVersion:
+      return "order_unsupported_version";
+    case OrderError::kBadSignature:
+    case OrderError::kUnexpectedChunk:
+      return "order_bad_signature";
+    case OrderError::kLimitExceeded:
+      return "order_limit_exceeded";
+    case OrderError::kStorageFailure:
+      break;
+  }
+  return kStorageFailure;
+}
+
+client::SendResult send_message(NodeHost& host, Request& request) {
+  const Identity& identity = host.get_identity();
+  const NodeId destination =
+      identity.is_pump() ? request.take_required<NodeId>("destination")
+                         : request.take_optional<NodeId>("destination").value_or(identity.pump_id);
+  const auto payload = request.take_required<ByteVector>("payload");
+  request.reject_unknown_fields();
+
+  const client::Timestamp time = get_timestamp();
+  const auto id = host.get_node().send_message(destination, payload);
+  if (!id) throw RequestFailure(id.error());
+  return {destination, *id, time};
+}
+
+client::SubmitResult submit_order(NodeHost& host, Request& request) {
+  const auto order = request.take_required<ByteVector>("order");
+  request.reject_unknown_fields();
+
+  const client::Timestamp time = get_timestamp();
+  const auto outcome = host.get_node().submit_order(order);
+  if (!outcome) {
+    throw RequestFailure(get_error_code(outcome.error()), describe_order_error(outcome.error()));
+  }
+  const RevocationState state = host.get_node().get_status().mesh.state;
+  return {.is_applied = *outcome == OrderOutcome::kApplied,
+          .epoch = state.epoch,
+          .revoked_count = state.revoked_count,
+          .rotation_count = state.rotation_count,
+          .time = time};
+}
+
+client::Status get_status(NodeHost& host, const Request& request) {
+  request.reject_unknown_fields();
+
+  const Identity& identity = host.get_identity();
+  const NodeStatus node = host.get_node().get_status();
+  const MeshStatus& mesh = node.mesh;
+  client::Status status{.node = identity.get_id(),
+                        .role = identity.certificate.role,
+                        .uptime_s = std::chrono::duration<double>(host.get_uptime()).count(),
+                        .epoch = mesh.state.epoch,
+                        .revoked_count = mesh.state.revoked_count,
+                        .rotation_count = mesh.state.rotation_count,
+                        .is_reconciled = mesh.is_reconciled,
+                        .neighbor_count = mesh.neighbor_count,
+                        .queued_packet_count = mesh.queued_packet_count,
+                        .queued_message_count = node.queued_message_count,
+                        .last_inbox_cursor = node.last_inbox_cursor,
+                        .storage_error = host.get_storage_error()};
+  if (!identity.is_pump()) status.pump = identity.pump_id;
+  if (mesh.key_commitment) status.key_id = take_prefix<client::KeyId>(*mesh.key_commitment);
+  for (const RouteStatus& route : mesh.routes) {
+    status.routes.push_back({route.pump_id, route.next_hop, route.expected_transmissions});
+  }
+  for (std::size_t index = 0; index < kDropReasonNames.size(); ++index) {
+    status.drop_counts.emplace(kDropReasonNames[index], mesh.drop_counts[index]);
+  }
+  return status;
+}
+
+}  // namespace
+
+Json execute_method(NodeHost& host, const std::string& method, Request& request) {
+  if (method == "send") return send_message(host, request);
+  if (method == "submit") return submit_order(host, request);
+  if (method == "status") return get_status(host, request);
+  if (auto result = host.get_role().execute_method(method, request)) return *std::move(result);
+  throw RequestFailure(kBadRequest,
+                       fmt::format("a {} has no method {}",
+                                   get_role_name(host.get_identity().certificate.role), method));
+}
+
+}  // namespace fieldmesh::daemon

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <asio/steady_timer.hpp>
+
+#include "crypto/host_crypto.h"
+#include "daemon/event_recorder.h"
+#include "daemon/file_flash.h"
+#include "daemon/host_clock.h"
+#include "daemon/node_role.h"
+#include "radio/udp/udp_radio.h"
+
+namespace fieldmesh::daemon {
+
+/// Supplies one node's platform, and drives the node from an Asio loop.
+class NodeHost {
+ public:
+  using ChangeHandler = std::function<void(const Changes&)>;
+
+  NodeHost(asio::io_context& io_context, const Identity& identity, DataDirectory& directory,
+           FileFlash& flash, const asio::ip::udp::endpoint& medium);
+
+  /// Must succeed before any other method is used.
+  [[nodiscard]] Result<> start_node(const MeshSettings& settings, const RoleFactory& create_role);
+  /// Required after every non-const call of the node.
+  void run_timers();
+  /// `handler` runs outside the node, so it may read from it.
+  void set_change_handler(ChangeHandler handler) { change_handler_ = std::move(handler); }
+
+  NodeRole& get_role() { return *role_; }
+  Node& get_node() { return role_->get_node(); }
+  const Identity& get_identity() const { return identity_; }
+  client::BootId get_boot_id() const { return boot_id_; }
+  const BootHistory& get_boots() const { return directory_.get_boots(); }
+  const EventLog& get_event_log() const { return recorder_.get_log(); }
+  Duration get_uptime() { return clock_.get_time().time_since_epoch(); }
+  const std::optional<std::string>& get_storage_error() const { return storage_error_; }
+
+ private:
+  void restate_revocations();
+  void schedule_timer(Instant deadline);
+  void update_storage_error();
+
+  const Identity& identity_;
+  DataDirectory& directory_;
+  FileFlash& flash_;
+  HostClock clock_;
+  HostCrypto crypto_;
+  SystemEntropy entropy_;
+  client::BootId boot_id_;
+  EventRecorder recorder_;
+  radio::UdpRadio radio_;
+  std::unique_ptr<NodeRole> role_;
+  asio::steady_timer timer_;
+  Instant timer_deadline_ = kNever;
+  ChangeHandler change_handler_;
+  std::optional<std::string> storage_error_;
+};
+
+}  // namespace fieldmesh::daemon

@@ -1,0 +1,67 @@
+#include "daemon/options.h"
+
+#include <CLI/CLI.hpp>
+
+#include "client/protocol.h"
+#include "host/result.h"
+#include "radio/profile_names.h"
+
+namespace fieldmesh::daemon {
+namespace {
+
+void add_mesh_options(CLI::App& app, MeshSettings& settings) {
+  std::vector<std::string> profile_names;
+  profile_names.reserve(radio::kNamedProfiles.size());
+  for (const auto& entry : radio::kNamedProfiles) profile_names.emplace_back(entry.name);
+  app.add_option_function<std::string>(
+         "--profile",
+         [&settings](const std::string& name) { settings.profile = *radio::find_profile(name); },
+         "Radio profile of the network")
+      ->check(CLI::IsMember(profile_names))
+      ->default_str(std::string(radio::get_profile_name(settings.profile)));
+  app.add_option_function<std::string>(
+         "--power",
+         [&settings](const std::string& name) {
+           settings.power_mode = name == "low" ? PowerMode::kLow : PowerMode::kAlwaysOn;
+         },
+         "Power mode of the network")
+      ->check(CLI::IsMember({"always_on", "low"}))
+      ->default_str(settings.power_mode == PowerMode::kLow ? "low" : "always_on");
+}
+
+}  // namespace
+
+tl::expected<DaemonOptions, int> parse_options(int argument_count, char** arguments) {
+  DaemonOptions options;
+  CLI::App app("Run one controller or pump of an encrypted irrigation mesh", "fieldmeshd");
+  app.set_version_flag("--version", "fieldmeshd " FIELDMESH_VERSION);
+  app.set_config("--config", "", "TOML file of options; the command line takes precedence")
+      ->type_name("FILE");
+  app.allow_config_extras(CLI::config_extras_mode::error);
+  app.add_option("--identity", options.identity_path, "Identity file from `fieldmesh provision`")
+      ->type_name("FILE")
+      ->required();
+  app.add_option("--data-directory", options.data_directory, "Durable state; created if missing")
+      ->type_name("DIR")
+      ->required();
+  app.add_option("--medium", options.medium_address, "UDP address of `fieldmesh medium`")
+      ->type_name("HOST:PORT")
+      ->required();
+  app.add_option("--socket", options.socket_path, "Local socket (default: DIR/node.sock)")
+      ->type_name("PATH");
+  add_mesh_options(app, options.settings);
+  app.add_option("--log-level", options.log_level, "Lowest level written to standard error")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error", "off"}))
+      ->capture_default_str();
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return tl::unexpected(app.exit(error) == 0 ? 0 : kExitBadInput);
+  }
+  if (options.socket_path.empty()) {
+    options.socket_path = options.data_directory / client::kSocketFileName;
+  }
+  return options;
+}
+
+}  // namespace fieldmesh::daemon

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <tl/expected.hpp>
+
+#include "core/mesh_status.h"
+
+namespace fieldmesh::daemon {
+
+struct DaemonOptions {
+  std::filesystem::path identity_path;
+  std::filesystem::path data_directory;
+  std::filesystem::path socket_path;
+  std::string medium_address;
+  MeshSettings settings;
+  std::string log_level = "info";
+};
+
+/// The error is the exit status, after the help, the version or a usage error has been printed.
+[[nodiscard]] tl::expected<DaemonOptions, int> parse_options(int argument_count, char** arguments);
+
+}  // namespace fieldmesh::daemon

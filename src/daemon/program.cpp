@@ -1,0 +1,68 @@
+#include "daemon/program.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <asio/signal_set.hpp>
+#include <csignal>
+
+#include "daemon/local_server.h"
+#include "host/identity_file.h"
+#include "radio/udp/endpoint.h"
+
+namespace fieldmesh::daemon {
+namespace {
+
+int report_error(const Error& error) {
+  fmt::print(stderr, "fieldmeshd: error: {}\n", error.message);
+  return get_exit_code(error);
+}
+
+void configure_logging(const std::string& level, NodeId node_id) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(fmt::format("node {}", node_id)));
+  spdlog::set_level(spdlog::level::from_str(level));
+}
+
+}  // namespace
+
+int run_program(int argument_count, char** arguments, const NodeRunner& runner) {
+  // A closed log pipe or a file size limit must fail one write, not end the node.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  try {
+    const auto options = parse_options(argument_count, arguments);
+    if (!options) return options.error();
+    const Result<Identity> identity = load_identity(options->identity_path);
+    if (!identity) return report_error(identity.error());
+    configure_logging(options->log_level, identity->get_id());
+    const Result<> result = runner(*options, *identity);
+    return result ? 0 : report_error(result.error());
+  } catch (const std::exception& exception) {
+    return report_error({ErrorKind::kFailure, exception.what()});
+  }
+}
+
+Result<> run_node(const DaemonOptions& options, const Identity& identity,
+                  const RoleFactory& create_role) {
+  asio::io_context io_context(1);
+  asio::signal_set stop_signals(io_context, SIGTERM, SIGINT);
+  stop_signals.async_wait([&](std::error_code /*error*/, int /*signal*/) { io_context.stop(); });
+
+  FIELDMESH_TRY_ASSIGN(const auto medium, radio::resolve_endpoint(options.medium_address));
+  FIELDMESH_TRY_ASSIGN(DataDirectory directory,
+                       DataDirectory::open_directory(options.data_directory, identity));
+  FIELDMESH_TRY_ASSIGN(FileFlash flash, FileFlash::open_image(directory.get_flash_path()));
+  NodeHost host(io_context, identity, directory, flash, medium);
+  FIELDMESH_TRY(host.start_node(options.settings, create_role));
+  LocalServer server(io_context, host);
+  FIELDMESH_TRY(server.start_listening(options.socket_path));
+
+  spdlog::info("{} started, listening on {}", get_role_name(identity.certificate.role),
+               options.socket_path.native());
+  io_context.run();
+  if (!flash.sync_writes()) return make_failure("{}", *flash.get_error());
+  spdlog::info("stopped");
+  return {};
+}
+
+}  // namespace fieldmesh::daemon

@@ -1,0 +1,92 @@
+#include "daemon/pump/pump_role.h"
+
+#include "pump/pump_node.h"
+#include "station/schema.h"
+#include "station/sqlite_pump_store.h"
+#include "station/valve_json.h"
+
+namespace fieldmesh::daemon {
+namespace {
+
+constexpr std::size_t kListedValveCommandCount = 10;
+
+class SystemWallClock final : public WallClock {
+ public:
+  WallTime get_wall_time() override {
+    return std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
+  }
+};
+
+class PumpRole final : public NodeRole {
+ public:
+  PumpRole(const RoleContext& context, station::Database database)
+      : store_(std::move(database), wall_clock_),
+        node_(context.platform, context.identity, context.settings, store_, wall_clock_,
+              context.observer) {}
+
+  Node& get_node() override { return node_; }
+  std::optional<std::string> get_storage_error() const override {
+    return store_.get_commit_error();
+  }
+
+  std::optional<Json> execute_method(const std::string& method, Request& request) override {
+    using std::chrono::seconds;
+    if (method == "valve_open") {
+      const auto duration = request.take_required<seconds>("duration_s");
+      const auto expiry = request.take_optional<seconds>("expiry_s");
+      return send_valve_command(
+          request, {ValveAction::kOpen, duration, expiry.value_or(client::kDefaultValveExpiry)});
+    }
+    // Commands keep their order, so a late close cannot cancel a newer open.
+    if (method == "valve_close") {
+      return send_valve_command(request, {ValveAction::kClose, 0s, kMaxValveExpiry});
+    }
+    if (method == "valve_status") return get_valve_status(request);
+    return std::nullopt;
+  }
+
+ private:
+  Json send_valve_command(Request& request, const ValveCommand& command) {
+    const auto controller = request.take_required<NodeId>("controller");
+    request.reject_unknown_fields();
+    const auto id = node_.send_valve_command(controller, command);
+    if (!id) throw RequestFailure(id.error());
+    return station::encode_valve_status(store_.find_command(controller, *id).value());
+  }
+
+  Json get_valve_status(Request& request) const {
+    const auto controller = request.take_required<NodeId>("controller");
+    const auto id = request.take_optional<MessageId>("message_id");
+    request.reject_unknown_fields();
+    Json commands = Json::array();
+    for (const Command& command : find_valve_commands(controller, id)) {
+      commands.push_back(station::encode_valve_status(command));
+    }
+    return {{"commands", commands}};
+  }
+
+  std::vector<Command> find_valve_commands(NodeId controller, std::optional<MessageId> id) const {
+    try {
+      if (!id) return store_.list_valve_commands(controller, kListedValveCommandCount);
+      const std::optional<Command> command = store_.find_command(controller, *id);
+      if (!command || command->kind != MessageKind::kValve) return {};
+      return {*command};
+    } catch (const station::DatabaseError& error) {
+      throw RequestFailure(kStorageFailure, error.what());
+    }
+  }
+
+  SystemWallClock wall_clock_;
+  station::SqlitePumpStore store_;
+  PumpNode node_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<NodeRole>> create_pump_role(const RoleContext& context) {
+  FIELDMESH_TRY_ASSIGN(station::Database database,
+                       station::open_station_database(context.directory.get_database_path()));
+  return std::make_unique<PumpRole>(context, std::move(database));
+}
+
+}  // namespace fieldmesh::daemon

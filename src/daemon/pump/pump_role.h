@@ -1,0 +1,9 @@
+#pragma once
+
+#include "daemon/node_role.h"
+
+namespace fieldmesh::daemon {
+
+[[nodiscard]] Result<std::unique_ptr<NodeRole>> create_pump_role(const RoleContext& context);
+
+}  // namespace fieldmesh::daemon

@@ -1,0 +1,104 @@
+#include "daemon/request.h"
+
+namespace fieldmesh::daemon {
+namespace {
+
+constexpr std::size_t kMaxFieldCount = 16;
+
+const char* get_error_code(SendError error) {
+  switch (error) {
+    case SendError::kPayloadTooLarge:
+      return "payload_too_large";
+    case SendError::kInvalidDestination:
+      return "invalid_destination";
+    case SendError::kDestinationRevoked:
+      return "destination_revoked";
+    case SendError::kSenderRevoked:
+      return "sender_revoked";
+    case SendError::kOutboxFull:
+      return "outbox_full";
+    case SendError::kInvalidValveCommand:
+      return kBadRequest;
+    case SendError::kStorageFailure:
+      break;
+  }
+  return kStorageFailure;
+}
+
+[[noreturn]] void reject_field(const char* name, std::string_view expected) {
+  throw RequestFailure(kBadRequest, fmt::format("{} must be {}", name, expected));
+}
+
+template <typename T>
+T parse_string_field(const char* name, const Json& field,
+                     std::optional<T> (*parse)(std::string_view), std::string_view expected) {
+  auto value = field.is_string() ? parse(field.get_ref<const std::string&>()) : std::nullopt;
+  if (!value) reject_field(name, expected);
+  return *std::move(value);
+}
+
+}  // namespace
+
+RequestFailure::RequestFailure(SendError error)
+    : RequestFailure(get_error_code(error), describe_send_error(error)) {}
+
+Request::Request(std::string_view line) {
+  // Checking the shape during the parse bounds the time and memory that one line can take.
+  std::size_t field_count = 0;
+  const auto check_shape = [&field_count](int depth, Json::parse_event_t event, Json& /*value*/) {
+    using ParseEvent = Json::parse_event_t;
+    if (event == ParseEvent::key) ++field_count;
+    if (event == ParseEvent::array_start || (event == ParseEvent::object_start && depth > 0) ||
+        (event == ParseEvent::value && depth == 0) || field_count > kMaxFieldCount) {
+      reject_field("a request", fmt::format("an object of at most {} scalars", kMaxFieldCount));
+    }
+    return true;
+  };
+  fields_ = Json::parse(line, check_shape, /*allow_exceptions=*/false);
+  if (fields_.is_discarded()) reject_field("a request", "valid JSON");
+}
+
+void Request::reject_unknown_fields() const {
+  if (fields_.empty()) return;
+  throw RequestFailure(kBadRequest, "unknown parameter " + fields_.begin().key());
+}
+
+void Request::convert_field(const char* name, const Json& field, bool& value) {
+  if (!field.is_boolean()) reject_field(name, "true or false");
+  field.get_to(value);
+}
+
+void Request::convert_field(const char* name, const Json& field, std::uint64_t& value) {
+  if (!field.is_number_unsigned()) reject_field(name, "an unsigned 64-bit integer");
+  field.get_to(value);
+}
+
+void Request::convert_field(const char* name, const Json& field, std::chrono::seconds& value) {
+  if (!field.is_number_unsigned()) reject_field(name, "a positive integer");
+  value = std::chrono::seconds{std::min<std::uint64_t>(field.get<std::uint64_t>(), INT32_MAX)};
+}
+
+void Request::convert_field(const char* name, const Json& field, std::string& value) {
+  if (!field.is_string()) reject_field(name, "a string");
+  field.get_to(value);
+}
+
+void Request::convert_field(const char* name, const Json& field, ByteVector& value) {
+  value = parse_string_field(name, field, decode_hex, "a string of hexadecimal digit pairs");
+}
+
+void Request::convert_field(const char* name, const Json& field, NodeId& value) {
+  const std::optional<NodeId> id = parse_node_id(field.dump());
+  if (!id) reject_field(name, fmt::format("a node id from 1 to {}", kMaxNodeId));
+  value = *id;
+}
+
+void Request::convert_field(const char* name, const Json& field, MessageId& value) {
+  value = parse_string_field(name, field, client::parse_message_id, "an id that send returned");
+}
+
+void Request::convert_field(const char* name, const Json& field, client::BootId& value) {
+  value = parse_string_field(name, field, client::parse_boot_id, "16 hexadecimal digits");
+}
+
+}  // namespace fieldmesh::daemon

@@ -1,0 +1,85 @@
+#include "daemon/streams.h"
+
+namespace fieldmesh::daemon {
+namespace {
+
+class InboxStream final : public Stream {
+ public:
+  InboxStream(const Node& node, InboxCursor after, std::uint64_t limit, bool follow)
+      : node_(node), cursor_(after), remaining_count_(limit), follow_(follow) {}
+
+  std::optional<Json> read_item() override {
+    const auto message = remaining_count_ > 0 ? read_message() : std::nullopt;
+    if (!message) return std::nullopt;
+    cursor_ = message->cursor;
+    --remaining_count_;
+    return Json(client::InboxItem{*message, get_timestamp()});
+  }
+
+  std::optional<Json> get_result() const override {
+    if (follow_ && remaining_count_ > 0) return std::nullopt;
+    return Json(client::InboxResult{cursor_});
+  }
+
+ private:
+  /// A damaged page of old messages fails this request, while the node continues.
+  std::optional<InboxMessage> read_message() const {
+    try {
+      return node_.read_inbox(cursor_);
+    } catch (const std::runtime_error& error) {
+      throw RequestFailure(kStorageFailure, error.what());
+    }
+  }
+
+  const Node& node_;
+  InboxCursor cursor_;
+  std::uint64_t remaining_count_;
+  bool follow_;
+};
+
+class EventStream final : public Stream {
+ public:
+  EventStream(const EventLog& log, client::EventPosition after) : log_(log), position_(after) {}
+
+  std::optional<Json> read_item() override {
+    const auto event = log_.find_next_event(position_, get_timestamp());
+    if (!event) return std::nullopt;
+    position_ = event->position;
+    return Json(*event);
+  }
+
+  std::optional<Json> get_result() const override { return std::nullopt; }
+
+ private:
+  const EventLog& log_;
+  client::EventPosition position_;
+};
+
+}  // namespace
+
+std::unique_ptr<Stream> open_inbox_stream(NodeHost& host, Request& request) {
+  InboxCursor after{request.take_optional<std::uint64_t>("after").value_or(0)};
+  const auto boot = request.take_optional<client::BootId>("boot");
+  const std::uint64_t limit = request.take_optional<std::uint64_t>("limit").value_or(UINT64_MAX);
+  const bool follow = request.take_optional<bool>("follow").value_or(false);
+  request.reject_unknown_fields();
+
+  if (boot) after = find_shared_cursor(host.get_boots(), *boot, after);
+  if (const InboxCursor last = host.get_node().get_status().last_inbox_cursor; after > last) {
+    throw RequestFailure("cursor_ahead",
+                         fmt::format("cursor {} is past the inbox's last cursor {}; if the data "
+                                     "directory was replaced or restored, read from cursor 0",
+                                     to_underlying(after), to_underlying(last)));
+  }
+  return std::make_unique<InboxStream>(host.get_node(), after, limit, follow);
+}
+
+std::unique_ptr<Stream> open_event_stream(NodeHost& host, Request& request) {
+  const client::EventPosition after{request.take_optional<client::BootId>("boot"),
+                                    request.take_optional<std::uint64_t>("after").value_or(0)};
+  request.reject_unknown_fields();
+  if (after.sequence > 0 && !after.boot) throw RequestFailure(kBadRequest, "after requires boot");
+  return std::make_unique<EventStream>(host.get_event_log(), after);
+}
+
+}  // namespace fieldmesh::daemon
