@@ -4,6 +4,7 @@ target_compile_definitions(fieldmesh PRIVATE FIELDMESH_VERSION="${PROJECT_VERSIO
 target_link_libraries(fieldmesh PRIVATE
   CLI11::CLI11
   fieldmesh::authority
+  fieldmesh::client
   fieldmesh::harness
   fieldmesh::sim
 )

@@ -11,5 +11,10 @@ void add_order_commands(CLI::App& parent);
 void add_device_commands(CLI::App& parent);
 void add_inspect_command(CLI::App& parent);
 void add_sim_command(CLI::App& parent);
+void add_submit_command(CLI::App& parent);
+void add_status_command(CLI::App& parent);
+void add_send_command(CLI::App& parent);
+void add_inbox_command(CLI::App& parent);
+void add_valve_command(CLI::App& parent);
 
 }  // namespace fieldmesh

@@ -17,6 +17,11 @@ int run_command_line(int argument_count, char** arguments) {
   add_device_commands(app);
   add_inspect_command(app);
   add_sim_command(app);
+  add_submit_command(app);
+  add_status_command(app);
+  add_send_command(app);
+  add_inbox_command(app);
+  add_valve_command(app);
 
   try {
     app.parse(argument_count, arguments);

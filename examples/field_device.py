@@ -1,0 +1,140 @@
+#!/usr/bin/env python3
+"""Joins a sensor and a valve actuator to a controller's fieldmeshd.
+
+Both devices are files, as Linux presents an ADC input and a GPIO output. The actuator is on only
+while the daemon keeps confirming that the valve is open, so it turns off when the daemon dies or
+hangs, and when this program starts or stops.
+"""
+
+import argparse
+import json
+import logging
+import signal
+import socket
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+PROTOCOL_VERSION = 1
+POLL_INTERVAL_S = 0.5
+REPLY_TIMEOUT_S = 2.0
+RECONNECT_DELAY_S = 1.0
+
+JsonObject = dict[str, Any]
+
+
+class RequestError(Exception):
+    """The node refused a request."""
+
+
+class NodeConnection:
+    """A blocking client of the local socket, with one open request at a time."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self._connection = connection
+        self._lines = connection.makefile("rb")
+        version = self._read_object().get("protocol")
+        if version != PROTOCOL_VERSION:
+            raise ConnectionError(f"protocol version is {version}, expected {PROTOCOL_VERSION}")
+
+    def call_method(self, method: str, **parameters: object) -> JsonObject:
+        request = {"id": 1, "method": method, **parameters}
+        self._connection.sendall(json.dumps(request).encode() + b"\n")
+        reply = self._read_object()
+        if "error" in reply:
+            raise RequestError(reply["error"]["message"])
+        return dict(reply["result"])
+
+    def _read_object(self) -> JsonObject:
+        line = self._lines.readline()
+        if not line.endswith(b"\n"):
+            raise ConnectionError("the node closed the connection")
+        return dict(json.loads(line))
+
+
+class Actuator:
+    """Writes 1 or 0 to a file when the valve's position changes."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._is_open: bool | None = None
+
+    def set_position(self, *, is_open: bool) -> None:
+        if is_open == self._is_open:
+            return
+        self._is_open = None  # Unknown if the write is interrupted.
+        self._path.write_text("1\n" if is_open else "0\n")
+        self._is_open = is_open
+        logging.info("valve %s", "open" if is_open else "closed")
+
+
+class Sensor:
+    """Sends the contents of a file to the pump at a fixed interval."""
+
+    def __init__(self, path: Path, interval_s: float) -> None:
+        self._path = path
+        self._interval_s = interval_s
+        self._due_time = time.monotonic()
+
+    def send_due_reading(self, node: NodeConnection) -> None:
+        if time.monotonic() < self._due_time:
+            return
+        self._due_time = time.monotonic() + self._interval_s
+        try:
+            payload = self._path.read_bytes().strip()
+        except OSError as error:
+            logging.warning("cannot read the sensor: %s", error)
+            return
+        try:
+            node.call_method("send", payload=payload.hex())
+        except RequestError as error:
+            logging.warning("the node refused the reading: %s", error)
+
+
+def serve_node(socket_path: Path, sensor: Sensor, actuator: Actuator) -> None:
+    """Runs until the connection fails or times out, which raises OSError."""
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.settimeout(REPLY_TIMEOUT_S)
+        connection.connect(str(socket_path))
+        node = NodeConnection(connection)
+        while True:
+            valve = node.call_method("valve_state")
+            actuator.set_position(is_open=valve["open"])
+            sensor.send_due_reading(node)
+            time.sleep(min(POLL_INTERVAL_S, valve["remaining_s"] or POLL_INTERVAL_S))
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--socket", type=Path, required=True, help="the controller's node.sock")
+    parser.add_argument("--sensor", type=Path, required=True, help="file with the current reading")
+    parser.add_argument("--actuator", type=Path, required=True, help="file that takes 1 or 0")
+    parser.add_argument("--interval", type=float, default=30, help="seconds between readings")
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    for stop_signal in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(stop_signal, signal.default_int_handler)
+    sensor = Sensor(arguments.sensor, arguments.interval)
+    actuator = Actuator(arguments.actuator)
+    actuator.set_position(is_open=False)
+    while True:
+        try:
+            serve_node(arguments.socket, sensor, actuator)
+        except OSError as error:
+            logging.warning("%s: %s", arguments.socket, error)
+        except RequestError as error:
+            sys.exit(f"{arguments.socket}: {error}")
+        finally:
+            actuator.set_position(is_open=False)
+        time.sleep(RECONNECT_DELAY_S)
+
+
+if __name__ == "__main__":
+    with suppress(KeyboardInterrupt):
+        main()

@@ -1,0 +1,78 @@
+#include "cli/commands.h"
+#include "cli/node_connection.h"
+#include "host/text.h"
+
+namespace fieldmesh {
+namespace {
+
+using client::NodeClient;
+
+struct InboxOptions {
+  ConnectionOptions connection;
+  std::uint64_t after = 0;
+  std::optional<std::uint64_t> last_count;
+  std::optional<std::uint64_t> limit;
+  bool follow = false;
+};
+
+/// Payloads come from other devices, so only printable ASCII reaches the terminal.
+std::string escape_payload(ByteView payload) {
+  std::string text;
+  for (const std::uint8_t byte : payload) {
+    if (byte >= ' ' && byte <= '~' && byte != '\\') {
+      text += static_cast<char>(byte);
+    } else {
+      text += fmt::format("\\x{:02x}", byte);
+    }
+  }
+  return text;
+}
+
+std::string describe_message(const InboxMessage& message) {
+  return fmt::format("{} from {}{}: {}", to_underlying(message.cursor), message.source,
+                     message.kind == MessageKind::kValve ? " (valve)" : "",
+                     escape_payload(message.payload));
+}
+
+Result<InboxCursor> find_start_cursor(const InboxOptions& options, NodeConnection& connection) {
+  if (!options.last_count) return InboxCursor{options.after};
+  FIELDMESH_TRY_ASSIGN(const auto status,
+                       connection.call_method<client::Status>(&NodeClient::get_status));
+  const std::uint64_t last_cursor = to_underlying(status.last_inbox_cursor);
+  return InboxCursor{last_cursor - std::min(last_cursor, *options.last_count)};
+}
+
+Result<> run_inbox(const InboxOptions& options, Output& output) {
+  NodeConnection connection(options.connection);
+  FIELDMESH_TRY(connection.connect_socket());
+  FIELDMESH_TRY_ASSIGN(const InboxCursor after, find_start_cursor(options, connection));
+  const client::InboxQuery query{.after = after, .limit = options.limit, .follow = options.follow};
+  const auto print_item = [&output](const client::InboxItem& item) {
+    client::Json json = item;
+    json.erase("time_us");  // The time of this read could be mistaken for the receive time.
+    output.print_result(json, describe_message(item.message));
+  };
+  connection.disable_timeout();
+  FIELDMESH_TRY(
+      connection.call_method<client::InboxResult>(&NodeClient::read_inbox, query, print_item));
+  return {};
+}
+
+}  // namespace
+
+void add_inbox_command(CLI::App& parent) {
+  CLI::App& command =
+      *parent.add_subcommand("inbox", "Print a running node's messages, each after its cursor");
+  auto& options = bind_action(command, run_inbox);
+  add_connection_options(command, options.connection);
+  const auto count_range = CLI::Range(std::int64_t{0}, INT64_MAX).description("");
+  CLI::Option* after =
+      command.add_option("--after", options.after, "Start after this cursor")->check(count_range);
+  command.add_option("--last", options.last_count, "Start with this many of the newest messages")
+      ->check(count_range)
+      ->excludes(after);
+  command.add_option("--limit", options.limit, "Stop after this many messages")->check(count_range);
+  command.add_flag("-f,--follow", options.follow, "Wait for new messages");
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,52 @@
+#include "cli/node_connection.h"
+
+#include <set>
+
+#include "host/text.h"
+
+namespace fieldmesh {
+
+void add_connection_options(CLI::App& command, ConnectionOptions& options) {
+  command
+      .add_option("-s,--socket", options.socket_path, "The node's local socket or data directory")
+      ->type_name("PATH")
+      ->envname("FIELDMESH_SOCKET")
+      ->required();
+  command.add_option("--timeout", options.timeout_s, "How long to wait for each reply")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0.001, 1e6).description(""))
+      ->capture_default_str();
+}
+
+CLI::Option* add_node_option(CLI::App& command, const std::string& name, std::optional<NodeId>& id,
+                             const std::string& description) {
+  const auto store_id = [&id, name](const std::string& text) {
+    id = parse_node_id(text);
+    if (!id)
+      throw CLI::ValidationError(name, fmt::format("expected an id from 1 to {}", kMaxNodeId));
+  };
+  return command.add_option_function<std::string>(name, store_id, description)->type_name("ID");
+}
+
+NodeConnection::NodeConnection(const ConnectionOptions& options)
+    : socket_path_(options.socket_path),
+      timeout_(std::chrono::ceil<std::chrono::milliseconds>(
+          std::chrono::duration<double>(options.timeout_s))) {
+  std::error_code ignored;
+  if (std::filesystem::is_directory(socket_path_, ignored)) socket_path_ /= client::kSocketFileName;
+}
+
+Result<client::Greeting> NodeConnection::connect_socket() {
+  auto greeting = call_method<client::Greeting>(&client::NodeClient::connect, socket_path_);
+  if (!greeting) greeting.error().message += "; check that fieldmeshd is running";
+  return greeting;
+}
+
+Error NodeConnection::convert_error(const client::RequestError& error) {
+  const std::set<std::string_view> input_codes{"bad_request", "cursor_ahead", "payload_too_large",
+                                               "invalid_destination"};
+  const bool is_bad_input = input_codes.contains(error.code) || error.code.starts_with("order_");
+  return {is_bad_input ? ErrorKind::kBadInput : ErrorKind::kFailure, error.message};
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,47 @@
+// What the commands that talk to a running fieldmeshd share.
+#pragma once
+
+#include "cli/command.h"
+#include "client/blocking_client.h"
+#include "client/protocol_json.h"
+
+namespace fieldmesh {
+
+struct ConnectionOptions {
+  /// The local socket, or the data directory that contains it.
+  std::filesystem::path socket_path;
+  double timeout_s = 60;
+};
+
+/// Adds --socket and --timeout.
+void add_connection_options(CLI::App& command, ConnectionOptions& options);
+
+/// Adds an option or positional argument that takes a decimal node id.
+CLI::Option* add_node_option(CLI::App& command, const std::string& name, std::optional<NodeId>& id,
+                             const std::string& description);
+
+/// A BlockingClient with the command line's timeout and error convention.
+class NodeConnection {
+ public:
+  explicit NodeConnection(const ConnectionOptions& options);
+
+  [[nodiscard]] Result<client::Greeting> connect_socket();
+
+  template <typename T, typename Method, typename... Arguments>
+  [[nodiscard]] Result<T> call_method(Method method, Arguments&&... arguments) {
+    return client_.call_method<T>(timeout_, method, std::forward<Arguments>(arguments)...)
+        .map_error(convert_error);
+  }
+
+  /// For streams, whose length has no bound.
+  void disable_timeout() { timeout_.reset(); }
+
+ private:
+  static Error convert_error(const client::RequestError& error);
+
+  std::filesystem::path socket_path_;
+  client::BlockingClient::Timeout timeout_;
+  client::BlockingClient client_;
+};
+
+}  // namespace fieldmesh

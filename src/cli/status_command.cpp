@@ -1,0 +1,53 @@
+#include "cli/commands.h"
+#include "cli/node_connection.h"
+#include "host/text.h"
+
+namespace fieldmesh {
+namespace {
+
+std::string describe_status(const client::Status& status) {
+  std::vector<std::string> lines;
+  const auto add_line = [&lines](std::string_view label, const auto& value) {
+    lines.push_back(fmt::format("{:<14}{}", label, value));
+  };
+  add_line("Node", fmt::format("{} ({})", status.node, get_role_name(status.role)));
+  if (status.pump) add_line("Pump", *status.pump);
+  add_line("Uptime", fmt::format("{:.0f} s", status.uptime_s));
+  add_line("Epoch", to_underlying(status.epoch));
+  add_line("Key id", status.key_id ? encode_hex(*status.key_id) : "none");
+  add_line("Revoked ids", status.revoked_count);
+  add_line("Rotations", status.rotation_count);
+  add_line("Neighbours", fmt::format("{}{}", status.neighbor_count,
+                                     status.is_reconciled ? "" : " (not yet reconciled)"));
+  if (status.routes.empty() && status.pump) add_line("Route", "none");
+  for (const client::Route& route : status.routes) {
+    add_line("Route", fmt::format("to pump {} via {}, {:.1f} expected transmissions", route.pump,
+                                  route.next_hop, route.expected_transmissions));
+  }
+  add_line("Outbox", fmt::format("{} unacknowledged", status.queued_message_count));
+  add_line("Inbox cursor", to_underlying(status.last_inbox_cursor));
+  for (const auto& [reason, count] : status.drop_counts) {
+    if (count > 0) add_line("Dropped", fmt::format("{} {}", count, reason));
+  }
+  if (status.storage_error) add_line("Storage error", *status.storage_error);
+  return fmt::format("{}", fmt::join(lines, "\n"));
+}
+
+Result<> run_status(const ConnectionOptions& options, Output& output) {
+  NodeConnection connection(options);
+  FIELDMESH_TRY(connection.connect_socket());
+  FIELDMESH_TRY_ASSIGN(const auto status,
+                       connection.call_method<client::Status>(&client::NodeClient::get_status));
+  output.print_result(status, describe_status(status));
+  return {};
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& parent) {
+  CLI::App& command =
+      *parent.add_subcommand("status", "Show a running node's epoch, routes and queues");
+  add_connection_options(command, bind_action(command, run_status));
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,59 @@
+#include "cli/commands.h"
+#include "cli/node_connection.h"
+#include "host/credential.h"
+
+namespace fieldmesh {
+namespace {
+
+/// More than any valid order, and small enough for one request line.
+constexpr std::size_t kMaxSubmittedBytes = client::kMaxLineBytes / 3;
+
+struct SubmitOptions {
+  ConnectionOptions connection;
+  std::string order;
+};
+
+std::string describe_result(NodeId node, const client::SubmitResult& result) {
+  const std::string state =
+      fmt::format("epoch {} (revoked ids: {}, rotations: {})", to_underlying(result.epoch),
+                  result.revoked_count, result.rotation_count);
+  if (result.is_applied)
+    return fmt::format("Node {} applied the order and is now at {}.", node, state);
+  return fmt::format(
+      "The order changed nothing: node {} already covers it at {}.\n"
+      "Any ids in it are already revoked. To force a new key, as after restoring the authority\n"
+      "from a backup, run `fieldmesh rotate --count {}` and submit that order.",
+      node, state, result.rotation_count + 1);
+}
+
+Result<> run_submit(const SubmitOptions& options, Output& output) {
+  FIELDMESH_TRY_ASSIGN(const ByteVector order, read_order(options.order));
+  if (order.size() > kMaxSubmittedBytes) {
+    return make_input_error("the order has {} bytes, and the limit is {}", order.size(),
+                            kMaxSubmittedBytes);
+  }
+  NodeConnection connection(options.connection);
+  FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
+  auto result =
+      connection.call_method<client::SubmitResult>(&client::NodeClient::submit_order, order);
+  if (!result) {
+    result.error().message += result.error().kind == ErrorKind::kBadInput
+                                  ? "; the node refused it and changed nothing"
+                                  : "; it is safe to submit the order again";
+    return tl::unexpected(result.error());
+  }
+  output.print_result(*result, describe_result(greeting.node, *result));
+  return {};
+}
+
+}  // namespace
+
+void add_submit_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("submit", "Hand a signed order to a running node");
+  auto& options = bind_action(command, run_submit);
+  command.add_option("order", options.order, "The order's text, its file, or - for standard input")
+      ->required();
+  add_connection_options(command, options.connection);
+}
+
+}  // namespace fieldmesh
