@@ -71,6 +71,22 @@ TEST_F(DiskFaultTest, PumpRolledBackAcrossStreamsIsRefilled) {
   EXPECT_EQ(pump.read_numbers(), make_numbers(0, 25));
 }
 
+TEST_F(DiskFaultTest, DelayedRequestDoesNotCloseAStreamThatNeedsARefill) {
+  controller.send_messages(10);
+  controller.restart_node();
+  controller.send_messages(1);
+  while (pump.read_numbers().empty()) run_for(10ms);
+  ASSERT_LT(pump.read_numbers().size(), 10);
+  const Disk snapshot = pump.disk;
+  run_for(10s);
+  pump.restart_node(snapshot);
+  for (const Datagram& datagram : path.history) {
+    if (datagram.has_type(SegmentType::kUpControl)) deliver_datagram(datagram);
+  }
+  run_for(90s);
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 11));
+}
+
 TEST_F(DiskFaultTest, RefillSkipsMessagesThatTheLogEvicts) {
   for (int batch = 0; batch < 20; ++batch) {
     controller.send_messages(100);
@@ -150,6 +166,7 @@ TEST_F(DiskFaultTest, ReadingOnAClosedStreamFailsExplicitly) {
 TEST_F(DiskFaultTest, CommandOfAnEvictedStreamIsNotRepeated) {
   pump.send_messages(1);
   const Disk snapshot = pump.disk;
+  environment.wall_origin -= 1h;  // The order of the stream ids no longer reveals the rollback.
   send_commands_across_boots(2 * kInboxMarkCount);
   pump.restart_node(snapshot);
   pump.send_messages(1);

@@ -47,13 +47,14 @@ struct TestEnvironment final : Clock, WallClock, Entropy {
 
   Instant get_time() override { return now; }
   WallTime get_wall_time() override {
-    return WallTime{500'000h} + std::chrono::floor<WallTime::duration>(now.time_since_epoch());
+    return wall_origin + std::chrono::floor<WallTime::duration>(now.time_since_epoch());
   }
   void fill_random(MutableByteView output) override {
     for (std::uint8_t& byte : output) byte = static_cast<std::uint8_t>(random());
   }
 
   Instant now{};
+  WallTime wall_origin{500'000h};
   std::mt19937_64 random;
   FakePath path;
   AuditingCrypto crypto;
