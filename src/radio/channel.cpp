@@ -19,46 +19,34 @@ bool passes_filter(const ReceiverState& state, const AirFrame& frame) {
 
 }  // namespace
 
-Channel::Channel(LinkTable links, double loss, Random random)
+Channel::Channel(LinkTable links, Duration max_airtime, double loss, Random random)
     : topology_(std::move(links)),
+      signals_(topology_, max_airtime),
       bursty_loss_(topology_.get_link_table().get_node_count(), loss, random.derive_stream(0)),
       random_(random.derive_stream(1)),
       states_(topology_.get_link_table().get_node_count()),
       receivers_(states_.begin(), states_.end()),
-      reached_links_(states_.size()),
-      decoding_links_(states_.size()) {
-  for (std::vector<Level>& levels : levels_) levels.resize(states_.size());
-}
+      decoding_links_(states_.size()) {}
 
 void Channel::start_signal(const Signal& signal) {
-  const std::span<const PowerLink> links = topology_.get_links(signal.sender);
-  const float lock_power = to_power(kLockSnrDb);
-  reached_links_[signal.sender].assign(links.begin(), links.end());
+  signals_.add_signal(signal);
   decoding_links_[signal.sender].clear();
-  for (const PowerLink& link : links) {
-    Level& level = levels_[signal.channel][link.receiver];
-    level.power += link.power;
-    level.peak_power = std::max(level.peak_power, level.power);
-    if (link.power >= lock_power && lock_receiver(signal, link) &&
-        passes_filter(states_[link.receiver], signal.frame)) {
-      level.peak_power = level.power;
+  for (const PowerLink& link : topology_.get_links(signal.sender)) {
+    if (lock_receiver(signal, link) && passes_filter(states_[link.receiver], signal.frame)) {
       decoding_links_[signal.sender].push_back(link);
     }
   }
 }
 
 std::span<const PowerLink> Channel::end_signal(const Signal& signal) {
-  truncate_signal(signal, signal.end_time);
   std::erase_if(decoding_links_[signal.sender], [&](const PowerLink& link) {
     return states_[link.receiver].listen_from > signal.start_time;
   });
   return decoding_links_[signal.sender];
 }
 
-void Channel::truncate_signal(const Signal& signal, MediumTime /*now*/) {
-  for (const PowerLink& link : reached_links_[signal.sender]) {
-    levels_[signal.channel][link.receiver].power -= link.power;
-  }
+void Channel::truncate_signal(const Signal& signal, MediumTime now) {
+  signals_.truncate_signal(signal, now);
 }
 
 DecodeOutcome Channel::decode_signal(const Signal& signal, const PowerLink& link) {
@@ -68,16 +56,17 @@ DecodeOutcome Channel::decode_signal(const Signal& signal, const PowerLink& link
   }
   const float variate = random_.draw_fraction();
   if (variate >= get_delivery_probability(to_snr_db(link.power))) return DecodeOutcome::kLost;
-  const auto interference =
-      static_cast<float>(levels_[signal.channel][link.receiver].peak_power - link.power);
+  const float interference = signals_.measure_peak_interference(link.receiver, signal);
+  if (interference == 0) return DecodeOutcome::kDelivered;
   return variate < get_delivery_probability(to_snr_db(link.power / (1 + interference)))
              ? DecodeOutcome::kDelivered
              : DecodeOutcome::kCollided;
 }
 
-bool Channel::is_carrier_busy(NodeIndex node, MediumTime now) const {
+bool Channel::is_carrier_busy(NodeIndex node, MediumTime now) {
   const ReceiverState& state = states_[node];
-  return now < state.locked_until || levels_[state.channel][node].power >= busy_power_;
+  return now < state.locked_until ||
+         signals_.measure_power(node, state.channel, now) >= busy_power_;
 }
 
 bool Channel::lock_receiver(const Signal& signal, const PowerLink& link) {

@@ -4,27 +4,20 @@
 #include <span>
 #include <vector>
 
-#include "radio/air_frame.h"
 #include "radio/bursty_loss.h"
 #include "radio/receiver.h"
+#include "radio/signal_log.h"
 #include "radio/topology.h"
 
 namespace fieldmesh::radio {
-
-/// One frame in the air.
-struct Signal {
-  AirFrame frame;
-  MediumTime start_time{};
-  MediumTime end_time{};
-  NodeIndex sender = 0;
-  std::uint8_t channel = 0;
-};
 
 enum class DecodeOutcome : std::uint8_t { kDelivered, kLost, kCollided };
 
 class Channel {
  public:
-  Channel(LinkTable links, double loss, Random random);
+  Channel(LinkTable links, Duration max_airtime, double loss, Random random);
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
 
   Topology& get_topology() { return topology_; }
   BurstyLoss& get_bursty_loss() { return bursty_loss_; }
@@ -40,25 +33,19 @@ class Channel {
 
   /// Draws the outcome for one of the links that end_signal() has just returned.
   DecodeOutcome decode_signal(const Signal& signal, const PowerLink& link);
-  bool is_carrier_busy(NodeIndex node, MediumTime now) const;
+  bool is_carrier_busy(NodeIndex node, MediumTime now);
 
  private:
-  struct Level {
-    double power = 0;
-    double peak_power = 0;
-  };
-
   bool lock_receiver(const Signal& signal, const PowerLink& link);
 
   Topology topology_;
+  SignalLog signals_;
   BurstyLoss bursty_loss_;
   Random random_;
   float busy_power_ = to_power(kUsableSnrDb);
   std::vector<ReceiverState> states_;
   std::vector<Receiver> receivers_;
-  std::array<std::vector<Level>, kChannelCount> levels_;
   /// By sender, for its signal in the air.
-  std::vector<std::vector<PowerLink>> reached_links_;
   std::vector<std::vector<PowerLink>> decoding_links_;
 };
 

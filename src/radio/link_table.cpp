@@ -41,7 +41,8 @@ float LinkTable::get_snr_db(NodeIndex sender, NodeIndex receiver) const {
       kDirectionSigmaDb *
       draw_normal(random, sender < receiver ? 0 : std::numbers::pi_v<float> / 2);
   const double squared_distance =
-      std::max(get_squared_distance(sender, receiver), kMinDistanceM * kMinDistanceM);
+      std::max(get_squared_distance(positions_[sender], positions_[receiver]),
+               kMinDistanceM * kMinDistanceM);
   const auto squared_ratio = static_cast<float>(range_m_ * range_m_ / squared_distance);
   const float decades = std::log(squared_ratio) / (2 * std::numbers::ln10_v<float>);
   return kUsableSnrDb + kPathLossDbPerDecade * decades +
@@ -86,7 +87,8 @@ std::vector<NodeIndex> LinkTable::find_candidates(NodeIndex node, float min_snr_
       cell = cells_.upper_bound({row, INFINITY});
     } else {
       for (const NodeIndex other : cell->second) {
-        if (other != node && get_squared_distance(node, other) <= radius_m * radius_m) {
+        if (other != node &&
+            get_squared_distance(center, positions_[other]) <= radius_m * radius_m) {
           candidates.push_back(other);
         }
       }
@@ -110,12 +112,6 @@ void LinkTable::move_node(NodeIndex node, Position position) {
 LinkTable::Cell LinkTable::get_cell(Position position) const {
   const double cell_size_m = kCellSizeInRanges * range_m_;
   return {std::floor(position.y_m / cell_size_m), std::floor(position.x_m / cell_size_m)};
-}
-
-double LinkTable::get_squared_distance(NodeIndex first, NodeIndex second) const {
-  const double delta_x = positions_[first].x_m - positions_[second].x_m;
-  const double delta_y = positions_[first].y_m - positions_[second].y_m;
-  return delta_x * delta_x + delta_y * delta_y;
 }
 
 }  // namespace fieldmesh::radio

@@ -28,6 +28,12 @@ struct Position {
   bool operator==(const Position&) const = default;
 };
 
+constexpr double get_squared_distance(Position first, Position second) {
+  const double delta_x = first.x_m - second.x_m;
+  const double delta_y = first.y_m - second.y_m;
+  return delta_x * delta_x + delta_y * delta_y;
+}
+
 struct Link {
   NodeIndex receiver;
   float snr_db;
@@ -70,7 +76,6 @@ class LinkTable {
   using Cell = std::pair<double, double>;  // Row and column, both integral.
 
   Cell get_cell(Position position) const;
-  double get_squared_distance(NodeIndex first, NodeIndex second) const;
 
   std::vector<Position> positions_;
   double range_m_;

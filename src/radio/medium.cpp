@@ -79,11 +79,12 @@ struct Medium::State {
 };
 
 Medium::Medium(LinkTable links, const MediumOptions& options, MediumListener& listener)
-    : state_(new State{{.profile = options.profile,
-                        .channel = Channel(std::move(links), options.loss,
-                                           Random(options.seed).derive_stream(kChannelStreamKey)),
-                        .random = Random(options.seed).derive_stream(kCoprocessorStreamKey)},
-                       listener}) {
+    : state_(new State{
+          {.profile = options.profile,
+           .channel = Channel(std::move(links), options.profile.get_airtime(kMaxAirFrameBytes),
+                              options.loss, Random(options.seed).derive_stream(kChannelStreamKey)),
+           .random = Random(options.seed).derive_stream(kCoprocessorStreamKey)},
+          listener}) {
   for (NodeIndex node = 0; node < get_link_table().get_node_count(); ++node) {
     state_->radios.push_back(std::make_unique<Coprocessor>(state_->environment, node));
   }

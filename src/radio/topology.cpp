@@ -20,6 +20,11 @@ Topology::Topology(LinkTable table)
   for (NodeIndex sender = 0; sender < links_.size(); ++sender) rebuild_links(sender);
 }
 
+float Topology::compute_power(NodeIndex sender, NodeIndex receiver) const {
+  const float snr_db = table_.get_snr_db(sender, receiver);
+  return snr_db < kInterferenceSnrDb || is_cut(sender, receiver) ? 0 : to_power(snr_db);
+}
+
 bool Topology::is_cut(NodeIndex sender, NodeIndex receiver) const {
   return sides_[sender] != sides_[receiver] || blocked_links_.contains({sender, receiver});
 }
@@ -54,10 +59,10 @@ void Topology::set_link_blocked(NodeIndex sender, NodeIndex receiver, bool is_bl
 }
 
 void Topology::move_node(NodeIndex node, Position position) {
-  const std::vector<NodeIndex> old_senders = table_.find_candidates(node, kInterferenceSnrDb);
+  const std::vector<NodeIndex> old_senders = table_.find_candidates(node, kLockSnrDb);
   table_.move_node(node, position);
   for (const NodeIndex sender : old_senders) rebuild_links(sender);
-  for (const NodeIndex sender : table_.find_candidates(node, kInterferenceSnrDb)) {
+  for (const NodeIndex sender : table_.find_candidates(node, kLockSnrDb)) {
     rebuild_links(sender);
   }
   rebuild_links(node);
@@ -66,7 +71,7 @@ void Topology::move_node(NodeIndex node, Position position) {
 void Topology::rebuild_links(NodeIndex sender) {
   std::vector<PowerLink>& links = links_[sender];
   links.clear();
-  for (const Link& link : table_.find_links(sender, kInterferenceSnrDb)) {
+  for (const Link& link : table_.find_links(sender, kLockSnrDb)) {
     if (is_cut(sender, link.receiver)) {
       cut_senders_.insert(sender);
     } else {

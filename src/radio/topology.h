@@ -23,8 +23,10 @@ class Topology {
   explicit Topology(LinkTable table);
 
   const LinkTable& get_link_table() const { return table_; }
-  /// The links of kInterferenceSnrDb or more, strongest first.
+  /// The links of kLockSnrDb or more, strongest first.
   std::span<const PowerLink> get_links(NodeIndex sender) const { return links_[sender]; }
+  /// Returns 0 for a link that is cut or weaker than kInterferenceSnrDb.
+  float compute_power(NodeIndex sender, NodeIndex receiver) const;
   bool is_cut(NodeIndex sender, NodeIndex receiver) const;
 
   void add_partition(std::span<const NodeIndex> nodes);

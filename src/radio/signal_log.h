@@ -1,0 +1,63 @@
+#pragma once
+
+#include <vector>
+
+#include "radio/air_frame.h"
+#include "radio/local_clock.h"
+#include "radio/topology.h"
+
+namespace fieldmesh::radio {
+
+/// One frame in the air.
+struct Signal {
+  AirFrame frame;
+  MediumTime start_time{};
+  MediumTime end_time{};
+  NodeIndex sender = 0;
+  std::uint8_t channel = 0;
+};
+
+/// The recent signals by channel and area. Interference is computed from it only for a radio that
+/// senses or decodes, so a transmission does not visit the many nodes that it merely disturbs.
+class SignalLog {
+ public:
+  /// No query reaches further than `max_airtime` into the past.
+  SignalLog(const Topology& topology, Duration max_airtime);
+
+  void add_signal(const Signal& signal);
+  void truncate_signal(const Signal& signal, MediumTime end_time);
+
+  /// Returns the total power at `receiver` at the present time `now`.
+  float measure_power(NodeIndex receiver, std::uint8_t channel, MediumTime now);
+  /// Returns the highest total power of other signals at `receiver` during `signal`.
+  float measure_peak_interference(NodeIndex receiver, const Signal& signal);
+
+ private:
+  struct Entry {
+    MediumTime start_time;
+    MediumTime end_time;
+    Position position;
+    NodeIndex sender;
+  };
+  /// In ascending order of end time.
+  using Cell = std::vector<Entry>;
+
+  struct Interferer {
+    MediumTime start_time;
+    MediumTime end_time;
+    float power;
+  };
+
+  std::int64_t get_cell_coordinate(double coordinate_m) const;
+  Cell& get_cell(std::uint8_t channel, std::int64_t row, std::int64_t column);
+  void collect_interferers(NodeIndex receiver, const Signal& interval);
+  float sum_power(MediumTime time) const;
+
+  const Topology& topology_;
+  Duration max_airtime_;
+  double radius_m_;
+  std::vector<Cell> cells_;
+  std::vector<Interferer> interferers_;  // Reused by every query.
+};
+
+}  // namespace fieldmesh::radio
