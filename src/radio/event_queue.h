@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <queue>
 #include <vector>
 
@@ -27,19 +28,40 @@ struct Event {
   auto operator<=>(const Event&) const = default;
 };
 
+/// A timing wheel with one slot per microsecond, and a heap for the few events beyond its span.
 class EventQueue {
  public:
-  void push_event(const Event& event) { events_.push(event); }
+  /// event.time is not before the time of the last popped event.
+  void push_event(const Event& event);
   /// Returns kMaxTime if the queue is empty.
-  MediumTime get_next_time() const { return events_.empty() ? kMaxTime : events_.top().time; }
-  Event pop_event() {
-    const Event event = events_.top();
-    events_.pop();
-    return event;
+  MediumTime get_next_time() const {
+    return distant_events_.empty() ? next_wheel_time_
+                                   : std::min(next_wheel_time_, distant_events_.top().time);
   }
+  Event pop_event();
 
  private:
-  std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
+  static constexpr std::size_t kWordBits = 64;
+  static constexpr std::size_t kSlotCount = kWordBits * kWordBits;
+  static constexpr std::uint32_t kNoEntry = 0;
+
+  /// An element of a slot's sorted list, or of the free list.
+  struct Entry {
+    Event event{};
+    std::uint32_t next = kNoEntry;
+  };
+
+  static std::size_t get_slot(MediumTime time) { return time.count() % kSlotCount; }
+  std::size_t find_occupied_slot(std::size_t first_slot) const;
+
+  MediumTime last_time_{};
+  MediumTime next_wheel_time_ = kMaxTime;
+  std::vector<Entry> entries_{Entry{}};
+  std::uint32_t free_entry_ = kNoEntry;
+  std::priority_queue<Event, std::vector<Event>, std::greater<>> distant_events_;
+  std::uint64_t occupied_words_ = 0;
+  std::array<std::uint64_t, kWordBits> occupied_slots_{};
+  std::array<std::uint32_t, kSlotCount> slots_{};
 };
 
 }  // namespace fieldmesh::radio

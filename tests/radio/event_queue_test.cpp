@@ -1,0 +1,31 @@
+#include "radio/event_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace fieldmesh::radio {
+namespace {
+
+TEST(EventQueueTest, PopsInTheOrderOfASortedSet) {
+  Random random(1);
+  EventQueue queue;
+  std::multiset<Event> expected;
+  MediumTime now{};
+  for (int step = 0; step < 300'000; ++step) {
+    ASSERT_EQ(queue.get_next_time(), expected.empty() ? kMaxTime : expected.begin()->time);
+    if (expected.empty() || random.draw_below(100) < 49) {
+      const Duration delay{random.draw_below(1U << random.draw_below(15))};
+      const Event event{now + delay, static_cast<EventKind>(random.draw_below(kEventKindCount)),
+                        random.draw_below(3)};
+      queue.push_event(event);
+      expected.insert(event);
+    } else {
+      now = expected.begin()->time;
+      ASSERT_EQ(queue.pop_event(), expected.extract(expected.begin()).value());
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fieldmesh::radio
