@@ -24,7 +24,9 @@ void BurstyLoss::set_loss(double loss, std::span<const NodeIndex> nodes) {
 // bins of one mean gap, and each bin's points are generated from its end towards its start, as
 // products of uniform variates: a point at distance d from the end has the product exp(-d).
 bool BurstyLoss::is_bad(NodeIndex first, NodeIndex second, MediumTime time) const {
-  const double loss = losses_[std::max(loss_indices_[first], loss_indices_[second])];
+  const double loss = losses_.size() == 1
+                          ? losses_[0]
+                          : losses_[std::max(loss_indices_[first], loss_indices_[second])];
   if (loss <= 0 || loss >= 1) return loss >= 1;
 
   const double position = time / (kMeanBadStateDuration * (1 - loss));

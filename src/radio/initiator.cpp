@@ -3,7 +3,7 @@
 namespace fieldmesh::radio {
 
 void Initiator::start_request(const TransmitRequest& request) {
-  request_ = request;
+  request_ = std::make_unique<const TransmitRequest>(request);
   result_ = {};
   is_cancelled_ = false;
   attempt_count_ = 0;
@@ -42,7 +42,7 @@ void Initiator::handle_answer(const AirFrame& answer) {
   if (answer.get_type() == FrameType::kLinkBusy) {
     finish_request(TransmitStatus::kReceiverBusy);
   } else if (phase_ == Phase::kAwaitingAck &&
-             ++result_.acknowledged_count == request_.frames.size()) {
+             ++result_.acknowledged_count == request_->frames.size()) {
     finish_request(TransmitStatus::kSent);
   } else if (is_cancelled_) {
     finish_request(TransmitStatus::kCancelled);
@@ -68,9 +68,9 @@ void Initiator::schedule_attempt() {
   const MediumTime now = transceiver_->get_time();
   phase_ = Phase::kScheduled;
   phase_end_ = now;
-  if (request_.start) {
+  if (request_->start) {
     const LocalClock& clock = transceiver_->get_receiver().get_clock();
-    const Instant start = request_.start->get_next(clock.to_local_time(now));
+    const Instant start = request_->start->get_next(clock.to_local_time(now));
     phase_end_ = std::max(now, clock.to_medium_time(start));
   }
   if (phase_end_ - kWakeUpTime <= now) return start_backoff();
@@ -100,9 +100,9 @@ void Initiator::access_channel() {
 }
 
 void Initiator::start_sending() {
-  if (request_.channel == kControlChannel) return send_next_frame();
-  phase_end_ = transceiver_->get_time() + request_.call_duration;
-  if (request_.destination != kNoNode) {
+  if (request_->channel == kControlChannel) return send_next_frame();
+  phase_end_ = transceiver_->get_time() + request_->call_duration;
+  if (request_->destination != kNoNode) {
     phase_ = Phase::kCalling;
     send_call();
   } else {
@@ -125,8 +125,8 @@ void Initiator::repeat_call() {
 
 void Initiator::send_call() {
   const auto nonce = static_cast<std::uint8_t>(transceiver_->get_random().draw_bits());
-  const std::size_t frame_count = request_.frames.size() - result_.acknowledged_count;
-  transceiver_->send_short_frame(encode_call(request_, frame_count, nonce), kControlChannel);
+  const std::size_t frame_count = request_->frames.size() - result_.acknowledged_count;
+  transceiver_->send_short_frame(encode_call(*request_, frame_count, nonce), kControlChannel);
   set_timer(
       draw_repeat_time(transceiver_->get_time() + transceiver_->get_profile().get_call_period()));
 }
@@ -145,7 +145,7 @@ void Initiator::repeat_announcement() {
 }
 
 void Initiator::send_announcement() {
-  transceiver_->send_short_frame(encode_announcement(request_.channel, get_countdown()),
+  transceiver_->send_short_frame(encode_announcement(request_->channel, get_countdown()),
                                  kControlChannel);
   const MediumTime earliest =
       transceiver_->get_time() + transceiver_->get_profile().get_call_period();
@@ -154,11 +154,11 @@ void Initiator::send_announcement() {
 
 void Initiator::send_next_frame() {
   const RadioProfile& profile = transceiver_->get_profile();
-  const MediumTime end_time = transceiver_->send_frame(request_.frames[result_.acknowledged_count],
-                                                       request_.channel, request_.is_bulk);
+  const MediumTime end_time = transceiver_->send_frame(request_->frames[result_.acknowledged_count],
+                                                       request_->channel, request_->is_bulk);
   ++try_count_;
   if (result_.transmission_count < UINT8_MAX) ++result_.transmission_count;
-  if (request_.destination == kNoNode) {
+  if (request_->destination == kNoNode) {
     phase_ = Phase::kBroadcasting;
     set_timer(end_time);
   } else {
@@ -169,7 +169,7 @@ void Initiator::send_next_frame() {
 
 void Initiator::retry_frame() {
   // The radio has been listening for the acknowledgement, so this carrier sense costs no time.
-  if (request_.channel != kControlChannel && try_count_ < kMaxTransmissionsPerVisit &&
+  if (request_->channel != kControlChannel && try_count_ < kMaxTransmissionsPerVisit &&
       !transceiver_->is_carrier_busy()) {
     send_next_frame();
   } else {
@@ -178,7 +178,7 @@ void Initiator::retry_frame() {
 }
 
 void Initiator::fail_attempt(TransmitStatus status) {
-  if (++attempt_count_ >= request_.max_attempt_count) return finish_request(status);
+  if (++attempt_count_ >= request_->max_attempt_count) return finish_request(status);
   end_commitment();
   schedule_attempt();
 }
@@ -186,6 +186,7 @@ void Initiator::fail_attempt(TransmitStatus status) {
 void Initiator::finish_request(TransmitStatus status) {
   end_commitment();
   phase_ = Phase::kIdle;
+  request_.reset();
   is_suspended_ = false;
   set_timer(kMaxTime);
   transceiver_->set_held(Transceiver::Holder::kInitiator, false);
@@ -200,7 +201,7 @@ void Initiator::end_commitment() {
     Receiver& receiver = transceiver_->get_receiver();
     const MediumTime now = transceiver_->get_time();
     receiver.keep_awake(now, now + receiver.get_settings().linger);
-    if (request_.channel != kControlChannel) {
+    if (request_->channel != kControlChannel) {
       callee_return_time_ = now + transceiver_->get_profile().turnaround + kGuardTime;
     }
   }
@@ -244,7 +245,7 @@ MediumTime Initiator::draw_repeat_time(MediumTime earliest) const {
 }
 
 Duration Initiator::draw_backoff() const {
-  return transceiver_->get_random().draw_below(request_.backoff_slot_count) *
+  return transceiver_->get_random().draw_below(request_->backoff_slot_count) *
          transceiver_->get_profile().backoff_slot;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "radio/responder.h"
 #include "radio/transceiver.h"
 
@@ -76,7 +78,8 @@ class Initiator {
   /// The callee of the last exchange cannot hear a call whose carrier sense is earlier.
   MediumTime callee_return_time_{};
   TransmitResult result_;
-  TransmitRequest request_;
+  /// Allocated per request: the allocator then reuses cached memory, and idle radios stay small.
+  std::unique_ptr<const TransmitRequest> request_;
 };
 
 }  // namespace fieldmesh::radio

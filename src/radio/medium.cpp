@@ -40,7 +40,9 @@ void check_request(const TransmitRequest& request, bool has_outstanding_request)
 struct Medium::State {
   Environment environment;
   MediumListener& listener;
-  std::vector<std::unique_ptr<Coprocessor>> radios;
+  /// Always engaged; optional allows a contiguous array of a type that cannot be moved.
+  std::vector<std::optional<Coprocessor>> radios{
+      environment.channel.get_topology().get_link_table().get_node_count()};
 
   Coprocessor& get_powered_radio(NodeIndex node) {
     if (!radios[node]->is_powered()) {
@@ -86,7 +88,7 @@ Medium::Medium(LinkTable links, const MediumOptions& options, MediumListener& li
            .random = Random(options.seed).derive_stream(kCoprocessorStreamKey)},
           listener}) {
   for (NodeIndex node = 0; node < get_link_table().get_node_count(); ++node) {
-    state_->radios.push_back(std::make_unique<Coprocessor>(state_->environment, node));
+    state_->radios[node].emplace(state_->environment, node);
   }
 }
 

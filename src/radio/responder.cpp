@@ -27,6 +27,8 @@ std::optional<QueuedFrame> Responder::pop_frame() {
   if (queue_.empty()) return std::nullopt;
   std::optional<QueuedFrame> frame = queue_.front();
   queue_.erase(queue_.begin());
+  // The next radio that queues a frame then reuses this memory while it is cached.
+  if (queue_.empty()) queue_.shrink_to_fit();
   return frame;
 }
 

@@ -26,10 +26,12 @@ float Topology::compute_power(NodeIndex sender, NodeIndex receiver) const {
 }
 
 bool Topology::is_cut(NodeIndex sender, NodeIndex receiver) const {
-  return sides_[sender] != sides_[receiver] || blocked_links_.contains({sender, receiver});
+  return (is_partitioned_ && sides_[sender] != sides_[receiver]) ||
+         blocked_links_.contains({sender, receiver});
 }
 
 void Topology::add_partition(std::span<const NodeIndex> nodes) {
+  is_partitioned_ = true;
   std::vector<bool> is_selected(sides_.size());
   for (const NodeIndex node : nodes) is_selected[node] = true;
   std::map<std::pair<std::uint32_t, bool>, std::uint32_t> new_sides;
@@ -45,6 +47,7 @@ void Topology::add_partition(std::span<const NodeIndex> nodes) {
 }
 
 void Topology::heal_partitions() {
+  is_partitioned_ = false;
   std::ranges::fill(sides_, 0);
   for (const NodeIndex sender : std::exchange(cut_senders_, {})) rebuild_links(sender);
 }

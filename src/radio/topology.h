@@ -41,6 +41,7 @@ class Topology {
   std::vector<std::vector<PowerLink>> links_;
   /// Two nodes have the same value if they are on the same side of every partition.
   std::vector<std::uint32_t> sides_;
+  bool is_partitioned_ = false;
   std::set<std::pair<NodeIndex, NodeIndex>> blocked_links_;
   /// The senders whose list omits a link because of a partition or block.
   std::set<NodeIndex> cut_senders_;
