@@ -1,7 +1,16 @@
 #include "radio/channel.h"
 
+#include "radio/prefetch.h"
+
 namespace fieldmesh::radio {
 namespace {
+
+/// False if the receiver is on another channel, is locked, or does not listen during `signal`.
+bool can_notice(const ReceiverState& state, const Signal& signal) {
+  return (static_cast<int>(state.channel == signal.channel) &
+          static_cast<int>(state.locked_until <= signal.start_time) &
+          static_cast<int>(state.listen_from < signal.end_time)) != 0;
+}
 
 /// False if the receiver behaves the same whether or not it decodes `frame`.
 bool passes_filter(const ReceiverState& state, const AirFrame& frame) {
@@ -28,14 +37,37 @@ Channel::Channel(LinkTable links, Duration max_airtime, double loss, Random rand
       receivers_(states_.begin(), states_.end()),
       decoding_links_(states_.size()) {}
 
-void Channel::start_signal(const Signal& signal) {
+void Channel::prefetch_links(NodeIndex sender) const {
+  prefetch_range(topology_.get_links(sender));
+  prefetch_range<PowerLink>(decoding_links_[sender]);
+}
+
+std::span<const PowerLink> Channel::start_signal(const Signal& signal) {
+  const std::span<const PowerLink> links = topology_.get_links(signal.sender);
+  // Most receivers are unaffected. This loop drops them without a branch, so its loads overlap.
+  if (affected_links_.size() < links.size()) affected_links_.resize(links.size());
+  std::size_t affected_count = 0;
+  for (const PowerLink& link : links) {
+    affected_links_[affected_count] = link;
+    affected_count += static_cast<std::size_t>(can_notice(states_[link.receiver], signal));
+  }
+  const std::span<const PowerLink> affected_links(affected_links_.data(), affected_count);
+  for (const PowerLink& link : affected_links) {
+    if (signal.start_time > states_[link.receiver].listen_until)
+      prefetch_object(receivers_[link.receiver]);
+  }
   signals_.add_signal(signal);
-  decoding_links_[signal.sender].clear();
-  for (const PowerLink& link : topology_.get_links(signal.sender)) {
+
+  std::vector<PowerLink>& decoding_links = decoding_links_[signal.sender];
+  decoding_links.clear();
+  for (const PowerLink& link : affected_links) {
     if (lock_receiver(signal, link) && passes_filter(states_[link.receiver], signal.frame)) {
-      decoding_links_[signal.sender].push_back(link);
+      decoding_links.push_back(link);
+      prefetch_object(receivers_[link.receiver]);
+      prefetch_object(topology_.get_link_table().get_position(link.receiver));
     }
   }
+  return decoding_links;
 }
 
 std::span<const PowerLink> Channel::end_signal(const Signal& signal) {
@@ -72,7 +104,6 @@ bool Channel::is_carrier_busy(NodeIndex node, MediumTime now) {
 bool Channel::lock_receiver(const Signal& signal, const PowerLink& link) {
   ReceiverState& state = states_[link.receiver];
   const MediumTime now = signal.start_time;
-  if (state.channel != signal.channel || now < state.locked_until) return false;
   if (now > state.listen_until) receivers_[link.receiver].advance_to(now);
   if (now < state.listen_from) {
     if (signal.end_time > state.listen_from && link.power >= busy_power_) {

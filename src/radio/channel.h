@@ -23,10 +23,12 @@ class Channel {
   BurstyLoss& get_bursty_loss() { return bursty_loss_; }
   Receiver& get_receiver(NodeIndex node) { return receivers_[node]; }
 
-  /// Locks every receiver in range that listens on the signal's channel and is not locked.
-  void start_signal(const Signal& signal);
-  /// Returns the links to the receivers that stayed locked and whose filter passes the frame. The
-  /// result is valid until the next call of start_signal().
+  /// Loads what start_signal() will read into the cache.
+  void prefetch_links(NodeIndex sender) const;
+  /// Locks every receiver in range that listens on the signal's channel and is not locked. Returns
+  /// the links to those whose filter passes the frame, which are valid until end_signal().
+  std::span<const PowerLink> start_signal(const Signal& signal);
+  /// Returns those of the same links whose receivers stayed locked.
   std::span<const PowerLink> end_signal(const Signal& signal);
   /// Ends a signal at `now`, before its end time. Its receivers stay locked and decode nothing.
   void truncate_signal(const Signal& signal, MediumTime now);
@@ -45,6 +47,7 @@ class Channel {
   float busy_power_ = to_power(kUsableSnrDb);
   std::vector<ReceiverState> states_;
   std::vector<Receiver> receivers_;
+  std::vector<PowerLink> affected_links_;  // Reused by every start_signal().
   /// By sender, for its signal in the air.
   std::vector<std::vector<PowerLink>> decoding_links_;
 };

@@ -30,7 +30,7 @@ void Coprocessor::handle_timer(EventKind kind) {
     case EventKind::kFrameEnd:
       break;
     case EventKind::kFrameStart:
-      transceiver_.start_signal();
+      transceiver_.record_signal();
       break;
     case EventKind::kVisitTimeout:
       responder_.handle_visit_timeout();

@@ -22,7 +22,6 @@ class Coprocessor {
   void power_off();
   RadioUsage compute_usage();
 
-  /// Handles every kind except kFrameEnd, which concerns the receivers.
   void handle_timer(EventKind kind);
   /// Handles the end of a signal that this radio, the receiver of `link`, is locked on to.
   void handle_signal_end(const Signal& signal, const PowerLink& link);

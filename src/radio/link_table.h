@@ -53,7 +53,7 @@ class LinkTable {
   LinkTable(std::vector<Position> positions, double range_m, std::uint64_t seed);
 
   std::size_t get_node_count() const { return positions_.size(); }
-  Position get_position(NodeIndex node) const { return positions_[node]; }
+  const Position& get_position(NodeIndex node) const { return positions_[node]; }
   double get_range_m() const { return range_m_; }
 
   float get_snr_db(NodeIndex sender, NodeIndex receiver) const;

@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "radio/coprocessor.h"
+#include "radio/prefetch.h"
 
 namespace fieldmesh::radio {
 namespace {
@@ -59,10 +60,16 @@ struct Medium::State {
     environment.now = event.time;
     Coprocessor& radio = *radios[event.node];
     if (!radio.get_transceiver().take_due_timer(event.kind)) return;
-    if (event.kind != EventKind::kFrameEnd) return radio.handle_timer(event.kind);
+    radio.handle_timer(event.kind);
     const Signal& signal = radio.get_transceiver().get_signal();
-    for (const PowerLink& link : environment.channel.end_signal(signal)) {
-      radios[link.receiver]->handle_signal_end(signal, link);
+    if (event.kind == EventKind::kFrameStart) {
+      for (const PowerLink& link : environment.channel.start_signal(signal)) {
+        prefetch_object(radios[link.receiver]);
+      }
+    } else if (event.kind == EventKind::kFrameEnd) {
+      for (const PowerLink& link : environment.channel.end_signal(signal)) {
+        radios[link.receiver]->handle_signal_end(signal, link);
+      }
     }
   }
 

@@ -56,6 +56,7 @@ MediumTime Transceiver::send_frame(ByteView bytes, std::uint8_t channel, bool is
   get_receiver().tune_channel(channel, end_time + profile.turnaround);
   get_receiver().get_state().expected_token = signal_.frame.token;
   set_timer(EventKind::kFrameStart, start_time);
+  environment_.channel.prefetch_links(node_);
   return end_time;
 }
 
@@ -64,8 +65,7 @@ MediumTime Transceiver::send_short_frame(const ShortFrame& frame, std::uint8_t c
   return send_frame(short_frame_, channel, false);
 }
 
-void Transceiver::start_signal() {
-  environment_.channel.start_signal(signal_);
+void Transceiver::record_signal() {
   set_timer(EventKind::kFrameEnd, signal_.end_time);
   transmit_time_ += signal_.end_time - signal_.start_time;
 

@@ -69,8 +69,8 @@ class Transceiver {
   /// their end, which it returns. `bytes` must stay valid until then.
   MediumTime send_frame(ByteView bytes, std::uint8_t channel, bool is_bulk);
   MediumTime send_short_frame(const ShortFrame& frame, std::uint8_t channel);
-  /// Handles kFrameStart.
-  void start_signal();
+  /// Handles kFrameStart: counts the signal, shows it to the taps and schedules its end.
+  void record_signal();
 
   /// Stops the timers, truncates a frame in the air and puts the radio to sleep.
   void reset_state();
