@@ -62,7 +62,7 @@ class CallGraph:
         if symbol in self._frames and symbol not in self._deepest_stacks:
             self._deepest_stacks[symbol] = []  # Ends the cycles that matching by name creates.
             callee_stacks = map(self._find_deepest_stack_from, sorted(self._callees[symbol]))
-            deepest = max([[], *callee_stacks], key=sum_frame_bytes)
+            deepest: list[StackFrame] = max(callee_stacks, key=sum_frame_bytes, default=[])
             self._deepest_stacks[symbol] = [self._frames[symbol], *deepest]
         return self._deepest_stacks.get(symbol, [])
 
