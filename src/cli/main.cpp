@@ -17,6 +17,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_device_commands(app);
   add_inspect_command(app);
   add_sim_command(app);
+  add_medium_command(app);
   add_submit_command(app);
   add_status_command(app);
   add_send_command(app);
