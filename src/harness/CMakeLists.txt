@@ -1,7 +1,9 @@
 fieldmesh_add_library(harness LINK fieldmesh::authority fieldmesh::radio)
 target_link_libraries(fieldmesh_harness PRIVATE tomlplusplus::tomlplusplus)
 file(GLOB analysis_sources CONFIGURE_DEPENDS check/*.cpp report/*.cpp)
-target_sources(fieldmesh_harness PRIVATE ${analysis_sources})
+include(report/report_page.cmake)
+target_sources(fieldmesh_harness PRIVATE ${analysis_sources}
+               ${CMAKE_CURRENT_BINARY_DIR}/report_page.cpp)
 
 file(GLOB component_lists CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(list_file IN LISTS component_lists)

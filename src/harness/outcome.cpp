@@ -5,6 +5,7 @@
 #include "harness/check/checks.h"
 #include "harness/report/field_report.h"
 #include "harness/report/history_file.h"
+#include "harness/report/html_report.h"
 #include "harness/report/radio_report.h"
 #include "harness/report/rotation_report.h"
 #include "harness/report/summary.h"
@@ -91,9 +92,9 @@ Result<Outcome> finish_run(ScenarioRun& run, const Measurements& measurements,
 
   FIELDMESH_TRY(ensure_directory(output_directory));
   FIELDMESH_TRY(write_history_file(evidence, output_directory / "history.jsonl"));
-  // The scenario's name comes from a path, which need not be valid UTF-8.
-  const std::string text = outcome.report.dump(2, ' ', false, Json::error_handler_t::replace);
-  FIELDMESH_TRY(write_file_atomically(output_directory / "report.json", text + '\n'));
+  FIELDMESH_TRY(write_file_atomically(output_directory / "report.json", serialize_json(outcome.report, 2) + '\n'));
+  const std::string page = render_html_report(evidence, traffic, measurements.usage, outcome.report);
+  FIELDMESH_TRY(write_file_atomically(output_directory / "report.html", page));
   return outcome;
 }
 

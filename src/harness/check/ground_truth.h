@@ -42,7 +42,8 @@ class GroundTruth {
   std::span<const Phase> get_phases_from(ScenarioTime time) const;
   const Phase& get_phase(ScenarioTime time) const { return get_phases_from(time).front(); }
 
-  /// False from the time at which the node is stolen.
+  /// Returns kMaxTime for a node that is never stolen.
+  ScenarioTime get_steal_time(NodeIndex node) const { return steal_times_[node]; }
   bool is_honest(NodeIndex node, ScenarioTime time) const { return time < steal_times_[node]; }
   bool is_ever_stolen(NodeIndex node) const { return steal_times_[node] != kMaxTime; }
   /// True if the node is active, with no restart, from `from` to `until` inclusive.

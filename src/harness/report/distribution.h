@@ -7,6 +7,11 @@ namespace fieldmesh::harness {
 
 using Json = nlohmann::ordered_json;
 
+/// Replaces invalid UTF-8, which a scenario's file name may contain.
+inline std::string serialize_json(const Json& json, int indent = -1) {
+  return json.dump(indent, ' ', false, Json::error_handler_t::replace);
+}
+
 double round_to_digits(double value, int decimal_digit_count);
 
 /// Returns the nearest-rank percentile of ascending values, or 0 if there are none.

@@ -40,11 +40,11 @@ bool is_measured_controller(const Evidence& evidence, NodeIndex node) {
          evidence.run.get_scenario().duration > 0s;
 }
 
-double get_battery_life_years(double current_ma) {
-  return kBatteryCapacityMah / current_ma / kHoursPerYear;
-}
-
 }  // namespace
+
+double get_battery_life_years(double current_ma) {
+  return std::floor(kBatteryCapacityMah / current_ma / kHoursPerYear * 100) / 100;
+}
 
 Json describe_field(const Evidence& evidence) {
   const Field& field = evidence.field;
@@ -96,7 +96,7 @@ Json describe_energy(const Evidence& evidence, std::span<const NodeUsage> usage)
   for (const NodeIndex node : short_lived) {
     Json& site = sites.emplace_back(describe_site(evidence.field.get_node(node)));
     site["mean_current_ma"] = round_to_digits(currents[node], 4);
-    site["battery_life_years"] = round_to_digits(get_battery_life_years(currents[node]), 2);
+    site["battery_life_years"] = get_battery_life_years(currents[node]);
   }
   std::erase_if(currents, [](double current) { return std::isnan(current); });
   return {{"mean_current_ma", summarize_distribution(std::move(currents))},

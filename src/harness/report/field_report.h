@@ -16,6 +16,9 @@ Json describe_unreachable_sites(const Field& field);
 /// By node, in mA. NaN for a pump, for a stolen node, and if nothing was measured.
 std::vector<double> get_mean_currents(const Evidence& evidence, std::span<const NodeUsage> usage);
 
+/// Rounded down to hundredths.
+double get_battery_life_years(double current_ma);
+
 Json describe_energy(const Evidence& evidence, std::span<const NodeUsage> usage);
 Json describe_flash_wear(const Evidence& evidence, std::span<const NodeUsage> usage);
 

@@ -1,0 +1,115 @@
+import { roundUpToStep } from "./chart.js";
+import { resetCanvas } from "./dom.js";
+
+/** @typedef {[import("./layers.js").Category, ReportNode[]][]} NodeGroups */
+
+const MAP_PADDING_PX = 28;
+const HIT_RADIUS_PX = 12;
+
+/** Draws nodes on a canvas, with pan and zoom. North is up. */
+export class FieldMap {
+  /**
+   * @param {HTMLCanvasElement} canvas
+   * @param {ReportNode[]} nodes
+   * @param {(node: ReportNode) => void} onHover
+   */
+  constructor(canvas, nodes, onHover) {
+    this.canvas = canvas;
+    this.nodes = nodes;
+    /** @type {NodeGroups} */
+    this.groups = [];
+    // A position (x, y) in metres is at pixel (originX + x * scale, originY - y * scale).
+    this.scale = 1;
+    this.originX = 0;
+    this.originY = 0;
+    this.spacingM = 1;
+
+    new ResizeObserver(() => this.resetView()).observe(canvas);
+    canvas.addEventListener("dblclick", () => this.resetView());
+    canvas.addEventListener("wheel", (event) => {
+      event.preventDefault();
+      this.zoomView(event.offsetX, event.offsetY, event.deltaY < 0 ? 1.2 : 1 / 1.2);
+    });
+    canvas.addEventListener("pointermove", (event) => {
+      if (event.buttons !== 0) return this.panView(event.movementX, event.movementY);
+      const node = this.findNode(event.offsetX, event.offsetY);
+      if (node) onHover(node);
+    });
+  }
+
+  /** @param {NodeGroups} groups In drawing order. */
+  setGroups(groups) {
+    this.groups = groups;
+    this.drawNodes();
+  }
+
+  resetView() {
+    const [[minX, maxX], [minY, maxY]] = /** @type {const} */ (["x_m", "y_m"]).map((axis) => [
+      this.nodes.reduce((min, node) => Math.min(min, node[axis]), Infinity),
+      this.nodes.reduce((max, node) => Math.max(max, node[axis]), -Infinity),
+    ]);
+    const widthM = Math.max(maxX - minX, 100);
+    const heightM = Math.max(maxY - minY, 100);
+    const { clientWidth, clientHeight } = this.canvas;
+    this.scale = Math.min(
+      (clientWidth - 2 * MAP_PADDING_PX) / widthM, (clientHeight - 2 * MAP_PADDING_PX) / heightM);
+    this.originX = (clientWidth - (minX + maxX) * this.scale) / 2;
+    this.originY = (clientHeight + (minY + maxY) * this.scale) / 2;
+    this.spacingM = Math.min(Math.sqrt((widthM * heightM) / this.nodes.length), 150);
+    this.drawNodes();
+  }
+
+  /** @type {(x: number, y: number, factor: number) => void} */
+  zoomView(x, y, factor) {
+    this.scale *= factor;
+    this.panView((this.originX - x) * (factor - 1), (this.originY - y) * (factor - 1));
+  }
+
+  /** @type {(deltaX: number, deltaY: number) => void} */
+  panView(deltaX, deltaY) {
+    this.originX += deltaX;
+    this.originY += deltaY;
+    this.drawNodes();
+  }
+
+  /** @type {(x: number, y: number) => ReportNode | null} */
+  findNode(x, y) {
+    let nearest = null;
+    let minSquaredDistance = HIT_RADIUS_PX ** 2;
+    for (const node of this.nodes) {
+      const squaredDistance = (this.projectX(node) - x) ** 2 + (this.projectY(node) - y) ** 2;
+      if (squaredDistance >= minSquaredDistance) continue;
+      nearest = node;
+      minSquaredDistance = squaredDistance;
+    }
+    return nearest;
+  }
+
+  /** @param {ReportNode} node */
+  projectX(node) {
+    return this.originX + node.x_m * this.scale;
+  }
+
+  /** @param {ReportNode} node */
+  projectY(node) {
+    return this.originY - node.y_m * this.scale;
+  }
+
+  drawNodes() {
+    const context = resetCanvas(this.canvas);
+    const baseSize = Math.round(Math.min(Math.max(this.spacingM * this.scale * 0.4, 2), 10));
+    for (const [category, nodes] of this.groups) {
+      const size = baseSize + (category.isEmphasized ? 4 : 0);
+      context.fillStyle = category.color;
+      // Rectangles on whole pixels need no antialiasing, which keeps a redraw fast.
+      for (const node of nodes) {
+        const left = Math.round(this.projectX(node) - size / 2);
+        context.fillRect(left, Math.round(this.projectY(node) - size / 2), size, size);
+      }
+    }
+    const scaleBarM = roundUpToStep(60 / this.scale);
+    context.fillStyle = "#1b2530";
+    context.fillRect(0, this.canvas.clientHeight - 2, scaleBarM * this.scale, 2);
+    context.fillText(`${scaleBarM.toLocaleString("en")} m`, 0, this.canvas.clientHeight - 7);
+  }
+}
