@@ -92,8 +92,10 @@ Result<Outcome> finish_run(ScenarioRun& run, const Measurements& measurements,
 
   FIELDMESH_TRY(ensure_directory(output_directory));
   FIELDMESH_TRY(write_history_file(evidence, output_directory / "history.jsonl"));
-  FIELDMESH_TRY(write_file_atomically(output_directory / "report.json", serialize_json(outcome.report, 2) + '\n'));
-  const std::string page = render_html_report(evidence, traffic, measurements.usage, outcome.report);
+  FIELDMESH_TRY(write_file_atomically(output_directory / "report.json",
+                                      serialize_json(outcome.report, 2) + '\n'));
+  const std::string page =
+      render_html_report(evidence, traffic, measurements.usage, outcome.report);
   FIELDMESH_TRY(write_file_atomically(output_directory / "report.html", page));
   return outcome;
 }

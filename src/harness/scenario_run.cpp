@@ -78,11 +78,15 @@ const Step& ScenarioRun::take_step(ScenarioTime now, const TransmitTimeProbe& pr
     if (!steps) throw std::runtime_error(steps.error().message);
     resolved_steps_ = std::move(*steps);
   }
-  history_.record_fault(now, steps_.size());
-  Step& step = steps_.emplace_back(std::move(resolved_steps_.front()));
+  Step step = std::move(resolved_steps_.front());
   resolved_steps_.pop_front();
   step.scheduled_time = std::exchange(step.time, now);
-  return step;
+  return add_step(std::move(step));
+}
+
+const Step& ScenarioRun::add_step(Step step) {
+  history_.record_fault(step.time, steps_.size());
+  return steps_.emplace_back(std::move(step));
 }
 
 bool ScenarioRun::is_settled(ScenarioTime now) {

@@ -37,6 +37,9 @@ class ScenarioRun {
   /// Resolves the next step and records its `fault` event at `now`. The back end then executes
   /// it, and records each `submit`. The result lives as long as the run.
   const Step& take_step(ScenarioTime now, const TransmitTimeProbe& probe);
+  /// Records a step that is already resolved, such as a fault from outside the scenario. Steps are
+  /// added in time order.
+  const Step& add_step(Step step);
   /// The steps taken so far, each with the time at which it was taken.
   const std::deque<Step>& get_steps() const { return steps_; }
 

@@ -32,7 +32,7 @@ bool Phase::restarts_node(NodeIndex node) const {
 
 GroundTruth::GroundTruth(const ScenarioRun& run)
     : steal_times_(run.get_field().get_node_count(), kMaxTime),
-      last_disk_loss_times_(run.get_field().get_node_count(), ScenarioTime::min()) {
+      disk_loss_times_(run.get_field().get_node_count()) {
   const Field& field = run.get_field();
   Topology topology(field, run.get_scenario().loss);
   phases_.push_back(make_phase(field, topology, run.get_scenario().get_start_time(), nullptr));
@@ -40,7 +40,7 @@ GroundTruth::GroundTruth(const ScenarioRun& run)
     if (step.has_order() || step.action == Action::kSnapshot) continue;
     for (const NodeIndex node : step.nodes) {
       if (step.action == Action::kSteal && !is_ever_stolen(node)) steal_times_[node] = step.time;
-      if (step.loses_disk()) last_disk_loss_times_[node] = step.time;
+      if (step.loses_disk()) disk_loss_times_[node].push_back(step.time);
     }
     topology.apply_step(step);
     phases_.back().end = step.time;
@@ -60,6 +60,13 @@ bool GroundTruth::is_active_throughout(NodeIndex node, ScenarioTime from,
     if (!phase.is_active(node) || (phase.start >= from && phase.restarts_node(node))) return false;
   }
   return true;
+}
+
+std::size_t GroundTruth::count_disk_losses(NodeIndex node, ScenarioTime from,
+                                           ScenarioTime until) const {
+  const std::vector<ScenarioTime>& times = disk_loss_times_[node];
+  return std::ranges::count_if(times,
+                               [&](ScenarioTime time) { return time >= from && time <= until; });
 }
 
 }  // namespace fieldmesh::harness

@@ -48,15 +48,16 @@ class GroundTruth {
   bool is_ever_stolen(NodeIndex node) const { return steal_times_[node] != kMaxTime; }
   /// True if the node is active, with no restart, from `from` to `until` inclusive.
   bool is_active_throughout(NodeIndex node, ScenarioTime from, ScenarioTime until) const;
-  /// True if the node restarts with an old, empty or corrupt disk at or after `time`.
+  /// Counts the node's restarts with an old, empty or corrupt disk in [from, until].
+  std::size_t count_disk_losses(NodeIndex node, ScenarioTime from, ScenarioTime until) const;
   bool loses_disk_after(NodeIndex node, ScenarioTime time) const {
-    return last_disk_loss_times_[node] >= time;
+    return count_disk_losses(node, time, kMaxTime) > 0;
   }
 
  private:
   std::vector<Phase> phases_;
   std::vector<ScenarioTime> steal_times_;
-  std::vector<ScenarioTime> last_disk_loss_times_;
+  std::vector<std::vector<ScenarioTime>> disk_loss_times_;
 };
 
 }  // namespace fieldmesh::harness

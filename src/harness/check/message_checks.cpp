@@ -38,6 +38,13 @@ std::string_view find_delivery_defect(const Evidence& evidence, const HistoryEve
   return {};
 }
 
+/// True if the sender lost the message with its disk and later got it back from a snapshot. Neither
+/// end can tell that it is older than what the sender sent in between.
+bool was_restored_after_loss(const Evidence& evidence, const HistoryEvent& delivery) {
+  const MessageRecord& message = evidence.messages[delivery.value];
+  return evidence.truth.count_disk_losses(message.source, message.send_time, delivery.time) >= 2;
+}
+
 /// Returns, by MessageNumber, whether the message is on the last disk of its destination.
 std::vector<bool> find_finally_stored(const Evidence& evidence) {
   DiskModel<std::vector<MessageNumber>> inboxes(evidence.field.get_node_count());
@@ -107,7 +114,7 @@ void check_once_and_in_order(const Evidence& evidence, ViolationList& violations
       violations.add_violation("exactly_once", event.time, node,
                                "message {} from node {} was delivered again, after message {}",
                                event.value, event.peer, mark);
-    } else {
+    } else if (!was_restored_after_loss(evidence, event)) {
       violations.add_violation("send_order", event.time, node,
                                "message {} from node {} was delivered after message {}",
                                event.value, event.peer, mark);
