@@ -18,9 +18,10 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       advertiser_(environment_, links_, revocations, routes_),
       router_(environment_, links_, revocations, routes_, advertiser_),
       reverse_paths_(tables.reverse_paths),
+      path_updater_(environment_, links_.neighbors, routes_, reverse_paths_),
       next_hops_(environment_, links_.neighbors, routes_, reverse_paths_),
-      forwarder_(environment_, links_, revocations, routes_, router_, reverse_paths_, next_hops_,
-                 client, tables.packets),
+      forwarder_(environment_, links_, revocations, router_, path_updater_, next_hops_, client,
+                 tables.packets),
       receipt_relay_(environment_, links_, revocations, next_hops_, client, tables.receipts) {}
 
 Instant Mesh::run_timers() {
@@ -64,8 +65,9 @@ void Mesh::handle_transmit_result(const TransmitResult& result) {
 void Mesh::handle_link_change(Neighbor& neighbor, LinkState previous_state) {
   if (!neighbor.is_alive()) order_fetcher_.remove_source(neighbor);
   reconciler_.handle_link_change(neighbor, previous_state);
-  forwarder_.handle_link_change(neighbor);
+  path_updater_.handle_link_change(neighbor);
   router_.handle_link_change(neighbor, previous_state);
+  forwarder_.handle_route_change();
 }
 
 void Mesh::handle_state_change() {

@@ -59,6 +59,7 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   Advertiser advertiser_;
   Router router_;
   ReversePaths reverse_paths_;
+  PathUpdater path_updater_;
   NextHops next_hops_;
   Forwarder forwarder_;
   ReceiptRelay receipt_relay_;

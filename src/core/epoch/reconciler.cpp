@@ -84,7 +84,7 @@ bool Reconciler::receive_key(Neighbor& sender, const StatusMessage& status) {
 }
 
 void Reconciler::handle_hint(const Neighbor& neighbor) {
-  if (queried_.contains(neighbor.index) && neighbor.is_alive()) return;
+  if (schedule_.is_scheduled(neighbor.index) && neighbor.is_alive()) return;
   hinted_.insert(neighbor.index);
   // During a rotation the key usually arrives unasked within this delay.
   const Instant earliest = environment_.get_time() + environment_.get_reply_timeout() / 2;

@@ -50,8 +50,9 @@ void LinkQuality::record_reception() {
 
 Cost LinkQuality::get_cost() const { return std::max(estimate_cost(snr_db_), measured_cost_); }
 
-bool LinkQuality::has_failed(Instant now) const {
-  return failure_count_ >= kMinFailureCount && now - first_failure_at_ >= kLinkFailureTimeout;
+bool LinkQuality::has_failed(Instant now, Instant heard_at) const {
+  const Duration timeout = kLinkFailureTimeout * (heard_at > first_failure_at_ ? 4 : 1);
+  return failure_count_ >= kMinFailureCount && now - first_failure_at_ >= timeout;
 }
 
 }  // namespace fieldmesh

@@ -25,8 +25,9 @@ class LinkQuality {
   Instant get_retry_time() const { return retry_at_; }
   /// The number of consecutive transmissions that got no answer.
   unsigned get_failure_count() const { return failure_count_; }
-  /// True if transmissions have failed for longer than a loss burst explains.
-  bool has_failed(Instant now) const;
+  /// True if transmissions have failed for longer than a loss burst explains. A neighbour
+  /// heard since then, at `heard_at`, is more likely congested than gone and gets more time.
+  bool has_failed(Instant now, Instant heard_at) const;
 
  private:
   Instant retry_at_{};

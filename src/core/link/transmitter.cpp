@@ -15,8 +15,9 @@ void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames,
   start_transmit({.destination = neighbor.id,
                   .frames = frames,
                   .is_bulk = traffic_class == TrafficClass::kBulk,
-                  .backoff_slot_count = 32,
-                  .max_attempt_count = 4});
+                  .backoff_slot_count = static_cast<std::uint16_t>(
+                      64U << std::min(neighbor.quality.get_failure_count(), 3U)),
+                  .max_attempt_count = 2});
 }
 
 void Transmitter::send_unicast(const Neighbor& neighbor, const FrameBuffer& frame) {
@@ -47,7 +48,7 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   if (neighbor == nullptr) return nullptr;
   const Instant now = environment_.get_time();
   neighbor->quality.record_result(result, now, environment_.get_hop_time());
-  if (neighbor->is_alive() && neighbor->quality.has_failed(now)) {
+  if (neighbor->is_alive() && neighbor->quality.has_failed(now, neighbor->heard_at)) {
     neighbors_.set_state(*neighbor, LinkState::kSilent);
   }
   return neighbor;

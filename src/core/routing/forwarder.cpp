@@ -11,15 +11,13 @@ constexpr std::size_t kMaxOwnPacketCount = 2;
 }  // namespace
 
 Forwarder::Forwarder(Environment& environment, Links& links, const RevocationLog& revocations,
-                     RouteTable& routes, Router& router, ReversePaths& reverse_paths,
-                     const NextHops& next_hops, NetworkClient& client,
-                     std::span<QueuedPacket> storage)
+                     Router& router, PathUpdater& path_updater, const NextHops& next_hops,
+                     NetworkClient& client, std::span<QueuedPacket> storage)
     : environment_(environment),
       links_(links),
       revocations_(revocations),
-      routes_(routes),
       router_(router),
-      reverse_paths_(reverse_paths),
+      path_updater_(path_updater),
       next_hops_(next_hops),
       client_(client),
       queue_(storage) {}
@@ -46,15 +44,25 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
   const Instant now = environment_.get_time();
   frame.sender.used_at = now;
   if (is_duplicate(*packet, now)) return environment_.count_drop(DropReason::kDuplicate);
-  if (!packet->is_downward()) learn_paths(*packet, frame.sender);
+  if (!packet->is_downward()) {
+    path_updater_.learn_paths(*packet, frame.sender);
+    handle_route_change();
+  }
 
   if (packet->destination == environment_.own_id) {
     if (packet->kind != PacketKind::kPathUpdate)
       client_.handle_segment(packet->origin, packet->body);
     return;
   }
-  if (!packet->is_downward()) router_.validate_hop(frame.sender, *packet);
-  if (packet->hop_count++ >= kMaxHopCount) return environment_.count_drop(DropReason::kHopLimit);
+  if (packet->is_downward()) {
+    packet->hop_count =
+        next_hops_.count_downward_hop(packet->origin, packet->rank, packet->hop_count)
+            .value_or(kMaxHopCount);
+  } else {
+    router_.validate_hop(frame.sender, *packet);
+    ++packet->hop_count;
+  }
+  if (packet->hop_count >= kMaxHopCount) return environment_.count_drop(DropReason::kHopLimit);
   enqueue_packet(*packet);
 }
 
@@ -79,17 +87,6 @@ bool Forwarder::is_duplicate(const Packet& packet, Instant now) {
   return false;
 }
 
-void Forwarder::learn_paths(const Packet& packet, const Neighbor& sender) {
-  reverse_paths_.learn_path(packet.origin, sender.index);
-  if (packet.kind == PacketKind::kPathUpdate) {
-    Reader reader(packet.body);
-    for (NodeId id = reader.read_node_id(); id != kNoNode; id = reader.read_node_id()) {
-      reverse_paths_.learn_path(id, sender.index);
-    }
-  }
-  handle_route_change();
-}
-
 void Forwarder::enqueue_packet(const Packet& packet) {
   if (queue_.full()) return environment_.count_drop(DropReason::kQueueFull);
   queue_.push_back({.queued_at = environment_.get_time(), .packet = packet});
@@ -97,35 +94,8 @@ void Forwarder::enqueue_packet(const Packet& packet) {
   update_backpressure();
 }
 
-void Forwarder::handle_link_change(const Neighbor& neighbor) {
-  // The reverse paths through a lost next hop are broken, so they are announced over the new one.
-  for (const Route& route : routes_.get_routes()) {
-    if (!neighbor.is_alive() && route.is_reachable() && route.cost > 0 &&
-        route.next_hop == neighbor.index && environment_.get_time() < route.active_until) {
-      path_update_pump_ = route.pump_id;
-      path_update_index_ = 0;
-      break;
-    }
-  }
-  handle_route_change();
-}
-
 void Forwarder::handle_route_change() {
-  if (!queue_.empty() || path_update_pump_ != kNoNode) transmit_at_ = {};
-}
-
-void Forwarder::continue_path_update() {
-  const Route* route = routes_.find_route(path_update_pump_);
-  if (route == nullptr || !route->is_reachable() || !has_capacity()) return;
-  const auto entries = reverse_paths_.get_entries();
-  ByteBuffer<kMaxSegmentBytes> body;
-  Writer writer(body);
-  for (; path_update_index_ < entries.size() && writer.get_remaining_size() >= 3;
-       ++path_update_index_) {
-    if (entries[path_update_index_].id != 0) writer.write_u24(entries[path_update_index_].id);
-  }
-  send_packet(PacketKind::kPathUpdate, path_update_pump_, body);
-  if (path_update_index_ == entries.size()) path_update_pump_ = kNoNode;
+  if (!queue_.empty() || path_updater_.has_pending_update()) transmit_at_ = {};
 }
 
 void Forwarder::drop_revoked_packets() {
@@ -142,7 +112,9 @@ NextHop Forwarder::choose_next_hop(const Packet& packet, Instant now) const {
 }
 
 void Forwarder::transmit_next(Instant now) {
-  continue_path_update();
+  if (path_updater_.has_pending_update() && has_capacity()) {
+    if (const auto update = path_updater_.build_next_update()) enqueue_packet(*update);
+  }
   transmit_at_ = kNever;
   queue_.erase_if([&](const QueuedPacket& queued) {
     const NextHop hop = choose_next_hop(queued.packet, now);
@@ -178,7 +150,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
         choose_next_hop(packet, now).neighbor != &neighbor) {
       continue;
     }
-    if (!is_downward) router_.stamp_rank(packet);
+    router_.stamp_rank(packet);
     queued->is_in_flight = true;
     frames.push_back(links_.cipher.seal_frame(neighbor, FrameType::kPacket, encode_packet(packet)));
     environment_.observer.on_packet_forwarded(packet.origin, packet.destination, neighbor.id);

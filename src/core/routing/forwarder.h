@@ -3,6 +3,7 @@
 
 #include "core/base/span_vector.h"
 #include "core/routing/next_hops.h"
+#include "core/routing/path_updater.h"
 #include "core/routing/router.h"
 
 namespace fieldmesh {
@@ -16,8 +17,8 @@ struct QueuedPacket {
 class Forwarder final : public FrameSource {
  public:
   Forwarder(Environment& environment, Links& links, const RevocationLog& revocations,
-            RouteTable& routes, Router& router, ReversePaths& reverse_paths,
-            const NextHops& next_hops, NetworkClient& client, std::span<QueuedPacket> storage);
+            Router& router, PathUpdater& path_updater, const NextHops& next_hops,
+            NetworkClient& client, std::span<QueuedPacket> storage);
 
   std::size_t get_queued_count() const { return queue_.size(); }
   bool has_capacity() const;
@@ -25,8 +26,6 @@ class Forwarder final : public FrameSource {
   void send_packet(PacketKind kind, NodeId destination, ByteView body);
 
   void handle_packet(const AuthenticatedFrame& frame);
-  /// Must run before the Router removes the routes through `neighbor`.
-  void handle_link_change(const Neighbor& neighbor);
   /// A waiting packet may have a next hop now.
   void handle_route_change();
   void drop_revoked_packets();
@@ -43,9 +42,7 @@ class Forwarder final : public FrameSource {
 
   bool is_revoked(const Packet& packet) const;
   bool is_duplicate(const Packet& packet, Instant now);
-  void learn_paths(const Packet& packet, const Neighbor& sender);
   void enqueue_packet(const Packet& packet);
-  void continue_path_update();
   NextHop choose_next_hop(const Packet& packet, Instant now) const;
   void transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant now);
   void update_backpressure();
@@ -54,15 +51,11 @@ class Forwarder final : public FrameSource {
   Environment& environment_;
   Links& links_;
   const RevocationLog& revocations_;
-  RouteTable& routes_;
   Router& router_;
-  ReversePaths& reverse_paths_;
+  PathUpdater& path_updater_;
   const NextHops& next_hops_;
   NetworkClient& client_;
   SpanVector<QueuedPacket> queue_;
-  /// The pump that is being sent this node's reverse paths, and the next entry to send.
-  NodeId path_update_pump_{};
-  std::size_t path_update_index_ = 0;
   std::array<RecentPacket, 16> recent_packets_{};
   std::size_t next_recent_index_ = 0;
 };

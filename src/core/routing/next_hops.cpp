@@ -5,6 +5,8 @@ namespace {
 
 /// An alternate that adds more than this is worse than waiting for the selected next hop.
 constexpr Cost kMaxAlternateCost = 3 * kUnitCost;
+/// Ranks under different sequence numbers also differ, so a few inverted hops must pass.
+constexpr int kInvertedHopWeight = 96;
 
 }  // namespace
 
@@ -32,6 +34,18 @@ NextHop NextHops::choose_downward(NodeId controller_id, Instant now) const {
                            : neighbors_.find_neighbor(controller_id);
   if (neighbor == nullptr || !neighbor->is_alive()) return {};
   return {neighbor->accepts_traffic(now) ? neighbor : nullptr, get_retry_time(*neighbor, now)};
+}
+
+std::optional<std::uint16_t> NextHops::count_downward_hop(NodeId pump_id, Cost sender_rank,
+                                                          std::uint16_t hop_count) const {
+  const int next_count = hop_count + (get_own_rank(pump_id) > sender_rank ? 1 : kInvertedHopWeight);
+  if (next_count > kMaxHopCount) return std::nullopt;
+  return static_cast<std::uint16_t>(next_count);
+}
+
+Cost NextHops::get_own_rank(NodeId pump_id) const {
+  const Route* route = routes_.find_route(pump_id);
+  return route != nullptr ? route->distance.get_rank() : kInfiniteCost;
 }
 
 Instant NextHops::get_retry_time(const Neighbor& neighbor, Instant now) const {

@@ -27,6 +27,12 @@ class NextHops {
   NextHop choose_upward(NodeId pump_id, Instant now) const;
   NextHop choose_downward(NodeId controller_id, Instant now) const;
 
+  /// Returns the hop count after a downward hop, or nullopt at the limit. Ranks rise along a sound
+  /// reverse path and every loop has a hop on which they do not, so such a hop counts many times.
+  std::optional<std::uint16_t> count_downward_hop(NodeId pump_id, Cost sender_rank,
+                                                  std::uint16_t hop_count) const;
+  Cost get_own_rank(NodeId pump_id) const;
+
  private:
   Instant get_retry_time(const Neighbor& neighbor, Instant now) const;
 

@@ -44,7 +44,7 @@ std::optional<Packet> parse_packet(ByteView payload) {
 LinkPayload encode_receipt_batch(const ReceiptBatch& batch) {
   LinkPayload payload;
   Writer writer(payload);
-  writer.write_node_id(batch.origin).write_u16(batch.hop_count);
+  writer.write_node_id(batch.origin).write_u16(batch.hop_count).write_u16(batch.rank);
   for (const auto& [destination, receipt] : batch.receipts) {
     writer.write_node_id(destination).write_bytes(receipt);
   }
@@ -53,7 +53,8 @@ LinkPayload encode_receipt_batch(const ReceiptBatch& batch) {
 
 std::optional<ReceiptBatch> parse_receipt_batch(ByteView payload) {
   Reader reader(payload);
-  ReceiptBatch batch{.origin = reader.read_node_id(), .hop_count = reader.read_u16()};
+  ReceiptBatch batch{
+      .origin = reader.read_node_id(), .hop_count = reader.read_u16(), .rank = reader.read_u16()};
   while (reader.get_remaining_size() > 0 && !batch.receipts.full()) {
     batch.receipts.push_back({reader.read_node_id(), reader.read_array<Receipt>()});
   }

@@ -9,7 +9,7 @@ namespace fieldmesh {
 enum class PacketKind : std::uint8_t {
   kUpward = 0,      // A segment for a pump, forwarded by the route table.
   kDownward = 1,    // A segment for a controller, forwarded along reverse paths.
-  kPathUpdate = 2,  // Upward; lists the controllers that are reached through the origin.
+  kPathUpdate = 2,  // Upward; see PathUpdater.
 };
 
 struct Packet {
@@ -17,7 +17,7 @@ struct Packet {
   std::uint16_t hop_count = 0;
   NodeId origin{};
   NodeId destination{};
-  /// The last sender's rank. A receiver whose own is not lower corrects the sender's adverts.
+  /// The last sender's rank towards the pump, from which the receiver detects a loop.
   Cost rank = 0;
   /// The low 3 bits of the sequence number that `rank` belongs to.
   std::uint8_t sequence_bits = 0;
@@ -36,6 +36,7 @@ inline constexpr std::size_t kMaxReceiptsPerFrame = 14;
 struct ReceiptBatch {
   NodeId origin{};
   std::uint16_t hop_count = 0;
+  Cost rank = 0;
   StaticVector<AddressedReceipt, kMaxReceiptsPerFrame> receipts;
 };
 

@@ -23,12 +23,13 @@ void ReceiptRelay::handle_batch(const AuthenticatedFrame& frame) {
   const auto batch = parse_receipt_batch(frame.payload);
   if (!batch) return environment_.count_drop(DropReason::kMalformed);
   if (revocations_.is_revoked(batch->origin)) return environment_.count_drop(DropReason::kRevoked);
-  if (batch->hop_count >= kMaxHopCount) return environment_.count_drop(DropReason::kHopLimit);
-  const auto hop_count = static_cast<std::uint16_t>(batch->hop_count + 1);
+  const auto hop_count =
+      next_hops_.count_downward_hop(batch->origin, batch->rank, batch->hop_count);
+  if (!hop_count) return environment_.count_drop(DropReason::kHopLimit);
   for (const AddressedReceipt& content : batch->receipts) {
     if (content.destination == environment_.own_id) {
       client_.handle_receipt(batch->origin, content.receipt);
-    } else if (enqueue_receipt({batch->origin, content, hop_count})) {
+    } else if (enqueue_receipt({batch->origin, content, *hop_count})) {
       transmit_at_ = {};
     } else {
       environment_.count_drop(DropReason::kQueueFull);
@@ -69,7 +70,9 @@ void ReceiptRelay::transmit_next(Instant now) {
 }
 
 void ReceiptRelay::transmit_batch(QueuedReceipt& first, Neighbor& neighbor, Instant /*now*/) {
-  ReceiptBatch batch{.origin = first.origin, .hop_count = first.hop_count};
+  ReceiptBatch batch{.origin = first.origin,
+                     .hop_count = first.hop_count,
+                     .rank = next_hops_.get_own_rank(first.origin)};
   batch.receipts.push_back(first.content);
   first.is_in_flight = true;
   environment_.observer.on_packet_forwarded(first.origin, first.content.destination, neighbor.id);

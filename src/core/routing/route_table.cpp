@@ -74,7 +74,7 @@ void RouteTable::select_next_hop(Route& route) {
   }
   route.cost = get_cost_via(route, route.next_hop);
 
-  const Distance next_hop = adverts_[route.next_hop].distances[get_index(route)];
+  const Distance next_hop = get_advertised_distance(route, route.next_hop);
   const Distance distance(next_hop.get_sequence(), route.cost);
   if (distance.is_better_than(route.distance)) route.distance = distance;
 }
@@ -90,7 +90,7 @@ NeighborSet RouteTable::find_advertisers(const Route& route) const {
 NeighborSet RouteTable::find_feasible(const Route& route, Distance limit) const {
   NeighborSet result;
   for (const NeighborIndex neighbor : find_advertisers(route)) {
-    if (adverts_[neighbor].distances[get_index(route)].is_better_than(limit)) {
+    if (get_advertised_distance(route, neighbor).is_better_than(limit)) {
       result.insert(neighbor);
     }
   }

@@ -52,6 +52,9 @@ class RouteTable {
   NeighborSet find_feasible(const Route& route, Distance limit) const;
   std::optional<NeighborIndex> find_cheapest(const Route& route, NeighborSet candidates) const;
   Cost get_cost_via(const Route& route, NeighborIndex neighbor) const;
+  Distance get_advertised_distance(const Route& route, NeighborIndex neighbor) const {
+    return adverts_[neighbor].distances[get_index(route)];
+  }
 
  private:
   /// Separate arrays avoid 6 bytes of padding in each of the 1,024 adverts.

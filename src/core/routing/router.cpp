@@ -107,7 +107,7 @@ void Router::handle_request(const Neighbor& sender, const RouteRequest& request)
 }
 
 void Router::stamp_rank(Packet& packet) const {
-  const Route* route = table_.find_route(packet.destination);
+  const Route* route = table_.find_route(packet.is_downward() ? packet.origin : packet.destination);
   const Distance distance = route != nullptr ? route->distance : Distance{};
   packet.rank = distance.get_rank();
   packet.sequence_bits = get_sequence_bits(distance);
