@@ -5,6 +5,7 @@ target_link_libraries(fieldmesh PRIVATE
   CLI11::CLI11
   fieldmesh::authority
   fieldmesh::client
+  fieldmesh::cluster
   fieldmesh::harness
   fieldmesh::sim
 )

@@ -12,6 +12,8 @@ void add_device_commands(CLI::App& parent);
 void add_inspect_command(CLI::App& parent);
 void add_sim_command(CLI::App& parent);
 void add_medium_command(CLI::App& parent);
+void add_cluster_commands(CLI::App& parent);
+void add_demo_command(CLI::App& parent);
 void add_submit_command(CLI::App& parent);
 void add_status_command(CLI::App& parent);
 void add_send_command(CLI::App& parent);

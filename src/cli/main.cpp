@@ -18,6 +18,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_inspect_command(app);
   add_sim_command(app);
   add_medium_command(app);
+  add_cluster_commands(app);
+  add_demo_command(app);
   add_submit_command(app);
   add_status_command(app);
   add_send_command(app);

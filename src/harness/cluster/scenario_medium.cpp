@@ -1,0 +1,114 @@
+#include "harness/cluster/scenario_medium.h"
+
+#include "radio/udp/endpoint.h"
+
+namespace fieldmesh::cluster {
+namespace {
+
+std::vector<NodeId> list_ids(const harness::Field& field) {
+  std::vector<NodeId> ids;
+  for (const harness::FieldNode& node : field.get_nodes()) ids.push_back(node.id);
+  return ids;
+}
+
+radio::MediumOptions get_medium_options(const harness::Scenario& scenario) {
+  return {.profile = scenario.mesh.profile, .loss = scenario.loss, .seed = scenario.seed};
+}
+
+}  // namespace
+
+ScenarioMedium::ScenarioMedium(const harness::ScenarioRun& run,
+                               const asio::ip::udp::endpoint& listen_endpoint)
+    : run_(run),
+      medium_(io_context_, listen_endpoint, list_ids(run.get_field()), run.get_field().get_links(),
+              get_medium_options(run.get_scenario())),
+      address_(radio::format_endpoint(medium_.get_endpoint())) {
+  medium_.get_medium().add_tap([this](const radio::Transmission& transmission) {
+    const std::lock_guard lock(mutex_);
+    tapped_frames_.push_back({transmission, ByteBuffer<kMaxFrameBytes>(transmission.bytes)});
+  });
+  thread_ = std::thread([this] { io_context_.run(); });
+}
+
+ScenarioMedium::~ScenarioMedium() {
+  io_context_.stop();
+  thread_.join();
+}
+
+Duration ScenarioMedium::get_transmit_time(NodeIndex node) {
+  return call_medium([&](radio::Medium& medium) { return medium.get_usage(node).transmit_time; });
+}
+
+Result<> ScenarioMedium::start_capture(const std::filesystem::path& pcap_path) {
+  pcap_file_.open(pcap_path, std::ios::binary);
+  if (!pcap_file_) {
+    return make_input_error("cannot create {}: {}", pcap_path.native(), describe_errno());
+  }
+  add_tap([this, writer = radio::PcapWriter(pcap_file_)](const auto& transmission) mutable {
+    writer.write_transmission(transmission, run_.get_field().get_id(transmission.sender));
+  });
+  return {};
+}
+
+void ScenarioMedium::flush_taps() {
+  std::unique_lock lock(mutex_);
+  std::vector<TappedFrame> frames = std::exchange(tapped_frames_, {});
+  lock.unlock();
+  for (TappedFrame& frame : frames) {
+    frame.transmission.bytes = frame.bytes;
+    for (const radio::Tap& tap : taps_) tap(frame.transmission);
+  }
+}
+
+void ScenarioMedium::apply_step(const harness::Step& step) {
+  call_medium([&](radio::Medium& medium) { harness::apply_step_to_medium(step, medium); });
+}
+
+void ScenarioMedium::detach_nodes(std::span<const NodeIndex> nodes) {
+  call_medium([&](radio::Medium&) {
+    for (const NodeIndex node : nodes) medium_.detach_node(node);
+  });
+}
+
+void ScenarioMedium::update_measurements(ScenarioTime now, harness::Measurements& measurements) {
+  auto& samples = measurements.radio_samples;
+  if (samples.empty() || now - samples.back().time >= harness::kRadioSampleInterval) {
+    samples.push_back(take_sample(now));
+  }
+  if (now >= 0s && initial_charges_.empty()) initial_charges_ = measure_charges();
+  if (now >= run_.get_scenario().duration && measurements.usage.empty()) {
+    const std::vector<double> charges = measure_charges();
+    for (NodeIndex node = 0; node < charges.size(); ++node) {
+      measurements.usage.push_back({charges[node] - initial_charges_[node]});
+    }
+  }
+}
+
+Result<> ScenarioMedium::finish_measurements(ScenarioTime now,
+                                             harness::Measurements& measurements) {
+  measurements.end_time = now;
+  measurements.radio_samples.push_back(take_sample(now));
+  const auto statistics = call_medium([&](radio::Medium&) { return medium_.get_statistics(); });
+  measurements.extra["medium"] = {{"max_lag_s", harness::to_seconds(statistics.max_lag)},
+                                  {"late_event_count", statistics.late_count},
+                                  {"datagram_count", statistics.received_datagram_count}};
+  flush_taps();
+  if (!pcap_file_.flush()) return make_failure("cannot write the pcap file: {}", describe_errno());
+  return {};
+}
+
+harness::RadioSample ScenarioMedium::take_sample(ScenarioTime now) {
+  return {now, call_medium([](radio::Medium& medium) { return medium.get_counters(); })};
+}
+
+std::vector<double> ScenarioMedium::measure_charges() {
+  std::vector<double> charges(run_.get_field().get_node_count());
+  call_medium([&](radio::Medium& medium) {
+    for (NodeIndex node = 0; node < charges.size(); ++node) {
+      charges[node] = medium.get_usage(node).get_charge_millicoulombs();
+    }
+  });
+  return charges;
+}
+
+}  // namespace fieldmesh::cluster

@@ -1,0 +1,71 @@
+// The real-time medium of a scenario, on its own thread so that no other work delays it.
+#pragma once
+
+#include <asio/post.hpp>
+#include <asio/use_future.hpp>
+#include <fstream>
+#include <mutex>
+#include <thread>
+
+#include "harness/cluster/scenario_clock.h"
+#include "harness/measurements.h"
+#include "harness/scenario_run.h"
+#include "radio/pcap_writer.h"
+#include "radio/udp/real_time_medium.h"
+
+namespace fieldmesh::cluster {
+
+/// One other thread calls every method.
+class ScenarioMedium {
+ public:
+  /// Throws std::system_error if `listen_endpoint` cannot be bound.
+  ScenarioMedium(const harness::ScenarioRun& run, const asio::ip::udp::endpoint& listen_endpoint);
+  ~ScenarioMedium();
+
+  /// HOST:PORT.
+  const std::string& get_address() const { return address_; }
+  Duration get_transmit_time(NodeIndex node);
+
+  /// `tap` runs in flush_taps(), on the caller's thread.
+  void add_tap(radio::Tap tap) { taps_.push_back(std::move(tap)); }
+  [[nodiscard]] Result<> start_capture(const std::filesystem::path& pcap_path);
+  void flush_taps();
+
+  void apply_step(const harness::Step& step);
+  /// Powers off the radios of killed processes.
+  void detach_nodes(std::span<const NodeIndex> nodes);
+
+  /// Adds the radio sample and the usage that are due at `now`.
+  void update_measurements(ScenarioTime now, harness::Measurements& measurements);
+  /// Adds the last sample, the end time and the medium's lag, and closes the capture.
+  [[nodiscard]] Result<> finish_measurements(ScenarioTime now, harness::Measurements& measurements);
+
+ private:
+  struct TappedFrame {
+    radio::Transmission transmission;
+    ByteBuffer<kMaxFrameBytes> bytes;
+  };
+
+  /// Runs `function` on the medium's thread and returns its result.
+  template <typename Function>
+  auto call_medium(Function function) {
+    return asio::post(io_context_, asio::use_future([&] { return function(medium_.get_medium()); }))
+        .get();
+  }
+
+  harness::RadioSample take_sample(ScenarioTime now);
+  std::vector<double> measure_charges();
+
+  const harness::ScenarioRun& run_;
+  asio::io_context io_context_;
+  radio::RealTimeMedium medium_;
+  std::string address_;
+  std::mutex mutex_;
+  std::vector<TappedFrame> tapped_frames_;  // Guarded by mutex_.
+  std::vector<radio::Tap> taps_;
+  std::ofstream pcap_file_;
+  std::vector<double> initial_charges_;  // At time 0.
+  std::thread thread_;
+};
+
+}  // namespace fieldmesh::cluster

@@ -1,0 +1,72 @@
+"""`fieldmesh cluster medium`, `host` and `merge`, on loopback."""
+
+import socket
+import time
+from contextlib import ExitStack
+
+from cluster_support import find_events, find_processes, read_report, start_fieldmesh, write_scenario
+from local_mesh import wait_until
+
+
+def find_free_address():
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp_socket:
+        udp_socket.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{udp_socket.getsockname()[1]}"
+
+
+def test_host_rejoins_after_power_loss(bin_directory, run_fieldmesh, tmp_path):
+    scenario = write_scenario(
+        tmp_path,
+        'at_s = 0, action = "revoke", nodes = [8], via = [2]',
+        'at_s = 2, action = "restart", nodes = [4], disk = "empty"',
+        duration_s=10,
+        drain_s=5,
+    )
+    address = find_free_address()
+    common = [scenario, "--start-time", int(time.time()) + 2]
+    medium_record = tmp_path / "medium.json"
+    records = [tmp_path / f"{index}.jsonl" for index in range(2)]
+
+    with ExitStack() as processes:
+
+        def start_participant(*arguments):
+            return processes.enter_context(start_fieldmesh(bin_directory, "cluster", *arguments))
+
+        def start_host(index):
+            share = ["--host-index", index, "--host-count", 2, "--medium", address]
+            files = ["--directory", tmp_path / f"host{index}", "--record", records[index]]
+            return start_participant("host", *common, *share, *files)
+
+        medium = start_participant("medium", *common, "--listen", address, "--record", medium_record)
+        pump_host, other_host = start_host(0), start_host(1)
+        wait_until(lambda: records[0].exists() and records[0].read_text().count('"inbox"') > 20)
+        pump_host.kill()
+        wait_until(lambda: not find_processes(tmp_path / "host0"))
+        with records[0].open("a") as record:
+            record.write('{"time_us":12')  # A torn write.
+        for process in (start_host(0), other_host, medium):
+            assert process.wait(timeout=120) == 0
+
+    output = tmp_path / "output"
+    merge = ["cluster", "merge", scenario, medium_record]
+    run_fieldmesh(*merge, *records, "--output", output)
+    [kill] = find_events(output, "fault", action="kill", nodes=[1, 3, 5, 7])
+    [restart] = find_events(output, "fault", action="restart", nodes=[1, 3, 5, 7])
+    delivery_times = [event["t"] for event in find_events(output, "deliver", node=1)]
+    assert min(delivery_times) < kill["t"] < restart["t"] < max(delivery_times)
+    assert read_report(output)["hosts"]["count"] == 2
+
+    assert "each host once" in run_fieldmesh(*merge, records[0], expected_status=2).stderr
+    assert "--seed" in run_fieldmesh(*merge, *records, "--seed", 9, expected_status=2).stderr
+
+    # The checker must see through the merge: here, a pump that stored each message twice.
+    lines = records[0].read_text().splitlines(keepends=True)
+    records[0].write_text("".join(line * (2 if '"inbox"' in line else 1) for line in lines))
+    assert "exactly_once" in run_fieldmesh(*merge, *records, expected_status=1).stdout
+
+
+def test_start_time_of_an_ended_run_is_refused(run_fieldmesh, tmp_path):
+    scenario = write_scenario(tmp_path, duration_s=1)
+    options = ["--start-time", 1000, "--listen", "127.0.0.1:0", "--record", tmp_path / "record"]
+    result = run_fieldmesh("cluster", "medium", scenario, *options, expected_status=2)
+    assert "already ended" in result.stderr
