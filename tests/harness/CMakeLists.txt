@@ -1,0 +1,1 @@
+fieldmesh_add_test(harness LINK fieldmesh::harness)

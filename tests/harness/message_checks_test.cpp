@@ -1,0 +1,191 @@
+#include <gmock/gmock.h>
+
+#include "harness/scripted_run.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::string_view kOverload = "[traffic]\nreading_interval_s = 0.01\n";
+
+std::string format_restart(double at_s, int id, std::string_view disk) {
+  return format_event(at_s, "restart", fmt::format("nodes = [{}]\ndisk = '{}'", id, disk));
+}
+
+TEST(MessageIntegrity, FailsOnModifiedMisroutedOrInventedMessage) {
+  const std::vector<std::function<void(Offer&)>> mutations{
+      [](Offer& offer) { offer.payload[4] ^= 1U; }, [](Offer& offer) { offer.payload[0] = 9; },
+      [](Offer& offer) { offer.node = 3; }, [](Offer& offer) { offer.destination = 3; }};
+  for (const auto& mutate_offer : mutations) {
+    ScriptedRun run(make_line_scenario());
+    Offer offer = run.send_message(1, 2);
+    mutate_offer(offer);
+    run.deliver_message(2, offer);
+    EXPECT_THAT(run.list_failed_checks(), Contains("message_integrity"));
+  }
+}
+
+TEST(MessageIntegrity, FailsOnDeliveryOfRefusedMessage) {
+  ScriptedRun run(make_line_scenario(kOverload));
+  run.deliver_message(2, run.refuse_message(1, 2));
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("message_integrity"));
+}
+
+TEST(AcknowledgedStored, FailsOnAcknowledgementBeforeDelivery) {
+  ScriptedRun run(make_line_scenario());
+  const Offer offer = run.send_message(1, 2);
+  run.settle_message(2, offer);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("acknowledged_stored"));
+  run.deliver_message(3, offer);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("acknowledged_stored"));
+  run.get_measurements().max_read_lag = 2s;
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+}
+
+TEST(AcknowledgedStored, UnreadMessageMustSurviveACrash) {
+  ScriptedRun run(make_line_scenario(format_event(2.01, "kill", "nodes = [1]") +
+                                     format_restart(20, 1, "keep")));
+  const Offer offer = run.send_message(1, 2);
+  run.settle_message(2, offer);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("acknowledged_stored"));
+  run.deliver_message(21, offer);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+}
+
+TEST(ExactlyOnce, FailsOnDuplicateAfterRestartWithTheSameDisk) {
+  ScriptedRun run(make_line_scenario(format_restart(5, 1, "keep")));
+  run.deliver_message(6, run.exchange_message(1, 2));
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("exactly_once"));
+}
+
+TEST(ExactlyOnce, SnapshotAllowsRedeliveryOnlyOfLaterMessages) {
+  ScriptedRun run(make_line_scenario(format_event(5, "snapshot", "nodes = [1]") +
+                                     format_restart(10, 1, "snapshot")));
+  const Offer in_snapshot = run.exchange_message(1, 2);
+  run.deliver_message(12, run.exchange_message(7, 2));
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+  run.deliver_message(11, in_snapshot);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("exactly_once"));
+}
+
+TEST(SendOrder, FailsOnReorderingOnlyWithinOneSender) {
+  ScriptedRun run(make_line_scenario());
+  run.exchange_message(1, 2, 5);
+  run.exchange_message(2, 3);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+  run.exchange_message(3, 2);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("send_order"));
+}
+
+TEST(NoLoss, FailsOnSkippedMessageEvenUnderOverload) {
+  ScriptedRun run(make_line_scenario(kOverload));
+  run.send_message(1, 2);
+  run.exchange_message(2, 2, 390);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("no_loss"));
+}
+
+TEST(NoLoss, ExemptsOnlyMessagesSentBeforeADiskLoss) {
+  ScriptedRun run(make_line_scenario(format_restart(5, 2, "empty")));
+  run.send_message(1, 2);
+  run.exchange_message(6, 2);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+  run.settle_message(8, run.send_message(7, 2), MessageState::kFailed);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("no_loss"));
+}
+
+TEST(PumpRefill, FailsUnlessEarlierReadingsAreDeliveredAgain) {
+  ScriptedRun run(make_line_scenario(format_restart(5, 1, "empty")));
+  const Offer lost = run.exchange_message(1, 2);
+  run.exchange_message(30, 2);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("pump_refill"));
+  run.deliver_message(20, lost);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+}
+
+TEST(TrafficFlows, FailsIfTrafficWaitsForARotation) {
+  ScriptedRun run(make_line_scenario(format_event(10, "rotate", "via = [2]")));
+  run.exchange_message(10, 2, 29);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+  run.exchange_message(10, 3, 31);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("traffic_flows"));
+}
+
+TEST(TrafficFlows, OnlyCutOffNodesMayRefuse) {
+  ScriptedRun run(make_line_scenario(format_event(0, "partition", "nodes = [4]")));
+  run.refuse_message(100, 5);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+  run.refuse_message(100, 3);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("traffic_flows"));
+}
+
+TEST(TrafficFlows, InsiderMayDelayTrafficUntilItIsRevoked) {
+  ScriptedRun run(
+      make_line_scenario(format_event(0, "steal", "nodes = [5]\nattacks = ['sinkhole']") +
+                         format_event(60, "revoke", "nodes = [5]\nvia = [2]")));
+  run.adopt_key(61, {1, 2, 3, 4}, 1, {5});
+  run.exchange_message(1, 2, 170);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+  run.exchange_message(190, 3, 40);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("traffic_flows"));
+}
+
+TEST(EventualDelivery, RequiresDeliveryAndAcknowledgement) {
+  ScriptedRun run(make_line_scenario());
+  const Offer command = run.send_message(1, 1, 4);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("eventual_delivery"));
+  run.deliver_message(2, command);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("eventual_delivery"));
+  run.settle_message(3, command);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+}
+
+TEST(EventualDelivery, ExemptsANodeOnlyWhileAFaultCutsItOff) {
+  const std::vector<std::pair<std::string, std::string>> faults{
+      {format_event(0, "kill", "nodes = [3]"), format_restart(50, 3, "keep")},
+      {format_event(0, "pause", "nodes = [3]"), format_event(50, "resume", "nodes = [3]")},
+      {format_event(0, "fill_disk", "nodes = [1]"), format_event(50, "free_disk", "nodes = [1]")},
+      {format_event(0, "partition", "nodes = [3]"), format_event(50, "heal")},
+      {format_event(0, "block_links", "nodes = [3]"), format_event(50, "heal")},
+      {format_event(0, "set_loss", "nodes = [3]\nloss = 1"),
+       format_event(50, "set_loss", "loss = 0.5")}};
+  for (const auto& [fault, repair] : faults) {
+    ScriptedRun cut_off(make_line_scenario(fault));
+    ScriptedRun repaired(make_line_scenario(fault + repair));
+    cut_off.send_message(1, 5);
+    repaired.send_message(1, 5);
+    EXPECT_THAT(cut_off.list_failed_checks(), IsEmpty()) << fault;
+    EXPECT_THAT(repaired.list_failed_checks(), ElementsAre("eventual_delivery")) << fault;
+  }
+}
+
+TEST(EventualDelivery, OverloadedPumpMustMakeProgress) {
+  ScriptedRun run(make_line_scenario(kOverload));
+  run.send_message(1, 2);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("eventual_delivery"));
+  run.exchange_message(1, 3, 390);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+}
+
+TEST(Drain, EndsWhenConnectedNodesHaveSettledMessagesAndKeys) {
+  ScriptedRun run(make_line_scenario("[traffic]\nreading_interval_s = 0\ncommands_per_s = 0\n" +
+                                     format_event(190, "revoke", "nodes = [3]\nvia = [2]")));
+  run.send_message(195, 5);
+  const Offer offer = run.send_message(195, 2);
+  EXPECT_FALSE(run.get_run().is_settled(200s));
+  run.deliver_message(196, offer);
+  run.settle_message(197, offer);
+  EXPECT_TRUE(run.get_run().is_settled(200s));
+
+  run.submit_order(190, 2, {3});
+  EXPECT_FALSE(run.get_run().is_settled(200s));
+  run.adopt_key(191, {1, 2}, 1, {3});
+  EXPECT_FALSE(run.get_run().is_settled(200s));
+  for (const NodeIndex node : {0, 1}) run.get_history().record_retirement(195s, node, Epoch{0});
+  EXPECT_TRUE(run.get_run().is_settled(200s));
+}
+
+}  // namespace
+}  // namespace fieldmesh::harness

@@ -1,0 +1,197 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "harness/scripted_run.h"
+#include "host/file.h"
+#include "support/temporary_directory.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+using testing::Not;
+
+/// Omits the events of the warm-up.
+json read_history(ScriptedRun& run) {
+  const TemporaryDirectory directory;
+  run.finish_run(directory.get_path());
+  std::ifstream file(directory.get_path() / "history.jsonl");
+  json events = json::array();
+  for (std::string line; std::getline(file, line);) {
+    if (const json event = json::parse(line); event["t"] >= 0) events.push_back(event);
+  }
+  return events;
+}
+
+TEST(HistoryFile, HasEachEventTypeInTimeOrder) {
+  ScriptedRun run(make_line_scenario(format_event(10, "revoke", "nodes = [4, 5]\nvia = [2]")));
+  run.adopt_key(10.5, {2}, 1, {5, 4});
+  run.submit_order(10, 2, {4, 5});
+  run.settle_message(2, run.exchange_message(1, 2));
+  run.refuse_message(3, 3);
+  run.get_history().record_retirement(11s, 1, Epoch{0});
+  run.get_history().record_route(12s, 2, false);
+
+  const json events = read_history(run);
+  json expected = json::parse(R"([
+    {"t":1,"event":"send","node":2,"destination":1,"message":1,"kind":"reading"},
+    {"t":1.1,"event":"deliver","node":1,"source":2,"message":1},
+    {"t":1.1,"event":"ack","node":2,"destination":1,"message":1},
+    {"t":3,"event":"refuse","node":3,"destination":1,"message":2,"kind":"reading",
+     "reason":"the \"outbox\" is full"},
+    {"t":10,"event":"fault","action":"revoke","nodes":[4,5],"at_s":10,"via":[2]},
+    {"t":10,"event":"submit","node":2,"revoked":[4,5]},
+    {"t":10.5,"event":"revocation","node":2,"revoked":[4,5]},
+    {"t":10.5,"event":"epoch","node":2,"epoch":1,"key_id":"ab01000000000000"},
+    {"t":11,"event":"retire","node":2,"epoch":0},
+    {"t":12,"event":"route","node":3,"reachable":false}])");
+  expected[0]["digest"] = expected[1]["digest"] = "0df1a70fd613cf32";
+  EXPECT_EQ(events, expected);
+}
+
+TEST(HistoryFile, UnconfirmedSendIsASendOnlyIfDelivered) {
+  ScriptedRun run(make_line_scenario());
+  const Offer stored = run.make_offer(2, 1);
+  run.get_history().record_unconfirmed_send(1s, stored);
+  run.get_history().record_unconfirmed_send(2s, run.make_offer(2, 1));
+  run.settle_message(4, stored);
+  run.deliver_message(3, stored);
+
+  std::vector<std::string> types;
+  for (const json& event : read_history(run)) types.push_back(event["event"]);
+  EXPECT_THAT(types, testing::ElementsAre("send", "refuse", "deliver", "ack"));
+  EXPECT_THAT(run.list_failed_checks(), testing::IsEmpty());
+}
+
+TEST(Report, RotationRunsUntilTheAgreedKey) {
+  ScriptedRun run(make_line_scenario(format_event(10, "revoke", "nodes = [5]\nvia = [1]")));
+  run.submit_order(10, 1, {5});
+  run.adopt_key(11, {1, 2, 3}, 1, {5});
+  run.adopt_key(12, {4}, 1, {5}, /*variant=*/1);
+  run.adopt_key(14, {4}, 1);
+  for (NodeIndex node = 0; node < 4; ++node) {
+    run.get_history().record_retirement(17s, node, Epoch{0});
+  }
+  const json rotation = run.finish_run().report["rotations"][0];
+  EXPECT_EQ(rotation["eligible_count"], 4);
+  EXPECT_EQ(rotation["adopted_count"], 4);
+  EXPECT_EQ(rotation["adoption_s"], json({{"p50", 1}, {"p99", 4}, {"max", 4}}));
+  EXPECT_EQ(rotation["retirement_s"]["max"], 7);
+  EXPECT_EQ(rotation["max_hop_count"], 3);
+  EXPECT_DOUBLE_EQ(rotation["floor_s"], 4 * 0.032 + 3 * 0.001032);
+}
+
+TEST(Report, EligibilityFollowsGroundTruth) {
+  ScriptedRun run(make_line_scenario(format_event(10, "rotate", "via = [1]") +
+                                     format_event(20, "kill", "nodes = [4]")));
+  run.submit_order(10, 1, {});
+  run.adopt_key(11, {1, 2}, 1);
+  const json rotation = run.finish_run().report["rotations"][0];
+  EXPECT_EQ(rotation["eligible_count"], 3);
+  EXPECT_EQ(rotation["adopted_count"], 2);
+  EXPECT_EQ(rotation["adoption_s"]["max"], 390);
+}
+
+TEST(Report, HealRunsUntilTheMergedState) {
+  ScriptedRun run(make_line_scenario(format_event(5, "partition", "nodes = [1, 2]") +
+                                     format_event(10, "revoke", "nodes = [5]\nvia = [1]") +
+                                     format_event(12, "rotate", "via = [4]") +
+                                     format_event(100, "heal")));
+  run.adopt_key(11, {1, 2}, 1, {5});
+  run.adopt_key(13, {3, 4}, 1, {}, /*variant=*/1);
+  run.adopt_key(103, {1, 2, 3, 4}, 2, {5});
+  const Outcome outcome = run.finish_run();
+  const json rotations = outcome.report["rotations"];
+  EXPECT_TRUE(outcome.violations.empty());
+  EXPECT_EQ(rotations[0]["eligible_count"], 2);
+  EXPECT_EQ(rotations[1]["adoption_s"]["max"], 1);
+  EXPECT_EQ(rotations[2]["trigger"], "heal");
+  EXPECT_EQ(rotations[2]["adopted_count"], 4);
+  EXPECT_EQ(rotations[2]["adoption_s"]["max"], 3);
+  EXPECT_EQ(rotations[2]["max_hop_count"], 2);
+}
+
+TEST(Report, FramesPerNodeCountsKeyFramesAndExcessBeacons) {
+  ScriptedRun run(make_line_scenario(format_event(50, "rotate", "via = [1]")));
+  run.adopt_key(51, {1, 2, 3, 4, 5}, 1);
+  radio::MediumCounters counters;
+  const auto add_frames = [&](FrameType type, int count) {
+    counters.frame_count_by_type[to_underlying(type)] += count;
+  };
+  for (ScenarioTime time{}; time < 100s; time += 1s) {
+    run.get_measurements().radio_samples.push_back({time, counters});
+    add_frames(FrameType::kBeacon, 2);
+    if (time != 50s) continue;
+    add_frames(FrameType::kBeacon, 4);
+    add_frames(FrameType::kKeyOffer, 6);
+    add_frames(FrameType::kLinkAck, 100);
+    add_frames(FrameType::kPacket, 100);
+  }
+  EXPECT_EQ(run.finish_run().report["rotations"][0]["frames_per_node"], 2);
+}
+
+TEST(Report, TrafficExcludesStolenNodesAndAgesUndeliveredMessages) {
+  ScriptedRun run(make_line_scenario(format_event(150, "steal", "nodes = [5]")));
+  run.exchange_message(1, 5);
+  run.exchange_message(1, 2, 0.5);
+  run.exchange_message(2, 3, 2);
+  run.send_message(100, 4);
+  run.refuse_message(101, 4);
+  const json report = run.finish_run().report;
+  EXPECT_EQ(report["readings"]["sent"], 3);
+  EXPECT_EQ(report["readings"]["refused"], 1);
+  EXPECT_EQ(report["readings"]["acked"], 2);
+  EXPECT_EQ(report["readings"]["latency_s"], json({{"p50", 2}, {"p99", 300}, {"max", 300}}));
+  EXPECT_EQ(report["timeline"]["delivered_per_s"][4], 1);
+}
+
+TEST(Report, MeasuresInterruptionAndBacklog) {
+  ScriptedRun run(make_line_scenario(format_event(10, "kill", "nodes = [4]") +
+                                     format_event(50, "restart", "nodes = [4]")));
+  run.exchange_message(9, 3, 2.5);
+  run.exchange_message(12, 5, 48);
+  run.exchange_message(53, 5, 9);
+  run.exchange_message(61, 5, 2);
+  const json recoveries = run.finish_run().report["recoveries"];
+  EXPECT_EQ(recoveries[0]["flow_restored_s"], 1.5);
+  EXPECT_EQ(recoveries[1]["backlog_cleared_s"], 12);
+}
+
+TEST(Report, ListsFormationUnreachableSitesAndShortLivedControllers) {
+  ScriptedRun run(R"(duration_s = 100
+    field.nodes = [[1, "pump", 0, 0], [2, "controller", 0, 0], [3, "controller", 9000, 0]])");
+  run.get_history().record_route(-113s, 1, true);
+  run.get_measurements().usage = {{500}, {50, 0.01}, {20, 0.001}};
+  const json report = run.finish_run().report;
+  EXPECT_EQ(report["formation_s"], 7);
+  EXPECT_EQ(report["connected_node_count"], 2);
+  EXPECT_EQ(report["unreachable_sites"][0]["id"], 3);
+  EXPECT_EQ(report["energy"]["mean_current_ma"]["max"], 0.5);
+  ASSERT_EQ(report["energy"]["under_five_years"].size(), 1);
+  EXPECT_EQ(report["energy"]["under_five_years"][0]["battery_life_years"], 4.33);
+  EXPECT_EQ(report["flash"]["min_life_years"], 3.2);
+}
+
+TEST(Report, CountsEveryBackEndViolationAndKeepsTheFirstTwenty) {
+  ScriptedRun run(make_line_scenario());
+  run.get_measurements().violations.assign(50, {"nonce_unique", 1s, NodeId{2}, "reused {0}"});
+  const Outcome outcome = run.finish_run();
+  EXPECT_EQ(outcome.report["violations"].size(), 20);
+  EXPECT_EQ(outcome.report["violation_counts"]["nonce_unique"], 50);
+  EXPECT_THAT(outcome.summary, HasSubstr("node 2: reused {0}"));
+}
+
+TEST(HtmlReport, EscapesMarkupInItsData) {
+  ScriptedRun run(make_line_scenario());
+  run.get_measurements().violations.push_back({"check", 1s, kNoNode, "</script><img src=x>"});
+  const TemporaryDirectory directory;
+  run.finish_run(directory.get_path());
+  const std::string page = read_file(directory.get_path() / "report.html").value();
+  EXPECT_THAT(page, HasSubstr(R"(\u003c/script>\u003cimg src=x>)"));
+  EXPECT_THAT(page, Not(HasSubstr("<img")));
+}
+
+}  // namespace
+}  // namespace fieldmesh::harness
