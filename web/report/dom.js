@@ -1,4 +1,4 @@
-const MAX_TABLE_ROW_COUNT = 25;
+const MAX_TABLE_ROW_COUNT = 15;
 
 /**
  * @template {HTMLElement} T

@@ -95,18 +95,34 @@ export class FieldMap {
     return this.originY - node.y_m * this.scale;
   }
 
-  drawNodes() {
-    const context = resetCanvas(this.canvas);
-    const baseSize = Math.round(Math.min(Math.max(this.spacingM * this.scale * 0.4, 2), 10));
-    for (const [category, nodes] of this.groups) {
-      const size = baseSize + (category.isEmphasized ? 4 : 0);
-      context.fillStyle = category.color;
-      // Rectangles on whole pixels need no antialiasing, which keeps a redraw fast.
-      for (const node of nodes) {
-        const left = Math.round(this.projectX(node) - size / 2);
-        context.fillRect(left, Math.round(this.projectY(node) - size / 2), size, size);
+  /** @type {(image: ImageData, nodes: ReportNode[], color: string, size: number) => void} */
+  drawSquares({ data, width, height }, nodes, color, size) {
+    const pixels = new DataView(data.buffer);
+    const rgba = parseInt(`${color.slice(1)}ff`, 16);
+    const ratio = devicePixelRatio;
+    const side = Math.round(size * ratio);
+    for (const node of nodes) {
+      const left = Math.round(this.projectX(node) * ratio - side / 2);
+      const top = Math.round(this.projectY(node) * ratio - side / 2);
+      for (let y = Math.max(top, 0); y < Math.min(top + side, height); y++) {
+        for (let x = Math.max(left, 0); x < Math.min(left + side, width); x++) {
+          pixels.setUint32((y * width + x) * 4, rgba);
+        }
       }
     }
+  }
+
+  drawNodes() {
+    const context = resetCanvas(this.canvas);
+    if (this.canvas.width === 0 || this.canvas.height === 0) return;
+    // Writing pixels directly is several times faster than one fillRect() per node.
+    const image = context.createImageData(this.canvas.width, this.canvas.height);
+    const size = Math.min(Math.max(this.spacingM * this.scale * 0.4, 2), 10);
+    for (const [{ color, isEmphasized }, nodes] of this.groups) {
+      this.drawSquares(image, nodes, color, isEmphasized ? size + 4 : size);
+    }
+    context.putImageData(image, 0, 0);
+
     const scaleBarM = roundUpToStep(60 / this.scale);
     context.fillStyle = "#1b2530";
     context.fillRect(0, this.canvas.clientHeight - 2, scaleBarM * this.scale, 2);
