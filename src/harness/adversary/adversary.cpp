@@ -17,7 +17,7 @@ Adversary::Adversary(ScenarioRun& run)
     : run_(run),
       is_recording_(std::ranges::any_of(run.get_scenario().events, steals_nodes)),
       knowledge_(std::make_unique<Knowledge>(
-          run.issue_identity(0).root_key,
+          run.get_field().get_node_count(), run.issue_identity(0).root_key,
           create_random(run.get_scenario().seed, RandomStream::kAdversary))) {}
 
 Adversary::~Adversary() = default;
@@ -27,8 +27,9 @@ void Adversary::record_transmission(const radio::Transmission& transmission) {
   const auto frame = parse_frame(transmission.bytes);
   // A frame with a false source is a thief's own forgery or replay.
   if (!frame || frame->header.source != run_.get_field().get_id(transmission.sender)) return;
-  knowledge_->recording.add_frame(*frame);
-  knowledge_->secrets.analyze_frame(*frame);
+  if (knowledge_->recording.add_frame(transmission.sender, *frame)) {
+    knowledge_->secrets.analyze_frame(*frame);
+  }
 }
 
 void Adversary::handle_step(const Step& step) {

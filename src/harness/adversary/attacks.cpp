@@ -19,6 +19,10 @@ NodeId get_pump_id(const AttackContext& context, NodeId id) {
   return context.field.get_id(context.field.get_pump(context.field.find_index(id).value()));
 }
 
+std::vector<ByteView> list_key_frames(const AttackContext& context, NodeId source) {
+  return context.knowledge.recording.list_key_frames(context.field.find_index(source).value());
+}
+
 NodeId draw_field_id(AttackContext& context) {
   return context.draw_item(context.field.get_nodes()).id;
 }
@@ -38,9 +42,9 @@ AttackFrame replay_neighbor_frame(AttackContext& context, NodeId victim) {
 
 /// Reaches back to the cold start, for handshakes and wraps of earlier sessions and epochs.
 AttackFrame replay_key_frame(AttackContext& context, NodeId victim) {
-  const auto& frames = context.knowledge.recording.find_key_frames(victim);
+  const std::vector<ByteView> frames = list_key_frames(context, victim);
   if (frames.empty()) return std::nullopt;
-  return FrameBuffer(*context.draw_item(frames));
+  return FrameBuffer(context.draw_item(frames));
 }
 
 AttackFrame replay_distant_frame(AttackContext& context, NodeId /*victim*/) {
@@ -86,8 +90,8 @@ AttackFrame forge_packet_origin(AttackContext& context, NodeId victim) {
 
 /// A fresh hello with the recorded certificate of `source`.
 AttackFrame forge_hello(AttackContext& context, NodeId source, NodeId victim) {
-  for (const ByteVector* bytes : context.knowledge.recording.find_key_frames(source)) {
-    const auto fields = parse_handshake_fields(parse_frame(*bytes).value());
+  for (const ByteView bytes : list_key_frames(context, source)) {
+    const auto fields = parse_handshake_fields(parse_frame(bytes).value());
     if (fields && fields->certificate) return build_hello(context, *fields->certificate, victim);
   }
   return std::nullopt;

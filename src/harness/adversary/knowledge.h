@@ -9,9 +9,9 @@ namespace fieldmesh::harness {
 
 /// What the adversary has collected. Its computation takes no virtual time.
 struct Knowledge {
-  Knowledge(const RootPublicKey& root_key, radio::Random seed)
+  Knowledge(NodeIndex node_count, const RootPublicKey& root_key, radio::Random seed)
       : random(seed),
-        recording(seed.derive_stream(0)),
+        recording(node_count, seed.derive_stream(0)),
         public_orders(order_flash, crypto, root_key, null_observer),
         initial_state(public_orders.get_state()) {}
 

@@ -1,5 +1,7 @@
 #include "harness/adversary/recording.h"
 
+#include <utility>
+
 namespace fieldmesh::harness {
 
 void FrameSample::add_frame(ByteView bytes, radio::Random& random) {
@@ -12,16 +14,31 @@ void FrameSample::add_frame(ByteView bytes, radio::Random& random) {
   }
 }
 
-void Recording::add_frame(const Frame& frame) {
+bool Recording::add_frame(NodeIndex sender, const Frame& frame) {
   const FrameHeader& header = frame.header;
   if (is_handshake(header.type) || carries_wraps(header.type)) {
+    Sender& state = senders_[sender];
+    const auto hash =
+        static_cast<std::uint32_t>(std::hash<std::string_view>{}(to_string_view(frame.bytes)));
+    if (std::exchange(state.last_key_frame_hash, hash) == hash) return false;
+    previous_indices_.push_back(state.last_key_frame_index);
+    state.last_key_frame_index = static_cast<std::uint32_t>(key_frames_.size());
     key_frames_.emplace_back(frame.bytes.begin(), frame.bytes.end());
-    key_frames_by_source_[header.source].push_back(&key_frames_.back());
   }
   samples_[{header.type, header.key_id}].add_frame(frame.bytes, random_);
   if (const auto entry = watched_sources_.find(header.source); entry != watched_sources_.end()) {
     entry->second[header.type].add_frame(frame.bytes, random_);
   }
+  return true;
+}
+
+std::vector<ByteView> Recording::list_key_frames(NodeIndex sender) const {
+  std::vector<ByteView> frames;
+  for (std::uint32_t index = senders_[sender].last_key_frame_index; index != kNoIndex;
+       index = previous_indices_[index]) {
+    frames.emplace_back(key_frames_[index]);
+  }
+  return frames;
 }
 
 }  // namespace fieldmesh::harness

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "core/wire/frame.h"
+#include "harness/scenario.h"
 #include "host/text.h"
-#include "radio/random.h"
 
 namespace fieldmesh::harness {
 
@@ -34,23 +34,32 @@ class Recording {
   using Samples = std::map<std::pair<FrameType, KeyId>, FrameSample>;
   using SamplesByType = std::map<FrameType, FrameSample>;
 
-  explicit Recording(radio::Random random) : random_(random) {}
+  Recording(NodeIndex node_count, radio::Random random) : random_(random), senders_(node_count) {}
 
-  void add_frame(const Frame& frame);
+  /// Ignores the retransmission of a key frame, and then returns false.
+  bool add_frame(NodeIndex sender, const Frame& frame);
 
   /// Handshakes and wraps, oldest first.
   const std::deque<ByteVector>& get_key_frames() const { return key_frames_; }
-  const std::vector<const ByteVector*>& find_key_frames(NodeId source) {
-    return key_frames_by_source_[source];
-  }
+  /// Newest first.
+  std::vector<ByteView> list_key_frames(NodeIndex sender) const;
   const Samples& get_samples() const { return samples_; }
   /// Returns samples of the frames that `source` has sent since the first call for it.
   const SamplesByType& watch_source(NodeId source) { return watched_sources_[source]; }
 
  private:
+  static constexpr std::uint32_t kNoIndex = UINT32_MAX;
+
+  struct Sender {
+    std::uint32_t last_key_frame_index = kNoIndex;
+    std::uint32_t last_key_frame_hash = 0;
+  };
+
   radio::Random random_;
+  std::vector<Sender> senders_;
   std::deque<ByteVector> key_frames_;
-  std::unordered_map<NodeId, std::vector<const ByteVector*>> key_frames_by_source_;
+  /// For each key frame, the index of its sender's previous one.
+  std::vector<std::uint32_t> previous_indices_;
   Samples samples_;
   std::unordered_map<NodeId, SamplesByType> watched_sources_;
 };

@@ -26,6 +26,7 @@ void FrameAudit::record_revocation(ScenarioTime time, NodeIndex node, NodeId rev
   const auto position = std::ranges::lower_bound(revocations, revoked, {}, &Revocation::id);
   if (position != revocations.end() && position->id == revoked) return;
   revocations.insert(position, {revoked, time});
+  revoked_ids_.insert(revoked);
   record_state(time, node, Epoch{static_cast<std::uint32_t>(revocations.size())});
 }
 
@@ -34,6 +35,7 @@ void FrameAudit::record_state(ScenarioTime time, NodeIndex node, Epoch epoch) {
   if (epoch <= knowledge.epoch) return;
   knowledge.epoch = epoch;
   knowledge.epoch_learned_at = time;
+  highest_epoch_ = std::max(highest_epoch_, epoch);
 }
 
 void FrameAudit::record_adoption(ScenarioTime time, NodeIndex node, Epoch epoch,
@@ -68,12 +70,10 @@ void FrameAudit::check_transmission(ScenarioTime time, const radio::Transmission
 
 void FrameAudit::check_key(ScenarioTime time, NodeIndex sender, const FrameHeader& header) {
   if (!uses_traffic_key(header.type) && header.type != FrameType::kBeacon) return;
-  const NodeKnowledge& knowledge = knowledge_[sender];
   const std::optional<Epoch> key_epoch = key_epochs_[to_underlying(header.key_id)];
-  if (header.key_id == kNoKeyId || !key_epoch || *key_epoch >= knowledge.epoch ||
-      time - radio_latency_ < knowledge.epoch_learned_at) {
-    return;
-  }
+  if (header.key_id == kNoKeyId || !key_epoch || *key_epoch == highest_epoch_) return;
+  const NodeKnowledge& knowledge = knowledge_[sender];
+  if (*key_epoch >= knowledge.epoch || time - radio_latency_ < knowledge.epoch_learned_at) return;
   log_.add_violation("superseded_key", time, field_.get_id(sender),
                      "sent a {} frame under a key of epoch {} while its state had epoch {}",
                      get_frame_type_name(header.type), to_underlying(*key_epoch),
@@ -109,6 +109,7 @@ void FrameAudit::check_wrap(ScenarioTime time, NodeIndex node, NodeId neighbor) 
 }
 
 bool FrameAudit::has_revoked(NodeIndex node, NodeId id, ScenarioTime time) const {
+  if (!revoked_ids_.contains(id)) return false;
   const std::vector<Revocation>& revocations = knowledge_[node].revocations;
   const auto position = std::ranges::lower_bound(revocations, id, {}, &Revocation::id);
   return position != revocations.end() && position->id == id && position->learned_at <= time &&

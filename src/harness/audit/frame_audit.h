@@ -11,6 +11,7 @@
 // The first three need only the air and the events of the history, so both back ends run them.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "harness/audit/violation_log.h"
@@ -66,6 +67,9 @@ class FrameAudit {
   Duration radio_latency_;
   std::vector<NodeKnowledge> knowledge_;
   std::vector<bool> is_stolen_;
+  /// What any node knows. Testing these first saves a cache miss on `knowledge_` for most frames.
+  std::set<NodeId> revoked_ids_;
+  Epoch highest_epoch_{};
   /// Indexed by KeyId. Ids may collide, so this is the highest epoch that has a key with the id.
   std::vector<std::optional<Epoch>> key_epochs_;
 };
