@@ -88,28 +88,36 @@ Result<> run_start(const NodeListOptions& options, Output& output) {
   return set_stopped(options, output, false);
 }
 
-Result<radio::Position> find_position(const AddOptions& options, NodeId id) {
-  if (!options.position.empty()) {
-    if (!std::isfinite(options.position[0] + options.position[1])) {
-      return make_input_error("--position must be two finite numbers");
-    }
-    return radio::Position{options.position[0], options.position[1]};
-  }
+/// Returns the site of `identity`, with a position.
+Result<Site> find_site(const AddOptions& options, const Identity& identity) {
+  Site site{
+      .id = identity.get_id(), .role = identity.certificate.role, .pump_id = identity.pump_id};
   const std::filesystem::path path = options.identity_path.parent_path() / kSiteListFileName;
-  for (const Site& site : load_site_list(path).value_or(std::vector<Site>{})) {
-    if (site.id == id && site.position)
-      return radio::Position{site.position->x_m, site.position->y_m};
+  if (exists(path)) {
+    FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites, load_site_list(path));
+    const auto entry = std::ranges::find(sites, site.id, &Site::id);
+    if (entry != sites.end()) site = *entry;
   }
-  return make_input_error("{} gives no position for node {}; pass --position", path.native(), id);
+  if (!options.position.empty()) site.position = {options.position[0], options.position[1]};
+  if (!site.position) {
+    return make_input_error("{} gives no position for node {}; pass --position", path.native(),
+                            site.id);
+  }
+  if (!std::isfinite(site.position->x_m + site.position->y_m)) {
+    return make_input_error("--position must be two finite numbers");
+  }
+  return site;
 }
 
 Result<> run_add(const AddOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(const Identity identity, load_identity(options.identity_path));
-  FIELDMESH_TRY_ASSIGN(const radio::Position position, find_position(options, identity.get_id()));
-  const auto message = fmt::format("Started node {} at ({:.0f} m, {:.0f} m)", identity.get_id(),
-                                   position.x_m, position.y_m);
-  return change_sandbox(options, output, message, [&](SandboxConfig& config) {
-    return cluster::add_sandbox_node(options.get_directory(), config, identity, position);
+  FIELDMESH_TRY_ASSIGN(const Site site, find_site(options, identity));
+  const radio::Position position{site.position->x_m, site.position->y_m};
+  const auto message =
+      fmt::format("Started node {} at ({:.0f} m, {:.0f} m)", site.id, position.x_m, position.y_m);
+  return change_sandbox(options, output, message, [&](SandboxConfig& config) -> Result<> {
+    FIELDMESH_TRY(cluster::add_sandbox_node(options.get_directory(), config, identity, position));
+    return cluster::record_site(options.get_directory(), site);
   });
 }
 

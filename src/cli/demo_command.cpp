@@ -19,7 +19,7 @@ harness::Scenario create_scenario(const DemoOptions& options) {
                              .warmup = duration / 2,
                              .duration = duration,
                              .field = cluster::create_square_field(options.node_count),
-                             .traffic = {.reading_interval = 10s, .commands_per_s = 1}};
+                             .traffic = {.reading_interval = duration / 6, .commands_per_s = 1}};
   const harness::NearSelector thief{{scenario.field.width_m / 2, scenario.field.height_m / 2}};
   scenario.events = {{{.time = duration / 4, .action = harness::Action::kSteal}, thief},
                      {{.time = duration * 2 / 5, .action = harness::Action::kRevoke},
@@ -32,7 +32,8 @@ Result<> run_demo(const DemoOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(const auto run, harness::ScenarioRun::create(create_scenario(options)));
   if (!options.output_directory.empty()) FIELDMESH_TRY(ensure_directory(options.output_directory));
   FIELDMESH_TRY_ASSIGN(const auto directory, cluster::TemporaryDirectory::create({}));
-  DemoNarrator narrator(*run, output.is_json() ? stderr : stdout);
+  DemoNarrator narrator(*run, cluster::MeshDirectory(directory.get_path()),
+                        output.is_json() ? stderr : stdout);
   narrator.print_introduction();
   FIELDMESH_TRY_ASSIGN(const auto measurements,
                        cluster::run_cluster(*run, {directory.get_path()}, narrator));
@@ -53,10 +54,10 @@ void add_demo_command(CLI::App& parent) {
       "demo", "Revoke a stolen controller in a mesh of real processes (about a minute)");
   auto& options = bind_action(command, run_demo);
   command.add_option("--node-count", options.node_count, "The number of processes")
-      ->check(CLI::Range(10, 1000))
+      ->check(CLI::Range(10, 300))
       ->capture_default_str();
   command.add_option("--duration", options.duration_s, "Seconds of traffic")
-      ->check(CLI::Range(5, 600))
+      ->check(CLI::Range(10, 600))
       ->capture_default_str();
   command
       .add_option("-o,--output", options.output_directory, "Keep the history and the report here")

@@ -13,8 +13,12 @@ constexpr harness::NodeIndex kPump = 0;
 
 }  // namespace
 
-DemoNarrator::DemoNarrator(const harness::ScenarioRun& run, std::FILE* stream)
-    : run_(run), status_line_(stream, kLogInterval), progress_(run.get_field()) {}
+DemoNarrator::DemoNarrator(const harness::ScenarioRun& run, cluster::MeshDirectory directory,
+                           std::FILE* stream)
+    : run_(run),
+      directory_(std::move(directory)),
+      status_line_(stream, kLogInterval),
+      progress_(run.get_field()) {}
 
 void DemoNarrator::print_introduction() {
   const harness::Scenario& scenario = run_.get_scenario();
@@ -33,6 +37,8 @@ void DemoNarrator::on_step(const harness::Step& step) {
     return;
   }
   revocation_time_ = step.time;
+  valve_.emplace(directory_, get_id(kPump), get_id(step.via.front()),
+                 std::chrono::ceil<std::chrono::seconds>(run_.get_scenario().duration / 5));
   print_event(step.time,
               fmt::format("REVOCATION signed offline and handed to controller {}, in a corner",
                           get_id(step.via.front())));
@@ -52,6 +58,12 @@ void DemoNarrator::on_observation(const cluster::Observation& observation) {
 }
 
 void DemoNarrator::on_tick(harness::ScenarioTime now) {
+  if (const auto change = valve_ ? valve_->poll_change() : ""; !change) {
+    print_event(now, "VALVE command failed: " + change.error().message);
+    valve_.reset();
+  } else if (!change->empty()) {
+    print_event(now, *change);
+  }
   status_line_.update_status(
       fmt::format("{:6.1f} s  {}", to_seconds(now), progress_.format_totals()));
 }

@@ -1,6 +1,7 @@
 // The output of `fieldmesh demo`. Every figure in it comes from the nodes' local sockets.
 #pragma once
 
+#include "cli/demo_valve.h"
 #include "cli/status_line.h"
 #include "harness/cluster/cluster_run.h"
 #include "harness/cluster/run_progress.h"
@@ -10,7 +11,8 @@ namespace fieldmesh {
 /// Follows a scenario with one theft and one revocation.
 class DemoNarrator final : public cluster::RunListener {
  public:
-  DemoNarrator(const harness::ScenarioRun& run, std::FILE* stream);
+  DemoNarrator(const harness::ScenarioRun& run, cluster::MeshDirectory directory,
+               std::FILE* stream);
 
   void print_introduction();
   /// `report` is the run's report.json.
@@ -30,7 +32,9 @@ class DemoNarrator final : public cluster::RunListener {
   void print_final_status(harness::NodeIndex node);
 
   const harness::ScenarioRun& run_;
+  cluster::MeshDirectory directory_;
   StatusLine status_line_;
+  std::optional<DemoValve> valve_;
   cluster::RunProgress progress_;
   std::map<harness::MessageNumber, harness::ScenarioTime> send_times_;
   /// By the destination's role: until when no further delivery is shown.

@@ -4,7 +4,13 @@ import socket
 import time
 from contextlib import ExitStack
 
-from cluster_support import find_events, find_processes, read_report, start_fieldmesh, write_scenario
+from cluster_support import (
+    find_events,
+    find_processes,
+    read_report,
+    start_fieldmesh,
+    write_scenario,
+)
 from local_mesh import wait_until
 
 
@@ -37,7 +43,8 @@ def test_host_rejoins_after_power_loss(bin_directory, run_fieldmesh, tmp_path):
             files = ["--directory", tmp_path / f"host{index}", "--record", records[index]]
             return start_participant("host", *common, *share, *files)
 
-        medium = start_participant("medium", *common, "--listen", address, "--record", medium_record)
+        medium_options = ["--listen", address, "--record", medium_record]
+        medium = start_participant("medium", *common, *medium_options)
         pump_host, other_host = start_host(0), start_host(1)
         wait_until(lambda: records[0].exists() and records[0].read_text().count('"inbox"') > 20)
         pump_host.kill()
@@ -59,7 +66,7 @@ def test_host_rejoins_after_power_loss(bin_directory, run_fieldmesh, tmp_path):
     assert "each host once" in run_fieldmesh(*merge, records[0], expected_status=2).stderr
     assert "--seed" in run_fieldmesh(*merge, *records, "--seed", 9, expected_status=2).stderr
 
-    # The checker must see through the merge: here, a pump that stored each message twice.
+    # The record of a pump that delivered each message twice must fail the check.
     lines = records[0].read_text().splitlines(keepends=True)
     records[0].write_text("".join(line * (2 if '"inbox"' in line else 1) for line in lines))
     assert "exactly_once" in run_fieldmesh(*merge, *records, expected_status=1).stdout

@@ -36,7 +36,8 @@ def test_run_executes_each_action(run_fieldmesh, tmp_path):
     run_fieldmesh("cluster", "run", scenario, "--output", output, "--pcap", timeout=180)
 
     def get_epochs_after_5_s(node):
-        return [event["epoch"] for event in find_events(output, "epoch", node=node) if event["t"] > 5]
+        events = find_events(output, "epoch", node=node)
+        return [event["epoch"] for event in events if event["t"] > 5]
 
     assert get_epochs_after_5_s(3)[0] == 1
     for node in (1, 4, 5):
@@ -110,5 +111,7 @@ def test_demo_prints_plain_text_to_a_pipe(run_fieldmesh):
     assert "9 of 9 nodes" in text
     assert re.search(r"pump 1 has key \w{16} for epoch 1", text)
     assert not re.search(r"controller \d+ has key \w+ for epoch 1", text)
+    assert re.search(r"VALVE of controller \d+ is open", text)
+    assert re.search(r"afterwards: [1-9]\d*; delivered: 0", text)
     assert "every promise held" in text
     assert "\x1b" not in text

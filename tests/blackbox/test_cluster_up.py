@@ -60,6 +60,8 @@ def test_provisioned_mesh_is_cut_healed_extended_and_resumed(run_command, tmp_pa
     run_command("send -s mesh/nodes/4 --wait second")
     epochs = {node_id: node.get("epoch") for node_id, node in get_nodes(run_command).items()}
     assert epochs == {1: 1, 2: 0, 3: None, 4: 1}
+    sites = json.loads((tmp_path / "mesh/identities/sites.json").read_text())["sites"]
+    assert [site["id"] for site in sites] == [1, 2, 4]
 
     run_command("cluster heal")
     wait_until(lambda: get_nodes(run_command)[2]["epoch"] == 1)

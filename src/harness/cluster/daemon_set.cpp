@@ -5,6 +5,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "harness/scenario.h"
 #include "radio/profile_names.h"
 
 namespace fieldmesh::cluster {
@@ -14,13 +15,13 @@ std::filesystem::path get_daemon_path() {
   return get_executable_path().replace_filename("fieldmeshd");
 }
 
-std::string read_last_line(const std::filesystem::path& path) {
+std::string read_last_two_lines(const std::filesystem::path& path) {
   std::ifstream file(path);
-  std::string last_line;
+  std::array<std::string, 2> lines;
   for (std::string line; std::getline(file, line);) {
-    if (!line.empty()) last_line = line;
+    if (!line.empty()) lines[0] = std::exchange(lines[1], "\n  " + line);
   }
-  return last_line;
+  return lines[0] + lines[1];
 }
 
 }  // namespace
@@ -56,7 +57,7 @@ Result<> DaemonSet::start_node(NodeId id, std::span<const std::string> extra_arg
       "--data-directory=" + directory_.get_data_directory(id).native(),
       "--medium=" + medium_address_,
       fmt::format("--profile={}", radio::get_profile_name(settings_.profile)),
-      settings_.power_mode == PowerMode::kLow ? "--power=low" : "--power=always_on"};
+      fmt::format("--power={}", harness::kPowerNames[to_underlying(settings_.power_mode)])};
   arguments.insert(arguments.end(), extra_arguments.begin(), extra_arguments.end());
   FIELDMESH_TRY_ASSIGN(auto process, ChildProcess::spawn(arguments, directory_.get_log_path(id)));
   processes_.emplace(id, std::move(process));
@@ -88,8 +89,8 @@ std::vector<DaemonExit> DaemonSet::collect_exits() {
   for (const auto& [id, process] : processes_) {
     if (const std::optional<std::string> cause = process.poll_exit()) {
       const std::filesystem::path log_path = directory_.get_log_path(id);
-      exits.push_back({id, fmt::format("fieldmeshd of node {} ended with {}; {} ends with: {}", id,
-                                       *cause, log_path.native(), read_last_line(log_path))});
+      exits.push_back({id, fmt::format("fieldmeshd of node {} ended with {}; {} ends with:{}", id,
+                                       *cause, log_path.native(), read_last_two_lines(log_path))});
     }
   }
   for (const DaemonExit& exit : exits) processes_.erase(exit.id);

@@ -10,7 +10,7 @@
 
 namespace fieldmesh::cluster {
 
-/// More processes than this exhaust the default process and descriptor limits of a host.
+/// Each node takes 0.5 MiB of disk and a process, and one thread runs the medium for all of them.
 inline constexpr std::size_t kMaxProcessCount = 4000;
 
 /// Checks that this host can run `process_count` nodes, and raises the descriptor limit for them.
@@ -18,7 +18,7 @@ inline constexpr std::size_t kMaxProcessCount = 4000;
 
 struct DaemonExit {
   NodeId id{};
-  /// Names the node, its exit status and the last line of its log.
+  /// Names the node, its exit status and the last lines of its log.
   std::string message;
 };
 

@@ -1,4 +1,4 @@
-// An event loop that sequential code waits on, and that SIGINT or SIGTERM interrupts.
+// An event loop that sequential code waits on, and that SIGINT, SIGTERM or SIGPIPE interrupts.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -26,7 +26,7 @@ class EventLoop {
   Result<> check_interruption() const;
 
   asio::io_context io_context_{1};
-  asio::signal_set signals_{io_context_, SIGINT, SIGTERM};
+  asio::signal_set signals_{io_context_, SIGINT, SIGTERM, SIGPIPE};
   int signal_number_ = 0;
 };
 

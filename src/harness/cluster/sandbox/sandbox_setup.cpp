@@ -16,9 +16,10 @@ constexpr double kSquareMetresPerNode = 15'000;
 
 Result<SandboxConfig> create_empty_sandbox(const MeshDirectory& directory,
                                            const harness::Scenario& scenario,
-                                           std::size_t node_count) {
-  FIELDMESH_TRY(prepare_host(node_count));
+                                           const std::vector<Site>& sites) {
+  FIELDMESH_TRY(prepare_host(sites.size()));
   FIELDMESH_TRY(directory.create_directories());
+  FIELDMESH_TRY(save_site_list(get_site_list_path(directory), sites));
   return SandboxConfig{.seed = scenario.seed,
                        .mesh = scenario.mesh,
                        .range_m = scenario.range_m,
@@ -54,6 +55,10 @@ Result<Authority> create_authority(const MeshDirectory& directory, const std::ve
 
 }  // namespace
 
+std::filesystem::path get_site_list_path(const MeshDirectory& directory) {
+  return directory.get_identity_directory() / kSiteListFileName;
+}
+
 std::filesystem::path get_authority_directory(const MeshDirectory& directory) {
   return directory.get_root() / "authority";
 }
@@ -70,10 +75,9 @@ harness::FieldSettings create_square_field(std::size_t node_count) {
 Result<SandboxConfig> generate_sandbox(const MeshDirectory& directory,
                                        const harness::Scenario& scenario) {
   FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites, generate_sites(scenario));
-  FIELDMESH_TRY_ASSIGN(auto config, create_empty_sandbox(directory, scenario, sites.size()));
+  FIELDMESH_TRY_ASSIGN(auto config, create_empty_sandbox(directory, scenario, sites));
   SystemEntropy entropy;
   FIELDMESH_TRY_ASSIGN(const Authority authority, create_authority(directory, sites, entropy));
-  FIELDMESH_TRY(save_site_list(directory.get_identity_directory() / kSiteListFileName, sites));
   for (const Site& site : sites) {
     FIELDMESH_TRY(add_sandbox_node(
         directory, config, authority.issue_identity(entropy, site.id, site.role, site.pump_id),
@@ -86,7 +90,7 @@ Result<SandboxConfig> import_sandbox(const MeshDirectory& directory,
                                      const harness::Scenario& scenario,
                                      const std::vector<Site>& sites,
                                      const std::filesystem::path& identity_directory) {
-  FIELDMESH_TRY_ASSIGN(auto config, create_empty_sandbox(directory, scenario, sites.size()));
+  FIELDMESH_TRY_ASSIGN(auto config, create_empty_sandbox(directory, scenario, sites));
   for (const Site& site : sites) {
     if (!site.position) {
       return make_input_error("node {} has no position; pass a --roster that has one", site.id);
@@ -114,6 +118,15 @@ Result<> add_sandbox_node(const MeshDirectory& directory, SandboxConfig& config,
   FIELDMESH_TRY(save_identity(directory.get_identity_path(id), identity));
   config.nodes.push_back({id, identity.certificate.role, position});
   return {};
+}
+
+Result<> record_site(const MeshDirectory& directory, const Site& site) {
+  FIELDMESH_TRY_ASSIGN(std::vector<Site> sites, load_site_list(get_site_list_path(directory)));
+  std::erase_if(sites, [&](const Site& other) {
+    return other.id == site.id || std::ranges::count(site.replaced_ids, other.id) > 0;
+  });
+  sites.push_back(site);
+  return save_site_list(get_site_list_path(directory), sites);
 }
 
 }  // namespace fieldmesh::cluster

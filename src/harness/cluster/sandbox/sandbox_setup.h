@@ -6,6 +6,8 @@
 
 namespace fieldmesh::cluster {
 
+std::filesystem::path get_site_list_path(const MeshDirectory& directory);
+
 /// Only a generated sandbox has these.
 std::filesystem::path get_authority_directory(const MeshDirectory& directory);
 std::filesystem::path get_passphrase_path(const MeshDirectory& directory);
@@ -27,5 +29,8 @@ harness::FieldSettings create_square_field(std::size_t node_count);
 /// Copies `identity` into the sandbox, and appends its node to `config`.
 [[nodiscard]] Result<> add_sandbox_node(const MeshDirectory& directory, SandboxConfig& config,
                                         const Identity& identity, radio::Position position);
+
+/// Adds `site` to the sandbox's site list, and removes the entry of the device that it replaces.
+[[nodiscard]] Result<> record_site(const MeshDirectory& directory, const Site& site);
 
 }  // namespace fieldmesh::cluster
