@@ -9,7 +9,7 @@ constexpr std::uint64_t get_bit(std::size_t index) { return std::uint64_t{1} << 
 
 }  // namespace
 
-void EventQueue::push_event(const Event& event) {
+void EventQueue::push_event(Event event) {
   if (event.time - last_time_ >= Duration{kSlotCount}) return distant_events_.push(event);
 
   if (free_entry_ == kNoEntry) {

@@ -32,7 +32,7 @@ struct Event {
 class EventQueue {
  public:
   /// event.time is not before the time of the last popped event.
-  void push_event(const Event& event);
+  void push_event(Event event);
   /// Returns kMaxTime if the queue is empty.
   MediumTime get_next_time() const {
     return distant_events_.empty() ? next_wheel_time_

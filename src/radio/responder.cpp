@@ -62,6 +62,8 @@ void Responder::handle_unicast(const Signal& signal, float power) {
 void Responder::handle_broadcast(const Signal& signal, float power) { queue_frame(signal, power); }
 
 void Responder::handle_announcement(const Signal& signal) {
+  // Otherwise an announced frame that is itself an announcement could chain visits without end.
+  if (is_visiting()) return;
   const Appointment appointment{signal.end_time + signal.frame.countdown,
                                 signal.frame.data_channel};
   if (!appointments_.full()) {

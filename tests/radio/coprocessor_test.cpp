@@ -223,6 +223,14 @@ TEST(CoprocessorTest, ContinuousReceiverStaysCallableDuringACountdown) {
   EXPECT_EQ(field.frames[2].size(), 2U);
 }
 
+TEST(CoprocessorTest, AnnouncementOnADataChannelIsIgnored) {
+  TestField field(TestField::make_clique(2));
+  TransmitRequest request = make_broadcast(0, kDataChannel);
+  request.frames[0].assign(encode_announcement(kDataChannel, 1s));
+  field.run_request(0, request);
+  EXPECT_EQ(field.medium.get_next_event_time(), kMaxTime);
+}
+
 TEST(CoprocessorTest, RefusesInvalidRequests) {
   TestField field(TestField::make_clique(1));
   std::vector<TransmitRequest> requests(6, make_broadcast(0));
