@@ -1,4 +1,4 @@
-// The datagrams between a node process and the medium. docs/radio.md has the byte layouts.
+// The datagrams between a node process and the medium. docs/medium.md has the byte layouts.
 //
 // Each datagram restates all of its sender's unconfirmed state, so a later one replaces a lost one.
 #pragma once
