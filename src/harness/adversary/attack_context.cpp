@@ -31,6 +31,9 @@ void AttackContext::observe_frame(const Frame& frame) {
 }
 
 std::optional<NodeId> AttackContext::draw_neighbor() {
+  // A node may be stolen after it was heard. No promise covers a key that an insider sends to it.
+  std::erase_if(neighbors_,
+                [this](NodeId id) { return knowledge.secrets.get_identities().contains(id); });
   if (neighbors_.empty()) return std::nullopt;
   return draw_item(neighbors_);
 }
