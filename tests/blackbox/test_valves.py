@@ -1,0 +1,112 @@
+"""`fieldmesh valve`, observed at the actuator that examples/field_device.py drives."""
+
+import json
+import signal
+import sys
+import time
+
+import pytest
+from conftest import REPOSITORY_ROOT
+from local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
+
+
+class FieldDevice:
+    """The example client, attached to RELAY."""
+
+    def __init__(self, mesh):
+        sensor_path = mesh.directory / "sensor"
+        sensor_path.write_text("moisture 31%\n")
+        self.actuator_path = mesh.directory / "actuator"
+        self.actuator_path.write_text("1\n")
+        self.process = mesh.start_process(
+            *(sys.executable, REPOSITORY_ROOT / "examples/field_device.py"),
+            *("--socket", mesh.get_data_directory(RELAY) / "node.sock"),
+            *("--sensor", sensor_path, "--actuator", self.actuator_path),
+        )
+        self.wait_for_position(is_open=False)
+
+    def wait_for_position(self, *, is_open):
+        wait_until(lambda: self.actuator_path.read_text() == ("1\n" if is_open else "0\n"))
+
+
+@pytest.fixture
+def device(local_mesh):
+    local_mesh.start_nodes(PUMP, RELAY)
+    device = FieldDevice(local_mesh)
+    assert local_mesh.connect_client(PUMP).read_inbox(follow=True, limit=1) == [b"moisture 31%"]
+    return device
+
+
+def get_last_command(run_on_node):
+    return json.loads(run_on_node(PUMP, "valve", "status", RELAY, "--json").stdout)["commands"][0]
+
+
+def open_valve(run_on_node, device, duration):
+    run_on_node(PUMP, "valve", "open", RELAY, "--duration", duration, "--wait")
+    device.wait_for_position(is_open=True)
+
+
+def test_valve_opens_and_closes_on_command(device, run_on_node):
+    open_valve(run_on_node, device, "20m")
+    assert run_on_node(RELAY, "valve", "status").stdout.startswith("open, closes in 1")
+    run_on_node(PUMP, "valve", "close", RELAY, "--wait")
+    device.wait_for_position(is_open=False)
+
+    _, newest, oldest = run_on_node(PUMP, "valve", "status", RELAY).stdout.splitlines()
+    assert newest.endswith("close: applied") and oldest.endswith("open for 1200 s: applied")
+
+
+def test_valve_closes_itself_while_the_link_is_cut(device, local_mesh, run_on_node):
+    start_time = time.monotonic()
+    open_valve(run_on_node, device, "6s")
+    local_mesh.medium.kill()
+    device.wait_for_position(is_open=False)
+    assert time.monotonic() - start_time >= 6
+    assert run_on_node(RELAY, "valve", "status").stdout == "closed\n"
+    assert get_last_command(run_on_node)["closed_by"] is None
+
+    local_mesh.start_medium()
+    assert wait_until(lambda: get_last_command(run_on_node)["closed_by"]) == "duration"
+
+
+def test_expired_open_has_no_effect_and_blocks_nothing(device, local_mesh, run_on_node):
+    local_mesh.stop_node(RELAY)
+    result = run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", "--expiry=1s")
+    assert "queued" in result.stdout
+    time.sleep(1)
+    local_mesh.start_nodes(RELAY)
+
+    wait_until(lambda: get_last_command(run_on_node)["state"] == "expired")
+    assert run_on_node(RELAY, "valve", "status").stdout == "closed\n"
+    open_valve(run_on_node, device, "1h")
+
+
+def test_actuator_turns_off_when_the_daemon_hangs_or_dies(device, local_mesh, run_on_node):
+    open_valve(run_on_node, device, "1h")
+    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    device.wait_for_position(is_open=False)
+    local_mesh.nodes[RELAY].send_signal(signal.SIGCONT)
+    device.wait_for_position(is_open=True)
+
+    local_mesh.stop_node(RELAY)
+    device.wait_for_position(is_open=False)
+    local_mesh.start_nodes(RELAY)
+    assert run_on_node(RELAY, "valve", "status").stdout == "closed\n"
+    assert wait_until(lambda: get_last_command(run_on_node)["closed_by"]) == "restart"
+
+
+def test_actuator_turns_off_when_the_example_stops(device, run_on_node):
+    open_valve(run_on_node, device, "1h")
+    device.process.terminate()
+    assert device.process.wait(TIMEOUT_S) == 0
+    assert device.actuator_path.read_text() == "0\n"
+
+
+def test_invalid_commands_are_refused(local_mesh, run_on_node):
+    local_mesh.start_nodes(PUMP, RELAY)
+    for duration in ("20", "0s", "-1s", "25h", "4294967297s", "soon", ""):
+        run_on_node(PUMP, "valve", "open", RELAY, "--duration", duration, expected_status=2)
+    run_on_node(PUMP, "valve", "open", RELAY, expected_status=2)
+    run_on_node(PUMP, "valve", "open", RELAY, "--duration=1s", "--expiry=0s", expected_status=2)
+    assert "pump" in run_on_node(RELAY, "valve", "close", RELAY, expected_status=2).stderr
+    assert run_on_node(PUMP, "valve", "status", RELAY).stdout.endswith("none\n")
