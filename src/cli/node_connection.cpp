@@ -1,10 +1,18 @@
 #include "cli/node_connection.h"
 
 #include <set>
+#include <thread>
 
 #include "host/text.h"
 
 namespace fieldmesh {
+namespace {
+
+/// Lets a script run a command directly after it starts the daemon in the background.
+constexpr int kConnectAttemptCount = 20;
+constexpr auto kConnectRetryDelay = 50ms;
+
+}  // namespace
 
 void add_connection_options(CLI::App& command, ConnectionOptions& options) {
   command
@@ -37,9 +45,15 @@ NodeConnection::NodeConnection(const ConnectionOptions& options)
 }
 
 Result<client::Greeting> NodeConnection::connect_socket() {
-  auto greeting = call_method<client::Greeting>(&client::NodeClient::connect, socket_path_);
-  if (!greeting) greeting.error().message += "; check that fieldmeshd is running";
-  return greeting;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const auto greeting =
+        client_.call_method<client::Greeting>(timeout_, &client::NodeClient::connect, socket_path_);
+    if (greeting) return *greeting;
+    if (greeting.error().code != client::kNotConnected || attempt_count == kConnectAttemptCount) {
+      return make_failure("{}; check that fieldmeshd is running", greeting.error().message);
+    }
+    std::this_thread::sleep_for(kConnectRetryDelay);
+  }
 }
 
 Error NodeConnection::convert_error(const client::RequestError& error) {

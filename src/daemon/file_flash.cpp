@@ -13,18 +13,20 @@ Result<FileFlash> FileFlash::open_image(const std::filesystem::path& path) {
     FIELDMESH_TRY(write_file_atomically(path, std::string(kImageBytes, '\xFF'),
                                         {.mode = kSecretFileMode, .overwrite = false}));
   }
-  FIELDMESH_TRY_ASSIGN(const std::string image, read_file(path, kImageBytes));
-  if (image.size() != kImageBytes) {
+  if (const std::uintmax_t size = std::filesystem::file_size(path); size != kImageBytes) {
     return make_failure("{} has {} bytes, expected {}; move it aside to start with an empty image",
-                        path.native(), image.size(), kImageBytes);
+                        path.native(), size, kImageBytes);
   }
-  FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
-  if (!file.is_open()) return make_failure("cannot write {}: {}", path.native(), describe_errno());
-  return FileFlash(path, std::move(file), to_bytes(image));
+  FileFlash flash(path, FileDescriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC)));
+  if (!flash.file_.is_open() ||
+      ::read(flash.file_.get(), flash.image_.data(), kImageBytes) != ssize_t{kImageBytes}) {
+    return make_failure("cannot load {}: {}", path.native(), describe_errno());
+  }
+  return flash;
 }
 
-FileFlash::FileFlash(std::filesystem::path path, FileDescriptor file, ByteView image)
-    : path_(std::move(path)), file_(std::move(file)), image_(image.begin(), image.end()) {}
+FileFlash::FileFlash(std::filesystem::path path, FileDescriptor file)
+    : path_(std::move(path)), file_(std::move(file)), image_(kImageBytes) {}
 
 void FileFlash::read_bytes(std::size_t address, MutableByteView output) {
   assert(address + output.size() <= kImageBytes);

@@ -23,7 +23,7 @@ class FileFlash final : public Flash {
   const std::optional<std::string>& get_error() const { return error_; }
 
  private:
-  FileFlash(std::filesystem::path path, FileDescriptor file, ByteView image);
+  FileFlash(std::filesystem::path path, FileDescriptor file);
 
   bool write_range(std::size_t address, std::size_t size);
   void record_error();

@@ -5,14 +5,17 @@
 namespace fieldmesh::station {
 namespace {
 
+template <typename Exception>
 [[noreturn]] void throw_error(sqlite3* connection, std::string_view reason) {
-  throw DatabaseError(fmt::format("{}: {}", sqlite3_db_filename(connection, "main"), reason));
+  throw Exception(fmt::format("{}: {}", sqlite3_db_filename(connection, "main"), reason));
 }
 
 void check_status(sqlite3* connection, int status) {
-  if (status != SQLITE_OK && status != SQLITE_ROW && status != SQLITE_DONE) {
-    throw_error(connection, sqlite3_errmsg(connection));
+  if (status == SQLITE_OK || status == SQLITE_ROW || status == SQLITE_DONE) return;
+  if (status == SQLITE_CORRUPT || status == SQLITE_NOTADB) {
+    throw_error<CorruptDatabaseError>(connection, sqlite3_errmsg(connection));
   }
+  throw_error<DatabaseError>(connection, sqlite3_errmsg(connection));
 }
 
 }  // namespace
@@ -44,9 +47,10 @@ ByteView Query::get_blob(int column, std::size_t max_size) const {
   const void* data = sqlite3_column_blob(statement_.get(), column);
   const std::size_t size = sqlite3_column_bytes(statement_.get(), column);
   if (size > max_size) {
-    throw_error(sqlite3_db_handle(statement_.get()),
-                fmt::format("a value of column {} has {} bytes, expected at most {}",
-                            sqlite3_column_name(statement_.get(), column), size, max_size));
+    throw_error<CorruptDatabaseError>(
+        sqlite3_db_handle(statement_.get()),
+        fmt::format("a value of column {} has {} bytes, expected at most {}",
+                    sqlite3_column_name(statement_.get(), column), size, max_size));
   }
   return {static_cast<const std::uint8_t*>(data), size};
 }

@@ -20,6 +20,12 @@ class DatabaseError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// The file's contents are invalid, as opposed to inaccessible.
+class CorruptDatabaseError : public DatabaseError {
+ public:
+  using DatabaseError::DatabaseError;
+};
+
 template <typename T>
 concept IntegerColumn = std::is_integral_v<T> || std::is_enum_v<T>;
 

@@ -61,8 +61,9 @@ CREATE INDEX commands_by_kind ON commands (destination, kind);
 
 /// The file appears atomically with its schema, so an existing file without one is damaged.
 Result<> create_database(const fs::path& path) {
-  if (fs::exists(path.native() + "-wal")) {
-    throw DatabaseError(path.native() + ": the file is missing, but its write-ahead log exists");
+  if (const fs::path log = path.native() + "-wal"; fs::exists(log) && !fs::is_empty(log)) {
+    throw CorruptDatabaseError(path.native() +
+                               ": the file is missing, but its write-ahead log exists");
   }
   Database memory(":memory:", Database::Access::kReadWrite);
   memory.execute_script(
@@ -84,12 +85,12 @@ void set_checkpoint_on_close(Database& database, bool is_enabled) {
 Result<Database> open_existing_database(const fs::path& path) {
   // SQLite would treat an empty file as a new database and delete its write-ahead log.
   if (fs::file_size(path) < kPageBytes)
-    throw DatabaseError(path.native() + ": the file is truncated");
+    throw CorruptDatabaseError(path.native() + ": the file is truncated");
 
   Database database(path, Database::Access::kReadWrite);
   set_checkpoint_on_close(database, false);
   if (database.query_integer<int>("PRAGMA application_id") != kApplicationId) {
-    throw DatabaseError(path.native() + ": the file is not a fieldmesh station database");
+    throw CorruptDatabaseError(path.native() + ": the file is not a fieldmesh station database");
   }
   if (const int version = database.query_integer<int>("PRAGMA user_version");
       version != kSchemaVersion) {
@@ -101,6 +102,9 @@ Result<Database> open_existing_database(const fs::path& path) {
   database.execute_script(
       "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 16777216;"
       "PRAGMA secure_delete = FAST; PRAGMA cell_size_check = ON;");
+  // Keeping the -shm file keeps its disk space, without which a full disk would prevent a restart.
+  int is_persistent = 1;
+  sqlite3_file_control(database.get_handle(), "main", SQLITE_FCNTL_PERSIST_WAL, &is_persistent);
   set_checkpoint_on_close(database, true);
   return database;
 }
@@ -111,11 +115,12 @@ Result<Database> open_station_database(const fs::path& path) {
   try {
     if (!fs::exists(path)) FIELDMESH_TRY(create_database(path));
     return open_existing_database(path);
-  } catch (const DatabaseError& error) {
+  } catch (const CorruptDatabaseError& error) {
     return make_failure(
-        "{}; if it is damaged, restore a backup, or move it and its -wal file aside to start with "
-        "an empty database",
+        "{}; restore a backup, or move it and its -wal file aside to start with an empty database",
         error.what());
+  } catch (const DatabaseError& error) {
+    return make_failure("{}; check the disk's free space and the file's permissions", error.what());
   } catch (const fs::filesystem_error& error) {
     return make_failure("cannot open {}: {}", path.native(), error.code().message());
   }

@@ -56,7 +56,6 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
     return false;
   }
   if (!batch.messages.empty()) last_cursor_ = batch.messages.back().cursor;
-  commit_error_.reset();
   return true;
 }
 

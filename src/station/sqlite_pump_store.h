@@ -31,8 +31,8 @@ class SqlitePumpStore final : public PumpStore {
   /// the time that the node waits. Returns the number deleted. Later messages reuse the space.
   [[nodiscard]] Result<std::size_t> prune_inbox(InboxCursor last, std::uint32_t max_count);
 
-  /// Why the latest commit_batch() failed, if it did.
-  const std::optional<std::string>& get_commit_error() const { return commit_error_; }
+  /// The reason for the latest failure of commit_batch().
+  const std::string& get_commit_error() const { return commit_error_; }
 
  private:
   void check_available_space() const;
@@ -43,7 +43,7 @@ class SqlitePumpStore final : public PumpStore {
   WallClock& clock_;
   std::uintmax_t reserved_bytes_;
   InboxCursor last_cursor_;
-  std::optional<std::string> commit_error_;
+  std::string commit_error_;
 };
 
 }  // namespace fieldmesh::station

@@ -4,9 +4,17 @@ import base64
 import json
 import signal
 import subprocess
+import time
 
 import pytest
 from local_mesh import LEAF, NODE_IDS, PUMP, RELAY, THIEF, TIMEOUT_S, wait_until
+
+
+def read_if_stable(flash_path):
+    """Returns None while a new node is still formatting its flash pages."""
+    contents = flash_path.read_bytes()
+    time.sleep(1)
+    return contents if flash_path.read_bytes() == contents else None
 
 
 def test_revocation_locks_the_thief_out_while_traffic_continues(local_mesh, run_on_node):
@@ -38,7 +46,7 @@ def test_invalid_orders_are_refused_and_change_nothing(local_mesh, run_on_node):
     prefix, text = (local_mesh.network / "revoke.order").read_text().split(":")
     order = base64.b64decode(text)
     flash_path = local_mesh.get_data_directory(RELAY) / "flash.bin"
-    expected_flash = flash_path.read_bytes()
+    expected_flash = wait_until(lambda: read_if_stable(flash_path))
 
     def format_order(payload):
         return f"{prefix}:{base64.b64encode(payload).decode()}"

@@ -43,14 +43,13 @@ TEST_F(SqlitePumpStoreTest, FullDatabaseAppliesNothingAndRecovers) {
 
   std::uint32_t stored_count = 0;
   while (store->commit_batch(make_batch(stored_count + 1))) ASSERT_LT(++stored_count, 255);
-  EXPECT_THAT(store->get_commit_error().value(), HasSubstr("full"));
+  EXPECT_THAT(store->get_commit_error(), HasSubstr("full"));
   EXPECT_EQ(store->get_last_inbox_cursor(), InboxCursor{stored_count});
   EXPECT_FALSE(store->read_inbox(InboxCursor{stored_count}));
   EXPECT_EQ(store->load_controllers().at(0).bytes.at(0), stored_count);
 
   sqlite3_exec(connection, "PRAGMA max_page_count = 1000", nullptr, nullptr, nullptr);
   EXPECT_TRUE(store->commit_batch(make_batch(stored_count + 1)));
-  EXPECT_FALSE(store->get_commit_error());
   reopen_store();
   EXPECT_EQ(store->get_last_inbox_cursor(), InboxCursor{stored_count + 1});
 }
@@ -65,7 +64,7 @@ TEST_F(SqlitePumpStoreTest, ReserveRefusesMessagesButAllowsCommandsAndPruning) {
   ASSERT_TRUE(store->commit_batch(make_batch(1)));
   reopen_store(/*reserved_bytes=*/UINTMAX_MAX);
   EXPECT_FALSE(store->commit_batch(make_batch(2)));
-  EXPECT_THAT(store->get_commit_error().value(), HasSubstr("the disk is full"));
+  EXPECT_THAT(store->get_commit_error(), HasSubstr("the disk is full"));
   EXPECT_TRUE(store->commit_batch({.commands = {{.destination = NodeId{7}}}}));
   EXPECT_EQ(store->prune_inbox(InboxCursor{1}, 10).value(), 1);
 }
@@ -97,6 +96,13 @@ TEST_F(SqlitePumpStoreTest, LeavesDamagedFileUnchanged) {
     ASSERT_TRUE(write_file_atomically(path, contents));
     expect_open_to_fail(expected_reason);
   }
+}
+
+TEST_F(SqlitePumpStoreTest, KeepsTheFilesThatReopeningOnFullDiskNeeds) {
+  store.reset();
+  EXPECT_GT(std::filesystem::file_size(path.native() + "-shm"), 0);
+  std::filesystem::remove(path);
+  EXPECT_TRUE(open_station_database(path)) << "an empty write-ahead log holds no data";
 }
 
 TEST_F(SqlitePumpStoreTest, RefusesOtherSchemaVersion) {

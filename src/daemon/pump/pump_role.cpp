@@ -26,6 +26,7 @@ class PumpRole final : public NodeRole {
 
   Node& get_node() override { return node_; }
   std::optional<std::string> get_storage_error() const override {
+    if (!node_.has_storage_failure()) return std::nullopt;
     return store_.get_commit_error();
   }
 

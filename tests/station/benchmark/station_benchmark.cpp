@@ -20,7 +20,7 @@ std::size_t commit_readings(SqliteFixture& fixture, std::uint32_t count, std::ui
       batch.controllers.push_back({NodeId{source}, std::vector(128, static_cast<std::uint8_t>(cursor))});
     }
     fixture.clock.time += batch_size * kReadingInterval;
-    if (!fixture.store->commit_batch(batch)) throw DatabaseError(*fixture.store->get_commit_error());
+    if (!fixture.store->commit_batch(batch)) throw DatabaseError(fixture.store->get_commit_error());
   }
   return count;
 }
