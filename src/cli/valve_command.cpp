@@ -71,6 +71,11 @@ Result<> run_open_or_close(const ValveOptions& options, Output& output) {
   if (options.duration_s) request["duration_s"] = *options.duration_s;
   if (options.expiry_s) request["expiry_s"] = *options.expiry_s;
   FIELDMESH_TRY_ASSIGN(Json command, send_request(connection, request));
+  if (!command.at("controller_seen")) {
+    fmt::print(stderr,
+               "fieldmesh: warning: pump {} has never heard from controller {}; check the id\n",
+               greeting.node, *options.controller);
+  }
 
   if (options.should_wait) wait_for_outcome(connection, options.connection.timeout_s, command);
   output.print_result(command, describe_command(command));

@@ -1,25 +1,71 @@
-// fieldmeshd. A pump continues in another executable with the same process id, so that controllers
-// do not load the station's libraries (journal/daemon.md).
-#include <unistd.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <asio/signal_set.hpp>
+#include <csignal>
 
 #include "daemon/controller_role.h"
-#include "daemon/program.h"
+#include "daemon/local_server.h"
+#include "daemon/options.h"
+#include "daemon/pump_role.h"
+#include "host/identity_file.h"
+#include "radio/udp/endpoint.h"
 
 namespace fieldmesh::daemon {
 namespace {
 
-Result<> run_role(char** arguments, const DaemonOptions& options, const Identity& identity) {
-  if (!identity.is_pump()) return run_node(options, identity, create_controller_role);
-  const auto program =
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename("fieldmeshd-pump");
-  ::execv(program.c_str(), arguments);
-  return make_failure("cannot run {}: {}", program.native(), describe_errno());
+int report_error(const Error& error) {
+  fmt::print(stderr, "fieldmeshd: error: {}\n", error.message);
+  return get_exit_code(error);
+}
+
+void configure_logging(const std::string& level, NodeId node_id) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(fmt::format("node {}", node_id)));
+  spdlog::set_level(spdlog::level::from_str(level));
+}
+
+/// Serves the node until SIGTERM or SIGINT.
+Result<> run_node(const DaemonOptions& options) {
+  asio::io_context io_context(1);
+  asio::signal_set stop_signals(io_context, SIGTERM, SIGINT);
+  stop_signals.async_wait([&](std::error_code /*error*/, int /*signal*/) { io_context.stop(); });
+
+  FIELDMESH_TRY_ASSIGN(const Identity identity, load_identity(options.identity_path));
+  configure_logging(options.log_level, identity.get_id());
+  FIELDMESH_TRY_ASSIGN(const auto medium,
+                       add_context("--medium", radio::resolve_endpoint(options.medium_address)));
+  FIELDMESH_TRY_ASSIGN(DataDirectory directory,
+                       DataDirectory::open_directory(options.data_directory, identity));
+  FIELDMESH_TRY_ASSIGN(FileFlash flash, FileFlash::open_image(directory.get_flash_path()));
+  NodeHost host(io_context, identity, directory, flash, medium);
+  FIELDMESH_TRY(host.start_node(options.settings,
+                                identity.is_pump() ? create_pump_role : create_controller_role));
+  LocalServer server(io_context, host);
+  FIELDMESH_TRY(server.start_listening(options.socket_path));
+
+  spdlog::info("{} started, listening on {}", get_role_name(identity.certificate.role),
+               options.socket_path.native());
+  io_context.run();
+  if (!flash.sync_writes()) return make_failure("{}", *flash.get_error());
+  spdlog::info("stopped");
+  return {};
+}
+
+int run_program(int argument_count, char** arguments) {
+  // A closed log pipe or a file size limit must fail one write, not end the node.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  try {
+    const auto options = parse_options(argument_count, arguments);
+    if (!options) return options.error();
+    const Result<> result = run_node(*options);
+    return result ? 0 : report_error(result.error());
+  } catch (const std::exception& exception) {
+    return report_error({ErrorKind::kFailure, exception.what()});
+  }
 }
 
 }  // namespace
 }  // namespace fieldmesh::daemon
 
-int main(int argc, char** argv) {
-  return fieldmesh::daemon::run_program(argc, argv,
-                                        std::bind_front(fieldmesh::daemon::run_role, argv));
-}
+int main(int argc, char** argv) { return fieldmesh::daemon::run_program(argc, argv); }

@@ -1,7 +1,8 @@
 """The local socket's validation, limits and flow control."""
 
 import socket
-from contextlib import suppress
+import sqlite3
+from contextlib import closing, suppress
 
 import pytest
 from local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
@@ -85,3 +86,20 @@ def test_client_that_stops_reading_delays_only_itself(client, local_mesh):
     replies = [client.read_object() for _ in range(request_count + 3)]
     events = [reply["item"]["event"] for reply in replies if "item" in reply]
     assert events == ["epoch", "route", "settled"]
+
+
+def test_long_inbox_pauses_for_a_slow_reader_and_arrives_complete(local_mesh):
+    local_mesh.start_nodes(PUMP)
+    local_mesh.stop_node(PUMP)
+    payloads = [b"%0200d" % index for index in range(5000)]
+    with closing(sqlite3.connect(local_mesh.get_data_directory(PUMP) / "station.db")) as database:
+        rows = enumerate(payloads, start=1)
+        database.executemany("INSERT INTO inbox VALUES (?, 2, 0, 0, 0, 0, ?)", rows)
+        database.commit()
+    local_mesh.start_nodes(PUMP)
+
+    reader = local_mesh.connect_client(PUMP)
+    reader.write_request("inbox")
+    assert local_mesh.connect_client(PUMP).read_inbox() == payloads
+    assert [bytes.fromhex(reader.read_object()["item"]["payload"]) for _ in payloads] == payloads
+    assert reader.read_object()["result"] == {"cursor": len(payloads)}

@@ -49,7 +49,7 @@ def open_valve(run_on_node, device, duration):
 def test_valve_opens_and_closes_on_command(device, run_on_node):
     open_valve(run_on_node, device, "20m")
     assert run_on_node(RELAY, "valve", "status").stdout.startswith("open, closes in 1")
-    run_on_node(PUMP, "valve", "close", RELAY, "--wait")
+    assert run_on_node(PUMP, "valve", "close", RELAY, "--wait").stderr == ""
     device.wait_for_position(is_open=False)
 
     _, newest, oldest = run_on_node(PUMP, "valve", "status", RELAY).stdout.splitlines()
@@ -110,3 +110,8 @@ def test_invalid_commands_are_refused(local_mesh, run_on_node):
     run_on_node(PUMP, "valve", "open", RELAY, "--duration=1s", "--expiry=0s", expected_status=2)
     assert "pump" in run_on_node(RELAY, "valve", "close", RELAY, expected_status=2).stderr
     assert run_on_node(PUMP, "valve", "status", RELAY).stdout.endswith("none\n")
+
+
+def test_command_for_an_unknown_controller_warns(local_mesh, run_on_node):
+    local_mesh.start_nodes(PUMP)
+    assert "never heard from controller 99" in run_on_node(PUMP, "valve", "close", 99).stderr

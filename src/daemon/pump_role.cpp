@@ -1,4 +1,4 @@
-#include "daemon/pump/pump_role.h"
+#include "daemon/pump_role.h"
 
 #include "pump/pump_node.h"
 #include "station/schema.h"
@@ -52,7 +52,10 @@ class PumpRole final : public NodeRole {
     request.reject_unknown_fields();
     const auto id = node_.send_valve_command(controller, command);
     if (!id) throw RequestFailure(id.error());
-    return station::encode_valve_status(store_.find_command(controller, *id).value());
+    Json result = station::encode_valve_status(store_.find_command(controller, *id).value());
+    result["controller_seen"] =
+        std::ranges::count(node_.list_controllers(), controller, &ControllerStatus::id) > 0;
+    return result;
   }
 
   Json get_valve_status(Request& request) const {
