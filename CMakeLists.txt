@@ -2,10 +2,22 @@ cmake_minimum_required(VERSION 3.25)
 project(fieldmesh VERSION 0.1.0 LANGUAGES CXX
         DESCRIPTION "Encrypted radio mesh for irrigation controllers")
 
+option(FIELDMESH_BUILD_HOST "Build the programs and host libraries, not only fieldmesh::core"
+       ${PROJECT_IS_TOP_LEVEL})
 option(FIELDMESH_BUILD_TESTS "Build the test programs" OFF)
 option(FIELDMESH_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
 
+if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+
 include(cmake/targets.cmake)
+find_package(tl-expected REQUIRED)
+if(NOT FIELDMESH_BUILD_HOST)
+  add_subdirectory(src/core)
+  return()
+endif()
+
 include(cmake/dependencies.cmake)
 
 file(GLOB component_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)
@@ -19,3 +31,7 @@ foreach(list_file IN LISTS component_lists test_lists)
   cmake_path(GET list_file PARENT_PATH directory)
   add_subdirectory(${directory})
 endforeach()
+
+if(PROJECT_IS_TOP_LEVEL)
+  add_subdirectory(packaging)
+endif()

@@ -7,7 +7,7 @@ CTEST := ctest --parallel $(JOBS) --output-on-failure --timeout 900
 
 .NOTPARALLEL:
 .PHONY: build demo test lint test-sanitize test-heavy test-blackbox test-model firmware format clean \
-        build-tests build-packages test-packages
+        package build-tests build-packages test-packages
 
 build: build-packages
 	cmake --preset release -DFIELDMESH_BUILD_TESTS=OFF
@@ -15,6 +15,10 @@ build: build-packages
 
 demo: build
 	build/release/bin/fieldmesh demo
+
+package: build
+	rm -rf build/package
+	cpack --config build/release/CPackConfig.cmake -B build/package
 
 test: test-sanitize test-heavy test-blackbox test-model firmware lint
 

@@ -1,8 +1,7 @@
-# Third-party libraries. tools/packages/ lists the Debian packages that provide them.
+# Libraries of the host code. tools/packages/ lists the Debian packages that provide them.
 
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
-find_package(tl-expected REQUIRED)
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(CLI11 REQUIRED)

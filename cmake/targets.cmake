@@ -27,6 +27,7 @@ function(fieldmesh_add_library name)
   add_library(fieldmesh_${name} STATIC ${sources})
   add_library(fieldmesh::${name} ALIAS fieldmesh_${name})
   target_include_directories(fieldmesh_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_compile_features(fieldmesh_${name} PUBLIC cxx_std_20)
   target_link_libraries(fieldmesh_${name} PUBLIC ${ARG_LINK})
 endfunction()
 
