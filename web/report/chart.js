@@ -1,4 +1,5 @@
-import { createElement, createLegendItem, resetCanvas } from "./dom.js";
+import { createElement, createLegendItem } from "../shared/elements.js";
+import { resetCanvas } from "./dom.js";
 
 /** @typedef {{label: string, points: [number, number][]}} Series */
 

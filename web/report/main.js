@@ -1,5 +1,6 @@
+import { createElement, getElement } from "../shared/elements.js";
 import { createChart, MAX_SERIES_COUNT } from "./chart.js";
-import { appendTable, createElement, getElement } from "./dom.js";
+import { appendTable } from "./dom.js";
 import { renderMapPanel } from "./map_panel.js";
 
 /** @param {number} seconds */

@@ -1,4 +1,4 @@
-import { createLegendItem, getElement } from "./dom.js";
+import { createLegendItem, getElement } from "../shared/elements.js";
 import { FieldMap } from "./field_map.js";
 import { classifyNode, getEpochAt } from "./layers.js";
 
