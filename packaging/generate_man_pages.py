@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 EXIT_STATUSES = [("0", "Success"), ("1", "The operation failed"), ("2", "Bad input")]
+ROFF_ESCAPES = {"\\": r"\e", "-": r"\-", "'": r"\(aq", "`": r"\(ga"}
 
 # CLI11 indents a term by 2 columns and its description by 30, on the next line after a long term.
 DESCRIPTION_COLUMN = 30
@@ -51,7 +52,7 @@ def parse_help(text: str) -> Help:
 
 
 def escape_roff(text: str) -> str:
-    escaped = text.translate(str.maketrans({"\\": r"\e", "-": r"\-", "'": r"\(aq", "`": r"\(ga"}))
+    escaped = "".join(ROFF_ESCAPES.get(character, character) for character in text)
     return re.sub(r"^\.", r"\\&.", escaped, flags=re.MULTILINE)
 
 
