@@ -8,6 +8,7 @@
 
 namespace fieldmesh::harness {
 
+// NOLINTNEXTLINE(bugprone-exception-escape): raised inside the constructor of a null JSON value.
 struct Outcome {
   /// The contents of report.json.
   nlohmann::ordered_json report;

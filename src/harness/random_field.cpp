@@ -40,7 +40,7 @@ Positions draw_tiny_layout(Sampler& sampler) {
   return draw_square(sampler, sampler.draw_integer(8, 16), 140);
 }
 
-/// Up to about 130 hops, two nodes wide.
+/// Two nodes wide. The longest has over 100 hops.
 Positions draw_strip_layout(Sampler& sampler) {
   Positions positions;
   const int column_count = sampler.draw_choice({20, 40, 80, 220});

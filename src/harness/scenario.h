@@ -90,6 +90,10 @@ struct ActionSettings {
   double loss = 0;                  // kSetLoss
 
   bool has_order() const { return action == Action::kRevoke || action == Action::kRotate; }
+  bool ends_outage() const {
+    return action == Action::kRestart || action == Action::kResume || action == Action::kHeal ||
+           action == Action::kFreeDisk;
+  }
   bool loses_disk() const { return action == Action::kRestart && disk != DiskMode::kKeep; }
 };
 

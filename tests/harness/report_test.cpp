@@ -78,6 +78,7 @@ TEST(Report, RotationRunsUntilTheAgreedKey) {
   EXPECT_EQ(rotation["eligible_count"], 4);
   EXPECT_EQ(rotation["adopted_count"], 4);
   EXPECT_EQ(rotation["adoption_s"], json({{"p50", 1}, {"p99", 4}, {"max", 4}}));
+  EXPECT_EQ(rotation["first_adoption_s"]["max"], 2);
   EXPECT_EQ(rotation["retirement_s"]["max"], 7);
   EXPECT_EQ(rotation["max_hop_count"], 3);
   EXPECT_DOUBLE_EQ(rotation["floor_s"], 4 * 0.032 + 3 * 0.001032);

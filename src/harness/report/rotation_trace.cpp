@@ -19,6 +19,12 @@ const Phase& find_initial_phase(const Evidence& evidence, const Step& step) {
   return evidence.truth.get_phase(step.time);
 }
 
+/// True if `later` may bring another key of the same epoch into a component after `trigger`.
+bool ends_rotation(const Step& later, const Step& trigger) {
+  if (later.action == Action::kHeal) return later.scheduled_time > trigger.scheduled_time;
+  return later.ends_outage() && later.time > trigger.time + kAdoptionLimit;
+}
+
 class RotationTracer {
  public:
   RotationTracer(const Evidence& evidence, const Step& step)
@@ -27,9 +33,7 @@ class RotationTracer {
       if (other.has_order() && other.scheduled_time <= step.scheduled_time) {
         orders_.push_back({&other, evidence.find_hold_times(phase_, other.order)});
       }
-      if (other.action == Action::kHeal && other.scheduled_time > step.scheduled_time) {
-        horizon_ = std::min(horizon_, other.time);
-      }
+      if (ends_rotation(other, step)) horizon_ = std::min(horizon_, other.time);
     }
   }
 
@@ -50,7 +54,7 @@ class RotationTracer {
         const auto& tally = keys_by_epoch[{phase_.components[node], key->epoch}];
         rotation = trace_node(node, key->epoch, tally.get_mode());
       }
-      if (stays_eligible(node, rotation.adoption_time)) trace.eligible_nodes.push_back(rotation);
+      if (stays_eligible(rotation)) trace.eligible_nodes.push_back(rotation);
     }
     trace.max_hop_count = find_max_hop_count(trace.eligible_nodes);
     return trace;
@@ -83,11 +87,14 @@ class RotationTracer {
     return phase.is_active(node) && has_holder[phase.components[node]];
   }
 
-  bool stays_eligible(NodeIndex node, ScenarioTime adoption_time) {
-    const ScenarioTime until = std::min(adoption_time, step_.time + kAdoptionLimit);
+  /// A node that missed the deadline stays eligible whatever happens to it later.
+  bool stays_eligible(const NodeRotation& rotation) {
+    const ScenarioTime deadline = step_.time + kAdoptionLimit;
+    const ScenarioTime until =
+        rotation.first_adoption_time > deadline ? deadline : rotation.adoption_time;
     for (const Phase& phase : evidence_.truth.get_phases_from(phase_.start)) {
       if (phase.start >= until) break;
-      if (!is_eligible_in(phase, node)) return false;
+      if (!is_eligible_in(phase, rotation.node)) return false;
     }
     return true;
   }
@@ -114,6 +121,8 @@ class RotationTracer {
     const KeyTimeline& keys = evidence_.keys;
     const std::uint32_t previous_epoch = keys.get_entry(node, step_.time - 1us).epoch;
     NodeRotation rotation{node};
+    rotation.first_adoption_time = keys.find_time(
+        node, step_.time, [&](const KeyEntry& entry) { return covers_orders(node, entry); });
     rotation.adoption_time = keys.find_time(node, step_.time, [&](const KeyEntry& entry) {
       return entry.key_id == agreed_key_id || (entry.epoch > epoch && covers_orders(node, entry));
     });
@@ -164,7 +173,7 @@ class RotationTracer {
   const Step& step_;
   const Phase& phase_;
   /// A later change of key within one epoch belongs to another event.
-  ScenarioTime horizon_ = step_.time + kAdoptionLimit;
+  ScenarioTime horizon_ = kMaxTime;
   /// Every order signed up to the time of the step.
   std::vector<HeldOrder> orders_;
   /// By phase and component: whether a node holds a relevant order.

@@ -8,6 +8,9 @@ namespace fieldmesh::harness {
 /// A time is kMaxTime if the event never happened.
 struct NodeRotation {
   NodeIndex node = 0;
+  /// Of any key that covers the orders.
+  ScenarioTime first_adoption_time = kMaxTime;
+  /// Of the key on which the component finally agrees, or of a later epoch's.
   ScenarioTime adoption_time = kMaxTime;
   ScenarioTime retirement_time = kMaxTime;
 };

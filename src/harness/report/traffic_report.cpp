@@ -16,11 +16,6 @@ bool interrupts_traffic(Action action) {
          action == Action::kPartition;
 }
 
-bool releases_backlog(Action action) {
-  return action == Action::kRestart || action == Action::kResume || action == Action::kHeal ||
-         action == Action::kFreeDisk;
-}
-
 }  // namespace
 
 TimeBuckets::TimeBuckets(ScenarioTime end_time)
@@ -105,7 +100,7 @@ Json TrafficReport::describe_recoveries() const {
                   {"at_s", to_seconds(step.scheduled_time)}};
     if (interrupts_traffic(step.action)) {
       recovery["flow_restored_s"] = measure_interruption_s(step.time);
-    } else if (releases_backlog(step.action)) {
+    } else if (step.ends_outage()) {
       recovery["backlog_cleared_s"] = measure_backlog_s(step.time);
     } else {
       continue;
