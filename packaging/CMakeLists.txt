@@ -4,7 +4,7 @@ include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
-install(TARGETS fieldmesh fieldmeshd fieldmeshd-pump)
+install(TARGETS fieldmesh fieldmeshd)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY config ../scenarios ../examples DESTINATION ${CMAKE_INSTALL_DATADIR}/fieldmesh
         PATTERN __pycache__ EXCLUDE
