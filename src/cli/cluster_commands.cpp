@@ -1,5 +1,8 @@
 #include "cli/cluster_commands.h"
 
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include "cli/commands.h"
 #include "cli/status_line.h"
 #include "harness/cluster/run_progress.h"
@@ -21,9 +24,8 @@ class ProgressListener final : public cluster::RunListener {
   }
 
   void on_tick(harness::ScenarioTime now) override {
-    status_line_.update_status(fmt::format("{:.0f}/{:.0f} s: {}", harness::to_seconds(now),
-                                           harness::to_seconds(duration_),
-                                           progress_.format_totals()));
+    status_line_.update_status(
+        fmt::format("{}/{} s: {}", now / 1s, duration_ / 1s, progress_.format_totals()));
   }
 
   void print_line(std::string_view text) { status_line_.print_line(text); }
@@ -66,6 +68,8 @@ std::string format_resource_summary(const harness::Measurements& measurements) {
 void add_cluster_commands(CLI::App& parent) {
   CLI::App& group = *parent.add_subcommand("cluster", "Run a mesh of real fieldmeshd processes");
   group.require_subcommand(1);
+  group.preparse_callback(
+      [](std::size_t) { spdlog::set_default_logger(spdlog::stderr_logger_mt("cluster")); });
 
   CLI::App& command = *group.add_subcommand("run", "Run and check a scenario in real time");
   auto& options = bind_action(command, run_scenario);

@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include "cli/cluster_commands.h"
 #include "cli/commands.h"
 #include "cli/demo_narrator.h"
@@ -29,6 +31,7 @@ harness::Scenario create_scenario(const DemoOptions& options) {
 }
 
 Result<> run_demo(const DemoOptions& options, Output& output) {
+  spdlog::set_level(spdlog::level::off);  // The final figures include the medium's lag.
   FIELDMESH_TRY_ASSIGN(const auto run, harness::ScenarioRun::create(create_scenario(options)));
   if (!options.output_directory.empty()) FIELDMESH_TRY(ensure_directory(options.output_directory));
   FIELDMESH_TRY_ASSIGN(const auto directory, cluster::TemporaryDirectory::create({}));
