@@ -23,10 +23,12 @@ class Proxy final : private TimedSocket::Handler {
       : socket_({io_context, get_loopback()}, *this), medium_(medium) {}
 
   Endpoint get_endpoint() const { return socket_.get_endpoint(); }
+  std::size_t get_datagram_count() const { return datagram_count_; }
   void set_fault_probability(float probability) { fault_probability_ = probability; }
 
  private:
   void handle_datagram(ByteView datagram, const Endpoint& source) override {
+    ++datagram_count_;
     const bool is_from_node = parse_node_message(datagram).has_value();
     if (is_from_node) node_endpoint_ = source;
     if (!medium_ || random_.draw_fraction() < fault_probability_) return;
@@ -43,6 +45,7 @@ class Proxy final : private TimedSocket::Handler {
   Endpoint node_endpoint_;
   Random random_{1};
   float fault_probability_ = 0;
+  std::size_t datagram_count_ = 0;
   std::optional<std::pair<Datagram, Endpoint>> duplicate_;
 };
 
@@ -219,6 +222,23 @@ TEST_F(RealTimeTest, ReportsThatItFellBehind) {
   medium->get_medium();
   EXPECT_GT(medium->get_statistics().late_count, 0U);
   EXPECT_GT(medium->get_statistics().max_lag, kLagThreshold);
+}
+
+TEST_F(RealTimeTest, ReportsADatagramThatWaitedAsLag) {
+  start_medium();
+  sender->radio.start_transmit(make_unicast(0, 1));
+  std::this_thread::sleep_for(300ms);
+  wait_for_result();
+  EXPECT_GE(medium->get_statistics().max_lag, 200ms);
+}
+
+TEST_F(RealTimeTest, BacksOffPollsThatGetNoReply) {
+  start_medium();
+  start_postponed_request();
+  sender_proxy.set_fault_probability(1);
+  const std::size_t initial_count = sender_proxy.get_datagram_count();
+  io_context.run_for(1s);
+  EXPECT_LE(sender_proxy.get_datagram_count() - initial_count, 8U);
 }
 
 TEST_F(RealTimeTest, RejectsMalformedDatagramsAndUnknownIds) {

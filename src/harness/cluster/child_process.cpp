@@ -12,8 +12,9 @@
 namespace fieldmesh::cluster {
 namespace {
 
-/// Lets the medium keep time when hundreds of nodes are runnable on few cores.
-constexpr int kNicenessIncrement = 15;
+/// Lets the medium keep time when hundreds of nodes are runnable on few cores. A larger value lets
+/// other programs starve the nodes.
+constexpr int kNicenessIncrement = 5;
 constexpr int kExecFailureStatus = 127;
 
 struct ChildSettings {

@@ -15,6 +15,11 @@ class Attachment {
 
   std::uint64_t get_session_id() const { return reply_.session_id; }
 
+  /// Returns how much longer `message` took to be read than the session's fastest recent one.
+  Duration get_delay(const NodeMessage& message) const {
+    return clock_.to_local_time(medium_.get_time()) - message.sent_at;
+  }
+
   /// Applies a message of this session. Returns true if a reply is due.
   [[nodiscard]] bool apply_message(const NodeMessage& message);
   void set_result(const TransmitResult& result);

@@ -14,8 +14,10 @@ inline constexpr std::uint8_t kUdpProtocolVersion = 1;
 inline constexpr std::size_t kMaxDatagramBytes = 1200;
 inline constexpr std::size_t kMaxDatagramFrameCount = 4;
 
-/// How often either side repeats unconfirmed state.
+/// How often either side repeats unconfirmed state. The interval doubles up to the maximum, because
+/// otherwise the repetitions of 1,000 nodes keep a medium that has fallen behind from catching up.
 inline constexpr Duration kRetransmitInterval = 50ms;
+inline constexpr Duration kMaxRetransmitInterval = 400ms;
 inline constexpr Duration kHeartbeatInterval = 1s;
 /// The medium powers off the radio of a node that has been silent for this long.
 inline constexpr Duration kNodeTimeout = 5s;

@@ -47,14 +47,7 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
     const auto now = std::chrono::duration_cast<Duration>(HostClock::now() - start_time_);
     const Duration lag = now - medium_.get_next_event_time();
     medium_.advance_to(now);
-    statistics_.max_lag = std::max(statistics_.max_lag, lag);
-    if (lag > kLagThreshold) {
-      ++statistics_.late_count;
-      if (take_warning(next_lag_warning_time_)) {
-        spdlog::warn("the medium fell {} ms behind real time (late_count {})", lag / 1ms,
-                     statistics_.late_count);
-      }
-    }
+    record_lag(lag);
     return medium_;
   }
 
@@ -73,6 +66,7 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
     TimedSocket::Endpoint endpoint;
     MediumTime heard_at{};
     MediumTime replied_at{};
+    Duration retransmit_interval = kRetransmitInterval;
     std::uint64_t ended_session_id = 0;
   };
 
@@ -116,7 +110,23 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
     }
     peer.endpoint = source;
     peer.heard_at = now;
+    record_lag(peer.attachment->get_delay(message));
+    const std::size_t frame_count = medium_.get_queued_frames(node).size();
     if (peer.attachment->apply_message(message)) send_reply(node);
+    if (medium_.get_queued_frames(node).size() < frame_count) {
+      peer.retransmit_interval = kRetransmitInterval;
+    }
+  }
+
+  void record_lag(Duration lag) {
+    statistics_.max_lag = std::max(statistics_.max_lag, lag);
+    if (lag > kLagThreshold) {
+      ++statistics_.late_count;
+      if (take_warning(next_lag_warning_time_)) {
+        spdlog::warn("the medium fell {} ms behind real time (late_count {})", lag / 1ms,
+                     statistics_.late_count);
+      }
+    }
   }
 
   void reject_datagram(const TimedSocket::Endpoint& source, std::string_view reason) {
@@ -137,12 +147,14 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
     const MediumTime now = medium_.get_time();
     next_sweep_time_ = kMaxTime;
     for (NodeIndex node = 0; node < peers_.size(); ++node) {
-      const Peer& peer = peers_[node];
+      Peer& peer = peers_[node];
       if (now >= peer.heard_at + kNodeTimeout) end_session(node);
       if (!peer.attachment) continue;
       const bool has_frames = !medium_.get_queued_frames(node).empty();
       request_sweep(has_frames ? now : peer.heard_at + kNodeTimeout);
-      if (has_frames && now >= peer.replied_at + kRetransmitInterval) send_reply(node);
+      if (!has_frames || now < peer.replied_at + peer.retransmit_interval) continue;
+      peer.retransmit_interval = std::min(2 * peer.retransmit_interval, kMaxRetransmitInterval);
+      send_reply(node);
     }
   }
 

@@ -19,7 +19,7 @@ struct RealTimeStatistics {
   std::uint64_t received_datagram_count = 0;
   /// Malformed, of another protocol version, or from an id that is not in the field.
   std::uint64_t rejected_datagram_count = 0;
-  /// The longest delay between the time of an event and its execution.
+  /// The longest time that a due event, or a datagram in the socket's queue, waited.
   Duration max_lag{};
   /// How often that delay exceeded kLagThreshold.
   std::uint64_t late_count = 0;

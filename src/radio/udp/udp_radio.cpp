@@ -10,9 +10,9 @@ namespace fieldmesh::radio {
 namespace {
 
 constexpr Duration kConnectInterval = 250ms;
-/// The medium is lost after this many unanswered polls, or 3 s. A count is used instead of a
+/// The medium is lost after this many unanswered polls, or 7 s. A count is used instead of a
 /// deadline so that a pause of this process does not look like a failure of the medium.
-constexpr int kMaxUnansweredCount = 60;
+constexpr int kMaxUnansweredCount = 20;
 
 asio::ip::udp::socket open_socket(asio::io_context& io_context,
                                   const asio::ip::udp::endpoint& medium_endpoint) {
@@ -67,6 +67,7 @@ class UdpRadio::Client final : private TimedSocket::Handler {
     }
     acknowledged_sequence_ = message->acknowledged_sequence;
     unanswered_count_ = 0;
+    if (acknowledged_sequence_ >= polled_sequence_) retransmit_interval_ = kRetransmitInterval;
     if (message->attachment_id != state_.attachment_id) {
       return change_attachment(message->attachment_id);
     }
@@ -84,7 +85,11 @@ class UdpRadio::Client final : private TimedSocket::Handler {
       return change_attachment(0);
     }
     if (!is_connected()) finish_request({.status = TransmitStatus::kChannelBusy});
+    if (acknowledged_sequence_ < polled_sequence_) {
+      retransmit_interval_ = std::min(2 * retransmit_interval_, kMaxRetransmitInterval);
+    }
     send_state(true);
+    polled_sequence_ = state_.sequence;
   }
 
   void change_attachment(std::uint64_t attachment_id) {
@@ -131,7 +136,7 @@ class UdpRadio::Client final : private TimedSocket::Handler {
     if (!is_connected()) return kConnectInterval;
     const bool is_waiting =
         has_request_ || acknowledged_sequence_ < changed_sequence_ || unanswered_count_ > 1;
-    return is_waiting ? kRetransmitInterval : kHeartbeatInterval;
+    return is_waiting ? retransmit_interval_ : kHeartbeatInterval;
   }
 
   TimedSocket socket_;
@@ -142,6 +147,8 @@ class UdpRadio::Client final : private TimedSocket::Handler {
   /// The first message that carries all of the current state, and the last that the medium has.
   std::uint64_t changed_sequence_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;
+  std::uint64_t polled_sequence_ = 0;
+  Duration retransmit_interval_ = kRetransmitInterval;
   int unanswered_count_ = 0;
   bool has_request_ = false;
 };
