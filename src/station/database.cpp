@@ -5,6 +5,9 @@
 namespace fieldmesh::station {
 namespace {
 
+/// Another connection holds an exclusive lock while it recovers the write-ahead log.
+constexpr int kBusyTimeoutMs = 2000;
+
 template <typename Exception>
 [[noreturn]] void throw_error(sqlite3* connection, std::string_view reason) {
   throw Exception(fmt::format("{}: {}", sqlite3_db_filename(connection, "main"), reason));
@@ -63,6 +66,7 @@ Database::Database(const std::filesystem::path& path, Access access) {
   if (status != SQLITE_OK) {
     throw DatabaseError(fmt::format("{}: {}", path.native(), sqlite3_errstr(status)));
   }
+  sqlite3_busy_timeout(connection, kBusyTimeoutMs);
 }
 
 void Database::execute_script(const std::string& sql) {
