@@ -9,6 +9,8 @@ find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
 find_package(SQLite3 REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+pkg_check_modules(mosquitto REQUIRED IMPORTED_TARGET libmosquitto)
 find_library(MBEDCRYPTO_LIBRARY mbedcrypto REQUIRED)
 find_library(CSV_LIBRARY csv REQUIRED)
 

@@ -9,3 +9,4 @@ target_link_libraries(fieldmesh PRIVATE
   fieldmesh::harness
   fieldmesh::sim
 )
+add_subdirectory(station)

@@ -31,4 +31,25 @@ void set_action(CLI::App& command, std::function<Result<>(Output&)> action) {
   });
 }
 
+int run_command_line(const char* program_name, const char* description,
+                     void (*add_commands)(CLI::App&), int argument_count, char** arguments) {
+  CLI::App app(description, program_name);
+  try {
+    app.set_version_flag("--version", app.get_name() + " " FIELDMESH_VERSION);
+    app.require_subcommand(0, 1);
+    add_commands(app);
+    app.parse(argument_count, arguments);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kExitBadInput;
+  } catch (const std::exception& exception) {
+    Output(/*is_json=*/false).print_error({ErrorKind::kFailure, exception.what()});
+    return kExitFailure;
+  }
+  if (!app.get_subcommands().empty()) return 0;
+  std::cerr << app.help();
+  return kExitBadInput;
+}
+
 }  // namespace fieldmesh

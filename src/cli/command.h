@@ -48,4 +48,8 @@ Options& bind_action(CLI::App& command, Result<> (*action)(const Options&, Outpu
   return *options;
 }
 
+/// Runs the subcommand that `arguments` select, and returns the program's exit code.
+int run_command_line(const char* program_name, const char* description,
+                     void (*add_commands)(CLI::App&), int argument_count, char** arguments);
+
 }  // namespace fieldmesh

@@ -1,16 +1,10 @@
-#include <iostream>
-
 #include "cli/commands.h"
 
 namespace fieldmesh {
 namespace {
 
-int run_command_line(int argument_count, char** arguments) {
-  CLI::App app("Operate, plan and test an encrypted irrigation mesh", "fieldmesh");
-  app.set_version_flag("--version", "fieldmesh " FIELDMESH_VERSION);
-  app.require_subcommand(0, 1);
-
-  // Commands, in the order of --help.
+/// In the order of --help.
+void add_commands(CLI::App& app) {
   add_authority_commands(app);
   add_provisioning_commands(app);
   add_order_commands(app);
@@ -25,27 +19,13 @@ int run_command_line(int argument_count, char** arguments) {
   add_send_command(app);
   add_inbox_command(app);
   add_valve_command(app);
-
-  try {
-    app.parse(argument_count, arguments);
-  } catch (const CLI::RuntimeError& error) {
-    return error.get_exit_code();
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kExitBadInput;
-  }
-  if (!app.get_subcommands().empty()) return 0;
-  std::cerr << app.help();
-  return kExitBadInput;
 }
 
 }  // namespace
 }  // namespace fieldmesh
 
 int main(int argc, char** argv) {
-  try {
-    return fieldmesh::run_command_line(argc, argv);
-  } catch (const std::exception& exception) {
-    std::cerr << "fieldmesh: error: " << exception.what() << '\n';
-    return fieldmesh::kExitFailure;
-  }
+  return fieldmesh::run_command_line("fieldmesh",
+                                     "Operate, plan and test an encrypted irrigation mesh",
+                                     fieldmesh::add_commands, argc, argv);
 }

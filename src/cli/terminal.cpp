@@ -34,7 +34,7 @@ Result<> request_confirmation(std::string_view question) {
   std::string answer;
   std::getline(std::cin, answer);
   if (to_lower_case(trim_whitespace(answer)) == "yes") return {};
-  return make_failure("cancelled; nothing was signed");
+  return make_failure("cancelled; nothing was changed");
 }
 
 ProgressBar::ProgressBar(std::string_view label)

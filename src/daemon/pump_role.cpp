@@ -1,5 +1,6 @@
 #include "daemon/pump_role.h"
 
+#include "daemon/pump/station_methods.h"
 #include "pump/pump_node.h"
 #include "station/schema.h"
 #include "station/sqlite_pump_store.h"
@@ -43,6 +44,8 @@ class PumpRole final : public NodeRole {
       return send_valve_command(request, {ValveAction::kClose, 0s, kMaxValveExpiry});
     }
     if (method == "valve_status") return get_valve_status(request);
+    if (method == "revocations") return list_revocations(node_.get_revocation_log(), request);
+    if (method == "prune") return prune_inbox(store_, request);
     return std::nullopt;
   }
 

@@ -1,0 +1,21 @@
+// fieldmesh-station: the operator's interfaces of one pump, in a process beside its fieldmeshd.
+#include "cli/station/station_command.h"
+
+namespace fieldmesh::station {
+namespace {
+
+void add_commands(CLI::App& app) {
+  add_serve_command(app);
+  add_export_command(app);
+  add_backup_command(app);
+  add_prune_command(app);
+}
+
+}  // namespace
+}  // namespace fieldmesh::station
+
+int main(int argc, char** argv) {
+  return fieldmesh::run_command_line("fieldmesh-station",
+                                     "Serve, export, back up and prune the data of a pump",
+                                     fieldmesh::station::add_commands, argc, argv);
+}

@@ -1,0 +1,63 @@
+#include "cli/station/station_command.h"
+#include "cli/terminal.h"
+#include "station/service/pruning.h"
+#include "station/service/time_text.h"
+#include "station/system_wall_clock.h"
+
+namespace fieldmesh::station {
+namespace {
+
+struct PruneOptions {
+  std::string cutoff;
+  bool includes_unpublished = false;
+  bool is_dry_run = false;
+  bool is_confirmed = false;
+};
+
+void run_prune(const PruneOptions& options, const PumpDirectory& directory, Output& output) {
+  const WallTime cutoff = parse_time("--before", options.cutoff);
+  if (cutoff > get_system_time()) throw ServiceError(kBadRequest, "--before is in the future");
+  Pruning pruning(directory, cutoff, !options.includes_unpublished);
+  const auto describe_selection = [&] {
+    return fmt::format("{} messages received before {}", pruning.get_selected_count(),
+                       format_time(cutoff));
+  };
+  if (!options.is_dry_run && !options.is_confirmed && !pruning.is_complete()) {
+    unwrap_result(
+        request_confirmation(fmt::format("Permanently delete {}?", describe_selection())));
+  }
+  ProgressBar report_progress("Deleting");
+  while (!options.is_dry_run && !pruning.is_complete()) {
+    pruning.delete_next_batch();
+    report_progress(pruning.get_deleted_count(),
+                    std::max<std::size_t>(pruning.get_selected_count(), 1));
+  }
+
+  std::string text =
+      fmt::format("{} {}.", options.is_dry_run ? "Would delete" : "Deleted", describe_selection());
+  if (pruning.get_unpublished_count() > 0) {
+    text += fmt::format("\n{} more are kept for the MQTT bridge; see --include-unpublished.",
+                        pruning.get_unpublished_count());
+  }
+  output.print_result({{"selected_count", pruning.get_selected_count()},
+                       {"deleted_count", pruning.get_deleted_count()},
+                       {"unpublished_count", pruning.get_unpublished_count()}},
+                      text);
+}
+
+}  // namespace
+
+void add_prune_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("prune", "Delete old readings from a running pump");
+  auto& options = bind_station_action(command, run_prune);
+  command
+      .add_option("--before", options.cutoff, "Such as 2027-01-08 (UTC) or 2027-01-08T06:00:00Z")
+      ->type_name("TIME")
+      ->required();
+  command.add_flag("--include-unpublished", options.includes_unpublished,
+                   "Also delete readings that the MQTT bridge has not published");
+  command.add_flag("--dry-run", options.is_dry_run, "Only count the readings");
+  command.add_flag("-y,--yes", options.is_confirmed, "Do not ask for confirmation");
+}
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,137 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <future>
+
+#include "cli/station/station_command.h"
+#include "host/file.h"
+#include "station/service/background_tasks.h"
+#include "station/service/http_server.h"
+
+namespace fieldmesh::station {
+namespace {
+
+constexpr std::chrono::seconds kStopTimeout{2};
+
+struct ServeOptions {
+  std::optional<std::string> site_list_path;
+  HttpOptions http;
+  BrokerOptions broker;
+  std::optional<std::string> password_path;
+  std::optional<int> retained_day_count;
+};
+
+BrokerOptions load_broker_options(const ServeOptions& options) {
+  BrokerOptions broker = options.broker;
+  if (options.password_path) {
+    const std::string text = unwrap_result(read_file(*options.password_path));
+    broker.password = text.substr(0, text.find_first_of("\r\n"));
+  }
+  return broker;
+}
+
+/// Threads that start afterwards inherit the mask.
+sigset_t block_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+void print_url(const std::string& url, const AccessToken& token, const std::string& token_path,
+               Output& output) {
+  // The token must not reach a log file.
+  const std::string fragment = ::isatty(STDOUT_FILENO) == 1 ? "#token=" + token.get_text() : "";
+  output.print_result({{"url", url}, {"token_file", token_path}},
+                      fmt::format("Console: {}/{}\nToken:   {}", url, fragment, token_path));
+}
+
+void run_serve(const ServeOptions& options, const PumpDirectory& directory, Output& output) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("station"));
+  StationContext station(directory,
+                         options.site_list_path.value_or(directory.get_site_list_path()));
+  if (const auto error = station.sites.get_snapshot().error; error && options.site_list_path) {
+    throw ServiceError(kBadRequest, "{}", *error);
+  }
+  const BrokerOptions broker = load_broker_options(options);
+  const AccessToken http_token(directory.get_http_token_path());
+  const AccessToken mqtt_token(directory.get_mqtt_token_path());
+  const FileDescriptor lock = unwrap_result(
+      add_context("a pump can have only one station", lock_path(directory.get_http_token_path())));
+  HttpServer server(station, http_token, options.http);
+
+  const sigset_t stop_signals = block_stop_signals();
+  std::stop_source stop_source;
+  std::vector<std::future<void>> tasks;
+  if (!broker.host.empty()) {
+    register_mqtt_bridge(station);
+    tasks.push_back(std::async(std::launch::async, run_mqtt_bridge, std::ref(station), broker,
+                               mqtt_token, stop_source.get_token()));
+  }
+  if (options.retained_day_count) {
+    tasks.push_back(std::async(std::launch::async, run_retention, std::ref(station),
+                               std::chrono::days(*options.retained_day_count),
+                               stop_source.get_token()));
+  }
+  std::thread([&server] {
+    server.serve_requests();
+    spdlog::error("the listening socket failed: {}", describe_errno());
+    std::quick_exit(kExitFailure);
+  }).detach();
+  print_url(server.get_url(), http_token, directory.get_http_token_path(), output);
+
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  stop_source.request_stop();
+  for (const auto& task : tasks) task.wait_for(kStopTimeout);
+  // All state survives a kill, so a stalled client or broker need not delay the exit.
+  std::quick_exit(0);
+}
+
+void add_mqtt_options(CLI::App& command, ServeOptions& options) {
+  BrokerOptions& broker = options.broker;
+  CLI::Option* host =
+      command.add_option("--mqtt-host", broker.host, "Bridge to this MQTT 5 broker")
+          ->type_name("HOST");
+  command.add_option("--mqtt-port", broker.port, "Its port (default: 1883, or 8883 with TLS)")
+      ->type_name("PORT")
+      ->check(CLI::Range(1, 65535).description(""))
+      ->needs(host);
+  command.add_option("--mqtt-ca-file", broker.ca_file, "Use TLS, and trust these certificates")
+      ->type_name("FILE")
+      ->check(CLI::ExistingFile.description(""))
+      ->needs(host);
+  CLI::Option* username =
+      command.add_option("--mqtt-username", broker.username, "User name at the broker")
+          ->type_name("NAME")
+          ->needs(host);
+  command
+      .add_option("--mqtt-password-file", options.password_path, "Its first line is the password")
+      ->type_name("FILE")
+      ->needs(username);
+}
+
+}  // namespace
+
+void add_serve_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand(
+      "serve", "Serve the web console, the HTTP API and metrics, and bridge to MQTT");
+  auto& options = bind_station_action(command, run_serve);
+  add_sites_option(command, options.site_list_path);
+  command.add_option("--listen", options.http.listen_address, "HTTP address; port 0 selects any")
+      ->type_name("HOST:PORT")
+      ->capture_default_str();
+  command.add_option("--allow-host", options.http.allowed_hosts, "Also answer to this host name")
+      ->type_name("NAME");
+  command
+      .add_option("--retain-days", options.retained_day_count,
+                  "Delete readings that are older than this (default: never delete)")
+      ->type_name("DAYS")
+      ->check(CLI::Range(1, 36500).description(""));
+  add_mqtt_options(command, options);
+}
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,24 @@
+// The loops that run beside the HTTP server. Each retries after a failure, reports it through the
+// StationContext, and returns once `stop_token` is set.
+#pragma once
+
+#include <stop_token>
+
+#include "station/service/access_token.h"
+#include "station/service/mqtt_client.h"
+#include "station/service/station_context.h"
+
+namespace fieldmesh::station {
+
+/// Records that a bridge exists, so that pruning keeps unpublished messages even before the first
+/// connection. Call it before any task starts.
+void register_mqtt_bridge(StationContext& station);
+
+void run_mqtt_bridge(StationContext& station, const BrokerOptions& broker, const AccessToken& token,
+                     const std::stop_token& stop_token);
+
+/// Deletes the messages that are older than `max_age` and, if a bridge is registered, published.
+void run_retention(StationContext& station, std::chrono::days max_age,
+                   const std::stop_token& stop_token);
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,131 @@
+#include "station/service/controller_json.h"
+
+#include "station/system_wall_clock.h"
+#include "station/valve_json.h"
+
+namespace fieldmesh::station {
+namespace {
+
+constexpr std::array kColumnNames{"id",    "site",         "x_m",
+                                  "y_m",   "latitude",     "longitude",
+                                  "state", "last_seen_us", "battery_percent",
+                                  "epoch", "replaced_ids", "valve"};
+
+template <typename T>
+Json encode_optional(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
+
+Json encode_optional(const std::optional<WallTime>& time) {
+  return time ? Json(client::to_microseconds(*time)) : Json();
+}
+
+const char* get_state_name(const ControllerEntry& entry) {
+  return kControllerStateNames.at(to_underlying(entry.state));
+}
+
+Json encode_last_valve_command(NodeId id, const PumpStore& store) {
+  const std::vector<Command> commands = store.list_valve_commands(id, 1);
+  if (commands.empty()) return nullptr;
+  Json command = encode_valve_status(commands.front());
+  for (const char* key : {"controller", "message_id", "created_us"}) command.erase(key);
+  return command;
+}
+
+/// Returns the columns up to `longitude`.
+Json encode_site_row(NodeId id, const SiteIndex& sites) {
+  const Site* site = sites.find_site(id);
+  const auto* position = site && site->position ? &*site->position : nullptr;
+  const auto* geo_position = site && site->geo_position ? &*site->geo_position : nullptr;
+  return Json::array({id, sites.get_site_name(id), position ? Json(position->x_m) : Json(),
+                      position ? Json(position->y_m) : Json(),
+                      geo_position ? Json(geo_position->latitude) : Json(),
+                      geo_position ? Json(geo_position->longitude) : Json()});
+}
+
+Json encode_controller_rows(const ControllerTable& table, const SiteIndex& sites,
+                            const PumpStore& store) {
+  Json rows = Json::array();
+  for (const auto& [id, entry] : table.entries) {
+    const Site* site = sites.find_site(id);
+    Json& row = rows.emplace_back(encode_site_row(id, sites));
+    row.push_back(get_state_name(entry));
+    row.push_back(encode_optional(entry.last_seen_at));
+    row.push_back(encode_optional(entry.battery_percent));
+    row.push_back(encode_optional(entry.epoch));
+    row.push_back(site && site->id == id ? Json(site->replaced_ids) : Json::array());
+    row.push_back(encode_last_valve_command(id, store));
+  }
+  return rows;
+}
+
+Json convert_to_object(const Json& row) {
+  Json object;
+  for (std::size_t index = 0; index < row.size(); ++index) {
+    object[kColumnNames.at(index)] = row[index];
+  }
+  return object;
+}
+
+Json encode_feature(const Json& row, Role role) {
+  Json properties = convert_to_object(row);
+  properties["role"] = get_role_name(role);
+  Json geometry;
+  if (!properties.at("latitude").is_null()) {
+    geometry = {{"type", "Point"},
+                {"coordinates", {properties.at("longitude"), properties.at("latitude")}}};
+  }
+  return {{"type", "Feature"},
+          {"id", row.front()},
+          {"geometry", std::move(geometry)},
+          {"properties", std::move(properties)}};
+}
+
+}  // namespace
+
+Json encode_controllers(const ControllerTable& table, const SiteIndex& sites,
+                        const PumpStore& store) {
+  return {{"time_us", client::to_microseconds(get_system_time())},
+          {"epoch", table.epoch},
+          {"pump", convert_to_object(encode_site_row(table.pump_id, sites))},
+          {"columns", kColumnNames},
+          {"rows", encode_controller_rows(table, sites, store)}};
+}
+
+Json encode_geojson(const ControllerTable& table, const SiteIndex& sites, const PumpStore& store) {
+  Json features = Json::array({encode_feature(encode_site_row(table.pump_id, sites), Role::kPump)});
+  for (const Json& row : encode_controller_rows(table, sites, store)) {
+    features.push_back(encode_feature(row, Role::kController));
+  }
+  return {{"type", "FeatureCollection"}, {"features", std::move(features)}};
+}
+
+Json encode_rotation(const ControllerTable& table, const SiteIndex& sites) {
+  Json revoked = Json::array();
+  for (const NodeId id : table.revoked_ids) {
+    revoked.push_back({{"id", id}, {"site", sites.get_site_name(id)}});
+  }
+  Json stragglers = Json::array();
+  for (const auto& [id, entry] : table.entries) {
+    if (entry.state == ControllerState::kBehind || entry.state == ControllerState::kNeverSeen) {
+      stragglers.push_back({{"id", id},
+                            {"site", sites.get_site_name(id)},
+                            {"state", get_state_name(entry)},
+                            {"last_seen_us", encode_optional(entry.last_seen_at)},
+                            {"epoch", encode_optional(entry.epoch)}});
+    }
+  }
+  const std::size_t current_count = table.count_entries(ControllerState::kCurrent);
+  return {{"time_us", client::to_microseconds(get_system_time())},
+          {"epoch", table.epoch},
+          {"has_site_list", sites.find_site(table.pump_id) != nullptr},
+          {"complete", current_count > 0 && stragglers.empty()},
+          {"total_count", current_count + stragglers.size()},
+          {"current_count", current_count},
+          {"behind_count", table.count_entries(ControllerState::kBehind)},
+          {"never_seen_count", table.count_entries(ControllerState::kNeverSeen)},
+          {"revoked", std::move(revoked)},
+          {"stragglers", std::move(stragglers)}};
+}
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,14 @@
+// The views of a ControllerTable that docs/station-api.md specifies.
+#pragma once
+
+#include "station/service/controller_table.h"
+
+namespace fieldmesh::station {
+
+/// `store` provides each controller's last valve command.
+Json encode_controllers(const ControllerTable& table, const SiteIndex& sites,
+                        const PumpStore& store);
+Json encode_geojson(const ControllerTable& table, const SiteIndex& sites, const PumpStore& store);
+Json encode_rotation(const ControllerTable& table, const SiteIndex& sites);
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,53 @@
+#include "station/service/controller_table.h"
+
+#include "host/json_document.h"
+#include "pump/controller_record.h"
+
+namespace fieldmesh::station {
+namespace {
+
+/// A replaced device is listed until it is revoked, because it still receives new keys.
+bool has_left_pump(NodeId id, const Site& site, const ControllerTable& table) {
+  return id == site.id ? site.pump_id != table.pump_id : table.revoked_ids.contains(id);
+}
+
+ControllerEntry make_entry(const ControllerRecord& record, const StateDigest& pump_digest) {
+  // Equal epoch numbers would not suffice: two sides of a partition can revoke different ids.
+  ControllerEntry entry{.state = record.state_digest == pump_digest ? ControllerState::kCurrent
+                                                                    : ControllerState::kBehind,
+                        .last_seen_at = record.last_seen_at,
+                        .epoch = record.epoch};
+  if (record.battery_percent <= 100) entry.battery_percent = record.battery_percent;
+  return entry;
+}
+
+}  // namespace
+
+std::size_t ControllerTable::count_entries(ControllerState state) const {
+  return std::count_if(entries.begin(), entries.end(),
+                       [state](const auto& entry) { return entry.second.state == state; });
+}
+
+ControllerTable load_controller_table(PumpClient& pump, const PumpStore& store,
+                                      const SiteIndex& sites) {
+  // In this order, no row can be of a later state than `state`.
+  const std::vector<ControllerRow> rows = store.load_controllers();
+  const Json state = pump.call_method({{"method", "revocations"}});
+  const auto digest = parse_hex_field<StateDigest>(state, "state_digest");
+
+  ControllerTable table{pump.get_greeting().node, state.at("epoch"), state.at("revoked")};
+  for (const Site& site : sites.get_sites()) {
+    if (site.pump_id == table.pump_id) table.entries.try_emplace(site.id);
+  }
+  for (const ControllerRow& row : rows) {
+    const Site* site = sites.find_site(row.id);
+    if (site && has_left_pump(row.id, *site, table)) continue;
+    table.entries[row.id] = make_entry(parse_controller_row(row), digest);
+  }
+  for (auto& [id, entry] : table.entries) {
+    if (table.revoked_ids.contains(id)) entry.state = ControllerState::kRevoked;
+  }
+  return table;
+}
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,37 @@
+// Joins the site list with what the pump has authenticated about each controller.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "station/service/pump_client.h"
+#include "station/service/site_index.h"
+
+namespace fieldmesh::station {
+
+enum class ControllerState { kCurrent, kBehind, kNeverSeen, kRevoked };
+inline constexpr std::array kControllerStateNames{"current", "behind", "never_seen", "revoked"};
+
+struct ControllerEntry {
+  ControllerState state = ControllerState::kNeverSeen;
+  // From the latest end-to-end authenticated segment.
+  std::optional<WallTime> last_seen_at;
+  std::optional<std::uint8_t> battery_percent;
+  std::optional<Epoch> epoch;
+};
+
+struct ControllerTable {
+  NodeId pump_id{};
+  Epoch epoch{};
+  /// In the whole network.
+  std::set<NodeId> revoked_ids;
+  std::map<NodeId, ControllerEntry> entries;
+
+  std::size_t count_entries(ControllerState state) const;
+};
+
+/// Reads the controllers from `store`, so that the node's work does not grow with their number.
+ControllerTable load_controller_table(PumpClient& pump, const PumpStore& store,
+                                      const SiteIndex& sites);
+
+}  // namespace fieldmesh::station

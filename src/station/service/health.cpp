@@ -1,0 +1,126 @@
+#include "station/service/health.h"
+
+#include "station/system_wall_clock.h"
+
+namespace fieldmesh::station {
+namespace {
+
+using Message = std::optional<std::string>;
+
+/// Two days of readings from 3,333 controllers.
+constexpr std::uintmax_t kLowDiskBytes = 5'000'000'000;
+constexpr std::size_t kMaxListedIdCount = 10;
+
+void measure_storage(const PumpDirectory& directory, Health& health) {
+  const Database database = directory.open_database();
+  const auto page_bytes = database.query_integer<std::uintmax_t>("PRAGMA page_size");
+  health.database_bytes = page_bytes * database.query_integer<std::uintmax_t>("PRAGMA page_count");
+  health.available_bytes =
+      std::filesystem::space(directory.get_root()).available +
+      page_bytes * database.query_integer<std::uintmax_t>("PRAGMA freelist_count");
+}
+
+void query_node(const PumpDirectory& directory, Health& health) {
+  PumpClient pump(directory);
+  health.node = pump.get_status();
+  if (health.node->storage_error) {
+    health.storage_error =
+        "readings are not acknowledged until they can be stored: " + *health.node->storage_error;
+  }
+  health.controllers = load_controller_table(pump, directory.open_store(), *health.sites.index);
+}
+
+Message check_pump_revocation(const Health& health) {
+  const auto& table = health.controllers;
+  if (!table || !table->revoked_ids.contains(table->pump_id)) return std::nullopt;
+  return fmt::format("pump {} is revoked", table->pump_id);
+}
+
+Message check_neighbors(const Health& health) {
+  if (!health.node || health.node->neighbor_count > 0) return std::nullopt;
+  return "the pump has no radio neighbour";
+}
+
+Message check_available_space(const Health& health) {
+  if (!health.available_bytes || *health.available_bytes >= kLowDiskBytes) return std::nullopt;
+  return fmt::format("{} MB of disk space remain; free some, or run `fieldmesh-station prune`",
+                     *health.available_bytes / 1'000'000);
+}
+
+Message check_site_list(const Health& health) {
+  if (health.sites.error) return "cannot load the site list: " + *health.sites.error;
+  if (!health.node || health.sites.index->find_site(health.node->node)) return std::nullopt;
+  return fmt::format("the site list does not contain pump {}", health.node->node);
+}
+
+Message check_replaced_devices(const Health& health) {
+  if (!health.controllers) return std::nullopt;
+  std::vector<NodeId> ids;
+  for (const Site& site : health.sites.index->get_sites()) {
+    for (const NodeId id : site.replaced_ids) {
+      if (!health.controllers->revoked_ids.contains(id)) ids.push_back(id);
+    }
+  }
+  if (ids.empty()) return std::nullopt;
+  const char* ellipsis = ids.size() > kMaxListedIdCount ? ", ..." : "";
+  ids.resize(std::min(ids.size(), kMaxListedIdCount));
+  return fmt::format("replaced devices are not revoked yet ({}{}); submit their orders",
+                     fmt::join(ids, ", "), ellipsis);
+}
+
+Message check_bridge(const Health& health) {
+  if (!health.bridge || !health.bridge->error) return std::nullopt;
+  return "the MQTT bridge is down: " + *health.bridge->error;
+}
+
+}  // namespace
+
+Health collect_health(StationContext& station) {
+  Health health{.time = get_system_time(),
+                .sites = station.sites.get_snapshot(),
+                .bridge = station.bridge_status.get_value(),
+                .retention_error = station.retention_error.get_value()};
+  for (const auto collect_part : {measure_storage, query_node}) {
+    try {
+      collect_part(station.directory, health);
+    } catch (const ServiceError& error) {
+      health.node_error = error.what();
+    } catch (const std::runtime_error& error) {
+      health.storage_error = error.what();
+    }
+  }
+  return health;
+}
+
+std::vector<Alarm> evaluate_alarms(const Health& health) {
+  return {{"node_down", "critical", health.node_error},
+          {"storage_failure", "critical", health.storage_error},
+          {"pump_revoked", "critical", check_pump_revocation(health)},
+          {"no_neighbors", "critical", check_neighbors(health)},
+          {"disk_low", "warning", check_available_space(health)},
+          {"site_list_unusable", "warning", check_site_list(health)},
+          {"replaced_not_revoked", "warning", check_replaced_devices(health)},
+          {"mqtt_down", "warning", check_bridge(health)},
+          {"retention_failed", "warning", health.retention_error}};
+}
+
+Json encode_status(const Health& health) {
+  Json alarms = Json::array();
+  for (const auto& [code, severity, message] : evaluate_alarms(health)) {
+    if (message) alarms.push_back({{"code", code}, {"severity", severity}, {"message", *message}});
+  }
+  Json mqtt;
+  if (health.bridge) {
+    mqtt = {{"connected", !health.bridge->error},
+            {"published_cursor", health.bridge->published_cursor}};
+  }
+  return {{"time_us", client::to_microseconds(health.time)},
+          {"node", health.node ? Json(*health.node) : Json()},
+          {"storage",
+           {{"database_bytes", health.database_bytes},
+            {"available_bytes", health.available_bytes ? Json(*health.available_bytes) : Json()}}},
+          {"mqtt", mqtt},
+          {"alarms", alarms}};
+}
+
+}  // namespace fieldmesh::station

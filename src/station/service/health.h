@@ -1,0 +1,37 @@
+// The condition of a pump station, and the alarms that follow from it.
+#pragma once
+
+#include "station/service/controller_table.h"
+#include "station/service/station_context.h"
+
+namespace fieldmesh::station {
+
+struct Health {
+  WallTime time;
+  /// If either is empty, `node_error` or `storage_error` gives the reason.
+  std::optional<client::Status> node;
+  std::optional<ControllerTable> controllers;
+  std::optional<std::string> node_error;
+  std::optional<std::string> storage_error;
+  SiteListCache::Snapshot sites;
+  std::uintmax_t database_bytes = 0;
+  /// Includes the pages that pruning has freed inside the database.
+  std::optional<std::uintmax_t> available_bytes;
+  std::optional<BridgeStatus> bridge;
+  std::optional<std::string> retention_error;
+};
+
+struct Alarm {
+  const char* code;
+  const char* severity;
+  /// Empty unless the alarm is active.
+  std::optional<std::string> message;
+};
+
+/// A failure of the node or of the database is part of the result.
+Health collect_health(StationContext& station);
+/// Returns every alarm, active or not.
+std::vector<Alarm> evaluate_alarms(const Health& health);
+Json encode_status(const Health& health);
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,188 @@
+#include "station/service/http_routes.h"
+
+#include <spdlog/spdlog.h>
+
+#include <semaphore>
+
+#include "host/credential.h"
+#include "station/service/controller_json.h"
+#include "station/service/csv_export.h"
+#include "station/service/metrics.h"
+#include "station/service/web_assets.h"
+
+namespace fieldmesh::station {
+namespace {
+
+using httplib::Request;
+using httplib::Response;
+using Semaphore = std::counting_semaphore<>;
+
+/// An export occupies a thread for as long as its client takes.
+constexpr int kMaxExportCount = 4;
+
+void set_json_content(Response& response, const Json& json,
+                      const char* content_type = "application/json") {
+  response.set_content(serialize_json(json), content_type);
+}
+
+NodeId get_path_controller(const Request& request) {
+  if (const auto id = parse_node_id(request.matches.str(1))) return *id;
+  throw ServiceError(kBadRequest, "the controller must be an id from 1 to {}", kMaxNodeId);
+}
+
+std::string get_bearer_token(const Request& request) {
+  constexpr std::string_view kScheme = "bearer ";
+  const std::string header = request.get_header_value("Authorization");
+  return to_lower_case(header).starts_with(kScheme) ? header.substr(kScheme.size()) : "";
+}
+
+/// The inputs of the functions in controller_json.h.
+struct ControllerSnapshot {
+  explicit ControllerSnapshot(StationContext& station)
+      : pump(station.directory),
+        store(station.directory.open_store()),
+        sites(station.sites.get_snapshot().index),
+        table(load_controller_table(pump, store, *sites)) {}
+
+  PumpClient pump;
+  SqlitePumpStore store;
+  std::shared_ptr<const SiteIndex> sites;
+  ControllerTable table;
+};
+
+void serve_status(StationContext& station, const Request& /*request*/, Response& response) {
+  set_json_content(response, encode_status(collect_health(station)));
+}
+
+void serve_metrics(StationContext& station, const Request& /*request*/, Response& response) {
+  response.set_content(format_metrics(collect_health(station)), "text/plain; version=0.0.4");
+}
+
+void serve_controllers(StationContext& station, const Request& /*request*/, Response& response) {
+  const ControllerSnapshot snapshot(station);
+  set_json_content(response, encode_controllers(snapshot.table, *snapshot.sites, snapshot.store));
+}
+
+void serve_map(StationContext& station, const Request& /*request*/, Response& response) {
+  const ControllerSnapshot snapshot(station);
+  set_json_content(response, encode_geojson(snapshot.table, *snapshot.sites, snapshot.store),
+                   "application/geo+json");
+}
+
+void serve_rotation(StationContext& station, const Request& /*request*/, Response& response) {
+  const ControllerSnapshot snapshot(station);
+  set_json_content(response, encode_rotation(snapshot.table, *snapshot.sites));
+}
+
+void serve_valve_status(StationContext& station, const Request& request, Response& response) {
+  const NodeId controller = get_path_controller(request);
+  PumpClient pump(station.directory);
+  set_json_content(response,
+                   pump.call_method({{"method", "valve_status"}, {"controller", controller}}));
+}
+
+void serve_readings(StationContext& station, const Request& request, Response& response) {
+  const auto sites = station.sites.get_snapshot().index;
+  ReadingQuery query = parse_reading_query(request.params, *sites);
+  const std::size_t page_size = query.filter.max_count;
+  query.filter.max_count = page_size + 1;
+  const auto readings = query_readings(station.directory.open_database(), query);
+  Json page = Json::array();
+  for (const StoredMessage& reading : readings) {
+    if (page.size() < page_size) page.push_back(encode_reading(reading, *sites));
+  }
+  set_json_content(response,
+                   {{"readings", std::move(page)}, {"has_more", readings.size() > page_size}});
+}
+
+/// After a failure the response lacks its final chunk, so the client sees that it is incomplete.
+bool write_csv_chunk(CsvExport& csv, httplib::DataSink& sink) {
+  try {
+    const std::string chunk = csv.read_chunk();
+    if (!chunk.empty()) return sink.write(chunk.data(), chunk.size());
+    sink.done();
+    return true;
+  } catch (const std::exception& exception) {
+    spdlog::error("export failed: {}", exception.what());
+    return false;
+  }
+}
+
+void serve_csv(StationContext& station, const std::shared_ptr<Semaphore>& export_permits,
+               const Request& request, Response& response) {
+  if (request.has_param("limit")) throw ServiceError(kBadRequest, "an export takes no limit");
+  const auto sites = station.sites.get_snapshot().index;
+  const auto csv = std::make_shared<CsvExport>(station.directory.open_database(), sites,
+                                               parse_reading_query(request.params, *sites));
+  if (!export_permits->try_acquire()) {
+    throw ServiceError(kLimitExceeded, "{} exports are already running", kMaxExportCount);
+  }
+  response.set_header("Content-Disposition", "attachment; filename=readings.csv");
+  response.set_chunked_content_provider(
+      "text/csv; charset=utf-8",
+      [csv](std::size_t /*offset*/, httplib::DataSink& sink) {
+        return write_csv_chunk(*csv, sink);
+      },
+      [export_permits](bool /*is_complete*/) { export_permits->release(); });
+}
+
+void serve_asset(const Request& request, Response& response) {
+  const std::string path = request.path == "/" ? "/index.html" : request.path;
+  for (const WebAsset& asset : get_web_assets()) {
+    if (asset.url_path != path) continue;
+    return response.set_content(asset.contents.data(), asset.contents.size(), asset.content_type);
+  }
+  response.status = 404;
+}
+
+Json submit_order(StationContext& station, const Request& request) {
+  daemon::Request body(request.body);
+  const auto text = body.take_required<std::string>("order");
+  body.reject_unknown_fields();
+  const std::string order =
+      encode_hex(unwrap_result(parse_credential(CredentialKind::kOrder, text)));
+  if (order.size() > client::kMaxLineBytes * 2 / 3) {
+    throw ServiceError(kBadRequest, "the order is longer than any valid order");
+  }
+  return PumpClient(station.directory).call_method({{"method", "submit"}, {"order", order}});
+}
+
+template <MessageKind kKind>
+Json submit_command(StationContext& station, const Request& request) {
+  daemon::Request body(request.body);
+  const auto id = body.take_optional<std::string>("id");
+  return station.commands.execute_command(kKind, get_path_controller(request), id, body);
+}
+
+}  // namespace
+
+void add_http_routes(httplib::Server& server, StationContext& station, const AccessToken& token) {
+  const auto add_query = [&](const std::string& pattern, auto handler, auto... arguments) {
+    server.Get(pattern, std::bind_front(handler, std::ref(station), arguments...));
+  };
+  const auto add_mutation = [&](const std::string& pattern, auto handler) {
+    server.Post(pattern, [&station, &token, handler](const Request& request, Response& response) {
+      token.check_candidate(get_bearer_token(request));
+      const Json result = handler(station, request);
+      spdlog::info("POST {} from {}: {}", request.path, request.remote_addr, result.dump());
+      set_json_content(response, result);
+    });
+  };
+  // Repetitions are bounded because std::regex recurses for each character.
+  const std::string controller_pattern = R"(/api/v1/controllers/(\d{1,20}))";
+
+  add_query("/api/v1/status", serve_status);
+  add_query("/api/v1/controllers", serve_controllers);
+  add_query(R"(/api/v1/map\.geojson)", serve_map);
+  add_query("/api/v1/rotation", serve_rotation);
+  add_query(controller_pattern + "/valve", serve_valve_status);
+  add_query("/api/v1/readings", serve_readings);
+  add_query(R"(/api/v1/readings\.csv)", serve_csv, std::make_shared<Semaphore>(kMaxExportCount));
+  add_query("/metrics", serve_metrics);
+  add_mutation("/api/v1/orders", submit_order);
+  add_mutation(controller_pattern + "/valve", submit_command<MessageKind::kValve>);
+  add_mutation(controller_pattern + "/messages", submit_command<MessageKind::kApplication>);
+  server.Get("/.{0,100}", serve_asset);
+}
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,44 @@
+#include "station/service/pruning.h"
+
+#include <thread>
+
+#include "station/inbox_query.h"
+#include "station/service/service_state.h"
+
+namespace fieldmesh::station {
+
+Pruning::Pruning(const PumpDirectory& directory, WallTime cutoff, bool keeps_unpublished)
+    : pump_(directory) {
+  // Read first, so that a message that arrives after the query below is never selected.
+  last_cursor_ = to_underlying(pump_.get_status().last_inbox_cursor);
+  const Database database = directory.open_database();
+  const auto kept = query_inbox(database, {.received = TimeRange{cutoff}, .max_count = 1});
+  if (!kept.empty()) {
+    last_cursor_ = std::min(last_cursor_, to_underlying(kept.front().message.cursor) - 1);
+  }
+  const auto pruned_cursor =
+      database.query_integer<std::uint64_t>("SELECT last_pruned_cursor FROM inbox_pruning");
+  const auto count_selected = [&] { return last_cursor_ - std::min(last_cursor_, pruned_cursor); };
+  const std::uint64_t expired_count = count_selected();
+
+  if (keeps_unpublished && std::filesystem::exists(directory.get_service_state_path())) {
+    if (const auto position = ServiceState(directory).load_publish_position()) {
+      const InboxCursor published_cursor = pump_.translate_cursor(position->boot, position->cursor);
+      last_cursor_ = std::min(last_cursor_, to_underlying(published_cursor));
+    }
+  }
+  selected_count_ = count_selected();
+  unpublished_count_ = expired_count - selected_count_;
+}
+
+void Pruning::delete_next_batch() {
+  const auto start_time = std::chrono::steady_clock::now();
+  const std::uint64_t count =
+      pump_.call_method({{"method", "prune"}, {"through", last_cursor_}}).at("deleted_count");
+  deleted_count_ += count;
+  // Another client has deleted the rest.
+  if (count == 0) selected_count_ = deleted_count_;
+  std::this_thread::sleep_for(std::chrono::steady_clock::now() - start_time);
+}
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "station/service/pump_client.h"
+
+namespace fieldmesh::station {
+
+/// Deletes the oldest messages through the node, which is the database's only writer.
+class Pruning {
+ public:
+  /// Selects the messages that precede the first one received at or after `cutoff`. With
+  /// `keeps_unpublished`, it also stops at the saved position of the MQTT bridge, if there is one.
+  Pruning(const PumpDirectory& directory, WallTime cutoff, bool keeps_unpublished);
+
+  std::uint64_t get_selected_count() const { return selected_count_; }
+  /// Messages that are old enough, but are kept for the MQTT bridge.
+  std::uint64_t get_unpublished_count() const { return unpublished_count_; }
+  std::uint64_t get_deleted_count() const { return deleted_count_; }
+  bool is_complete() const { return deleted_count_ >= selected_count_; }
+
+  /// Then sleeps for as long as the node worked, which leaves the node half of its time.
+  void delete_next_batch();
+
+ private:
+  PumpClient pump_;
+  std::uint64_t last_cursor_ = 0;
+  std::uint64_t selected_count_ = 0;
+  std::uint64_t unpublished_count_ = 0;
+  std::uint64_t deleted_count_ = 0;
+};
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,33 @@
+#include "station/service/pump_client.h"
+
+namespace fieldmesh::station {
+namespace {
+
+/// Below the 10 s of a Prometheus scrape, which must be able to report a frozen node.
+constexpr std::chrono::seconds kReplyTimeout{5};
+
+}  // namespace
+
+PumpClient::PumpClient(const PumpDirectory& directory) {
+  const auto greeting = client_.call_method<client::Greeting>(
+      kReplyTimeout, &client::NodeClient::connect, directory.get_root() / client::kSocketFileName);
+  if (!greeting) {
+    throw ServiceError(client::kNotConnected, "fieldmeshd does not answer: {}",
+                       greeting.error().message);
+  }
+  greeting_ = *greeting;
+}
+
+Json PumpClient::call_method(const Json& request) {
+  auto reply = client_.call_method<Json>(kReplyTimeout, &client::NodeClient::send_request, request);
+  if (!reply) throw ServiceError(reply.error().code, "{}", reply.error().message);
+  return *std::move(reply);
+}
+
+InboxCursor PumpClient::translate_cursor(client::BootId boot, InboxCursor cursor) {
+  const Json request{
+      {"method", "inbox"}, {"boot", client::format_boot_id(boot)}, {"after", cursor}, {"limit", 0}};
+  return call_method(request).at("cursor");
+}
+
+}  // namespace fieldmesh::station

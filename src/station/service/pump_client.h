@@ -1,0 +1,27 @@
+#pragma once
+
+#include "client/blocking_client.h"
+#include "station/service/pump_directory.h"
+#include "station/service/service_error.h"
+
+namespace fieldmesh::station {
+
+/// A connection to one boot of the pump's fieldmeshd. Failures throw ServiceError.
+class PumpClient {
+ public:
+  explicit PumpClient(const PumpDirectory& directory);
+
+  const client::Greeting& get_greeting() const { return greeting_; }
+  /// `request` has `method` and its parameters.
+  Json call_method(const Json& request);
+  client::Status get_status() { return call_method({{"method", "status"}}); }
+  /// A restored database reuses cursors. Returns the last cursor up to `cursor` that names the
+  /// same message now as it did during `boot`.
+  InboxCursor translate_cursor(client::BootId boot, InboxCursor cursor);
+
+ private:
+  client::BlockingClient client_;
+  client::Greeting greeting_;
+};
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "station/sqlite_pump_store.h"
+
+namespace fieldmesh::station {
+
+/// The data directory of a pump, which its fieldmeshd may be using. Callers keep a connection for
+/// one request, so that they notice a restored directory.
+class PumpDirectory {
+ public:
+  using Path = std::filesystem::path;
+
+  explicit PumpDirectory(Path root) : root_(std::move(root)) {}
+
+  const Path& get_root() const { return root_; }
+  Path get_manifest_path() const { return root_ / "node.json"; }
+  Path get_database_path() const { return root_ / "station.db"; }
+  Path get_service_state_path() const { return root_ / "service.db"; }
+  Path get_http_token_path() const { return root_ / "http.token"; }
+  Path get_mqtt_token_path() const { return root_ / "mqtt.token"; }
+  Path get_site_list_path() const { return root_ / "sites.json"; }
+
+  /// Both are read-only.
+  Database open_database() const;
+  SqlitePumpStore open_store() const;
+
+ private:
+  Path root_;
+};
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,103 @@
+#include "station/service/reading_query.h"
+
+#include <charconv>
+
+#include "station/service/time_text.h"
+
+namespace fieldmesh::station {
+namespace {
+
+constexpr std::uint64_t kMaxPageSize = 10'000;
+
+std::uint64_t parse_integer(std::string_view name, std::string_view text, std::uint64_t min_value,
+                            std::uint64_t max_value) {
+  std::uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc{} || end != text.end() || value < min_value || value > max_value) {
+    throw ServiceError(kBadRequest, "{} must be an integer from {} to {}", name, min_value,
+                       max_value);
+  }
+  return value;
+}
+
+/// Returns the first `max_count` messages of any kind.
+std::vector<StoredMessage> query_messages(const Database& database, const ReadingQuery& query) {
+  if (query.devices.empty()) return query_inbox(database, query.filter);
+  std::vector<StoredMessage> messages;
+  InboxFilter filter = query.filter;
+  for (const NodeId device : query.devices) {
+    filter.source = device;
+    const std::vector<StoredMessage> device_messages = query_inbox(database, filter);
+    messages.insert(messages.end(), device_messages.begin(), device_messages.end());
+  }
+  std::sort(messages.begin(), messages.end(), [](const auto& left, const auto& right) {
+    return left.message.cursor < right.message.cursor;
+  });
+  if (filter.is_newest_first) std::reverse(messages.begin(), messages.end());
+  messages.resize(std::min(messages.size(), filter.max_count));
+  return messages;
+}
+
+}  // namespace
+
+ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIndex& sites) {
+  ReadingQuery query;
+  TimeRange times;
+  for (const auto& [name, text] : parameters) {
+    if (parameters.count(name) > 1) throw ServiceError(kBadRequest, "{} is repeated", name);
+    if (name == "site") {
+      query.devices = sites.list_site_devices(
+          static_cast<NodeId>(parse_integer(name, text, 1, kMaxNodeId)));
+    } else if (name == "from" || name == "to") {
+      (name == "from" ? times.begin : times.end) = parse_time(name, text);
+      query.filter.received = times;
+    } else if (name == "after" || name == "before") {
+      (name == "after" ? query.filter.after : query.filter.before) =
+          InboxCursor{parse_integer(name, text, 0, INT64_MAX)};
+    } else if (name == "limit") {
+      query.filter.max_count = parse_integer(name, text, 1, kMaxPageSize);
+    } else if (name == "order") {
+      if (text != "oldest" && text != "newest") {
+        throw ServiceError(kBadRequest, "order must be oldest or newest");
+      }
+      query.filter.is_newest_first = text == "newest";
+    } else {
+      throw ServiceError(kBadRequest, "unknown parameter {}", name);
+    }
+  }
+  if (times.begin >= times.end) throw ServiceError(kBadRequest, "from must be earlier than to");
+  return query;
+}
+
+std::vector<StoredMessage> query_readings(const Database& database, ReadingQuery query) {
+  std::vector<StoredMessage> readings;
+  while (true) {
+    const std::vector<StoredMessage> messages = query_messages(database, query);
+    for (const StoredMessage& stored : messages) {
+      if (stored.message.kind == MessageKind::kApplication) readings.push_back(stored);
+      if (readings.size() == query.filter.max_count) return readings;
+    }
+    if (messages.size() < query.filter.max_count) return readings;
+    query.advance_past(messages.back().message.cursor);
+  }
+}
+
+std::optional<std::string_view> get_payload_text(const Payload& payload) {
+  const auto is_printable = [](std::uint8_t byte) { return byte >= ' ' && byte <= '~'; };
+  if (!std::all_of(payload.begin(), payload.end(), is_printable)) return std::nullopt;
+  return to_string_view(payload);
+}
+
+Json encode_reading(const StoredMessage& reading, const SiteIndex& sites) {
+  const InboxMessage& message = reading.message;
+  const auto text = get_payload_text(message.payload);
+  return {{"cursor", message.cursor},
+          {"received_us", client::to_microseconds(reading.received_at)},
+          {"site", sites.get_site_name(message.source)},
+          {"controller", message.source},
+          {"message_id", client::format_message_id(message.id)},
+          {"payload", encode_hex(message.payload)},
+          {"text", text ? Json(*text) : Json()}};
+}
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,37 @@
+// Selects readings by site, cursor and time.
+#pragma once
+
+#include <map>
+
+#include "station/inbox_query.h"
+#include "station/service/service_error.h"
+#include "station/service/site_index.h"
+
+namespace fieldmesh::station {
+
+struct ReadingQuery {
+  /// Its `source` is unused.
+  InboxFilter filter{.max_count = 100};
+  /// Empty selects every device.
+  std::vector<NodeId> devices;
+
+  /// Excludes `cursor` and everything before it in the query's order.
+  void advance_past(InboxCursor cursor) {
+    (filter.is_newest_first ? filter.before : filter.after) = cursor;
+  }
+};
+
+using QueryParameters = std::multimap<std::string, std::string>;
+
+/// Throws ServiceError for an unknown, repeated or invalid parameter.
+ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIndex& sites);
+
+/// Skips valve reports. Returns fewer than `max_count` readings only if no more match.
+std::vector<StoredMessage> query_readings(const Database& database, ReadingQuery query);
+
+/// Returns nullopt unless `payload` is printable ASCII.
+std::optional<std::string_view> get_payload_text(const Payload& payload);
+
+Json encode_reading(const StoredMessage& reading, const SiteIndex& sites);
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <unordered_map>
+
+#include "host/site.h"
+
+namespace fieldmesh::station {
+
+/// Finds a site by the id of any device that is or was installed there.
+class SiteIndex {
+ public:
+  explicit SiteIndex(std::vector<Site> sites = {});
+
+  const std::vector<Site>& get_sites() const { return sites_; }
+  const Site* find_site(NodeId device) const;
+  /// Empty if `device` has no site.
+  std::string_view get_site_name(NodeId device) const;
+  /// Returns `device` and every other device of its site.
+  std::vector<NodeId> list_site_devices(NodeId device) const;
+
+ private:
+  std::vector<Site> sites_;
+  std::unordered_map<NodeId, std::size_t> site_indexes_;
+};
+
+/// A site list file, which is loaded again whenever it changes. Thread-safe.
+class SiteListCache {
+ public:
+  struct Snapshot {
+    /// The last valid contents; empty if there have been none.
+    std::shared_ptr<const SiteIndex> index = std::make_shared<SiteIndex>();
+    /// Why the current file is unusable.
+    std::optional<std::string> error;
+  };
+
+  explicit SiteListCache(std::filesystem::path path) : path_(std::move(path)) {}
+
+  Snapshot get_snapshot();
+
+ private:
+  /// The inode number, the size and the status change time.
+  using FileVersion = std::array<std::int64_t, 4>;
+
+  std::filesystem::path path_;
+  std::mutex mutex_;
+  std::optional<FileVersion> version_;
+  Snapshot snapshot_;
+};
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "station/service/command_executor.h"
+
+namespace fieldmesh::station {
+
+/// A value that one thread sets and others read.
+template <typename T>
+class Synchronized {
+ public:
+  T get_value() const {
+    const std::scoped_lock lock(mutex_);
+    return value_;
+  }
+  void set_value(T value) {
+    const std::scoped_lock lock(mutex_);
+    value_ = std::move(value);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  T value_{};
+};
+
+struct BridgeStatus {
+  InboxCursor published_cursor{};
+  /// Empty while the bridge is connected.
+  std::optional<std::string> error = "not connected yet";
+};
+
+/// What the threads of a running station share.
+struct StationContext {
+  StationContext(PumpDirectory pump_directory, std::filesystem::path site_list_path)
+      : directory(std::move(pump_directory)), sites(std::move(site_list_path)) {}
+
+  const PumpDirectory directory;
+  SiteListCache sites;
+  CommandExecutor commands{directory, sites};
+  /// Empty without a broker.
+  Synchronized<std::optional<BridgeStatus>> bridge_status;
+  Synchronized<std::optional<std::string>> retention_error;
+};
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,43 @@
+#include "station/service/time_text.h"
+
+#include <fmt/compile.h>
+
+#include <regex>
+
+#include "station/service/service_error.h"
+
+namespace fieldmesh::station {
+
+namespace chrono = std::chrono;
+
+std::string format_time(WallTime time) {
+  const auto midnight = chrono::floor<chrono::days>(time);
+  const chrono::year_month_day date(midnight);
+  const chrono::hh_mm_ss clock(time - midnight);
+  return fmt::format(FMT_COMPILE("{}-{:02}-{:02}T{:02}:{:02}:{:02}.{:03}Z"), int{date.year()},
+                     unsigned{date.month()}, unsigned{date.day()}, clock.hours().count(),
+                     clock.minutes().count(), clock.seconds().count(), clock.subseconds().count());
+}
+
+WallTime parse_time(std::string_view parameter, const std::string& text) {
+  static const std::regex pattern(R"((\d{4})-(\d\d)-(\d\d))"
+                                  R"((?:T([01]\d|2[0-3]):([0-5]\d)(?::([0-5]\d)(?:\.(\d{3}))?)?)"
+                                  R"((?:Z|([+-])([01]\d):([0-5]\d)))?)");
+  if (std::smatch match; std::regex_match(text, match, pattern)) {
+    const auto get_number = [&](int group) {
+      return match[group].matched ? std::stoi(match[group]) : 0;
+    };
+    if (const auto date = chrono::year(get_number(1)) / get_number(2) / get_number(3); date.ok()) {
+      const chrono::minutes offset(get_number(9) * 60 + get_number(10));
+      return chrono::sys_days(date) + chrono::hours(get_number(4)) +
+             chrono::minutes(get_number(5)) + chrono::seconds(get_number(6)) +
+             chrono::milliseconds(get_number(7)) + (match[8] == "-" ? offset : -offset);
+    }
+  }
+  throw ServiceError(kBadRequest,
+                     "{} must be a date such as 2027-01-08, or a time with its zone such as "
+                     "2027-01-08T06:00:00Z",
+                     parameter);
+}
+
+}  // namespace fieldmesh::station
