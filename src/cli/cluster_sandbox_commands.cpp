@@ -191,6 +191,7 @@ void add_node_list_subcommand(CLI::App& group, const char* name, const char* des
 
 void add_sandbox_commands(CLI::App& cluster_group) {
   add_up_command(cluster_group);
+  add_station_command(cluster_group);
   add_subcommand(cluster_group, "status", "List each node's epoch, key and route", run_status);
   add_node_list_subcommand(cluster_group, "cut", "Cut the links between these nodes and the others",
                            run_cut);

@@ -20,5 +20,6 @@ struct SandboxOptions {
 };
 
 void add_up_command(CLI::App& cluster_group);
+void add_station_command(CLI::App& cluster_group);
 
 }  // namespace fieldmesh

@@ -1,6 +1,6 @@
 #include "daemon/pump_role.h"
 
-#include "daemon/pump/station_methods.h"
+#include "daemon/station_methods.h"
 #include "pump/pump_node.h"
 #include "station/schema.h"
 #include "station/sqlite_pump_store.h"

@@ -1,4 +1,4 @@
-#include "daemon/pump/station_methods.h"
+#include "daemon/station_methods.h"
 
 namespace fieldmesh::daemon {
 namespace {

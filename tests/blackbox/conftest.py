@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from local_mesh import ROSTER, SCENARIO, THIEF, LocalMesh
+from local_mesh import PUMP, RELAY, ROSTER, SCENARIO, THIEF, LocalMesh
+from local_station import LocalStation
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 
@@ -83,3 +84,13 @@ def run_on_node(run_fieldmesh: RunFieldmesh, local_mesh: LocalMesh) -> RunFieldm
         return run_fieldmesh(*arguments, "--socket", data_directory, **options)
 
     return run_command
+
+
+@pytest.fixture
+def station(local_mesh: LocalMesh) -> Iterator[LocalStation]:
+    """Runs PUMP and RELAY. A server that the test leaves running must stop cleanly on SIGTERM."""
+    local_mesh.start_nodes(PUMP, RELAY)
+    local_station = LocalStation(local_mesh)
+    yield local_station
+    if local_station.process:
+        local_station.stop_server()

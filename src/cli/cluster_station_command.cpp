@@ -1,0 +1,51 @@
+#include <unistd.h>
+
+#include "cli/node_connection.h"
+#include "cli/sandbox_options.h"
+#include "harness/cluster/child_process.h"
+#include "harness/cluster/sandbox/sandbox_setup.h"
+
+namespace fieldmesh {
+namespace {
+
+struct StationOptions : SandboxOptions {
+  std::optional<NodeId> pump_id;
+  std::vector<std::string> serve_arguments;
+};
+
+Result<> run_station(const StationOptions& options, Output& output) {
+  const cluster::MeshDirectory directory = options.get_directory();
+  FIELDMESH_TRY_ASSIGN(const auto config, cluster::load_sandbox_config(directory));
+  const auto pump = std::ranges::find_if(config.nodes, [&](const cluster::SandboxNode& node) {
+    return node.role == Role::kPump && options.pump_id.value_or(node.id) == node.id;
+  });
+  if (pump == config.nodes.end()) return make_input_error("--pump names no pump of this mesh");
+
+  std::vector<std::string> arguments{
+      cluster::get_executable_path().replace_filename("fieldmesh-station"), "serve",
+      "--data-directory=" + directory.get_data_directory(pump->id).native(),
+      "--sites=" + cluster::get_site_list_path(directory).native()};
+  if (output.is_json()) arguments.emplace_back("--json");
+  arguments.insert(arguments.end(), options.serve_arguments.begin(), options.serve_arguments.end());
+  std::vector<char*> pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, pointers.begin(),
+                         [](std::string& text) { return text.data(); });
+  ::execv(pointers.front(), pointers.data());
+  return make_failure("cannot run {}: {}", arguments.front(), describe_errno());
+}
+
+}  // namespace
+
+void add_station_command(CLI::App& cluster_group) {
+  CLI::App& command =
+      *cluster_group.add_subcommand("station", "Serve a pump's web console and API until Ctrl-C");
+  auto& options = bind_action(command, run_station);
+  options.add_directory_option(command);
+  add_node_option(command, "--pump", options.pump_id, "By default the first pump");
+  command
+      .add_option("options", options.serve_arguments,
+                  "After --, further options of `fieldmesh-station serve`")
+      ->type_name("OPTION");
+}
+
+}  // namespace fieldmesh
