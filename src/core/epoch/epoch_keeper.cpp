@@ -100,7 +100,7 @@ void EpochKeeper::enter_state() {
   replace_at_ = kNever;
   replacement_count_ = 0;
   maintain_at_ = overlap_end;
-  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
+  for (NeighborIndex index = 0; index < kNeighborCapacity; ++index) {
     Neighbor& neighbor = links_.neighbors[index];
     neighbor.session.traffic_key.reset();
     if (revocations_.is_revoked(neighbor.id)) links_.neighbors.remove_neighbor(neighbor);
