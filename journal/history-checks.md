@@ -28,6 +28,9 @@ acknowledged all 7,916 readings and 437 commands, so an end-state check would ha
 - Send order was first checked without exception. A sender that is snapshotted with unsent
   messages, restarted empty and then restored sends old messages after newer ones, and neither end
   can know. That one sequence is exempt.
+- `key_withheld` first failed on any key of a state that revokes its holder. Random seed 27 showed a
+  thief that generated such keys for itself, which no other node adopted. The check now covers the
+  keys that an honest node adopts, whoever generated them.
 
 ## Cost
 

@@ -70,6 +70,14 @@ TEST(KeyWithheld, FailsIfTheThiefAdoptsWithoutReportingTheRevocation) {
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("key_withheld"));
 }
 
+TEST(KeyWithheld, FailsOnAThiefsOwnKeyOnlyIfAnHonestNodeAdoptsIt) {
+  ScriptedRun run = complete_revocation();
+  run.adopt_key(13, {5}, 1, {5}, /*variant=*/1);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+  run.adopt_key(14, {4}, 1, {}, /*variant=*/1);
+  EXPECT_THAT(run.list_failed_checks(), Contains("key_withheld"));
+}
+
 TEST(KeyWithheld, AllowsAKeyOfAPartitionThatLacksTheRevocation) {
   ScriptedRun run = start_revocation(format_event(5, "partition", "nodes = [4, 5]") +
                                      format_event(20, "rotate", "via = [4]"));
