@@ -1,6 +1,6 @@
 #include "core/storage/inbox_log.h"
 
-#include "core/storage/message_id_codec.h"
+#include "core/transport/field_codec.h"
 
 namespace fieldmesh {
 namespace {
@@ -14,7 +14,7 @@ Record encode_checkpoint(const InboxCheckpoint& checkpoint) {
   Writer writer(record.payload);
   writer.write_u64(to_underlying(checkpoint.last_cursor));
   writer.write_u8(static_cast<std::uint8_t>(checkpoint.marks.size()));
-  for (const MessageId mark : checkpoint.marks) write_stored_id(writer, mark);
+  for (const MessageId mark : checkpoint.marks) writer.write_bytes(encode_message_id(mark));
   writer.write_bytes(checkpoint.valve_record);
   return record;
 }
@@ -23,7 +23,7 @@ InboxCheckpoint decode_checkpoint(const Record& record) {
   Reader reader(record.payload);
   InboxCheckpoint checkpoint{InboxCursor{reader.read_u64()}};
   checkpoint.marks.resize(reader.read_u8());
-  for (MessageId& mark : checkpoint.marks) mark = read_stored_id(reader);
+  for (MessageId& mark : checkpoint.marks) mark = read_message_id(reader);
   checkpoint.valve_record.assign(reader.read_remaining());
   return checkpoint;
 }
@@ -32,14 +32,14 @@ Record encode_message(const InboxMessage& message) {
   Record record{.type = RecordType::kInboxMessage};
   Writer writer(record.payload);
   writer.write_u64(to_underlying(message.cursor)).write_node_id(message.source);
-  write_stored_id(writer, message.id);
+  writer.write_bytes(encode_message_id(message.id));
   writer.write_u8(to_underlying(message.kind)).write_bytes(message.payload);
   return record;
 }
 
 InboxMessage decode_message(const Record& record) {
   Reader reader(record.payload);
-  return {InboxCursor{reader.read_u64()}, reader.read_node_id(), read_stored_id(reader),
+  return {InboxCursor{reader.read_u64()}, reader.read_node_id(), read_message_id(reader),
           MessageKind{reader.read_u8()}, Payload(reader.read_remaining())};
 }
 

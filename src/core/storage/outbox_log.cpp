@@ -1,6 +1,6 @@
 #include "core/storage/outbox_log.h"
 
-#include "core/storage/message_id_codec.h"
+#include "core/transport/field_codec.h"
 
 namespace fieldmesh {
 namespace {
@@ -33,14 +33,14 @@ Settlement decode_settlement(const Record& record) {
 Record encode_message(MessageId id, MessageKind kind, ByteView payload) {
   Record record{.type = RecordType::kOutboxMessage};
   Writer writer(record.payload);
-  write_stored_id(writer, id);
+  writer.write_bytes(encode_message_id(id));
   writer.write_u8(to_underlying(kind)).write_bytes(payload);
   return record;
 }
 
 OutboxMessage decode_message(const Record& record) {
   Reader reader(record.payload);
-  return {read_stored_id(reader), MessageKind{reader.read_u8()}, MessageState::kQueued,
+  return {read_message_id(reader), MessageKind{reader.read_u8()}, MessageState::kQueued,
           Payload(reader.read_remaining())};
 }
 
