@@ -28,9 +28,10 @@ class GroupCommit {
   /// When commit_writes() is due; kNever if nothing is staged.
   Instant get_deadline() const { return deadline_; }
   [[nodiscard]] bool commit_writes() { return commit_with_commands({}); }
-  /// Commits the staged writes and inserts `command`, which is discarded if the commit fails.
+  /// Inserts `command`, with the staged writes if possible. It is discarded on failure.
   [[nodiscard]] bool commit_new_command(const Command& command) {
-    return commit_with_commands({command});
+    // A store that is too full for readings may have reserved space for closing a valve.
+    return commit_with_commands({command}) || store_.commit_batch({.commands = {command}});
   }
   bool has_failed() const { return has_failed_; }
 

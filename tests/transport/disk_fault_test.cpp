@@ -204,6 +204,22 @@ TEST_F(DiskFaultTest, FullPumpDiskStopsAcknowledgements) {
   EXPECT_THAT(controller.read_numbers(), IsEmpty());
 }
 
+TEST_F(DiskFaultTest, CommandIsDeliveredWhileTheStoreRefusesOnlyReadings) {
+  struct ReservingStore final : MemoryPumpStore {
+    bool commit_batch(const PumpBatch& batch) override {
+      return batch.messages.empty() && MemoryPumpStore::commit_batch(batch);
+    }
+  } store;
+  pump.transport.emplace(pump.make_context(), store, environment);
+  controller.send_messages(1);
+  run_for(10s);
+  pump.send_messages(1);
+  run_for(1s);
+  EXPECT_TRUE(pump.transport->has_storage_failure());
+  EXPECT_THAT(controller.acknowledged, IsEmpty());
+  EXPECT_THAT(controller.read_numbers(), ElementsAre(0));
+}
+
 TEST_F(DiskFaultTest, MalformedControllerRowStopsThePump) {
   ASSERT_TRUE(pump.disk.pump_store.commit_batch({.controllers = {{kControllerId, {1, 2, 3}}}}));
   EXPECT_THROW(pump.restart_node(), std::runtime_error);

@@ -95,13 +95,16 @@ class TestNode final : public Clock, private Observer {
     booted_at_ = environment_.now;
     is_valve_open = false;
     revocations.emplace(disk.flash, environment_.crypto, identity.root_key, get_observer());
-    const TransportContext context{*this,        environment_, environment_.crypto, identity,
-                                   *revocations, network_,     get_observer()};
     if constexpr (kIsPump) {
-      transport.emplace(context, disk.pump_store, environment_);
+      transport.emplace(make_context(), disk.pump_store, environment_);
     } else {
-      transport.emplace(context, disk.flash);
+      transport.emplace(make_context(), disk.flash);
     }
+  }
+
+  TransportContext make_context() {
+    return {*this,        environment_, environment_.crypto, identity,
+            *revocations, network_,     get_observer()};
   }
 
   tl::expected<MessageId, SendError> send_message() {
