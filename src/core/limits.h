@@ -66,8 +66,8 @@ inline constexpr Duration kMaxCongestedTimeout = 10min;
 inline constexpr Duration kKeepaliveInterval = 48s;
 /// The number of controllers nearer to the pump grows with the square of the route cost. Spreading
 /// the first handshakes over that square bounds their rate at the pump, whatever the mesh's size.
-inline constexpr Duration kHelloSpreadPerSquaredCost = 100ms;
-inline constexpr Duration kMaxHelloSpread = 50s;
+inline constexpr Duration kHelloSpreadPerSquaredCost = 300ms;
+inline constexpr Duration kMaxHelloSpread = 80s;
 /// No round trip has been measured before the handshake, so the route cost stands in for it.
 inline constexpr Duration kMinHelloTimeout = 1500ms;
 inline constexpr Duration kHelloTimeoutPerCost = 400ms;
