@@ -68,8 +68,10 @@ std::string format_resource_summary(const harness::Measurements& measurements) {
 void add_cluster_commands(CLI::App& parent) {
   CLI::App& group = *parent.add_subcommand("cluster", "Run a mesh of real fieldmeshd processes");
   group.require_subcommand(1);
-  group.preparse_callback(
-      [](std::size_t) { spdlog::set_default_logger(spdlog::stderr_logger_mt("cluster")); });
+  group.preparse_callback([](std::size_t) {
+    spdlog::set_default_logger(spdlog::stderr_logger_mt("cluster"));
+    spdlog::set_level(spdlog::level::warn);
+  });
 
   CLI::App& command = *group.add_subcommand("run", "Run and check a scenario in real time");
   auto& options = bind_action(command, run_scenario);

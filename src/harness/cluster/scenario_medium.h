@@ -2,8 +2,8 @@
 #pragma once
 
 #include <asio/post.hpp>
-#include <asio/use_future.hpp>
 #include <fstream>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -49,8 +49,10 @@ class ScenarioMedium {
   /// Runs `function` on the medium's thread and returns its result.
   template <typename Function>
   auto call_medium(Function function) {
-    return asio::post(io_context_, asio::use_future([&] { return function(medium_.get_medium()); }))
-        .get();
+    std::packaged_task task([&] { return function(medium_.get_medium()); });
+    auto result = task.get_future();
+    asio::post(io_context_, [owned_task = std::move(task)]() mutable { owned_task(); });
+    return result.get();
   }
 
   harness::RadioSample take_sample(ScenarioTime now);
