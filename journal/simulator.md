@@ -1,0 +1,77 @@
+# The simulator: charged time, power loss inside a handler, and cost
+
+## Problem
+
+The core's calls block: a handler verifies a signature for 30 ms, writes flash and then starts a
+transmission. The simulator must place each of those at its own virtual time, let a power loss
+fall between any two, and run 40,000 nodes for 300 s in 5 minutes and 8 GiB.
+
+## Time inside a handler
+
+Only the third option was built, so the first two have no measurements.
+
+| Option | Assessment |
+| --- | --- |
+| A fiber per node that yields at each charge | Exact, but adds a stack per node and a switch per hash, and a kill must unwind code that is compiled without exceptions. |
+| Apply everything at the end of the handler | No kill can land inside a write, and a cancellation issued before a signature check would act 30 ms late. |
+| Run the handler at once, and defer each effect to the CPU's time | Chosen. A kill voids the pending effects by advancing a counter. |
+
+The disk cannot be deferred, because a handler reads its own writes. It saves a copy-on-write
+checkpoint before each operation that lies beyond the next scenario event, which is the earliest
+time at which a kill can come. Almost no operation does, so the common path copies nothing.
+
+Node timers are in a tournament tree with one leaf per node. A node moves its deadline after almost
+every frame, which would fill a lazily pruned heap with stale entries.
+
+## The thief
+
+Reading session keys from the firmware's memory would need accessors in the core, and is impossible
+for a separate process. The adversary derives them from the stolen private key and the recorded
+handshakes instead. That works because the neighbour handshake has no ephemeral key. If it gains
+one, the secrecy control will fail and the thief will need the firmware's ephemeral secrets.
+
+Mistakes:
+
+- The thief kept a node in its list of victims after that node was stolen and revoked, and offered
+  it keys. Random seed 27 reported that as a leak. No promise covers a key that an unreported
+  insider gives away, so the thief now attacks only honest nodes.
+- With broadcast key offers, the control opened only part of the wraps (18 of 31 on seed 27, none
+  on seeds 16 and 17). The rest were bound to states that the thief had itself invented with forged
+  orders, and that it had not added to its candidates. With them, all open on the 8 seeds rerun.
+
+Found in the core by the first runs:
+
+| Defect | Found by |
+| --- | --- |
+| No node ever advertised a route | The first run of `standin_1000`: 0 of 4,990 readings delivered |
+| A pending hello was still sent to a node after its revocation | `revoked_addressed`, in the sinkhole test |
+
+## Cost
+
+All figures are for the protocol with unicast wraps and receivers always on, on an AMD EPYC host.
+
+| Run | Frames | Wall time | Peak memory | Load on 32 cores |
+| --- | --- | --- | --- | --- |
+| `standin_1000`, 272 s (2d0e327) | 0.79 million | 12.1 s | 109 MiB | about 27 |
+| 10,000 nodes, first 6 s (297c052) | 1.82 million | 23.7, 24.1, 25.0 s | 681 MiB | idle |
+| The same with huge pages, run alternately | 1.82 million | 21.7, 20.9, 24.4 s | 686 MiB | idle |
+| 10,000 nodes, first 16 s (0c05859) | 4.44 million | 72 s | 967 MiB | about 30 |
+| 100,000 nodes, first 5 s (15382ff) | 15.8 million | 505 s | 6,671 MiB | 30 to over 110 |
+FULLROW
+
+The 5-minute target is missed with this protocol. Its first 16 s cost 440 frames per node, which at
+13 µs a frame is almost 4 minutes for 40,000 nodes before most of the traffic. The expectation that
+the event queue or cryptography would dominate was wrong. The profile is flat, and small accessors
+rank high in it, which points to cache misses: consecutive events belong to unrelated nodes.
+
+| Share of a 6 s profile in the traffic phase, 40,000 nodes | |
+| --- | --- |
+| Medium | 48% |
+| Simulator, audit and recording | 22% |
+| Core | 19% |
+| Cryptography, allocator and the rest | 11% |
+
+Huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) gain 10% in the median, with overlapping
+ranges, so the simulator has no allocator of its own. A hash map in the recording and a per-node
+lookup in the audit took 1.8% and 1.2% of a profile and were removed; that gain was not timed.
+The remaining levers are fewer frames in the protocol, and running events in spatial batches.

@@ -1,0 +1,61 @@
+"""The command line of `fieldmesh sim`."""
+
+import json
+import struct
+from pathlib import Path
+
+import pytest
+from conftest import RunFieldmesh
+
+SCENARIO = """
+warmup_s = 20
+duration_s = 30
+field = { node_count = 12, pump_count = 1, width_m = 450, height_m = 450 }
+event = [{ at_s = 10, action = "revoke", nodes = [3], via = [2] }]
+"""
+PCAP_FILE_HEADER_BYTES = 24
+PCAP_RECORD_HEADER_BYTES = 16
+
+
+@pytest.fixture
+def scenario_path(tmp_path: Path) -> Path:
+    path = tmp_path / "scenario.toml"
+    path.write_text(SCENARIO)
+    return path
+
+
+def count_pcap_records(contents: bytes) -> int:
+    byte_order = ">" if contents[0] == 0xA1 else "<"
+    offset, record_count = PCAP_FILE_HEADER_BYTES, 0
+    while offset < len(contents):
+        (captured_size,) = struct.unpack_from(f"{byte_order}8xI", contents, offset)
+        offset += PCAP_RECORD_HEADER_BYTES + captured_size
+        record_count += 1
+    assert offset == len(contents)
+    return record_count
+
+
+def test_seed_determines_history(
+    run_fieldmesh: RunFieldmesh, scenario_path: Path, tmp_path: Path
+) -> None:
+    def record_history(seed: int) -> bytes:
+        run_fieldmesh("sim", scenario_path, "--seed", seed, "--output", tmp_path / "output")
+        return (tmp_path / "output/history.jsonl").read_bytes()
+
+    history = record_history(1)
+    assert record_history(2) != history
+    assert record_history(1) == history
+
+
+def test_pcap_has_every_frame(
+    run_fieldmesh: RunFieldmesh, scenario_path: Path, tmp_path: Path
+) -> None:
+    run_fieldmesh("sim", scenario_path, "--output", tmp_path / "output", "--pcap")
+    report = json.loads((tmp_path / "output/report.json").read_text())
+    contents = (tmp_path / "output/air.pcap").read_bytes()
+    assert count_pcap_records(contents) == report["radio"]["frame_count"] > 0
+
+
+def test_pcap_requires_output_directory(run_fieldmesh: RunFieldmesh, scenario_path: Path) -> None:
+    result = run_fieldmesh("sim", scenario_path, "--pcap", expected_status=2)
+    assert "--output" in result.stderr
