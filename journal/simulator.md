@@ -57,7 +57,7 @@ All figures are for the protocol with unicast wraps and receivers always on, on 
 | The same with huge pages, run alternately | 1.82 million | 21.7, 20.9, 24.4 s | 686 MiB | idle |
 | 10,000 nodes, first 16 s (0c05859) | 4.44 million | 72 s | 967 MiB | about 30 |
 | 100,000 nodes, first 5 s (15382ff) | 15.8 million | 505 s | 6,671 MiB | 30 to over 110 |
-FULLROW
+| `full_40000_always_on` (15382ff) | unknown | stopped unfinished after 15 CPU minutes | 3.5 GiB until then | 27 to over 110 |
 
 The 5-minute target is missed with this protocol. Its first 16 s cost 440 frames per node, which at
 13 µs a frame is almost 4 minutes for 40,000 nodes before most of the traffic. The expectation that

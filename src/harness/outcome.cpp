@@ -32,7 +32,7 @@ Json describe_counts(std::span<const std::string_view> names,
 
 Json describe_violations(const ViolationList& violations) {
   Json json = Json::array();
-  for (const Violation& violation : violations.get_kept()) {
+  for (const Violation& violation : violations.get_violations()) {
     json.push_back({{"check", violation.check},
                     {"t", to_seconds(violation.time)},
                     {"node", violation.node},
@@ -87,7 +87,7 @@ Result<Outcome> finish_run(ScenarioRun& run, const Measurements& measurements,
   Outcome outcome;
   outcome.report = build_report(evidence, traffic, measurements, violations);
   outcome.summary = format_summary(outcome.report);
-  outcome.violations = violations.get_kept();
+  outcome.violations = violations.get_violations();
   if (output_directory.empty()) return outcome;
 
   FIELDMESH_TRY(ensure_directory(output_directory));

@@ -33,7 +33,7 @@ class AuditTest : public testing::Test {
                {.id = kThief, .pump_id = kPump}},
               268,
               1};
-  ViolationLog log;
+  ViolationList log;
 };
 
 /// The relay revokes the thief at 10 s.
@@ -134,7 +134,7 @@ TEST_F(FrameAuditTest, ExemptsStolenNode) {
 
 TEST_F(FrameAuditTest, LimitsViolationsPerCheck) {
   for (int count = 0; count < 100; ++count) audit.check_wrap(11s, kRelayIndex, kThief);
-  EXPECT_EQ(log.get_violations().size(), ViolationLog::kMaxCountPerCheck);
+  EXPECT_EQ(log.get_violations().size(), ViolationList::kMaxKeptPerCheck);
 }
 
 class RealTimeFrameAuditTest : public FrameAuditTest {

@@ -75,7 +75,7 @@ void Adversary::read_flash(NodeIndex node, Flash& flash) {
 void Adversary::add_results(Measurements& measurements) {
   measurements.attack_attempts = attempt_counts_;
   if (attacks_.empty()) return;
-  ViolationLog log;
+  ViolationList log;
   measurements.extra["secrecy"] = check_secrecy(*knowledge_, run_, measurements.end_time, log);
   std::ranges::copy(log.get_violations(), std::back_inserter(measurements.violations));
 }

@@ -44,7 +44,7 @@ std::vector<Frame> list_protected_frames(const Recording& recording) {
 
 /// Opens the frames that stolen nodes were entitled to, and removes them from `frames`.
 nlohmann::ordered_json run_control(Knowledge& knowledge, std::vector<Frame>& frames,
-                                   ScenarioTime time, ViolationLog& log) {
+                                   ScenarioTime time, ViolationList& log) {
   std::map<std::string, ControlCounts> counts{{"beacon", {}}, {"unicast", {}}, {"wrap", {}}};
   StolenSecrets& secrets = knowledge.secrets;
   std::erase_if(frames, [&](const Frame& frame) {
@@ -107,7 +107,7 @@ bool try_key(Crypto& crypto, const SymmetricKey& key, const Frame& frame) {
 
 /// Tries the stolen secrets on `frames`, none of which they may open.
 nlohmann::ordered_json run_trials(Knowledge& knowledge, const std::vector<Frame>& frames,
-                                  ScenarioTime time, ViolationLog& log) {
+                                  ScenarioTime time, ViolationList& log) {
   const std::vector<SymmetricKey> keys = list_candidate_keys(knowledge);
   const std::size_t keys_per_frame =
       std::min(keys.size(), kMaxTrialCount / (frames.size() + 1) + 1);
@@ -129,7 +129,7 @@ nlohmann::ordered_json run_trials(Knowledge& knowledge, const std::vector<Frame>
 
 /// A key is bound to one state: the one that its first honest adopter had at that moment. Returns
 /// the number of adopted keys that the adversary holds.
-std::size_t check_adopted_keys(const StolenSecrets& secrets, ScenarioRun& run, ViolationLog& log) {
+std::size_t check_adopted_keys(const StolenSecrets& secrets, ScenarioRun& run, ViolationList& log) {
   std::map<std::uint64_t, const StolenEpochKey*> unadopted_keys;
   for (const auto& [commitment, stolen] : secrets.get_epoch_keys()) {
     unadopted_keys[Reader(commitment).read_u64()] = &stolen;
@@ -166,7 +166,7 @@ std::size_t check_adopted_keys(const StolenSecrets& secrets, ScenarioRun& run, V
 }  // namespace
 
 nlohmann::ordered_json check_secrecy(Knowledge& knowledge, ScenarioRun& run, ScenarioTime end_time,
-                                     ViolationLog& log) {
+                                     ViolationList& log) {
   std::vector<Frame> frames = list_protected_frames(knowledge.recording);
   nlohmann::ordered_json report;
   report["stolen_node_count"] = knowledge.secrets.get_identities().size();

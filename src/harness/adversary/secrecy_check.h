@@ -9,13 +9,13 @@
 #include <nlohmann/json.hpp>
 
 #include "harness/adversary/knowledge.h"
-#include "harness/audit/violation_log.h"
+#include "harness/check/violation_list.h"
 #include "harness/scenario_run.h"
 
 namespace fieldmesh::harness {
 
 /// Returns the "secrecy" member of the report.
 nlohmann::ordered_json check_secrecy(Knowledge& knowledge, ScenarioRun& run, ScenarioTime end_time,
-                                     ViolationLog& log);
+                                     ViolationList& log);
 
 }  // namespace fieldmesh::harness

@@ -6,7 +6,7 @@
 
 namespace fieldmesh::harness {
 
-FrameAudit::FrameAudit(const Field& field, ViolationLog& log, Duration radio_latency)
+FrameAudit::FrameAudit(const Field& field, ViolationList& log, Duration radio_latency)
     : field_(field),
       log_(log),
       radio_latency_(radio_latency),

@@ -14,18 +14,20 @@
 #include <set>
 #include <vector>
 
-#include "harness/audit/violation_log.h"
+#include "harness/check/violation_list.h"
 #include "harness/field.h"
 #include "harness/step.h"
 
 namespace fieldmesh::harness {
+
+using ViolationLog = ViolationList;
 
 /// Calls are in time order.
 class FrameAudit {
  public:
   /// A frame may reach the air up to `radio_latency` after its sender learned that it must not
   /// send it. That is zero in virtual time, and the delay of a cancellation in real time.
-  FrameAudit(const Field& field, ViolationLog& log, Duration radio_latency = {});
+  FrameAudit(const Field& field, ViolationList& log, Duration radio_latency = {});
 
   /// Exempts stolen nodes, and resets the knowledge of a node that restarts with another disk.
   void handle_step(const Step& step);
@@ -63,7 +65,7 @@ class FrameAudit {
   void check_key(ScenarioTime time, NodeIndex sender, const FrameHeader& header);
 
   const Field& field_;
-  ViolationLog& log_;
+  ViolationList& log_;
   Duration radio_latency_;
   std::vector<NodeKnowledge> knowledge_;
   std::vector<bool> is_stolen_;

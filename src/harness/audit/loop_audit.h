@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "harness/audit/violation_log.h"
+#include "harness/check/violation_list.h"
 #include "harness/field.h"
 
 namespace fieldmesh::harness {
@@ -17,7 +17,7 @@ class LoopAudit {
   /// A reboot discards the feasibility state, so it may cause a loop until the next advert.
   static constexpr Duration kMaxLoopDuration = 30s;
 
-  LoopAudit(const Field& field, ViolationLog& log) : field_(field), log_(log) {}
+  LoopAudit(const Field& field, ViolationList& log) : field_(field), log_(log) {}
 
   void add_routes(NodeIndex node, std::span<const RouteStatus> routes);
   /// Checks the routes that were added since the last call, and discards them.
@@ -27,7 +27,7 @@ class LoopAudit {
   using PumpAndNode = std::pair<NodeId, NodeIndex>;
 
   const Field& field_;
-  ViolationLog& log_;
+  ViolationList& log_;
   /// For each pump, the next hop of each node.
   std::map<NodeId, std::vector<NodeIndex>> next_hops_;
   std::map<PumpAndNode, ScenarioTime> looping_since_;

@@ -21,7 +21,7 @@ class ViolationList {
         {check, time, node, fmt::format(format, std::forward<Arguments>(arguments)...)});
   }
 
-  const std::vector<Violation>& get_kept() const { return kept_; }
+  const std::vector<Violation>& get_violations() const { return kept_; }
   const std::map<std::string, std::size_t>& get_counts() const { return counts_; }
 
  private:

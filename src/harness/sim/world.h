@@ -30,7 +30,7 @@ struct World {
   HostCrypto host_crypto;
   MemoizingCrypto memoizing_crypto;
   NonceAudit crypto;
-  ViolationLog violations;
+  ViolationList violations;
   FrameAudit audit;
   Adversary adversary;
 };
