@@ -70,11 +70,23 @@ class Actuator:
         logging.info("valve %s", "open" if is_open else "closed")
 
 
-class Sensor:
-    """Sends the contents of a file to the pump at a fixed interval."""
+def report_battery(node: NodeConnection, path: Path) -> None:
+    """Reports the level as unknown unless `path` holds a percentage."""
+    try:
+        node.call_method("set_battery", percent=int(path.read_text()))
+    except (ConnectionError, TimeoutError):
+        raise
+    except (OSError, ValueError, RequestError) as error:
+        logging.warning("cannot report the battery level: %s", error)
+        node.call_method("set_battery")
 
-    def __init__(self, path: Path, interval_s: float) -> None:
+
+class Sensor:
+    """Sends the contents of a file, and the battery level, to the pump at a fixed interval."""
+
+    def __init__(self, path: Path, battery_path: Path | None, interval_s: float) -> None:
         self._path = path
+        self._battery_path = battery_path
         self._interval_s = interval_s
         self._due_time = time.monotonic()
 
@@ -82,6 +94,8 @@ class Sensor:
         if time.monotonic() < self._due_time:
             return
         self._due_time = time.monotonic() + self._interval_s
+        if self._battery_path:
+            report_battery(node, self._battery_path)
         try:
             payload = self._path.read_bytes().strip()
         except OSError as error:
@@ -111,6 +125,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--socket", type=Path, required=True, help="the controller's node.sock")
     parser.add_argument("--sensor", type=Path, required=True, help="file with the current reading")
     parser.add_argument("--actuator", type=Path, required=True, help="file that takes 1 or 0")
+    parser.add_argument("--battery", type=Path, help="file with the battery level in percent")
     parser.add_argument("--interval", type=float, default=30, help="seconds between readings")
     return parser.parse_args()
 
@@ -120,7 +135,7 @@ def main() -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     for stop_signal in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(stop_signal, signal.default_int_handler)
-    sensor = Sensor(arguments.sensor, arguments.interval)
+    sensor = Sensor(arguments.sensor, arguments.battery, arguments.interval)
     actuator = Actuator(arguments.actuator)
     actuator.set_position(is_open=False)
     while True:

@@ -14,7 +14,13 @@ class ControllerRole final : public NodeRole {
   Node& get_node() override { return node_; }
 
   std::optional<Json> execute_method(const std::string& method, Request& request) override {
-    if (method != "valve_state") return std::nullopt;
+    if (method == "valve_state") return get_valve_state(request);
+    if (method == "set_battery") return set_battery(request);
+    return std::nullopt;
+  }
+
+ private:
+  Json get_valve_state(const Request& request) {
     request.reject_unknown_fields();
     const Instant now = clock_.get_time();
     const std::chrono::duration<double> remaining =
@@ -22,7 +28,17 @@ class ControllerRole final : public NodeRole {
     return Json{{"open", remaining > 0s}, {"remaining_s", remaining.count()}};
   }
 
- private:
+  Json set_battery(Request& request) {
+    const auto percent = request.take_optional<std::uint64_t>("percent");
+    request.reject_unknown_fields();
+    if (percent && *percent > 100) {
+      throw RequestFailure(kBadRequest, fmt::format("percent is {}, expected 0 to 100", *percent));
+    }
+    node_.set_battery_percent(percent ? std::optional(static_cast<std::uint8_t>(*percent))
+                                      : std::nullopt);
+    return Json::object();
+  }
+
   Clock& clock_;
   ControllerNode node_;
 };
