@@ -1,8 +1,9 @@
 """Renders the report.html of a simulation in Chromium."""
 
-import os
 import subprocess
 from pathlib import Path
+
+from browser import CHROMIUM_FLAGS
 
 ROSTER = """id,role,site,x_m,y_m
 1,pump,Pump house,0,0
@@ -26,13 +27,8 @@ slider.dispatchEvent(new Event("input"));
 
 def render_page(page_path: Path, profile_directory: Path) -> str:
     """Returns the DOM after the page's scripts have run."""
-    command = [
-        "chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
-        "--disable-background-networking", "--disable-component-update", "--disable-sync",
-        f"--user-data-dir={profile_directory}", "--dump-dom", page_path.as_uri(),
-    ]
-    if os.geteuid() == 0:
-        command.append("--no-sandbox")
+    command = ["chromium", *CHROMIUM_FLAGS, f"--user-data-dir={profile_directory}"]
+    command += ["--dump-dom", page_path.as_uri()]
     return subprocess.run(command, capture_output=True, text=True, timeout=120, check=True).stdout
 
 

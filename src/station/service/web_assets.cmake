@@ -24,5 +24,6 @@ function(append_web_assets url_prefix directory)
 endfunction()
 
 append_web_assets(/ ${PROJECT_SOURCE_DIR}/web/console *.css *.html *.js *.png *.svg)
+append_web_assets(/shared/ ${PROJECT_SOURCE_DIR}/web/shared *.js)
 append_web_assets(/leaflet/ ${LEAFLET_DIRECTORY} leaflet.css leaflet.js leaflet.esm.min.js)
 configure_file(web_assets.cpp.in web_assets.cpp @ONLY)

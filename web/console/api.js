@@ -1,0 +1,122 @@
+// The client of docs/station-api.md.
+
+import { loadToken, promptForToken } from "./token.js";
+
+const READ_TIMEOUT_MS = 8000;
+const WRITE_TIMEOUT_MS = 20000;
+const UNKNOWN_OUTCOME_CODES = [
+  "unreachable", "timed_out", "connection_lost", "outcome_unknown", "internal_error",
+];
+
+class ApiError extends Error {
+  /** @param {{code: string, message: string}} error */
+  constructor({ code, message }) {
+    super(code === "not_connected" ? "the pump’s fieldmeshd does not answer" : message);
+    this.code = code;
+  }
+}
+
+/**
+ * Returns true if the request that threw `error` certainly changed nothing.
+ * @param {unknown} error
+ */
+export function isRefusal(error) {
+  return error instanceof ApiError && !UNKNOWN_OUTCOME_CODES.includes(error.code);
+}
+
+/**
+ * @param {string} path
+ * @param {RequestInit} options
+ */
+async function fetchJson(path, options = {}, timeoutMs = READ_TIMEOUT_MS) {
+  const cancellation = new AbortController();
+  setTimeout(() => cancellation.abort(), timeoutMs);
+  let response, body;
+  try {
+    const { signal } = cancellation;
+    response = await fetch(`api/v1/${path}`, { ...options, cache: "no-store", signal });
+    body = await response.json();
+  } catch {
+    throw new ApiError({ code: "unreachable", message: "the station is unreachable" });
+  }
+  if (!response.ok) throw new ApiError(body.error);
+  return body;
+}
+
+/**
+ * Prompts for the token until the station accepts one or the user cancels.
+ * @param {string} path
+ * @param {object} parameters
+ */
+async function postJson(path, parameters) {
+  const body = JSON.stringify(parameters);
+  let token = loadToken() || (await promptForToken(""));
+  while (token) {
+    const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
+    try {
+      return await fetchJson(path, { method: "POST", headers, body }, WRITE_TIMEOUT_MS);
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "unauthorized")) throw error;
+    }
+    token = await promptForToken("The station refused that token.");
+  }
+  throw new ApiError({ code: "unauthorized", message: "it needs the station token" });
+}
+
+/** @returns {Promise<import("./types").Status>} */
+export function fetchStatus() {
+  return fetchJson("status");
+}
+
+/** @returns {Promise<import("./types").Rotation>} */
+export function fetchRotation() {
+  return fetchJson("rotation");
+}
+
+/** @returns {Promise<import("./types").ControllerTable>} */
+export async function fetchControllers() {
+  const { columns, rows, ...table } = await fetchJson("controllers");
+  /** @param {unknown[]} row */
+  const parseRow = (row) => {
+    /** @type {Record<string, unknown>} */
+    const controller = {};
+    row.forEach((value, index) => (controller[columns[index]] = value));
+    return controller;
+  };
+  return { ...table, controllers: rows.map(parseRow) };
+}
+
+/**
+ * @param {number} controllerId
+ * @returns {Promise<import("./types").ValveCommand[]>} Newest first.
+ */
+export async function fetchValveCommands(controllerId) {
+  return (await fetchJson(`controllers/${controllerId}/valve`)).commands;
+}
+
+/**
+ * @param {number} controllerId
+ * @param {number} limit
+ * @returns {Promise<import("./types").Reading[]>} Newest first.
+ */
+export async function fetchLatestReadings(controllerId, limit) {
+  return (await fetchJson(`readings?site=${controllerId}&order=newest&limit=${limit}`)).readings;
+}
+
+/**
+ * @param {number} controllerId
+ * @param {import("./types").ValveRequest} request
+ */
+export async function sendValveCommand(controllerId, request) {
+  // A browser may repeat a POST after a connection reset. The station deduplicates by this id.
+  const id = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  await postJson(`controllers/${controllerId}/valve`, { ...request, id });
+}
+
+/**
+ * @param {string} order
+ * @returns {Promise<import("./types").OrderResult>}
+ */
+export function submitOrder(order) {
+  return postJson("orders", { order });
+}

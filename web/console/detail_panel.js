@@ -1,0 +1,154 @@
+// The selected controller: its valve, recent commands and latest readings.
+
+import { getElement } from "../shared/elements.js";
+import { fetchLatestReadings, fetchValveCommands, isRefusal, sendValveCommand } from "./api.js";
+import { addClickListener, addSubmitListener, renderItems, setText, setTextById } from "./dom.js";
+import { formatAge, formatDuration, formatError, formatName, formatTime } from "./format.js";
+
+/** @typedef {import("./types").ValveCommand} ValveCommand */
+
+const READING_COUNT = 5;
+
+/** @type {Record<ValveCommand["state"], import("./types").Tone>} */
+const COMMAND_TONES = {
+  queued: "neutral", stored: "neutral", applied: "ok", expired: "warning", refused: "critical",
+};
+
+/** @param {ValveCommand} command */
+function describeState({ state, closed_by, expires_us, updated_us }) {
+  if (closed_by === "duration") return "The valve closed when the time was up.";
+  if (closed_by === "restart") return "The valve closed when the controller restarted.";
+  return {
+    queued: `No answer yet. It has no effect if it arrives after ${formatTime(expires_us)}.`,
+    stored: "The controller has it, and has not reported the result yet.",
+    applied: `Confirmed ${formatTime(updated_us)}.`,
+    expired: "It arrived too late and had no effect.",
+    refused: "Invalid, or delivery was abandoned. Check the valve.",
+  }[state];
+}
+
+/** @param {ValveCommand[]} commands */
+function renderCommands(commands) {
+  renderItems("commands", commands, "message_id", ([action, state, description], command) => {
+    const isOpen = command.action === "open";
+    setText(action, isOpen ? `Open for ${formatDuration(command.duration_s)}` : "Close");
+    setText(state, command.state, COMMAND_TONES[command.state]);
+    setText(description, `Sent ${formatTime(command.created_us)}. ${describeState(command)}`);
+  });
+}
+
+/** @param {import("./types").Reading[]} readings */
+function renderReadings(readings) {
+  renderItems("readings", readings, "cursor", ([payload, time], reading) => {
+    const text = reading.text === null ? `0x${reading.payload}` : reading.text;
+    setText(payload, text);
+    payload.setAttribute("title", text);
+    setText(time, formatTime(reading.received_us));
+  });
+}
+
+/**
+ * @param {import("./types").Controller} controller
+ * @param {number} nowUs
+ */
+function formatSummary({ id, state, last_seen_us, replaced_ids }, nowUs) {
+  const parts = [`Id ${id}`, `last seen ${formatAge(last_seen_us, nowUs)}`];
+  if (state === "revoked") parts.push("revoked");
+  if (replaced_ids.length > 0) parts.push(`replaces ${replaced_ids.join(", ")}`);
+  return parts.join(" · ");
+}
+
+export class DetailPanel {
+  /** @param {() => void} onEscape */
+  constructor(onEscape) {
+    /** @type {import("./types").Controller[]} */
+    this.controllers = [];
+    this.nowUs = 0;
+    this.selectedId = 0;
+    this.requestSequence = 0;
+    this.renderedSequence = 0;
+    this.isSending = false;
+
+    const duration = getElement("duration", HTMLInputElement);
+    addSubmitListener("valve-form", () =>
+      this.sendCommand({ action: "open", duration_s: duration.valueAsNumber * 60 }));
+    addClickListener("close-valve", () => this.sendCommand({ action: "close" }));
+    getElement("detail-panel", HTMLElement).addEventListener("keydown", ({ key }) => {
+      if (key === "Escape") onEscape();
+    });
+  }
+
+  /** @param {import("./types").ControllerTable} table */
+  setTable({ controllers, time_us }) {
+    this.controllers = controllers;
+    this.nowUs = time_us;
+    if (this.selectedId) this.refreshPanel();
+  }
+
+  /** @param {number} id */
+  selectController(id) {
+    this.selectedId = id;
+    this.renderedSequence = this.requestSequence;
+    renderCommands([]);
+    renderReadings([]);
+    setTextById("valve-error", "");
+    getElement("detail", HTMLElement).hidden = false;
+    this.refreshPanel();
+    getElement("detail-name", HTMLElement).focus();
+  }
+
+  findController() {
+    return this.controllers.find(({ id }) => id === this.selectedId);
+  }
+
+  refreshPanel() {
+    const controller = this.findController();
+    getElement("valve-controls", HTMLFieldSetElement).disabled =
+      this.isSending || !controller || controller.state === "revoked";
+    if (!controller) {
+      setTextById("detail-summary", `This pump no longer lists id ${this.selectedId}.`);
+      return;
+    }
+    setTextById("detail-name", formatName(controller));
+    setTextById("detail-summary", formatSummary(controller, this.nowUs));
+    this.refreshHistory();
+  }
+
+  async refreshHistory() {
+    const sequence = ++this.requestSequence;
+    try {
+      const [commands, readings] = await Promise.all([
+        fetchValveCommands(this.selectedId), fetchLatestReadings(this.selectedId, READING_COUNT),
+      ]);
+      // A late response must not replace a newer one, nor appear under another controller.
+      if (sequence <= this.renderedSequence) return;
+      this.renderedSequence = sequence;
+      renderCommands(commands);
+      renderReadings(readings);
+      setTextById("detail-error", "");
+    } catch (error) {
+      setTextById("detail-error", `Cannot refresh commands and readings: ${formatError(error)}.`);
+    }
+  }
+
+  /** @param {import("./types").ValveRequest} request */
+  async sendCommand(request) {
+    const controller = this.findController();
+    if (!controller) return;
+    const focused = document.activeElement;
+    setTextById("valve-error", "");
+    this.isSending = true;
+    this.refreshPanel();
+    try {
+      await sendValveCommand(controller.id, request);
+    } catch (error) {
+      const outcome = isRefusal(error) ? "was not sent" : "may or may not have been sent";
+      setTextById("valve-error", `The ${request.action} command for ${formatName(controller)} ` +
+        `${outcome}: ${formatError(error)}.`);
+    }
+    this.isSending = false;
+    this.refreshPanel();
+    // Disabling the controls took the focus from them.
+    if (focused instanceof HTMLElement && this.selectedId === controller.id) focused.focus();
+  }
+}

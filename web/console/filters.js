@@ -1,0 +1,49 @@
+/** @typedef {import("./types").Controller} Controller */
+
+const LOW_BATTERY_PERCENT = 20;
+// Several keepalive intervals, so that one lost message does not count.
+const SILENCE_THRESHOLD_US = 5 * 60e6;
+
+/** @param {Controller} controller */
+export function hasLowBattery({ state, battery_percent }) {
+  return state !== "revoked" && battery_percent !== null && battery_percent < LOW_BATTERY_PERCENT;
+}
+
+/**
+ * @param {Controller} controller
+ * @param {number} nowUs
+ */
+export function isSilent({ state, last_seen_us }, nowUs) {
+  return state !== "revoked" && nowUs - (last_seen_us || 0) > SILENCE_THRESHOLD_US;
+}
+
+/** @param {Controller} controller */
+function isStraggler({ state }) {
+  return state === "behind" || state === "never_seen";
+}
+
+/** @type {Record<string, {label: string, test: (row: Controller, nowUs: number) => boolean}>} */
+export const FILTERS = {
+  all: { label: "All controllers", test: () => true },
+  stragglers: { label: "Key not confirmed", test: isStraggler },
+  silent: { label: "Silent for 5 min", test: isSilent },
+  battery: { label: "Low battery", test: hasLowBattery },
+  revoked: { label: "Revoked", test: ({ state }) => state === "revoked" },
+};
+
+/** @param {string} text */
+function normalizeText(text) {
+  return text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+}
+
+/**
+ * Returns a predicate that is true if each word of `query` is in the site name, ignoring case and
+ * accents, or is the whole id of the device or of one that it replaced.
+ * @param {string} query
+ * @returns {(device: import("./types").Device & {replaced_ids?: number[]}) => boolean}
+ */
+export function createMatcher(query) {
+  const words = normalizeText(query).split(/\s+/).filter(Boolean);
+  return ({ id, site, replaced_ids = [] }) => words.every((word) =>
+    normalizeText(site).includes(word) || [id, ...replaced_ids].map(String).includes(word));
+}

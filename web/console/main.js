@@ -1,0 +1,83 @@
+// Connects the panels and polls the station. No poll causes a radio transmission.
+
+import { getElement } from "../shared/elements.js";
+import { fetchControllers, fetchRotation, fetchStatus } from "./api.js";
+import { ControllerList } from "./controller_list.js";
+import { ControllerMap } from "./controller_map.js";
+import { DetailPanel } from "./detail_panel.js";
+import { renderItems, setText, setTextById } from "./dom.js";
+import { formatCount, formatError, formatTime } from "./format.js";
+import { initializeOrderDialog } from "./order_dialog.js";
+import { RotationPanel } from "./rotation_panel.js";
+import { initializeToken } from "./token.js";
+
+const POLL_INTERVAL_MS = 1500;
+
+const map = new ControllerMap(selectController);
+const list = new ControllerList(selectController, (matches) => map.highlightControllers(matches));
+const detailPanel = new DetailPanel(() => list.focusSelectedRow());
+const rotationPanel = new RotationPanel(selectController, () => list.showStragglers());
+
+let lastUpdateUs = 0;
+let pollTimer = 0;
+let pollSequence = 0;
+
+/** @param {number} id */
+function selectController(id) {
+  for (const panel of [map, list, detailPanel]) panel.selectController(id);
+}
+
+/** @param {import("./types").Status} status */
+function renderAlarms({ alarms }) {
+  renderItems("alarms", alarms, "code", ([text], { severity, message }) =>
+    setText(text, `${severity === "critical" ? "Critical" : "Warning"}: ${message}`, severity));
+}
+
+/** @param {import("./types").ControllerTable} table */
+function renderTable(table) {
+  const { pump, controllers, time_us } = table;
+  const name = pump.site || `Pump ${pump.id}`;
+  lastUpdateUs = time_us;
+  document.title = `${name} · Fieldmesh`;
+  setTextById("pump-name", name);
+  setTextById("pump-summary", `Pump ${pump.id} · ${formatCount(controllers.length, "controller")}` +
+    ` · updated ${formatTime(time_us)}`);
+  for (const panel of [map, list, detailPanel]) panel.setTable(table);
+}
+
+/** @param {string} reason Empty while the data is current. */
+function renderConnectionError(reason) {
+  const age = lastUpdateUs ? ` The page shows the state at ${formatTime(lastUpdateUs)}.` : "";
+  setTextById("connection-error", reason && `No live data: ${reason}.${age} Retrying…`);
+  getElement("main", HTMLElement).classList.toggle("stale", Boolean(reason));
+  if (reason) rotationPanel.clearVerdict();
+}
+
+function schedulePoll() {
+  pollTimer = setTimeout(pollStation, POLL_INTERVAL_MS);
+}
+
+/** Polls now, superseding a poll in progress, and schedules the next. */
+async function pollStation() {
+  clearTimeout(pollTimer);
+  const sequence = ++pollSequence;
+  try {
+    // The station reports alarms even while its node is down and the other requests fail.
+    const [table, rotation] =
+      await Promise.all([fetchControllers(), fetchRotation(), fetchStatus().then(renderAlarms)]);
+    if (sequence !== pollSequence) return;
+    renderConnectionError("");
+    rotationPanel.setRotation(rotation);
+    renderTable(table);
+  } catch (error) {
+    if (sequence !== pollSequence) return;
+    renderConnectionError(formatError(error));
+  }
+  schedulePoll();
+}
+
+initializeToken();
+initializeOrderDialog(pollStation);
+// Browsers throttle the timers of a hidden tab.
+document.addEventListener("visibilitychange", pollStation);
+pollStation();

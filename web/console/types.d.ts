@@ -1,0 +1,73 @@
+// The parts of the responses in docs/station-api.md that the console reads.
+
+export type KeyState = "current" | "behind" | "never_seen" | "revoked";
+export type Tone = "neutral" | "ok" | "warning" | "critical";
+
+export interface Device {
+  id: number;
+  site: string;
+}
+
+export interface Site extends Device {
+  x_m: number | null;
+  y_m: number | null;
+}
+
+export interface Straggler extends Device {
+  state: KeyState;
+  last_seen_us: number | null;
+  epoch: number | null;
+}
+
+export interface Controller extends Site, Straggler {
+  battery_percent: number | null;
+  replaced_ids: number[];
+}
+
+export interface ControllerTable {
+  time_us: number;
+  epoch: number;
+  pump: Site;
+  controllers: Controller[];
+}
+
+export interface Rotation {
+  time_us: number;
+  epoch: number;
+  has_site_list: boolean;
+  complete: boolean;
+  total_count: number;
+  current_count: number;
+  revoked: Device[];
+  stragglers: Straggler[];
+}
+
+export interface Status {
+  alarms: { code: string; severity: "warning" | "critical"; message: string }[];
+}
+
+export interface OrderResult {
+  outcome: "applied" | "redundant";
+  epoch: number;
+  rotation_count: number;
+}
+
+export type ValveRequest = { action: "open"; duration_s: number } | { action: "close" };
+
+export interface ValveCommand {
+  message_id: string;
+  action: "open" | "close";
+  duration_s: number;
+  state: "queued" | "stored" | "applied" | "expired" | "refused";
+  closed_by: "duration" | "restart" | null;
+  created_us: number;
+  expires_us: number;
+  updated_us: number;
+}
+
+export interface Reading {
+  cursor: number;
+  received_us: number;
+  payload: string;
+  text: string | null;
+}
