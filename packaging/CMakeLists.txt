@@ -4,9 +4,10 @@ include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
-install(TARGETS fieldmesh fieldmeshd)
+install(TARGETS fieldmesh fieldmeshd fieldmesh-station)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
-install(DIRECTORY config ../scenarios ../examples DESTINATION ${CMAKE_INSTALL_DATADIR}/fieldmesh
+install(DIRECTORY config ../scenarios ../examples ../tools/wireshark
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/fieldmesh
         PATTERN __pycache__ EXCLUDE
         PATTERN *.py PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE
                                  WORLD_READ WORLD_EXECUTE)
@@ -17,8 +18,8 @@ add_custom_command(
   OUTPUT ${man_directory}/fieldmesh.1.gz
   COMMAND ${CMAKE_COMMAND} -E rm -rf ${man_directory}
   COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/generate_man_pages.py ${man_directory}
-          $<TARGET_FILE:fieldmesh> $<TARGET_FILE:fieldmeshd>
-  DEPENDS generate_man_pages.py fieldmesh fieldmeshd
+          $<TARGET_FILE:fieldmesh> $<TARGET_FILE:fieldmeshd> $<TARGET_FILE:fieldmesh-station>
+  DEPENDS generate_man_pages.py fieldmesh fieldmeshd fieldmesh-station
   COMMENT "Generating man pages"
   VERBATIM)
 add_custom_target(man_pages ALL DEPENDS ${man_directory}/fieldmesh.1.gz)

@@ -88,8 +88,9 @@ def test_fetch_content_links_the_core_without_host_libraries(tmp_path):
     assert "SQLite3" not in (tmp_path / "build/CMakeCache.txt").read_text()
 
 
-def test_package_has_every_program(package_prefix, bin_directory):
+def test_package_has_every_program_and_the_dissector(package_prefix, bin_directory):
     assert sorted(os.listdir(package_prefix / "bin")) == sorted(os.listdir(bin_directory))
+    assert (package_prefix / "share/fieldmesh/wireshark/fieldmesh.lua").is_file()
 
 
 def test_package_depends_on_the_owner_of_each_shared_library(package_path, package_prefix):
@@ -106,7 +107,7 @@ def test_package_depends_on_the_owner_of_each_shared_library(package_path, packa
 
 def test_man_pages_have_every_word_of_the_help(package_prefix):
     man_directory = package_prefix / "share/man/man1"
-    commands = [["fieldmesh"], ["fieldmeshd"]]
+    commands = [["fieldmesh"], ["fieldmeshd"], ["fieldmesh-station"]]
     for command in commands:
         help_text = run_program(package_prefix / "bin" / command[0], *command[1:], "--help")
         source = gzip.decompress((man_directory / f"{'-'.join(command)}.1.gz").read_bytes())
@@ -122,8 +123,9 @@ def test_man_pages_have_every_word_of_the_help(package_prefix):
     assert len(commands) == len(os.listdir(man_directory))
 
 
-@pytest.mark.parametrize("unit", ["fieldmesh-medium.service", "fieldmesh-node@17.service"])
-def test_systemd_unit_is_valid_and_sandboxed(package_prefix, unit):
+@pytest.mark.parametrize("name", ["medium", "node@17", "station@1"])
+def test_systemd_unit_is_valid_and_sandboxed(package_prefix, name):
+    unit = f"fieldmesh-{name}.service"
     analyze = ("systemd-analyze", f"--root={package_prefix.parent}")
     assert run_program(*analyze, "verify", "--man=no", "--recursive-errors=no", unit) == ""
     # The exposure ranges from 0 to 100.

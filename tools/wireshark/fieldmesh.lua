@@ -1,0 +1,262 @@
+-- Wireshark dissector for the captures of --pcap. It holds no keys, so it shows only cleartext
+-- fields, and authenticates none. docs/protocol.md and docs/radio.md specify the frames.
+
+local CAPTURE_VERSION = 1
+local CAPTURE_HEADER_BYTES = 5
+local TAG_BYTES = 8
+local SIGNATURE_BYTES = 64
+local CERTIFICATE_BYTES = 101
+local ADVERT_BYTES = 13
+local WRAP_BYTES = 18
+local RETRACTED_COST = 0xFFFF
+local COST_PER_TRANSMISSION = 16
+
+local protocol = Proto("fieldmesh", "Fieldmesh")
+local bad_length = ProtoExpert.new("fieldmesh.bad_length", "The length does not match the type",
+  expert.group.MALFORMED, expert.severity.ERROR)
+local unknown_type = ProtoExpert.new("fieldmesh.unknown_type", "Unknown frame type",
+  expert.group.UNDECODED, expert.severity.WARN)
+local spoofed_source = ProtoExpert.new("fieldmesh.spoofed", "The source is not the transmitter",
+  expert.group.SECURITY, expert.severity.WARN)
+protocol.experts = { bad_length, unknown_type, spoofed_source }
+
+local fields = {}
+
+-- Reads consecutive fields of a range into a tree. Raises `bad_length` at the end of the range.
+local Reader = {}
+Reader.__index = Reader
+
+function Reader.new(range, tree)
+  return setmetatable({ range = range, tree = tree, offset = 0 }, Reader)
+end
+
+function Reader:get_remaining_size()
+  return self.range:len() - self.offset
+end
+
+function Reader:read_range(size)
+  if size <= 0 or size > self:get_remaining_size() then error(bad_length) end
+  self.offset = self.offset + size
+  return self.range(self.offset - size, size)
+end
+
+function Reader:read_field(name, size)
+  local range = self:read_range(size)
+  self.tree:add(fields[name], range)
+  return range
+end
+
+function Reader:read_subtree(label, size)
+  local range = self:read_range(size)
+  return Reader.new(range, self.tree:add(range, label))
+end
+
+-- Frame bodies. Each function may return text for the Info column.
+
+local function read_answer(reader)
+  reader:read_field("token", 2)
+end
+
+local function read_call(reader, packet)
+  packet.cols.dst = reader:read_field("destination", 3):uint()
+  local flags = reader:read_range(1)
+  for _, name in ipairs({ "bulk", "frame_count", "data_channel" }) do
+    reader.tree:add(fields[name], flags)
+  end
+  reader:read_field("nonce", 1)
+end
+
+local function read_announcement(reader)
+  reader:read_field("data_channel", 1)
+  return ("frame in %d us"):format(reader:read_field("countdown_us", 3):uint())
+end
+
+local function read_advert(reader)
+  local pump = reader:read_field("advert.pump", 3):uint()
+  reader:read_field("advert.epoch", 3)
+  reader:read_field("advert.counter", 3)
+  reader:read_field("advert.rank", 2)
+  local cost = reader:read_field("advert.cost", 2):uint()
+  if cost == RETRACTED_COST then return ("pump %d retracted"):format(pump) end
+  return ("pump %d at %.1f transmissions"):format(pump, cost / COST_PER_TRANSMISSION)
+end
+
+local function read_beacon(reader)
+  reader:read_field("boot_id", 4)
+  reader:read_field("counter", 4)
+  reader:read_field("state_digest", 4)
+  reader:read_field("load", 1)
+  reader:read_field("neighbor_filter", 24)
+  local adverts = {}
+  while reader:get_remaining_size() > TAG_BYTES do
+    table.insert(adverts, read_advert(reader:read_subtree("Route advert", ADVERT_BYTES)))
+  end
+  reader:read_field("tag", TAG_BYTES)
+  return #adverts > 0 and table.concat(adverts, ", ") or "no routes"
+end
+
+local function read_order(reader)
+  reader:read_field("order.version", 1)
+  reader:read_field("order.rotation_count", 3)
+  for _ = 1, reader:read_field("order.id_count", 2):uint() do
+    reader:read_field("order.revoked", 3)
+  end
+  reader:read_field("signature", SIGNATURE_BYTES)
+end
+
+local function read_key_offer(reader)
+  local epoch = reader:read_field("epoch", 3):uint()
+  reader:read_field("commitment", 16)
+  local order_size = reader:read_field("order.size", 1):uint()
+  if order_size > 0 then read_order(reader:read_subtree("Order", order_size)) end
+  local receivers = {}
+  while reader:get_remaining_size() > 0 do
+    local wrap = reader:read_subtree("Key wrap", WRAP_BYTES)
+    table.insert(receivers, wrap:read_field("wrap.receiver", 2):uint())
+    wrap:read_field("wrap.key", 16)
+  end
+  return ("epoch %d for [%s]"):format(epoch, table.concat(receivers, " "))
+end
+
+local function read_certificate(reader)
+  reader:read_field("certificate.version", 1)
+  reader:read_field("certificate.id", 3)
+  reader:read_field("certificate.role", 1)
+  reader:read_field("certificate.public_key", 32)
+  reader:read_field("signature", SIGNATURE_BYTES)
+end
+
+local function read_hello(reader)
+  reader:read_field("nonce", 16)
+  read_certificate(reader:read_subtree("Certificate", CERTIFICATE_BYTES))
+  reader:read_field("demand", 1)
+end
+
+local function read_hello_reply(reader)
+  reader:read_field("nonce", 16)
+  read_certificate(reader:read_subtree("Certificate", CERTIFICATE_BYTES))
+  reader:read_field("tag", TAG_BYTES)
+end
+
+local function read_hello_confirm(reader)
+  reader:read_field("nonce", 16)
+  reader:read_field("tag", TAG_BYTES)
+end
+
+local function read_empty_body() end
+
+local function read_sealed_body(reader)
+  local counter = reader:read_field("counter", 4):uint()
+  local size = reader:get_remaining_size() - TAG_BYTES
+  if size > 0 then reader:read_field("ciphertext", size) end
+  reader:read_field("tag", TAG_BYTES)
+  return ("counter %d, %d bytes"):format(counter, size)
+end
+
+-- The radio's own frames have no header.
+local FRAME_TYPES = {
+  [0x20] = { name = "link_ack", read_body = read_answer },
+  [0x21] = { name = "link_ack_sampled", read_body = read_answer },
+  [0x22] = { name = "link_busy", read_body = read_answer },
+  [0x23] = { name = "call", read_body = read_call },
+  [0x24] = { name = "announcement", read_body = read_announcement },
+  [0x28] = { name = "beacon", header = "broadcast", read_body = read_beacon },
+  [0x29] = { name = "key_offer", header = "broadcast", read_body = read_key_offer },
+  [0x2C] = { name = "hello", header = "unicast", read_body = read_hello },
+  [0x2D] = { name = "hello_reply", header = "unicast", read_body = read_hello_reply },
+  [0x2E] = { name = "hello_confirm", header = "unicast", read_body = read_hello_confirm },
+  [0x2F] = { name = "hello_reject", header = "unicast", read_body = read_empty_body },
+  [0x30] = { name = "status", header = "unicast", read_body = read_sealed_body },
+  [0x31] = { name = "order_request", header = "unicast", read_body = read_sealed_body },
+  [0x32] = { name = "order_inventory", header = "unicast", read_body = read_sealed_body },
+  [0x33] = { name = "order_chunk", header = "unicast", read_body = read_sealed_body },
+  [0x38] = { name = "packet", header = "unicast", read_body = read_sealed_body },
+  [0x39] = { name = "receipts", header = "unicast", read_body = read_sealed_body },
+  [0x3A] = { name = "route_update", header = "unicast", read_body = read_sealed_body },
+  [0x3B] = { name = "route_request", header = "unicast", read_body = read_sealed_body },
+}
+
+local type_names = {}
+for value, frame_type in pairs(FRAME_TYPES) do type_names[value] = frame_type.name end
+
+local function define_field(field_type, name, ...)
+  fields[name] = ProtoField[field_type]("fieldmesh." .. name, ...)
+end
+
+define_field("uint8", "capture_version", "Capture version")
+define_field("uint8", "channel", "Channel")
+define_field("uint24", "transmitter", "Transmitter")
+define_field("uint8", "type", "Type", base.HEX, type_names)
+define_field("uint24", "source", "Source")
+define_field("uint24", "destination", "Destination")
+define_field("uint16", "key_id", "Key id", base.HEX)
+define_field("uint32", "counter", "Counter")
+define_field("bytes", "ciphertext", "Ciphertext")
+define_field("bytes", "tag", "Tag")
+define_field("bytes", "nonce", "Nonce")
+define_field("bytes", "signature", "Signature")
+define_field("uint16", "token", "End of the answered frame", base.HEX)
+define_field("bool", "bulk", "Bulk", 8, nil, 0x80)
+define_field("uint8", "frame_count", "Frame count", base.DEC, nil, 0x70)
+define_field("uint8", "data_channel", "Data channel", base.DEC, nil, 0x0F)
+define_field("uint24", "countdown_us", "Microseconds until the frame")
+define_field("uint32", "boot_id", "Boot id", base.HEX)
+define_field("bytes", "state_digest", "State digest prefix")
+define_field("uint8", "load", "Load")
+define_field("bytes", "neighbor_filter", "Neighbour filter")
+define_field("uint24", "advert.pump", "Pump")
+define_field("uint24", "advert.epoch", "Sequence epoch")
+define_field("uint24", "advert.counter", "Sequence counter")
+define_field("uint16", "advert.rank", "Rank")
+define_field("uint16", "advert.cost", "Cost")
+define_field("uint24", "epoch", "Epoch")
+define_field("bytes", "commitment", "Key commitment")
+define_field("uint8", "order.size", "Order size")
+define_field("uint8", "order.version", "Version")
+define_field("uint24", "order.rotation_count", "Rotation count")
+define_field("uint16", "order.id_count", "Id count")
+define_field("uint24", "order.revoked", "Revoked id")
+define_field("uint16", "wrap.receiver", "Receiver, low 16 bits")
+define_field("bytes", "wrap.key", "Wrapped key")
+define_field("uint8", "certificate.version", "Version")
+define_field("uint24", "certificate.id", "Id")
+define_field("uint8", "certificate.role", "Role", base.DEC, { "controller", "pump" })
+define_field("bytes", "certificate.public_key", "Public key")
+define_field("bool", "demand", "Needs the link")
+protocol.fields = fields
+
+local function read_header(reader, packet, header, transmitter)
+  local source = reader:read_field("source", 3):uint()
+  if source ~= transmitter then reader.tree:add_proto_expert_info(spoofed_source) end
+  packet.cols.dst = header == "unicast" and reader:read_field("destination", 3):uint() or header
+  packet.cols.info:append((", key %04x"):format(reader:read_field("key_id", 2):uint()))
+end
+
+local function read_frame(reader, packet, transmitter)
+  local frame_type = FRAME_TYPES[reader:read_field("type", 1):uint()]
+  if not frame_type then error(unknown_type) end
+  packet.cols.info = frame_type.name
+  if frame_type.header then read_header(reader, packet, frame_type.header, transmitter) end
+  local summary = frame_type.read_body(reader, packet)
+  if summary then packet.cols.info:append(", " .. summary) end
+  if reader:get_remaining_size() > 0 then error(bad_length) end
+end
+
+function protocol.dissector(buffer, packet, root)
+  if buffer:len() < CAPTURE_HEADER_BYTES or buffer(0, 1):uint() ~= CAPTURE_VERSION then return 0 end
+  local reader = Reader.new(buffer(), root:add(protocol, buffer()))
+  reader:read_field("capture_version", 1)
+  reader:read_field("channel", 1)
+  local transmitter = reader:read_field("transmitter", 3):uint()
+  packet.cols.protocol = "Fieldmesh"
+  packet.cols.src = transmitter
+
+  local _, failure = pcall(read_frame, reader, packet, transmitter)
+  if failure == bad_length or failure == unknown_type then
+    reader.tree:add_proto_expert_info(failure)
+  elseif failure then
+    error(failure)
+  end
+end
+
+DissectorTable.get("wtap_encap"):add(wtap_encaps.USER0, protocol)
