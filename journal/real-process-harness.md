@@ -47,3 +47,9 @@ crash take 13.0 million states and 136 s, with two attacks 8.8 million, and four
 3.9 million. None has a violation; `spec/check.sh` runs smaller sizes. Three nodes with two attacks and
 a crash did not finish in 400 s. The mutation that always keeps the last key was expected to fail on
 two nodes, but needs three.
+
+## Open: two cores
+
+Confined to two cores that other programs were also using, and with a warm-up of 50 s instead of
+120 s, the 1,000-node stand-in formed in 43 s and every node adopted the key in 14.3 s, but only 118
+of 1,492 readings were delivered. The medium lagged by up to 858 ms. The cause is not yet known.
