@@ -36,8 +36,23 @@ class Environment {
            Duration{draw_index(static_cast<std::size_t>((maximum - minimum).count() + 1))};
   }
 
-  /// The time that one frame needs to cross one contended link. Short timers are multiples of it.
-  Duration get_hop_time() const { return 4 * settings.profile.get_airtime(kMaxAirFrameBytes); }
+  bool is_low_power() const { return settings.power_mode == PowerMode::kLow; }
+  /// Long enough to contain the start of one of a series of calls.
+  Duration get_sample_window() const {
+    return settings.profile.get_call_period() + settings.profile.backoff_slot;
+  }
+  /// How often a controller's receiver wakes; zero if receivers are always on.
+  Duration get_sample_interval() const {
+    return is_low_power()
+               ? std::min(kSampleIntervalWindows * get_sample_window(), kMaxSampleInterval)
+               : Duration{};
+  }
+  /// The time that one frame needs to cross a contended link to a listening neighbour.
+  Duration get_contention_time() const {
+    return 4 * settings.profile.get_airtime(kMaxAirFrameBytes);
+  }
+  /// The same to any neighbour. Short timers are multiples of it.
+  Duration get_hop_time() const { return get_contention_time() + get_sample_interval(); }
   /// Allows for a neighbour whose CPU is busy with two public-key operations.
   Duration get_reply_timeout() const { return 100ms + 4 * get_hop_time(); }
 

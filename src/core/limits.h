@@ -97,22 +97,36 @@ inline constexpr std::size_t kNeighborCapacity = 32;
 inline constexpr std::size_t kMaxSessionCount = 28;
 /// Beyond this count a node only adds a neighbour that it needs for a route or a key.
 inline constexpr std::size_t kOptionalSessionCount = 24;
-/// Beyond this count an optional neighbour must have at least kGoodSnrDb.
-inline constexpr std::size_t kSparseSessionCount = 8;
-inline constexpr int kGoodSnrDb = 9;
+/// A link below this strength costs more in retries than it gains, unless the node needs it or has
+/// fewer than kSparseSessionCount sessions.
+inline constexpr int kGoodSnrDb = 10;
+inline constexpr std::size_t kSparseSessionCount = 6;
+/// Below this strength a link loses more than four frames in five.
+inline constexpr int kMinSnrDb = 7;
+/// After a boot, good links get this long to make the weak ones unnecessary.
+inline constexpr Duration kWeakLinkDelay = 6s;
 /// Handshake steps that lead to no session, per signal strength: burst and sustained interval.
 inline constexpr RateLimit kHandshakeRate{6, 2s};
 /// Status queries that unauthenticated frames may cause.
 inline constexpr RateLimit kHintRate{8, 1s};
-/// Five beacon intervals without an authenticated frame.
+/// A link in use is queried after five beacon intervals without an authenticated frame.
 inline constexpr Duration kSilenceTimeout = 40s;
 /// Six mean loss bursts: 1 burst in 400 is mistaken for a dead neighbour.
 inline constexpr Duration kLinkFailureTimeout = 1200ms;
+
+/// A sleeping controller listens for one window in this many: 0.08 mA on the reference profile.
+inline constexpr int kSampleIntervalWindows = 100;
+/// Each hop of a rotation takes about two intervals, and 250 hops must fit in 60 s.
+inline constexpr Duration kMaxSampleInterval = 64ms;
+/// The handshakes after a boot are far cheaper between nodes that are awake.
+inline constexpr Duration kBootAwakeTime = 20s;
 
 // ---- Epochs ----
 
 /// How long unicast frames under the previous state's key are still accepted.
 inline constexpr Duration kKeyOverlap = 3s;
+/// Offers without a wrap for a sleeping node keep it awake this often: 0.02 mA if they are forged.
+inline constexpr RateLimit kWakeRate{4, 2min};
 /// Competing keys that are kept for one state.
 inline constexpr std::size_t kKeysPerState = 4;
 /// A node that lacks its state's key generates one after one to two times this timeout.
@@ -122,12 +136,17 @@ inline constexpr unsigned kImmediateReplacementCount = 3;
 inline constexpr Duration kMaxReplacementDelay = 15s;
 /// A neighbour that sent a forged order gets no signature check for this long.
 inline constexpr Duration kForgeryPenalty = 10s;
+/// After a forged order, a node verifies before it relays for this long. An insider can therefore
+/// flood the mesh with one forgery an hour.
+inline constexpr Duration kEarlyRelaySuspension = 1h;
 
 // ---- Routing ----
 
 /// Mean steady-state interval. A healed link that loses half of its frames carries 12 beacons in
 /// 48 s, so it stays undiscovered with a probability below 1 in 2,000.
 inline constexpr Duration kBeaconInterval = 8s;
+/// A route or link is in use for this long after a packet: longer than the keepalive interval.
+inline constexpr Duration kActivityTimeout = 90s;
 /// A pump advances its sequence number on request at most this often.
 inline constexpr Duration kMinSequenceInterval = 250ms;
 /// A counter further ahead than this is ignored while the node has a route.

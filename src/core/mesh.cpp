@@ -15,6 +15,7 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       order_server_(environment_, links_, revocations),
       order_fetcher_(environment_, links_, keeper_),
       reconciler_(environment_, links_, keeper_, order_fetcher_),
+      key_spreader_(environment_, links_, keeper_, reconciler_),
       advertiser_(environment_, links_, revocations, routes_),
       router_(environment_, links_, revocations, routes_, advertiser_),
       reverse_paths_(tables.reverse_paths),
@@ -26,12 +27,14 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
 
 Instant Mesh::run_timers() {
   const Instant now = environment_.get_time();
+  key_spreader_.run_timers(now);
   Instant deadline = keeper_.run_timers(now);
-  if (std::exchange(has_new_key_, false)) retry_deferred_frames();
+  if (std::exchange(may_have_new_key_, false)) retry_deferred_frames();
   deadline = std::min({deadline, reconciler_.run_timers(now), router_.run_timers(now),
                        reverse_paths_.run_timers(now)});
   if (reconciler_.is_reconciled()) advertiser_.enable_adverts();
-  return std::min(deadline, start_next_transmission());
+  deadline = std::min(deadline, start_next_transmission());
+  return std::min(deadline, key_spreader_.get_timer_deadline());
 }
 
 Instant Mesh::start_next_transmission() {
@@ -39,9 +42,15 @@ Instant Mesh::start_next_transmission() {
   // In order of priority, each with the condition under which it may send.
   const bool can_send = can_send_traffic();
   const std::initializer_list<std::pair<FrameSource*, bool>> sources{
-      {&handshake_, true},         {&reconciler_, true},   {&order_fetcher_, true},
-      {&order_server_, true},      {&router_, can_send},   {&advertiser_, links_.keys.has_key()},
-      {&receipt_relay_, can_send}, {&forwarder_, can_send}};
+      {&key_spreader_, true},
+      {&handshake_, true},
+      {&reconciler_, true},
+      {&order_fetcher_, true},
+      {&order_server_, true},
+      {&router_, can_send},
+      {&advertiser_, links_.keys.has_key()},
+      {&receipt_relay_, can_send},
+      {&forwarder_, can_send}};
   const Instant now = environment_.get_time();
   Instant earliest = kNever;
   for (const auto& [source, is_enabled] : sources) {
@@ -72,14 +81,16 @@ void Mesh::handle_link_change(Neighbor& neighbor, LinkState previous_state) {
 
 void Mesh::handle_state_change() {
   reconciler_.handle_state_change();
+  key_spreader_.handle_state_change();
   router_.handle_state_change();
   forwarder_.drop_revoked_packets();
   client_.handle_state_change();
 }
 
 void Mesh::handle_key_adoption() {
-  has_new_key_ = true;
+  may_have_new_key_ = true;
   reconciler_.handle_key_adoption();
+  key_spreader_.handle_key_adoption();
 }
 
 bool Mesh::is_reachable(NodeId destination) const {

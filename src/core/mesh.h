@@ -2,8 +2,8 @@
 // gives the radio to the one with the highest priority.
 #pragma once
 
+#include "core/epoch/key_spreader.h"
 #include "core/epoch/order_server.h"
-#include "core/epoch/reconciler.h"
 #include "core/link/handshake.h"
 #include "core/mesh_memory.h"
 
@@ -37,7 +37,7 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   void handle_key_adoption() override;
 
   bool can_send_traffic() const { return links_.keys.has_key() && reconciler_.is_reconciled(); }
-  void handle_beacon(const Frame& frame, std::int8_t snr_db);
+  void handle_beacon(const Frame& frame, std::int8_t snr_db, Instant received_at);
   void handle_reject(const Frame& frame);
   void handle_sealed_frame(const Frame& frame, std::int8_t snr_db);
   void dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db);
@@ -48,13 +48,14 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   RevocationLog& revocations_;
   NetworkClient& client_;
   FrameSource* transmitting_source_ = nullptr;
-  bool has_new_key_ = false;
+  bool may_have_new_key_ = false;
   Links links_;
   Handshake handshake_;
   EpochKeeper keeper_;
   OrderServer order_server_;
   OrderFetcher order_fetcher_;
   Reconciler reconciler_;
+  KeySpreader key_spreader_;
   RouteTable routes_;
   Advertiser advertiser_;
   Router router_;

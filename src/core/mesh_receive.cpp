@@ -22,17 +22,20 @@ void Mesh::handle_frame(const ReceivedFrame& received) {
   if (revocations_.is_revoked(header.source)) return environment_.count_drop(DropReason::kRevoked);
 
   if (header.type == FrameType::kBeacon) {
-    handle_beacon(*frame, received.snr_db);
+    handle_beacon(*frame, received.snr_db, received.received_at);
+  } else if (header.type == FrameType::kKeyOffer) {
+    may_have_new_key_ = true;
+    key_spreader_.handle_offer(*frame);
   } else if (header.type == FrameType::kHelloReject) {
     handle_reject(*frame);
   } else if (is_handshake(header.type)) {
     handshake_.handle_frame(*frame, received.snr_db);
-  } else if (!is_broadcast(header.type)) {
+  } else {
     handle_sealed_frame(*frame, received.snr_db);
   }
 }
 
-void Mesh::handle_beacon(const Frame& frame, std::int8_t snr_db) {
+void Mesh::handle_beacon(const Frame& frame, std::int8_t snr_db, Instant received_at) {
   const auto beacon = parse_beacon(frame);
   if (!beacon) return environment_.count_drop(DropReason::kMalformed);
   // The previous state's keys do not count, because the thief holds them.
@@ -41,22 +44,31 @@ void Mesh::handle_beacon(const Frame& frame, std::int8_t snr_db) {
   });
 
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
-  if (sender == nullptr) {
+  if (sender == nullptr || !sender->is_alive()) {
     const bool is_required = !is_authentic || router_.is_improved_by(beacon->adverts, snr_db);
-    return handshake_.request_session(frame.header.source, snr_db,
-                                      is_required ? LinkDemand::kRequired : LinkDemand::kOptional);
+    if (sender == nullptr) {
+      handshake_.request_session(frame.header.source, snr_db,
+                                 is_required ? LinkDemand::kRequired : LinkDemand::kOptional);
+    } else if (is_required || beacon->boot_id != sender->session.boot_id ||
+               sender->quality.is_probe_due(environment_.get_time())) {
+      reconciler_.handle_hint(*sender);
+    }
+    return;
   }
   LinkSession& session = sender->session;
   const bool is_fresh = beacon->boot_id == session.boot_id &&
                         beacon->counter - session.beacon_counter - 1 < kMaxBeaconCounterJump;
   if (!is_authentic || !is_fresh) {
     environment_.count_drop(is_authentic ? DropReason::kReplay : DropReason::kUnknownKey);
+    return reconciler_.handle_hint(*sender);
   }
-  if (!is_authentic || !is_fresh || !sender->is_alive()) return reconciler_.handle_hint(*sender);
 
   session.beacon_counter = beacon->counter;
   sender->heard_at = environment_.get_time();
   sender->quality.record_reception();
+  Transmitter::record_phase(*sender, received_at);
+  sender->load = beacon->load;
+  sender->good_neighbors = beacon->good_neighbors;
   environment_.observer.on_frame_accepted(sender->id, revocations_.get_state().epoch);
   router_.handle_adverts(*sender, beacon->adverts);
   forwarder_.handle_route_change();
@@ -93,7 +105,7 @@ void Mesh::dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db) {
   }
   switch (frame.type) {
     case FrameType::kStatus:
-      has_new_key_ = true;
+      may_have_new_key_ = true;
       return reconciler_.handle_status(frame, snr_db);
     case FrameType::kOrderRequest:
       return order_server_.handle_request(frame);

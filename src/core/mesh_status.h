@@ -15,7 +15,7 @@ enum class PowerMode : std::uint8_t { kAlwaysOn, kLow };
 /// Equal on every node of a network. A pump's own receiver is on in both power modes.
 struct MeshSettings {
   RadioProfile profile = kGfsk2m;
-  PowerMode power_mode = PowerMode::kAlwaysOn;
+  PowerMode power_mode = PowerMode::kLow;
 };
 
 enum class DropReason : std::uint8_t {

@@ -14,9 +14,8 @@ constexpr double kMaxHopsPerSecond = 250;
 constexpr double kFaultFreeTrafficS = 30;
 constexpr double kDrainS = 400;
 
-/// Low power is drawn only if the scenario loader accepts it.
 std::string_view draw_power(Sampler& sampler) {
-  const bool is_low = sampler.draw_boolean(0.5) && kIsLowPowerSupported;
+  const bool is_low = sampler.draw_boolean(0.5);
   return kPowerNames[to_underlying(is_low ? PowerMode::kLow : PowerMode::kAlwaysOn)];
 }
 

@@ -146,9 +146,6 @@ void read_radio(const TomlValue& table, Scenario& scenario) {
   if (const auto value = table.find_member("loss")) scenario.loss = value->read_number(0, 1);
   if (const auto value = table.find_member("power")) {
     scenario.mesh.power_mode = static_cast<PowerMode>(value->read_choice(kPowerNames));
-    if (scenario.mesh.power_mode == PowerMode::kLow && !kIsLowPowerSupported) {
-      value->reject_value("\"low\" is not supported yet");
-    }
   }
 }
 

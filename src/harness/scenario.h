@@ -58,8 +58,6 @@ inline constexpr std::array<std::string_view, 4> kDiskModeNames{"keep", "snapsho
 
 /// Indexed by PowerMode.
 inline constexpr std::array<std::string_view, 2> kPowerNames{"always_on", "low"};
-/// While false, the loader refuses `power = "low"` and random scenarios do not use it.
-inline constexpr bool kIsLowPowerSupported = false;
 
 struct NearSelector {
   Position center;

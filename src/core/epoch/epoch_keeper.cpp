@@ -57,7 +57,7 @@ RevocationLog::Result EpochKeeper::submit_order(ByteView order) {
 }
 
 RevocationLog::Result EpochKeeper::merge_head(const Neighbor& sender, Epoch sender_epoch,
-                                              const OrderHead& head) {
+                                              const OrderHead& head, RadioContent radio_content) {
   if (revocations_.find_order(head.id)) return OrderOutcome::kRedundant;
   Instant& penalized_until = penalized_until_[sender.index];
   if (environment_.get_time() < penalized_until) {
@@ -65,7 +65,7 @@ RevocationLog::Result EpochKeeper::merge_head(const Neighbor& sender, Epoch send
     return tl::unexpected(OrderError::kBadSignature);
   }
   // The radio works on its own, so a frame under the old key is withdrawn before the state changes.
-  links_.transmitter.cancel_transmit();
+  if (radio_content != RadioContent::kOfferOfThisOrder) links_.transmitter.cancel_transmit();
   const RevocationLog::Result result = revocations_.add_head(head);
   if (!result) penalized_until = environment_.get_time() + kForgeryPenalty;
   return finish_merge(result, sender_epoch);
@@ -155,13 +155,13 @@ void EpochKeeper::schedule_generation(KeyOrigin origin, Duration delay) {
 
 void EpochKeeper::generate_own_key() {
   generate_at_ = kNever;
-  if (revocations_.is_revoked(environment_.own_id)) return;
   const EpochKeys& previous = links_.keys.previous;
   adopt_key(generate_key(environment_.crypto, environment_.entropy, get_state(), generation_origin_,
                          previous.empty() ? kNoKeyId : previous[0].get_id()));
 }
 
 void EpochKeeper::adopt_key(const EpochKey& key) {
+  if (revocations_.is_revoked(environment_.own_id)) return;
   EpochKeys& keys = links_.keys.current;
   if (!key_store_.save_key({key.epoch, get_state().digest, key.key})) {
     // A key is never used before it is durable, so the adoption is retried later.

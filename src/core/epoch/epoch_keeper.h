@@ -17,6 +17,9 @@ class EpochListener {
   ~EpochListener() = default;
 };
 
+/// What the radio holds while an order is merged.
+enum class RadioContent : std::uint8_t { kUnknown, kOfferOfThisOrder };
+
 class EpochKeeper {
  public:
   EpochKeeper(Environment& environment, Flash& flash, RevocationLog& revocations, Links& links,
@@ -31,7 +34,8 @@ class EpochKeeper {
   /// Merge part of an order from `sender`, which claims to be at `sender_epoch`. Both remove
   /// `sender` if the order revokes it.
   RevocationLog::Result merge_head(const Neighbor& sender, Epoch sender_epoch,
-                                   const OrderHead& head);
+                                   const OrderHead& head,
+                                   RadioContent radio_content = RadioContent::kUnknown);
   RevocationLog::Result merge_chunk(Epoch sender_epoch, ByteView chunk);
 
   /// Adds a key of the current state that an unrevoked neighbour wrapped for this node.

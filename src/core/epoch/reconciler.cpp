@@ -4,6 +4,8 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxAttemptCount = 6;
+/// A link that carries nothing is not worth a query.
+constexpr Duration kUnusedSilenceTimeout = 3 * kSilenceTimeout;
 constexpr std::int8_t kUnknownSnrDb = INT8_MAX;
 /// After a boot, how long other neighbours get to report once the first link is ready.
 constexpr int kSettleReplyTimeouts = 8;
@@ -29,7 +31,8 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   const NeighborIndex index = sender.index;
 
   // Merge first, then check the sender: the order may revoke the node that relays it.
-  if (status->digest != keeper_.get_state().digest) {
+  const bool was_mismatched = status->digest != keeper_.get_state().digest;
+  if (was_mismatched) {
     const auto head = parse_order_head(status->order);
     if (head && head->chunk_count == 1) keeper_.merge_head(sender, status->epoch, *head);
     if (!sender.has_session()) return;
@@ -64,8 +67,7 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   const bool needs_better_key =
       is_ready &&
       has_better_rank(links_.keys.get_adopted_key().commitment, status->key->commitment);
-  if (status->is_query || needs_better_key)
-    schedule_.schedule_first(index, environment_.get_time());
+  if (status->is_query || needs_better_key || (was_mismatched && is_ready)) schedule_status(index);
   if (status->is_query) answering_.insert(index);
   links_.neighbors.set_state(sender, is_ready ? LinkState::kReady : LinkState::kMismatched);
 }
@@ -119,7 +121,7 @@ void Reconciler::handle_state_change() {
 void Reconciler::handle_key_adoption() {
   hinted_.clear();
   for (const NeighborIndex index : links_.neighbors.get_sessions()) {
-    schedule_.schedule_first(index, environment_.get_time());
+    if (links_.neighbors[index].state == LinkState::kMismatched) schedule_status(index);
   }
 }
 
@@ -156,9 +158,9 @@ void Reconciler::check_liveness(Instant now) {
       links_.neighbors.set_state(neighbor, LinkState::kUnauthenticated);
     }
     if (!neighbor.is_alive() || now - neighbor.heard_at < kSilenceTimeout) continue;
-    if (now - neighbor.used_at > kSilenceTimeout) {
+    if (now - neighbor.heard_at > kUnusedSilenceTimeout) {
       links_.neighbors.set_state(neighbor, LinkState::kSilent);
-    } else if (!queried_.contains(index)) {
+    } else if (now - neighbor.used_at < kSilenceTimeout && !queried_.contains(index)) {
       schedule_query(index);
     }
   }

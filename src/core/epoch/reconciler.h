@@ -21,6 +21,10 @@ class Reconciler final : public FrameSource {
   void handle_hint(const Neighbor& neighbor);
   /// Sends statuses to the neighbour until it answers or is declared silent.
   void schedule_query(NeighborIndex index, Duration delay = {});
+  /// Sends one status, with link-level retries only.
+  void schedule_status(NeighborIndex index) {
+    schedule_.schedule_first(index, environment_.get_time());
+  }
   void handle_link_change(const Neighbor& neighbor, LinkState previous_state);
   void handle_state_change();
   void handle_key_adoption();

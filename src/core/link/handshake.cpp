@@ -9,6 +9,11 @@ constexpr unsigned kMaxHelloAttemptCount = 2;
 /// Spreads the hellos of all the nodes that heard the same beacon.
 constexpr int kHelloJitterHopTimes = 32;
 
+bool is_pump(ByteView certificate_bytes) {
+  const auto certificate = parse_certificate(certificate_bytes);
+  return certificate && certificate->role == Role::kPump;
+}
+
 }  // namespace
 
 Handshake::Handshake(Environment& environment, NeighborTable& neighbors, Transmitter& transmitter)
@@ -18,11 +23,13 @@ Handshake::Handshake(Environment& environment, NeighborTable& neighbors, Transmi
       transmitter_(transmitter) {}
 
 void Handshake::request_session(NodeId id, std::int8_t snr_db, LinkDemand demand) {
-  const bool is_worthwhile = demand == LinkDemand::kRequired || snr_db >= kGoodSnrDb ||
-                             neighbors_.get_sessions().size() < kSparseSessionCount;
-  if (!is_worthwhile || !has_capacity(demand)) return;
+  if (!is_worthwhile(snr_db, demand) || !has_capacity(demand)) return;
   const Neighbor* existing = neighbors_.find_neighbor(id);
-  if (existing != nullptr && schedule_.is_scheduled(existing->index)) return;
+  if (existing != nullptr && (schedule_.is_scheduled(existing->index) ||
+                              (demand == LinkDemand::kOptional &&
+                               !existing->quality.is_probe_due(environment_.get_time())))) {
+    return;
+  }
   if (!consume_budget(snr_db)) return;
   const Neighbor& neighbor = find_or_add_neighbor(id);
   peers_[neighbor.index].demand = demand;
@@ -62,7 +69,8 @@ void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db) {
   if (!static_secret) static_secret = authenticate_certificate(id, certificate);
   if (!static_secret) return;
 
-  const Neighbor& neighbor = find_or_add_neighbor(id);
+  Neighbor& neighbor = find_or_add_neighbor(id);
+  if (!peers_[neighbor.index].static_secret) neighbor.is_pump = is_pump(certificate);
   peers_[neighbor.index].static_secret = static_secret;
   peers_[neighbor.index].pending_nonce = peer_nonce;
   schedule_frame(neighbor, FrameType::kHelloReply);
@@ -81,6 +89,7 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   Peer& peer = peers_[neighbor->index];
   if (!peer.static_secret && is_reply && consume_budget(snr_db)) {
     peer.static_secret = authenticate_certificate(neighbor->id, certificate);
+    neighbor->is_pump = is_pump(certificate);
   }
   if (!peer.static_secret) return;
 
@@ -137,6 +146,13 @@ void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
   if (schedule_.get_attempt_count(neighbor->index) < max_attempt_count) {
     schedule_.schedule_retry(neighbor->index, environment_.get_reply_timeout() / 4);
   }
+}
+
+bool Handshake::is_worthwhile(std::int8_t snr_db, LinkDemand demand) const {
+  if (snr_db >= kGoodSnrDb) return true;
+  if (snr_db < kMinSnrDb || environment_.get_time() < Instant{kWeakLinkDelay}) return false;
+  return demand == LinkDemand::kRequired ||
+         (snr_db > kMinSnrDb && neighbors_.get_sessions().size() < kSparseSessionCount);
 }
 
 bool Handshake::has_capacity(LinkDemand demand) const {

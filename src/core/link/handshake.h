@@ -45,6 +45,7 @@ class Handshake final : public FrameSource {
 
   void handle_hello(const Frame& frame, std::int8_t snr_db);
   void handle_proof(const Frame& frame, std::int8_t snr_db);
+  bool is_worthwhile(std::int8_t snr_db, LinkDemand demand) const;
   bool has_capacity(LinkDemand demand) const;
   bool consume_budget(std::int8_t snr_db);
   RateLimiter<kHandshakeRate>& get_budget(std::int8_t snr_db);

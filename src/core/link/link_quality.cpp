@@ -5,6 +5,7 @@ namespace {
 
 constexpr unsigned kMinFailureCount = 8;
 constexpr unsigned kMaxCountedAttempts = 32;
+constexpr Duration kMaxProbeInterval = 10min;
 
 /// The cost before any measurement. It rises steeply near the sensitivity limit, where weak
 /// interference is enough to destroy a frame.
@@ -22,7 +23,8 @@ std::uint8_t increment_count(std::uint8_t count) {
 
 void LinkQuality::set_signal(std::int8_t snr_db) { snr_db_ = snr_db; }
 
-void LinkQuality::record_result(const TransmitResult& result, Instant now, Duration hop_time) {
+void LinkQuality::record_result(const TransmitResult& result, Instant now, Duration min_backoff,
+                                Duration max_backoff) {
   if (result.status == TransmitStatus::kCancelled) return;
   if (result.transmission_count > 0) {
     const unsigned sample = result.acknowledged_count > 0
@@ -35,11 +37,11 @@ void LinkQuality::record_result(const TransmitResult& result, Instant now, Durat
   if (result.acknowledged_count > 0) refusal_count_ = 0;
 
   if (is_refused) {
-    retry_at_ = now + compute_backoff(hop_time, refusal_count_, 32 * hop_time);
+    retry_at_ = now + compute_backoff(min_backoff, refusal_count_, 4 * max_backoff);
     refusal_count_ = increment_count(refusal_count_);
   } else if (result.status == TransmitStatus::kNoAcknowledgement) {
     if (failure_count_ == 0) first_failure_at_ = now;
-    retry_at_ = now + compute_backoff(hop_time, failure_count_, 8 * hop_time);
+    retry_at_ = now + compute_backoff(min_backoff, failure_count_, max_backoff);
     failure_count_ = increment_count(failure_count_);
   }
 }
@@ -49,6 +51,12 @@ void LinkQuality::record_reception() {
 }
 
 Cost LinkQuality::get_cost() const { return std::max(estimate_cost(snr_db_), measured_cost_); }
+
+bool LinkQuality::is_probe_due(Instant now) const {
+  return failure_count_ == 0 ||
+         now - retry_at_ >=
+             std::min<Duration>(2 * (retry_at_ - first_failure_at_), kMaxProbeInterval);
+}
 
 bool LinkQuality::has_failed(Instant now, Instant heard_at) const {
   const Duration timeout = kLinkFailureTimeout * (heard_at > first_failure_at_ ? 4 : 1);

@@ -16,7 +16,8 @@ class LinkQuality {
   void set_signal(std::int8_t snr_db);
   std::int8_t get_signal() const { return snr_db_; }
 
-  void record_result(const TransmitResult& result, Instant now, Duration hop_time);
+  void record_result(const TransmitResult& result, Instant now, Duration min_backoff,
+                     Duration max_backoff);
   /// An authenticated frame arrived. Old failures lose weight, so an unused link recovers.
   void record_reception();
 
@@ -28,6 +29,9 @@ class LinkQuality {
   /// True if transmissions have failed for longer than a loss burst explains. A neighbour
   /// heard since then, at `heard_at`, is more likely congested than gone and gets more time.
   bool has_failed(Instant now, Instant heard_at) const;
+  /// True if a link that nothing needs is worth another attempt. The pause grows with the time for
+  /// which it has been failing, so a one-way link costs almost nothing.
+  bool is_probe_due(Instant now) const;
 
  private:
   Instant retry_at_{};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/link/link_cipher.h"
+#include "core/link/load_meter.h"
 
 namespace fieldmesh {
 
@@ -20,6 +21,7 @@ struct Links {
   /// Beacons are fresh if they continue the boot id and counter of the sender's last status.
   const std::uint32_t boot_id;
   std::uint32_t beacon_counter = 0;
+  LoadMeter load;
   KeyRing keys;
   LinkCipher cipher;
   Transmitter transmitter;

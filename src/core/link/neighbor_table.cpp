@@ -20,6 +20,16 @@ Neighbor* NeighborTable::find_session(NodeId id) {
   return neighbor != nullptr && neighbor->has_session() ? neighbor : nullptr;
 }
 
+NeighborFilter NeighborTable::build_filter() const {
+  NeighborFilter filter;
+  for (const NeighborIndex index : sessions_) {
+    const Neighbor& neighbor = neighbors_[index];
+    if (neighbor.is_alive() && neighbor.quality.get_signal() >= kGoodSnrDb)
+      filter.insert(neighbor.id);
+  }
+  return filter;
+}
+
 Neighbor& NeighborTable::add_neighbor(NodeId id, Instant now) {
   auto* oldest = std::ranges::min_element(neighbors_, {}, [](const Neighbor& neighbor) {
     return std::pair(neighbor.has_session(), neighbor.used_at);
@@ -49,6 +59,7 @@ void NeighborTable::start_session(Neighbor& neighbor, const LinkSession& session
   }
   neighbor.session = session;
   neighbor.quality = {};
+  neighbor.sampled_at.reset();
   neighbor.heard_at = now;
   neighbor.used_at = now;
   set_state(neighbor, LinkState::kMismatched);

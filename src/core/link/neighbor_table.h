@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "core/link/link_quality.h"
+#include "core/link/neighbor_filter.h"
 #include "core/link/neighbor_set.h"
 #include "core/link/replay_window.h"
 
@@ -47,6 +48,12 @@ struct Neighbor {
   /// When the link last carried traffic or a selected route. The oldest is evicted first.
   Instant used_at{};
   LinkQuality quality;
+  /// An instant inside one of the neighbour's sample windows.
+  std::optional<Instant> sampled_at;
+  bool is_pump = false;
+  /// From its last beacon.
+  std::uint8_t load = 0;
+  NeighborFilter good_neighbors;
   LinkSession session;
 
   bool has_session() const { return state != LinkState::kUnauthenticated; }
@@ -73,6 +80,8 @@ class NeighborTable {
   Neighbor* find_neighbor(NodeId id);
   Neighbor* find_session(NodeId id);
   NeighborSet get_sessions() const { return sessions_; }
+  /// Returns the neighbours that are alive and have a good link.
+  NeighborFilter build_filter() const;
 
   /// Replaces the least recently used entry that has no session; there always is one.
   Neighbor& add_neighbor(NodeId id, Instant now);

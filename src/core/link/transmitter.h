@@ -1,4 +1,5 @@
-// Medium access: chooses the radio parameters of each transmission.
+// Medium access: chooses the radio parameters of each transmission. Only short calls and
+// announcements contend on the control channel; frames travel on one of the 15 others.
 #pragma once
 
 #include "core/environment.h"
@@ -28,6 +29,12 @@ enum class TrafficClass : std::uint8_t {
   kBulk,  // Packets towards a pump, which a congested receiver refuses.
 };
 
+enum class Audience : std::uint8_t {
+  kAwake,       // Announced briefly, so that concurrent broadcasts use different channels.
+  kAll,         // In low power, the frame is announced for a whole sample interval.
+  kAllInPhase,  // The same, timed so that the frame's arrival reveals the sender's sample phase.
+};
+
 class Transmitter {
  public:
   Transmitter(Environment& environment, Radio& radio, NeighborTable& neighbors);
@@ -35,14 +42,20 @@ class Transmitter {
   bool is_idle() const { return !destination_; }
   void send_unicast(const Neighbor& neighbor, const Burst& frames, TrafficClass traffic_class);
   void send_unicast(const Neighbor& neighbor, const FrameBuffer& frame);
-  void send_broadcast(const FrameBuffer& frame);
+  void send_broadcast(const FrameBuffer& frame, Audience audience);
   void cancel_transmit();
   /// Updates the link's estimate and state, and returns its neighbour, if any.
   Neighbor* complete_transmit(const TransmitResult& result);
 
   void set_accepts_bulk(bool accepts_bulk);
+  void keep_awake(Duration duration);
+  /// `received_at` is that of an authentic broadcast to Audience::kAllInPhase.
+  static void record_phase(Neighbor& neighbor, Instant received_at);
 
  private:
+  /// Calls around the neighbour's next sample if its phase is known, and else for a whole interval.
+  void aim_at_sample(const Neighbor& neighbor, TransmitRequest& request) const;
+  std::uint8_t draw_data_channel();
   void start_transmit(const TransmitRequest& request);
 
   Environment& environment_;

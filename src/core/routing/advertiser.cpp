@@ -53,6 +53,8 @@ void Advertiser::transmit_beacon(Instant now) {
   const Beacon beacon{.boot_id = links_.boot_id,
                       .counter = ++links_.beacon_counter,
                       .state = take_prefix<StateFingerprint>(revocations_.get_state().digest),
+                      .load = links_.load.get_level(now),
+                      .good_neighbors = links_.neighbors.build_filter(),
                       .adverts = collect_adverts(next_page_index_)};
   for (Route& route : get_page(next_page_index_)) {
     route.advertised_cost = route.cost;
@@ -66,7 +68,8 @@ void Advertiser::transmit_beacon(Instant now) {
     beacon_interval_ = std::min(2 * beacon_interval_, kBeaconInterval);
   }
   links_.transmitter.send_broadcast(encode_beacon(environment_.crypto, environment_.own_id,
-                                                  links_.keys.get_adopted_key(), beacon));
+                                                  links_.keys.get_adopted_key(), beacon),
+                                    Audience::kAllInPhase);
 }
 
 void Advertiser::transmit_update() {

@@ -17,6 +17,8 @@ FrameBuffer encode_beacon(Crypto& crypto, NodeId source, const EpochKey& key,
   writer.write_u32(beacon.boot_id)
       .write_u32(beacon.counter)
       .write_bytes(beacon.state)
+      .write_u8(beacon.load)
+      .write_bytes(beacon.good_neighbors)
       .write_bytes(encode_route_adverts(beacon.adverts));
   writer.write_bytes(compute_tag(crypto, key, frame));
   return frame;
@@ -27,7 +29,9 @@ std::optional<Beacon> parse_beacon(const Frame& frame) {
   Reader reader(frame.body.first(frame.body.size() - kTagBytes));
   Beacon beacon{.boot_id = reader.read_u32(),
                 .counter = reader.read_u32(),
-                .state = reader.read_array<StateFingerprint>()};
+                .state = reader.read_array<StateFingerprint>(),
+                .load = reader.read_u8(),
+                .good_neighbors = reader.read_array<NeighborFilter>()};
   const auto adverts = parse_route_adverts(reader.read_remaining());
   if (!reader.is_valid() || !adverts) return std::nullopt;
   beacon.adverts = *adverts;

@@ -54,7 +54,9 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
       client_.handle_segment(packet->origin, packet->body);
     return;
   }
-  if (packet->is_downward()) {
+  if (packet->detour_target != kNoNode) {
+    ++packet->hop_count;  // The target checks the rank.
+  } else if (packet->is_downward()) {
     packet->hop_count =
         next_hops_.count_downward_hop(packet->origin, packet->rank, packet->hop_count)
             .value_or(kMaxHopCount);
@@ -106,18 +108,13 @@ void Forwarder::drop_revoked_packets() {
   update_backpressure();
 }
 
-NextHop Forwarder::choose_next_hop(const Packet& packet, Instant now) const {
-  return packet.is_downward() ? next_hops_.choose_downward(packet.destination, now)
-                              : next_hops_.choose_upward(packet.destination, now);
-}
-
 void Forwarder::transmit_next(Instant now) {
   if (path_updater_.has_pending_update() && has_capacity()) {
     if (const auto update = path_updater_.build_next_update()) enqueue_packet(*update);
   }
   transmit_at_ = kNever;
   queue_.erase_if([&](const QueuedPacket& queued) {
-    const NextHop hop = choose_next_hop(queued.packet, now);
+    const NextHop hop = next_hops_.choose_next_hop(queued.packet, now);
     const bool has_route = hop.neighbor != nullptr || hop.retry_at != kNever;
     const Instant expiry = queued.queued_at + (has_route ? kQueueTimeout : kNoRouteTimeout);
     if (now < expiry) {
@@ -133,7 +130,7 @@ void Forwarder::transmit_next(Instant now) {
   for (const bool is_downward : {true, false}) {
     for (QueuedPacket& queued : queue_) {
       if (queued.packet.is_downward() != is_downward) continue;
-      if (Neighbor* neighbor = choose_next_hop(queued.packet, now).neighbor) {
+      if (Neighbor* neighbor = next_hops_.choose_next_hop(queued.packet, now).neighbor) {
         return transmit_burst(queued, *neighbor, now);
       }
     }
@@ -144,13 +141,14 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
   const bool is_downward = first.packet.is_downward();
   Burst frames;
   for (QueuedPacket* queued = &first; queued != queue_.end() && !frames.full(); ++queued) {
-    Packet& packet = queued->packet;
+    Packet packet = queued->packet;
     if (packet.is_downward() != is_downward) continue;
-    if (packet.destination != first.packet.destination &&
-        choose_next_hop(packet, now).neighbor != &neighbor) {
-      continue;
-    }
-    router_.stamp_rank(packet);
+    const NextHop hop = next_hops_.choose_next_hop(packet, now);
+    const bool is_same_route = packet.destination == first.packet.destination &&
+                               packet.detour_target == first.packet.detour_target;
+    if (hop.neighbor != &neighbor && !is_same_route) continue;
+    if (packet.detour_target != neighbor.id) router_.stamp_rank(packet);
+    packet.detour_target = hop.detour_target;
     queued->is_in_flight = true;
     frames.push_back(links_.cipher.seal_frame(neighbor, FrameType::kPacket, encode_packet(packet)));
     environment_.observer.on_packet_forwarded(packet.origin, packet.destination, neighbor.id);
@@ -163,6 +161,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
 }
 
 void Forwarder::handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& result) {
+  if (!environment_.identity.is_pump()) links_.load.count_packets(result.acknowledged_count);
   std::size_t burst_index = 0;
   queue_.erase_if([&](QueuedPacket& queued) {
     if (!queued.is_in_flight) return false;

@@ -43,7 +43,6 @@ class Forwarder final : public FrameSource {
   bool is_revoked(const Packet& packet) const;
   bool is_duplicate(const Packet& packet, Instant now);
   void enqueue_packet(const Packet& packet);
-  NextHop choose_next_hop(const Packet& packet, Instant now) const;
   void transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant now);
   void update_backpressure();
 

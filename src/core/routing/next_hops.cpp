@@ -6,34 +6,82 @@ namespace {
 /// An alternate that adds more than this is worse than waiting for the selected next hop.
 constexpr Cost kMaxAlternateCost = 3 * kUnitCost;
 /// Ranks under different sequence numbers also differ, so a few inverted hops must pass.
-constexpr int kInvertedHopWeight = 96;
+constexpr int kInvertedHopWeight = 32;
+/// Each origin adds its own offset below this to each neighbour's cost. That spreads origins over
+/// next hops of similar cost, and keeps the packets of one origin in order.
+constexpr Cost kSpreadCost = kUnitCost;
+/// A neighbour that relays 8 packets a second counts as one transmission more.
+constexpr unsigned kLoadDivisor = 2;
+/// Fewer failures usually mean that the neighbour was busy on another channel.
+constexpr unsigned kDetourFailureCount = 3;
 
 }  // namespace
 
-NextHop NextHops::choose_upward(NodeId pump_id, Instant now) const {
-  const Route* route = routes_.find_route(pump_id);
-  if (route == nullptr || !route->is_reachable()) return {};
-  if (neighbors_[route->next_hop].accepts_traffic(now)) return {&neighbors_[route->next_hop]};
-
-  NextHop result;
-  NeighborSet available;
-  for (const NeighborIndex index : routes_.find_feasible(*route, route->distance)) {
-    if (routes_.get_cost_via(*route, index) > route->cost + kMaxAlternateCost) continue;
-    if (neighbors_[index].accepts_traffic(now)) available.insert(index);
-    result.retry_at = std::min(result.retry_at, get_retry_time(neighbors_[index], now));
-  }
-  if (const auto index = routes_.find_cheapest(*route, available))
-    result.neighbor = &neighbors_[*index];
-  return result;
+NextHop NextHops::choose_next_hop(const Packet& packet, Instant now) const {
+  Neighbor* target = neighbors_.find_neighbor(packet.detour_target);
+  if (target != nullptr && target->is_alive()) return choose_direct(target, now);
+  return packet.is_downward()
+             ? choose_direct_or_detour(find_downward_neighbor(packet.destination), now)
+             : choose_upward(packet, now);
 }
 
 NextHop NextHops::choose_downward(NodeId controller_id, Instant now) const {
+  return choose_direct(find_downward_neighbor(controller_id), now);
+}
+
+NextHop NextHops::choose_upward(const Packet& packet, Instant now) const {
+  const Route* route = routes_.find_route(packet.destination);
+  if (route == nullptr || !route->is_reachable()) return {};
+
+  Instant retry_at = kNever;
+  NeighborSet available;
+  for (const NeighborIndex index : routes_.find_feasible(*route, route->distance)) {
+    if (routes_.get_cost_via(*route, index) > route->cost + kMaxAlternateCost) continue;
+    const NextHop hop = choose_direct(&neighbors_[index], now);
+    if (hop.neighbor != nullptr) available.insert(index);
+    retry_at = std::min(retry_at, hop.retry_at);
+  }
+  const auto best = available.find_minimum([&](NeighborIndex index) {
+    const Neighbor& neighbor = neighbors_[index];
+    const auto noise =
+        mix_bits(to_underlying(packet.origin) | std::uint64_t{to_underlying(neighbor.id)} << 24U) %
+        kSpreadCost;
+    return routes_.get_cost_via(*route, index) + neighbor.load / kLoadDivisor + noise;
+  });
+  if (best) return {&neighbors_[*best]};
+  NextHop hop = choose_direct_or_detour(&neighbors_[route->next_hop], now);
+  hop.retry_at = retry_at;
+  return hop;
+}
+
+Neighbor* NextHops::find_downward_neighbor(NodeId controller_id) const {
   const auto index = reverse_paths_.find_path(controller_id);
-  Neighbor* neighbor = index && neighbors_[*index].is_alive()
-                           ? &neighbors_[*index]
-                           : neighbors_.find_neighbor(controller_id);
+  return index && neighbors_[*index].is_alive() ? &neighbors_[*index]
+                                                : neighbors_.find_neighbor(controller_id);
+}
+
+NextHop NextHops::choose_direct(Neighbor* neighbor, Instant now) const {
   if (neighbor == nullptr || !neighbor->is_alive()) return {};
-  return {neighbor->accepts_traffic(now) ? neighbor : nullptr, get_retry_time(*neighbor, now)};
+  if (neighbor->state != LinkState::kReady)
+    return {nullptr, now + environment_.get_reply_timeout()};
+  return {neighbor->accepts_traffic(now) ? neighbor : nullptr, neighbor->quality.get_retry_time()};
+}
+
+NextHop NextHops::choose_direct_or_detour(Neighbor* neighbor, Instant now) const {
+  const NextHop direct = choose_direct(neighbor, now);
+  if (direct.neighbor != nullptr || direct.retry_at == kNever ||
+      neighbor->quality.get_failure_count() < kDetourFailureCount) {
+    return direct;
+  }
+  NeighborSet common;
+  for (const NeighborIndex index : neighbors_.get_sessions()) {
+    const Neighbor& other = neighbors_[index];
+    if (other.accepts_traffic(now) && other.good_neighbors.contains(neighbor->id))
+      common.insert(index);
+  }
+  const auto best = common.find_minimum(
+      [this](NeighborIndex index) { return neighbors_[index].quality.get_cost(); });
+  return best ? NextHop{&neighbors_[*best], direct.retry_at, neighbor->id} : direct;
 }
 
 std::optional<std::uint16_t> NextHops::count_downward_hop(NodeId pump_id, Cost sender_rank,
@@ -46,11 +94,6 @@ std::optional<std::uint16_t> NextHops::count_downward_hop(NodeId pump_id, Cost s
 Cost NextHops::get_own_rank(NodeId pump_id) const {
   const Route* route = routes_.find_route(pump_id);
   return route != nullptr ? route->distance.get_rank() : kInfiniteCost;
-}
-
-Instant NextHops::get_retry_time(const Neighbor& neighbor, Instant now) const {
-  return neighbor.state == LinkState::kReady ? neighbor.quality.get_retry_time()
-                                             : now + environment_.get_reply_timeout();
 }
 
 }  // namespace fieldmesh

@@ -13,6 +13,8 @@ struct NextHop {
   Neighbor* neighbor = nullptr;
   /// When to choose again if `neighbor` is null; kNever if there is no route at all.
   Instant retry_at = kNever;
+  /// The true next hop, if `neighbor` is only a detour to it.
+  NodeId detour_target{};
 };
 
 class NextHops {
@@ -24,7 +26,8 @@ class NextHops {
         routes_(routes),
         reverse_paths_(reverse_paths) {}
 
-  NextHop choose_upward(NodeId pump_id, Instant now) const;
+  NextHop choose_next_hop(const Packet& packet, Instant now) const;
+  /// Never a detour.
   NextHop choose_downward(NodeId controller_id, Instant now) const;
 
   /// Returns the hop count after a downward hop, or nullopt at the limit. Ranks rise along a sound
@@ -34,7 +37,10 @@ class NextHops {
   Cost get_own_rank(NodeId pump_id) const;
 
  private:
-  Instant get_retry_time(const Neighbor& neighbor, Instant now) const;
+  NextHop choose_upward(const Packet& packet, Instant now) const;
+  Neighbor* find_downward_neighbor(NodeId controller_id) const;
+  NextHop choose_direct(Neighbor* neighbor, Instant now) const;
+  NextHop choose_direct_or_detour(Neighbor* neighbor, Instant now) const;
 
   Environment& environment_;
   NeighborTable& neighbors_;

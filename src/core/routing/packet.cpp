@@ -6,6 +6,7 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kKindShift = 14;
+constexpr unsigned kDetourFlag = 1U << 13U;
 constexpr unsigned kSequenceShift = 10;
 
 }  // namespace
@@ -13,13 +14,15 @@ constexpr unsigned kSequenceShift = 10;
 LinkPayload encode_packet(const Packet& packet) {
   LinkPayload payload;
   const unsigned control = unsigned{to_underlying(packet.kind)} << kKindShift |
-                           unsigned{packet.sequence_bits} << kSequenceShift | packet.hop_count;
+                           unsigned{packet.sequence_bits} << kSequenceShift | packet.hop_count |
+                           (packet.detour_target != kNoNode ? kDetourFlag : 0);
   Writer(payload)
       .write_u16(static_cast<std::uint16_t>(control))
       .write_node_id(packet.origin)
       .write_node_id(packet.destination)
-      .write_u16(packet.rank)
-      .write_bytes(packet.body);
+      .write_u16(packet.rank);
+  if (packet.detour_target != kNoNode) Writer(payload).write_node_id(packet.detour_target);
+  Writer(payload).write_bytes(packet.body);
   return payload;
 }
 
@@ -32,6 +35,7 @@ std::optional<Packet> parse_packet(ByteView payload) {
                 .destination = reader.read_node_id(),
                 .rank = reader.read_u16(),
                 .sequence_bits = static_cast<std::uint8_t>(control >> kSequenceShift & 7U)};
+  if ((control & kDetourFlag) != 0) packet.detour_target = reader.read_node_id();
   const ByteView body = reader.read_remaining();
   if (!reader.is_valid() || packet.kind > PacketKind::kPathUpdate || packet.origin == kNoNode ||
       body.size() > kMaxSegmentBytes) {

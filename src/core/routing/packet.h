@@ -21,6 +21,8 @@ struct Packet {
   Cost rank = 0;
   /// The low 3 bits of the sequence number that `rank` belongs to.
   std::uint8_t sequence_bits = 0;
+  /// If set, the receiver only passes the packet on to this neighbour, around a failing link.
+  NodeId detour_target{};
   ByteBuffer<kMaxSegmentBytes> body;
 
   bool is_downward() const { return kind == PacketKind::kDownward; }

@@ -3,6 +3,14 @@
 #include <utility>
 
 namespace fieldmesh {
+namespace {
+
+constexpr std::size_t kFullDelayGroupSize = 16;
+/// A longer hold fills frames better, which matters most on a battery.
+constexpr Duration kAlwaysOnDelay = 500ms;
+constexpr Duration kLowPowerDelay = 3s;
+
+}  // namespace
 
 ReceiptRelay::ReceiptRelay(Environment& environment, Links& links, const RevocationLog& revocations,
                            const NextHops& next_hops, NetworkClient& client,
@@ -14,8 +22,12 @@ ReceiptRelay::ReceiptRelay(Environment& environment, Links& links, const Revocat
       client_(client),
       queue_(storage) {}
 
+Duration ReceiptRelay::get_delay() const {
+  return environment_.is_low_power() ? kLowPowerDelay : kAlwaysOnDelay;
+}
+
 bool ReceiptRelay::send_receipt(const AddressedReceipt& content) {
-  transmit_at_ = {};
+  transmit_at_ = std::min(transmit_at_, hold_until_);
   return enqueue_receipt({environment_.own_id, content});
 }
 
@@ -69,13 +81,22 @@ void ReceiptRelay::transmit_next(Instant now) {
   }
 }
 
-void ReceiptRelay::transmit_batch(QueuedReceipt& first, Neighbor& neighbor, Instant /*now*/) {
+void ReceiptRelay::transmit_batch(QueuedReceipt& first, Neighbor& neighbor, Instant now) {
   ReceiptBatch batch{.origin = first.origin,
                      .hop_count = first.hop_count,
                      .rank = next_hops_.get_own_rank(first.origin)};
-  batch.receipts.push_back(first.content);
-  first.is_in_flight = true;
-  environment_.observer.on_packet_forwarded(first.origin, first.content.destination, neighbor.id);
+  for (QueuedReceipt* queued = &first; queued != queue_.end() && !batch.receipts.full(); ++queued) {
+    const NodeId destination = queued->content.destination;
+    if (queued->origin != first.origin ||
+        next_hops_.choose_downward(destination, now).neighbor != &neighbor) {
+      continue;
+    }
+    batch.hop_count = std::max(batch.hop_count, queued->hop_count);
+    batch.receipts.push_back(queued->content);
+    queued->is_in_flight = true;
+    environment_.observer.on_packet_forwarded(first.origin, destination, neighbor.id);
+  }
+  released_count_ += batch.receipts.size();
   links_.send_frame(neighbor, FrameType::kReceipts, encode_receipt_batch(batch));
 }
 
@@ -84,6 +105,11 @@ void ReceiptRelay::handle_transmit_result(Neighbor* /*neighbor*/, const Transmit
     return std::exchange(queued.is_in_flight, false) && result.status == TransmitStatus::kSent;
   });
   transmit_at_ = queue_.empty() ? kNever : Instant{};
+  if (!queue_.empty()) return;
+  // The hold grows with the size of the last group, so a lightly loaded pump answers at once.
+  const auto weight =
+      static_cast<int>(std::min(std::exchange(released_count_, 0), kFullDelayGroupSize));
+  hold_until_ = environment_.get_time() + get_delay() * weight / int{kFullDelayGroupSize};
 }
 
 }  // namespace fieldmesh

@@ -1,4 +1,5 @@
-// Carries end-to-end receipts from a pump down the reverse paths.
+// Carries end-to-end receipts from a pump down the reverse paths. The pump releases them in
+// groups, and each relay packs those for one next hop into one frame.
 #pragma once
 
 #include "core/base/span_vector.h"
@@ -20,7 +21,7 @@ class ReceiptRelay final : public FrameSource {
                const NextHops& next_hops, NetworkClient& client, std::span<QueuedReceipt> storage);
 
   /// The longest time for which a pump holds a receipt.
-  Duration get_delay() const { return {}; }
+  Duration get_delay() const;
   /// Returns false if the queue is full.
   [[nodiscard]] bool send_receipt(const AddressedReceipt& content);
   void handle_batch(const AuthenticatedFrame& frame);
@@ -34,6 +35,9 @@ class ReceiptRelay final : public FrameSource {
   void transmit_batch(QueuedReceipt& first, Neighbor& neighbor, Instant now);
 
   Instant transmit_at_ = kNever;
+  /// A pump holds new receipts until this instant.
+  Instant hold_until_{};
+  std::size_t released_count_ = 0;
   Environment& environment_;
   Links& links_;
   const RevocationLog& revocations_;

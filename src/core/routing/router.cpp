@@ -4,9 +4,6 @@
 
 namespace fieldmesh {
 namespace {
-
-/// Longer than the interval between a controller's keepalives.
-constexpr Duration kActivityTimeout = 90s;
 /// How long a change waits if no traffic uses the route.
 constexpr Duration kInactiveDelay = 4s;
 /// A new sequence number resets ranks, which makes more neighbours feasible again.

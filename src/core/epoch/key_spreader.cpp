@@ -1,0 +1,243 @@
+#include "core/epoch/key_spreader.h"
+
+#include <utility>
+
+namespace fieldmesh {
+namespace {
+
+/// A node broadcasts if a neighbour has been sent fewer wraps than this.
+constexpr unsigned kSufficientWrapCount = 3;
+/// A neighbour with fewer chances than this to hear an offer gets an acknowledged status.
+constexpr unsigned kSufficientChanceCount = 5;
+constexpr unsigned kMaxRoundCount = 4;
+
+}  // namespace
+
+KeySpreader::KeySpreader(Environment& environment, Links& links, EpochKeeper& keeper,
+                         Reconciler& reconciler)
+    : environment_(environment), links_(links), keeper_(keeper), reconciler_(reconciler) {}
+
+void KeySpreader::handle_offer(const Frame& frame) {
+  const auto offer = parse_key_offer(frame);
+  if (!offer) return environment_.count_drop(DropReason::kMalformed);
+  const Neighbor* sender = links_.neighbors.find_session(frame.header.source);
+  if (sender != nullptr && !has_key(offer->commitment)) {
+    // Checking the order at hand may remove `sender`.
+    verify_order();
+    if (!sender->has_session()) return;
+    if (!accept_offer(*sender, *offer)) {
+      reconciler_.handle_hint(*sender);
+      await_own_wrap();
+    }
+  }
+  if (!unverified_ && repair_at_ == kNever) track_key(offer->commitment);
+  if (offer->commitment == coverage_.commitment) record_coverage(sender, *offer);
+}
+
+void KeySpreader::await_own_wrap() {
+  const Instant now = environment_.get_time();
+  if (now < hinted_awake_until_ || !wake_budget_.try_consume_token(now)) return;
+  const Duration duration = 2 * environment_.get_reply_timeout();
+  hinted_awake_until_ = now + duration;
+  links_.transmitter.keep_awake(duration);
+}
+
+bool KeySpreader::has_key(const KeyCommitment& commitment) const {
+  return links_.keys.find_key(commitment) != nullptr ||
+         (unverified_ && unverified_->key.commitment == commitment);
+}
+
+bool KeySpreader::accept_offer(const Neighbor& sender, const KeyOffer& offer) {
+  if (offer.epoch <= keeper_.get_state().epoch) {
+    const auto key = unwrap_own_key(sender, offer, keeper_.get_state());
+    if (key) keeper_.add_key(*key);
+    return key.has_value();
+  }
+
+  const auto head = parse_order_head(offer.order);
+  if (!head || head->chunk_count != 1 || head->contains_id(sender.id) ||
+      head->contains_id(environment_.own_id)) {
+    return false;
+  }
+  const RevocationState state = keeper_.get_revocations().preview_state(*head);
+  const auto key = state.epoch == offer.epoch ? unwrap_own_key(sender, offer, state) : std::nullopt;
+  if (!key) return false;
+
+  unverified_ = {sender.id, state, *key, OrderChunk(offer.order)};
+  track_key(key->commitment);
+  await_own_wrap();
+  verify_at_ = environment_.get_time();
+  if (verify_at_ >= early_relay_suspended_until_) {
+    links_.transmitter.cancel_transmit();
+    schedule_offer();
+    verify_at_ = offer_at_ + environment_.get_hop_time();  // In case the radio stays busy.
+  }
+  return true;
+}
+
+std::optional<EpochKey> KeySpreader::unwrap_own_key(const Neighbor& sender, const KeyOffer& offer,
+                                                    const RevocationState& state) {
+  const WrapContext context{sender.id, environment_.own_id, state, offer.commitment, offer.order};
+  for (const auto& [receiver, wrap] : offer.wraps) {
+    if (receiver != get_short_id(environment_.own_id)) continue;
+    auto key = unwrap_key(environment_.crypto, sender.session.pairwise_key, context, wrap);
+    if (key) return key;
+  }
+  return std::nullopt;
+}
+
+void KeySpreader::track_key(const KeyCommitment& commitment) {
+  if (coverage_.commitment != commitment) coverage_ = {.commitment = commitment};
+}
+
+void KeySpreader::record_coverage(const Neighbor* sender, const KeyOffer& offer) {
+  if (sender != nullptr) coverage_.holders.insert(sender->index);
+  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
+    const NodeId id = links_.neighbors[index].id;
+    if (std::ranges::count(offer.wraps, get_short_id(id), &KeyOffer::Wrap::receiver) > 0) {
+      ++coverage_.wrap_counts[index];
+      coverage_.awake.insert(index);
+    } else if (offer.wakes_neighbors && sender != nullptr && sender->good_neighbors.contains(id)) {
+      coverage_.awake.insert(index);
+    }
+  }
+}
+
+void KeySpreader::verify_order() {
+  verify_at_ = kNever;
+  const auto unverified = std::exchange(unverified_, std::nullopt);
+  if (!unverified) return;
+  offer_at_ = kNever;
+  const RadioContent radio_content = std::exchange(radio_content_, RadioContent::kUnknown);
+  const Neighbor* sender = links_.neighbors.find_neighbor(unverified->sender);
+  const auto head = parse_order_head(unverified->order);
+  if (sender == nullptr || !head) return;
+  if (!keeper_.merge_head(*sender, unverified->state.epoch, *head, radio_content)) {
+    links_.transmitter.cancel_transmit();
+    early_relay_suspended_until_ = environment_.get_time() + kEarlyRelaySuspension;
+  } else if (keeper_.get_state().digest == unverified->state.digest) {
+    keeper_.add_key(unverified->key);
+  }
+}
+
+void KeySpreader::handle_state_change() {
+  // An unverified order was previewed against the old state. Its sender is asked again.
+  if (const auto unverified = std::exchange(unverified_, std::nullopt)) {
+    const Neighbor* sender = links_.neighbors.find_session(unverified->sender);
+    if (sender != nullptr && unverified->state.digest != keeper_.get_state().digest) {
+      reconciler_.schedule_query(sender->index);
+    }
+  }
+  radio_content_ = RadioContent::kUnknown;
+  offer_at_ = verify_at_ = repair_at_ = kNever;
+}
+
+void KeySpreader::handle_key_adoption() {
+  if (unverified_) return;  // The key is about to be superseded.
+  track_key(links_.keys.get_adopted_key().commitment);
+  schedule_offer();
+  repair_at_ = offer_at_ + environment_.get_reply_timeout();
+  wake_budget_ = {};
+  links_.transmitter.keep_awake(2 * environment_.get_reply_timeout());
+}
+
+void KeySpreader::schedule_offer() {
+  // A later round waits until the neighbours' own offers have been overheard.
+  const Duration contention_time = environment_.get_contention_time();
+  const Duration delay =
+      coverage_.round_count == 0
+          ? environment_.draw_delay({}, contention_time)
+          : 4 * contention_time + environment_.draw_delay({}, environment_.get_hop_time());
+  offer_at_ = environment_.get_time() + delay;
+}
+
+void KeySpreader::run_timers(Instant now) {
+  if (now >= verify_at_) verify_order();
+  if (now >= repair_at_) repair_coverage(now);
+}
+
+void KeySpreader::transmit_next(Instant now) {
+  offer_at_ = kNever;
+  if (unverified_) {
+    broadcast_offer(unverified_->state, unverified_->key, unverified_->order);
+    if (!links_.transmitter.is_idle()) radio_content_ = RadioContent::kOfferOfThisOrder;
+    verify_at_ = now;  // The CPU checks the signature while the radio sends.
+  } else if (links_.keys.has_key()) {
+    broadcast_offer(keeper_.get_state(), links_.keys.get_adopted_key(),
+                    keeper_.read_newest_order());
+    if (coverage_.round_count < kMaxRoundCount) schedule_offer();
+  }
+}
+
+void KeySpreader::handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& /*result*/) {
+  radio_content_ = RadioContent::kUnknown;
+}
+
+NeighborSet KeySpreader::find_unserved(unsigned wrap_count_limit) const {
+  NeighborSet unserved;
+  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
+    if (links_.neighbors[index].is_alive() && !coverage_.holders.contains(index) &&
+        coverage_.wrap_counts[index] < wrap_count_limit) {
+      unserved.insert(index);
+    }
+  }
+  return unserved;
+}
+
+bool KeySpreader::should_wake_neighbors() {
+  if (!environment_.is_low_power()) return false;
+  // Concurrent announcements jam each other, so only a few of the nodes at the front send one:
+  // mostly those with many sleeping neighbours, and more of them in each round.
+  const std::size_t asleep_count = (find_unserved(1) - coverage_.awake).size();
+  return asleep_count > 0 && environment_.draw_index(links_.neighbors.get_sessions().size()) <
+                                 2 * asleep_count << (2 * coverage_.round_count);
+}
+
+void KeySpreader::broadcast_offer(const RevocationState& state, const EpochKey& key,
+                                  ByteView order) {
+  const bool wakes_neighbors = should_wake_neighbors();
+  const NeighborSet sessions = links_.neighbors.get_sessions();
+  if (wakes_neighbors || !environment_.is_low_power()) coverage_.awake = sessions;
+  const NeighborSet asleep = sessions - coverage_.awake;
+  const unsigned sufficient_count = coverage_.round_count++ == 0 ? kSufficientWrapCount : 1;
+  if ((find_unserved(sufficient_count) - asleep).empty()) return;
+  const auto head = parse_order_head(order);
+  KeyOffer offer{.wakes_neighbors = wakes_neighbors,
+                 .epoch = state.epoch,
+                 .commitment = key.commitment,
+                 .order = order};
+  NeighborSet candidates = find_unserved(UINT8_MAX) - asleep;
+  while (offer.wraps.size() < offer.get_wrap_capacity()) {
+    const auto index = candidates.find_minimum([this](NeighborIndex candidate) {
+      return std::pair(coverage_.wrap_counts[candidate], environment_.draw_index(256));
+    });
+    if (!index) break;
+    candidates.erase(*index);
+    const Neighbor& receiver = links_.neighbors[*index];
+    // Until the order is verified, the nodes that it revokes still have sessions.
+    if (head && head->contains_id(receiver.id)) continue;
+    offer.wraps.push_back(
+        {get_short_id(receiver.id), keeper_.wrap_key_for(receiver, state, key, order)});
+    ++coverage_.wrap_counts[*index];
+  }
+  links_.transmitter.send_broadcast(encode_key_offer(environment_.own_id, offer),
+                                    wakes_neighbors ? Audience::kAll : Audience::kAwake);
+}
+
+void KeySpreader::repair_coverage(Instant now) {
+  repair_at_ = kNever;
+  // A node that heard any offer asks for itself. Links that carry routes connect the whole mesh,
+  // so a status over those with few common neighbours reaches the nodes that may have heard none.
+  for (const NeighborIndex index : find_unserved(kSufficientChanceCount)) {
+    const Neighbor& neighbor = links_.neighbors[index];
+    unsigned chance_count = coverage_.wrap_counts[index];
+    for (const NeighborIndex other : links_.neighbors.get_sessions()) {
+      if (neighbor.good_neighbors.contains(links_.neighbors[other].id)) ++chance_count;
+    }
+    if (now - neighbor.used_at < kActivityTimeout && chance_count < kSufficientChanceCount) {
+      reconciler_.schedule_status(index);
+    }
+  }
+}
+
+}  // namespace fieldmesh
