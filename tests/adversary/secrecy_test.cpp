@@ -59,26 +59,45 @@ TEST_F(SecrecyTest, ThiefOpensEverythingBeforeRevocationAndNothingAfter) {
   EXPECT_EQ(secrecy["trials"]["opened"], 0);
 }
 
-TEST_F(SecrecyTest, DetectsNewKeyWrappedForThief) {
-  StolenSecrets secrets(crypto);
-  secrets.add_identity(get_thief_identity());
-  for (const FrameBuffer& bytes : air) secrets.analyze_frame(*parse_frame(bytes));
-  const NodeId neighbor =
-      std::ranges::find_if(mesh.run->get_field().get_nodes(), [&](const FieldNode& node) {
-        return secrets.find_session(node.id, kThief) != nullptr;
-      })->id;
-  const LinkSession& session = *secrets.find_session(neighbor, kThief);
+/// Has what a neighbour of the thief needs to wrap the new key for it.
+class LeakedWrapTest : public SecrecyTest {
+ protected:
+  LeakedWrapTest() {
+    StolenSecrets secrets(crypto);
+    secrets.add_identity(get_thief_identity());
+    for (const FrameBuffer& bytes : air) secrets.analyze_frame(*parse_frame(bytes));
+    for (const FieldNode& node : mesh.run->get_field().get_nodes()) {
+      if (const LinkSession* found = secrets.find_session(node.id, kThief)) {
+        neighbor = node.id;
+        session = *found;
+      }
+    }
+  }
 
-  DiskImage image = mesh.simulation.get_node(neighbor).get_disk().capture_image();
-  const SymmetricKey new_key = KeyStore(image.flash).load_key().value().key;
-  const MeshStatus status = mesh.get_status(neighbor);
-  const WrapContext context{neighbor, kThief, status.state, status.key_commitment.value()};
+  KeyWrap wrap_new_key() {
+    DiskImage image = mesh.simulation.get_node(neighbor).get_disk().capture_image();
+    return wrap_key(crypto, session.pairwise_key, {neighbor, kThief, state, commitment},
+                    KeyStore(image.flash).load_key().value().key);
+  }
+
+  NodeId neighbor{};
+  LinkSession session;
+  RevocationState state = mesh.get_status(kPump).state;
+  KeyCommitment commitment = mesh.get_status(kPump).key_commitment.value();
+};
+
+TEST_F(LeakedWrapTest, DetectsWrapInStatus) {
   const StatusMessage leak{
-      .epoch = status.state.epoch,
-      .digest = status.state.digest,
-      .key = {{context.commitment, wrap_key(crypto, session.pairwise_key, context, new_key)}}};
+      .epoch = state.epoch, .digest = state.digest, .key = {{commitment, wrap_new_key()}}};
   air.push_back(seal_link_frame(crypto, session.control_key, {FrameType::kStatus, neighbor, kThief},
                                 1000, encode_status(leak)));
+  EXPECT_THAT(collect_check_names(check_air().violations), ElementsAre("secrecy"));
+}
+
+TEST_F(LeakedWrapTest, DetectsWrapInKeyOffer) {
+  KeyOffer leak{state.epoch, commitment};
+  leak.wraps.push_back({get_short_id(kThief), wrap_new_key()});
+  air.push_back(encode_key_offer(neighbor, leak));
   EXPECT_THAT(collect_check_names(check_air().violations), ElementsAre("secrecy"));
 }
 

@@ -189,10 +189,17 @@ AttackFrame offer_own_key(AttackContext& context, NodeId victim, const Revocatio
     key = generate_key(crypto, context.entropy, state, KeyOrigin::kHandOver, kNoKeyId);
   }
   const EpochKey& best = *std::ranges::min_element(keys, has_better_rank, &EpochKey::commitment);
+  context.knowledge.secrets.add_epoch_key(best, state.digest, context.own_id, /*is_genuine=*/false);
+  if (context.draw_index(2) == 0) {
+    KeyOffer offer{true, state.epoch, best.commitment, order};
+    const WrapContext bound{context.own_id, victim, state, best.commitment, order};
+    offer.wraps.push_back(
+        {get_short_id(victim), wrap_key(crypto, session->pairwise_key, bound, best.key)});
+    return encode_key_offer(context.own_id, offer);
+  }
   StatusMessage status = build_status(context, state);
-  status.key = {best.commitment,
-                wrap_key(crypto, session->pairwise_key,
-                         {context.own_id, victim, state, best.commitment}, best.key)};
+  const WrapContext bound{context.own_id, victim, state, best.commitment};
+  status.key = {best.commitment, wrap_key(crypto, session->pairwise_key, bound, best.key)};
   status.order = order;
   return context.seal_frame(FrameType::kStatus, victim, encode_status(status));
 }

@@ -9,8 +9,9 @@ namespace fieldmesh::harness {
 
 /// What the adversary has collected. Its computation takes no virtual time.
 struct Knowledge {
-  Knowledge(NodeIndex node_count, const RootPublicKey& root_key, radio::Random seed)
-      : random(seed),
+  Knowledge(NodeIndex node_count, const RootPublicKey& network_root_key, radio::Random seed)
+      : root_key(network_root_key),
+        random(seed),
         recording(node_count, seed.derive_stream(0)),
         public_orders(order_flash, crypto, root_key, null_observer),
         initial_state(public_orders.get_state()) {}
@@ -20,8 +21,7 @@ struct Knowledge {
     return holder == thief || public_orders.is_revoked(holder);
   }
 
-  struct NullObserver final : Observer {};
-
+  const RootPublicKey root_key;
   HostCrypto crypto;
   radio::Random random;
   Recording recording;

@@ -62,6 +62,13 @@ nlohmann::ordered_json run_control(Knowledge& knowledge, std::vector<Frame>& fra
     }
     return true;
   });
+  for (const ByteVector& bytes : knowledge.recording.get_key_frames()) {
+    const Frame frame = parse_frame(bytes).value();
+    // A thief's own offer may be for a state that it has invented.
+    if (frame.header.type != FrameType::kKeyOffer || secrets.has_stolen_end(frame.header)) continue;
+    for (const bool is_opened : secrets.open_key_offer(frame))
+      counts["key_offer"].add_result(is_opened);
+  }
 
   nlohmann::ordered_json report;
   for (const auto& [kind, count] : counts) {
@@ -170,8 +177,8 @@ nlohmann::ordered_json check_secrecy(Knowledge& knowledge, ScenarioRun& run, Sce
   std::vector<Frame> frames = list_protected_frames(knowledge.recording);
   nlohmann::ordered_json report;
   report["stolen_node_count"] = knowledge.secrets.get_identities().size();
-  report["obtained_epoch_key_count"] = check_adopted_keys(knowledge.secrets, run, log);
   report["control"] = run_control(knowledge, frames, end_time, log);
+  report["obtained_epoch_key_count"] = check_adopted_keys(knowledge.secrets, run, log);
   report["trials"] = run_trials(knowledge, frames, end_time, log);
   return report;
 }

@@ -17,9 +17,11 @@ void StolenSecrets::add_epoch_key(const EpochKey& key, const StateDigest& state_
       epoch_keys_.try_emplace(key.commitment, StolenEpochKey{key, state_digest}).first->second;
   stolen.holders.insert(holder);
   stolen.is_genuine |= is_genuine;
+  states_.add_state({key.epoch, state_digest});
 }
 
 void StolenSecrets::analyze_frame(const Frame& frame) {
+  if (frame.header.type == FrameType::kKeyOffer) open_key_offer(frame);
   if (!has_stolen_end(frame.header)) return;
   if (is_handshake(frame.header.type)) analyze_handshake(frame);
   if (frame.header.type == FrameType::kStatus) analyze_status(frame);
@@ -110,6 +112,8 @@ void StolenSecrets::derive_session(Link& link, const HandshakeParty& sender, con
     if (!std::ranges::equal(tag, frame.bytes.last(kTagBytes))) continue;
     if (std::ranges::count(link.sessions, session.control_key, &LinkSession::control_key) == 0) {
       link.sessions.push_back(session);
+      peers_[{sender.id, get_short_id(party.id)}].insert(party.id);
+      peers_[{party.id, get_short_id(sender.id)}].insert(sender.id);
     }
     return;
   }
@@ -121,19 +125,47 @@ void StolenSecrets::analyze_status(const Frame& frame) {
   const auto status = parse_status(opened->payload);
   if (!status || !status->key) return;
   const RevocationState state{status->epoch, status->digest};
+  if (!identities_.contains(frame.header.source)) states_.add_state(state);
   open_wrap(opened->session,
             {frame.header.source, frame.header.destination, state, status->key->commitment},
             status->key->wrap);
 }
 
-void StolenSecrets::open_wrap(const LinkSession& session, const WrapContext& context,
+std::vector<bool> StolenSecrets::open_key_offer(const Frame& frame) {
+  const NodeId sender = frame.header.source;
+  const KeyOffer offer = parse_key_offer(frame).value_or(KeyOffer{});
+  std::vector<bool> results;
+  for (const KeyOffer::Wrap& entry : offer.wraps) {
+    const auto receivers = peers_.find({sender, entry.receiver});
+    if (receivers == peers_.end()) continue;
+    results.push_back(std::ranges::any_of(receivers->second, [&](NodeId receiver) {
+      return open_offered_wrap(sender, receiver, offer, entry.wrap);
+    }));
+  }
+  return results;
+}
+
+bool StolenSecrets::open_offered_wrap(NodeId sender, NodeId receiver, const KeyOffer& offer,
+                                      const KeyWrap& wrap) {
+  for (const StateDigest& digest : states_.find_digests(offer.epoch)) {
+    const RevocationState state{offer.epoch, digest};
+    for (const LinkSession& session : find_link(sender, receiver)->sessions) {
+      if (open_wrap(session, {sender, receiver, state, offer.commitment, offer.order}, wrap))
+        return true;
+    }
+  }
+  return false;
+}
+
+bool StolenSecrets::open_wrap(const LinkSession& session, const WrapContext& context,
                               const KeyWrap& wrap) {
   const auto key = unwrap_key(crypto_, session.pairwise_key, context, wrap);
-  if (!key) return;
+  if (!key) return false;
   const bool is_genuine = !identities_.contains(context.sender);
   for (const NodeId id : {context.sender, context.receiver}) {
     if (identities_.contains(id)) add_epoch_key(*key, context.state.digest, id, is_genuine);
   }
+  return true;
 }
 
 }  // namespace fieldmesh::harness

@@ -6,8 +6,9 @@
 #include <set>
 #include <vector>
 
-#include "core/epoch/key_wrap.h"
+#include "core/epoch/key_offer.h"
 #include "core/link/link_keys.h"
+#include "harness/adversary/candidate_states.h"
 
 namespace fieldmesh::harness {
 
@@ -32,6 +33,9 @@ class StolenSecrets {
   explicit StolenSecrets(Crypto& crypto) : crypto_(crypto) {}
 
   void add_identity(const Identity& identity) { identities_[identity.get_id()] = identity; }
+  void add_order(const RootPublicKey& root_key, ByteView order) {
+    states_.add_order(crypto_, root_key, order);
+  }
   void add_epoch_key(const EpochKey& key, const StateDigest& state_digest, NodeId holder,
                      bool is_genuine = true);
   /// Derives what `frame` discloses. The frames of each link must arrive in their original order.
@@ -48,6 +52,8 @@ class StolenSecrets {
   LinkSession* find_session(NodeId first, NodeId second);
   /// Opens a sealed unicast frame.
   std::optional<OpenedFrame> open_frame(const Frame& frame);
+  /// Returns whether each wrap opened, for those on a link that has a stolen end.
+  std::vector<bool> open_key_offer(const Frame& frame);
 
  private:
   struct Link {
@@ -61,11 +67,16 @@ class StolenSecrets {
   void analyze_handshake(const Frame& frame);
   void derive_session(Link& link, const HandshakeParty& sender, const Frame& frame);
   void analyze_status(const Frame& frame);
-  void open_wrap(const LinkSession& session, const WrapContext& context, const KeyWrap& wrap);
+  bool open_offered_wrap(NodeId sender, NodeId receiver, const KeyOffer& offer,
+                         const KeyWrap& wrap);
+  bool open_wrap(const LinkSession& session, const WrapContext& context, const KeyWrap& wrap);
 
   Crypto& crypto_;
   std::map<NodeId, Identity> identities_;
   std::map<std::pair<NodeId, NodeId>, Link> links_;  // By the lower id, then the higher.
+  /// The other ends of those links, by one end and the other's short id.
+  std::map<std::pair<NodeId, ShortId>, std::set<NodeId>> peers_;
+  CandidateStates states_;
   std::map<KeyCommitment, StolenEpochKey> epoch_keys_;
 };
 
