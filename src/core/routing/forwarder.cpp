@@ -1,5 +1,7 @@
 #include "core/routing/forwarder.h"
 
+#include <utility>
+
 namespace fieldmesh {
 namespace {
 
@@ -43,9 +45,18 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
   if (is_revoked(*packet)) return environment_.count_drop(DropReason::kRevoked);
   const Instant now = environment_.get_time();
   frame.sender.used_at = now;
+  if (packet->detour_target != kNoNode && packet->destination != environment_.own_id) {
+    // A detour is not part of the path, which may also lead through this node.
+    packet->detour_source = frame.sender.id;
+    if (++packet->hop_count >= kMaxHopCount) return environment_.count_drop(DropReason::kHopLimit);
+    return enqueue_packet(*packet);
+  }
+  const Neighbor* source =
+      links_.neighbors.find_session(std::exchange(packet->detour_source, kNoNode));
+  const Neighbor& previous_hop = source != nullptr && source->is_alive() ? *source : frame.sender;
   if (is_duplicate(*packet, now)) return environment_.count_drop(DropReason::kDuplicate);
   if (!packet->is_downward()) {
-    path_updater_.learn_paths(*packet, frame.sender);
+    path_updater_.learn_paths(*packet, previous_hop);
     handle_route_change();
   }
 
@@ -54,14 +65,12 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
       client_.handle_segment(packet->origin, packet->body);
     return;
   }
-  if (packet->detour_target != kNoNode) {
-    ++packet->hop_count;  // The target checks the rank.
-  } else if (packet->is_downward()) {
+  if (packet->is_downward()) {
     packet->hop_count =
         next_hops_.count_downward_hop(packet->origin, packet->rank, packet->hop_count)
             .value_or(kMaxHopCount);
   } else {
-    router_.validate_hop(frame.sender, *packet);
+    router_.validate_hop(previous_hop, *packet);
     ++packet->hop_count;
   }
   if (packet->hop_count >= kMaxHopCount) return environment_.count_drop(DropReason::kHopLimit);
@@ -74,18 +83,21 @@ bool Forwarder::is_revoked(const Packet& packet) const {
 
 bool Forwarder::is_duplicate(const Packet& packet, Instant now) {
   // A lost link acknowledgement duplicates a packet, and copies would multiply at every hop.
-  // A segment ends in a tag, so its last bytes identify it.
+  // A segment ends in a tag, so its last bytes identify it. A packet with two more hops may
+  // have returned after a route change, and is the only copy.
   const ByteView body(packet.body);
   const std::uint32_t fingerprint =
       Reader(body.last(std::min<std::size_t>(body.size(), 4))).read_u32() ^
       to_underlying(packet.origin) ^ to_underlying(packet.destination) << 8U;
   const auto now_ms = static_cast<std::uint32_t>(now.time_since_epoch() / 1ms);
   for (const RecentPacket& recent : recent_packets_) {
-    if (recent.fingerprint == fingerprint && now_ms - recent.received_at_ms < kDuplicateWindowMs) {
+    if (recent.fingerprint == fingerprint && now_ms - recent.received_at_ms < kDuplicateWindowMs &&
+        packet.hop_count < recent.hop_count + 2) {
       return true;
     }
   }
-  recent_packets_[next_recent_index_++ % recent_packets_.size()] = {fingerprint, now_ms};
+  recent_packets_[next_recent_index_++ % recent_packets_.size()] = {fingerprint, now_ms,
+                                                                    packet.hop_count};
   return false;
 }
 
@@ -147,7 +159,10 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
     const bool is_same_route = packet.destination == first.packet.destination &&
                                packet.detour_target == first.packet.detour_target;
     if (hop.neighbor != &neighbor && !is_same_route) continue;
-    if (packet.detour_target != neighbor.id) router_.stamp_rank(packet);
+    if (packet.detour_target != neighbor.id) {
+      router_.stamp_rank(packet);
+      packet.detour_source = kNoNode;
+    }
     packet.detour_target = hop.detour_target;
     queued->is_in_flight = true;
     frames.push_back(links_.cipher.seal_frame(neighbor, FrameType::kPacket, encode_packet(packet)));

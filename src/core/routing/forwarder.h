@@ -38,6 +38,7 @@ class Forwarder final : public FrameSource {
   struct RecentPacket {
     std::uint32_t fingerprint = 0;
     std::uint32_t received_at_ms = 0;
+    std::uint16_t hop_count = 0;
   };
 
   bool is_revoked(const Packet& packet) const;

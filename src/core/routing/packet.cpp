@@ -6,7 +6,8 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kKindShift = 14;
-constexpr unsigned kDetourFlag = 1U << 13U;
+constexpr unsigned kDetourTargetFlag = 1U << 13U;
+constexpr unsigned kDetourSourceFlag = 1U << 12U;
 constexpr unsigned kSequenceShift = 10;
 
 }  // namespace
@@ -15,13 +16,15 @@ LinkPayload encode_packet(const Packet& packet) {
   LinkPayload payload;
   const unsigned control = unsigned{to_underlying(packet.kind)} << kKindShift |
                            unsigned{packet.sequence_bits} << kSequenceShift | packet.hop_count |
-                           (packet.detour_target != kNoNode ? kDetourFlag : 0);
+                           (packet.detour_target != kNoNode ? kDetourTargetFlag : 0) |
+                           (packet.detour_source != kNoNode ? kDetourSourceFlag : 0);
   Writer(payload)
       .write_u16(static_cast<std::uint16_t>(control))
       .write_node_id(packet.origin)
       .write_node_id(packet.destination)
       .write_u16(packet.rank);
   if (packet.detour_target != kNoNode) Writer(payload).write_node_id(packet.detour_target);
+  if (packet.detour_source != kNoNode) Writer(payload).write_node_id(packet.detour_source);
   Writer(payload).write_bytes(packet.body);
   return payload;
 }
@@ -34,8 +37,12 @@ std::optional<Packet> parse_packet(ByteView payload) {
                 .origin = reader.read_node_id(),
                 .destination = reader.read_node_id(),
                 .rank = reader.read_u16(),
-                .sequence_bits = static_cast<std::uint8_t>(control >> kSequenceShift & 7U)};
-  if ((control & kDetourFlag) != 0) packet.detour_target = reader.read_node_id();
+                .sequence_bits = static_cast<std::uint8_t>(control >> kSequenceShift & 3U)};
+  if ((control & kDetourTargetFlag) != 0) {
+    packet.detour_target = reader.read_node_id();
+  } else if ((control & kDetourSourceFlag) != 0) {
+    packet.detour_source = reader.read_node_id();
+  }
   const ByteView body = reader.read_remaining();
   if (!reader.is_valid() || packet.kind > PacketKind::kPathUpdate || packet.origin == kNoNode ||
       body.size() > kMaxSegmentBytes) {

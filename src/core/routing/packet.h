@@ -19,10 +19,12 @@ struct Packet {
   NodeId destination{};
   /// The last sender's rank towards the pump, from which the receiver detects a loop.
   Cost rank = 0;
-  /// The low 3 bits of the sequence number that `rank` belongs to.
+  /// The low 2 bits of the sequence number that `rank` belongs to.
   std::uint8_t sequence_bits = 0;
   /// If set, the receiver only passes the packet on to this neighbour, around a failing link.
   NodeId detour_target{};
+  /// If set, the packet has come over a detour from this node. A frame has at most one of the two.
+  NodeId detour_source{};
   ByteBuffer<kMaxSegmentBytes> body;
 
   bool is_downward() const { return kind == PacketKind::kDownward; }

@@ -11,7 +11,7 @@ constexpr Duration kSequenceRefreshInterval = 10min;
 constexpr Cost kConsiderableCost = 4 * kUnitCost;
 
 std::uint8_t get_sequence_bits(Distance distance) {
-  return to_underlying(distance.get_sequence()) & 7U;
+  return to_underlying(distance.get_sequence()) & 3U;
 }
 
 }  // namespace
