@@ -7,7 +7,11 @@
 
 namespace fieldmesh {
 
-std::string encode_hex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
+std::string encode_hex(ByteView bytes) {
+  std::string text(2 * bytes.size(), '\0');
+  sodium_bin2hex(text.data(), text.size() + 1, bytes.data(), bytes.size());
+  return text;
+}
 
 std::optional<ByteVector> decode_hex(std::string_view text) {
   ByteVector bytes(text.size() + 1);
