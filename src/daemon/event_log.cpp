@@ -39,6 +39,18 @@ std::optional<Event> EventLog::find_next_event(const client::EventPosition& afte
   return Event{{boot_, event.position.sequence - 1}, now, GapEvent{}};
 }
 
+std::vector<NodeId> EventLog::list_revoked_ids() const {
+  std::vector<NodeId> ids;
+  const auto append_ids = [&ids](const Event& event) {
+    if (const auto* revocation = std::get_if<RevocationEvent>(&event.detail)) {
+      ids.insert(ids.end(), revocation->revoked.begin(), revocation->revoked.end());
+    }
+  };
+  std::for_each(compacted_.begin(), compacted_.end(), append_ids);
+  std::for_each(recent_.begin(), recent_.end(), append_ids);
+  return ids;
+}
+
 const Event& EventLog::get_retained_event(std::uint64_t min_sequence) const {
   for (const Event& event : compacted_) {
     if (event.position.sequence >= min_sequence) return event;

@@ -21,6 +21,8 @@ class EventLog {
   /// `now`, whose position precedes the next retained event.
   std::optional<client::Event> find_next_event(const client::EventPosition& after,
                                                client::Timestamp now) const;
+  /// Returns the ids of every RevocationEvent.
+  std::vector<NodeId> list_revoked_ids() const;
 
  private:
   void compact_event(client::Event event);

@@ -82,12 +82,23 @@ client::Status get_status(NodeHost& host, const Request& request) {
   return status;
 }
 
+// Enumerating the RevocationLog instead would search every stored order for each id.
+Json list_revocations(NodeHost& host, const Request& request) {
+  request.reject_unknown_fields();
+
+  const RevocationState state = host.get_node().get_status().mesh.state;
+  return {{"epoch", state.epoch},
+          {"state_digest", encode_hex(state.digest)},
+          {"revoked", host.get_event_log().list_revoked_ids()}};
+}
+
 }  // namespace
 
 Json execute_method(NodeHost& host, const std::string& method, Request& request) {
   if (method == "send") return send_message(host, request);
   if (method == "submit") return submit_order(host, request);
   if (method == "status") return get_status(host, request);
+  if (method == "revocations") return list_revocations(host, request);
   if (auto result = host.get_role().execute_method(method, request)) return *std::move(result);
   throw RequestFailure(kBadRequest,
                        fmt::format("a {} has no method {}",

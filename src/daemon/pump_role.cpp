@@ -1,22 +1,17 @@
 #include "daemon/pump_role.h"
 
-#include "daemon/station_methods.h"
 #include "pump/pump_node.h"
 #include "station/schema.h"
 #include "station/sqlite_pump_store.h"
+#include "station/system_wall_clock.h"
 #include "station/valve_json.h"
 
 namespace fieldmesh::daemon {
 namespace {
 
 constexpr std::size_t kListedValveCommandCount = 10;
-
-class SystemWallClock final : public WallClock {
- public:
-  WallTime get_wall_time() override {
-    return std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
-  }
-};
+/// The node handles no frame while it deletes one batch (journal/station.md).
+constexpr std::uint32_t kPruneBatchSize = 50;
 
 class PumpRole final : public NodeRole {
  public:
@@ -44,8 +39,7 @@ class PumpRole final : public NodeRole {
       return send_valve_command(request, {ValveAction::kClose, 0s, kMaxValveExpiry});
     }
     if (method == "valve_status") return get_valve_status(request);
-    if (method == "revocations") return list_revocations(node_.get_revocation_log(), request);
-    if (method == "prune") return prune_inbox(store_, request);
+    if (method == "prune") return prune_inbox(request);
     return std::nullopt;
   }
 
@@ -83,7 +77,15 @@ class PumpRole final : public NodeRole {
     }
   }
 
-  SystemWallClock wall_clock_;
+  Json prune_inbox(Request& request) {
+    const InboxCursor last{request.take_required<std::uint64_t>("through")};
+    request.reject_unknown_fields();
+    const Result<std::size_t> deleted_count = store_.prune_inbox(last, kPruneBatchSize);
+    if (!deleted_count) throw RequestFailure(kStorageFailure, deleted_count.error().message);
+    return {{"deleted_count", *deleted_count}};
+  }
+
+  station::SystemWallClock wall_clock_;
   station::SqlitePumpStore store_;
   PumpNode node_;
 };
