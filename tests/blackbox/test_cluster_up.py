@@ -4,6 +4,8 @@ import json
 import os
 import shlex
 import shutil
+import subprocess
+from http.client import HTTPConnection
 
 import pytest
 from cluster_support import find_processes
@@ -106,3 +108,19 @@ def test_removing_the_directory_stops_the_mesh(run_command, tmp_path):
     run_command("cluster up --node-count 2")
     shutil.rmtree(tmp_path / "mesh")
     wait_until(lambda: not find_processes(tmp_path))
+
+
+def test_station_serves_the_pump_with_its_site_list(run_command, bin_directory, tmp_path):
+    run_command("cluster up --node-count 3")
+    assert "--pump" in run_command("cluster station --pump 2", expected_status=2).stderr
+    arguments = ("cluster", "station", "--json", "--", "--listen=127.0.0.1:0")
+    command = [bin_directory / "fieldmesh", *arguments]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as process:
+        try:
+            url = json.loads(process.stdout.readline())["url"]
+            connection = HTTPConnection(url.removeprefix("http://"))
+            connection.request("GET", "/api/v1/rotation")
+            rotation = json.load(connection.getresponse())
+        finally:
+            process.terminate()
+    assert (rotation["has_site_list"], rotation["total_count"], process.returncode) == (True, 2, 0)

@@ -13,14 +13,18 @@ from paho.mqtt.client import Client
 DEVICE_TOPIC = f"application/{PUMP}/device/{RELAY}"
 
 
+def find_free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
 class Broker:
     """A Mosquitto with persistence, and a client whose session survives its restarts."""
 
     def __init__(self, station, directory):
         self.station = station
         self.directory = directory
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            self.port = listener.getsockname()[1]
+        self.port = find_free_port()
         self.queues = {name: queue.Queue() for name in ("up", "valve", "response", "conn")}
         self.start_server()
         self.client = Client("test", clean_session=False)
@@ -211,3 +215,26 @@ def test_retained_stale_and_unauthorized_commands_have_no_effect(station, broker
     assert broker.read_event("response")["error"]["code"] == "retained_command"
     assert broker.send_command("valve", id="last", action="close")["id"] == "last"
     assert [entry["action"] for entry in station.get_valve_commands()] == ["close"]
+
+
+def test_tls_requires_a_trusted_certificate(local_mesh, station, broker, tmp_path):
+    for name in ("broker", "other"):
+        command = (
+            "openssl req -x509 -newkey ed25519 -noenc -addext subjectAltName=IP:127.0.0.1 "
+            f"-subj /CN={name} -keyout {name}.key -out {name}.pem"
+        )
+        assert local_mesh.start_process(*command.split(), cwd=tmp_path).wait() == 0
+    port = find_free_port()
+    broker.stop_server()
+    broker.start_server(
+        f"listener {port} 127.0.0.1",
+        f"certfile {tmp_path}/broker.pem",
+        f"keyfile {tmp_path}/broker.key",
+    )
+    station.deliver_readings(b"encrypted")
+    options = ("--mqtt-host=127.0.0.1", f"--mqtt-port={port}", "--mqtt-ca-file")
+    station.start_server(*options, tmp_path / "other.pem")
+    wait_until(lambda: f"broker 127.0.0.1:{port}" in station.get_alarms()["mqtt_down"])
+    station.stop_server()
+    station.start_server(*options, tmp_path / "broker.pem")
+    assert broker.read_event("up")["text"] == "encrypted"
