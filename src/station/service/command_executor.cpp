@@ -47,6 +47,12 @@ void convert_absolute_expiry(Json& request) {
   request["expiry_s"] = expiry_s;
 }
 
+/// A write that failed may still have reached the disk.
+bool is_outcome_unknown(std::string_view error_code) {
+  return error_code == client::kConnectionLost || error_code == client::kTimedOut ||
+         error_code == daemon::kStorageFailure;
+}
+
 }  // namespace
 
 Json CommandExecutor::execute_command(MessageKind kind, NodeId controller,
@@ -85,8 +91,7 @@ Json CommandExecutor::send_request_once(NodeId controller, const std::string& id
   try {
     response = send_request(controller, request);
   } catch (const std::exception& exception) {
-    const std::string code = describe_exception(exception).code;
-    if (code != client::kConnectionLost && code != client::kTimedOut) state.delete_command(id);
+    if (!is_outcome_unknown(describe_exception(exception).code)) state.delete_command(id);
     throw;
   }
   try {

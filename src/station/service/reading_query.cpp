@@ -46,8 +46,8 @@ ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIn
   for (const auto& [name, text] : parameters) {
     if (parameters.count(name) > 1) throw ServiceError(kBadRequest, "{} is repeated", name);
     if (name == "site") {
-      query.devices = sites.list_site_devices(
-          static_cast<NodeId>(parse_integer(name, text, 1, kMaxNodeId)));
+      query.devices =
+          sites.list_site_devices(static_cast<NodeId>(parse_integer(name, text, 1, kMaxNodeId)));
     } else if (name == "from" || name == "to") {
       (name == "from" ? times.begin : times.end) = parse_time(name, text);
       query.filter.received = times;
