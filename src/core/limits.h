@@ -96,7 +96,9 @@ inline constexpr std::size_t kNeighborCapacity = 32;
 /// The other entries are kept for handshakes, so an unauthenticated hello never evicts a session.
 inline constexpr std::size_t kMaxSessionCount = 28;
 /// Beyond this count a node only adds a neighbour that it needs for a route or a key.
-inline constexpr std::size_t kOptionalSessionCount = 24;
+inline constexpr std::size_t kOptionalSessionCount = 22;
+/// Beyond this count it does not ask for other links either, which leaves room for late nodes.
+inline constexpr std::size_t kSufficientSessionCount = 12;
 /// A link below this strength costs more in retries than it gains, unless the node needs it or has
 /// fewer than kSparseSessionCount sessions.
 inline constexpr int kGoodSnrDb = 10;

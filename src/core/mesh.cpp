@@ -14,10 +14,11 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       keeper_(environment_, platform.flash, revocations, links_, *this),
       order_server_(environment_, links_, revocations),
       order_fetcher_(environment_, links_, keeper_),
-      reconciler_(environment_, links_, keeper_, order_fetcher_),
+      reconciler_(environment_, links_, handshake_, keeper_, order_fetcher_),
       key_spreader_(environment_, links_, keeper_, reconciler_),
       advertiser_(environment_, links_, revocations, routes_),
       router_(environment_, links_, revocations, routes_, advertiser_),
+      beacon_receiver_(environment_, links_, handshake_, reconciler_, router_),
       reverse_paths_(tables.reverse_paths),
       path_updater_(environment_, links_.neighbors, routes_, reverse_paths_),
       next_hops_(environment_, links_.neighbors, routes_, reverse_paths_),
@@ -55,7 +56,9 @@ Instant Mesh::start_next_transmission() {
   Instant earliest = kNever;
   for (const auto& [source, is_enabled] : sources) {
     if (!is_enabled) continue;
-    earliest = std::min(earliest, source->get_transmit_deadline());
+    const Instant paced_until =
+        source == &key_spreader_ ? Instant{} : links_.transmitter.get_paced_time();
+    earliest = std::min(earliest, std::max(paced_until, source->get_transmit_deadline()));
     if (earliest > now) continue;
     transmitting_source_ = source;
     source->transmit_next(now);

@@ -4,8 +4,8 @@
 
 #include "core/epoch/key_spreader.h"
 #include "core/epoch/order_server.h"
-#include "core/link/handshake.h"
 #include "core/mesh_memory.h"
+#include "core/routing/beacon_receiver.h"
 
 namespace fieldmesh {
 
@@ -37,8 +37,6 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   void handle_key_adoption() override;
 
   bool can_send_traffic() const { return links_.keys.has_key() && reconciler_.is_reconciled(); }
-  void handle_beacon(const Frame& frame, std::int8_t snr_db, Instant received_at);
-  void handle_reject(const Frame& frame);
   void handle_sealed_frame(const Frame& frame, std::int8_t snr_db);
   void dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db);
   void retry_deferred_frames();
@@ -59,6 +57,7 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   RouteTable routes_;
   Advertiser advertiser_;
   Router router_;
+  BeaconReceiver beacon_receiver_;
   ReversePaths reverse_paths_;
   PathUpdater path_updater_;
   NextHops next_hops_;

@@ -4,12 +4,6 @@
 #include "core/mesh.h"
 
 namespace fieldmesh {
-namespace {
-
-/// An insider can forge a neighbour's beacons. A larger jump needs a status to confirm it.
-constexpr std::uint32_t kMaxBeaconCounterJump = 256;
-
-}  // namespace
 
 void Mesh::handle_frame(const ReceivedFrame& received) {
   const auto frame = parse_frame(received.bytes);
@@ -22,71 +16,30 @@ void Mesh::handle_frame(const ReceivedFrame& received) {
   if (revocations_.is_revoked(header.source)) return environment_.count_drop(DropReason::kRevoked);
 
   if (header.type == FrameType::kBeacon) {
-    handle_beacon(*frame, received.snr_db, received.received_at);
+    beacon_receiver_.handle_beacon(*frame, received);
+    forwarder_.handle_route_change();
   } else if (header.type == FrameType::kKeyOffer) {
     may_have_new_key_ = true;
     key_spreader_.handle_offer(*frame);
-  } else if (header.type == FrameType::kHelloReject) {
-    handle_reject(*frame);
   } else if (is_handshake(header.type)) {
-    handshake_.handle_frame(*frame, received.snr_db);
+    handshake_.handle_frame(*frame, received.snr_db, received.received_at);
   } else {
     handle_sealed_frame(*frame, received.snr_db);
   }
 }
 
-void Mesh::handle_beacon(const Frame& frame, std::int8_t snr_db, Instant received_at) {
-  const auto beacon = parse_beacon(frame);
-  if (!beacon) return environment_.count_drop(DropReason::kMalformed);
-  // The previous state's keys do not count, because the thief holds them.
-  const bool is_authentic = std::ranges::any_of(links_.keys.current, [&](const EpochKey& key) {
-    return verify_beacon(environment_.crypto, key, frame);
-  });
-
-  Neighbor* sender = links_.neighbors.find_session(frame.header.source);
-  if (sender == nullptr || !sender->is_alive()) {
-    const bool is_required = !is_authentic || router_.is_improved_by(beacon->adverts, snr_db);
-    if (sender == nullptr) {
-      handshake_.request_session(frame.header.source, snr_db,
-                                 is_required ? LinkDemand::kRequired : LinkDemand::kOptional);
-    } else if (is_required || beacon->boot_id != sender->session.boot_id ||
-               sender->quality.is_probe_due(environment_.get_time())) {
-      reconciler_.handle_hint(*sender);
-    }
-    return;
-  }
-  LinkSession& session = sender->session;
-  const bool is_fresh = beacon->boot_id == session.boot_id &&
-                        beacon->counter - session.beacon_counter - 1 < kMaxBeaconCounterJump;
-  if (!is_authentic || !is_fresh) {
-    environment_.count_drop(is_authentic ? DropReason::kReplay : DropReason::kUnknownKey);
-    return reconciler_.handle_hint(*sender);
-  }
-
-  session.beacon_counter = beacon->counter;
-  sender->heard_at = environment_.get_time();
-  sender->quality.record_reception();
-  Transmitter::record_phase(*sender, received_at);
-  sender->load = beacon->load;
-  sender->good_neighbors = beacon->good_neighbors;
-  environment_.observer.on_frame_accepted(sender->id, revocations_.get_state().epoch);
-  router_.handle_adverts(*sender, beacon->adverts);
-  forwarder_.handle_route_change();
-}
-
-void Mesh::handle_reject(const Frame& frame) {
-  Neighbor* sender = links_.neighbors.find_session(frame.header.source);
-  if (sender == nullptr) return;
-  // Anyone can forge a reject, so it only closes a session whose queries have gone unanswered.
-  if (sender->is_alive()) return reconciler_.handle_hint(*sender);
-  links_.neighbors.set_state(*sender, LinkState::kUnauthenticated);
-}
-
 void Mesh::handle_sealed_frame(const Frame& frame, std::int8_t snr_db) {
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
-  if (sender == nullptr) return handshake_.handle_missing_session(frame.header.source, snr_db);
+  if (sender == nullptr) {
+    environment_.count_drop(DropReason::kUnknownNeighbor);
+    return handshake_.request_session(frame.header.source, snr_db, LinkDemand::kUseful,
+                                      std::nullopt);
+  }
   const auto opened = links_.cipher.open_frame(*sender, frame);
-  if (opened) return dispatch_frame(*opened, snr_db);
+  if (opened) {
+    links_.transmitter.record_reception(environment_.get_time());
+    return dispatch_frame(*opened, snr_db);
+  }
 
   environment_.count_drop(opened.error());
   if (opened.error() != DropReason::kReplay) reconciler_.handle_hint(*sender);

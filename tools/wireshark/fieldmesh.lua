@@ -85,6 +85,7 @@ local function read_beacon(reader)
   reader:read_field("boot_id", 4)
   reader:read_field("counter", 4)
   reader:read_field("state_digest", 4)
+  reader:read_field("session_count", 1)
   reader:read_field("load", 1)
   reader:read_field("neighbor_filter", 24)
   local adverts = {}
@@ -131,6 +132,8 @@ local function read_hello(reader)
   reader:read_field("nonce", 16)
   read_certificate(reader:read_subtree("Certificate", CERTIFICATE_BYTES))
   reader:read_field("demand", 1)
+  reader:read_field("phase", 2)
+  reader:read_field("session_name", 8)
 end
 
 local function read_hello_reply(reader)
@@ -143,8 +146,6 @@ local function read_hello_confirm(reader)
   reader:read_field("nonce", 16)
   reader:read_field("tag", TAG_BYTES)
 end
-
-local function read_empty_body() end
 
 local function read_sealed_body(reader)
   local counter = reader:read_field("counter", 4):uint()
@@ -166,7 +167,6 @@ local FRAME_TYPES = {
   [0x2C] = { name = "hello", header = "unicast", read_body = read_hello },
   [0x2D] = { name = "hello_reply", header = "unicast", read_body = read_hello_reply },
   [0x2E] = { name = "hello_confirm", header = "unicast", read_body = read_hello_confirm },
-  [0x2F] = { name = "hello_reject", header = "unicast", read_body = read_empty_body },
   [0x30] = { name = "status", header = "unicast", read_body = read_sealed_body },
   [0x31] = { name = "order_request", header = "unicast", read_body = read_sealed_body },
   [0x32] = { name = "order_inventory", header = "unicast", read_body = read_sealed_body },
@@ -224,7 +224,10 @@ define_field("uint8", "certificate.version", "Version")
 define_field("uint24", "certificate.id", "Id")
 define_field("uint8", "certificate.role", "Role", base.DEC, { "controller", "pump" })
 define_field("bytes", "certificate.public_key", "Public key")
-define_field("bool", "demand", "Needs the link")
+define_field("uint8", "demand", "Demand")
+define_field("uint16", "phase", "Phase")
+define_field("bytes", "session_name", "Session name")
+define_field("uint8", "session_count", "Session count")
 protocol.fields = fields
 
 local function read_header(reader, packet, header, transmitter)

@@ -230,10 +230,8 @@ void KeySpreader::repair_coverage(Instant now) {
   // so a status over those with few common neighbours reaches the nodes that may have heard none.
   for (const NeighborIndex index : find_unserved(kSufficientChanceCount)) {
     const Neighbor& neighbor = links_.neighbors[index];
-    unsigned chance_count = coverage_.wrap_counts[index];
-    for (const NeighborIndex other : links_.neighbors.get_sessions()) {
-      if (neighbor.good_neighbors.contains(links_.neighbors[other].id)) ++chance_count;
-    }
+    const std::size_t chance_count = coverage_.wrap_counts[index] +
+                                     links_.neighbors.find_matching(neighbor.good_neighbors).size();
     if (now - neighbor.used_at < kActivityTimeout && chance_count < kSufficientChanceCount) {
       reconciler_.schedule_status(index);
     }

@@ -16,11 +16,12 @@ constexpr std::uint32_t kMaxSendCounter = 0xF0000000;
 
 }  // namespace
 
-Reconciler::Reconciler(Environment& environment, Links& links, EpochKeeper& keeper,
-                       OrderFetcher& fetcher)
+Reconciler::Reconciler(Environment& environment, Links& links, Handshake& handshake,
+                       EpochKeeper& keeper, OrderFetcher& fetcher)
     : schedule_(environment),
       environment_(environment),
       links_(links),
+      handshake_(handshake),
       keeper_(keeper),
       fetcher_(fetcher) {}
 
@@ -183,12 +184,19 @@ void Reconciler::transmit_next(Instant now) {
   const NeighborIndex index = schedule_.pop_earliest();
   Neighbor& neighbor = links_.neighbors[index];
   if (queried_.contains(index)) {
+    const bool is_acknowledged = neighbor.quality.get_failure_count() == 0;
     const bool is_unanswered =
         schedule_.get_attempt_count(index) > kMaxAttemptCount &&
         (neighbor.state != LinkState::kMismatched || now - neighbor.heard_at > 2 * kBeaconInterval);
     if (is_unanswered) {
-      links_.neighbors.set_state(neighbor, LinkState::kSilent);
+      // A neighbour that acknowledges queries and never answers them has no session.
+      links_.neighbors.set_state(
+          neighbor, is_acknowledged ? LinkState::kUnauthenticated : LinkState::kSilent);
       return queried_.erase(index);
+    }
+    if (is_acknowledged && schedule_.get_attempt_count(index) == kMaxAttemptCount / 2 &&
+        now - neighbor.heard_at > 2 * environment_.get_reply_timeout()) {
+      handshake_.check_session(neighbor);
     }
     schedule_.schedule_retry(index, environment_.get_reply_timeout());
   }

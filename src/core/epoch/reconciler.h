@@ -4,13 +4,14 @@
 
 #include "core/epoch/order_fetcher.h"
 #include "core/epoch/status_message.h"
-#include "core/link/neighbor_schedule.h"
+#include "core/link/handshake.h"
 
 namespace fieldmesh {
 
 class Reconciler final : public FrameSource {
  public:
-  Reconciler(Environment& environment, Links& links, EpochKeeper& keeper, OrderFetcher& fetcher);
+  Reconciler(Environment& environment, Links& links, Handshake& handshake, EpochKeeper& keeper,
+             OrderFetcher& fetcher);
 
   /// False after a boot until the neighbours have had time to report a newer state.
   bool is_reconciled() const { return is_reconciled_; }
@@ -49,6 +50,7 @@ class Reconciler final : public FrameSource {
   Instant reconciliation_limit_ = kNever;
   Environment& environment_;
   Links& links_;
+  Handshake& handshake_;
   EpochKeeper& keeper_;
   OrderFetcher& fetcher_;
   NeighborSet queried_;     // An answer is outstanding.

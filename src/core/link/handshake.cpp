@@ -5,9 +5,11 @@ namespace {
 
 constexpr unsigned kMaxAttemptCount = 5;
 /// A hello may be addressed to a forged id, and the next beacon repeats it anyway.
-constexpr unsigned kMaxHelloAttemptCount = 2;
+constexpr unsigned kMaxHelloAttemptCount = 3;
 /// Spreads the hellos of all the nodes that heard the same beacon.
 constexpr int kHelloJitterHopTimes = 32;
+/// Below the number of table entries that are reserved for handshakes.
+constexpr std::size_t kMaxPendingHelloCount = 3;
 
 bool is_pump(ByteView certificate_bytes) {
   const auto certificate = parse_certificate(certificate_bytes);
@@ -22,47 +24,55 @@ Handshake::Handshake(Environment& environment, NeighborTable& neighbors, Transmi
       neighbors_(neighbors),
       transmitter_(transmitter) {}
 
-void Handshake::request_session(NodeId id, std::int8_t snr_db, LinkDemand demand) {
-  if (!is_worthwhile(snr_db, demand) || !has_capacity(demand)) return;
+void Handshake::request_session(NodeId id, std::int8_t snr_db, LinkDemand demand,
+                                std::optional<Instant> sampled_at) {
+  if (!is_worthwhile(snr_db, demand) || !has_capacity(id, demand)) return;
   const Neighbor* existing = neighbors_.find_neighbor(id);
   if (existing != nullptr && (schedule_.is_scheduled(existing->index) ||
                               (demand == LinkDemand::kOptional &&
                                !existing->quality.is_probe_due(environment_.get_time())))) {
     return;
   }
-  if (!consume_budget(snr_db)) return;
+  // Hellos are spaced, because the link that one brings often makes the next unnecessary.
+  if (schedule_.get_scheduled_count() >= kMaxPendingHelloCount || !consume_budget(snr_db)) return;
   const Neighbor& neighbor = find_or_add_neighbor(id);
   peers_[neighbor.index].demand = demand;
-  schedule_frame(neighbor, FrameType::kHello,
-                 environment_.draw_delay({}, kHelloJitterHopTimes * environment_.get_hop_time()));
+  peers_[neighbor.index].sampled_at = sampled_at;
+  schedule_frame(
+      neighbor, FrameType::kHello,
+      environment_.draw_delay(
+          {}, (demand == LinkDemand::kOptional ? kHelloJitterHopTimes : kHelloJitterHopTimes / 4) *
+                  environment_.get_hop_time()));
 }
 
-void Handshake::handle_missing_session(NodeId id, std::int8_t snr_db) {
-  environment_.count_drop(DropReason::kUnknownNeighbor);
-  if (has_capacity(LinkDemand::kOptional)) {
-    request_session(id, snr_db, LinkDemand::kRequired);
-  } else if (consume_budget(snr_db)) {
-    schedule_frame(find_or_add_neighbor(id), FrameType::kHelloReject);
-  }
+void Handshake::check_session(const Neighbor& neighbor) {
+  if (schedule_.is_scheduled(neighbor.index)) return;
+  peers_[neighbor.index].demand = LinkDemand::kUseful;
+  peers_[neighbor.index].sampled_at = neighbor.sampled_at;
+  schedule_frame(neighbor, FrameType::kHello);
 }
 
-void Handshake::handle_frame(const Frame& frame, std::int8_t snr_db) {
+void Handshake::handle_frame(const Frame& frame, std::int8_t snr_db, Instant received_at) {
   if (frame.header.type == FrameType::kHello) {
-    handle_hello(frame, snr_db);
+    handle_hello(frame, snr_db, received_at);
   } else {
     handle_proof(frame, snr_db);
   }
 }
 
-void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db) {
+void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db, Instant received_at) {
   Reader reader(frame.body);
   const auto peer_nonce = reader.read_array<HandshakeNonce>();
   const ByteView certificate = reader.read_view(kCertificateBytes);
   const LinkDemand demand{reader.read_u8()};
+  const std::uint16_t phase_offset = reader.read_u16();
+  const auto session_name = reader.read_array<Tag>();
   if (!reader.is_complete()) return environment_.count_drop(DropReason::kMalformed);
 
   const NodeId id = frame.header.source;
-  if (neighbors_.find_session(id) == nullptr && !has_capacity(demand)) return;
+  const Neighbor* session_holder = neighbors_.find_session(id);
+  if (session_holder != nullptr && session_name == compute_session_name(*session_holder)) return;
+  if (!has_capacity(id, demand)) return;
   if (!consume_budget(snr_db)) return;
   const Neighbor* existing = neighbors_.find_neighbor(id);
   auto static_secret = existing != nullptr ? peers_[existing->index].static_secret : std::nullopt;
@@ -73,6 +83,7 @@ void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db) {
   if (!peers_[neighbor.index].static_secret) neighbor.is_pump = is_pump(certificate);
   peers_[neighbor.index].static_secret = static_secret;
   peers_[neighbor.index].pending_nonce = peer_nonce;
+  peers_[neighbor.index].sampled_at = transmitter_.decode_phase(phase_offset, received_at);
   schedule_frame(neighbor, FrameType::kHelloReply);
 }
 
@@ -107,6 +118,7 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   get_budget(snr_db).refund_tokens(is_reply ? 2 : 1);
   schedule_.cancel_timer(neighbor->index);
   if (is_reply) schedule_frame(*neighbor, FrameType::kHelloConfirm);
+  neighbor->sampled_at = peer.sampled_at;
   neighbors_.start_session(*neighbor, session, environment_.get_time());
 }
 
@@ -121,10 +133,12 @@ void Handshake::transmit_next(Instant /*now*/) {
       encode_frame_header({peer.pending_type, environment_.own_id, neighbor.id, kNoKeyId});
   Writer writer(frame);
   if (peer.pending_type == FrameType::kHello) {
-    if (!has_capacity(peer.demand)) return;
+    if (!has_capacity(neighbor.id, peer.demand)) return;
     writer.write_bytes(peer.own_nonce)
         .write_bytes(certificate)
-        .write_u8(to_underlying(peer.demand));
+        .write_u8(to_underlying(peer.demand))
+        .write_u16(transmitter_.encode_own_phase(peer.sampled_at))
+        .write_bytes(compute_session_name(neighbor));
   } else if (peer.pending_type == FrameType::kHelloReply && peer.static_secret) {
     const LinkSession session =
         derive_link_session(crypto, *peer.static_secret, {environment_.own_id, peer.own_nonce},
@@ -136,7 +150,7 @@ void Handshake::transmit_next(Instant /*now*/) {
     writer.write_bytes(peer.pending_nonce);
     writer.write_bytes(compute_handshake_tag(crypto, neighbor.session, frame));
   }
-  transmitter_.send_unicast(neighbor, frame);
+  transmitter_.send_handshake(neighbor, frame, peer.sampled_at);
 }
 
 void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
@@ -151,13 +165,21 @@ void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
 bool Handshake::is_worthwhile(std::int8_t snr_db, LinkDemand demand) const {
   if (snr_db >= kGoodSnrDb) return true;
   if (snr_db < kMinSnrDb || environment_.get_time() < Instant{kWeakLinkDelay}) return false;
-  return demand == LinkDemand::kRequired ||
+  return demand != LinkDemand::kOptional ||
          (snr_db > kMinSnrDb && neighbors_.get_sessions().size() < kSparseSessionCount);
 }
 
-bool Handshake::has_capacity(LinkDemand demand) const {
-  return demand == LinkDemand::kRequired ? neighbors_.has_session_capacity(environment_.get_time())
-                                         : neighbors_.get_sessions().size() < kOptionalSessionCount;
+bool Handshake::has_capacity(NodeId id, LinkDemand demand) const {
+  if (neighbors_.find_session(id) != nullptr) return true;
+  if (demand == LinkDemand::kRequired)
+    return neighbors_.has_session_capacity(environment_.get_time());
+  return neighbors_.get_sessions().size() <
+         (demand == LinkDemand::kUseful ? kMaxSessionCount : kOptionalSessionCount);
+}
+
+Tag Handshake::compute_session_name(const Neighbor& neighbor) const {
+  return neighbor.has_session() ? compute_handshake_tag(environment_.crypto, neighbor.session, {})
+                                : Tag{};
 }
 
 bool Handshake::consume_budget(std::int8_t snr_db) {

@@ -1,12 +1,11 @@
 // The neighbour handshake: static-static X25519 with a nonce and a key confirmation from each side.
 //
-//   A -> B  kHello         nonce A, certificate A, whether A needs the link
-//   B -> A  kHelloReply    nonce B, certificate B, tag
-//   A -> B  kHelloConfirm  nonce A, tag
+//   A -> B  kHello         nonce A, certificate A, whether A needs the link, A's sample phase,
+//   session B -> A  kHelloReply    nonce B, certificate B, tag A -> B  kHelloConfirm  nonce A, tag
 //
 // A node keeps its nonce for a neighbour until a session uses it. A replayed hello therefore
-// changes no state, and a replayed reply or confirmation fails its tag. kHelloReject, which has no
-// body, tells a sender that there is no session for its frames.
+// changes no state, and a replayed reply or confirmation fails its tag. A hello names the sender's
+// session and is ignored by a node that shares it, so one can be sent on any suspicion.
 #pragma once
 
 #include "core/link/link_keys.h"
@@ -15,19 +14,23 @@
 
 namespace fieldmesh {
 
-/// Whether a link is the only known way to a route or a key. A required link may evict another.
-enum class LinkDemand : std::uint8_t { kOptional = 0, kRequired = 1 };
+enum class LinkDemand : std::uint8_t {
+  kOptional = 0,  // Accepted below kOptionalSessionCount.
+  kUseful = 1,    // One end already has a session. Accepted below kMaxSessionCount.
+  kRequired = 2,  // The only known way to a route or a key. It may evict another link.
+};
 
 class Handshake final : public FrameSource {
  public:
   Handshake(Environment& environment, NeighborTable& neighbors, Transmitter& transmitter);
 
   /// Starts a handshake with a node that was heard without a session, if the link is worth it.
-  void request_session(NodeId id, std::int8_t snr_db, LinkDemand demand);
-  /// Answers a unicast frame from a node that wrongly assumes a session.
-  void handle_missing_session(NodeId id, std::int8_t snr_db);
+  void request_session(NodeId id, std::int8_t snr_db, LinkDemand demand,
+                       std::optional<Instant> sampled_at);
+  /// Replaces the session with `neighbor` if the neighbour has lost it.
+  void check_session(const Neighbor& neighbor);
   /// The caller has checked that the source is not revoked.
-  void handle_frame(const Frame& frame, std::int8_t snr_db);
+  void handle_frame(const Frame& frame, std::int8_t snr_db, Instant received_at);
 
   Instant get_transmit_deadline() const override { return schedule_.get_deadline(); }
   void transmit_next(Instant now) override;
@@ -39,14 +42,17 @@ class Handshake final : public FrameSource {
     HandshakeNonce own_nonce{};
     /// What the pending frame needs: the peer's nonce for a reply, ours as used for a confirmation.
     HandshakeNonce pending_nonce{};
+    /// Unauthenticated, so it replaces Neighbor::sampled_at only with a new session.
+    std::optional<Instant> sampled_at;
     FrameType pending_type = FrameType::kHello;
     LinkDemand demand = LinkDemand::kOptional;
   };
 
-  void handle_hello(const Frame& frame, std::int8_t snr_db);
+  void handle_hello(const Frame& frame, std::int8_t snr_db, Instant received_at);
   void handle_proof(const Frame& frame, std::int8_t snr_db);
   bool is_worthwhile(std::int8_t snr_db, LinkDemand demand) const;
-  bool has_capacity(LinkDemand demand) const;
+  bool has_capacity(NodeId id, LinkDemand demand) const;
+  Tag compute_session_name(const Neighbor& neighbor) const;
   bool consume_budget(std::int8_t snr_db);
   RateLimiter<kHandshakeRate>& get_budget(std::int8_t snr_db);
   Neighbor& find_or_add_neighbor(NodeId id);

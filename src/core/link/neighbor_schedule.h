@@ -14,6 +14,9 @@ class NeighborSchedule {
 
   Instant get_deadline() const { return earliest_; }
   bool is_scheduled(NeighborIndex index) const { return deadlines_[index] != kNever; }
+  std::size_t get_scheduled_count() const {
+    return deadlines_.size() - std::ranges::count(deadlines_, kNever);
+  }
   unsigned get_attempt_count(NeighborIndex index) const { return attempt_counts_[index]; }
 
   /// Starts a new series of attempts. An earlier deadline is kept.

@@ -30,6 +30,14 @@ NeighborFilter NeighborTable::build_filter() const {
   return filter;
 }
 
+NeighborSet NeighborTable::find_matching(const NeighborFilter& filter) const {
+  NeighborSet matching;
+  for (const NeighborIndex index : sessions_) {
+    if (filter.contains(ids_[index]) && neighbors_[index].is_alive()) matching.insert(index);
+  }
+  return matching;
+}
+
 Neighbor& NeighborTable::add_neighbor(NodeId id, Instant now) {
   auto* oldest = std::ranges::min_element(neighbors_, {}, [](const Neighbor& neighbor) {
     return std::pair(neighbor.has_session(), neighbor.used_at);
@@ -59,7 +67,7 @@ void NeighborTable::start_session(Neighbor& neighbor, const LinkSession& session
   }
   neighbor.session = session;
   neighbor.quality = {};
-  neighbor.sampled_at.reset();
+  neighbor.good_neighbors = {};
   neighbor.heard_at = now;
   neighbor.used_at = now;
   set_state(neighbor, LinkState::kMismatched);

@@ -50,6 +50,8 @@ struct Neighbor {
   LinkQuality quality;
   /// An instant inside one of the neighbour's sample windows.
   std::optional<Instant> sampled_at;
+  /// Its receiver is probably on until this instant.
+  Instant awake_until{};
   bool is_pump = false;
   /// From its last beacon.
   std::uint8_t load = 0;
@@ -82,6 +84,8 @@ class NeighborTable {
   NeighborSet get_sessions() const { return sessions_; }
   /// Returns the neighbours that are alive and have a good link.
   NeighborFilter build_filter() const;
+  /// Returns the neighbours that are alive and match `filter`.
+  NeighborSet find_matching(const NeighborFilter& filter) const;
 
   /// Replaces the least recently used entry that has no session; there always is one.
   Neighbor& add_neighbor(NodeId id, Instant now);

@@ -1,17 +1,20 @@
 #include "core/link/transmitter.h"
 
+#include <utility>
+
 namespace fieldmesh {
 
 namespace {
 
 /// Two clocks drift apart by at most 80 ppm.
 constexpr int kDriftDivisor = 12'500;
-/// After this many failures the neighbour may have restarted with another phase.
-constexpr unsigned kPhaseSearchFailureCount = 7;
+constexpr std::uint16_t kUnknownPhase = 0xFFFF;
+static_assert(kMaxSampleInterval < Duration{kUnknownPhase});
 constexpr std::uint16_t kPhaseBackoffSlotCount = 3;
 constexpr std::uint16_t kCallBackoffSlotCount = 8;
 constexpr std::uint16_t kBroadcastBackoffSlotCount = 32;
 constexpr std::uint8_t kMaxAttemptCount = 4;
+constexpr int kMaxPaceHopTimes = 24;
 
 }  // namespace
 
@@ -29,39 +32,52 @@ Transmitter::Transmitter(Environment& environment, Radio& radio, NeighborTable& 
   radio_.configure_listening(listen_settings_);
 }
 
-void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames,
-                               TrafficClass traffic_class) {
+TransmitRequest Transmitter::build_request(const Neighbor& neighbor,
+                                           std::span<const FrameBuffer> frames) {
   const unsigned backoff_exponent = std::min(neighbor.quality.get_failure_count(), 2U);
-  TransmitRequest request{
+  return {
       .destination = neighbor.id,
-      .frames = frames,
+      .frames = Burst(frames),
       .channel = draw_data_channel(),
-      .is_bulk = traffic_class == TrafficClass::kBulk,
       .backoff_slot_count = static_cast<std::uint16_t>(kCallBackoffSlotCount << backoff_exponent),
       .max_attempt_count = kMaxAttemptCount};
-  if (environment_.is_low_power() && !neighbor.is_pump) aim_at_sample(neighbor, request);
+}
+
+void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames,
+                               TrafficClass traffic_class) {
+  TransmitRequest request = build_request(neighbor, frames);
+  request.is_bulk = traffic_class == TrafficClass::kBulk;
+  is_callee_assumed_awake_ = environment_.get_time() < neighbor.awake_until;
+  if (!neighbor.is_pump && !is_callee_assumed_awake_) {
+    aim_at_sample(neighbor.sampled_at, neighbor.quality.get_failure_count(), request);
+  }
   start_transmit(request);
 }
 
-void Transmitter::aim_at_sample(const Neighbor& neighbor, TransmitRequest& request) const {
+void Transmitter::send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
+                                 std::optional<Instant> sampled_at) {
+  TransmitRequest request = build_request(neighbor, {&frame, 1});
+  aim_at_sample(sampled_at, neighbor.quality.get_failure_count() + 1, request);
+  start_transmit(request);
+}
+
+void Transmitter::aim_at_sample(std::optional<Instant> sampled_at, unsigned failure_count,
+                                TransmitRequest& request) const {
+  // Calls that search a whole interval would jam a dense neighbourhood. A neighbour of unknown
+  // phase has usually just booted and is awake; otherwise its next beacon gives the phase.
+  if (!environment_.is_low_power() || !sampled_at) return;
   const Duration interval = environment_.get_sample_interval();
   const Duration window = environment_.get_sample_window();
-  const unsigned failure_count = neighbor.quality.get_failure_count();
   request.max_attempt_count = 1;
   request.call_duration = interval;
-  if (!neighbor.sampled_at || is_handshake(FrameType{request.frames[0][0]}) ||
-      failure_count == kPhaseSearchFailureCount) {
-    return;
-  }
 
   const RadioProfile& profile = environment_.settings.profile;
-  const Duration guard =
-      (environment_.get_time() + interval - *neighbor.sampled_at) / kDriftDivisor +
-      std::min(failure_count, 4U) * window / 2;
+  const Duration guard = (environment_.get_time() + interval - *sampled_at) / kDriftDivisor +
+                         std::min(failure_count, 4U) * window / 2;
   const Duration lead =
       guard + profile.turnaround + (kPhaseBackoffSlotCount - 1) * profile.backoff_slot;
   if (2 * lead >= interval) return;
-  request.start = {*neighbor.sampled_at - lead, interval};
+  request.start = {*sampled_at - lead, interval};
   request.backoff_slot_count = kPhaseBackoffSlotCount;
   request.call_duration = lead + guard + window;
 }
@@ -105,15 +121,47 @@ void Transmitter::cancel_transmit() {
 Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   Neighbor* neighbor = neighbors_.find_neighbor(destination_.value_or(kNoNode));
   destination_.reset();
+  const bool was_assumed_awake = std::exchange(is_callee_assumed_awake_, false);
   if (neighbor == nullptr) return nullptr;
   if (result.was_sampled) neighbor->sampled_at = result.answered_at;
   const Instant now = environment_.get_time();
+  if (environment_.is_low_power() && !neighbor->is_pump &&
+      result.acknowledged_count == kMaxBurstFrameCount) {
+    neighbor->awake_until = now + environment_.get_sample_interval();
+  } else if (was_assumed_awake && !result.answered_at) {
+    neighbor->awake_until = {};
+    return neighbor;
+  }
+  update_pace(*neighbor, result);
   neighbor->quality.record_result(result, now, environment_.get_contention_time(),
                                   8 * environment_.get_hop_time());
   if (neighbor->is_alive() && neighbor->quality.has_failed(now, neighbor->heard_at)) {
     neighbors_.set_state(*neighbor, LinkState::kSilent);
   }
   return neighbor;
+}
+
+void Transmitter::update_pace(const Neighbor& neighbor, const TransmitResult& result) {
+  const Duration unit = environment_.get_hop_time();
+  if (result.answered_at || result.status == TransmitStatus::kCancelled) {
+    pace_ = pace_ * 2 / 3;
+    return;
+  }
+  if (!neighbor.is_alive()) return;  // It may not exist.
+                                     // Repeated failures on one link are more likely a loss burst.
+  const bool is_same_link = std::exchange(last_failed_id_, neighbor.id) == neighbor.id;
+  if (!is_same_link) pace_ = std::min(pace_ * 2 + unit / 16, kMaxPaceHopTimes * unit);
+  if (pace_ > unit)
+    paced_until_ = environment_.get_time() + environment_.draw_delay({}, 2 * (pace_ - unit));
+}
+
+void Transmitter::record_reception(Instant received_at) {
+  const Duration burst_time = 2 * environment_.get_contention_time();
+  if (received_at - burst_started_at_ > burst_time) {
+    burst_started_at_ = received_at;
+    burst_frame_count_ = 0;
+  }
+  if (++burst_frame_count_ >= kMaxBurstFrameCount) keep_awake(environment_.get_hop_time());
 }
 
 void Transmitter::keep_awake(Duration duration) {
@@ -123,9 +171,24 @@ void Transmitter::keep_awake(Duration duration) {
   radio_.configure_listening(listen_settings_);
 }
 
+std::uint16_t Transmitter::encode_own_phase(std::optional<Instant> peer_sampled_at) const {
+  if (!peer_sampled_at || listen_settings_.continuous_until == kNever) return kUnknownPhase;
+  // The frame starts one call period after the call; the result is the middle of a window.
+  const Instant arrival = *peer_sampled_at + environment_.settings.profile.get_call_period() -
+                          listen_settings_.sample_window / 2;
+  return static_cast<std::uint16_t>((listen_settings_.samples.get_next(arrival) - arrival).count());
+}
+
+std::optional<Instant> Transmitter::decode_phase(std::uint16_t offset_us,
+                                                 Instant received_at) const {
+  if (Duration{offset_us} >= environment_.get_sample_interval()) return std::nullopt;
+  return received_at + Duration{offset_us};
+}
+
 void Transmitter::record_phase(Neighbor& neighbor, Instant received_at) {
   // A busy carrier can delay a broadcast, so a recently answered call is the better evidence.
-  if (!neighbor.sampled_at || received_at - *neighbor.sampled_at > 2 * kBeaconInterval)
+  if (!neighbor.sampled_at || neighbor.quality.get_failure_count() > 0 ||
+      received_at - *neighbor.sampled_at > 2 * kBeaconInterval)
     neighbor.sampled_at = received_at;
 }
 

@@ -40,8 +40,14 @@ class Transmitter {
   Transmitter(Environment& environment, Radio& radio, NeighborTable& neighbors);
 
   bool is_idle() const { return !destination_; }
+  /// Unicast frames wait until this instant. Failures on many links mean a congested control
+  /// channel, which retries would only congest further.
+  Instant get_paced_time() const { return paced_until_; }
   void send_unicast(const Neighbor& neighbor, const Burst& frames, TrafficClass traffic_class);
   void send_unicast(const Neighbor& neighbor, const FrameBuffer& frame);
+  /// Aims at `sampled_at`, even for a pump, so that the frame's arrival is a reference for phases.
+  void send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
+                      std::optional<Instant> sampled_at);
   void send_broadcast(const FrameBuffer& frame, Audience audience);
   void cancel_transmit();
   /// Updates the link's estimate and state, and returns its neighbour, if any.
@@ -49,13 +55,23 @@ class Transmitter {
 
   void set_accepts_bulk(bool accepts_bulk);
   void keep_awake(Duration duration);
+  /// Counts an authenticated unicast frame. A full burst means a backlog, so both ends assume that
+  /// the receiver stays on for one more sample interval.
+  void record_reception(Instant received_at);
+
+  /// Returns the microseconds from a frame that is aimed at `peer_sampled_at` to an own sample.
+  std::uint16_t encode_own_phase(std::optional<Instant> peer_sampled_at) const;
+  std::optional<Instant> decode_phase(std::uint16_t offset_us, Instant received_at) const;
   /// `received_at` is that of an authentic broadcast to Audience::kAllInPhase.
   static void record_phase(Neighbor& neighbor, Instant received_at);
 
  private:
-  /// Calls around the neighbour's next sample if its phase is known, and else for a whole interval.
-  void aim_at_sample(const Neighbor& neighbor, TransmitRequest& request) const;
+  /// Calls around the neighbour's next sample if its phase is known.
+  void aim_at_sample(std::optional<Instant> sampled_at, unsigned failure_count,
+                     TransmitRequest& request) const;
+  TransmitRequest build_request(const Neighbor& neighbor, std::span<const FrameBuffer> frames);
   std::uint8_t draw_data_channel();
+  void update_pace(const Neighbor& neighbor, const TransmitResult& result);
   void start_transmit(const TransmitRequest& request);
 
   Environment& environment_;
@@ -63,6 +79,12 @@ class Transmitter {
   NeighborTable& neighbors_;
   std::optional<NodeId> destination_;  // Of the outstanding request.
   ListenSettings listen_settings_;
+  Instant paced_until_{};
+  Duration pace_{};
+  NodeId last_failed_id_{};
+  bool is_callee_assumed_awake_ = false;
+  std::size_t burst_frame_count_ = 0;
+  Instant burst_started_at_{};
 };
 
 }  // namespace fieldmesh

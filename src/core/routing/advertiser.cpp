@@ -32,6 +32,7 @@ void Advertiser::trigger_beacon(Duration max_delay) {
   if (!is_enabled_) return;
   beacon_interval_ = kMinBeaconInterval;
   const Instant earliest = std::max(environment_.get_time(), trigger_budget_.get_available_time());
+  max_delay += get_crowd_delay() / 2;
   if (beacon_at_ > earliest + max_delay) {
     beacon_at_ = earliest + environment_.draw_delay(max_delay / 4, max_delay);
   }
@@ -50,12 +51,14 @@ void Advertiser::transmit_next(Instant now) {
 }
 
 void Advertiser::transmit_beacon(Instant now) {
-  const Beacon beacon{.boot_id = links_.boot_id,
-                      .counter = ++links_.beacon_counter,
-                      .state = take_prefix<StateFingerprint>(revocations_.get_state().digest),
-                      .load = links_.load.get_level(now),
-                      .good_neighbors = links_.neighbors.build_filter(),
-                      .adverts = collect_adverts(next_page_index_)};
+  const Beacon beacon{
+      .boot_id = links_.boot_id,
+      .counter = ++links_.beacon_counter,
+      .state = take_prefix<StateFingerprint>(revocations_.get_state().digest),
+      .session_count = static_cast<std::uint8_t>(links_.neighbors.get_sessions().size()),
+      .load = links_.load.get_level(now),
+      .good_neighbors = links_.neighbors.build_filter(),
+      .adverts = collect_adverts(next_page_index_)};
   for (Route& route : get_page(next_page_index_)) {
     route.advertised_cost = route.cost;
     // A selected next hop may be the only link to a part of the mesh, so it is kept from eviction.
@@ -64,12 +67,21 @@ void Advertiser::transmit_beacon(Instant now) {
   if (++next_page_index_ >= get_page_count()) {
     next_page_index_ = 0;
     trigger_budget_.consume_token(now);
-    beacon_at_ = now + environment_.draw_delay(beacon_interval_ * 3 / 4, beacon_interval_ * 5 / 4);
+    links_.crowd.age_records();
+    const Duration interval = beacon_interval_ + get_crowd_delay();
+    beacon_at_ = now + environment_.draw_delay(interval * 3 / 4, interval * 5 / 4);
     beacon_interval_ = std::min(2 * beacon_interval_, kBeaconInterval);
   }
   links_.transmitter.send_broadcast(encode_beacon(environment_.crypto, environment_.own_id,
                                                   links_.keys.get_adopted_key(), beacon),
                                     Audience::kAllInPhase);
+}
+
+Duration Advertiser::get_crowd_delay() const {
+  // The announcements of 100 nodes at the normal rate would leave no room for calls.
+  return links_.neighbors.get_sessions().size() < kSparseSessionCount
+             ? Duration{}
+             : (links_.crowd.get_factor() - 1) * kBeaconInterval;
 }
 
 void Advertiser::transmit_update() {

@@ -31,6 +31,7 @@ class Advertiser final : public FrameSource {
 
   void transmit_beacon(Instant now);
   void transmit_update();
+  Duration get_crowd_delay() const;
   std::size_t get_page_count() const;
   std::span<Route> get_page(std::size_t page_index);
   RouteAdverts collect_adverts(std::size_t page_index);

@@ -17,6 +17,7 @@ FrameBuffer encode_beacon(Crypto& crypto, NodeId source, const EpochKey& key,
   writer.write_u32(beacon.boot_id)
       .write_u32(beacon.counter)
       .write_bytes(beacon.state)
+      .write_u8(beacon.session_count)
       .write_u8(beacon.load)
       .write_bytes(beacon.good_neighbors)
       .write_bytes(encode_route_adverts(beacon.adverts));
@@ -30,6 +31,7 @@ std::optional<Beacon> parse_beacon(const Frame& frame) {
   Beacon beacon{.boot_id = reader.read_u32(),
                 .counter = reader.read_u32(),
                 .state = reader.read_array<StateFingerprint>(),
+                .session_count = reader.read_u8(),
                 .load = reader.read_u8(),
                 .good_neighbors = reader.read_array<NeighborFilter>()};
   const auto adverts = parse_route_adverts(reader.read_remaining());

@@ -13,6 +13,7 @@ struct Beacon {
   std::uint32_t boot_id = 0;
   std::uint32_t counter = 0;
   StateFingerprint state{};
+  std::uint8_t session_count = 0;
   std::uint8_t load = 0;
   NeighborFilter good_neighbors;
   RouteAdverts adverts;

@@ -25,8 +25,6 @@ std::string_view get_frame_type_name(FrameType type) {
       return "hello_reply";
     case FrameType::kHelloConfirm:
       return "hello_confirm";
-    case FrameType::kHelloReject:
-      return "hello_reject";
     case FrameType::kStatus:
       return "status";
     case FrameType::kOrderRequest:

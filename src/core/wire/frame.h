@@ -25,7 +25,6 @@ enum class FrameType : std::uint8_t {
   kHello = 0x2C,
   kHelloReply = 0x2D,
   kHelloConfirm = 0x2E,
-  kHelloReject = 0x2F,
   // Encrypted under the pairwise key alone, so they work across any number of epochs.
   kStatus = 0x30,
   kOrderRequest = 0x31,
@@ -45,7 +44,7 @@ constexpr bool is_broadcast(FrameType type) {
   return type == FrameType::kBeacon || type == FrameType::kKeyOffer;
 }
 constexpr bool is_handshake(FrameType type) {
-  return type >= FrameType::kHello && type <= FrameType::kHelloReject;
+  return type >= FrameType::kHello && type <= FrameType::kHelloConfirm;
 }
 constexpr bool uses_control_key(FrameType type) {
   return type >= FrameType::kStatus && type <= FrameType::kOrderChunk;

@@ -101,10 +101,6 @@ AttackFrame forge_neighbor_hello(AttackContext& context, NodeId victim) {
   return forge_hello(context, context.draw_neighbor().value(), victim);
 }
 
-AttackFrame forge_hello_reject(AttackContext& context, NodeId victim) {
-  return encode_frame_header({FrameType::kHelloReject, context.draw_neighbor().value(), victim});
-}
-
 // ---- sinkhole ----
 
 /// Claims to be one hop from every pump, with a sequence number that the pump has not issued.
@@ -285,8 +281,7 @@ std::vector<Tactic> list_tactics(Attack attack) {
     case Attack::kReplay:
       return {replay_neighbor_frame, replay_key_frame, replay_distant_frame};
     case Attack::kImpersonate:
-      return {forge_neighbor_beacon, forge_link_source, forge_packet_origin, forge_neighbor_hello,
-              forge_hello_reject};
+      return {forge_neighbor_beacon, forge_link_source, forge_packet_origin, forge_neighbor_hello};
     case Attack::kSinkhole:
       return {broadcast_false_routes, send_false_routes};
     case Attack::kForgeAck:

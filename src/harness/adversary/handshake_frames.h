@@ -26,7 +26,9 @@ inline FrameBuffer encode_hello(const Certificate& certificate, NodeId destinati
   Writer(frame)
       .write_bytes(nonce)
       .write_bytes(encode_certificate(certificate))
-      .write_u8(to_underlying(LinkDemand::kRequired));
+      .write_u8(to_underlying(LinkDemand::kRequired))
+      .write_u16(UINT16_MAX)
+      .write_bytes(Tag{});
   return frame;
 }
 

@@ -1,0 +1,81 @@
+#include "core/routing/beacon_receiver.h"
+
+namespace fieldmesh {
+namespace {
+
+/// An insider can forge a neighbour's beacons. A larger jump needs a status to confirm it.
+constexpr std::uint32_t kMaxCounterJump = 256;
+/// Neighbour filters have false positives, so one beacon in this many overrides them.
+constexpr std::size_t kFilterOverrideOdds = 32;
+
+}  // namespace
+
+void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& received) {
+  const auto beacon = parse_beacon(frame);
+  if (!beacon) return environment_.count_drop(DropReason::kMalformed);
+  // The previous state's keys do not count, because the thief holds them.
+  const bool is_authentic = std::ranges::any_of(links_.keys.current, [&](const EpochKey& key) {
+    return verify_beacon(environment_.crypto, key, frame);
+  });
+  if (is_authentic) links_.crowd.record_node(frame.header.source);
+  Neighbor* sender = links_.neighbors.find_session(frame.header.source);
+  if (sender == nullptr) return consider_link(frame.header.source, *beacon, is_authentic, received);
+
+  if (!sender->sampled_at) sender->sampled_at = received.received_at;
+  const LinkSession& session = sender->session;
+  if (beacon->boot_id != session.boot_id) {
+    handshake_.request_session(sender->id, received.snr_db, LinkDemand::kUseful,
+                               received.received_at);
+  } else if (is_authentic && beacon->counter - session.beacon_counter - 1 < kMaxCounterJump) {
+    return accept_beacon(*sender, *beacon, received);
+  }
+  environment_.count_drop(is_authentic ? DropReason::kReplay : DropReason::kUnknownKey);
+  reconciler_.handle_hint(*sender);
+}
+
+void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_authentic,
+                                   const ReceivedFrame& received) {
+  LinkDemand demand = LinkDemand::kOptional;
+  const std::size_t session_count = links_.neighbors.get_sessions().size();
+  if (!is_authentic || router_.is_improved_by(beacon.adverts, received.snr_db)) {
+    // In a crowd, a common neighbour will bring the key or route without an eviction.
+    const bool is_crowded =
+        std::max<std::size_t>(session_count, beacon.session_count) >= kOptionalSessionCount;
+    const bool has_other_path = received.received_at < Instant{kWeakLinkDelay} ||
+                                links_.neighbors.find_matching(beacon.good_neighbors).size() >= 2;
+    if (!is_crowded || !has_other_path || environment_.draw_index(kFilterOverrideOdds) == 0)
+      demand = LinkDemand::kRequired;
+  }
+  const bool has_enough_links =
+      session_count >= kSufficientSessionCount || beacon.session_count >= kOptionalSessionCount;
+  if (demand == LinkDemand::kOptional && has_enough_links) return;
+  handshake_.request_session(id, received.snr_db, demand, received.received_at);
+}
+
+void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
+                                   const ReceivedFrame& received) {
+  const bool was_listed = sender.good_neighbors.contains(environment_.own_id);
+  sender.session.beacon_counter = beacon.counter;
+  sender.load = beacon.load;
+  sender.good_neighbors = beacon.good_neighbors;
+  Transmitter::record_phase(sender, received.received_at);
+  if (!sender.is_alive()) {
+    // The link may work in one direction only, so it takes a status exchange to restore it.
+    if (router_.is_improved_by(beacon.adverts, received.snr_db) ||
+        sender.quality.is_probe_due(received.received_at)) {
+      reconciler_.handle_hint(sender);
+    }
+    return;
+  }
+  if ((was_listed || sender.quality.get_signal() > kGoodSnrDb + 3) &&
+      !sender.good_neighbors.contains(environment_.own_id)) {
+    reconciler_.handle_hint(sender);  // It has probably evicted this node.
+  }
+
+  sender.heard_at = environment_.get_time();
+  sender.quality.record_reception();
+  environment_.observer.on_frame_accepted(sender.id, links_.keys.get_adopted_key().epoch);
+  router_.handle_adverts(sender, beacon.adverts);
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,34 @@
+// Checks received beacons, and decides from them which links to add, query or restore.
+#pragma once
+
+#include "core/epoch/reconciler.h"
+#include "core/routing/router.h"
+
+namespace fieldmesh {
+
+class BeaconReceiver {
+ public:
+  BeaconReceiver(Environment& environment, Links& links, Handshake& handshake,
+                 Reconciler& reconciler, Router& router)
+      : environment_(environment),
+        links_(links),
+        handshake_(handshake),
+        reconciler_(reconciler),
+        router_(router) {}
+
+  /// The caller has checked that the source is not revoked.
+  void handle_beacon(const Frame& frame, const ReceivedFrame& received);
+
+ private:
+  void consider_link(NodeId id, const Beacon& beacon, bool is_authentic,
+                     const ReceivedFrame& received);
+  void accept_beacon(Neighbor& sender, const Beacon& beacon, const ReceivedFrame& received);
+
+  Environment& environment_;
+  Links& links_;
+  Handshake& handshake_;
+  Reconciler& reconciler_;
+  Router& router_;
+};
+
+}  // namespace fieldmesh
