@@ -49,37 +49,33 @@ void Coprocessor::handle_signal_end(const Signal& signal, const PowerLink& link)
   Receiver& receiver = transceiver_.get_receiver();
   const bool is_redundant =
       signal.frame.kind == FrameKind::kAnnouncement && responder_.has_appointment(signal.frame);
-  if (is_redundant && !receiver.get_state().is_sampling) return;
-  if (!transceiver_.decode_signal(signal, link)) {
-    receiver.extend_sample(signal.end_time);
-  } else if (is_redundant || dispatch_signal(signal, link.power)) {
-    receiver.end_sample(signal.end_time);
-  }
+  // Another node's frame may have delayed a call for this one.
+  receiver.extend_sample(signal.end_time);
+  if (!is_redundant && transceiver_.decode_signal(signal, link))
+    dispatch_signal(signal, link.power);
 }
 
-/// Returns true if the frame lets a sampling radio go back to sleep.
-bool Coprocessor::dispatch_signal(const Signal& signal, float power) {
+void Coprocessor::dispatch_signal(const Signal& signal, float power) {
   const ReceiverState& state = transceiver_.get_receiver().get_state();
   const bool is_addressed = signal.frame.destination == state.address || state.is_promiscuous;
   const bool can_answer = is_addressed && !initiator_.is_committed();
   switch (signal.frame.kind) {
     case FrameKind::kBroadcast:
       responder_.handle_broadcast(signal, power);
-      return false;
+      break;
     case FrameKind::kUnicast:
       if (can_answer) responder_.handle_unicast(signal, power);
-      return false;
+      break;
     case FrameKind::kAnswer:
       initiator_.handle_answer(signal.frame);
-      return false;
+      break;
     case FrameKind::kCall:
       if (can_answer) responder_.handle_call(signal);
-      return !is_addressed;
+      break;
     case FrameKind::kAnnouncement:
       responder_.handle_announcement(signal);
-      return true;
+      break;
   }
-  return false;
 }
 
 Duration Coprocessor::get_powered_time() const {

@@ -27,7 +27,7 @@ class Coprocessor {
   void handle_signal_end(const Signal& signal, const PowerLink& link);
 
  private:
-  bool dispatch_signal(const Signal& signal, float power);
+  void dispatch_signal(const Signal& signal, float power);
   Duration get_powered_time() const;
 
   Transceiver transceiver_;

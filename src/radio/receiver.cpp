@@ -6,7 +6,7 @@ void Receiver::reset_state(MediumTime now) {
   totals_ = compute_totals(now);
   state_ = {};
   settings_ = {.continuous_until = Instant::min()};
-  continuous_until_ = awake_until_ = asleep_since_ = dismissed_at_ = MediumTime::min();
+  continuous_until_ = awake_until_ = asleep_since_ = MediumTime::min();
   awake_since_ = kMaxTime;
   is_held_ = false;
 }
@@ -55,10 +55,6 @@ void Receiver::extend_sample(MediumTime energy_end) {
   const MediumTime limit = sample_end_ + kMaxSampleExtensionCount * settings_.sample_window;
   state_.listen_until =
       std::max(state_.listen_until, std::min(energy_end + settings_.sample_window, limit));
-}
-
-void Receiver::end_sample(MediumTime now) {
-  if (state_.is_sampling) state_.listen_until = dismissed_at_ = now;
 }
 
 bool Receiver::is_in_sample_window(MediumTime time) const {
@@ -128,7 +124,7 @@ void Receiver::start_next_period(MediumTime now) {
     return;
   }
   const Duration window = settings_.sample_window;
-  const Instant first_start = find_sample_after(std::max(asleep_since_ - window, dismissed_at_));
+  const Instant first_start = find_sample_after(asleep_since_ - window);
   open_sample(first_start);
   if (now <= state_.listen_until) return;
 

@@ -59,8 +59,6 @@ class Receiver {
 
   /// In a sample: listens for one more window after `energy_end`, up to the extension limit.
   void extend_sample(MediumTime energy_end);
-  /// In a sample: sleeps until the next one.
-  void end_sample(MediumTime now);
   bool is_in_sample_window(MediumTime time) const;
 
   AwakeTotals compute_totals(MediumTime now);
@@ -84,8 +82,6 @@ class Receiver {
   MediumTime awake_since_ = kMaxTime;
   MediumTime asleep_since_ = MediumTime::min();
   MediumTime sample_end_{};
-  /// A sample that started at or before this time was ended early and does not resume.
-  MediumTime dismissed_at_ = MediumTime::min();
   AwakeTotals totals_;
   bool is_held_ = false;
 };

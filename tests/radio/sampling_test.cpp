@@ -81,9 +81,9 @@ TEST_F(SamplingTest, RepetitionForOneIntervalReachesEveryPhase) {
   }
 }
 
-TEST_F(SamplingTest, SleepsAfterACallForAnotherNode) {
+TEST_F(SamplingTest, ListensForOneMoreWindowAfterACallForAnotherNode) {
   send_at(kPhase + 10us, make_unicast(1, 99, kDataChannel));
-  EXPECT_EQ(measure_listen_time(30ms), 200us + 10us + 64us);
+  EXPECT_EQ(measure_listen_time(30ms), 200us + 10us + 64us + kSampleWindow);
 }
 
 TEST_F(SamplingTest, SleepsBetweenAnAnnouncementAndItsFrame) {
@@ -91,7 +91,9 @@ TEST_F(SamplingTest, SleepsBetweenAnAnnouncementAndItsFrame) {
   request.call_duration = 20ms;
   send_at(kPhase, request);
   EXPECT_EQ(field.frames[0].size(), 1U);
-  EXPECT_EQ(measure_listen_time(40ms), (200us + 60us) + (200us + 10us + 1032us));
+  const Duration extension = measure_listen_time(40ms) - kSampleCost - (200us + 10us + 1032us);
+  EXPECT_GE(extension, 3 * kSampleWindow);
+  EXPECT_LE(extension, 3 * kSampleWindow + 60us);
 }
 
 TEST_F(SamplingTest, EnergyAtTheStartExtendsTheWindow) {
