@@ -39,7 +39,9 @@ Instant Mesh::run_timers() {
 }
 
 Instant Mesh::start_next_transmission() {
-  if (!links_.transmitter.is_idle()) return kNever;
+  if (!links_.transmitter.is_idle() || environment_.get_time() >= keeper_.get_shutdown_time()) {
+    return kNever;
+  }
   // In order of priority, each with the condition under which it may send.
   const bool can_send = can_send_traffic();
   const std::initializer_list<std::pair<FrameSource*, bool>> sources{
@@ -56,9 +58,7 @@ Instant Mesh::start_next_transmission() {
   Instant earliest = kNever;
   for (const auto& [source, is_enabled] : sources) {
     if (!is_enabled) continue;
-    const Instant paced_until =
-        source == &key_spreader_ ? Instant{} : links_.transmitter.get_paced_time();
-    earliest = std::min(earliest, std::max(paced_until, source->get_transmit_deadline()));
+    earliest = std::min(earliest, source->get_transmit_deadline());
     if (earliest > now) continue;
     transmitting_source_ = source;
     source->transmit_next(now);

@@ -6,6 +6,7 @@ namespace {
 /// Leaves the CPU free for frames between the 2 ms steps of a flash erase.
 constexpr Duration kMaintenanceStepInterval = 10ms;
 constexpr Duration kInitialReplacementDelay = 100ms;
+constexpr Duration kShutdownDelay = 15s;
 
 }  // namespace
 
@@ -161,7 +162,10 @@ void EpochKeeper::generate_own_key() {
 }
 
 void EpochKeeper::adopt_key(const EpochKey& key) {
-  if (revocations_.is_revoked(environment_.own_id)) return;
+  if (revocations_.is_revoked(environment_.own_id)) {
+    shutdown_at_ = std::min(shutdown_at_, environment_.get_time() + kShutdownDelay);
+    return;
+  }
   EpochKeys& keys = links_.keys.current;
   if (!key_store_.save_key({key.epoch, get_state().digest, key.key})) {
     // A key is never used before it is durable, so the adoption is retried later.

@@ -44,6 +44,9 @@ class EpochKeeper {
   KeyWrap wrap_key_for(const Neighbor& neighbor, const RevocationState& state, const EpochKey& key,
                        ByteView order = {});
 
+  /// A node that knows itself revoked passes the order on, and transmits nothing from this instant.
+  Instant get_shutdown_time() const { return shutdown_at_; }
+
   Instant run_timers(Instant now);
 
  private:
@@ -60,6 +63,7 @@ class EpochKeeper {
   Instant replace_at_ = kNever;
   Instant retire_at_ = kNever;
   Instant maintain_at_{};
+  Instant shutdown_at_ = kNever;
   Environment& environment_;
   RevocationLog& revocations_;
   Links& links_;

@@ -68,8 +68,12 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   const bool needs_better_key =
       is_ready &&
       has_better_rank(links_.keys.get_adopted_key().commitment, status->key->commitment);
-  if (status->is_query || needs_better_key || (was_mismatched && is_ready)) schedule_status(index);
-  if (status->is_query) answering_.insert(index);
+  if (needs_better_key || (was_mismatched && is_ready)) schedule_status(index);
+  if (status->is_query) {
+    answering_.insert(index);
+    if (is_ready) schedule_status(index);
+    schedule_.lower_deadline(index, environment_.get_time());
+  }
   links_.neighbors.set_state(sender, is_ready ? LinkState::kReady : LinkState::kMismatched);
 }
 

@@ -10,6 +10,8 @@ constexpr unsigned kMaxHelloAttemptCount = 3;
 constexpr int kHelloJitterHopTimes = 32;
 /// Below the number of table entries that are reserved for handshakes.
 constexpr std::size_t kMaxPendingHelloCount = 3;
+/// Per signal strength, once a node's hellos have long gone unanswered.
+constexpr Duration kMaxHelloInterval = 12s;
 
 bool is_pump(ByteView certificate_bytes) {
   const auto certificate = parse_certificate(certificate_bytes);
@@ -34,7 +36,11 @@ void Handshake::request_session(NodeId id, std::int8_t snr_db, LinkDemand demand
     return;
   }
   // Hellos are spaced, because the link that one brings often makes the next unnecessary.
-  if (schedule_.get_scheduled_count() >= kMaxPendingHelloCount || !consume_budget(snr_db)) return;
+  const Instant now = environment_.get_time();
+  Instant& next_hello_at = get_budget(snr_db).next_hello_at;
+  if (schedule_.get_scheduled_count() >= kMaxPendingHelloCount || now < next_hello_at) return;
+  next_hello_at = now + compute_backoff(environment_.get_contention_time(),
+                                        unanswered_hello_count_++, kMaxHelloInterval);
   const Neighbor& neighbor = find_or_add_neighbor(id);
   peers_[neighbor.index].demand = demand;
   peers_[neighbor.index].sampled_at = sampled_at;
@@ -84,6 +90,7 @@ void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db, Instant rec
   peers_[neighbor.index].static_secret = static_secret;
   peers_[neighbor.index].pending_nonce = peer_nonce;
   peers_[neighbor.index].sampled_at = transmitter_.decode_phase(phase_offset, received_at);
+  peers_[neighbor.index].reserved_until = received_at + 4 * environment_.get_reply_timeout();
   schedule_frame(neighbor, FrameType::kHelloReply);
 }
 
@@ -115,7 +122,8 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
 
   peer.pending_nonce = peer.own_nonce;
   environment_.entropy.fill_random(peer.own_nonce);
-  get_budget(snr_db).refund_tokens(is_reply ? 2 : 1);
+  get_budget(snr_db).steps.refund_tokens(1);
+  unanswered_hello_count_ = 0;
   schedule_.cancel_timer(neighbor->index);
   if (is_reply) schedule_frame(*neighbor, FrameType::kHelloConfirm);
   neighbor->sampled_at = peer.sampled_at;
@@ -171,10 +179,17 @@ bool Handshake::is_worthwhile(std::int8_t snr_db, LinkDemand demand) const {
 
 bool Handshake::has_capacity(NodeId id, LinkDemand demand) const {
   if (neighbors_.find_session(id) != nullptr) return true;
-  if (demand == LinkDemand::kRequired)
-    return neighbors_.has_session_capacity(environment_.get_time());
-  return neighbors_.get_sessions().size() <
-         (demand == LinkDemand::kUseful ? kMaxSessionCount : kOptionalSessionCount);
+  // A node that has been sent a reply already counts, or a crowd would overfill the table.
+  const Instant now = environment_.get_time();
+  std::size_t count = 0;
+  for (NeighborIndex index = 0; index < kNeighborCapacity; ++index) {
+    const Neighbor& neighbor = neighbors_[index];
+    if (neighbor.has_session() || (neighbor.id != id && now < peers_[index].reserved_until))
+      ++count;
+  }
+  if (demand == LinkDemand::kOptional) return count < kOptionalSessionCount;
+  return count < kMaxSessionCount || (demand == LinkDemand::kRequired &&
+                                      count <= kMaxSessionCount + 1 && neighbors_.can_evict(now));
 }
 
 Tag Handshake::compute_session_name(const Neighbor& neighbor) const {
@@ -183,12 +198,12 @@ Tag Handshake::compute_session_name(const Neighbor& neighbor) const {
 }
 
 bool Handshake::consume_budget(std::int8_t snr_db) {
-  if (get_budget(snr_db).try_consume_token(environment_.get_time())) return true;
+  if (get_budget(snr_db).steps.try_consume_token(environment_.get_time())) return true;
   environment_.count_drop(DropReason::kRateLimited);
   return false;
 }
 
-RateLimiter<kHandshakeRate>& Handshake::get_budget(std::int8_t snr_db) {
+Handshake::Budget& Handshake::get_budget(std::int8_t snr_db) {
   return budgets_[static_cast<std::uint8_t>(snr_db) % budgets_.size()];
 }
 

@@ -37,6 +37,11 @@ class Handshake final : public FrameSource {
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
+  struct Budget {
+    RateLimiter<kHandshakeRate> steps;  // Caused by received hellos and replies.
+    Instant next_hello_at{};
+  };
+
   struct Peer {
     std::optional<SymmetricKey> static_secret;  // Set once the certificate is verified.
     HandshakeNonce own_nonce{};
@@ -44,6 +49,7 @@ class Handshake final : public FrameSource {
     HandshakeNonce pending_nonce{};
     /// Unauthenticated, so it replaces Neighbor::sampled_at only with a new session.
     std::optional<Instant> sampled_at;
+    Instant reserved_until{};
     FrameType pending_type = FrameType::kHello;
     LinkDemand demand = LinkDemand::kOptional;
   };
@@ -54,7 +60,7 @@ class Handshake final : public FrameSource {
   bool has_capacity(NodeId id, LinkDemand demand) const;
   Tag compute_session_name(const Neighbor& neighbor) const;
   bool consume_budget(std::int8_t snr_db);
-  RateLimiter<kHandshakeRate>& get_budget(std::int8_t snr_db);
+  Budget& get_budget(std::int8_t snr_db);
   Neighbor& find_or_add_neighbor(NodeId id);
   std::optional<SymmetricKey> authenticate_certificate(NodeId id, ByteView certificate_bytes);
   void schedule_frame(const Neighbor& neighbor, FrameType type, Duration delay = {});
@@ -65,7 +71,8 @@ class Handshake final : public FrameSource {
   Transmitter& transmitter_;
   /// A first contact cannot be authenticated cheaply. Budgets are separate per signal strength,
   /// so a flood from one transmitter does not use up those of most honest nodes.
-  std::array<RateLimiter<kHandshakeRate>, 16> budgets_{};
+  std::array<Budget, 16> budgets_{};
+  unsigned unanswered_hello_count_ = 0;
   PerNeighbor<Peer> peers_{};
 };
 

@@ -29,7 +29,9 @@ class NeighborSchedule {
   void schedule_retry(NeighborIndex index, Duration initial_delay) {
     const unsigned retry_count = std::max(get_attempt_count(index), 1U) - 1;
     const Duration delay = compute_backoff(initial_delay, retry_count, kBeaconInterval / 2);
-    lower_deadline(index, environment_.get_time() + environment_.draw_delay(delay, delay * 3 / 2));
+    lower_deadline(index, environment_.get_time() +
+                              environment_.draw_delay(
+                                  delay, delay * 3 / 2 + 2 * environment_.congestion_delay));
   }
 
   void cancel_timer(NeighborIndex index) {
@@ -47,12 +49,13 @@ class NeighborSchedule {
     return index;
   }
 
- private:
+  /// Moves the next attempt forward without resetting the backoff.
   void lower_deadline(NeighborIndex index, Instant deadline) {
     deadlines_[index] = std::min(deadlines_[index], deadline);
     earliest_ = std::min(earliest_, deadline);
   }
 
+ private:
   Instant earliest_ = kNever;
   Environment& environment_;
   PerNeighbor<std::uint8_t> attempt_counts_{};

@@ -53,16 +53,17 @@ void NeighborTable::remove_neighbor(Neighbor& neighbor) {
   neighbor = Neighbor{.index = neighbor.index};
 }
 
-bool NeighborTable::has_session_capacity(Instant now) const {
-  if (sessions_.size() < kMaxSessionCount) return true;
+bool NeighborTable::can_evict(Instant now) const {
   const Neighbor& candidate = neighbors_[find_eviction_candidate()];
-  return !candidate.is_alive() || now - candidate.used_at >= kMinIdleTimeForEviction;
+  return !candidate.is_alive() ||
+         now - std::max(candidate.used_at, evicted_at_) >= kMinIdleTimeForEviction;
 }
 
 void NeighborTable::start_session(Neighbor& neighbor, const LinkSession& session, Instant now) {
   // A new session may mean that the neighbour restarted, which voids its adverts.
   set_state(neighbor, LinkState::kUnauthenticated);
   if (sessions_.size() >= kMaxSessionCount) {
+    evicted_at_ = now;
     set_state(neighbors_[find_eviction_candidate()], LinkState::kUnauthenticated);
   }
   neighbor.session = session;

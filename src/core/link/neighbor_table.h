@@ -91,8 +91,8 @@ class NeighborTable {
   Neighbor& add_neighbor(NodeId id, Instant now);
   void remove_neighbor(Neighbor& neighbor);
 
-  /// True if start_session() would evict no neighbour that is in use.
-  bool has_session_capacity(Instant now) const;
+  /// True if start_session() may evict a neighbour.
+  bool can_evict(Instant now) const;
   /// Replaces the neighbour's session, if any. Beyond kMaxSessionCount it evicts another's.
   void start_session(Neighbor& neighbor, const LinkSession& session, Instant now);
   void set_state(Neighbor& neighbor, LinkState state);
@@ -102,6 +102,7 @@ class NeighborTable {
 
   LinkListener& listener_;
   NeighborSet sessions_;
+  Instant evicted_at_{};
   PerNeighbor<NodeId> ids_{};  // A dense copy of the ids, for the lookup that every frame needs.
   PerNeighbor<Neighbor> neighbors_{};
 };

@@ -14,7 +14,7 @@ constexpr std::uint16_t kPhaseBackoffSlotCount = 3;
 constexpr std::uint16_t kCallBackoffSlotCount = 8;
 constexpr std::uint16_t kBroadcastBackoffSlotCount = 32;
 constexpr std::uint8_t kMaxAttemptCount = 4;
-constexpr int kMaxPaceHopTimes = 24;
+constexpr int kMaxCongestionHopTimes = 24;
 
 }  // namespace
 
@@ -132,8 +132,9 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
     neighbor->awake_until = {};
     return neighbor;
   }
-  update_pace(*neighbor, result);
-  neighbor->quality.record_result(result, now, environment_.get_contention_time(),
+  update_congestion(*neighbor, result);
+  neighbor->quality.record_result(result, now + environment_.draw_congestion_delay(),
+                                  environment_.get_contention_time(),
                                   8 * environment_.get_hop_time());
   if (neighbor->is_alive() && neighbor->quality.has_failed(now, neighbor->heard_at)) {
     neighbors_.set_state(*neighbor, LinkState::kSilent);
@@ -141,18 +142,16 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   return neighbor;
 }
 
-void Transmitter::update_pace(const Neighbor& neighbor, const TransmitResult& result) {
-  const Duration unit = environment_.get_hop_time();
+void Transmitter::update_congestion(const Neighbor& neighbor, const TransmitResult& result) {
+  Duration& delay = environment_.congestion_delay;
   if (result.answered_at || result.status == TransmitStatus::kCancelled) {
-    pace_ = pace_ * 2 / 3;
+    delay = delay * 2 / 3;
     return;
   }
-  if (!neighbor.is_alive()) return;  // It may not exist.
-                                     // Repeated failures on one link are more likely a loss burst.
-  const bool is_same_link = std::exchange(last_failed_id_, neighbor.id) == neighbor.id;
-  if (!is_same_link) pace_ = std::min(pace_ * 2 + unit / 16, kMaxPaceHopTimes * unit);
-  if (pace_ > unit)
-    paced_until_ = environment_.get_time() + environment_.draw_delay({}, 2 * (pace_ - unit));
+  // Repeated failures on one link are more likely a loss burst, and a silent node may not exist.
+  if (!neighbor.is_alive() || std::exchange(last_failed_id_, neighbor.id) == neighbor.id) return;
+  const Duration hop_time = environment_.get_hop_time();
+  delay = std::min(2 * delay + hop_time / 8, kMaxCongestionHopTimes * hop_time);
 }
 
 void Transmitter::record_reception(Instant received_at) {
@@ -188,7 +187,7 @@ std::optional<Instant> Transmitter::decode_phase(std::uint16_t offset_us,
 void Transmitter::record_phase(Neighbor& neighbor, Instant received_at) {
   // A busy carrier can delay a broadcast, so a recently answered call is the better evidence.
   if (!neighbor.sampled_at || neighbor.quality.get_failure_count() > 0 ||
-      received_at - *neighbor.sampled_at > 2 * kBeaconInterval)
+      received_at - *neighbor.sampled_at > kBeaconInterval / 2)
     neighbor.sampled_at = received_at;
 }
 

@@ -40,9 +40,6 @@ class Transmitter {
   Transmitter(Environment& environment, Radio& radio, NeighborTable& neighbors);
 
   bool is_idle() const { return !destination_; }
-  /// Unicast frames wait until this instant. Failures on many links mean a congested control
-  /// channel, which retries would only congest further.
-  Instant get_paced_time() const { return paced_until_; }
   void send_unicast(const Neighbor& neighbor, const Burst& frames, TrafficClass traffic_class);
   void send_unicast(const Neighbor& neighbor, const FrameBuffer& frame);
   /// Aims at `sampled_at`, even for a pump, so that the frame's arrival is a reference for phases.
@@ -71,7 +68,7 @@ class Transmitter {
                      TransmitRequest& request) const;
   TransmitRequest build_request(const Neighbor& neighbor, std::span<const FrameBuffer> frames);
   std::uint8_t draw_data_channel();
-  void update_pace(const Neighbor& neighbor, const TransmitResult& result);
+  void update_congestion(const Neighbor& neighbor, const TransmitResult& result);
   void start_transmit(const TransmitRequest& request);
 
   Environment& environment_;
@@ -79,8 +76,6 @@ class Transmitter {
   NeighborTable& neighbors_;
   std::optional<NodeId> destination_;  // Of the outstanding request.
   ListenSettings listen_settings_;
-  Instant paced_until_{};
-  Duration pace_{};
   NodeId last_failed_id_{};
   bool is_callee_assumed_awake_ = false;
   std::size_t burst_frame_count_ = 0;

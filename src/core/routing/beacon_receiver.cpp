@@ -43,12 +43,18 @@ void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_auth
         std::max<std::size_t>(session_count, beacon.session_count) >= kOptionalSessionCount;
     const bool has_other_path = received.received_at < Instant{kWeakLinkDelay} ||
                                 links_.neighbors.find_matching(beacon.good_neighbors).size() >= 2;
-    if (!is_crowded || !has_other_path || environment_.draw_index(kFilterOverrideOdds) == 0)
+    if (!is_crowded || !has_other_path || environment_.draw_index(kFilterOverrideOdds) == 0) {
       demand = LinkDemand::kRequired;
+    }
   }
   const bool has_enough_links =
       session_count >= kSufficientSessionCount || beacon.session_count >= kOptionalSessionCount;
   if (demand == LinkDemand::kOptional && has_enough_links) return;
+  // All of a crowd hears the same beacon, and only a few may answer it.
+  const int crowd_factor = links_.crowd.get_factor();
+  const bool is_contended =
+      demand == LinkDemand::kOptional || beacon.session_count >= kSufficientSessionCount;
+  if (is_contended && environment_.draw_index(crowd_factor * crowd_factor) != 0) return;
   handshake_.request_session(id, received.snr_db, demand, received.received_at);
 }
 

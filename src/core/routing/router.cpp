@@ -46,10 +46,13 @@ void Router::handle_frame(const AuthenticatedFrame& frame) {
 
 void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts) {
   update_link_cost(sender);
-  for (const RouteAdvert& advert : adverts) {
+  for (RouteAdvert advert : adverts) {
     Route* route = table_.find_route(advert.pump_id);
-    if (!is_acceptable(advert, route)) continue;
-    if (route == nullptr) route = table_.add_route(advert.pump_id);
+    if (!is_acceptable(advert, route)) {
+      advert = {.pump_id = advert.pump_id};  // It still replaces the sender's earlier advert.
+    } else if (route == nullptr) {
+      route = table_.add_route(advert.pump_id);
+    }
     if (route == nullptr) continue;
     if (!is_own(*route)) {
       if (table_.record_advert(*route, sender.index, advert)) update_route(*route);
