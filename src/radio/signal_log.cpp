@@ -73,7 +73,7 @@ void SignalLog::collect_interferers(NodeIndex receiver, const Signal& interval) 
           entry->sender == interval.sender || entry->start_time >= interval.end_time) {
         continue;
       }
-      if (const float power = topology_.compute_power(entry->sender, receiver); power > 0) {
+      if (const float power = topology_.find_power(entry->sender, receiver); power > 0) {
         interferers_.push_back({entry->start_time, entry->end_time, power});
       }
     }

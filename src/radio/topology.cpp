@@ -4,6 +4,8 @@
 #include <map>
 #include <numbers>
 
+#include "radio/prefetch.h"
+
 namespace fieldmesh::radio {
 namespace {
 
@@ -16,13 +18,20 @@ float to_power(float snr_db) { return std::exp(snr_db / kDbPerNaturalLog); }
 float to_snr_db(float power) { return kDbPerNaturalLog * std::log(power); }
 
 Topology::Topology(LinkTable table)
-    : table_(std::move(table)), links_(table_.get_node_count()), sides_(table_.get_node_count()) {
-  for (NodeIndex sender = 0; sender < links_.size(); ++sender) rebuild_links(sender);
+    : table_(std::move(table)),
+      links_(table_.get_node_count()),
+      powers_(links_.size()),
+      sides_(links_.size()) {
+  for (NodeIndex node = 0; node < links_.size(); ++node) {
+    rebuild_links(node);
+    rebuild_powers(node);
+  }
 }
 
-float Topology::compute_power(NodeIndex sender, NodeIndex receiver) const {
-  const float snr_db = table_.get_snr_db(sender, receiver);
-  return snr_db < kInterferenceSnrDb || is_cut(sender, receiver) ? 0 : to_power(snr_db);
+void Topology::prefetch_node(NodeIndex node) const {
+  prefetch_object(table_.get_position(node));
+  prefetch_object(links_[node]);
+  prefetch_object(powers_[node]);
 }
 
 bool Topology::is_cut(NodeIndex sender, NodeIndex receiver) const {
@@ -62,13 +71,28 @@ void Topology::set_link_blocked(NodeIndex sender, NodeIndex receiver, bool is_bl
 }
 
 void Topology::move_node(NodeIndex node, Position position) {
-  const std::vector<NodeIndex> old_senders = table_.find_candidates(node, kLockSnrDb);
+  std::set<NodeIndex> affected_nodes{node};
+  const auto add_candidates = [&] {
+    for (const NodeIndex other : table_.find_candidates(node, kInterferenceSnrDb)) {
+      affected_nodes.insert(other);
+    }
+  };
+  add_candidates();
   table_.move_node(node, position);
-  for (const NodeIndex sender : old_senders) rebuild_links(sender);
-  for (const NodeIndex sender : table_.find_candidates(node, kLockSnrDb)) {
-    rebuild_links(sender);
+  add_candidates();
+  for (const NodeIndex affected_node : affected_nodes) {
+    rebuild_links(affected_node);
+    rebuild_powers(affected_node);
   }
-  rebuild_links(node);
+}
+
+void Topology::rebuild_powers(NodeIndex receiver) {
+  std::vector<PowerTable::Entry> entries;
+  for (const NodeIndex sender : table_.find_candidates(receiver, kInterferenceSnrDb)) {
+    const float snr_db = table_.get_snr_db(sender, receiver);
+    if (snr_db >= kInterferenceSnrDb) entries.push_back({sender, to_power(snr_db)});
+  }
+  powers_[receiver] = PowerTable(std::move(entries));
 }
 
 void Topology::rebuild_links(NodeIndex sender) {

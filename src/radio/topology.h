@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "radio/link_table.h"
+#include "radio/power_table.h"
 
 namespace fieldmesh::radio {
 
@@ -26,8 +26,13 @@ class Topology {
   /// The links of kLockSnrDb or more, strongest first.
   std::span<const PowerLink> get_links(NodeIndex sender) const { return links_[sender]; }
   /// Returns 0 for a link that is cut or weaker than kInterferenceSnrDb.
-  float compute_power(NodeIndex sender, NodeIndex receiver) const;
+  float find_power(NodeIndex sender, NodeIndex receiver) const {
+    const float power = powers_[receiver].find_power(sender);
+    return power == 0 || is_cut(sender, receiver) ? 0 : power;
+  }
   bool is_cut(NodeIndex sender, NodeIndex receiver) const;
+  /// Loads what get_links() and find_power() read first into the cache.
+  void prefetch_node(NodeIndex node) const;
 
   void add_partition(std::span<const NodeIndex> nodes);
   void heal_partitions();
@@ -36,9 +41,11 @@ class Topology {
 
  private:
   void rebuild_links(NodeIndex sender);
+  void rebuild_powers(NodeIndex receiver);
 
   LinkTable table_;
   std::vector<std::vector<PowerLink>> links_;
+  std::vector<PowerTable> powers_;  // By receiver, with the links that are cut.
   /// Two nodes have the same value if they are on the same side of every partition.
   std::vector<std::uint32_t> sides_;
   bool is_partitioned_ = false;
