@@ -8,5 +8,6 @@ target_link_libraries(fieldmesh PRIVATE
   fieldmesh::cluster
   fieldmesh::harness
   fieldmesh::sim
+  mimalloc
 )
 add_subdirectory(station)

@@ -1,3 +1,5 @@
+#include <mimalloc.h>
+
 #include <fstream>
 
 #include "cli/commands.h"
@@ -41,6 +43,8 @@ Result<> run_with_pcap(harness::Simulation& simulation, const harness::ScenarioR
 }
 
 Result<> run_sim(const SimOptions& options, Output& output) {
+  // Consecutive events belong to unrelated nodes, so with small pages each one misses the TLB.
+  mi_option_enable(mi_option_large_os_pages);
   FIELDMESH_TRY_ASSIGN(const auto run, prepare_run(options.run));
   harness::Simulation simulation(*run);
   if (options.records_pcap) {
