@@ -14,6 +14,8 @@ struct ControllerRecord {
   /// The id of the next message to store, and of the last one stored.
   MessageId position;
   MessageId last_stored;
+  /// See StreamStatus::open_begin.
+  SequenceNumber open_begin{};
   /// The controller's position in the last command stream that this disk opened.
   MessageId command_position;
 

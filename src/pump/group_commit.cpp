@@ -27,8 +27,8 @@ void GroupCommit::stage_controller(NodeId id, const ControllerRecord& record) {
   schedule_commit();
 }
 
-void GroupCommit::stage_closed_stream(NodeId source, MessageId end) {
-  batch_.closed_streams.push_back({source, end});
+void GroupCommit::stage_closed_stream(const ClosedStream& closed) {
+  batch_.closed_streams.push_back(closed);
   schedule_commit();
 }
 
@@ -40,13 +40,11 @@ void GroupCommit::stage_command_state(NodeId destination, MessageId id, MessageS
   }
 }
 
-std::optional<MessageId> GroupCommit::find_closed_end(NodeId source, StreamId stream) const {
+std::optional<ClosedStream> GroupCommit::find_closed_stream(NodeId source, StreamId stream) const {
   for (const ClosedStream& closed : batch_.closed_streams) {
-    if (closed.source == source && closed.end.stream == stream) return closed.end;
+    if (closed.source == source && closed.end.stream == stream) return closed;
   }
-  const auto sequence = store_.find_closed_stream(source, stream);
-  if (!sequence) return std::nullopt;
-  return MessageId{stream, *sequence};
+  return store_.find_closed_stream(source, stream);
 }
 
 GroupCommit::CommandUpdate* GroupCommit::stage_command(NodeId destination, MessageId id) {

@@ -19,11 +19,11 @@ class GroupCommit {
   void stage_message(NodeId source, MessageId id, MessageKind kind, const Payload& payload);
   /// `record` is read at the commit, so it must outlive it.
   void stage_controller(NodeId id, const ControllerRecord& record);
-  void stage_closed_stream(NodeId source, MessageId end);
+  void stage_closed_stream(const ClosedStream& closed);
   void stage_command_state(NodeId destination, MessageId id, MessageState state);
 
   /// Searches both the staged and the committed streams.
-  std::optional<MessageId> find_closed_end(NodeId source, StreamId stream) const;
+  std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const;
 
   /// When commit_writes() is due; kNever if nothing is staged.
   Instant get_deadline() const { return deadline_; }

@@ -9,8 +9,8 @@ bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
   if (is_disk_full_) return false;
   messages_.insert(messages_.end(), batch.messages.begin(), batch.messages.end());
   for (const ControllerRow& row : batch.controllers) controllers_[row.id] = row;
-  for (const auto& [source, end] : batch.closed_streams) {
-    closed_streams_[{source, end.stream}] = end.sequence;
+  for (const ClosedStream& closed : batch.closed_streams) {
+    closed_streams_[{closed.source, closed.end.stream}] = closed;
   }
   for (const Command& command : batch.commands) {
     const auto [entry, is_new] =
@@ -35,8 +35,8 @@ std::vector<Command> MemoryPumpStore::load_queued_commands() const {
   return queued;
 }
 
-std::optional<SequenceNumber> MemoryPumpStore::find_closed_stream(NodeId source,
-                                                                  StreamId stream) const {
+std::optional<ClosedStream> MemoryPumpStore::find_closed_stream(NodeId source,
+                                                                StreamId stream) const {
   const auto entry = closed_streams_.find({source, stream});
   if (entry == closed_streams_.end()) return std::nullopt;
   return entry->second;

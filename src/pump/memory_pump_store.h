@@ -20,7 +20,7 @@ class MemoryPumpStore : public PumpStore {
   bool commit_batch(const PumpBatch& batch) override;
   std::vector<ControllerRow> load_controllers() const override;
   std::vector<Command> load_queued_commands() const override;
-  std::optional<SequenceNumber> find_closed_stream(NodeId source, StreamId stream) const override;
+  std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const override;
   std::optional<Command> find_command(NodeId destination, MessageId id) const override;
   std::vector<Command> list_valve_commands(NodeId destination,
                                            std::size_t max_count) const override;
@@ -31,7 +31,7 @@ class MemoryPumpStore : public PumpStore {
   bool is_disk_full_ = false;
   std::deque<InboxMessage> messages_;  // The message at index i has cursor i + 1.
   std::map<NodeId, ControllerRow> controllers_;
-  std::map<std::pair<NodeId, StreamId>, SequenceNumber> closed_streams_;
+  std::map<std::pair<NodeId, StreamId>, ClosedStream> closed_streams_;
   std::deque<Command> commands_;  // In insertion order.
   std::map<std::pair<NodeId, MessageId>, std::size_t> command_indexes_;
 };

@@ -57,8 +57,13 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
     replies.push_segment(controller_, handshake_->response.reply);
   }
   if (is_status_due_) {
-    const StreamStatus status{
-        .position = record_->position, .echo = record_->highest_counter, .closed_end = closed_end_};
+    StreamStatus status{.position = record_->position,
+                        .echo = record_->highest_counter,
+                        .open_begin = record_->open_begin};
+    if (closed_stream_) {
+      status.closed_end = closed_stream_->end;
+      status.closed_begin = closed_stream_->begin;
+    }
     replies.push_segment(controller_, context_.seal_control(record_->keys, {.status = status}));
   } else if (is_receipt_due_) {
     replies.push_receipt(controller_, seal_receipt(context_.crypto, record_->keys,
@@ -106,7 +111,7 @@ void PumpSession::handle_control(const UpHeader& header, ByteView payload) {
     writes_.stage_controller(controller_, *record_);
   }
   if (!control->request) return;
-  closed_end_ = receiver_.handle_request(*control->request, *record_);
+  closed_stream_ = receiver_.handle_request(*control->request, *record_);
   if (control->accepts_receipt && record_->position == control->request->first) {
     is_receipt_due_ = true;
   } else {

@@ -53,7 +53,7 @@ class PumpSession {
   CommandSender sender_;
   bool is_receipt_due_ = false;
   bool is_status_due_ = false;
-  std::optional<MessageId> closed_end_;
+  std::optional<ClosedStream> closed_stream_;
 };
 
 }  // namespace fieldmesh

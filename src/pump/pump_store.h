@@ -17,10 +17,13 @@ struct ControllerRow {
   std::vector<std::uint8_t> bytes;
 };
 
-/// A stream from `source` that accepts no more messages. `end` follows its last stored message.
+/// A stream from `source` that accepts no more messages. Those in [begin, end) are stored.
 struct ClosedStream {
   NodeId source{};
   MessageId end;
+  SequenceNumber begin{};
+
+  bool operator==(const ClosedStream&) const = default;
 };
 
 /// A message from the pump to a controller.
@@ -60,9 +63,7 @@ class PumpStore {
   /// Returns the commands in state kQueued, in insertion order.
   virtual std::vector<Command> load_queued_commands() const = 0;
 
-  /// Returns ClosedStream::end.sequence.
-  virtual std::optional<SequenceNumber> find_closed_stream(NodeId source,
-                                                           StreamId stream) const = 0;
+  virtual std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const = 0;
   virtual std::optional<Command> find_command(NodeId destination, MessageId id) const = 0;
   /// Returns the last `max_count` commands of kind kValve for `destination`, newest first.
   virtual std::vector<Command> list_valve_commands(NodeId destination,

@@ -18,16 +18,18 @@ void ReadingReceiver::handle_message(SequenceNumber sequence, MessageKind kind,
   }
 }
 
-std::optional<MessageId> ReadingReceiver::handle_request(const StreamRequest& request,
-                                                         ControllerRecord& record) {
-  if (auto closed_end = writes_.find_closed_end(controller_, request.first.stream)) {
-    return closed_end;
+std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest& request,
+                                                            ControllerRecord& record) {
+  if (auto closed = writes_.find_closed_stream(controller_, request.first.stream)) return closed;
+  if (request.is_unordered && request.first.stream != record.position.stream) {
+    return ClosedStream{controller_, {request.first.stream, {}}};
   }
   if (!request.is_applicable(record.position)) return std::nullopt;
   if (request.first.stream != record.position.stream && record.position != MessageId{}) {
-    writes_.stage_closed_stream(controller_, record.position);
+    writes_.stage_closed_stream({controller_, record.position, record.open_begin});
   }
   record.position = request.first;
+  record.open_begin = request.first.sequence;
   reorder_buffer_.clear();
   writes_.stage_controller(controller_, record);
   return std::nullopt;

@@ -16,8 +16,9 @@ class ReadingReceiver {
   /// Takes an authenticated message of the open stream.
   void handle_message(SequenceNumber sequence, MessageKind kind, const Payload& payload,
                       ControllerRecord& record);
-  /// Returns the end of the requested stream if that is closed.
-  std::optional<MessageId> handle_request(const StreamRequest& request, ControllerRecord& record);
+  /// Returns the requested stream if it is closed or must not be opened.
+  std::optional<ClosedStream> handle_request(const StreamRequest& request,
+                                             ControllerRecord& record);
 
  private:
   struct BufferedMessage {

@@ -36,9 +36,10 @@ INSERT INTO inbox_pruning VALUES (0);
 -- These two tables hold the duplicate marks, which therefore outlive pruned messages.
 CREATE TABLE controllers (id INTEGER PRIMARY KEY, state BLOB NOT NULL) STRICT;
 CREATE TABLE closed_streams (
-  source       INTEGER NOT NULL,
-  stream       INTEGER NOT NULL,
-  end_sequence INTEGER NOT NULL,
+  source         INTEGER NOT NULL,
+  stream         INTEGER NOT NULL,
+  begin_sequence INTEGER NOT NULL,
+  end_sequence   INTEGER NOT NULL,
   PRIMARY KEY (source, stream)
 ) STRICT, WITHOUT ROWID;
 

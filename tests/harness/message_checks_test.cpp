@@ -80,17 +80,18 @@ TEST(SendOrder, FailsOnReorderingOnlyWithinOneSender) {
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("send_order"));
 }
 
-TEST(SendOrder, ExemptsOnlyMessagesThatASnapshotRestoresAfterADiskLoss) {
-  const auto list_failed_checks = [](std::string_view first_disk) {
-    ScriptedRun run(make_line_scenario(format_event(2, "snapshot", "nodes = [2]") +
-                                       format_restart(3, 2, first_disk) +
-                                       format_restart(6, 2, "snapshot")));
+TEST(SendOrder, ExemptsOnlyMessagesThatASnapshotRestoresAfterBothDisksWereLost) {
+  const auto list_failed_checks = [](std::string_view first_disk, std::string_view pump_disk) {
+    ScriptedRun run(make_line_scenario(
+        format_event(2, "snapshot", "nodes = [2]") + format_restart(3, 2, first_disk) +
+        format_restart(3, 1, pump_disk) + format_restart(6, 2, "snapshot")));
     run.exchange_message(1, 2, 6);
     run.exchange_message(4, 2);
     return run.list_failed_checks();
   };
-  EXPECT_THAT(list_failed_checks("empty"), IsEmpty());
-  EXPECT_THAT(list_failed_checks("keep"), ElementsAre("send_order"));
+  EXPECT_THAT(list_failed_checks("empty", "empty"), IsEmpty());
+  EXPECT_THAT(list_failed_checks("empty", "keep"), ElementsAre("send_order"));
+  EXPECT_THAT(list_failed_checks("keep", "empty"), ElementsAre("send_order"));
 }
 
 TEST(NoLoss, FailsOnSkippedMessageEvenUnderOverload) {

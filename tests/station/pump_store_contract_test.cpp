@@ -85,9 +85,10 @@ TYPED_TEST(PumpStoreContract, ReplacesControllerRowsById) {
 
 TYPED_TEST(PumpStoreContract, FindsClosedStreamsBySourceAndStream) {
   for (const SequenceNumber end : {SequenceNumber{5}, SequenceNumber{0}}) {
-    ASSERT_TRUE(this->store->commit_batch({.closed_streams = {{NodeId{7}, {kStream, end}}}}));
+    const ClosedStream closed{NodeId{7}, {kStream, end}, SequenceNumber{2}};
+    ASSERT_TRUE(this->store->commit_batch({.closed_streams = {closed}}));
     this->reopen_store();
-    EXPECT_EQ(this->store->find_closed_stream(NodeId{7}, kStream), end);
+    EXPECT_EQ(this->store->find_closed_stream(NodeId{7}, kStream), closed);
   }
   EXPECT_FALSE(this->store->find_closed_stream(NodeId{8}, kStream));
   EXPECT_FALSE(this->store->find_closed_stream(NodeId{7}, StreamId{1}));

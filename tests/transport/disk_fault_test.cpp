@@ -163,6 +163,50 @@ TEST_F(DiskFaultTest, ReadingOnAClosedStreamFailsExplicitly) {
   EXPECT_THAT(pump.read_numbers(), ElementsAre(2));
 }
 
+TEST_F(DiskFaultTest, SkippedCorruptReadingIsNotAcknowledgedAfterARestore) {
+  controller.send_messages(2);
+  const Disk snapshot = controller.disk;
+  const std::size_t first_record = kOutboxRegion.first_page * kFlashPageBytes + kPageHeaderBytes;
+  ASSERT_TRUE(controller.disk.flash.write_bytes(first_record, Bytes<kFlashWordBytes>{}));
+  ASSERT_TRUE(controller.disk.flash.sync_writes());
+  controller.restart_node();
+  while (pump.read_numbers().empty()) run_for(10ms);
+  // The stream is open at the first restore, and closed at the second.
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    controller.failed.clear();
+    controller.restart_node(snapshot);
+    run_for(10s);
+    EXPECT_THAT(pump.read_numbers(), ElementsAre(1));
+    EXPECT_THAT(controller.acknowledged, ElementsAre(1));
+    EXPECT_THAT(controller.failed, ElementsAre(0));
+  }
+}
+
+TEST_F(DiskFaultTest, RestoredReadingOfAnUnopenedStreamDoesNotFollowALaterOne) {
+  controller.restart_node();
+  controller.send_messages(1);
+  const Disk snapshot = controller.disk;
+  for (const Disk& disk : {Disk{}, snapshot}) {
+    controller.restart_node(disk);
+    controller.send_messages(1);
+    run_for(10s);
+  }
+  EXPECT_THAT(pump.read_numbers(), ElementsAre(1, 2));
+  EXPECT_THAT(controller.failed, ElementsAre(0));
+}
+
+TEST_F(DiskFaultTest, RefusedReadingIsWipedWhenTheFlashRecovers) {
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    controller.disk.flash.inject_io_errors(1, 3);
+    ASSERT_EQ(controller.send_message().error(), SendError::kStorageFailure);
+    run_for(1s);
+    ASSERT_TRUE(controller.disk.flash.sync_writes());
+    controller.restart_node();
+    run_for(10s);
+  }
+  EXPECT_THAT(pump.read_numbers(), IsEmpty());
+}
+
 TEST_F(DiskFaultTest, CommandOfAnEvictedStreamIsNotRepeated) {
   pump.send_messages(1);
   const Disk snapshot = pump.disk;

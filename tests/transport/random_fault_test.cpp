@@ -25,6 +25,13 @@ struct DiskModel {
     node.restart_node(snapshot.disk);
     outbox = snapshot.outbox;
     has_lost_disk = true;
+    first_disk_number = node.first_boot_number;
+  }
+  /// True if an earlier boot queued the message, and nothing sent since the last disk loss has been
+  /// acknowledged: the message may be older than one that another disk delivered.
+  bool may_be_unordered(MessageNumber number) const {
+    return has_lost_disk && number < node.first_boot_number &&
+           node.acknowledged.lower_bound(first_disk_number) == node.acknowledged.end();
   }
   /// Also discards the snapshot: no receiver can order its messages against those of the new disk.
   void erase_disk() {
@@ -36,11 +43,16 @@ struct DiskModel {
   std::set<MessageId> outbox;
   Snapshot snapshot;
   bool has_lost_disk = false;
+  MessageNumber first_disk_number = 0;
 };
 
 class Campaign : Testbed {
  public:
-  explicit Campaign(std::uint64_t seed) : Testbed(seed) {}
+  explicit Campaign(std::uint64_t seed) : Testbed(seed) {
+    controller.failure_check = [this](MessageNumber number) {
+      EXPECT_TRUE(controller_model_.may_be_unordered(number)) << "reading " << number << " failed";
+    };
+  }
 
   void run_campaign() {
     const std::vector<std::function<void()>> actions = make_actions();
@@ -121,8 +133,11 @@ class Campaign : Testbed {
     EXPECT_FALSE(controller.is_valve_open);
     const MessageNumbers readings = pump.read_numbers();
     for (const MessageId id : controller_model_.outbox) {
-      EXPECT_THAT(readings, testing::Contains(controller.accepted.at(id)));
-      EXPECT_EQ(controller.transport->get_message_state(kPumpId, id), MessageState::kAcknowledged);
+      const MessageNumber number = controller.accepted.at(id);
+      const MessageState state = controller.transport->get_message_state(kPumpId, id);
+      if (state == MessageState::kFailed && controller.failed.contains(number)) continue;
+      EXPECT_THAT(readings, testing::Contains(number));
+      EXPECT_EQ(state, MessageState::kAcknowledged);
     }
     // A command may fail, explicitly, only if a lost disk has made its fate undecidable.
     for (const MessageId id : pump_model_.outbox) {

@@ -93,6 +93,7 @@ class TestNode final : public Clock, private Observer {
     transport.reset();
     disk.flash.cycle_power(environment_.random());
     booted_at_ = environment_.now;
+    first_boot_number = next_number_;
     is_valve_open = false;
     revocations.emplace(disk.flash, environment_.crypto, identity.root_key, get_observer());
     if constexpr (kIsPump) {
@@ -177,6 +178,9 @@ class TestNode final : public Clock, private Observer {
   std::set<MessageNumber> failed;
   /// Called for each acknowledgement.
   std::function<void(MessageNumber)> acknowledgement_check;
+  std::function<void(MessageNumber)> failure_check = [](MessageNumber) {};
+  /// The number of the first message of this boot.
+  MessageNumber first_boot_number = 0;
   bool is_valve_open = false;
   std::size_t valve_open_count = 0;
 
@@ -193,7 +197,7 @@ class TestNode final : public Clock, private Observer {
     const auto entry = accepted.find(id);
     if (entry == accepted.end()) return;
     (state == MessageState::kAcknowledged ? acknowledged : failed).insert(entry->second);
-    if (state == MessageState::kAcknowledged) acknowledgement_check(entry->second);
+    (state == MessageState::kAcknowledged ? acknowledgement_check : failure_check)(entry->second);
   }
   void on_valve_changed(bool is_open) override {
     is_valve_open = is_open;

@@ -14,6 +14,9 @@ constexpr std::uint8_t kFormatVersion = 1;
 constexpr std::size_t kPageHeaderPayloadBytes = 5;
 static_assert(get_record_bytes(kPageHeaderPayloadBytes) == kPageHeaderBytes);
 
+/// After this many failures, a wipe is retried only when something else wakes the node.
+constexpr unsigned kImmediateWipeRetryCount = 8;
+
 constexpr std::uint8_t kErasedByte = 0xFF;
 constexpr Word kErasedWord{kErasedByte, kErasedByte, kErasedByte, kErasedByte};
 constexpr Word kWipedWord{};
@@ -65,7 +68,8 @@ tl::expected<LogPosition, LogError> RecordLog::append_record(RecordType type, By
   const LogPosition record_end = position + get_record_bytes(payload.size());
   if (!write_record(get_address(position), type, payload) || !flash_.sync_writes()) {
     failed_append_end_ = record_end;
-    wipe_failed_append();  // If this fails too, the next append retries it.
+    wipe_failure_count_ = 0;
+    wipe_failed_append();  // If this fails too, maintenance and the next append retry it.
     return tl::unexpected(LogError::kIoFailure);
   }
   end_ = record_end;
@@ -105,6 +109,8 @@ bool RecordLog::discard_pages_after(LogPosition position) {
 
 bool RecordLog::step_maintenance() {
   if (has_unsupported_version_) return false;
+  // A record whose append was refused must not be found by the next boot.
+  if (!wipe_failed_append()) return ++wipe_failure_count_ < kImmediateWipeRetryCount;
   if (next_page_ == 0 && erased_page_count_ != 0) return open_page();
   return erased_page_count_ < std::min(spare_page_count_, get_free_page_count()) &&
          step_spare_page();

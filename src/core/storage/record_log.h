@@ -123,6 +123,7 @@ class RecordLog {
   bool has_unsupported_version_ = false;
   LogPosition end_ = 0;
   LogPosition failed_append_end_ = 0;  // Nonzero while a failed append awaits wiping.
+  unsigned wipe_failure_count_ = 0;
 };
 
 }  // namespace fieldmesh

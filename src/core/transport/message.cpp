@@ -15,7 +15,7 @@ std::string_view describe_send_error(SendError error) {
     case SendError::kOutboxFull:
       return "the outbox is full";
     case SendError::kStorageFailure:
-      return "the message could not be written to storage";
+      return "the storage write failed; the message may still be delivered, at most once";
     case SendError::kInvalidValveCommand:
       return "a valve command needs an expiry, and an open also a duration, from 1 s to 24 h";
   }

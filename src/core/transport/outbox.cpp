@@ -5,7 +5,10 @@
 namespace fieldmesh {
 
 Outbox::Outbox(const TransportContext& context, MessageStore& store)
-    : context_(context), store_(store), stream_{context.generate_u64()} {
+    : context_(context),
+      store_(store),
+      stream_{context.generate_u64()},
+      end_at_boot_(store.get_outbox_range().end) {
   seek_to(store_.get_outbox_range().first_queued);
 }
 
@@ -36,6 +39,20 @@ std::optional<OutboxMessage> Outbox::read_message(std::size_t offset) const {
     return std::nullopt;
   }
   return message;
+}
+
+bool Outbox::is_head_from_earlier_boot() const {
+  return head_.sequence >= store_.get_outbox_range().first_queued && head_.sequence < end_at_boot_;
+}
+
+bool Outbox::contains_stream(MessageId id) const {
+  const OutboxRange range = store_.get_outbox_range();
+  const SequenceNumber end = std::clamp(id.sequence + 1, range.oldest, range.end);
+  for (std::size_t count = end - range.oldest; count > 0; --count) {
+    const auto message = store_.read_outbox(range.oldest + (count - 1));
+    if (message && message->id.stream == id.stream) return true;
+  }
+  return false;
 }
 
 void Outbox::seek_after(MessageId last_stored) {

@@ -24,6 +24,11 @@ class Outbox {
   /// Returns the message `offset` after the head, if it is in the head's stream.
   std::optional<OutboxMessage> read_message(std::size_t offset) const;
 
+  /// True if the head is a queued message that an earlier boot appended.
+  bool is_head_from_earlier_boot() const;
+  /// True if the log has `id` or an earlier message of its stream. May read every record.
+  bool contains_stream(MessageId id) const;
+
   /// Moves the head to just after `last_stored`, or to the oldest message if the log does not have
   /// that one. It never skips a queued message.
   void seek_after(MessageId last_stored);
@@ -44,6 +49,7 @@ class Outbox {
   const TransportContext& context_;
   MessageStore& store_;
   StreamId stream_;
+  SequenceNumber end_at_boot_;
   MessageId head_;
 };
 

@@ -14,7 +14,8 @@ OutboxSender::OutboxSender(const TransportContext& context, ControllerSession& s
 void OutboxSender::start_session(const SessionOffer& offer) {
   outbox_.seek_after(offer.last_stored);
   pump_position_ = offer.position;
-  outbox_.apply_status({.position = offer.position});
+  is_log_diverged_ =
+      offer.last_stored != MessageId{} && !outbox_.contains_stream(offer.last_stored);
   is_confirmed_ = false;
   highest_echo_ = 0;
   window_.record_round_trip(context_.clock.get_time() - session_.get_last_send_time());
@@ -42,8 +43,14 @@ void OutboxSender::handle_status(const StreamStatus& status) {
   const std::size_t settled_count = outbox_.apply_status(status);
   if (settled_count > 0) window_.record_progress(settled_count);
 
+  if (status.position.stream == head.stream) is_log_diverged_ = false;
+
   const bool is_loss_confirmed = recovery_counter_ && status.echo >= *recovery_counter_;
-  if (is_rolled_back || is_loss_confirmed || is_stream_open() != was_stream_open) restart_window();
+  const bool is_request_answered = !was_stream_open && settled_count > 0;
+  if (is_rolled_back || is_loss_confirmed || is_request_answered ||
+      is_stream_open() != was_stream_open) {
+    restart_window();
+  }
   if (settled_count > 0) recovery_counter_.reset();
   if (outbox_.get_head().stream != head.stream) session_.ignore_earlier_rejects();
   // Only a handshake tells from which message to continue in these cases.
@@ -78,9 +85,11 @@ bool OutboxSender::has_unsent_segment() const {
 }
 
 void OutboxSender::send_request() {
-  const StreamControl control{receiver_.take_status(),
-                              StreamRequest{outbox_.get_head(), pump_position_},
-                              outbox_.get_backlog_count() == 0};
+  const StreamRequest request{
+      .first = outbox_.get_head(),
+      .expected_position = pump_position_,
+      .is_unordered = is_log_diverged_ && outbox_.is_head_from_earlier_boot()};
+  const StreamControl control{receiver_.take_status(), request, outbox_.get_backlog_count() == 0};
   session_.send_segment(SegmentType::kUpControl, {}, encode_stream_control(control));
 }
 

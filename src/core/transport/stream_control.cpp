@@ -10,13 +10,17 @@ constexpr std::uint8_t kHasClosedEnd = 0x02;
 constexpr std::uint8_t kHasRequest = 0x04;
 constexpr std::uint8_t kHasAnchor = 0x08;
 constexpr std::uint8_t kAcceptsReceipt = 0x10;
+constexpr std::uint8_t kIsUnordered = 0x20;
 
 }  // namespace
 
 MessageState StreamStatus::get_message_state(MessageId id) const {
-  if (id.stream == position.stream && id < position) return MessageState::kAcknowledged;
+  if (id.stream == position.stream && id < position) {
+    return id.sequence >= open_begin ? MessageState::kAcknowledged : MessageState::kFailed;
+  }
   if (!closed_end || id.stream != closed_end->stream) return MessageState::kQueued;
-  return id < *closed_end ? MessageState::kAcknowledged : MessageState::kFailed;
+  return id.sequence >= closed_begin && id < *closed_end ? MessageState::kAcknowledged
+                                                         : MessageState::kFailed;
 }
 
 Payload encode_stream_control(const StreamControl& control) {
@@ -28,14 +32,17 @@ Payload encode_stream_control(const StreamControl& control) {
     flags |= kHasStatus;
     writer.write_bytes(encode_message_id(status->position))
         .write_u32(status->echo)
-        .write_bytes(encode_instant(status->time));
+        .write_bytes(encode_instant(status->time))
+        .write_u32(to_underlying(status->open_begin));
     if (status->closed_end) {
       flags |= kHasClosedEnd;
-      writer.write_bytes(encode_message_id(*status->closed_end));
+      writer.write_bytes(encode_message_id(*status->closed_end))
+          .write_u32(to_underlying(status->closed_begin));
     }
   }
   if (const auto& request = control.request) {
     flags |= kHasRequest;
+    if (request->is_unordered) flags |= kIsUnordered;
     writer.write_bytes(encode_message_id(request->first))
         .write_bytes(encode_message_id(request->expected_position));
     if (request->anchor) {
@@ -52,10 +59,15 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
   StreamControl control{.accepts_receipt = (flags & kAcceptsReceipt) != 0};
   if (flags & kHasStatus) {
     control.status = StreamStatus{read_message_id(reader), reader.read_u32(), read_instant(reader)};
-    if (flags & kHasClosedEnd) control.status->closed_end = read_message_id(reader);
+    control.status->open_begin = SequenceNumber{reader.read_u32()};
+    if (flags & kHasClosedEnd) {
+      control.status->closed_end = read_message_id(reader);
+      control.status->closed_begin = SequenceNumber{reader.read_u32()};
+    }
   }
   if (flags & kHasRequest) {
     control.request = StreamRequest{read_message_id(reader), read_message_id(reader)};
+    control.request->is_unordered = (flags & kIsUnordered) != 0;
     if (flags & kHasAnchor) control.request->anchor = StreamId{reader.read_u64()};
   }
   if (!reader.is_complete()) return std::nullopt;

@@ -19,6 +19,9 @@ struct StreamRequest {
   /// Set by a pump if `first` is from an earlier boot: the last stream that its disk knows to have
   /// been opened. A controller that remembers the anchor also remembers every later stream.
   std::optional<StreamId> anchor;
+  /// Set by a controller if the stream may be older than a message that the pump has stored. The
+  /// pump does not open it, and answers as for a closed stream.
+  bool is_unordered = false;
 
   /// True if a receiver at `position` must move to `first`, unless that stream is closed.
   bool is_applicable(MessageId position) const {
@@ -36,6 +39,10 @@ struct StreamStatus {
   Instant time{};
   /// Set if the requested stream is closed: it holds the messages before this id, and no others.
   std::optional<MessageId> closed_end;
+  /// The sequence number to which a request last moved a pump, in the stream of `position` and in
+  /// that of `closed_end`. Earlier messages may have been skipped, so they are not acknowledged.
+  SequenceNumber open_begin{};
+  SequenceNumber closed_begin{};
 
   /// Returns kAcknowledged or kFailed if this status settles the message `id`, and else kQueued.
   MessageState get_message_state(MessageId id) const;

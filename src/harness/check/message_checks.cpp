@@ -38,11 +38,22 @@ std::string_view find_delivery_defect(const Evidence& evidence, const HistoryEve
   return {};
 }
 
-/// True if the sender lost the message with its disk and later got it back from a snapshot. Neither
-/// end can tell that it is older than what the sender sent in between.
+/// True if the sender lost the message with its disk and later got it back from a snapshot, and
+/// the destination lost its disk too. The message then cannot be told from a refill.
 bool was_restored_after_loss(const Evidence& evidence, const HistoryEvent& delivery) {
   const MessageRecord& message = evidence.messages[delivery.value];
-  return evidence.truth.count_disk_losses(message.source, message.send_time, delivery.time) >= 2;
+  return evidence.truth.count_disk_losses(message.source, message.send_time, delivery.time) >= 2 &&
+         evidence.truth.count_disk_losses(message.destination, message.send_time, delivery.time) >=
+             1;
+}
+
+/// True if the reading was queued on a replaced or restored disk by a boot that ended. No node can
+/// tell whether it is older than the previous disk's last reading, so it may fail explicitly.
+bool may_be_unordered(const Evidence& evidence, const MessageRecord& message) {
+  return message.kind == TrafficKind::kReading &&
+         evidence.truth.count_disk_losses(message.source, ScenarioTime::min(), message.send_time) >
+             0 &&
+         !evidence.truth.is_active_throughout(message.source, message.send_time, evidence.end_time);
 }
 
 /// Returns, by MessageNumber, whether the message is on the last disk of its destination.
@@ -138,6 +149,7 @@ void check_no_loss(const Evidence& evidence, ViolationList& violations) {
         evidence.truth.loses_disk_after(message.destination, message.send_time)) {
       continue;
     }
+    if (message.has_failed && may_be_unordered(evidence, message)) continue;
     const bool was_skipped =
         !message.is_delivered() && message.number < get_last_delivered(message);
     if (!message.has_failed && !was_skipped) continue;
