@@ -29,8 +29,9 @@ acknowledged all 7,916 readings and 437 commands, so an end-state check would ha
   messages, restarted empty and then restored sends old messages after newer ones, and neither end
   can know. That one sequence is exempt.
 - `key_withheld` first failed on any key of a state that revokes its holder. Random seed 27 showed a
-  thief that generated such keys for itself, which no other node adopted. The check now covers the
-  keys that an honest node adopts, whoever generated them.
+  thief that generated such keys for itself, which no other node adopted. The check was narrowed to
+  the keys that an honest node adopts. That hid a bug: the thief ran the plain core, which generated
+  keys after it had learned of its own revocation. The core is fixed and the first rule is restored.
 
 ## Cost
 

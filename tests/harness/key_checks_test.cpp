@@ -70,12 +70,10 @@ TEST(KeyWithheld, FailsIfTheThiefAdoptsWithoutReportingTheRevocation) {
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("key_withheld"));
 }
 
-TEST(KeyWithheld, FailsOnAThiefsOwnKeyOnlyIfAnHonestNodeAdoptsIt) {
+TEST(KeyWithheld, FailsOnAKeyThatOnlyTheRevokedNodeAdopts) {
   ScriptedRun run = complete_revocation();
   run.adopt_key(13, {5}, 1, {5}, /*variant=*/1);
-  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
-  run.adopt_key(14, {4}, 1, {}, /*variant=*/1);
-  EXPECT_THAT(run.list_failed_checks(), Contains("key_withheld"));
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("key_withheld"));
 }
 
 TEST(KeyWithheld, AllowsAKeyOfAPartitionThatLacksTheRevocation) {

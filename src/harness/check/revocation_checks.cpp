@@ -79,15 +79,8 @@ void check_orders_authentic(const Evidence& evidence, ViolationList& violations)
 }
 
 void check_key_withheld(const Evidence& evidence, ViolationList& violations) {
-  // A thief can generate a key for any state. That key matters only if an honest node adopts it.
-  std::set<std::uint64_t> honest_key_ids;
   for (const HistoryEvent& event : evidence.events) {
-    if (event.type == EventType::kEpoch && evidence.truth.is_honest(event.node, event.time)) {
-      honest_key_ids.insert(event.detail);
-    }
-  }
-  for (const HistoryEvent& event : evidence.events) {
-    if (event.type != EventType::kEpoch || !honest_key_ids.contains(event.detail)) continue;
+    if (event.type != EventType::kEpoch) continue;
     const NodeId id = evidence.field.get_id(event.node);
     if (!evidence.keys.contains_id(evidence.keys.get_key_state(event.detail).revoked, id)) continue;
     violations.add_violation("key_withheld", event.time, id,
