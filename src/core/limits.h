@@ -138,6 +138,8 @@ inline constexpr unsigned kImmediateReplacementCount = 3;
 inline constexpr Duration kMaxReplacementDelay = 15s;
 /// A neighbour that sent a forged order gets no signature check for this long.
 inline constexpr Duration kForgeryPenalty = 10s;
+/// Failed checks of one neighbour's offers. An honest neighbour relays at most one forgery an hour.
+inline constexpr RateLimit kForgedOfferRate{2, kForgeryPenalty};
 /// After a forged order, a node verifies before it relays for this long. An insider can therefore
 /// flood the mesh with one forgery an hour.
 inline constexpr Duration kEarlyRelaySuspension = 1h;
@@ -149,6 +151,9 @@ inline constexpr Duration kEarlyRelaySuspension = 1h;
 inline constexpr Duration kBeaconInterval = 8s;
 /// A route or link is in use for this long after a packet: longer than the keepalive interval.
 inline constexpr Duration kActivityTimeout = 90s;
+/// On an unused route, an advert expires after one to two of these without a repetition. The route
+/// is removed after as long again without a next hop, by when every neighbour has its retraction.
+inline constexpr Duration kRouteExpiryInterval = 4min;
 /// A pump advances its sequence number on request at most this often.
 inline constexpr Duration kMinSequenceInterval = 250ms;
 /// A counter further ahead than this is ignored while the node has a route.

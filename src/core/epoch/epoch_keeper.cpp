@@ -58,7 +58,7 @@ RevocationLog::Result EpochKeeper::submit_order(ByteView order) {
 }
 
 RevocationLog::Result EpochKeeper::merge_head(const Neighbor& sender, Epoch sender_epoch,
-                                              const OrderHead& head, RadioContent radio_content) {
+                                              const OrderHead& head) {
   if (revocations_.find_order(head.id)) return OrderOutcome::kRedundant;
   Instant& penalized_until = penalized_until_[sender.index];
   if (environment_.get_time() < penalized_until) {
@@ -66,7 +66,7 @@ RevocationLog::Result EpochKeeper::merge_head(const Neighbor& sender, Epoch send
     return tl::unexpected(OrderError::kBadSignature);
   }
   // The radio works on its own, so a frame under the old key is withdrawn before the state changes.
-  if (radio_content != RadioContent::kOfferOfThisOrder) links_.transmitter.cancel_transmit();
+  links_.transmitter.cancel_transmit();
   const RevocationLog::Result result = revocations_.add_head(head);
   if (!result) penalized_until = environment_.get_time() + kForgeryPenalty;
   return finish_merge(result, sender_epoch);
@@ -75,6 +75,12 @@ RevocationLog::Result EpochKeeper::merge_head(const Neighbor& sender, Epoch send
 RevocationLog::Result EpochKeeper::merge_chunk(Epoch sender_epoch, ByteView chunk) {
   links_.transmitter.cancel_transmit();
   return finish_merge(revocations_.add_chunk(chunk), sender_epoch);
+}
+
+RevocationLog::Result EpochKeeper::merge_offered_order(Epoch offered_epoch, const OrderHead& head,
+                                                       RadioContent radio_content) {
+  if (radio_content != RadioContent::kOfferOfThisOrder) links_.transmitter.cancel_transmit();
+  return finish_merge(revocations_.add_head(head), offered_epoch);
 }
 
 RevocationLog::Result EpochKeeper::finish_merge(RevocationLog::Result result, Epoch sender_epoch) {

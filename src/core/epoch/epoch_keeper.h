@@ -34,9 +34,12 @@ class EpochKeeper {
   /// Merge part of an order from `sender`, which claims to be at `sender_epoch`. Both remove
   /// `sender` if the order revokes it.
   RevocationLog::Result merge_head(const Neighbor& sender, Epoch sender_epoch,
-                                   const OrderHead& head,
-                                   RadioContent radio_content = RadioContent::kUnknown);
+                                   const OrderHead& head);
   RevocationLog::Result merge_chunk(Epoch sender_epoch, ByteView chunk);
+  /// Merges the single-chunk order of a key offer. Anyone can replay an offer, so a forged one does
+  /// not count against the sealed frames of its sender.
+  RevocationLog::Result merge_offered_order(Epoch offered_epoch, const OrderHead& head,
+                                            RadioContent radio_content);
 
   /// Adds a key of the current state that an unrevoked neighbour wrapped for this node.
   void add_key(const EpochKey& key);

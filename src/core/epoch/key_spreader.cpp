@@ -56,7 +56,8 @@ bool KeySpreader::accept_offer(const Neighbor& sender, const KeyOffer& offer) {
 
   const auto head = parse_order_head(offer.order);
   if (!head || head->chunk_count != 1 || head->contains_id(sender.id) ||
-      head->contains_id(environment_.own_id)) {
+      head->contains_id(environment_.own_id) ||
+      environment_.get_time() < forgery_budgets_[sender.index].get_available_time()) {
     return false;
   }
   const RevocationState state = keeper_.get_revocations().preview_state(*head);
@@ -112,7 +113,8 @@ void KeySpreader::verify_order() {
   const Neighbor* sender = links_.neighbors.find_neighbor(unverified->sender);
   const auto head = parse_order_head(unverified->order);
   if (sender == nullptr || !head) return;
-  if (!keeper_.merge_head(*sender, unverified->state.epoch, *head, radio_content)) {
+  if (!keeper_.merge_offered_order(unverified->state.epoch, *head, radio_content)) {
+    forgery_budgets_[sender->index].consume_token(environment_.get_time());
     links_.transmitter.cancel_transmit();
     early_relay_suspended_until_ = environment_.get_time() + kEarlyRelaySuspension;
   } else if (keeper_.get_state().digest == unverified->state.digest) {

@@ -73,6 +73,8 @@ class KeySpreader final : public FrameSource {
   RadioContent radio_content_ = RadioContent::kUnknown;
   Coverage coverage_;
   std::optional<UnverifiedOrder> unverified_;
+  /// Without a token, a neighbour's offer of a new order is only a hint.
+  PerNeighbor<RateLimiter<kForgedOfferRate>> forgery_budgets_{};
 };
 
 }  // namespace fieldmesh
