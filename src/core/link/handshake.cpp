@@ -107,7 +107,7 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   Peer& peer = peers_[neighbor->index];
   if (!peer.static_secret && is_reply && consume_budget(snr_db)) {
     peer.static_secret = authenticate_certificate(neighbor->id, certificate);
-    neighbor->is_pump = is_pump(certificate);
+    neighbor->is_pump = peer.static_secret && is_pump(certificate);
   }
   if (!peer.static_secret) return;
 

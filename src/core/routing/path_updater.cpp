@@ -1,5 +1,7 @@
 #include "core/routing/path_updater.h"
 
+#include <utility>
+
 namespace fieldmesh {
 
 void PathUpdater::learn_paths(const Packet& upward_packet, const Neighbor& sender) {
@@ -21,6 +23,10 @@ void PathUpdater::learn_paths(const Packet& upward_packet, const Neighbor& sende
 }
 
 void PathUpdater::handle_link_change(const Neighbor& neighbor) {
+  const NodeId previous_id = std::exchange(neighbor_ids_[neighbor.index], neighbor.id);
+  if (previous_id != neighbor.id && previous_id != kNoNode) {
+    reverse_paths_.remove_paths(neighbor.index);
+  }
   if (neighbor.is_alive()) return;
   for (const Route& route : routes_.get_routes()) {
     if (route.is_reachable() && route.cost > 0 && route.next_hop == neighbor.index &&

@@ -34,6 +34,9 @@ class PathUpdater {
   NodeId pump_id_{};
   Cost lost_rank_ = 0;
   std::size_t next_entry_index_ = 0;
+  /// The node that each index in the reverse paths means. Paths outlast a neighbour's restart, but
+  /// not the reuse of its index.
+  PerNeighbor<NodeId> neighbor_ids_{};
 };
 
 }  // namespace fieldmesh

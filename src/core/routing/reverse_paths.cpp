@@ -28,6 +28,14 @@ std::optional<NeighborIndex> ReversePaths::find_path(NodeId id) const {
   return std::nullopt;
 }
 
+void ReversePaths::remove_paths(NeighborIndex neighbor) {
+  const auto is_removed = [neighbor](Entry entry) { return entry.neighbor == neighbor; };
+  for (auto set = entries_.begin(); set != entries_.end(); set += kSetSize) {
+    if (set->id == 0) continue;
+    std::fill(std::remove_if(set, set + kSetSize, is_removed), set + kSetSize, Entry{});
+  }
+}
+
 Instant ReversePaths::run_timers(Instant now) {
   if (now < age_at_) return age_at_;
   for (Entry& entry : entries_) {

@@ -25,6 +25,7 @@ class ReversePaths {
 
   void learn_path(NodeId id, NeighborIndex neighbor);
   std::optional<NeighborIndex> find_path(NodeId id) const;
+  void remove_paths(NeighborIndex neighbor);
   /// Drops the entries that have not been learned again for a few keepalive intervals.
   Instant run_timers(Instant now);
   std::span<const Entry> get_entries() const { return entries_; }

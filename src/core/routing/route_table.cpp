@@ -38,10 +38,10 @@ void RouteTable::remove_route(Route& route) {
   route = {};
 }
 
-bool RouteTable::record_advert(const Route& route, NeighborIndex neighbor,
-                               const RouteAdvert& advert) {
+bool RouteTable::record_advert(Route& route, NeighborIndex neighbor, const RouteAdvert& advert) {
   Cost& cost = adverts_[neighbor].costs[get_index(route)];
   Distance& distance = adverts_[neighbor].distances[get_index(route)];
+  route.recent_advertisers.insert(neighbor);
   if (cost == advert.cost && distance == advert.distance) return false;
   cost = advert.cost;
   distance = advert.distance;
@@ -53,6 +53,15 @@ bool RouteTable::record_advert(const Route& route, NeighborIndex neighbor,
 void RouteTable::clear_adverts(NeighborIndex neighbor) {
   adverts_[neighbor].costs.fill(kInfiniteCost);
   advertisers_.erase(neighbor);
+}
+
+void RouteTable::expire_adverts(Route& route) {
+  for (const NeighborIndex neighbor : advertisers_ - route.recent_advertisers) {
+    adverts_[neighbor].costs[get_index(route)] = kInfiniteCost;
+  }
+  if (!route.was_reachable && find_advertisers(route).empty()) return remove_route(route);
+  route.was_reachable = route.is_reachable();
+  route.recent_advertisers.clear();
 }
 
 void RouteTable::select_next_hop(Route& route) {
@@ -73,6 +82,7 @@ void RouteTable::select_next_hop(Route& route) {
     route.next_hop = *cheapest;
   }
   route.cost = get_cost_via(route, route.next_hop);
+  route.was_reachable = true;
 
   const Distance next_hop = get_advertised_distance(route, route.next_hop);
   const Distance distance(next_hop.get_sequence(), route.cost);

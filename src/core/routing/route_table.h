@@ -12,6 +12,10 @@ struct Route {
   Distance distance;
   Cost advertised_cost = kInfiniteCost;
   std::uint8_t request_count = 0;
+  /// Since the last RouteTable::expire_adverts(): whether the route has had a next hop, and the
+  /// neighbours that have advertised it.
+  bool was_reachable = false;
+  NeighborSet recent_advertisers;
   /// The neighbours that wait for `requested_sequence`.
   NeighborSet requesters;
   RouteSequence requested_sequence{};
@@ -37,9 +41,11 @@ class RouteTable {
   void remove_route(Route& route);
 
   /// Returns true if the advert can change the selection.
-  [[nodiscard]] bool record_advert(const Route& route, NeighborIndex neighbor,
-                                   const RouteAdvert& advert);
+  [[nodiscard]] bool record_advert(Route& route, NeighborIndex neighbor, const RouteAdvert& advert);
   void clear_adverts(NeighborIndex neighbor);
+  /// Drops the adverts that were not repeated since the last call. If none is left and the route
+  /// had no next hop in that time, removes it.
+  void expire_adverts(Route& route);
   Cost get_link_cost(NeighborIndex neighbor) const { return link_costs_[neighbor]; }
   void set_link_cost(NeighborIndex neighbor, Cost cost) { link_costs_[neighbor] = cost; }
 

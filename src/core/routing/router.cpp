@@ -217,7 +217,21 @@ void Router::schedule_sequence(RouteSequence sequence) {
 }
 
 Instant Router::run_timers(Instant now) {
-  if (now < advance_at_) return advance_at_;
+  if (now >= advance_at_) advance_sequence(now);
+  if (now >= expire_at_) expire_unused_routes(now);
+  return std::min(advance_at_, expire_at_);
+}
+
+void Router::expire_unused_routes(Instant now) {
+  expire_at_ = now + kRouteExpiryInterval;
+  for (Route& route : table_.get_routes()) {
+    if (now < route.active_until) continue;
+    table_.expire_adverts(route);
+    if (route.is_reachable()) update_route(route);
+  }
+}
+
+void Router::advance_sequence(Instant now) {
   Route& own = get_home_route();
   const RouteSequence sequence =
       std::max(own.requested_sequence, get_next(own.distance.get_sequence()));
@@ -225,7 +239,7 @@ Instant Router::run_timers(Instant now) {
   own.requested_sequence = {};
   notify_requesters(own);
   advanced_at_ = now;
-  return advance_at_ = now + kSequenceRefreshInterval;
+  advance_at_ = now + kSequenceRefreshInterval;
 }
 
 void Router::transmit_next(Instant now) {

@@ -42,10 +42,14 @@ class Router final : public FrameSource {
   void notify_requesters(Route& route);
   void schedule_request(const Route& route, Instant deadline);
   void schedule_sequence(RouteSequence sequence);
+  void advance_sequence(Instant now);
+  /// Keeps the pump ids that an insider invented from outliving it.
+  void expire_unused_routes(Instant now);
 
   Instant earliest_request_at_ = kNever;
   Instant advance_at_ = kNever;  // Of a pump's own sequence number.
   Instant advanced_at_{};
+  Instant expire_at_{kRouteExpiryInterval};
   Environment& environment_;
   Links& links_;
   const RevocationLog& revocations_;
