@@ -1,8 +1,8 @@
 #pragma once
 
-#include <gtest/gtest.h>
-
+#include <functional>
 #include <map>
+#include <stdexcept>
 #include <utility>
 #include <vector>
 
@@ -10,8 +10,8 @@
 
 namespace fieldmesh::test {
 
-/// Real cryptography that counts public-key operations and fails the test if one key and nonce seal
-/// two different inputs.
+/// Real cryptography that counts public-key operations and throws std::logic_error if one key and
+/// nonce seal two different inputs.
 class AuditingCrypto final : public Crypto {
  public:
   std::size_t get_public_key_operation_count() const { return public_key_operation_count_; }
@@ -24,8 +24,13 @@ class AuditingCrypto final : public Crypto {
                  ByteView plaintext, MutableByteView output) override {
     host_.seal_aead(key, nonce, associated_data, plaintext, output);
     const Digest digest = host_.compute_hash({output});
-    EXPECT_EQ(sealed_digests_.try_emplace({key, nonce}, digest).first->second, digest)
-        << "a key and nonce were reused";
+    if (sealed_digests_.try_emplace({key, nonce}, digest).first->second != digest) {
+      throw std::logic_error("a key and nonce were reused");
+    }
+    if (!mutate_plaintext) return;
+    std::vector mutated(plaintext.begin(), plaintext.end());
+    mutate_plaintext(mutated);
+    host_.seal_aead(key, nonce, associated_data, mutated, output);
   }
   bool open_aead(const SymmetricKey& key, const AeadNonce& nonce, ByteView associated_data,
                  ByteView sealed, MutableByteView output) override {
@@ -45,6 +50,9 @@ class AuditingCrypto final : public Crypto {
     ++public_key_operation_count_;
     return host_.verify_signature(root_key, message, signature);
   }
+
+  /// If set, changes each plaintext before it is sealed, as a faulty holder of the key could.
+  std::function<void(MutableByteView)> mutate_plaintext;
 
  private:
   HostCrypto host_;

@@ -1,0 +1,82 @@
+#include "mesh/scripted_device.h"
+
+#include "core/epoch/status_message.h"
+
+namespace fieldmesh::test {
+
+ScriptedDevice::ScriptedDevice(TestMesh& test_mesh, NodeId node_id)
+    : TestDevice(test_mesh, node_id),
+      environment_(get_platform(), identity, mesh.settings, *this),
+      links_(environment_, *this, *this),
+      handshake_(environment_, links_.neighbors, links_.transmitter),
+      initial_state_(RevocationLog(flash, mesh.crypto, identity.root_key, *this).get_state()) {
+  links_.keys.current.push_back(
+      bind_key(mesh.crypto, Epoch{0}, initial_state_.digest, identity.initial_epoch_key));
+}
+
+void ScriptedDevice::request_session(NodeId peer_id) {
+  handshake_.request_session(peer_id, kTestSnrDb, LinkDemand::kRequired, std::nullopt);
+}
+
+FrameBuffer ScriptedDevice::seal_frame(NodeId receiver_id, FrameType type, ByteView payload) {
+  return links_.cipher.seal_frame(*find_session(receiver_id), type, payload);
+}
+
+void ScriptedDevice::send_offer(NodeDevice& receiver, ByteView order) {
+  const RevocationLog& log = receiver.get_revocation_log();
+  const auto head = parse_order_head(order);
+  const RevocationState state =
+      head && head->chunk_count == 1 ? log.preview_state(*head) : log.get_state();
+  const EpochKey key =
+      generate_key(mesh.crypto, mesh.entropy, state, KeyOrigin::kHandOver, kNoKeyId);
+  KeyOffer offer{.epoch = state.epoch, .commitment = key.commitment, .order = order};
+  offer.wraps.push_back({get_short_id(receiver.id),
+                         wrap_key(mesh.crypto, find_session(receiver.id)->session.pairwise_key,
+                                  {id, receiver.id, state, key.commitment, order}, key.key)});
+  receiver.receive_frame(encode_key_offer(id, offer));
+}
+
+void ScriptedDevice::handle_frame(const ReceivedFrame& received) {
+  const auto frame = parse_frame(received.bytes);
+  if (!frame) return;
+  if (is_handshake(frame->header.type))
+    return handshake_.handle_frame(*frame, received.snr_db, received.received_at);
+  Neighbor* sender = find_session(frame->header.source);
+  if (sender == nullptr || frame->header.type != FrameType::kStatus) return;
+  const auto opened = links_.cipher.open_frame(*sender, *frame);
+  const auto status = opened ? parse_status(opened->payload) : std::nullopt;
+  if (status && status->is_query) querying_neighbors_.insert(sender->index);
+}
+
+void ScriptedDevice::handle_transmit_result(const TransmitResult& result) {
+  Neighbor* neighbor = links_.transmitter.complete_transmit(result);
+  if (is_sending_handshake_) handshake_.handle_transmit_result(neighbor, result);
+}
+
+Instant ScriptedDevice::run_timers() {
+  if (!links_.transmitter.is_idle()) return kNever;
+  is_sending_handshake_ = handshake_.get_transmit_deadline() <= get_time();
+  if (is_sending_handshake_) {
+    handshake_.transmit_next(get_time());
+  } else if (!querying_neighbors_.empty()) {
+    transmit_status(links_.neighbors[*querying_neighbors_.begin()]);
+  }
+  return handshake_.get_transmit_deadline();
+}
+
+void ScriptedDevice::handle_link_change(Neighbor& neighbor, LinkState previous_state) {
+  if (previous_state == LinkState::kUnauthenticated) ++started_session_count;
+  querying_neighbors_.erase(neighbor.index);
+}
+
+void ScriptedDevice::transmit_status(Neighbor& neighbor) {
+  querying_neighbors_.erase(neighbor.index);
+  const EpochKey& key = get_initial_key();
+  StatusMessage status{.snr_db = kTestSnrDb, .digest = initial_state_.digest};
+  status.key = {key.commitment,
+                wrap_key(mesh.crypto, neighbor.session.pairwise_key,
+                         {id, neighbor.id, initial_state_, key.commitment}, key.key)};
+  links_.send_frame(neighbor, FrameType::kStatus, encode_status(status));
+}
+
+}  // namespace fieldmesh::test

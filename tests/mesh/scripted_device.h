@@ -1,0 +1,47 @@
+#pragma once
+
+#include "core/epoch/key_offer.h"
+#include "core/link/handshake.h"
+#include "core/link/links.h"
+#include "mesh/node_device.h"
+
+namespace fieldmesh::test {
+
+/// A neighbour with real keys. It runs the handshake and answers status queries at epoch 0; the
+/// test builds every other frame.
+class ScriptedDevice final : public TestDevice, private Observer, private LinkListener {
+ public:
+  ScriptedDevice(TestMesh& test_mesh, NodeId node_id);
+
+  void request_session(NodeId peer_id);
+  Neighbor* find_neighbor(NodeId peer_id) { return links_.neighbors.find_neighbor(peer_id); }
+  Neighbor* find_session(NodeId peer_id) { return links_.neighbors.find_session(peer_id); }
+  const EpochKey& get_initial_key() const { return links_.keys.get_adopted_key(); }
+
+  // Each requires a session with the receiver.
+  FrameBuffer seal_frame(NodeId receiver_id, FrameType type, ByteView payload);
+  void send_frame(TestDevice& receiver, FrameType type, ByteView payload) {
+    receiver.receive_frame(seal_frame(receiver.id, type, payload));
+  }
+  /// Offers a new key for the state that `order`, which may be forged or empty, would give
+  /// `receiver`.
+  void send_offer(NodeDevice& receiver, ByteView order);
+
+  std::size_t started_session_count = 0;
+
+ private:
+  void handle_frame(const ReceivedFrame& received) override;
+  void handle_transmit_result(const TransmitResult& result) override;
+  Instant run_timers() override;
+  void handle_link_change(Neighbor& neighbor, LinkState previous_state) override;
+  void transmit_status(Neighbor& neighbor);
+
+  Environment environment_;
+  Links links_;
+  Handshake handshake_;
+  RevocationState initial_state_;
+  NeighborSet querying_neighbors_;
+  bool is_sending_handshake_ = false;
+};
+
+}  // namespace fieldmesh::test
