@@ -95,7 +95,7 @@ TEST_F(LeakedWrapTest, DetectsWrapInStatus) {
 }
 
 TEST_F(LeakedWrapTest, DetectsWrapInKeyOffer) {
-  KeyOffer leak{state.epoch, commitment};
+  KeyOffer leak{.epoch = state.epoch, .commitment = commitment};
   leak.wraps.push_back({get_short_id(kThief), wrap_new_key()});
   air.push_back(encode_key_offer(neighbor, leak));
   EXPECT_THAT(collect_check_names(check_air().violations), ElementsAre("secrecy"));
