@@ -64,7 +64,10 @@ void Advertiser::transmit_beacon(Instant now) {
     // A selected next hop may be the only link to a part of the mesh, so it is kept from eviction.
     if (route.is_reachable() && route.cost > 0) links_.neighbors[route.next_hop].used_at = now;
   }
-  if (++next_page_index_ >= get_page_count()) {
+  do {
+    ++next_page_index_;
+  } while (next_page_index_ < get_page_count() && collect_adverts(next_page_index_).empty());
+  if (next_page_index_ >= get_page_count()) {
     next_page_index_ = 0;
     trigger_budget_.consume_token(now);
     links_.crowd.age_records();
