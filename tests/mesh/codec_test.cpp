@@ -1,0 +1,162 @@
+// Each expected string follows a table of docs/protocol.md, one group of digits per field.
+#include <gtest/gtest.h>
+
+#include "core/epoch/key_offer.h"
+#include "core/epoch/status_message.h"
+#include "core/routing/beacon.h"
+#include "core/routing/packet.h"
+#include "crypto/host_crypto.h"
+#include "mesh/hex_bytes.h"
+
+namespace fieldmesh::test {
+namespace {
+
+/// Checks the encoding of `value`, that parsing it loses nothing, and that every prefix shorter
+/// than `min_size` is rejected.
+template <typename Value>
+void check_codec(const Value& value, auto encode, auto parse, const std::string& hex_fields,
+                 std::size_t min_size) {
+  const ByteVector expected = parse_hex_fields(hex_fields);
+  EXPECT_EQ(encode_hex(encode(value)), encode_hex(expected));
+  EXPECT_EQ(encode_hex(encode(parse(expected).value())), encode_hex(expected));
+  for (std::size_t size = 1; size < min_size; ++size) {
+    EXPECT_FALSE(parse(ByteView(expected).first(size))) << size << " bytes";
+  }
+}
+
+std::string repeat_digit(char digit, std::size_t byte_count) {
+  return std::string(2 * byte_count, digit);
+}
+
+const RouteAdvert kAdvert{kLowerId, {RouteSequence{0x000007'000008}, 0x0020}, 0x0030};
+const std::string kAdvertFields = "010203 000007 000008 0020 0030";
+
+TEST(Codec, FrameHeader) {
+  const auto parse_header = [](ByteView bytes) {
+    const auto frame = parse_frame(bytes);
+    return frame ? std::optional(frame->header) : std::nullopt;
+  };
+  check_codec(FrameHeader{FrameType::kStatus, kLowerId, kHigherId, KeyId{0xABCD}},
+              encode_frame_header, parse_header, "30 010203 040506 abcd", 9);
+  check_codec(FrameHeader{FrameType::kBeacon, kLowerId, kNoNode, KeyId{0xABCD}},
+              encode_frame_header, parse_header, "28 010203 abcd", 6);
+}
+
+TEST(Codec, InvalidFramesAreRejected) {
+  EXPECT_FALSE(parse_frame(parse_hex_fields("50 010203 040506 abcd"))) << "version 2";
+  EXPECT_FALSE(parse_frame(parse_hex_fields("23 010203 040506 abcd"))) << "the radio's own type";
+  EXPECT_FALSE(parse_frame(parse_hex_fields("30 000000 040506 abcd"))) << "source 0";
+  EXPECT_TRUE(parse_frame(ByteVector(248, 0x30)));
+  EXPECT_FALSE(parse_frame(ByteVector(249, 0x30)));
+}
+
+TEST(Codec, KeyOffer) {
+  KeyOffer offer{.wakes_neighbors = true,
+                 .epoch = Epoch{7},
+                 .commitment = repeat_byte(0xCC),
+                 .order = to_bytes("ab")};
+  offer.wraps.push_back({get_short_id(kHigherId), repeat_byte(0xDD)});
+  const auto parse_offer = [](ByteView bytes) {
+    const auto frame = parse_frame(bytes);
+    return frame ? parse_key_offer(*frame) : std::nullopt;
+  };
+  check_codec(
+      offer, std::bind_front(encode_key_offer, kLowerId), parse_offer,
+      "29 010203 cccc 01 000007" + repeat_digit('c', 16) + "02 6162 0506" + repeat_digit('d', 16),
+      29);
+
+  const ByteVector one_id_order(OrderLayout(1).get_total_size());
+  EXPECT_EQ(KeyOffer{.order = one_id_order}.get_wrap_capacity(), 8U);
+}
+
+TEST(Codec, Status) {
+  StatusMessage status{.is_query = true,
+                       .snr_db = -2,
+                       .boot_id = 5,
+                       .beacon_counter = 6,
+                       .epoch = Epoch{7},
+                       .digest = repeat_byte(0xBB)};
+  const std::string fields = "fe 00000005 00000006 000007" + repeat_digit('b', 16);
+  check_codec(status, encode_status, parse_status, "01" + fields, 29);
+
+  status.is_query = false;
+  status.key = {repeat_byte(0xCC), repeat_byte(0xDD)};
+  status.order = to_bytes("ab");
+  check_codec(status, encode_status, parse_status,
+              "02" + fields + repeat_digit('c', 16) + repeat_digit('d', 16) + "6162", 61);
+
+  const ByteVector largest_order(kMaxOrderHeadBytes);
+  status.order = largest_order;
+  EXPECT_EQ(encode_status(status).size(), 61U) << "an order that does not fit is omitted";
+}
+
+TEST(Codec, Beacon) {
+  HostCrypto crypto;
+  const EpochKey key{Epoch{7}, repeat_byte(0xCC), repeat_byte<SymmetricKey>(0x22)};
+  Beacon beacon{.boot_id = 5, .counter = 6, .state = {1, 2, 3, 4}, .session_count = 9, .load = 10};
+  beacon.good_neighbors.fill(0xEE);
+  beacon.adverts.push_back(kAdvert);
+  const std::string fields =
+      "28 010203 cccc 00000005 00000006 01020304 09 0a" + repeat_digit('e', 24) + kAdvertFields;
+  const auto tag = take_prefix<Tag>(
+      crypto.compute_prf(key.key, {to_bytes("fieldmesh1 beacon"), parse_hex_fields(fields)}));
+  const auto encode = [&](const Beacon& value) {
+    return encode_beacon(crypto, kLowerId, key, value);
+  };
+  const auto open_beacon = [&](ByteView bytes) {
+    const auto frame = parse_frame(bytes);
+    const auto parsed = frame ? parse_beacon(*frame) : std::nullopt;
+    return parsed && verify_beacon(crypto, key, *frame) ? parsed : std::nullopt;
+  };
+  check_codec(beacon, encode, open_beacon, fields + encode_hex(tag), 65);
+
+  while (!beacon.adverts.full()) beacon.adverts.push_back(kAdvert);
+  FrameBuffer frame = encode(beacon);
+  EXPECT_TRUE(open_beacon(frame));
+  for (std::uint8_t& byte : frame) {
+    ++byte;
+    EXPECT_FALSE(open_beacon(frame));
+    --byte;
+  }
+}
+
+TEST(Codec, RouteUpdateAndRequest) {
+  check_codec(RouteAdverts(std::array{kAdvert}), encode_route_adverts, parse_route_adverts,
+              kAdvertFields, 13);
+  EXPECT_FALSE(parse_route_adverts(ByteVector(13, 0))) << "pump id 0";
+  EXPECT_FALSE(parse_route_adverts(ByteVector(16 * kRouteAdvertBytes, 1)));
+  check_codec(RouteRequest{kLowerId, kAdvert.distance.get_sequence()}, encode_route_request,
+              parse_route_request, "010203 000007 000008", 9);
+}
+
+TEST(Codec, Packet) {
+  Packet packet{.kind = PacketKind::kUpward,
+                .hop_count = 1023,
+                .origin = kLowerId,
+                .destination = kHigherId,
+                .rank = 0x0020,
+                .sequence_bits = 2};
+  packet.body.assign(to_bytes("ab"));
+  check_codec(packet, encode_packet, parse_packet, "0bff 010203 040506 0020 6162", 10);
+
+  packet.kind = PacketKind::kDownward;
+  packet.detour_target = NodeId{9};
+  check_codec(packet, encode_packet, parse_packet, "6bff 010203 040506 0020 000009 6162", 13);
+
+  packet.kind = PacketKind::kPathUpdate;
+  std::swap(packet.detour_target, packet.detour_source);
+  check_codec(packet, encode_packet, parse_packet, "9bff 010203 040506 0020 000009 6162", 13);
+
+  EXPECT_TRUE(parse_packet(ByteVector(10 + kMaxSegmentBytes, 1)));
+  EXPECT_FALSE(parse_packet(ByteVector(11 + kMaxSegmentBytes, 1))) << "no room for a detour";
+}
+
+TEST(Codec, Receipts) {
+  ReceiptBatch batch{.origin = kLowerId, .hop_count = 5, .rank = 0x0020};
+  batch.receipts.push_back({kHigherId, repeat_byte<Receipt>(0xDD)});
+  check_codec(batch, encode_receipt_batch, parse_receipt_batch,
+              "010203 0005 0020 040506" + repeat_digit('d', 12), 7);
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
