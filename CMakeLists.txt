@@ -6,6 +6,7 @@ option(FIELDMESH_BUILD_HOST "Build the programs and host libraries, not only fie
        ${PROJECT_IS_TOP_LEVEL})
 option(FIELDMESH_BUILD_TESTS "Build the test programs" OFF)
 option(FIELDMESH_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+option(FIELDMESH_FUZZ "Build with libFuzzer's instrumentation; needs Clang" OFF)
 
 if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)

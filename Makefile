@@ -4,10 +4,13 @@
 JOBS := $(shell awk -v cores="$$(nproc)" '/^MemAvailable:/ { jobs = int($$2 / 2097152); \
           print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 CTEST := ctest --parallel $(JOBS) --output-on-failure --timeout 900
+FUZZ_SECONDS := 300
+FOR_EACH_FUZZ_TARGET := targets=$$(build/fuzz/bin/fieldmesh_fuzz) && echo "$$targets" | \
+                        xargs -P $(JOBS) -I TARGET
 
 .NOTPARALLEL:
 .PHONY: build demo test lint test-sanitize test-heavy test-blackbox test-model firmware format clean \
-        package build-tests build-packages test-packages
+        package fuzz test-fuzz build-fuzzer build-tests build-packages test-packages
 
 build: build-packages
 	cmake --preset release -DFIELDMESH_BUILD_TESTS=OFF
@@ -20,7 +23,7 @@ package: build
 	rm -rf build/package
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
-test: test-sanitize test-heavy test-blackbox test-model firmware lint
+test: test-sanitize test-heavy test-blackbox test-fuzz test-model firmware lint
 
 test-sanitize: test-packages
 	cmake --preset sanitize
@@ -33,6 +36,14 @@ test-heavy: build-tests
 
 test-blackbox: build-tests
 	FIELDMESH_BIN_DIR="$(CURDIR)/build/release/bin" /usr/bin/python3 -m pytest tests/blackbox
+
+test-fuzz: build-fuzzer
+	rm -rf build/fuzz/smoke
+	$(FOR_EACH_FUZZ_TARGET) tools/fuzz.sh build/fuzz/smoke TARGET -seed=1 -runs=1000
+
+# Runs each target for FUZZ_SECONDS, continuing from the corpus of earlier runs.
+fuzz: build-fuzzer
+	$(FOR_EACH_FUZZ_TARGET) tools/fuzz.sh build/fuzz/corpus TARGET -max_total_time=$(FUZZ_SECONDS)
 
 test-model: test-packages
 	spec/check.sh
@@ -54,6 +65,10 @@ clean:
 build-tests: test-packages
 	cmake --preset release -DFIELDMESH_BUILD_TESTS=ON
 	cmake --build build/release --parallel $(JOBS)
+
+build-fuzzer: test-packages
+	cmake --preset fuzz
+	cmake --build build/fuzz --parallel $(JOBS) --target fieldmesh_fuzz
 
 build-packages:
 	@tools/install_packages.sh tools/packages/build.txt

@@ -15,6 +15,9 @@ if(FIELDMESH_SANITIZE)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=address,undefined)
 endif()
+if(FIELDMESH_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+endif()
 
 # fieldmesh_add_library(NAME [RECURSE] [LINK libraries...]) builds fieldmesh::NAME from the .cpp
 # files of the current directory, and with RECURSE from those of its subdirectories too.

@@ -1,0 +1,212 @@
+// The whole receive path of a pump and of two controllers, beside an insider with real keys.
+//
+// An input is a power mode byte and a list of steps: action 1, node 1, argument 1, size 1, data.
+// NodeDevice checks the revocation rules, TestMesh detects busy loops, and AuditingCrypto detects
+// a repeated nonce.
+#include "fuzz/fuzz_target.h"
+#include "mesh/scripted_device.h"
+
+namespace fieldmesh::fuzz {
+namespace {
+
+using test::NodeDevice;
+
+constexpr int kMaxStepCount = 40;
+constexpr NodeId kRelayId{2};
+constexpr NodeId kLeafId{3};
+constexpr NodeId kInsiderId{4};
+
+enum class Action : std::uint8_t {
+  kAdvanceTime,
+  kSendRawFrame,
+  kReplayFrame,      // A recorded frame, XORed with the data.
+  kSendSealedFrame,  // The argument is the frame type.
+  kSendBeacon,       // The argument is the source id.
+  kSendOffer,
+  kMutatePlaintext,  // XORs the data into a later plaintext, which may be an end-to-end one.
+  kSubmitOrder,
+  kSendMessage,
+  kOpenValve,
+  kRestartNode,
+  kRenewSession,
+  kDropFrames,  // The argument is the frame type.
+  kCount,
+};
+
+void xor_bytes(MutableByteView bytes, ByteView mask) {
+  for (std::size_t index = 0; index < std::min(bytes.size(), mask.size()); ++index)
+    bytes[index] ^= mask[index];
+}
+
+class NodeRun {
+ public:
+  explicit NodeRun(PowerMode power_mode) {
+    mesh_.settings.power_mode = power_mode;
+    nodes_ = {&mesh_.add_device<NodeDevice>(test::kMeshPumpId),
+              &mesh_.add_device<NodeDevice>(kRelayId, {test::kMeshPumpId}),
+              &mesh_.add_device<NodeDevice>(kLeafId, {kRelayId})};
+    insider_ =
+        &mesh_.add_device<test::ScriptedDevice>(kInsiderId, {test::kMeshPumpId, kRelayId, kLeafId});
+    for (const NodeDevice* node : nodes_) insider_->request_session(node->id);
+    mesh_.run_for(8s);
+  }
+
+  void run_step(Reader& reader) {
+    const auto action = static_cast<Action>(reader.read_u8() % to_underlying(Action::kCount));
+    NodeDevice& node = *nodes_[reader.read_u8() % nodes_.size()];
+    const std::uint8_t argument = reader.read_u8();
+    const ByteView data = reader.read_view(reader.read_u8());
+    const NodeId controller_id = argument % 2 == 0 ? kRelayId : kLeafId;
+    switch (action) {
+      case Action::kSendRawFrame:
+        node.receive_frame(data);
+        break;
+      case Action::kReplayFrame:
+        replay_frame(node, argument, data);
+        break;
+      case Action::kSendSealedFrame:
+        send_sealed_frame(node, FrameType{argument}, data);
+        break;
+      case Action::kSendBeacon:
+        send_beacon(node, NodeId{argument}, data);
+        break;
+      case Action::kSendOffer:
+        send_offer(node, sign_order(argument), data);
+        break;
+      case Action::kMutatePlaintext:
+        mesh_.crypto.mutate_plaintext = [data, skip_count = argument %
+                                                            16](MutableByteView plaintext) mutable {
+          if (skip_count-- == 0) xor_bytes(plaintext, data);
+        };
+        break;
+      case Action::kSubmitOrder:
+        node.get_node().submit_order(sign_order(argument)).value();
+        break;
+      case Action::kSendMessage:
+        std::ignore = node.get_node().send_message(
+            node.identity.is_pump() ? controller_id : test::kMeshPumpId, data);
+        break;
+      case Action::kOpenValve:
+        std::ignore =
+            nodes_[0]->get_pump().send_valve_command(controller_id, {ValveAction::kOpen, 2s, 10s});
+        break;
+      case Action::kRestartNode:
+        node.restart_node();
+        break;
+      case Action::kRenewSession:
+        insider_->request_session(node.id);
+        break;
+      case Action::kDropFrames:
+        mesh_.should_drop = [argument](const FrameHeader& header) {
+          return header.type == FrameType{argument};
+        };
+        break;
+      default:
+        mesh_.run_for(argument * argument * 100us);
+    }
+    mesh_.run_for(0s);
+  }
+
+ private:
+  /// A `selector` below 128 names one id, and a higher one gives an order of several chunks.
+  ByteVector sign_order(std::uint8_t selector) {
+    std::vector<NodeId> ids{NodeId{selector % 16U + 1}};
+    for (std::uint32_t id = 100; selector >= 128 && id <= selector + 10U; ++id)
+      ids.push_back(NodeId{id});
+    return mesh_.authority.sign_revocation(ids).value().bytes;
+  }
+  void replay_frame(NodeDevice& node, std::size_t age, ByteView mask) {
+    FrameBuffer frame =
+        mesh_.sent_frames[mesh_.sent_frames.size() - 1 - age % mesh_.sent_frames.size()];
+    xor_bytes(frame, mask);
+    node.receive_frame(frame);
+  }
+  void send_sealed_frame(NodeDevice& node, FrameType type, ByteView payload) {
+    if (insider_->find_session(node.id) != nullptr && !is_broadcast(type) &&
+        payload.size() <= kMaxLinkPayloadBytes) {
+      insider_->send_frame(node, type, payload);
+    }
+  }
+  void send_beacon(NodeDevice& node, NodeId source, ByteView body) {
+    if (const auto beacon = parse_beacon({.body = body})) {
+      node.receive_frame(encode_beacon(mesh_.crypto, source, insider_->get_initial_key(), *beacon));
+    }
+  }
+  void send_offer(NodeDevice& node, ByteVector order, ByteView mask) {
+    if (order.size() > kMaxOrderHeadBytes) order.clear();
+    xor_bytes(order, mask);
+    if (insider_->find_session(node.id) != nullptr) insider_->send_offer(node, order);
+  }
+
+  test::TestMesh mesh_;
+  std::array<NodeDevice*, 3> nodes_{};
+  test::ScriptedDevice* insider_ = nullptr;
+};
+
+void run_node_input(ByteView input) {
+  Reader reader(input);
+  NodeRun run(reader.read_u8() % 2 == 0 ? PowerMode::kAlwaysOn : PowerMode::kLow);
+  for (int step = 0; step < kMaxStepCount && reader.get_remaining_size() > 0; ++step)
+    run.run_step(reader);
+}
+
+/// Adds, for the pump and for the relay, the step followed by traffic in both directions.
+void add_step_seeds(Seeds& seeds, Action seed_action, std::uint8_t seed_argument,
+                    ByteView seed_data = {}) {
+  for (const std::uint8_t seed_node : Bytes<2>{0, 1}) {
+    ByteBuffer<512> seed;
+    const auto write_step = [&](Action action, std::uint8_t node, std::uint8_t argument,
+                                ByteView data) {
+      Writer(seed)
+          .write_u8(to_underlying(action))
+          .write_u8(node)
+          .write_u8(argument)
+          .write_u8(static_cast<std::uint8_t>(data.size()))
+          .write_bytes(data);
+    };
+    seed.push_back(seed_node);
+    write_step(seed_action, seed_node, seed_argument, seed_data);
+    write_step(Action::kSendMessage, 2, 0, to_bytes("reading"));
+    write_step(Action::kOpenValve, 0, 1, {});
+    write_step(Action::kAdvanceTime, 0, 200, {});
+    seeds.add_bytes(seed);
+  }
+}
+
+Seeds generate_node_seeds() {
+  Seeds seeds;
+  for (std::uint8_t action = 0; action < to_underlying(Action::kCount); ++action) {
+    add_step_seeds(seeds, Action{action}, 2, Bytes<32>{});
+    add_step_seeds(seeds, Action{action}, 200);
+  }
+  const auto add_sealed = [&](FrameType type, ByteView payload) {
+    add_step_seeds(seeds, Action::kSendSealedFrame, to_underlying(type), payload);
+  };
+  const RouteAdverts adverts(std::array{RouteAdvert{test::kMeshPumpId, {RouteSequence{5}, 0}, 0}});
+  add_sealed(FrameType::kRouteUpdate, encode_route_adverts(adverts));
+  add_sealed(FrameType::kRouteRequest, encode_route_request({test::kMeshPumpId, RouteSequence{5}}));
+  add_sealed(FrameType::kStatus, encode_status({.is_query = true, .epoch = Epoch{3}}));
+  add_sealed(FrameType::kOrderRequest, encode_order_request({}));
+  ReceiptBatch batch{.origin = test::kMeshPumpId};
+  batch.receipts.push_back({kLeafId});
+  add_sealed(FrameType::kReceipts, encode_receipt_batch(batch));
+  for (const PacketKind kind :
+       {PacketKind::kUpward, PacketKind::kDownward, PacketKind::kPathUpdate}) {
+    Packet packet{.kind = kind, .origin = kLeafId, .destination = test::kMeshPumpId};
+    if (packet.is_downward()) std::swap(packet.origin, packet.destination);
+    packet.body.resize(32);
+    add_sealed(FrameType::kPacket, encode_packet(packet));
+  }
+  HostCrypto crypto;
+  const FrameBuffer beacon =
+      encode_beacon(crypto, kInsiderId, {}, {.counter = 1, .adverts = adverts});
+  add_step_seeds(seeds, Action::kSendBeacon, to_underlying(kInsiderId),
+                 parse_frame(beacon).value().body);
+  return seeds;
+}
+
+}  // namespace
+
+const FuzzTarget kNodeTarget{"node", run_node_input, generate_node_seeds};
+
+}  // namespace fieldmesh::fuzz
