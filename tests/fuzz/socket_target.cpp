@@ -52,8 +52,10 @@ Seeds generate_socket_seeds() {
   seeds.add_text(R"({"id":1,"method":"send","destination":2,"payload":"00ff"})");
   seeds.add_text(R"({"message_id":"0123456789abcdef-7","duration_s":60})");
   seeds.add_text(R"({"follow":true,"boot_id":"0123456789abcdef"})");
+  Replies examples;
+  std::get<client::Event>(examples).position.boot = client::BootId{};
   std::apply([&](const auto&... replies) { (seeds.add_text(Json(replies).dump()), ...); },
-             Replies{});
+             examples);
   return seeds;
 }
 
