@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/base/prefetch.h"
 #include "core/mesh.h"
 #include "core/node.h"
 #include "core/transport/transport_context.h"
@@ -41,6 +42,12 @@ class BasicNode : public Node, private NetworkClient {
     return {mesh_.get_status(), transport_.get_queued_count(), transport_.get_last_inbox_cursor()};
   }
   const RevocationLog& get_revocation_log() const { return revocations_; }
+  /// Loads the state that every handler reads into the cache. Only a simulator needs this.
+  void prefetch_state() const {
+    prefetch_leading_members(*this, identity_.pump_id, revocations_.get_state());
+    mesh_.prefetch_state();
+    transport_.prefetch_state();
+  }
 
  protected:
   /// `transport_arguments` follow the TransportContext in the Transport's constructor.

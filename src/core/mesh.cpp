@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/base/prefetch.h"
+
 namespace fieldmesh {
 
 Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSettings& settings,
@@ -118,6 +120,15 @@ bool Mesh::send_segment(NodeId destination, ByteView segment) {
 
 bool Mesh::send_receipt(NodeId destination, const Receipt& receipt) {
   return is_reachable(destination) && receipt_relay_.send_receipt({destination, receipt});
+}
+
+void Mesh::prefetch_state() const {
+  prefetch_object(environment_);
+  prefetch_object(links_, sizeof(links_) - sizeof(PerNeighbor<Neighbor>));
+  prefetch_object(routes_, 4 * kCacheLineBytes);
+  prefetch_leading_members(*this, handshake_, keeper_, order_server_, order_fetcher_, reconciler_,
+                           key_spreader_, advertiser_, router_, reverse_paths_, forwarder_,
+                           receipt_relay_);
 }
 
 MeshStatus Mesh::get_status() const {

@@ -23,6 +23,8 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   Instant run_timers();
   RevocationLog::Result submit_order(ByteView order) { return keeper_.submit_order(order); }
   MeshStatus get_status() const;
+  /// Loads the state that every handler reads into the cache.
+  void prefetch_state() const;
 
   bool is_reachable(NodeId destination) const override;
   std::uint32_t get_route_cost(NodeId pump) const override;

@@ -1,6 +1,6 @@
 #include "radio/channel.h"
 
-#include "radio/prefetch.h"
+#include "core/base/prefetch.h"
 
 namespace fieldmesh::radio {
 namespace {

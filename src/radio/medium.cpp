@@ -4,8 +4,8 @@
 
 #include <stdexcept>
 
+#include "core/base/prefetch.h"
 #include "radio/coprocessor.h"
-#include "radio/prefetch.h"
 
 namespace fieldmesh::radio {
 namespace {
@@ -63,14 +63,22 @@ struct Medium::State {
     radio.handle_timer(event.kind);
     const Signal& signal = radio.get_transceiver().get_signal();
     if (event.kind == EventKind::kFrameStart) {
-      for (const PowerLink& link : environment.channel.start_signal(signal)) {
-        prefetch_object(radios[link.receiver]);
-      }
+      start_signal(signal);
     } else if (event.kind == EventKind::kFrameEnd) {
       for (const PowerLink& link : environment.channel.end_signal(signal)) {
         radios[link.receiver]->handle_signal_end(signal, link);
       }
     }
+  }
+
+  void start_signal(const Signal& signal) {
+    const FrameKind kind = signal.frame.kind;
+    const bool reaches_host = kind == FrameKind::kBroadcast || kind == FrameKind::kUnicast;
+    for (const PowerLink& link : environment.channel.start_signal(signal)) {
+      prefetch_object(radios[link.receiver]);
+      if (reaches_host) listener.prefetch_node(link.receiver);
+    }
+    if (reaches_host) listener.prefetch_node(signal.sender);
   }
 
   /// Runs between events, so that the listener's commands find every radio in a consistent state.

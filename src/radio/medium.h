@@ -36,6 +36,8 @@ class MediumListener {
   /// One frame was appended to the node's receive queue, and stays there until pop_frame().
   virtual void handle_frame_queued(NodeIndex node) = 0;
   virtual void handle_transmit_result(NodeIndex node, const TransmitResult& result) = 0;
+  /// A hint that one of the handlers above is likely to be called for `node` soon.
+  virtual void prefetch_node(NodeIndex /*node*/) {}
 
  protected:
   ~MediumListener() = default;

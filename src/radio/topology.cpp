@@ -4,7 +4,7 @@
 #include <map>
 #include <numbers>
 
-#include "radio/prefetch.h"
+#include "core/base/prefetch.h"
 
 namespace fieldmesh::radio {
 namespace {

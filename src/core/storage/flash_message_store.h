@@ -1,6 +1,7 @@
 // The MessageStore of a controller, in kMessageRegion.
 #pragma once
 
+#include "core/base/prefetch.h"
 #include "core/storage/inbox_log.h"
 #include "core/storage/outbox_log.h"
 #include "core/transport/message_store.h"
@@ -45,6 +46,7 @@ class FlashMessageStore final : public MessageStore {
   bool save_valve_record(const ValveRecord& record) override {
     return inbox_.save_checkpoint(get_inbox_marks(), record);
   }
+  void prefetch_state() const { prefetch_leading_members(outbox_, inbox_); }
 
  private:
   OutboxLog outbox_;

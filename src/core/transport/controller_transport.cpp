@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/base/prefetch.h"
+
 namespace fieldmesh {
 
 ControllerTransport::ControllerTransport(const TransportContext& context, Flash& flash)
@@ -67,6 +69,14 @@ tl::expected<MessageId, SendError> ControllerTransport::send_message(NodeId dest
 MessageState ControllerTransport::get_message_state(NodeId destination, MessageId id) const {
   if (destination != context_.identity.pump_id) return MessageState::kUnknown;
   return outbox_.get_message_state(id);
+}
+
+void ControllerTransport::prefetch_state() const {
+  store_.prefetch_state();
+  prefetch_object(session_);
+  prefetch_object(valve_);
+  prefetch_object(sender_);
+  prefetch_leading_members(context_, outbox_, receiver_, next_maintenance_at_);
 }
 
 bool ControllerTransport::is_pump_reachable() const {

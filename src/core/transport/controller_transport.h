@@ -39,6 +39,7 @@ class ControllerTransport {
     session_.set_battery_percent(percent);
   }
   const Valve& get_valve() const { return valve_; }
+  void prefetch_state() const;
 
  private:
   bool is_pump_reachable() const;

@@ -1,8 +1,6 @@
 #include "harness/sim/simulated_node.h"
 
-#include "core/controller_node.h"
 #include "harness/random_streams.h"
-#include "pump/pump_node.h"
 
 namespace fieldmesh::harness {
 namespace {
@@ -75,10 +73,11 @@ void SimulatedNode::boot_firmware(DiskMode disk_mode) {
   const MeshSettings& settings = world_.run.get_scenario().mesh;
   if (identity_.is_pump()) {
     WallClock& wall_clock = *this;
-    firmware_ = std::make_shared<PumpNode>(platform, identity_, settings, disk_.get_pump_store(),
-                                           wall_clock, client_);
+    pump_ = std::make_unique<PumpNode>(platform, identity_, settings, disk_.get_pump_store(),
+                                       wall_clock, client_);
+    firmware_ = pump_.get();
   } else {
-    firmware_ = std::make_shared<ControllerNode>(platform, identity_, settings, client_);
+    firmware_ = &controller_.emplace(platform, identity_, settings, client_);
   }
   client_.handle_boot(*firmware_, disk_mode);
   run_timers();
@@ -105,7 +104,9 @@ void SimulatedNode::restate_revocations() {
 void SimulatedNode::cut_power() {
   if (!is_running()) return;
   earlier_drop_counts_ = get_drop_counts();
-  firmware_.reset();
+  firmware_ = nullptr;
+  pump_.reset();
+  controller_.reset();
   firmware_radio_.set_target(radio_);
   thief_.reset();
   calls_.clear();
@@ -181,6 +182,11 @@ void SimulatedNode::run_handlers() {
     is_waiting_for_cpu_ = false;
     run_handlers();
   });
+}
+
+void SimulatedNode::prefetch_state() const {
+  prefetch_leading_members(*this, transmit_result_, calls_, cpu_, crypto_, radio_, client_, disk_);
+  if (controller_) controller_->prefetch_state();
 }
 
 bool SimulatedNode::has_input() const {

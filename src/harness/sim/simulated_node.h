@@ -3,12 +3,14 @@
 
 #include <list>
 
+#include "core/controller_node.h"
 #include "harness/adversary/thief.h"
 #include "harness/seeded_entropy.h"
 #include "harness/sim/metered_crypto.h"
 #include "harness/sim/node_client.h"
 #include "harness/sim/radio_port.h"
 #include "harness/sim/simulated_disk.h"
+#include "pump/pump_node.h"
 
 namespace fieldmesh::harness {
 
@@ -56,6 +58,8 @@ class SimulatedNode final : private WallClock {
   void handle_transmit_result(const TransmitResult& result);
   /// Runs handlers while the CPU is idle and work is due, and then arranges the next call.
   void run_handlers();
+  /// Loads what run_handlers() will read into the cache.
+  void prefetch_state() const;
 
  private:
   struct Snapshot {
@@ -78,7 +82,7 @@ class SimulatedNode final : private WallClock {
   bool is_paused_ = false;
   bool is_waiting_for_cpu_ = false;
   ScenarioTime deadline_ = kMaxTime;
-  std::shared_ptr<Node> firmware_;  // Shared only for its deleter: ~Node() is not virtual.
+  Node* firmware_ = nullptr;  // `pump_` or `controller_`, while the node runs.
   std::unique_ptr<Thief> thief_;
   std::optional<TransmitResult> transmit_result_;
   std::list<std::function<void(Node&)>> calls_;
@@ -95,6 +99,9 @@ class SimulatedNode final : private WallClock {
   Identity identity_;
   DropCounts earlier_drop_counts_{};
   std::unique_ptr<Snapshot> snapshot_;
+  std::unique_ptr<PumpNode> pump_;
+  /// Inline, so that prefetch_state() does not wait for a pointer.
+  std::optional<ControllerNode> controller_;
 };
 
 /// Indexed by NodeIndex.

@@ -115,6 +115,7 @@ void Simulation::run_events(ScenarioTime limit) {
     } else if (world_.timers.get_earliest_deadline() <= now) {
       const NodeIndex node = world_.timers.find_earliest_node();
       world_.timers.set_deadline(node, kMaxTime);
+      prefetch_node(world_.timers.find_earliest_node());
       nodes_[node]->run_handlers();
     } else if (now == limit) {
       return;

@@ -38,6 +38,7 @@ class Simulation final : private radio::MediumListener {
  private:
   void handle_frame_queued(NodeIndex node) override;
   void handle_transmit_result(NodeIndex node, const TransmitResult& result) override;
+  void prefetch_node(NodeIndex node) override { nodes_[node]->prefetch_state(); }
 
   /// The caller applies no fault of its own before `fault_horizon`.
   void run_scenario(ScenarioTime limit, ScenarioTime fault_horizon);
