@@ -37,6 +37,13 @@ Channel::Channel(LinkTable links, Duration max_airtime, double loss, Random rand
       receivers_(states_.begin(), states_.end()),
       decoding_links_(states_.size()) {}
 
+void Channel::prefetch_node(NodeIndex node) const {
+  prefetch_object(states_[node]);
+  prefetch_object(receivers_[node]);
+  prefetch_object(decoding_links_[node]);
+  topology_.prefetch_node(node);
+}
+
 void Channel::prefetch_links(NodeIndex sender) const {
   prefetch_range(topology_.get_links(sender));
   prefetch_range<PowerLink>(decoding_links_[sender]);
@@ -63,8 +70,6 @@ std::span<const PowerLink> Channel::start_signal(const Signal& signal) {
   for (const PowerLink& link : affected_links) {
     if (lock_receiver(signal, link) && passes_filter(states_[link.receiver], signal.frame)) {
       decoding_links.push_back(link);
-      prefetch_object(receivers_[link.receiver]);
-      prefetch_object(topology_.get_link_table().get_position(link.receiver));
     }
   }
   return decoding_links;

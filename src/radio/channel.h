@@ -23,6 +23,8 @@ class Channel {
   BurstyLoss& get_bursty_loss() { return bursty_loss_; }
   Receiver& get_receiver(NodeIndex node) { return receivers_[node]; }
 
+  /// Loads what an event of `node` reads first into the cache.
+  void prefetch_node(NodeIndex node) const;
   /// Loads what start_signal() will read into the cache.
   void prefetch_links(NodeIndex sender) const;
   /// Locks every receiver in range that listens on the signal's channel and is not locked. Returns

@@ -39,6 +39,10 @@ class EventQueue {
                                    : std::min(next_wheel_time_, distant_events_.top().time);
   }
   Event pop_event();
+  /// For prefetching: the node of the earliest event in the wheel, or node 0 if it has none.
+  NodeIndex predict_next_node() const {
+    return entries_[slots_[get_slot(next_wheel_time_)]].event.node;
+  }
 
  private:
   static constexpr std::size_t kWordBits = 64;

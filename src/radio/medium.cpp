@@ -56,7 +56,13 @@ struct Medium::State {
     return get_powered_radio(node).get_transceiver().get_receiver();
   }
 
+  void prefetch_radio(NodeIndex node) const {
+    prefetch_object(radios[node]);
+    environment.channel.prefetch_node(node);
+  }
+
   void run_event(const Event& event) {
+    prefetch_radio(environment.events.predict_next_node());
     environment.now = event.time;
     Coprocessor& radio = *radios[event.node];
     if (!radio.get_transceiver().take_due_timer(event.kind)) return;
@@ -74,8 +80,13 @@ struct Medium::State {
   void start_signal(const Signal& signal) {
     const FrameKind kind = signal.frame.kind;
     const bool reaches_host = kind == FrameKind::kBroadcast || kind == FrameKind::kUnicast;
-    for (const PowerLink& link : environment.channel.start_signal(signal)) {
-      prefetch_object(radios[link.receiver]);
+    const std::span<const PowerLink> links = environment.channel.start_signal(signal);
+    // Most calls and announcements reach only sleeping radios, and then need no second event.
+    if (!links.empty()) {
+      radios[signal.sender]->get_transceiver().set_timer(EventKind::kFrameEnd, signal.end_time);
+    }
+    for (const PowerLink& link : links) {
+      prefetch_radio(link.receiver);
       if (reaches_host) listener.prefetch_node(link.receiver);
     }
     if (reaches_host) listener.prefetch_node(signal.sender);

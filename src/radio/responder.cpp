@@ -72,7 +72,10 @@ void Responder::handle_announcement(const Signal& signal) {
              appointment.start_time < latest.start_time) {
     latest = appointment;
   }
-  std::ranges::stable_sort(appointments_, {}, &Appointment::start_time);
+  Appointment* const last = appointments_.end() - 1;
+  std::rotate(std::ranges::upper_bound(appointments_.begin(), last, last->start_time, {},
+                                       &Appointment::start_time),
+              last, appointments_.end());
   schedule_appointment();
 }
 

@@ -66,7 +66,6 @@ MediumTime Transceiver::send_short_frame(const ShortFrame& frame, std::uint8_t c
 }
 
 void Transceiver::record_signal() {
-  set_timer(EventKind::kFrameEnd, signal_.end_time);
   transmit_time_ += signal_.end_time - signal_.start_time;
 
   const ByteView bytes = signal_.frame.bytes;
@@ -89,7 +88,8 @@ void Transceiver::reset_state() {
 }
 
 bool Transceiver::is_on_air() const {
-  return deadlines_[to_underlying(EventKind::kFrameEnd)] != kMaxTime;
+  return deadlines_[to_underlying(EventKind::kFrameStart)] == kMaxTime &&
+         get_time() < signal_.end_time;
 }
 
 }  // namespace fieldmesh::radio

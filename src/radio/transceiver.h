@@ -69,7 +69,7 @@ class Transceiver {
   /// their end, which it returns. `bytes` must stay valid until then.
   MediumTime send_frame(ByteView bytes, std::uint8_t channel, bool is_bulk);
   MediumTime send_short_frame(const ShortFrame& frame, std::uint8_t channel);
-  /// Handles kFrameStart: counts the signal, shows it to the taps and schedules its end.
+  /// Handles kFrameStart: counts the signal and shows it to the taps.
   void record_signal();
 
   /// Stops the timers, truncates a frame in the air and puts the radio to sleep.
