@@ -18,7 +18,10 @@ class Field {
   /// In ascending order of id. A NodeIndex indexes this and the link table.
   const std::vector<FieldNode>& get_nodes() const { return nodes_; }
   const FieldNode& get_node(NodeIndex node) const { return nodes_[node]; }
-  NodeId get_id(NodeIndex node) const { return nodes_[node].id; }
+  NodeId get_id(NodeIndex node) const {
+    // Ids from 1 without gaps, as in a generated field, save a cache miss for every frame.
+    return to_underlying(nodes_.back().id) == nodes_.size() ? NodeId{node + 1} : nodes_[node].id;
+  }
   bool is_pump(NodeIndex node) const { return nodes_[node].is_pump(); }
   std::vector<NodeId> get_ids(std::span<const NodeIndex> nodes) const;
   std::optional<NodeIndex> find_index(NodeId id) const;

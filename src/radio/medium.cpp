@@ -169,6 +169,8 @@ void Medium::set_promiscuous(NodeIndex node, bool is_promiscuous) {
   state_->get_powered_receiver(node).get_state().is_promiscuous = is_promiscuous;
 }
 
+void Medium::prefetch_radio(NodeIndex node) const { state_->prefetch_radio(node); }
+
 void Medium::add_partition(std::span<const NodeIndex> nodes) {
   state_->environment.channel.get_topology().add_partition(nodes);
 }

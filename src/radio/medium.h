@@ -82,6 +82,8 @@ class Medium {
   /// A promiscuous radio answers calls, and acknowledges and queues frames, for every address.
   /// power_on() clears the setting.
   void set_promiscuous(NodeIndex node, bool is_promiscuous);
+  /// A hint that a method will soon be called for `node`.
+  void prefetch_radio(NodeIndex node) const;
 
   // ---- Faults ----
 

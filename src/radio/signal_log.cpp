@@ -7,14 +7,16 @@ namespace {
 
 /// The grid wraps around after this many cells in each direction, so it suits any field size.
 constexpr std::uint64_t kGridSize = 16;
+/// The data channels share one grid, whose cells are then used often enough to stay in the cache.
+constexpr std::uint64_t kGridCount = 2;
 
 }  // namespace
 
-SignalLog::SignalLog(const Topology& topology, Duration max_airtime)
+SignalLog::SignalLog(Topology& topology, Duration max_airtime)
     : topology_(topology),
       max_airtime_(max_airtime),
       radius_m_(topology.get_link_table().get_max_distance_m(kInterferenceSnrDb)),
-      cells_(kChannelCount * kGridSize * kGridSize) {}
+      cells_(kGridCount * kGridSize * kGridSize) {}
 
 void SignalLog::add_signal(const Signal& signal) {
   const Position position = topology_.get_link_table().get_position(signal.sender);
@@ -26,7 +28,7 @@ void SignalLog::add_signal(const Signal& signal) {
   }
   auto next = cell.end();
   while (next != cell.begin() && std::prev(next)->end_time > signal.end_time) --next;
-  cell.insert(next, {signal.start_time, signal.end_time, position, signal.sender});
+  cell.insert(next, {signal.start_time, signal.end_time, position, signal.sender, signal.channel});
 }
 
 void SignalLog::truncate_signal(const Signal& signal, MediumTime end_time) {
@@ -69,7 +71,8 @@ void SignalLog::collect_interferers(NodeIndex receiver, const Signal& interval) 
     const Cell& cell = get_cell(interval.channel, row + index / 2, column + index % 2);
     for (auto entry = cell.rbegin(); entry != cell.rend() && entry->end_time > interval.start_time;
          ++entry) {
-      if (get_squared_distance(entry->position, position) > radius_m_ * radius_m_ ||
+      if (entry->channel != interval.channel ||
+          get_squared_distance(entry->position, position) > radius_m_ * radius_m_ ||
           entry->sender == interval.sender || entry->start_time >= interval.end_time) {
         continue;
       }
@@ -94,7 +97,8 @@ std::int64_t SignalLog::get_cell_coordinate(double coordinate_m) const {
 }
 
 SignalLog::Cell& SignalLog::get_cell(std::uint8_t channel, std::int64_t row, std::int64_t column) {
-  return cells_[(channel * kGridSize + row % kGridSize) * kGridSize + column % kGridSize];
+  const std::uint64_t grid = channel == kControlChannel ? 0 : 1;
+  return cells_[(grid * kGridSize + row % kGridSize) * kGridSize + column % kGridSize];
 }
 
 }  // namespace fieldmesh::radio

@@ -22,7 +22,7 @@ struct Signal {
 class SignalLog {
  public:
   /// No query reaches further than `max_airtime` into the past.
-  SignalLog(const Topology& topology, Duration max_airtime);
+  SignalLog(Topology& topology, Duration max_airtime);
 
   void add_signal(const Signal& signal);
   void truncate_signal(const Signal& signal, MediumTime end_time);
@@ -38,6 +38,7 @@ class SignalLog {
     MediumTime end_time;
     Position position;
     NodeIndex sender;
+    std::uint8_t channel;
   };
   /// In ascending order of end time.
   using Cell = std::vector<Entry>;
@@ -53,7 +54,7 @@ class SignalLog {
   void collect_interferers(NodeIndex receiver, const Signal& interval);
   float sum_power(MediumTime time) const;
 
-  const Topology& topology_;
+  Topology& topology_;
   Duration max_airtime_;
   double radius_m_;
   std::vector<Cell> cells_;

@@ -1,37 +1,12 @@
 #include "radio/topology.h"
 
-#include <cmath>
 #include <map>
-#include <numbers>
-
-#include "core/base/prefetch.h"
 
 namespace fieldmesh::radio {
-namespace {
-
-constexpr float kDbPerNaturalLog = 10 / std::numbers::ln10_v<float>;
-
-}  // namespace
-
-float to_power(float snr_db) { return std::exp(snr_db / kDbPerNaturalLog); }
-
-float to_snr_db(float power) { return kDbPerNaturalLog * std::log(power); }
 
 Topology::Topology(LinkTable table)
-    : table_(std::move(table)),
-      links_(table_.get_node_count()),
-      powers_(links_.size()),
-      sides_(links_.size()) {
-  for (NodeIndex node = 0; node < links_.size(); ++node) {
-    rebuild_links(node);
-    rebuild_powers(node);
-  }
-}
-
-void Topology::prefetch_node(NodeIndex node) const {
-  prefetch_object(table_.get_position(node));
-  prefetch_object(links_[node]);
-  prefetch_object(powers_[node]);
+    : table_(std::move(table)), links_(table_.get_node_count()), sides_(table_.get_node_count()) {
+  for (NodeIndex sender = 0; sender < links_.size(); ++sender) rebuild_links(sender);
 }
 
 bool Topology::is_cut(NodeIndex sender, NodeIndex receiver) const {
@@ -71,28 +46,14 @@ void Topology::set_link_blocked(NodeIndex sender, NodeIndex receiver, bool is_bl
 }
 
 void Topology::move_node(NodeIndex node, Position position) {
-  std::set<NodeIndex> affected_nodes{node};
-  const auto add_candidates = [&] {
-    for (const NodeIndex other : table_.find_candidates(node, kInterferenceSnrDb)) {
-      affected_nodes.insert(other);
-    }
-  };
-  add_candidates();
+  const std::vector<NodeIndex> old_senders = table_.find_candidates(node, kLockSnrDb);
   table_.move_node(node, position);
-  add_candidates();
-  for (const NodeIndex affected_node : affected_nodes) {
-    rebuild_links(affected_node);
-    rebuild_powers(affected_node);
+  powers_.handle_move(node);
+  for (const NodeIndex sender : old_senders) rebuild_links(sender);
+  for (const NodeIndex sender : table_.find_candidates(node, kLockSnrDb)) {
+    rebuild_links(sender);
   }
-}
-
-void Topology::rebuild_powers(NodeIndex receiver) {
-  std::vector<PowerTable::Entry> entries;
-  for (const NodeIndex sender : table_.find_candidates(receiver, kInterferenceSnrDb)) {
-    const float snr_db = table_.get_snr_db(sender, receiver);
-    if (snr_db >= kInterferenceSnrDb) entries.push_back({sender, to_power(snr_db)});
-  }
-  powers_[receiver] = PowerTable(std::move(entries));
+  rebuild_links(node);
 }
 
 void Topology::rebuild_links(NodeIndex sender) {

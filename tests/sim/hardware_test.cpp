@@ -206,7 +206,7 @@ TEST(TimerTreeTest, MatchesLinearSearch) {
       timers.set_deadline(node, deadlines[node]);
       const auto earliest = std::ranges::min_element(deadlines);
       ASSERT_EQ(timers.get_earliest_deadline(), *earliest);
-      ASSERT_EQ(timers.find_earliest_node(), earliest - deadlines.begin());
+      ASSERT_EQ(timers.get_earliest_node(), earliest - deadlines.begin());
     }
   }
 }

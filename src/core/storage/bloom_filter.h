@@ -11,11 +11,12 @@ namespace fieldmesh {
 class BloomFilter {
  public:
   void insert_id(NodeId id) {
-    for (const std::size_t bit_index : compute_bit_indices(id)) bits_[bit_index] = true;
+    const auto [first, second] = compute_bit_indices(id);
+    summary_[first % summary_.size()] = bits_[first] = bits_[second] = true;
   }
   bool may_contain_id(NodeId id) const {
     const auto [first, second] = compute_bit_indices(id);
-    return bits_[first] && bits_[second];
+    return summary_[first % summary_.size()] && bits_[first] && bits_[second];
   }
 
  private:
@@ -29,6 +30,8 @@ class BloomFilter {
     return {hash / kBitCount, hash % kBitCount};
   }
 
+  /// With few ids, this one word rejects most others without a cache miss in `bits_`.
+  std::bitset<64> summary_;
   std::bitset<kBitCount> bits_;
 };
 

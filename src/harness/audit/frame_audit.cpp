@@ -48,6 +48,7 @@ void FrameAudit::record_adoption(ScenarioTime time, NodeIndex node, Epoch epoch,
 void FrameAudit::record_retirement(NodeIndex node, Epoch epoch) {
   Epoch& lowest = knowledge_[node].lowest_accepted_epoch;
   lowest = std::max(lowest, Epoch{to_underlying(epoch) + 1});
+  lowest_unretired_epoch_ = std::max(lowest_unretired_epoch_, lowest);
 }
 
 void FrameAudit::check_transmission(ScenarioTime time, const radio::Transmission& transmission) {
@@ -85,7 +86,8 @@ void FrameAudit::check_acceptance(ScenarioTime time, NodeIndex node, NodeId neig
     log_.add_violation("revoked_accepted", time, field_.get_id(node),
                        "accepted a frame from revoked node {}", neighbor);
   }
-  if (epoch < knowledge_[node].lowest_accepted_epoch && !is_stolen_[node]) {
+  if (epoch < lowest_unretired_epoch_ && epoch < knowledge_[node].lowest_accepted_epoch &&
+      !is_stolen_[node]) {
     log_.add_violation("retired_key", time, field_.get_id(node),
                        "accepted a frame from node {} under retired epoch {}", neighbor,
                        to_underlying(epoch));

@@ -72,6 +72,7 @@ class FrameAudit {
   /// What any node knows. Testing these first saves a cache miss on `knowledge_` for most frames.
   std::set<NodeId> revoked_ids_;
   Epoch highest_epoch_{};
+  Epoch lowest_unretired_epoch_{};
   /// Indexed by KeyId. Ids may collide, so this is the highest epoch that has a key with the id.
   std::vector<std::optional<Epoch>> key_epochs_;
 };

@@ -186,7 +186,7 @@ void SimulatedNode::run_handlers() {
 
 void SimulatedNode::prefetch_state() const {
   prefetch_leading_members(*this, transmit_result_, calls_, cpu_, crypto_, radio_, client_, disk_);
-  if (controller_) controller_->prefetch_state();
+  if (is_running() && !pump_) controller_->prefetch_state();
 }
 
 bool SimulatedNode::has_input() const {

@@ -28,6 +28,7 @@ class SimulatedNode final : private WallClock {
   const Identity& get_identity() const { return identity_; }
   const Cpu& get_cpu() const { return cpu_; }
   SimulatedDisk& get_disk() { return disk_; }
+  const SimulatedDisk& get_disk() const { return disk_; }
   /// Summed over all boots.
   DropCounts get_drop_counts() const;
 
@@ -83,6 +84,7 @@ class SimulatedNode final : private WallClock {
   bool is_waiting_for_cpu_ = false;
   ScenarioTime deadline_ = kMaxTime;
   Node* firmware_ = nullptr;  // `pump_` or `controller_`, while the node runs.
+  std::unique_ptr<PumpNode> pump_;
   std::unique_ptr<Thief> thief_;
   std::optional<TransmitResult> transmit_result_;
   std::list<std::function<void(Node&)>> calls_;
@@ -99,12 +101,11 @@ class SimulatedNode final : private WallClock {
   Identity identity_;
   DropCounts earlier_drop_counts_{};
   std::unique_ptr<Snapshot> snapshot_;
-  std::unique_ptr<PumpNode> pump_;
   /// Inline, so that prefetch_state() does not wait for a pointer.
   std::optional<ControllerNode> controller_;
 };
 
-/// Indexed by NodeIndex.
-using SimulatedNodes = std::vector<std::unique_ptr<SimulatedNode>>;
+/// Indexed by NodeIndex and always engaged: optional allows an array of an immovable type.
+using SimulatedNodes = std::vector<std::optional<SimulatedNode>>;
 
 }  // namespace fieldmesh::harness

@@ -31,10 +31,10 @@ void apply_step_to_node(const Step& step, SimulatedNode& node) {
 
 }  // namespace
 
-Simulation::Simulation(ScenarioRun& run) : world_(run, *this), recorder_(world_, nodes_) {
-  for (NodeIndex index = 0; index < run.get_field().get_node_count(); ++index) {
-    nodes_.push_back(std::make_unique<SimulatedNode>(world_, index));
-    nodes_.back()->boot_firmware();
+Simulation::Simulation(ScenarioRun& run)
+    : world_(run, *this), nodes_(run.get_field().get_node_count()), recorder_(world_, nodes_) {
+  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+    nodes_[index].emplace(world_, index).boot_firmware();
   }
 }
 
@@ -78,6 +78,11 @@ void Simulation::handle_transmit_result(NodeIndex node, const TransmitResult& re
   nodes_[node]->handle_transmit_result(result);
 }
 
+void Simulation::prefetch_node(NodeIndex node) {
+  world_.timers.prefetch_node(node);
+  nodes_[node]->prefetch_state();
+}
+
 void Simulation::run_scenario(ScenarioTime limit, ScenarioTime fault_horizon) {
   Workload& workload = world_.run.get_workload();
   while (true) {
@@ -113,14 +118,20 @@ void Simulation::run_events(ScenarioTime limit) {
       const DeferredEffect effect = scheduler.pop_effect();
       effect.cpu->apply_effect(effect);
     } else if (world_.timers.get_earliest_deadline() <= now) {
-      const NodeIndex node = world_.timers.find_earliest_node();
-      world_.timers.set_deadline(node, kMaxTime);
-      prefetch_node(world_.timers.find_earliest_node());
-      nodes_[node]->run_handlers();
+      run_earliest_timer();
     } else if (now == limit) {
       return;
     }
   }
+}
+
+void Simulation::run_earliest_timer() {
+  const NodeIndex node = world_.timers.get_earliest_node();
+  world_.timers.set_deadline(node, kMaxTime);
+  const NodeIndex next_node = world_.timers.get_earliest_node();
+  world_.medium.prefetch_radio(next_node);
+  prefetch_node(next_node);
+  nodes_[node]->run_handlers();
 }
 
 void Simulation::execute_next_step() {

@@ -38,11 +38,12 @@ class Simulation final : private radio::MediumListener {
  private:
   void handle_frame_queued(NodeIndex node) override;
   void handle_transmit_result(NodeIndex node, const TransmitResult& result) override;
-  void prefetch_node(NodeIndex node) override { nodes_[node]->prefetch_state(); }
+  void prefetch_node(NodeIndex node) override;
 
   /// The caller applies no fault of its own before `fault_horizon`.
   void run_scenario(ScenarioTime limit, ScenarioTime fault_horizon);
   void run_events(ScenarioTime limit);
+  void run_earliest_timer();
   void execute_next_step();
 
   World world_;

@@ -1,8 +1,10 @@
 #pragma once
 
-#include <bit>
+#include <algorithm>
+#include <array>
 #include <vector>
 
+#include "core/base/prefetch.h"
 #include "harness/scenario.h"
 
 namespace fieldmesh::harness {
@@ -12,29 +14,54 @@ namespace fieldmesh::harness {
 class TimerTree {
  public:
   explicit TimerTree(std::size_t node_count)
-      : leaf_count_(std::bit_ceil(node_count)), minimums_(2 * leaf_count_, kMaxTime) {}
+      : first_leaf_(node_count / (kArity - 1)), groups_(first_leaf_ + 1) {}
 
   /// kMaxTime stops the timer.
   void set_deadline(NodeIndex node, ScenarioTime deadline) {
-    for (std::size_t index = leaf_count_ + node; index > 0 && minimums_[index] != deadline;
-         index /= 2) {
-      minimums_[index] = deadline;
-      deadline = std::min(deadline, minimums_[index ^ 1U]);
+    Timer timer{deadline, node};
+    for (std::size_t index = first_leaf_ + node;; index = get_parent(index)) {
+      auto& siblings = groups_[index / kArity].timers;
+      if (std::exchange(siblings[index % kArity], timer) == timer) return;
+      timer = std::ranges::min(siblings);
+      if (index < kArity) break;
+    }
+    earliest_ = timer;
+  }
+
+  ScenarioTime get_earliest_deadline() const { return earliest_.deadline; }
+  /// Of nodes with equal deadlines, returns the lowest index.
+  NodeIndex get_earliest_node() const { return earliest_.node; }
+
+  /// Loads what set_deadline() will read into the cache.
+  void prefetch_node(NodeIndex node) const {
+    for (std::size_t index = first_leaf_ + node; index >= kCachedTimerCount;
+         index = get_parent(index)) {
+      prefetch_object(groups_[index / kArity], 1);
     }
   }
 
-  ScenarioTime get_earliest_deadline() const { return minimums_[1]; }
-
-  /// Of nodes with equal deadlines, returns the lowest index.
-  NodeIndex find_earliest_node() const {
-    std::size_t index = 1;
-    while (index < leaf_count_) index = 2 * index + (minimums_[2 * index] == minimums_[1] ? 0 : 1);
-    return static_cast<NodeIndex>(index - leaf_count_);
-  }
-
  private:
-  std::size_t leaf_count_;
-  std::vector<ScenarioTime> minimums_;  // The children of index i are 2i and 2i + 1.
+  static constexpr std::size_t kArity = 4;
+  /// The top of the tree is used often enough to stay in the cache.
+  static constexpr std::size_t kCachedTimerCount = 512;
+
+  struct Timer {
+    ScenarioTime deadline = kMaxTime;
+    NodeIndex node = 0;
+
+    auto operator<=>(const Timer&) const = default;
+  };
+
+  /// Group g holds the timers from index g * kArity, which are the children of timer g - 1.
+  struct alignas(kCacheLineBytes) Group {
+    std::array<Timer, kArity> timers;
+  };
+
+  static std::size_t get_parent(std::size_t index) { return index / kArity - 1; }
+
+  std::size_t first_leaf_;
+  std::vector<Group> groups_;
+  Timer earliest_;
 };
 
 }  // namespace fieldmesh::harness

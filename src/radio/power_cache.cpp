@@ -1,0 +1,51 @@
+#include "radio/power_cache.h"
+
+#include <cmath>
+#include <numbers>
+
+namespace fieldmesh::radio {
+namespace {
+
+constexpr float kDbPerNaturalLog = 10 / std::numbers::ln10_v<float>;
+
+}  // namespace
+
+float to_power(float snr_db) { return std::exp(snr_db / kDbPerNaturalLog); }
+
+float to_snr_db(float power) { return kDbPerNaturalLog * std::log(power); }
+
+PowerCache::PowerCache(const LinkTable& table)
+    : table_(table), filters_(table.get_node_count()), entries_(kEntryCount) {
+  for (NodeIndex receiver = 0; receiver < filters_.size(); ++receiver) rebuild_filter(receiver);
+}
+
+void PowerCache::handle_move(NodeIndex node) {
+  std::ranges::fill(entries_, Entry{});
+  rebuild_filter(node);
+  for (const NodeIndex receiver : table_.find_candidates(node, kInterferenceSnrDb)) {
+    filters_[receiver].bits.set(node % kFilterBitCount);
+  }
+}
+
+void PowerCache::rebuild_filter(NodeIndex receiver) {
+  filters_[receiver] = {};
+  for (const NodeIndex sender : table_.find_candidates(receiver, kInterferenceSnrDb)) {
+    if (compute_power(sender, receiver) > 0) filters_[receiver].bits.set(sender % kFilterBitCount);
+  }
+}
+
+float PowerCache::find_or_compute(NodeIndex sender, NodeIndex receiver) {
+  constexpr NodeIndex kHashMultiplier = 0x9E3779B9;
+  Entry& entry = entries_[(sender * kHashMultiplier + receiver) % kEntryCount];
+  if (entry.sender != sender || entry.receiver != receiver) {
+    entry = {sender, receiver, compute_power(sender, receiver)};
+  }
+  return entry.power;
+}
+
+float PowerCache::compute_power(NodeIndex sender, NodeIndex receiver) const {
+  const float snr_db = table_.get_snr_db(sender, receiver);
+  return snr_db < kInterferenceSnrDb ? 0 : to_power(snr_db);
+}
+
+}  // namespace fieldmesh::radio

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <bitset>
+#include <vector>
+
+#include "core/base/prefetch.h"
+#include "radio/link_table.h"
+
+namespace fieldmesh::radio {
+
+/// Converts to a multiple of the noise power.
+float to_power(float snr_db);
+float to_snr_db(float power);
+
+/// The interference power between any two nodes of a LinkTable. Computing one takes less time than
+/// a cache miss in a complete table would, and two filters avoid most computations.
+class PowerCache {
+ public:
+  /// `table` must outlive the cache.
+  explicit PowerCache(const LinkTable& table);
+
+  /// Returns 0 for a link that is weaker than kInterferenceSnrDb.
+  float find_power(NodeIndex sender, NodeIndex receiver) {
+    return filters_[receiver].bits[sender % kFilterBitCount] ? find_or_compute(sender, receiver)
+                                                             : 0;
+  }
+  /// Call after LinkTable::move_node().
+  void handle_move(NodeIndex node);
+  void prefetch_receiver(NodeIndex receiver) const {
+    prefetch_range(std::span(&filters_[receiver], 1));
+  }
+
+ private:
+  static constexpr std::size_t kFilterBitCount = 1024;
+  static constexpr std::size_t kEntryCount = 8192;
+
+  /// A Bloom filter of the senders that interfere. Six of seven within the radius do not.
+  struct alignas(kCacheLineBytes) SenderFilter {
+    std::bitset<kFilterBitCount> bits;
+  };
+
+  /// A recent result. A train of calls or announcements disturbs the same radios a hundred times.
+  struct Entry {
+    NodeIndex sender = UINT32_MAX;
+    NodeIndex receiver = 0;
+    float power = 0;
+  };
+
+  void rebuild_filter(NodeIndex receiver);
+  float find_or_compute(NodeIndex sender, NodeIndex receiver);
+  float compute_power(NodeIndex sender, NodeIndex receiver) const;
+
+  const LinkTable& table_;
+  std::vector<SenderFilter> filters_;  // By receiver.
+  std::vector<Entry> entries_;         // Direct-mapped.
+};
+
+}  // namespace fieldmesh::radio
