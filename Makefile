@@ -10,7 +10,7 @@ FOR_EACH_FUZZ_TARGET := targets=$$(build/fuzz/bin/fieldmesh_fuzz) && echo "$$tar
 
 .NOTPARALLEL:
 .PHONY: build demo test lint test-sanitize test-heavy test-blackbox test-model firmware format clean \
-        package fuzz test-fuzz build-fuzzer build-tests build-packages test-packages
+        bench package fuzz test-fuzz build-fuzzer build-tests build-packages test-packages
 
 build: build-packages
 	cmake --preset release -DFIELDMESH_BUILD_TESTS=OFF
@@ -18,6 +18,12 @@ build: build-packages
 
 demo: build
 	build/release/bin/fieldmesh demo
+
+# Takes hours. Select cases and seeds with `make bench BENCH="relay_killed --seeds 1-3"`.
+bench: build
+	@tools/install_packages.sh tools/packages/bench.txt
+	/usr/bin/python3 -m bench run $(BENCH); status=$$?; \
+	  /usr/bin/python3 -m bench summarize && exit $$status
 
 package: build
 	rm -rf build/package
@@ -74,4 +80,5 @@ build-packages:
 	@tools/install_packages.sh tools/packages/build.txt
 
 test-packages:
-	@tools/install_packages.sh tools/packages/build.txt tools/packages/test.txt
+	@tools/install_packages.sh tools/packages/build.txt tools/packages/test.txt \
+	  tools/packages/bench.txt

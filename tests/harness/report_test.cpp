@@ -175,6 +175,18 @@ TEST(Report, ListsFormationUnreachableSitesAndShortLivedControllers) {
   EXPECT_EQ(report["flash"]["min_life_years"], 3.2);
 }
 
+TEST(Report, GroupsCurrentsByHopCountFromThief) {
+  ScriptedRun run(make_line_scenario(format_event(1, "steal", "nodes = [3]")));
+  const double duration_s = to_seconds(run.get_run().get_scenario().duration);
+  for (const double current_ma : {9.0, 0.5, 8.0, 2.0, 0.25}) {
+    run.get_measurements().usage.push_back({current_ma * duration_s});
+  }
+  const json currents = run.finish_run().report["energy"]["near_thief_current_ma"];
+  EXPECT_EQ(currents["one_hop"]["p50"], 0.5);
+  EXPECT_EQ(currents["one_hop"]["max"], 2);
+  EXPECT_EQ(currents["two_hops"]["max"], 0.25);
+}
+
 TEST(Report, CountsEveryBackEndViolationAndKeepsTheFirstTwenty) {
   ScriptedRun run(make_line_scenario());
   run.get_measurements().violations.assign(50, {"nonce_unique", 1s, NodeId{2}, "reused {0}"});

@@ -40,6 +40,27 @@ bool is_measured_controller(const Evidence& evidence, NodeIndex node) {
          evidence.run.get_scenario().duration > 0s;
 }
 
+/// Summarizes `currents` by the distance from the nearest stolen node in the undisturbed field.
+Json describe_currents_near_thieves(const Evidence& evidence, const std::vector<double>& currents) {
+  std::vector<NodeIndex> thieves;
+  for (NodeIndex node = 0; node < currents.size(); ++node) {
+    if (evidence.truth.is_ever_stolen(node)) thieves.push_back(node);
+  }
+  const std::vector<std::uint32_t> hop_counts =
+      count_hops(evidence.field, [](NodeIndex, NodeIndex) { return true; }, thieves);
+  const auto summarize_at_distance = [&](std::uint32_t hop_count) {
+    std::vector<double> selected;
+    for (NodeIndex node = 0; node < currents.size(); ++node) {
+      if (hop_counts[node] != hop_count || std::isnan(currents[node])) continue;
+      selected.push_back(currents[node]);
+    }
+    return summarize_distribution(std::move(selected));
+  };
+  return {{"one_hop", summarize_at_distance(1)},
+          {"two_hops", summarize_at_distance(2)},
+          {"three_hops", summarize_at_distance(3)}};
+}
+
 }  // namespace
 
 double get_battery_life_years(double current_ma) {
@@ -98,8 +119,10 @@ Json describe_energy(const Evidence& evidence, std::span<const NodeUsage> usage)
     site["mean_current_ma"] = round_to_digits(currents[node], 4);
     site["battery_life_years"] = get_battery_life_years(currents[node]);
   }
+  Json near_thief_currents = describe_currents_near_thieves(evidence, currents);
   std::erase_if(currents, [](double current) { return std::isnan(current); });
   return {{"mean_current_ma", summarize_distribution(std::move(currents))},
+          {"near_thief_current_ma", std::move(near_thief_currents)},
           {"battery_capacity_mah", kBatteryCapacityMah},
           {"under_five_years_count", short_lived.size()},
           {"under_five_years", std::move(sites)}};

@@ -1,0 +1,1 @@
+"""Runs the performance scenarios and summarizes them. See docs/benchmarks.md."""

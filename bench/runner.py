@@ -1,0 +1,138 @@
+"""The run step: executes cases in parallel, within the machine's cores and memory."""
+
+import concurrent.futures
+import dataclasses
+import hashlib
+import json
+import re
+import subprocess
+import tempfile
+import tomllib
+from pathlib import Path
+
+from bench.cases import Case
+from bench.figures import Report
+from bench.results import Result, read_result, write_result
+
+SIMULATED_NODE_MIB = 0.15
+NODE_PROCESS_MIB = 10
+# Low power takes about this many times longer to simulate.
+LOW_POWER_COST_FACTOR = 4
+
+
+@dataclasses.dataclass(frozen=True)
+class RunSettings:
+    program: Path
+    output_directory: Path
+    core_count: int
+    memory_mib: int
+    timeout_s: float
+
+
+class Job:
+    """One case with one seed."""
+
+    def __init__(self, case: Case, seed: int) -> None:
+        self.case = case
+        self.seed = seed
+        self.scenario_text = case.render_scenario()
+        scenario = tomllib.loads(self.scenario_text)
+        node_count: int = scenario["field"].get("node_count") or len(scenario["field"]["nodes"])
+        node_mib = NODE_PROCESS_MIB if case.uses_real_processes else SIMULATED_NODE_MIB
+        self.memory_mib = node_count * node_mib
+        is_always_on = scenario.get("radio", {}).get("power") == "always_on"
+        self.relative_cost = node_count * (1 if is_always_on else LOW_POWER_COST_FACTOR)
+
+
+def plan_jobs(cases: list[Case], seeds: range, shard_index: int, shard_count: int) -> list[Job]:
+    """Returns the jobs of one shard, the most expensive first."""
+    jobs = [Job(case, seed) for case in cases for seed in seeds[: case.max_seed_count]]
+    shards: list[list[Job]] = [[] for _ in range(shard_count)]
+    for job in sorted(jobs, key=lambda job: -job.relative_cost):
+        min(shards, key=lambda shard: sum(member.relative_cost for member in shard)).append(job)
+    return shards[shard_index]
+
+
+def measure_available_memory_mib() -> int:
+    return int(re.findall(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())[0]) // 1024
+
+
+def run_scenario(job: Job, settings: RunSettings) -> Report:
+    """Returns the report without its lists of sites."""
+    with tempfile.TemporaryDirectory() as directory:
+        scenario_path = Path(directory) / f"{job.case.name}.toml"
+        scenario_path.write_text(job.scenario_text)
+        subcommand = ["cluster", "run"] if job.case.uses_real_processes else ["sim"]
+        arguments = [*subcommand, str(scenario_path), "--seed", str(job.seed), "--json"]
+        process = subprocess.run(
+            [settings.program, *arguments],
+            capture_output=True,
+            text=True,
+            timeout=settings.timeout_s,
+        )
+    # Exit code 1 with a report is a violation, which the summary shows.
+    report: Report = json.loads(process.stdout or "{}") if process.returncode in (0, 1) else {}
+    if "violation_counts" not in report:
+        output = (process.stdout + process.stderr).strip()
+        raise subprocess.SubprocessError(f"exit code {process.returncode}: {output[-500:]}")
+    del report["unreachable_sites"], report["energy"]["under_five_years"]
+    return report
+
+
+def run_job(job: Job, settings: RunSettings) -> Result:
+    """Reuses a stored report of the same program, scenario and seed."""
+    path = settings.output_directory / f"{job.case.name}.{job.seed}.result.json"
+    result = Result(
+        job.case.name,
+        job.seed,
+        hashlib.sha256(settings.program.read_bytes()).hexdigest(),
+        hashlib.sha256(job.scenario_text.encode()).hexdigest(),
+    )
+    if path.exists():
+        stored = read_result(path)
+        if dataclasses.replace(stored, report=None) == result:
+            return stored
+    try:
+        result.report = run_scenario(job, settings)
+    except subprocess.TimeoutExpired:
+        result.error = f"timeout after {settings.timeout_s} s"
+    except subprocess.SubprocessError as error:
+        result.error = str(error)
+    write_result(path, result)
+    return result
+
+
+def can_start(job: Job, running_jobs: list[Job], settings: RunSettings) -> bool:
+    """Real processes must keep real time, so they run alone. So does an oversized job."""
+    jobs = [job, *running_jobs]
+    return not running_jobs or (
+        len(jobs) <= settings.core_count
+        and sum(member.memory_mib for member in jobs) <= settings.memory_mib
+        and not any(member.case.uses_real_processes for member in jobs)
+    )
+
+
+def describe_outcome(result: Result) -> str:
+    if result.report is None:
+        return f"FAILED, {result.error}"
+    violation_counts = result.report["violation_counts"]
+    return f"{result.report['wall_time_s']:.0f} s, violations: {violation_counts or 'none'}"
+
+
+def run_jobs(jobs: list[Job], settings: RunSettings) -> list[Result]:
+    settings.output_directory.mkdir(parents=True, exist_ok=True)
+    pending_jobs = list(jobs)
+    running: dict[concurrent.futures.Future[Result], Job] = {}
+    results: list[Result] = []
+    with concurrent.futures.ThreadPoolExecutor(settings.core_count) as executor:
+        while pending_jobs or running:
+            for job in list(pending_jobs):
+                if can_start(job, list(running.values()), settings):
+                    pending_jobs.remove(job)
+                    running[executor.submit(run_job, job, settings)] = job
+            future = next(concurrent.futures.as_completed(running))
+            job = running.pop(future)
+            results.append(future.result())
+            progress = f"[{len(results)}/{len(jobs)}] {job.case.name}, seed {job.seed}"
+            print(f"{progress}: {describe_outcome(results[-1])}", flush=True)
+    return results

@@ -1,0 +1,84 @@
+"""The run and summary steps of `make bench`."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+from xml.etree import ElementTree
+
+import pytest
+from conftest import REPOSITORY_ROOT
+
+CASE = "standin_full_load"
+
+
+def run_bench(*arguments, expected_status=0):
+    command = [sys.executable, "-m", "bench", *map(str, arguments)]
+    result = subprocess.run(command, cwd=REPOSITORY_ROOT, capture_output=True, text=True)
+    assert result.returncode == expected_status, result.stdout + result.stderr
+    return result.stdout + result.stderr
+
+
+@pytest.fixture(scope="module")
+def result_path(bin_directory, tmp_path_factory) -> Path:
+    directory = tmp_path_factory.mktemp("bench")
+    program = bin_directory / "fieldmesh"
+    run_bench("run", CASE, "--seeds", 1, "--program", program, "--output", directory)
+    return directory / f"{CASE}.1.result.json"
+
+
+def write_variant(result_path, directory, case, seed, latency_s):
+    result = json.loads(result_path.read_text()) | {"case": case, "seed": seed}
+    result["report"]["readings"]["latency_s"]["p99"] = latency_s
+    directory.mkdir(exist_ok=True)
+    (directory / f"{case}.{seed}.result.json").write_text(json.dumps(result))
+
+
+def test_shards_partition_the_jobs():
+    shards = [run_bench("run", "--dry-run", "--shard", f"{index}/3") for index in range(3)]
+    expected_jobs = run_bench("run", "--dry-run").splitlines()
+    assert all(shards)
+    assert sorted("".join(shards).splitlines()) == sorted(expected_jobs)
+
+
+def test_second_run_reuses_the_result(result_path, bin_directory):
+    modification_time = result_path.stat().st_mtime_ns
+    program = bin_directory / "fieldmesh"
+    run_bench("run", CASE, "--seeds", 1, "--program", program, "--output", result_path.parent)
+    assert result_path.stat().st_mtime_ns == modification_time
+
+
+def test_summary_compares_the_worst_seed_with_the_target(result_path, tmp_path):
+    directories = [tmp_path / str(seed) for seed in range(3)]
+    for seed, latency_s in enumerate([1, 7, 2]):
+        write_variant(result_path, directories[seed], "double_load", seed, latency_s)
+    summary = run_bench("summarize", *directories, result_path.parent, "--output", tmp_path)
+    assert "| `double_load` | 3 of 3 | Reading p99 (s) | 2 | 7 | ≤ 5 | **no** |" in summary
+    assert ElementTree.parse(tmp_path / "adoption.svg").getroot().tag.endswith("svg")
+
+
+def test_sustainable_load_ends_at_the_first_missed_target(result_path, tmp_path):
+    for load, latency_s in {111: 1, 167: 4, 222: 9, 250: 1}.items():
+        write_variant(result_path, tmp_path, f"load_gfsk-2m_always_on_{load}", 1, latency_s)
+    assert "| gfsk-2m | 167 |\n" in run_bench("summarize", tmp_path, "--output", tmp_path)
+    assert (tmp_path / "latency.svg").exists()
+
+
+def test_failed_run_misses_every_target(tmp_path):
+    options = ["--seeds", 1, "--program", "/bin/false", "--output", tmp_path]
+    run_bench("run", CASE, *options, expected_status=1)
+    summary = run_bench("summarize", tmp_path, "--output", tmp_path)
+    assert "| 0 of 1 |" in summary and "exit code 1" in summary and "| yes |" not in summary
+
+
+@pytest.mark.parametrize(
+    "arguments, expected_message",
+    [
+        (["run", "unknown"], "no case matches 'unknown'"),
+        (["run", "--shard", "3/3"], "0 <= I < N"),
+        (["run", "--seeds", "5-1"], "ascending"),
+        (["summarize", "docs"], "contains no"),
+    ],
+)
+def test_bad_input_is_refused(arguments, expected_message):
+    assert expected_message in run_bench(*arguments, expected_status=2)
