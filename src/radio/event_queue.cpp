@@ -7,20 +7,21 @@ namespace {
 
 constexpr std::uint64_t get_bit(std::size_t index) { return std::uint64_t{1} << index; }
 
+constexpr unsigned kNodeBitCount = 29;
+
 }  // namespace
 
 void EventQueue::push_event(Event event) {
-  if (event.time - last_time_ >= Duration{kSlotCount}) return distant_events_.push(event);
-
-  if (free_entry_ == kNoEntry) {
-    free_entry_ = static_cast<std::uint32_t>(entries_.size());
-    entries_.emplace_back();
-  }
-  const std::uint32_t entry = std::exchange(free_entry_, entries_[free_entry_].next);
   const std::size_t slot = get_slot(event.time);
-  std::uint32_t* link = &slots_[slot];
-  while (*link != kNoEntry && entries_[*link].event < event) link = &entries_[*link].next;
-  entries_[entry] = {event, std::exchange(*link, entry)};
+  Slot& keys = slots_[slot];
+  if (event.time - last_time_ >= Duration{kSlotCount} || keys.full())
+    return distant_events_.push(event);
+
+  const std::uint32_t key = static_cast<std::uint32_t>(event.kind) << kNodeBitCount | event.node;
+  keys.push_back(key);
+  for (std::size_t index = keys.size() - 1; index > 0 && keys[index - 1] < key; --index) {
+    std::swap(keys[index - 1], keys[index]);
+  }
   occupied_slots_[slot / kWordBits] |= get_bit(slot % kWordBits);
   occupied_words_ |= get_bit(slot / kWordBits);
   next_wheel_time_ = std::min(next_wheel_time_, event.time);
@@ -28,24 +29,45 @@ void EventQueue::push_event(Event event) {
 
 Event EventQueue::pop_event() {
   const std::size_t slot = get_slot(next_wheel_time_);
-  const std::uint32_t entry = slots_[slot];
-  if (entry == kNoEntry ||
-      (!distant_events_.empty() && distant_events_.top() < entries_[entry].event)) {
-    const Event event = distant_events_.top();
+  Slot& keys = slots_[slot];
+  Event event = get_wheel_event(keys.empty() ? 0 : keys[keys.size() - 1]);
+  if (!distant_events_.empty() && distant_events_.top() < event) {
+    event = distant_events_.top();
     distant_events_.pop();
     last_time_ = event.time;
     return event;
   }
 
-  last_time_ = next_wheel_time_;
-  slots_[slot] = std::exchange(entries_[entry].next, std::exchange(free_entry_, entry));
-  if (slots_[slot] == kNoEntry) {
+  last_time_ = event.time;
+  keys.resize(keys.size() - 1);
+  if (keys.empty()) {
     occupied_slots_[slot / kWordBits] &= ~get_bit(slot % kWordBits);
     if (occupied_slots_[slot / kWordBits] == 0) occupied_words_ &= ~get_bit(slot / kWordBits);
-    next_wheel_time_ =
-        occupied_words_ == 0 ? kMaxTime : entries_[slots_[find_occupied_slot(slot)]].event.time;
+    next_wheel_time_ = occupied_words_ == 0
+                           ? kMaxTime
+                           : event.time + Duration{(find_occupied_slot(slot) - slot) % kSlotCount};
   }
-  return entries_[entry].event;
+  return event;
+}
+
+std::array<Event, 3> EventQueue::predict_events() const {
+  std::array<Event, 3> events{};
+  if (occupied_words_ == 0) return events;
+  std::size_t slot = get_slot(next_wheel_time_);
+  std::size_t remaining_count = slots_[slot].size();
+  for (Event& event : events) {
+    if (remaining_count == 0) {
+      slot = find_occupied_slot((slot + 1) % kSlotCount);
+      remaining_count = slots_[slot].size();
+    }
+    event = get_wheel_event(slots_[slot][--remaining_count]);
+  }
+  return events;
+}
+
+Event EventQueue::get_wheel_event(std::uint32_t key) const {
+  return {next_wheel_time_, static_cast<EventKind>(key >> kNodeBitCount),
+          key % (1U << kNodeBitCount)};
 }
 
 /// Searches circularly from `first_slot`. At least one slot is occupied.

@@ -4,6 +4,8 @@
 #include <queue>
 #include <vector>
 
+#include "core/base/prefetch.h"
+#include "core/base/static_vector.h"
 #include "radio/link_table.h"
 #include "radio/local_clock.h"
 
@@ -39,33 +41,26 @@ class EventQueue {
                                    : std::min(next_wheel_time_, distant_events_.top().time);
   }
   Event pop_event();
-  /// For prefetching: the node of the earliest event in the wheel, or node 0 if it has none.
-  NodeIndex predict_next_node() const {
-    return entries_[slots_[get_slot(next_wheel_time_)]].event.node;
-  }
+  /// For prefetching: the earliest events in the wheel, padded with events of node 0.
+  std::array<Event, 3> predict_events() const;
 
  private:
   static constexpr std::size_t kWordBits = 64;
   static constexpr std::size_t kSlotCount = kWordBits * kWordBits;
-  static constexpr std::uint32_t kNoEntry = 0;
 
-  /// An element of a slot's sorted list, or of the free list.
-  struct Entry {
-    Event event{};
-    std::uint32_t next = kNoEntry;
-  };
+  /// Kinds and nodes, packed and in descending order. A full slot overflows into the heap.
+  struct alignas(kCacheLineBytes) Slot : StaticVector<std::uint32_t, 15> {};
 
   static std::size_t get_slot(MediumTime time) { return time.count() % kSlotCount; }
+  Event get_wheel_event(std::uint32_t key) const;
   std::size_t find_occupied_slot(std::size_t first_slot) const;
 
   MediumTime last_time_{};
   MediumTime next_wheel_time_ = kMaxTime;
-  std::vector<Entry> entries_{Entry{}};
-  std::uint32_t free_entry_ = kNoEntry;
   std::priority_queue<Event, std::vector<Event>, std::greater<>> distant_events_;
   std::uint64_t occupied_words_ = 0;
   std::array<std::uint64_t, kWordBits> occupied_slots_{};
-  std::array<std::uint32_t, kSlotCount> slots_{};
+  std::vector<Slot> slots_{kSlotCount};
 };
 
 }  // namespace fieldmesh::radio

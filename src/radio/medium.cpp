@@ -62,7 +62,7 @@ struct Medium::State {
   }
 
   void run_event(const Event& event) {
-    prefetch_radio(environment.events.predict_next_node());
+    prefetch_radio(environment.events.predict_events()[0].node);
     environment.now = event.time;
     Coprocessor& radio = *radios[event.node];
     if (!radio.get_transceiver().take_due_timer(event.kind)) return;
