@@ -44,12 +44,12 @@ void Channel::prefetch_node(NodeIndex node) const {
   topology_.prefetch_node(node);
 }
 
-void Channel::prefetch_links(NodeIndex sender) {
-  // The previous sender's links have arrived by now, so its receivers can follow.
-  for (const PowerLink& link :
-       topology_.get_links(std::exchange(last_prefetched_sender_, sender))) {
-    __builtin_prefetch(&states_[link.receiver]);
-  }
+void Channel::prefetch_receivers(NodeIndex sender) const {
+  for (const PowerLink& link : topology_.get_links(sender))
+    prefetch_object(states_[link.receiver], 1);
+}
+
+void Channel::prefetch_links(NodeIndex sender) const {
   prefetch_range(topology_.get_links(sender));
   prefetch_range<PowerLink>(decoding_links_[sender]);
 }

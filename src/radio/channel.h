@@ -26,7 +26,13 @@ class Channel {
   /// Loads what an event of `node` reads first into the cache.
   void prefetch_node(NodeIndex node) const;
   /// Loads what start_signal() will read into the cache.
-  void prefetch_links(NodeIndex sender);
+  void prefetch_links(NodeIndex sender) const;
+  void prefetch_receivers(NodeIndex sender) const;
+  /// What start_signal() returned last for `sender`.
+  std::span<const PowerLink> get_decoding_links(NodeIndex sender) const {
+    return decoding_links_[sender];
+  }
+
   /// Locks every receiver in range that listens on the signal's channel and is not locked. Returns
   /// the links to those whose filter passes the frame, which are valid until end_signal().
   std::span<const PowerLink> start_signal(const Signal& signal);
@@ -47,7 +53,6 @@ class Channel {
   BurstyLoss bursty_loss_;
   Random random_;
   float busy_power_ = to_power(kUsableSnrDb);
-  NodeIndex last_prefetched_sender_ = 0;
   std::vector<ReceiverState> states_;
   std::vector<Receiver> receivers_;
   std::vector<PowerLink> affected_links_;  // Reused by every start_signal().

@@ -61,35 +61,44 @@ struct Medium::State {
     environment.channel.prefetch_node(node);
   }
 
+  /// A pipeline: each stage reads only what the previous one loaded during the previous event.
+  void prefetch_events() {
+    const auto [first, second, third] = environment.events.predict_events();
+    const Channel& channel = environment.channel;
+    prefetch_radio(third.node);
+    if (second.kind == EventKind::kFrameStart) channel.prefetch_links(second.node);
+    if (first.kind == EventKind::kFrameStart) channel.prefetch_receivers(first.node);
+    if (second.kind == EventKind::kFrameEnd)
+      prefetch_range(channel.get_decoding_links(second.node));
+    if (first.kind == EventKind::kFrameEnd) prefetch_decoders(first.node);
+  }
+
+  void prefetch_decoders(NodeIndex sender) {
+    const FrameKind kind = radios[sender]->get_transceiver().get_signal().frame.kind;
+    const bool reaches_host = kind == FrameKind::kBroadcast || kind == FrameKind::kUnicast;
+    for (const PowerLink& link : environment.channel.get_decoding_links(sender)) {
+      prefetch_radio(link.receiver);
+      if (reaches_host) listener.prefetch_node(link.receiver);
+    }
+    if (reaches_host) listener.prefetch_node(sender);
+  }
+
   void run_event(const Event& event) {
-    prefetch_radio(environment.events.predict_events()[0].node);
+    prefetch_events();
     environment.now = event.time;
     Coprocessor& radio = *radios[event.node];
     if (!radio.get_transceiver().take_due_timer(event.kind)) return;
     radio.handle_timer(event.kind);
     const Signal& signal = radio.get_transceiver().get_signal();
     if (event.kind == EventKind::kFrameStart) {
-      start_signal(signal);
+      // Most calls and announcements reach only sleeping radios, and then need no second event.
+      if (environment.channel.start_signal(signal).empty()) return;
+      radio.get_transceiver().set_timer(EventKind::kFrameEnd, signal.end_time);
     } else if (event.kind == EventKind::kFrameEnd) {
       for (const PowerLink& link : environment.channel.end_signal(signal)) {
         radios[link.receiver]->handle_signal_end(signal, link);
       }
     }
-  }
-
-  void start_signal(const Signal& signal) {
-    const FrameKind kind = signal.frame.kind;
-    const bool reaches_host = kind == FrameKind::kBroadcast || kind == FrameKind::kUnicast;
-    const std::span<const PowerLink> links = environment.channel.start_signal(signal);
-    // Most calls and announcements reach only sleeping radios, and then need no second event.
-    if (!links.empty()) {
-      radios[signal.sender]->get_transceiver().set_timer(EventKind::kFrameEnd, signal.end_time);
-    }
-    for (const PowerLink& link : links) {
-      prefetch_radio(link.receiver);
-      if (reaches_host) listener.prefetch_node(link.receiver);
-    }
-    if (reaches_host) listener.prefetch_node(signal.sender);
   }
 
   /// Runs between events, so that the listener's commands find every radio in a consistent state.

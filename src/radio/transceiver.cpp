@@ -56,7 +56,6 @@ MediumTime Transceiver::send_frame(ByteView bytes, std::uint8_t channel, bool is
   get_receiver().tune_channel(channel, end_time + profile.turnaround);
   get_receiver().get_state().expected_token = signal_.frame.token;
   set_timer(EventKind::kFrameStart, start_time);
-  environment_.channel.prefetch_links(node_);
   return end_time;
 }
 
