@@ -9,6 +9,7 @@ from bench import figures
 from bench.figures import Figure
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[1]
+SCENARIO_DIRECTORY = REPOSITORY_ROOT / "scenarios"
 SWEEP_CONTROLLER_COUNT = 3332
 
 
@@ -24,7 +25,7 @@ class Case:
     max_seed_count: int | None = None
 
     def render_scenario(self) -> str:
-        path = REPOSITORY_ROOT / "scenarios" / f"{self.scenario_name or self.name}.toml"
+        path = SCENARIO_DIRECTORY / f"{self.scenario_name or self.name}.toml"
         text = path.read_text()
         for key, value in self.overrides:
             text, match_count = re.subn(f"(?m)^{key} = .*", f"{key} = {json.dumps(value)}", text)
@@ -138,6 +139,19 @@ TABLES = {
             ),
         ),
         Case("split_40000", (figures.HEAL_ADOPTION.with_target(30),)),
+        *(
+            Case(
+                f"{scenario_name}_{profile}",
+                (figure.with_target(60), figures.HOP_COUNT),
+                scenario_name,
+                overrides=(("profile", profile),),
+            )
+            for scenario_name, figure in (
+                ("canal", figures.ADOPTION),
+                ("canal_lossy_heal", figures.HEAL_ADOPTION),
+            )
+            for profile in ("gfsk-2m", "gfsk-1m", "oqpsk-250k")
+        ),
         Case("revoked_thief", (figures.MEDIAN_CURRENT, *figures.THIEF_CURRENTS)),
         Case(
             "revoked_thief_passive",

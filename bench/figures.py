@@ -21,7 +21,7 @@ class Figure:
         return dataclasses.replace(self, target=target)
 
     def find_worst(self, reports: list[Report]) -> float:
-        values = [self.extract_value(report) for report in reports]
+        values: list[float] = [self.extract_value(report) for report in reports]
         return min(values) if self.is_higher_better else max(values)
 
     def meets_target(self, reports: list[Report]) -> bool:

@@ -5,12 +5,13 @@ import dataclasses
 import hashlib
 import json
 import re
+import shutil
 import subprocess
 import tempfile
 import tomllib
 from pathlib import Path
 
-from bench.cases import Case
+from bench.cases import SCENARIO_DIRECTORY, Case
 from bench.figures import Report
 from bench.results import Result, read_result, write_result
 
@@ -37,7 +38,11 @@ class Job:
         self.seed = seed
         self.scenario_text = case.render_scenario()
         scenario = tomllib.loads(self.scenario_text)
-        node_count: int = scenario["field"].get("node_count") or len(scenario["field"]["nodes"])
+        field = scenario["field"]
+        self.roster_path = SCENARIO_DIRECTORY / field["roster"] if "roster" in field else None
+        node_count: int = (
+            self.roster_path.read_text().count("\n") if self.roster_path else field["node_count"]
+        )
         node_mib = NODE_PROCESS_MIB if case.uses_real_processes else SIMULATED_NODE_MIB
         self.memory_mib = node_count * node_mib
         is_always_on = scenario.get("radio", {}).get("power") == "always_on"
@@ -62,6 +67,8 @@ def run_scenario(job: Job, settings: RunSettings) -> Report:
     with tempfile.TemporaryDirectory() as directory:
         scenario_path = Path(directory) / f"{job.case.name}.toml"
         scenario_path.write_text(job.scenario_text)
+        if job.roster_path:
+            shutil.copy(job.roster_path, directory)
         subcommand = ["cluster", "run"] if job.case.uses_real_processes else ["sim"]
         arguments = [*subcommand, str(scenario_path), "--seed", str(job.seed), "--json"]
         process = subprocess.run(
