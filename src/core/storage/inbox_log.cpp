@@ -19,12 +19,18 @@ Record encode_checkpoint(const InboxCheckpoint& checkpoint) {
   return record;
 }
 
-InboxCheckpoint decode_checkpoint(const Record& record) {
+/// Each decoder returns nullopt for a record of another type or of an invalid size.
+std::optional<InboxCheckpoint> decode_checkpoint(const Record& record) {
   Reader reader(record.payload);
   InboxCheckpoint checkpoint{InboxCursor{reader.read_u64()}};
-  checkpoint.marks.resize(reader.read_u8());
+  const std::size_t mark_count = reader.read_u8();
+  if (record.type != RecordType::kInboxCheckpoint || mark_count > kInboxMarkCount) {
+    return std::nullopt;
+  }
+  checkpoint.marks.resize(mark_count);
   for (MessageId& mark : checkpoint.marks) mark = read_message_id(reader);
-  checkpoint.valve_record.assign(reader.read_remaining());
+  checkpoint.valve_record = reader.read_buffer<ValveRecord>();
+  if (!reader.is_complete()) return std::nullopt;
   return checkpoint;
 }
 
@@ -37,21 +43,24 @@ Record encode_message(const InboxMessage& message) {
   return record;
 }
 
-InboxMessage decode_message(const Record& record) {
+std::optional<InboxMessage> decode_message(const Record& record) {
   Reader reader(record.payload);
-  return {InboxCursor{reader.read_u64()}, reader.read_node_id(), read_message_id(reader),
-          MessageKind{reader.read_u8()}, Payload(reader.read_remaining())};
+  const InboxMessage message{InboxCursor{reader.read_u64()}, reader.read_node_id(),
+                             read_message_id(reader), MessageKind{reader.read_u8()},
+                             reader.read_buffer<Payload>()};
+  if (record.type != RecordType::kInboxMessage || !reader.is_complete()) return std::nullopt;
+  return message;
 }
 
 }  // namespace
 
 InboxLog::InboxLog(Flash& flash) : log_(flash, kInboxRegion, kSparePageCount) {
   for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
-    if (record->type == RecordType::kInboxCheckpoint) {
-      checkpoint_ = decode_checkpoint(*record);
+    if (const auto checkpoint = decode_checkpoint(*record)) {
+      checkpoint_ = *checkpoint;
       checkpoint_position_ = record->position;
-    } else {
-      apply_message(decode_message(*record));
+    } else if (const auto message = decode_message(*record)) {
+      apply_message(*message);
     }
   }
   evict_oldest_page();
@@ -115,9 +124,8 @@ void InboxLog::evict_oldest_page() {
 std::optional<InboxMessage> InboxLog::find_message(LogPosition position, InboxCursor after) const {
   for (auto record = log_.find_record(position); record;
        record = log_.find_record(record->get_end())) {
-    if (record->type != RecordType::kInboxMessage) continue;
-    const InboxMessage message = decode_message(*record);
-    if (message.cursor > after) return message;
+    const std::optional<InboxMessage> message = decode_message(*record);
+    if (message && message->cursor > after) return message;
   }
   return std::nullopt;
 }

@@ -9,6 +9,9 @@ constexpr std::size_t kSparePageCount = 1;
 /// Messages leave these pages free for settlements. A settlement is smaller than any message, so
 /// settling the messages of the oldest page always takes less space than it frees.
 constexpr std::size_t kReservedPageCount = 2;
+/// Above any real count. It bounds the work that records with implausible numbers can cause.
+constexpr std::uint32_t kMaxMessageCount =
+    kOutboxRegion.page_count * kPageCapacityBytes / get_record_bytes(sizeof(StreamId));
 
 struct Settlement {
   SequenceNumber begin;
@@ -38,10 +41,13 @@ Record encode_message(MessageId id, MessageKind kind, ByteView payload) {
   return record;
 }
 
-OutboxMessage decode_message(const Record& record) {
+/// Returns nullopt for a record of another type or of an invalid size.
+std::optional<OutboxMessage> decode_message(const Record& record) {
   Reader reader(record.payload);
-  return {read_message_id(reader), MessageKind{reader.read_u8()}, MessageState::kQueued,
-          Payload(reader.read_remaining())};
+  const OutboxMessage message{read_message_id(reader), MessageKind{reader.read_u8()},
+                              MessageState::kQueued, reader.read_buffer<Payload>()};
+  if (record.type != RecordType::kOutboxMessage || !reader.is_complete()) return std::nullopt;
+  return message;
 }
 
 }  // namespace
@@ -50,13 +56,15 @@ OutboxLog::OutboxLog(Flash& flash)
     : log_(flash, kOutboxRegion, kSparePageCount), last_indexed_page_(get_page(log_.get_begin())) {
   std::optional<SequenceNumber> oldest;
   for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
-    if (!oldest && record->type == RecordType::kOutboxMessage) {
-      oldest = decode_message(*record).id.sequence;
+    if (const auto message = decode_message(*record); message && !oldest) {
+      oldest = message->id.sequence;
     }
     index_record(*record);
   }
-  range_.oldest = oldest.value_or(range_.end);
-  range_.first_queued = std::max(range_.first_queued, range_.oldest);
+  const SequenceNumber lowest{std::max(to_underlying(range_.end), kMaxMessageCount) -
+                              kMaxMessageCount};
+  range_.oldest = std::clamp(oldest.value_or(range_.end), lowest, range_.end);
+  range_.first_queued = std::clamp(range_.first_queued, range_.oldest, range_.end);
   evict_settled_pages();
 }
 
@@ -76,11 +84,10 @@ tl::expected<MessageId, SendError> OutboxLog::append_message(StreamId stream, Me
 std::optional<OutboxMessage> OutboxLog::read_message(SequenceNumber sequence) const {
   for (auto record = seek_page(&PageSummary::end, sequence); record;
        record = log_.find_record(record->get_end())) {
-    if (record->type != RecordType::kOutboxMessage) continue;
-    OutboxMessage message = decode_message(*record);
-    if (message.id.sequence < sequence) continue;
-    if (message.id.sequence > sequence) break;
-    message.state = read_state(sequence);
+    std::optional<OutboxMessage> message = decode_message(*record);
+    if (!message || message->id.sequence < sequence) continue;
+    if (message->id.sequence > sequence) break;
+    message->state = read_state(sequence);
     return message;
   }
   return std::nullopt;
@@ -108,9 +115,9 @@ void OutboxLog::index_record(const Record& record) {
     summaries_[last_indexed_page_ % summaries_.size()] = {range_.first_queued, range_.end};
   };
   for (; last_indexed_page_ < get_page(record.position); ++last_indexed_page_) update_summary();
-  if (record.type == RecordType::kOutboxMessage) {
-    range_.end = SequenceNumber{to_underlying(decode_message(record).id.sequence) + 1};
-  } else {
+  if (const auto message = decode_message(record)) {
+    range_.end = message->id.sequence + 1;
+  } else if (record.type == RecordType::kOutboxSettlement) {
     range_.first_queued = decode_settlement(record).end;
     range_.end = std::max(range_.end, range_.first_queued);
   }

@@ -16,6 +16,8 @@ static_assert(get_record_bytes(kPageHeaderPayloadBytes) == kPageHeaderBytes);
 
 /// After this many failures, a wipe is retried only when something else wakes the node.
 constexpr unsigned kImmediateWipeRetryCount = 8;
+/// The flash wears out long before this sequence number, and a higher one could wrap.
+constexpr std::uint32_t kMaxPage = INT32_MAX;
 
 constexpr std::uint8_t kErasedByte = 0xFF;
 constexpr Word kErasedWord{kErasedByte, kErasedByte, kErasedByte, kErasedByte};
@@ -178,6 +180,7 @@ void RecordLog::load_page_headers() {
       return;
     }
     const std::uint32_t page = reader.read_u32();
+    if (page > kMaxPage || page % region_.page_count != slot) continue;
     first_page_ = next_page_ == 0 ? page : std::min(first_page_, page);
     next_page_ = std::max(next_page_, page + 1);
   }

@@ -48,6 +48,12 @@ class Reader {
     return array;
   }
 
+  /// Reads as much of the remaining input as a ByteBuffer<N> holds.
+  template <typename Buffer>
+  Buffer read_buffer() {
+    return Buffer(read_view(std::min(remaining_.size(), Buffer::capacity())));
+  }
+
   std::uint8_t read_u8() { return static_cast<std::uint8_t>(read_integer(1)); }
   std::uint16_t read_u16() { return static_cast<std::uint16_t>(read_integer(2)); }
   std::uint32_t read_u24() { return static_cast<std::uint32_t>(read_integer(3)); }
