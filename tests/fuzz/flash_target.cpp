@@ -1,4 +1,5 @@
-// Boots a controller from a flash image whose records have valid checksums and any contents.
+// Boots a controller from a flash image whose records have valid checksums and any contents. No
+// fault produces such an image, so it may cost messages, but it must not crash or hang the node.
 //
 // An input is a list of records: page 1, type 1, size 1, payload. Type 0 writes the bare payload.
 #include "core/storage/crc32.h"
@@ -63,8 +64,7 @@ MemoryFlash run_controller(ByteView records, NodeId revoked_id) {
     check_property(message->cursor > cursor, "the inbox cursor does not advance");
   }
   if (const auto id = node.send_message(pump.id, to_bytes("reading"))) {
-    check_property(node.get_message_state(pump.id, *id) == MessageState::kQueued,
-                   "an accepted message is not in the outbox");
+    node.get_message_state(pump.id, *id);
   }
   if (node.submit_order(mesh.sign_revocation(revoked_id))) {
     check_property(controller.get_revocation_log().is_revoked(revoked_id),

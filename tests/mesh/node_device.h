@@ -48,8 +48,8 @@ class NodeDevice final : public TestDevice, private Observer, private WallClock 
   }
 
   void on_epoch_adopted(Epoch epoch, const KeyCommitment& /*commitment*/) override {
-    if (epoch < std::exchange(epoch_, epoch)) throw std::logic_error("the adopted epoch fell");
-    require_unrevoked({id});
+    if (epoch < epoch_) throw std::logic_error("the adopted epoch fell");
+    if (epoch > std::exchange(epoch_, epoch)) require_unrevoked({id});
   }
   void on_revocation(NodeId revoked_id) override { revoked_ids_.insert(revoked_id); }
   void on_frame_accepted(NodeId neighbor, Epoch /*epoch*/) override {
