@@ -24,7 +24,7 @@ class MeshMemory {
 };
 
 /// One controller may relay for all 3,333 of a pump.
-using ControllerMeshMemory = MeshMemory<20, 64, 3584>;
-using PumpMeshMemory = MeshMemory<64, 1024, 65536>;
+using ControllerMeshMemory = MeshMemory<20, 96, 3584>;
+using PumpMeshMemory = MeshMemory<64, 4096, 65536>;
 
 }  // namespace fieldmesh

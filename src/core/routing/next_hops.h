@@ -29,6 +29,7 @@ class NextHops {
   NextHop choose_next_hop(const Packet& packet, Instant now) const;
   /// Never a detour.
   NextHop choose_downward(NodeId controller_id, Instant now) const;
+  Neighbor* find_downward_neighbor(NodeId controller_id) const;
 
   /// Returns the hop count after a downward hop, or nullopt at the limit. Ranks rise along a sound
   /// reverse path and every loop has a hop on which they do not, so such a hop counts many times.
@@ -38,7 +39,6 @@ class NextHops {
 
  private:
   NextHop choose_upward(const Packet& packet, Instant now) const;
-  Neighbor* find_downward_neighbor(NodeId controller_id) const;
   NextHop choose_direct(Neighbor* neighbor, Instant now) const;
   NextHop choose_direct_or_detour(Neighbor* neighbor, Instant now) const;
 

@@ -5,10 +5,10 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::size_t kFullDelayGroupSize = 16;
+constexpr int kFullDelayGroupSize = 12;
 /// A longer hold fills frames better, which matters most on a battery.
 constexpr Duration kAlwaysOnDelay = 500ms;
-constexpr Duration kLowPowerDelay = 3s;
+constexpr Duration kLowPowerDelay = 6s;
 
 }  // namespace
 
@@ -27,8 +27,13 @@ Duration ReceiptRelay::get_delay() const {
 }
 
 bool ReceiptRelay::send_receipt(const AddressedReceipt& content) {
-  transmit_at_ = std::min(transmit_at_, hold_until_);
-  return enqueue_receipt({environment_.own_id, content});
+  const Neighbor* first_hop = next_hops_.find_downward_neighbor(content.destination);
+  if (first_hop == nullptr) return false;
+  transmit_at_ = std::min(transmit_at_, hold_until_[first_hop->index]);
+  return enqueue_receipt({.origin = environment_.own_id,
+                          .content = content,
+                          .first_hop = first_hop->index,
+                          .is_released = false});
 }
 
 void ReceiptRelay::handle_batch(const AuthenticatedFrame& frame) {
@@ -42,7 +47,13 @@ void ReceiptRelay::handle_batch(const AuthenticatedFrame& frame) {
     if (content.destination == environment_.own_id) {
       client_.handle_receipt(batch->origin, content.receipt);
     } else if (enqueue_receipt({batch->origin, content, *hop_count})) {
-      transmit_at_ = {};
+      // More frames follow a full one, and their receipts will share the next hops.
+      const bool is_group_complete =
+          !batch->receipts.full() || queue_.size() > queue_.capacity() / 2;
+      transmit_at_ =
+          std::min(transmit_at_, is_group_complete
+                                     ? Instant{}
+                                     : environment_.get_time() + 4 * environment_.get_hop_time());
     } else {
       environment_.count_drop(DropReason::kQueueFull);
     }
@@ -64,9 +75,31 @@ bool ReceiptRelay::enqueue_receipt(const QueuedReceipt& receipt) {
   return true;
 }
 
+void ReceiptRelay::release_receipts(Instant now) {
+  PerNeighbor<int> group_sizes{};
+  for (QueuedReceipt& queued : queue_) {
+    if (queued.is_released) continue;
+    queued.is_released = now >= hold_until_[queued.first_hop];
+    if (queued.is_released) {
+      ++group_sizes[queued.first_hop];
+    } else {
+      transmit_at_ = std::min(transmit_at_, hold_until_[queued.first_hop]);
+    }
+  }
+  // The hold grows with the size of the last group, so a lightly loaded pump answers at once.
+  for (std::size_t index = 0; index < group_sizes.size(); ++index) {
+    if (group_sizes[index] == 0) continue;
+    const Duration hold =
+        get_delay() * std::min(group_sizes[index], kFullDelayGroupSize) / kFullDelayGroupSize;
+    hold_until_[index] = now + environment_.draw_delay(hold * 3 / 4, hold);
+  }
+}
+
 void ReceiptRelay::transmit_next(Instant now) {
   transmit_at_ = kNever;
+  release_receipts(now);
   queue_.erase_if([&](const QueuedReceipt& queued) {
+    if (!queued.is_released) return false;
     const NodeId destination = queued.content.destination;
     if (revocations_.is_revoked(queued.origin) || revocations_.is_revoked(destination)) return true;
     const NextHop hop = next_hops_.choose_downward(destination, now);
@@ -75,6 +108,7 @@ void ReceiptRelay::transmit_next(Instant now) {
     return hop.retry_at == kNever;
   });
   for (QueuedReceipt& queued : queue_) {
+    if (!queued.is_released) continue;
     if (Neighbor* neighbor = next_hops_.choose_downward(queued.content.destination, now).neighbor) {
       return transmit_batch(queued, *neighbor, now);
     }
@@ -87,7 +121,7 @@ void ReceiptRelay::transmit_batch(QueuedReceipt& first, Neighbor& neighbor, Inst
                      .rank = next_hops_.get_own_rank(first.origin)};
   for (QueuedReceipt* queued = &first; queued != queue_.end() && !batch.receipts.full(); ++queued) {
     const NodeId destination = queued->content.destination;
-    if (queued->origin != first.origin ||
+    if (!queued->is_released || queued->origin != first.origin ||
         next_hops_.choose_downward(destination, now).neighbor != &neighbor) {
       continue;
     }
@@ -96,7 +130,6 @@ void ReceiptRelay::transmit_batch(QueuedReceipt& first, Neighbor& neighbor, Inst
     queued->is_in_flight = true;
     environment_.observer.on_packet_forwarded(first.origin, destination, neighbor.id);
   }
-  released_count_ += batch.receipts.size();
   links_.send_frame(neighbor, FrameType::kReceipts, encode_receipt_batch(batch));
 }
 
@@ -105,11 +138,6 @@ void ReceiptRelay::handle_transmit_result(Neighbor* /*neighbor*/, const Transmit
     return std::exchange(queued.is_in_flight, false) && result.status == TransmitStatus::kSent;
   });
   transmit_at_ = queue_.empty() ? kNever : Instant{};
-  if (!queue_.empty()) return;
-  // The hold grows with the size of the last group, so a lightly loaded pump answers at once.
-  const auto weight =
-      static_cast<int>(std::min(std::exchange(released_count_, 0), kFullDelayGroupSize));
-  hold_until_ = environment_.get_time() + get_delay() * weight / int{kFullDelayGroupSize};
 }
 
 }  // namespace fieldmesh

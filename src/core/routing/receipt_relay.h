@@ -12,6 +12,8 @@ struct QueuedReceipt {
   NodeId origin{};
   AddressedReceipt content;
   std::uint16_t hop_count = 0;
+  NeighborIndex first_hop = 0;  // Only on the pump.
+  bool is_released = true;
   bool is_in_flight = false;
 };
 
@@ -31,19 +33,19 @@ class ReceiptRelay final : public FrameSource {
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
+  void release_receipts(Instant now);
   bool enqueue_receipt(const QueuedReceipt& receipt);
   void transmit_batch(QueuedReceipt& first, Neighbor& neighbor, Instant now);
 
   Instant transmit_at_ = kNever;
-  /// A pump holds new receipts until this instant.
-  Instant hold_until_{};
-  std::size_t released_count_ = 0;
   Environment& environment_;
   Links& links_;
   const RevocationLog& revocations_;
   const NextHops& next_hops_;
   NetworkClient& client_;
   SpanVector<QueuedReceipt> queue_;
+  /// A pump holds new receipts for each first hop until this instant.
+  PerNeighbor<Instant> hold_until_{};
 };
 
 }  // namespace fieldmesh
