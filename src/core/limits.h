@@ -116,8 +116,8 @@ inline constexpr Duration kSilenceTimeout = 40s;
 /// Six mean loss bursts: 1 burst in 400 is mistaken for a dead neighbour.
 inline constexpr Duration kLinkFailureTimeout = 1200ms;
 
-/// A sleeping controller listens for one window in this many: 0.08 mA on the reference profile.
-inline constexpr int kSampleIntervalWindows = 100;
+/// A sleeping controller listens for one window in this many: 0.11 mA on the reference profile.
+inline constexpr int kSampleIntervalWindows = 72;
 /// Each hop of a rotation takes about two intervals, and 250 hops must fit in 60 s.
 inline constexpr Duration kMaxSampleInterval = 64ms;
 /// The handshakes after a boot are far cheaper between nodes that are awake.

@@ -94,7 +94,7 @@ TEST(Codec, Beacon) {
   HostCrypto crypto;
   const EpochKey key{Epoch{7}, repeat_byte(0xCC), repeat_byte<SymmetricKey>(0x22)};
   Beacon beacon{.boot_id = 5, .counter = 6, .state = {1, 2, 3, 4}, .session_count = 9, .load = 10};
-  beacon.good_neighbors.fill(0xEE);
+  beacon.live_neighbors.fill(0xEE);
   beacon.adverts.push_back(kAdvert);
   const std::string fields =
       "28 010203 cccc 00000005 00000006 01020304 09 0a" + repeat_digit('e', 24) + kAdvertFields;

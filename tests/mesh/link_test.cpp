@@ -102,7 +102,7 @@ class FullNeighborTableTest : public testing::Test, private LinkListener {
     for (std::uint32_t id = 1; id <= kMaxSessionCount; ++id) add_session(id, Instant{id * 1ms});
   }
   void add_session(std::uint32_t id, Instant now) {
-    table.start_session(table.add_neighbor(NodeId{id}, now), {.send_counter = 7}, now);
+    table.start_session(table.add_neighbor(NodeId{id}, now), {.send_counter = 7}, 20, now);
   }
   void handle_link_change(Neighbor& neighbor, LinkState /*previous_state*/) override {
     if (!neighbor.has_session()) closed_ids.push_back(to_underlying(neighbor.id));
@@ -138,7 +138,7 @@ TEST_F(FullNeighborTableTest, CanEvictOnlyAnIdleOrSilentSession) {
 }
 
 TEST_F(FullNeighborTableTest, ReplacedSessionClosesOnlyItself) {
-  table.start_session(*table.find_session(NodeId{9}), {}, Instant{1h});
+  table.start_session(*table.find_session(NodeId{9}), {}, 20, Instant{1h});
   EXPECT_THAT(closed_ids, testing::ElementsAre(9));
   EXPECT_EQ(table.get_sessions().size(), kMaxSessionCount);
 }

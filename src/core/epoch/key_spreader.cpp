@@ -98,7 +98,7 @@ void KeySpreader::record_coverage(const Neighbor* sender, const KeyOffer& offer)
     if (std::ranges::count(offer.wraps, get_short_id(id), &KeyOffer::Wrap::receiver) > 0) {
       ++coverage_.wrap_counts[index];
       coverage_.awake.insert(index);
-    } else if (offer.wakes_neighbors && sender != nullptr && sender->good_neighbors.contains(id)) {
+    } else if (offer.wakes_neighbors && sender != nullptr && sender->live_neighbors.contains(id)) {
       coverage_.awake.insert(index);
     }
   }
@@ -233,7 +233,7 @@ void KeySpreader::repair_coverage(Instant now) {
   for (const NeighborIndex index : find_unserved(kSufficientChanceCount)) {
     const Neighbor& neighbor = links_.neighbors[index];
     const std::size_t chance_count = coverage_.wrap_counts[index] +
-                                     links_.neighbors.find_matching(neighbor.good_neighbors).size();
+                                     links_.neighbors.find_matching(neighbor.live_neighbors).size();
     if (now - neighbor.used_at < kActivityTimeout && chance_count < kSufficientChanceCount) {
       reconciler_.schedule_status(index);
     }

@@ -6,7 +6,6 @@ namespace {
 constexpr unsigned kMaxAttemptCount = 6;
 /// A link that carries nothing is not worth a query.
 constexpr Duration kUnusedSilenceTimeout = 3 * kSilenceTimeout;
-constexpr std::int8_t kUnknownSnrDb = INT8_MAX;
 /// After a boot, how long other neighbours get to report once the first link is ready.
 constexpr int kSettleReplyTimeouts = 8;
 /// Bounds the delay that an insider can cause by claiming an epoch that it cannot prove.
@@ -105,7 +104,7 @@ void Reconciler::handle_link_change(const Neighbor& neighbor, LinkState previous
     for (NeighborSet* set : {&queried_, &answering_, &same_state_, &hinted_}) set->erase(index);
     schedule_.cancel_timer(index);
   } else if (previous_state == LinkState::kUnauthenticated) {
-    received_snr_db_[index] = kUnknownSnrDb;
+    received_snr_db_[index] = neighbor.quality.get_signal();
     // One query and its answer serve both ends, so the end with the higher id waits.
     schedule_query(
         index, environment_.own_id < neighbor.id ? Duration{} : environment_.get_reply_timeout());
@@ -191,7 +190,8 @@ void Reconciler::transmit_next(Instant now) {
     const bool is_acknowledged = neighbor.quality.get_failure_count() == 0;
     const bool is_unanswered =
         schedule_.get_attempt_count(index) > kMaxAttemptCount &&
-        (neighbor.state != LinkState::kMismatched || now - neighbor.heard_at > 2 * kBeaconInterval);
+        now - neighbor.heard_at >
+            (neighbor.state == LinkState::kMismatched ? 2 * kBeaconInterval : kBeaconInterval / 2);
     if (is_unanswered) {
       // A neighbour that acknowledges queries and never answers them has no session.
       links_.neighbors.set_state(

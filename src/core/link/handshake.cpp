@@ -43,7 +43,7 @@ void Handshake::request_session(NodeId id, std::int8_t snr_db, LinkDemand demand
                                         unanswered_hello_count_++, kMaxHelloInterval);
   const Neighbor& neighbor = find_or_add_neighbor(id);
   peers_[neighbor.index].demand = demand;
-  peers_[neighbor.index].sampled_at = sampled_at;
+  peers_[neighbor.index].sampled_at = sampled_at ? sampled_at : neighbor.sampled_at;
   schedule_frame(
       neighbor, FrameType::kHello,
       environment_.draw_delay(
@@ -126,8 +126,8 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   unanswered_hello_count_ = 0;
   schedule_.cancel_timer(neighbor->index);
   if (is_reply) schedule_frame(*neighbor, FrameType::kHelloConfirm);
-  neighbor->sampled_at = peer.sampled_at;
-  neighbors_.start_session(*neighbor, session, environment_.get_time());
+  if (peer.sampled_at) neighbor->sampled_at = peer.sampled_at;
+  neighbors_.start_session(*neighbor, session, snr_db, environment_.get_time());
 }
 
 void Handshake::transmit_next(Instant /*now*/) {

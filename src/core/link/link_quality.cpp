@@ -23,8 +23,7 @@ std::uint8_t increment_count(std::uint8_t count) {
 
 void LinkQuality::set_signal(std::int8_t snr_db) { snr_db_ = snr_db; }
 
-void LinkQuality::record_result(const TransmitResult& result, Instant now, Duration min_backoff,
-                                Duration max_backoff) {
+void LinkQuality::record_result(const TransmitResult& result, Instant now, Duration hop_time) {
   if (result.status == TransmitStatus::kCancelled) return;
   if (result.transmission_count > 0) {
     const unsigned sample = result.acknowledged_count > 0
@@ -37,11 +36,11 @@ void LinkQuality::record_result(const TransmitResult& result, Instant now, Durat
   if (result.acknowledged_count > 0) refusal_count_ = 0;
 
   if (is_refused) {
-    retry_at_ = now + compute_backoff(min_backoff, refusal_count_, 4 * max_backoff);
+    retry_at_ = now + compute_backoff(hop_time, refusal_count_, 32 * hop_time);
     refusal_count_ = increment_count(refusal_count_);
   } else if (result.status == TransmitStatus::kNoAcknowledgement) {
     if (failure_count_ == 0) first_failure_at_ = now;
-    retry_at_ = now + compute_backoff(min_backoff, failure_count_, max_backoff);
+    retry_at_ = now + compute_backoff(hop_time, failure_count_, 8 * hop_time);
     failure_count_ = increment_count(failure_count_);
   }
 }

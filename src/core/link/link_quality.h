@@ -16,8 +16,7 @@ class LinkQuality {
   void set_signal(std::int8_t snr_db);
   std::int8_t get_signal() const { return snr_db_; }
 
-  void record_result(const TransmitResult& result, Instant now, Duration min_backoff,
-                     Duration max_backoff);
+  void record_result(const TransmitResult& result, Instant now, Duration hop_time);
   /// An authenticated frame arrived. Old failures lose weight, so an unused link recovers.
   void record_reception();
 

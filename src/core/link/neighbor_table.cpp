@@ -24,8 +24,7 @@ NeighborFilter NeighborTable::build_filter() const {
   NeighborFilter filter;
   for (const NeighborIndex index : sessions_) {
     const Neighbor& neighbor = neighbors_[index];
-    if (neighbor.is_alive() && neighbor.quality.get_signal() >= kGoodSnrDb)
-      filter.insert(neighbor.id);
+    if (neighbor.is_alive()) filter.insert(neighbor.id);
   }
   return filter;
 }
@@ -59,7 +58,8 @@ bool NeighborTable::can_evict(Instant now) const {
          now - std::max(candidate.used_at, evicted_at_) >= kMinIdleTimeForEviction;
 }
 
-void NeighborTable::start_session(Neighbor& neighbor, const LinkSession& session, Instant now) {
+void NeighborTable::start_session(Neighbor& neighbor, const LinkSession& session,
+                                  std::int8_t snr_db, Instant now) {
   // A new session may mean that the neighbour restarted, which voids its adverts.
   set_state(neighbor, LinkState::kUnauthenticated);
   if (sessions_.size() >= kMaxSessionCount) {
@@ -68,7 +68,8 @@ void NeighborTable::start_session(Neighbor& neighbor, const LinkSession& session
   }
   neighbor.session = session;
   neighbor.quality = {};
-  neighbor.good_neighbors = {};
+  neighbor.quality.set_signal(snr_db);
+  neighbor.live_neighbors = {};
   neighbor.heard_at = now;
   neighbor.used_at = now;
   set_state(neighbor, LinkState::kMismatched);

@@ -55,7 +55,7 @@ struct Neighbor {
   bool is_pump = false;
   /// From its last beacon.
   std::uint8_t load = 0;
-  NeighborFilter good_neighbors;
+  NeighborFilter live_neighbors;
   LinkSession session;
 
   bool has_session() const { return state != LinkState::kUnauthenticated; }
@@ -82,7 +82,7 @@ class NeighborTable {
   Neighbor* find_neighbor(NodeId id);
   Neighbor* find_session(NodeId id);
   NeighborSet get_sessions() const { return sessions_; }
-  /// Returns the neighbours that are alive and have a good link.
+  /// Returns the neighbours that are alive.
   NeighborFilter build_filter() const;
   /// Returns the neighbours that are alive and match `filter`.
   NeighborSet find_matching(const NeighborFilter& filter) const;
@@ -94,7 +94,8 @@ class NeighborTable {
   /// True if start_session() may evict a neighbour.
   bool can_evict(Instant now) const;
   /// Replaces the neighbour's session, if any. Beyond kMaxSessionCount it evicts another's.
-  void start_session(Neighbor& neighbor, const LinkSession& session, Instant now);
+  void start_session(Neighbor& neighbor, const LinkSession& session, std::int8_t snr_db,
+                     Instant now);
   void set_state(Neighbor& neighbor, LinkState state);
 
  private:

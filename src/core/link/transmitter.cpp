@@ -10,7 +10,6 @@ namespace {
 constexpr int kDriftDivisor = 12'500;
 constexpr std::uint16_t kUnknownPhase = 0xFFFF;
 static_assert(kMaxSampleInterval < Duration{kUnknownPhase});
-constexpr std::uint16_t kPhaseBackoffSlotCount = 3;
 constexpr std::uint16_t kCallBackoffSlotCount = 8;
 constexpr std::uint16_t kBroadcastBackoffSlotCount = 32;
 constexpr std::uint8_t kMaxAttemptCount = 4;
@@ -57,7 +56,7 @@ void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames,
 void Transmitter::send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
                                  std::optional<Instant> sampled_at) {
   TransmitRequest request = build_request(neighbor, {&frame, 1});
-  aim_at_sample(sampled_at, neighbor.quality.get_failure_count() + 1, request);
+  aim_at_sample(sampled_at, neighbor.quality.get_failure_count() + 3, request);
   start_transmit(request);
 }
 
@@ -72,13 +71,13 @@ void Transmitter::aim_at_sample(std::optional<Instant> sampled_at, unsigned fail
   request.call_duration = interval;
 
   const RadioProfile& profile = environment_.settings.profile;
+  // The first failures are usually a loss burst; later ones may be a wrong phase.
   const Duration guard = (environment_.get_time() + interval - *sampled_at) / kDriftDivisor +
-                         std::min(failure_count, 4U) * window / 2;
-  const Duration lead =
-      guard + profile.turnaround + (kPhaseBackoffSlotCount - 1) * profile.backoff_slot;
+                         (std::clamp(failure_count, 2U, 6U) - 2) * window / 2;
+  const Duration lead = guard + profile.turnaround;
   if (2 * lead >= interval) return;
   request.start = {*sampled_at - lead, interval};
-  request.backoff_slot_count = kPhaseBackoffSlotCount;
+  request.backoff_slot_count = 1;
   request.call_duration = lead + guard + window;
 }
 
@@ -134,8 +133,7 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   }
   update_congestion(*neighbor, result);
   neighbor->quality.record_result(result, now + environment_.draw_congestion_delay(),
-                                  environment_.get_contention_time(),
-                                  8 * environment_.get_hop_time());
+                                  environment_.get_hop_time());
   if (neighbor->is_alive() && neighbor->quality.has_failed(now, neighbor->heard_at)) {
     neighbors_.set_state(*neighbor, LinkState::kSilent);
   }

@@ -15,7 +15,7 @@ struct Beacon {
   StateFingerprint state{};
   std::uint8_t session_count = 0;
   std::uint8_t load = 0;
-  NeighborFilter good_neighbors;
+  NeighborFilter live_neighbors;
   RouteAdverts adverts;
 };
 

@@ -42,7 +42,7 @@ void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_auth
     const bool is_crowded =
         std::max<std::size_t>(session_count, beacon.session_count) >= kOptionalSessionCount;
     const bool has_other_path = received.received_at < Instant{kWeakLinkDelay} ||
-                                links_.neighbors.find_matching(beacon.good_neighbors).size() >= 2;
+                                links_.neighbors.find_matching(beacon.live_neighbors).size() >= 2;
     if (!is_crowded || !has_other_path || environment_.draw_index(kFilterOverrideOdds) == 0) {
       demand = LinkDemand::kRequired;
     }
@@ -60,10 +60,9 @@ void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_auth
 
 void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
                                    const ReceivedFrame& received) {
-  const bool was_listed = sender.good_neighbors.contains(environment_.own_id);
   sender.session.beacon_counter = beacon.counter;
   sender.load = beacon.load;
-  sender.good_neighbors = beacon.good_neighbors;
+  sender.live_neighbors = beacon.live_neighbors;
   Transmitter::record_phase(sender, received.received_at);
   if (!sender.is_alive()) {
     // The link may work in one direction only, so it takes a status exchange to restore it.
@@ -73,9 +72,8 @@ void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
     }
     return;
   }
-  if ((was_listed || sender.quality.get_signal() > kGoodSnrDb + 3) &&
-      !sender.good_neighbors.contains(environment_.own_id)) {
-    reconciler_.handle_hint(sender);  // It has probably evicted this node.
+  if (!sender.live_neighbors.contains(environment_.own_id)) {
+    return reconciler_.handle_hint(sender);  // It has lost this link.
   }
 
   sender.heard_at = environment_.get_time();

@@ -19,7 +19,10 @@ constexpr unsigned kDetourFailureCount = 3;
 
 NextHop NextHops::choose_next_hop(const Packet& packet, Instant now) const {
   Neighbor* target = neighbors_.find_neighbor(packet.detour_target);
-  if (target != nullptr && target->is_alive()) return choose_direct(target, now);
+  if (target != nullptr && target->is_alive()) {
+    // A second detour would lose the first one's source, from which reverse paths are learned.
+    return packet.is_downward() ? choose_direct_or_detour(target, now) : choose_direct(target, now);
+  }
   return packet.is_downward()
              ? choose_direct_or_detour(find_downward_neighbor(packet.destination), now)
              : choose_upward(packet, now);
@@ -76,7 +79,7 @@ NextHop NextHops::choose_direct_or_detour(Neighbor* neighbor, Instant now) const
   NeighborSet common;
   for (const NeighborIndex index : neighbors_.get_sessions()) {
     const Neighbor& other = neighbors_[index];
-    if (other.accepts_traffic(now) && other.good_neighbors.contains(neighbor->id))
+    if (other.accepts_traffic(now) && other.live_neighbors.contains(neighbor->id))
       common.insert(index);
   }
   const auto best = common.find_minimum(

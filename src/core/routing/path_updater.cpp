@@ -27,9 +27,10 @@ void PathUpdater::handle_link_change(const Neighbor& neighbor) {
   if (previous_id != neighbor.id && previous_id != kNoNode) {
     reverse_paths_.remove_paths(neighbor.index);
   }
-  if (neighbor.is_alive()) return;
+  if (neighbor.is_alive() || environment_.get_time() - neighbor.used_at > kActivityTimeout) return;
   for (const Route& route : routes_.get_routes()) {
-    if (route.is_reachable() && route.cost > 0 && route.next_hop == neighbor.index &&
+    if (route.is_reachable() && route.cost > 0 &&
+        routes_.find_feasible(route, route.distance).contains(neighbor.index) &&
         environment_.get_time() < route.active_until) {
       pump_id_ = route.pump_id;
       lost_rank_ = routes_.get_advertised_distance(route, neighbor.index).get_rank();
