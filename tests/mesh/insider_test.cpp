@@ -95,6 +95,22 @@ TEST_F(InsiderTest, ReplayOfARelayedForgeryDoesNotBlockTheRevocation) {
   EXPECT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
 }
 
+TEST_F(InsiderTest, SpoofedOffersCauseBoundedScansOfALargeRevocationLog) {
+  std::vector ids{insider.id};
+  while (ids.size() < 500) ids.push_back(static_cast<NodeId>(1000 + ids.size()));
+  ASSERT_TRUE(leaf.get_node().submit_order(mesh.authority.sign_revocation(ids).value().bytes));
+  const ByteVector order = forge_order(NodeId{100});
+  KeyOffer offer{.epoch = Epoch{501}, .order = order};
+  offer.wraps.push_back({get_short_id(leaf.id)});
+  const auto count_read_bytes = [&](int offer_count) {
+    const std::uint64_t initial_count = leaf.flash.get_counters().read_byte_count;
+    for (; offer_count > 0; --offer_count) leaf.receive_frame(encode_key_offer(relay.id, offer));
+    return leaf.flash.get_counters().read_byte_count - initial_count;
+  };
+  const std::uint64_t scan_byte_count = count_read_bytes(1);
+  EXPECT_LE(count_read_bytes(100), 10 * scan_byte_count);
+}
+
 TEST_F(InsiderTest, KeyOfferedWithTheSendersOwnRevocationIsNotTaken) {
   insider.send_offer(relay, mesh.sign_revocation(insider.id));
   EXPECT_EQ(count_frames(FrameType::kKeyOffer, relay.id, 1s), 0U);

@@ -10,6 +10,8 @@ constexpr unsigned kSufficientWrapCount = 3;
 /// A neighbour with fewer chances than this to hear an offer gets an acknowledged status.
 constexpr unsigned kSufficientChanceCount = 5;
 constexpr unsigned kMaxRoundCount = 4;
+/// Up to this many revoked ids, a state digest takes one hash and needs no rate limit.
+constexpr std::uint32_t kMaxCheapPreviewIdCount = 256;
 
 }  // namespace
 
@@ -58,6 +60,13 @@ bool KeySpreader::accept_offer(const Neighbor& sender, const KeyOffer& offer) {
   if (!head || head->chunk_count != 1 || head->contains_id(sender.id) ||
       head->contains_id(environment_.own_id) ||
       environment_.get_time() < forgery_budgets_[sender.index].get_available_time()) {
+    return false;
+  }
+  // A wrap can only be checked against the new state, and computing that reads every stored id.
+  if (std::ranges::count(offer.wraps, get_short_id(environment_.own_id),
+                         &KeyOffer::Wrap::receiver) == 0 ||
+      (keeper_.get_state().revoked_count > kMaxCheapPreviewIdCount &&
+       !preview_budget_.try_consume_token(environment_.get_time()))) {
     return false;
   }
   const RevocationState state = keeper_.get_revocations().preview_state(*head);

@@ -69,6 +69,7 @@ class KeySpreader final : public FrameSource {
   EpochKeeper& keeper_;
   Reconciler& reconciler_;
   RateLimiter<kWakeRate> wake_budget_;
+  RateLimiter<kHintRate> preview_budget_;
   Instant hinted_awake_until_{};
   RadioContent radio_content_ = RadioContent::kUnknown;
   Coverage coverage_;
