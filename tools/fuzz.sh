@@ -10,7 +10,7 @@ fuzzer=$(dirname "$0")/../build/fuzz/bin/fieldmesh_fuzz
 
 mkdir -p "$corpus_directory"
 if ! "$fuzzer" --target="$target" "$corpus_directory" -artifact_prefix="$corpus_directory-" \
-  -timeout=60 "$@" 2>"$corpus_directory.log"; then
+  -timeout=60 -len_control=0 "$@" 2>"$corpus_directory.log"; then
   tail -n 60 "$corpus_directory.log"
   echo "To reproduce: $fuzzer --target=$target $corpus_directory-*"
   exit 1
