@@ -46,8 +46,8 @@ Json describe_currents_near_thieves(const Evidence& evidence, const std::vector<
   for (NodeIndex node = 0; node < currents.size(); ++node) {
     if (evidence.truth.is_ever_stolen(node)) thieves.push_back(node);
   }
-  const std::vector<std::uint32_t> hop_counts =
-      count_hops(evidence.field, [](NodeIndex, NodeIndex) { return true; }, thieves);
+  const std::vector<std::uint32_t> hop_counts = count_hops(
+      evidence.field, [](NodeIndex, NodeIndex) { return true; }, thieves);
   const auto summarize_at_distance = [&](std::uint32_t hop_count) {
     std::vector<double> selected;
     for (NodeIndex node = 0; node < currents.size(); ++node) {

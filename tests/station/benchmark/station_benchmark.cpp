@@ -17,7 +17,8 @@ std::size_t commit_readings(SqliteFixture& fixture, std::uint32_t count, std::ui
     while (batch.messages.size() < batch_size) {
       const std::uint32_t source = 2 + ++cursor % kControllerCount * 1009 % kControllerCount;
       batch.messages.push_back(make_message(cursor, source, payload));
-      batch.controllers.push_back({NodeId{source}, std::vector(128, static_cast<std::uint8_t>(cursor))});
+      batch.controllers.push_back(
+          {NodeId{source}, std::vector(128, static_cast<std::uint8_t>(cursor))});
     }
     fixture.clock.time += batch_size * kReadingInterval;
     if (!fixture.store->commit_batch(batch)) throw DatabaseError(fixture.store->get_commit_error());
@@ -28,7 +29,8 @@ std::size_t commit_readings(SqliteFixture& fixture, std::uint32_t count, std::ui
 void time_operation(std::string_view name, const std::function<std::size_t()>& operation) {
   const auto start = std::chrono::steady_clock::now();
   const std::size_t row_count = operation();
-  const std::chrono::duration<double, std::milli> elapsed = std::chrono::steady_clock::now() - start;
+  const std::chrono::duration<double, std::milli> elapsed =
+      std::chrono::steady_clock::now() - start;
   fmt::print("{:<32}{:>9} rows{:>12.2f} ms\n", name, row_count, elapsed.count());
 }
 
@@ -54,7 +56,9 @@ void run_benchmark() {
   for (const auto& query : queries) {
     time_operation(query.first, [&] { return query_inbox(reader, query.second).size(); });
   }
-  time_operation("prune", [&] { return fixture.store->prune_inbox(InboxCursor{kReadingsPerDay}, 1000).value(); });
+  time_operation("prune", [&] {
+    return fixture.store->prune_inbox(InboxCursor{kReadingsPerDay}, 1000).value();
+  });
 }
 
 }  // namespace
