@@ -4,6 +4,7 @@
 #include <random>
 
 #include "core/identity/identity.h"
+#include "core/link/crowd_meter.h"
 #include "core/mesh_status.h"
 #include "core/observer.h"
 #include "core/platform/platform.h"
@@ -51,7 +52,7 @@ class Environment {
   }
   /// The time that one frame needs to cross a contended link to a listening neighbour.
   Duration get_contention_time() const {
-    return 4 * settings.profile.get_airtime(kMaxAirFrameBytes);
+    return (4 + crowd.get_excess() / 2) * settings.profile.get_airtime(kMaxAirFrameBytes);
   }
   /// The same to any neighbour. Short timers are multiples of it.
   Duration get_hop_time() const { return get_contention_time() + get_sample_interval(); }
@@ -70,6 +71,7 @@ class Environment {
   /// Grows while calls fail on many links: retries would then only congest the control channel
   /// more.
   Duration congestion_delay{};
+  CrowdMeter crowd;
 
  private:
   Clock& clock_;

@@ -186,6 +186,7 @@ void Reconciler::check_reconciliation(Instant now) {
 void Reconciler::transmit_next(Instant now) {
   const NeighborIndex index = schedule_.pop_earliest();
   Neighbor& neighbor = links_.neighbors[index];
+  if (!answering_.contains(index) && !schedule_.admit_request(index, now)) return;
   if (queried_.contains(index)) {
     const bool is_acknowledged = neighbor.quality.get_failure_count() == 0;
     const bool is_unanswered =

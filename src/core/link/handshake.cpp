@@ -130,7 +130,7 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   neighbors_.start_session(*neighbor, session, snr_db, environment_.get_time());
 }
 
-void Handshake::transmit_next(Instant /*now*/) {
+void Handshake::transmit_next(Instant now) {
   const Neighbor& neighbor = neighbors_[schedule_.pop_earliest()];
   const Peer& peer = peers_[neighbor.index];
   if (neighbor.id == kNoNode) return;
@@ -141,7 +141,9 @@ void Handshake::transmit_next(Instant /*now*/) {
       encode_frame_header({peer.pending_type, environment_.own_id, neighbor.id, kNoKeyId});
   Writer writer(frame);
   if (peer.pending_type == FrameType::kHello) {
-    if (!has_capacity(neighbor.id, peer.demand)) return;
+    if (!has_capacity(neighbor.id, peer.demand) || !schedule_.admit_request(neighbor.index, now)) {
+      return;
+    }
     writer.write_bytes(peer.own_nonce)
         .write_bytes(certificate)
         .write_u8(to_underlying(peer.demand))

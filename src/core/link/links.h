@@ -1,6 +1,4 @@
 #pragma once
-
-#include "core/link/crowd_meter.h"
 #include "core/link/link_cipher.h"
 #include "core/link/load_meter.h"
 
@@ -23,7 +21,6 @@ struct Links {
   const std::uint32_t boot_id;
   std::uint32_t beacon_counter = 0;
   LoadMeter load;
-  CrowdMeter crowd;
   KeyRing keys;
   LinkCipher cipher;
   Transmitter transmitter;

@@ -49,6 +49,20 @@ class NeighborSchedule {
     return index;
   }
 
+  /// Spaces requests in a crowd. Returns false, and reschedules the attempt that pop_earliest() has
+  /// just counted, if it is too early for another.
+  [[nodiscard]] bool admit_request(NeighborIndex index, Instant now) {
+    const Duration interval =
+        environment_.crowd.get_request_interval(environment_.settings.profile);
+    if (now >= next_request_at_) {
+      next_request_at_ = now + environment_.draw_delay(interval / 2, interval * 3 / 2);
+      return true;
+    }
+    // First attempts go ahead of retries.
+    lower_deadline(index, next_request_at_ + Duration{--attempt_counts_[index]});
+    return false;
+  }
+
   /// Moves the next attempt forward without resetting the backoff.
   void lower_deadline(NeighborIndex index, Instant deadline) {
     deadlines_[index] = std::min(deadlines_[index], deadline);
@@ -57,6 +71,7 @@ class NeighborSchedule {
 
  private:
   Instant earliest_ = kNever;
+  Instant next_request_at_{};
   Environment& environment_;
   PerNeighbor<std::uint8_t> attempt_counts_{};
   PerNeighbor<Instant> deadlines_;

@@ -70,7 +70,7 @@ void Advertiser::transmit_beacon(Instant now) {
   if (next_page_index_ >= get_page_count()) {
     next_page_index_ = 0;
     trigger_budget_.consume_token(now);
-    links_.crowd.age_records();
+    environment_.crowd.age_records();
     const Duration interval = beacon_interval_ + get_crowd_delay();
     beacon_at_ = now + environment_.draw_delay(interval * 3 / 4, interval * 5 / 4);
     beacon_interval_ = std::min(2 * beacon_interval_, kBeaconInterval);
@@ -84,7 +84,7 @@ Duration Advertiser::get_crowd_delay() const {
   // The announcements of 100 nodes at the normal rate would leave no room for calls.
   return links_.neighbors.get_sessions().size() < kSparseSessionCount
              ? Duration{}
-             : (links_.crowd.get_factor() - 1) * kBeaconInterval;
+             : (environment_.crowd.get_factor() - 1) * kBeaconInterval;
 }
 
 void Advertiser::transmit_update() {

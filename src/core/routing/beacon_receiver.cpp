@@ -17,7 +17,7 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   const bool is_authentic = std::ranges::any_of(links_.keys.current, [&](const EpochKey& key) {
     return verify_beacon(environment_.crypto, key, frame);
   });
-  if (is_authentic) links_.crowd.record_node(frame.header.source);
+  environment_.crowd.record_node(frame.header.source);
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   if (sender == nullptr) return consider_link(frame.header.source, *beacon, is_authentic, received);
 
@@ -48,10 +48,11 @@ void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_auth
     }
   }
   const bool has_enough_links =
-      session_count >= kSufficientSessionCount || beacon.session_count >= kOptionalSessionCount;
+      session_count * environment_.crowd.get_factor() >= kSufficientSessionCount ||
+      beacon.session_count >= kOptionalSessionCount;
   if (demand == LinkDemand::kOptional && has_enough_links) return;
   // All of a crowd hears the same beacon, and only a few may answer it.
-  const int crowd_factor = links_.crowd.get_factor();
+  const int crowd_factor = environment_.crowd.get_factor();
   const bool is_contended =
       demand == LinkDemand::kOptional || beacon.session_count >= kSufficientSessionCount;
   if (is_contended && environment_.draw_index(crowd_factor * crowd_factor) != 0) return;
