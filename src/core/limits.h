@@ -140,6 +140,8 @@ inline constexpr Duration kMaxReplacementDelay = 15s;
 inline constexpr Duration kForgeryPenalty = 10s;
 /// Failed checks of one neighbour's offers. An honest neighbour relays at most one forgery an hour.
 inline constexpr RateLimit kForgedOfferRate{2, kForgeryPenalty};
+/// Checks of all stored orders that received frames may cause.
+inline constexpr RateLimit kOrderCheckRate{2, 10s};
 /// After a forged order, a node verifies before it relays for this long. An insider can therefore
 /// flood the mesh with one forgery an hour.
 inline constexpr Duration kEarlyRelaySuspension = 1h;

@@ -14,9 +14,10 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       links_(environment_, platform.radio, *this),
       handshake_(environment_, links_.neighbors, links_.transmitter),
       keeper_(environment_, platform.flash, revocations, links_, *this),
-      order_server_(environment_, links_, revocations),
       order_fetcher_(environment_, links_, keeper_),
       reconciler_(environment_, links_, handshake_, keeper_, order_fetcher_),
+      order_server_(environment_, links_, keeper_, reconciler_),
+      order_notifier_(links_),
       key_spreader_(environment_, links_, keeper_, reconciler_),
       advertiser_(environment_, links_, revocations, routes_),
       router_(environment_, links_, revocations, routes_, advertiser_),
@@ -47,15 +48,11 @@ Instant Mesh::start_next_transmission() {
   // In order of priority, each with the condition under which it may send.
   const bool can_send = can_send_traffic();
   const std::initializer_list<std::pair<FrameSource*, bool>> sources{
-      {&key_spreader_, true},
-      {&handshake_, true},
-      {&reconciler_, true},
-      {&order_fetcher_, true},
-      {&order_server_, true},
-      {&router_, can_send},
-      {&advertiser_, links_.keys.has_key()},
-      {&receipt_relay_, can_send},
-      {&forwarder_, can_send}};
+      {&key_spreader_, true},      {&handshake_, true},
+      {&reconciler_, true},        {&order_notifier_, true},
+      {&order_server_, true},      {&order_fetcher_, true},
+      {&router_, can_send},        {&advertiser_, links_.keys.has_key()},
+      {&receipt_relay_, can_send}, {&forwarder_, can_send}};
   const Instant now = environment_.get_time();
   Instant earliest = kNever;
   for (const auto& [source, is_enabled] : sources) {
@@ -77,7 +74,7 @@ void Mesh::handle_transmit_result(const TransmitResult& result) {
 }
 
 void Mesh::handle_link_change(Neighbor& neighbor, LinkState previous_state) {
-  if (!neighbor.is_alive()) order_fetcher_.remove_source(neighbor);
+  if (!neighbor.is_alive()) order_fetcher_.remove_source(neighbor.index);
   reconciler_.handle_link_change(neighbor, previous_state);
   path_updater_.handle_link_change(neighbor);
   router_.handle_link_change(neighbor, previous_state);
@@ -87,6 +84,7 @@ void Mesh::handle_link_change(Neighbor& neighbor, LinkState previous_state) {
 void Mesh::handle_state_change() {
   reconciler_.handle_state_change();
   key_spreader_.handle_state_change();
+  order_server_.retry_pending_requests();
   router_.handle_state_change();
   forwarder_.drop_revoked_packets();
   client_.handle_state_change();
@@ -96,6 +94,12 @@ void Mesh::handle_key_adoption() {
   may_have_new_key_ = true;
   reconciler_.handle_key_adoption();
   key_spreader_.handle_key_adoption();
+  order_server_.retry_pending_requests();
+}
+
+void Mesh::handle_catch_up_start(const OrderId& first_order_id) {
+  order_notifier_.schedule_notices(first_order_id,
+                                   links_.neighbors.get_sessions() - order_fetcher_.get_sources());
 }
 
 bool Mesh::is_reachable(NodeId destination) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/epoch/key_spreader.h"
+#include "core/epoch/order_notifier.h"
 #include "core/epoch/order_server.h"
 #include "core/mesh_memory.h"
 #include "core/routing/beacon_receiver.h"
@@ -37,10 +38,12 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   void handle_link_change(Neighbor& neighbor, LinkState previous_state) override;
   void handle_state_change() override;
   void handle_key_adoption() override;
+  void handle_catch_up_start(const OrderId& first_order_id) override;
 
   bool can_send_traffic() const { return links_.keys.has_key() && reconciler_.is_reconciled(); }
   void handle_sealed_frame(const Frame& frame, std::int8_t snr_db);
   void dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db);
+  void handle_catch_up_frame(const AuthenticatedFrame& frame);
   void retry_deferred_frames();
   Instant start_next_transmission();
 
@@ -52,9 +55,10 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   Links links_;
   Handshake handshake_;
   EpochKeeper keeper_;
-  OrderServer order_server_;
   OrderFetcher order_fetcher_;
   Reconciler reconciler_;
+  OrderServer order_server_;
+  OrderNotifier order_notifier_;
   KeySpreader key_spreader_;
   RouteTable routes_;
   Advertiser advertiser_;

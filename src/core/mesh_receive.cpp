@@ -13,7 +13,9 @@ void Mesh::handle_frame(const ReceivedFrame& received) {
       (!is_broadcast(header.type) && header.destination != environment_.own_id)) {
     return environment_.count_drop(DropReason::kMalformed);
   }
-  if (revocations_.is_revoked(header.source)) return environment_.count_drop(DropReason::kRevoked);
+  if (keeper_.should_reject_source(header.source)) {
+    return environment_.count_drop(DropReason::kRevoked);
+  }
 
   if (header.type == FrameType::kBeacon) {
     beacon_receiver_.handle_beacon(*frame, received);
@@ -60,12 +62,11 @@ void Mesh::dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db) {
     case FrameType::kStatus:
       may_have_new_key_ = true;
       return reconciler_.handle_status(frame, snr_db);
+    case FrameType::kOrderNotice:
     case FrameType::kOrderRequest:
-      return order_server_.handle_request(frame);
     case FrameType::kOrderInventory:
     case FrameType::kOrderChunk:
-      if (order_fetcher_.handle_response(frame)) reconciler_.schedule_query(frame.sender.index);
-      return;
+      return handle_catch_up_frame(frame);
     case FrameType::kPacket:
       return forwarder_.handle_packet(frame);
     case FrameType::kReceipts:
@@ -74,6 +75,15 @@ void Mesh::dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db) {
       router_.handle_frame(frame);
       return forwarder_.handle_route_change();
   }
+}
+
+void Mesh::handle_catch_up_frame(const AuthenticatedFrame& frame) {
+  links_.transmitter.record_exchange(frame.sender);
+  order_notifier_.cancel_notice(frame.sender.index);
+  if (frame.type == FrameType::kOrderNotice) return order_fetcher_.handle_notice(frame);
+  if (frame.type == FrameType::kOrderRequest) return order_server_.handle_request(frame);
+  order_fetcher_.handle_response(frame);
+  order_server_.retry_pending_requests();
 }
 
 void Mesh::retry_deferred_frames() {

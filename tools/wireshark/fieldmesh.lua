@@ -171,6 +171,7 @@ local FRAME_TYPES = {
   [0x31] = { name = "order_request", header = "unicast", read_body = read_sealed_body },
   [0x32] = { name = "order_inventory", header = "unicast", read_body = read_sealed_body },
   [0x33] = { name = "order_chunk", header = "unicast", read_body = read_sealed_body },
+  [0x34] = { name = "order_notice", header = "unicast", read_body = read_sealed_body },
   [0x38] = { name = "packet", header = "unicast", read_body = read_sealed_body },
   [0x39] = { name = "receipts", header = "unicast", read_body = read_sealed_body },
   [0x3A] = { name = "route_update", header = "unicast", read_body = read_sealed_body },

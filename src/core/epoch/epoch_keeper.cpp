@@ -1,5 +1,7 @@
 #include "core/epoch/epoch_keeper.h"
 
+#include <utility>
+
 namespace fieldmesh {
 namespace {
 
@@ -16,6 +18,7 @@ EpochKeeper::EpochKeeper(Environment& environment, Flash& flash, RevocationLog& 
       revocations_(revocations),
       links_(links),
       listener_(listener),
+      entered_digest_(get_state().digest),
       key_store_(flash) {
   load_key();
 }
@@ -46,13 +49,29 @@ OrderChunk EpochKeeper::read_newest_order() const {
   return revocations_.read_chunk(order_count - 1, 0).value_or(OrderChunk{});
 }
 
+bool EpochKeeper::should_reject_source(NodeId id) {
+  if (!revocations_.may_be_revoked(id)) return false;
+  if (revocations_.is_revoked(id)) return true;
+  // Either a false positive or corruption. A revocation would have ended the session.
+  if (links_.neighbors.find_session(id) != nullptr) return false;
+  check_stored_orders();
+  return revocations_.has_lost_orders();
+}
+
+void EpochKeeper::check_stored_orders() {
+  if (!check_budget_.try_consume_token(environment_.get_time())) return;
+  revocations_.drop_corrupt_orders();
+  enter_state();
+}
+
 RevocationLog::Result EpochKeeper::submit_order(ByteView order) {
   links_.transmitter.cancel_transmit();
   const RevocationLog::Result result = revocations_.add_order(order);
-  if (result == OrderOutcome::kApplied) {
-    enter_state();
-    generation_origin_ = KeyOrigin::kHandOver;
-    generate_own_key();
+  if (!enter_state()) return result;
+  generation_origin_ = KeyOrigin::kHandOver;
+  generate_own_key();
+  if (const auto head = parse_order(order); result && head->chunk_count > 1) {
+    listener_.handle_catch_up_start(head->id);
   }
   return result;
 }
@@ -66,14 +85,23 @@ RevocationLog::Result EpochKeeper::merge_head(const Neighbor& sender, Epoch send
     return tl::unexpected(OrderError::kBadSignature);
   }
   // The radio works on its own, so a frame under the old key is withdrawn before the state changes.
-  links_.transmitter.cancel_transmit();
+  if (head.chunk_count == 1) links_.transmitter.cancel_transmit();
   const RevocationLog::Result result = revocations_.add_head(head);
-  if (!result) penalized_until = environment_.get_time() + kForgeryPenalty;
+  if (!result && result.error() == OrderError::kBadSignature) {
+    penalized_until = environment_.get_time() + kForgeryPenalty;
+  }
+  const bool is_first = links_.keys.has_key() || !is_catching_up_;
+  const bool expects_more = result == OrderOutcome::kIncomplete ||
+                            (result == OrderOutcome::kApplied && get_state().epoch < sender_epoch);
+  if (is_first && expects_more) {
+    is_catching_up_ = true;
+    listener_.handle_catch_up_start(head.id);
+  }
   return finish_merge(result, sender_epoch);
 }
 
 RevocationLog::Result EpochKeeper::merge_chunk(Epoch sender_epoch, ByteView chunk) {
-  links_.transmitter.cancel_transmit();
+  if (revocations_.is_expecting_last_chunk()) links_.transmitter.cancel_transmit();
   return finish_merge(revocations_.add_chunk(chunk), sender_epoch);
 }
 
@@ -85,8 +113,7 @@ RevocationLog::Result EpochKeeper::merge_offered_order(Epoch offered_epoch, cons
 
 RevocationLog::Result EpochKeeper::finish_merge(RevocationLog::Result result, Epoch sender_epoch) {
   if (!result) environment_.count_drop(DropReason::kBadOrder);
-  if (result != OrderOutcome::kApplied) return result;
-  enter_state();
+  if (!enter_state()) return result;
   // A state above the sender's is a merge of two diverged states, for which nobody has a key yet.
   if (get_state().epoch > sender_epoch) {
     schedule_generation(KeyOrigin::kMerge, environment_.get_reply_timeout());
@@ -96,13 +123,19 @@ RevocationLog::Result EpochKeeper::finish_merge(RevocationLog::Result result, Ep
   return result;
 }
 
-void EpochKeeper::enter_state() {
+bool EpochKeeper::enter_state() {
+  if (std::exchange(entered_digest_, get_state().digest) == get_state().digest) return false;
   KeyRing& keys = links_.keys;
   const Instant overlap_end = environment_.get_time() + kKeyOverlap;
   if (keys.has_key()) {
     retire_previous_keys();
     std::swap(keys.current, keys.previous);
     retire_at_ = overlap_end;
+  }
+  if (revocations_.has_lost_orders()) {
+    // The epoch is not reported as retired, because the node may return to it.
+    keys.previous = {};
+    links_.transmitter.cancel_transmit();
   }
   replace_at_ = kNever;
   replacement_count_ = 0;
@@ -113,6 +146,7 @@ void EpochKeeper::enter_state() {
     if (revocations_.is_revoked(neighbor.id)) links_.neighbors.remove_neighbor(neighbor);
   }
   listener_.handle_state_change();
+  return true;
 }
 
 void EpochKeeper::add_key(const EpochKey& key) {
@@ -151,6 +185,7 @@ Instant EpochKeeper::run_timers(Instant now) {
   if (now >= maintain_at_) {
     const bool has_worked = key_store_.step_maintenance() || revocations_.step_maintenance();
     maintain_at_ = has_worked ? now + kMaintenanceStepInterval : kNever;
+    enter_state();  // Compaction may have found a corrupt order.
   }
   return std::min({retire_at_, generate_at_, replace_at_, maintain_at_});
 }
@@ -168,6 +203,7 @@ void EpochKeeper::generate_own_key() {
 }
 
 void EpochKeeper::adopt_key(const EpochKey& key) {
+  if (revocations_.has_lost_orders()) return;
   if (revocations_.is_revoked(environment_.own_id)) {
     shutdown_at_ = std::min(shutdown_at_, environment_.get_time() + kShutdownDelay);
     return;
@@ -182,6 +218,7 @@ void EpochKeeper::adopt_key(const EpochKey& key) {
   if (keys.empty()) keys.push_back(key);
   std::swap(keys[0], *std::ranges::find(keys, key.commitment, &EpochKey::commitment));
   generate_at_ = kNever;
+  is_catching_up_ = false;
   maintain_at_ = environment_.get_time() + kKeyOverlap;
   environment_.observer.on_epoch_adopted(key.epoch, key.commitment);
   listener_.handle_key_adoption();

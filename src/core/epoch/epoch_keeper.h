@@ -12,10 +12,15 @@ class EpochListener {
   /// The state is durable, revoked neighbours are removed, and the node has no key.
   virtual void handle_state_change() = 0;
   virtual void handle_key_adoption() = 0;
+  /// The node has started to receive a multi-chunk order, or the first of several orders.
+  virtual void handle_catch_up_start(const OrderId& first_order_id) = 0;
 
  protected:
   ~EpochListener() = default;
 };
+
+/// The epoch of a sender that is itself catching up.
+inline constexpr Epoch kUnknownHigherEpoch{kMaxEpoch};
 
 /// What the radio holds while an order is merged.
 enum class RadioContent : std::uint8_t { kUnknown, kOfferOfThisOrder };
@@ -29,6 +34,12 @@ class EpochKeeper {
   const RevocationState& get_state() const { return revocations_.get_state(); }
   /// Returns the newest order if it has a single chunk, and an empty buffer otherwise.
   OrderChunk read_newest_order() const;
+
+  /// True if frames from `id` must be dropped: it is revoked, or a corrupt order may revoke it.
+  bool should_reject_source(NodeId id);
+  /// Looks for corrupt orders, unless it has just done so. A node that has lost one gives up its
+  /// keys, and takes no other until it has fetched the order again.
+  void check_stored_orders();
 
   RevocationLog::Result submit_order(ByteView order);
   /// Merge part of an order from `sender`, which claims to be at `sender_epoch`. Both remove
@@ -55,7 +66,8 @@ class EpochKeeper {
  private:
   void load_key();
   RevocationLog::Result finish_merge(RevocationLog::Result result, Epoch sender_epoch);
-  void enter_state();
+  /// Returns false if the state has not changed since the last call.
+  bool enter_state();
   void schedule_generation(KeyOrigin origin, Duration delay);
   void generate_own_key();
   void adopt_key(const EpochKey& key);
@@ -73,6 +85,9 @@ class EpochKeeper {
   EpochListener& listener_;
   KeyOrigin generation_origin_ = KeyOrigin::kTimeout;
   unsigned replacement_count_ = 0;
+  bool is_catching_up_ = false;
+  StateDigest entered_digest_;
+  RateLimiter<kOrderCheckRate> check_budget_;
   KeyStore key_store_;
   PerNeighbor<Instant> penalized_until_{};
 };

@@ -3,70 +3,99 @@
 namespace fieldmesh {
 namespace {
 
-/// A source that delivers no verified chunk for this long yields to the next one, so an insider
-/// cannot stall the catch-up.
-constexpr int kProgressReplyTimeouts = 16;
-constexpr Duration kSoleSourceTimeout = 15s;
+/// A source yields to the next one after this many reply timeouts without an answer.
+constexpr int kAnswerReplyTimeouts = 2;
+/// The same without an applied order, so that an insider cannot stall the catch-up with old ones.
+constexpr int kApplyReplyTimeouts = 16;
+/// Without progress from any source the catch-up ends, until a status starts another.
+constexpr Duration kProgressTimeout = 15s;
 
 }  // namespace
 
-void OrderFetcher::add_source(const Neighbor& neighbor, Epoch epoch) {
-  source_epochs_[neighbor.index] = epoch;
-  if (is_active() && neighbor.index == source_) return;
-  waiting_sources_.insert(neighbor.index);
-  if (!is_active()) start_next_fetch();
+void OrderFetcher::handle_status(const Neighbor& sender, const StatusMessage& status) {
+  const RevocationState& state = keeper_.get_state();
+  // A source that has no key is probably still receiving orders itself.
+  const bool ends_fetch =
+      is_fetching_from(sender.index) && status.key && fetch_.is_awaiting_next_order();
+  // The node with the lower epoch fetches first; that raises its epoch to at least the other's.
+  if (status.digest != state.digest && status.epoch >= state.epoch) {
+    add_source(sender.index, status.epoch);
+    if (ends_fetch) switch_source();
+  } else if (ends_fetch) {
+    // The other sources probably have the same orders. Any that has more reports again.
+    if (fetch_.has_applied_order) sources_.clear();
+    remove_source(sender.index);
+  }
 }
 
-void OrderFetcher::remove_source(const Neighbor& neighbor) {
-  waiting_sources_.erase(neighbor.index);
-  if (is_active() && neighbor.index == source_) start_next_fetch();
+void OrderFetcher::handle_notice(const AuthenticatedFrame& frame) {
+  const auto order_id = parse_order_notice(frame.payload);
+  if (!order_id) return environment_.count_drop(DropReason::kMalformed);
+  const bool is_missing = !keeper_.get_revocations().find_order(*order_id);
+  if (!is_missing && links_.keys.has_key()) return;
+  const bool was_active = is_active();
+  add_source(frame.sender.index, kUnknownHigherEpoch);
+  if (was_active) return;
+  // The sender's earlier orders are probably known, so its inventory is skipped.
+  fetch_.has_last_page = true;
+  fetch_.newest_id = *order_id;
+  if (is_missing) fetch_.missing_ids.push_back(*order_id);
 }
 
-void OrderFetcher::start_next_fetch() {
+void OrderFetcher::add_source(NeighborIndex index, Epoch epoch) {
+  const bool was_active = is_active();
+  if (!sources_.contains(index)) progress_at_ = environment_.get_time();
+  source_epochs_[index] = sources_.contains(index) ? std::max(source_epochs_[index], epoch) : epoch;
+  sources_.insert(index);
+  if (!was_active) switch_source();
+}
+
+void OrderFetcher::remove_source(NeighborIndex index) {
+  sources_.erase(index);
+  if (index == source_) switch_source();
+}
+
+void OrderFetcher::switch_source() {
   request_at_ = kNever;
-  if (waiting_sources_.empty()) return;
-  source_ = waiting_sources_.get_successor(source_);
-  waiting_sources_.erase(source_);
+  if (!is_active()) return;
+  source_ = sources_.get_successor(source_);
   request_at_ = environment_.get_time();
-  fetch_ = {.progress_at = request_at_};
+  fetch_ = {.applied_at = request_at_, .answered_at = request_at_};
 }
 
-bool OrderFetcher::handle_response(const AuthenticatedFrame& frame) {
-  if (!is_active() || frame.sender.index != source_) return false;
-  if (frame.type == FrameType::kOrderInventory) {
-    handle_inventory(frame.payload);
-  } else {
-    handle_chunk(frame.sender, frame.payload);
-  }
-  if (!frame.sender.has_session() || !fetch_.missing_ids.empty() || !fetch_.has_last_page) {
-    return false;
-  }
-  // The other sources probably have the same orders. Any that has more reports again.
-  waiting_sources_.clear();
-  request_at_ = kNever;
-  return true;
+void OrderFetcher::handle_response(const AuthenticatedFrame& frame) {
+  if (!is_fetching_from(frame.sender.index)) return;
+  if (frame.type == FrameType::kOrderInventory) return handle_inventory(frame.payload);
+  handle_chunk(frame.sender, frame.payload);
 }
 
 void OrderFetcher::handle_inventory(ByteView payload) {
   const auto inventory = parse_order_inventory(payload);
   if (!inventory) return environment_.count_drop(DropReason::kMalformed);
-  if (inventory->offset != fetch_.inventory_offset || !fetch_.missing_ids.empty()) return;
+  if (inventory->offset == 0) {
+    // The first page also answers a request for an order that the source no longer has.
+    if (inventory->order_ids.empty()) return remove_source(source_);
+    fetch_.newest_id = inventory->order_ids[0];
+    fetch_.missing_ids.clear();
+  } else if (inventory->offset != fetch_.inventory_offset || !fetch_.missing_ids.empty()) {
+    return;
+  }
   for (const OrderId& id : inventory->order_ids) {
     if (!keeper_.get_revocations().find_order(id)) fetch_.missing_ids.push_back(id);
   }
   fetch_.has_last_page = !inventory->order_ids.full();
-  fetch_.inventory_offset += kInventoryPageSize;
-  request_at_ = environment_.get_time();
+  fetch_.inventory_offset = inventory->offset + kInventoryPageSize;
+  request_at_ = fetch_.answered_at = environment_.get_time();
 }
 
 void OrderFetcher::handle_chunk(const Neighbor& sender, ByteView payload) {
   const auto message = parse_order_chunk_message(payload);
   if (!message) return environment_.count_drop(DropReason::kMalformed);
   const auto& [order_id, chunk_index] = message->position;
-  auto* missing_id = std::ranges::find(fetch_.missing_ids, order_id);
-  const ExpectedChunk expected = find_resumable_chunk().value_or(ExpectedChunk{order_id, 0});
-  if (missing_id == fetch_.missing_ids.end() || order_id != expected.order_id ||
-      chunk_index != expected.chunk_index) {
+  if (fetch_.is_awaiting_next_order() && chunk_index == 0 && order_id != fetch_.newest_id) {
+    fetch_.newest_id = order_id;
+    fetch_.missing_ids.push_back(order_id);
+  } else if (fetch_.missing_ids.empty() || message->position != find_next_position()) {
     return;
   }
 
@@ -76,56 +105,66 @@ void OrderFetcher::handle_chunk(const Neighbor& sender, ByteView payload) {
                       : parse_order_head(message->chunk).and_then([&](const OrderHead& head) {
                           return keeper_.merge_head(sender, source_epoch, head);
                         });
-  if (!sender.has_session()) return;  // The order revoked it, which has ended this fetch.
-  if (!result) return start_next_fetch();
+  // If the order has revoked the sender, that has ended this fetch.
+  if (sender.has_session()) record_merge(order_id, result);
+}
+
+void OrderFetcher::record_merge(const OrderId& order_id, RevocationLog::Result result) {
+  // A later order of this source may compact a full log.
+  if (!result && result.error() != OrderError::kLimitExceeded) return remove_source(source_);
+  fetch_.has_skipped_order |= !result;
 
   const Instant now = environment_.get_time();
-  if (result != OrderOutcome::kRedundant) fetch_.progress_at = now;
-  if (result != OrderOutcome::kIncomplete) fetch_.missing_ids.erase(missing_id);
-  const bool is_last_chunk = chunk_index > 0 && result != OrderOutcome::kIncomplete;
-  const bool is_answered = fetch_.outstanding_chunk_count-- <= 1 || is_last_chunk;
-  request_at_ = is_answered ? now : now + environment_.get_reply_timeout();
+  request_at_ = fetch_.answered_at = now;
+  if (result == OrderOutcome::kIncomplete) {
+    progress_at_ = now;
+    // The next frame of the same burst arrives within this time.
+    request_at_ += environment_.get_contention_time() / 3;
+    return;
+  }
+  if (result == OrderOutcome::kApplied) {
+    progress_at_ = fetch_.applied_at = now;
+    fetch_.has_applied_order = true;
+  }
+  fetch_.missing_ids.erase(std::ranges::find(fetch_.missing_ids, order_id));
 }
 
-std::optional<ExpectedChunk> OrderFetcher::find_resumable_chunk() const {
+/// Returns nullopt if the next inventory page is needed.
+std::optional<ExpectedChunk> OrderFetcher::find_next_position() const {
+  if (fetch_.is_awaiting_next_order()) return ExpectedChunk{fetch_.newest_id, kNextOrderIndex};
+  if (fetch_.missing_ids.empty()) return std::nullopt;
   const auto expected = keeper_.get_revocations().get_expected_chunk();
-  if (!expected || std::ranges::count(fetch_.missing_ids, expected->order_id) == 0) {
-    return std::nullopt;
-  }
-  return expected;
-}
-
-OrderRequest OrderFetcher::build_request() const {
-  OrderRequest request{.inventory_offset = fetch_.inventory_offset};
-  if (auto position = find_resumable_chunk()) {
-    for (; !request.chunks.full(); ++position->chunk_index) request.chunks.push_back(*position);
-  }
-  for (const OrderId& id : fetch_.missing_ids) {
-    if (!request.chunks.full()) request.chunks.push_back({id, 0});
-  }
-  return request;
+  if (expected && std::ranges::count(fetch_.missing_ids, expected->order_id) > 0) return expected;
+  return ExpectedChunk{fetch_.missing_ids[0], 0};
 }
 
 void OrderFetcher::transmit_next(Instant now) {
+  if (now - progress_at_ > kProgressTimeout) {
+    sources_.clear();
+    return switch_source();
+  }
+  // A skipped order is retried after the source's next status, which backs off.
+  if (fetch_.has_skipped_order && fetch_.is_awaiting_next_order()) return remove_source(source_);
   const Duration reply_timeout = environment_.get_reply_timeout();
-  const Duration progress_timeout =
-      waiting_sources_.empty() ? kSoleSourceTimeout : kProgressReplyTimeouts * reply_timeout;
-  if (now - fetch_.progress_at > progress_timeout) return start_next_fetch();
-  const OrderRequest request = build_request();
-  fetch_.outstanding_chunk_count = request.chunks.size();
+  if (sources_.size() > 1 && (now - fetch_.answered_at > kAnswerReplyTimeouts * reply_timeout ||
+                              now - fetch_.applied_at > kApplyReplyTimeouts * reply_timeout)) {
+    switch_source();
+  }
   // Requests slow down while they bring nothing.
-  request_at_ = now + reply_timeout + (now - fetch_.progress_at) / 8;
-  request_at_ = std::min(request_at_, now + kKeyTimeout);
+  request_at_ = now + std::min(reply_timeout + (now - progress_at_) / 8, kKeyTimeout);
+  links_.transmitter.stay_awake_for_exchange();
   links_.send_frame(links_.neighbors[source_], FrameType::kOrderRequest,
-                    encode_order_request(request));
+                    encode_order_request({fetch_.inventory_offset, find_next_position()}));
 }
 
 void OrderFetcher::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
-  // A partly received order resumes from any source, so a failing one is replaced at once.
-  if (neighbor != nullptr && result.status == TransmitStatus::kNoAcknowledgement &&
-      !waiting_sources_.empty()) {
-    remove_source(*neighbor);
+  if (neighbor == nullptr || !is_fetching_from(neighbor->index) ||
+      result.status == TransmitStatus::kSent) {
+    return;
   }
+  // A partly received order resumes from any source, so a failing one is soon replaced.
+  if (sources_.size() > 1 && neighbor->quality.get_failure_count() > 2) return switch_source();
+  request_at_ = std::min(request_at_, neighbor->quality.get_retry_time());
 }
 
 }  // namespace fieldmesh

@@ -1,8 +1,13 @@
 // Catch-up: fetches the orders that the node lacks, from one neighbour at a time.
+//
+// After the source's known orders it asks for the next one, and the source answers as soon as it
+// has it. Orders and chunks therefore cross the mesh as a pipeline, and the time grows with the
+// sum of hop count and backlog, not with their product.
 #pragma once
 
 #include "core/epoch/epoch_keeper.h"
 #include "core/epoch/order_messages.h"
+#include "core/epoch/status_message.h"
 
 namespace fieldmesh {
 
@@ -11,38 +16,52 @@ class OrderFetcher final : public FrameSource {
   OrderFetcher(Environment& environment, Links& links, EpochKeeper& keeper)
       : environment_(environment), links_(links), keeper_(keeper) {}
 
-  /// `neighbor` has reported another state, at `epoch`.
-  void add_source(const Neighbor& neighbor, Epoch epoch);
-  void remove_source(const Neighbor& neighbor);
+  /// The neighbours that have reported orders which the node lacked.
+  NeighborSet get_sources() const { return sources_; }
 
-  /// Handles kOrderInventory and kOrderChunk. Returns true if that completes the fetch.
-  [[nodiscard]] bool handle_response(const AuthenticatedFrame& frame);
+  /// Any order in `status` has already been merged.
+  void handle_status(const Neighbor& sender, const StatusMessage& status);
+  void handle_notice(const AuthenticatedFrame& frame);
+  /// Handles kOrderInventory and kOrderChunk.
+  void handle_response(const AuthenticatedFrame& frame);
+  void remove_source(NeighborIndex index);
 
   Instant get_transmit_deadline() const override { return request_at_; }
   void transmit_next(Instant now) override;
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
+  /// The exchange with one source.
   struct Fetch {
-    Instant progress_at{};
+    Instant applied_at{};  // Or the start, if no order has been applied.
+    Instant answered_at{};
     std::uint16_t inventory_offset = 0;
     bool has_last_page = false;
-    std::size_t outstanding_chunk_count = 0;
+    bool has_applied_order = false;
+    bool has_skipped_order = false;
     StaticVector<OrderId, kInventoryPageSize> missing_ids;
+    /// The source's newest order, as far as is known.
+    OrderId newest_id{};
+
+    bool is_awaiting_next_order() const { return has_last_page && missing_ids.empty(); }
   };
 
-  bool is_active() const { return request_at_ != kNever; }
-  void start_next_fetch();
+  bool is_active() const { return !sources_.empty(); }
+  bool is_fetching_from(NeighborIndex index) const { return is_active() && index == source_; }
+  void add_source(NeighborIndex index, Epoch epoch);
+  void switch_source();
   void handle_inventory(ByteView payload);
   void handle_chunk(const Neighbor& sender, ByteView payload);
-  std::optional<ExpectedChunk> find_resumable_chunk() const;
-  OrderRequest build_request() const;
+  void record_merge(const OrderId& order_id, RevocationLog::Result result);
+  std::optional<ExpectedChunk> find_next_position() const;
 
   Instant request_at_ = kNever;
   Environment& environment_;
   Links& links_;
   EpochKeeper& keeper_;
-  NeighborSet waiting_sources_;
+  /// When a source was last added or a chunk last verified.
+  Instant progress_at_{};
+  NeighborSet sources_;
   NeighborIndex source_ = 0;
   Fetch fetch_;
   PerNeighbor<Epoch> source_epochs_{};

@@ -22,7 +22,7 @@ ExpectedChunk read_position(Reader& reader) {
 LinkPayload encode_order_request(const OrderRequest& request) {
   LinkPayload payload;
   Writer(payload).write_u16(request.inventory_offset);
-  for (const ExpectedChunk& position : request.chunks) write_position(payload, position);
+  if (request.position) write_position(payload, *request.position);
   return payload;
 }
 
@@ -40,12 +40,17 @@ LinkPayload encode_order_chunk_message(const OrderChunkMessage& message) {
   return payload;
 }
 
+std::optional<OrderId> parse_order_notice(ByteView payload) {
+  Reader reader(payload);
+  const auto order_id = reader.read_array<OrderId>();
+  if (!reader.is_complete()) return std::nullopt;
+  return order_id;
+}
+
 std::optional<OrderRequest> parse_order_request(ByteView payload) {
   Reader reader(payload);
   OrderRequest request{.inventory_offset = reader.read_u16()};
-  while (reader.get_remaining_size() > 0 && !request.chunks.full()) {
-    request.chunks.push_back(read_position(reader));
-  }
+  if (reader.get_remaining_size() > 0) request.position = read_position(reader);
   if (!reader.is_complete()) return std::nullopt;
   return request;
 }

@@ -8,10 +8,14 @@ namespace fieldmesh {
 
 inline constexpr std::size_t kInventoryPageSize = 24;
 
-/// Asks for `chunks` or, if there are none, for the inventory page at `inventory_offset`.
+/// As a request's chunk index: the head of the order that the receiver got after the named one.
+inline constexpr std::size_t kNextOrderIndex = UINT16_MAX;
+
+/// Asks for the chunks from `position` on or, without one, for the inventory page at
+/// `inventory_offset`.
 struct OrderRequest {
   std::uint16_t inventory_offset = 0;
-  StaticVector<ExpectedChunk, kMaxBurstFrameCount> chunks;
+  std::optional<ExpectedChunk> position;
 };
 
 /// Order ids, newest first. A page that is not full is the last.
@@ -29,6 +33,8 @@ LinkPayload encode_order_request(const OrderRequest& request);
 LinkPayload encode_order_inventory(const OrderInventory& inventory);
 LinkPayload encode_order_chunk_message(const OrderChunkMessage& message);
 
+/// The payload of kOrderNotice is an order id.
+[[nodiscard]] std::optional<OrderId> parse_order_notice(ByteView payload);
 [[nodiscard]] std::optional<OrderRequest> parse_order_request(ByteView payload);
 [[nodiscard]] std::optional<OrderInventory> parse_order_inventory(ByteView payload);
 [[nodiscard]] std::optional<OrderChunkMessage> parse_order_chunk_message(ByteView payload);

@@ -1,36 +1,38 @@
-// Answers neighbours' requests for stored orders.
+// Answers neighbours' requests for orders, including the one that is still being received.
 #pragma once
 
-#include "core/epoch/order_messages.h"
-#include "core/link/links.h"
+#include "core/epoch/reconciler.h"
 
 namespace fieldmesh {
 
 class OrderServer final : public FrameSource {
  public:
-  OrderServer(Environment& environment, Links& links, const RevocationLog& revocations)
-      : environment_(environment), links_(links), revocations_(revocations) {}
+  OrderServer(Environment& environment, Links& links, EpochKeeper& keeper, Reconciler& reconciler)
+      : environment_(environment), links_(links), keeper_(keeper), reconciler_(reconciler) {}
 
   void handle_request(const AuthenticatedFrame& frame);
+  /// Call when the node has gained a chunk or a key, for which a request may be waiting.
+  void retry_pending_requests() { due_ = pending_; }
 
-  Instant get_transmit_deadline() const override { return pending_.empty() ? kNever : Instant{}; }
+  Instant get_transmit_deadline() const override { return due_.empty() ? kNever : Instant{}; }
   void transmit_next(Instant now) override;
-  /// The requester repeats a request whose answer is lost.
-  void handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& /*result*/) override {}
+  void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
-  struct PendingRequest {
-    NodeId requester{};
-    OrderRequest request;
-  };
+  /// Returns false if the request has to wait.
+  bool answer_request(Neighbor& requester, const OrderRequest& request);
+  /// Sends a burst from `chunk_index` on. Returns false if that chunk is not available.
+  bool send_chunks(Neighbor& requester, std::size_t order_index, std::size_t chunk_index);
+  void send_inventory(Neighbor& requester, std::uint16_t offset);
 
-  OrderInventory build_inventory(std::uint16_t offset) const;
-
+  NeighborSet due_;
+  NeighborSet pending_;
+  NeighborIndex last_served_ = 0;
   Environment& environment_;
   Links& links_;
-  const RevocationLog& revocations_;
-  /// At most one per neighbour. A request that finds no room is dropped.
-  StaticVector<PendingRequest, 4> pending_;
+  EpochKeeper& keeper_;
+  Reconciler& reconciler_;
+  PerNeighbor<OrderRequest> requests_{};
 };
 
 }  // namespace fieldmesh

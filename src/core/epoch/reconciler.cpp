@@ -49,13 +49,8 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   ahead_.erase(index);
   same_state_.erase(index);
   if (status->epoch > state.epoch) ahead_.insert(index);
-  if (status->digest == state.digest) {
-    same_state_.insert(index);
-    fetcher_.remove_source(sender);
-  } else if (status->epoch >= state.epoch) {
-    // The node with the lower epoch fetches first; that raises its epoch to at least the other's.
-    fetcher_.add_source(sender, status->epoch);
-  }
+  if (status->digest == state.digest) same_state_.insert(index);
+  fetcher_.handle_status(sender, *status);
 
   if (is_ready) {
     queried_.erase(index);
@@ -117,8 +112,10 @@ void Reconciler::handle_link_change(const Neighbor& neighbor, LinkState previous
 void Reconciler::handle_state_change() {
   same_state_.clear();
   hint_budget_ = {};
-  // A node that learns of its own revocation gets no key, but still passes the order on.
-  if (!keeper_.get_revocations().is_revoked(environment_.own_id)) return;
+  // A node that learns of its own revocation gets no key, but still passes the order on. One that
+  // has lost an order asks for it.
+  const RevocationLog& revocations = keeper_.get_revocations();
+  if (!revocations.is_revoked(environment_.own_id) && !revocations.has_lost_orders()) return;
   for (const NeighborIndex index : links_.neighbors.get_sessions()) schedule_query(index);
 }
 

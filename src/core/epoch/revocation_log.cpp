@@ -11,7 +11,14 @@ constexpr std::string_view kStateLabel = "fieldmesh revocation state:";
 constexpr std::size_t kDigestBlockIdCount = 340;
 using IdBlock = StaticVector<EncodedId, kDigestBlockIdCount>;
 
+/// Bounds the flash wear from replays of old multi-chunk orders, per state and boot.
+constexpr unsigned kMaxSpeculativeWriteCount = 2;
+
 NodeId decode_id(const EncodedId& id) { return Reader(id).read_node_id(); }
+
+void insert_ids(const IdBlock& ids, BloomFilter& filter) {
+  for (const EncodedId& id : ids) filter.insert_id(decode_id(id));
+}
 
 /// Inserts the ids of `order` above `after` into the sorted set `ids`, which keeps the smallest.
 void merge_ids(const StoredOrder& order, const EncodedId& after, IdBlock& ids) {
@@ -84,14 +91,17 @@ RevocationLog::Result RevocationLog::add_order(ByteView order) {
 
 RevocationLog::Result RevocationLog::add_head(const OrderHead& head) {
   if (is_known_redundant(head)) return OrderOutcome::kRedundant;
+  if (partial_order_ && partial_order_->id == head.id) return OrderOutcome::kIncomplete;
   if (!verify_order_head(crypto_, root_key_, head)) {
     return tl::unexpected(OrderError::kBadSignature);
   }
   if (head.chunk_count == 1) return add_verified_order(head, head.bytes);
-  if (!begin_order(head) || !store_.append_chunk(head.bytes)) {
+  store_.abandon_order();
+  const bool is_written = should_write_order(head);
+  if (is_written && (!begin_order(head) || !store_.append_chunk(head.bytes))) {
     return tl::unexpected(OrderError::kStorageFailure);
   }
-  partial_order_ = PartialOrder{head.id, ChunkVerifier(head)};
+  partial_order_ = PartialOrder{head.id, ChunkVerifier(head), head.chunk_count, is_written};
   return OrderOutcome::kIncomplete;
 }
 
@@ -99,7 +109,8 @@ RevocationLog::Result RevocationLog::add_chunk(ByteView chunk) {
   if (!partial_order_) return tl::unexpected(OrderError::kUnexpectedChunk);
   const auto verified = partial_order_->verifier.verify_chunk(crypto_, chunk);
   if (!verified) return tl::unexpected(verified.error());
-  const Result result = store_verified_chunk(chunk);
+  const Result result =
+      partial_order_->is_written ? store_verified_chunk(chunk) : search_verified_chunk(chunk);
   if (result != OrderOutcome::kIncomplete) {
     if (result == OrderOutcome::kRedundant) last_redundant_order_ = partial_order_->id;
     partial_order_.reset();
@@ -113,7 +124,23 @@ std::optional<ExpectedChunk> RevocationLog::get_expected_chunk() const {
   return ExpectedChunk{partial_order_->id, partial_order_->verifier.get_next_index()};
 }
 
+bool RevocationLog::is_expecting_last_chunk() const {
+  return partial_order_ &&
+         partial_order_->verifier.get_next_index() + 1 == partial_order_->chunk_count;
+}
+
+std::size_t RevocationLog::get_readable_order_count() const {
+  return get_order_count() + (partial_order_ && partial_order_->is_written ? 1 : 0);
+}
+
+std::optional<std::size_t> RevocationLog::find_readable_order(const OrderId& id) const {
+  if (partial_order_ && partial_order_->is_written && partial_order_->id == id)
+    return get_order_count();
+  return find_order(id);
+}
+
 OrderId RevocationLog::get_order_id(std::size_t order_index) const {
+  if (order_index == get_order_count()) return partial_order_->id;
   return store_.get_order(order_index).read_order_id();
 }
 
@@ -126,7 +153,14 @@ std::optional<std::size_t> RevocationLog::find_order(const OrderId& id) const {
 
 std::optional<OrderChunk> RevocationLog::read_chunk(std::size_t order_index,
                                                     std::size_t chunk_index) const {
-  return store_.get_order(order_index).read_chunk(chunk_index);
+  if (order_index < get_order_count()) return store_.get_order(order_index).read_chunk(chunk_index);
+  if (chunk_index >= partial_order_->verifier.get_next_index()) return std::nullopt;
+  return store_.view_new_order({}).read_chunk(chunk_index);
+}
+
+void RevocationLog::drop_corrupt_orders() {
+  store_.drop_corrupt_orders();
+  refresh_state();
 }
 
 bool RevocationLog::step_maintenance() {
@@ -140,10 +174,24 @@ void RevocationLog::refresh_state() {
   if (load_count_ == store_.get_load_count()) return;
   load_count_ = store_.get_load_count();
   last_redundant_order_.reset();
-  state_ = compute_state(nullptr);
-  visit_id_blocks(store_, nullptr, [this](const IdBlock& block) {
-    for (const EncodedId& id : block) filter_.insert_id(decode_id(id));
-  });
+  visit_id_blocks(store_, nullptr, [this](const IdBlock& block) { insert_ids(block, filter_); });
+  has_lost_orders_ = true;  // Until set_state() finds otherwise.
+  set_state(compute_state(nullptr));
+}
+
+void RevocationLog::set_state(const RevocationState& state) {
+  state_ = state;
+  speculative_write_count_ = 0;
+  highest_revoked_count_ = std::max(highest_revoked_count_, state.revoked_count);
+  highest_rotation_count_ = std::max(highest_rotation_count_, state.rotation_count);
+  if (!has_lost_orders_ || state.revoked_count < highest_revoked_count_ ||
+      state.rotation_count < highest_rotation_count_) {
+    return;
+  }
+  // A newer order can restore the count without the lost ids.
+  BloomFilter stored_ids;
+  visit_id_blocks(store_, nullptr, [&](const IdBlock& block) { insert_ids(block, stored_ids); });
+  has_lost_orders_ = stored_ids != filter_;
 }
 
 RevocationState RevocationLog::compute_state(const StoredOrder* new_order) const {
@@ -166,13 +214,33 @@ RevocationState RevocationLog::compute_state(const StoredOrder* new_order) const
   return state;
 }
 
+bool RevocationLog::has_new_id(ByteView ids) const {
+  for (Reader reader(ids); reader.get_remaining_size() != 0;) {
+    if (!is_revoked(reader.read_node_id())) return true;
+  }
+  return false;
+}
+
 bool RevocationLog::is_known_redundant(const OrderHead& head) const {
   if (head.chunk_count > 1) return head.id == last_redundant_order_ || find_order(head.id);
-  if (head.rotation_count > state_.rotation_count) return false;
-  for (Reader reader(head.ids); reader.get_remaining_size() != 0;) {
-    if (!is_revoked(reader.read_node_id())) return false;
+  return head.rotation_count <= state_.rotation_count && !has_new_id(head.ids);
+}
+
+/// Searching first means receiving a useful order twice, so a few are written without evidence.
+bool RevocationLog::should_write_order(const OrderHead& head) {
+  if (head.rotation_count > state_.rotation_count || head.id_count > state_.revoked_count ||
+      head.id == last_useful_order_ || has_new_id(head.ids)) {
+    return true;
   }
+  if (speculative_write_count_ == kMaxSpeculativeWriteCount) return false;
+  ++speculative_write_count_;
   return true;
+}
+
+/// An order that adds nothing still compacts the log if it replaces several others.
+bool RevocationLog::is_worth_storing(const StoredOrder& order, const RevocationState& next) const {
+  return next.epoch != state_.epoch ||
+         (store_.count_covered_orders(order) > 1 && store_.has_capacity_for(order));
 }
 
 bool RevocationLog::begin_order(const OrderHead& head) {
@@ -184,11 +252,11 @@ bool RevocationLog::begin_order(const OrderHead& head) {
 
 /// Returns the state that storing `order` would produce, or why it cannot be stored.
 tl::expected<RevocationState, OrderError> RevocationLog::evaluate_order(const StoredOrder& order) {
-  store_.drop_corrupt_orders();
-  refresh_state();
+  drop_corrupt_orders();
   const RevocationState next = compute_state(&order);
   if (next.epoch != state_.epoch &&
       (next.revoked_count > kMaxRevokedCount || !store_.has_capacity_for(order))) {
+    speculative_write_count_ = 0;  // The order that compacts the log may add nothing.
     return tl::unexpected(OrderError::kLimitExceeded);
   }
   return next;
@@ -198,13 +266,23 @@ RevocationLog::Result RevocationLog::add_verified_order(const OrderHead& head, B
   const StoredOrder order(head, bytes);
   const auto next = evaluate_order(order);
   if (!next) return tl::unexpected(next.error());
-  if (next->epoch == state_.epoch) return OrderOutcome::kRedundant;
+  if (!is_worth_storing(order, *next)) return OrderOutcome::kRedundant;
   bool is_stored = begin_order(head);
   for (std::size_t chunk_index = 0; is_stored && chunk_index < head.chunk_count; ++chunk_index) {
     is_stored = store_.append_chunk(head.get_layout().get_chunk(bytes, chunk_index));
   }
   if (!is_stored) return tl::unexpected(OrderError::kStorageFailure);
   return apply_order(order, *next);
+}
+
+RevocationLog::Result RevocationLog::search_verified_chunk(ByteView chunk) {
+  const bool is_last = partial_order_->verifier.is_complete();
+  if (!has_new_id(is_last ? chunk : chunk.first(chunk.size() - sizeof(ChunkHash)))) {
+    return is_last ? OrderOutcome::kRedundant : OrderOutcome::kIncomplete;
+  }
+  last_useful_order_ = partial_order_->id;
+  partial_order_.reset();
+  return OrderOutcome::kIncomplete;
 }
 
 RevocationLog::Result RevocationLog::store_verified_chunk(ByteView chunk) {
@@ -216,7 +294,7 @@ RevocationLog::Result RevocationLog::store_verified_chunk(ByteView chunk) {
   const StoredOrder order = store_.view_new_order(chunk);
   const auto next = evaluate_order(order);
   if (!next) return tl::unexpected(next.error());
-  if (next->epoch == state_.epoch) return OrderOutcome::kRedundant;
+  if (!is_worth_storing(order, *next)) return OrderOutcome::kRedundant;
   if (!store_.append_chunk(chunk)) return tl::unexpected(OrderError::kStorageFailure);
   return apply_order(order, *next);
 }
@@ -234,7 +312,8 @@ OrderOutcome RevocationLog::apply_order(const StoredOrder& order, const Revocati
     }
   });
   store_.finish_order();
-  state_ = next;
+  if (next.epoch == state_.epoch) return OrderOutcome::kRedundant;
+  set_state(next);
   return OrderOutcome::kApplied;
 }
 

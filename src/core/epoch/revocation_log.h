@@ -26,6 +26,8 @@ enum class OrderOutcome : std::uint8_t {
 struct ExpectedChunk {
   OrderId order_id{};
   std::size_t chunk_index = 0;
+
+  bool operator==(const ExpectedChunk&) const = default;
 };
 
 class RevocationLog {
@@ -35,8 +37,14 @@ class RevocationLog {
   /// Loads the stored orders. `observer` gets on_revocation() for each id that a later order adds.
   RevocationLog(Flash& flash, Crypto& crypto, const RootPublicKey& root_key, Observer& observer);
 
+  /// Any non-const call may find corrupt orders. The state then falls to that of the intact ones.
   const RevocationState& get_state() const { return state_; }
+  /// True from then until the state again includes all that it has included since construction.
+  bool has_lost_orders() const { return has_lost_orders_; }
   bool is_revoked(NodeId id) const;
+  /// True for every id that has been revoked since construction, even if its order is corrupt, and
+  /// for the false positives of BloomFilter. Does not read flash.
+  bool may_be_revoked(NodeId id) const { return filter_.may_contain_id(id); }
   /// Returns the smallest revoked id above `after`. Start an enumeration with kNoNode.
   std::optional<NodeId> find_next_revoked(NodeId after) const;
 
@@ -48,31 +56,46 @@ class RevocationLog {
   /// Starts an order; if it verifies, it replaces one that is partly received. A stored order,
   /// or a single-chunk order that adds nothing, is kRedundant without a signature check.
   [[nodiscard]] Result add_head(const OrderHead& head);
-  /// Continues with the chunk that get_expected_chunk() names.
+  /// Continues with the chunk that get_expected_chunk() names. After kIncomplete there may be
+  /// none: the order then has to be added again from its head.
   [[nodiscard]] Result add_chunk(ByteView chunk);
   std::optional<ExpectedChunk> get_expected_chunk() const;
+  bool is_expecting_last_chunk() const;
 
   /// Orders are indexed oldest first. Applying one drops those that it covers. After a restart, an
   /// order that compaction has moved counts as added when it was moved.
   std::size_t get_order_count() const { return store_.get_order_count(); }
-  OrderId get_order_id(std::size_t order_index) const;
   std::optional<std::size_t> find_order(const OrderId& id) const;
-  /// Returns nullopt if `chunk_index` is past the order's last chunk.
+  /// The readable orders are the stored ones, followed by the one that is partly written, if any.
+  std::size_t get_readable_order_count() const;
+  std::optional<std::size_t> find_readable_order(const OrderId& id) const;
+  OrderId get_order_id(std::size_t order_index) const;
+  /// Returns nullopt if the chunk does not exist, has not arrived or is corrupt.
   std::optional<OrderChunk> read_chunk(std::size_t order_index, std::size_t chunk_index) const;
 
   /// Runs about 2 ms of erasing or compaction, so that adding an order rarely waits for either.
   /// Returns false, at negligible cost, if there was nothing to do.
   bool step_maintenance();
+  /// Verifies the checksum of every stored order.
+  void drop_corrupt_orders();
 
  private:
   struct PartialOrder {
     OrderId id;
     ChunkVerifier verifier;
+    std::size_t chunk_count;
+    /// If false, the chunks are only searched for a new id, which causes no flash wear.
+    bool is_written;
   };
 
   void refresh_state();
   RevocationState compute_state(const StoredOrder* new_order) const;
+  bool has_new_id(ByteView ids) const;
   bool is_known_redundant(const OrderHead& head) const;
+  bool should_write_order(const OrderHead& head);
+  bool is_worth_storing(const StoredOrder& order, const RevocationState& next) const;
+  Result search_verified_chunk(ByteView chunk);
+  void set_state(const RevocationState& state);
   bool begin_order(const OrderHead& head);
   tl::expected<RevocationState, OrderError> evaluate_order(const StoredOrder& order);
   Result add_verified_order(const OrderHead& head, ByteView bytes);
@@ -85,7 +108,14 @@ class RevocationLog {
   OrderStore store_;
   std::uint32_t load_count_ = 0;  // The store's load count that state_ and filter_ reflect.
   RevocationState state_;
-  BloomFilter filter_;
+  BloomFilter filter_;  // Never cleared.
+  std::uint32_t highest_revoked_count_ = 0;
+  std::uint32_t highest_rotation_count_ = 0;
+  bool has_lost_orders_ = false;
+  /// Orders written since the last change of state although their heads added nothing.
+  unsigned speculative_write_count_ = 0;
+  /// An order that was searched and has a new id. It is written when it arrives again.
+  std::optional<OrderId> last_useful_order_;
   std::optional<PartialOrder> partial_order_;
   /// A multi-chunk order that added nothing. Remembering it saves receiving it again.
   std::optional<OrderId> last_redundant_order_;

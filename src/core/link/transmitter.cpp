@@ -60,6 +60,14 @@ void Transmitter::send_handshake(const Neighbor& neighbor, const FrameBuffer& fr
   start_transmit(request);
 }
 
+Instant Transmitter::get_call_time(const Neighbor& neighbor) const {
+  const Instant now = environment_.get_time();
+  if (neighbor.is_pump || now < neighbor.awake_until) return now;
+  TransmitRequest request;
+  aim_at_sample(neighbor.sampled_at, neighbor.quality.get_failure_count(), request);
+  return request.start ? request.start->get_next(now) : now;
+}
+
 void Transmitter::aim_at_sample(std::optional<Instant> sampled_at, unsigned failure_count,
                                 TransmitRequest& request) const {
   // Calls that search a whole interval would jam a dense neighbourhood. A neighbour of unknown

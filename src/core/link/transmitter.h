@@ -59,6 +59,14 @@ class Transmitter {
   /// Returns the microseconds from a frame that is aimed at `peer_sampled_at` to an own sample.
   std::uint16_t encode_own_phase(std::optional<Instant> peer_sampled_at) const;
   std::optional<Instant> decode_phase(std::uint16_t offset_us, Instant received_at) const;
+  /// Both ends of a catch-up stay awake, so that no frame waits for a sample. The sender of each
+  /// frame calls the first method, and its receiver the second.
+  void stay_awake_for_exchange() { keep_awake(3 * environment_.get_reply_timeout()); }
+  void record_exchange(Neighbor& sender) const {
+    sender.awake_until = environment_.get_time() + 2 * environment_.get_reply_timeout();
+  }
+  /// Returns when a unicast that is requested now would start.
+  Instant get_call_time(const Neighbor& neighbor) const;
   /// `received_at` is that of an authentic broadcast to Audience::kAllInPhase.
   static void record_phase(Neighbor& neighbor, Instant received_at);
 

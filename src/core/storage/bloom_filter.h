@@ -18,6 +18,7 @@ class BloomFilter {
     const auto [first, second] = compute_bit_indices(id);
     return summary_[first % summary_.size()] && bits_[first] && bits_[second];
   }
+  bool operator==(const BloomFilter&) const = default;
 
  private:
   static constexpr unsigned kIndexBitCount = 13;

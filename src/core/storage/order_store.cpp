@@ -32,6 +32,14 @@ StoredOrder OrderStore::get_order(std::size_t order_index) const {
   return {log_, get_head_position(order_index)};
 }
 
+std::size_t OrderStore::count_covered_orders(const StoredOrder& order) const {
+  std::size_t covered_count = 0;
+  for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
+    if (order.covers_order(get_order(order_index))) ++covered_count;
+  }
+  return covered_count;
+}
+
 bool OrderStore::has_capacity_for(const StoredOrder& order) const {
   std::size_t order_count = 1;
   std::size_t stored_bytes = order.count_stored_bytes();

@@ -15,6 +15,7 @@ class OrderStore {
   std::size_t get_order_count() const { return head_words_.size(); }
   StoredOrder get_order(std::size_t order_index) const;
 
+  std::size_t count_covered_orders(const StoredOrder& order) const;
   /// True if `order` fits beside the stored orders that it does not cover.
   bool has_capacity_for(const StoredOrder& order) const;
   /// Abandons any unfinished order and makes room for a new one.

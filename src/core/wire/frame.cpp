@@ -27,6 +27,8 @@ std::string_view get_frame_type_name(FrameType type) {
       return "hello_confirm";
     case FrameType::kStatus:
       return "status";
+    case FrameType::kOrderNotice:
+      return "order_notice";
     case FrameType::kOrderRequest:
       return "order_request";
     case FrameType::kOrderInventory:

@@ -30,6 +30,7 @@ enum class FrameType : std::uint8_t {
   kOrderRequest = 0x31,
   kOrderInventory = 0x32,
   kOrderChunk = 0x33,
+  kOrderNotice = 0x34,
   // Encrypted under the pairwise key mixed with the epoch key.
   kPacket = 0x38,
   kReceipts = 0x39,
@@ -47,7 +48,7 @@ constexpr bool is_handshake(FrameType type) {
   return type >= FrameType::kHello && type <= FrameType::kHelloConfirm;
 }
 constexpr bool uses_control_key(FrameType type) {
-  return type >= FrameType::kStatus && type <= FrameType::kOrderChunk;
+  return type >= FrameType::kStatus && type <= FrameType::kOrderNotice;
 }
 constexpr bool uses_traffic_key(FrameType type) {
   return type >= FrameType::kPacket && type <= FrameType::kRouteRequest;

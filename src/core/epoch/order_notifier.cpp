@@ -1,0 +1,40 @@
+#include "core/epoch/order_notifier.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr unsigned kMaxAttemptCount = 3;
+/// How long before a receiver wakes the radio is reserved. Until then it serves and fetches.
+constexpr Duration kLeadTime = 4ms;
+
+}  // namespace
+
+void OrderNotifier::schedule_notices(const OrderId& first_order_id, NeighborSet receivers) {
+  order_id_ = first_order_id;
+  receivers_ = receivers;
+  attempt_counts_ = {};
+  notice_at_ = {};
+}
+
+void OrderNotifier::transmit_next(Instant now) {
+  for (const NeighborIndex index : receivers_) {
+    if (!links_.neighbors[index].is_alive() || attempt_counts_[index] == kMaxAttemptCount) {
+      receivers_.erase(index);
+    }
+  }
+  const auto get_call_time = [this](NeighborIndex index) {
+    return links_.transmitter.get_call_time(links_.neighbors[index]);
+  };
+  const auto index = receivers_.find_minimum(get_call_time);
+  notice_at_ = index ? get_call_time(*index) - kLeadTime : kNever;
+  if (notice_at_ > now) return;
+  ++attempt_counts_[*index];
+  links_.transmitter.stay_awake_for_exchange();
+  links_.send_frame(links_.neighbors[*index], FrameType::kOrderNotice, order_id_);
+}
+
+void OrderNotifier::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
+  if (neighbor != nullptr && result.status == TransmitStatus::kSent) cancel_notice(neighbor->index);
+}
+
+}  // namespace fieldmesh

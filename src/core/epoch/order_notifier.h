@@ -1,0 +1,29 @@
+// Tells the neighbours that the node has started to receive more than a key offer can carry, so
+// that they fetch it while it is still arriving. A lost notice only costs time.
+#pragma once
+
+#include "core/epoch/order_messages.h"
+#include "core/link/links.h"
+
+namespace fieldmesh {
+
+class OrderNotifier final : public FrameSource {
+ public:
+  explicit OrderNotifier(Links& links) : links_(links) {}
+
+  void schedule_notices(const OrderId& first_order_id, NeighborSet receivers);
+  void cancel_notice(NeighborIndex index) { receivers_.erase(index); }
+
+  Instant get_transmit_deadline() const override { return notice_at_; }
+  void transmit_next(Instant now) override;
+  void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
+
+ private:
+  Instant notice_at_ = kNever;
+  Links& links_;
+  NeighborSet receivers_;
+  OrderId order_id_{};
+  PerNeighbor<std::uint8_t> attempt_counts_{};
+};
+
+}  // namespace fieldmesh
