@@ -63,6 +63,7 @@ void NodeClient::read_inbox(const InboxQuery& query, ItemHandler<InboxItem> on_i
                             ReplyHandler<InboxResult> on_reply) {
   Json request{{"method", "inbox"}, {"after", query.after}, {"follow", query.follow}};
   if (query.boot) request["boot"] = format_boot_id(*query.boot);
+  if (query.peek) request["peek"] = true;
   if (query.limit) request["limit"] = *query.limit;
   auto handlers = make_handlers(std::move(on_reply));
   handlers.decode_item = make_decoder<InboxItem>(std::move(on_item));

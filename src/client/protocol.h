@@ -60,6 +60,8 @@ struct InboxQuery {
   std::optional<BootId> boot;
   std::optional<std::uint64_t> limit;
   bool follow = false;
+  /// The messages do not count as read, so a controller keeps them.
+  bool peek = false;
 };
 
 struct InboxItem {

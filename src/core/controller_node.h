@@ -13,6 +13,7 @@ class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTr
                  Observer& observer)
       : BasicNode(platform, identity, settings, observer, platform.flash) {}
 
+  void release_inbox(InboxCursor cursor) override { get_transport().release_inbox(cursor); }
   /// Sets the level that each later segment reports to the pump. It is unknown at the start.
   void set_battery_percent(std::optional<std::uint8_t> percent) {
     get_transport().set_battery_percent(percent);

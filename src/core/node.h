@@ -37,6 +37,10 @@ class Node {
   virtual MessageState get_message_state(NodeId destination, MessageId id) const = 0;
   /// Returns the first durably stored message after `cursor`.
   virtual std::optional<InboxMessage> read_inbox(InboxCursor cursor) const = 0;
+  /// Reports that a client has read the inbox up to `cursor`; a restart forgets it. A controller
+  /// evicts only released application messages, and stops acknowledging when the others fill its
+  /// inbox. A pump evicts none.
+  virtual void release_inbox(InboxCursor /*cursor*/) {}
 
   /// Hands over a whole encoded order. The outcome is kApplied or kRedundant.
   [[nodiscard]] virtual RevocationLog::Result submit_order(ByteView order) = 0;

@@ -5,10 +5,11 @@ namespace {
 
 class InboxStream final : public Stream {
  public:
-  InboxStream(const Node& node, InboxCursor after, std::uint64_t limit, bool follow)
-      : node_(node), cursor_(after), remaining_count_(limit), follow_(follow) {}
+  InboxStream(Node& node, InboxCursor after, std::uint64_t limit, bool follow, bool peek)
+      : node_(node), cursor_(after), remaining_count_(limit), follow_(follow), peek_(peek) {}
 
   std::optional<Json> read_item() override {
+    if (!peek_) node_.release_inbox(cursor_);
     const auto message = remaining_count_ > 0 ? read_message() : std::nullopt;
     if (!message) return std::nullopt;
     cursor_ = message->cursor;
@@ -31,10 +32,11 @@ class InboxStream final : public Stream {
     }
   }
 
-  const Node& node_;
+  Node& node_;
   InboxCursor cursor_;
   std::uint64_t remaining_count_;
   bool follow_;
+  bool peek_;
 };
 
 class EventStream final : public Stream {
@@ -62,6 +64,7 @@ std::unique_ptr<Stream> open_inbox_stream(NodeHost& host, Request& request) {
   const auto boot = request.take_optional<client::BootId>("boot");
   const std::uint64_t limit = request.take_optional<std::uint64_t>("limit").value_or(UINT64_MAX);
   const bool follow = request.take_optional<bool>("follow").value_or(false);
+  const bool peek = request.take_optional<bool>("peek").value_or(false);
   request.reject_unknown_fields();
 
   if (boot) after = find_shared_cursor(host.get_boots(), *boot, after);
@@ -71,7 +74,7 @@ std::unique_ptr<Stream> open_inbox_stream(NodeHost& host, Request& request) {
                                      "directory was replaced or restored, read from cursor 0",
                                      to_underlying(after), to_underlying(last)));
   }
-  return std::make_unique<InboxStream>(host.get_node(), after, limit, follow);
+  return std::make_unique<InboxStream>(host.get_node(), after, limit, follow, peek);
 }
 
 std::unique_ptr<Stream> open_event_stream(NodeHost& host, Request& request) {

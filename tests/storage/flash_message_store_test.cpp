@@ -39,6 +39,33 @@ TEST(FlashMessageStoreTest, WrappedRingsKeepRecentMessagesMarksAndValveRecord) {
   EXPECT_GT(store.read_inbox(InboxCursor{0}).value().cursor, InboxCursor{1});
 }
 
+TEST(FlashMessageStoreTest, UnreadMessagesAreNeverEvictedAndDoNotBlockValveMessages) {
+  constexpr std::uint32_t kCapacity = 136;
+  MemoryFlash flash;
+  FlashMessageStore store(flash);
+  const auto payload = make_payload(0, kMaxPayloadBytes);
+  std::uint32_t count = 0;
+  const auto append_message = [&](MessageKind kind) {
+    const bool is_stored = store.append_inbox(kModelPump, {kModelStream, SequenceNumber{count}}, kind, payload);
+    count += is_stored ? 1 : 0;
+    finish_maintenance(store);
+    return is_stored;
+  };
+  while (count <= kCapacity && append_message(MessageKind::kApplication)) continue;
+  EXPECT_EQ(count, kCapacity);
+  while (count < 1000) ASSERT_TRUE(append_message(MessageKind::kValve));
+
+  const FlashMessageStore reloaded(flash);
+  for (std::uint32_t index = 0; index < kCapacity; ++index) {
+    EXPECT_EQ(reloaded.read_inbox(InboxCursor{index}).value().cursor, InboxCursor{index + 1});
+  }
+  store.release_inbox(InboxCursor{16});  // A page holds 17.
+  EXPECT_FALSE(append_message(MessageKind::kApplication));
+  store.release_inbox(InboxCursor{17});
+  EXPECT_TRUE(append_message(MessageKind::kApplication));
+  EXPECT_EQ(store.read_inbox({}).value().cursor, InboxCursor{18});
+}
+
 class FullOutboxTest : public testing::TestWithParam<std::size_t> {};
 
 TEST_P(FullOutboxTest, RefusesMessagesButReceivesAndSettles) {

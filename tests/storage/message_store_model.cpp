@@ -25,7 +25,8 @@ bool MessageStoreModel::apply_action(MessageStore& store, Action action, std::si
       const auto payload = make_payload(inbox.size(), size);
       inbox.push_back({size, mark});
       mark.sequence = to_sequence(to_underlying(mark.sequence) + 1);
-      return store.append_inbox(kModelPump, inbox.back().id, MessageKind::kValve, payload);
+      store.release_inbox(store.get_last_inbox_cursor());
+      return store.append_inbox(kModelPump, inbox.back().id, inbox.back().get_kind(), payload);
     }
     case Action::kSaveValve:
       valve_record.assign(make_payload(size, size % (ValveRecord::capacity() + 1)));
@@ -55,12 +56,12 @@ std::string MessageStoreModel::find_difference(const MessageStore& store,
       return "outbox message " + std::to_string(index);
     }
   }
-  constexpr std::size_t kMinHeldInboxCount = 150;
+  constexpr std::size_t kMinHeldInboxCount = 100;
   for (auto index = inbox.size() - std::min({inbox.size(), kMinHeldInboxCount, message_count});
        index < inbox.size(); ++index) {
     const auto message = store.read_inbox(InboxCursor{index});
     if (!message || message->cursor != InboxCursor{index + 1} || message->id != inbox[index].id ||
-        message->source != kModelPump || message->kind != MessageKind::kValve ||
+        message->source != kModelPump || message->kind != inbox[index].get_kind() ||
         !equal(message->payload, make_payload(index, inbox[index].size))) {
       return "inbox message " + std::to_string(index);
     }

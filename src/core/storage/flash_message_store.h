@@ -38,6 +38,7 @@ class FlashMessageStore final : public MessageStore {
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const override {
     return inbox_.read_message_after(cursor);
   }
+  void release_inbox(InboxCursor cursor) override { inbox_.release_messages(cursor); }
   InboxCursor get_last_inbox_cursor() const override { return inbox_.get_checkpoint().last_cursor; }
 
   const ValveRecord& get_valve_record() const override {

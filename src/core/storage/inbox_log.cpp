@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::size_t kSparePageCount = 1;
 /// The checkpoint is repeated at this distance, long before its page is needed again.
-constexpr std::size_t kCheckpointIntervalBytes = kInboxRegion.page_count / 3 * kFlashPageBytes;
+constexpr std::size_t kCheckpointIntervalBytes = kFlashPageBytes;
 
 Record encode_checkpoint(const InboxCheckpoint& checkpoint) {
   Record record{.type = RecordType::kInboxCheckpoint};
@@ -52,23 +52,53 @@ std::optional<InboxMessage> decode_message(const Record& record) {
   return message;
 }
 
+/// Returns the first message with a cursor above `after` from `position` on, and advances
+/// `position` past it.
+std::optional<InboxMessage> scan_messages(const RecordLog& log, LogPosition& position, InboxCursor after) {
+  while (const auto record = log.find_record(position)) {
+    position = record->get_end();
+    const std::optional<InboxMessage> message = decode_message(*record);
+    if (message && message->cursor > after) return message;
+  }
+  return std::nullopt;
+}
+
+std::optional<InboxMessage> find_message(const RecordLog& log, LogPosition position, InboxCursor after) {
+  return scan_messages(log, position, after);
+}
+
+std::optional<InboxMessage> find_message_after(const RecordLog& log, InboxCursor cursor) {
+  // Readers are usually near the end, so the search for the page to scan starts there.
+  LogPosition page_begin = get_page_begin(get_page(log.get_end()));
+  for (; page_begin > log.get_begin(); page_begin -= kFlashPageBytes) {
+    const std::optional<InboxMessage> first = find_message(log, page_begin, InboxCursor{0});
+    if (first && first->cursor <= cursor) break;
+  }
+  return find_message(log, page_begin, cursor);
+}
+
+bool is_earlier(const std::optional<InboxMessage>& left, const std::optional<InboxMessage>& right) {
+  return left && (!right || left->cursor < right->cursor);
+}
+
 }  // namespace
 
-InboxLog::InboxLog(Flash& flash) : log_(flash, kInboxRegion, kSparePageCount) {
-  for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
-    if (const auto checkpoint = decode_checkpoint(*record)) {
-      checkpoint_ = *checkpoint;
-      checkpoint_position_ = record->position;
-    } else if (const auto message = decode_message(*record)) {
-      apply_message(*message);
-    }
+InboxLog::InboxLog(Flash& flash)
+    : control_log_(flash, kInboxControlRegion, kSparePageCount),
+      application_log_(flash, kInboxApplicationRegion, kSparePageCount) {
+  for (auto record = control_log_.find_record(0); record; record = control_log_.find_record(record->get_end())) {
+    const auto checkpoint = decode_checkpoint(*record);
+    if (!checkpoint) continue;
+    checkpoint_ = *checkpoint;
+    checkpoint_position_ = record->position;
   }
-  evict_oldest_page();
+  apply_messages_after_checkpoint();
+  evict_oldest_pages();
 }
 
 bool InboxLog::save_checkpoint(const InboxMarks& marks, const ValveRecord& valve_record) {
   const InboxCheckpoint checkpoint{checkpoint_.last_cursor, marks, valve_record};
-  const auto position = append_record(encode_checkpoint(checkpoint));
+  const auto position = append_record(control_log_, encode_checkpoint(checkpoint));
   if (!position) return false;
   checkpoint_ = checkpoint;
   checkpoint_position_ = *position;
@@ -76,32 +106,53 @@ bool InboxLog::save_checkpoint(const InboxMarks& marks, const ValveRecord& valve
 }
 
 bool InboxLog::append_message(NodeId source, MessageId id, MessageKind kind, ByteView payload) {
-  if (log_.get_end() - checkpoint_position_ > kCheckpointIntervalBytes &&
+  if (control_log_.get_end() - checkpoint_position_ > kCheckpointIntervalBytes &&
       !save_checkpoint(checkpoint_.marks, checkpoint_.valve_record)) {
     return false;
   }
   const InboxCursor cursor{to_underlying(checkpoint_.last_cursor) + 1};
   const InboxMessage message{cursor, source, id, kind, Payload(payload)};
-  if (!append_record(encode_message(message))) return false;
+  RecordLog& log = kind == MessageKind::kApplication ? application_log_ : control_log_;
+  if (!append_record(log, encode_message(message))) return false;
   apply_message(message);
   return true;
 }
 
 std::optional<InboxMessage> InboxLog::read_message_after(InboxCursor cursor) const {
   if (cursor >= checkpoint_.last_cursor) return std::nullopt;
-  // Readers are usually near the end, so the search for the page to scan starts there.
-  LogPosition page_begin = get_page_begin(get_page(log_.get_end()));
-  for (; page_begin > log_.get_begin(); page_begin -= kFlashPageBytes) {
-    const std::optional<InboxMessage> first = find_message(page_begin, InboxCursor{0});
-    if (first && first->cursor <= cursor) break;
-  }
-  return find_message(page_begin, cursor);
+  return std::min(find_message_after(control_log_, cursor), find_message_after(application_log_, cursor), is_earlier);
 }
 
-tl::expected<LogPosition, LogError> InboxLog::append_record(const Record& record) {
-  const auto position = log_.append_record(record.type, record.payload);
-  evict_oldest_page();
+void InboxLog::release_messages(InboxCursor cursor) {
+  released_cursor_ = std::clamp(cursor, released_cursor_, checkpoint_.last_cursor);
+  evict_oldest_pages();
+}
+
+tl::expected<LogPosition, LogError> InboxLog::append_record(RecordLog& log, const Record& record) {
+  // A failed append to either log must not reappear after this record.
+  if (!control_log_.wipe_failed_append() || !application_log_.wipe_failed_append()) {
+    return tl::unexpected(LogError::kIoFailure);
+  }
+  const auto position = log.append_record(record.type, record.payload);
+  evict_oldest_pages();
   return position;
+}
+
+void InboxLog::apply_messages_after_checkpoint() {
+  const InboxCursor after = checkpoint_.last_cursor;
+  LogPosition control_position = checkpoint_position_;
+  LogPosition application_position = 0;
+  auto valve_message = scan_messages(control_log_, control_position, after);
+  auto application_message = scan_messages(application_log_, application_position, after);
+  while (valve_message || application_message) {
+    if (is_earlier(valve_message, application_message)) {
+      apply_message(*valve_message);
+      valve_message = scan_messages(control_log_, control_position, after);
+    } else {
+      apply_message(*application_message);
+      application_message = scan_messages(application_log_, application_position, after);
+    }
+  }
 }
 
 void InboxLog::apply_message(const InboxMessage& message) {
@@ -115,19 +166,17 @@ void InboxLog::apply_message(const InboxMessage& message) {
   marks[marks.size() - 1].sequence = SequenceNumber{to_underlying(message.id.sequence) + 1};
 }
 
-/// Keeps one page free, for step_maintenance() to erase.
-void InboxLog::evict_oldest_page() {
-  if (log_.get_free_page_count() != 0) return;
-  log_.release_pages_before(std::min(log_.get_begin() + kFlashPageBytes, checkpoint_position_));
-}
-
-std::optional<InboxMessage> InboxLog::find_message(LogPosition position, InboxCursor after) const {
-  for (auto record = log_.find_record(position); record;
-       record = log_.find_record(record->get_end())) {
-    const std::optional<InboxMessage> message = decode_message(*record);
-    if (message && message->cursor > after) return message;
+/// Keeps one page of each log free, for step_maintenance() to erase.
+void InboxLog::evict_oldest_pages() {
+  if (control_log_.get_free_page_count() == 0) {
+    control_log_.release_pages_before(std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
   }
-  return std::nullopt;
+  if (application_log_.get_free_page_count() != 0) return;
+  const LogPosition page_end = application_log_.get_begin() + kFlashPageBytes;
+  LogPosition unreleased_end = 0;
+  if (!scan_messages(application_log_, unreleased_end, released_cursor_) || unreleased_end > page_end) {
+    application_log_.release_pages_before(page_end);
+  }
 }
 
 }  // namespace fieldmesh

@@ -2,6 +2,9 @@
 //
 // A checkpoint record holds everything but the messages. A message record advances the last mark
 // by itself, so the message and its mark are one atomic write.
+//
+// Application messages have a log of their own, because they are kept until a client has read
+// them, and valve messages and checkpoints must not wait for that.
 #pragma once
 
 #include "core/storage/outbox_log.h"
@@ -11,6 +14,11 @@ namespace fieldmesh {
 /// Separate from the outbox, so that queued readings never block a command.
 inline constexpr FlashRegion kInboxRegion{kOutboxRegion.first_page + kOutboxRegion.page_count,
                                           kMessageRegion.page_count - kOutboxRegion.page_count};
+
+inline constexpr FlashRegion kInboxControlRegion{kInboxRegion.first_page, 4};
+inline constexpr FlashRegion kInboxApplicationRegion{
+    kInboxRegion.first_page + kInboxControlRegion.page_count,
+    kInboxRegion.page_count - kInboxControlRegion.page_count};
 
 struct InboxCheckpoint {
   InboxCursor last_cursor{};
@@ -29,15 +37,18 @@ class InboxLog {
   [[nodiscard]] bool append_message(NodeId source, MessageId id, MessageKind kind,
                                     ByteView payload);
   std::optional<InboxMessage> read_message_after(InboxCursor cursor) const;
-  bool step_maintenance() { return log_.step_maintenance(); }
+  void release_messages(InboxCursor cursor);
+  bool step_maintenance() { return control_log_.step_maintenance() || application_log_.step_maintenance(); }
 
  private:
-  tl::expected<LogPosition, LogError> append_record(const Record& record);
+  tl::expected<LogPosition, LogError> append_record(RecordLog& log, const Record& record);
+  void apply_messages_after_checkpoint();
   void apply_message(const InboxMessage& message);
-  void evict_oldest_page();
-  std::optional<InboxMessage> find_message(LogPosition position, InboxCursor after) const;
+  void evict_oldest_pages();
 
-  RecordLog log_;
+  RecordLog control_log_;
+  RecordLog application_log_;
+  InboxCursor released_cursor_{};
   InboxCheckpoint checkpoint_;
   LogPosition checkpoint_position_ = 0;
 };

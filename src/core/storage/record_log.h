@@ -87,6 +87,8 @@ class RecordLog {
   /// the record can still appear at the next boot, unless a later append has succeeded.
   [[nodiscard]] tl::expected<LogPosition, LogError> append_record(RecordType type,
                                                                   ByteView payload);
+  /// Durably zeroes the record of a failed append, if any, as the next append would.
+  bool wipe_failed_append();
   /// Durably zeroes the written words in [begin, end), except page headers.
   [[nodiscard]] bool wipe_range(LogPosition begin, LogPosition end);
   /// Frees the pages that end at or before `position`, except the last page of the log. A freed
@@ -109,7 +111,6 @@ class RecordLog {
   bool invalidate_page(std::uint32_t page);
   bool step_spare_page();
   bool open_page();
-  bool wipe_failed_append();
 
   Flash& flash_;
   FlashRegion region_;

@@ -32,6 +32,7 @@ class ControllerTransport {
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const {
     return store_.read_inbox(cursor);
   }
+  void release_inbox(InboxCursor cursor) { store_.release_inbox(cursor); }
   InboxCursor get_last_inbox_cursor() const { return store_.get_last_inbox_cursor(); }
   std::size_t get_queued_count() const { return outbox_.get_queued_count(); }
 

@@ -50,12 +50,15 @@ class MessageStore {
   virtual const InboxMarks& get_inbox_marks() const = 0;
   [[nodiscard]] virtual bool save_inbox_marks(const InboxMarks& marks) = 0;
   /// Appends a message at the next cursor and, in the same atomic write, increments the sequence
-  /// number of the last mark, which equals `id`. It may evict the oldest inbox messages, and it
-  /// works when the outbox is full.
+  /// number of the last mark, which equals `id`. It may evict the oldest valve messages and
+  /// released application messages, and fails if that leaves no room. It works when the outbox is
+  /// full.
   [[nodiscard]] virtual bool append_inbox(NodeId source, MessageId id, MessageKind kind,
                                           ByteView payload) = 0;
   /// Returns the first message still held after `cursor`.
   virtual std::optional<InboxMessage> read_inbox(InboxCursor cursor) const = 0;
+  /// As in Node.
+  virtual void release_inbox(InboxCursor cursor) = 0;
   /// Does not read flash.
   virtual InboxCursor get_last_inbox_cursor() const = 0;
 

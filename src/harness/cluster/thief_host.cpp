@@ -63,6 +63,7 @@ class StolenRole final : public daemon::NodeRole, private Node, private WallCloc
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const override {
     return firmware_->read_inbox(cursor);
   }
+  void release_inbox(InboxCursor cursor) override { firmware_->release_inbox(cursor); }
   RevocationLog::Result submit_order(ByteView order) override {
     return firmware_->submit_order(order);
   }

@@ -23,8 +23,9 @@ void NodeClient::submit_order(Node& firmware, const SignedOrder& order,
   });
 }
 
-void NodeClient::read_inbox(const Node& firmware) {
+void NodeClient::read_inbox(Node& firmware) {
   if (!std::exchange(has_unread_messages_, false)) return;
+  firmware.release_inbox(inbox_cursor_);
   while (const auto message = firmware.read_inbox(read_cursor_)) {
     read_cursor_ = message->cursor;
     cpu_.emit_effect([this, message] {

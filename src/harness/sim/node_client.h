@@ -15,7 +15,7 @@ class NodeClient final : public Observer {
   void send_offer(Node& firmware, const Offer& offer);
   void submit_order(Node& firmware, const SignedOrder& order, ScenarioTime hand_over_time);
   /// Reads the messages that arrived since the last call.
-  void read_inbox(const Node& firmware);
+  void read_inbox(Node& firmware);
   void report_state(const Node& firmware);
 
   /// Checks that the inbox still holds what was read, and reports the settlements that a power loss
