@@ -1,0 +1,58 @@
+// The 60 s promise in low power over more than 250 hops, on every radio profile.
+#include "faults/fault_mesh.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+std::string get_profile_name(const testing::TestParamInfo<RadioProfile>& info) {
+  return std::array{"gfsk_2m", "gfsk_1m", "oqpsk_250k"}.at(info.index);
+}
+
+using LongLayoutHeavyTest = testing::TestWithParam<RadioProfile>;
+INSTANTIATE_TEST_SUITE_P(, LongLayoutHeavyTest, testing::Values(kGfsk2m, kGfsk1m, kOqpsk250k),
+                         get_profile_name);
+
+constexpr NodeId kFirstNode{1};
+
+/// Checks the scenario's last revocation or heal.
+void expect_adoption_in_time(Scenario scenario, const RadioProfile& profile) {
+  scenario.mesh.profile = profile;
+  const Outcome outcome = FaultMesh(scenario).expect_no_violation();
+  const auto& rotation = outcome.report["rotations"].back();
+  EXPECT_GE(rotation["max_hop_count"].get<int>(), 250);
+  EXPECT_EQ(rotation["adopted_count"].get<int>(), rotation["eligible_count"].get<int>());
+  EXPECT_LT(rotation["adoption_s"]["max"].get<double>(), 60);
+  testing::Test::RecordProperty("adoption_s", rotation["adoption_s"]["max"].dump());
+}
+
+TEST_P(LongLayoutHeavyTest, Revocation) {
+  expect_adoption_in_time(FaultScenario("canal.toml"), GetParam());
+}
+
+TEST_P(LongLayoutHeavyTest, HealThroughOneLossyLink) {
+  const FaultScenario scenario("canal_lossy_heal.toml");
+  const auto run = take_value_or_throw(ScenarioRun::create(scenario));
+  ASSERT_EQ(run->get_field().get_neighbors(0).size(), 1U);
+  expect_adoption_in_time(scenario, GetParam());
+}
+
+TEST_P(LongLayoutHeavyTest, OneOrderOf1000Ids) {
+  FaultScenario scenario("canal.toml");
+  scenario.events.clear();
+  scenario.add_revocation(5s, scenario.add_spare_nodes(1000), {kFirstNode});
+  expect_adoption_in_time(scenario, GetParam());
+}
+
+TEST_P(LongLayoutHeavyTest, PartitionMissed200Epochs) {
+  FaultScenario scenario("canal.toml");
+  scenario.events.clear();
+  ScenarioTime time = -10s;
+  scenario.add_event(time, Action::kPartition, {kFirstNode});
+  for (const NodeId id : scenario.add_spare_nodes(200))
+    scenario.add_revocation(time += 50ms, {id}, {kFirstNode});
+  scenario.add_event(5s, Action::kHeal);
+  expect_adoption_in_time(scenario, GetParam());
+}
+
+}  // namespace
+}  // namespace fieldmesh::harness

@@ -1,0 +1,96 @@
+// Traffic and routes while acknowledgements, relays and pumps fail.
+#include "faults/fault_mesh.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+using RoutingTest = PowerModeTest;
+INSTANTIATE_FOR_POWER_MODES(RoutingTest);
+using RoutingHeavyTest = PowerModeTest;
+INSTANTIATE_FOR_POWER_MODES(RoutingHeavyTest);
+
+std::optional<RouteStatus> find_route(FaultMesh& mesh, NodeId id, NodeId pump_id) {
+  const MeshStatus status = mesh.get_status(id);
+  const auto* route = std::ranges::find(status.routes, pump_id, &RouteStatus::pump_id);
+  return route == status.routes.end() ? std::nullopt : std::optional(*route);
+}
+
+TEST_P(RoutingHeavyTest, OnlyAcknowledgementsAreLostOver40Hops) {
+  static constexpr NodeId kLeaf{41};
+  FaultScenario scenario(GetParam(), 41, 1);
+  scenario.warmup = 150s;
+  scenario.duration = 150s;
+  scenario.traffic = {.reading_interval = 30s, .commands_per_s = 0};
+  FaultMesh mesh(scenario);
+  mesh.restrict_to_chain();
+  mesh.simulation.run_until(45s);
+  ASSERT_GE(find_route(mesh, kLeaf, kPump).value().expected_transmissions, 40);
+  const std::size_t acknowledged_count = mesh.find_events(EventType::kAck, kLeaf).size();
+  mesh.simulation.set_drop_predicate([](NodeId receiver, const Frame& frame) {
+    return receiver == kLeaf && uses_traffic_key(frame.header.type);
+  });
+  mesh.simulation.run_until(90s);
+  const auto count_deliveries = [&]() -> std::size_t {
+    return std::ranges::count(mesh.find_events(EventType::kDeliver, kPump), kLeaf,
+                              &HistoryEvent::peer);
+  };
+  EXPECT_GT(count_deliveries(), acknowledged_count);
+  EXPECT_EQ(mesh.find_events(EventType::kAck, kLeaf).size(), acknowledged_count);
+
+  mesh.simulation.set_drop_predicate({});
+  expect_all_acknowledged(mesh.expect_no_violation());
+  EXPECT_EQ(count_deliveries(), mesh.find_events(EventType::kSend, kLeaf).size());
+}
+
+TEST_P(RoutingTest, RelaysRebootUnderCommands) {
+  constexpr NodeId kLeaf{6};
+  FaultScenario scenario(GetParam(), 6, 1);
+  scenario.duration = 130s;
+  for (std::uint32_t count = 0; count < 8; ++count) {
+    scenario.add_event(10s + count * 15s, Action::kRestart, {NodeId{2 + count % 4}});
+  }
+  FaultMesh mesh(scenario);
+  mesh.restrict_to_chain();
+  const Outcome outcome = mesh.expect_no_violation();
+  expect_all_acknowledged(outcome);
+  EXPECT_GE(mesh.find_events(EventType::kDeliver, kLeaf).size(), 10U);
+  EXPECT_LT(outcome.report["commands"]["latency_s"]["max"].get<double>(), 30);
+}
+
+/// Removes kPump from a grid of 16 with a second pump in the opposite corner.
+void expect_routes_vanish(PowerMode power_mode, Action action) {
+  constexpr NodeId kOtherPump{16};
+  // A loop-free route has at most 14 hops, and adjacent nodes need fewer than 2 transmissions.
+  constexpr float kMaxLoopFreeCost = 28;
+  const NodeIds controllers = make_id_range(2, 15);
+  FaultScenario scenario(power_mode, 4, 4);
+  scenario.duration = 100s;
+  scenario.field.nodes.back().role = Role::kPump;
+  ScenarioEvent& event = scenario.add_event(10s, action, {kPump});
+  if (event.has_order()) event.via = NodeIds{kOtherPump};
+  FaultMesh mesh(scenario);
+  mesh.simulation.run_until(9s);
+  for (const NodeId id : controllers) ASSERT_TRUE(find_route(mesh, id, kPump));
+
+  ScenarioTime last_route_time{};
+  for (ScenarioTime time = 10s; time < scenario.duration; time += 50ms) {
+    mesh.simulation.run_until(time);
+    for (const NodeId id : controllers) {
+      const auto route = find_route(mesh, id, kPump);
+      if (!route) continue;
+      ASSERT_LE(route->expected_transmissions, kMaxLoopFreeCost);
+      last_route_time = time;
+    }
+  }
+  EXPECT_LT(to_seconds(last_route_time - 10s), 30);
+  for (const NodeId id : controllers) EXPECT_TRUE(find_route(mesh, id, kOtherPump));
+  mesh.expect_no_violation();
+}
+
+TEST_P(RoutingTest, RoutesToDeadPumpVanish) { expect_routes_vanish(GetParam(), Action::kKill); }
+TEST_P(RoutingTest, RoutesToRevokedPumpVanish) {
+  expect_routes_vanish(GetParam(), Action::kRevoke);
+}
+
+}  // namespace
+}  // namespace fieldmesh::harness

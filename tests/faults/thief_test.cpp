@@ -1,0 +1,139 @@
+// Replays and forgeries by a simulated thief, before and after its revocation.
+#include "core/epoch/key_offer.h"
+#include "faults/fault_mesh.h"
+#include "harness/adversary/stolen_secrets.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+using ThiefTest = PowerModeTest;
+INSTANTIATE_FOR_POWER_MODES(ThiefTest);
+
+constexpr NodeId kThief{6};
+
+TEST_P(ThiefTest, ReplayOfEveryOldControlFrameChangesNothing) {
+  FaultScenario scenario(GetParam(), 3, 2);
+  scenario.duration = 160s;
+  NodeIds ids = scenario.add_spare_nodes(40);
+  ids.push_back(kThief);
+  scenario.add_event(2s, Action::kKill, {NodeId{2}});
+  scenario.add_rotation(5s, {kPump});
+  scenario.add_revocation(10s, ids, {kPump});
+  scenario.add_event(20s, Action::kRestart, {NodeId{2}});
+  scenario.add_rotation(35s, {kPump});
+  FaultMesh mesh(scenario);
+  std::vector<FrameBuffer> recording;
+  std::set<FrameType> types;
+  mesh.add_frame_tap([&](NodeId /*sender*/, const Frame& frame) {
+    if (mesh.simulation.get_time() >= 45s) return;
+    recording.emplace_back(frame.bytes);
+    types.insert(frame.header.type);
+  });
+  mesh.simulation.run_until(50s);
+  using enum FrameType;
+  ASSERT_THAT(types, testing::IsSupersetOf({kBeacon, kKeyOffer, kHello, kHelloReply, kHelloConfirm,
+                                            kStatus, kOrderNotice, kOrderRequest, kOrderInventory,
+                                            kOrderChunk, kPacket, kReceipts, kRouteUpdate}));
+
+  const NodeIds honest_ids = make_id_range(1, 5);
+  for (const FrameBuffer& frame : recording) {
+    for (const NodeId id : honest_ids) mesh.simulation.get_node(id).inject_frame(frame);
+    mesh.simulation.run_until(mesh.simulation.get_time() + Duration{100s} / std::ssize(recording));
+  }
+  expect_all_acknowledged(mesh.expect_no_violation());
+  mesh.expect_common_key(43, {kThief});
+  for (const NodeId id : honest_ids) {
+    EXPECT_GT(mesh.get_drop_count(id, DropReason::kReplay), 0U);
+    EXPECT_LT(mesh.find_events(EventType::kEpoch, id).back().time, 50s);
+    for (const HistoryEvent& event : mesh.find_events(EventType::kRoute, id))
+      EXPECT_LT(to_seconds(event.time), 50);
+  }
+}
+
+/// Returns kThief's offer, valid for `receiver`, of a key for a rotation that another root signed.
+FrameBuffer forge_key_offer(StolenSecrets& secrets, NodeId receiver, Entropy& entropy) {
+  HostCrypto crypto;
+  Authority foreign_authority(entropy);
+  const ByteVector order = foreign_authority.sign_rotation().value().bytes;
+  MemoryFlash flash;
+  struct NullObserver final : Observer {
+  } observer;
+  const RevocationState state =
+      RevocationLog(flash, crypto, foreign_authority.get_root_key(), observer)
+          .preview_state(parse_order_head(order).value());
+  const EpochKey key = generate_key(crypto, entropy, state, KeyOrigin::kHandOver, kNoKeyId);
+  KeyOffer offer{.epoch = state.epoch, .commitment = key.commitment, .order = order};
+  offer.wraps.push_back({get_short_id(receiver),
+                         wrap_key(crypto, secrets.find_session(kThief, receiver)->pairwise_key,
+                                  {kThief, receiver, state, key.commitment, order}, key.key)});
+  return encode_key_offer(kThief, offer);
+}
+
+TEST_P(ThiefTest, ForgedOrderInKeyOfferHasBoundedCostAndNoEffect) {
+  constexpr Duration kAttackDuration = 30s;
+  const NodeIds victims{NodeId{2}, NodeId{5}, NodeId{7}, NodeId{10}};
+  FaultScenario scenario(GetParam(), 4, 4);
+  scenario.add_revocation(kAttackDuration + 1s, {kThief}, {kPump});
+  FaultMesh mesh(scenario);
+  HostCrypto crypto;
+  StolenSecrets secrets(crypto);
+  secrets.add_identity(mesh.simulation.get_node(kThief).get_identity());
+  std::map<NodeId, int> offer_counts;
+  mesh.add_frame_tap([&](NodeId sender, const Frame& frame) {
+    if (is_handshake(frame.header.type)) secrets.analyze_frame(frame);
+    if (frame.header.type == FrameType::kKeyOffer) ++offer_counts[sender];
+  });
+  SeededEntropy entropy(radio::Random(1));
+  for (ScenarioTime time = 0s; time < kAttackDuration; time += 500ms) {
+    mesh.simulation.run_until(time);
+    for (const NodeId id : victims) {
+      ASSERT_NE(secrets.find_session(kThief, id), nullptr);
+      mesh.simulation.get_node(id).inject_frame(forge_key_offer(secrets, id, entropy));
+    }
+  }
+
+  EXPECT_GT(offer_counts.size(), victims.size()) << "the forgery was not relayed";
+  mesh.expect_common_key(0);
+  for (const NodeId id : make_id_range(1, 16)) {
+    SCOPED_TRACE(to_underlying(id));
+    const std::uint32_t repeat_count =
+        std::ranges::count(victims, id) > 0 ? kAttackDuration / kForgeryPenalty : 0;
+    EXPECT_LE(offer_counts[id], 1);
+    EXPECT_LE(mesh.get_drop_count(id, DropReason::kBadOrder), victims.size() + repeat_count);
+    const FlashWear& wear = mesh.simulation.get_node(id).get_disk().get_wear();
+    EXPECT_EQ(wear[0].written_byte_count + wear[1].written_byte_count, 0U);
+  }
+  mesh.simulation.run_until(kAttackDuration + 6s);
+  mesh.expect_common_key(1, {kThief});
+  expect_all_acknowledged(mesh.expect_no_violation());
+}
+
+TEST_P(ThiefTest, RevokedThiefForgesLinkAcknowledgementsBesidePump) {
+  FaultScenario scenario(GetParam(), 4, 3);
+  scenario.duration = 200s;
+  ScenarioEvent& theft = scenario.add_event(1s, Action::kSteal, {kThief});
+  theft.attacks = {Attack::kForgeAck};
+  theft.move_to = Position{30, 30};
+  scenario.add_revocation(5s, {kThief}, {NodeId{12}});
+  scenario.add_rotation(150s, {NodeId{12}});
+  FaultMesh mesh(scenario);
+  mesh.simulation.run_until(20s);
+  mesh.expect_common_key(1, {kThief});
+  // No node addresses the thief any more, so each of its acknowledgements is forged.
+  int forged_count = 0;
+  mesh.simulation.get_medium().add_tap([&](const radio::Transmission& transmission) {
+    const FrameType type{transmission.bytes[0]};
+    if (mesh.run->get_field().get_id(transmission.sender) == kThief &&
+        (type == FrameType::kLinkAck || type == FrameType::kLinkAckSampled)) {
+      ++forged_count;
+    }
+  });
+  const Outcome outcome = mesh.expect_no_violation();
+  expect_all_acknowledged(outcome);
+  EXPECT_GE(forged_count, 50);
+  EXPECT_LT(outcome.report["readings"]["latency_s"]["max"].get<double>(), 30);
+  mesh.expect_common_key(2, {kThief});
+}
+
+}  // namespace
+}  // namespace fieldmesh::harness
