@@ -46,7 +46,10 @@ Result<> run_inbox(const InboxOptions& options, Output& output) {
   NodeConnection connection(options.connection);
   FIELDMESH_TRY(connection.connect_socket());
   FIELDMESH_TRY_ASSIGN(const InboxCursor after, find_start_cursor(options, connection));
-  const client::InboxQuery query{.after = after, .limit = options.limit, .follow = options.follow, .peek = options.last_count.has_value()};
+  const client::InboxQuery query{.after = after,
+                                 .limit = options.limit,
+                                 .follow = options.follow,
+                                 .peek = options.last_count.has_value()};
   const auto print_item = [&output](const client::InboxItem& item) {
     client::Json json = item;
     json.erase("time_us");  // The time of this read could be mistaken for the receive time.

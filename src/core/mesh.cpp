@@ -98,8 +98,8 @@ void Mesh::handle_key_adoption() {
 }
 
 void Mesh::handle_catch_up_start(const OrderId& first_order_id) {
-  order_notifier_.schedule_notices(first_order_id,
-                                   links_.neighbors.get_sessions() - order_fetcher_.get_sources());
+  order_notifier_.schedule_notices(first_order_id, order_fetcher_.get_sources(),
+                                   environment_.get_time());
 }
 
 bool Mesh::is_reachable(NodeId destination) const {

@@ -46,7 +46,8 @@ TEST(FlashMessageStoreTest, UnreadMessagesAreNeverEvictedAndDoNotBlockValveMessa
   const auto payload = make_payload(0, kMaxPayloadBytes);
   std::uint32_t count = 0;
   const auto append_message = [&](MessageKind kind) {
-    const bool is_stored = store.append_inbox(kModelPump, {kModelStream, SequenceNumber{count}}, kind, payload);
+    const bool is_stored =
+        store.append_inbox(kModelPump, {kModelStream, SequenceNumber{count}}, kind, payload);
     count += is_stored ? 1 : 0;
     finish_maintenance(store);
     return is_stored;

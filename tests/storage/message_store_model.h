@@ -33,7 +33,9 @@ struct MessageStoreModel {
     MessageId id;
 
     /// Valve messages are short.
-    MessageKind get_kind() const { return size < 3 ? MessageKind::kValve : MessageKind::kApplication; }
+    MessageKind get_kind() const {
+      return size < 3 ? MessageKind::kValve : MessageKind::kApplication;
+    }
   };
 
   /// Applies the action to the model unconditionally, and returns whether `store` accepted it.

@@ -79,6 +79,7 @@ RevocationLog::Result EpochKeeper::submit_order(ByteView order) {
 RevocationLog::Result EpochKeeper::merge_head(const Neighbor& sender, Epoch sender_epoch,
                                               const OrderHead& head) {
   if (revocations_.find_order(head.id)) return OrderOutcome::kRedundant;
+  if (revocations_.find_readable_order(head.id)) return OrderOutcome::kIncomplete;
   Instant& penalized_until = penalized_until_[sender.index];
   if (environment_.get_time() < penalized_until) {
     environment_.count_drop(DropReason::kRateLimited);

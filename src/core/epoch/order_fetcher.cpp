@@ -20,7 +20,7 @@ void OrderFetcher::handle_status(const Neighbor& sender, const StatusMessage& st
   // The node with the lower epoch fetches first; that raises its epoch to at least the other's.
   if (status.digest != state.digest && status.epoch >= state.epoch) {
     add_source(sender.index, status.epoch);
-    if (ends_fetch) switch_source();
+    if (ends_fetch) restart_fetch();
   } else if (ends_fetch) {
     // The other sources probably have the same orders. Any that has more reports again.
     if (fetch_.has_applied_order) sources_.clear();
@@ -31,9 +31,13 @@ void OrderFetcher::handle_status(const Neighbor& sender, const StatusMessage& st
 void OrderFetcher::handle_notice(const AuthenticatedFrame& frame) {
   const auto order_id = parse_order_notice(frame.payload);
   if (!order_id) return environment_.count_drop(DropReason::kMalformed);
-  const bool is_missing = !keeper_.get_revocations().find_order(*order_id);
-  if (!is_missing && links_.keys.has_key()) return;
+  const RevocationLog& revocations = keeper_.get_revocations();
+  const bool is_missing = !revocations.find_order(*order_id);
   const bool was_active = is_active();
+  // A sender that started later than this node may be fetching from it, directly or not.
+  if (was_active ? revocations.find_readable_order(*order_id).has_value()
+                 : !is_missing && links_.keys.has_key())
+    return;
   add_source(frame.sender.index, kUnknownHigherEpoch);
   if (was_active) return;
   // The sender's earlier orders are probably known, so its inventory is skipped.
@@ -47,7 +51,7 @@ void OrderFetcher::add_source(NeighborIndex index, Epoch epoch) {
   if (!sources_.contains(index)) progress_at_ = environment_.get_time();
   source_epochs_[index] = sources_.contains(index) ? std::max(source_epochs_[index], epoch) : epoch;
   sources_.insert(index);
-  if (!was_active) switch_source();
+  if (!was_active) restart_fetch();
 }
 
 void OrderFetcher::remove_source(NeighborIndex index) {
@@ -60,7 +64,14 @@ void OrderFetcher::switch_source() {
   if (!is_active()) return;
   source_ = sources_.get_successor(source_);
   request_at_ = environment_.get_time();
-  fetch_ = {.applied_at = request_at_, .answered_at = request_at_};
+  fetch_.applied_at = fetch_.answered_at = request_at_;
+  // A position is valid at any source, but an inventory offset is not.
+  if (!fetch_.has_last_page) fetch_.inventory_offset = 0;
+}
+
+void OrderFetcher::restart_fetch() {
+  fetch_ = {};
+  switch_source();
 }
 
 void OrderFetcher::handle_response(const AuthenticatedFrame& frame) {
@@ -118,8 +129,8 @@ void OrderFetcher::record_merge(const OrderId& order_id, RevocationLog::Result r
   request_at_ = fetch_.answered_at = now;
   if (result == OrderOutcome::kIncomplete) {
     progress_at_ = now;
-    // The next frame of the same burst arrives within this time.
-    request_at_ += environment_.get_contention_time() / 3;
+    request_at_ += environment_.get_reply_timeout();  // The source sends the rest unasked.
+    links_.transmitter.stay_awake_for_exchange();
     return;
   }
   if (result == OrderOutcome::kApplied) {

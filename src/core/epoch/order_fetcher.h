@@ -31,7 +31,6 @@ class OrderFetcher final : public FrameSource {
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
-  /// The exchange with one source.
   struct Fetch {
     Instant applied_at{};  // Or the start, if no order has been applied.
     Instant answered_at{};
@@ -50,6 +49,7 @@ class OrderFetcher final : public FrameSource {
   bool is_fetching_from(NeighborIndex index) const { return is_active() && index == source_; }
   void add_source(NeighborIndex index, Epoch epoch);
   void switch_source();
+  void restart_fetch();
   void handle_inventory(ByteView payload);
   void handle_chunk(const Neighbor& sender, ByteView payload);
   void record_merge(const OrderId& order_id, RevocationLog::Result result);

@@ -3,15 +3,27 @@
 namespace fieldmesh {
 namespace {
 
-constexpr unsigned kMaxAttemptCount = 3;
+constexpr unsigned kMaxAttemptCount = 5;
+/// One weak link would throttle every node behind it.
+constexpr int kMinNoticeSnrDb = 12;
 /// How long before a receiver wakes the radio is reserved. Until then it serves and fetches.
 constexpr Duration kLeadTime = 4ms;
 
 }  // namespace
 
-void OrderNotifier::schedule_notices(const OrderId& first_order_id, NeighborSet receivers) {
+void OrderNotifier::schedule_notices(const OrderId& first_order_id, NeighborSet sources,
+                                     Instant now) {
   order_id_ = first_order_id;
-  receivers_ = receivers;
+  receivers_.clear();
+  for (const NeighborIndex index : links_.neighbors.get_sessions() - sources) {
+    const Neighbor& neighbor = links_.neighbors[index];
+    bool is_redundant = neighbor.quality.get_signal() < kMinNoticeSnrDb;
+    for (const NeighborIndex source : sources) {
+      is_redundant |= links_.neighbors[source].good_neighbors.contains(neighbor.id);
+    }
+    // The links that carry routes connect the whole mesh.
+    if (!is_redundant || now - neighbor.used_at < kActivityTimeout) receivers_.insert(index);
+  }
   attempt_counts_ = {};
   notice_at_ = {};
 }

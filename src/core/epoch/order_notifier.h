@@ -11,7 +11,8 @@ class OrderNotifier final : public FrameSource {
  public:
   explicit OrderNotifier(Links& links) : links_(links) {}
 
-  void schedule_notices(const OrderId& first_order_id, NeighborSet receivers);
+  /// `sources` already have the order.
+  void schedule_notices(const OrderId& first_order_id, NeighborSet sources, Instant now);
   void cancel_notice(NeighborIndex index) { receivers_.erase(index); }
 
   Instant get_transmit_deadline() const override { return notice_at_; }

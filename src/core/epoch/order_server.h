@@ -14,19 +14,20 @@ class OrderServer final : public FrameSource {
   /// Call when the node has gained a chunk or a key, for which a request may be waiting.
   void retry_pending_requests() { due_ = pending_; }
 
-  Instant get_transmit_deadline() const override { return due_.empty() ? kNever : Instant{}; }
+  Instant get_transmit_deadline() const override;
   void transmit_next(Instant now) override;
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
-  /// Returns false if the request has to wait.
-  bool answer_request(Neighbor& requester, const OrderRequest& request);
+  /// Sends nothing if the request has to wait.
+  void answer_request(Neighbor& requester, const OrderRequest& request);
   /// Sends a burst from `chunk_index` on. Returns false if that chunk is not available.
   bool send_chunks(Neighbor& requester, std::size_t order_index, std::size_t chunk_index);
   void send_inventory(Neighbor& requester, std::uint16_t offset);
 
-  NeighborSet due_;
   NeighborSet pending_;
+  NeighborSet due_;  // The pending requests that may have an answer.
+  bool is_last_burst_ = false;
   NeighborIndex last_served_ = 0;
   Environment& environment_;
   Links& links_;

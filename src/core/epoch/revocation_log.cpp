@@ -91,7 +91,6 @@ RevocationLog::Result RevocationLog::add_order(ByteView order) {
 
 RevocationLog::Result RevocationLog::add_head(const OrderHead& head) {
   if (is_known_redundant(head)) return OrderOutcome::kRedundant;
-  if (partial_order_ && partial_order_->id == head.id) return OrderOutcome::kIncomplete;
   if (!verify_order_head(crypto_, root_key_, head)) {
     return tl::unexpected(OrderError::kBadSignature);
   }

@@ -54,7 +54,8 @@ std::optional<InboxMessage> decode_message(const Record& record) {
 
 /// Returns the first message with a cursor above `after` from `position` on, and advances
 /// `position` past it.
-std::optional<InboxMessage> scan_messages(const RecordLog& log, LogPosition& position, InboxCursor after) {
+std::optional<InboxMessage> scan_messages(const RecordLog& log, LogPosition& position,
+                                          InboxCursor after) {
   while (const auto record = log.find_record(position)) {
     position = record->get_end();
     const std::optional<InboxMessage> message = decode_message(*record);
@@ -63,7 +64,8 @@ std::optional<InboxMessage> scan_messages(const RecordLog& log, LogPosition& pos
   return std::nullopt;
 }
 
-std::optional<InboxMessage> find_message(const RecordLog& log, LogPosition position, InboxCursor after) {
+std::optional<InboxMessage> find_message(const RecordLog& log, LogPosition position,
+                                         InboxCursor after) {
   return scan_messages(log, position, after);
 }
 
@@ -86,7 +88,8 @@ bool is_earlier(const std::optional<InboxMessage>& left, const std::optional<Inb
 InboxLog::InboxLog(Flash& flash)
     : control_log_(flash, kInboxControlRegion, kSparePageCount),
       application_log_(flash, kInboxApplicationRegion, kSparePageCount) {
-  for (auto record = control_log_.find_record(0); record; record = control_log_.find_record(record->get_end())) {
+  for (auto record = control_log_.find_record(0); record;
+       record = control_log_.find_record(record->get_end())) {
     const auto checkpoint = decode_checkpoint(*record);
     if (!checkpoint) continue;
     checkpoint_ = *checkpoint;
@@ -120,7 +123,8 @@ bool InboxLog::append_message(NodeId source, MessageId id, MessageKind kind, Byt
 
 std::optional<InboxMessage> InboxLog::read_message_after(InboxCursor cursor) const {
   if (cursor >= checkpoint_.last_cursor) return std::nullopt;
-  return std::min(find_message_after(control_log_, cursor), find_message_after(application_log_, cursor), is_earlier);
+  return std::min(find_message_after(control_log_, cursor),
+                  find_message_after(application_log_, cursor), is_earlier);
 }
 
 void InboxLog::release_messages(InboxCursor cursor) {
@@ -169,12 +173,14 @@ void InboxLog::apply_message(const InboxMessage& message) {
 /// Keeps one page of each log free, for step_maintenance() to erase.
 void InboxLog::evict_oldest_pages() {
   if (control_log_.get_free_page_count() == 0) {
-    control_log_.release_pages_before(std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
+    control_log_.release_pages_before(
+        std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
   }
   if (application_log_.get_free_page_count() != 0) return;
   const LogPosition page_end = application_log_.get_begin() + kFlashPageBytes;
   LogPosition unreleased_end = 0;
-  if (!scan_messages(application_log_, unreleased_end, released_cursor_) || unreleased_end > page_end) {
+  if (!scan_messages(application_log_, unreleased_end, released_cursor_) ||
+      unreleased_end > page_end) {
     application_log_.release_pages_before(page_end);
   }
 }

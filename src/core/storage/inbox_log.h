@@ -38,7 +38,9 @@ class InboxLog {
                                     ByteView payload);
   std::optional<InboxMessage> read_message_after(InboxCursor cursor) const;
   void release_messages(InboxCursor cursor);
-  bool step_maintenance() { return control_log_.step_maintenance() || application_log_.step_maintenance(); }
+  bool step_maintenance() {
+    return control_log_.step_maintenance() || application_log_.step_maintenance();
+  }
 
  private:
   tl::expected<LogPosition, LogError> append_record(RecordLog& log, const Record& record);
