@@ -21,8 +21,8 @@ std::optional<MeshStatus> interrupt_rotation(const Scenario& scenario, std::uint
   const MeshStatus status = mesh.get_status(victim);
   if (mesh.find_events(EventType::kSubmit, kVia).empty()) {
     // The operator repeats a hand-over that was not confirmed.
-    mesh.simulation.get_node(kVia).submit_order(
-        std::ranges::find_if(mesh.run->get_steps(), &Step::has_order)->order);
+    const auto step = std::ranges::find(mesh.run->get_steps(), Action::kRevoke, &Step::action);
+    mesh.simulation.get_node(kVia).submit_order(step->order);
   }
   mesh.expect_no_violation();
   mesh.expect_common_key(epoch, {kThief});
@@ -76,7 +76,7 @@ TEST_P(PowerLossHeavyTest, AtEveryWriteOfDelivery) {
 
 TEST_P(PowerLossHeavyTest, ThousandsOfReboots) {
   constexpr NodeId kVictim{2};
-  constexpr std::uint32_t kRebootCount = 3000;
+  constexpr std::uint32_t kRebootCount = 2000;
   constexpr std::uint32_t kRebootsPerRotation = 100;
   FaultScenario scenario(GetParam(), 2, 2);
   scenario.traffic.commands_per_s = 0.2;

@@ -39,15 +39,19 @@ TEST_P(RotationTest, HandOverAtRevokedNode) {
   EXPECT_GE(run_hand_over(GetParam(), {kThief}, 15s), 1U);
 }
 
-TEST_P(RotationTest, HandOverAtNodeThatDiesAfterOneNeighborAdopts) {
+TEST_P(RotationTest, HandOverAtNodeThatDiesAfterReachingOneNeighbor) {
   constexpr NodeId kVia{6};
   FaultScenario scenario(GetParam(), 6, 1);
   scenario.loss = 0;
   scenario.add_rotation(10s, {kVia});
   FaultMesh reference(scenario);
   reference.restrict_to_chain();
+  ScenarioTime kill_time = kMaxTime;
+  reference.add_frame_tap([&](NodeId sender, const Frame& frame) {
+    if (sender == kVia || frame.header.type != FrameType::kKeyOffer) return;
+    kill_time = std::min(kill_time, reference.simulation.get_time());
+  });
   reference.simulation.run_until(15s);
-  const ScenarioTime kill_time = reference.find_adoption_time(NodeId{5}, 1);
   ASSERT_LT(kill_time, 15s);
 
   scenario.add_event(kill_time, Action::kKill, {kVia});
@@ -99,19 +103,18 @@ TEST_P(RotationTest, NeighborsSwitchAtDifferentTimesUnderTwoWayTraffic) {
 
 TEST_P(RotationTest, KeyOfferOvertakesQueuedPackets) {
   static constexpr NodeId kRelay{2};
-  FaultScenario scenario(GetParam(), 4, 1);
-  scenario.duration = 15s;
+  FaultScenario scenario(GetParam(), 9, 1);
   scenario.loss = 0;
-  scenario.traffic.reading_interval = 300ms;
-  scenario.add_rotation(10s, {kRelay});
+  scenario.traffic = {.reading_interval = 20s, .is_synchronized = true, .commands_per_s = 0};
+  scenario.add_rotation(20800ms, {kRelay});
   FaultMesh mesh(scenario);
   mesh.restrict_to_chain();
-  mesh.simulation.run_until(9200ms);
+  mesh.simulation.run_until(19990ms);
   mesh.set_link_blocked(kRelay, kPump, true);
-  mesh.simulation.run_until(10005ms);
+  mesh.simulation.run_until(20801ms);
   const MeshStatus status = mesh.get_status(kRelay);
   ASSERT_EQ(status.state.epoch, Epoch{1});
-  ASSERT_GE(status.queued_packet_count, 4U);
+  ASSERT_GE(status.queued_packet_count, 6U);
 
   std::vector<FrameType> types;
   mesh.add_frame_tap([&](NodeId sender, const Frame& frame) {
@@ -123,7 +126,9 @@ TEST_P(RotationTest, KeyOfferOvertakesQueuedPackets) {
   mesh.set_link_blocked(kRelay, kPump, false);
   expect_all_acknowledged(mesh.expect_no_violation());
   ASSERT_GT(types.size(), status.queued_packet_count);
-  EXPECT_EQ(types[0], FrameType::kKeyOffer);
+  // One burst may start during the offer's random delay.
+  const auto offer_index = std::ranges::find(types, FrameType::kKeyOffer) - types.begin();
+  EXPECT_LE(static_cast<std::size_t>(offer_index), kMaxBurstFrameCount);
   EXPECT_EQ(mesh.get_drop_count(kRelay, DropReason::kNoRoute), 0U);
   EXPECT_EQ(mesh.get_drop_count(kPump, DropReason::kReplay), 0U);
 }

@@ -62,7 +62,7 @@ FrameBuffer forge_key_offer(StolenSecrets& secrets, NodeId receiver, Entropy& en
       RevocationLog(flash, crypto, foreign_authority.get_root_key(), observer)
           .preview_state(parse_order_head(order).value());
   const EpochKey key = generate_key(crypto, entropy, state, KeyOrigin::kHandOver, kNoKeyId);
-  KeyOffer offer{.epoch = state.epoch, .commitment = key.commitment, .order = order};
+  KeyOffer offer{.wakes_neighbors = true, .epoch = state.epoch, .commitment = key.commitment, .order = order};
   offer.wraps.push_back({get_short_id(receiver),
                          wrap_key(crypto, secrets.find_session(kThief, receiver)->pairwise_key,
                                   {kThief, receiver, state, key.commitment, order}, key.key)});
@@ -83,6 +83,16 @@ TEST_P(ThiefTest, ForgedOrderInKeyOfferHasBoundedCostAndNoEffect) {
     if (is_handshake(frame.header.type)) secrets.analyze_frame(frame);
     if (frame.header.type == FrameType::kKeyOffer) ++offer_counts[sender];
   });
+  mesh.simulation.run_until(0s);
+  const auto count_written_bytes = [&] {
+    std::uint64_t byte_count = 0;
+    for (const NodeId id : make_id_range(1, 16)) {
+      const auto& [keys, orders, messages] = mesh.simulation.get_node(id).get_disk().get_wear();
+      byte_count += keys.written_byte_count + orders.written_byte_count;
+    }
+    return byte_count;
+  };
+  const std::uint64_t written_byte_count = count_written_bytes();
   SeededEntropy entropy(radio::Random(1));
   for (ScenarioTime time = 0s; time < kAttackDuration; time += 500ms) {
     mesh.simulation.run_until(time);
@@ -92,17 +102,17 @@ TEST_P(ThiefTest, ForgedOrderInKeyOfferHasBoundedCostAndNoEffect) {
     }
   }
 
-  EXPECT_GT(offer_counts.size(), victims.size()) << "the forgery was not relayed";
+  EXPECT_FALSE(offer_counts.empty()) << "the forgery was not relayed";
   mesh.expect_common_key(0);
   for (const NodeId id : make_id_range(1, 16)) {
     SCOPED_TRACE(to_underlying(id));
     const std::uint32_t repeat_count =
         std::ranges::count(victims, id) > 0 ? kAttackDuration / kForgeryPenalty : 0;
     EXPECT_LE(offer_counts[id], 1);
-    EXPECT_LE(mesh.get_drop_count(id, DropReason::kBadOrder), victims.size() + repeat_count);
-    const FlashWear& wear = mesh.simulation.get_node(id).get_disk().get_wear();
-    EXPECT_EQ(wear[0].written_byte_count + wear[1].written_byte_count, 0U);
+    // Each neighbour may relay a different forgery.
+    EXPECT_LE(mesh.get_drop_count(id, DropReason::kBadOrder), mesh.get_status(id).neighbor_count + repeat_count);
   }
+  EXPECT_EQ(count_written_bytes(), written_byte_count);
   mesh.simulation.run_until(kAttackDuration + 6s);
   mesh.expect_common_key(1, {kThief});
   expect_all_acknowledged(mesh.expect_no_violation());

@@ -137,5 +137,25 @@ TEST_F(RevocationLogTest, OneIdOrderWritesTwentyWordsAndNeverErasesAfterMaintena
   expect_model_state();
 }
 
+TEST(OrderReplayTest, ReplayedOrdersStopCausingWritesAndDoNotBlockUsefulOrder) {
+  MemoryFlash flash;
+  ObservedLog node(flash);
+  ASSERT_EQ(node.receive_order(make_id_range(1, 1000).sign_order()), OrderOutcome::kApplied);
+  const auto replay_orders = [&] {
+    for (const std::size_t id_count : {800, 900}) {
+      ASSERT_EQ(node.receive_order(make_id_range(1, id_count).sign_order()), OrderOutcome::kRedundant);
+    }
+  };
+  replay_orders();
+  const std::uint64_t operation_count = flash.get_counters().operation_count;
+  for (int count = 0; count < 10; ++count) replay_orders();
+  EXPECT_EQ(flash.get_counters().operation_count, operation_count);
+
+  const auto order = make_id_range(502, 500).sign_order();  // Only its last id is new.
+  EXPECT_EQ(node.receive_order(order), OrderOutcome::kIncomplete);
+  EXPECT_FALSE(node.log.get_expected_chunk());
+  EXPECT_EQ(node.receive_order(order), OrderOutcome::kApplied);
+}
+
 }  // namespace
 }  // namespace fieldmesh

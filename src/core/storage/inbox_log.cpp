@@ -105,11 +105,13 @@ bool InboxLog::save_checkpoint(const InboxMarks& marks, const ValveRecord& valve
   if (!position) return false;
   checkpoint_ = checkpoint;
   checkpoint_position_ = *position;
+  checkpointed_application_end_ = application_log_.get_end();
   return true;
 }
 
 bool InboxLog::append_message(NodeId source, MessageId id, MessageKind kind, ByteView payload) {
-  if (control_log_.get_end() - checkpoint_position_ > kCheckpointIntervalBytes &&
+  const LogPosition distance = control_log_.get_end() - checkpoint_position_ + application_log_.get_end() - checkpointed_application_end_;
+  if (distance > kCheckpointIntervalBytes &&
       !save_checkpoint(checkpoint_.marks, checkpoint_.valve_record)) {
     return false;
   }

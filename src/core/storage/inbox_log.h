@@ -53,6 +53,7 @@ class InboxLog {
   InboxCursor released_cursor_{};
   InboxCheckpoint checkpoint_;
   LogPosition checkpoint_position_ = 0;
+  LogPosition checkpointed_application_end_ = 0;
 };
 
 }  // namespace fieldmesh
