@@ -133,6 +133,8 @@ inline constexpr RateLimit kWakeRate{4, 2min};
 inline constexpr std::size_t kKeysPerState = 4;
 /// A node that lacks its state's key generates one after one to two times this timeout.
 inline constexpr Duration kKeyTimeout = 2s;
+/// The same while a neighbour claims further orders: a key for an intermediate state is wasted.
+inline constexpr Duration kCatchUpKeyTimeout = 6s;
 /// Replacements within one state that are immediate; later ones back off exponentially.
 inline constexpr unsigned kImmediateReplacementCount = 3;
 inline constexpr Duration kMaxReplacementDelay = 15s;

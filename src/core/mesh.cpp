@@ -17,7 +17,7 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       order_fetcher_(environment_, links_, keeper_),
       reconciler_(environment_, links_, handshake_, keeper_, order_fetcher_),
       order_server_(environment_, links_, keeper_, reconciler_),
-      order_notifier_(links_),
+      order_notifier_(environment_, links_),
       key_spreader_(environment_, links_, keeper_, reconciler_),
       advertiser_(environment_, links_, revocations, routes_),
       router_(environment_, links_, revocations, routes_, advertiser_),
@@ -98,8 +98,7 @@ void Mesh::handle_key_adoption() {
 }
 
 void Mesh::handle_catch_up_start(const OrderId& first_order_id) {
-  order_notifier_.schedule_notices(first_order_id, order_fetcher_.get_sources(),
-                                   environment_.get_time());
+  order_notifier_.schedule_notices(first_order_id, order_fetcher_.get_sources());
 }
 
 bool Mesh::is_reachable(NodeId destination) const {

@@ -54,7 +54,7 @@ TEST_P(ThiefTest, ReplayOfEveryOldControlFrameChangesNothing) {
 FrameBuffer forge_key_offer(StolenSecrets& secrets, NodeId receiver, Entropy& entropy) {
   HostCrypto crypto;
   Authority foreign_authority(entropy);
-  const ByteVector order = foreign_authority.sign_rotation().value().bytes;
+  const ByteVector order = foreign_authority.sign_rotation(2).value().bytes;
   MemoryFlash flash;
   struct NullObserver final : Observer {
   } observer;
@@ -62,7 +62,8 @@ FrameBuffer forge_key_offer(StolenSecrets& secrets, NodeId receiver, Entropy& en
       RevocationLog(flash, crypto, foreign_authority.get_root_key(), observer)
           .preview_state(parse_order_head(order).value());
   const EpochKey key = generate_key(crypto, entropy, state, KeyOrigin::kHandOver, kNoKeyId);
-  KeyOffer offer{.wakes_neighbors = true, .epoch = state.epoch, .commitment = key.commitment, .order = order};
+  KeyOffer offer{
+      .wakes_neighbors = true, .epoch = state.epoch, .commitment = key.commitment, .order = order};
   offer.wraps.push_back({get_short_id(receiver),
                          wrap_key(crypto, secrets.find_session(kThief, receiver)->pairwise_key,
                                   {kThief, receiver, state, key.commitment, order}, key.key)});
@@ -73,6 +74,7 @@ TEST_P(ThiefTest, ForgedOrderInKeyOfferHasBoundedCostAndNoEffect) {
   constexpr Duration kAttackDuration = 30s;
   const NodeIds victims{NodeId{2}, NodeId{5}, NodeId{7}, NodeId{10}};
   FaultScenario scenario(GetParam(), 4, 4);
+  scenario.add_rotation(-10s, {kPump});
   scenario.add_revocation(kAttackDuration + 1s, {kThief}, {kPump});
   FaultMesh mesh(scenario);
   HostCrypto crypto;
@@ -84,6 +86,7 @@ TEST_P(ThiefTest, ForgedOrderInKeyOfferHasBoundedCostAndNoEffect) {
     if (frame.header.type == FrameType::kKeyOffer) ++offer_counts[sender];
   });
   mesh.simulation.run_until(0s);
+  offer_counts.clear();
   const auto count_written_bytes = [&] {
     std::uint64_t byte_count = 0;
     for (const NodeId id : make_id_range(1, 16)) {
@@ -103,18 +106,19 @@ TEST_P(ThiefTest, ForgedOrderInKeyOfferHasBoundedCostAndNoEffect) {
   }
 
   EXPECT_FALSE(offer_counts.empty()) << "the forgery was not relayed";
-  mesh.expect_common_key(0);
+  mesh.expect_common_key(1);
   for (const NodeId id : make_id_range(1, 16)) {
     SCOPED_TRACE(to_underlying(id));
     const std::uint32_t repeat_count =
         std::ranges::count(victims, id) > 0 ? kAttackDuration / kForgeryPenalty : 0;
     EXPECT_LE(offer_counts[id], 1);
     // Each neighbour may relay a different forgery.
-    EXPECT_LE(mesh.get_drop_count(id, DropReason::kBadOrder), mesh.get_status(id).neighbor_count + repeat_count);
+    EXPECT_LE(mesh.get_drop_count(id, DropReason::kBadOrder),
+              mesh.get_status(id).neighbor_count + repeat_count);
   }
   EXPECT_EQ(count_written_bytes(), written_byte_count);
   mesh.simulation.run_until(kAttackDuration + 6s);
-  mesh.expect_common_key(1, {kThief});
+  mesh.expect_common_key(2, {kThief});
   expect_all_acknowledged(mesh.expect_no_violation());
 }
 

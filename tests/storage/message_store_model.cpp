@@ -60,7 +60,10 @@ std::string MessageStoreModel::find_difference(const MessageStore& store,
   constexpr std::size_t kMinHeldValveCount = 30;
   for (auto index = inbox.size() - std::min({inbox.size(), kMinHeldInboxCount, message_count});
        index < inbox.size(); ++index) {
-    if (inbox[index].get_kind() == MessageKind::kValve && inbox.size() - index > kMinHeldValveCount) {continue;}
+    if (inbox[index].get_kind() == MessageKind::kValve &&
+        inbox.size() - index > kMinHeldValveCount) {
+      continue;
+    }
     const auto message = store.read_inbox(InboxCursor{index});
     if (!message || message->cursor != InboxCursor{index + 1} || message->id != inbox[index].id ||
         message->source != kModelPump || message->kind != inbox[index].get_kind() ||

@@ -143,7 +143,8 @@ TEST(OrderReplayTest, ReplayedOrdersStopCausingWritesAndDoNotBlockUsefulOrder) {
   ASSERT_EQ(node.receive_order(make_id_range(1, 1000).sign_order()), OrderOutcome::kApplied);
   const auto replay_orders = [&] {
     for (const std::size_t id_count : {800, 900}) {
-      ASSERT_EQ(node.receive_order(make_id_range(1, id_count).sign_order()), OrderOutcome::kRedundant);
+      ASSERT_EQ(node.receive_order(make_id_range(1, id_count).sign_order()),
+                OrderOutcome::kRedundant);
     }
   };
   replay_orders();

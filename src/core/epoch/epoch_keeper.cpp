@@ -94,7 +94,7 @@ RevocationLog::Result EpochKeeper::merge_head(const Neighbor& sender, Epoch send
   const bool is_first = links_.keys.has_key() || !is_catching_up_;
   const bool expects_more = result == OrderOutcome::kIncomplete ||
                             (result == OrderOutcome::kApplied && get_state().epoch < sender_epoch);
-  if (is_first && expects_more) {
+  if (is_first && expects_more && sender.has_session()) {
     is_catching_up_ = true;
     listener_.handle_catch_up_start(head.id);
   }
@@ -119,7 +119,7 @@ RevocationLog::Result EpochKeeper::finish_merge(RevocationLog::Result result, Ep
   if (get_state().epoch > sender_epoch) {
     schedule_generation(KeyOrigin::kMerge, environment_.get_reply_timeout());
   } else {
-    schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
+    schedule_generation(KeyOrigin::kTimeout, is_catching_up_ ? kCatchUpKeyTimeout : kKeyTimeout);
   }
   return result;
 }
@@ -148,6 +148,11 @@ bool EpochKeeper::enter_state() {
   }
   listener_.handle_state_change();
   return true;
+}
+
+void EpochKeeper::handle_last_order() {
+  if (!std::exchange(is_catching_up_, false) || links_.keys.has_key()) return;
+  schedule_generation(KeyOrigin::kMerge, environment_.get_reply_timeout());
 }
 
 void EpochKeeper::add_key(const EpochKey& key) {

@@ -35,6 +35,7 @@ class EpochKeeper {
   /// Returns the newest order if it has a single chunk, and an empty buffer otherwise.
   OrderChunk read_newest_order() const;
 
+  bool is_catching_up() const { return is_catching_up_; }
   /// True if frames from `id` must be dropped: it is revoked, or a corrupt order may revoke it.
   bool should_reject_source(NodeId id);
   /// Looks for corrupt orders, unless it has just done so. A node that has lost one gives up its
@@ -51,6 +52,9 @@ class EpochKeeper {
   /// not count against the sealed frames of its sender.
   RevocationLog::Result merge_offered_order(Epoch offered_epoch, const OrderHead& head,
                                             RadioContent radio_content);
+
+  /// The source of a catch-up has no further order, and no key for the merged state.
+  void handle_last_order();
 
   /// Adds a key of the current state that an unrevoked neighbour wrapped for this node.
   void add_key(const EpochKey& key);

@@ -19,13 +19,22 @@ void OrderFetcher::handle_status(const Neighbor& sender, const StatusMessage& st
       is_fetching_from(sender.index) && status.key && fetch_.is_awaiting_next_order();
   // The node with the lower epoch fetches first; that raises its epoch to at least the other's.
   if (status.digest != state.digest && status.epoch >= state.epoch) {
-    add_source(sender.index, status.epoch);
-    if (ends_fetch) restart_fetch();
+    const bool is_better = status.key && is_better_source(sender);
+    add_source(sender.index, status.key ? status.epoch : kUnknownHigherEpoch);
+    if (ends_fetch || is_better) restart_fetch(sender.index);
   } else if (ends_fetch) {
+    keeper_.handle_last_order();
     // The other sources probably have the same orders. Any that has more reports again.
     if (fetch_.has_applied_order) sources_.clear();
     remove_source(sender.index);
   }
+}
+
+bool OrderFetcher::is_better_source(const Neighbor& neighbor) const {
+  if (!is_active() || neighbor.index == source_ || source_epochs_[source_] != kUnknownHigherEpoch)
+    return false;
+  return environment_.get_time() - fetch_.answered_at > environment_.get_reply_timeout() ||
+         2 * neighbor.quality.get_cost() < links_.neighbors[source_].quality.get_cost();
 }
 
 void OrderFetcher::handle_notice(const AuthenticatedFrame& frame) {
@@ -49,9 +58,9 @@ void OrderFetcher::handle_notice(const AuthenticatedFrame& frame) {
 void OrderFetcher::add_source(NeighborIndex index, Epoch epoch) {
   const bool was_active = is_active();
   if (!sources_.contains(index)) progress_at_ = environment_.get_time();
-  source_epochs_[index] = sources_.contains(index) ? std::max(source_epochs_[index], epoch) : epoch;
+  source_epochs_[index] = epoch;
   sources_.insert(index);
-  if (!was_active) restart_fetch();
+  if (!was_active) restart_fetch(index);
 }
 
 void OrderFetcher::remove_source(NeighborIndex index) {
@@ -69,9 +78,10 @@ void OrderFetcher::switch_source() {
   if (!fetch_.has_last_page) fetch_.inventory_offset = 0;
 }
 
-void OrderFetcher::restart_fetch() {
-  fetch_ = {};
-  switch_source();
+void OrderFetcher::restart_fetch(NeighborIndex source) {
+  source_ = source;
+  request_at_ = environment_.get_time();
+  fetch_ = {.applied_at = request_at_, .answered_at = request_at_};
 }
 
 void OrderFetcher::handle_response(const AuthenticatedFrame& frame) {

@@ -49,7 +49,9 @@ class OrderFetcher final : public FrameSource {
   bool is_fetching_from(NeighborIndex index) const { return is_active() && index == source_; }
   void add_source(NeighborIndex index, Epoch epoch);
   void switch_source();
-  void restart_fetch();
+  void restart_fetch(NeighborIndex source);
+  /// True if the source is itself catching up, and has stalled or is on a much worse link.
+  bool is_better_source(const Neighbor& neighbor) const;
   void handle_inventory(ByteView payload);
   void handle_chunk(const Neighbor& sender, ByteView payload);
   void record_merge(const OrderId& order_id, RevocationLog::Result result);

@@ -9,11 +9,15 @@ namespace fieldmesh {
 
 class OrderNotifier final : public FrameSource {
  public:
-  explicit OrderNotifier(Links& links) : links_(links) {}
+  OrderNotifier(Environment& environment, Links& links)
+      : environment_(environment), links_(links) {}
 
   /// `sources` already have the order.
-  void schedule_notices(const OrderId& first_order_id, NeighborSet sources, Instant now);
-  void cancel_notice(NeighborIndex index) { receivers_.erase(index); }
+  void schedule_notices(const OrderId& first_order_id, NeighborSet sources);
+  void cancel_notice(NeighborIndex index) {
+    receivers_.erase(index);
+    late_receivers_.erase(index);
+  }
 
   Instant get_transmit_deadline() const override { return notice_at_; }
   void transmit_next(Instant now) override;
@@ -21,8 +25,11 @@ class OrderNotifier final : public FrameSource {
 
  private:
   Instant notice_at_ = kNever;
+  Instant late_notice_at_{};
+  Environment& environment_;
   Links& links_;
   NeighborSet receivers_;
+  NeighborSet late_receivers_;
   OrderId order_id_{};
   PerNeighbor<std::uint8_t> attempt_counts_{};
 };

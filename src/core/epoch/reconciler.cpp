@@ -34,7 +34,9 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   const bool was_mismatched = status->digest != keeper_.get_state().digest;
   if (was_mismatched) {
     const auto head = parse_order_head(status->order);
-    if (head && head->chunk_count == 1) keeper_.merge_head(sender, status->epoch, *head);
+    const bool is_intermediate = !status->key && keeper_.is_catching_up();
+    const Epoch sender_epoch = is_intermediate ? kUnknownHigherEpoch : status->epoch;
+    if (head && head->chunk_count == 1) keeper_.merge_head(sender, sender_epoch, *head);
     if (!sender.has_session()) return;
   }
 

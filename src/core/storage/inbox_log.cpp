@@ -110,7 +110,8 @@ bool InboxLog::save_checkpoint(const InboxMarks& marks, const ValveRecord& valve
 }
 
 bool InboxLog::append_message(NodeId source, MessageId id, MessageKind kind, ByteView payload) {
-  const LogPosition distance = control_log_.get_end() - checkpoint_position_ + application_log_.get_end() - checkpointed_application_end_;
+  const LogPosition distance = control_log_.get_end() - checkpoint_position_ +
+                               application_log_.get_end() - checkpointed_application_end_;
   if (distance > kCheckpointIntervalBytes &&
       !save_checkpoint(checkpoint_.marks, checkpoint_.valve_record)) {
     return false;
