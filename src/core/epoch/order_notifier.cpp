@@ -19,7 +19,7 @@ void OrderNotifier::schedule_notices(const OrderId& first_order_id, NeighborSet 
     const Neighbor& neighbor = links_.neighbors[index];
     bool is_redundant = neighbor.quality.get_signal() < kGoodSnrDb;
     for (const NeighborIndex source : sources) {
-      is_redundant |= links_.neighbors[source].good_neighbors.contains(neighbor.id);
+      is_redundant |= links_.neighbors[source].live_neighbors.contains(neighbor.id);
     }
     if (!is_redundant) {
       receivers_.insert(index);
