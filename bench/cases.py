@@ -46,7 +46,9 @@ def list_rotation_traffic_figures(max_latency_s: float) -> tuple[Figure, ...]:
     return *list_traffic_figures(max_latency_s), figures.ROTATION_LATENCY.with_target(max_latency_s)
 
 
-def define_sweep(profile: str, power: str, loads: list[int]) -> dict[int, Case]:
+def define_sweep(
+    profile: str, power: str, loads: list[int], warmup_s: int = 120
+) -> dict[int, Case]:
     """One case for each of `loads`, in readings per second at one pump."""
     return {
         load: Case(
@@ -56,6 +58,7 @@ def define_sweep(profile: str, power: str, loads: list[int]) -> dict[int, Case]:
             overrides=(
                 ("profile", profile),
                 ("power", power),
+                ("warmup_s", warmup_s),
                 ("reading_interval_s", round(SWEEP_CONTROLLER_COUNT / load, 3)),
             ),
             max_seed_count=3,
@@ -166,7 +169,10 @@ TABLES = {
 SWEEPS = {
     "gfsk-2m": define_sweep("gfsk-2m", "always_on", [111, 167, 222, 250, 278, 333, 389, 444]),
     "gfsk-1m": define_sweep("gfsk-1m", "always_on", [56, 83, 111, 125, 139, 167, 194, 222]),
-    "oqpsk-250k": define_sweep("oqpsk-250k", "always_on", [7, 14, 21, 28, 35, 42, 56, 111]),
+    # Opening every controller's session takes longer than the usual warm-up on this profile.
+    "oqpsk-250k": define_sweep(
+        "oqpsk-250k", "always_on", [7, 14, 21, 28, 35, 42, 56, 111], warmup_s=600
+    ),
     "gfsk-2m, low power": define_sweep("gfsk-2m", "low", [56, 111, 139, 167, 222, 278, 333]),
 }
 

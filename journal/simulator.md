@@ -72,6 +72,62 @@ rank high in it, which points to cache misses: consecutive events belong to unre
 | Cryptography, allocator and the rest | 11% |
 
 Huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) gain 10% in the median, with overlapping
-ranges, so the simulator has no allocator of its own. A hash map in the recording and a per-node
+ranges, so at first the simulator had no allocator of its own. A hash map in the recording and a per-node
 lookup in the audit took 1.8% and 1.2% of a profile and were removed; that gain was not timed.
 The remaining levers are fewer frames in the protocol, and running events in spatial batches.
+
+## Cost with data channels and low power
+
+Calls and announcements multiplied the frame count. Profiles at 061e9a2, on 10,000 nodes for 50 s:
+
+| Mode | Frames | Wall time | Largest costs |
+| --- | --- | --- | --- |
+| Always on | 7.2 million | 57 s | Medium 27%, core 27%, libsodium 20%, simulator 18%; no function above 5% |
+| Low power | 54.9 million | 294 s | Recomputing interferers' signal levels: 48% of a 3 s sample |
+
+A pointer chase on the loaded host took 18 ns per load within 2 MiB and 160 to 200 ns from 8 MiB
+on. Its L3 cache was effectively absent, so every dependent miss of L2 counts.
+
+Each row is one run per version on that host, at a load of about 20 to 45 on 32 cores. Differences
+below 10% are within its noise.
+
+| Change | Input | Before | After |
+| --- | --- | --- | --- |
+| A table of interference powers per receiver (28482ad) | `split_and_heal` | 31.2 s | 22.0 s |
+| Huge pages with glibc's allocator (not kept: it needs an environment variable) | 10,000 always on | 54.1 s | 45.6 s |
+| Huge pages with mimalloc (a8ba3f6) | the same | 54.1 s | 43.3 s |
+| Prefetching each layer's leading members (6246fe3) | the same | 45.2 s | 48.5 s |
+| Prefetching the next radio; no end event for an unheard frame (fdca5c0) | the same | 48.5 s | 44.5 s |
+| A 4-ary timer tree, contiguous nodes, a filter and memo instead of the power table, and smaller items (3220c9a) | | not timed alone | |
+| One cache line per slot of the timing wheel (7c5bb48) | 10,000 low power, first 5 s | 25.5 s | 23.3 s |
+| Prefetching three events ahead instead of one airtime (a446880) | the same | 23.3 s | 22.6 s |
+
+The last five together, on an otherwise idle machine, for 10,000 nodes and 35 s. The versions
+alternated, and the four variants of a version ran concurrently.
+
+| Version | Always on | Low power |
+| --- | --- | --- |
+| b8b76db | 32.2, 31.8, 32.9 s | 57.3, 65.6, 57.4 s |
+| d24f5ac | 27.8, 32.5, 28.1 s | 50.4, 57.6, 53.1 s |
+| b8b76db with link-time optimization | 31.5, 33.4, 31.1 s | 55.6, 60.9, 56.1 s |
+| d24f5ac with link-time optimization | 27.6, 34.3, 28.7 s | 48.4, 54.2, 51.9 s |
+
+All histories of a mode in that table are byte-identical. For the first two commits, frame and
+collision counts were compared and are equal.
+
+Wrong guesses:
+
+- Prefetching the firmware was expected to be the largest gain, and alone it gained nothing. The
+  core's share fell from 21% to 19%, and the prefetching took 3%.
+- The power table was slower than the computation with receivers always on: its function took 7% to
+  9% of the profile, almost half of it on one load. It is now a Bloom filter and a 96 KiB memo.
+- Link-time optimization gains at most 7% and nothing with receivers always on, so it is not used.
+
+Not built: memoized AEAD (Mbed TLS is 4% to 5%, and only opening could be saved), a cheaper nonce
+audit (1%), and numbering generated nodes by position, which would give the protocol ids that are
+more regular than a real field's.
+
+`full_40000_always_on` took 413 s and 3,108 MiB on the loaded host, before the last two commits. It
+has not been timed on an idle one, so the 5-minute target is not shown to be met. The profile is
+flat. Calls and link acknowledgements are about three quarters of its 58.7 million frames; the remaining
+levers are fewer of those, and running regions of the field on several threads.

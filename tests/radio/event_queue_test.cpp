@@ -7,6 +7,16 @@
 namespace fieldmesh::radio {
 namespace {
 
+TEST(EventQueue, OrdersMoreSimultaneousEventsThanOneSlotHolds) {
+  constexpr NodeIndex kEventCount = 100;
+  EventQueue queue;
+  for (NodeIndex index = 0; index < kEventCount; ++index) {
+    queue.push_event({5us, EventKind::kRequest, index * 37 % kEventCount});
+  }
+  for (NodeIndex node = 0; node < kEventCount; ++node) ASSERT_EQ(queue.pop_event().node, node);
+  EXPECT_EQ(queue.get_next_time(), kMaxTime);
+}
+
 TEST(EventQueueTest, PopsInTheOrderOfASortedSet) {
   Random random(1);
   EventQueue queue;
