@@ -59,9 +59,9 @@ MemoryFlash run_controller(ByteView records, NodeId revoked_id) {
   controller.restart_node();
 
   Node& node = controller.get_node();
-  for (InboxCursor cursor{}; const auto message = node.read_inbox(cursor);
-       cursor = message->cursor) {
+  for (InboxCursor cursor{}; const auto message = node.read_inbox(cursor);) {
     check_property(message->cursor > cursor, "the inbox cursor does not advance");
+    cursor = message->cursor;
   }
   if (const auto id = node.send_message(pump.id, to_bytes("reading"))) {
     node.get_message_state(pump.id, *id);

@@ -52,7 +52,7 @@ void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_auth
       beacon.session_count >= kOptionalSessionCount;
   if (demand == LinkDemand::kOptional && has_enough_links) return;
   // All of a crowd hears the same beacon, and only a few may answer it.
-  const int crowd_factor = environment_.crowd.get_factor();
+  const std::size_t crowd_factor = environment_.crowd.get_factor();
   const bool is_contended =
       demand == LinkDemand::kOptional || beacon.session_count >= kSufficientSessionCount;
   if (is_contended && environment_.draw_index(crowd_factor * crowd_factor) != 0) return;
