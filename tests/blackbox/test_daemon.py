@@ -160,3 +160,16 @@ def test_controller_stays_under_10_mib_resident(local_mesh):
 
     peak_kib = int(re.search(r"VmHWM:\s+(\d+)", (process_directory / "status").read_text())[1])
     assert peak_kib < 10 * 1024
+
+
+def test_full_controller_inbox_holds_messages_at_pump_until_read(local_mesh):
+    local_mesh.start_nodes(PUMP, RELAY)
+    pump, controller = local_mesh.connect_client(PUMP), local_mesh.connect_client(RELAY)
+    assert controller.await_message(controller.send_message(b"first")) == "acknowledged"
+    payloads = [b"%200d" % index for index in range(170)]
+    for payload in payloads:
+        pump.call_method("send", destination=RELAY, payload=payload.hex())
+    wait_until(lambda: controller.call_method("status")["last_inbox_cursor"] >= 136)
+    assert controller.read_inbox(peek=True) == payloads[:136]
+    assert pump.call_method("status")["queued_message_count"] >= 34
+    assert controller.read_inbox(follow=True, limit=170) == payloads
