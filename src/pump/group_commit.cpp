@@ -40,6 +40,15 @@ void GroupCommit::stage_command_state(NodeId destination, MessageId id, MessageS
   }
 }
 
+void GroupCommit::discard_revoked_messages() {
+  std::uint64_t cursor = to_underlying(last_cursor_) - batch_.messages.size();
+  std::erase_if(batch_.messages, [this](const InboxMessage& message) {
+    return context_.revocations.is_revoked(message.source);
+  });
+  for (InboxMessage& message : batch_.messages) message.cursor = InboxCursor{++cursor};
+  last_cursor_ = InboxCursor{cursor};
+}
+
 std::optional<ClosedStream> GroupCommit::find_closed_stream(NodeId source, StreamId stream) const {
   for (const ClosedStream& closed : batch_.closed_streams) {
     if (closed.source == source && closed.end.stream == stream) return closed;

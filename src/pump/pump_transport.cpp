@@ -33,6 +33,7 @@ void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
 void PumpTransport::handle_state_change() {
   recent_states_.push_front(context_.revocations.get_state());
   if (recent_states_.size() > kRecentStateCount) recent_states_.pop_back();
+  writes_.discard_revoked_messages();
   for (auto& [controller, session] : sessions_) {
     if (session.get_sender().get_queued_count() > 0 && context_.is_either_revoked(controller)) {
       session.get_sender().fail_queued_commands();
