@@ -48,11 +48,16 @@ Instant Mesh::start_next_transmission() {
   // In order of priority, each with the condition under which it may send.
   const bool can_send = can_send_traffic();
   const std::initializer_list<std::pair<FrameSource*, bool>> sources{
-      {&key_spreader_, true},      {&handshake_, true},
-      {&reconciler_, true},        {&order_notifier_, true},
-      {&order_server_, true},      {&order_fetcher_, true},
-      {&router_, can_send},        {&advertiser_, links_.keys.has_key()},
-      {&receipt_relay_, can_send}, {&forwarder_, can_send}};
+      {&key_spreader_, true},
+      {&handshake_, true},
+      {&reconciler_, true},
+      {&order_notifier_, true},
+      {&order_server_, true},
+      {&order_fetcher_, !order_notifier_.has_urgent_notice(environment_.get_time())},
+      {&router_, can_send},
+      {&advertiser_, links_.keys.has_key()},
+      {&receipt_relay_, can_send},
+      {&forwarder_, can_send}};
   const Instant now = environment_.get_time();
   Instant earliest = kNever;
   for (const auto& [source, is_enabled] : sources) {

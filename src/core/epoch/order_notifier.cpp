@@ -33,6 +33,13 @@ void OrderNotifier::schedule_notices(const OrderId& first_order_id, NeighborSet 
   notice_at_ = {};
 }
 
+bool OrderNotifier::has_urgent_notice(Instant now) const {
+  if (now >= late_notice_at_ || notice_at_ >= late_notice_at_) return false;
+  const auto index =
+      receivers_.find_minimum([this](NeighborIndex receiver) { return attempt_counts_[receiver]; });
+  return index && attempt_counts_[*index] == 0;
+}
+
 void OrderNotifier::transmit_next(Instant now) {
   for (const NeighborIndex index : receivers_) {
     if (!links_.neighbors[index].is_alive() || attempt_counts_[index] == kMaxAttemptCount) {

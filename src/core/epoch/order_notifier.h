@@ -18,6 +18,9 @@ class OrderNotifier final : public FrameSource {
     receivers_.erase(index);
     late_receivers_.erase(index);
   }
+  /// True while a first notice waits for its receiver's next sample. Fetching pauses
+  /// meanwhile, because a signature check would make the node miss that sample.
+  bool has_urgent_notice(Instant now) const;
 
   Instant get_transmit_deadline() const override { return notice_at_; }
   void transmit_next(Instant now) override;
