@@ -160,6 +160,7 @@ class TestNode final : public Clock, private Observer {
   /// Returns the next deadline on the environment's clock. Restarts after a scheduled power loss.
   Instant run_timers() {
     if (disk.flash.has_lost_power()) restart_node();
+    if constexpr (!kIsPump) transport->release_inbox(recorded_cursor_);
     transport->run_timers();
     if (disk.flash.has_lost_power()) return environment_.now;
     const Instant deadline = transport->get_deadline();
