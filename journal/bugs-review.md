@@ -33,7 +33,7 @@ produces.
 | Bug | Fix |
 | --- | --- |
 | Page number `0xFFFFFFFF` wrapped, and the next write failed an assertion. | Such a header is ignored. |
-| A gap of billions between outbox sequence numbers hung the node. | The range is limited to what the region can hold. |
+| A gap of billions between outbox sequence numbers hung the node. | The range is limited to what the region can hold. This is only a partial fix: each missing number still costs a scan at boot, and a later input ran for over 100 s under the sanitizers. |
 | Oversized inbox and outbox records failed an assertion (seen while fixing the first). | They count as corrupt. |
 
 Two oracles were wrong. One forbade any adoption event on a revoked node, but a restart restates the
