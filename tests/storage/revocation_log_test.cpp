@@ -153,7 +153,8 @@ TEST(OrderReplayTest, ReplayedOrdersStopCausingWritesAndDoNotBlockUsefulOrder) {
   EXPECT_EQ(flash.get_counters().operation_count, operation_count);
 
   const auto order = make_id_range(502, 500).sign_order();  // Only its last id is new.
-  EXPECT_EQ(node.receive_order(order), OrderOutcome::kIncomplete);
+  EXPECT_EQ(node.receive_order(order, OrderLayout(500).get_chunk_count()),
+            OrderOutcome::kIncomplete);
   EXPECT_FALSE(node.log.get_expected_chunk());
   EXPECT_EQ(node.receive_order(order), OrderOutcome::kApplied);
 }

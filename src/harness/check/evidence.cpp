@@ -16,7 +16,7 @@ ScenarioTime Evidence::find_hold_time(const Phase& phase, const SignedOrder& ord
                                       NodeIndex node) const {
   if (!phase.is_active(node)) return kMaxTime;
   const ScenarioTime time = keys.find_time(node, phase.start, [&](const KeyEntry& entry) {
-    return keys.includes_order(entry.held, order);
+    return entry.time > phase.end || keys.includes_order(entry.held, order);
   });
   return time < phase.end || time == phase.start ? time : kMaxTime;
 }

@@ -66,7 +66,6 @@ bool KeyTimeline::contains_id(IdSetIndex set, NodeId id) const {
 
 bool KeyTimeline::includes_order(ObservedState state, const SignedOrder& order) const {
   if (state.rotation_count < order.rotation_count) return false;
-  if (get_ids(state.revoked).size() < order.ids.size()) return false;
   const auto [cached, is_new] = inclusion_cache_.try_emplace({state.revoked, &order});
   if (is_new) cached->second = std::ranges::includes(get_ids(state.revoked), order.ids);
   return cached->second;
