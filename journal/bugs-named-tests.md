@@ -34,6 +34,10 @@ separately. With them:
 Without the pause, a 30 ms signature check makes the node miss a neighbour's sample window.
 Broadcasting chunks was considered and not built: it needs signature checks on unauthenticated frames.
 
+Still open: on a strip of 2,600 nodes (78 km by 300 m, 288 hops), the 1,000-id order takes 23 s on
+`gfsk-2m` but reaches only 871 nodes in 65 s on `oqpsk-250k`. That run sent 45,585 requests and 38,377
+chunks, which suggests contention among unicast frames. The cause has not been traced.
+
 ## Other bugs
 
 | Bug | Found by | Fix |
