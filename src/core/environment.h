@@ -39,12 +39,15 @@ class Environment {
   Duration draw_congestion_delay() { return draw_delay({}, congestion_delay); }
 
   bool is_low_power() const { return settings.power_mode == PowerMode::kLow; }
+  bool is_synchronized() const { return is_low_power() && settings.schedule.window > Duration{}; }
   /// Long enough to contain the start of one of a series of calls.
   Duration get_sample_window() const {
     return settings.profile.get_call_period() + settings.profile.backoff_slot;
   }
   /// How often a controller's receiver wakes; zero if receivers are always on.
   Duration get_sample_interval() const {
+    if (is_low_power() && settings.schedule.interval > Duration{})
+      return settings.schedule.interval;
     return is_low_power()
                ? std::min(kSampleIntervalWindows * get_sample_window(), kMaxSampleInterval)
                : Duration{};

@@ -17,10 +17,11 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       order_server_(environment_, links_, revocations),
       order_fetcher_(environment_, links_, keeper_),
       reconciler_(environment_, links_, handshake_, keeper_, order_fetcher_),
-      key_spreader_(environment_, links_, keeper_, reconciler_),
+      wake_relay_(environment_, links_.transmitter),
+      key_spreader_(environment_, links_, keeper_, reconciler_, wake_relay_),
       advertiser_(environment_, links_, revocations, routes_),
       router_(environment_, links_, revocations, routes_, advertiser_),
-      beacon_receiver_(environment_, links_, handshake_, reconciler_, router_),
+      beacon_receiver_(environment_, links_, handshake_, reconciler_, router_, advertiser_),
       reverse_paths_(tables.reverse_paths),
       path_updater_(environment_, links_.neighbors, routes_, reverse_paths_),
       next_hops_(environment_, links_.neighbors, routes_, reverse_paths_),
@@ -47,19 +48,16 @@ Instant Mesh::start_next_transmission() {
   // In order of priority, each with the condition under which it may send.
   const bool can_send = can_send_traffic();
   const std::initializer_list<std::pair<FrameSource*, bool>> sources{
-      {&key_spreader_, true},
-      {&handshake_, true},
-      {&reconciler_, true},
-      {&order_fetcher_, true},
-      {&order_server_, true},
-      {&router_, can_send},
-      {&advertiser_, links_.keys.has_key()},
-      {&receipt_relay_, can_send},
-      {&forwarder_, can_send}};
+      {&wake_relay_, true},        {&key_spreader_, true},
+      {&handshake_, true},         {&reconciler_, true},
+      {&order_fetcher_, true},     {&order_server_, true},
+      {&router_, can_send},        {&advertiser_, links_.keys.has_key()},
+      {&receipt_relay_, can_send}, {&forwarder_, can_send}};
   const Instant now = environment_.get_time();
   Instant earliest = kNever;
   for (const auto& [source, is_enabled] : sources) {
-    if (!is_enabled) continue;
+    // A request that waits for the next window would keep the first wake frame out of it.
+    if (!is_enabled || (source != &wake_relay_ && wake_relay_.get_offer_time() == kNever)) continue;
     earliest = std::min(earliest, source->get_transmit_deadline());
     if (earliest > now) continue;
     transmitting_source_ = source;

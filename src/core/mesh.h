@@ -55,6 +55,7 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   OrderServer order_server_;
   OrderFetcher order_fetcher_;
   Reconciler reconciler_;
+  WakeRelay wake_relay_;
   KeySpreader key_spreader_;
   RouteTable routes_;
   Advertiser advertiser_;

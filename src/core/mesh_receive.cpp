@@ -21,9 +21,15 @@ void Mesh::handle_frame(const ReceivedFrame& received) {
   } else if (header.type == FrameType::kKeyOffer) {
     may_have_new_key_ = true;
     key_spreader_.handle_offer(*frame);
+  } else if (header.type == FrameType::kWake) {
+    const Neighbor* sender = links_.neighbors.find_session(header.source);
+    if (wake_relay_.handle_frame(*frame, revocations_.get_state().epoch) && sender != nullptr) {
+      reconciler_.handle_hint(*sender);
+    }
   } else if (is_handshake(header.type)) {
     handshake_.handle_frame(*frame, received.snr_db, received.received_at);
   } else {
+    if (environment_.is_synchronized()) links_.transmitter.extend_window(received.received_at);
     handle_sealed_frame(*frame, received.snr_db);
   }
 }

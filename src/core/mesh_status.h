@@ -12,10 +12,31 @@ namespace fieldmesh {
 
 enum class PowerMode : std::uint8_t { kAlwaysOn, kLow };
 
+/// The parameters that journal/low-power-designs.md sweeps.
+struct ScheduleSettings {
+  /// The wake-up interval of either design. Zero selects the default of sampled listening.
+  Duration interval{};
+  /// The common active window. Zero selects sampled listening.
+  Duration window{};
+  /// The margin for synchronization error at both ends of the window.
+  Duration guard = 150us;
+  Duration linger = 800us;
+  Duration call_duration = 1500us;
+  /// The part of the window over which first attempts are spread.
+  Duration contention = 640us;
+  /// The initial backoff after a failed call.
+  Duration retry = 8ms;
+  /// How far a wake frame travels ahead of the key. With zero, only key holders send one.
+  std::uint8_t wake_hop_limit = 8;
+  /// One beacon in this many is announced for a whole interval. Zero disables discovery.
+  std::uint8_t discovery_odds = 32;
+};
+
 /// Equal on every node of a network. A pump's own receiver is on in both power modes.
 struct MeshSettings {
   RadioProfile profile = kGfsk2m;
   PowerMode power_mode = PowerMode::kLow;
+  ScheduleSettings schedule{};
 };
 
 enum class DropReason : std::uint8_t {

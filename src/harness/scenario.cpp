@@ -133,8 +133,33 @@ FieldSettings read_field(const TomlValue& table, const std::filesystem::path& di
   return read_generated_field(table);
 }
 
+ScheduleSettings read_schedule(const TomlValue& table) {
+  table.check_keys({"interval_s", "window_s", "guard_s", "linger_s", "call_duration_s",
+                    "contention_s", "retry_s", "wake_hop_limit", "discovery_odds"});
+  ScheduleSettings settings;
+  for (const auto& [key, duration] : {std::pair{"interval_s", &settings.interval},
+                                      {"window_s", &settings.window},
+                                      {"guard_s", &settings.guard},
+                                      {"linger_s", &settings.linger},
+                                      {"call_duration_s", &settings.call_duration},
+                                      {"contention_s", &settings.contention},
+                                      {"retry_s", &settings.retry}}) {
+    if (const auto value = table.find_member(key)) *duration = read_duration(*value);
+  }
+  for (const auto& [key, count] : {std::pair{"wake_hop_limit", &settings.wake_hop_limit},
+                                   {"discovery_odds", &settings.discovery_odds}}) {
+    if (const auto value = table.find_member(key)) {
+      *count = static_cast<std::uint8_t>(value->read_number(0, UINT8_MAX));
+    }
+  }
+  return settings;
+}
+
 void read_radio(const TomlValue& table, Scenario& scenario) {
-  table.check_keys({"profile", "range_m", "loss", "power"});
+  table.check_keys({"profile", "range_m", "loss", "power", "schedule"});
+  if (const auto value = table.find_member("schedule")) {
+    scenario.mesh.schedule = read_schedule(*value);
+  }
   if (const auto value = table.find_member("profile")) {
     std::array<std::string_view, radio::kNamedProfiles.size()> names;
     std::ranges::transform(radio::kNamedProfiles, names.begin(), &radio::NamedProfile::name);

@@ -14,8 +14,12 @@ constexpr unsigned kMaxRoundCount = 4;
 }  // namespace
 
 KeySpreader::KeySpreader(Environment& environment, Links& links, EpochKeeper& keeper,
-                         Reconciler& reconciler)
-    : environment_(environment), links_(links), keeper_(keeper), reconciler_(reconciler) {}
+                         Reconciler& reconciler, WakeRelay& wake_relay)
+    : environment_(environment),
+      links_(links),
+      keeper_(keeper),
+      reconciler_(reconciler),
+      wake_relay_(wake_relay) {}
 
 void KeySpreader::handle_offer(const Frame& frame) {
   const auto offer = parse_key_offer(frame);
@@ -37,7 +41,7 @@ void KeySpreader::handle_offer(const Frame& frame) {
 void KeySpreader::await_own_wrap() {
   const Instant now = environment_.get_time();
   if (now < hinted_awake_until_ || !wake_budget_.try_consume_token(now)) return;
-  const Duration duration = 2 * environment_.get_reply_timeout();
+  const Duration duration = get_awake_time();
   hinted_awake_until_ = now + duration;
   links_.transmitter.keep_awake(duration);
 }
@@ -67,11 +71,13 @@ bool KeySpreader::accept_offer(const Neighbor& sender, const KeyOffer& offer) {
   unverified_ = {sender.id, state, *key, OrderChunk(offer.order)};
   track_key(key->commitment);
   await_own_wrap();
+  wake_relay_.wake_neighbors(state.epoch);
   verify_at_ = environment_.get_time();
   if (verify_at_ >= early_relay_suspended_until_) {
     links_.transmitter.cancel_transmit();
     schedule_offer();
     verify_at_ = offer_at_ + environment_.get_hop_time();  // In case the radio stays busy.
+    if (environment_.is_synchronized()) verify_at_ += environment_.get_hop_time();
   }
   return true;
 }
@@ -140,7 +146,13 @@ void KeySpreader::handle_key_adoption() {
   schedule_offer();
   repair_at_ = offer_at_ + environment_.get_reply_timeout();
   wake_budget_ = {};
-  links_.transmitter.keep_awake(2 * environment_.get_reply_timeout());
+  links_.transmitter.keep_awake(get_awake_time());
+  wake_relay_.wake_neighbors(keeper_.get_state().epoch);
+}
+
+Duration KeySpreader::get_awake_time() const {
+  return environment_.is_synchronized() ? wake_relay_.get_awake_time()
+                                        : 2 * environment_.get_reply_timeout();
 }
 
 void KeySpreader::schedule_offer() {
@@ -188,6 +200,7 @@ NeighborSet KeySpreader::find_unserved(unsigned wrap_count_limit) const {
 
 bool KeySpreader::should_wake_neighbors() {
   if (!environment_.is_low_power()) return false;
+  if (environment_.is_synchronized()) return true;  // WakeRelay has done so.
   // Concurrent announcements jam each other, so only a few of the nodes at the front send one:
   // mostly those with many sleeping neighbours, and more of them in each round.
   const std::size_t asleep_count = (find_unserved(1) - coverage_.awake).size();
@@ -222,8 +235,9 @@ void KeySpreader::broadcast_offer(const RevocationState& state, const EpochKey& 
         {get_short_id(receiver.id), keeper_.wrap_key_for(receiver, state, key, order)});
     ++coverage_.wrap_counts[*index];
   }
-  links_.transmitter.send_broadcast(encode_key_offer(environment_.own_id, offer),
-                                    wakes_neighbors ? Audience::kAll : Audience::kAwake);
+  links_.transmitter.send_broadcast(
+      encode_key_offer(environment_.own_id, offer),
+      wakes_neighbors && !environment_.is_synchronized() ? Audience::kAll : Audience::kAwake);
 }
 
 void KeySpreader::repair_coverage(Instant now) {

@@ -10,12 +10,14 @@
 
 #include "core/epoch/key_offer.h"
 #include "core/epoch/reconciler.h"
+#include "core/epoch/wake_relay.h"
 
 namespace fieldmesh {
 
 class KeySpreader final : public FrameSource {
  public:
-  KeySpreader(Environment& environment, Links& links, EpochKeeper& keeper, Reconciler& reconciler);
+  KeySpreader(Environment& environment, Links& links, EpochKeeper& keeper, Reconciler& reconciler,
+              WakeRelay& wake_relay);
 
   /// The caller has checked that the source is not revoked.
   void handle_offer(const Frame& frame);
@@ -24,7 +26,9 @@ class KeySpreader final : public FrameSource {
 
   void run_timers(Instant now);
   Instant get_timer_deadline() const { return std::min(verify_at_, repair_at_); }
-  Instant get_transmit_deadline() const override { return offer_at_; }
+  Instant get_transmit_deadline() const override {
+    return std::max(offer_at_, wake_relay_.get_offer_time());
+  }
   void transmit_next(Instant now) override;
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
@@ -52,6 +56,7 @@ class KeySpreader final : public FrameSource {
   bool accept_offer(const Neighbor& sender, const KeyOffer& offer);
   std::optional<EpochKey> unwrap_own_key(const Neighbor& sender, const KeyOffer& offer,
                                          const RevocationState& state);
+  Duration get_awake_time() const;
   void await_own_wrap();
   bool should_wake_neighbors();
   void schedule_offer();
@@ -68,6 +73,7 @@ class KeySpreader final : public FrameSource {
   Links& links_;
   EpochKeeper& keeper_;
   Reconciler& reconciler_;
+  WakeRelay& wake_relay_;
   RateLimiter<kWakeRate> wake_budget_;
   Instant hinted_awake_until_{};
   RadioContent radio_content_ = RadioContent::kUnknown;

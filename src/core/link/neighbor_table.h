@@ -48,10 +48,13 @@ struct Neighbor {
   /// When the link last carried traffic or a selected route. The oldest is evicted first.
   Instant used_at{};
   LinkQuality quality;
-  /// An instant inside one of the neighbour's sample windows.
+  /// An instant inside one of the neighbour's sample windows. On a synchronized schedule, the start
+  /// of one, and empty if the neighbour shares this node's.
   std::optional<Instant> sampled_at;
   /// Its receiver is probably on until this instant.
   Instant awake_until{};
+  /// The last beacon on this node's schedule, authentic or not.
+  Instant beacon_at{};
   bool is_pump = false;
   /// From its last beacon.
   std::uint8_t load = 0;

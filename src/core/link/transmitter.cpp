@@ -15,6 +15,11 @@ constexpr std::uint16_t kBroadcastBackoffSlotCount = 32;
 constexpr std::uint8_t kMaxAttemptCount = 4;
 constexpr int kMaxCongestionHopTimes = 24;
 
+Duration get_retry_unit(const Environment& environment) {
+  return environment.is_synchronized() ? environment.settings.schedule.retry
+                                       : environment.get_hop_time();
+}
+
 }  // namespace
 
 Transmitter::Transmitter(Environment& environment, Radio& radio, NeighborTable& neighbors)
@@ -27,6 +32,11 @@ Transmitter::Transmitter(Environment& environment, Radio& radio, NeighborTable& 
     listen_settings_.continuous_until = environment.get_time() + kBootAwakeTime;
     listen_settings_.samples = {Instant{environment.draw_delay({}, interval)}, interval};
     listen_settings_.sample_window = environment.get_sample_window();
+    if (environment.is_synchronized()) {
+      listen_settings_.samples.anchor = schedule_.get_origin();
+      listen_settings_.sample_window = environment.settings.schedule.window;
+      listen_settings_.linger = environment.settings.schedule.linger;
+    }
   }
   radio_.configure_listening(listen_settings_);
 }
@@ -46,6 +56,7 @@ void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames,
                                TrafficClass traffic_class) {
   TransmitRequest request = build_request(neighbor, frames);
   request.is_bulk = traffic_class == TrafficClass::kBulk;
+  if (environment_.is_synchronized()) return send_scheduled(neighbor, request);
   is_callee_assumed_awake_ = environment_.get_time() < neighbor.awake_until;
   if (!neighbor.is_pump && !is_callee_assumed_awake_) {
     aim_at_sample(neighbor.sampled_at, neighbor.quality.get_failure_count(), request);
@@ -56,6 +67,8 @@ void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames,
 void Transmitter::send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
                                  std::optional<Instant> sampled_at) {
   TransmitRequest request = build_request(neighbor, {&frame, 1});
+  if (environment_.is_synchronized())
+    return send_scheduled_handshake(neighbor, sampled_at, request);
   aim_at_sample(sampled_at, neighbor.quality.get_failure_count() + 3, request);
   start_transmit(request);
 }
@@ -122,18 +135,23 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   destination_.reset();
   const bool was_assumed_awake = std::exchange(is_callee_assumed_awake_, false);
   if (neighbor == nullptr) return nullptr;
-  if (result.was_sampled) neighbor->sampled_at = result.answered_at;
+  if (result.was_sampled && !environment_.is_synchronized())
+    neighbor->sampled_at = result.answered_at;
   const Instant now = environment_.get_time();
-  if (environment_.is_low_power() && !neighbor->is_pump &&
-      result.acknowledged_count == kMaxBurstFrameCount) {
+  if (environment_.is_synchronized() && result.acknowledged_count > 0) {
+    neighbor->awake_until =
+        now + environment_.settings.schedule.linger - environment_.get_sample_window();
+    if (result.answered_at) extend_window(*result.answered_at);
+  } else if (environment_.is_low_power() && !neighbor->is_pump &&
+             result.acknowledged_count == kMaxBurstFrameCount) {
     neighbor->awake_until = now + environment_.get_sample_interval();
   } else if (was_assumed_awake && !result.answered_at) {
-    neighbor->awake_until = {};
+    neighbor->awake_until = window_extended_until_ = {};
     return neighbor;
   }
   update_congestion(*neighbor, result);
   neighbor->quality.record_result(result, now + environment_.draw_congestion_delay(),
-                                  environment_.get_hop_time());
+                                  get_retry_unit(environment_));
   if (neighbor->is_alive() && neighbor->quality.has_failed(now, neighbor->heard_at)) {
     neighbors_.set_state(*neighbor, LinkState::kSilent);
   }
@@ -148,11 +166,12 @@ void Transmitter::update_congestion(const Neighbor& neighbor, const TransmitResu
   }
   // Repeated failures on one link are more likely a loss burst, and a silent node may not exist.
   if (!neighbor.is_alive() || std::exchange(last_failed_id_, neighbor.id) == neighbor.id) return;
-  const Duration hop_time = environment_.get_hop_time();
+  const Duration hop_time = get_retry_unit(environment_);
   delay = std::min(2 * delay + hop_time / 8, kMaxCongestionHopTimes * hop_time);
 }
 
 void Transmitter::record_reception(Instant received_at) {
+  if (environment_.is_synchronized()) return;
   const Duration burst_time = 2 * environment_.get_contention_time();
   if (received_at - burst_started_at_ > burst_time) {
     burst_started_at_ = received_at;
@@ -169,7 +188,9 @@ void Transmitter::keep_awake(Duration duration) {
 }
 
 std::uint16_t Transmitter::encode_own_phase(std::optional<Instant> peer_sampled_at) const {
-  if (!peer_sampled_at || listen_settings_.continuous_until == kNever) return kUnknownPhase;
+  if (environment_.is_synchronized() || !peer_sampled_at ||
+      listen_settings_.continuous_until == kNever)
+    return kUnknownPhase;
   // The frame starts one call period after the call; the result is the middle of a window.
   const Instant arrival = *peer_sampled_at + environment_.settings.profile.get_call_period() -
                           listen_settings_.sample_window / 2;
@@ -178,7 +199,8 @@ std::uint16_t Transmitter::encode_own_phase(std::optional<Instant> peer_sampled_
 
 std::optional<Instant> Transmitter::decode_phase(std::uint16_t offset_us,
                                                  Instant received_at) const {
-  if (Duration{offset_us} >= environment_.get_sample_interval()) return std::nullopt;
+  if (offset_us == kUnknownPhase || Duration{offset_us} >= environment_.get_sample_interval())
+    return std::nullopt;
   return received_at + Duration{offset_us};
 }
 

@@ -2,8 +2,11 @@
 // announcements contend on the control channel; frames travel on one of the 15 others.
 #pragma once
 
+#include <utility>
+
 #include "core/environment.h"
 #include "core/link/neighbor_table.h"
+#include "core/link/schedule_clock.h"
 
 namespace fieldmesh {
 
@@ -35,6 +38,13 @@ enum class Audience : std::uint8_t {
   kAllInPhase,  // The same, timed so that the frame's arrival reveals the sender's sample phase.
 };
 
+struct BeaconPlan {
+  Instant start{};
+  Duration announcement{};
+  /// The ScheduleClock at the start of the frame, if the carrier is clear.
+  Duration reading{};
+};
+
 class Transmitter {
  public:
   Transmitter(Environment& environment, Radio& radio, NeighborTable& neighbors);
@@ -62,7 +72,31 @@ class Transmitter {
   /// `received_at` is that of an authentic broadcast to Audience::kAllInPhase.
   static void record_phase(Neighbor& neighbor, Instant received_at);
 
+  // The synchronized schedule.
+  const ScheduleClock& get_schedule() const { return schedule_; }
+  /// Returns the earliest instant at which a call can start in a window of `origin`.
+  Instant get_window_time(Instant origin) const;
+  /// A frame that is built before this instant would only occupy the radio until the next window.
+  Instant get_preparation_time(const Neighbor& neighbor) const;
+  Instant get_beacon_preparation_time() const;
+  BeaconPlan plan_beacon();
+  void send_beacon(const FrameBuffer& frame, const BeaconPlan& plan);
+  void send_wake_frame(const FrameBuffer& frame);
+  /// Records that the neighbours overheard an exchange of this node that began at `call_at`.
+  void extend_window(Instant call_at);
+  /// Returns the origin of a beacon's clock, unless its sender listens when this node does.
+  std::optional<Instant> get_foreign_origin(Duration reading, Instant received_at) const;
+  /// Applies an authentic beacon. Returns true if this node has left its previous windows.
+  bool synchronize_schedule(Neighbor& sender, Duration reading, Instant received_at);
+
  private:
+  Instant get_window_time(const Neighbor& neighbor, std::optional<Instant> origin) const;
+  bool is_assumed_awake(const Neighbor& neighbor) const;
+  void aim_at_window(Instant window_time, TransmitRequest& request) const;
+  void send_scheduled(const Neighbor& neighbor, TransmitRequest& request);
+  void send_scheduled_handshake(const Neighbor& neighbor, std::optional<Instant> origin,
+                                TransmitRequest& request);
+  bool should_announce_beacon();
   /// Calls around the neighbour's next sample if its phase is known.
   void aim_at_sample(std::optional<Instant> sampled_at, unsigned failure_count,
                      TransmitRequest& request) const;
@@ -74,6 +108,9 @@ class Transmitter {
   Environment& environment_;
   Radio& radio_;
   NeighborTable& neighbors_;
+  ScheduleClock schedule_{environment_};
+  Instant window_extended_until_{};
+  bool needs_announcement_ = false;
   std::optional<NodeId> destination_;  // Of the outstanding request.
   ListenSettings listen_settings_;
   NodeId last_failed_id_{};

@@ -38,6 +38,10 @@ void Advertiser::trigger_beacon(Duration max_delay) {
   }
 }
 
+void Advertiser::announce_schedule() {
+  beacon_at_ = std::min(beacon_at_, environment_.get_time() + environment_.draw_delay(20ms, 400ms));
+}
+
 void Advertiser::send_update(NeighborIndex neighbor) {
   if (is_enabled_) updates_.schedule_first(neighbor, environment_.get_time());
 }
@@ -51,12 +55,17 @@ void Advertiser::transmit_next(Instant now) {
 }
 
 void Advertiser::transmit_beacon(Instant now) {
+  beacon_at_ = std::max(beacon_at_, links_.transmitter.get_beacon_preparation_time());
+  if (beacon_at_ > now) return;
+  const BeaconPlan plan =
+      environment_.is_synchronized() ? links_.transmitter.plan_beacon() : BeaconPlan{};
   const Beacon beacon{
       .boot_id = links_.boot_id,
       .counter = ++links_.beacon_counter,
       .state = take_prefix<StateFingerprint>(revocations_.get_state().digest),
       .session_count = static_cast<std::uint8_t>(links_.neighbors.get_sessions().size()),
       .load = links_.load.get_level(now),
+      .schedule_reading = plan.reading,
       .live_neighbors = links_.neighbors.build_filter(),
       .adverts = collect_adverts(next_page_index_)};
   for (Route& route : get_page(next_page_index_)) {
@@ -75,9 +84,10 @@ void Advertiser::transmit_beacon(Instant now) {
     beacon_at_ = now + environment_.draw_delay(interval * 3 / 4, interval * 5 / 4);
     beacon_interval_ = std::min(2 * beacon_interval_, kBeaconInterval);
   }
-  links_.transmitter.send_broadcast(encode_beacon(environment_.crypto, environment_.own_id,
-                                                  links_.keys.get_adopted_key(), beacon),
-                                    Audience::kAllInPhase);
+  const FrameBuffer frame = encode_beacon(environment_.crypto, environment_.own_id,
+                                          links_.keys.get_adopted_key(), beacon);
+  if (environment_.is_synchronized()) return links_.transmitter.send_beacon(frame, plan);
+  links_.transmitter.send_broadcast(frame, Audience::kAllInPhase);
 }
 
 Duration Advertiser::get_crowd_delay() const {

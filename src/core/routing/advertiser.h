@@ -17,6 +17,8 @@ class Advertiser final : public FrameSource {
   void enable_adverts();
   /// Sends a beacon within `max_delay`, subject to a rate limit, and repeats it with backoff.
   void trigger_beacon(Duration max_delay);
+  /// Sends a beacon soon, because this node has moved to another schedule.
+  void announce_schedule();
   void send_update(NeighborIndex neighbor);
 
   Instant get_transmit_deadline() const override {

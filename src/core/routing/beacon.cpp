@@ -8,6 +8,12 @@ Tag compute_tag(Crypto& crypto, const EpochKey& key, ByteView unsigned_frame) {
       crypto.compute_prf(key.key, {to_bytes("fieldmesh1 beacon"), unsigned_frame}));
 }
 
+Duration read_schedule_reading(Reader& reader) {
+  const std::int64_t high =
+      reader.read_u32() & 0xFF'FFFFU;  // Keeps time arithmetic from overflowing.
+  return Duration{high << 32U | reader.read_u32()};
+}
+
 }  // namespace
 
 FrameBuffer encode_beacon(Crypto& crypto, NodeId source, const EpochKey& key,
@@ -19,6 +25,8 @@ FrameBuffer encode_beacon(Crypto& crypto, NodeId source, const EpochKey& key,
       .write_bytes(beacon.state)
       .write_u8(beacon.session_count)
       .write_u8(beacon.load)
+      .write_u32(static_cast<std::uint32_t>(beacon.schedule_reading.count() >> 32U))
+      .write_u32(static_cast<std::uint32_t>(beacon.schedule_reading.count()))
       .write_bytes(beacon.live_neighbors)
       .write_bytes(encode_route_adverts(beacon.adverts));
   writer.write_bytes(compute_tag(crypto, key, frame));
@@ -33,6 +41,7 @@ std::optional<Beacon> parse_beacon(const Frame& frame) {
                 .state = reader.read_array<StateFingerprint>(),
                 .session_count = reader.read_u8(),
                 .load = reader.read_u8(),
+                .schedule_reading = read_schedule_reading(reader),
                 .live_neighbors = reader.read_array<NeighborFilter>()};
   const auto adverts = parse_route_adverts(reader.read_remaining());
   if (!reader.is_valid() || !adverts) return std::nullopt;

@@ -15,6 +15,8 @@ struct Beacon {
   StateFingerprint state{};
   std::uint8_t session_count = 0;
   std::uint8_t load = 0;
+  /// The sender's ScheduleClock at the start of the frame.
+  Duration schedule_reading{};
   NeighborFilter live_neighbors;
   RouteAdverts adverts;
 };

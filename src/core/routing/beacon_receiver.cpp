@@ -21,11 +21,16 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   if (sender == nullptr) return consider_link(frame.header.source, *beacon, is_authentic, received);
 
-  if (!sender->sampled_at) sender->sampled_at = received.received_at;
+  // Across a heal the keys differ, so only an unauthenticated beacon can give the schedule.
+  if (!sender->sampled_at || (environment_.is_synchronized() &&
+                              received.received_at - sender->heard_at > kBeaconInterval)) {
+    sender->sampled_at = get_phase(*beacon, received);
+  }
+  if (!sender->sampled_at) sender->beacon_at = received.received_at;
   const LinkSession& session = sender->session;
   if (beacon->boot_id != session.boot_id) {
     handshake_.request_session(sender->id, received.snr_db, LinkDemand::kUseful,
-                               received.received_at);
+                               get_phase(*beacon, received));
   } else if (is_authentic && beacon->counter - session.beacon_counter - 1 < kMaxCounterJump) {
     return accept_beacon(*sender, *beacon, received);
   }
@@ -55,7 +60,13 @@ void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_auth
   const bool is_contended =
       demand == LinkDemand::kOptional || beacon.session_count >= kSufficientSessionCount;
   if (is_contended && environment_.draw_index(crowd_factor * crowd_factor) != 0) return;
-  handshake_.request_session(id, received.snr_db, demand, received.received_at);
+  handshake_.request_session(id, received.snr_db, demand, get_phase(beacon, received));
+}
+
+std::optional<Instant> BeaconReceiver::get_phase(const Beacon& beacon,
+                                                 const ReceivedFrame& received) const {
+  if (!environment_.is_synchronized()) return received.received_at;
+  return links_.transmitter.get_foreign_origin(beacon.schedule_reading, received.received_at);
 }
 
 void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
@@ -63,7 +74,12 @@ void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
   sender.session.beacon_counter = beacon.counter;
   sender.load = beacon.load;
   sender.live_neighbors = beacon.live_neighbors;
-  Transmitter::record_phase(sender, received.received_at);
+  if (!environment_.is_synchronized()) {
+    Transmitter::record_phase(sender, received.received_at);
+  } else if (links_.transmitter.synchronize_schedule(sender, beacon.schedule_reading,
+                                                     received.received_at)) {
+    advertiser_.announce_schedule();
+  }
   if (!sender.is_alive()) {
     // The link may work in one direction only, so it takes a status exchange to restore it.
     if (router_.is_improved_by(beacon.adverts, received.snr_db) ||

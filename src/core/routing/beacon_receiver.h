@@ -9,17 +9,19 @@ namespace fieldmesh {
 class BeaconReceiver {
  public:
   BeaconReceiver(Environment& environment, Links& links, Handshake& handshake,
-                 Reconciler& reconciler, Router& router)
+                 Reconciler& reconciler, Router& router, Advertiser& advertiser)
       : environment_(environment),
         links_(links),
         handshake_(handshake),
         reconciler_(reconciler),
-        router_(router) {}
+        router_(router),
+        advertiser_(advertiser) {}
 
   /// The caller has checked that the source is not revoked.
   void handle_beacon(const Frame& frame, const ReceivedFrame& received);
 
  private:
+  std::optional<Instant> get_phase(const Beacon& beacon, const ReceivedFrame& received) const;
   void consider_link(NodeId id, const Beacon& beacon, bool is_authentic,
                      const ReceivedFrame& received);
   void accept_beacon(Neighbor& sender, const Beacon& beacon, const ReceivedFrame& received);
@@ -29,6 +31,7 @@ class BeaconReceiver {
   Handshake& handshake_;
   Reconciler& reconciler_;
   Router& router_;
+  Advertiser& advertiser_;
 };
 
 }  // namespace fieldmesh

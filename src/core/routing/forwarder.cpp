@@ -143,7 +143,9 @@ void Forwarder::transmit_next(Instant now) {
     for (QueuedPacket& queued : queue_) {
       if (queued.packet.is_downward() != is_downward) continue;
       if (Neighbor* neighbor = next_hops_.choose_next_hop(queued.packet, now).neighbor) {
-        return transmit_burst(queued, *neighbor, now);
+        const Instant prepare_at = links_.transmitter.get_preparation_time(*neighbor);
+        if (prepare_at <= now) return transmit_burst(queued, *neighbor, now);
+        transmit_at_ = std::min(transmit_at_, prepare_at);
       }
     }
   }

@@ -110,7 +110,9 @@ void ReceiptRelay::transmit_next(Instant now) {
   for (QueuedReceipt& queued : queue_) {
     if (!queued.is_released) continue;
     if (Neighbor* neighbor = next_hops_.choose_downward(queued.content.destination, now).neighbor) {
-      return transmit_batch(queued, *neighbor, now);
+      const Instant prepare_at = links_.transmitter.get_preparation_time(*neighbor);
+      if (prepare_at <= now) return transmit_batch(queued, *neighbor, now);
+      transmit_at_ = std::min(transmit_at_, prepare_at);
     }
   }
 }

@@ -46,7 +46,7 @@ struct RouteAdvert {
 };
 
 inline constexpr std::size_t kRouteAdvertBytes = 13;
-inline constexpr std::size_t kMaxAdvertsPerFrame = 15;
+inline constexpr std::size_t kMaxAdvertsPerFrame = 14;
 using RouteAdverts = StaticVector<RouteAdvert, kMaxAdvertsPerFrame>;
 
 /// Asks for a route with at least this sequence number.

@@ -21,6 +21,7 @@ enum class FrameType : std::uint8_t {
   // Broadcast.
   kBeacon = 0x28,    // State summary and route advert, MACed under the epoch key.
   kKeyOffer = 0x29,  // An order and key wraps for several neighbours.
+  kWake = 0x2A,      // Keeps its receivers awake for key offers.
   // Neighbour handshake.
   kHello = 0x2C,
   kHelloReply = 0x2D,
@@ -41,7 +42,7 @@ enum class FrameType : std::uint8_t {
 std::string_view get_frame_type_name(FrameType type);
 
 constexpr bool is_broadcast(FrameType type) {
-  return type == FrameType::kBeacon || type == FrameType::kKeyOffer;
+  return type == FrameType::kBeacon || type == FrameType::kKeyOffer || type == FrameType::kWake;
 }
 constexpr bool is_handshake(FrameType type) {
   return type >= FrameType::kHello && type <= FrameType::kHelloConfirm;
