@@ -29,7 +29,7 @@ def format_report(report):
         f" command={report['commands']['latency_s']['p99']:.2f} refused={readings['refused']}"
         f" formation={report['formation_s']} violations={report['violation_counts']}"
         f" wall={report['wall_time_s']:.0f} kiloframes="
-        + ",".join(f"{name}:{count // 1000}" for name, count in frames.items() if count >= 5000)
+        + ",".join(f"{name}:{count // 1000}" for name, count in frames.items() if count >= 1000)
     )
 
 
@@ -37,9 +37,9 @@ def run_simulation(scenario, seed, settings):
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory, "scenario.toml")
         path.write_text(scenario + "\n[radio.schedule]\n" + settings.replace(",", "\n") + "\n")
-        command = ["timeout", "200", PROGRAM, "sim", path, "--seed", seed, "--output", directory]
+        command = ["timeout", "50", PROGRAM, "sim", path, "--seed", seed, "--output", directory]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
-        if result.returncode in (0, 1):
+        if Path(directory, "report.json").exists():
             row = format_report(json.loads(Path(directory, "report.json").read_text()))
         else:
             row = f"exit_code={result.returncode} {result.stderr[-200:]!r}"

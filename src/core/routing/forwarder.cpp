@@ -130,7 +130,8 @@ void Forwarder::transmit_next(Instant now) {
     const bool has_route = hop.neighbor != nullptr || hop.retry_at != kNever;
     const Instant expiry = queued.queued_at + (has_route ? kQueueTimeout : kNoRouteTimeout);
     if (now < expiry) {
-      transmit_at_ = std::min({transmit_at_, hop.retry_at, expiry});
+      const bool is_sendable = hop.neighbor != nullptr && hop.retry_at <= now;
+      transmit_at_ = std::min({transmit_at_, is_sendable ? kNever : hop.retry_at, expiry});
       return false;
     }
     environment_.count_drop(has_route ? DropReason::kQueueFull : DropReason::kNoRoute);

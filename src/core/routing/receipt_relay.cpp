@@ -103,7 +103,7 @@ void ReceiptRelay::transmit_next(Instant now) {
     const NodeId destination = queued.content.destination;
     if (revocations_.is_revoked(queued.origin) || revocations_.is_revoked(destination)) return true;
     const NextHop hop = next_hops_.choose_downward(destination, now);
-    transmit_at_ = std::min(transmit_at_, hop.retry_at);
+    if (hop.neighbor == nullptr) transmit_at_ = std::min(transmit_at_, hop.retry_at);
     if (hop.retry_at == kNever) environment_.count_drop(DropReason::kNoRoute);
     return hop.retry_at == kNever;
   });
