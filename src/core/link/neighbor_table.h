@@ -55,6 +55,10 @@ struct Neighbor {
   Instant awake_until{};
   /// The last beacon on this node's schedule, authentic or not.
   Instant beacon_at{};
+  /// The last ClockSample::local_time_us, its arrival, and the oscillator's relative rate.
+  std::uint32_t clock_time_us = 0;
+  Instant clock_sampled_at{};
+  float drift_ppm = 0;
   bool is_pump = false;
   /// From its last beacon.
   std::uint8_t load = 0;

@@ -23,6 +23,19 @@ class ScheduleClock {
     origin_ -= step;
     return step;
   }
+  /// Applies the skew up to `instant`.
+  void advance_origin(Instant instant) {
+    remainder_us_ += skew_ppm_ * std::chrono::duration<float>(instant - advanced_at_).count();
+    const Duration step{static_cast<std::int64_t>(remainder_us_)};
+    remainder_us_ -= static_cast<float>(step.count());
+    origin_ -= step;
+    advanced_at_ = instant;
+  }
+  /// Moves this clock's rate towards a neighbour's, given relative to the local oscillator.
+  void merge_skew(float skew_ppm) {
+    skew_ppm_ += (std::clamp(skew_ppm, -100.0F, 100.0F) - skew_ppm_) / 4;
+  }
+  float get_skew_ppm() const { return skew_ppm_; }
   Instant get_origin() const { return origin_; }
   /// True while every node on this schedule still listens continuously after its boot.
   bool is_booting(Instant now) const { return get_reading(now) < kBootAwakeTime; }
@@ -42,6 +55,9 @@ class ScheduleClock {
  private:
   const ScheduleSettings& settings_;
   Instant origin_;
+  Instant advanced_at_{};
+  float skew_ppm_ = 0;
+  float remainder_us_ = 0;
 };
 
 }  // namespace fieldmesh

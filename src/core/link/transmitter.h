@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/environment.h"
+#include "core/link/clock_sample.h"
 #include "core/link/neighbor_table.h"
 #include "core/link/schedule_clock.h"
 
@@ -41,8 +42,7 @@ enum class Audience : std::uint8_t {
 struct BeaconPlan {
   Instant start{};
   Duration announcement{};
-  /// The ScheduleClock at the start of the frame, if the carrier is clear.
-  Duration reading{};
+  ClockSample clock{};
 };
 
 class Transmitter {
@@ -87,7 +87,7 @@ class Transmitter {
   /// Returns the origin of a beacon's clock, unless its sender listens when this node does.
   std::optional<Instant> get_foreign_origin(Duration reading, Instant received_at) const;
   /// Applies an authentic beacon. Returns true if this node has left its previous windows.
-  bool synchronize_schedule(Neighbor& sender, Duration reading, Instant received_at);
+  bool synchronize_schedule(Neighbor& sender, const ClockSample& clock, Instant received_at);
 
  private:
   Instant get_window_time(const Neighbor& neighbor, std::optional<Instant> origin) const;

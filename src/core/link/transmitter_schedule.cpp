@@ -12,6 +12,16 @@ constexpr Duration kReadingMargin = 4us;
 /// Allows for the public-key operations between two frames of a handshake.
 constexpr Duration kHandshakeAwakeTime = 120ms;
 
+/// Returns true if two consecutive measurements agree, so that carrier sense delayed neither.
+bool update_drift(Neighbor& sender, const ClockSample& clock, Instant received_at) {
+  const Duration elapsed = received_at - std::exchange(sender.clock_sampled_at, received_at);
+  const Duration sender_elapsed{clock.local_time_us -
+                                std::exchange(sender.clock_time_us, clock.local_time_us)};
+  const float drift_ppm = static_cast<float>((sender_elapsed - elapsed).count()) /
+                          std::chrono::duration<float>(elapsed).count();
+  return std::abs(drift_ppm - std::exchange(sender.drift_ppm, drift_ppm)) < 1;
+}
+
 }  // namespace
 
 Instant Transmitter::get_window_time(Instant origin) const {
@@ -94,11 +104,17 @@ std::optional<Instant> Transmitter::get_foreign_origin(Duration reading,
   return origin;
 }
 
-bool Transmitter::synchronize_schedule(Neighbor& sender, Duration reading, Instant received_at) {
+bool Transmitter::synchronize_schedule(Neighbor& sender, const ClockSample& clock,
+                                       Instant received_at) {
+  const Duration reading = clock.reading;
+  schedule_.advance_origin(received_at);
+  if (update_drift(sender, clock, received_at)) {
+    schedule_.merge_skew(sender.drift_ppm + static_cast<float>(clock.skew_centi_ppm) / 100);
+  }
   const Instant previous_origin = schedule_.get_origin();
   const bool was_booting = schedule_.is_booting(received_at);
-  if (schedule_.merge_origin(received_at - reading) > Duration{} &&
-      !environment_.identity.is_pump()) {
+  schedule_.merge_origin(received_at - reading);
+  if (!environment_.identity.is_pump()) {
     listen_settings_.samples.anchor = schedule_.get_origin();
     radio_.configure_listening(listen_settings_);
   }
@@ -158,8 +174,11 @@ BeaconPlan Transmitter::plan_beacon() {
       plan.start += environment_.draw_delay(settings.window * 2 / 5, settings.window * 4 / 5);
     }
   }
-  plan.reading =
-      schedule_.get_reading(plan.start + frame_delay) - kReadingMargin - plan.announcement / 25'000;
+  const Instant frame_start = plan.start + frame_delay;
+  schedule_.advance_origin(frame_start);
+  plan.clock = {schedule_.get_reading(frame_start) - kReadingMargin - plan.announcement / 25'000,
+                static_cast<std::uint32_t>(frame_start.time_since_epoch().count()),
+                static_cast<std::int16_t>(100 * schedule_.get_skew_ppm())};
   return plan;
 }
 

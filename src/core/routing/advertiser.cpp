@@ -65,7 +65,7 @@ void Advertiser::transmit_beacon(Instant now) {
       .state = take_prefix<StateFingerprint>(revocations_.get_state().digest),
       .session_count = static_cast<std::uint8_t>(links_.neighbors.get_sessions().size()),
       .load = links_.load.get_level(now),
-      .schedule_reading = plan.reading,
+      .clock = plan.clock,
       .live_neighbors = links_.neighbors.build_filter(),
       .adverts = collect_adverts(next_page_index_)};
   for (Route& route : get_page(next_page_index_)) {

@@ -25,8 +25,10 @@ FrameBuffer encode_beacon(Crypto& crypto, NodeId source, const EpochKey& key,
       .write_bytes(beacon.state)
       .write_u8(beacon.session_count)
       .write_u8(beacon.load)
-      .write_u32(static_cast<std::uint32_t>(beacon.schedule_reading.count() >> 32U))
-      .write_u32(static_cast<std::uint32_t>(beacon.schedule_reading.count()))
+      .write_u32(static_cast<std::uint32_t>(beacon.clock.reading.count() >> 32U))
+      .write_u32(static_cast<std::uint32_t>(beacon.clock.reading.count()))
+      .write_u32(beacon.clock.local_time_us)
+      .write_u16(static_cast<std::uint16_t>(beacon.clock.skew_centi_ppm))
       .write_bytes(beacon.live_neighbors)
       .write_bytes(encode_route_adverts(beacon.adverts));
   writer.write_bytes(compute_tag(crypto, key, frame));
@@ -41,7 +43,8 @@ std::optional<Beacon> parse_beacon(const Frame& frame) {
                 .state = reader.read_array<StateFingerprint>(),
                 .session_count = reader.read_u8(),
                 .load = reader.read_u8(),
-                .schedule_reading = read_schedule_reading(reader),
+                .clock = {read_schedule_reading(reader), reader.read_u32(),
+                          static_cast<std::int16_t>(reader.read_u16())},
                 .live_neighbors = reader.read_array<NeighborFilter>()};
   const auto adverts = parse_route_adverts(reader.read_remaining());
   if (!reader.is_valid() || !adverts) return std::nullopt;

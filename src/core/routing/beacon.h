@@ -1,6 +1,7 @@
 // The periodic broadcast: a summary of the sender's state and its route adverts.
 #pragma once
 
+#include "core/link/clock_sample.h"
 #include "core/link/key_ring.h"
 #include "core/routing/route_messages.h"
 
@@ -15,8 +16,7 @@ struct Beacon {
   StateFingerprint state{};
   std::uint8_t session_count = 0;
   std::uint8_t load = 0;
-  /// The sender's ScheduleClock at the start of the frame.
-  Duration schedule_reading{};
+  ClockSample clock{};
   NeighborFilter live_neighbors;
   RouteAdverts adverts;
 };

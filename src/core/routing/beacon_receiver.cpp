@@ -66,7 +66,7 @@ void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_auth
 std::optional<Instant> BeaconReceiver::get_phase(const Beacon& beacon,
                                                  const ReceivedFrame& received) const {
   if (!environment_.is_synchronized()) return received.received_at;
-  return links_.transmitter.get_foreign_origin(beacon.schedule_reading, received.received_at);
+  return links_.transmitter.get_foreign_origin(beacon.clock.reading, received.received_at);
 }
 
 void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
@@ -76,8 +76,7 @@ void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
   sender.live_neighbors = beacon.live_neighbors;
   if (!environment_.is_synchronized()) {
     Transmitter::record_phase(sender, received.received_at);
-  } else if (links_.transmitter.synchronize_schedule(sender, beacon.schedule_reading,
-                                                     received.received_at)) {
+  } else if (links_.transmitter.synchronize_schedule(sender, beacon.clock, received.received_at)) {
     advertiser_.announce_schedule();
   }
   if (!sender.is_alive()) {
