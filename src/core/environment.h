@@ -40,12 +40,15 @@ class Environment {
 
   bool is_low_power() const { return settings.power_mode == PowerMode::kLow; }
   bool is_synchronized() const { return is_low_power() && settings.schedule.window > Duration{}; }
+  bool is_hybrid() const { return is_synchronized() && settings.schedule.sample_count > 0; }
+  bool calls_in_windows() const { return is_synchronized() && !is_hybrid(); }
   /// Long enough to contain the start of one of a series of calls.
   Duration get_sample_window() const {
     return settings.profile.get_call_period() + settings.profile.backoff_slot;
   }
   /// How often a controller's receiver wakes; zero if receivers are always on.
   Duration get_sample_interval() const {
+    if (is_hybrid()) return settings.schedule.interval / settings.schedule.sample_count;
     if (is_low_power() && settings.schedule.interval > Duration{})
       return settings.schedule.interval;
     return is_low_power()

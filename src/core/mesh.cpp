@@ -35,7 +35,7 @@ Instant Mesh::run_timers() {
   Instant deadline = keeper_.run_timers(now);
   if (std::exchange(may_have_new_key_, false)) retry_deferred_frames();
   deadline = std::min({deadline, reconciler_.run_timers(now), router_.run_timers(now),
-                       reverse_paths_.run_timers(now)});
+                       reverse_paths_.run_timers(now), links_.transmitter.run_timers(now)});
   if (reconciler_.is_reconciled()) advertiser_.enable_adverts();
   deadline = std::min(deadline, start_next_transmission());
   return std::min(deadline, key_spreader_.get_timer_deadline());

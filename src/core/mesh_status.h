@@ -30,6 +30,12 @@ struct ScheduleSettings {
   std::uint8_t wake_hop_limit = 8;
   /// One beacon in this many is announced for a whole interval. Zero disables discovery.
   std::uint8_t discovery_odds = 32;
+  /// A node halves its interval at this LoadMeter level, and again at 3 and 9 times this level.
+  /// Zero disables the extra windows.
+  std::uint8_t load_threshold = 0;
+  /// If not zero, selects the hybrid: the common window carries only broadcasts, and each node
+  /// samples for calls this many times per interval, at a phase derived from its id.
+  std::uint8_t sample_count = 0;
 };
 
 /// Equal on every node of a network. A pump's own receiver is on in both power modes.

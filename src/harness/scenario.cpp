@@ -135,7 +135,8 @@ FieldSettings read_field(const TomlValue& table, const std::filesystem::path& di
 
 ScheduleSettings read_schedule(const TomlValue& table) {
   table.check_keys({"interval_s", "window_s", "guard_s", "linger_s", "call_duration_s",
-                    "contention_s", "retry_s", "wake_hop_limit", "discovery_odds"});
+                    "contention_s", "retry_s", "wake_hop_limit", "discovery_odds", "load_threshold",
+                    "sample_count"});
   ScheduleSettings settings;
   for (const auto& [key, duration] : {std::pair{"interval_s", &settings.interval},
                                       {"window_s", &settings.window},
@@ -147,7 +148,9 @@ ScheduleSettings read_schedule(const TomlValue& table) {
     if (const auto value = table.find_member(key)) *duration = read_duration(*value);
   }
   for (const auto& [key, count] : {std::pair{"wake_hop_limit", &settings.wake_hop_limit},
-                                   {"discovery_odds", &settings.discovery_odds}}) {
+                                   {"discovery_odds", &settings.discovery_odds},
+                                   {"load_threshold", &settings.load_threshold},
+                                   {"sample_count", &settings.sample_count}}) {
     if (const auto value = table.find_member(key)) {
       *count = static_cast<std::uint8_t>(value->read_number(0, UINT8_MAX));
     }

@@ -77,7 +77,7 @@ bool KeySpreader::accept_offer(const Neighbor& sender, const KeyOffer& offer) {
     links_.transmitter.cancel_transmit();
     schedule_offer();
     verify_at_ = offer_at_ + environment_.get_hop_time();  // In case the radio stays busy.
-    if (environment_.is_synchronized()) verify_at_ += environment_.get_hop_time();
+    if (environment_.is_synchronized()) verify_at_ += environment_.settings.schedule.interval;
   }
   return true;
 }

@@ -16,8 +16,8 @@ constexpr std::uint8_t kMaxAttemptCount = 4;
 constexpr int kMaxCongestionHopTimes = 24;
 
 Duration get_retry_unit(const Environment& environment) {
-  return environment.is_synchronized() ? environment.settings.schedule.retry
-                                       : environment.get_hop_time();
+  return environment.calls_in_windows() ? environment.settings.schedule.retry
+                                        : environment.get_hop_time();
 }
 
 }  // namespace
@@ -32,8 +32,9 @@ Transmitter::Transmitter(Environment& environment, Radio& radio, NeighborTable& 
     listen_settings_.continuous_until = environment.get_time() + kBootAwakeTime;
     listen_settings_.samples = {Instant{environment.draw_delay({}, interval)}, interval};
     listen_settings_.sample_window = environment.get_sample_window();
-    if (environment.is_synchronized()) {
-      listen_settings_.samples.anchor = schedule_.get_origin();
+    if (environment.is_synchronized())
+      listen_settings_.samples = get_samples(environment.own_id, schedule_.get_origin(), 0);
+    if (environment.calls_in_windows()) {
       listen_settings_.sample_window = environment.settings.schedule.window;
       listen_settings_.linger = environment.settings.schedule.linger;
     }
@@ -56,10 +57,14 @@ void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames,
                                TrafficClass traffic_class) {
   TransmitRequest request = build_request(neighbor, frames);
   request.is_bulk = traffic_class == TrafficClass::kBulk;
-  if (environment_.is_synchronized()) return send_scheduled(neighbor, request);
+  if (environment_.calls_in_windows()) return send_scheduled(neighbor, request);
   is_callee_assumed_awake_ = environment_.get_time() < neighbor.awake_until;
   if (!neighbor.is_pump && !is_callee_assumed_awake_) {
-    aim_at_sample(neighbor.sampled_at, neighbor.quality.get_failure_count(), request);
+    if (environment_.is_hybrid()) {
+      aim_at_derived_sample(neighbor, neighbor.sampled_at, request);
+    } else {
+      aim_at_sample(neighbor.sampled_at, neighbor.quality.get_failure_count(), request);
+    }
   }
   start_transmit(request);
 }
@@ -138,7 +143,7 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   if (result.was_sampled && !environment_.is_synchronized())
     neighbor->sampled_at = result.answered_at;
   const Instant now = environment_.get_time();
-  if (environment_.is_synchronized() && result.acknowledged_count > 0) {
+  if (environment_.calls_in_windows() && result.acknowledged_count > 0) {
     neighbor->awake_until =
         now + environment_.settings.schedule.linger - environment_.get_sample_window();
     if (result.answered_at) extend_window(*result.answered_at);
@@ -171,7 +176,7 @@ void Transmitter::update_congestion(const Neighbor& neighbor, const TransmitResu
 }
 
 void Transmitter::record_reception(Instant received_at) {
-  if (environment_.is_synchronized()) return;
+  if (environment_.calls_in_windows()) return;
   const Duration burst_time = 2 * environment_.get_contention_time();
   if (received_at - burst_started_at_ > burst_time) {
     burst_started_at_ = received_at;

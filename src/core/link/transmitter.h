@@ -73,13 +73,15 @@ class Transmitter {
   static void record_phase(Neighbor& neighbor, Instant received_at);
 
   // The synchronized schedule.
+  /// Opens the hybrid's common window, because the radio holds only one periodic schedule.
+  Instant run_timers(Instant now);
   const ScheduleClock& get_schedule() const { return schedule_; }
   /// Returns the earliest instant at which a call can start in a window of `origin`.
-  Instant get_window_time(Instant origin) const;
+  Instant get_window_time(Instant origin, std::uint8_t load = 0) const;
   /// A frame that is built before this instant would only occupy the radio until the next window.
   Instant get_preparation_time(const Neighbor& neighbor) const;
   Instant get_beacon_preparation_time() const;
-  BeaconPlan plan_beacon();
+  BeaconPlan plan_beacon(std::uint8_t load);
   void send_beacon(const FrameBuffer& frame, const BeaconPlan& plan);
   void send_wake_frame(const FrameBuffer& frame);
   /// Records that the neighbours overheard an exchange of this node that began at `call_at`.
@@ -96,6 +98,10 @@ class Transmitter {
   void send_scheduled(const Neighbor& neighbor, TransmitRequest& request);
   void send_scheduled_handshake(const Neighbor& neighbor, std::optional<Instant> origin,
                                 TransmitRequest& request);
+  PeriodicSchedule get_samples(NodeId id, Instant origin, std::uint8_t load) const;
+  void apply_schedule();
+  void aim_at_derived_sample(const Neighbor& neighbor, std::optional<Instant> origin,
+                             TransmitRequest& request) const;
   bool should_announce_beacon();
   /// Calls around the neighbour's next sample if its phase is known.
   void aim_at_sample(std::optional<Instant> sampled_at, unsigned failure_count,
@@ -110,6 +116,8 @@ class Transmitter {
   NeighborTable& neighbors_;
   ScheduleClock schedule_{environment_};
   Instant window_extended_until_{};
+  /// The last three, because a neighbour may have missed two beacons.
+  std::array<std::uint8_t, 3> advertised_loads_{};
   bool needs_announcement_ = false;
   std::optional<NodeId> destination_;  // Of the outstanding request.
   ListenSettings listen_settings_;

@@ -24,14 +24,54 @@ bool update_drift(Neighbor& sender, const ClockSample& clock, Instant received_a
 
 }  // namespace
 
-Instant Transmitter::get_window_time(Instant origin) const {
+PeriodicSchedule Transmitter::get_samples(NodeId id, Instant origin, std::uint8_t load) const {
+  Duration interval = environment_.get_sample_interval();
+  if (environment_.is_hybrid()) {
+    return {origin + Duration{mix_bits(to_underlying(id)) >> 32U} % interval, interval};
+  }
+  const int threshold = environment_.settings.schedule.load_threshold;
+  for (const int factor : {1, 3, 9}) {
+    if (threshold > 0 && load >= factor * threshold) interval /= 2;
+  }
+  return {origin, interval};
+}
+
+void Transmitter::apply_schedule() {
+  if (environment_.identity.is_pump()) return;
+  listen_settings_.samples =
+      get_samples(environment_.own_id, schedule_.get_origin(), std::ranges::max(advertised_loads_));
+  radio_.configure_listening(listen_settings_);
+}
+
+Instant Transmitter::run_timers(Instant now) {
+  if (!environment_.is_hybrid()) return kNever;
+  constexpr Duration kWakeUpTime = 200us;
+  const ScheduleSettings& settings = environment_.settings.schedule;
+  const Instant start = schedule_.get_window_start(now + kWakeUpTime);
+  const Duration remaining = start + settings.window - environment_.get_time();
+  if (remaining > Duration{}) keep_awake(remaining);
+  return start + settings.interval - kWakeUpTime;
+}
+
+void Transmitter::aim_at_derived_sample(const Neighbor& neighbor, std::optional<Instant> origin,
+                                        TransmitRequest& request) const {
+  const Instant now = environment_.get_time();
+  if (!origin && schedule_.is_booting(now)) return;
+  const unsigned failure_count = neighbor.quality.get_failure_count();
+  if (!origin || failure_count % 2 == 1) origin = schedule_.get_origin();
+  aim_at_sample(
+      get_samples(neighbor.id, *origin, 0).get_next(now) + environment_.get_sample_window() / 3,
+      failure_count, request);
+}
+
+Instant Transmitter::get_window_time(Instant origin, std::uint8_t load) const {
   const ScheduleSettings& settings = environment_.settings.schedule;
   const Instant now = environment_.get_time();
-  const Instant start = schedule_.get_window_start(now, origin);
-  const bool is_open =
-      now + settings.guard + environment_.get_sample_window() < start + settings.window;
-  return is_open ? std::max(now, start + settings.guard)
-                 : start + settings.interval + settings.guard;
+  const PeriodicSchedule windows = environment_.is_hybrid()
+                                       ? PeriodicSchedule{origin, settings.interval}
+                                       : get_samples(kNoNode, origin, load);
+  const Duration open_time = settings.window - settings.guard - environment_.get_sample_window();
+  return std::max(now, windows.get_next(now - open_time) + settings.guard);
 }
 
 Instant Transmitter::get_window_time(const Neighbor& neighbor,
@@ -40,7 +80,8 @@ Instant Transmitter::get_window_time(const Neighbor& neighbor,
   if (neighbor.is_pump || (!origin && schedule_.is_booting(now))) return now;
   // A neighbour on another schedule may have joined this one since its last beacon.
   const bool uses_own_schedule = !origin || neighbor.quality.get_failure_count() % 2 == 1;
-  return get_window_time(uses_own_schedule ? schedule_.get_origin() : *origin);
+  return get_window_time(uses_own_schedule ? schedule_.get_origin() : *origin,
+                         neighbor.quality.get_failure_count() < 4 ? neighbor.load : 0);
 }
 
 bool Transmitter::is_assumed_awake(const Neighbor& neighbor) const {
@@ -48,7 +89,7 @@ bool Transmitter::is_assumed_awake(const Neighbor& neighbor) const {
 }
 
 Instant Transmitter::get_preparation_time(const Neighbor& neighbor) const {
-  if (!environment_.is_synchronized() || is_assumed_awake(neighbor)) return {};
+  if (!environment_.calls_in_windows() || is_assumed_awake(neighbor)) return {};
   return get_window_time(neighbor, neighbor.sampled_at) - kPreparationTime;
 }
 
@@ -114,10 +155,7 @@ bool Transmitter::synchronize_schedule(Neighbor& sender, const ClockSample& cloc
   const Instant previous_origin = schedule_.get_origin();
   const bool was_booting = schedule_.is_booting(received_at);
   schedule_.merge_origin(received_at - reading);
-  if (!environment_.identity.is_pump()) {
-    listen_settings_.samples.anchor = schedule_.get_origin();
-    radio_.configure_listening(listen_settings_);
-  }
+  apply_schedule();
   const bool has_moved = !schedule_.is_aligned(previous_origin);
   if (has_moved) {
     needs_announcement_ = !was_booting;
@@ -151,10 +189,11 @@ Instant Transmitter::get_beacon_preparation_time() const {
   const Instant now = environment_.get_time();
   if (!environment_.is_synchronized() || schedule_.is_booting(now)) return {};
   return schedule_.get_window_start(now + kPreparationTime / 2) +
-         environment_.get_sample_interval() - kPreparationTime;
+         environment_.settings.schedule.interval - kPreparationTime;
 }
 
-BeaconPlan Transmitter::plan_beacon() {
+BeaconPlan Transmitter::plan_beacon(std::uint8_t load) {
+  advertised_loads_ = {load, advertised_loads_[0], advertised_loads_[1]};
   const ScheduleSettings& settings = environment_.settings.schedule;
   const RadioProfile& profile = environment_.settings.profile;
   const Instant now = environment_.get_time();
@@ -176,6 +215,7 @@ BeaconPlan Transmitter::plan_beacon() {
   }
   const Instant frame_start = plan.start + frame_delay;
   schedule_.advance_origin(frame_start);
+  apply_schedule();
   plan.clock = {schedule_.get_reading(frame_start) - kReadingMargin - plan.announcement / 25'000,
                 static_cast<std::uint32_t>(frame_start.time_since_epoch().count()),
                 static_cast<std::int16_t>(100 * schedule_.get_skew_ppm())};
@@ -183,9 +223,10 @@ BeaconPlan Transmitter::plan_beacon() {
 }
 
 void Transmitter::send_beacon(const FrameBuffer& frame, const BeaconPlan& plan) {
-  TransmitRequest request{.start = PeriodicSchedule{plan.start, environment_.get_sample_interval()},
-                          .backoff_slot_count = 1,
-                          .call_duration = plan.announcement};
+  TransmitRequest request{
+      .start = PeriodicSchedule{plan.start, environment_.settings.schedule.interval},
+      .backoff_slot_count = 1,
+      .call_duration = plan.announcement};
   request.frames.push_back(frame);
   if (plan.announcement > Duration{}) request.channel = draw_data_channel();
   start_transmit(request);

@@ -57,8 +57,9 @@ void Advertiser::transmit_next(Instant now) {
 void Advertiser::transmit_beacon(Instant now) {
   beacon_at_ = std::max(beacon_at_, links_.transmitter.get_beacon_preparation_time());
   if (beacon_at_ > now) return;
-  const BeaconPlan plan =
-      environment_.is_synchronized() ? links_.transmitter.plan_beacon() : BeaconPlan{};
+  const BeaconPlan plan = environment_.is_synchronized()
+                              ? links_.transmitter.plan_beacon(links_.load.get_level(now))
+                              : BeaconPlan{};
   const Beacon beacon{
       .boot_id = links_.boot_id,
       .counter = ++links_.beacon_counter,
