@@ -37,7 +37,7 @@ def run_simulation(scenario, seed, settings):
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory, "scenario.toml")
         path.write_text(scenario + "\n[radio.schedule]\n" + settings.replace(",", "\n") + "\n")
-        command = ["timeout", "50", PROGRAM, "sim", path, "--seed", seed, "--output", directory]
+        command = ["timeout", "120", PROGRAM, "sim", path, "--seed", seed, "--output", directory]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         if Path(directory, "report.json").exists():
             row = format_report(json.loads(Path(directory, "report.json").read_text()))
