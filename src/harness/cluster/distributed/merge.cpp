@@ -1,5 +1,6 @@
 #include <set>
 
+#include "harness/cluster/distributed/clock_skew.h"
 #include "harness/cluster/distributed/distributed_run.h"
 #include "harness/cluster/distributed/medium_record.h"
 #include "harness/cluster/history_recorder.h"
@@ -136,26 +137,6 @@ std::vector<Observation> collect_observations(const std::vector<HostRecord>& rec
   return observations;
 }
 
-/// Moves each send to no later than its delivery, which another host's clock has timed. Returns
-/// the largest correction.
-Duration correct_clock_skew(std::vector<Observation>& observations) {
-  std::map<harness::MessageNumber, ScenarioTime> delivery_times;
-  for (const Observation& observation : observations) {
-    if (const auto* read = std::get_if<InboxRead>(&observation.detail)) {
-      delivery_times.emplace(harness::parse_message_number(read->item.message.payload),
-                             observation.time);
-    }
-  }
-  Duration max_correction{};
-  for (Observation& observation : observations) {
-    const auto* request = std::get_if<SendRequest>(&observation.detail);
-    if (request == nullptr || !delivery_times.contains(request->offer.number)) continue;
-    const ScenarioTime time = std::min(observation.time, delivery_times[request->offer.number]);
-    max_correction = std::max(max_correction, std::exchange(observation.time, time) - time);
-  }
-  return max_correction;
-}
-
 void add_crashes(const harness::Field& field, const HostRecord& record,
                  std::vector<harness::Violation>& violations) {
   for (const RecordEntry& entry : record.entries) {
@@ -194,11 +175,13 @@ Result<harness::Measurements> merge_records(
     add_crashes(run.get_field(), record, measurements.violations);
   }
   std::vector<Observation> observations = collect_observations(records);
+  const Duration order_correction = correct_order_skew(run.get_steps(), observations);
+  const Duration send_correction = correct_send_skew(observations);
   measurements.backend = "cluster";
   measurements.max_read_lag = kMaxReadLag;
   measurements.extra["hosts"] = {
       {"count", records.size()},
-      {"max_clock_correction_s", harness::to_seconds(correct_clock_skew(observations))}};
+      {"max_clock_correction_s", harness::to_seconds(std::max(order_correction, send_correction))}};
 
   // The history needs each send, an unconfirmed one included, before its delivery.
   const auto deliveries =
