@@ -94,10 +94,11 @@ TEST(Codec, Beacon) {
   HostCrypto crypto;
   const EpochKey key{Epoch{7}, repeat_byte(0xCC), repeat_byte<SymmetricKey>(0x22)};
   Beacon beacon{.boot_id = 5, .counter = 6, .state = {1, 2, 3, 4}, .session_count = 9, .load = 10};
+  beacon.crowd_level = 11;
   beacon.live_neighbors.fill(0xEE);
   beacon.adverts.push_back(kAdvert);
   const std::string fields =
-      "28 010203 cccc 00000005 00000006 01020304 09 0a" + repeat_digit('e', 24) + kAdvertFields;
+      "28 010203 cccc 00000005 00000006 01020304 09 0a 0b" + repeat_digit('e', 24) + kAdvertFields;
   const auto tag = take_prefix<Tag>(
       crypto.compute_prf(key.key, {to_bytes("fieldmesh1 beacon"), parse_hex_fields(fields)}));
   const auto encode = [&](const Beacon& value) {
@@ -108,7 +109,7 @@ TEST(Codec, Beacon) {
     const auto parsed = frame ? parse_beacon(*frame) : std::nullopt;
     return parsed && verify_beacon(crypto, key, *frame) ? parsed : std::nullopt;
   };
-  check_codec(beacon, encode, open_beacon, fields + encode_hex(tag), 65);
+  check_codec(beacon, encode, open_beacon, fields + encode_hex(tag), 66);
 
   while (!beacon.adverts.full()) beacon.adverts.push_back(kAdvert);
   FrameBuffer frame = encode(beacon);

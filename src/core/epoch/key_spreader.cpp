@@ -32,7 +32,10 @@ void KeySpreader::handle_offer(const Frame& frame) {
       await_own_wrap();
     }
   }
-  if (!unverified_ && repair_at_ == kNever) track_key(offer->commitment);
+  if (offer->wakes_neighbors) record_announcement();
+  // Tracking another key would reset round_count, and the node would offer its own without end.
+  const bool is_spreading = unverified_ || offer_at_ != kNever || repair_at_ != kNever;
+  if (!is_spreading) track_key(offer->commitment);
   if (offer->commitment == coverage_.commitment) record_coverage(sender, *offer);
 }
 
@@ -42,6 +45,13 @@ void KeySpreader::await_own_wrap() {
   const Duration duration = 2 * environment_.get_reply_timeout();
   hinted_awake_until_ = now + duration;
   links_.transmitter.keep_awake(duration);
+}
+
+void KeySpreader::record_announcement() {
+  if (!environment_.crowd.is_crowded()) return;
+  const Instant now = environment_.get_time();
+  if (now >= crowd_awake_until_) crowd_awake_until_ = now + 2 * environment_.get_reply_timeout();
+  await_own_wrap();
 }
 
 bool KeySpreader::has_key(const KeyCommitment& commitment) const {
@@ -207,8 +217,9 @@ bool KeySpreader::should_wake_neighbors() {
 
 void KeySpreader::broadcast_offer(const RevocationState& state, const EpochKey& key,
                                   ByteView order) {
-  const bool wakes_neighbors = should_wake_neighbors();
   const NeighborSet sessions = links_.neighbors.get_sessions();
+  if (environment_.get_time() < crowd_awake_until_) coverage_.awake = sessions;
+  const bool wakes_neighbors = should_wake_neighbors();
   if (wakes_neighbors || !environment_.is_low_power()) coverage_.awake = sessions;
   const NeighborSet asleep = sessions - coverage_.awake;
   const unsigned sufficient_count = coverage_.round_count++ == 0 ? kSufficientWrapCount : 1;

@@ -53,6 +53,7 @@ class KeySpreader final : public FrameSource {
   std::optional<EpochKey> unwrap_own_key(const Neighbor& sender, const KeyOffer& offer,
                                          const RevocationState& state);
   void await_own_wrap();
+  void record_announcement();
   bool should_wake_neighbors();
   void schedule_offer();
   void verify_order();
@@ -71,6 +72,8 @@ class KeySpreader final : public FrameSource {
   RateLimiter<kWakeRate> wake_budget_;
   RateLimiter<kHintRate> preview_budget_;
   Instant hinted_awake_until_{};
+  /// One announced offer wakes a whole crowd, so no other is announced before this instant.
+  Instant crowd_awake_until_{};
   RadioContent radio_content_ = RadioContent::kUnknown;
   Coverage coverage_;
   std::optional<UnverifiedOrder> unverified_;

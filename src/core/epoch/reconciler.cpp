@@ -4,6 +4,7 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxAttemptCount = 6;
+constexpr int kHintRequestIntervals = 4;
 /// A link that carries nothing is not worth a query.
 constexpr Duration kUnusedSilenceTimeout = 3 * kSilenceTimeout;
 /// After a boot, how long other neighbours get to report once the first link is ready.
@@ -146,7 +147,12 @@ void Reconciler::query_hinted_neighbor(Instant now) {
   // Round robin, so that forged hints about some neighbours cannot starve a true one.
   last_hinted_ = hinted_.get_successor(last_hinted_);
   hinted_.erase(last_hinted_);
-  hint_budget_.consume_token(now);
+  // One forged frame is a hint for many nodes of a crowd, so each query takes more tokens there.
+  const Duration crowd_interval = kHintRequestIntervals * environment_.crowd.get_request_interval(
+                                                              environment_.settings.profile);
+  for (auto count = 1 + crowd_interval / kHintRate.interval; count > 0; --count) {
+    hint_budget_.consume_token(now);
+  }
   schedule_query(last_hinted_);
   if (hinted_.empty()) return;
   hint_at_ =

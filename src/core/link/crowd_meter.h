@@ -3,38 +3,37 @@
 #include <algorithm>
 #include <bitset>
 
-#include "core/base/mix_bits.h"
 #include "core/platform/radio.h"
 
 namespace fieldmesh {
 
-/// Estimates how many nodes are in range, which may be far more than the neighbour table holds.
+/// Estimates how many nodes share the control channel, which may be far more than the neighbour
+/// table holds.
 class CrowdMeter {
  public:
-  void record_node(NodeId id) { heard_[mix_bits(to_underlying(id)) % kBitCount] = true; }
+  /// The level from which a neighbourhood is a crowd: about 48 nodes.
+  static constexpr unsigned kCrowdLevel = 40;
 
-  /// Forgets a few nodes, so that departed ones stop counting.
-  void age_records() {
-    for (int count = 0; count < 8; ++count) heard_[next_aged_index_++ % kBitCount] = false;
-  }
+  /// Also expires old records, so that departed nodes stop counting.
+  void record_node(NodeId id, Instant now);
+
+  /// The number of occupied hash buckets: 15 for 16 nodes, 78 for 120, at most 128.
+  std::uint8_t get_level() const { return level_; }
+  bool is_crowded() const { return level_ >= kCrowdLevel; }
+  /// 0 up to about 32 nodes, rising to 64 at about 160.
+  int get_excess() const { return std::clamp(level_ - 28, 0, 64); }
 
   /// The time between a node's hellos, and between its queries, that keeps the calls of the whole
   /// crowd within the control channel's capacity. Zero in an ordinary neighbourhood.
-  Duration get_request_interval(const RadioProfile& profile) const {
-    return get_excess() * 16 * profile.get_call_period();
-  }
-
-  /// 0 up to about 32 nodes, rising to 64 at about 160.
-  int get_excess() const { return std::clamp(static_cast<int>(heard_.count()) - 28, 0, 64); }
-
-  /// Returns 1 below about 48 nodes, 2 below about 80, and 3 beyond.
-  int get_factor() const { return std::clamp(static_cast<int>(heard_.count()) / 20, 1, 3); }
+  Duration get_request_interval(const RadioProfile& profile) const;
 
  private:
   static constexpr std::size_t kBitCount = 128;
 
   std::bitset<kBitCount> heard_;
-  std::uint8_t next_aged_index_ = 0;
+  std::uint8_t level_ = 0;
+  std::uint8_t next_expired_index_ = 0;
+  Instant expire_at_{};
 };
 
 }  // namespace fieldmesh

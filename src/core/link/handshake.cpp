@@ -38,7 +38,8 @@ void Handshake::request_session(NodeId id, std::int8_t snr_db, LinkDemand demand
   // Hellos are spaced, because the link that one brings often makes the next unnecessary.
   const Instant now = environment_.get_time();
   Instant& next_hello_at = get_budget(snr_db).next_hello_at;
-  if (schedule_.get_scheduled_count() >= kMaxPendingHelloCount || now < next_hello_at) return;
+  const std::size_t max_pending_count = environment_.crowd.is_crowded() ? 1 : kMaxPendingHelloCount;
+  if (schedule_.get_scheduled_count() >= max_pending_count || now < next_hello_at) return;
   next_hello_at = now + compute_backoff(environment_.get_contention_time(),
                                         unanswered_hello_count_++, kMaxHelloInterval);
   const Neighbor& neighbor = find_or_add_neighbor(id);

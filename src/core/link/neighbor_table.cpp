@@ -37,6 +37,12 @@ NeighborSet NeighborTable::find_matching(const NeighborFilter& filter) const {
   return matching;
 }
 
+std::size_t NeighborTable::count_alive() const {
+  std::size_t count = 0;
+  for (const NeighborIndex index : sessions_) count += neighbors_[index].is_alive() ? 1 : 0;
+  return count;
+}
+
 Neighbor& NeighborTable::add_neighbor(NodeId id, Instant now) {
   auto* oldest = std::ranges::min_element(neighbors_, {}, [](const Neighbor& neighbor) {
     return std::pair(neighbor.has_session(), neighbor.used_at);

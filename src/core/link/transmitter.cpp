@@ -13,6 +13,9 @@ static_assert(kMaxSampleInterval < Duration{kUnknownPhase});
 constexpr std::uint16_t kCallBackoffSlotCount = 8;
 constexpr std::uint16_t kBroadcastBackoffSlotCount = 32;
 constexpr std::uint8_t kMaxAttemptCount = 4;
+/// In a crowd, a failed call is usually a collision, and a prompt retry causes another.
+constexpr std::uint8_t kMaxCrowdAttemptCount = 2;
+constexpr unsigned kCrowdBackoffExponent = 3;
 constexpr int kMaxCongestionHopTimes = 24;
 
 }  // namespace
@@ -33,13 +36,15 @@ Transmitter::Transmitter(Environment& environment, Radio& radio, NeighborTable& 
 
 TransmitRequest Transmitter::build_request(const Neighbor& neighbor,
                                            std::span<const FrameBuffer> frames) {
-  const unsigned backoff_exponent = std::min(neighbor.quality.get_failure_count(), 2U);
+  const bool is_crowded = environment_.crowd.is_crowded();
+  const unsigned backoff_exponent =
+      std::min(neighbor.quality.get_failure_count(), 2U) + (is_crowded ? kCrowdBackoffExponent : 0);
   return {
       .destination = neighbor.id,
       .frames = Burst(frames),
       .channel = draw_data_channel(),
       .backoff_slot_count = static_cast<std::uint16_t>(kCallBackoffSlotCount << backoff_exponent),
-      .max_attempt_count = kMaxAttemptCount};
+      .max_attempt_count = is_crowded ? kMaxCrowdAttemptCount : kMaxAttemptCount};
 }
 
 void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames,

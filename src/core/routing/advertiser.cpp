@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kMinBeaconInterval = 2s;
 constexpr int kFirstBeaconReplyTimeouts = 8;
+/// Per unit of CrowdMeter::get_excess().
+constexpr Duration kCrowdDelayStep = 320ms;
 
 }  // namespace
 
@@ -57,6 +59,8 @@ void Advertiser::transmit_beacon(Instant now) {
       .state = take_prefix<StateFingerprint>(revocations_.get_state().digest),
       .session_count = static_cast<std::uint8_t>(links_.neighbors.get_sessions().size()),
       .load = links_.load.get_level(now),
+      .crowd_level =
+          now < Instant{kWeakLinkDelay} ? std::uint8_t{UINT8_MAX} : environment_.crowd.get_level(),
       .live_neighbors = links_.neighbors.build_filter(),
       .adverts = collect_adverts(next_page_index_)};
   for (Route& route : get_page(next_page_index_)) {
@@ -70,7 +74,6 @@ void Advertiser::transmit_beacon(Instant now) {
   if (next_page_index_ >= get_page_count()) {
     next_page_index_ = 0;
     trigger_budget_.consume_token(now);
-    environment_.crowd.age_records();
     const Duration interval = beacon_interval_ + get_crowd_delay();
     beacon_at_ = now + environment_.draw_delay(interval * 3 / 4, interval * 5 / 4);
     beacon_interval_ = std::min(2 * beacon_interval_, kBeaconInterval);
@@ -82,9 +85,8 @@ void Advertiser::transmit_beacon(Instant now) {
 
 Duration Advertiser::get_crowd_delay() const {
   // The announcements of 100 nodes at the normal rate would leave no room for calls.
-  return links_.neighbors.get_sessions().size() < kSparseSessionCount
-             ? Duration{}
-             : (environment_.crowd.get_factor() - 1) * kBeaconInterval;
+  if (!environment_.crowd.is_crowded() || environment_.identity.is_pump()) return {};
+  return environment_.crowd.get_excess() * kCrowdDelayStep;
 }
 
 void Advertiser::transmit_update() {

@@ -15,6 +15,8 @@ struct Beacon {
   StateFingerprint state{};
   std::uint8_t session_count = 0;
   std::uint8_t load = 0;
+  /// CrowdMeter::get_level(), or UINT8_MAX while the sender has not listened for long enough.
+  std::uint8_t crowd_level = 0;
   NeighborFilter live_neighbors;
   RouteAdverts adverts;
 };

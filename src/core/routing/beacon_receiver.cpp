@@ -7,6 +7,10 @@ namespace {
 constexpr std::uint32_t kMaxCounterJump = 256;
 /// Neighbour filters have false positives, so one beacon in this many overrides them.
 constexpr std::size_t kFilterOverrideOdds = 32;
+/// Random links of this number per node connect a crowd.
+constexpr std::size_t kMinCrowdLinkCount = 3;
+/// Divided by the squared crowd level, the probability of answering a beacon: 4 of 120 nodes do.
+constexpr unsigned kResponseWeight = 200;
 
 }  // namespace
 
@@ -17,7 +21,7 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   const bool is_authentic = std::ranges::any_of(links_.keys.current, [&](const EpochKey& key) {
     return verify_beacon(environment_.crypto, key, frame);
   });
-  environment_.crowd.record_node(frame.header.source);
+  environment_.crowd.record_node(frame.header.source, received.received_at);
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   if (sender == nullptr) return consider_link(frame.header.source, *beacon, is_authentic, received);
 
@@ -48,15 +52,24 @@ void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_auth
     }
   }
   const bool has_enough_links =
-      session_count * environment_.crowd.get_factor() >= kSufficientSessionCount ||
-      beacon.session_count >= kOptionalSessionCount;
+      session_count >= kSufficientSessionCount || beacon.session_count >= kOptionalSessionCount;
   if (demand == LinkDemand::kOptional && has_enough_links) return;
-  // All of a crowd hears the same beacon, and only a few may answer it.
-  const std::size_t crowd_factor = environment_.crowd.get_factor();
-  const bool is_contended =
-      demand == LinkDemand::kOptional || beacon.session_count >= kSufficientSessionCount;
-  if (is_contended && environment_.draw_index(crowd_factor * crowd_factor) != 0) return;
+  if (!is_selected_responder(beacon, demand, received.snr_db)) return;
   handshake_.request_session(id, received.snr_db, demand, received.received_at);
+}
+
+bool BeaconReceiver::is_selected_responder(const Beacon& beacon, LinkDemand demand,
+                                           std::int8_t snr_db) {
+  const CrowdMeter& crowd = environment_.crowd;
+  const std::size_t min_link_count =
+      environment_.identity.is_pump() ? kSufficientSessionCount : kMinCrowdLinkCount;
+  if (!crowd.is_crowded() || links_.neighbors.count_alive() < min_link_count) return true;
+  if (demand == LinkDemand::kOptional && !router_.is_shortened_by(beacon.adverts, snr_db)) {
+    return false;
+  }
+  // A sender that hears few nodes is heard by few, each of which may be its only link.
+  const unsigned level = std::min(crowd.get_level(), beacon.crowd_level);
+  return environment_.draw_index(level * level + 1) < kResponseWeight;
 }
 
 void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,

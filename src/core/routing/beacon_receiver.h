@@ -22,6 +22,8 @@ class BeaconReceiver {
  private:
   void consider_link(NodeId id, const Beacon& beacon, bool is_authentic,
                      const ReceivedFrame& received);
+  /// Decides whether this node is one of the few of a crowd that answer `beacon`.
+  bool is_selected_responder(const Beacon& beacon, LinkDemand demand, std::int8_t snr_db);
   void accept_beacon(Neighbor& sender, const Beacon& beacon, const ReceivedFrame& received);
 
   Environment& environment_;

@@ -88,6 +88,15 @@ bool Router::is_improved_by(const RouteAdverts& adverts, std::int8_t snr_db) con
   });
 }
 
+bool Router::is_shortened_by(const RouteAdverts& adverts, std::int8_t snr_db) const {
+  const Route& home = table_.get_routes()[0];
+  const auto* advert = std::ranges::find(adverts, home.pump_id, &RouteAdvert::pump_id);
+  LinkQuality quality;
+  quality.set_signal(snr_db);
+  return advert != adverts.end() &&
+         advert->cost + quality.get_cost() + kUnitCost * 3 / 4 <= home.cost;
+}
+
 void Router::handle_request(const Neighbor& sender, const RouteRequest& request) {
   Route* route = table_.find_route(request.pump_id);
   if (route == nullptr || get_epoch(request.sequence) > revocations_.get_state().epoch) return;

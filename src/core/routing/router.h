@@ -17,6 +17,8 @@ class Router final : public FrameSource {
   void handle_frame(const AuthenticatedFrame& frame);
   /// True if a link to the sender of `adverts` would add a route or shorten one considerably.
   bool is_improved_by(const RouteAdverts& adverts, std::int8_t snr_db) const;
+  /// True if that link would take about one hop or more off the route to the node's own pump.
+  bool is_shortened_by(const RouteAdverts& adverts, std::int8_t snr_db) const;
   /// Writes this node's rank into a packet.
   void stamp_rank(Packet& packet) const;
   /// Marks the route of an upward packet active, and corrects a sender whose adverts are stale.
