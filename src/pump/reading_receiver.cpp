@@ -22,7 +22,9 @@ std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest&
                                                             ControllerRecord& record) {
   if (auto closed = writes_.find_closed_stream(controller_, request.first.stream)) return closed;
   if (request.is_unordered && request.first.stream != record.position.stream) {
-    return ClosedStream{controller_, {request.first.stream, {}}};
+    const ClosedStream closed{controller_, {request.first.stream, {}}};
+    writes_.stage_closed_stream(closed);  // The same backup may be restored again.
+    return closed;
   }
   if (!request.is_applicable(record.position)) return std::nullopt;
   if (request.first.stream != record.position.stream && record.position != MessageId{}) {

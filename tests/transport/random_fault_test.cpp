@@ -33,6 +33,14 @@ struct DiskModel {
     return has_lost_disk && number < node.first_boot_number &&
            node.acknowledged.lower_bound(first_disk_number) == node.acknowledged.end();
   }
+  void record_unordered_messages() {
+    for (const MessageId id : outbox) {
+      if (may_be_unordered(node.accepted.at(id)) &&
+          node.transport->get_message_state(node.kPeerId, id) == MessageState::kQueued) {
+        unordered.insert(id);
+      }
+    }
+  }
   /// Also discards the snapshot: no receiver can order its messages against those of the new disk.
   void erase_disk() {
     snapshot = {};
@@ -41,6 +49,8 @@ struct DiskModel {
 
   TestNode<Transport>& node;
   std::set<MessageId> outbox;
+  /// These may fail with no event, if the write that records the failure reports an error.
+  std::set<MessageId> unordered;
   Snapshot snapshot;
   bool has_lost_disk = false;
   MessageNumber first_disk_number = 0;
@@ -62,6 +72,7 @@ class Campaign : Testbed {
     std::discrete_distribution<std::size_t> distribution(weights.begin(), weights.end());
     for (int step = 0; step < 150 && !testing::Test::HasFailure(); ++step) {
       actions[distribution(environment.random)]();
+      controller_model_.record_unordered_messages();
       run_for(draw_duration(std::array<Duration, 3>{30ms, 500ms, 10s}[draw_index(3)]));
       check_order();
     }
@@ -135,7 +146,10 @@ class Campaign : Testbed {
     for (const MessageId id : controller_model_.outbox) {
       const MessageNumber number = controller.accepted.at(id);
       const MessageState state = controller.transport->get_message_state(kPumpId, id);
-      if (state == MessageState::kFailed && controller.failed.contains(number)) continue;
+      if (state == MessageState::kFailed &&
+          (controller.failed.contains(number) || controller_model_.unordered.contains(id))) {
+        continue;
+      }
       EXPECT_THAT(readings, testing::Contains(number));
       EXPECT_EQ(state, MessageState::kAcknowledged);
     }

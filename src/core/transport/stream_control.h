@@ -20,7 +20,7 @@ struct StreamRequest {
   /// been opened. A controller that remembers the anchor also remembers every later stream.
   std::optional<StreamId> anchor;
   /// Set by a controller if the stream may be older than a message that the pump has stored. The
-  /// pump does not open it, and answers as for a closed stream.
+  /// pump closes it instead of opening it.
   bool is_unordered = false;
 
   /// True if a receiver at `position` must move to `first`, unless that stream is closed.
