@@ -54,26 +54,31 @@ inline constexpr std::size_t kMaxStoredOrderBytes = 80'000;
 inline constexpr std::size_t kInboxMarkCount = 8;
 /// Messages in flight. The maximum must stay below 128, because a segment carries 8 bits of its
 /// sequence number.
-inline constexpr std::size_t kInitialWindowSize = 4;
+inline constexpr std::size_t kInitialWindowSize = 8;
 inline constexpr std::size_t kMaxWindowSize = 32;
 /// The mesh retries each hop, so a shorter timeout would mostly repeat segments still under way.
 inline constexpr Duration kMinRetransmitTimeout = 700ms;
 /// Bounds the recovery from a fault that the sender cannot observe. Only a long measured round
 /// trip raises a timeout past this, and then at most to kMaxCongestedTimeout.
-inline constexpr Duration kMaxRetransmitTimeout = 35s;
+inline constexpr Duration kMaxRetransmitTimeout = 15s;
+inline constexpr Duration kMaxTimeoutPerCost = 100ms;
 inline constexpr Duration kMaxCongestedTimeout = 10min;
+/// After a longer round trip, a late message is probably queued, so it is not repeated unasked.
+inline constexpr Duration kCongestedRoundTrip = 5s;
 /// An idle controller refreshes the pump's reverse path, and finds out if the pump lost its disk.
 inline constexpr Duration kKeepaliveInterval = 48s;
 /// The number of controllers nearer to the pump grows with the square of the route cost. Spreading
 /// the first handshakes over that square bounds their rate at the pump, whatever the mesh's size.
-inline constexpr Duration kHelloSpreadPerSquaredCost = 300ms;
-inline constexpr Duration kMaxHelloSpread = 80s;
+inline constexpr std::int64_t kControllersPerSquaredCost = 12;
+inline constexpr std::int64_t kControllersPerPump = 3333;
+inline constexpr Duration kHelloInterval = 9ms;
 /// No round trip has been measured before the handshake, so the route cost stands in for it.
 inline constexpr Duration kMinHelloTimeout = 1500ms;
 inline constexpr Duration kHelloTimeoutPerCost = 400ms;
 /// A session reject is not authenticated. This interval doubles with each short session, which
 /// bounds the public-key work that a relay can cause.
 inline constexpr Duration kMinSessionInterval = 2s;
+inline constexpr Duration kMaxSessionInterval = 35s;
 /// A shorter loss of the route, such as a key change, leaves the transport's timers unchanged.
 inline constexpr Duration kMinOutage = 2s;
 /// Spreads the backlog of the controllers that regain their routes at the same instant.
@@ -115,6 +120,8 @@ inline constexpr RateLimit kHintRate{8, 1s};
 inline constexpr Duration kSilenceTimeout = 40s;
 /// Six mean loss bursts: 1 burst in 400 is mistaken for a dead neighbour.
 inline constexpr Duration kLinkFailureTimeout = 1200ms;
+/// In a saturated neighbourhood, calls on a sound link can go unanswered for many seconds.
+inline constexpr Duration kCongestedLinkFailureTimeout = 20s;
 
 /// A sleeping controller listens for one window in this many: 0.11 mA on the reference profile.
 inline constexpr int kSampleIntervalWindows = 72;
@@ -168,5 +175,7 @@ inline constexpr std::uint16_t kMaxHopCount = 1023;
 inline constexpr Duration kNoRouteTimeout = 3s;
 /// Bounds how long opposing flows can block each other's queues.
 inline constexpr Duration kQueueTimeout = 30s;
+/// Under overload, a shorter wait would drop mostly the packets of distant controllers.
+inline constexpr Duration kUpwardQueueTimeout = 4min;
 
 }  // namespace fieldmesh

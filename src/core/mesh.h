@@ -30,8 +30,10 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   bool is_reachable(NodeId destination) const override;
   std::uint32_t get_route_cost(NodeId pump) const override;
   bool has_segment_capacity() const override { return forwarder_.has_capacity(); }
+  bool is_congested() const override { return forwarder_.is_congested(); }
   bool send_segment(NodeId destination, ByteView segment) override;
   bool send_receipt(NodeId destination, const Receipt& receipt) override;
+  Duration get_segment_interval() const override { return environment_.get_contention_time(); }
   Duration get_receipt_delay() const override { return receipt_relay_.get_delay(); }
 
  private:

@@ -2,7 +2,8 @@
 //
 // The mesh carries segments between a controller and a pump. It retries each hop and applies
 // backpressure, so loss is rare, but it may lose, duplicate, reorder and delay, and a relay may
-// forge `origin`. A pump reaches a controller over the path of that controller's last segments.
+// forge `origin`. A congested relay may drop upward segments of at most kSegmentOverheadBytes.
+// A pump reaches a controller over the path of that controller's last segments.
 #pragma once
 
 #include "core/base/types.h"
@@ -22,6 +23,9 @@ class Network {
   virtual std::uint32_t get_route_cost(NodeId pump) const = 0;
   /// True if the queue has room for one more of this node's own segments.
   virtual bool has_segment_capacity() const = 0;
+  /// True while upward packets wait in this node's queue. A missing answer is then more likely
+  /// delayed than lost, and a retransmission would add to the delay.
+  virtual bool is_congested() const = 0;
   /// Queues at most kMaxSegmentBytes. Returns false unless both conditions above hold.
   [[nodiscard]] virtual bool send_segment(NodeId destination, ByteView segment) = 0;
   /// Pumps only. The mesh holds a receipt for up to get_receipt_delay() to aggregate it with
@@ -29,6 +33,8 @@ class Network {
   /// is unreachable or the queue is full.
   [[nodiscard]] virtual bool send_receipt(NodeId destination, const Receipt& receipt) = 0;
   virtual Duration get_receipt_delay() const = 0;
+  /// The mean time between the segments that a saturated pump receives, rounded up.
+  virtual Duration get_segment_interval() const = 0;
 
  protected:
   ~Network() = default;

@@ -177,6 +177,41 @@ TEST_F(DeliveryTest, RoundTripOfMinutesCausesFewRetransmissions) {
   EXPECT_LE(path.count_segments(SegmentType::kDownApplication), 110);
 }
 
+TEST_F(DeliveryTest, OneLongRoundTripDoesNotDelayTheNextRecovery) {
+  path.settings.latency = 1min;
+  controller.send_messages(1);
+  run_for(10ms);
+  path.settings = {.has_capacity = false};
+  run_for(59s);
+  path.settings = {};
+  run_for(5s);
+  ASSERT_THAT(controller.acknowledged, SizeIs(1));
+  path.settings.drop_filter = drop_all;
+  controller.send_messages(1);
+  run_for(10ms);
+  path.settings = {};
+  run_for(25s);
+  EXPECT_THAT(controller.acknowledged, SizeIs(2));
+}
+
+TEST_F(DeliveryTest, CongestionPostponesRetransmissionsForABoundedTime) {
+  path.settings = {.is_congested = true, .drop_filter = drop_all};
+  controller.send_messages(1);
+  run_for(10s);
+  EXPECT_THAT(path.history, SizeIs(1));
+  path.settings.drop_filter = nullptr;
+  run_for(10s);
+  EXPECT_THAT(controller.acknowledged, SizeIs(1));
+}
+
+TEST_F(DeliveryTest, IdleControllerSendsAKeepaliveWhenItsRouteReturns) {
+  path.settings.is_reachable = false;
+  run_for(5s);
+  path.settings.is_reachable = true;
+  run_for(5s);
+  EXPECT_EQ(path.count_segments(SegmentType::kKeepalive), 1);
+}
+
 TEST_F(DeliveryTest, BackpressureDelaysSending) {
   path.settings.has_capacity = false;
   controller.send_messages(2);

@@ -22,6 +22,7 @@ struct Datagram {
 struct PathSettings {
   bool is_reachable = true;
   bool has_capacity = true;
+  bool is_congested = false;
   std::uint32_t route_cost = 3;
   Duration latency = 50ms;
   /// A random extra delay of up to this much, which reorders datagrams.
@@ -72,12 +73,14 @@ class FakeNetwork final : public Network {
   bool is_reachable(NodeId /*destination*/) const override { return path_.settings.is_reachable; }
   std::uint32_t get_route_cost(NodeId /*pump*/) const override { return path_.settings.route_cost; }
   bool has_segment_capacity() const override { return path_.settings.has_capacity; }
+  bool is_congested() const override { return path_.settings.is_congested; }
   bool send_segment(NodeId destination, ByteView segment) override {
     return send_datagram({own_id_, destination, false, Segment(segment)});
   }
   bool send_receipt(NodeId destination, const Receipt& receipt) override {
     return send_datagram({own_id_, destination, true, Segment(receipt)});
   }
+  Duration get_segment_interval() const override { return 4ms; }
   Duration get_receipt_delay() const override { return path_.settings.receipt_delay; }
 
  private:

@@ -57,8 +57,9 @@ bool LinkQuality::is_probe_due(Instant now) const {
              std::min<Duration>(2 * (retry_at_ - first_failure_at_), kMaxProbeInterval);
 }
 
-bool LinkQuality::has_failed(Instant now, Instant heard_at) const {
-  const Duration timeout = kLinkFailureTimeout * (heard_at > first_failure_at_ ? 4 : 1);
+bool LinkQuality::has_failed(Instant now, Instant heard_at, bool is_congested) const {
+  Duration timeout = kLinkFailureTimeout * (heard_at > first_failure_at_ ? 4 : 1);
+  if (is_congested || now - heard_at < kLinkFailureTimeout) timeout = kCongestedLinkFailureTimeout;
   return failure_count_ >= kMinFailureCount && now - first_failure_at_ >= timeout;
 }
 

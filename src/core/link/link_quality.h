@@ -27,7 +27,8 @@ class LinkQuality {
   unsigned get_failure_count() const { return failure_count_; }
   /// True if transmissions have failed for longer than a loss burst explains. A neighbour
   /// heard since then, at `heard_at`, is more likely congested than gone and gets more time.
-  bool has_failed(Instant now, Instant heard_at) const;
+  /// So does every neighbour while `is_congested`.
+  bool has_failed(Instant now, Instant heard_at, bool is_congested) const;
   /// True if a link that nothing needs is worth another attempt. The pause grows with the time for
   /// which it has been failing, so a one-way link costs almost nothing.
   bool is_probe_due(Instant now) const;

@@ -147,13 +147,17 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   update_congestion(*neighbor, result);
   neighbor->quality.record_result(result, now + environment_.draw_congestion_delay(),
                                   environment_.get_hop_time());
-  if (neighbor->is_alive() && neighbor->quality.has_failed(now, neighbor->heard_at)) {
+  if (neighbor->is_alive() &&
+      neighbor->quality.has_failed(now, neighbor->heard_at, now < congested_until_)) {
     neighbors_.set_state(*neighbor, LinkState::kSilent);
   }
   return neighbor;
 }
 
 void Transmitter::update_congestion(const Neighbor& neighbor, const TransmitResult& result) {
+  if (result.status == TransmitStatus::kReceiverBusy) {
+    congested_until_ = environment_.get_time() + kCongestedLinkFailureTimeout;
+  }
   Duration& delay = environment_.congestion_delay;
   if (result.answered_at || result.status == TransmitStatus::kCancelled) {
     delay = delay * 2 / 3;

@@ -83,6 +83,8 @@ class Transmitter {
   Radio& radio_;
   NeighborTable& neighbors_;
   std::optional<NodeId> destination_;  // Of the outstanding request.
+  /// A neighbour has refused packets recently, so others may be too busy to answer.
+  Instant congested_until_{};
   ListenSettings listen_settings_;
   NodeId last_failed_id_{};
   bool is_callee_assumed_awake_ = false;

@@ -9,6 +9,14 @@ namespace {
 constexpr std::uint32_t kDuplicateWindowMs = 300;
 /// A controller's own packets leave the rest of the queue to the nodes behind it.
 constexpr std::size_t kMaxOwnPacketCount = 2;
+/// Beyond this queueing delay, segments with no payload are limited. The keepalives and probes of
+/// thousands of waiting controllers would otherwise displace their messages.
+constexpr int kShedReplyTimeoutCount = 6;
+constexpr int kMaxDelayedProbeCount = 2;
+
+bool is_probe(const Packet& packet) {
+  return packet.kind == PacketKind::kUpward && packet.body.size() <= kSegmentOverheadBytes;
+}
 
 }  // namespace
 
@@ -22,6 +30,7 @@ Forwarder::Forwarder(Environment& environment, Links& links, const RevocationLog
       path_updater_(path_updater),
       next_hops_(next_hops),
       client_(client),
+      pacer_(environment),
       queue_(storage) {}
 
 bool Forwarder::has_capacity() const {
@@ -30,7 +39,17 @@ bool Forwarder::has_capacity() const {
     return queued.packet.origin == environment_.own_id;
   };
   return environment_.identity.is_pump() ||
-         static_cast<std::size_t>(std::ranges::count_if(queue_, is_own)) < kMaxOwnPacketCount;
+         static_cast<std::size_t>(std::ranges::count_if(queue_, is_own)) <
+             (is_congested() ? 1 : kMaxOwnPacketCount);
+}
+
+bool Forwarder::is_congested() const { return has_upward_delay(environment_.get_reply_timeout()); }
+
+bool Forwarder::has_upward_delay(Duration delay) const {
+  const Instant threshold = environment_.get_time() - delay;
+  return std::ranges::any_of(queue_, [&](const QueuedPacket& queued) {
+    return !queued.packet.is_downward() && queued.queued_at < threshold;
+  });
 }
 
 void Forwarder::send_packet(PacketKind kind, NodeId destination, ByteView body) {
@@ -101,8 +120,15 @@ bool Forwarder::is_duplicate(const Packet& packet, Instant now) {
   return false;
 }
 
+bool Forwarder::is_excess_probe(const Packet& packet) const {
+  return is_probe(packet) &&
+         std::ranges::count_if(queue_, is_probe, &QueuedPacket::packet) >= kMaxDelayedProbeCount &&
+         has_upward_delay(kShedReplyTimeoutCount * environment_.get_reply_timeout());
+}
+
 void Forwarder::enqueue_packet(const Packet& packet) {
-  if (queue_.full()) return environment_.count_drop(DropReason::kQueueFull);
+  if (is_excess_probe(packet) || queue_.full())
+    return environment_.count_drop(DropReason::kQueueFull);
   queue_.push_back({.queued_at = environment_.get_time(), .packet = packet});
   transmit_at_ = {};
   update_backpressure();
@@ -125,12 +151,18 @@ void Forwarder::transmit_next(Instant now) {
     if (const auto update = path_updater_.build_next_update()) enqueue_packet(*update);
   }
   transmit_at_ = kNever;
-  queue_.erase_if([&](const QueuedPacket& queued) {
+  queue_.erase_if([&](QueuedPacket& queued) {
     const NextHop hop = next_hops_.choose_next_hop(queued.packet, now);
     const bool has_route = hop.neighbor != nullptr || hop.retry_at != kNever;
-    const Instant expiry = queued.queued_at + (has_route ? kQueueTimeout : kNoRouteTimeout);
+    queued.no_route_expiry =
+        has_route ? kNever : std::min(queued.no_route_expiry, now + kNoRouteTimeout);
+    const Instant expiry = std::min(
+        queued.queued_at + (queued.packet.is_downward() ? kQueueTimeout : kUpwardQueueTimeout),
+        queued.no_route_expiry);
     if (now < expiry) {
-      transmit_at_ = std::min({transmit_at_, hop.retry_at, expiry});
+      const Instant release_at =
+          queued.packet.is_downward() ? Instant{} : pacer_.get_release_time();
+      transmit_at_ = std::min({transmit_at_, std::max(hop.retry_at, release_at), expiry});
       return false;
     }
     environment_.count_drop(has_route ? DropReason::kQueueFull : DropReason::kNoRoute);
@@ -140,6 +172,7 @@ void Forwarder::transmit_next(Instant now) {
 
   // Downward packets go first, because nothing holds them back when the queue is full.
   for (const bool is_downward : {true, false}) {
+    if (!is_downward && !queue_.empty() && now < pacer_.get_release_time()) return;
     for (QueuedPacket& queued : queue_) {
       if (queued.packet.is_downward() != is_downward) continue;
       if (Neighbor* neighbor = next_hops_.choose_next_hop(queued.packet, now).neighbor) {
@@ -177,6 +210,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
 
 void Forwarder::handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& result) {
   if (!environment_.identity.is_pump()) links_.load.count_packets(result.acknowledged_count);
+  pace_upward_packets(result);
   std::size_t burst_index = 0;
   queue_.erase_if([&](QueuedPacket& queued) {
     if (!queued.is_in_flight) return false;
@@ -186,6 +220,13 @@ void Forwarder::handle_transmit_result(Neighbor* /*neighbor*/, const TransmitRes
   update_backpressure();
   transmit_at_ = kNever;
   handle_route_change();
+}
+
+void Forwarder::pace_upward_packets(const TransmitResult& result) {
+  const QueuedPacket* sent = std::ranges::find_if(queue_, &QueuedPacket::is_in_flight);
+  if (sent == queue_.end() || sent->packet.is_downward()) return;
+  const Cost rank = next_hops_.get_own_rank(sent->packet.destination);
+  pacer_.record_result(result, rank / kUnitCost);
 }
 
 void Forwarder::update_backpressure() {

@@ -5,11 +5,14 @@
 #include "core/routing/next_hops.h"
 #include "core/routing/path_updater.h"
 #include "core/routing/router.h"
+#include "core/routing/upward_pacer.h"
 
 namespace fieldmesh {
 
 struct QueuedPacket {
   Instant queued_at{};
+  /// When the packet is dropped for lack of a next hop; kNever while it has one.
+  Instant no_route_expiry = kNever;
   bool is_in_flight = false;
   Packet packet;
 };
@@ -22,6 +25,8 @@ class Forwarder final : public FrameSource {
 
   std::size_t get_queued_count() const { return queue_.size(); }
   bool has_capacity() const;
+  /// As in Network.
+  bool is_congested() const;
   /// Queues a packet of this node. Requires has_capacity().
   void send_packet(PacketKind kind, NodeId destination, ByteView body);
 
@@ -41,10 +46,13 @@ class Forwarder final : public FrameSource {
     std::uint16_t hop_count = 0;
   };
 
+  bool is_excess_probe(const Packet& packet) const;
+  bool has_upward_delay(Duration delay) const;
   bool is_revoked(const Packet& packet) const;
   bool is_duplicate(const Packet& packet, Instant now);
   void enqueue_packet(const Packet& packet);
   void transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant now);
+  void pace_upward_packets(const TransmitResult& result);
   void update_backpressure();
 
   Instant transmit_at_ = kNever;
@@ -55,6 +63,7 @@ class Forwarder final : public FrameSource {
   PathUpdater& path_updater_;
   const NextHops& next_hops_;
   NetworkClient& client_;
+  UpwardPacer pacer_;
   SpanVector<QueuedPacket> queue_;
   std::array<RecentPacket, 16> recent_packets_{};
   std::size_t next_recent_index_ = 0;

@@ -7,7 +7,7 @@ namespace {
 
 constexpr int kFullDelayGroupSize = 12;
 /// A longer hold fills frames better, which matters most on a battery.
-constexpr Duration kAlwaysOnDelay = 500ms;
+constexpr int kAlwaysOnContentionTimes = 120;
 constexpr Duration kLowPowerDelay = 6s;
 
 }  // namespace
@@ -23,7 +23,9 @@ ReceiptRelay::ReceiptRelay(Environment& environment, Links& links, const Revocat
       queue_(storage) {}
 
 Duration ReceiptRelay::get_delay() const {
-  return environment_.is_low_power() ? kLowPowerDelay : kAlwaysOnDelay;
+  return environment_.is_low_power()
+             ? kLowPowerDelay
+             : kAlwaysOnContentionTimes * environment_.get_contention_time();
 }
 
 bool ReceiptRelay::send_receipt(const AddressedReceipt& content) {
@@ -65,7 +67,7 @@ bool ReceiptRelay::enqueue_receipt(const QueuedReceipt& receipt) {
     if (queued.content.destination != receipt.content.destination) continue;
     if (queued.content.receipt == receipt.content.receipt) return true;
     // Receipts are cumulative, but only their pump knows which of two is the later.
-    if (queued.hop_count == 0 && receipt.hop_count == 0 && !queued.is_in_flight) {
+    if (queued.hop_count == 0 && receipt.hop_count == 0 && !queued.frame_index) {
       queued = receipt;
       return true;
     }
@@ -110,32 +112,45 @@ void ReceiptRelay::transmit_next(Instant now) {
   for (QueuedReceipt& queued : queue_) {
     if (!queued.is_released) continue;
     if (Neighbor* neighbor = next_hops_.choose_downward(queued.content.destination, now).neighbor) {
-      return transmit_batch(queued, *neighbor, now);
+      return transmit_burst(queued.origin, *neighbor, now);
     }
   }
 }
 
-void ReceiptRelay::transmit_batch(QueuedReceipt& first, Neighbor& neighbor, Instant now) {
-  ReceiptBatch batch{.origin = first.origin,
-                     .hop_count = first.hop_count,
-                     .rank = next_hops_.get_own_rank(first.origin)};
-  for (QueuedReceipt* queued = &first; queued != queue_.end() && !batch.receipts.full(); ++queued) {
-    const NodeId destination = queued->content.destination;
-    if (!queued->is_released || queued->origin != first.origin ||
+void ReceiptRelay::transmit_burst(NodeId origin, Neighbor& neighbor, Instant now) {
+  Burst frames;
+  while (!frames.full()) {
+    const ReceiptBatch batch =
+        build_batch(origin, neighbor, static_cast<std::uint8_t>(frames.size()), now);
+    if (batch.receipts.empty()) break;
+    frames.push_back(
+        links_.cipher.seal_frame(neighbor, FrameType::kReceipts, encode_receipt_batch(batch)));
+  }
+  links_.transmitter.send_unicast(neighbor, frames, TrafficClass::kControl);
+}
+
+ReceiptBatch ReceiptRelay::build_batch(NodeId origin, const Neighbor& neighbor,
+                                       std::uint8_t frame_index, Instant now) {
+  ReceiptBatch batch{.origin = origin, .rank = next_hops_.get_own_rank(origin)};
+  for (QueuedReceipt& queued : queue_) {
+    if (batch.receipts.full()) break;
+    const NodeId destination = queued.content.destination;
+    if (!queued.is_released || queued.frame_index || queued.origin != origin ||
         next_hops_.choose_downward(destination, now).neighbor != &neighbor) {
       continue;
     }
-    batch.hop_count = std::max(batch.hop_count, queued->hop_count);
-    batch.receipts.push_back(queued->content);
-    queued->is_in_flight = true;
-    environment_.observer.on_packet_forwarded(first.origin, destination, neighbor.id);
+    batch.hop_count = std::max(batch.hop_count, queued.hop_count);
+    batch.receipts.push_back(queued.content);
+    queued.frame_index = frame_index;
+    environment_.observer.on_packet_forwarded(origin, destination, neighbor.id);
   }
-  links_.send_frame(neighbor, FrameType::kReceipts, encode_receipt_batch(batch));
+  return batch;
 }
 
 void ReceiptRelay::handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& result) {
   queue_.erase_if([&](QueuedReceipt& queued) {
-    return std::exchange(queued.is_in_flight, false) && result.status == TransmitStatus::kSent;
+    const auto frame_index = std::exchange(queued.frame_index, std::nullopt);
+    return frame_index && *frame_index < result.acknowledged_count;
   });
   transmit_at_ = queue_.empty() ? kNever : Instant{};
 }

@@ -14,7 +14,8 @@ struct QueuedReceipt {
   std::uint16_t hop_count = 0;
   NeighborIndex first_hop = 0;  // Only on the pump.
   bool is_released = true;
-  bool is_in_flight = false;
+  /// The index of its frame in the burst that the radio is sending.
+  std::optional<std::uint8_t> frame_index;
 };
 
 class ReceiptRelay final : public FrameSource {
@@ -35,7 +36,10 @@ class ReceiptRelay final : public FrameSource {
  private:
   void release_receipts(Instant now);
   bool enqueue_receipt(const QueuedReceipt& receipt);
-  void transmit_batch(QueuedReceipt& first, Neighbor& neighbor, Instant now);
+  void transmit_burst(NodeId origin, Neighbor& neighbor, Instant now);
+  /// Collects unsent receipts from `origin` whose next hop is `neighbor`, and marks them.
+  ReceiptBatch build_batch(NodeId origin, const Neighbor& neighbor, std::uint8_t frame_index,
+                           Instant now);
 
   Instant transmit_at_ = kNever;
   Environment& environment_;

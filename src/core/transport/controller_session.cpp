@@ -10,11 +10,16 @@ namespace {
 
 constexpr unsigned kRepliesPerHello = 3;
 
+/// Assumes a field that is filled in every direction.
+std::int64_t estimate_nearer_count(const TransportContext& context) {
+  const std::int64_t cost = context.network.get_route_cost(context.identity.pump_id);
+  return std::min(kControllersPerSquaredCost * cost * cost, kControllersPerPump);
+}
+
 }  // namespace
 
 Duration get_spread_interval(const TransportContext& context) {
-  const std::int64_t cost = context.network.get_route_cost(context.identity.pump_id);
-  return std::min(kHelloSpreadPerSquaredCost * cost * cost, kMaxHelloSpread);
+  return kHelloInterval * estimate_nearer_count(context);
 }
 
 void ControllerSession::close_session() {
@@ -52,9 +57,9 @@ std::optional<SessionOffer> ControllerSession::handle_reply(ByteView segment) {
   hello_deadline_ = kNever;
   hello_timeout_count_ = 0;
   const Instant now = context_.clock.get_time();
-  if (now > earliest_hello_ + kMaxRetransmitTimeout) short_session_count_ = 0;
+  if (now > earliest_hello_ + kMaxSessionInterval) short_session_count_ = 0;
   earliest_hello_ =
-      now + apply_backoff(kMinSessionInterval, short_session_count_++, kMaxRetransmitTimeout);
+      now + apply_backoff(kMinSessionInterval, short_session_count_++, kMaxSessionInterval);
   keys_ = result->keys;
   pump_epoch_ = result->offer.epoch;
   next_counter_ = first_rejectable_counter_ = 1;
@@ -91,11 +96,15 @@ void ControllerSession::set_battery_percent(std::optional<std::uint8_t> percent)
 }
 
 Instant ControllerSession::compute_hello_deadline() const {
+  const std::int64_t cost = context_.network.get_route_cost(context_.identity.pump_id);
+  // In this time the pump can receive one segment from each controller that may be nearer to it.
+  const Duration round_time =
+      context_.network.get_segment_interval() * estimate_nearer_count(context_);
   const Duration timeout =
-      kMinHelloTimeout +
-      kHelloTimeoutPerCost * context_.network.get_route_cost(context_.identity.pump_id);
+      std::min(kMinHelloTimeout + kHelloTimeoutPerCost * cost, context_.get_max_timeout());
+  const Duration limit = std::max(context_.get_max_timeout(), 3 * round_time);
   return context_.clock.get_time() +
-         context_.add_jitter(apply_backoff(timeout, hello_timeout_count_, kMaxRetransmitTimeout));
+         context_.add_jitter(apply_backoff(timeout, hello_timeout_count_, limit));
 }
 
 void ControllerSession::transmit_segment(ByteView segment) {

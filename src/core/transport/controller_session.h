@@ -22,7 +22,7 @@ class ControllerSession {
   /// Discards the keys and schedules a new handshake.
   void close_session();
 
-  Instant get_hello_deadline() const { return hello_deadline_; }
+  Instant get_hello_deadline() const { return context_.defer_deadline(hello_deadline_); }
   /// The route has appeared: schedules the first hello, or cancels the backoff of a repeated one.
   void schedule_hello();
   /// A message is waiting: skips the random delay before the first hello.

@@ -96,7 +96,7 @@ void ControllerTransport::track_reachability() {
   resume_at_ = now + context_.generate_delay(
                          std::min({outage / 4, get_spread_interval(context_), kMaxResumeSpread}));
   session_.schedule_hello();
-  sender_.reset_backoff();
+  sender_.handle_route_restored();
 }
 
 void ControllerTransport::maintain_store() {

@@ -57,10 +57,18 @@ void OutboxSender::handle_status(const StreamStatus& status) {
   if (is_other_stream || outbox_.has_unsettled_message()) session_.close_session();
 }
 
+void OutboxSender::handle_route_restored() {
+  window_.reset_backoff();
+  route_restored_at_ = context_.clock.get_time();
+}
+
 Instant OutboxSender::get_deadline() const {
   if (has_unsent_segment()) return Instant{};
-  if (window_.get_in_flight_count() > 0) return window_.get_deadline();
-  return session_.get_last_send_time() + window_.scale_interval(keepalive_interval_);
+  if (window_.get_in_flight_count() > 0) return context_.defer_deadline(window_.get_deadline());
+  const Instant sent_at = session_.get_last_send_time();
+  return context_.defer_deadline(sent_at < route_restored_at_
+                                     ? route_restored_at_
+                                     : sent_at + window_.scale_interval(keepalive_interval_));
 }
 
 void OutboxSender::send_next_segment() {
@@ -114,7 +122,8 @@ void OutboxSender::handle_timeout() {
   window_.record_timeout();
   if (!is_stream_open()) {
     send_request();
-  } else if (is_first_timeout) {
+  } else if (is_first_timeout && window_.get_latest_round_trip() <
+                                     context_.network.get_receipt_delay() + kCongestedRoundTrip) {
     send_message(0);
   } else {
     // Two losses in a row are less likely than congestion or an outage, so save the airtime.

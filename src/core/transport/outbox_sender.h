@@ -16,7 +16,8 @@ class OutboxSender {
   void start_session(const SessionOffer& offer);
   /// Handles a control segment's status, or a receipt in the same form.
   void handle_status(const StreamStatus& status);
-  void reset_backoff() { window_.reset_backoff(); }
+  /// Cancels the backoff. An idle sender sends a keepalive, which rebuilds the reverse path.
+  void handle_route_restored();
 
   /// True if the next segment is a stream request, which also carries the receiver's status.
   bool is_request_due() const { return !is_stream_open() && window_.get_in_flight_count() == 0; }
@@ -41,6 +42,7 @@ class OutboxSender {
   CommandReceiver& receiver_;
   SendWindow window_;
   Duration keepalive_interval_;
+  Instant route_restored_at_{};
 
   MessageId pump_position_;
   /// The pump has answered a segment of this session, so it has stored the keys.

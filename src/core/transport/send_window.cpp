@@ -5,10 +5,11 @@
 namespace fieldmesh {
 
 Duration SendWindow::scale_interval(Duration interval) const {
-  return std::clamp(3 * smoothed_round_trip_, interval, kMaxCongestedTimeout);
+  return std::clamp(std::ranges::min(latest_round_trips_) * 3 / 2, interval, kMaxCongestedTimeout);
 }
 
 void SendWindow::record_round_trip(Duration sample) {
+  latest_round_trips_ = {sample, latest_round_trips_[0]};
   if (smoothed_round_trip_ == Duration::zero()) {
     smoothed_round_trip_ = sample;
     round_trip_deviation_ = sample / 2;
@@ -27,7 +28,7 @@ void SendWindow::record_send() {
 void SendWindow::record_progress(std::size_t count) {
   // Only a window that limited the sender has been shown to be too small.
   if (!has_room()) {
-    size_ = std::min(size_ + std::min(count, size_), kMaxWindowSize);
+    size_ = std::clamp(size_ + std::min(count, size_), kInitialWindowSize, kMaxWindowSize);
   } else if (count >= in_flight_count_) {
     size_ = kInitialWindowSize;
   }
@@ -59,7 +60,10 @@ Instant SendWindow::compute_deadline() const {
                kMinRetransmitTimeout);
   // A controller is answered by receipts, which the mesh may hold.
   if (!context_.identity.is_pump()) timeout += context_.network.get_receipt_delay();
-  timeout = apply_backoff(timeout, timeout_count_, scale_interval(kMaxRetransmitTimeout));
+  // The mesh needs two timeouts to route around a dead relay, and a command should follow at once.
+  const unsigned backoff_count =
+      context_.identity.is_pump() ? std::max(timeout_count_, 1U) - 1 : timeout_count_;
+  timeout = apply_backoff(timeout, backoff_count, scale_interval(context_.get_max_timeout()));
   return context_.clock.get_time() + context_.add_jitter(timeout);
 }
 

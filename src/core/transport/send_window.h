@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "core/transport/transport_context.h"
 
 namespace fieldmesh {
@@ -15,8 +17,10 @@ class SendWindow {
   unsigned get_timeout_count() const { return timeout_count_; }
   /// kNever while nothing is in flight.
   Instant get_deadline() const { return deadline_; }
-  /// Returns `interval`, or a multiple of the round trip if the path is slower than that.
+  /// Returns `interval`, or a multiple of the round trip if the path is slower than that. One
+  /// slow round trip is not enough, because a segment may have waited for the end of an outage.
   Duration scale_interval(Duration interval) const;
+  Duration get_latest_round_trip() const { return latest_round_trips_[0]; }
 
   void record_round_trip(Duration sample);
   void record_send();
@@ -34,6 +38,7 @@ class SendWindow {
 
   const TransportContext& context_;
   Duration smoothed_round_trip_{};  // Zero before the first sample.
+  std::array<Duration, 2> latest_round_trips_{};
   Duration round_trip_deviation_{};
   Instant deadline_ = kNever;
   std::size_t size_ = kInitialWindowSize;

@@ -25,6 +25,10 @@ struct TransportContext {
   /// The checks of Node::send_message() that both roles share.
   [[nodiscard]] tl::expected<void, SendError> check_message(NodeId destination,
                                                             ByteView payload) const;
+  /// The longest retransmission timeout while there is no sign of congestion.
+  Duration get_max_timeout() const;
+  /// Returns `deadline`, postponed while the Network is congested.
+  Instant defer_deadline(Instant deadline) const;
   std::uint64_t generate_u64() const;
   /// Returns a uniformly distributed duration in [0, limit].
   Duration generate_delay(Duration limit) const;
