@@ -17,6 +17,7 @@ constexpr std::uint8_t kMaxAttemptCount = 4;
 constexpr std::uint8_t kMaxCrowdAttemptCount = 2;
 constexpr unsigned kCrowdBackoffExponent = 3;
 constexpr int kMaxCongestionHopTimes = 24;
+constexpr int kRefusalContentionTimes = 128;
 
 }  // namespace
 
@@ -156,7 +157,11 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
 
 void Transmitter::update_congestion(const Neighbor& neighbor, const TransmitResult& result) {
   if (result.status == TransmitStatus::kReceiverBusy) {
-    congested_until_ = environment_.get_time() + kCongestedLinkFailureTimeout;
+    // A dead relay also causes a few refusals, so only repeated ones count for long.
+    const Instant now = environment_.get_time();
+    const Duration extension = kRefusalContentionTimes * environment_.get_contention_time();
+    congested_until_ =
+        std::min(std::max(congested_until_, now) + extension, now + kCongestedLinkFailureTimeout);
   }
   Duration& delay = environment_.congestion_delay;
   if (result.answered_at || result.status == TransmitStatus::kCancelled) {

@@ -5,7 +5,7 @@
 namespace fieldmesh {
 
 Duration SendWindow::scale_interval(Duration interval) const {
-  return std::clamp(std::ranges::min(latest_round_trips_) * 3 / 2, interval, kMaxCongestedTimeout);
+  return std::clamp(std::ranges::min(latest_round_trips_) * 3, interval, kMaxCongestedTimeout);
 }
 
 void SendWindow::record_round_trip(Duration sample) {
