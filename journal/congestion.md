@@ -37,6 +37,8 @@ differed, 30 s against 20 s. Staying awake was not kept, because its battery cos
 
 Extending the link timeout after any one refusal was a mistake: a dead relay causes refusals too, and
 `relay_killed` took 20.7 s. Crediting each refusal with 0.5 s gave 1.8 s, but 10.5 s on a later commit.
+There, seeds 1 to 3 gave 10.5, 0.4 and 3.4 s. Requiring 5 s of credit first gave 1.4, 0.4 and 7.5 s; it was
+not tried under saturation and was not kept.
 
 Not measured by themselves: shedding probes, receipts in bursts, the initial window of 8, the timeout
 limit of 15 s, and the keepalive after a lost route.
