@@ -1,0 +1,68 @@
+# Crowds
+
+## Problem
+
+Random scenarios with a yard of 101 to 130 nodes in mutual range missed the adoption deadline and the
+traffic deadlines, mostly on `oqpsk-250k`. Traces showed 200 to 400 transmissions a second where the
+control channel carries about 120, and most of them failed. Failures closed links, lost links caused
+hellos and queries, and nodes at the edge of the yard got no call through.
+
+A crowd estimate, spaced hellos and queries, a retry delay that grows with failures, and longer
+timers had each helped only in part.
+
+## Causes
+
+- **Unbounded key offers.** A node that overheard an offer of another key reset its coverage, round
+  counter included, while its own next round was scheduled. In a crowd the rounds outlast the repair
+  timer that had prevented this, so two groups with different keys kept each other sending.
+- **Every node answered the same beacon** if it showed another key and few sessions.
+- **The estimate expired with the node's own beacons**, which are more frequent under congestion,
+  when fewer are received. This was found by reading the code, and not measured separately.
+- **Forged hints.** Three revoked thieves kept about 120 statuses a second going in seed 48, although
+  each node stayed within its own limit.
+
+## Experiments
+
+All runs are `fieldmesh sim --random SEED`, one per seed and variant. The scenarios are chaotic: a
+difference of one failing seed is noise. "Adoption" is the sum of each seed's longest `adoption_s`,
+which includes time that a node spends cut off.
+
+Seeds 18 48 50 59 66 81 86 97 114 173 176 233 237 242 280 456:
+
+| Variant | Failing seeds | Adoption | Calls |
+| --- | --- | --- | --- |
+| Before | 9 | 2,145 s | 7.8 M |
+| Few answers per beacon, one pending hello, one announced offer wakes the crowd | 8 | 1,586 s | 5.6 M |
+| All changes that were kept | 5 | not summed | not summed |
+
+Seeds 97 242 280, with receivers always on, before the offer fix:
+
+| Attempts per call, backoff window | Failing seeds | Calls |
+| --- | --- | --- |
+| 4, 8 slots | 2 | 1.66 M |
+| 1, 32 slots | 2 | 1.15 M |
+| 2, 64 slots (kept) | 1 | 1.18 M |
+
+The intended single mechanism was a per-node airtime budget: a token bucket that failed calls and key
+offers drain in proportion to the crowd, which holds back all of a controller's frames. Seeds 50 86
+97 176 233 242 280 456:
+
+| Variant | Failing seeds | Adoption |
+| --- | --- | --- |
+| Before the offer fix: budget and request spacing | 6 | 1,345 s |
+| Before the offer fix: budget alone | 7 | 878 s |
+| Before the offer fix: a pause that grows with failures, and request spacing | 6 | 956 s |
+| Budget and request spacing | 5 | 488 s |
+| Budget alone | 6 | 1,120 s |
+| Budget alone, failures at half the cost and offers free | 2 | 433 s |
+| Request spacing alone (kept) | 3 | 374 s |
+
+The budget was a wrong guess. With strict priorities, the highest source used all of it and starved
+the answers and data behind it. That exposed the offer bug: seed 242 sent 35,822 offers. The mildest
+budget was no clear gain over request spacing and would delay data, so it was not committed.
+
+Four more variants were tried on seeds 48 50 86 114 176 233 before the offer fix, when 5 of them failed.
+None was kept: calls two sample windows longer (4 failed), a beacon delay of 700 ms per unit of
+excess (5), 2.5 times the request spacing (4), and a third of the answers per beacon (4).
+
+The slower expiry and the hint limit were measured only together with other changes.
