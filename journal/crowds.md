@@ -66,3 +66,30 @@ None was kept: calls two sample windows longer (4 failed), a beacon delay of 700
 excess (5), 2.5 times the request spacing (4), and a third of the answers per beacon (4).
 
 The slower expiry and the hint limit were measured only together with other changes.
+
+With congestion control in the forwarder and the transport, on seeds 50 66 86 176 233 242 280 456, no
+further variant was clearly better:
+
+| Variant | Failing seeds | Of these, for adoption | Calls |
+| --- | --- | --- | --- |
+| As kept | 2 | 0 | 1.49 M |
+| Beacon delay of 600 ms per unit of excess | 4 | 2 | 1.52 M |
+| Three times the hint interval | 2 | 0 | 1.48 M |
+| No `congestion_delay` | 2 | 1 | 1.72 M |
+
+## Result
+
+At commit 2636d8a, which includes that congestion control, 56 of the 61 yard seeds up to 500 and 32
+of the first 36 cluster seeds pass every check, and none misses the adoption deadline. Sixteen of the
+yard seeds were used for tuning. Yard seeds 86, 98, 166, 233 and 475 and cluster seeds 49, 113, 118
+and 246 fail `traffic_flows`; 166 also fails `eventual_delivery`. The margin is small for a yard in
+low power on `oqpsk-250k`: seed 176 missed the adoption deadline with small parameter changes.
+
+`standin_1000.toml`, seeds 1 and 2, before and after the crowd changes:
+
+| Power | Last adoption (s) | Frames per node | Median current (mA) |
+| --- | --- | --- | --- |
+| Low, before | 1.37, 2.41 | 1.93, 1.69 | 0.178, 0.177 |
+| Low, after | 2.24, 1.84 | 1.72, 1.84 | 0.178, 0.177 |
+| Always on, before | 0.26, 0.21 | 1.47, 1.53 | 5.00, 5.00 |
+| Always on, after | 0.23, 0.23 | 1.47, 1.49 | 5.00, 5.00 |
