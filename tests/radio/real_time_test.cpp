@@ -197,6 +197,17 @@ TEST_F(RealTimeTest, BothSidesTimeOutDuringAnOutageAndReconnect) {
   EXPECT_EQ(run_request(make_unicast(0, 1)).status, TransmitStatus::kSent);
 }
 
+TEST_F(RealTimeTest, NodeThatOnlyTheMediumTimedOutReattachesWithItsSession) {
+  start_medium();
+  sender_proxy.set_fault_probability(1);
+  run_until([&] { return !medium->is_attached(0); });
+  ASSERT_TRUE(sender->radio.is_connected());
+  sender_proxy.set_fault_probability(0);
+  // The change of attachment fails the first request.
+  EXPECT_EQ(run_request(make_unicast(0, 1)).status, TransmitStatus::kChannelBusy);
+  EXPECT_EQ(run_request(make_unicast(0, 1)).status, TransmitStatus::kSent);
+}
+
 TEST_F(RealTimeTest, LearnedPhaseReachesASampleWithOneCall) {
   start_medium();
   receiver.radio.configure_listening(make_sampling_settings(1));

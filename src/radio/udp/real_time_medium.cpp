@@ -103,6 +103,8 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
     Peer& peer = peers_[node];
     if (message.session_id == peer.ended_session_id && now < peer.heard_at + kNodeTimeout) return;
     if (!peer.attachment || peer.attachment->get_session_id() != message.session_id) {
+      // A node that was paused for longer than kNodeTimeout continues its ended session.
+      if (message.session_id == peer.ended_session_id) peer.ended_session_id = 0;
       end_session(node);
       peer.attachment = std::make_unique<Attachment>(medium_, node, message);
       ++statistics_.attached_node_count;
