@@ -139,6 +139,18 @@ TEST(ReversePaths, EntryOutlivesThreeKeepalivesAndThenExpires) {
   EXPECT_EQ(table.paths.find_path(NodeId{6}), 2);
 }
 
+TEST(ReversePaths, EntryIsRecentUntilItMissesAKeepalive) {
+  SmallReversePaths table;
+  table.paths.run_timers({});
+  table.paths.learn_path(NodeId{5}, 31);
+  Instant now{};
+  for (; now < Instant{60s}; now += 1s) table.paths.run_timers(now);
+  EXPECT_TRUE(table.entries.front().is_recent());
+  for (; now <= Instant{90s}; now += 1s) table.paths.run_timers(now);
+  EXPECT_FALSE(table.entries.front().is_recent());
+  EXPECT_FALSE(table.entries.back().is_recent());
+}
+
 RC_GTEST_PROP(ReversePaths, MatchesALeastRecentlyUsedList, (std::uint64_t seed)) {
   radio::Random random(seed);
   SmallReversePaths table;

@@ -51,7 +51,8 @@ std::optional<Packet> PathUpdater::build_next_update() {
   for (; next_entry_index_ < entries.size() && writer.get_remaining_size() >= 3;
        ++next_entry_index_) {
     const ReversePaths::Entry entry = entries[next_entry_index_];
-    if (entry.id != 0 && neighbors_[entry.neighbor].is_alive()) writer.write_u24(entry.id);
+    // A stale entry would replace the working path at the relays upstream.
+    if (entry.is_recent() && neighbors_[entry.neighbor].is_alive()) writer.write_u24(entry.id);
   }
   if (next_entry_index_ == entries.size()) pump_id_ = kNoNode;
   return update;

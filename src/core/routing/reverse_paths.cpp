@@ -5,10 +5,13 @@
 namespace fieldmesh {
 namespace {
 
-constexpr Duration kAgeInterval = 80s;
-constexpr unsigned kMaxAge = 2;
+constexpr Duration kAgeInterval = 30s;
+constexpr unsigned kMaxAge = 7;
+constexpr unsigned kMaxRecentAge = 2;
 
 }  // namespace
+
+bool ReversePaths::Entry::is_recent() const { return id != 0 && age <= kMaxRecentAge; }
 
 void ReversePaths::learn_path(NodeId id, NeighborIndex neighbor) {
   const std::span<Entry> set = get_set(id);

@@ -18,6 +18,10 @@ class ReversePaths {
     std::uint32_t id : 24 = 0;  // 0 in a free entry.
     std::uint32_t neighbor : 5 = 0;
     std::uint32_t age : 3 = 0;
+
+    /// True for 60 to 90 s after the path is learned. An older entry has missed a keepalive, so
+    /// the controller's packets now take another path.
+    bool is_recent() const;
   };
 
   /// entries.size() is a multiple of kSetSize.
