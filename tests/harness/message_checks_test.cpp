@@ -110,6 +110,18 @@ TEST(NoLoss, ExemptsOnlyMessagesSentBeforeADiskLoss) {
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("no_loss"));
 }
 
+TEST(NoLoss, ExemptsAnUnorderedReadingOnlyUntilTheNewDiskHasAnAcknowledgement) {
+  const auto list_failed_checks = [](double exchange_s) {
+    ScriptedRun run(
+        make_line_scenario(format_restart(5, 2, "empty") + format_restart(10, 2, "keep")));
+    run.exchange_message(exchange_s, 2);
+    run.settle_message(11, run.send_message(9, 2), MessageState::kFailed);
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks(1), IsEmpty());
+  EXPECT_THAT(list_failed_checks(6), ElementsAre("no_loss"));
+}
+
 TEST(PumpRefill, FailsUnlessEarlierReadingsAreDeliveredAgain) {
   ScriptedRun run(make_line_scenario(format_restart(5, 1, "empty")));
   const Offer lost = run.exchange_message(1, 2);

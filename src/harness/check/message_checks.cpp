@@ -47,13 +47,22 @@ bool was_restored_after_loss(const Evidence& evidence, const HistoryEvent& deliv
              1;
 }
 
-/// True if the reading was queued on a replaced or restored disk by a boot that ended. No node can
-/// tell whether it is older than the previous disk's last reading, so it may fail explicitly.
+/// True if the reading was queued on a replaced or restored disk by a boot that ended, before any
+/// reading sent since that disk loss was acknowledged. No node can tell whether it is older than
+/// the previous disk's last reading, so it may fail explicitly.
 bool may_be_unordered(const Evidence& evidence, const MessageRecord& message) {
-  return message.kind == TrafficKind::kReading &&
-         evidence.truth.count_disk_losses(message.source, ScenarioTime::min(), message.send_time) >
-             0 &&
-         !evidence.truth.is_active_throughout(message.source, message.send_time, evidence.end_time);
+  const auto has_lost_disk_since = [&](ScenarioTime time) {
+    return evidence.truth.count_disk_losses(message.source, time, message.send_time) > 0;
+  };
+  const auto proves_order = [&](const MessageRecord& other) {
+    return other.source == message.source && other.ack_time < message.send_time &&
+           !has_lost_disk_since(other.send_time) &&
+           !evidence.truth.loses_disk_after(other.destination, other.send_time);
+  };
+  return message.kind == TrafficKind::kReading && has_lost_disk_since(ScenarioTime::min()) &&
+         !evidence.truth.is_active_throughout(message.source, message.send_time,
+                                              evidence.end_time) &&
+         std::ranges::none_of(evidence.messages, proves_order);
 }
 
 /// Returns, by MessageNumber, whether the message is on the last disk of its destination.
