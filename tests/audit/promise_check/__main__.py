@@ -1,0 +1,96 @@
+"""Checks what clients observed against each promise. Shares no code with src/harness."""
+
+import argparse
+import asyncio
+import json
+import random
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+from fault_run import FaultRun
+from format_checks import check_history_format, check_report
+from history import Event, History
+from liveness_checks import AdoptionChecker, check_traffic
+from process_mesh import ProcessMesh
+from safety_checks import SafetyChecker
+from valve_checks import ValveChecker
+
+EXAMPLES_PER_PROMISE = 3
+
+
+async def record_history(options: argparse.Namespace) -> None:
+    options.directory.mkdir(parents=True)
+    generator = random.Random(options.seed)
+    with tempfile.TemporaryDirectory() as directory:
+        mesh = ProcessMesh(options.bin_directory, Path(directory), options.node_count, generator)
+        await mesh.start_mesh(options.power)
+        try:
+            run = FaultRun(mesh, generator, options.duration_s)
+            await run.run_faults(options.reading_interval_s)
+        finally:
+            mesh.recorder.write_history(options.directory / "history.jsonl")
+            await mesh.stop_mesh()
+            shutil.copytree(mesh.directory / "mesh/logs", options.directory / "logs")
+
+
+def check_directory(directory: Path, checks_deadlines: bool) -> Event:
+    """Prints the first violations of each promise to stderr, and returns a summary."""
+    history = History(directory / "history.jsonl")
+    safety, valves = SafetyChecker(history), ValveChecker(history)
+    violations = [*safety.check_events(), *valves.check_events()]
+    summary: Event = {
+        "events": Counter(event["event"] for event in history.events),
+        "faults": Counter(fault.get("disk", fault["action"]) for fault in history.by_type["fault"]),
+        "valve_states": Counter(valves.states.values()),
+    }
+    if checks_deadlines:
+        adoption = AdoptionChecker(history)
+        violations += [*adoption.check_events(), *check_traffic(history, safety.disks)]
+        summary["max_adoption_s"] = adoption.max_delay_s
+    if (report_path := directory / "report.json").exists():
+        violations += check_history_format(history)
+        violations += check_report(history, json.loads(report_path.read_text()))
+    counts: Counter[str] = Counter()
+    for promise, description, event in violations:
+        counts[promise] += 1
+        if counts[promise] <= EXAMPLES_PER_PROMISE:
+            print(f"VIOLATED {promise}: {description}: {event}", file=sys.stderr)
+    return summary | {"violations": counts}
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="promise_check", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="record a history on real processes, and check it")
+    run.add_argument("directory", type=Path, help="output directory; must not exist")
+    run.add_argument("--bin-directory", type=Path, default=Path("build/release/bin"))
+    run.add_argument("--node-count", type=int, default=66)
+    run.add_argument("--power", choices=("low", "always_on"), default="low")
+    run.add_argument("--duration-s", type=float, default=240)
+    run.add_argument("--reading-interval-s", type=float, default=2)
+    run.add_argument("--seed", type=int, default=1)
+    run.set_defaults(no_deadlines=False)
+    check = commands.add_parser("check", help="check the output of `run` or of a scenario")
+    check.add_argument("directory", type=Path)
+    check.add_argument(
+        "--no-deadlines",
+        action="store_true",
+        help="for a field that is overloaded, or that stopped or revoked nodes disconnect",
+    )
+    return parser.parse_args()
+
+
+def main() -> int:
+    options = parse_options()
+    if options.command == "run":
+        asyncio.run(record_history(options))
+    summary = check_directory(options.directory, not options.no_deadlines)
+    print(json.dumps(summary))
+    return 1 if summary["violations"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,96 @@
+"""Reads history.jsonl, and derives each node's condition from the `fault` events."""
+
+import json
+from collections import defaultdict
+from pathlib import Path
+from typing import Any, NamedTuple
+
+Event = dict[str, Any]
+
+# The longest delay between a durable write and the client's read of it.
+READ_LAG_S = 2.0
+
+
+class Violation(NamedTuple):
+    promise: str
+    description: str
+    event: Event
+
+
+class Conditions:
+    """The state of every node after the `fault` events applied so far."""
+
+    def __init__(self) -> None:
+        self.stopped: set[int] = set()
+        self.paused: set[int] = set()
+        self.disk_full: set[int] = set()
+        self.stolen: set[int] = set()
+        self.partitions: list[set[int]] = []
+
+    def apply_fault(self, fault: Event) -> None:
+        nodes = set(fault["nodes"])
+        match fault["action"]:
+            case "kill":
+                self.stopped |= nodes
+            case "restart":
+                self.stopped -= nodes
+                self.paused -= nodes
+            case "pause":
+                self.paused |= nodes
+            case "resume":
+                self.paused -= nodes
+            case "fill_disk":
+                self.disk_full |= nodes
+            case "free_disk":
+                self.disk_full -= nodes
+            case "steal" | "revoke":
+                self.stolen |= nodes
+            case "partition":
+                self.partitions.append(nodes)
+            case "heal":
+                self.partitions.clear()
+
+    def get_side(self, node: int) -> tuple[bool, ...] | None:
+        """Returns the node's side of each partition, or None if the node is not active."""
+        if any(node in nodes for nodes in (self.stopped, self.paused, self.disk_full, self.stolen)):
+            return None
+        return tuple(node in partition for partition in self.partitions)
+
+    def are_connected(self, first: int, second: int) -> bool:
+        return self.get_side(first) is not None and self.get_side(first) == self.get_side(second)
+
+
+class History:
+    def __init__(self, path: Path) -> None:
+        with path.open() as lines:
+            self.events: list[Event] = [json.loads(line) for line in lines]
+        self.by_type: dict[str, list[Event]] = defaultdict(list)
+        for event in self.events:
+            self.by_type[event["event"]].append(event)
+        self.end_s: float = self.events[-1]["t"]
+        self.sends = {event["message"]: event for event in self.by_type["send"]}
+        self.node_faults: dict[int, list[Event]] = defaultdict(list)
+        self.final = Conditions()
+        for fault in self.by_type["fault"]:
+            self.final.apply_fault(fault)
+            for node in fault["nodes"]:
+                self.node_faults[node].append(fault)
+
+    def has_honest_ends(self, send: Event) -> bool:
+        return self.final.stolen.isdisjoint((send["node"], send["destination"]))
+
+    def has_lost_disk(self, node: int, after_s: float = float("-inf")) -> bool:
+        return any(
+            fault.get("disk", "keep") != "keep" and fault["t"] >= after_s
+            for fault in self.node_faults[node]
+        )
+
+    def is_interrupted(self, node: int, start_s: float, end_s: float) -> bool:
+        """Returns whether `node` is stopped, paused or restarted between the two times."""
+        is_down = False
+        for fault in self.node_faults[node]:
+            if fault["action"] in ("kill", "pause", "restart", "resume") and fault["t"] <= end_s:
+                if fault["t"] >= start_s:
+                    return True
+                is_down = fault["action"] in ("kill", "pause")
+        return is_down

@@ -1,0 +1,127 @@
+"""Deadlines. They assume a field below capacity that only `partition` events disconnect."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import groupby
+
+from history import Conditions, Event, History, Violation
+from safety_checks import Disk
+
+ADOPTION_DEADLINE_S = 60
+DELIVERY_DEADLINE_S = 30
+FAULT_EXTENSION_S = 60
+RECONNECTION_EXTENSION_S = 120
+SAMPLES_PER_S = 4
+
+
+class AdoptionChecker:
+    """Measures how long a node stays below the merged state of its side of the partitions."""
+
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.nodes = {e["node"] for e in history.by_type["route"] if e["reachable"]}
+        self.nodes |= {event["node"] for event in history.by_type["deliver"]}
+        self.conditions = Conditions()
+        self.adoptions: dict[int, Event] = {}
+        self.revoked: dict[int, set[int]] = defaultdict(set)
+        self.rotation_counts: dict[int, int] = defaultdict(int)
+        self.start_times: dict[tuple[int, int], float] = {}  # By node and expected epoch.
+        self.max_delay_s = 0.0
+
+    def check_events(self) -> Iterator[Violation]:
+        samples = groupby(self.history.events, lambda event: int(event["t"] * SAMPLES_PER_S))
+        for index, events in samples:
+            for event in events:
+                self.apply_event(event)
+            yield from self.check_sample(index / SAMPLES_PER_S)
+        for side in self.list_sides():
+            keys = {self.adoptions[node]["key_id"]: node for node in side}
+            if len(keys) > 1:
+                yield Violation("key_agreement", "connected nodes end with different keys", keys)
+
+    def apply_event(self, event: Event) -> None:
+        if event["event"] == "fault":
+            self.conditions.apply_fault(event)
+            for node in event["nodes"] if event.get("disk", "keep") != "keep" else ():
+                self.revoked[node], self.rotation_counts[node] = set(), 0
+        elif event["event"] == "revocation":
+            self.revoked[event["node"]].update(event["revoked"])
+        elif event["event"] == "epoch":
+            self.adoptions[event["node"]] = event
+            self.rotation_counts[event["node"]] = event["epoch"] - len(self.revoked[event["node"]])
+
+    def list_sides(self) -> list[list[int]]:
+        sides = defaultdict(list)
+        for node in self.nodes & self.adoptions.keys():
+            sides[self.conditions.get_side(node)].append(node)
+        return [nodes for side, nodes in sides.items() if side is not None]
+
+    def check_sample(self, time_s: float) -> Iterator[Violation]:
+        previous, self.start_times = self.start_times, {}
+        for side in self.list_sides():
+            epoch = len(set().union(*(self.revoked[node] for node in side)))
+            epoch += max(self.rotation_counts[node] for node in side)
+            for node in side:
+                for missing in range(self.adoptions[node]["epoch"] + 1, epoch + 1):
+                    self.start_times[node, missing] = previous.get((node, missing), time_s)
+        for (node, epoch), start_s in previous.items():
+            self.max_delay_s = max(self.max_delay_s, time_s - start_s)
+            if time_s - start_s > ADOPTION_DEADLINE_S:
+                self.start_times.pop((node, epoch), None)
+                description = f"lacks epoch {epoch}, which its side has had since {start_s} s"
+                yield Violation("adoption_deadline", description, self.adoptions[node])
+
+
+def compute_deadline(history: History, send: Event) -> float:
+    """Follows the table of deadlines in docs/reports.md."""
+    conditions = Conditions()
+    deadline_s: float = send["t"] + DELIVERY_DEADLINE_S
+    deadline_s = max(deadline_s, history.events[0]["t"] + RECONNECTION_EXTENSION_S)
+    insiders: set[int] = set()
+    ends = send["node"], send["destination"]
+    is_blocked = False
+    for fault in history.by_type["fault"]:
+        if fault["t"] > deadline_s and not is_blocked:
+            break
+        conditions.apply_fault(fault)
+        action, nodes = fault["action"], set(fault["nodes"])
+        if fault.get("attacks"):
+            insiders |= nodes
+        elif action == "revoke":
+            insiders -= nodes
+        if is_blocked or action == "heal" or (action == "restart" and nodes.intersection(ends)):
+            deadline_s = max(deadline_s, fault["t"] + RECONNECTION_EXTENSION_S)
+        elif action not in ("snapshot", "rotate"):
+            extension_s = DELIVERY_DEADLINE_S if action == "revoke" else FAULT_EXTENSION_S
+            deadline_s = max(deadline_s, fault["t"] + extension_s)
+        is_blocked = bool(insiders) or not conditions.are_connected(*ends)
+    return math.inf if is_blocked else deadline_s
+
+
+def check_traffic(history: History, final_disks: dict[int, Disk]) -> Iterator[Violation]:
+    routed = {event["node"] for event in history.by_type["route"] if event["reachable"]}
+    read_times = {event["message"]: event["t"] for event in history.by_type["deliver"][::-1]}
+    acknowledged = {event["message"] for event in history.by_type["ack"]}
+    failed = {event["message"] for event in history.by_type["fail"]}
+    stored = {message for disk in final_disks.values() for message in disk.inbox}
+    for send in history.by_type["send"] + history.by_type["refuse"]:
+        source, message = send["node"], send["message"]
+        if not history.has_honest_ends(send) or routed.isdisjoint((source, send["destination"])):
+            continue
+        if send["event"] == "refuse":
+            if not history.is_interrupted(source, send["t"], send["t"] + DELIVERY_DEADLINE_S):
+                yield Violation("traffic_flows", "refused between honest nodes", send)
+            continue
+        if message in failed or history.has_lost_disk(source, send["t"]):
+            continue
+        deadline_s = compute_deadline(history, send)
+        # A command is not sent again if its destination lost the disk before the client's read.
+        default_s = send["t"] if message in acknowledged else history.end_s
+        if read_times.get(message, default_s) > deadline_s:
+            description = f"due at {deadline_s:.1f} s, delivered at {read_times.get(message)} s"
+            yield Violation("traffic_flows", description, send)
+        elif message not in acknowledged and deadline_s < history.end_s:
+            yield Violation("traffic_flows", "never acknowledged", send)
+        elif send["kind"] == "reading" and message in acknowledged and message not in stored:
+            yield Violation("pump_refill", "not on the pump's last disk", send)

@@ -1,0 +1,228 @@
+"""The client of one node. It records every request and reply, across the node's restarts."""
+
+import asyncio
+import hashlib
+import itertools
+import json
+import os
+import socket
+import struct
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from history import Event
+
+MESSAGE_NUMBER_BYTES = 4
+PAYLOAD_BYTES = 200
+
+
+class Recorder:
+    def __init__(self) -> None:
+        self.start_time = time.time()
+        self.events: list[Event] = []
+        self.message_numbers = itertools.count()
+
+    def get_time(self, unix_time_us: int | None = None) -> float:
+        return (time.time() if unix_time_us is None else unix_time_us / 1e6) - self.start_time
+
+    def record_event(self, name: str, **fields: Any) -> Event:
+        self.events.append({"t": self.get_time(), "event": name, **fields})
+        return self.events[-1]
+
+    def write_history(self, path: Path) -> None:
+        """A send without a reply counts as accepted if its message was delivered."""
+        delivered = {event["message"] for event in self.events if event["event"] == "deliver"}
+        with path.open("w") as output:
+            for event in sorted(self.events, key=lambda event: float(event["t"])):
+                if event["event"] == "offer" and event["message"] in delivered:
+                    event.update(event="send", unconfirmed=True)
+                print(json.dumps(event), file=output)
+
+
+def describe_payload(payload: bytes) -> Event:
+    return {
+        "message": int.from_bytes(payload[:MESSAGE_NUMBER_BYTES], "big"),
+        "digest": hashlib.sha256(payload).hexdigest()[:16],
+    }
+
+
+class NodeClient:
+    """Requests do not block, so that a paused node delays only its own replies."""
+
+    def __init__(self, node: int, socket_path: Path, recorder: Recorder) -> None:
+        self.node = node
+        self.socket_path = socket_path
+        self.recorder = recorder
+        self.is_pump = False
+        self.process_id = 0
+        self.expects_exit = False
+        self.writer: asyncio.StreamWriter | None = None
+        self.reader_task: asyncio.Task[None] | None = None
+        self.request_ids = itertools.count()
+        self.handlers: dict[int, Callable[[Event], object]] = {}
+        self.inbox_position: Event = {}
+        self.unsettled: dict[tuple[int, str], int] = {}  # By destination and message id.
+        self.valve_commands: list[tuple[int, str]] = []  # Controller and message id.
+        self.key_id = ""
+        self.queued_message_count = 0
+
+    def record_event(self, name: str, **fields: Any) -> Event:
+        return self.recorder.record_event(name, node=self.node, **fields)
+
+    async def connect_socket(self) -> None:
+        reader, writer = await asyncio.open_unix_connection(self.socket_path)
+        credentials = writer.get_extra_info("socket").getsockopt(
+            socket.SOL_SOCKET, socket.SO_PEERCRED, struct.calcsize("3i")
+        )
+        self.process_id = struct.unpack("3i", credentials)[0]
+        greeting = json.loads(await reader.readline())
+        self.is_pump = greeting["role"] == "pump"
+        self.writer, self.expects_exit = writer, False
+        self.reader_task = asyncio.create_task(self.read_replies(reader, writer))
+        self.write_request("subscribe", self.handle_event)
+        self.request_stored_state()
+        self.write_request(
+            "inbox",
+            lambda item: self.handle_message(item, greeting["boot"]),
+            follow=True,
+            **self.inbox_position,
+        )
+        for destination, message_id in self.unsettled:
+            self.await_message({"destination": destination, "message_id": message_id})
+
+    def write_request(self, method: str, handler: Callable[[Event], object], **fields: Any) -> None:
+        """`handler` gets each item, and the result. Does nothing while the node is stopped."""
+        if self.writer is not None and not self.writer.is_closing():
+            request_id = next(self.request_ids)
+            self.handlers[request_id] = handler
+            request = {"id": request_id, "method": method, **fields}
+            self.writer.write(json.dumps(request).encode() + b"\n")
+
+    async def read_replies(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        with suppress(ConnectionError):
+            while (line := await reader.readline()).endswith(b"\n"):
+                reply = json.loads(line)
+                try:
+                    if "item" in reply:
+                        self.handlers[reply["id"]](reply["item"])
+                    else:
+                        self.handlers.pop(reply["id"])(reply.get("result", reply))
+                except KeyError as key:
+                    self.record_event("error", reason=f"the reply lacks {key}", reply=reply)
+        self.writer = None
+        self.handlers.clear()
+        writer.close()
+        if not self.expects_exit:
+            self.record_event("error", reason="the node closed the connection")
+
+    def handle_event(self, item: Event) -> None:
+        if item["event"] == "settled":
+            self.handle_settlement(item)
+            return
+        self.key_id = item.get("key_id", self.key_id)
+        fields = {k: item[k] for k in ("revoked", "epoch", "key_id", "reachable") if k in item}
+        self.record_event(item["event"], t=self.recorder.get_time(item["time_us"]), **fields)
+
+    def handle_settlement(self, item: Event) -> None:
+        message = self.unsettled.pop((item["destination"], item["message_id"]), None)
+        if message is not None:
+            name = {"acknowledged": "ack", "failed": "fail", "unknown": "unknown"}[item["state"]]
+            self.record_event(name, destination=item["destination"], message=message)
+
+    def handle_message(self, item: Event, boot: str) -> None:
+        self.inbox_position = {"after": item["cursor"], "boot": boot}
+        time_s = self.recorder.get_time(item["time_us"])
+        if item["kind"] == "application":
+            fields = describe_payload(bytes.fromhex(item["payload"]))
+            self.record_event("deliver", t=time_s, source=item["source"], **fields)
+        elif not self.is_pump:
+            command = f"{self.node}/{item['message_id']}"
+            self.record_event("valve_deliver", t=time_s, command=command)
+
+    def await_message(self, key: Event) -> None:
+        self.write_request("await", lambda result: self.handle_settlement(key | result), **key)
+
+    def request_stored_state(self) -> asyncio.Event:
+        """Records every revoked id and the whole inbox, and then sets the returned event."""
+        is_recorded = asyncio.Event()
+        time_s = self.recorder.get_time()
+        messages = []
+
+        def handle_item(item: Event) -> None:
+            if item.get("kind") == "application":
+                messages.append(describe_payload(bytes.fromhex(item["payload"]))["message"])
+            elif "kind" not in item:
+                fields = {"cursor": item["cursor"], "is_pump": self.is_pump}
+                self.record_event("inbox", t=time_s, messages=messages, **fields)
+                is_recorded.set()
+
+        def handle_revocations(result: Event) -> None:
+            self.record_event("stored_revocations", t=time_s, revoked=result["revoked"])
+
+        self.write_request("revocations", handle_revocations)
+        self.write_request("inbox", handle_item, peek=True)
+        return is_recorded
+
+    def send_message(self, destination: int) -> None:
+        if self.writer is None:
+            return
+        message = next(self.recorder.message_numbers)
+        payload = message.to_bytes(MESSAGE_NUMBER_BYTES, "big")
+        payload += os.urandom(PAYLOAD_BYTES - len(payload))
+        fields = {"destination": destination, "kind": "command" if self.is_pump else "reading"}
+        event = self.record_event("offer", **fields, **describe_payload(payload))
+
+        def handle_result(result: Event) -> None:
+            if "error" in result:
+                event.update(event="refuse", reason=result["error"]["code"])
+            else:
+                event.update(event="send", t=self.recorder.get_time(result["time_us"]))
+                event["message_id"] = result["message_id"]
+                self.unsettled[destination, result["message_id"]] = message
+
+        self.write_request("send", handle_result, payload=payload.hex(), destination=destination)
+
+    def send_valve_command(self, method: str, controller: int, **times: int) -> None:
+        def handle_result(result: Event) -> None:
+            if result.get("error", {}).get("code") == "destination_revoked":
+                return
+            self.valve_commands.append((controller, result["message_id"]))
+            self.record_event(
+                "valve_command",
+                t=(created_s := self.recorder.get_time(result["created_us"])),
+                controller=controller,
+                command=f"{controller}/{result['message_id']}",
+                action=method.removeprefix("valve_"),
+                duration_s=times.get("duration_s"),
+                expires_s=created_s + times["expiry_s"] if times else None,
+            )
+
+        self.write_request(method, handle_result, controller=controller, **times)
+
+    def request_valve_outcome(self, controller: int, message_id: str) -> None:
+        def handle_result(result: Event) -> None:
+            state = result["commands"][0]["state"] if result["commands"] else "unknown"
+            self.record_event("valve_outcome", command=f"{controller}/{message_id}", state=state)
+
+        fields = {"controller": controller, "message_id": message_id}
+        self.write_request("valve_status", handle_result, **fields)
+
+    def sample_state(self) -> None:
+        time_s = self.recorder.get_time()
+
+        def handle_status(result: Event) -> None:
+            next_hops = [route["next_hop"] for route in result["routes"]]
+            self.record_event("next_hops", t=time_s, next_hops=next_hops)
+            self.queued_message_count = result["queued_message_count"]
+
+        def handle_valve(result: Event) -> None:
+            self.record_event("valve_sample", t=time_s, reply_s=self.recorder.get_time(), **result)
+
+        self.write_request("status", handle_status)
+        if not self.is_pump:
+            self.write_request("valve_state", handle_valve)

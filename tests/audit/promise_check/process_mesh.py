@@ -1,0 +1,132 @@
+"""A mesh of fieldmeshd processes under `fieldmesh cluster up`, and the faults to apply to it."""
+
+import asyncio
+import os
+import random
+import shutil
+import signal
+from pathlib import Path
+
+from node_client import NodeClient, Recorder
+
+PUMPS = (1, 2)
+ROW_COUNT = 4
+# About half of the radio range, so that a few stopped nodes do not disconnect the others.
+SPACING_M = 130
+
+
+class ProcessMesh:
+    def __init__(
+        self, bin_directory: Path, directory: Path, node_count: int, generator: random.Random
+    ) -> None:
+        self.program = bin_directory.resolve() / "fieldmesh"
+        self.directory = directory
+        self.recorder = Recorder()
+        # Concurrent `cluster` commands fail, as do concurrent commands of the authority.
+        self.cluster_lock, self.authority_lock = asyncio.Lock(), asyncio.Lock()
+        self.controllers = list(range(len(PUMPS) + 1, node_count + 1))
+        width_m = (len(self.controllers) - 1) // ROW_COUNT * SPACING_M
+        self.positions = {1: (0.1 * width_m, 200.0), 2: (0.9 * width_m, 200.0)}
+        for index, node in enumerate(self.controllers):
+            x_m, y_m = (SPACING_M * n + generator.uniform(0, 30) for n in divmod(index, ROW_COUNT))
+            self.positions[node] = x_m, y_m
+        self.west_nodes = [node for node, (x_m, _) in self.positions.items() if x_m < width_m / 2]
+        # One controller in five belongs to the distant pump, so a partition separates the two.
+        self.pumps = {
+            node: PUMPS[(node in self.west_nodes) == (node % 5 == 0)] for node in self.controllers
+        }
+        self.clients = {
+            node: NodeClient(node, self.get_data_directory(node) / "node.sock", self.recorder)
+            for node in self.positions
+        }
+
+    def get_data_directory(self, node: int) -> Path:
+        return self.directory / f"mesh/nodes/{node}"
+
+    def record_fault(self, action: str, nodes: list[int], **fields: object) -> None:
+        self.recorder.record_event("fault", action=action, nodes=nodes, **fields)
+
+    async def run_command(self, *arguments: object) -> str:
+        async with self.cluster_lock if arguments[0] == "cluster" else self.authority_lock:
+            process = await asyncio.create_subprocess_exec(
+                self.program,
+                *map(str, arguments),
+                cwd=self.directory,
+                env={"FIELDMESH_PASSPHRASE": "passphrase of the promise check"},
+                stdout=asyncio.subprocess.PIPE,
+                stderr=asyncio.subprocess.PIPE,
+            )
+            output, errors = await process.communicate()
+        if process.returncode != 0:
+            raise RuntimeError(f"fieldmesh {arguments} failed: {errors.decode()}")
+        return output.decode().strip()
+
+    async def start_mesh(self, power: str) -> None:
+        rows = ["id,role,x_m,y_m,pump_id"]
+        for node, (x_m, y_m) in self.positions.items():
+            role = "pump" if node in PUMPS else "controller"
+            rows.append(f"{node},{role},{x_m:.1f},{y_m:.1f},{self.pumps.get(node, '')}")
+        (self.directory / "roster.csv").write_text("\n".join(rows) + "\n")
+        await self.run_command("authority", "init")
+        await self.run_command("provision", "roster.csv")
+        await self.run_command("cluster", "up", "--identities", "identities", "--power", power)
+        for client in self.clients.values():
+            await client.connect_socket()
+
+    async def stop_mesh(self) -> None:
+        for client in self.clients.values():
+            client.expects_exit = True
+        await self.run_command("cluster", "down")
+
+    async def take_snapshot(self, node: int) -> None:
+        process_id = self.clients[node].process_id
+        self.record_fault("snapshot", [node])
+        os.kill(process_id, signal.SIGSTOP)
+        while "(stopped)" not in Path(f"/proc/{process_id}/status").read_text():
+            await asyncio.sleep(0.001)
+        snapshot = self.directory / f"snapshots/{node}"
+        shutil.rmtree(snapshot, ignore_errors=True)
+        ignore = shutil.ignore_patterns("*.sock")
+        shutil.copytree(self.get_data_directory(node), snapshot, ignore=ignore)
+        os.kill(process_id, signal.SIGCONT)
+
+    async def pause_node(self, node: int, duration_s: float) -> None:
+        self.record_fault("pause", [node])
+        os.kill(self.clients[node].process_id, signal.SIGSTOP)
+        await asyncio.sleep(duration_s)
+        os.kill(self.clients[node].process_id, signal.SIGCONT)
+        self.record_fault("resume", [node])
+
+    async def restart_node(self, node: int, outage_s: float, disk: str) -> None:
+        """Sends SIGKILL, and starts the node again. `disk` is keep, snapshot or empty."""
+        client = self.clients[node]
+        client.expects_exit = True
+        await self.run_command("cluster", "stop", node)
+        self.record_fault("kill", [node])
+        assert client.reader_task is not None
+        await client.reader_task
+        await asyncio.sleep(outage_s)
+        if disk != "keep":
+            shutil.rmtree(self.get_data_directory(node))
+            client.inbox_position = {}
+        if disk == "snapshot":
+            shutil.copytree(self.directory / f"snapshots/{node}", self.get_data_directory(node))
+        self.record_fault("restart", [node], disk=disk, rereads_inbox=disk != "keep")
+        await self.run_command("cluster", "start", node)
+        await client.connect_socket()
+
+    async def submit_order(self, revoked: list[int], via: int) -> None:
+        """Signs a revocation, or a rotation if `revoked` is empty, and hands it to `via`."""
+        arguments = ["revoke", "--yes", *revoked] if revoked else ["rotate"]
+        order = await self.run_command(*arguments)
+        self.record_fault(str(arguments[0]), revoked, via=[via])
+        await self.run_command("submit", "--socket", self.get_data_directory(via), order)
+        self.recorder.record_event("submit", node=via, revoked=revoked)
+
+    async def cut_links(self, nodes: list[int]) -> None:
+        await self.run_command("cluster", "cut", *nodes)
+        self.record_fault("partition", nodes)
+
+    async def heal_links(self) -> None:
+        await self.run_command("cluster", "heal")
+        self.record_fault("heal", [])

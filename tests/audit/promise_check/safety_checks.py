@@ -1,0 +1,155 @@
+"""Replays a history against a model of each node's disk. Needs no knowledge of the field."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from copy import deepcopy
+from dataclasses import dataclass, field
+
+from history import READ_LAG_S, Event, History, Violation
+
+
+@dataclass
+class Disk:
+    epoch: int = 0
+    revocation_times: dict[int, float] = field(default_factory=dict)
+    inbox: list[int] = field(default_factory=list)
+    last_messages: dict[int, int] = field(default_factory=dict)
+    # Messages that were checked before a snapshot, and that the client reads again from it.
+    restored: set[int] = field(default_factory=set)
+
+
+class SafetyChecker:
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.disks: dict[int, Disk] = defaultdict(Disk)
+        self.snapshots: dict[int, Disk] = {}
+        self.signed_ids: set[int] = set()
+        self.rotation_count = 0
+        self.key_holders: dict[str, set[int]] = defaultdict(set)
+        self.key_revocations: dict[str, set[int]] = {}
+
+    def check_events(self) -> Iterator[Violation]:
+        checks = {
+            "send": self.check_send,
+            "deliver": self.check_delivery,
+            "inbox": self.check_inbox,
+            "revocation": self.check_revocation,
+            "stored_revocations": self.check_stored_revocations,
+            "epoch": self.check_epoch,
+            "retire": self.check_retirement,
+            "next_hops": self.check_next_hops,
+        }
+        for event in self.history.events:
+            if event["event"] == "fault":
+                self.apply_fault(event)
+            elif event["event"] == "error":
+                yield Violation("availability", "the node failed a valid request", event)
+            elif check := checks.get(event["event"]):
+                yield from check(event, self.disks[event["node"]])
+        yield from self.check_settlements()
+
+    def apply_fault(self, fault: Event) -> None:
+        self.rotation_count += fault["action"] == "rotate"
+        for node in fault["nodes"]:
+            if fault["action"] == "revoke":
+                self.signed_ids.add(node)
+            elif fault["action"] == "snapshot":
+                self.snapshots[node] = deepcopy(self.disks[node])
+            elif fault.get("disk") == "snapshot":
+                disk = self.disks[node] = deepcopy(self.snapshots[node])
+                if fault.get("rereads_inbox"):
+                    disk.restored.update(disk.inbox)
+                    disk.inbox, disk.last_messages = [], {}
+            elif fault.get("disk", "keep") != "keep":
+                self.disks[node] = Disk()
+
+    def check_send(self, event: Event, disk: Disk) -> Iterator[Violation]:
+        is_exempt = event["node"] in self.history.final.stolen or event.get("unconfirmed")
+        if event["destination"] in disk.revocation_times and not is_exempt:
+            yield Violation("revoked_excluded", "accepted a message for a revoked node", event)
+
+    def check_delivery(self, event: Event, disk: Disk) -> Iterator[Violation]:
+        source, message = event["source"], event["message"]
+        disk.inbox.append(message)
+        send = self.history.sends.get(message)
+        expected = {"node": source, "destination": event["node"], "digest": event["digest"]}
+        if send is None or not expected.items() <= send.items() or send["t"] > event["t"]:
+            yield Violation("integrity", f"the delivery does not match the send {send}", event)
+            return
+        previous = disk.last_messages.get(source, -1)
+        disk.last_messages[source] = max(previous, message)
+        if message <= previous and self.history.has_honest_ends(send):
+            yield Violation("once_in_order", f"delivered after message {previous}", event)
+        learned_s = disk.revocation_times.get(source)
+        is_exempt = message in disk.restored or event["node"] in self.history.final.stolen
+        if learned_s is None or is_exempt:
+            return
+        is_late_read = event["t"] <= learned_s + READ_LAG_S or self.history.is_interrupted(
+            event["node"], learned_s, learned_s + READ_LAG_S
+        )
+        if send["t"] > learned_s or not is_late_read:
+            yield Violation("revoked_excluded", f"source revoked at {learned_s} s", event)
+
+    def check_inbox(self, event: Event, disk: Disk) -> Iterator[Violation]:
+        """The inbox holds all that was read from it. A controller may evict the oldest."""
+        expected = disk.inbox if event["is_pump"] else disk.inbox[-1:]
+        if missing := set(expected) - set(event["messages"]):
+            yield Violation("durability", f"lacks {sorted(missing)}", event | {"messages": None})
+
+    def check_revocation(self, event: Event, disk: Disk) -> Iterator[Violation]:
+        if not self.signed_ids.issuperset(event["revoked"]):
+            yield Violation("orders_authentic", "no order names an id", event)
+        for node in event["revoked"]:
+            disk.revocation_times.setdefault(node, event["t"])
+
+    def check_stored_revocations(self, event: Event, disk: Disk) -> Iterator[Violation]:
+        if missing := disk.revocation_times.keys() - set(event["revoked"]):
+            yield Violation("revoked_excluded", f"lost the revocation of {missing}", event)
+
+    def check_next_hops(self, event: Event, disk: Disk) -> Iterator[Violation]:
+        if disk.revocation_times.keys() & set(event["next_hops"]):
+            yield Violation("revoked_excluded", "a route uses a revoked node", event)
+
+    def check_epoch(self, event: Event, disk: Disk) -> Iterator[Violation]:
+        node, key_id = event["node"], event["key_id"]
+        if node not in self.history.final.stolen:
+            if event["epoch"] < disk.epoch:
+                yield Violation("epoch_monotonic", f"the disk had epoch {disk.epoch}", event)
+            if event["epoch"] > len(self.signed_ids) + self.rotation_count:
+                yield Violation("orders_authentic", "no order supports the epoch", event)
+            self.key_revocations.setdefault(key_id, set(disk.revocation_times))
+        disk.epoch = event["epoch"]
+        self.key_holders[key_id].add(node)
+        if holders := self.key_holders[key_id] & self.key_revocations.get(key_id, set()):
+            yield Violation("key_withheld", f"revoked nodes {holders} hold the key", event)
+
+    def check_retirement(self, event: Event, disk: Disk) -> Iterator[Violation]:
+        if event["epoch"] >= len(self.signed_ids) + self.rotation_count:
+            yield Violation("orders_authentic", "no order supersedes the epoch", event)
+
+    def check_settlements(self) -> Iterator[Violation]:
+        history = self.history
+        read_times = {event["message"]: event["t"] for event in history.by_type["deliver"][::-1]}
+        for event in history.by_type["ack"] + history.by_type["fail"]:
+            send = history.sends.get(event["message"])
+            if send is None:
+                yield Violation("integrity", "settled a message that was never sent", event)
+            elif not history.has_honest_ends(send):
+                continue
+            elif event["event"] == "ack":
+                if not self.is_read_in_time(event, read_times.get(event["message"]), send["t"]):
+                    yield Violation("acknowledged_stored", "not in the inbox", event)
+            elif not history.has_lost_disk(send["node"]) and not (
+                send["kind"] == "command" and history.has_lost_disk(send["destination"], send["t"])
+            ):
+                yield Violation("no_loss", "failed without a lost disk", event)
+
+    def is_read_in_time(self, ack: Event, read_s: float | None, send_s: float) -> bool:
+        if read_s is not None and read_s <= ack["t"] + READ_LAG_S:
+            return True
+        destination = ack["destination"]
+        return self.history.is_interrupted(destination, send_s, ack["t"] + READ_LAG_S) and (
+            read_s is not None
+            or self.history.has_lost_disk(destination, send_s)
+            or self.history.final.get_side(destination) is None
+        )

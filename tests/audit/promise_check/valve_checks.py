@@ -1,0 +1,82 @@
+"""Compares sampled valve positions with the commands and their reported outcomes."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from history import READ_LAG_S, Event, History, Violation
+
+# Covers the write between a controller's expiry check and the start of the duration.
+TOLERANCE_S = 0.1
+
+
+class ValveChecker:
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.commands: dict[int, list[Event]] = defaultdict(list)
+        for command in history.by_type["valve_command"]:
+            self.commands[command["controller"]].append(command)
+        self.states = {e["command"]: e["state"] for e in history.by_type["valve_outcome"]}
+        self.read_times = {e["command"]: e["t"] for e in history.by_type["valve_deliver"][::-1]}
+
+    def check_events(self) -> Iterator[Violation]:
+        for sample in self.history.by_type["valve_sample"]:
+            commands = [c for c in self.commands[sample["node"]] if c["t"] <= sample["reply_s"]]
+            if sample["open"] and not self.may_be_open(sample, commands):
+                yield Violation("valve_closed", "no unexpired command explains it", sample)
+            if not sample["open"] and commands and self.must_be_open(sample, commands[-1]):
+                yield Violation("valve_open", f"closed despite {commands[-1]}", sample)
+        for command in self.history.by_type["valve_command"]:
+            if description := self.find_outcome_error(command):
+                yield Violation("valve_outcome", description, command)
+
+    def has_reliable_outcome(self, command: Event) -> bool:
+        return not any(
+            node in self.history.final.stolen or self.history.has_lost_disk(node, command["t"])
+            for node in (command["node"], command["controller"])
+        )
+
+    def may_be_open(self, sample: Event, commands: list[Event]) -> bool:
+        restart_times = [
+            fault["t"]
+            for fault in self.history.node_faults[sample["node"]]
+            if fault["action"] == "restart" and fault["t"] <= sample["t"]
+        ]
+        for command in reversed(commands):
+            command_id = command["command"]
+            state = self.states.get(command_id) if self.has_reliable_outcome(command) else None
+            if command["action"] == "open" and state != "expired":
+                elapsed_s = command["duration_s"] - sample["remaining_s"]
+                earliest_s = sample["t"] - elapsed_s - TOLERANCE_S
+                earliest_s = max(earliest_s, command["t"], *restart_times)
+                latest_s = min(sample["reply_s"] - elapsed_s + TOLERANCE_S, command["expires_s"])
+                if elapsed_s >= 0 and earliest_s <= latest_s:
+                    return True
+            if state == "applied" and self.read_times.get(command_id, sample["t"]) < sample["t"]:
+                return False  # This command replaced all earlier ones.
+        return False
+
+    def must_be_open(self, sample: Event, command: Event) -> bool:
+        read_s = self.read_times.get(command["command"])
+        return (
+            command["action"] == "open"
+            and self.states.get(command["command"]) == "applied"
+            and self.has_reliable_outcome(command)
+            and read_s is not None
+            and read_s < sample["t"]
+            and sample["reply_s"] < read_s - READ_LAG_S + command["duration_s"]
+            and not self.history.is_interrupted(
+                sample["node"], read_s - READ_LAG_S, sample["reply_s"]
+            )
+        )
+
+    def find_outcome_error(self, command: Event) -> str | None:
+        if not self.has_reliable_outcome(command):
+            return None
+        state = self.states.get(command["command"])
+        if state in ("applied", "expired"):
+            is_stored = command["command"] in self.read_times
+            return None if is_stored else f"{state}, but never in the controller's inbox"
+        # A report that is queued on a replaced disk may fail: see the limits in docs/transport.md.
+        if state == "stored" and self.history.has_lost_disk(command["controller"]):
+            return None
+        return f"the final state is {state}"

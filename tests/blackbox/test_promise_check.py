@@ -1,0 +1,76 @@
+"""A short run of the independent promise check in tests/audit/promise_check."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+PROMISE_CHECK = Path(__file__).resolve().parents[1] / "audit/promise_check"
+
+
+def run_promise_check(*arguments):
+    """Returns the summary. The violations go to stderr."""
+    command = [sys.executable, PROMISE_CHECK, *map(str, arguments)]
+    return json.loads(subprocess.run(command, stdout=subprocess.PIPE, timeout=600).stdout)
+
+
+def test_promises_hold_on_real_processes(bin_directory, tmp_path):
+    options = ["--node-count", 22, "--duration-s", 20, "--power", "always_on"]
+    summary = run_promise_check("run", tmp_path / "run", "--bin-directory", bin_directory, *options)
+    assert summary["violations"] == {}
+    assert summary["faults"].keys() >= {"kill", "pause", "empty", "partition", "revoke"}
+    assert summary["events"].keys() >= {"ack", "valve_deliver"}
+
+
+SEND = dict(t=1, event="send", node=2, destination=1, message=0, digest="aa", kind="reading")
+DELIVER = dict(t=2, event="deliver", node=1, source=2, message=0, digest="aa")
+ACK = dict(t=3, event="ack", node=2, destination=1, message=0)
+ADOPTION = dict(t=12, event="epoch", node=2, epoch=1, key_id="01")
+SAMPLE = dict(t=22, event="valve_sample", node=2, reply_s=22, open=True, remaining_s=9)
+RESTART = dict(t=6, event="fault", action="restart", nodes=[1], disk="empty")
+VALVE_OPEN = dict(controller=2, command="a", action="open", duration_s=10, expires_s=25)
+VALID_HISTORY = [
+    *(dict(t=0, event="epoch", node=node, epoch=0, key_id="00") for node in (1, 2, 3)),
+    dict(t=0, event="route", node=2, reachable=True),
+    SEND,
+    DELIVER,
+    ACK,
+    dict(t=10, event="fault", action="revoke", nodes=[3]),
+    *(dict(t=11, event="revocation", node=node, revoked=[3]) for node in (1, 2)),
+    ADOPTION | {"node": 1},
+    ADOPTION,
+    dict(t=20, event="valve_command", node=1, **VALVE_OPEN),
+    dict(t=21, event="valve_deliver", node=2, command="a"),
+    SAMPLE,
+    dict(t=200, event="valve_outcome", node=1, command="a", state="applied"),
+]
+
+
+@pytest.mark.parametrize(
+    ("removed", "added", "expected"),
+    [
+        ([], [], set()),
+        ([DELIVER], [DELIVER | {"t": 9}], {"acknowledged_stored"}),
+        ([DELIVER], [DELIVER | {"digest": "bb"}], {"integrity"}),
+        ([], [DELIVER], {"once_in_order"}),
+        ([ACK], [ACK | {"event": "fail"}], {"no_loss"}),
+        ([ACK], [], {"traffic_flows"}),
+        ([], [dict(t=5, event="inbox", node=1, is_pump=True, messages=[])], {"durability"}),
+        ([], [RESTART], {"pump_refill"}),
+        ([], [SEND | dict(t=13, node=1, destination=3, message=1)], {"revoked_excluded"}),
+        ([], [ADOPTION | dict(epoch=0, key_id="00"), ADOPTION], {"epoch_monotonic"}),
+        ([], [ADOPTION | {"node": 3}], {"key_withheld"}),
+        ([], [ADOPTION | {"key_id": "02"}], {"key_agreement"}),
+        ([], [dict(t=9, event="revocation", node=1, revoked=[3])], {"orders_authentic"}),
+        ([ADOPTION], [ADOPTION | {"t": 72}], {"adoption_deadline"}),
+        ([], [SAMPLE | dict(t=27, reply_s=27)], {"valve_closed"}),
+        ([SAMPLE], [SAMPLE | {"open": False}], {"valve_open"}),
+    ],
+)
+def test_checker_reports_the_violated_promise(tmp_path, removed, added, expected):
+    events = [event for event in VALID_HISTORY if event not in removed] + added
+    events.sort(key=lambda event: event["t"])
+    (tmp_path / "history.jsonl").write_text("\n".join(map(json.dumps, events)))
+    assert run_promise_check("check", tmp_path)["violations"].keys() == expected
