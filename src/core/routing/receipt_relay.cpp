@@ -5,7 +5,10 @@
 namespace fieldmesh {
 namespace {
 
-constexpr int kFullDelayGroupSize = 12;
+constexpr int kFullDelayGroupSize = 64;
+/// A relay with this load level holds receipts for 1 / kRelayHoldDivisor of the pump's delay.
+constexpr int kFullHoldLoad = 24;
+constexpr int kRelayHoldDivisor = 12;
 /// A longer hold fills frames better, which matters most on a battery.
 constexpr int kAlwaysOnContentionTimes = 120;
 constexpr Duration kLowPowerDelay = 6s;
@@ -29,13 +32,8 @@ Duration ReceiptRelay::get_delay() const {
 }
 
 bool ReceiptRelay::send_receipt(const AddressedReceipt& content) {
-  const Neighbor* first_hop = next_hops_.find_downward_neighbor(content.destination);
-  if (first_hop == nullptr) return false;
-  transmit_at_ = std::min(transmit_at_, hold_until_[first_hop->index]);
-  return enqueue_receipt({.origin = environment_.own_id,
-                          .content = content,
-                          .first_hop = first_hop->index,
-                          .is_released = false});
+  transmit_at_ = std::min(transmit_at_, release_at_);
+  return enqueue_receipt({.origin = environment_.own_id, .content = content});
 }
 
 void ReceiptRelay::handle_batch(const AuthenticatedFrame& frame) {
@@ -49,13 +47,7 @@ void ReceiptRelay::handle_batch(const AuthenticatedFrame& frame) {
     if (content.destination == environment_.own_id) {
       client_.handle_receipt(batch->origin, content.receipt);
     } else if (enqueue_receipt({batch->origin, content, *hop_count})) {
-      // More frames follow a full one, and their receipts will share the next hops.
-      const bool is_group_complete =
-          !batch->receipts.full() || queue_.size() > queue_.capacity() / 2;
-      transmit_at_ =
-          std::min(transmit_at_, is_group_complete
-                                     ? Instant{}
-                                     : environment_.get_time() + 4 * environment_.get_hop_time());
+      hold_receipts();
     } else {
       environment_.count_drop(DropReason::kQueueFull);
     }
@@ -77,24 +69,28 @@ bool ReceiptRelay::enqueue_receipt(const QueuedReceipt& receipt) {
   return true;
 }
 
+void ReceiptRelay::hold_receipts() {
+  // A busy relay gets its share of a group in many frames from several neighbours.
+  const Instant now = environment_.get_time();
+  if (now > release_at_) {
+    const int load = std::min<int>(links_.load.get_level(now), kFullHoldLoad);
+    release_at_ = now + get_delay() * load / (kFullHoldLoad * kRelayHoldDivisor);
+  }
+  if (queue_.size() > queue_.capacity() / 3) release_at_ = now;
+  transmit_at_ = std::min(transmit_at_, release_at_);
+}
+
 void ReceiptRelay::release_receipts(Instant now) {
-  PerNeighbor<int> group_sizes{};
-  for (QueuedReceipt& queued : queue_) {
-    if (queued.is_released) continue;
-    queued.is_released = now >= hold_until_[queued.first_hop];
-    if (queued.is_released) {
-      ++group_sizes[queued.first_hop];
-    } else {
-      transmit_at_ = std::min(transmit_at_, hold_until_[queued.first_hop]);
-    }
+  const auto held_count = static_cast<int>(std::ranges::count(queue_, false, &QueuedReceipt::is_released));
+  if (held_count == 0) return;
+  if (now < release_at_) {
+    transmit_at_ = release_at_;
+    return;
   }
+  for (QueuedReceipt& queued : queue_) queued.is_released = true;
+  if (!environment_.identity.is_pump()) return;
   // The hold grows with the size of the last group, so a lightly loaded pump answers at once.
-  for (std::size_t index = 0; index < group_sizes.size(); ++index) {
-    if (group_sizes[index] == 0) continue;
-    const Duration hold =
-        get_delay() * std::min(group_sizes[index], kFullDelayGroupSize) / kFullDelayGroupSize;
-    hold_until_[index] = now + environment_.draw_delay(hold * 3 / 4, hold);
-  }
+  release_at_ = now + get_delay() * std::min(held_count, kFullDelayGroupSize) / kFullDelayGroupSize;
 }
 
 void ReceiptRelay::transmit_next(Instant now) {

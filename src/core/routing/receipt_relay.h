@@ -12,8 +12,7 @@ struct QueuedReceipt {
   NodeId origin{};
   AddressedReceipt content;
   std::uint16_t hop_count = 0;
-  NeighborIndex first_hop = 0;  // Only on the pump.
-  bool is_released = true;
+  bool is_released = false;
   /// The index of its frame in the burst that the radio is sending.
   std::optional<std::uint8_t> frame_index;
 };
@@ -34,7 +33,8 @@ class ReceiptRelay final : public FrameSource {
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
-  void release_receipts(Instant now);
+  void hold_receipts();
+void release_receipts(Instant now);
   bool enqueue_receipt(const QueuedReceipt& receipt);
   void transmit_burst(NodeId origin, Neighbor& neighbor, Instant now);
   /// Collects unsent receipts from `origin` whose next hop is `neighbor`, and marks them.
@@ -48,8 +48,8 @@ class ReceiptRelay final : public FrameSource {
   const NextHops& next_hops_;
   NetworkClient& client_;
   SpanVector<QueuedReceipt> queue_;
-  /// A pump holds new receipts for each first hop until this instant.
-  PerNeighbor<Instant> hold_until_{};
+  /// New receipts are held until this instant.
+Instant release_at_{};
 };
 
 }  // namespace fieldmesh
