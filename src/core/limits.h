@@ -127,6 +127,9 @@ inline constexpr Duration kCongestedLinkFailureTimeout = 20s;
 inline constexpr int kSampleIntervalWindows = 72;
 /// Each hop of a rotation takes about two intervals, and 250 hops must fit in 60 s.
 inline constexpr Duration kMaxSampleInterval = 64ms;
+/// From this load level, 12 packets a second, a relay samples twice as often; from twice this
+/// level, four times. Such a relay needs a solar panel anyway, and its callers would collide.
+inline constexpr int kBusyRelayLoad = 48;
 /// The handshakes after a boot are far cheaper between nodes that are awake.
 inline constexpr Duration kBootAwakeTime = 20s;
 

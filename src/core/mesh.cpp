@@ -47,6 +47,9 @@ Instant Mesh::start_next_transmission() {
   }
   // In order of priority, each with the condition under which it may send.
   const bool can_send = can_send_traffic();
+  // Receipts and packets alternate, so that a group of receipts does not fill the packet queue.
+  std::array<FrameSource*, 2> traffic{&receipt_relay_, &forwarder_};
+  if (transmitting_source_ == traffic[0]) std::swap(traffic[0], traffic[1]);
   const std::initializer_list<std::pair<FrameSource*, bool>> sources{
       {&key_spreader_, true},
       {&handshake_, true},
@@ -56,8 +59,8 @@ Instant Mesh::start_next_transmission() {
       {&order_fetcher_, !order_notifier_.has_urgent_notice(environment_.get_time())},
       {&router_, can_send},
       {&advertiser_, links_.keys.has_key()},
-      {&receipt_relay_, can_send},
-      {&forwarder_, can_send}};
+      {traffic[0], can_send},
+      {traffic[1], can_send}};
   const Instant now = environment_.get_time();
   Instant earliest = kNever;
   for (const auto& [source, is_enabled] : sources) {

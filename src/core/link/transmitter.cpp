@@ -54,7 +54,8 @@ void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames,
   request.is_bulk = traffic_class == TrafficClass::kBulk;
   is_callee_assumed_awake_ = environment_.get_time() < neighbor.awake_until;
   if (!neighbor.is_pump && !is_callee_assumed_awake_) {
-    aim_at_sample(neighbor.sampled_at, neighbor.quality.get_failure_count(), request);
+    aim_at_sample(neighbor.sampled_at, get_sample_interval(neighbor.load),
+                  neighbor.quality.get_failure_count(), request);
   }
   start_transmit(request);
 }
@@ -62,7 +63,8 @@ void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames,
 void Transmitter::send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
                                  std::optional<Instant> sampled_at) {
   TransmitRequest request = build_request(neighbor, {&frame, 1});
-  aim_at_sample(sampled_at, neighbor.quality.get_failure_count() + 3, request);
+  aim_at_sample(sampled_at, environment_.get_sample_interval(),
+                neighbor.quality.get_failure_count() + 3, request);
   start_transmit(request);
 }
 
@@ -70,16 +72,16 @@ Instant Transmitter::get_call_time(const Neighbor& neighbor) const {
   const Instant now = environment_.get_time();
   if (neighbor.is_pump || now < neighbor.awake_until) return now;
   TransmitRequest request;
-  aim_at_sample(neighbor.sampled_at, neighbor.quality.get_failure_count(), request);
+  aim_at_sample(neighbor.sampled_at, get_sample_interval(neighbor.load),
+                neighbor.quality.get_failure_count(), request);
   return request.start ? request.start->get_next(now) : now;
 }
 
-void Transmitter::aim_at_sample(std::optional<Instant> sampled_at, unsigned failure_count,
-                                TransmitRequest& request) const {
+void Transmitter::aim_at_sample(std::optional<Instant> sampled_at, Duration interval,
+                                unsigned failure_count, TransmitRequest& request) const {
   // Calls that search a whole interval would jam a dense neighbourhood. A neighbour of unknown
   // phase has usually just booted and is awake; otherwise its next beacon gives the phase.
   if (!environment_.is_low_power() || !sampled_at) return;
-  const Duration interval = environment_.get_sample_interval();
   const Duration window = environment_.get_sample_window();
   request.max_attempt_count = 1;
   request.call_duration = interval;
@@ -110,7 +112,7 @@ void Transmitter::send_broadcast(const FrameBuffer& frame, Audience audience) {
   if (request.call_duration > Duration{}) request.channel = draw_data_channel();
   if (audience == Audience::kAllInPhase && listen_settings_.continuous_until != kNever) {
     // The frame starts one interval after the first announcement ends: early in a sample window.
-    request.start = listen_settings_.samples;
+    request.start = get_base_schedule();
     request.start->anchor -= environment_.settings.profile.turnaround;
     request.backoff_slot_count = 1;
   }
@@ -136,7 +138,7 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   destination_.reset();
   const bool was_assumed_awake = std::exchange(is_callee_assumed_awake_, false);
   if (neighbor == nullptr) return nullptr;
-  if (result.was_sampled) neighbor->sampled_at = result.answered_at;
+  if (result.was_sampled && result.answered_at) record_answer(*neighbor, *result.answered_at);
   const Instant now = environment_.get_time();
   if (environment_.is_low_power() && !neighbor->is_pump &&
       result.acknowledged_count == kMaxBurstFrameCount) {
@@ -153,6 +155,37 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
     neighbors_.set_state(*neighbor, LinkState::kSilent);
   }
   return neighbor;
+}
+
+void Transmitter::record_answer(Neighbor& neighbor, Instant answered_at) const {
+  // The answer may come from an additional sample, which ends when the neighbour's load falls.
+  const Duration interval = get_sample_interval(neighbor.load);
+  if (interval == Duration{}) return;
+  const Duration elapsed = answered_at - neighbor.sampled_at.value_or(answered_at);
+  const auto sample_index =
+      (elapsed + interval / 2) % environment_.get_sample_interval() / interval;
+  neighbor.sampled_at = answered_at - sample_index * interval;
+}
+
+Duration Transmitter::get_sample_interval(std::uint8_t load) const {
+  const int divisor = load >= 2 * kBusyRelayLoad ? 4 : (load >= kBusyRelayLoad ? 2 : 1);
+  return environment_.get_sample_interval() / divisor;
+}
+
+PeriodicSchedule Transmitter::get_base_schedule() const {
+  return {listen_settings_.samples.anchor, environment_.get_sample_interval()};
+}
+
+void Transmitter::set_advertised_load(std::uint8_t load) {
+  // A neighbour that misses this beacon still assumes the previous load.
+  const Duration interval =
+      get_sample_interval(std::max(load, std::exchange(advertised_load_, load)));
+  if (listen_settings_.continuous_until == kNever ||
+      listen_settings_.samples.interval == interval) {
+    return;
+  }
+  listen_settings_.samples.interval = interval;
+  radio_.configure_listening(listen_settings_);
 }
 
 void Transmitter::update_congestion(const Neighbor& neighbor, const TransmitResult& result) {
@@ -195,7 +228,7 @@ std::uint16_t Transmitter::encode_own_phase(std::optional<Instant> peer_sampled_
   // The frame starts one call period after the call; the result is the middle of a window.
   const Instant arrival = *peer_sampled_at + environment_.settings.profile.get_call_period() -
                           listen_settings_.sample_window / 2;
-  return static_cast<std::uint16_t>((listen_settings_.samples.get_next(arrival) - arrival).count());
+  return static_cast<std::uint16_t>((get_base_schedule().get_next(arrival) - arrival).count());
 }
 
 std::optional<Instant> Transmitter::decode_phase(std::uint16_t offset_us,

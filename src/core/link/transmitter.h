@@ -51,6 +51,8 @@ class Transmitter {
   Neighbor* complete_transmit(const TransmitResult& result);
 
   void set_accepts_bulk(bool accepts_bulk);
+  /// A busy relay samples more often, which its neighbours derive from the load in its beacon.
+  void set_advertised_load(std::uint8_t load);
   void keep_awake(Duration duration);
   /// Counts an authenticated unicast frame. A full burst means a backlog, so both ends assume that
   /// the receiver stays on for one more sample interval.
@@ -72,9 +74,12 @@ class Transmitter {
 
  private:
   /// Calls around the neighbour's next sample if its phase is known.
-  void aim_at_sample(std::optional<Instant> sampled_at, unsigned failure_count,
+  void aim_at_sample(std::optional<Instant> sampled_at, Duration interval, unsigned failure_count,
                      TransmitRequest& request) const;
   TransmitRequest build_request(const Neighbor& neighbor, std::span<const FrameBuffer> frames);
+  Duration get_sample_interval(std::uint8_t load) const;
+  PeriodicSchedule get_base_schedule() const;
+  void record_answer(Neighbor& neighbor, Instant answered_at) const;
   std::uint8_t draw_data_channel();
   void update_congestion(const Neighbor& neighbor, const TransmitResult& result);
   void start_transmit(const TransmitRequest& request);
@@ -88,6 +93,7 @@ class Transmitter {
   ListenSettings listen_settings_;
   NodeId last_failed_id_{};
   bool is_callee_assumed_awake_ = false;
+  std::uint8_t advertised_load_ = 0;
   std::size_t burst_frame_count_ = 0;
   Instant burst_started_at_{};
 };

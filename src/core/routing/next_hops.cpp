@@ -9,9 +9,7 @@ constexpr Cost kMaxAlternateCost = 3 * kUnitCost;
 constexpr int kInvertedHopWeight = 32;
 /// Each origin adds its own offset below this to each neighbour's cost. That spreads origins over
 /// next hops of similar cost, and keeps the packets of one origin in order.
-constexpr Cost kSpreadCost = kUnitCost;
-/// A neighbour that relays 8 packets a second counts as one transmission more.
-constexpr unsigned kLoadDivisor = 2;
+constexpr Cost kSpreadCost = kUnitCost / 2;
 /// Fewer failures usually mean that the neighbour was busy on another channel.
 constexpr unsigned kDetourFailureCount = 3;
 
@@ -49,7 +47,8 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now) const {
     const auto noise =
         mix_bits(to_underlying(packet.origin) | std::uint64_t{to_underlying(neighbor.id)} << 24U) %
         kSpreadCost;
-    return routes_.get_cost_via(*route, index) + neighbor.load / kLoadDivisor + noise;
+    // A neighbour that relays 4 packets a second counts as one transmission more.
+    return routes_.get_cost_via(*route, index) + neighbor.load + noise;
   });
   if (best) return {&neighbors_[*best]};
   NextHop hop = choose_direct_or_detour(&neighbors_[route->next_hop], now);
