@@ -25,6 +25,7 @@ class LinkQuality {
   Instant get_retry_time() const { return retry_at_; }
   /// The number of consecutive transmissions that got no answer.
   unsigned get_failure_count() const { return failure_count_; }
+  Instant get_first_failure_time() const { return first_failure_at_; }
   /// True if transmissions have failed for longer than a loss burst explains. A neighbour
   /// heard since then, at `heard_at`, is more likely congested than gone and gets more time.
   /// So does every neighbour while `is_congested`.

@@ -13,6 +13,14 @@ constexpr Cost kSpreadCost = kUnitCost / 2;
 /// Fewer failures usually mean that the neighbour was busy on another channel.
 constexpr unsigned kDetourFailureCount = 3;
 
+/// A link that has just fallen silent is usually in a long loss burst, and a reverse path has no
+/// alternative to waiting for it.
+bool is_expected_back(const Neighbor& neighbor, Instant now) {
+  return neighbor.is_alive() ||
+         (neighbor.has_session() &&
+          now - neighbor.quality.get_first_failure_time() < 4 * kLinkFailureTimeout);
+}
+
 }  // namespace
 
 NextHop NextHops::choose_next_hop(const Packet& packet, Instant now) const {
@@ -58,12 +66,13 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now) const {
 
 Neighbor* NextHops::find_downward_neighbor(NodeId controller_id) const {
   const auto index = reverse_paths_.find_path(controller_id);
-  return index && neighbors_[*index].is_alive() ? &neighbors_[*index]
-                                                : neighbors_.find_neighbor(controller_id);
+  return index && is_expected_back(neighbors_[*index], environment_.get_time())
+             ? &neighbors_[*index]
+             : neighbors_.find_neighbor(controller_id);
 }
 
 NextHop NextHops::choose_direct(Neighbor* neighbor, Instant now) const {
-  if (neighbor == nullptr || !neighbor->is_alive()) return {};
+  if (neighbor == nullptr || !is_expected_back(*neighbor, now)) return {};
   if (neighbor->state != LinkState::kReady)
     return {nullptr, now + environment_.get_reply_timeout()};
   return {neighbor->accepts_traffic(now) ? neighbor : nullptr, neighbor->quality.get_retry_time()};

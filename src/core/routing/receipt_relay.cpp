@@ -5,13 +5,15 @@
 namespace fieldmesh {
 namespace {
 
+constexpr std::size_t kMaxReceiptBurstCount = 2;
+constexpr int kReceiptsPerHopTime = 4;
 constexpr int kFullDelayGroupSize = 64;
 /// A relay with this load level holds receipts for 1 / kRelayHoldDivisor of the pump's delay.
 constexpr int kFullHoldLoad = 24;
 constexpr int kRelayHoldDivisor = 12;
 /// A longer hold fills frames better, which matters most on a battery.
 constexpr int kAlwaysOnContentionTimes = 120;
-constexpr Duration kLowPowerDelay = 6s;
+constexpr Duration kLowPowerDelay = 4s;
 
 }  // namespace
 
@@ -76,12 +78,13 @@ void ReceiptRelay::hold_receipts() {
     const int load = std::min<int>(links_.load.get_level(now), kFullHoldLoad);
     release_at_ = now + get_delay() * load / (kFullHoldLoad * kRelayHoldDivisor);
   }
-  if (queue_.size() > queue_.capacity() / 3) release_at_ = now;
+  if (queue_.size() > queue_.capacity() / 4) release_at_ = now;
   transmit_at_ = std::min(transmit_at_, release_at_);
 }
 
 void ReceiptRelay::release_receipts(Instant now) {
-  const auto held_count = static_cast<int>(std::ranges::count(queue_, false, &QueuedReceipt::is_released));
+  const auto held_count =
+      static_cast<int>(std::ranges::count(queue_, false, &QueuedReceipt::is_released));
   if (held_count == 0) return;
   if (now < release_at_) {
     transmit_at_ = release_at_;
@@ -93,6 +96,12 @@ void ReceiptRelay::release_receipts(Instant now) {
   release_at_ = now + get_delay() * std::min(held_count, kFullDelayGroupSize) / kFullDelayGroupSize;
 }
 
+NextHop ReceiptRelay::choose_next_hop(NodeId destination, Instant now) const {
+  const NextHop hop = next_hops_.choose_downward(destination, now);
+  if (hop.neighbor == nullptr || now >= paced_until_[hop.neighbor->index]) return hop;
+  return {.retry_at = paced_until_[hop.neighbor->index]};
+}
+
 void ReceiptRelay::transmit_next(Instant now) {
   transmit_at_ = kNever;
   release_receipts(now);
@@ -100,14 +109,14 @@ void ReceiptRelay::transmit_next(Instant now) {
     if (!queued.is_released) return false;
     const NodeId destination = queued.content.destination;
     if (revocations_.is_revoked(queued.origin) || revocations_.is_revoked(destination)) return true;
-    const NextHop hop = next_hops_.choose_downward(destination, now);
+    const NextHop hop = choose_next_hop(destination, now);
     transmit_at_ = std::min(transmit_at_, hop.retry_at);
     if (hop.retry_at == kNever) environment_.count_drop(DropReason::kNoRoute);
     return hop.retry_at == kNever;
   });
   for (QueuedReceipt& queued : queue_) {
     if (!queued.is_released) continue;
-    if (Neighbor* neighbor = next_hops_.choose_downward(queued.content.destination, now).neighbor) {
+    if (Neighbor* neighbor = choose_next_hop(queued.content.destination, now).neighbor) {
       return transmit_burst(queued.origin, *neighbor, now);
     }
   }
@@ -115,7 +124,7 @@ void ReceiptRelay::transmit_next(Instant now) {
 
 void ReceiptRelay::transmit_burst(NodeId origin, Neighbor& neighbor, Instant now) {
   Burst frames;
-  while (!frames.full()) {
+  while (frames.size() < kMaxReceiptBurstCount) {
     const ReceiptBatch batch =
         build_batch(origin, neighbor, static_cast<std::uint8_t>(frames.size()), now);
     if (batch.receipts.empty()) break;
@@ -143,11 +152,18 @@ ReceiptBatch ReceiptRelay::build_batch(NodeId origin, const Neighbor& neighbor,
   return batch;
 }
 
-void ReceiptRelay::handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& result) {
+void ReceiptRelay::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
+  const std::size_t previous_size = queue_.size();
   queue_.erase_if([&](QueuedReceipt& queued) {
     const auto frame_index = std::exchange(queued.frame_index, std::nullopt);
     return frame_index && *frame_index < result.acknowledged_count;
   });
+  // Receipts have no backpressure, so a neighbour gets time to pass them on before it gets more.
+  const auto sent_count = static_cast<int>(previous_size - queue_.size());
+  if (neighbor != nullptr && sent_count >= int{kMaxReceiptsPerFrame}) {
+    paced_until_[neighbor->index] =
+        environment_.get_time() + sent_count * environment_.get_hop_time() / kReceiptsPerHopTime;
+  }
   transmit_at_ = queue_.empty() ? kNever : Instant{};
 }
 

@@ -33,8 +33,9 @@ class ReceiptRelay final : public FrameSource {
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
+  NextHop choose_next_hop(NodeId destination, Instant now) const;
   void hold_receipts();
-void release_receipts(Instant now);
+  void release_receipts(Instant now);
   bool enqueue_receipt(const QueuedReceipt& receipt);
   void transmit_burst(NodeId origin, Neighbor& neighbor, Instant now);
   /// Collects unsent receipts from `origin` whose next hop is `neighbor`, and marks them.
@@ -48,8 +49,9 @@ void release_receipts(Instant now);
   const NextHops& next_hops_;
   NetworkClient& client_;
   SpanVector<QueuedReceipt> queue_;
+  PerNeighbor<Instant> paced_until_{};
   /// New receipts are held until this instant.
-Instant release_at_{};
+  Instant release_at_{};
 };
 
 }  // namespace fieldmesh
