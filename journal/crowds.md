@@ -93,3 +93,11 @@ low power on `oqpsk-250k`: seed 176 missed the adoption deadline with small para
 | Low, after | 2.24, 1.84 | 1.72, 1.84 | 0.178, 0.177 |
 | Always on, before | 0.26, 0.21 | 1.47, 1.53 | 5.00, 5.00 |
 | Always on, after | 0.23, 0.23 | 1.47, 1.49 | 5.00, 5.00 |
+
+## Half-open links
+
+In seed 166 the pump evicted a controller that was a false positive of its neighbour filter. The
+controller kept accepting the pump's beacons and sending to it, and the pump's full table refused a
+new session, so the link dropped packets for the rest of the run. Such a sender now gets a hello that
+may evict another link, and the seed passes. Only the 16 tuning seeds and 49, 113, 118, 166, 246 and
+475 were run again. Of these, 49, 86, 113, 118, 242, 246 fail.

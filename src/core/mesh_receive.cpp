@@ -34,8 +34,10 @@ void Mesh::handle_sealed_frame(const Frame& frame, std::int8_t snr_db) {
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   if (sender == nullptr) {
     environment_.count_drop(DropReason::kUnknownNeighbor);
-    return handshake_.request_session(frame.header.source, snr_db, LinkDemand::kUseful,
-                                      std::nullopt);
+    // Beacons never tell a false positive of the neighbour filter that its session has ended.
+    const bool is_false_positive = links_.neighbors.build_filter().contains(frame.header.source);
+    const LinkDemand demand = is_false_positive ? LinkDemand::kRequired : LinkDemand::kUseful;
+    return handshake_.request_session(frame.header.source, snr_db, demand, std::nullopt);
   }
   const auto opened = links_.cipher.open_frame(*sender, frame);
   if (opened) {
