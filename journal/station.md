@@ -29,11 +29,32 @@ load came from one controller; 3,333 would dirty more index pages.
 | Hex encoding with fmt, now with libsodium | Export at 132,000 rows/s (220,000 rows) | 417,000 to 456,000 rows/s (9.6 million rows) |
 | Pruning 250 rows per request, now 50 | Node latency p99 41 ms, maximum 238 ms; 8,200 rows/s | 25 ms, 107 ms; 5,300 rows/s |
 
-Pruning remains the worst operation. A fifth of the batch size did not give a fifth of the latency,
-probably because each deleted row dirties another page of the source index, so that checkpoints are
-frequent. An index partitioned by cursor range would localize the deletions, but a query for a silent
-controller would then visit every partition; it was not built. At this rate, steady retention needs
-1.3 s of each minute.
+## Pruning and the radio thread
+
+The radio queues 8 frames: 72 ms at 111 readings a second, and about 10 ms in a back-to-back burst. A
+fifth of the batch size did not give a fifth of the latency, because each deleted row dirties another
+page of the source index, and the node then checkpoints 1,000 scattered pages at once.
+
+We expected smaller checkpoints to fix that. They did not: each still syncs the database file. These
+are ranges over three runs of a SQLite script on 2 million rows, on a loaded host.
+
+| Rows per batch | Pages per checkpoint | p99 of a batch | Rows/s, without pauses |
+| --- | --- | --- | --- |
+| 50 | 1,000 | 26 to 55 ms | 7,300 to 22,300 |
+| 16 | 1,000 | 17 to 26 ms | 4,800 to 13,900 |
+| 50 | 64 | 20 to 22 ms | 5,300 to 7,400 |
+| 16 | 32, 64 or 128 | 14 to 19 ms | 3,300 to 5,200 |
+
+So the pruning process now runs a passive checkpoint after each batch, on its own connection. We
+alternated both versions three times against one daemon with 2 million readings and live traffic,
+deleting 60,000 each time, on a quieter host. The log stayed below 4.4 MB.
+
+| Checkpoints by | Node latency, p99 | Maximum | Duration |
+| --- | --- | --- | --- |
+| The node | 17.9 to 19.6 ms | 21.3 to 23.9 ms | 6.2 to 7.1 s |
+| The pruning process | 2.4 to 2.9 ms | 7.2 to 10.1 ms | 4.5 to 4.8 s |
+
+The node still syncs its log once per batch, as for any commit, so a slow disk lengthens both.
 
 ## MQTT commands
 

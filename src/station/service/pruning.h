@@ -17,11 +17,13 @@ class Pruning {
   std::uint64_t get_deleted_count() const { return deleted_count_; }
   bool is_complete() const { return deleted_count_ >= selected_count_; }
 
-  /// Then sleeps for as long as the node worked, which leaves the node half of its time.
+  /// Then checkpoints the write-ahead log, which would otherwise stall the node's radio thread. The
+  /// node is left at least half of its time.
   void delete_next_batch();
 
  private:
   PumpClient pump_;
+  Database database_;
   std::uint64_t last_cursor_ = 0;
   std::uint64_t selected_count_ = 0;
   std::uint64_t unpublished_count_ = 0;
