@@ -12,6 +12,10 @@ install(DIRECTORY config ../scenarios ../examples ../tools/wireshark
         PATTERN *.py PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE
                                  WORLD_READ WORLD_EXECUTE)
 install(DIRECTORY ../docs/ TYPE DOC)
+file(ARCHIVE_CREATE OUTPUT ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz
+     PATHS ${CMAKE_CURRENT_SOURCE_DIR}/debian/changelog FORMAT raw COMPRESSION GZip)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS debian/changelog)
+install(FILES ../CHANGELOG.md ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz TYPE DOC)
 
 set(man_directory ${CMAKE_CURRENT_BINARY_DIR}/man1)
 add_custom_command(

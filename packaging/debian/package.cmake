@@ -3,7 +3,7 @@
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_VERBATIM_VARIABLES ON)
-set(CPACK_PACKAGE_CONTACT "fieldmesh maintainers <maintainers@fieldmesh.example>")
+set(CPACK_PACKAGE_CONTACT "fieldmesh maintainers")
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
     "The node daemon with the pump station's web console, the operator's command
 line, the radio simulator, and the protocol core as a static C++ library.")

@@ -93,6 +93,14 @@ def test_package_has_every_program_and_the_dissector(package_prefix, bin_directo
     assert (package_prefix / "share/fieldmesh/wireshark/fieldmesh.lua").is_file()
 
 
+def test_changelogs_describe_the_package_version(package_path, package_prefix):
+    version = run_program("dpkg-deb", "--field", package_path, "Version")
+    directory = package_prefix / "share/doc/fieldmesh"
+    changelog_path = directory / "changelog.gz"
+    assert run_program("dpkg-parsechangelog", "-l", changelog_path, "-S", "Version") == version
+    assert f"## {version}" in (directory / "CHANGELOG.md").read_text()
+
+
 def test_package_depends_on_the_owner_of_each_shared_library(package_path, package_prefix):
     field = run_program("dpkg-deb", "--field", package_path, "Depends")
     dependencies = {entry.split()[0] for entry in field.split(",")}
