@@ -18,7 +18,7 @@ const Site* SiteRegistry::find_site(NodeId id) const {
 }
 
 std::vector<NodeId> SiteRegistry::find_ids_by_name(std::string_view name) const {
-  const auto entry = ids_by_name_.find(to_lower_case(name));
+  const auto entry = ids_by_name_.find(fold_name(name));
   return entry == ids_by_name_.end() ? std::vector<NodeId>{} : entry->second;
 }
 
@@ -173,7 +173,7 @@ void SiteRegistry::rebuild_indices() {
     const Site& site = sites_[index];
     site_indices_[site.id] = index;
     for (const NodeId id : site.replaced_ids) site_indices_[id] = index;
-    if (!site.name.empty()) ids_by_name_[to_lower_case(site.name)].push_back(site.id);
+    if (!site.name.empty()) ids_by_name_[fold_name(site.name)].push_back(site.id);
   }
 }
 

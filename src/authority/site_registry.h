@@ -58,7 +58,7 @@ class SiteRegistry {
   std::vector<Site> sites_;
   NodeIdSet revoked_ids_;
   std::unordered_map<NodeId, std::size_t> site_indices_;
-  std::unordered_map<std::string, std::vector<NodeId>> ids_by_name_;
+  std::unordered_map<std::wstring, std::vector<NodeId>> ids_by_name_;
 };
 
 }  // namespace fieldmesh

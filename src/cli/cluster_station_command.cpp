@@ -10,7 +10,8 @@ namespace {
 
 struct StationOptions : SandboxOptions {
   std::optional<NodeId> pump_id;
-  std::vector<std::string> serve_arguments;
+  /// Its unrecognized arguments go to `fieldmesh-station serve`.
+  const CLI::App* command = nullptr;
 };
 
 Result<> run_station(const StationOptions& options, Output& output) {
@@ -26,7 +27,7 @@ Result<> run_station(const StationOptions& options, Output& output) {
       "--data-directory=" + directory.get_data_directory(pump->id).native(),
       "--sites=" + cluster::get_site_list_path(directory).native()};
   if (output.is_json()) arguments.emplace_back("--json");
-  arguments.insert(arguments.end(), options.serve_arguments.begin(), options.serve_arguments.end());
+  std::ranges::copy(options.command->remaining(), std::back_inserter(arguments));
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(),
                          [](std::string& text) { return text.data(); });
@@ -37,15 +38,13 @@ Result<> run_station(const StationOptions& options, Output& output) {
 }  // namespace
 
 void add_station_command(CLI::App& cluster_group) {
-  CLI::App& command =
-      *cluster_group.add_subcommand("station", "Serve a pump's web console and API until Ctrl-C");
+  CLI::App& command = *cluster_group.add_subcommand(
+      "station", "Serve a pump's console, with any options of `fieldmesh-station serve`");
   auto& options = bind_action(command, run_station);
   options.add_directory_option(command);
   add_node_option(command, "--pump", options.pump_id, "By default the first pump");
-  command
-      .add_option("options", options.serve_arguments,
-                  "After --, further options of `fieldmesh-station serve`")
-      ->type_name("OPTION");
+  command.allow_extras();
+  options.command = &command;
 }
 
 }  // namespace fieldmesh

@@ -24,7 +24,6 @@ struct UpOptions : SandboxOptions {
   std::filesystem::path roster_path;
   std::optional<double> range_m;
   std::string power_mode;
-  std::vector<std::string> pump_options;
 };
 
 /// Returns the options that define the field, or an empty string if there are none.
@@ -82,24 +81,6 @@ Result<> initialize_directory(const UpOptions& options) {
   return cluster::save_sandbox_config(options.get_directory(), config);
 }
 
-Result<> apply_pump_options(const std::vector<std::string>& pump_options, SandboxConfig& config) {
-  for (SandboxNode& node : config.nodes) node.arguments.clear();
-  for (const std::string_view option : pump_options) {
-    const std::size_t colon = option.find(':');
-    const std::optional<NodeId> id = parse_node_id(option.substr(0, colon));
-    const std::string_view argument = id ? option.substr(colon + 1) : option;
-    bool is_used = false;
-    for (SandboxNode& node : config.nodes) {
-      if (node.role != Role::kPump || id.value_or(node.id) != node.id) continue;
-      node.arguments.push_back(
-          fmt::format("{}{}", argument.starts_with("--") ? "" : "--", argument));
-      is_used = true;
-    }
-    if (!is_used) return make_input_error("--pump-option {} selects no pump", option);
-  }
-  return {};
-}
-
 std::string quote_for_shell(const std::filesystem::path& path) {
   const auto is_plain = [](unsigned char character) {
     return std::isalnum(character) != 0 || std::strchr("_./-", character) != nullptr;
@@ -127,15 +108,16 @@ std::string format_suggestions(const MeshDirectory& directory, const SandboxConf
     const std::string socket = get_socket(controllers.front());
     text += fmt::format("  fieldmesh send -s {} --wait 'moisture=31'\n", socket);
     if (sender) text += fmt::format("  fieldmesh inbox -s {}\n", get_socket(sender->pump_id));
+    // The user's own authority may belong to a real network, so its revocation is not given --yes.
     std::string authority_options;
     if (exists(cluster::get_authority_directory(directory))) {
-      authority_options = fmt::format(" --authority {} --passphrase-file {}",
+      authority_options = fmt::format(" --yes --authority {} --passphrase-file {}",
                                       quote_for_shell(cluster::get_authority_directory(directory)),
                                       quote_for_shell(cluster::get_passphrase_path(directory)));
     }
     const std::string order =
         quote_for_shell(directory.get_root() / fmt::format("{}.order", controllers.back()));
-    text += fmt::format("  fieldmesh revoke {} --yes -o {}{}\n", controllers.back(), order,
+    text += fmt::format("  fieldmesh revoke {} -o {}{}\n", controllers.back(), order,
                         authority_options);
     text +=
         fmt::format("  fieldmesh submit -s {0} {1}\n  fieldmesh status -s {0}\n", socket, order);
@@ -159,7 +141,6 @@ Result<> run_up(const UpOptions& options, Output& output) {
         "{} was created by `fieldmesh cluster up{}`; pass another --directory for a new mesh",
         options.root.native(), config.source);
   }
-  FIELDMESH_TRY(apply_pump_options(options.pump_options, config));
   FIELDMESH_TRY(cluster::start_sandbox(directory, config));
 
   nlohmann::ordered_json nodes;
@@ -205,10 +186,6 @@ void add_up_command(CLI::App& cluster_group) {
       ->default_str(fmt::to_string(harness::Scenario{}.range_m));
   command.add_option("--power", options.power_mode, "The controllers' power mode")
       ->check(CLI::IsMember({"always_on", "low"}));
-  command
-      .add_option("--pump-option", options.pump_options,
-                  "Pass --NAME=VALUE to the daemon of every pump, or of pump ID")
-      ->type_name("[ID:]NAME=VALUE");
 }
 
 }  // namespace fieldmesh

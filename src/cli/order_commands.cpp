@@ -36,7 +36,7 @@ Result<std::vector<DeviceSelector>> collect_selectors(const RevokeOptions& optio
   std::vector<DeviceSelector> selectors;
   if (!options.list_file.empty()) {
     FIELDMESH_TRY_ASSIGN(const std::string bytes, read_file(options.list_file));
-    auto listed = decode_text(bytes, "UTF-8").and_then(parse_selectors);
+    auto listed = decode_text(bytes).and_then(parse_selectors);
     FIELDMESH_TRY_ASSIGN(selectors, add_context(options.list_file, std::move(listed)));
   }
   for (const std::string& text : options.devices) selectors.push_back({text, Kind::kIdOrSiteName});

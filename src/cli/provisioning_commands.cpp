@@ -22,7 +22,7 @@ struct ExportOptions {
 
 struct ProvisionOptions : ExportOptions {
   std::string roster_file;
-  std::string encoding = "UTF-8";
+  std::string encoding;
 };
 
 struct ReplaceOptions : ExportOptions {
@@ -73,14 +73,11 @@ std::string format_changes(const RosterChanges& changes) {
   return text;
 }
 
-void report_ignored_column(const std::string& header) {
-  std::cerr << fmt::format("Note: column {:?} is not used.\n", header);
-}
+void print_note(const std::string& note) { std::cerr << "Note: " << note << ".\n"; }
 
 Result<> run_provision(const ProvisionOptions& options, Output& output) {
-  const RosterOptions roster_options{.require_positions = false,
-                                     .encoding = options.encoding,
-                                     .on_ignored_column = report_ignored_column};
+  const RosterOptions roster_options{
+      .require_positions = false, .encoding = options.encoding, .on_note = print_note};
   FIELDMESH_TRY_ASSIGN(const Roster roster, read_roster(options.roster_file, roster_options));
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
   const AuthorityState& state = store.get_state();
@@ -148,6 +145,9 @@ Result<> run_replace(const ReplaceOptions& options, Output& output) {
   preview +=
       fmt::format("\nId {} replaces it. Install the identity files from {} on: {}",
                   replacement.new_id, options.output_directory, format_id_summary(changed_ids));
+  if (state.ledger.get_revoked_ids().contains(replacement.old_id)) {
+    preview += "\nIf the earlier revocation was submitted, this order changes nothing.";
+  }
 
   const nlohmann::ordered_json json{{"dry_run", options.is_dry_run},
                                     {"old_id", replacement.old_id},
@@ -187,8 +187,8 @@ void add_provision_command(CLI::App& parent) {
                   "CSV file with id, role, site, pump, and latitude and longitude or x_m and y_m")
       ->type_name("FILE")
       ->required();
-  command.add_option("--encoding", options.encoding, "The roster's encoding, such as windows-1252")
-      ->capture_default_str();
+  command.add_option("--encoding", options.encoding,
+                     "The roster's encoding, if it is not Unicode or windows-1252");
   add_export_options(command, options);
 }
 

@@ -28,7 +28,8 @@ Result<> prepare_output_directory(const RunOptions& options) {
 
 void add_run_options(CLI::App& command, RunOptions& options) {
   const auto seed_range = CLI::Range(std::int64_t{0}, INT64_MAX).description("");
-  CLI::Option* path = command.add_option("SCENARIO", options.scenario_path, "Scenario file (TOML)");
+  CLI::Option* path = command.add_option("SCENARIO", options.scenario_path,
+                                         "Scenario file (TOML), or a roster (.csv)");
   command
       .add_option("-o,--output", options.output_directory,
                   "Directory for history.jsonl, report.json and report.html")

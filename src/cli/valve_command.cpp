@@ -1,5 +1,6 @@
 #include <fmt/chrono.h>
 
+#include <charconv>
 #include <thread>
 
 #include "cli/commands.h"
@@ -114,13 +115,34 @@ Result<> run_valve_status(const ValveOptions& options, Output& output) {
   return {};
 }
 
+/// Returns the seconds in a sequence of numbers with units, such as "90s" or "1h30m".
+std::optional<std::int64_t> parse_duration(std::string_view text) {
+  const std::map<std::string, std::int64_t> units{{"s", 1}, {"m", 60}, {"min", 60}, {"h", 3600}};
+  std::int64_t seconds = 0;
+  do {
+    std::uint32_t count = 0;
+    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
+    text.remove_prefix(end - text.data());
+    const std::string_view suffix = text.substr(0, text.find_first_of("0123456789"));
+    const auto unit = units.find(to_lower_case(trim_whitespace(suffix)));
+    if (error != std::errc{} || unit == units.end()) return std::nullopt;
+    seconds += count * unit->second;
+    text.remove_prefix(suffix.size());
+  } while (!text.empty());
+  return seconds;
+}
+
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
                                  std::optional<std::int64_t>& seconds,
                                  const std::string& description) {
-  const std::map<std::string, std::int64_t> units{{"s", 1}, {"m", 60}, {"min", 60}, {"h", 3600}};
-  return command.add_option(name, seconds, description)
-      ->transform(
-          CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED).description(""))
+  const auto store_seconds = [&seconds, name](const std::string& text) {
+    seconds = parse_duration(text);
+    if (seconds) return;
+    throw CLI::ValidationError(
+        name,
+        fmt::format("{:?} must be whole numbers with units, such as 90s, 20m or 1h30m", text));
+  };
+  return command.add_option_function<std::string>(name, store_seconds, description)
       ->type_name("TIME");
 }
 

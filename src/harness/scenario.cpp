@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <sstream>
 
 #include "harness/toml_reader.h"
 #include "harness/workload.h"
@@ -280,6 +281,16 @@ Scenario read_scenario(const TomlValue& root, const std::filesystem::path& path)
   return scenario;
 }
 
+Result<Scenario> create_roster_scenario(const std::filesystem::path& path) {
+  FIELDMESH_TRY_ASSIGN(const Roster roster, read_roster(path));
+  // A valid roster has a pump.
+  const NodeId pump_id = std::ranges::find(roster, Role::kPump, &Site::role)->id;
+  std::ostringstream text;
+  text << toml::table{{"field", toml::table{{"roster", path.filename().native()}}}}
+       << fmt::format("\n[[event]]\nat_s = 30\naction = 'rotate'\nvia = [{}]\n", pump_id);
+  return parse_scenario(text.str(), path);
+}
+
 }  // namespace
 
 Result<Scenario> parse_scenario(std::string_view toml_text, const std::filesystem::path& path) {
@@ -295,6 +306,7 @@ Result<Scenario> parse_scenario(std::string_view toml_text, const std::filesyste
 }
 
 Result<Scenario> load_scenario(const std::filesystem::path& path) {
+  if (to_lower_case(path.extension().native()) == ".csv") return create_roster_scenario(path);
   FIELDMESH_TRY_ASSIGN(const std::string text, read_file(path, kMaxFileBytes));
   return parse_scenario(text, path);
 }

@@ -169,6 +169,7 @@ struct Scenario {
 /// `path` names the scenario in errors, and a roster is relative to its directory.
 [[nodiscard]] Result<Scenario> parse_scenario(std::string_view toml_text,
                                               const std::filesystem::path& path = "scenario");
+/// A .csv file is a roster, and gets the default settings and one rotation at its first pump.
 [[nodiscard]] Result<Scenario> load_scenario(const std::filesystem::path& path);
 
 }  // namespace fieldmesh::harness

@@ -207,10 +207,10 @@ class RosterParser {
 
   Result<NodeId> find_named_pump(const TableRow& row) const {
     const std::optional<NodeId> id = parse_id_cell(row.cells[kPump]);
-    const std::string name = to_lower_case(row.cells[kPump]);
+    const std::wstring name = fold_name(row.cells[kPump]);
     std::vector<NodeId> matches;
     for (const Site* pump : pumps_) {
-      if (pump->id == id || to_lower_case(pump->name) == name) matches.push_back(pump->id);
+      if (pump->id == id || fold_name(pump->name) == name) matches.push_back(pump->id);
     }
     if (matches.size() == 1) return matches.front();
     if (matches.empty()) return make_cell_error(row, kPump, "is not the id or site name of a pump");
@@ -248,10 +248,12 @@ std::vector<std::string_view> get_id_headers() {
 std::vector<std::string_view> get_site_headers() { return {"site", "site name", "name"}; }
 
 Result<Roster> parse_roster(std::string_view bytes, const RosterOptions& options) {
-  FIELDMESH_TRY_ASSIGN(const std::string text, decode_text(bytes, options.encoding));
+  FIELDMESH_TRY_ASSIGN(const std::string text,
+                       decode_text(bytes, options.encoding, options.on_note));
   FIELDMESH_TRY_ASSIGN(const Table table, parse_table(text, get_columns()));
-  if (options.on_ignored_column)
-    std::ranges::for_each(table.ignored_headers, options.on_ignored_column);
+  for (const std::string& header : table.ignored_headers) {
+    if (options.on_note) options.on_note(fmt::format("column {:?} is not used", header));
+  }
   return RosterParser(table, options.require_positions).parse_rows();
 }
 

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 
 #include "host/result.h"
 #include "host/site.h"
+#include "host/table.h"
 
 namespace fieldmesh {
 
@@ -23,10 +23,10 @@ using Roster = std::vector<RosterEntry>;
 struct RosterOptions {
   /// If true, every entry of the result has a position.
   bool require_positions = true;
-  /// An iconv name.
-  std::string encoding = "UTF-8";
-  /// Optional. Receives the header of each column that is not part of a roster.
-  std::function<void(const std::string&)> on_ignored_column;
+  /// An iconv name. If it is empty, decode_text() selects the encoding.
+  std::string encoding;
+  /// Optional. Reports an assumed encoding, and each column that is not part of a roster.
+  NoteHandler on_note;
 };
 
 /// The accepted headers of the id column and of the site name column.

@@ -12,6 +12,7 @@
 namespace fieldmesh {
 namespace {
 
+constexpr std::string_view kByteOrderMark = "\uFEFF";
 /// The header is searched for in this many leading bytes.
 constexpr std::size_t kHeaderSearchBytes = 65536;
 
@@ -136,9 +137,7 @@ Result<Table> build_table(std::string_view text, char delimiter, std::size_t hea
   return table;
 }
 
-}  // namespace
-
-Result<std::string> decode_text(std::string_view bytes, const std::string& encoding) {
+Result<std::string> convert_to_utf8(std::string_view bytes, const std::string& encoding) {
   iconv_t converter = iconv_open("UTF-8", encoding.c_str());
   if (reinterpret_cast<std::intptr_t>(converter) == -1) {
     return make_input_error("unknown encoding {:?}; `iconv --list` prints the names", encoding);
@@ -153,14 +152,36 @@ Result<std::string> decode_text(std::string_view bytes, const std::string& encod
   text.resize(text.size() - output_size);
 
   if (const std::size_t nul_offset = text.find('\0'); input_size > 0 || nul_offset != text.npos) {
-    return make_input_error(
-        "line {} is not {} text; save the file as \"CSV UTF-8\", or provision with --encoding, "
-        "such as windows-1252 or UTF-16",
-        std::ranges::count(text.substr(0, nul_offset), '\n') + 1, encoding);
+    return make_input_error("line {} is not {} text; save the file as \"CSV UTF-8\"",
+                            std::ranges::count(text.substr(0, nul_offset), '\n') + 1, encoding);
   }
-  constexpr std::string_view kByteOrderMark = "\uFEFF";
   if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
   return text;
+}
+
+/// Recognizes the containers of .xlsx and .ods (ZIP) and of .xls (OLE).
+bool is_workbook(std::string_view bytes) {
+  return bytes.starts_with("PK\x03\x04") || bytes.starts_with("\xD0\xCF\x11\xE0");
+}
+
+}  // namespace
+
+Result<std::string> decode_text(std::string_view bytes, const std::string& encoding,
+                                const NoteHandler& on_note) {
+  if (is_workbook(bytes))
+    return make_input_error("this is a workbook; save its sheet as \"CSV UTF-8\"");
+  if (bytes.starts_with(kByteOrderMark)) return convert_to_utf8(bytes, "UTF-8");
+  if (bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF")) {
+    return convert_to_utf8(bytes, "UTF-16");
+  }
+  if (!encoding.empty()) return convert_to_utf8(bytes, encoding);
+  if (Result<std::string> text = convert_to_utf8(bytes, "UTF-8")) return text;
+  if (on_note) {
+    on_note(
+        "the file is not UTF-8, and is read as windows-1252 (Western European); for another code "
+        "page, pass --encoding");
+  }
+  return convert_to_utf8(bytes, "windows-1252");
 }
 
 bool has_table_header(std::string_view text, std::span<const TableColumn> columns) {

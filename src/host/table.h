@@ -2,6 +2,7 @@
 // any line ending, title rows above the header, empty rows and extra columns.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -30,8 +31,14 @@ struct Table {
   std::vector<std::string> ignored_headers;
 };
 
-/// Converts `bytes` from the iconv encoding `encoding` to valid UTF-8 with no byte order mark.
-[[nodiscard]] Result<std::string> decode_text(std::string_view bytes, const std::string& encoding);
+/// Receives a remark about the input that is not an error.
+using NoteHandler = std::function<void(const std::string&)>;
+
+/// Converts `bytes` to valid UTF-8 with no byte order mark. The source encoding is that of the byte
+/// order mark, else the iconv name `encoding`, else UTF-8 if that is valid, else windows-1252.
+[[nodiscard]] Result<std::string> decode_text(std::string_view bytes,
+                                              const std::string& encoding = {},
+                                              const NoteHandler& on_note = {});
 
 /// True if a row of `text` names every required column.
 bool has_table_header(std::string_view text, std::span<const TableColumn> columns);

@@ -50,7 +50,8 @@ def test_provisioned_mesh_is_cut_healed_extended_and_resumed(run_command, tmp_pa
     (tmp_path / "roster.csv").write_text(ROSTER)
     run_command("authority init")
     run_command("provision roster.csv --output identities")
-    run_command("cluster up --identities identities --roster roster.csv")
+    suggestions = run_command("cluster up --identities identities --roster roster.csv").stdout
+    assert "revoke" in suggestions and "--yes" not in suggestions
     run_command("send -s mesh/nodes/2 --wait first")
 
     run_command("cluster cut 2")
@@ -92,10 +93,16 @@ def test_invalid_requests_change_nothing(run_command, tmp_path):
 
 
 def test_failed_start_leaves_no_process(run_command, tmp_path):
-    result = run_command("cluster up --node-count 3 --pump-option colour=red", expected_status=1)
-    assert "--colour" in result.stderr
+    run_command("cluster up --node-count 3")
+    run_command("cluster down")
+    wait_until(lambda: not find_processes(tmp_path))
+    manifest_path = tmp_path / "mesh/nodes/1/node.json"
+    manifest = manifest_path.read_text()
+    manifest_path.write_text("{")
+    assert "node.json" in run_command("cluster up", expected_status=1).stderr
     assert not find_processes(tmp_path)
-    run_command("cluster up --node-count 3 --pump-option 1:log-level=debug")
+    manifest_path.write_text(manifest)
+    run_command("cluster up")
 
 
 def test_directory_with_other_files_is_refused(run_command, tmp_path):
@@ -113,7 +120,7 @@ def test_removing_the_directory_stops_the_mesh(run_command, tmp_path):
 def test_station_serves_the_pump_with_its_site_list(run_command, bin_directory, tmp_path):
     run_command("cluster up --node-count 3")
     assert "--pump" in run_command("cluster station --pump 2", expected_status=2).stderr
-    arguments = ("cluster", "station", "--json", "--", "--listen=127.0.0.1:0")
+    arguments = ("cluster", "station", "--listen", "127.0.0.1:0", "--json")
     command = [bin_directory / "fieldmesh", *arguments]
     with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as process:
         try:

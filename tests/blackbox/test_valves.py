@@ -71,8 +71,8 @@ def test_valve_closes_itself_while_the_link_is_cut(device, local_mesh, run_on_no
 
 def test_expired_open_has_no_effect_and_blocks_nothing(device, local_mesh, run_on_node):
     local_mesh.stop_node(RELAY)
-    result = run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", "--expiry=1s")
-    assert "queued" in result.stdout
+    result = run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h30m", "--expiry=1s")
+    assert "open for 5400 s: queued" in result.stdout
     time.sleep(1)
     local_mesh.start_nodes(RELAY)
 
@@ -104,7 +104,7 @@ def test_actuator_turns_off_when_the_example_stops(device, run_on_node):
 
 def test_invalid_commands_are_refused(local_mesh, run_on_node):
     local_mesh.start_nodes(PUMP, RELAY)
-    for duration in ("20", "0s", "-1s", "25h", "4294967297s", "soon", ""):
+    for duration in ("20", "1h30", "0s", "-1s", "25h", "4294967297s", "soon", ""):
         run_on_node(PUMP, "valve", "open", RELAY, "--duration", duration, expected_status=2)
     run_on_node(PUMP, "valve", "open", RELAY, expected_status=2)
     run_on_node(PUMP, "valve", "open", RELAY, "--duration=1s", "--expiry=0s", expected_status=2)

@@ -4,6 +4,8 @@
 
 #include "host/error_message.h"
 
+#include "host/text.h"
+
 namespace fieldmesh {
 namespace {
 
@@ -64,10 +66,34 @@ TEST(RosterTest, ReportsTheFirstTenInvalidRows) {
               testing::AllOf(HasSubstr("row 11:"), HasSubstr("and 15 more")));
 }
 
-TEST(RosterTest, DecodesOnlyTheStatedEncoding) {
-  const std::string_view text = "id,role,x,y,site\n1,pump,0,0,B\xFChl\n";
-  EXPECT_THAT(get_error_message(parse_roster(text)), HasSubstr("line 2 is not UTF-8"));
-  EXPECT_EQ(parse_roster(text, {.encoding = "windows-1252"}).value()[0].name, "Bühl");
+TEST(RosterTest, ReportsOnlyAnAssumedEncoding) {
+  std::vector<std::string> notes;
+  const auto read_name = [&](const std::string& text, const std::string& encoding) {
+    const auto record_note = [&](const std::string& note) { notes.push_back(note); };
+    return parse_roster(text, {.encoding = encoding, .on_note = record_note}).value()[0].name;
+  };
+  const std::string prefix = "id,role,x,y,site\n1,pump,0,0,";
+  EXPECT_EQ(read_name(prefix + "Bühl", ""), "Bühl");
+  EXPECT_EQ(read_name(prefix + "Plze\xF2", "windows-1250"), "Plzeň");
+  EXPECT_EQ(read_name("\uFEFF" + prefix + "Bühl", "windows-1252"), "Bühl");
+  EXPECT_THAT(notes, testing::IsEmpty());
+  EXPECT_EQ(read_name(prefix + "B\xFChl", ""), "Bühl");
+  EXPECT_THAT(notes, testing::ElementsAre(HasSubstr("windows-1252")));
+}
+
+TEST(RosterTest, RefusesWorkbooksAndInvalidText) {
+  const std::string text = "id,role,x,y,site\n1,pump,0,0,B\xFChl\n";
+  EXPECT_THAT(get_error_message(parse_roster(text, {.encoding = "UTF-8"})),
+              HasSubstr("line 2 is not UTF-8"));
+  EXPECT_THAT(get_error_message(parse_roster("\uFEFF" + text)), HasSubstr("line 2 is not UTF-8"));
+  EXPECT_THAT(get_error_message(parse_roster("PK\x03\x04")), HasSubstr("workbook"));
+}
+
+TEST(RosterTest, NamesIgnoreCaseAndApostropheFormOnly) {
+  EXPECT_EQ(fold_name("Étang d’Or"), fold_name("étang d'or"));
+  EXPECT_NE(fold_name("Côte"), fold_name("Cote"));
+  EXPECT_NE(fold_name("Pr\xE9"), fold_name("Pr"));
+  EXPECT_NE(fold_name("Pr\xE9 Nord"), fold_name("Pr"));
 }
 
 TEST(RosterTest, AssignsTheNearestPumpUnlessOneIsNamed) {

@@ -58,9 +58,12 @@ function renderCharts({ timeline, rotations }) {
       value === null ? [] : [[index * timeline.interval_s, value]]),
   });
   const slowest = [...rotations].sort((left, right) => right.adoption_s.max - left.adoption_s.max);
-  getElement("charts", HTMLElement).append(
-    createChart("Eligible nodes on the new key (%), by time since the event",
-      slowest.slice(0, MAX_SERIES_COUNT).map(getAdoptionSeries)),
+  const charts = getElement("charts", HTMLElement);
+  if (rotations.length > 0) {
+    charts.append(createChart("Eligible nodes on the new key (%), by time since the event",
+      slowest.slice(0, MAX_SERIES_COUNT).map(getAdoptionSeries)));
+  }
+  charts.append(
     createChart("Message latency (s), by send time", [
       createSeries("p50", timeline.latency_p50_s),
       createSeries("p99", timeline.latency_p99_s),

@@ -45,7 +45,7 @@ void add_export_command(CLI::App& parent) {
     };
     command.add_option_function<std::string>("--" + name, store_value, help)->type_name(type);
   };
-  add_parameter("site", "ID", "Only the site at which this device is or was installed");
+  add_parameter("site", "SITE", "Only this site: its name, or the id of any of its devices");
   add_parameter("from", "TIME", "Received at or after 2027-01-08 (UTC) or 2027-01-08T06:00:00Z");
   add_parameter("to", "TIME", "Received before this time");
   add_parameter("after", "CURSOR", "Continue after the last cursor of an earlier export");

@@ -11,9 +11,10 @@ void set_station_action(CLI::App& command, StationAction action) {
     try {
       const PumpDirectory directory(path_option->as<std::string>());
       if (!std::filesystem::exists(directory.get_database_path())) {
-        return make_input_error("{} does not exist; start the pump's fieldmeshd on {} first",
-                                directory.get_database_path().native(),
-                                directory.get_root().native());
+        return make_input_error(
+            "{} does not exist; check that {} is a pump's data directory, and start the pump's "
+            "fieldmeshd first",
+            directory.get_database_path().native(), directory.get_root().native());
       }
       action(directory, output);
       return {};

@@ -20,6 +20,21 @@ std::uint64_t parse_integer(std::string_view name, std::string_view text, std::u
   return value;
 }
 
+/// `text` is a device id or, if it is not a number, a site name.
+NodeId resolve_site(std::string_view text, const SiteIndex& sites) {
+  if (text.find_first_not_of("0123456789") == std::string_view::npos) {
+    return static_cast<NodeId>(parse_integer("site", text, 1, kMaxNodeId));
+  }
+  const std::wstring key = fold_name(text);
+  std::vector<NodeId> matches;
+  for (const Site& site : sites.get_sites()) {
+    if (fold_name(site.name) == key) matches.push_back(site.id);
+  }
+  if (matches.size() == 1) return matches.front();
+  throw ServiceError(kBadRequest, "site {:?} matches {} names in the site list; give a device id",
+                     text, matches.size());
+}
+
 /// Returns the first `max_count` messages of any kind.
 std::vector<StoredMessage> query_messages(const Database& database, const ReadingQuery& query) {
   if (query.devices.empty()) return query_inbox(database, query.filter);
@@ -46,8 +61,7 @@ ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIn
   for (const auto& [name, text] : parameters) {
     if (parameters.count(name) > 1) throw ServiceError(kBadRequest, "{} is repeated", name);
     if (name == "site") {
-      query.devices =
-          sites.list_site_devices(static_cast<NodeId>(parse_integer(name, text, 1, kMaxNodeId)));
+      query.devices = sites.list_site_devices(resolve_site(text, sites));
     } else if (name == "from" || name == "to") {
       (name == "from" ? times.begin : times.end) = parse_time(name, text);
       query.filter.received = times;

@@ -23,8 +23,7 @@ SandboxConfig decode_config(Json& json) {
     config.nodes.push_back({.id = node.at("id"),
                             .role = node.at("is_pump") ? Role::kPump : Role::kController,
                             .position = {node.at("x_m"), node.at("y_m")},
-                            .is_stopped = node.at("is_stopped"),
-                            .arguments = node.at("arguments")});
+                            .is_stopped = node.at("is_stopped")});
   }
   if (config.nodes.empty() || config.range_m <= 0) {
     throw std::invalid_argument("expected at least one node and a positive range_m");
@@ -67,12 +66,9 @@ Result<> save_sandbox_config(const MeshDirectory& directory, const SandboxConfig
                              {"is_pump", node.role == Role::kPump},
                              {"x_m", node.position.x_m},
                              {"y_m", node.position.y_m},
-                             {"is_stopped", node.is_stopped},
-                             {"arguments", node.arguments}});
+                             {"is_stopped", node.is_stopped}});
   }
-  // A pump's arguments may hold a password.
-  return write_file_atomically(get_config_path(directory), json.dump(2) + '\n',
-                               {.mode = kSecretFileMode});
+  return write_file_atomically(get_config_path(directory), json.dump(2) + '\n');
 }
 
 }  // namespace fieldmesh::cluster

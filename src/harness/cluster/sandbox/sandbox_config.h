@@ -11,8 +11,6 @@ struct SandboxNode {
   Role role = Role::kController;
   radio::Position position;
   bool is_stopped = false;
-  /// Appended to the command line of fieldmeshd.
-  std::vector<std::string> arguments;
 };
 
 struct SandboxConfig {

@@ -53,6 +53,16 @@ Result<Authority> create_authority(const MeshDirectory& directory, const std::ve
   return unlock_authority(state, passphrase);
 }
 
+/// `fieldmesh-station export` and `backup` read the site list from the pump's data directory.
+Result<> link_site_list(const MeshDirectory& directory, NodeId pump_id) {
+  const std::filesystem::path data_directory = directory.get_data_directory(pump_id);
+  FIELDMESH_TRY(ensure_directory(data_directory, kSecretDirectoryMode));
+  const std::filesystem::path link = data_directory / kSiteListFileName;
+  if (!exists(link))
+    create_symlink(get_site_list_path(directory).lexically_relative(data_directory), link);
+  return {};
+}
+
 }  // namespace
 
 std::filesystem::path get_site_list_path(const MeshDirectory& directory) {
@@ -116,6 +126,7 @@ Result<> add_sandbox_node(const MeshDirectory& directory, SandboxConfig& config,
     }
   }
   FIELDMESH_TRY(save_identity(directory.get_identity_path(id), identity));
+  if (identity.certificate.role == Role::kPump) FIELDMESH_TRY(link_site_list(directory, id));
   config.nodes.push_back({id, identity.certificate.role, position});
   return {};
 }

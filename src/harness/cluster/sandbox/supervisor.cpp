@@ -89,7 +89,7 @@ class Supervisor {
         daemons_->kill_nodes({&node.id, 1});
         medium_->detach_node(index);
       } else if (!daemons_->is_running(node.id)) {
-        FIELDMESH_TRY(daemons_->start_node(node.id, node.arguments));
+        FIELDMESH_TRY(daemons_->start_node(node.id));
         started_ids.push_back(node.id);
       }
     }
