@@ -34,11 +34,11 @@ JsonObject = dict[str, Any]
 T = TypeVar("T")
 
 
-def wait_until(condition: Callable[[], T]) -> T:
+def wait_until(condition: Callable[[], T], timeout_s: float = TIMEOUT_S) -> T:
     """Returns the first true value of `condition`."""
-    deadline = time.monotonic() + TIMEOUT_S
+    deadline = time.monotonic() + timeout_s
     while not (value := condition()):
-        assert time.monotonic() < deadline, f"the condition is still false after {TIMEOUT_S} s"
+        assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
         time.sleep(0.02)
     return value
 
