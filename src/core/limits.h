@@ -176,7 +176,7 @@ inline constexpr std::uint32_t kMaxSequenceJump = 1U << 16U;
 inline constexpr std::uint16_t kMaxHopCount = 1023;
 /// A relay drops a packet that has had no next hop for this long. The sender still holds it.
 inline constexpr Duration kNoRouteTimeout = 3s;
-/// Bounds how long opposing flows can block each other's queues.
+/// Bounds how long a downward packet waits for its next hop.
 inline constexpr Duration kQueueTimeout = 30s;
 /// Under overload, a shorter wait would drop mostly the packets of distant controllers.
 inline constexpr Duration kUpwardQueueTimeout = 4min;

@@ -42,6 +42,20 @@ TEST_P(RoutingHeavyTest, OnlyAcknowledgementsAreLostOver40Hops) {
   EXPECT_EQ(count_deliveries(), mesh.find_events(EventType::kSend, kLeaf).size());
 }
 
+TEST_P(RoutingHeavyTest, OpposingBacklogsForTwoPumpsDoNotDeadlock) {
+  constexpr NodeId kEastPump{16};
+  FaultScenario scenario(GetParam(), 16, 3);
+  scenario.field.nodes[15].role = Role::kPump;
+  for (auto& node : scenario.field.nodes) {
+    if (node.role == Role::kPump || to_underlying(node.id) % 3 != 0) continue;
+    node.pump_id = (to_underlying(node.id) - 1) % 16 < 8 ? kEastPump : kPump;
+  }
+  scenario.duration = 150s;
+  scenario.traffic.commands_per_s = 0;
+  scenario.add_event(120s, Action::kRestart, {kPump, kEastPump}).disk = DiskMode::kEmpty;
+  expect_all_acknowledged(FaultMesh(scenario).expect_no_violation());
+}
+
 TEST_P(RoutingTest, RelaysRebootUnderCommands) {
   constexpr NodeId kLeaf{6};
   FaultScenario scenario(GetParam(), 6, 1);

@@ -13,6 +13,8 @@ constexpr std::size_t kMaxOwnPacketCount = 2;
 /// thousands of waiting controllers would otherwise displace their messages.
 constexpr int kShedReplyTimeoutCount = 6;
 constexpr int kMaxDelayedProbeCount = 2;
+/// After this queueing delay, a packet for a distant pump ignores backpressure.
+constexpr int kDeadlockReplyTimeoutCount = 4;
 
 bool is_probe(const Packet& packet) {
   return packet.kind == PacketKind::kUpward && packet.body.size() <= kSegmentOverheadBytes;
@@ -182,8 +184,16 @@ void Forwarder::transmit_next(Instant now) {
   }
 }
 
+bool Forwarder::may_be_deadlocked(const QueuedPacket& queued, Instant now) const {
+  // Relays whose queues hold packets for different pumps can each wait for the other. Waits for the
+  // nearest pump alone form no cycle, because the cost to it falls at every hop.
+  return now - queued.queued_at > kDeadlockReplyTimeoutCount * environment_.get_reply_timeout() &&
+         next_hops_.has_nearer_pump(queued.packet.destination);
+}
+
 void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant now) {
   const bool is_downward = first.packet.is_downward();
+  const bool ignores_backpressure = may_be_deadlocked(first, now);
   Burst frames;
   for (QueuedPacket* queued = &first; queued != queue_.end() && !frames.full(); ++queued) {
     Packet packet = queued->packet;
@@ -200,10 +210,12 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
     queued->is_in_flight = true;
     frames.push_back(links_.cipher.seal_frame(neighbor, FrameType::kPacket, encode_packet(packet)));
     environment_.observer.on_packet_forwarded(packet.origin, packet.destination, neighbor.id);
+    if (ignores_backpressure) break;  // The neighbour has little room.
   }
   neighbor.used_at = now;
   // A destination consumes its packets, so it never has to refuse them.
-  const bool is_bulk = !is_downward && first.packet.destination != neighbor.id;
+  const bool is_bulk =
+      !is_downward && !ignores_backpressure && first.packet.destination != neighbor.id;
   links_.transmitter.send_unicast(neighbor, frames,
                                   is_bulk ? TrafficClass::kBulk : TrafficClass::kControl);
 }

@@ -48,6 +48,7 @@ class Forwarder final : public FrameSource {
 
   bool is_excess_probe(const Packet& packet) const;
   bool has_upward_delay(Duration delay) const;
+  bool may_be_deadlocked(const QueuedPacket& queued, Instant now) const;
   bool is_revoked(const Packet& packet) const;
   bool is_duplicate(const Packet& packet, Instant now);
   void enqueue_packet(const Packet& packet);

@@ -107,4 +107,11 @@ Cost NextHops::get_own_rank(NodeId pump_id) const {
   return route != nullptr ? route->distance.get_rank() : kInfiniteCost;
 }
 
+bool NextHops::has_nearer_pump(NodeId pump_id) const {
+  const Route* route = routes_.find_route(pump_id);
+  return route != nullptr && std::ranges::any_of(routes_.get_routes(), [&](const Route& other) {
+           return other.cost < route->cost;
+         });
+}
+
 }  // namespace fieldmesh

@@ -36,6 +36,8 @@ class NextHops {
   std::optional<std::uint16_t> count_downward_hop(NodeId pump_id, Cost sender_rank,
                                                   std::uint16_t hop_count) const;
   Cost get_own_rank(NodeId pump_id) const;
+  /// True if the route to another pump costs less than the one to `pump_id`.
+  bool has_nearer_pump(NodeId pump_id) const;
 
  private:
   NextHop choose_upward(const Packet& packet, Instant now) const;
