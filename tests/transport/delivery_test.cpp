@@ -130,7 +130,7 @@ TEST_F(DeliveryTest, LostAcknowledgementsCauseNoDuplicates) {
   };
   run_for(10min);
   EXPECT_THAT(controller.acknowledged, IsEmpty());
-  EXPECT_EQ(path.count_segments(SegmentType::kUpApplication), 4);
+  EXPECT_EQ(path.count_segments(SegmentType::kUpApplication), 3 + 3);  // Then only probes.
   path.settings.drop_filter = nullptr;
   run_for(50s);
   EXPECT_EQ(pump.read_numbers(), make_numbers(0, 3));

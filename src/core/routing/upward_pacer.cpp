@@ -14,7 +14,8 @@ void UpwardPacer::record_result(const TransmitResult& result, int route_cost) {
     const Duration unit =
         environment_.get_contention_time() + environment_.get_sample_interval() / 8;
     const Duration step = unit * std::min(route_cost, kMaxScaledCost) / 2;
-    interval_ = std::min(2 * interval_ + step, kMaxIntervalFactor * step);
+    // The first refusals are normal on a loaded chain of relays, and must not idle it.
+    interval_ = std::min(2 * interval_ + step / 8, kMaxIntervalFactor * step);
   } else if (result.acknowledged_count > 0) {
     interval_ = {};
     return;

@@ -1,6 +1,11 @@
 #include "core/transport/outbox_sender.h"
 
 namespace fieldmesh {
+namespace {
+
+constexpr unsigned kMaxRepeatCount = 3;
+
+}  // namespace
 
 OutboxSender::OutboxSender(const TransportContext& context, ControllerSession& session,
                            Outbox& outbox, CommandReceiver& receiver)
@@ -117,16 +122,22 @@ bool OutboxSender::send_message(std::size_t offset) {
 }
 
 void OutboxSender::handle_timeout() {
-  const bool is_first_timeout = !recovery_counter_;
-  if (is_first_timeout) recovery_counter_ = session_.get_next_counter();
+  if (!recovery_counter_) recovery_counter_ = session_.get_next_counter();
   window_.record_timeout();
   if (!is_stream_open()) {
     send_request();
-  } else if (is_first_timeout && window_.get_latest_round_trip() <
-                                     context_.network.get_receipt_delay() + kCongestedRoundTrip) {
+  } else if (window_.get_timeout_count() <= kMaxRepeatCount &&
+             window_.get_latest_round_trip() <
+                 context_.network.get_receipt_delay() + kCongestedRoundTrip) {
     send_message(0);
+    // If only receipts are being lost, a newer message must not wait for one.
+    const std::size_t offset = window_.get_in_flight_count();
+    if (offset < std::min(outbox_.get_backlog_count(), kInitialWindowSize) &&
+        context_.network.has_segment_capacity() && send_message(offset)) {
+      window_.record_send();
+    }
   } else {
-    // Two losses in a row are less likely than congestion or an outage, so save the airtime.
+    // More losses in a row are less likely than congestion or an outage, so save the airtime.
     session_.send_segment(SegmentType::kProbe, outbox_.get_head(), {});
   }
 }

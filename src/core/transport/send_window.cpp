@@ -11,6 +11,7 @@ Duration SendWindow::scale_interval(Duration interval) const {
 void SendWindow::record_round_trip(Duration sample) {
   latest_round_trips_ = {sample, latest_round_trips_[0]};
   if (smoothed_round_trip_ == Duration::zero()) {
+    latest_round_trips_ = {sample, sample};
     smoothed_round_trip_ = sample;
     round_trip_deviation_ = sample / 2;
     return;
@@ -58,11 +59,14 @@ Instant SendWindow::compute_deadline() const {
   Duration timeout =
       std::max(smoothed_round_trip_ + std::max(4 * round_trip_deviation_, smoothed_round_trip_ / 2),
                kMinRetransmitTimeout);
+  // One segment that waited out a fault inflates the estimate for minutes; congestion delays all.
+  timeout = std::min(timeout, kMinRetransmitTimeout + context_.network.get_receipt_delay() / 4 +
+                                  (context_.identity.is_pump() ? 6 : 3) *
+                                      std::ranges::min(latest_round_trips_) / 2);
   // A controller is answered by receipts, which the mesh may hold.
   if (!context_.identity.is_pump()) timeout += context_.network.get_receipt_delay();
-  // The mesh needs two timeouts to route around a dead relay, and a command should follow at once.
-  const unsigned backoff_count =
-      context_.identity.is_pump() ? std::max(timeout_count_, 1U) - 1 : timeout_count_;
+  // The mesh needs two timeouts to route around a dead relay, and traffic should follow at once.
+  const unsigned backoff_count = std::max(timeout_count_, 1U) - 1;
   timeout = apply_backoff(timeout, backoff_count, scale_interval(context_.get_max_timeout()));
   return context_.clock.get_time() + context_.add_jitter(timeout);
 }
