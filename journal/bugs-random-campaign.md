@@ -15,6 +15,9 @@ a repeated nonce. All were missed deadlines.
 | Answering a query reset the query backoff. | 92,000 statuses in seed 144 | Answers keep the attempt count. |
 | In a yard of 100, searching calls and hellos saturated the control channel and no route ever formed. | Seeds 1, 18 and 134 | Hellos carry the phase, so no call searches; see also [crowds](crowds.md). |
 | A sampling radio slept again after another node's announcement, and so missed its own call. | The same seeds | Any frame extends the sample. |
+| One segment that waited out a fault inflated the retransmission timeout for minutes. | `split_and_heal`: 4 of 10 seeds failed | The estimate is capped by the shorter of the last two round trips. |
+| While a thief's forged link acknowledgements destroyed receipts, newer readings waited behind one that had been delivered. | `split_and_heal`, seed 1: 35 s | A retransmission takes the next message along. With the fix above, 10 of 10 seeds pass. |
+| Pacing from the first refusal idled a loaded chain of relays. | Seed 121: 212 late messages and no drop | The first pauses are 8 times shorter: 14 late, with the two fixes above. |
 
 **A fix that failed.** Pausing all of a node's transmissions after failures on several links starved
 the pump: it sent one frame a second, always a status, and delivered 27 of 5,000 readings (seed 134).

@@ -49,3 +49,21 @@ On 3,333 nodes at full load, seeds 1 and 2, one change at a time:
 
 We expected load-aware routing to solve the 99th percentile. It gives 0.02 mA, because the rings
 around a pump have few nodes however evenly they share.
+
+## Receipts
+
+One receipt frame per reading costs a relay half as much again as the reading. All runs: 3,333 nodes in
+low power, 70 s of traffic.
+
+| Release rule | Receipt frames | Problem |
+| --- | --- | --- |
+| Whenever the pump's queue was last empty 3 s ago | 94,000 | A busy pump's queue is never empty |
+| Every 6 s, separately per first hop | 85,000 | Traffic is spread over parents, so a relay gets many small groups at different times |
+| Every 6 s, all together; relays hold briefly | 42,000 | Seed 12, where one relay carries 72 packets a second, overflowed its queue 2,704 times; reading p99 81 s |
+| The same, paced per next hop | | Reading p99 4.7 s on that seed |
+| The same, every 4 s (chosen) | | 2.1 s |
+
+We first blamed that seed on collisions at the relay's samples and let busy relays sample two or four
+times as often. It barely helped there (p99 86 s to 81 s), but on seed 3 it cut p99 from 8.4 s to 1.7 s,
+so it stayed. Less random spreading with twice the weight on load then took p99 current from 0.447 and
+0.432 mA to 0.410 and 0.418 (seeds 2 and 6).
