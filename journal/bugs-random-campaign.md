@@ -18,6 +18,12 @@ a repeated nonce. All were missed deadlines.
 | One segment that waited out a fault inflated the retransmission timeout for minutes. | `split_and_heal`: 4 of 10 seeds failed | The estimate is capped by the shorter of the last two round trips. |
 | While a thief's forged link acknowledgements destroyed receipts, newer readings waited behind one that had been delivered. | `split_and_heal`, seed 1: 35 s | A retransmission takes the next message along. With the fix above, 10 of 10 seeds pass. |
 | Pacing from the first refusal idled a loaded chain of relays. | Seed 121: 212 late messages and no drop | The first pauses are 8 times shorter: 14 late, with the two fixes above. |
+| A source listed an order of which it had only a part that never grew, and its neighbours waited for that order for ever. | Seed 11320: 76 nodes never adopted | After 7.5 s without progress, the fetch continues with the source's other orders. |
+
+**Two promises that conflict.** In seeds 10535 and 11410 a pump and a controller both lose their disks, and
+the controller is later restored from a backup. Its acknowledged readings are then refilled after newer
+ones, which `exactly_once` reports. Suppressing that refill fixes the order but loses acknowledged data,
+and `RandomFaultTest` failed with it. The refill stays.
 
 **A fix that failed.** Pausing all of a node's transmissions after failures on several links starved
 the pump: it sent one frame a second, always a status, and delivered 27 of 5,000 readings (seed 134).

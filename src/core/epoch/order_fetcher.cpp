@@ -171,6 +171,12 @@ void OrderFetcher::transmit_next(Instant now) {
                               now - fetch_.applied_at > kApplyReplyTimeouts * reply_timeout)) {
     switch_source();
   }
+  // A source lists an order of which it has only a part, and that part may never grow.
+  if (const auto position = find_next_position();
+      position && fetch_.missing_ids.size() > 1 && now - progress_at_ > kProgressTimeout / 2) {
+    fetch_.missing_ids.erase(std::ranges::find(fetch_.missing_ids, position->order_id));
+    fetch_.has_skipped_order = true;
+  }
   // Requests slow down while they bring nothing.
   request_at_ = now + std::min(reply_timeout + (now - progress_at_) / 8, kKeyTimeout);
   links_.transmitter.stay_awake_for_exchange();
