@@ -59,3 +59,9 @@ def test_pcap_has_every_frame(
 def test_pcap_requires_output_directory(run_fieldmesh: RunFieldmesh, scenario_path: Path) -> None:
     result = run_fieldmesh("sim", scenario_path, "--pcap", expected_status=2)
     assert "--output" in result.stderr
+
+
+# A quick sample of the campaign, and seeds whose bugs journal/bugs-random-campaign.md describes.
+@pytest.mark.parametrize("seed", [1, 2, 3, 4, 5, 7, 27, 134, 11320])
+def test_random_scenario_keeps_every_promise(run_fieldmesh: RunFieldmesh, seed: int) -> None:
+    assert "every promise held" in run_fieldmesh("sim", "--random", seed).stdout
