@@ -210,9 +210,10 @@ bool KeySpreader::should_wake_neighbors() {
   // Concurrent announcements jam each other, so only a few of the nodes at the front send one:
   // mostly those with many sleeping neighbours, and more of them in each round.
   const std::size_t asleep_count = (find_unserved(1) - coverage_.awake).size();
-  return asleep_count > 0 && environment_.draw_index(links_.neighbors.get_sessions().size() +
-                                                     2 * environment_.crowd.get_excess()) <
-                                 2 * asleep_count << (2 * coverage_.round_count);
+  return asleep_count > 0 &&
+         environment_.draw_index(links_.neighbors.get_sessions().size() +
+                                 std::size_t{2} * environment_.crowd.get_excess()) <
+             2 * asleep_count << (2 * coverage_.round_count);
 }
 
 void KeySpreader::broadcast_offer(const RevocationState& state, const EpochKey& key,
