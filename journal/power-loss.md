@@ -1,0 +1,15 @@
+# Power loss on separate machines
+
+`scenarios/host_power_loss.toml`: 600 processes in low power on four machines, with the medium on a
+fifth, 100 readings a second and ten revocations. In each run three machines lost power and their
+unsynced writes, each with 150 nodes; two of them held the pumps.
+
+| Commit | Power lost at | Readings and commands acknowledged | Result |
+| --- | --- | --- | --- |
+| `42ff8ce` | 25.7, 59.7 and 61.7 s: among the orders, once 0.2 s into a rotation | 8,249 and 322: all | See below |
+| `de87254` | 29.4, 63.5 and 65.4 s: 2 to 4 s after an order | 8,250 and 318: all | Every promise held |
+| `de87254` | 29.1, 63.3 and 65.3 s | 8,247 and 319: all | Every promise held |
+
+The first merge reported `orders_authentic` 40 times, because one machine's clock was 37 ms behind and
+its nodes seemed to learn an order before it was signed. With that skew corrected the same records pass.
+The later two runs were meant to cut power inside a rotation too, and were timed a few seconds late.
