@@ -17,6 +17,7 @@ from history import Event
 
 MESSAGE_NUMBER_BYTES = 4
 PAYLOAD_BYTES = 200
+CLOSE_EXPIRY_S = 86_400
 
 
 class Recorder:
@@ -188,19 +189,27 @@ class NodeClient:
         self.write_request("send", handle_result, payload=payload.hex(), destination=destination)
 
     def send_valve_command(self, method: str, controller: int, **times: int) -> None:
+        """The pump may store the command and stop before it replies. `command` is then None."""
+        if self.writer is None:
+            return
+        event = self.record_event(
+            "valve_command",
+            controller=controller,
+            command=None,
+            action=method.removeprefix("valve_"),
+            duration_s=times.get("duration_s"),
+        )
+        expiry_s = times.get("expiry_s", CLOSE_EXPIRY_S)
+        event["expires_s"] = event["t"] + expiry_s
+
         def handle_result(result: Event) -> None:
             if result.get("error", {}).get("code") == "destination_revoked":
+                event["event"] = "valve_refuse"
                 return
             self.valve_commands.append((controller, result["message_id"]))
-            self.record_event(
-                "valve_command",
-                t=(created_s := self.recorder.get_time(result["created_us"])),
-                controller=controller,
-                command=f"{controller}/{result['message_id']}",
-                action=method.removeprefix("valve_"),
-                duration_s=times.get("duration_s"),
-                expires_s=created_s + times["expiry_s"] if times else None,
-            )
+            event["command"] = f"{controller}/{result['message_id']}"
+            event["t"] = self.recorder.get_time(result["created_us"])
+            event["expires_s"] = event["t"] + expiry_s
 
         self.write_request(method, handle_result, controller=controller, **times)
 

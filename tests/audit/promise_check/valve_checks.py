@@ -30,7 +30,7 @@ class ValveChecker:
                 yield Violation("valve_outcome", description, command)
 
     def has_reliable_outcome(self, command: Event) -> bool:
-        return not any(
+        return command["command"] is not None and not any(
             node in self.history.final.stolen or self.history.has_lost_disk(node, command["t"])
             for node in (command["node"], command["controller"])
         )

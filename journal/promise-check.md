@@ -1,0 +1,82 @@
+# The independent promise check
+
+A model that had written none of the code listed the promises and wrote `tests/audit/promise_check`,
+which shares no code with `src/harness`. It then also wrote the fixes of round 1.
+
+## Promises
+
+| Source | Promise | Checks |
+| --- | --- | --- |
+| Brief | An acknowledgement follows durable storage, and the message survives any crash | `acknowledged_stored`; `durability` reads the inbox again after each restart |
+| Brief | No duplicates; send order | `once_in_order`, `integrity` |
+| Brief | A node never again accepts or routes through a node that it knows is revoked | `revoked_excluded`, on sends, deliveries, next hops and the stored ids after each restart |
+| Brief | The thief does not get the new key | `key_withheld` |
+| Brief | An epoch never falls | `epoch_monotonic`, per disk |
+| Brief | Connected nodes adopt within 60 s of a revocation or heal | `adoption_deadline`, `key_agreement` |
+| Brief | Traffic keeps flowing | `traffic_flows`, with the deadlines of `docs/reports.md` |
+| Brief | Frames have at most 250 bytes | `frame_size`, from a scenario's report |
+| Docs | Only the operator changes an epoch | `orders_authentic` |
+| Docs | An accepted message fails only after a lost disk or a revocation | `no_loss` |
+| Docs | A pump that lost its disk is refilled | `pump_refill` |
+| Docs | A valve opens only before the expiry and for the duration; a close or restart closes it | `valve_closed`, `valve_open`, `valve_outcome` |
+| Docs | SIGKILL is safe at any instant, and a client can resume | `availability` |
+| Docs | The formats of the history and the report | `format`, `report` |
+
+Clients cannot see frames, so this check does **not** cover wraps, frames under stale or retired keys,
+nonce reuse, or secrecy against a recording.
+
+## Method
+
+- **Real processes.** 42 to 82 daemons in four rows, with two pumps. One controller in five belongs to
+  the distant pump. For about 250 s: a 200-byte reading per controller every 2 s, and 4 commands and 2
+  valve commands a second. A run has 66 to 97 kills, 41 to 76 pauses, old and empty disks on controllers and both
+  pumps, a 60 s partition with a different revocation on each side, and two other orders. The seed
+  selects the faults, but their timing does not repeat exactly.
+- **Simulations.** `split_and_heal.toml`, 12 random seeds (without deadlines), and four scenarios written
+  from the format's specification alone, which use all of its actions, attacks and profiles.
+- **Real power losses.** The merged history of `host_power_loss.toml`: 600 processes on four hosts. It
+  was recorded once, on an earlier build.
+- **The checker itself.** 15 altered histories must each fail exactly the expected check.
+
+Faults never pause in the real-process runs, so a message is in effect due 60 to 120 s after the last
+one. The pumps' disk losses erase 42% to 81% of the valve outcomes; positions are still checked.
+
+## Round 1: 2fdf023, then 43582cd
+
+No safety or format violation. Defects found:
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| Seeds 101 to 103: a daemon paused for 15 s never adopted another key | After its 5 s timeout the medium kept the session marked as ended, so the node never reattached. The existing test let both sides time out. | 9caf91e |
+| Seeds 101 and 102: controllers of the distant pump still had a backlog 180 s after the last fault | Relays with packets for opposite pumps refused each other until the 4-minute queue timeout. | 5277588: such a packet ignores backpressure after four reply timeouts. Six simulations went from 6,461-6,891 to all 7,680 readings acknowledged. `uneven_pumps.toml` has the same reading latencies. Both seeds then passed. |
+| `split_and_heal.toml --seed 9001`: a command took 57 s, 113 s after the last fault | A path update listed a stale reverse path, which replaced the working one upstream. | 2b54cf7. The cause comes from a packet trace. Other commits had already made that seed pass, so the gain is not measured. |
+| `cluster merge` reported `orders_authentic` | One host's clock was at least 37 ms behind. | b084183, bounded at 100 ms |
+| The harness excused failed readings of any controller that had once lost its disk | The exemption did not end at the new disk's first acknowledgement. | 3458176 |
+
+Errors of the checker: it took a second read of a restored inbox for a new delivery, and valve command
+ids for unique across controllers. It also flagged a node that the harness's ground truth has cut off
+in a random field; those two scenarios now use a grid.
+
+## Round 2: de87254, new seeds
+
+| Seed | Power | Nodes | Accepted messages | Slowest adoption | Latency p99 | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 201 | low | 66 | 9,342 | 1.5 s | 145 s | Passed |
+| 202 | always on | 66 | 9,635 | 0.5 s | 56 s | Passed |
+| 203 | low | 82 | 10,570 | 1.75 s | 206 s | **`traffic_flows` failed** |
+| 204 | low | 66 | 8,875 | 1.75 s | 147 s | **`valve_closed` failed** |
+| 205 | always on | 82 | 10,933 | 1.0 s | 67 s | Passed |
+| 206 | low | 42 | 5,921 | 2.0 s | 73 s | Passed |
+
+Adoption is sampled every 0.25 s. Latency includes the partition and the outages.
+
+- **Seed 203, not fixed.** 13 readings of one controller of the distant pump were 6 to 10 s late. In low
+  power such backlogs drain slowly: their median latency was 97 s, against 0.1 s for other readings.
+- **Seed 204, probably a gap in the record.** One valve opened on a command that the record lacks. It was the
+  last id of a pump boot that was killed, and the only such command in six runs. The recorder kept a
+  valve command only once the pump had replied, so a kill between commit and reply explains it. Its
+  expiry was not recorded, so this is an inference. The recorder now keeps every request.
+
+The checker found no violation in 19 simulations or in the power-loss history. The harness's own
+`traffic_flows` failed on `--random 7009`. On the second build of round 1, its delivery checks also
+failed on the strips of `--random 9023` and `9024`; neither was traced.
