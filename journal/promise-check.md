@@ -75,8 +75,10 @@ Adoption is sampled every 0.25 s. Latency includes the partition and the outages
 - **Seed 204, probably a gap in the record.** One valve opened on a command that the record lacks. It was the
   last id of a pump boot that was killed, and the only such command in six runs. The recorder kept a
   valve command only once the pump had replied, so a kill between commit and reply explains it. Its
-  expiry was not recorded, so this is an inference. The recorder now keeps every request.
+  expiry was not recorded, so this is an inference. The recorder now keeps every request. With it,
+  seed 204 and seed 207 (always on) passed, but neither had an unanswered valve command.
 
 The checker found no violation in 19 simulations or in the power-loss history. The harness's own
 `traffic_flows` failed on `--random 7009`. On the second build of round 1, its delivery checks also
-failed on the strips of `--random 9023` and `9024`; neither was traced.
+failed on the strips of `--random 9023` and `9024`; neither was traced. 9024 still fails on de87254,
+with a median latency of 132 s.
