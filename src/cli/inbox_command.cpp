@@ -29,9 +29,9 @@ std::string escape_payload(ByteView payload) {
 }
 
 std::string describe_message(const InboxMessage& message) {
+  constexpr std::array kKindLabels{"", " (valve)", " (unordered)"};
   return fmt::format("{} from {}{}: {}", to_underlying(message.cursor), message.source,
-                     message.kind == MessageKind::kValve ? " (valve)" : "",
-                     escape_payload(message.payload));
+                     kKindLabels.at(to_underlying(message.kind)), escape_payload(message.payload));
 }
 
 Result<InboxCursor> find_start_cursor(const InboxOptions& options, NodeConnection& connection) {

@@ -61,7 +61,7 @@ Result<> run_send(const SendOptions& options, Output& output) {
     return make_failure("no acknowledgement yet: {}; the message stays queued, so do not resend it",
                         state.error().message);
   }
-  if (*state == MessageState::kAcknowledged) return {};
+  if (*state == MessageState::kAcknowledged || *state == MessageState::kUnordered) return {};
   return make_failure("the message will not be acknowledged: a node was revoked or lost its state");
 }
 

@@ -10,8 +10,8 @@ namespace {
 constexpr std::size_t kHexDigitCount = 16;
 
 /// Indexed by MessageState, MessageKind and the alternatives of EventDetail.
-constexpr std::array kStateNames{"unknown", "queued", "acknowledged", "failed"};
-constexpr std::array kKindNames{"application", "valve"};
+constexpr std::array kStateNames{"unknown", "queued", "acknowledged", "failed", "unordered"};
+constexpr std::array kKindNames{"application", "valve", "unordered"};
 constexpr std::array kEventNames{"epoch", "retire", "revocation", "route", "settled", "gap"};
 static_assert(kEventNames.size() == std::variant_size_v<EventDetail>);
 

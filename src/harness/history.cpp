@@ -36,10 +36,11 @@ void History::record_unconfirmed_send(ScenarioTime time, const Offer& offer) {
 }
 
 void History::record_delivery(ScenarioTime time, NodeIndex node, const InboxMessage& message) {
-  if (message.kind != MessageKind::kApplication) return;
+  if (message.kind == MessageKind::kValve) return;
   const MessageNumber number = parse_message_number(message.payload);
   append_event({.time = time,
                 .type = EventType::kDeliver,
+                .is_unordered = message.kind == MessageKind::kUnordered,
                 .node = node,
                 .peer = message.source,
                 .value = number,
@@ -51,12 +52,16 @@ void History::record_delivery(ScenarioTime time, NodeIndex node, const InboxMess
 
 void History::record_settlement(ScenarioTime time, NodeIndex node, NodeId destination, MessageId id,
                                 MessageState state) {
-  if (state != MessageState::kAcknowledged && state != MessageState::kFailed) return;
+  if (state == MessageState::kUnknown || state == MessageState::kQueued) return;
   const MessageKey key{node, destination, id};
   if (const auto entry = unsettled_.extract(key)) {
     const EventType type = state == MessageState::kFailed ? EventType::kFail : EventType::kAck;
-    append_event(
-        {.time = time, .type = type, .node = node, .peer = destination, .value = entry.mapped()});
+    append_event({.time = time,
+                  .type = type,
+                  .is_unordered = state == MessageState::kUnordered,
+                  .node = node,
+                  .peer = destination,
+                  .value = entry.mapped()});
   } else {
     unmatched_settlements_.try_emplace(key, time, state);
   }

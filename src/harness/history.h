@@ -33,6 +33,8 @@ struct HistoryEvent {
   TrafficKind kind{};
   /// kSend: the node stopped before it answered.
   bool is_unconfirmed = false;
+  /// kDeliver and kAck: the destination stored the message as MessageKind::kUnordered.
+  bool is_unordered = false;
   NodeIndex node = 0;
   /// The destination, or the source of a kDeliver.
   NodeId peer{};

@@ -45,9 +45,10 @@ void CommandSender::handle_status(const StreamStatus& status, std::uint16_t coun
   std::size_t settled_count = 0;
   for (; !queue_.empty(); ++settled_count) {
     const MessageState state = status.get_message_state(get_head());
-    if (state == MessageState::kQueued) break;
+    const bool is_closed = status.closed_end && status.closed_end->stream == get_head().stream;
+    if (state == MessageState::kQueued && !is_closed) break;
     if (status.position.stream == get_head().stream) record.command_position = status.position;
-    settle_head(state);
+    settle_head(state == MessageState::kQueued ? MessageState::kFailed : state);
   }
   if (status.position == get_head()) record.command_position = status.position;
   if (settled_count > 0) window_.record_progress(settled_count);

@@ -21,7 +21,8 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
       .write_u16(record.highest_counter)
       .write_bytes(encode_message_id(record.position))
       .write_bytes(encode_message_id(record.last_stored))
-      .write_u32(to_underlying(record.open_begin))
+      .write_bytes(encode_stream_bounds(record.open_bounds))
+      .write_bytes(encode_pump_time(record.opened_at))
       .write_bytes(encode_message_id(record.command_position))
       .write_u64(record.last_seen_at.time_since_epoch().count())
       .write_u8(record.battery_percent)
@@ -38,7 +39,8 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
       .highest_counter = reader.read_u16(),
       .position = read_message_id(reader),
       .last_stored = read_message_id(reader),
-      .open_begin = SequenceNumber{reader.read_u32()},
+      .open_bounds = read_stream_bounds(reader),
+      .opened_at = read_pump_time(reader),
       .command_position = read_message_id(reader),
       .last_seen_at = WallTime{WallTime::duration{reader.read_u64()}},
       .battery_percent = reader.read_u8(),

@@ -11,11 +11,12 @@ namespace fieldmesh {
 struct ControllerRecord {
   SessionKeys keys;
   std::uint16_t highest_counter = 0;
-  /// The id of the next message to store, and of the last one stored.
+  /// The id of the next message to store, and of the last ordered one stored.
   MessageId position;
   MessageId last_stored;
-  /// See StreamStatus::open_begin.
-  SequenceNumber open_begin{};
+  StreamBounds open_bounds;
+  /// See SessionOffer::opened_at.
+  PumpTime opened_at{};
   /// The controller's position in the last command stream that this disk opened.
   MessageId command_position;
 

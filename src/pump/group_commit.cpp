@@ -28,6 +28,9 @@ void GroupCommit::stage_controller(NodeId id, const ControllerRecord& record) {
 }
 
 void GroupCommit::stage_closed_stream(const ClosedStream& closed) {
+  std::erase_if(batch_.closed_streams, [&](const ClosedStream& staged) {
+    return staged.source == closed.source && staged.end.stream == closed.end.stream;
+  });
   batch_.closed_streams.push_back(closed);
   schedule_commit();
 }

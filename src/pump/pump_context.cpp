@@ -24,6 +24,10 @@ void PumpContext::start_stream() {
   stream = StreamId{base + (generate_u64() >> (64 - kStreamRandomBitCount))};
 }
 
+PumpTime PumpContext::get_pump_time() const {
+  return static_cast<PumpTime>(wall_clock.get_wall_time().time_since_epoch() / kPumpTimeTick);
+}
+
 std::uint32_t PumpContext::get_timestamp() const {
   return timestamp_origin_ + static_cast<std::uint32_t>(clock.get_time().time_since_epoch() / 1ms);
 }

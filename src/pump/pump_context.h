@@ -12,6 +12,7 @@ struct PumpContext : TransportContext {
 
   /// Replaces `stream` with a greater id.
   void start_stream();
+  PumpTime get_pump_time() const;
   /// Returns DownHeader::timestamp for the present.
   std::uint32_t get_timestamp() const;
   Segment seal_control(const SessionKeys& keys, const StreamControl& control) const;

@@ -8,7 +8,7 @@ PumpSession::PumpSession(const PumpContext& context, GroupCommit& writes, NodeId
     : context_(context),
       writes_(writes),
       controller_(controller),
-      receiver_(writes, controller),
+      receiver_(context, writes, controller),
       sender_(context, writes, controller) {}
 
 void PumpSession::handle_hello(const SessionHello& hello) {
@@ -18,8 +18,13 @@ void PumpSession::handle_hello(const SessionHello& hello) {
   }
   const ControllerRecord record = record_.value_or(ControllerRecord{});
   const StreamRequest request = sender_.make_request(record);
-  const SessionOffer offer{context_.revocations.get_state().epoch, record.position,
-                           record.last_stored, request.first, request.anchor};
+  const SessionOffer offer{context_.revocations.get_state().epoch,
+                           record.position,
+                           record.last_stored,
+                           context_.get_pump_time(),
+                           record.opened_at,
+                           request.first,
+                           request.anchor};
   const auto response =
       respond_to_hello(context_.crypto, context_.entropy, context_.identity, hello, offer);
   if (!response) return;
@@ -59,10 +64,10 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
   if (is_status_due_) {
     StreamStatus status{.position = record_->position,
                         .echo = record_->highest_counter,
-                        .open_begin = record_->open_begin};
+                        .open_bounds = record_->open_bounds};
     if (closed_stream_) {
       status.closed_end = closed_stream_->end;
-      status.closed_begin = closed_stream_->begin;
+      status.closed_bounds = closed_stream_->bounds;
     }
     replies.push_segment(controller_, context_.seal_control(record_->keys, {.status = status}));
   } else if (is_receipt_due_) {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/transport/message.h"
+#include "core/transport/stream_control.h"
 #include "core/valve/valve_message.h"
 #include "pump/wall_clock.h"
 
@@ -17,11 +17,11 @@ struct ControllerRow {
   std::vector<std::uint8_t> bytes;
 };
 
-/// A stream from `source` that accepts no more messages. Those in [begin, end) are stored.
+/// A stream from `source` that the position has left at `end`.
 struct ClosedStream {
   NodeId source{};
   MessageId end;
-  SequenceNumber begin{};
+  StreamBounds bounds;
 
   bool operator==(const ClosedStream&) const = default;
 };

@@ -39,6 +39,7 @@ CREATE TABLE closed_streams (
   source         INTEGER NOT NULL,
   stream         INTEGER NOT NULL,
   begin_sequence INTEGER NOT NULL,
+  ordered_end    INTEGER NOT NULL,
   end_sequence   INTEGER NOT NULL,
   PRIMARY KEY (source, stream)
 ) STRICT, WITHOUT ROWID;

@@ -45,9 +45,9 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
       for (const auto& [id, bytes] : batch.controllers) {
         database_.execute_statement("REPLACE INTO controllers VALUES (?, ?)", id, bytes);
       }
-      for (const auto& [source, end, begin] : batch.closed_streams) {
-        database_.execute_statement("REPLACE INTO closed_streams VALUES (?, ?, ?, ?)", source,
-                                    end.stream, begin, end.sequence);
+      for (const auto& [source, end, bounds] : batch.closed_streams) {
+        database_.execute_statement("REPLACE INTO closed_streams VALUES (?, ?, ?, ?, ?)", source,
+                                    end.stream, bounds.begin, bounds.ordered_end, end.sequence);
       }
       for (const Command& command : batch.commands) upsert_command(command);
     });
@@ -109,11 +109,13 @@ std::vector<Command> SqlitePumpStore::load_queued_commands() const {
 std::optional<ClosedStream> SqlitePumpStore::find_closed_stream(NodeId source,
                                                                 StreamId stream) const {
   Query query = database_.start_query(
-      "SELECT end_sequence, begin_sequence FROM closed_streams WHERE source = ? AND stream = ?",
+      "SELECT end_sequence, begin_sequence, ordered_end FROM closed_streams "
+      "WHERE source = ? AND stream = ?",
       source, stream);
   if (!query.fetch_row()) return std::nullopt;
-  return ClosedStream{
-      source, {stream, query.get_integer<SequenceNumber>(0)}, query.get_integer<SequenceNumber>(1)};
+  return ClosedStream{source,
+                      {stream, query.get_integer<SequenceNumber>(0)},
+                      {query.get_integer<SequenceNumber>(1), query.get_integer<SequenceNumber>(2)}};
 }
 
 std::optional<Command> SqlitePumpStore::find_command(NodeId destination, MessageId id) const {

@@ -80,18 +80,35 @@ TEST(SendOrder, FailsOnReorderingOnlyWithinOneSender) {
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("send_order"));
 }
 
-TEST(SendOrder, ExemptsOnlyMessagesThatASnapshotRestoresAfterBothDisksWereLost) {
-  const auto list_failed_checks = [](std::string_view first_disk, std::string_view pump_disk) {
+TEST(SendOrder, RefillAfterALaterReadingMustBeUnorderedAndUnique) {
+  const auto list_failed_checks = [](const std::vector<MessageKind>& refill_kinds) {
     ScriptedRun run(make_line_scenario(
-        format_event(2, "snapshot", "nodes = [2]") + format_restart(3, 2, first_disk) +
-        format_restart(3, 1, pump_disk) + format_restart(6, 2, "snapshot")));
-    run.exchange_message(1, 2, 6);
+        format_event(2, "snapshot", "nodes = [2]") + format_restart(3, 2, "empty") +
+        format_restart(3, 1, "empty") + format_restart(6, 2, "snapshot")));
+    const Offer restored = run.exchange_message(1, 2);
     run.exchange_message(4, 2);
+    for (const MessageKind kind : refill_kinds) run.deliver_message(7, restored, kind);
     return run.list_failed_checks();
   };
-  EXPECT_THAT(list_failed_checks("empty", "empty"), IsEmpty());
-  EXPECT_THAT(list_failed_checks("empty", "keep"), ElementsAre("send_order"));
-  EXPECT_THAT(list_failed_checks("keep", "empty"), ElementsAre("send_order"));
+  EXPECT_THAT(list_failed_checks({MessageKind::kUnordered}), IsEmpty());
+  EXPECT_THAT(list_failed_checks({MessageKind::kApplication}), ElementsAre("send_order"));
+  EXPECT_THAT(list_failed_checks({MessageKind::kUnordered, MessageKind::kUnordered}),
+              ElementsAre("exactly_once"));
+}
+
+TEST(SendOrder, AllowsAnUnorderedReadingOnlyUntilTheNewDiskHasAnAcknowledgement) {
+  const auto list_failed_checks = [](std::string_view disk, double exchange_s, double send_s) {
+    ScriptedRun run(make_line_scenario(format_restart(5, 2, disk) + format_restart(10, 2, "keep")));
+    run.exchange_message(exchange_s, 2);
+    const Offer offer = run.send_message(send_s, 2);
+    run.deliver_message(12, offer, MessageKind::kUnordered);
+    run.settle_message(13, offer, MessageState::kUnordered);
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks("empty", 1, 9), IsEmpty());
+  EXPECT_THAT(list_failed_checks("keep", 1, 9), ElementsAre("send_order"));
+  EXPECT_THAT(list_failed_checks("empty", 6, 9), ElementsAre("send_order"));
+  EXPECT_THAT(list_failed_checks("empty", 1, 11), ElementsAre("send_order"));
 }
 
 TEST(NoLoss, FailsOnSkippedMessageEvenUnderOverload) {
@@ -110,16 +127,12 @@ TEST(NoLoss, ExemptsOnlyMessagesSentBeforeADiskLoss) {
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("no_loss"));
 }
 
-TEST(NoLoss, ExemptsAnUnorderedReadingOnlyUntilTheNewDiskHasAnAcknowledgement) {
-  const auto list_failed_checks = [](double exchange_s) {
-    ScriptedRun run(
-        make_line_scenario(format_restart(5, 2, "empty") + format_restart(10, 2, "keep")));
-    run.exchange_message(exchange_s, 2);
-    run.settle_message(11, run.send_message(9, 2), MessageState::kFailed);
-    return run.list_failed_checks();
-  };
-  EXPECT_THAT(list_failed_checks(1), IsEmpty());
-  EXPECT_THAT(list_failed_checks(6), ElementsAre("no_loss"));
+TEST(NoLoss, FailsOnAFailedReadingOfAReplacementDisk) {
+  ScriptedRun run(
+      make_line_scenario(format_restart(5, 2, "empty") + format_restart(10, 2, "keep")));
+  run.exchange_message(1, 2);
+  run.settle_message(11, run.send_message(9, 2), MessageState::kFailed);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("no_loss"));
 }
 
 TEST(PumpRefill, FailsUnlessEarlierReadingsAreDeliveredAgain) {

@@ -68,9 +68,10 @@ Offer ScriptedRun::refuse_message(double time_s, std::uint32_t source) {
   return offer;
 }
 
-void ScriptedRun::deliver_message(double time_s, const Offer& offer) {
+void ScriptedRun::deliver_message(double time_s, const Offer& offer, MessageKind kind) {
   const InboxMessage message{.source = run_->get_field().get_id(offer.node),
                              .id = get_message_id(offer),
+                             .kind = kind,
                              .payload = offer.payload};
   get_history().record_delivery(from_seconds(time_s), offer.destination, message);
 }

@@ -26,7 +26,8 @@ class ScriptedRun {
   Offer make_offer(std::uint32_t source, std::uint32_t destination);
   Offer send_message(double time_s, std::uint32_t source, std::uint32_t destination = 1);
   Offer refuse_message(double time_s, std::uint32_t source);
-  void deliver_message(double time_s, const Offer& offer);
+  void deliver_message(double time_s, const Offer& offer,
+                       MessageKind kind = MessageKind::kApplication);
   void settle_message(double time_s, const Offer& offer,
                       MessageState state = MessageState::kAcknowledged);
   /// Sends a reading that is delivered and acknowledged after `latency_s`.

@@ -85,7 +85,7 @@ TYPED_TEST(PumpStoreContract, ReplacesControllerRowsById) {
 
 TYPED_TEST(PumpStoreContract, FindsClosedStreamsBySourceAndStream) {
   for (const SequenceNumber end : {SequenceNumber{5}, SequenceNumber{0}}) {
-    const ClosedStream closed{NodeId{7}, {kStream, end}, SequenceNumber{2}};
+    const ClosedStream closed{NodeId{7}, {kStream, end}, {SequenceNumber{2}, SequenceNumber{3}}};
     ASSERT_TRUE(this->store->commit_batch({.closed_streams = {closed}}));
     this->reopen_store();
     EXPECT_EQ(this->store->find_closed_stream(NodeId{7}, kStream), closed);

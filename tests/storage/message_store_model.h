@@ -39,7 +39,7 @@ struct MessageStoreModel {
   };
 
   /// Applies the action to the model unconditionally, and returns whether `store` accepted it.
-  /// `size` is a payload size or a number of messages.
+  /// `size` is a payload size. A settlement does nothing if it is 0.
   bool apply_action(MessageStore& store, Action action, std::size_t size);
   /// Returns the first difference from `store`, or an empty string. Compares at most
   /// `message_count` of the newest messages in each direction.

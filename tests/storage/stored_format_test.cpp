@@ -45,14 +45,14 @@ TEST(StoredFormatTest, Messages) {
   MemoryFlash flash;
   FlashMessageStore store(flash);
   ASSERT_TRUE(store.append_outbox(kId.stream, MessageKind::kApplication, to_bytes("hi")));
-  ASSERT_TRUE(store.settle_outbox(SequenceNumber{1}, MessageState::kAcknowledged));
+  ASSERT_TRUE(store.settle_outbox(MessageState::kAcknowledged, PumpTime{0x0A0B0C0D0E}));
   ASSERT_TRUE(store.save_inbox_marks(InboxMarks(std::array{kId})));
   ASSERT_TRUE(store.append_inbox(NodeId{3}, kId, MessageKind::kValve, to_bytes("hi")));
   ASSERT_TRUE(store.save_valve_record(ValveRecord(to_bytes("v"))));
   EXPECT_EQ(dump_region(flash, kOutboxRegion),
             "01050100000000001c6fd12e"
             "050f0102030405060708000000000068690000008eb0af1d"
-            "0609000000000000000101004ad1732f");
+            "060a00000000020a0b0c0d0e73d7aa55");
   EXPECT_EQ(dump_region(flash, kInboxRegion),
             "01050100000000009c131a25"
             "081500000000000000000101020304050607080000000500fef39ca6"

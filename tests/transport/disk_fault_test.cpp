@@ -147,7 +147,7 @@ TEST_F(DiskFaultTest, IdOfAFailedWriteIsNotReused) {
   EXPECT_THAT(controller.read_numbers(), ElementsAre(0, 2));
 }
 
-TEST_F(DiskFaultTest, ReadingOnAClosedStreamFailsExplicitly) {
+TEST_F(DiskFaultTest, RestoredReadingOfAClosedStreamIsStoredAsUnordered) {
   controller.send_messages(1);
   const Disk snapshot = controller.disk;
   controller.restart_node(Disk{});
@@ -156,11 +156,78 @@ TEST_F(DiskFaultTest, ReadingOnAClosedStreamFailsExplicitly) {
   controller.restart_node(snapshot);
   controller.send_messages(1);
   run_for(10s);
-  EXPECT_THAT(controller.failed, ElementsAre(0));
+  EXPECT_THAT(controller.unordered, ElementsAre(0));
   EXPECT_THAT(pump.read_numbers(), ElementsAre(1, 2));
   pump.restart_node(Disk{});
   run_for(70s);
-  EXPECT_THAT(pump.read_numbers(), ElementsAre(2));
+  EXPECT_THAT(pump.read_numbers(), ElementsAre(0, 2));
+}
+
+TEST_F(DiskFaultTest, ClosedStreamReopensInOrderIfNoLaterReadingIsStored) {
+  send_readings_across_boots(1, 1);
+  controller.send_messages(1);
+  const Disk snapshot = controller.disk;
+  for (const Disk& disk : {Disk{}, snapshot, snapshot}) {
+    controller.restart_node(disk);
+    run_for(20s);
+  }
+  EXPECT_THAT(pump.read_numbers(), ElementsAre(0, 1));
+  EXPECT_THAT(controller.acknowledged, ElementsAre(0, 1));
+  EXPECT_THAT(controller.failed, IsEmpty());
+}
+
+TEST_F(DiskFaultTest, RefillFromABackupAfterANewerDiskIsStoredOnceAsUnordered) {
+  send_readings_across_boots(2, 2);
+  const Disk snapshot = controller.disk;
+  pump.restart_node(Disk{});
+  for (const Disk& disk : {Disk{}, snapshot, snapshot}) {
+    controller.restart_node(disk);
+    controller.send_messages(1);
+    run_for(20s);
+  }
+  EXPECT_EQ(pump.read_numbers(), make_numbers(4, 7));
+  EXPECT_EQ(pump.read_numbers(MessageKind::kUnordered), make_numbers(0, 4));
+}
+
+TEST_F(DiskFaultTest, RefillFromANewerDiskThanThePumpsBackupIsOrdered) {
+  send_readings_across_boots(1, 2);
+  const Disk snapshot = pump.disk;
+  controller.restart_node(Disk{});
+  send_readings_across_boots(3, 2);
+  pump.restart_node(snapshot);
+  run_for(90s);
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 8));
+}
+
+TEST_F(DiskFaultTest, ReplacementDiskThatRestartsBeforeItsFirstSessionLosesNothing) {
+  send_readings_across_boots(1, 1);
+  path.settings.is_reachable = false;
+  controller.restart_node(Disk{});
+  send_readings_across_boots(2, 20);
+  path.settings.is_reachable = true;
+  send_readings_across_boots(1, 1);
+  EXPECT_THAT(pump.read_numbers(), ElementsAre(0, 41));
+  EXPECT_EQ(pump.read_numbers(MessageKind::kUnordered), make_numbers(1, 41));
+  EXPECT_THAT(controller.unordered, SizeIs(40));
+}
+
+TEST_F(DiskFaultTest, OutboxThatFillsBetweenTwoOfflineRestartsDrainsInOrder) {
+  send_readings_across_boots(1, 17);  // One whole flash page, which a full outbox could evict.
+  controller.restart_node();
+  MessageNumber sent_count = 17;
+  while (controller.send_message()) ++sent_count;
+  controller.restart_node();
+  run_for(2min);
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, sent_count));
+}
+
+TEST_F(DiskFaultTest, CommandOfAReplacementPumpDiskSurvivesARestartBeforeItsFirstSession) {
+  send_commands_across_boots(kInboxMarkCount);
+  pump.restart_node(Disk{});
+  pump.send_messages(1);
+  pump.restart_node();
+  run_for(70s);
+  EXPECT_EQ(controller.read_numbers(), make_numbers(0, kInboxMarkCount + 1));
 }
 
 TEST_F(DiskFaultTest, SkippedCorruptReadingIsNotAcknowledgedAfterARestore) {
@@ -192,7 +259,7 @@ TEST_F(DiskFaultTest, RestoredReadingOfAnUnopenedStreamDoesNotFollowALaterOne) {
     run_for(10s);
   }
   EXPECT_THAT(pump.read_numbers(), ElementsAre(1, 2));
-  EXPECT_THAT(controller.failed, ElementsAre(0));
+  EXPECT_THAT(controller.unordered, ElementsAre(0));
 }
 
 TEST_F(DiskFaultTest, RefusedReadingIsWipedWhenTheFlashRecovers) {

@@ -21,36 +21,24 @@ struct DiskModel {
     // Decides the unsynced writes now, so that every restore has the same bytes.
     snapshot.disk.flash.cycle_power(seed);
   }
-  void restore_snapshot() {
-    node.restart_node(snapshot.disk);
-    outbox = snapshot.outbox;
+  void restore_snapshot() { replace_disk(snapshot); }
+  void replace_disk(const Snapshot& replacement) {
+    node.restart_node(replacement.disk);
+    outbox = replacement.outbox;
     has_lost_disk = true;
     first_disk_number = node.first_boot_number;
   }
-  /// True if an earlier boot queued the message, and nothing sent since the last disk loss has been
-  /// acknowledged: the message may be older than one that another disk delivered.
-  bool may_be_unordered(MessageNumber number) const {
+  void erase_disk() { replace_disk({}); }
+  /// True if an earlier boot queued the message, and the node has lost a disk since the last
+  /// earlier message that the peer's present disk has in order.
+  bool may_be_unordered(MessageNumber number, const MessageNumbers& ordered) const {
+    const auto proof = std::ranges::lower_bound(ordered, first_disk_number);
     return has_lost_disk && number < node.first_boot_number &&
-           node.acknowledged.lower_bound(first_disk_number) == node.acknowledged.end();
-  }
-  void record_unordered_messages() {
-    for (const MessageId id : outbox) {
-      if (may_be_unordered(node.accepted.at(id)) &&
-          node.transport->get_message_state(node.kPeerId, id) == MessageState::kQueued) {
-        unordered.insert(id);
-      }
-    }
-  }
-  /// Also discards the snapshot: no receiver can order its messages against those of the new disk.
-  void erase_disk() {
-    snapshot = {};
-    restore_snapshot();
+           (proof == ordered.end() || *proof > number);
   }
 
   TestNode<Transport>& node;
   std::set<MessageId> outbox;
-  /// These may fail with no event, if the write that records the failure reports an error.
-  std::set<MessageId> unordered;
   Snapshot snapshot;
   bool has_lost_disk = false;
   MessageNumber first_disk_number = 0;
@@ -58,11 +46,7 @@ struct DiskModel {
 
 class Campaign : Testbed {
  public:
-  explicit Campaign(std::uint64_t seed) : Testbed(seed) {
-    controller.failure_check = [this](MessageNumber number) {
-      EXPECT_TRUE(controller_model_.may_be_unordered(number)) << "reading " << number << " failed";
-    };
-  }
+  explicit Campaign(std::uint64_t seed) : Testbed(seed) {}
 
   void run_campaign() {
     const std::vector<std::function<void()>> actions = make_actions();
@@ -72,7 +56,6 @@ class Campaign : Testbed {
     std::discrete_distribution<std::size_t> distribution(weights.begin(), weights.end());
     for (int step = 0; step < 150 && !testing::Test::HasFailure(); ++step) {
       actions[distribution(environment.random)]();
-      controller_model_.record_unordered_messages();
       run_for(draw_duration(std::array<Duration, 3>{30ms, 500ms, 10s}[draw_index(3)]));
       check_order();
     }
@@ -134,7 +117,13 @@ class Campaign : Testbed {
   }
 
   void check_order() {
-    EXPECT_PRED1(is_strictly_increasing, pump.read_numbers());
+    const MessageNumbers ordered = pump.read_numbers();
+    EXPECT_PRED1(is_strictly_increasing, ordered);
+    std::set<MessageNumber> stored(ordered.begin(), ordered.end());
+    for (const MessageNumber number : pump.read_numbers(MessageKind::kUnordered)) {
+      EXPECT_TRUE(stored.insert(number).second) << "reading " << number << " is stored twice";
+      EXPECT_TRUE(controller_model_.may_be_unordered(number, ordered)) << "reading " << number;
+    }
     EXPECT_PRED1(is_strictly_increasing, controller.read_numbers());
   }
 
@@ -142,16 +131,13 @@ class Campaign : Testbed {
     EXPECT_EQ(controller.transport->get_queued_count(), 0);
     EXPECT_EQ(pump.transport->get_queued_count(), 0);
     EXPECT_FALSE(controller.is_valve_open);
-    const MessageNumbers readings = pump.read_numbers();
+    EXPECT_THAT(controller.failed, testing::IsEmpty());
+    MessageNumbers readings = pump.read_numbers();
+    std::ranges::copy(pump.read_numbers(MessageKind::kUnordered), std::back_inserter(readings));
     for (const MessageId id : controller_model_.outbox) {
-      const MessageNumber number = controller.accepted.at(id);
-      const MessageState state = controller.transport->get_message_state(kPumpId, id);
-      if (state == MessageState::kFailed &&
-          (controller.failed.contains(number) || controller_model_.unordered.contains(id))) {
-        continue;
-      }
-      EXPECT_THAT(readings, testing::Contains(number));
-      EXPECT_EQ(state, MessageState::kAcknowledged);
+      EXPECT_THAT(readings, testing::Contains(controller.accepted.at(id)));
+      EXPECT_THAT(controller.transport->get_message_state(kPumpId, id),
+                  testing::AnyOf(MessageState::kAcknowledged, MessageState::kUnordered));
     }
     // A command may fail, explicitly, only if a lost disk has made its fate undecidable.
     for (const MessageId id : pump_model_.outbox) {

@@ -3,11 +3,12 @@
 namespace fieldmesh::test {
 
 Testbed::Testbed(std::uint64_t seed) : environment(seed) {
-  controller.acknowledgement_check = [this](MessageNumber number) {
-    EXPECT_TRUE(pump.has_stored(number)) << "reading " << number << " is acknowledged, not stored";
+  controller.acknowledgement_check = [this](MessageNumber number, MessageKind kind) {
+    EXPECT_TRUE(pump.has_stored(number, kind))
+        << "reading " << number << " is acknowledged, not stored";
   };
-  pump.acknowledgement_check = [this](MessageNumber number) {
-    EXPECT_TRUE(controller.has_stored(number))
+  pump.acknowledgement_check = [this](MessageNumber number, MessageKind kind) {
+    EXPECT_TRUE(controller.has_stored(number, kind))
         << "command " << number << " is acknowledged, not stored";
   };
 }

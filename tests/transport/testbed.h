@@ -126,17 +126,17 @@ class TestNode final : public Clock, private Observer {
     }
   }
 
-  std::vector<InboxMessage> read_messages() const {
+  std::vector<InboxMessage> read_messages(MessageKind kind = MessageKind::kApplication) const {
     std::vector<InboxMessage> messages;
     for (auto message = transport->read_inbox({}); message;
          message = transport->read_inbox(message->cursor)) {
-      if (message->kind == MessageKind::kApplication) messages.push_back(*message);
+      if (message->kind == kind) messages.push_back(*message);
     }
     return messages;
   }
-  MessageNumbers read_numbers() const {
+  MessageNumbers read_numbers(MessageKind kind = MessageKind::kApplication) const {
     MessageNumbers numbers;
-    for (const InboxMessage& message : read_messages()) {
+    for (const InboxMessage& message : read_messages(kind)) {
       numbers.push_back(Reader(message.payload).read_u32());
       EXPECT_TRUE(is_equal_constant_time(message.payload, make_payload(numbers.back())));
     }
@@ -144,9 +144,9 @@ class TestNode final : public Clock, private Observer {
   }
 
   /// True if any of this node's disks has held the message.
-  bool has_stored(MessageNumber number) {
-    if (!stored_.contains(number)) record_stored_messages();
-    return stored_.contains(number);
+  bool has_stored(MessageNumber number, MessageKind kind) {
+    if (!stored_.contains({number, kind})) record_stored_messages();
+    return stored_.contains({number, kind});
   }
 
   void handle_datagram(const Datagram& datagram) {
@@ -176,10 +176,10 @@ class TestNode final : public Clock, private Observer {
   // Kept across restarts.
   std::map<MessageId, MessageNumber> accepted;
   std::set<MessageNumber> acknowledged;
+  std::set<MessageNumber> unordered;
   std::set<MessageNumber> failed;
   /// Called for each acknowledgement.
-  std::function<void(MessageNumber)> acknowledgement_check;
-  std::function<void(MessageNumber)> failure_check = [](MessageNumber) {};
+  std::function<void(MessageNumber, MessageKind)> acknowledgement_check;
   /// The number of the first message of this boot.
   MessageNumber first_boot_number = 0;
   bool is_valve_open = false;
@@ -190,15 +190,21 @@ class TestNode final : public Clock, private Observer {
   void record_stored_messages() {
     while (const auto message = transport->read_inbox(recorded_cursor_)) {
       recorded_cursor_ = message->cursor;
-      if (message->kind == MessageKind::kApplication)
-        stored_.insert(Reader(message->payload).read_u32());
+      if (message->kind != MessageKind::kValve)
+        stored_.emplace(Reader(message->payload).read_u32(), message->kind);
     }
   }
   void on_message_settled(NodeId /*destination*/, MessageId id, MessageState state) override {
     const auto entry = accepted.find(id);
     if (entry == accepted.end()) return;
-    (state == MessageState::kAcknowledged ? acknowledged : failed).insert(entry->second);
-    (state == MessageState::kAcknowledged ? acknowledgement_check : failure_check)(entry->second);
+    if (state == MessageState::kFailed) {
+      failed.insert(entry->second);
+      return;
+    }
+    (state == MessageState::kUnordered ? unordered : acknowledged).insert(entry->second);
+    acknowledgement_check(entry->second, state == MessageState::kUnordered
+                                             ? MessageKind::kUnordered
+                                             : MessageKind::kApplication);
   }
   void on_valve_changed(bool is_open) override {
     is_valve_open = is_open;
@@ -209,7 +215,7 @@ class TestNode final : public Clock, private Observer {
   FakeNetwork network_;
   Instant booted_at_{};
   MessageNumber next_number_ = 0;
-  std::set<MessageNumber> stored_;
+  std::set<std::pair<MessageNumber, MessageKind>> stored_;
   InboxCursor recorded_cursor_{};
 };
 

@@ -24,8 +24,8 @@ class FlashMessageStore final : public MessageStore {
   std::optional<OutboxMessage> read_outbox(SequenceNumber sequence) const override {
     return outbox_.read_message(sequence);
   }
-  bool settle_outbox(SequenceNumber end, MessageState state) override {
-    return outbox_.settle_messages(end, state);
+  bool settle_outbox(MessageState state, PumpTime boot_time) override {
+    return outbox_.settle_message(state, boot_time);
   }
 
   const InboxMarks& get_inbox_marks() const override { return inbox_.get_checkpoint().marks; }

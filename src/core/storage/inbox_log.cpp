@@ -164,13 +164,8 @@ void InboxLog::apply_messages_after_checkpoint() {
 
 void InboxLog::apply_message(const InboxMessage& message) {
   checkpoint_.last_cursor = message.cursor;
-  InboxMarks& marks = checkpoint_.marks;
-  // The stream has no mark if the checkpoint that opened it is corrupt.
-  if (marks.empty() || marks[marks.size() - 1].stream != message.id.stream) {
-    if (marks.full()) marks.erase(marks.begin());
-    marks.push_back(message.id);
-  }
-  marks[marks.size() - 1].sequence = SequenceNumber{to_underlying(message.id.sequence) + 1};
+  // The stream has no mark yet if the checkpoint that opened it is corrupt.
+  move_last_mark(checkpoint_.marks, {message.id.stream, message.id.sequence + 1});
 }
 
 /// Keeps one page of each log free, for step_maintenance() to erase.

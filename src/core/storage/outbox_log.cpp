@@ -14,23 +14,25 @@ constexpr std::uint32_t kMaxMessageCount =
     kOutboxRegion.page_count * kPageCapacityBytes / get_record_bytes(sizeof(StreamId));
 
 struct Settlement {
-  SequenceNumber begin;
-  SequenceNumber end;
+  SequenceNumber sequence;
   MessageState state;
+  PumpTime boot_time;
 };
 
 Record encode_settlement(const Settlement& settlement) {
   Record record{.type = RecordType::kOutboxSettlement};
   Writer writer(record.payload);
-  writer.write_u32(to_underlying(settlement.begin)).write_u32(to_underlying(settlement.end));
-  writer.write_u8(settlement.state == MessageState::kAcknowledged ? 1 : 0);
+  writer.write_u32(to_underlying(settlement.sequence)).write_u8(to_underlying(settlement.state));
+  writer.write_bytes(encode_pump_time(settlement.boot_time));
   return record;
 }
 
 Settlement decode_settlement(const Record& record) {
   Reader reader(record.payload);
-  return {SequenceNumber{reader.read_u32()}, SequenceNumber{reader.read_u32()},
-          reader.read_u8() == 1 ? MessageState::kAcknowledged : MessageState::kFailed};
+  const SequenceNumber sequence{reader.read_u32()};
+  const MessageState state{reader.read_u8()};
+  const bool is_final = state > MessageState::kQueued && state <= MessageState::kUnordered;
+  return {sequence, is_final ? state : MessageState::kUnknown, read_pump_time(reader)};
 }
 
 Record encode_message(MessageId id, MessageKind kind, ByteView payload) {
@@ -87,16 +89,15 @@ std::optional<OutboxMessage> OutboxLog::read_message(SequenceNumber sequence) co
     std::optional<OutboxMessage> message = decode_message(*record);
     if (!message || message->id.sequence < sequence) continue;
     if (message->id.sequence > sequence) break;
-    message->state = read_state(sequence);
+    if (sequence < range_.first_queued) load_settlement(*message);
     return message;
   }
   return std::nullopt;
 }
 
-bool OutboxLog::settle_messages(SequenceNumber end, MessageState state) {
-  assert(end <= range_.end);
-  if (end <= range_.first_queued) return true;
-  Record record = encode_settlement({range_.first_queued, end, state});
+bool OutboxLog::settle_message(MessageState state, PumpTime boot_time) {
+  assert(range_.first_queued < range_.end);
+  Record record = encode_settlement({range_.first_queued, state, boot_time});
   return append_record(record);
 }
 
@@ -118,7 +119,7 @@ void OutboxLog::index_record(const Record& record) {
   if (const auto message = decode_message(record)) {
     range_.end = message->id.sequence + 1;
   } else if (record.type == RecordType::kOutboxSettlement) {
-    range_.first_queued = decode_settlement(record).end;
+    range_.first_queued = decode_settlement(record).sequence + 1;
     range_.end = std::max(range_.end, range_.first_queued);
   }
   update_summary();
@@ -129,6 +130,9 @@ void OutboxLog::evict_settled_pages() {
     const std::uint32_t page = std::min(get_page(log_.get_begin()), last_indexed_page_);
     const SequenceNumber page_end = summaries_[page % summaries_.size()].end;
     if (page_end > range_.first_queued) return;
+    // After a restart, the last settled message proves that the queued ones follow the pump's last.
+    if (page_end == range_.first_queued && range_.oldest < page_end && page_end < range_.end)
+      return;
     range_.oldest = std::max(range_.oldest, page_end);
     log_.release_pages_before(log_.get_begin() + kFlashPageBytes);
   }
@@ -144,16 +148,19 @@ std::optional<Record> OutboxLog::seek_page(SequenceNumber PageSummary::*field,
   return std::nullopt;
 }
 
-MessageState OutboxLog::read_state(SequenceNumber sequence) const {
-  if (sequence >= range_.first_queued) return MessageState::kQueued;
+void OutboxLog::load_settlement(OutboxMessage& message) const {
+  const SequenceNumber sequence = message.id.sequence;
+  message.state = MessageState::kUnknown;
   for (auto record = seek_page(&PageSummary::first_queued, sequence); record;
        record = log_.find_record(record->get_end())) {
     if (record->type != RecordType::kOutboxSettlement) continue;
     const Settlement settlement = decode_settlement(*record);
-    if (sequence < settlement.begin) break;
-    if (sequence < settlement.end) return settlement.state;
+    if (settlement.sequence == sequence) {
+      message.state = settlement.state;
+      message.boot_time = settlement.boot_time;
+    }
+    if (settlement.sequence >= sequence) return;
   }
-  return MessageState::kUnknown;
 }
 
 }  // namespace fieldmesh

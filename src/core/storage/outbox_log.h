@@ -1,4 +1,4 @@
-// A controller's outgoing messages, and the settlement records that give ranges of them a state.
+// A controller's outgoing messages, and the settlement records that give each its final state.
 #pragma once
 
 #include "core/storage/record_log.h"
@@ -19,7 +19,7 @@ class OutboxLog {
                                                                   ByteView payload);
   /// The state is kUnknown if the message's settlement record is corrupt.
   std::optional<OutboxMessage> read_message(SequenceNumber sequence) const;
-  [[nodiscard]] bool settle_messages(SequenceNumber end, MessageState state);
+  [[nodiscard]] bool settle_message(MessageState state, PumpTime boot_time);
   bool step_maintenance() { return log_.step_maintenance(); }
 
  private:
@@ -35,7 +35,7 @@ class OutboxLog {
   /// Returns the first record of the first page whose summary has `field` above `sequence`.
   std::optional<Record> seek_page(SequenceNumber PageSummary::*field,
                                   SequenceNumber sequence) const;
-  MessageState read_state(SequenceNumber sequence) const;
+  void load_settlement(OutboxMessage& message) const;
 
   RecordLog log_;
   OutboxRange range_;

@@ -51,16 +51,14 @@ std::optional<MessageId> CommandReceiver::find_closed_end(const StreamRequest& r
   // One of the two disks has been restored or replaced. Failing the stream's commands is safer
   // than applying them a second time or after later ones.
   const bool is_superseded = request.first.stream < open_stream;
-  const bool may_be_evicted = marks.full() && !find_mark(marks, *request.anchor);
+  const bool may_be_evicted = marks.full() && request.first < std::ranges::max(marks);
   if (is_superseded || may_be_evicted) return MessageId{request.first.stream, {}};
   return std::nullopt;
 }
 
 bool CommandReceiver::move_position(MessageId position) {
   InboxMarks marks = store_.get_inbox_marks();
-  if (!marks.empty() && position.stream == get_position().stream) marks.erase(marks.end() - 1);
-  if (marks.full()) marks.erase(marks.begin());
-  marks.push_back(position);
+  move_last_mark(marks, position);
   return store_.save_inbox_marks(marks);
 }
 

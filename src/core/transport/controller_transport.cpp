@@ -34,7 +34,7 @@ void ControllerTransport::handle_receipt(NodeId origin, const Receipt& receipt) 
   if (!session_.is_open() || origin != context_.identity.pump_id) return;
   const auto content =
       open_receipt(context_.crypto, session_.get_keys(), outbox_.get_head(), receipt);
-  if (content) sender_.handle_status({content->position, content->echo});
+  if (content) sender_.handle_receipt(*content);
 }
 
 void ControllerTransport::handle_state_change() {

@@ -17,6 +17,13 @@ inline MessageId read_message_id(Reader& reader) {
   return {StreamId{reader.read_u64()}, SequenceNumber{reader.read_u32()}};
 }
 
+inline Bytes<5> encode_pump_time(PumpTime time) { return encode_integer<5>(to_underlying(time)); }
+
+inline PumpTime read_pump_time(Reader& reader) {
+  const std::uint64_t high_bits = reader.read_u8();
+  return PumpTime{high_bits << 32U | reader.read_u32()};
+}
+
 inline constexpr std::size_t kInstantBytes = 6;
 
 /// Rounds down to whole milliseconds. `instant` is not negative.

@@ -30,8 +30,18 @@ struct MessageId {
   auto operator<=>(const MessageId&) const = default;
 };
 
-/// Selects the consumer at the destination. Both kinds share one ordered stream.
-enum class MessageKind : std::uint8_t { kApplication = 0, kValve = 1 };
+/// A pump's wall time, in ticks of kPumpTimeTick since 1970. It has 40 bits; 0 is unknown.
+enum class PumpTime : std::uint64_t {};
+inline constexpr Duration kPumpTimeTick = 4ms;
+
+/// Selects the consumer at the destination. All kinds share one stream.
+enum class MessageKind : std::uint8_t {
+  kApplication = 0,
+  kValve = 1,
+  /// Only in a pump's inbox: an application message from a replaced or restored disk that may have
+  /// been sent before earlier ones in the inbox.
+  kUnordered = 2,
+};
 
 using Payload = ByteBuffer<kMaxPayloadBytes>;
 
@@ -62,7 +72,8 @@ enum class MessageState : std::uint8_t {
   kUnknown,       // Not in this node's store.
   kQueued,        // In the durable outbox.
   kAcknowledged,  // The destination has stored it durably.
-  kFailed,        // Its stream was closed or its destination revoked before an acknowledgement.
+  kFailed,        // A disk fault or a revocation prevents an acknowledgement.
+  kUnordered,     // The destination has stored it durably, as MessageKind::kUnordered.
 };
 
 }  // namespace fieldmesh

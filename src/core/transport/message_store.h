@@ -1,6 +1,7 @@
 // A controller's durable outbox, inbox and valve state.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <tl/expected.hpp>
 
@@ -12,7 +13,7 @@ namespace fieldmesh {
 /// oldest <= first_queued <= end.
 struct OutboxRange {
   SequenceNumber oldest{};        // Settled messages are kept, to refill a pump that lost its disk.
-  SequenceNumber first_queued{};  // Every earlier message is acknowledged or failed.
+  SequenceNumber first_queued{};  // Every earlier message is settled.
   SequenceNumber end{};           // The sequence number of the next appended message.
 };
 
@@ -21,11 +22,25 @@ struct OutboxMessage {
   MessageKind kind{};
   MessageState state = MessageState::kQueued;
   Payload payload;
+  /// A time at which the boot that appended the message was running. It is set by the settlement.
+  PumpTime boot_time{};
 };
 
 /// The next expected message of each recent stream from the pump, oldest stream first. The last
 /// stream is open and the others are closed.
 using InboxMarks = StaticVector<MessageId, kInboxMarkCount>;
+
+/// Makes `position` the last mark. If `marks` is full, it evicts the oldest mark other than the one
+/// with the greatest stream id, which therefore exceeds the id of every evicted stream.
+inline void move_last_mark(InboxMarks& marks, MessageId position) {
+  if (!marks.empty() && marks[marks.size() - 1].stream == position.stream) {
+    marks.erase(marks.end() - 1);
+  } else if (marks.full()) {
+    const bool is_oldest_greatest = std::max_element(marks.begin(), marks.end()) == marks.begin();
+    marks.erase(marks.begin() + (is_oldest_greatest ? 1 : 0));
+  }
+  marks.push_back(position);
+}
 
 /// Opaque to the store; empty on a new disk.
 using ValveRecord = ByteBuffer<32>;
@@ -37,15 +52,14 @@ class MessageStore {
   /// Does not read flash.
   virtual OutboxRange get_outbox_range() const = 0;
   /// Appends the message {stream, get_outbox_range().end}. It may evict the oldest settled
-  /// messages, never a queued one. The error is kOutboxFull or kStorageFailure.
+  /// messages, never a queued one or its predecessor. The error is kOutboxFull or kStorageFailure.
   [[nodiscard]] virtual tl::expected<MessageId, SendError> append_outbox(StreamId stream,
                                                                          MessageKind kind,
                                                                          ByteView payload) = 0;
   /// Returns nullopt if `sequence` is out of range or its record is corrupt.
   virtual std::optional<OutboxMessage> read_outbox(SequenceNumber sequence) const = 0;
-  /// Gives the messages in [first_queued, end) the `state` kAcknowledged or kFailed, even when the
-  /// outbox is full. Power loss may return the latest acknowledged messages to kQueued.
-  [[nodiscard]] virtual bool settle_outbox(SequenceNumber end, MessageState state) = 0;
+  /// Gives the first queued message its final `state`, even when the outbox is full.
+  [[nodiscard]] virtual bool settle_outbox(MessageState state, PumpTime boot_time) = 0;
 
   virtual const InboxMarks& get_inbox_marks() const = 0;
   [[nodiscard]] virtual bool save_inbox_marks(const InboxMarks& marks) = 0;

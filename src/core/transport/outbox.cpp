@@ -41,21 +41,20 @@ std::optional<OutboxMessage> Outbox::read_message(std::size_t offset) const {
   return message;
 }
 
-bool Outbox::is_head_from_earlier_boot() const {
-  return head_.sequence >= store_.get_outbox_range().first_queued && head_.sequence < end_at_boot_;
+bool Outbox::is_head_ordered() const {
+  if (head_.sequence >= ordered_begin_) return true;
+  // Boots do not overlap, so one that ran after the pump opened a stream is later than that stream.
+  const auto message = store_.read_outbox(head_.sequence);
+  return message && message->boot_time > pump_opened_at_;
 }
 
-bool Outbox::contains_stream(MessageId id) const {
-  const OutboxRange range = store_.get_outbox_range();
-  const SequenceNumber end = std::clamp(id.sequence + 1, range.oldest, range.end);
-  for (std::size_t count = end - range.oldest; count > 0; --count) {
-    const auto message = store_.read_outbox(range.oldest + (count - 1));
-    if (message && message->id.stream == id.stream) return true;
-  }
-  return false;
-}
-
-void Outbox::seek_after(MessageId last_stored) {
+void Outbox::start_session(const SessionOffer& offer) {
+  const MessageId last_stored = offer.last_stored;
+  session_time_ = offer.time;
+  pump_opened_at_ = offer.opened_at;
+  ordered_begin_ = last_stored == MessageId{}
+                       ? SequenceNumber{}
+                       : std::min(find_in_stream(last_stored).value_or(end_at_boot_), end_at_boot_);
   const OutboxRange range = store_.get_outbox_range();
   const bool is_in_log = get_message_state(last_stored) != MessageState::kUnknown;
   seek_to(is_in_log ? std::min(last_stored.sequence + 1, range.first_queued) : range.oldest);
@@ -76,6 +75,10 @@ void Outbox::seek_to(SequenceNumber sequence) {
 }
 
 std::size_t Outbox::apply_status(const StreamStatus& status) {
+  if (status.position.stream == head_.stream &&
+      status.position.sequence < status.open_bounds.ordered_end) {
+    ordered_begin_ = std::min(ordered_begin_, head_.sequence);
+  }
   std::size_t count = 0;
   for (; get_backlog_count() > 0; ++count) {
     const MessageState state = status.get_message_state(head_);
@@ -94,10 +97,21 @@ void Outbox::fail_queued_messages() {
   seek_to(range.end);
 }
 
+std::optional<SequenceNumber> Outbox::find_in_stream(MessageId id) const {
+  const OutboxRange range = store_.get_outbox_range();
+  const SequenceNumber end = std::min(std::max(id.sequence, range.oldest) + 1, range.end);
+  for (std::size_t count = end - range.oldest; count > 0; --count) {
+    const auto message = store_.read_outbox(range.oldest + (count - 1));
+    if (message && message->id.stream == id.stream) return message->id.sequence;
+  }
+  return std::nullopt;
+}
+
 void Outbox::settle_message(SequenceNumber sequence, MessageState state) {
   if (sequence != store_.get_outbox_range().first_queued) return;
   const auto message = store_.read_outbox(sequence);
-  if (store_.settle_outbox(sequence + 1, state) && message &&
+  const PumpTime boot_time = sequence >= end_at_boot_ ? session_time_ : PumpTime{};
+  if (store_.settle_outbox(state, boot_time) && message &&
       message->kind == MessageKind::kApplication) {
     context_.observer.on_message_settled(context_.identity.pump_id, message->id, state);
   }

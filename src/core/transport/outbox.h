@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/transport/message_store.h"
+#include "core/transport/session_handshake.h"
 #include "core/transport/stream_control.h"
 #include "core/transport/transport_context.h"
 
@@ -24,14 +25,12 @@ class Outbox {
   /// Returns the message `offset` after the head, if it is in the head's stream.
   std::optional<OutboxMessage> read_message(std::size_t offset) const;
 
-  /// True if the head is a queued message that an earlier boot appended.
-  bool is_head_from_earlier_boot() const;
-  /// True if the log has `id` or an earlier message of its stream. May read every record.
-  bool contains_stream(MessageId id) const;
+  /// True if the head was certainly sent after every ordered message on the pump's disk.
+  bool is_head_ordered() const;
 
-  /// Moves the head to just after `last_stored`, or to the oldest message if the log does not have
-  /// that one. It never skips a queued message.
-  void seek_after(MessageId last_stored);
+  /// Moves the head to just after `offer.last_stored`, or to the oldest message if the log does not
+  /// have that one. It never skips a queued message.
+  void start_session(const SessionOffer& offer);
   /// Moves the head to the first message at or after `sequence` that can be sent.
   void seek_to(SequenceNumber sequence);
   /// Moves the head past the messages that `status` settles, and returns their number.
@@ -43,6 +42,8 @@ class Outbox {
   void fail_queued_messages();
 
  private:
+  /// Returns the message of the stream of `id` that is nearest to `id`. May read every record.
+  std::optional<SequenceNumber> find_in_stream(MessageId id) const;
   /// Does nothing unless `sequence` is the first queued message.
   void settle_message(SequenceNumber sequence, MessageState state);
 
@@ -51,6 +52,11 @@ class Outbox {
   StreamId stream_;
   SequenceNumber end_at_boot_;
   MessageId head_;
+  /// The messages from here on are known to follow the pump's last ordered message.
+  SequenceNumber ordered_begin_{};
+  /// SessionOffer::time and SessionOffer::opened_at.
+  PumpTime session_time_{};
+  PumpTime pump_opened_at_{};
 };
 
 }  // namespace fieldmesh

@@ -17,10 +17,9 @@ OutboxSender::OutboxSender(const TransportContext& context, ControllerSession& s
       keepalive_interval_(context.add_jitter(kKeepaliveInterval)) {}
 
 void OutboxSender::start_session(const SessionOffer& offer) {
-  outbox_.seek_after(offer.last_stored);
+  outbox_.start_session(offer);
   pump_position_ = offer.position;
-  is_log_diverged_ =
-      offer.last_stored != MessageId{} && !outbox_.contains_stream(offer.last_stored);
+  pump_bounds_ = {};
   is_confirmed_ = false;
   highest_echo_ = 0;
   window_.record_round_trip(context_.clock.get_time() - session_.get_last_send_time());
@@ -44,11 +43,10 @@ void OutboxSender::handle_status(const StreamStatus& status) {
   const bool was_stream_open = is_stream_open();
   is_confirmed_ = true;
   pump_position_ = status.position;
+  pump_bounds_ = status.open_bounds;
   if (is_rolled_back && !is_other_stream) outbox_.seek_to(status.position.sequence);
   const std::size_t settled_count = outbox_.apply_status(status);
   if (settled_count > 0) window_.record_progress(settled_count);
-
-  if (status.position.stream == head.stream) is_log_diverged_ = false;
 
   const bool is_loss_confirmed = recovery_counter_ && status.echo >= *recovery_counter_;
   const bool is_request_answered = !was_stream_open && settled_count > 0;
@@ -60,6 +58,12 @@ void OutboxSender::handle_status(const StreamStatus& status) {
   if (outbox_.get_head().stream != head.stream) session_.ignore_earlier_rejects();
   // Only a handshake tells from which message to continue in these cases.
   if (is_other_stream || outbox_.has_unsettled_message()) session_.close_session();
+}
+
+void OutboxSender::handle_receipt(const ReceiptContent& receipt) {
+  StreamStatus status{receipt.position, receipt.echo};
+  if (receipt.position.stream == pump_position_.stream) status.open_bounds = pump_bounds_;
+  handle_status(status);
 }
 
 void OutboxSender::handle_route_restored() {
@@ -98,10 +102,9 @@ bool OutboxSender::has_unsent_segment() const {
 }
 
 void OutboxSender::send_request() {
-  const StreamRequest request{
-      .first = outbox_.get_head(),
-      .expected_position = pump_position_,
-      .is_unordered = is_log_diverged_ && outbox_.is_head_from_earlier_boot()};
+  const StreamRequest request{.first = outbox_.get_head(),
+                              .expected_position = pump_position_,
+                              .is_unordered = !outbox_.is_head_ordered()};
   const StreamControl control{receiver_.take_status(), request, outbox_.get_backlog_count() == 0};
   session_.send_segment(SegmentType::kUpControl, {}, encode_stream_control(control));
 }

@@ -14,8 +14,8 @@ class OutboxSender {
                CommandReceiver& receiver);
 
   void start_session(const SessionOffer& offer);
-  /// Handles a control segment's status, or a receipt in the same form.
   void handle_status(const StreamStatus& status);
+  void handle_receipt(const ReceiptContent& receipt);
   /// Cancels the backoff. An idle sender sends a keepalive, which rebuilds the reverse path.
   void handle_route_restored();
 
@@ -45,11 +45,9 @@ class OutboxSender {
   Instant route_restored_at_{};
 
   MessageId pump_position_;
+  StreamBounds pump_bounds_;
   /// The pump has answered a segment of this session, so it has stored the keys.
   bool is_confirmed_ = false;
-  /// The pump's last message is from another disk of this controller, and no stream of this disk
-  /// has been opened since. Messages queued by earlier boots may then be older than that one.
-  bool is_log_diverged_ = false;
   /// The message after those in flight is in another stream or unreadable, so it has to wait.
   bool is_stream_exhausted_ = false;
   std::uint32_t highest_echo_ = 0;

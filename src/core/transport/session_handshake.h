@@ -19,9 +19,12 @@ namespace fieldmesh {
 struct SessionOffer {
   /// The controller sends nothing until it has reached this epoch.
   Epoch epoch{};
-  /// The pump's position, and the last message that it stored from this controller (zero if none).
+  /// The pump's position, and the last ordered message from this controller (zero if none).
   MessageId position;
   MessageId last_stored;
+  /// The present, and when the pump last opened an ordered stream from this controller.
+  PumpTime time{};
+  PumpTime opened_at{};
   /// As StreamRequest::first and StreamRequest::anchor, for commands.
   MessageId first_command;
   std::optional<StreamId> command_anchor;

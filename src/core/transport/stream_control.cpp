@@ -14,13 +14,26 @@ constexpr std::uint8_t kIsUnordered = 0x20;
 
 }  // namespace
 
+MessageState StreamBounds::get_message_state(SequenceNumber sequence) const {
+  if (sequence < begin) return MessageState::kFailed;
+  return sequence < ordered_end ? MessageState::kAcknowledged : MessageState::kUnordered;
+}
+
+ByteBuffer<8> encode_stream_bounds(StreamBounds bounds) {
+  ByteBuffer<8> bytes;
+  Writer(bytes).write_u32(to_underlying(bounds.begin)).write_u32(to_underlying(bounds.ordered_end));
+  return bytes;
+}
+
+StreamBounds read_stream_bounds(Reader& reader) {
+  return {SequenceNumber{reader.read_u32()}, SequenceNumber{reader.read_u32()}};
+}
+
 MessageState StreamStatus::get_message_state(MessageId id) const {
-  if (id.stream == position.stream && id < position) {
-    return id.sequence >= open_begin ? MessageState::kAcknowledged : MessageState::kFailed;
-  }
-  if (!closed_end || id.stream != closed_end->stream) return MessageState::kQueued;
-  return id.sequence >= closed_begin && id < *closed_end ? MessageState::kAcknowledged
-                                                         : MessageState::kFailed;
+  const auto is_before = [id](MessageId end) { return id.stream == end.stream && id < end; };
+  if (is_before(position)) return open_bounds.get_message_state(id.sequence);
+  if (closed_end && is_before(*closed_end)) return closed_bounds.get_message_state(id.sequence);
+  return MessageState::kQueued;
 }
 
 Payload encode_stream_control(const StreamControl& control) {
@@ -33,11 +46,11 @@ Payload encode_stream_control(const StreamControl& control) {
     writer.write_bytes(encode_message_id(status->position))
         .write_u32(status->echo)
         .write_bytes(encode_instant(status->time))
-        .write_u32(to_underlying(status->open_begin));
+        .write_bytes(encode_stream_bounds(status->open_bounds));
     if (status->closed_end) {
       flags |= kHasClosedEnd;
       writer.write_bytes(encode_message_id(*status->closed_end))
-          .write_u32(to_underlying(status->closed_begin));
+          .write_bytes(encode_stream_bounds(status->closed_bounds));
     }
   }
   if (const auto& request = control.request) {
@@ -59,10 +72,10 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
   StreamControl control{.accepts_receipt = (flags & kAcceptsReceipt) != 0};
   if (flags & kHasStatus) {
     control.status = StreamStatus{read_message_id(reader), reader.read_u32(), read_instant(reader)};
-    control.status->open_begin = SequenceNumber{reader.read_u32()};
+    control.status->open_bounds = read_stream_bounds(reader);
     if (flags & kHasClosedEnd) {
       control.status->closed_end = read_message_id(reader);
-      control.status->closed_begin = SequenceNumber{reader.read_u32()};
+      control.status->closed_bounds = read_stream_bounds(reader);
     }
   }
   if (flags & kHasRequest) {

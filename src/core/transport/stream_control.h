@@ -1,14 +1,15 @@
 // The payload of control segments, with which a sender moves a receiver to another stream.
 //
 // A receiver has one position: the id of the only message that it will store next. A request moves
-// the position by compare-and-swap and closes the stream that it leaves. A closed stream never
-// reopens, so a position never recurs, and a delayed or replayed request has no effect.
+// the position by compare-and-swap and closes the stream that it leaves. A pump reopens a closed
+// stream only from its end on, and a controller never does, so no request causes a duplicate.
 #pragma once
 
 #include <optional>
 
 #include "core/base/time.h"
 #include "core/transport/message.h"
+#include "core/wire/codec.h"
 
 namespace fieldmesh {
 
@@ -17,18 +18,32 @@ struct StreamRequest {
   MessageId first;
   MessageId expected_position;
   /// Set by a pump if `first` is from an earlier boot: the last stream that its disk knows to have
-  /// been opened. A controller that remembers the anchor also remembers every later stream.
+  /// been opened. If it is still open at the controller, `first` follows it.
   std::optional<StreamId> anchor;
   /// Set by a controller if the stream may be older than a message that the pump has stored. The
-  /// pump closes it instead of opening it.
+  /// pump then stores the rest of the stream as MessageKind::kUnordered.
   bool is_unordered = false;
 
-  /// True if a receiver at `position` must move to `first`, unless that stream is closed.
+  /// True if a receiver at `position` must move to `first`, unless that is in a closed stream.
   bool is_applicable(MessageId position) const {
     return position == expected_position &&
            (first.stream != position.stream || first.sequence > position.sequence);
   }
 };
+
+/// How a pump has stored the messages before its position in one stream.
+struct StreamBounds {
+  /// Earlier messages may have been skipped, so they are not acknowledged.
+  SequenceNumber begin{};
+  /// Messages from here on are stored as MessageKind::kUnordered.
+  SequenceNumber ordered_end{UINT32_MAX};
+
+  MessageState get_message_state(SequenceNumber sequence) const;
+  bool operator==(const StreamBounds&) const = default;
+};
+
+ByteBuffer<8> encode_stream_bounds(StreamBounds bounds);
+StreamBounds read_stream_bounds(Reader& reader);
 
 /// A receiver's durable state.
 struct StreamStatus {
@@ -39,12 +54,11 @@ struct StreamStatus {
   Instant time{};
   /// Set if the requested stream is closed: it holds the messages before this id, and no others.
   std::optional<MessageId> closed_end;
-  /// The sequence number to which a request last moved a pump, in the stream of `position` and in
-  /// that of `closed_end`. Earlier messages may have been skipped, so they are not acknowledged.
-  SequenceNumber open_begin{};
-  SequenceNumber closed_begin{};
+  /// Of the stream of `position`, and of that of `closed_end`.
+  StreamBounds open_bounds;
+  StreamBounds closed_bounds;
 
-  /// Returns kAcknowledged or kFailed if this status settles the message `id`, and else kQueued.
+  /// Returns kQueued unless the receiver has passed the message `id`.
   MessageState get_message_state(MessageId id) const;
 };
 

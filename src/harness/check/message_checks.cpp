@@ -1,5 +1,6 @@
 // Safety of messages: intact, stored before the acknowledgement, once, in order and never lost.
 #include <unordered_map>
+#include <unordered_set>
 
 #include "harness/check/checks.h"
 #include "harness/check/disk_model.h"
@@ -10,8 +11,11 @@ namespace {
 /// A controller's log holds at least its last this many readings and commands.
 constexpr std::size_t kMinRetainedMessageCount = 256;
 
-/// The highest message number that one inbox holds from each source.
-using HighWaterMarks = std::unordered_map<NodeId, MessageNumber>;
+struct InboxContents {
+  std::unordered_set<MessageNumber> numbers;
+  /// The last ordered message from each source.
+  std::unordered_map<NodeId, MessageNumber> high_water_marks;
+};
 
 bool are_ends_honest(const Evidence& evidence, const MessageRecord& message, ScenarioTime time) {
   return evidence.truth.is_honest(message.source, time) &&
@@ -38,30 +42,20 @@ std::string_view find_delivery_defect(const Evidence& evidence, const HistoryEve
   return {};
 }
 
-/// True if the sender lost the message with its disk and later got it back from a snapshot, and
-/// the destination lost its disk too. The message then cannot be told from a refill.
-bool was_restored_after_loss(const Evidence& evidence, const HistoryEvent& delivery) {
-  const MessageRecord& message = evidence.messages[delivery.value];
-  return evidence.truth.count_disk_losses(message.source, message.send_time, delivery.time) >= 2 &&
-         evidence.truth.count_disk_losses(message.destination, message.send_time, delivery.time) >=
-             1;
-}
-
-/// True if the reading was queued on a replaced or restored disk by a boot that ended, before any
-/// reading sent since that disk loss was acknowledged. No node can tell whether it is older than
-/// the previous disk's last reading, so it may fail explicitly.
-bool may_be_unordered(const Evidence& evidence, const MessageRecord& message) {
-  const auto has_lost_disk_since = [&](ScenarioTime time) {
-    return evidence.truth.count_disk_losses(message.source, time, message.send_time) > 0;
+/// True if `message`, delivered at `time`, is a reading from a boot that had ended, and its sender
+/// lost a disk either after the send or with no acknowledgement between the loss and the send. Only
+/// then can the nodes be unable to tell whether it is older than another disk's readings.
+bool may_be_unordered(const Evidence& evidence, const MessageRecord& message, ScenarioTime time) {
+  const auto has_lost_disk_since = [&](ScenarioTime start) {
+    return evidence.truth.count_disk_losses(message.source, start, time) > 0;
   };
   const auto proves_order = [&](const MessageRecord& other) {
     return other.source == message.source && other.ack_time < message.send_time &&
-           !has_lost_disk_since(other.send_time) &&
+           !other.is_unordered && !has_lost_disk_since(other.send_time) &&
            !evidence.truth.loses_disk_after(other.destination, other.send_time);
   };
   return message.kind == TrafficKind::kReading && has_lost_disk_since(ScenarioTime::min()) &&
-         !evidence.truth.is_active_throughout(message.source, message.send_time,
-                                              evidence.end_time) &&
+         !evidence.truth.is_active_throughout(message.source, message.send_time, time) &&
          std::ranges::none_of(evidence.messages, proves_order);
 }
 
@@ -121,25 +115,29 @@ void check_acknowledged_stored(const Evidence& evidence, ViolationList& violatio
 }
 
 void check_once_and_in_order(const Evidence& evidence, ViolationList& violations) {
-  DiskModel<HighWaterMarks> inboxes(evidence.field.get_node_count());
-  std::vector<bool> was_delivered(evidence.messages.size());
+  DiskModel<InboxContents> inboxes(evidence.field.get_node_count());
   for (const HistoryEvent& event : evidence.events) {
     if (event.type == EventType::kFault) inboxes.apply_step(evidence.run.get_steps()[event.value]);
-    if (!is_honest_delivery(evidence, event) || event.value >= was_delivered.size()) continue;
+    if (!is_honest_delivery(evidence, event) || event.value >= evidence.messages.size()) continue;
     const NodeId node = evidence.field.get_id(event.node);
-    MessageNumber& mark = inboxes[event.node][event.peer];
-    if (event.value > mark) {
-      mark = event.value;
-    } else if (was_delivered[event.value]) {
+    InboxContents& inbox = inboxes[event.node];
+    MessageNumber& mark = inbox.high_water_marks[event.peer];
+    if (!inbox.numbers.insert(event.value).second) {
       violations.add_violation("exactly_once", event.time, node,
-                               "message {} from node {} was delivered again, after message {}",
-                               event.value, event.peer, mark);
-    } else if (!was_restored_after_loss(evidence, event)) {
+                               "message {} from node {} was delivered again", event.value,
+                               event.peer);
+    } else if (event.is_unordered) {
+      if (may_be_unordered(evidence, evidence.messages[event.value], event.time)) continue;
+      violations.add_violation("send_order", event.time, node,
+                               "message {} from node {} was stored as unordered without cause",
+                               event.value, event.peer);
+    } else if (event.value > mark) {
+      mark = event.value;
+    } else {
       violations.add_violation("send_order", event.time, node,
                                "message {} from node {} was delivered after message {}",
                                event.value, event.peer, mark);
     }
-    was_delivered[event.value] = true;
   }
 }
 
@@ -158,7 +156,6 @@ void check_no_loss(const Evidence& evidence, ViolationList& violations) {
         evidence.truth.loses_disk_after(message.destination, message.send_time)) {
       continue;
     }
-    if (message.has_failed && may_be_unordered(evidence, message)) continue;
     const bool was_skipped =
         !message.is_delivered() && message.number < get_last_delivered(message);
     if (!message.has_failed && !was_skipped) continue;

@@ -24,6 +24,7 @@ void update_record(MessageRecord& message, const HistoryEvent& event) {
   if (event.type == EventType::kFail) message.has_failed = true;
   if (event.type == EventType::kDeliver && event.node == message.destination &&
       event.detail == message.digest) {
+    message.is_unordered |= event.is_unordered;
     message.delivery_time = std::min(message.delivery_time, event.time);
     if (message.outcome == SendOutcome::kUnconfirmed) message.outcome = SendOutcome::kAccepted;
   }

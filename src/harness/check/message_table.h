@@ -20,6 +20,8 @@ struct MessageRecord {
   SendOutcome outcome = SendOutcome::kNotOffered;
   TrafficKind kind{};
   bool has_failed = false;
+  /// Some disk of the destination stored it as MessageKind::kUnordered.
+  bool is_unordered = false;
 
   bool is_accepted() const { return outcome == SendOutcome::kAccepted; }
   bool is_delivered() const { return delivery_time != kMaxTime; }

@@ -6,7 +6,7 @@ void RunProgress::record_observation(const Observation& observation) {
   if (const auto* read = std::get_if<InboxRead>(&observation.detail)) {
     if (!field_.is_pump(observation.node)) {
       ++command_count_;
-    } else if (read->item.message.kind == MessageKind::kApplication) {
+    } else if (read->item.message.kind != MessageKind::kValve) {
       ++reading_count_;
     }
   } else if (const auto* route = observation.find_event<client::RouteEvent>()) {

@@ -49,9 +49,9 @@ std::string format_event(const Evidence& evidence, HistoryEvent event) {
   if (event.is_unconfirmed && !evidence.messages[event.value].is_accepted()) {
     event.type = EventType::kRefuse;
   }
-  return fmt::format("{{\"t\":{:.6f},\"event\":\"{}\",\"node\":{},{}}}\n", to_seconds(event.time),
-                     kEventNames[to_underlying(event.type)], evidence.field.get_id(event.node),
-                     format_event_fields(evidence, event));
+  return fmt::format("{{\"t\":{:.6f},\"event\":\"{}{}\",\"node\":{},{}}}\n", to_seconds(event.time),
+                     kEventNames[to_underlying(event.type)], event.is_unordered ? "_unordered" : "",
+                     evidence.field.get_id(event.node), format_event_fields(evidence, event));
 }
 
 }  // namespace

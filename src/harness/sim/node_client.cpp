@@ -55,7 +55,7 @@ void NodeClient::handle_boot(const Node& firmware, DiskMode disk_mode) {
   report_state(firmware);
   for (const auto& [destination, id] : get_history().list_unsettled(node_)) {
     const MessageState state = firmware.get_message_state(destination, id);
-    if (state == MessageState::kAcknowledged || state == MessageState::kFailed) {
+    if (state != MessageState::kUnknown && state != MessageState::kQueued) {
       on_message_settled(destination, id, state);
     }
   }

@@ -83,8 +83,9 @@ void MqttSession::publish_next_batch() {
 void MqttSession::publish_stored_message(const StoredMessage& stored, const SiteIndex& sites) {
   const InboxMessage& message = stored.message;
   const std::string device = fmt::to_string(message.source);
-  if (message.kind == MessageKind::kApplication) {
-    return publish_event(device, "up", encode_reading(stored, sites));
+  if (message.kind != MessageKind::kValve) {
+    const char* event = message.kind == MessageKind::kUnordered ? "unordered" : "up";
+    return publish_event(device, event, encode_reading(stored, sites));
   }
   const auto report = parse_valve_report(message.payload);
   if (!report) return;

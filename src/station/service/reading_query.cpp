@@ -88,7 +88,7 @@ std::vector<StoredMessage> query_readings(const Database& database, ReadingQuery
   while (true) {
     const std::vector<StoredMessage> messages = query_messages(database, query);
     for (const StoredMessage& stored : messages) {
-      if (stored.message.kind == MessageKind::kApplication) readings.push_back(stored);
+      if (stored.message.kind != MessageKind::kValve) readings.push_back(stored);
       if (readings.size() == query.filter.max_count) return readings;
     }
     if (messages.size() < query.filter.max_count) return readings;
@@ -111,7 +111,8 @@ Json encode_reading(const StoredMessage& reading, const SiteIndex& sites) {
           {"controller", message.source},
           {"message_id", client::format_message_id(message.id)},
           {"payload", encode_hex(message.payload)},
-          {"text", text ? Json(*text) : Json()}};
+          {"text", text ? Json(*text) : Json()},
+          {"unordered", message.kind == MessageKind::kUnordered}};
 }
 
 }  // namespace fieldmesh::station

@@ -66,6 +66,8 @@ class History:
             self.events: list[Event] = [json.loads(line) for line in lines]
         self.by_type: dict[str, list[Event]] = defaultdict(list)
         for event in self.events:
+            if event["event"].endswith("_unordered"):
+                event.update(event=event["event"].removesuffix("_unordered"), unordered=True)
             self.by_type[event["event"]].append(event)
         self.end_s: float = self.events[-1]["t"]
         self.sends = {event["message"]: event for event in self.by_type["send"]}

@@ -18,6 +18,13 @@ from history import Event
 MESSAGE_NUMBER_BYTES = 4
 PAYLOAD_BYTES = 200
 CLOSE_EXPIRY_S = 86_400
+DELIVERY_EVENTS = {"application": "deliver", "unordered": "deliver_unordered"}
+SETTLEMENT_EVENTS = {
+    "acknowledged": "ack",
+    "unordered": "ack_unordered",
+    "failed": "fail",
+    "unknown": "unknown",
+}
 
 
 class Recorder:
@@ -35,7 +42,7 @@ class Recorder:
 
     def write_history(self, path: Path) -> None:
         """A send without a reply counts as accepted if its message was delivered."""
-        delivered = {event["message"] for event in self.events if event["event"] == "deliver"}
+        delivered = {e["message"] for e in self.events if e["event"] in DELIVERY_EVENTS.values()}
         with path.open("w") as output:
             for event in sorted(self.events, key=lambda event: float(event["t"])):
                 if event["event"] == "offer" and event["message"] in delivered:
@@ -132,15 +139,15 @@ class NodeClient:
     def handle_settlement(self, item: Event) -> None:
         message = self.unsettled.pop((item["destination"], item["message_id"]), None)
         if message is not None:
-            name = {"acknowledged": "ack", "failed": "fail", "unknown": "unknown"}[item["state"]]
+            name = SETTLEMENT_EVENTS[item["state"]]
             self.record_event(name, destination=item["destination"], message=message)
 
     def handle_message(self, item: Event, boot: str) -> None:
         self.inbox_position = {"after": item["cursor"], "boot": boot}
         time_s = self.recorder.get_time(item["time_us"])
-        if item["kind"] == "application":
+        if name := DELIVERY_EVENTS.get(item["kind"]):
             fields = describe_payload(bytes.fromhex(item["payload"]))
-            self.record_event("deliver", t=time_s, source=item["source"], **fields)
+            self.record_event(name, t=time_s, source=item["source"], **fields)
         elif not self.is_pump:
             command = f"{self.node}/{item['message_id']}"
             self.record_event("valve_deliver", t=time_s, command=command)
@@ -155,7 +162,7 @@ class NodeClient:
         messages = []
 
         def handle_item(item: Event) -> None:
-            if item.get("kind") == "application":
+            if item.get("kind") in DELIVERY_EVENTS:
                 messages.append(describe_payload(bytes.fromhex(item["payload"]))["message"])
             elif "kind" not in item:
                 fields = {"cursor": item["cursor"], "is_pump": self.is_pump}

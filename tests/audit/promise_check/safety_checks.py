@@ -70,6 +70,7 @@ class SafetyChecker:
 
     def check_delivery(self, event: Event, disk: Disk) -> Iterator[Violation]:
         source, message = event["source"], event["message"]
+        is_duplicate = message in disk.inbox
         disk.inbox.append(message)
         send = self.history.sends.get(message)
         expected = {"node": source, "destination": event["node"], "digest": event["digest"]}
@@ -77,8 +78,12 @@ class SafetyChecker:
             yield Violation("integrity", f"the delivery does not match the send {send}", event)
             return
         previous = disk.last_messages.get(source, -1)
-        disk.last_messages[source] = max(previous, message)
-        if message <= previous and self.history.has_honest_ends(send):
+        if event.get("unordered"):
+            is_valid = send["kind"] == "reading" and self.history.has_lost_disk(source)
+        else:
+            is_valid = message > previous
+            disk.last_messages[source] = max(previous, message)
+        if (is_duplicate or not is_valid) and self.history.has_honest_ends(send):
             yield Violation("once_in_order", f"delivered after message {previous}", event)
         learned_s = disk.revocation_times.get(source)
         is_exempt = message in disk.restored or event["node"] in self.history.final.stolen

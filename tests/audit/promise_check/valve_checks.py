@@ -76,7 +76,4 @@ class ValveChecker:
         if state in ("applied", "expired"):
             is_stored = command["command"] in self.read_times
             return None if is_stored else f"{state}, but never in the controller's inbox"
-        # A report that is queued on a replaced disk may fail: see the limits in docs/transport.md.
-        if state == "stored" and self.history.has_lost_disk(command["controller"]):
-            return None
         return f"the final state is {state}"
