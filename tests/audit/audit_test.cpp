@@ -39,7 +39,9 @@ class AuditTest : public testing::Test {
 /// The relay revokes the thief at 10 s.
 class FrameAuditTest : public AuditTest {
  protected:
-  explicit FrameAuditTest(Duration radio_latency = {}) : audit(field, log, radio_latency) {
+  explicit FrameAuditTest(Duration radio_latency = {})
+      : audit(
+            field, log, [this](const Frame& /*frame*/) { return opened_epoch; }, radio_latency) {
     audit.record_adoption(0s, kRelayIndex, Epoch{0}, kOldKey);
     audit.record_revocation(10s, kRelayIndex, kThief);
     audit.record_adoption(10s, kLeafIndex, Epoch{1}, kNewKey);
@@ -55,6 +57,7 @@ class FrameAuditTest : public AuditTest {
     audit.handle_step({{.action = action, .disk = disk}, {kRelayIndex}});
   }
 
+  std::optional<Epoch> opened_epoch;
   FrameAudit audit;
 };
 
@@ -83,6 +86,15 @@ TEST_F(FrameAuditTest, DetectsFrameToRevokedNode) {
 
 TEST_F(FrameAuditTest, DetectsSupersededKeyBeforeNewKeyIsAdopted) {
   transmit_frame(10s, FrameType::kPacket, kPump, kOldKey);
+  EXPECT_THAT(get_failed_checks(), ElementsAre("superseded_key"));
+}
+
+TEST_F(FrameAuditTest, ResolvesAKeyIdCollisionByOpeningTheFrame) {
+  opened_epoch = Epoch{1};
+  transmit_frame(10s, FrameType::kPacket, kLeaf, kOldKey);
+  EXPECT_THAT(log.get_violations(), IsEmpty());
+  opened_epoch = Epoch{0};
+  transmit_frame(11s, FrameType::kPacket, kLeaf, kOldKey);
   EXPECT_THAT(get_failed_checks(), ElementsAre("superseded_key"));
 }
 

@@ -73,6 +73,11 @@ void Adversary::read_flash(NodeIndex node, Flash& flash) {
       stored->state_digest, run_.get_field().get_id(node));
 }
 
+std::optional<Epoch> Adversary::find_key_epoch(const Frame& frame) {
+  const auto opened = knowledge_->secrets.open_frame(frame);
+  return opened ? opened->epoch : std::nullopt;
+}
+
 void Adversary::add_results(Measurements& measurements) {
   measurements.attack_attempts = attempt_counts_;
   if (attacks_.empty()) return;

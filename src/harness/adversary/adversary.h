@@ -28,6 +28,8 @@ class Adversary {
   void read_flash(NodeIndex node, Flash& flash);
 
   bool is_stolen(NodeIndex node) const { return attacks_.contains(node); }
+  /// Returns the epoch of the stolen key that opens a unicast traffic frame, if any does.
+  std::optional<Epoch> find_key_epoch(const Frame& frame);
 
   /// Runs the secrecy check, and adds its violations, its "secrecy" report and the attempt counts.
   void add_results(Measurements& measurements);

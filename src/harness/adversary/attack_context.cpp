@@ -49,16 +49,17 @@ std::optional<RecordedBeacon> AttackContext::find_latest_beacon(NodeId source) {
 }
 
 const StolenEpochKey& AttackContext::select_epoch_key(KeyId key_id) const {
-  const auto compute_preference = [&](const auto& entry) {
-    const StolenEpochKey& stolen = entry.second;
-    const bool is_available = std::ranges::any_of(stolen.holders, [this](NodeId holder) {
+  const auto compute_preference = [&](const StolenEpochKey* stolen) {
+    const bool is_available = std::ranges::any_of(stolen->holders, [this](NodeId holder) {
       return knowledge.is_available_to(own_id, holder);
     });
-    return std::tuple{is_available, stolen.key.get_id() == key_id, stolen.is_genuine,
-                      stolen.key.epoch};
+    return std::tuple{is_available, stolen->key.get_id() == key_id, stolen->is_genuine,
+                      stolen->key.epoch};
   };
-  return std::ranges::max_element(knowledge.secrets.get_epoch_keys(), {}, compute_preference)
-      ->second;
+  // The key of epoch 0 is genuine and available to every thief.
+  std::vector<const StolenEpochKey*> candidates = knowledge.secrets.find_epoch_keys(key_id);
+  std::ranges::copy(knowledge.secrets.get_genuine_keys(), std::back_inserter(candidates));
+  return *std::ranges::max(candidates, {}, compute_preference);
 }
 
 const StolenEpochKey& AttackContext::select_epoch_key_for(NodeId neighbor) {

@@ -16,6 +16,7 @@ void StolenSecrets::add_epoch_key(const EpochKey& key, const StateDigest& state_
   StolenEpochKey& stolen =
       epoch_keys_.try_emplace(key.commitment, StolenEpochKey{key, state_digest}).first->second;
   stolen.holders.insert(holder);
+  if (is_genuine && !stolen.is_genuine) genuine_keys_.push_back(&stolen);
   stolen.is_genuine |= is_genuine;
   states_.add_state({key.epoch, state_digest});
 }
@@ -60,19 +61,20 @@ std::optional<OpenedFrame> StolenSecrets::open_frame(const Frame& frame) {
   Link* link = find_link(header.source, header.destination);
   if (link == nullptr || is_handshake(header.type)) return std::nullopt;
   for (auto session = link->sessions.rbegin(); session != link->sessions.rend(); ++session) {
-    std::vector<SymmetricKey> keys;
+    std::vector<std::pair<SymmetricKey, std::optional<Epoch>>> keys;
     if (uses_control_key(header.type)) {
-      keys.push_back(session->control_key);
+      keys.emplace_back(session->control_key, std::nullopt);
     } else {
       for (const StolenEpochKey* stolen : find_epoch_keys(header.key_id)) {
-        keys.push_back(derive_traffic_key(crypto_, session->pairwise_key, stolen->key.key));
+        keys.emplace_back(derive_traffic_key(crypto_, session->pairwise_key, stolen->key.key),
+                          stolen->key.epoch);
       }
     }
-    for (const SymmetricKey& key : keys) {
+    for (const auto& [key, epoch] : keys) {
       LinkPayload payload;
       if (!open_link_frame(crypto_, key, frame, payload)) continue;
       std::rotate(link->sessions.rbegin(), session, session + 1);
-      return OpenedFrame{link->sessions.back(), key, payload};
+      return OpenedFrame{link->sessions.back(), key, epoch, payload};
     }
   }
   return std::nullopt;

@@ -25,6 +25,7 @@ struct OpenedFrame {
   /// Valid until the next non-const call. The thief may use its send_counter, which starts at 0.
   LinkSession& session;
   SymmetricKey key;
+  std::optional<Epoch> epoch;  // Absent for the control key.
   LinkPayload payload;
 };
 
@@ -43,6 +44,7 @@ class StolenSecrets {
 
   const std::map<NodeId, Identity>& get_identities() const { return identities_; }
   const std::map<KeyCommitment, StolenEpochKey>& get_epoch_keys() const { return epoch_keys_; }
+  const std::vector<const StolenEpochKey*>& get_genuine_keys() const { return genuine_keys_; }
   bool has_stolen_end(const FrameHeader& header) const;
   /// Returns the keys whose id is `id`.
   std::vector<const StolenEpochKey*> find_epoch_keys(KeyId id) const;
@@ -78,6 +80,8 @@ class StolenSecrets {
   std::map<std::pair<NodeId, ShortId>, std::set<NodeId>> peers_;
   CandidateStates states_;
   std::map<KeyCommitment, StolenEpochKey> epoch_keys_;
+  /// An index, because attacks add thousands of other keys.
+  std::vector<const StolenEpochKey*> genuine_keys_;
 };
 
 }  // namespace fieldmesh::harness

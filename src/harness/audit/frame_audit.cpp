@@ -6,9 +6,11 @@
 
 namespace fieldmesh::harness {
 
-FrameAudit::FrameAudit(const Field& field, ViolationList& log, Duration radio_latency)
+FrameAudit::FrameAudit(const Field& field, ViolationList& log, KeyEpochProbe find_key_epoch,
+                       Duration radio_latency)
     : field_(field),
       log_(log),
+      find_key_epoch_(std::move(find_key_epoch)),
       radio_latency_(radio_latency),
       knowledge_(field.get_node_count()),
       is_stolen_(field.get_node_count()),
@@ -66,15 +68,18 @@ void FrameAudit::check_transmission(ScenarioTime time, const radio::Transmission
                        "sent a {} frame to revoked node {}", get_frame_type_name(header.type),
                        header.destination);
   }
-  check_key(time, sender, header);
+  check_key(time, sender, *frame);
 }
 
-void FrameAudit::check_key(ScenarioTime time, NodeIndex sender, const FrameHeader& header) {
+void FrameAudit::check_key(ScenarioTime time, NodeIndex sender, const Frame& frame) {
+  const FrameHeader& header = frame.header;
   if (!uses_traffic_key(header.type) && header.type != FrameType::kBeacon) return;
   const std::optional<Epoch> key_epoch = key_epochs_[to_underlying(header.key_id)];
   if (header.key_id == kNoKeyId || !key_epoch || *key_epoch == highest_epoch_) return;
   const NodeKnowledge& knowledge = knowledge_[sender];
   if (*key_epoch >= knowledge.epoch || time - radio_latency_ < knowledge.epoch_learned_at) return;
+  // A link to an insider may use a competing key that no node adopts, and its id may collide.
+  if (find_key_epoch_(frame) >= knowledge.epoch) return;
   log_.add_violation("superseded_key", time, field_.get_id(sender),
                      "sent a {} frame under a key of epoch {} while its state had epoch {}",
                      get_frame_type_name(header.type), to_underlying(*key_epoch),

@@ -11,6 +11,7 @@
 // The first three need only the air and the events of the history, so both back ends run them.
 #pragma once
 
+#include <functional>
 #include <set>
 #include <vector>
 
@@ -22,12 +23,16 @@ namespace fieldmesh::harness {
 
 using ViolationLog = ViolationList;
 
+/// Returns the epoch of the key that opens a unicast frame, or nullopt if no known key does.
+using KeyEpochProbe = std::function<std::optional<Epoch>(const Frame&)>;
+
 /// Calls are in time order.
 class FrameAudit {
  public:
   /// A frame may reach the air up to `radio_latency` after its sender learned that it must not
   /// send it. That is zero in virtual time, and the delay of a cancellation in real time.
-  FrameAudit(const Field& field, ViolationList& log, Duration radio_latency = {});
+  FrameAudit(const Field& field, ViolationList& log, KeyEpochProbe find_key_epoch,
+             Duration radio_latency = {});
 
   /// Exempts stolen nodes, and resets the knowledge of a node that restarts with another disk.
   void handle_step(const Step& step);
@@ -62,10 +67,11 @@ class FrameAudit {
 
   /// True if `node` is honest and had revoked `id` by `time`.
   bool has_revoked(NodeIndex node, NodeId id, ScenarioTime time) const;
-  void check_key(ScenarioTime time, NodeIndex sender, const FrameHeader& header);
+  void check_key(ScenarioTime time, NodeIndex sender, const Frame& frame);
 
   const Field& field_;
   ViolationList& log_;
+  KeyEpochProbe find_key_epoch_;
   Duration radio_latency_;
   std::vector<NodeKnowledge> knowledge_;
   std::vector<bool> is_stolen_;

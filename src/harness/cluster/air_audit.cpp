@@ -8,9 +8,9 @@ constexpr Duration kCancellationLatency = 500ms;
 
 }  // namespace
 
-AirAudit::AirAudit(const harness::ScenarioRun& run)
+AirAudit::AirAudit(const harness::ScenarioRun& run, harness::KeyEpochProbe find_key_epoch)
     : start_time_(run.get_scenario().get_start_time()),
-      frames_(run.get_field(), log_, kCancellationLatency),
+      frames_(run.get_field(), log_, std::move(find_key_epoch), kCancellationLatency),
       loops_(run.get_field(), log_) {}
 
 void AirAudit::record_observation(const Observation& observation) {

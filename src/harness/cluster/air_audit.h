@@ -9,7 +9,7 @@ namespace fieldmesh::cluster {
 
 class AirAudit {
  public:
-  explicit AirAudit(const harness::ScenarioRun& run);
+  AirAudit(const harness::ScenarioRun& run, harness::KeyEpochProbe find_key_epoch);
 
   /// Follows the execution of `step`, and so the last observations of the processes that it killed.
   void handle_step(const harness::Step& step) { frames_.handle_step(step); }

@@ -27,7 +27,7 @@ class ClusterRun final : private TimelineHandler {
         directory_(directory),
         listener_(listener),
         recorder_(run, measurements_.violations),
-        audit_(run),
+        audit_(run, [this](const Frame& frame) { return adversary_.find_key_epoch(frame); }),
         adversary_(run),
         medium_(run, {asio::ip::address_v4::loopback(), 0}),
         clock_(run.get_scenario(), get_unix_time()),

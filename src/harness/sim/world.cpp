@@ -17,7 +17,8 @@ World::World(ScenarioRun& scenario_run, radio::MediumListener& listener)
                    "nonce_reuse", scheduler.get_time(), run.get_field().get_id(current_node),
                    "sealed a second input under one key and nonce {}", encode_hex(nonce));
              }),
-      audit(run.get_field(), violations),
+      audit(run.get_field(), violations,
+            [this](const Frame& frame) { return adversary.find_key_epoch(frame); }),
       adversary(run) {
   medium.add_tap([this](const radio::Transmission& transmission) {
     audit.check_transmission(start_time + transmission.start_time, transmission);
