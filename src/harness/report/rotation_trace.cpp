@@ -1,6 +1,7 @@
 #include "harness/report/rotation_trace.h"
 
 #include <algorithm>
+#include <set>
 
 #include "harness/check/checks.h"
 #include "harness/check/tally.h"
@@ -31,31 +32,36 @@ class RotationTracer {
       : evidence_(evidence), step_(step), phase_(find_initial_phase(evidence, step)) {
     for (const Step& other : evidence.run.get_steps()) {
       if (other.has_order() && other.scheduled_time <= step.scheduled_time) {
-        orders_.push_back({&other, evidence.find_hold_times(phase_, other.order)});
+        const auto hold_times = evidence.find_hold_times(phase_, other.order);
+        orders_.push_back({&other, hold_times, std::ranges::min(hold_times)});
       }
       if (ends_rotation(other, step)) horizon_ = std::min(horizon_, other.time);
     }
   }
 
   RotationTrace trace_rotation() {
-    std::map<std::pair<Component, std::uint32_t>, Tally<std::uint64_t>> keys_by_epoch;
-    std::vector<std::pair<NodeIndex, const KeyEntry*>> candidates;
-    for (NodeIndex node = 0; node < evidence_.field.get_node_count(); ++node) {
-      if (!is_eligible_in(phase_, node)) continue;
-      const KeyEntry* key = find_settled_key(node);
-      candidates.emplace_back(node, key);
-      if (key != nullptr)
-        keys_by_epoch[{phase_.components[node], key->epoch}].add_value(key->key_id);
-    }
+    // Grouped by component and by the first epoch that covers the orders.
+    std::map<std::pair<Component, std::uint32_t>, std::vector<NodeIndex>> groups;
     RotationTrace trace{.step = &step_};
-    for (const auto& [node, key] : candidates) {
-      NodeRotation rotation{node};
-      if (key != nullptr) {
-        const auto& tally = keys_by_epoch[{phase_.components[node], key->epoch}];
-        rotation = trace_node(node, key->epoch, tally.get_mode());
+    std::vector<NodeRotation>& rotations = trace.eligible_nodes;
+    for (NodeIndex node = 0; node < evidence_.field.get_node_count(); ++node) {
+      if (!is_eligible_in(phase_, node) || !has_path_from_source(node)) continue;
+      if (const KeyEntry* key = find_last_key(node)) {
+        groups[{phase_.components[node], key->epoch}].push_back(node);
+      } else {
+        rotations.push_back({node});
       }
-      if (stays_eligible(rotation)) trace.eligible_nodes.push_back(rotation);
     }
+    for (const auto& [group, nodes] : groups) {
+      const std::uint64_t final_key_id = find_final_key_id(nodes);
+      const std::uint64_t agreed_key_id =
+          find_first_common_key_id(nodes, group.second).value_or(final_key_id);
+      for (const NodeIndex node : nodes) {
+        rotations.push_back(trace_node(node, group.second, agreed_key_id, final_key_id));
+      }
+    }
+    std::erase_if(rotations,
+                  [this](const NodeRotation& rotation) { return !stays_eligible(rotation); });
     trace.max_hop_count = find_max_hop_count(trace.eligible_nodes);
     return trace;
   }
@@ -64,6 +70,7 @@ class RotationTracer {
   struct HeldOrder {
     const Step* step;
     std::vector<ScenarioTime> hold_times;  // By component of the initial phase.
+    ScenarioTime first_hold_time;
   };
 
   /// A heal concerns every order; a hand-over concerns its own.
@@ -87,6 +94,18 @@ class RotationTracer {
     return phase.is_active(node) && has_holder[phase.components[node]];
   }
 
+  /// False if an order reached the component of `node` only later, over a link that is not usable.
+  bool has_path_from_source(NodeIndex node) const {
+    const auto is_connected = [&](NodeIndex via) { return phase_.are_connected(node, via); };
+    const auto is_held_from_start = [&](const HeldOrder& order) {
+      const ScenarioTime time = order.hold_times[phase_.components[node]];
+      return is_relevant(order) && time != kMaxTime &&
+             time <= std::max(order.first_hold_time, step_.time);
+    };
+    return orders_.empty() || std::ranges::any_of(orders_, is_held_from_start) ||
+           std::ranges::any_of(step_.via, is_connected);
+  }
+
   /// A node that missed the deadline stays eligible whatever happens to it later.
   bool stays_eligible(const NodeRotation& rotation) {
     const ScenarioTime deadline = step_.time + kAdoptionLimit;
@@ -108,7 +127,7 @@ class RotationTracer {
   }
 
   /// Returns the node's last key, up to the horizon, of its first epoch that covers the orders.
-  const KeyEntry* find_settled_key(NodeIndex node) const {
+  const KeyEntry* find_last_key(NodeIndex node) const {
     const KeyEntry* key = nullptr;
     for (const KeyEntry& entry : evidence_.keys.get_entries(node, step_.time)) {
       if (key != nullptr && (entry.epoch != key->epoch || entry.time > horizon_)) break;
@@ -117,15 +136,44 @@ class RotationTracer {
     return key;
   }
 
-  NodeRotation trace_node(NodeIndex node, std::uint32_t epoch, std::uint64_t agreed_key_id) const {
+  std::uint64_t find_final_key_id(const std::vector<NodeIndex>& nodes) const {
+    Tally<std::uint64_t> tally;
+    for (const NodeIndex node : nodes) tally.add_value(find_last_key(node)->key_id);
+    return tally.get_mode();
+  }
+
+  /// Returns the first key of `epoch` that all of `nodes` adopt. None of them then has a better
+  /// one, so a later replacement comes from an insider or from a node that joins the component.
+  std::optional<std::uint64_t> find_first_common_key_id(const std::vector<NodeIndex>& nodes,
+                                                        std::uint32_t epoch) const {
+    std::map<std::uint64_t, std::size_t> adopter_counts;
+    for (const NodeIndex node : nodes) {
+      std::set<std::uint64_t> key_ids;
+      for (const KeyEntry& entry : evidence_.keys.get_entries(node, step_.time)) {
+        if (entry.time > horizon_) break;
+        if (entry.epoch == epoch && entry.key_id != 0 && covers_orders(node, entry) &&
+            key_ids.insert(entry.key_id).second && ++adopter_counts[entry.key_id] == nodes.size()) {
+          return entry.key_id;
+        }
+      }
+    }
+    return std::nullopt;
+  }
+
+  NodeRotation trace_node(NodeIndex node, std::uint32_t epoch, std::uint64_t agreed_key_id,
+                          std::uint64_t final_key_id) const {
     const KeyTimeline& keys = evidence_.keys;
     const std::uint32_t previous_epoch = keys.get_entry(node, step_.time - 1us).epoch;
     NodeRotation rotation{node};
     rotation.first_adoption_time = keys.find_time(
         node, step_.time, [&](const KeyEntry& entry) { return covers_orders(node, entry); });
-    rotation.adoption_time = keys.find_time(node, step_.time, [&](const KeyEntry& entry) {
-      return entry.key_id == agreed_key_id || (entry.epoch > epoch && covers_orders(node, entry));
-    });
+    const auto find_adoption_time = [&](std::uint64_t key_id) {
+      return keys.find_time(node, step_.time, [&](const KeyEntry& entry) {
+        return entry.key_id == key_id || (entry.epoch > epoch && covers_orders(node, entry));
+      });
+    };
+    rotation.adoption_time = find_adoption_time(agreed_key_id);
+    rotation.last_adoption_time = find_adoption_time(final_key_id);
     rotation.retirement_time = keys.find_time(node, step_.time, [&](const KeyEntry& entry) {
       return epoch == previous_epoch || entry.min_accepted_epoch > previous_epoch;
     });
