@@ -3,18 +3,26 @@
 # One job per core, as long as each has 2 GiB of memory. Override with `make JOBS=N`.
 JOBS := $(shell awk -v cores="$$(nproc)" '/^MemAvailable:/ { jobs = int($$2 / 2097152); \
           print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
+# Compilers and linters yield the CPU to tests, some of which run in real time.
+BUILD = nice cmake --build build/$(1) --parallel $(JOBS)
 CTEST := ctest --parallel $(JOBS) --output-on-failure --timeout 900
+# The black-box tests mostly wait for timers. With 16 workers, the longest test sets the duration.
+PYTEST := /usr/bin/python3 -m pytest --numprocesses $$((2 * $(JOBS))) --maxprocesses 16
 FUZZ_SECONDS := 300
 FOR_EACH_FUZZ_TARGET := targets=$$(build/fuzz/bin/fieldmesh_fuzz) && echo "$$targets" | \
                         xargs -P $(JOBS) -I TARGET
 
+# `build` and `build-tests` configure the same directory, so only `test` runs targets in parallel.
+ifndef PARALLEL_TARGETS
 .NOTPARALLEL:
+endif
 .PHONY: build demo test lint test-sanitize test-heavy test-blackbox test-model firmware format clean \
-        bench package fuzz test-fuzz build-fuzzer build-tests build-packages test-packages
+        bench package fuzz test-fuzz build-fuzzer build-tests configure-tests build-packages \
+        test-packages
 
 build: build-packages
 	cmake --preset release -DFIELDMESH_BUILD_TESTS=OFF
-	cmake --build build/release --parallel $(JOBS)
+	$(call BUILD,release)
 
 demo: build
 	build/release/bin/fieldmesh demo
@@ -29,11 +37,16 @@ package: build
 	rm -rf build/package
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
-test: test-sanitize test-heavy test-blackbox test-fuzz test-model firmware lint
+# A second target uses the cores that the last jobs of the first leave idle. The black-box tests
+# depend on the timing of real processes, so nothing runs beside them.
+test:
+	$(MAKE) --jobs=2 --output-sync=line --no-print-directory PARALLEL_TARGETS=1 JOBS=$(JOBS) \
+	  test-sanitize test-heavy test-fuzz lint test-model firmware
+	$(MAKE) --no-print-directory test-blackbox
 
 test-sanitize: test-packages
 	cmake --preset sanitize
-	cmake --build build/sanitize --parallel $(JOBS)
+	$(call BUILD,sanitize)
 	$(CTEST) --test-dir build/sanitize --label-exclude heavy --no-tests=error
 
 # Simulations that are too slow under the sanitizers.
@@ -41,7 +54,7 @@ test-heavy: build-tests
 	$(CTEST) --test-dir build/release --label-regex heavy
 
 test-blackbox: build-tests
-	FIELDMESH_BIN_DIR="$(CURDIR)/build/release/bin" /usr/bin/python3 -m pytest tests/blackbox
+	FIELDMESH_BIN_DIR="$(CURDIR)/build/release/bin" $(PYTEST) tests/blackbox
 
 test-fuzz: build-fuzzer
 	rm -rf build/fuzz/smoke
@@ -56,11 +69,11 @@ test-model: test-packages
 
 firmware: test-packages
 	cmake -S tools/firmware -B build/firmware -G Ninja --toolchain cortex-m4.cmake
-	cmake --build build/firmware --parallel $(JOBS)
+	$(call BUILD,firmware)
 	/usr/bin/python3 tools/firmware/report_size.py build/firmware
 
-lint: build-tests
-	tools/lint.sh $(JOBS)
+lint: configure-tests
+	nice tools/lint.sh $(JOBS)
 
 format: test-packages
 	git ls-files -z --cached --others --exclude-standard '*.h' '*.cpp' | xargs -0 clang-format -i
@@ -68,13 +81,15 @@ format: test-packages
 clean:
 	rm -rf build
 
-build-tests: test-packages
+configure-tests: test-packages
 	cmake --preset release -DFIELDMESH_BUILD_TESTS=ON
-	cmake --build build/release --parallel $(JOBS)
+
+build-tests: configure-tests
+	$(call BUILD,release)
 
 build-fuzzer: test-packages
 	cmake --preset fuzz
-	cmake --build build/fuzz --parallel $(JOBS) --target fieldmesh_fuzz
+	$(call BUILD,fuzz) --target fieldmesh_fuzz
 
 build-packages:
 	@tools/install_packages.sh tools/packages/build.txt

@@ -1,12 +1,14 @@
 """A mesh of four fieldmeshd processes on a `fieldmesh medium`, and a client of their sockets."""
 
 import json
+import os
+import random
 import signal
 import socket
 import subprocess
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -29,6 +31,12 @@ range_m = 268
 loss = 0.0
 """
 TIMEOUT_S = 90
+# Below Linux's ephemeral range, and disjoint between pytest-xdist's workers.
+WORKER_PORTS = range(
+    20_000 + int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw")),
+    32_768,
+    int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)),
+)
 
 JsonObject = dict[str, Any]
 T = TypeVar("T")
@@ -41,6 +49,15 @@ def wait_until(condition: Callable[[], T], timeout_s: float = TIMEOUT_S) -> T:
         assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
         time.sleep(0.02)
     return value
+
+
+def find_free_port(socket_type: int = socket.SOCK_STREAM) -> int:
+    """Returns a loopback port that no concurrent test takes, even while its server is stopped."""
+    for port in random.sample(WORKER_PORTS, len(WORKER_PORTS)):
+        with socket.socket(type=socket_type) as probe, suppress(OSError):
+            probe.bind(("127.0.0.1", port))
+            return port
+    raise AssertionError(f"no port of {WORKER_PORTS} is free")
 
 
 class Client:
@@ -102,7 +119,7 @@ class LocalMesh:
         self.directory = directory
         self.resources = resources
         self.nodes: dict[int, subprocess.Popen[str]] = {}
-        self.medium_address = "127.0.0.1:0"
+        self.medium_address = f"127.0.0.1:{find_free_port(socket.SOCK_DGRAM)}"
         self.start_medium()
 
     def start_process(self, *command: object, **options: Any) -> subprocess.Popen[str]:

@@ -11,13 +11,7 @@ from cluster_support import (
     start_fieldmesh,
     write_scenario,
 )
-from local_mesh import wait_until
-
-
-def find_free_address():
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp_socket:
-        udp_socket.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{udp_socket.getsockname()[1]}"
+from local_mesh import find_free_port, wait_until
 
 
 def test_host_rejoins_after_power_loss(bin_directory, run_fieldmesh, tmp_path):
@@ -28,7 +22,7 @@ def test_host_rejoins_after_power_loss(bin_directory, run_fieldmesh, tmp_path):
         duration_s=10,
         drain_s=5,
     )
-    address = find_free_address()
+    address = f"127.0.0.1:{find_free_port(socket.SOCK_DGRAM)}"
     common = [scenario, "--start-time", int(time.time()) + 2]
     medium_record = tmp_path / "medium.json"
     records = [tmp_path / f"{index}.jsonl" for index in range(2)]

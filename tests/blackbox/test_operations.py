@@ -10,8 +10,7 @@ from contextlib import closing, suppress
 import pytest
 from browser import Browser
 from conftest import REPOSITORY_ROOT
-from local_mesh import wait_until
-from test_station_mqtt import find_free_port
+from local_mesh import find_free_port, wait_until
 
 END_MARKER = "end of block\n"
 # A keepalive interval, after the controller whose link was cut has reconnected.

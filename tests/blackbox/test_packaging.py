@@ -23,7 +23,8 @@ def run_program(*command: object, **options) -> str:
 
 def run_link_example(source_directory: Path, build_directory: Path, definition: str) -> str:
     run_program("cmake", "-G", "Ninja", "-S", source_directory, "-B", build_directory, definition)
-    run_program("cmake", "--build", build_directory, "--parallel", 4)
+    # Concurrent tests run in real time, so the compilers get a lower priority.
+    run_program("nice", "cmake", "--build", build_directory, "--parallel", 4)
     return run_program(build_directory / "link_core")
 
 

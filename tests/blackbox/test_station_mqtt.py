@@ -7,15 +7,10 @@ import signal
 import socket
 
 import pytest
-from local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
+from local_mesh import PUMP, RELAY, TIMEOUT_S, find_free_port, wait_until
 from paho.mqtt.client import Client
 
 DEVICE_TOPIC = f"application/{PUMP}/device/{RELAY}"
-
-
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 class Broker:
