@@ -1,5 +1,6 @@
 """`fieldmesh cluster medium`, `host` and `merge`, on loopback."""
 
+import json
 import socket
 import time
 from contextlib import ExitStack
@@ -64,6 +65,12 @@ def test_host_rejoins_after_power_loss(bin_directory, run_fieldmesh, tmp_path):
     lines = records[0].read_text().splitlines(keepends=True)
     records[0].write_text("".join(line * (2 if '"inbox"' in line else 1) for line in lines))
     assert "exactly_once" in run_fieldmesh(*merge, *records, expected_status=1).stdout
+
+    # So must a delivery at -1 s. Sends start at 0 s, and the clock tolerance is 0.1 s.
+    index = next(index for index, line in enumerate(lines) if '"inbox"' in line)
+    lines[index] = json.dumps(json.loads(lines[index]) | {"time_us": -1_000_000}) + "\n"
+    records[0].write_text("".join(lines))
+    assert "was never sent" in run_fieldmesh(*merge, *records, expected_status=1).stdout
 
 
 def test_start_time_of_an_ended_run_is_refused(run_fieldmesh, tmp_path):

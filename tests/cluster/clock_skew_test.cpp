@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "core/wire/codec.h"
+
 namespace fieldmesh::cluster {
 namespace {
 
@@ -30,12 +32,12 @@ class OrderSkewTest : public testing::Test {
 
 TEST_F(OrderSkewTest, EventWithinBoundMovesToItsStep) {
   EXPECT_EQ(get_corrected_time(kRevokeTime - 11ms, client::RevocationEvent{{kThief}}), kRevokeTime);
-  EXPECT_EQ(get_corrected_time(kRotateTime - kMaxOrderSkew, client::EpochEvent{Epoch{2}}),
+  EXPECT_EQ(get_corrected_time(kRotateTime - kMaxClockSkew, client::EpochEvent{Epoch{2}}),
             kRotateTime);
 }
 
 TEST_F(OrderSkewTest, EventBeyondBoundKeepsItsTime) {
-  constexpr ScenarioTime kTime = kRevokeTime - kMaxOrderSkew - 1us;
+  constexpr ScenarioTime kTime = kRevokeTime - kMaxClockSkew - 1us;
   EXPECT_EQ(get_corrected_time(kTime, client::RevocationEvent{{kThief}}), kTime);
   EXPECT_EQ(get_corrected_time(kTime, client::EpochEvent{Epoch{1}}), kTime);
 }
@@ -62,6 +64,35 @@ TEST_F(OrderSkewTest, SendAfterRevocationStaysAfterIt) {
   EXPECT_EQ(observations[0].time, kRevokeTime - 12ms);
   EXPECT_GT(observations[1].time, observations[3].time);
   EXPECT_EQ(observations[2].time, kRevokeTime - 10ms);
+}
+
+constexpr ScenarioTime kDeliveryTime = 10s;
+
+/// Returns the corrected time of the send of a message that is delivered at kDeliveryTime.
+ScenarioTime get_corrected_send_time(ScenarioTime send_time) {
+  constexpr harness::MessageNumber kNumber = 7;
+  InboxRead read;
+  Writer(read.item.message.payload).write_u32(kNumber);
+  std::vector<Observation> observations{{send_time, 1, SendRequest{{.number = kNumber}}},
+                                        {kDeliveryTime, 0, read}};
+  const Duration correction = correct_send_skew(observations);
+  EXPECT_EQ(correction, send_time - observations[0].time);
+  EXPECT_EQ(observations[1].time, kDeliveryTime);
+  return observations[0].time;
+}
+
+TEST(SendSkewTest, SendWithinBoundMovesToItsDelivery) {
+  EXPECT_EQ(get_corrected_send_time(kDeliveryTime + 1us), kDeliveryTime);
+  EXPECT_EQ(get_corrected_send_time(kDeliveryTime + kMaxClockSkew), kDeliveryTime);
+}
+
+TEST(SendSkewTest, SendBeyondBoundKeepsItsTime) {
+  constexpr ScenarioTime kTime = kDeliveryTime + kMaxClockSkew + 1us;
+  EXPECT_EQ(get_corrected_send_time(kTime), kTime);
+}
+
+TEST(SendSkewTest, SendBeforeItsDeliveryKeepsItsTime) {
+  EXPECT_EQ(get_corrected_send_time(kDeliveryTime - 1us), kDeliveryTime - 1us);
 }
 
 }  // namespace

@@ -5,6 +5,8 @@
 namespace fieldmesh::cluster {
 namespace {
 
+bool is_tolerated_skew(Duration skew) { return skew > 0us && skew <= kMaxClockSkew; }
+
 /// Returns the time of the first step at which the signed orders support a revocation or epoch
 /// event. Returns nothing for other observations, and if no step does.
 std::optional<ScenarioTime> find_order_time(const std::deque<harness::Step>& steps,
@@ -35,7 +37,7 @@ Duration correct_order_skew(const std::deque<harness::Step>& steps,
   for (Observation& event : observations) {
     const ScenarioTime order_time = find_order_time(steps, event).value_or(event.time);
     const Duration correction = order_time - event.time;
-    if (correction <= 0us || correction > kMaxOrderSkew) continue;
+    if (!is_tolerated_skew(correction)) continue;
     for (Observation& other : observations) {
       if (other.node == event.node && other.time > event.time && other.time <= order_time) {
         other.time = order_time + 1us;
@@ -59,8 +61,10 @@ Duration correct_send_skew(std::span<Observation> observations) {
   for (Observation& observation : observations) {
     const auto* request = std::get_if<SendRequest>(&observation.detail);
     if (request == nullptr || !delivery_times.contains(request->offer.number)) continue;
-    const ScenarioTime time = std::min(observation.time, delivery_times[request->offer.number]);
-    max_correction = std::max(max_correction, std::exchange(observation.time, time) - time);
+    const Duration correction = observation.time - delivery_times[request->offer.number];
+    if (!is_tolerated_skew(correction)) continue;
+    observation.time -= correction;
+    max_correction = std::max(max_correction, correction);
   }
   return max_correction;
 }

@@ -8,16 +8,18 @@
 
 namespace fieldmesh::cluster {
 
-/// An order that a node reports earlier than this before its step remains a violation.
-inline constexpr Duration kMaxOrderSkew = 100ms;
+/// The tolerated difference between two hosts' clocks. An effect that precedes its cause by more
+/// keeps its time, so the checks report it.
+inline constexpr Duration kMaxClockSkew = 100ms;
 
 /// Moves a revocation or epoch event to the first step whose order supports it, if it precedes that
-/// step by at most kMaxOrderSkew. The node's observations in between stay after the event. Returns
+/// step by at most kMaxClockSkew. The node's observations in between stay after the event. Returns
 /// the largest correction.
 Duration correct_order_skew(const std::deque<harness::Step>& steps,
                             std::span<Observation> observations);
 
-/// Moves each send to no later than its delivery. Returns the largest correction.
+/// Moves a send back to the time of its delivery, if it follows that delivery by at most
+/// kMaxClockSkew. Returns the largest correction.
 Duration correct_send_skew(std::span<Observation> observations);
 
 }  // namespace fieldmesh::cluster
