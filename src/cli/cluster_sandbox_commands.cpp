@@ -18,7 +18,7 @@ using cluster::SandboxConfig;
 constexpr double kStatusTimeoutSeconds = 5;
 
 struct NodeListOptions : SandboxOptions {
-  std::vector<std::string> ids;
+  std::vector<std::string> selectors;
 };
 
 struct AddOptions : SandboxOptions {
@@ -43,22 +43,22 @@ Result<> change_sandbox(const SandboxOptions& options, Output& output, const std
   return {};
 }
 
-Result<std::vector<NodeId>> parse_ids(const NodeListOptions& options, const SandboxConfig& config) {
+Result<std::vector<NodeId>> resolve_ids(const NodeListOptions& options,
+                                        const SandboxConfig& config) {
   std::vector<NodeId> ids;
-  for (const std::string& text : options.ids) {
-    const std::optional<NodeId> id = parse_node_id(text);
-    if (!id) return make_input_error("'{}' is not a node id", text);
-    FIELDMESH_TRY(config.find_index(*id));
-    ids.push_back(*id);
+  for (const std::string& text : options.selectors) {
+    FIELDMESH_TRY_ASSIGN(const NodeId id, cluster::resolve_node(options.get_directory(), text));
+    FIELDMESH_TRY(config.find_index(id));
+    ids.push_back(id);
   }
   return ids;
 }
 
 Result<> run_cut(const NodeListOptions& options, Output& output) {
-  const auto message =
-      fmt::format("Cut the links between {} and the other nodes", fmt::join(options.ids, ", "));
+  const auto message = fmt::format("Cut the links between {} and the other nodes",
+                                   fmt::join(options.selectors, ", "));
   return change_sandbox(options, output, message, [&](SandboxConfig& config) -> Result<> {
-    FIELDMESH_TRY_ASSIGN(config.partitions.emplace_back(), parse_ids(options, config));
+    FIELDMESH_TRY_ASSIGN(config.partitions.emplace_back(), resolve_ids(options, config));
     return {};
   });
 }
@@ -72,9 +72,9 @@ Result<> run_heal(const SandboxOptions& options, Output& output) {
 
 Result<> set_stopped(const NodeListOptions& options, Output& output, bool is_stopped) {
   const auto message =
-      fmt::format("{} {}", is_stopped ? "Stopped" : "Started", fmt::join(options.ids, ", "));
+      fmt::format("{} {}", is_stopped ? "Stopped" : "Started", fmt::join(options.selectors, ", "));
   return change_sandbox(options, output, message, [&](SandboxConfig& config) -> Result<> {
-    FIELDMESH_TRY_ASSIGN(const std::vector<NodeId> ids, parse_ids(options, config));
+    FIELDMESH_TRY_ASSIGN(const std::vector<NodeId> ids, resolve_ids(options, config));
     for (const NodeId id : ids) config.nodes[*config.find_index(id)].is_stopped = is_stopped;
     return {};
   });
@@ -184,7 +184,9 @@ std::pair<CLI::App&, Options&> add_subcommand(CLI::App& group, const char* name,
 void add_node_list_subcommand(CLI::App& group, const char* name, const char* description,
                               Result<> (*action)(const NodeListOptions&, Output&)) {
   const auto [command, options] = add_subcommand(group, name, description, action);
-  command.add_option("nodes", options.ids, "Node ids")->type_name("ID")->required();
+  command.add_option("nodes", options.selectors, "Ids or site names")
+      ->type_name("ID|SITE")
+      ->required();
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include <unistd.h>
 
-#include "cli/node_connection.h"
 #include "cli/sandbox_options.h"
 #include "harness/cluster/child_process.h"
 #include "harness/cluster/sandbox/sandbox_setup.h"
@@ -9,7 +8,7 @@ namespace fieldmesh {
 namespace {
 
 struct StationOptions : SandboxOptions {
-  std::optional<NodeId> pump_id;
+  std::optional<std::string> pump;
   /// Its unrecognized arguments go to `fieldmesh-station serve`.
   const CLI::App* command = nullptr;
 };
@@ -17,8 +16,13 @@ struct StationOptions : SandboxOptions {
 Result<> run_station(const StationOptions& options, Output& output) {
   const cluster::MeshDirectory directory = options.get_directory();
   FIELDMESH_TRY_ASSIGN(const auto config, cluster::load_sandbox_config(directory));
+  std::optional<NodeId> pump_id;
+  if (options.pump) {
+    FIELDMESH_TRY_ASSIGN(pump_id,
+                         add_context("--pump", cluster::resolve_node(directory, *options.pump)));
+  }
   const auto pump = std::ranges::find_if(config.nodes, [&](const cluster::SandboxNode& node) {
-    return node.role == Role::kPump && options.pump_id.value_or(node.id) == node.id;
+    return node.role == Role::kPump && pump_id.value_or(node.id) == node.id;
   });
   if (pump == config.nodes.end()) return make_input_error("--pump names no pump of this mesh");
 
@@ -42,7 +46,7 @@ void add_station_command(CLI::App& cluster_group) {
       "station", "Serve a pump's console, with any options of `fieldmesh-station serve`");
   auto& options = bind_action(command, run_station);
   options.add_directory_option(command);
-  add_node_option(command, "--pump", options.pump_id, "By default the first pump");
+  command.add_option("--pump", options.pump, "By default the first pump")->type_name("ID|SITE");
   command.allow_extras();
   options.command = &command;
 }

@@ -3,7 +3,8 @@
 #include <set>
 #include <thread>
 
-#include "host/text.h"
+#include "authority/identity_export.h"
+#include "host/site_list.h"
 
 namespace fieldmesh {
 namespace {
@@ -26,14 +27,16 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
       ->capture_default_str();
 }
 
-CLI::Option* add_node_option(CLI::App& command, const std::string& name, std::optional<NodeId>& id,
-                             const std::string& description) {
-  const auto store_id = [&id, name](const std::string& text) {
-    id = parse_node_id(text);
-    if (!id)
-      throw CLI::ValidationError(name, fmt::format("expected an id from 1 to {}", kMaxNodeId));
-  };
-  return command.add_option_function<std::string>(name, store_id, description)->type_name("ID");
+CLI::Option* add_device_options(CLI::App& command, const std::string& name, DeviceOptions& options,
+                                const std::string& description) {
+  // CLI11 would store an empty argument as nullopt.
+  const auto store_selector = [&options](const std::string& text) { options.selector = text; };
+  CLI::Option* option = command.add_option_function<std::string>(name, store_selector, description);
+  command
+      .add_option("--sites", options.site_list_path,
+                  "Site list that resolves a site name (default: sites.json beside the socket)")
+      ->type_name("FILE");
+  return option->type_name("ID|SITE");
 }
 
 NodeConnection::NodeConnection(const ConnectionOptions& options)
@@ -54,6 +57,18 @@ Result<client::Greeting> NodeConnection::connect_socket() {
     }
     std::this_thread::sleep_for(kConnectRetryDelay);
   }
+}
+
+Result<std::optional<NodeId>> NodeConnection::find_device(const DeviceOptions& options) const {
+  if (!options.selector) return std::nullopt;
+  if (!is_site_name(*options.selector)) return resolve_device(*options.selector, {});
+  const auto sites = load_site_list(
+      options.site_list_path.value_or(socket_path_.parent_path() / kSiteListFileName));
+  if (!sites) {
+    return make_input_error("cannot resolve site name {:?}: {}; pass --sites or give an id",
+                            *options.selector, sites.error().message);
+  }
+  return resolve_device(*options.selector, *sites);
 }
 
 Error NodeConnection::convert_error(const client::RequestError& error) {

@@ -16,9 +16,15 @@ struct ConnectionOptions {
 /// Adds --socket and --timeout.
 void add_connection_options(CLI::App& command, ConnectionOptions& options);
 
-/// Adds an option or positional argument that takes a decimal node id.
-CLI::Option* add_node_option(CLI::App& command, const std::string& name, std::optional<NodeId>& id,
-                             const std::string& description);
+struct DeviceOptions {
+  /// An id or a site name.
+  std::optional<std::string> selector;
+  std::optional<std::string> site_list_path;
+};
+
+/// Adds --sites, and the option or positional argument `name`, which it returns.
+CLI::Option* add_device_options(CLI::App& command, const std::string& name, DeviceOptions& options,
+                                const std::string& description);
 
 /// A BlockingClient with the command line's timeout and error convention.
 class NodeConnection {
@@ -26,6 +32,10 @@ class NodeConnection {
   explicit NodeConnection(const ConnectionOptions& options);
 
   [[nodiscard]] Result<client::Greeting> connect_socket();
+
+  /// Returns nullopt without a selector. Reads the site list only for a site name, by default from
+  /// the directory of the socket.
+  [[nodiscard]] Result<std::optional<NodeId>> find_device(const DeviceOptions& options) const;
 
   template <typename T, typename Method, typename... Arguments>
   [[nodiscard]] Result<T> call_method(Method method, Arguments&&... arguments) {

@@ -10,7 +10,7 @@ using client::NodeClient;
 
 struct SendOptions {
   ConnectionOptions connection;
-  std::optional<NodeId> destination;
+  DeviceOptions destination;
   std::string payload;
   bool is_hex = false;
   bool is_file = false;
@@ -42,13 +42,14 @@ void print_state(const client::SendResult& sent, MessageState state, Output& out
 Result<> run_send(const SendOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(const ByteVector payload, read_payload(options));
   NodeConnection connection(options.connection);
+  FIELDMESH_TRY_ASSIGN(const std::optional<NodeId> destination,
+                       add_context("--to", connection.find_device(options.destination)));
   FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
-  if (greeting.role == Role::kPump && !options.destination) {
+  if (greeting.role == Role::kPump && !destination) {
     return make_input_error("node {} is a pump, so --to is required", greeting.node);
   }
-  FIELDMESH_TRY_ASSIGN(const auto sent,
-                       connection.call_method<client::SendResult>(&NodeClient::send_message,
-                                                                  options.destination, payload));
+  FIELDMESH_TRY_ASSIGN(const auto sent, connection.call_method<client::SendResult>(
+                                            &NodeClient::send_message, destination, payload));
   if (!options.should_wait) {
     print_state(sent, MessageState::kQueued, output);
     return {};
@@ -73,8 +74,8 @@ void add_send_command(CLI::App& parent) {
   command.add_option("payload", options.payload, fmt::format("At most {} bytes", kMaxPayloadBytes))
       ->required();
   add_connection_options(command, options.connection);
-  add_node_option(command, "--to", options.destination,
-                  "Destination (default: a controller's pump)");
+  add_device_options(command, "--to", options.destination,
+                     "Destination (default: a controller's pump)");
   CLI::Option* hex_flag = command.add_flag("--hex", options.is_hex, "The payload is hexadecimal");
   command.add_flag("--file", options.is_file, "The payload names a file, or - for standard input")
       ->excludes(hex_flag);

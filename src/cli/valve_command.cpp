@@ -16,7 +16,7 @@ constexpr auto kPollInterval = 100ms;
 
 struct ValveOptions {
   ConnectionOptions connection;
-  std::optional<NodeId> controller;
+  DeviceOptions controller;
   std::optional<std::int64_t> duration_s;  // Set for `open` only.
   std::optional<std::int64_t> expiry_s;
   bool should_wait = false;
@@ -63,19 +63,20 @@ void wait_for_outcome(NodeConnection& connection, double timeout_s, Json& comman
 
 Result<> run_open_or_close(const ValveOptions& options, Output& output) {
   NodeConnection connection(options.connection);
+  FIELDMESH_TRY_ASSIGN(const auto controller, connection.find_device(options.controller));
   FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
   if (greeting.role != Role::kPump) {
     return make_input_error("node {} is a controller; use its pump's socket", greeting.node);
   }
   Json request{{"method", options.duration_s ? "valve_open" : "valve_close"},
-               {"controller", *options.controller}};
+               {"controller", *controller}};
   if (options.duration_s) request["duration_s"] = *options.duration_s;
   if (options.expiry_s) request["expiry_s"] = *options.expiry_s;
   FIELDMESH_TRY_ASSIGN(Json command, send_request(connection, request));
   if (!command.at("controller_seen")) {
     fmt::print(stderr,
                "fieldmesh: warning: pump {} has never heard from controller {}; check the id\n",
-               greeting.node, *options.controller);
+               greeting.node, *controller);
   }
 
   if (options.should_wait) wait_for_outcome(connection, options.connection.timeout_s, command);
@@ -83,7 +84,7 @@ Result<> run_open_or_close(const ValveOptions& options, Output& output) {
   if (!options.should_wait || command.at("state") == "applied") return {};
   if (!is_pending(command)) return make_failure("the controller did not apply the command");
   return make_failure("no outcome yet; follow the command with `fieldmesh valve status {}`",
-                      *options.controller);
+                      *controller);
 }
 
 Result<> print_local_state(NodeConnection& connection, Output& output) {
@@ -96,19 +97,20 @@ Result<> print_local_state(NodeConnection& connection, Output& output) {
 
 Result<> run_valve_status(const ValveOptions& options, Output& output) {
   NodeConnection connection(options.connection);
+  FIELDMESH_TRY_ASSIGN(const auto controller, connection.find_device(options.controller));
   FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
   if (greeting.role == Role::kController) {
-    if (options.controller.value_or(greeting.node) == greeting.node) {
+    if (controller.value_or(greeting.node) == greeting.node) {
       return print_local_state(connection, output);
     }
     return make_input_error("node {} is a controller and knows only its own valve", greeting.node);
   }
-  if (!options.controller) return make_input_error("on a pump, the controller's id is required");
+  if (!controller)
+    return make_input_error("on a pump, the controller's id or site name is required");
 
-  const Json request{{"method", "valve_status"}, {"controller", *options.controller}};
+  const Json request{{"method", "valve_status"}, {"controller", *controller}};
   FIELDMESH_TRY_ASSIGN(const Json status, send_request(connection, request));
-  std::string text =
-      fmt::format("Valve commands for controller {}, newest first:", *options.controller);
+  std::string text = fmt::format("Valve commands for controller {}, newest first:", *controller);
   for (const Json& command : status.at("commands")) text += '\n' + describe_command(command);
   if (status.at("commands").empty()) text += " none";
   output.print_result(status, text);
@@ -148,7 +150,8 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
 
 ValveOptions& add_action_options(CLI::App& command) {
   auto& options = bind_action(command, run_open_or_close);
-  add_node_option(command, "controller", options.controller, "The valve's controller")->required();
+  add_device_options(command, "controller", options.controller, "The valve's controller")
+      ->required();
   add_connection_options(command, options.connection);
   command.add_flag("--wait", options.should_wait, "Wait until the controller reports the outcome");
   return options;
@@ -174,7 +177,7 @@ void add_valve_command(CLI::App& parent) {
   CLI::App& status = *valve.add_subcommand(
       "status", "Show a valve's recent commands on a pump, or its position on a controller");
   auto& status_options = bind_action(status, run_valve_status);
-  add_node_option(status, "controller", status_options.controller, "Required on a pump");
+  add_device_options(status, "controller", status_options.controller, "Required on a pump");
   add_connection_options(status, status_options.connection);
 }
 

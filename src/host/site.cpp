@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numbers>
 
+#include "host/text.h"
+
 namespace fieldmesh {
 namespace {
 
@@ -29,6 +31,26 @@ void project_geo_positions(std::vector<Site*> sites) {
     site->position = {(get_longitude(site) - west) * x_scale,
                       (get_latitude(site) - south) * y_scale};
   }
+}
+
+bool is_site_name(std::string_view text) {
+  return text.find_first_not_of("0123456789") != std::string_view::npos;
+}
+
+Result<NodeId> resolve_device(std::string_view text, const std::vector<Site>& sites) {
+  if (!is_site_name(text)) {
+    if (const std::optional<NodeId> id = parse_node_id(text)) return *id;
+    return make_input_error("{:?} is not an id from 1 to {}", text, kMaxNodeId);
+  }
+  const std::wstring key = fold_name(text);
+  std::vector<NodeId> matches;
+  for (const Site& site : sites) {
+    if (!site.name.empty() && fold_name(site.name) == key) matches.push_back(site.id);
+  }
+  if (matches.size() == 1) return matches.front();
+  if (matches.empty()) return make_input_error("{:?} is not a node id or a site name", text);
+  return make_input_error("site name {:?} is ambiguous; give one of the ids {}", text,
+                          fmt::join(matches, ", "));
 }
 
 }  // namespace fieldmesh

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/base/types.h"
+#include "host/result.h"
 
 namespace fieldmesh {
 
@@ -47,5 +48,11 @@ struct Site {
 /// Sets the position of each site that has a geo_position, by an equirectangular projection whose
 /// origin is the south-west corner of those sites.
 void project_geo_positions(std::vector<Site*> sites);
+
+/// Returns false if `text` has only digits, so that the meaning of an id depends on no site list.
+bool is_site_name(std::string_view text);
+
+/// Returns the id in `text`, or the current device of the only site with the name `text`.
+[[nodiscard]] Result<NodeId> resolve_device(std::string_view text, const std::vector<Site>& sites);
 
 }  // namespace fieldmesh

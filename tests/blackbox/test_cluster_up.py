@@ -54,7 +54,7 @@ def test_provisioned_mesh_is_cut_healed_extended_and_resumed(run_command, tmp_pa
     assert "revoke" in suggestions and "--yes" not in suggestions
     run_command("send -s mesh/nodes/2 --wait first")
 
-    run_command("cluster cut 2")
+    run_command("cluster cut Orchard")
     run_command("cluster stop 3")
     run_command("revoke 3 --yes --output revoke.order")
     run_command("submit -s mesh/nodes/1 revoke.order")
@@ -117,10 +117,11 @@ def test_removing_the_directory_stops_the_mesh(run_command, tmp_path):
     wait_until(lambda: not find_processes(tmp_path))
 
 
-def test_station_serves_the_pump_with_its_site_list(run_command, bin_directory, tmp_path):
+@pytest.mark.parametrize("options", [[], ["--pump", "Pump 1"]])
+def test_station_serves_the_pump_with_its_site_list(run_command, bin_directory, tmp_path, options):
     run_command("cluster up --node-count 3")
     assert "--pump" in run_command("cluster station --pump 2", expected_status=2).stderr
-    arguments = ("cluster", "station", "--listen", "127.0.0.1:0", "--json")
+    arguments = ("cluster", "station", *options, "--listen", "127.0.0.1:0", "--json")
     command = [bin_directory / "fieldmesh", *arguments]
     with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as process:
         try:

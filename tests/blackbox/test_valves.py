@@ -7,7 +7,7 @@ import time
 
 import pytest
 from conftest import REPOSITORY_ROOT
-from local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
+from local_mesh import LEAF, PUMP, RELAY, THIEF, TIMEOUT_S, wait_until
 
 
 class FieldDevice:
@@ -115,3 +115,37 @@ def test_invalid_commands_are_refused(local_mesh, run_on_node):
 def test_command_for_an_unknown_controller_warns(local_mesh, run_on_node):
     local_mesh.start_nodes(PUMP)
     assert "never heard from controller 99" in run_on_node(PUMP, "valve", "close", 99).stderr
+
+
+def test_site_name_selects_its_current_controller(station, local_mesh, run_on_node):
+    station.update_site(RELAY, site="Côte d’Or", replaced_ids=[77])
+    station.update_site(LEAF, site=str(RELAY))
+    sites_option = f"--sites={station.site_list_path}"
+    run_on_node(PUMP, "valve", "open", "CÔTE D'OR", "--duration=1h", "--wait", sites_option)
+    assert run_on_node(RELAY, "valve", "status").stdout.startswith("open")
+
+    station.site_list_path.rename(station.directory / "sites.json")
+    run_on_node(PUMP, "valve", "close", "Côte d’Or", "--wait")
+    assert run_on_node(RELAY, "valve", "status").stdout == "closed\n"
+    for selector in ("Côte d’Or", RELAY):
+        assert "close: applied" in run_on_node(PUMP, "valve", "status", selector).stdout
+    run_on_node(PUMP, "send", "sample now", "--to", "Côte d’Or", "--wait")
+    assert b"sample now" in local_mesh.connect_client(RELAY).read_inbox()
+
+
+def test_unresolved_site_name_sends_no_command(station, run_on_node):
+    for node_id, name in {RELAY: "Orchard", LEAF: "orchard", THIEF: ""}.items():
+        station.update_site(node_id, site=name)
+    sites_option = f"--sites={station.site_list_path}"
+    for arguments, expected_message in {
+        ("Orchard",): "pass --sites",
+        ("Orchard", sites_option): "ambiguous; give one of the ids 2, 3",
+        ("Meadow", sites_option): "not a node id or a site name",
+        (" ", sites_option): "not a node id or a site name",
+        ("0", sites_option): "not an id",
+        ("", sites_option): "not an id",
+    }.items():
+        result = run_on_node(PUMP, "valve", "close", *arguments, expected_status=2)
+        assert expected_message in result.stderr
+    for node_id in (RELAY, LEAF, THIEF):
+        assert run_on_node(PUMP, "valve", "status", node_id).stdout.endswith("none\n")

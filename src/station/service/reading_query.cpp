@@ -20,19 +20,10 @@ std::uint64_t parse_integer(std::string_view name, std::string_view text, std::u
   return value;
 }
 
-/// `text` is a device id or, if it is not a number, a site name.
 NodeId resolve_site(std::string_view text, const SiteIndex& sites) {
-  if (text.find_first_not_of("0123456789") == std::string_view::npos) {
-    return static_cast<NodeId>(parse_integer("site", text, 1, kMaxNodeId));
-  }
-  const std::wstring key = fold_name(text);
-  std::vector<NodeId> matches;
-  for (const Site& site : sites.get_sites()) {
-    if (fold_name(site.name) == key) matches.push_back(site.id);
-  }
-  if (matches.size() == 1) return matches.front();
-  throw ServiceError(kBadRequest, "site {:?} matches {} names in the site list; give a device id",
-                     text, matches.size());
+  const Result<NodeId> id = resolve_device(text, sites.get_sites());
+  if (!id) throw ServiceError(kBadRequest, "site: {}", id.error().message);
+  return *id;
 }
 
 /// Returns the first `max_count` messages of any kind.

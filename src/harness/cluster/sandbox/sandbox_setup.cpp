@@ -140,4 +140,9 @@ Result<> record_site(const MeshDirectory& directory, const Site& site) {
   return save_site_list(get_site_list_path(directory), sites);
 }
 
+Result<NodeId> resolve_node(const MeshDirectory& directory, std::string_view text) {
+  FIELDMESH_TRY_ASSIGN(const auto sites, load_site_list(get_site_list_path(directory)));
+  return resolve_device(text, sites);
+}
+
 }  // namespace fieldmesh::cluster

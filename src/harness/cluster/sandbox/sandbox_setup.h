@@ -33,4 +33,7 @@ harness::FieldSettings create_square_field(std::size_t node_count);
 /// Adds `site` to the sandbox's site list, and removes the entry of the device that it replaces.
 [[nodiscard]] Result<> record_site(const MeshDirectory& directory, const Site& site);
 
+/// Resolves an id, or a name in the sandbox's site list.
+[[nodiscard]] Result<NodeId> resolve_node(const MeshDirectory& directory, std::string_view text);
+
 }  // namespace fieldmesh::cluster
