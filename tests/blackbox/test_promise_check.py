@@ -31,6 +31,10 @@ ADOPTION = dict(t=12, event="epoch", node=2, epoch=1, key_id="01")
 SAMPLE = dict(t=22, event="valve_sample", node=2, reply_s=22, open=True, remaining_s=9)
 RESTART = dict(t=6, event="fault", action="restart", nodes=[1], disk="empty")
 VALVE_OPEN = dict(controller=2, command="a", action="open", duration_s=10, expires_s=25)
+UNCONFIRMED = dict(VALVE_OPEN, t=21.5, event="valve_command", node=1, command=None, expires_s=50)
+UNCONFIRMED_READ = dict(t=39, event="valve_deliver", node=2, command="b")
+PUMP_RESTART = RESTART | dict(t=21.6, disk="keep")
+LATE_SAMPLE = SAMPLE | dict(t=40, reply_s=40)
 VALID_HISTORY = [
     *(dict(t=0, event="epoch", node=node, epoch=0, key_id="00") for node in (1, 2, 3)),
     dict(t=0, event="route", node=2, reachable=True),
@@ -67,6 +71,10 @@ VALID_HISTORY = [
         ([ADOPTION], [ADOPTION | {"t": 72}], {"adoption_deadline"}),
         ([], [SAMPLE | dict(t=27, reply_s=27)], {"valve_closed"}),
         ([SAMPLE], [SAMPLE | {"open": False}], {"valve_open"}),
+        ([], [UNCONFIRMED], {"valve_outcome"}),
+        ([], [UNCONFIRMED, PUMP_RESTART, UNCONFIRMED_READ, LATE_SAMPLE], set()),
+        ([], [UNCONFIRMED, PUMP_RESTART, LATE_SAMPLE], {"valve_closed"}),
+        ([SAMPLE], [UNCONFIRMED, PUMP_RESTART, SAMPLE | {"open": False}], {"valve_open"}),
     ],
 )
 def test_checker_reports_the_violated_promise(tmp_path, removed, added, expected):

@@ -197,7 +197,7 @@ class NodeClient:
 
     def send_valve_command(self, method: str, controller: int, **times: int) -> None:
         """The pump may store the command and stop before it replies. `command` is then None."""
-        if self.writer is None:
+        if self.writer is None or self.writer.is_closing():
             return
         event = self.record_event(
             "valve_command",

@@ -7,6 +7,8 @@ from history import READ_LAG_S, Event, History, Violation
 
 # Covers the write between a controller's expiry check and the start of the duration.
 TOLERANCE_S = 0.1
+# The longest delay between a request that gets no reply and the record of the pump's kill or pause.
+FAULT_RECORD_LAG_S = 5.0
 
 
 class ValveChecker:
@@ -16,11 +18,14 @@ class ValveChecker:
         for command in history.by_type["valve_command"]:
             self.commands[command["controller"]].append(command)
         self.states = {e["command"]: e["state"] for e in history.by_type["valve_outcome"]}
-        self.read_times = {e["command"]: e["t"] for e in history.by_type["valve_deliver"][::-1]}
+        first_reads = {e["command"]: e for e in history.by_type["valve_deliver"][::-1]}
+        self.read_times = {command_id: read["t"] for command_id, read in first_reads.items()}
+        confirmed_ids = {command["command"] for command in history.by_type["valve_command"]}
+        self.unmatched_reads = [first_reads[key] for key in first_reads.keys() - confirmed_ids]
 
     def check_events(self) -> Iterator[Violation]:
         for sample in self.history.by_type["valve_sample"]:
-            commands = [c for c in self.commands[sample["node"]] if c["t"] <= sample["reply_s"]]
+            commands = [c for c in self.commands[sample["node"]] if self.may_affect_sample(c, sample)]
             if sample["open"] and not self.may_be_open(sample, commands):
                 yield Violation("valve_closed", "no unexpired command explains it", sample)
             if not sample["open"] and commands and self.must_be_open(sample, commands[-1]):
@@ -28,6 +33,23 @@ class ValveChecker:
         for command in self.history.by_type["valve_command"]:
             if description := self.find_outcome_error(command):
                 yield Violation("valve_outcome", description, command)
+
+    def may_affect_sample(self, command: Event, sample: Event) -> bool:
+        """A command without a reply counts only if the controller's inbox shows an unknown id.
+
+        A controller that is interrupted just after `sample` may not have shown it yet.
+        """
+        if command["t"] > sample["reply_s"]:
+            return False
+        read_deadline_s = sample["reply_s"] + READ_LAG_S
+        return (
+            command["command"] is not None
+            or self.history.is_interrupted(sample["node"], sample["t"], read_deadline_s)
+            or any(
+                read["node"] == sample["node"] and command["t"] <= read["t"] <= read_deadline_s
+                for read in self.unmatched_reads
+            )
+        )
 
     def has_reliable_outcome(self, command: Event) -> bool:
         return command["command"] is not None and not any(
@@ -70,6 +92,10 @@ class ValveChecker:
         )
 
     def find_outcome_error(self, command: Event) -> str | None:
+        if command["command"] is None and not self.history.is_interrupted(
+            command["node"], command["t"], command["t"] + FAULT_RECORD_LAG_S
+        ):
+            return "the pump kept running, but did not reply"
         if not self.has_reliable_outcome(command):
             return None
         state = self.states.get(command["command"])
