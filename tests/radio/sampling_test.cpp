@@ -91,9 +91,14 @@ TEST_F(SamplingTest, SleepsBetweenAnAnnouncementAndItsFrame) {
   request.call_duration = 20ms;
   send_at(kPhase, request);
   EXPECT_EQ(field.frames[0].size(), 1U);
-  const Duration extension = measure_listen_time(40ms) - kSampleCost - (200us + 10us + 1032us);
-  EXPECT_GE(extension, 3 * kSampleWindow);
-  EXPECT_LE(extension, 3 * kSampleWindow + 60us);
+  // The sample lasts four windows, and until the end of an announcement that starts within them.
+  constexpr MediumTime kSampleLimit = kPhase + 4 * kSampleWindow;
+  MediumTime sample_end = kSampleLimit;
+  for (const auto& record : field.find_records(FrameType::kAnnouncement)) {
+    if (record.start_time > kSampleLimit) break;
+    sample_end = std::max(sample_end, record.start_time + 60us);
+  }
+  EXPECT_EQ(measure_listen_time(40ms), (200us + sample_end - kPhase) + (200us + 10us + 1032us));
 }
 
 TEST_F(SamplingTest, EnergyAtTheStartExtendsTheWindow) {
