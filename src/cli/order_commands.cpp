@@ -1,12 +1,9 @@
 // fieldmesh revoke and rotate.
 
-#include <iostream>
-
 #include "authority/device_selector.h"
 #include "cli/authority_options.h"
 #include "cli/commands.h"
 #include "cli/order_report.h"
-#include "cli/terminal.h"
 #include "host/table.h"
 
 namespace fieldmesh {
@@ -67,12 +64,8 @@ Result<> run_revoke(const RevokeOptions& options, Output& output) {
 
   const std::string preview = format_revocation_preview(registry, state.ledger, ids);
   const nlohmann::ordered_json json{{"dry_run", options.is_dry_run}, {"revoked_ids", ids}};
-  if (options.is_dry_run) {
-    output.print_result(json, preview + "\nDry run: nothing was signed.");
-    return {};
-  }
-  std::cerr << preview << '\n';
-  if (!options.is_confirmed) FIELDMESH_TRY(request_confirmation("This cannot be undone."));
+  if (options.is_dry_run) return report_dry_run(output, preview, json);
+  FIELDMESH_TRY(confirm_revocation(preview, options.is_confirmed));
 
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
   const std::vector<NodeId> id_list(ids.begin(), ids.end());

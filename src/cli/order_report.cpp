@@ -2,6 +2,7 @@
 
 #include <iostream>
 
+#include "cli/terminal.h"
 #include "host/credential.h"
 #include "host/file.h"
 
@@ -28,6 +29,18 @@ std::string format_revocation_preview(const SiteRegistry& registry, const OrderL
                         ledger.get_revoked_ids().contains(id) ? " (already revoked)" : "");
   }
   return text;
+}
+
+Result<> report_dry_run(Output& output, const std::string& preview,
+                        const nlohmann::ordered_json& json) {
+  output.print_result(json, preview + "\nDry run: nothing was signed.");
+  return {};
+}
+
+Result<> confirm_revocation(const std::string& preview, bool is_confirmed) {
+  std::cerr << preview << '\n';
+  if (is_confirmed) return {};
+  return request_confirmation("This cannot be undone.");
 }
 
 Result<> check_order_file(const std::filesystem::path& order_file) {

@@ -11,6 +11,12 @@ namespace fieldmesh {
 std::string format_revocation_preview(const SiteRegistry& registry, const OrderLedger& ledger,
                                       const NodeIdSet& ids);
 
+[[nodiscard]] Result<> report_dry_run(Output& output, const std::string& preview,
+                                      const nlohmann::ordered_json& json);
+
+/// Prints `preview` to stderr, and asks the operator to confirm unless `is_confirmed` is set.
+[[nodiscard]] Result<> confirm_revocation(const std::string& preview, bool is_confirmed);
+
 /// Refuses an existing file, which may hold an order that was not yet submitted, and a missing
 /// directory. An empty `order_file` is valid.
 [[nodiscard]] Result<> check_order_file(const std::filesystem::path& order_file);

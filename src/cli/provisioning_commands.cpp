@@ -154,12 +154,8 @@ Result<> run_replace(const ReplaceOptions& options, Output& output) {
                                     {"new_id", replacement.new_id},
                                     {"changed_ids", changed_ids},
                                     {"output_directory", options.output_directory}};
-  if (options.is_dry_run) {
-    output.print_result(json, preview + "\nDry run: nothing was signed.");
-    return {};
-  }
-  std::cerr << preview << '\n';
-  if (!options.is_confirmed) FIELDMESH_TRY(request_confirmation("This cannot be undone."));
+  if (options.is_dry_run) return report_dry_run(output, preview, json);
+  FIELDMESH_TRY(confirm_revocation(preview, options.is_confirmed));
 
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
   FIELDMESH_TRY_ASSIGN(const auto order, authority.sign_revocation({&replacement.old_id, 1}));

@@ -7,19 +7,18 @@
 #include <vector>
 
 #include "crypto/host_crypto.h"
+#include "harness/audit/crypto_decorator.h"
 
 namespace fieldmesh::test {
 
 /// Real cryptography that counts public-key operations and throws std::logic_error if one key and
 /// nonce seal two different inputs.
-class AuditingCrypto final : public Crypto {
+class AuditingCrypto final : public harness::CryptoDecorator {
  public:
+  AuditingCrypto() : CryptoDecorator(host_) {}
+
   std::size_t get_public_key_operation_count() const { return public_key_operation_count_; }
 
-  Digest compute_hash(ByteParts parts) override { return host_.compute_hash(parts); }
-  Secret<32> compute_prf(ByteView key, ByteParts parts) override {
-    return host_.compute_prf(key, parts);
-  }
   void seal_aead(const SymmetricKey& key, const AeadNonce& nonce, ByteView associated_data,
                  ByteView plaintext, MutableByteView output) override {
     host_.seal_aead(key, nonce, associated_data, plaintext, output);
@@ -31,10 +30,6 @@ class AuditingCrypto final : public Crypto {
     std::vector mutated(plaintext.begin(), plaintext.end());
     mutate_plaintext(mutated);
     host_.seal_aead(key, nonce, associated_data, mutated, output);
-  }
-  bool open_aead(const SymmetricKey& key, const AeadNonce& nonce, ByteView associated_data,
-                 ByteView sealed, MutableByteView output) override {
-    return host_.open_aead(key, nonce, associated_data, sealed, output);
   }
   PublicKey derive_public_key(const PrivateKey& private_key) override {
     ++public_key_operation_count_;
@@ -55,7 +50,7 @@ class AuditingCrypto final : public Crypto {
   std::function<void(MutableByteView)> mutate_plaintext;
 
  private:
-  HostCrypto host_;
+  static inline HostCrypto host_;
   std::size_t public_key_operation_count_ = 0;
   std::map<std::pair<Bytes<16>, AeadNonce>, Digest> sealed_digests_;
 };
