@@ -3,8 +3,6 @@
 # One job per core, as long as each has 2 GiB of memory. Override with `make JOBS=N`.
 JOBS := $(shell awk -v cores="$$(nproc)" '/^MemAvailable:/ { jobs = int($$2 / 2097152); \
           print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
-# Compilers and linters yield the CPU to tests, some of which run in real time.
-BUILD = nice cmake --build build/$(1) --parallel $(JOBS)
 CTEST := ctest --parallel $(JOBS) --output-on-failure --timeout 900
 # The black-box tests mostly wait for timers. With 16 workers, the longest test sets the duration.
 PYTEST := /usr/bin/python3 -m pytest --numprocesses $$((2 * $(JOBS))) --maxprocesses 16
@@ -22,7 +20,7 @@ endif
 
 build: build-packages
 	cmake --preset release -DFIELDMESH_BUILD_TESTS=OFF
-	$(call BUILD,release)
+	cmake --build build/release --parallel $(JOBS)
 
 demo: build
 	build/release/bin/fieldmesh demo
@@ -46,7 +44,7 @@ test:
 
 test-sanitize: test-packages
 	cmake --preset sanitize
-	$(call BUILD,sanitize)
+	cmake --build build/sanitize --parallel $(JOBS)
 	$(CTEST) --test-dir build/sanitize --label-exclude heavy --no-tests=error
 
 # Simulations that are too slow under the sanitizers.
@@ -69,11 +67,11 @@ test-model: test-packages
 
 firmware: test-packages
 	cmake -S tools/firmware -B build/firmware -G Ninja --toolchain cortex-m4.cmake
-	$(call BUILD,firmware)
+	cmake --build build/firmware --parallel $(JOBS)
 	/usr/bin/python3 tools/firmware/report_size.py build/firmware
 
 lint: configure-tests
-	nice tools/lint.sh $(JOBS)
+	tools/lint.sh $(JOBS)
 
 format: test-packages
 	git ls-files -z --cached --others --exclude-standard '*.h' '*.cpp' | xargs -0 clang-format -i
@@ -85,11 +83,11 @@ configure-tests: test-packages
 	cmake --preset release -DFIELDMESH_BUILD_TESTS=ON
 
 build-tests: configure-tests
-	$(call BUILD,release)
+	cmake --build build/release --parallel $(JOBS)
 
 build-fuzzer: test-packages
 	cmake --preset fuzz
-	$(call BUILD,fuzz) --target fieldmesh_fuzz
+	cmake --build build/fuzz --parallel $(JOBS) --target fieldmesh_fuzz
 
 build-packages:
 	@tools/install_packages.sh tools/packages/build.txt
