@@ -5,6 +5,7 @@ project(fieldmesh VERSION 0.1.0 LANGUAGES CXX
 option(FIELDMESH_BUILD_HOST "Build the programs and host libraries, not only fieldmesh::core"
        ${PROJECT_IS_TOP_LEVEL})
 option(FIELDMESH_BUILD_TESTS "Build the test programs" OFF)
+option(FIELDMESH_UNITY_BUILD "Compile the host code in batches of source files" OFF)
 option(FIELDMESH_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
 option(FIELDMESH_FUZZ "Build with libFuzzer's instrumentation; needs Clang" OFF)
 
@@ -32,6 +33,11 @@ foreach(list_file IN LISTS component_lists test_lists)
   cmake_path(GET list_file PARENT_PATH directory)
   add_subdirectory(${directory})
 endforeach()
+
+# These spend most of their compile time on the same templates of CLI11, Asio, fmt and JSON.
+set_target_properties(fieldmesh fieldmesh-station fieldmesh_authority fieldmesh_client
+  fieldmesh_cluster fieldmesh_daemon fieldmesh_harness fieldmesh_host fieldmesh_station
+  fieldmesh_station_service PROPERTIES UNITY_BUILD ${FIELDMESH_UNITY_BUILD})
 
 if(PROJECT_IS_TOP_LEVEL)
   add_subdirectory(packaging)

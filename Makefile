@@ -6,6 +6,8 @@ JOBS := $(shell awk -v cores="$$(nproc)" '/^MemAvailable:/ { jobs = int($$2 / 20
 CTEST := ctest --parallel $(JOBS) --output-on-failure --timeout 900
 # The black-box tests mostly wait for timers. With 16 workers, the longest test sets the duration.
 PYTEST := /usr/bin/python3 -m pytest --numprocesses $$((2 * $(JOBS))) --maxprocesses 16
+SANITIZED_BLACKBOX_TESTS := $(patsubst %,tests/blackbox/test_%.py,authority daemon local_socket \
+                              medium online_commands station_data station_http station_mqtt valves)
 FUZZ_SECONDS := 300
 FOR_EACH_FUZZ_TARGET := targets=$$(build/fuzz/bin/fieldmesh_fuzz) && echo "$$targets" | \
                         xargs -P $(JOBS) -I TARGET
@@ -15,8 +17,8 @@ ifndef PARALLEL_TARGETS
 .NOTPARALLEL:
 endif
 .PHONY: build demo test lint test-sanitize test-heavy test-blackbox test-model firmware format clean \
-        bench package fuzz test-fuzz build-fuzzer build-tests configure-tests build-packages \
-        test-packages
+        bench package fuzz test-fuzz build-fuzzer build-tests build-sanitize build-packages \
+        test-packages test-blackbox-sanitize
 
 build: build-packages
 	cmake --preset release -DFIELDMESH_BUILD_TESTS=OFF
@@ -40,11 +42,9 @@ package: build
 test:
 	$(MAKE) --jobs=2 --output-sync=line --no-print-directory PARALLEL_TARGETS=1 JOBS=$(JOBS) \
 	  test-sanitize test-heavy test-fuzz lint test-model firmware
-	$(MAKE) --no-print-directory test-blackbox
+	$(MAKE) --no-print-directory test-blackbox test-blackbox-sanitize
 
-test-sanitize: test-packages
-	cmake --preset sanitize
-	cmake --build build/sanitize --parallel $(JOBS)
+test-sanitize: build-sanitize
 	$(CTEST) --test-dir build/sanitize --label-exclude heavy --no-tests=error
 
 # Simulations that are too slow under the sanitizers.
@@ -53,6 +53,12 @@ test-heavy: build-tests
 
 test-blackbox: build-tests
 	FIELDMESH_BIN_DIR="$(CURDIR)/build/release/bin" $(PYTEST) tests/blackbox
+
+# No unit test reaches the command lines, the daemon's event loop or the station's servers.
+# Status 99 distinguishes a sanitizer report from the status 1 that some tests expect.
+test-blackbox-sanitize: build-sanitize
+	ASAN_OPTIONS=exitcode=99 UBSAN_OPTIONS=exitcode=99 \
+	  FIELDMESH_BIN_DIR="$(CURDIR)/build/sanitize/bin" $(PYTEST) $(SANITIZED_BLACKBOX_TESTS)
 
 test-fuzz: build-fuzzer
 	rm -rf build/fuzz/smoke
@@ -70,7 +76,8 @@ firmware: test-packages
 	cmake --build build/firmware --parallel $(JOBS)
 	/usr/bin/python3 tools/firmware/report_size.py build/firmware
 
-lint: configure-tests
+lint: test-packages
+	cmake --preset lint
 	tools/lint.sh $(JOBS)
 
 format: test-packages
@@ -79,10 +86,12 @@ format: test-packages
 clean:
 	rm -rf build
 
-configure-tests: test-packages
-	cmake --preset release -DFIELDMESH_BUILD_TESTS=ON
+build-sanitize: test-packages
+	cmake --preset sanitize
+	cmake --build build/sanitize --parallel $(JOBS)
 
-build-tests: configure-tests
+build-tests: test-packages
+	cmake --preset release -DFIELDMESH_BUILD_TESTS=ON
 	cmake --build build/release --parallel $(JOBS)
 
 build-fuzzer: test-packages

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: lint.sh JOB_COUNT
-# Runs every format and lint check, and fails if any did. Needs build/release with the tests enabled.
+# Runs every format and lint check, and fails if any did. Needs `cmake --preset lint`.
 set -uo pipefail
 job_count=${1:?usage: lint.sh JOB_COUNT}
 cd "$(dirname "$0")/.." || exit
@@ -17,6 +17,6 @@ list_files '*.py' ':!tests' | xargs -0 -r /usr/bin/python3 -m mypy --strict || s
 list_files '*.lua' | xargs -0 luacheck --quiet || status=1
 web/lint.sh || status=1
 list_files '*.cpp' |
-  xargs -0 -n 1 -P "$job_count" clang-tidy -p build/release --quiet \
+  xargs -0 -n 1 -P "$job_count" clang-tidy -p build/lint --quiet \
     --extra-arg=-fno-caret-diagnostics || status=1
 exit "$status"

@@ -45,7 +45,7 @@ Result<> run_init(const AuthorityOptions& options, Output& output) {
   return {};
 }
 
-Result<> run_status(const AuthorityOptions& options, Output& output) {
+Result<> run_authority_status(const AuthorityOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.open_store());
   print_state(output, fmt::format("Authority in {}", options.directory), store.get_state());
   return {};
@@ -88,7 +88,7 @@ void add_authority_commands(CLI::App& parent) {
   CLI::App& init = *group.add_subcommand("init", "Create the root key of a new network");
   bind_action(init, run_init).add_options(init);
   CLI::App& status = *group.add_subcommand("status", "Show the root key, revocations and epoch");
-  bind_action(status, run_status).add_directory_option(status);
+  bind_action(status, run_authority_status).add_directory_option(status);
   CLI::App& backup = *group.add_subcommand("backup", "Copy the authority to a new file");
   add_backup_options(backup, bind_action(backup, run_backup));
   CLI::App& restore = *group.add_subcommand("restore", "Restore a backup into a new directory");

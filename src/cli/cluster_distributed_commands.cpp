@@ -35,7 +35,7 @@ void print_record_path(const std::filesystem::path& path, Output& output) {
   output.print_result({{"record", path.native()}}, "The run has ended; wrote " + path.native());
 }
 
-Result<> run_medium(const MediumOptions& options, Output& output) {
+Result<> run_cluster_medium(const MediumOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(const auto run, prepare_run(options));
   cluster::MediumSettings settings = options.settings;
   FIELDMESH_TRY_ASSIGN(settings.identity.scenario_digest, compute_scenario_digest(options, *run));
@@ -85,7 +85,7 @@ void add_participant_options(CLI::App& command, cluster::RunIdentity& identity,
 
 void add_medium_subcommand(CLI::App& group) {
   CLI::App& command = *group.add_subcommand("medium", "Run the medium and the radio faults");
-  auto& options = bind_action(command, run_medium);
+  auto& options = bind_action(command, run_cluster_medium);
   add_scenario_options(command, options);
   add_participant_options(command, options.settings.identity, options.settings.record_path);
   command.add_option("--listen", options.settings.listen_address, "The UDP address to bind")

@@ -137,7 +137,7 @@ std::string format_status_columns(const client::Status& status) {
                      next_hop, status.queued_message_count);
 }
 
-Result<> run_status(const SandboxOptions& options, Output& output) {
+Result<> run_cluster_status(const SandboxOptions& options, Output& output) {
   const MeshDirectory directory = options.get_directory();
   FIELDMESH_TRY_ASSIGN(const SandboxConfig config, cluster::load_sandbox_config(directory));
   nlohmann::ordered_json nodes;
@@ -194,7 +194,8 @@ void add_node_list_subcommand(CLI::App& group, const char* name, const char* des
 void add_sandbox_commands(CLI::App& cluster_group) {
   add_up_command(cluster_group);
   add_station_command(cluster_group);
-  add_subcommand(cluster_group, "status", "List each node's epoch, key and route", run_status);
+  add_subcommand(cluster_group, "status", "List each node's epoch, key and route",
+                 run_cluster_status);
   add_node_list_subcommand(cluster_group, "cut", "Cut the links between these nodes and the others",
                            run_cut);
   add_subcommand(cluster_group, "heal", "Restore every link", run_heal);

@@ -27,8 +27,8 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
       ->capture_default_str();
 }
 
-CLI::Option* add_device_options(CLI::App& command, const std::string& name, DeviceOptions& options,
-                                const std::string& description) {
+CLI::Option* add_selector_options(CLI::App& command, const std::string& name,
+                                  SelectorOptions& options, const std::string& description) {
   // CLI11 would store an empty argument as nullopt.
   const auto store_selector = [&options](const std::string& text) { options.selector = text; };
   CLI::Option* option = command.add_option_function<std::string>(name, store_selector, description);
@@ -59,7 +59,7 @@ Result<client::Greeting> NodeConnection::connect_socket() {
   }
 }
 
-Result<std::optional<NodeId>> NodeConnection::find_device(const DeviceOptions& options) const {
+Result<std::optional<NodeId>> NodeConnection::find_device(const SelectorOptions& options) const {
   if (!options.selector) return std::nullopt;
   if (!is_site_name(*options.selector)) return resolve_device(*options.selector, {});
   const auto sites = load_site_list(

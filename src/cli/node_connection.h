@@ -16,15 +16,15 @@ struct ConnectionOptions {
 /// Adds --socket and --timeout.
 void add_connection_options(CLI::App& command, ConnectionOptions& options);
 
-struct DeviceOptions {
+struct SelectorOptions {
   /// An id or a site name.
   std::optional<std::string> selector;
   std::optional<std::string> site_list_path;
 };
 
 /// Adds --sites, and the option or positional argument `name`, which it returns.
-CLI::Option* add_device_options(CLI::App& command, const std::string& name, DeviceOptions& options,
-                                const std::string& description);
+CLI::Option* add_selector_options(CLI::App& command, const std::string& name,
+                                  SelectorOptions& options, const std::string& description);
 
 /// A BlockingClient with the command line's timeout and error convention.
 class NodeConnection {
@@ -35,7 +35,7 @@ class NodeConnection {
 
   /// Returns nullopt without a selector. Reads the site list only for a site name, by default from
   /// the directory of the socket.
-  [[nodiscard]] Result<std::optional<NodeId>> find_device(const DeviceOptions& options) const;
+  [[nodiscard]] Result<std::optional<NodeId>> find_device(const SelectorOptions& options) const;
 
   template <typename T, typename Method, typename... Arguments>
   [[nodiscard]] Result<T> call_method(Method method, Arguments&&... arguments) {

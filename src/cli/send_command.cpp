@@ -10,7 +10,7 @@ using client::NodeClient;
 
 struct SendOptions {
   ConnectionOptions connection;
-  DeviceOptions destination;
+  SelectorOptions destination;
   std::string payload;
   bool is_hex = false;
   bool is_file = false;
@@ -74,8 +74,8 @@ void add_send_command(CLI::App& parent) {
   command.add_option("payload", options.payload, fmt::format("At most {} bytes", kMaxPayloadBytes))
       ->required();
   add_connection_options(command, options.connection);
-  add_device_options(command, "--to", options.destination,
-                     "Destination (default: a controller's pump)");
+  add_selector_options(command, "--to", options.destination,
+                       "Destination (default: a controller's pump)");
   CLI::Option* hex_flag = command.add_flag("--hex", options.is_hex, "The payload is hexadecimal");
   command.add_flag("--file", options.is_file, "The payload names a file, or - for standard input")
       ->excludes(hex_flag);

@@ -16,7 +16,7 @@ constexpr auto kPollInterval = 100ms;
 
 struct ValveOptions {
   ConnectionOptions connection;
-  DeviceOptions controller;
+  SelectorOptions controller;
   std::optional<std::int64_t> duration_s;  // Set for `open` only.
   std::optional<std::int64_t> expiry_s;
   bool should_wait = false;
@@ -150,7 +150,7 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
 
 ValveOptions& add_action_options(CLI::App& command) {
   auto& options = bind_action(command, run_open_or_close);
-  add_device_options(command, "controller", options.controller, "The valve's controller")
+  add_selector_options(command, "controller", options.controller, "The valve's controller")
       ->required();
   add_connection_options(command, options.connection);
   command.add_flag("--wait", options.should_wait, "Wait until the controller reports the outcome");
@@ -177,7 +177,7 @@ void add_valve_command(CLI::App& parent) {
   CLI::App& status = *valve.add_subcommand(
       "status", "Show a valve's recent commands on a pump, or its position on a controller");
   auto& status_options = bind_action(status, run_valve_status);
-  add_device_options(status, "controller", status_options.controller, "Required on a pump");
+  add_selector_options(status, "controller", status_options.controller, "Required on a pump");
   add_connection_options(status, status_options.connection);
 }
 

@@ -25,7 +25,8 @@ class ValveChecker:
 
     def check_events(self) -> Iterator[Violation]:
         for sample in self.history.by_type["valve_sample"]:
-            commands = [c for c in self.commands[sample["node"]] if self.may_affect_sample(c, sample)]
+            commands = self.commands[sample["node"]]
+            commands = [command for command in commands if self.may_affect_sample(command, sample)]
             if sample["open"] and not self.may_be_open(sample, commands):
                 yield Violation("valve_closed", "no unexpired command explains it", sample)
             if not sample["open"] and commands and self.must_be_open(sample, commands[-1]):

@@ -11,10 +11,10 @@
 namespace fieldmesh::cluster {
 namespace {
 
-constexpr DocumentFormat kFormat{"fieldmesh host record", 1};
+constexpr DocumentFormat kHostRecordFormat{"fieldmesh host record", 1};
 
 Json encode_header(const HostIdentity& identity) {
-  Json json = create_document(kFormat);
+  Json json = create_document(kHostRecordFormat);
   json["run"] = encode_run_identity(identity.run);
   json["host_index"] = identity.host_index;
   json["host_count"] = identity.host_count;
@@ -22,9 +22,10 @@ Json encode_header(const HostIdentity& identity) {
 }
 
 HostIdentity decode_header(const Json& json) {
-  if (json.at("format") != kFormat.name || json.at("version") != kFormat.version) {
-    throw std::invalid_argument(
-        fmt::format("expected a {} of version {}", kFormat.name, kFormat.version));
+  if (json.at("format") != kHostRecordFormat.name ||
+      json.at("version") != kHostRecordFormat.version) {
+    throw std::invalid_argument(fmt::format("expected a {} of version {}", kHostRecordFormat.name,
+                                            kHostRecordFormat.version));
   }
   return {decode_run_identity(json.at("run")), json.at("host_index"), json.at("host_count")};
 }
@@ -57,7 +58,8 @@ Result<HostRecord> load_host_record(const std::filesystem::path& path) {
     return make_input_error("{}: line {}: {}", path.native(), line_number, exception.what());
   }
   if (file.bad()) return make_input_error("cannot read {}: {}", path.native(), describe_errno());
-  if (line_number == 1) return make_input_error("{} is not a {}", path.native(), kFormat.name);
+  if (line_number == 1)
+    return make_input_error("{} is not a {}", path.native(), kHostRecordFormat.name);
   return record;
 }
 

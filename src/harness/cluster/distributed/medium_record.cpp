@@ -6,7 +6,7 @@
 namespace fieldmesh::cluster {
 namespace {
 
-constexpr DocumentFormat kFormat{"fieldmesh medium record", 1};
+constexpr DocumentFormat kMediumRecordFormat{"fieldmesh medium record", 1};
 
 Json encode_sample(const harness::RadioSample& sample) {
   const radio::MediumCounters& counters = sample.counters;
@@ -45,7 +45,7 @@ MediumRecord decode_record(Json& json) {
 }  // namespace
 
 Result<> save_medium_record(const std::filesystem::path& path, const MediumRecord& record) {
-  Json json = create_document(kFormat);
+  Json json = create_document(kMediumRecordFormat);
   json["run"] = encode_run_identity(record.identity);
   json["extra"] = record.measurements.extra;
   json["samples"] = Json::array();
@@ -60,7 +60,7 @@ Result<> save_medium_record(const std::filesystem::path& path, const MediumRecor
 }
 
 Result<MediumRecord> load_medium_record(const std::filesystem::path& path) {
-  return load_document(path, kFormat, decode_record);
+  return load_document(path, kMediumRecordFormat, decode_record);
 }
 
 }  // namespace fieldmesh::cluster

@@ -11,7 +11,7 @@
 namespace fieldmesh::cluster {
 namespace {
 
-constexpr Duration kConnectRetryInterval = 10ms;
+constexpr Duration kStartupPollInterval = 10ms;
 
 /// Makes the supervisor apply the saved configuration. Returns nullopt if none is listening.
 std::optional<Result<>> notify_supervisor(const MeshDirectory& directory) {
@@ -57,7 +57,7 @@ Result<> start_sandbox(const MeshDirectory& directory, SandboxConfig config) {
       if (!*result) FIELDMESH_TRY(add_context(result->error().message, stop_sandbox(directory)));
       return *result;
     }
-    std::this_thread::sleep_for(kConnectRetryInterval);
+    std::this_thread::sleep_for(kStartupPollInterval);
   }
   return make_failure("the mesh's supervisor failed to start; see {}", log_path.native());
 }
