@@ -5,6 +5,7 @@
 #include "core/base/prefetch.h"
 #include "core/mesh.h"
 #include "core/node.h"
+#include "core/storage/page_map.h"
 #include "core/transport/transport_context.h"
 
 namespace fieldmesh {
@@ -50,17 +51,18 @@ class BasicNode : public Node, private NetworkClient {
   }
 
  protected:
-  /// `transport_arguments` follow the TransportContext in the Transport's constructor.
-  template <typename... Arguments>
+  /// `make_transport` takes a TransportContext and the logical Flash.
+  template <typename Factory>
   BasicNode(const Platform& platform, const Identity& identity, const MeshSettings& settings,
-            Observer& observer, Arguments&... transport_arguments)
+            Observer& observer, Factory make_transport)
       : identity_(identity),
-        revocations_(platform.flash, platform.crypto, identity_.root_key, observer),
-        mesh_(platform, identity_, settings, mesh_memory_.get_tables(), revocations_, *this,
-              observer),
-        transport_({platform.clock, platform.entropy, platform.crypto, identity_, revocations_,
-                    mesh_, observer},
-                   transport_arguments...) {}
+        pages_(platform.flash),
+        revocations_(pages_, platform.crypto, identity_.root_key, observer),
+        mesh_({platform.clock, platform.entropy, platform.crypto, pages_, platform.radio},
+              identity_, settings, mesh_memory_.get_tables(), revocations_, *this, observer),
+        transport_(make_transport({platform.clock, platform.entropy, platform.crypto, identity_,
+                                   revocations_, mesh_, observer},
+                                  pages_)) {}
   ~BasicNode() = default;
 
   Transport& get_transport() { return transport_; }
@@ -76,6 +78,7 @@ class BasicNode : public Node, private NetworkClient {
   void handle_state_change() final { transport_.handle_state_change(); }
 
   Identity identity_;
+  PageMap pages_;
   RevocationLog revocations_;
   MeshMemoryType mesh_memory_;
   Mesh mesh_;

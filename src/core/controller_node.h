@@ -11,7 +11,10 @@ class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTr
   /// Copies `identity`.
   ControllerNode(const Platform& platform, const Identity& identity, const MeshSettings& settings,
                  Observer& observer)
-      : BasicNode(platform, identity, settings, observer, platform.flash) {}
+      : BasicNode(platform, identity, settings, observer,
+                  [](const TransportContext& context, Flash& flash) {
+                    return ControllerTransport(context, flash);
+                  }) {}
 
   void release_inbox(InboxCursor cursor) override { get_transport().release_inbox(cursor); }
   /// Sets the level that each later segment reports to the pump. It is unknown at the start.

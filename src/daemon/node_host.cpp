@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/storage/page_map.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh::daemon {
@@ -41,7 +42,8 @@ Result<> NodeHost::start_node(const MeshSettings& settings, const RoleFactory& c
 // Uses a log of its own, because the revocations must precede the key that the node reports during
 // its construction.
 void NodeHost::restate_revocations() {
-  const RevocationLog log(flash_, crypto_, identity_.root_key, recorder_);
+  PageMap pages(flash_);
+  const RevocationLog log(pages, crypto_, identity_.root_key, recorder_);
   for (auto id = log.find_next_revoked(kNoNode); id; id = log.find_next_revoked(*id)) {
     recorder_.on_revocation(*id);
   }

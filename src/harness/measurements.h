@@ -23,7 +23,7 @@ struct RadioSample {
 struct NodeUsage {
   /// Radio, CPU and flash, in mA x s.
   double charge_millicoulombs = 0;
-  /// Erases per page, in the flash region that wears fastest. Empty if not measured.
+  /// Erases per page of the flash. Empty if not measured.
   std::optional<double> erases_per_page;
 };
 

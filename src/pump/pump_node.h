@@ -11,7 +11,10 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
   /// Copies `identity`. Throws std::runtime_error if `store` has a malformed controller row.
   PumpNode(const Platform& platform, const Identity& identity, const MeshSettings& settings,
            PumpStore& store, WallClock& wall_clock, Observer& observer)
-      : BasicNode(platform, identity, settings, observer, store, wall_clock) {}
+      : BasicNode(platform, identity, settings, observer,
+                  [&](const TransportContext& context, Flash& /*flash*/) {
+                    return PumpTransport(context, store, wall_clock);
+                  }) {}
 
   /// As send_message(). The PumpStore and make_valve_status() give the command's progress.
   [[nodiscard]] tl::expected<MessageId, SendError> send_valve_command(NodeId destination,

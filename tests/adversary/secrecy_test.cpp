@@ -3,6 +3,7 @@
 #include "core/epoch/key_store.h"
 #include "core/epoch/status_message.h"
 #include "core/routing/beacon.h"
+#include "core/storage/page_map.h"
 #include "harness/adversary/stolen_secrets.h"
 #include "sim/simulated_mesh.h"
 
@@ -76,8 +77,9 @@ class LeakedWrapTest : public SecrecyTest {
 
   KeyWrap wrap_new_key() {
     DiskImage image = mesh.simulation.get_node(neighbor).get_disk().capture_image();
+    PageMap pages(image.flash);
     return wrap_key(crypto, session.pairwise_key, {neighbor, kThief, state, commitment},
-                    KeyStore(image.flash).load_key().value().key);
+                    KeyStore(pages).load_key().value().key);
   }
 
   NodeId neighbor{};

@@ -62,8 +62,8 @@ TEST_P(CatchUpHeavyTest, OrderLogCompactsUnderTraffic) {
   FaultMesh mesh(scenario);
   expect_all_acknowledged(mesh.expect_no_violation());
   mesh.expect_common_key(1001, {kThief});
-  const RegionWear wear = mesh.simulation.get_node(NodeId{6}).get_disk().get_wear()[1];
-  EXPECT_GT(wear.written_byte_count, kOrderRegion.page_count * kFlashPageBytes);
+  const FlashWear wear = mesh.simulation.get_node(NodeId{6}).get_disk().get_wear();
+  EXPECT_GT(wear.order_byte_count, kOrderRegion.page_count * kFlashPageBytes);
 }
 
 TEST_P(CatchUpHeavyTest, FullOrderLogFetchesCompactingOrder) {

@@ -90,8 +90,8 @@ TEST_P(ThiefTest, ForgedOrderInKeyOfferHasBoundedCostAndNoEffect) {
   const auto count_written_bytes = [&] {
     std::uint64_t byte_count = 0;
     for (const NodeId id : make_id_range(1, 16)) {
-      const auto& [keys, orders, messages] = mesh.simulation.get_node(id).get_disk().get_wear();
-      byte_count += keys.written_byte_count + orders.written_byte_count;
+      const FlashWear& wear = mesh.simulation.get_node(id).get_disk().get_wear();
+      byte_count += wear.key_byte_count + wear.order_byte_count;
     }
     return byte_count;
   };

@@ -40,7 +40,7 @@ TEST(FlashMessageStoreTest, WrappedRingsKeepRecentMessagesMarksAndValveRecord) {
 }
 
 TEST(FlashMessageStoreTest, UnreadMessagesAreNeverEvictedAndDoNotBlockValveMessages) {
-  constexpr std::uint32_t kCapacity = 136;
+  constexpr std::uint32_t kCapacity = 152;
   MemoryFlash flash;
   FlashMessageStore store(flash);
   const auto payload = make_payload(0, kMaxPayloadBytes);
@@ -60,11 +60,50 @@ TEST(FlashMessageStoreTest, UnreadMessagesAreNeverEvictedAndDoNotBlockValveMessa
   for (std::uint32_t index = 0; index < kCapacity; ++index) {
     EXPECT_EQ(reloaded.read_inbox(InboxCursor{index}).value().cursor, InboxCursor{index + 1});
   }
-  store.release_inbox(InboxCursor{16});  // A page holds 17.
+  store.release_inbox(InboxCursor{18});  // A page holds 19.
   EXPECT_FALSE(append_message(MessageKind::kApplication));
-  store.release_inbox(InboxCursor{17});
+  store.release_inbox(InboxCursor{19});
   EXPECT_TRUE(append_message(MessageKind::kApplication));
-  EXPECT_EQ(store.read_inbox({}).value().cursor, InboxCursor{18});
+  EXPECT_EQ(store.read_inbox({}).value().cursor, InboxCursor{20});
+}
+
+TEST(FlashMessageStoreTest, MinimumRetentionOfReadMessagesIsExact) {
+  MemoryFlash flash;
+  FlashMessageStore store(flash);
+  std::size_t min_held_count = SIZE_MAX;
+  for (std::size_t count = 1; count <= 400; ++count) {
+    store.release_inbox(store.get_last_inbox_cursor());
+    // Each message starts a stream, so that it takes a full record.
+    ASSERT_TRUE(store.append_inbox(kModelPump, {StreamId{count}, {}}, MessageKind::kApplication,
+                                   make_payload(count, kMaxPayloadBytes)));
+    const std::size_t evicted_count = to_underlying(store.read_inbox({}).value().cursor) - 1;
+    if (evicted_count > 0) min_held_count = std::min(min_held_count, count - evicted_count);
+  }
+  EXPECT_EQ(min_held_count, kMinHeldApplicationCount);
+  EXPECT_EQ(min_held_count, 103U);  // As in docs/storage.md.
+}
+
+TEST(FlashMessageStoreTest, RelativeMessagesAreNotDecodedWithoutTheirBase) {
+  auto [flash, model] = Image{};
+  FlashMessageStore store(flash);
+  ASSERT_TRUE(model.apply_action(store, Action::kOpenStream, 0));
+  for (int count = 0; count < 3 * 19; ++count) {
+    ASSERT_TRUE(model.apply_action(store, Action::kReceive, kMaxPayloadBytes));
+  }
+  flash.corrupt_byte((kInboxApplicationRegion.first_page + 1) * kFlashPageBytes + 20, 1);
+  const InboxMessage message = store.read_inbox(InboxCursor{19}).value();
+  EXPECT_EQ(message.cursor, InboxCursor{39});
+  EXPECT_EQ(message.id, model.inbox[38].id);
+}
+
+TEST(FlashMessageStoreTest, RefusedReadingDoesNotReappearAfterAnInboxWrite) {
+  MemoryFlash flash;
+  FlashMessageStore store(flash);
+  finish_maintenance(store);
+  flash.inject_io_errors(1, 2);  // The sync and the first wipe fail.
+  ASSERT_FALSE(store.append_outbox(kModelStream, {}, {}));
+  ASSERT_TRUE(store.save_valve_record({}));
+  EXPECT_EQ(FlashMessageStore(flash).get_outbox_range().end, SequenceNumber{0});
 }
 
 class FullOutboxTest : public testing::TestWithParam<std::size_t> {};
@@ -154,14 +193,18 @@ RC_GTEST_PROP(FlashMessageStoreTest, MatchesModelUnderFaults, ()) {
     for (const MessageStoreModel& possible : possible_models) {
       if (possible.find_difference(loaded, 200).empty()) model = possible;
     }
-    const std::string difference = model.find_difference(loaded, 40);
+    const std::string difference = model.find_difference(loaded, 200);
     RC_LOG() << difference;
     RC_ASSERT(difference.empty());
   }
 }
 
 TEST(FlashMessageStoreTest, CorruptPageLosesOnlyItsOwnRecords) {
-  const Image initial = make_wrapped_image(100);
+  Image initial = make_wrapped_image(100);
+  FlashMessageStore initial_store(initial.flash);
+  for (int count = 0; count < 20; ++count) {  // Afterwards, two pages have a checkpoint.
+    ASSERT_TRUE(initial.model.apply_action(initial_store, Action::kSaveValve, 20));
+  }
   for (std::size_t page = 0; page < kMessageRegion.page_count; page += 3) {
     SCOPED_TRACE(page);
     MemoryFlash flash = initial.flash;

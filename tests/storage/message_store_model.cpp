@@ -58,14 +58,14 @@ std::string MessageStoreModel::find_difference(const MessageStore& store,
       return "outbox message " + std::to_string(index);
     }
   }
-  constexpr std::size_t kMinHeldInboxCount = 100;
   constexpr std::size_t kMinHeldValveCount = 30;
-  for (auto index = inbox.size() - std::min({inbox.size(), kMinHeldInboxCount, message_count});
-       index < inbox.size(); ++index) {
-    if (inbox[index].get_kind() == MessageKind::kValve &&
-        inbox.size() - index > kMinHeldValveCount) {
-      continue;
-    }
+  std::size_t application_count = 0;
+  for (std::size_t age = 1; age <= std::min(inbox.size(), message_count); ++age) {
+    const std::size_t index = inbox.size() - age;
+    const bool may_be_evicted = inbox[index].get_kind() == MessageKind::kValve
+                                    ? age > kMinHeldValveCount
+                                    : ++application_count > kMinHeldApplicationCount;
+    if (may_be_evicted) continue;
     const auto message = store.read_inbox(InboxCursor{index});
     if (!message || message->cursor != InboxCursor{index + 1} || message->id != inbox[index].id ||
         message->source != kModelPump || message->kind != inbox[index].get_kind() ||

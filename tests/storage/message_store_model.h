@@ -12,6 +12,13 @@ namespace fieldmesh {
 inline constexpr NodeId kModelPump{3};
 inline constexpr StreamId kModelStream{0x0102030405060708};
 
+/// Of the application log's pages, one is free and the newest may hold a single message. The others
+/// hold at least as many messages as fit when each has the largest record.
+inline constexpr std::size_t kMinHeldApplicationCount =
+    (kInboxApplicationRegion.page_count - 2) *
+        (kPageCapacityBytes / get_record_bytes(24 + kMaxPayloadBytes)) +
+    1;
+
 /// The payload is `size` copies of a byte that depends on `index`, and includes 0x00 and 0xFF.
 inline std::vector<std::uint8_t> make_payload(std::size_t index, std::size_t size) {
   return std::vector<std::uint8_t>(size, static_cast<std::uint8_t>(index % 6 * 51));

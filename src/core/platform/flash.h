@@ -8,7 +8,7 @@ inline constexpr std::size_t kFlashWordBytes = 4;
 inline constexpr std::size_t kFlashPageBytes = 4096;
 inline constexpr std::size_t kFlashPageCount = 128;
 
-/// A range of pages that one store owns.
+/// A range of logical pages that one store owns.
 struct FlashRegion {
   std::size_t first_page;
   std::size_t page_count;
@@ -33,6 +33,10 @@ class Flash {
   [[nodiscard]] virtual EraseProgress step_erase(std::size_t page_index) = 0;
   /// Makes all earlier writes and erases durable. Returns false on an I/O error.
   [[nodiscard]] virtual bool sync_writes() = 0;
+  /// Durably zeroes the first word of a page, whose other contents are undefined until its erase.
+  [[nodiscard]] virtual bool discard_page(std::size_t page_index) {
+    return write_bytes(page_index * kFlashPageBytes, Bytes<kFlashWordBytes>{}) && sync_writes();
+  }
 
  protected:
   ~Flash() = default;

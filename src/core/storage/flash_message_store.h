@@ -19,21 +19,22 @@ class FlashMessageStore final : public MessageStore {
   OutboxRange get_outbox_range() const override { return outbox_.get_range(); }
   tl::expected<MessageId, SendError> append_outbox(StreamId stream, MessageKind kind,
                                                    ByteView payload) override {
+    if (!wipe_failed_appends()) return tl::unexpected(SendError::kStorageFailure);
     return outbox_.append_message(stream, kind, payload);
   }
   std::optional<OutboxMessage> read_outbox(SequenceNumber sequence) const override {
     return outbox_.read_message(sequence);
   }
   bool settle_outbox(MessageState state, PumpTime boot_time) override {
-    return outbox_.settle_message(state, boot_time);
+    return wipe_failed_appends() && outbox_.settle_message(state, boot_time);
   }
 
   const InboxMarks& get_inbox_marks() const override { return inbox_.get_checkpoint().marks; }
   bool save_inbox_marks(const InboxMarks& marks) override {
-    return inbox_.save_checkpoint(marks, get_valve_record());
+    return wipe_failed_appends() && inbox_.save_checkpoint(marks, get_valve_record());
   }
   bool append_inbox(NodeId source, MessageId id, MessageKind kind, ByteView payload) override {
-    return inbox_.append_message(source, id, kind, payload);
+    return wipe_failed_appends() && inbox_.append_message(source, id, kind, payload);
   }
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const override {
     return inbox_.read_message_after(cursor);
@@ -45,11 +46,16 @@ class FlashMessageStore final : public MessageStore {
     return inbox_.get_checkpoint().valve_record;
   }
   bool save_valve_record(const ValveRecord& record) override {
-    return inbox_.save_checkpoint(get_inbox_marks(), record);
+    return wipe_failed_appends() && inbox_.save_checkpoint(get_inbox_marks(), record);
   }
   void prefetch_state() const { prefetch_leading_members(outbox_, inbox_); }
 
  private:
+  /// A failed append to any log must not reappear after a later write.
+  bool wipe_failed_appends() {
+    return outbox_.wipe_failed_append() && inbox_.wipe_failed_appends();
+  }
+
   OutboxLog outbox_;
   InboxLog inbox_;
 };

@@ -34,7 +34,7 @@ std::optional<InboxCheckpoint> decode_checkpoint(const Record& record) {
   return checkpoint;
 }
 
-Record encode_message(const InboxMessage& message) {
+Record encode_full_message(const InboxMessage& message) {
   Record record{.type = RecordType::kInboxMessage};
   Writer writer(record.payload);
   writer.write_u64(to_underlying(message.cursor)).write_node_id(message.source);
@@ -43,7 +43,7 @@ Record encode_message(const InboxMessage& message) {
   return record;
 }
 
-std::optional<InboxMessage> decode_message(const Record& record) {
+std::optional<InboxMessage> decode_full_message(const Record& record) {
   Reader reader(record.payload);
   const InboxMessage message{InboxCursor{reader.read_u64()}, reader.read_node_id(),
                              read_message_id(reader), MessageKind{reader.read_u8()},
@@ -52,13 +52,48 @@ std::optional<InboxMessage> decode_message(const Record& record) {
   return message;
 }
 
+/// Returns the first record in the page of `position`, if that is a message. A relative message
+/// stores only its payload and its distance from this one, which halves the wear of a short
+/// command.
+std::optional<InboxMessage> read_base_message(const RecordLog& log, LogPosition position) {
+  const auto record = log.read_record(get_page_begin(get_page(position)) + kPageHeaderBytes);
+  return record ? decode_full_message(*record) : std::nullopt;
+}
+
+Record encode_message(const RecordLog& log, const InboxMessage& message) {
+  const auto base = read_base_message(
+      log, get_append_position(log.get_end(), sizeof(std::uint16_t) + message.payload.size()));
+  if (!base) return encode_full_message(message);
+  const std::uint64_t distance = to_underlying(message.cursor) - to_underlying(base->cursor);
+  const auto stored_distance = static_cast<std::uint16_t>(distance);
+  if (distance != stored_distance || message.source != base->source || message.kind != base->kind ||
+      message.id != MessageId{base->id.stream, base->id.sequence + stored_distance}) {
+    return encode_full_message(message);
+  }
+  Record record{.type = RecordType::kInboxRelativeMessage};
+  Writer(record.payload).write_u16(stored_distance).write_bytes(message.payload);
+  return record;
+}
+
+std::optional<InboxMessage> decode_message(const RecordLog& log, const Record& record) {
+  if (record.type != RecordType::kInboxRelativeMessage) return decode_full_message(record);
+  std::optional<InboxMessage> message = read_base_message(log, record.position);
+  if (!message) return std::nullopt;
+  Reader reader(record.payload);
+  const std::uint16_t distance = reader.read_u16();
+  message->cursor = InboxCursor{to_underlying(message->cursor) + distance};
+  message->id.sequence = message->id.sequence + distance;
+  message->payload = reader.read_buffer<Payload>();
+  return reader.is_complete() ? message : std::nullopt;
+}
+
 /// Returns the first message with a cursor above `after` from `position` on, and advances
 /// `position` past it.
 std::optional<InboxMessage> scan_messages(const RecordLog& log, LogPosition& position,
                                           InboxCursor after) {
   while (const auto record = log.find_record(position)) {
     position = record->get_end();
-    const std::optional<InboxMessage> message = decode_message(*record);
+    const std::optional<InboxMessage> message = decode_message(log, *record);
     if (message && message->cursor > after) return message;
   }
   return std::nullopt;
@@ -119,7 +154,7 @@ bool InboxLog::append_message(NodeId source, MessageId id, MessageKind kind, Byt
   const InboxCursor cursor{to_underlying(checkpoint_.last_cursor) + 1};
   const InboxMessage message{cursor, source, id, kind, Payload(payload)};
   RecordLog& log = kind == MessageKind::kApplication ? application_log_ : control_log_;
-  if (!append_record(log, encode_message(message))) return false;
+  if (!append_record(log, encode_message(log, message))) return false;
   apply_message(message);
   return true;
 }
@@ -136,10 +171,6 @@ void InboxLog::release_messages(InboxCursor cursor) {
 }
 
 tl::expected<LogPosition, LogError> InboxLog::append_record(RecordLog& log, const Record& record) {
-  // A failed append to either log must not reappear after this record.
-  if (!control_log_.wipe_failed_append() || !application_log_.wipe_failed_append()) {
-    return tl::unexpected(LogError::kIoFailure);
-  }
   const auto position = log.append_record(record.type, record.payload);
   evict_oldest_pages();
   return position;

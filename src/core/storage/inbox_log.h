@@ -26,7 +26,8 @@ struct InboxCheckpoint {
   ValveRecord valve_record;
 };
 
-/// The methods behave as their counterparts in MessageStore.
+/// The methods behave as their counterparts in MessageStore. A write requires that
+/// wipe_failed_appends() has succeeded since the last failure.
 class InboxLog {
  public:
   explicit InboxLog(Flash& flash);
@@ -38,6 +39,9 @@ class InboxLog {
                                     ByteView payload);
   std::optional<InboxMessage> read_message_after(InboxCursor cursor) const;
   void release_messages(InboxCursor cursor);
+  [[nodiscard]] bool wipe_failed_appends() {
+    return control_log_.wipe_failed_append() && application_log_.wipe_failed_append();
+  }
   bool step_maintenance() {
     return control_log_.step_maintenance() || application_log_.step_maintenance();
   }

@@ -6,7 +6,7 @@
 
 namespace fieldmesh {
 
-/// 17 settled readings fill a page, so these pages last over 11 years at one reading every 30 s.
+/// Ten hours of readings, at one every 30 s.
 inline constexpr FlashRegion kOutboxRegion{kMessageRegion.first_page, 72};
 
 /// The methods behave as their counterparts in MessageStore.
@@ -20,6 +20,7 @@ class OutboxLog {
   /// The state is kUnknown if the message's settlement record is corrupt.
   std::optional<OutboxMessage> read_message(SequenceNumber sequence) const;
   [[nodiscard]] bool settle_message(MessageState state, PumpTime boot_time);
+  [[nodiscard]] bool wipe_failed_append() { return log_.wipe_failed_append(); }
   bool step_maintenance() { return log_.step_maintenance(); }
 
  private:

@@ -30,11 +30,58 @@ Word compute_checksum(std::size_t address, RecordType type, ByteView payload) {
   return encode_integer<4>(compute_crc32(payload, compute_crc32(encode_integer<6>(prefix))));
 }
 
+/// Returns the record at `address` if it was written for `logical_address`.
+std::optional<Record> load_record(Flash& flash, std::size_t address, std::size_t logical_address) {
+  Bytes<kRecordHeaderBytes> header;
+  flash.read_bytes(address, header);
+  const auto [type, size] = header;
+  if (type == 0 || type == kErasedByte || size > kMaxRecordPayloadBytes ||
+      address % kFlashPageBytes + get_record_bytes(size) > kFlashPageBytes) {
+    return std::nullopt;
+  }
+  Record record{.type = RecordType{type}};
+  record.payload.resize(size);
+  flash.read_bytes(address + kRecordHeaderBytes, record.payload);
+  Word checksum;
+  flash.read_bytes(address + get_record_bytes(size) - checksum.size(), checksum);
+  if (checksum != compute_checksum(logical_address, record.type, record.payload)) {
+    return std::nullopt;
+  }
+  return record;
+}
+
 }  // namespace
+
+std::size_t measure_written_bytes(Flash& flash, std::size_t page_index) {
+  Bytes<256> block;
+  for (std::size_t end = kFlashPageBytes; end != 0; end -= block.size()) {
+    flash.read_bytes(page_index * kFlashPageBytes + end - block.size(), block);
+    const auto last_written = std::find_if(block.rbegin(), block.rend(),
+                                           [](std::uint8_t byte) { return byte != kErasedByte; });
+    if (last_written != block.rend())
+      return round_up_to_word(end - (last_written - block.rbegin()));
+  }
+  return 0;
+}
+
+std::optional<std::size_t> find_logical_page(Flash& flash, std::size_t physical_page,
+                                             std::size_t offset) {
+  Word first_word;
+  flash.read_bytes(physical_page * kFlashPageBytes, first_word);
+  if (first_word == kErasedWord || first_word == kWipedWord) return std::nullopt;
+  for (std::size_t page_index = 0; page_index < kFlashPageCount; ++page_index) {
+    if (load_record(flash, physical_page * kFlashPageBytes + offset,
+                    page_index * kFlashPageBytes + offset)) {
+      return page_index;
+    }
+  }
+  return std::nullopt;
+}
 
 RecordLog::RecordLog(Flash& flash, FlashRegion region, std::size_t spare_page_count)
     : flash_(flash), region_(region), spare_page_count_(spare_page_count) {
   load_page_headers();
+  first_undiscarded_page_ = first_page_;
   if (next_page_ != 0) recover_end();
 }
 
@@ -42,7 +89,8 @@ std::optional<Record> RecordLog::read_record(LogPosition position) const {
   if (position < get_begin() || position >= end_ || position % kFlashPageBytes < kPageHeaderBytes) {
     return std::nullopt;
   }
-  std::optional<Record> record = load_record(get_address(position));
+  const std::size_t address = get_address(position);
+  std::optional<Record> record = load_record(flash_, address, address);
   if (record) record->position = position;
   return record;
 }
@@ -100,9 +148,9 @@ bool RecordLog::discard_pages_after(LogPosition position) {
     while (is_erasing_) {
       if (!step_spare_page()) return false;
     }
-    // Closes the page: if invalidation fails, its header may be invalid nevertheless.
+    // Closes the page: if discarding it fails, its header may be invalid nevertheless.
     end_ = get_page_begin(next_page_);
-    if (!invalidate_page(next_page_ - 1)) return false;
+    if (!flash_.discard_page(get_page_index(next_page_ - 1))) return false;
     end_ = get_page_begin(--next_page_);
     erased_page_count_ = 0;
   }
@@ -114,8 +162,9 @@ bool RecordLog::step_maintenance() {
   // A record whose append was refused must not be found by the next boot.
   if (!wipe_failed_append()) return ++wipe_failure_count_ < kImmediateWipeRetryCount;
   if (next_page_ == 0 && erased_page_count_ != 0) return open_page();
-  return erased_page_count_ < std::min(spare_page_count_, get_free_page_count()) &&
-         step_spare_page();
+  const bool needs_spare_page =
+      erased_page_count_ < std::min(spare_page_count_, get_free_page_count());
+  return needs_spare_page ? step_spare_page() : discard_released_page();
 }
 
 std::size_t RecordLog::get_page_index(std::uint32_t page) const {
@@ -125,23 +174,6 @@ std::size_t RecordLog::get_page_index(std::uint32_t page) const {
 std::size_t RecordLog::get_address(LogPosition position) const {
   return get_page_index(get_page(position)) * kFlashPageBytes +
          static_cast<std::size_t>(position % kFlashPageBytes);
-}
-
-std::optional<Record> RecordLog::load_record(std::size_t address) const {
-  Bytes<kRecordHeaderBytes> header;
-  flash_.read_bytes(address, header);
-  const auto [type, size] = header;
-  if (type == 0 || type == kErasedByte || size > kMaxRecordPayloadBytes ||
-      address % kFlashPageBytes + get_record_bytes(size) > kFlashPageBytes) {
-    return std::nullopt;
-  }
-  Record record{.type = RecordType{type}};
-  record.payload.resize(size);
-  flash_.read_bytes(address + kRecordHeaderBytes, record.payload);
-  Word checksum;
-  flash_.read_bytes(address + get_record_bytes(size) - checksum.size(), checksum);
-  if (checksum != compute_checksum(address, record.type, record.payload)) return std::nullopt;
-  return record;
 }
 
 bool RecordLog::write_record(std::size_t address, RecordType type, ByteView payload) {
@@ -156,22 +188,10 @@ bool RecordLog::write_record(std::size_t address, RecordType type, ByteView payl
   return is_written;
 }
 
-/// Returns the size of the shortest word-aligned prefix of `page` after which all is erased.
-std::size_t RecordLog::measure_written_bytes(std::uint32_t page) const {
-  Bytes<256> block;
-  for (std::size_t end = kFlashPageBytes; end != 0; end -= block.size()) {
-    flash_.read_bytes(get_address(get_page_begin(page) + end - block.size()), block);
-    const auto last_written = std::find_if(block.rbegin(), block.rend(),
-                                           [](std::uint8_t byte) { return byte != kErasedByte; });
-    if (last_written != block.rend())
-      return round_up_to_word(end - (last_written - block.rbegin()));
-  }
-  return 0;
-}
-
 void RecordLog::load_page_headers() {
   for (std::uint32_t slot = 0; slot < region_.page_count; ++slot) {
-    const std::optional<Record> header = load_record(get_address(get_page_begin(slot)));
+    const std::size_t address = get_address(get_page_begin(slot));
+    const std::optional<Record> header = load_record(flash_, address, address);
     if (!header || header->type != RecordType::kPageHeader) continue;
     Reader reader(header->payload);
     if (reader.read_u8() != kFormatVersion) {
@@ -190,15 +210,22 @@ void RecordLog::load_page_headers() {
 
 void RecordLog::recover_end() {
   const LogPosition page_begin = get_page_begin(next_page_ - 1);
-  end_ = page_begin + std::max(kPageHeaderBytes, measure_written_bytes(next_page_ - 1));
+  end_ = page_begin +
+         std::max(kPageHeaderBytes, measure_written_bytes(flash_, get_page_index(next_page_ - 1)));
   // The last record can end in words that read as erased.
   for (auto record = find_record(page_begin); record; record = find_record(record->get_end())) {
     end_ = std::max(end_, record->get_end());
   }
 }
 
-bool RecordLog::invalidate_page(std::uint32_t page) {
-  return flash_.write_bytes(get_address(get_page_begin(page)), kWipedWord) && flash_.sync_writes();
+/// Lets other logs use the physical page.
+bool RecordLog::discard_released_page() {
+  if (first_undiscarded_page_ == first_page_) return false;
+  const bool is_reused =
+      first_undiscarded_page_ + region_.page_count < next_page_ + erased_page_count_;
+  if (!is_reused && !flash_.discard_page(get_page_index(first_undiscarded_page_))) return false;
+  ++first_undiscarded_page_;
+  return true;
 }
 
 bool RecordLog::step_spare_page() {
@@ -208,9 +235,9 @@ bool RecordLog::step_spare_page() {
     if (progress == EraseProgress::kInProgress) return true;
     if (progress == EraseProgress::kFailed || !flash_.sync_writes()) return false;
     is_erasing_ = false;
-  } else if (measure_written_bytes(page) != 0) {
+  } else if (measure_written_bytes(flash_, get_page_index(page)) != 0) {
     // An interrupted erase must not leave a valid header in front of undefined contents.
-    is_erasing_ = invalidate_page(page);
+    is_erasing_ = flash_.discard_page(get_page_index(page));
     return is_erasing_;
   }
   ++erased_page_count_;

@@ -1,5 +1,5 @@
-// An append-only log of checksummed records in a ring of flash pages. Pages are reused strictly in
-// turn, which levels wear. docs/storage.md has the format and the recovery rules.
+// An append-only log of checksummed records in a ring of flash pages.
+// docs/storage.md has the format and the recovery rules.
 #pragma once
 
 #include <optional>
@@ -51,6 +51,7 @@ enum class RecordType : std::uint8_t {
   kOutboxSettlement = 6,
   kInboxMessage = 7,
   kInboxCheckpoint = 8,
+  kInboxRelativeMessage = 9,
 };
 
 struct Record {
@@ -62,6 +63,13 @@ struct Record {
 };
 
 enum class LogError : std::uint8_t { kFull, kIoFailure, kUnsupportedVersion };
+
+/// Returns the size of the shortest word-aligned prefix of a page after which all is erased.
+std::size_t measure_written_bytes(Flash& flash, std::size_t page_index);
+/// Returns the logical page for which the record at `offset` in `physical_page` was written, unless
+/// that record is invalid or the page is discarded.
+std::optional<std::size_t> find_logical_page(Flash& flash, std::size_t physical_page,
+                                             std::size_t offset);
 
 class RecordLog {
  public:
@@ -92,23 +100,22 @@ class RecordLog {
   /// Durably zeroes the written words in [begin, end), except page headers.
   [[nodiscard]] bool wipe_range(LogPosition begin, LogPosition end);
   /// Frees the pages that end at or before `position`, except the last page of the log. A freed
-  /// page reappears at the next boot unless its erase has started.
+  /// page reappears at the next boot unless maintenance has discarded it.
   void release_pages_before(LogPosition position);
   /// Durably frees the pages that start at or after `position`, except the first page of the log.
   [[nodiscard]] bool discard_pages_after(LogPosition position);
 
-  /// Runs one step of preparing spare pages. Returns false if there was nothing to do or it failed.
+  /// Runs one step of preparing spare pages or discarding freed ones. Returns false if there was
+  /// nothing to do or it failed.
   bool step_maintenance();
 
  private:
   std::size_t get_page_index(std::uint32_t page) const;
   std::size_t get_address(LogPosition position) const;
-  std::optional<Record> load_record(std::size_t address) const;
   bool write_record(std::size_t address, RecordType type, ByteView payload);
-  std::size_t measure_written_bytes(std::uint32_t page) const;
   void load_page_headers();
   void recover_end();
-  bool invalidate_page(std::uint32_t page);
+  bool discard_released_page();
   bool step_spare_page();
   bool open_page();
 
@@ -125,6 +132,7 @@ class RecordLog {
   LogPosition end_ = 0;
   LogPosition failed_append_end_ = 0;  // Nonzero while a failed append awaits wiping.
   unsigned wipe_failure_count_ = 0;
+  std::uint32_t first_undiscarded_page_ = 0;  // At most first_page_.
 };
 
 }  // namespace fieldmesh

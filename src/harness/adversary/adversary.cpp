@@ -1,6 +1,7 @@
 #include "harness/adversary/adversary.h"
 
 #include "core/epoch/key_store.h"
+#include "core/storage/page_map.h"
 #include "harness/adversary/secrecy_check.h"
 #include "harness/random_streams.h"
 
@@ -66,7 +67,8 @@ void Adversary::steal_nodes(const Step& step) {
 }
 
 void Adversary::read_flash(NodeIndex node, Flash& flash) {
-  const std::optional<StoredKey> stored = KeyStore(flash).load_key();
+  PageMap pages(flash);
+  const std::optional<StoredKey> stored = KeyStore(pages).load_key();
   if (!stored) return;
   knowledge_->secrets.add_epoch_key(
       bind_key(knowledge_->crypto, stored->epoch, stored->state_digest, stored->key),

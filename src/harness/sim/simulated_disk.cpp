@@ -1,12 +1,15 @@
 #include "harness/sim/simulated_disk.h"
 
+#include "core/storage/record_log.h"
+
 namespace fieldmesh::harness {
 namespace {
 
 constexpr std::uint32_t kMaxCorruptedByteCount = 8;
 
-bool contains_page(FlashRegion region, std::size_t page_index) {
-  return page_index >= region.first_page && page_index < region.first_page + region.page_count;
+bool is_order_record(ByteView bytes) {
+  const RecordType type{bytes.front()};
+  return type == RecordType::kOrderHead || type == RecordType::kOrderChunk;
 }
 
 }  // namespace
@@ -42,9 +45,8 @@ bool SimulatedDisk::write_bytes(std::size_t address, ByteView bytes) {
   const bool is_written = !is_full_ && flash_.write_bytes(address, bytes);
   count_operation();
   cpu_.charge_time(static_cast<int>(bytes.size() / kFlashWordBytes) * cpu_.get_costs().word_write);
-  const std::size_t page_index = address / kFlashPageBytes;
-  if (is_written) get_region_wear(page_index).written_byte_count += bytes.size();
-  has_written_orders_ |= contains_page(kOrderRegion, page_index);
+  if (is_written) count_written_bytes(bytes);
+  has_written_orders_ |= is_order_record(bytes);
   return is_written;
 }
 
@@ -55,7 +57,7 @@ EraseProgress SimulatedDisk::step_erase(std::size_t page_index) {
   const CostModel& costs = cpu_.get_costs();
   if (progress == EraseProgress::kComplete) {
     cpu_.charge_time(costs.page_erase - int{kEraseStepCount - 1} * costs.erase_step);
-    ++get_region_wear(page_index).erase_count;
+    ++wear_.erase_count;
   } else {
     cpu_.charge_time(costs.erase_step);
   }
@@ -131,10 +133,10 @@ void SimulatedDisk::begin_commit() {
   count_operation();
 }
 
-RegionWear& SimulatedDisk::get_region_wear(std::size_t page_index) {
-  std::size_t region_index = 0;
-  while (!contains_page(kFlashRegions.at(region_index), page_index)) ++region_index;
-  return wear_[region_index];
+void SimulatedDisk::count_written_bytes(ByteView bytes) {
+  wear_.written_byte_count += bytes.size();
+  if (RecordType{bytes.front()} == RecordType::kEpochKey) wear_.key_byte_count += bytes.size();
+  if (is_order_record(bytes)) wear_.order_byte_count += bytes.size();
 }
 
 }  // namespace fieldmesh::harness

@@ -11,15 +11,14 @@
 
 namespace fieldmesh::harness {
 
-inline constexpr std::array kFlashRegions{kKeyRegion, kOrderRegion, kMessageRegion};
-
 /// Totals over all boots and disks.
-struct RegionWear {
+struct FlashWear {
   std::uint64_t written_byte_count = 0;
+  // The parts of written_byte_count that are records of these types.
+  std::uint64_t key_byte_count = 0;
+  std::uint64_t order_byte_count = 0;
   std::uint64_t erase_count = 0;
 };
-/// In the order of kFlashRegions.
-using FlashWear = std::array<RegionWear, kFlashRegions.size()>;
 
 struct DiskImage {
   MemoryFlash flash;
@@ -57,7 +56,7 @@ class SimulatedDisk final : public Flash {
   void interrupt_operation(std::uint64_t skipped_count, std::function<void()> handler);
 
   const FlashWear& get_wear() const { return wear_; }
-  /// Returns whether kOrderRegion was written since the last call.
+  /// Returns whether an order record was written since the last call.
   bool take_order_write_flag() { return std::exchange(has_written_orders_, false); }
 
  private:
@@ -73,7 +72,7 @@ class SimulatedDisk final : public Flash {
   void save_checkpoint();
   void count_operation();
   void begin_commit();
-  RegionWear& get_region_wear(std::size_t page_index);
+  void count_written_bytes(ByteView bytes);
 
   const Scheduler& scheduler_;
   Cpu& cpu_;

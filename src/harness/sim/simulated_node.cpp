@@ -1,5 +1,6 @@
 #include "harness/sim/simulated_node.h"
 
+#include "core/storage/page_map.h"
 #include "harness/random_streams.h"
 
 namespace fieldmesh::harness {
@@ -95,7 +96,8 @@ void SimulatedNode::replace_disk(DiskMode disk_mode) {
 /// An order may have become durable in a power loss that hid its on_revocation() events.
 void SimulatedNode::restate_revocations() {
   DiskImage image = disk_.capture_image();
-  const RevocationLog log(image.flash, world_.crypto, identity_.root_key, client_);
+  PageMap pages(image.flash);
+  const RevocationLog log(pages, world_.crypto, identity_.root_key, client_);
   for (auto id = log.find_next_revoked(kNoNode); id; id = log.find_next_revoked(*id)) {
     client_.on_revocation(*id);
   }

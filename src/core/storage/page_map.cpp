@@ -1,0 +1,87 @@
+#include "core/storage/page_map.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "core/storage/record_log.h"
+
+namespace fieldmesh {
+
+PageMap::PageMap(Flash& flash) : flash_(flash) {
+  std::iota(physical_pages_.begin(), physical_pages_.end(), 0);
+  load_pages(0);
+  load_pages(kPageHeaderBytes);  // The first record identifies a page whose header is corrupt.
+}
+
+void PageMap::read_bytes(std::size_t address, MutableByteView output) {
+  if (is_mapped_[address / kFlashPageBytes]) {
+    flash_.read_bytes(get_physical_address(address), output);
+  } else {
+    std::ranges::fill(output, 0);
+  }
+}
+
+bool PageMap::write_bytes(std::size_t address, ByteView bytes) {
+  const std::size_t page_index = address / kFlashPageBytes;
+  is_erased_[page_index] = false;
+  return is_mapped_[page_index] && flash_.write_bytes(get_physical_address(address), bytes);
+}
+
+EraseProgress PageMap::step_erase(std::size_t page_index) {
+  is_erased_[page_index] = false;
+  if (!is_mapped_[page_index]) allocate_page(page_index);
+  if (is_erased_[page_index]) return EraseProgress::kComplete;
+  const EraseProgress progress = flash_.step_erase(physical_pages_[page_index]);
+  if (progress != EraseProgress::kComplete) return progress;
+  if (!flash_.sync_writes()) return EraseProgress::kFailed;
+  rotate_erased_pages(page_index);
+  is_erased_[page_index] = true;
+  return progress;
+}
+
+bool PageMap::discard_page(std::size_t page_index) {
+  if (!is_mapped_[page_index]) return true;
+  std::uint8_t& physical_page = physical_pages_[page_index];
+  is_erased_[page_index] = false;
+  if (!flash_.discard_page(physical_page)) return false;
+  is_mapped_[page_index] = false;
+  is_allocated_[physical_page] = false;
+  physical_page = (physical_page + 1U) % kFlashPageCount;
+  return true;
+}
+
+std::size_t PageMap::get_physical_address(std::size_t address) const {
+  return physical_pages_[address / kFlashPageBytes] * kFlashPageBytes + address % kFlashPageBytes;
+}
+
+void PageMap::load_pages(std::size_t record_offset) {
+  for (std::size_t physical_page = 0; physical_page < kFlashPageCount; ++physical_page) {
+    if (is_allocated_[physical_page]) continue;
+    const auto page_index = find_logical_page(flash_, physical_page, record_offset);
+    if (page_index && !is_mapped_[*page_index]) map_page(*page_index, physical_page);
+  }
+}
+
+void PageMap::map_page(std::size_t page_index, std::size_t physical_page) {
+  physical_pages_[page_index] = static_cast<std::uint8_t>(physical_page);
+  is_mapped_[page_index] = true;
+  is_allocated_[physical_page] = true;
+}
+
+/// There are as many physical pages as logical ones, so one is free.
+void PageMap::allocate_page(std::size_t page_index) {
+  std::size_t physical_page = physical_pages_[page_index];
+  while (is_allocated_[physical_page]) physical_page = (physical_page + 1) % kFlashPageCount;
+  map_page(page_index, physical_page);
+  is_erased_[page_index] = measure_written_bytes(flash_, physical_page) == 0;
+}
+
+/// Erased pages are interchangeable, so the spare pages of an idle log can share the wear.
+void PageMap::rotate_erased_pages(std::size_t page_index) {
+  for (std::size_t other_index = 0; other_index < kFlashPageCount; ++other_index) {
+    if (is_erased_[other_index])
+      std::swap(physical_pages_[page_index], physical_pages_[other_index]);
+  }
+}
+
+}  // namespace fieldmesh

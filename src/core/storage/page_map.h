@@ -1,0 +1,43 @@
+// Wear levelling across the logs. Each log has a fixed range of logical pages, and each logical
+// page moves to another physical page whenever it is erased, so a busy log also uses the pages that
+// the others leave free.
+//
+// The map is not stored: the checksum of every record covers its logical address.
+#pragma once
+
+#include <array>
+#include <bitset>
+
+#include "core/platform/flash.h"
+
+namespace fieldmesh {
+
+/// A Flash with logical addresses. A page without a physical one reads as zeros until it is erased.
+class PageMap final : public Flash {
+ public:
+  /// Finds the pages of the logs in `flash` without writing.
+  explicit PageMap(Flash& flash);
+
+  void read_bytes(std::size_t address, MutableByteView output) override;
+  bool write_bytes(std::size_t address, ByteView bytes) override;
+  EraseProgress step_erase(std::size_t page_index) override;
+  bool sync_writes() override { return flash_.sync_writes(); }
+  bool discard_page(std::size_t page_index) override;
+
+ private:
+  std::size_t get_physical_address(std::size_t address) const;
+  void load_pages(std::size_t record_offset);
+  void map_page(std::size_t page_index, std::size_t physical_page);
+  void allocate_page(std::size_t page_index);
+  void rotate_erased_pages(std::size_t page_index);
+
+  Flash& flash_;
+  // By logical page. An unmapped page keeps its last physical page, where allocation starts.
+  std::bitset<kFlashPageCount> is_mapped_;
+  std::bitset<kFlashPageCount> is_erased_;
+  std::array<std::uint8_t, kFlashPageCount> physical_pages_{};
+  /// By physical page.
+  std::bitset<kFlashPageCount> is_allocated_;
+};
+
+}  // namespace fieldmesh
