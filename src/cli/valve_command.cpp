@@ -19,6 +19,7 @@ struct ValveOptions {
   SelectorOptions controller;
   std::optional<std::int64_t> duration_s;  // Set for `open` only.
   std::optional<std::int64_t> expiry_s;
+  std::optional<std::string> request_id;
   bool should_wait = false;
 };
 
@@ -72,7 +73,15 @@ Result<> run_open_or_close(const ValveOptions& options, Output& output) {
                {"controller", *controller}};
   if (options.duration_s) request["duration_s"] = *options.duration_s;
   if (options.expiry_s) request["expiry_s"] = *options.expiry_s;
-  FIELDMESH_TRY_ASSIGN(Json command, send_request(connection, request));
+  if (options.request_id) request["request_id"] = *options.request_id;
+  const auto add_status_hint = [&controller](Error error) {
+    if (error.kind == ErrorKind::kFailure) {
+      error.message += fmt::format(
+          "; `fieldmesh valve status {}` shows whether the pump stored the command", *controller);
+    }
+    return error;
+  };
+  FIELDMESH_TRY_ASSIGN(Json command, send_request(connection, request).map_error(add_status_hint));
   if (!command.at("controller_seen")) {
     fmt::print(stderr,
                "fieldmesh: warning: pump {} has never heard from controller {}; check the id\n",
@@ -153,6 +162,7 @@ ValveOptions& add_action_options(CLI::App& command) {
   add_selector_options(command, "controller", options.controller, "The valve's controller")
       ->required();
   add_connection_options(command, options.connection);
+  command.add_option("--request-id", options.request_id, "A retry with the same id sends nothing");
   command.add_flag("--wait", options.should_wait, "Wait until the controller reports the outcome");
   return options;
 }

@@ -1,6 +1,7 @@
 #include "daemon/controller_role.h"
 
 #include "core/controller_node.h"
+#include "daemon/host_clock.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -9,17 +10,29 @@ class ControllerRole final : public NodeRole {
  public:
   explicit ControllerRole(const RoleContext& context)
       : clock_(context.platform.clock),
+        pump_id_(context.identity.pump_id),
         node_(context.platform, context.identity, context.settings, context.observer) {}
 
   Node& get_node() override { return node_; }
 
   std::optional<Json> execute_method(const std::string& method, Request& request) override {
+    if (method == "send") return send_message(request);
     if (method == "valve_state") return get_valve_state(request);
     if (method == "set_battery") return set_battery(request);
     return std::nullopt;
   }
 
  private:
+  client::SendResult send_message(Request& request) {
+    const NodeId destination = request.take_optional<NodeId>("destination").value_or(pump_id_);
+    const auto payload = request.take_required<ByteVector>("payload");
+    request.reject_unknown_fields();
+    const client::Timestamp time = get_timestamp();
+    const auto id = node_.send_message(destination, payload);
+    if (!id) throw RequestFailure(id.error());
+    return {destination, *id, time};
+  }
+
   Json get_valve_state(const Request& request) {
     request.reject_unknown_fields();
     const Instant now = clock_.get_time();
@@ -40,6 +53,7 @@ class ControllerRole final : public NodeRole {
   }
 
   Clock& clock_;
+  NodeId pump_id_;
   ControllerNode node_;
 };
 

@@ -22,20 +22,6 @@ const char* get_error_code(OrderError error) {
   return kStorageFailure;
 }
 
-client::SendResult send_message(NodeHost& host, Request& request) {
-  const Identity& identity = host.get_identity();
-  const NodeId destination =
-      identity.is_pump() ? request.take_required<NodeId>("destination")
-                         : request.take_optional<NodeId>("destination").value_or(identity.pump_id);
-  const auto payload = request.take_required<ByteVector>("payload");
-  request.reject_unknown_fields();
-
-  const client::Timestamp time = get_timestamp();
-  const auto id = host.get_node().send_message(destination, payload);
-  if (!id) throw RequestFailure(id.error());
-  return {destination, *id, time};
-}
-
 client::SubmitResult submit_order(NodeHost& host, Request& request) {
   const auto order = request.take_required<ByteVector>("order");
   request.reject_unknown_fields();
@@ -95,7 +81,6 @@ Json list_revocations(NodeHost& host, const Request& request) {
 }  // namespace
 
 Json execute_method(NodeHost& host, const std::string& method, Request& request) {
-  if (method == "send") return send_message(host, request);
   if (method == "submit") return submit_order(host, request);
   if (method == "status") return get_status(host, request);
   if (method == "revocations") return list_revocations(host, request);

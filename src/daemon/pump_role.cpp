@@ -1,5 +1,6 @@
 #include "daemon/pump_role.h"
 
+#include "daemon/host_clock.h"
 #include "pump/pump_node.h"
 #include "station/schema.h"
 #include "station/sqlite_pump_store.h"
@@ -9,9 +10,43 @@
 namespace fieldmesh::daemon {
 namespace {
 
+using std::chrono::seconds;
+
+constexpr std::size_t kMaxRequestIdBytes = 128;
 constexpr std::size_t kListedValveCommandCount = 10;
 /// The node handles no frame while it deletes one batch (journal/station.md).
 constexpr std::uint32_t kPruneBatchSize = 50;
+
+/// Returns an empty string if the request has no `request_id`.
+std::string take_request_id(Request& request) {
+  const auto id = request.take_optional<std::string>("request_id");
+  if (id && (id->empty() || id->size() > kMaxRequestIdBytes)) {
+    throw RequestFailure(kBadRequest,
+                         fmt::format("a request id must have 1 to {} bytes", kMaxRequestIdBytes));
+  }
+  return id.value_or("");
+}
+
+void check_retry(const Command& first, NodeId destination, MessageKind kind,
+                 bool has_same_content) {
+  if (first.destination == destination && first.kind == kind && has_same_content) return;
+  throw RequestFailure(
+      "id_conflict",
+      fmt::format("request id {:?} was already used for a different command", first.request_id));
+}
+
+Json mark_duplicate(Json result) {
+  result["duplicate"] = true;
+  return result;
+}
+
+seconds convert_absolute_expiry(std::uint64_t expires_us) {
+  const std::uint64_t now_us = client::to_microseconds(get_timestamp());
+  const seconds expiry{(std::max(expires_us, now_us) - now_us) / std::micro::den};
+  if (expiry > 0s) return expiry;
+  throw RequestFailure(
+      "expired", fmt::format("expires_us is {}, and the pump's time is {}", expires_us, now_us));
+}
 
 class PumpRole final : public NodeRole {
  public:
@@ -27,13 +62,8 @@ class PumpRole final : public NodeRole {
   }
 
   std::optional<Json> execute_method(const std::string& method, Request& request) override {
-    using std::chrono::seconds;
-    if (method == "valve_open") {
-      const auto duration = request.take_required<seconds>("duration_s");
-      const auto expiry = request.take_optional<seconds>("expiry_s");
-      return send_valve_command(
-          request, {ValveAction::kOpen, duration, expiry.value_or(client::kDefaultValveExpiry)});
-    }
+    if (method == "send") return send_message(request);
+    if (method == "valve_open") return open_valve(request);
     // Commands keep their order, so a late close cannot cancel a newer open.
     if (method == "valve_close") {
       return send_valve_command(request, {ValveAction::kClose, 0s, kMaxValveExpiry});
@@ -44,14 +74,64 @@ class PumpRole final : public NodeRole {
   }
 
  private:
-  Json send_valve_command(Request& request, const ValveCommand& command) {
-    const auto controller = request.take_required<NodeId>("controller");
+  Json send_message(Request& request) {
+    const auto destination = request.take_required<NodeId>("destination");
+    const auto payload = request.take_required<ByteVector>("payload");
+    const std::string request_id = take_request_id(request);
     request.reject_unknown_fields();
-    const auto id = node_.send_valve_command(controller, command);
+    if (const auto first = find_request(request_id)) {
+      check_retry(*first, destination, MessageKind::kApplication,
+                  std::ranges::equal(first->payload, payload));
+      return mark_duplicate(client::SendResult{destination, first->id, first->created_at});
+    }
+    const client::Timestamp time = get_timestamp();
+    const auto id = node_.send_message(destination, payload, request_id);
     if (!id) throw RequestFailure(id.error());
-    Json result = station::encode_valve_status(store_.find_command(controller, *id).value());
-    result["controller_seen"] =
-        std::ranges::count(node_.list_controllers(), controller, &ControllerStatus::id) > 0;
+    return client::SendResult{destination, *id, time};
+  }
+
+  Json open_valve(Request& request) {
+    const auto duration = request.take_required<seconds>("duration_s");
+    const auto expiry = request.take_optional<seconds>("expiry_s");
+    const auto expires_us = request.take_optional<std::uint64_t>("expires_us");
+    if (expiry && expires_us) {
+      throw RequestFailure(kBadRequest, "expiry_s and expires_us exclude each other");
+    }
+    return send_valve_command(
+        request, {ValveAction::kOpen, duration, expiry.value_or(client::kDefaultValveExpiry)},
+        expires_us);
+  }
+
+  /// `expires_us` overrides `command.expiry`.
+  Json send_valve_command(Request& request, ValveCommand command,
+                          std::optional<std::uint64_t> expires_us = {}) {
+    const auto controller = request.take_required<NodeId>("controller");
+    const std::string request_id = take_request_id(request);
+    request.reject_unknown_fields();
+    if (const auto first = find_request(request_id)) {
+      const ValveCommand stored = make_valve_status(*first).command;
+      check_retry(*first, controller, MessageKind::kValve,
+                  stored.action == command.action && stored.duration == command.duration);
+      return mark_duplicate(encode_new_command(*first));
+    }
+    if (expires_us) command.expiry = convert_absolute_expiry(*expires_us);
+    const auto id = node_.send_valve_command(controller, command, request_id);
+    if (!id) throw RequestFailure(id.error());
+    return encode_new_command(store_.find_command(controller, *id).value());
+  }
+
+  std::optional<Command> find_request(const std::string& request_id) const {
+    try {
+      return store_.find_request(request_id);
+    } catch (const station::DatabaseError& error) {
+      throw RequestFailure(kStorageFailure, error.what());
+    }
+  }
+
+  Json encode_new_command(const Command& command) const {
+    Json result = station::encode_valve_status(command);
+    result["controller_seen"] = std::ranges::count(node_.list_controllers(), command.destination,
+                                                   &ControllerStatus::id) > 0;
     return result;
   }
 

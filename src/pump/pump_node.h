@@ -16,10 +16,17 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
                     return PumpTransport(context, store, wall_clock);
                   }) {}
 
+  using BasicNode::send_message;
+  /// Stores `request_id` with the message, in one transaction.
+  [[nodiscard]] tl::expected<MessageId, SendError> send_message(NodeId destination,
+                                                                ByteView payload,
+                                                                std::string_view request_id) {
+    return get_transport().send_message(destination, payload, request_id);
+  }
   /// As send_message(). The PumpStore and make_valve_status() give the command's progress.
-  [[nodiscard]] tl::expected<MessageId, SendError> send_valve_command(NodeId destination,
-                                                                      const ValveCommand& command) {
-    return get_transport().send_valve_command(destination, command);
+  [[nodiscard]] tl::expected<MessageId, SendError> send_valve_command(
+      NodeId destination, const ValveCommand& command, std::string_view request_id = {}) {
+    return get_transport().send_valve_command(destination, command, request_id);
   }
   /// Returns the controllers that have ever completed a handshake with this disk, ordered by id.
   std::vector<ControllerStatus> list_controllers() const {

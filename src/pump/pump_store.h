@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "core/transport/stream_control.h"
@@ -33,6 +34,8 @@ struct Command {
   MessageKind kind{};
   Payload payload;
   WallTime created_at{};
+  /// The client's idempotency key, or empty.
+  std::string request_id;
   // Only these fields change after the first commit.
   MessageState state = MessageState::kQueued;
   ValveOutcome valve_outcome = ValveOutcome::kNone;

@@ -64,9 +64,10 @@ Instant PumpTransport::get_deadline() const {
 }
 
 tl::expected<MessageId, SendError> PumpTransport::send_valve_command(NodeId destination,
-                                                                     const ValveCommand& command) {
+                                                                     const ValveCommand& command,
+                                                                     std::string_view request_id) {
   if (!command.is_valid()) return tl::unexpected(SendError::kInvalidValveCommand);
-  return send_command(destination, MessageKind::kValve, encode_valve_command(command));
+  return send_command(destination, MessageKind::kValve, encode_valve_command(command), request_id);
 }
 
 MessageState PumpTransport::get_message_state(NodeId destination, MessageId id) const {
@@ -103,7 +104,8 @@ PumpSession& PumpTransport::get_or_create_session(NodeId controller) {
 }
 
 tl::expected<MessageId, SendError> PumpTransport::send_command(NodeId destination, MessageKind kind,
-                                                               ByteView payload) {
+                                                               ByteView payload,
+                                                               std::string_view request_id) {
   if (const auto checked = context_.check_message(destination, payload); !checked) {
     return tl::unexpected(checked.error());
   }
@@ -118,6 +120,7 @@ tl::expected<MessageId, SendError> PumpTransport::send_command(NodeId destinatio
                         .kind = kind,
                         .payload = Payload(payload),
                         .created_at = now,
+                        .request_id = std::string(request_id),
                         .updated_at = now};
   if (!writes_.commit_new_command(command)) {
     // The write may have reached the disk, or a backup of it, so its id must not be used again.

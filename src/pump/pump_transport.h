@@ -42,11 +42,12 @@ class PumpTransport {
 
   // As in Node and PumpNode.
   [[nodiscard]] tl::expected<MessageId, SendError> send_message(NodeId destination,
-                                                                ByteView payload) {
-    return send_command(destination, MessageKind::kApplication, payload);
+                                                                ByteView payload,
+                                                                std::string_view request_id = {}) {
+    return send_command(destination, MessageKind::kApplication, payload, request_id);
   }
-  [[nodiscard]] tl::expected<MessageId, SendError> send_valve_command(NodeId destination,
-                                                                      const ValveCommand& command);
+  [[nodiscard]] tl::expected<MessageId, SendError> send_valve_command(
+      NodeId destination, const ValveCommand& command, std::string_view request_id = {});
   MessageState get_message_state(NodeId destination, MessageId id) const;
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const {
     return store_.read_inbox(cursor);
@@ -59,7 +60,8 @@ class PumpTransport {
  private:
   PumpSession& get_or_create_session(NodeId controller);
   [[nodiscard]] tl::expected<MessageId, SendError> send_command(NodeId destination,
-                                                                MessageKind kind, ByteView payload);
+                                                                MessageKind kind, ByteView payload,
+                                                                std::string_view request_id);
   void handle_hello(NodeId origin, const SessionHello& hello);
   void handle_session_segment(NodeId origin, const UpHeader& header, ByteView segment);
   void send_due_commands();

@@ -55,10 +55,12 @@ CREATE TABLE commands (
   state         INTEGER NOT NULL,
   valve_outcome INTEGER NOT NULL,
   updated_at_ms INTEGER NOT NULL,
+  request_id    BLOB,
   UNIQUE (destination, stream, sequence)
 ) STRICT;
 CREATE INDEX commands_by_state ON commands (state);
 CREATE INDEX commands_by_kind ON commands (destination, kind);
+CREATE INDEX commands_by_request ON commands (request_id) WHERE request_id IS NOT NULL;
 )sql";
 
 /// The file appears atomically with its schema, so an existing file without one is damaged.

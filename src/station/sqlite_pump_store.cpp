@@ -1,5 +1,6 @@
 #include "station/sqlite_pump_store.h"
 
+#include "host/text.h"
 #include "station/inbox_query.h"
 
 namespace fieldmesh::station {
@@ -10,7 +11,7 @@ std::vector<Command> select_commands(const Database& database, std::string_view 
                                      const Values&... values) {
   Query row = database.start_query(
       fmt::format("SELECT destination, stream, sequence, kind, payload, created_at_ms, state, "
-                  "valve_outcome, updated_at_ms FROM commands {}",
+                  "valve_outcome, updated_at_ms, request_id FROM commands {}",
                   clauses),
       values...);
   std::vector<Command> commands;
@@ -20,6 +21,7 @@ std::vector<Command> select_commands(const Database& database, std::string_view 
                         .kind = row.get_integer<MessageKind>(3),
                         .payload = Payload(row.get_blob(4, kMaxPayloadBytes)),
                         .created_at = row.get_time(5),
+                        .request_id = std::string(to_string_view(row.get_blob(9))),
                         .state = row.get_integer<MessageState>(6),
                         .valve_outcome = row.get_integer<ValveOutcome>(7),
                         .updated_at = row.get_time(8)});
@@ -86,10 +88,11 @@ void SqlitePumpStore::insert_messages(const std::vector<InboxMessage>& messages)
 
 void SqlitePumpStore::upsert_command(const Command& command) {
   database_.execute_statement(
-      "INSERT INTO commands VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) "
+      "INSERT INTO commands VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, nullif(?10, x'')) "
       "ON CONFLICT DO UPDATE SET state = ?7, valve_outcome = ?8, updated_at_ms = ?9",
       command.destination, command.id.stream, command.id.sequence, command.kind, command.payload,
-      command.created_at, command.state, command.valve_outcome, command.updated_at);
+      command.created_at, command.state, command.valve_outcome, command.updated_at,
+      to_bytes(command.request_id));
 }
 
 std::vector<ControllerRow> SqlitePumpStore::load_controllers() const {
@@ -122,6 +125,12 @@ std::optional<Command> SqlitePumpStore::find_command(NodeId destination, Message
   const auto commands =
       select_commands(database_, "WHERE destination = ? AND stream = ? AND sequence = ?",
                       destination, id.stream, id.sequence);
+  if (commands.empty()) return std::nullopt;
+  return commands.front();
+}
+
+std::optional<Command> SqlitePumpStore::find_request(std::string_view request_id) const {
+  const auto commands = select_commands(database_, "WHERE request_id = ?", to_bytes(request_id));
   if (commands.empty()) return std::nullopt;
   return commands.front();
 }

@@ -34,6 +34,9 @@ class SqlitePumpStore final : public PumpStore {
   /// The reason for the latest failure of commit_batch().
   const std::string& get_commit_error() const { return commit_error_; }
 
+  /// Returns the command with this Command::request_id, or nullopt if that is empty or unknown.
+  std::optional<Command> find_request(std::string_view request_id) const;
+
  private:
   void check_available_space() const;
   void insert_messages(const std::vector<InboxMessage>& messages);

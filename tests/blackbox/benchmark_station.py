@@ -32,7 +32,7 @@ INSERT INTO inbox_minutes SELECT min(cursor), received_at_ms / 60000 * 60000 FRO
 INSERT INTO controllers SELECT source, (SELECT state FROM controllers WHERE id = {RELAY})
                         FROM inbox WHERE cursor <= {CONTROLLER_COUNT};
 INSERT INTO commands SELECT NULL, id, stream, sequence, kind, payload, created_at_ms, state,
-                            valve_outcome, updated_at_ms
+                            valve_outcome, updated_at_ms, NULL
                      FROM commands, (SELECT id FROM controllers WHERE id != {RELAY});
 """
 

@@ -169,7 +169,7 @@ def test_full_controller_inbox_holds_messages_at_pump_until_read(local_mesh):
     payloads = [b"%200d" % index for index in range(170)]
     for payload in payloads:
         pump.call_method("send", destination=RELAY, payload=payload.hex())
-    wait_until(lambda: controller.call_method("status")["last_inbox_cursor"] >= 136)
-    assert controller.read_inbox(peek=True) == payloads[:136]
-    assert pump.call_method("status")["queued_message_count"] >= 34
+    wait_until(lambda: controller.call_method("status")["last_inbox_cursor"] >= 152)
+    assert controller.read_inbox(peek=True) == payloads[:152]
+    assert pump.call_method("status")["queued_message_count"] >= 18
     assert controller.read_inbox(follow=True, limit=170) == payloads

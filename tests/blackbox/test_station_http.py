@@ -118,12 +118,14 @@ def test_retry_with_the_same_id_sends_nothing(local_mesh, station):
 
     station.stop_server(signal.SIGKILL)
     station.start_server()
-    assert station.post_json(VALVE_PATH, **command) == responses[0] | {"duplicate": True}
+    retry = station.post_json(VALVE_PATH, **command)
+    assert retry["duplicate"] and retry["message_id"] == responses[0]["message_id"]
     conflict = station.post_json(VALVE_PATH, 409, **command | {"duration_s": 61})
     assert conflict["error"]["code"] == "id_conflict"
-    # The state after a crash between the node's commit and the station's.
-    station.execute_sql("service.db", "UPDATE commands SET response = x''")
-    assert station.post_json(VALVE_PATH, 409, **command)["error"]["code"] == "outcome_unknown"
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP)
+    late_retry = station.post_json(VALVE_PATH, **command, expires_us=1)
+    assert late_retry["message_id"] == retry["message_id"]
     assert len(station.get_valve_commands()) == 1
 
 

@@ -5,6 +5,7 @@ import json
 import queue
 import signal
 import socket
+from unittest.mock import ANY
 
 import pytest
 from local_mesh import PUMP, RELAY, TIMEOUT_S, find_free_port, wait_until
@@ -186,7 +187,8 @@ def test_redelivered_command_is_applied_once(local_mesh, station, broker):
     broker.start_bridge()
     broker.wait_for_bridge(1)
     response = broker.send_command("valve", **command)
-    assert response == {"id": "7f3a", "result": result | {"duplicate": True}}
+    changes = {"duplicate": True, "state": "applied", "updated_us": ANY}
+    assert response == {"id": "7f3a", "result": result | changes}
     assert len(station.get_valve_commands()) == 1
 
 

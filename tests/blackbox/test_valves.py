@@ -2,6 +2,7 @@
 
 import json
 import signal
+import socket
 import sys
 import time
 
@@ -54,6 +55,43 @@ def test_valve_opens_and_closes_on_command(device, run_on_node):
 
     _, newest, oldest = run_on_node(PUMP, "valve", "status", RELAY).stdout.splitlines()
     assert newest.endswith("close: applied") and oldest.endswith("open for 1200 s: applied")
+
+
+def test_retry_after_a_lost_reply_finds_the_stored_command(local_mesh, run_on_node):
+    local_mesh.start_nodes(PUMP)
+    client = local_mesh.connect_client(PUMP)
+    client.connection.shutdown(socket.SHUT_RD)  # The pump cannot write the reply.
+    client.write_request("valve_open", controller=RELAY, duration_s=3600, request_id="a")
+    observer = local_mesh.connect_client(PUMP)
+    wait_until(lambda: observer.call_method("valve_status", controller=RELAY)["commands"])
+    local_mesh.stop_node(PUMP)
+    assert client.lines.read() == b""
+
+    local_mesh.start_nodes(PUMP, RELAY)
+    controller = local_mesh.connect_client(RELAY)
+    wait_until(lambda: controller.call_method("valve_state")["open"])
+    retry = run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", "--request-id=a", "--json")
+    assert json.loads(retry.stdout)["duplicate"]
+    pump = local_mesh.connect_client(PUMP)
+    assert len(pump.call_method("valve_status", controller=RELAY)["commands"]) == 1
+
+
+def test_request_id_names_one_command(local_mesh):
+    local_mesh.start_nodes(PUMP)
+    pump = local_mesh.connect_client(PUMP)
+    message = {"destination": RELAY, "payload": "00", "request_id": "a"}
+    first, retry = (pump.call_method("send", **message) for _ in range(2))
+    assert retry["duplicate"] and retry["message_id"] == first["message_id"]
+    for method, parameters, expected_code in [
+        ("send", message | {"payload": "01"}, "id_conflict"),
+        ("send", message | {"destination": 3}, "id_conflict"),
+        ("valve_close", {"controller": RELAY, "request_id": "a"}, "id_conflict"),
+        ("send", message | {"request_id": ""}, "bad_request"),
+        ("send", message | {"request_id": "a" * 129}, "bad_request"),
+    ]:
+        pump.write_request(method, **parameters)
+        assert pump.read_object()["error"]["code"] == expected_code
+    assert pump.call_method("status")["queued_message_count"] == 1
 
 
 def test_valve_closes_itself_while_the_link_is_cut(device, local_mesh, run_on_node):

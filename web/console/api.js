@@ -4,9 +4,7 @@ import { loadToken, promptForToken } from "./token.js";
 
 const READ_TIMEOUT_MS = 8000;
 const WRITE_TIMEOUT_MS = 20000;
-const UNKNOWN_OUTCOME_CODES = [
-  "unreachable", "timed_out", "connection_lost", "outcome_unknown", "internal_error",
-];
+const UNKNOWN_OUTCOME_CODES = ["unreachable", "timed_out", "connection_lost", "internal_error"];
 
 class ApiError extends Error {
   /** @param {{code: string, message: string}} error */

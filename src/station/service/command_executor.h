@@ -18,14 +18,10 @@ class CommandExecutor {
                        daemon::Request& body);
 
  private:
-  Json send_request_once(NodeId controller, const std::string& id, const Json& request);
-  Json send_request(NodeId controller, Json request);
   void check_controller(NodeId controller, NodeId pump_id);
 
   const PumpDirectory& directory_;
   SiteListCache& sites_;
-  /// Makes a concurrent retry wait for the response to the first attempt.
-  std::mutex mutex_;
 };
 
 }  // namespace fieldmesh::station

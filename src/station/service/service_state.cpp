@@ -1,23 +1,14 @@
 #include "station/service/service_state.h"
 
 #include "host/file.h"
-#include "station/system_wall_clock.h"
 
 namespace fieldmesh::station {
 namespace {
 
 constexpr int kStateVersion = 1;
-constexpr std::chrono::days kDeduplicationWindow{30};
 
 constexpr const char* kSchema = R"sql(
 CREATE TABLE IF NOT EXISTS publish_position (boot INTEGER NOT NULL, cursor INTEGER NOT NULL) STRICT;
-CREATE TABLE IF NOT EXISTS commands (
-  id          BLOB PRIMARY KEY,
-  request     BLOB NOT NULL,
-  response    BLOB NOT NULL,
-  saved_at_ms INTEGER NOT NULL
-) STRICT;
-CREATE INDEX IF NOT EXISTS commands_by_time ON commands (saved_at_ms);
 )sql";
 
 Database open_state_database(const std::filesystem::path& path) {
@@ -56,28 +47,6 @@ void ServiceState::save_publish_position(const PublishPosition& position) {
   database_.execute_statement(
       "REPLACE INTO publish_position (rowid, boot, cursor) VALUES (1, ?, ?)", position.boot,
       position.cursor);
-}
-
-std::optional<CommandRecord> ServiceState::find_command(std::string_view id) const {
-  Query row =
-      database_.start_query("SELECT request, response FROM commands WHERE id = ?", to_bytes(id));
-  if (!row.fetch_row()) return std::nullopt;
-  return CommandRecord{std::string(to_string_view(row.get_blob(0))),
-                       std::string(to_string_view(row.get_blob(1)))};
-}
-
-void ServiceState::save_command(std::string_view id, const CommandRecord& record) {
-  const WallTime now = get_system_time();
-  database_.run_transaction([&] {
-    database_.execute_statement("DELETE FROM commands WHERE saved_at_ms < ?",
-                                now - kDeduplicationWindow);
-    database_.execute_statement("REPLACE INTO commands VALUES (?, ?, ?, ?)", to_bytes(id),
-                                to_bytes(record.request), to_bytes(record.response), now);
-  });
-}
-
-void ServiceState::delete_command(std::string_view id) {
-  database_.execute_statement("DELETE FROM commands WHERE id = ?", to_bytes(id));
 }
 
 }  // namespace fieldmesh::station

@@ -11,12 +11,6 @@ struct PublishPosition {
   InboxCursor cursor{};
 };
 
-struct CommandRecord {
-  std::string request;
-  /// Empty until the node's response has been stored.
-  std::string response;
-};
-
 /// A connection to service.db, the only database that the station writes. Each change is durable
 /// when its method returns.
 class ServiceState {
@@ -26,11 +20,6 @@ class ServiceState {
 
   std::optional<PublishPosition> load_publish_position() const;
   void save_publish_position(const PublishPosition& position);
-
-  std::optional<CommandRecord> find_command(std::string_view id) const;
-  /// Also deletes the records that are older than the deduplication window.
-  void save_command(std::string_view id, const CommandRecord& record);
-  void delete_command(std::string_view id);
 
  private:
   Database database_;
