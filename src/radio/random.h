@@ -4,6 +4,8 @@
 
 #include <cstdint>
 
+#include "core/base/mix_bits.h"
+
 namespace fieldmesh::radio {
 
 /// SplitMix64. Construction is cheap, so a generator can also serve as a hash of its key.
@@ -16,12 +18,7 @@ class Random {
     return Random(Random(state_ ^ Random(key).draw_bits()).draw_bits());
   }
 
-  std::uint64_t draw_bits() {
-    std::uint64_t bits = state_ += 0x9E3779B97F4A7C15U;
-    bits = (bits ^ bits >> 30U) * 0xBF58476D1CE4E5B9U;
-    bits = (bits ^ bits >> 27U) * 0x94D049BB133111EBU;
-    return bits ^ bits >> 31U;
-  }
+  std::uint64_t draw_bits() { return mix_bits(state_ += 0x9E3779B97F4A7C15U); }
   /// Uniform in [0, bound), or 0 if `bound` is 0.
   std::uint32_t draw_below(std::uint32_t bound) {
     return static_cast<std::uint32_t>((draw_bits() >> 32U) * bound >> 32U);
