@@ -6,6 +6,7 @@
 #include "core/controller_node.h"
 #include "harness/adversary/thief.h"
 #include "harness/seeded_entropy.h"
+#include "harness/sim/huge_page_allocator.h"
 #include "harness/sim/metered_crypto.h"
 #include "harness/sim/node_client.h"
 #include "harness/sim/radio_port.h"
@@ -106,6 +107,7 @@ class SimulatedNode final : private WallClock {
 };
 
 /// Indexed by NodeIndex and always engaged: optional allows an array of an immovable type.
-using SimulatedNodes = std::vector<std::optional<SimulatedNode>>;
+using SimulatedNodes = 
+    std::vector<std::optional<SimulatedNode>, HugePageAllocator<std::optional<SimulatedNode>>>;
 
 }  // namespace fieldmesh::harness
