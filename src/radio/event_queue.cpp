@@ -12,16 +12,14 @@ constexpr unsigned kNodeBitCount = 29;
 }  // namespace
 
 void EventQueue::push_event(Event event) {
-  const std::size_t slot = get_slot(event.time);
-  Slot& keys = slots_[slot];
-  if (event.time - last_time_ >= Duration{kSlotCount} || keys.full())
-    return distant_events_.push(event);
+  if (event.time - last_time_ >= Duration{kSlotCount}) return distant_events_.push(event);
 
+  const std::size_t slot = get_slot(event.time);
   const std::uint32_t key = static_cast<std::uint32_t>(event.kind) << kNodeBitCount | event.node;
-  keys.push_back(key);
-  for (std::size_t index = keys.size() - 1; index > 0 && keys[index - 1] < key; --index) {
-    std::swap(keys[index - 1], keys[index]);
-  }
+  const std::uint32_t entry = allocate_entry();
+  std::uint32_t* link = &first_entries_[slot];
+  while (*link != kNoEntry && entries_[*link].key < key) link = &entries_[*link].next;
+  entries_[entry] = {key, std::exchange(*link, entry)};
   occupied_slots_[slot / kWordBits] |= get_bit(slot % kWordBits);
   occupied_words_ |= get_bit(slot / kWordBits);
   next_wheel_time_ = std::min(next_wheel_time_, event.time);
@@ -29,8 +27,8 @@ void EventQueue::push_event(Event event) {
 
 Event EventQueue::pop_event() {
   const std::size_t slot = get_slot(next_wheel_time_);
-  Slot& keys = slots_[slot];
-  Event event = get_wheel_event(keys.empty() ? 0 : keys[keys.size() - 1]);
+  const std::uint32_t entry = first_entries_[slot];
+  Event event = get_wheel_event(entries_[entry].key);
   if (!distant_events_.empty() && distant_events_.top() < event) {
     event = distant_events_.top();
     distant_events_.pop();
@@ -39,8 +37,9 @@ Event EventQueue::pop_event() {
   }
 
   last_time_ = event.time;
-  keys.resize(keys.size() - 1);
-  if (keys.empty()) {
+  first_entries_[slot] = entries_[entry].next;
+  entries_[entry].next = std::exchange(first_free_entry_, entry);
+  if (first_entries_[slot] == kNoEntry) {
     occupied_slots_[slot / kWordBits] &= ~get_bit(slot % kWordBits);
     if (occupied_slots_[slot / kWordBits] == 0) occupied_words_ &= ~get_bit(slot / kWordBits);
     next_wheel_time_ = occupied_words_ == 0
@@ -54,15 +53,24 @@ std::array<Event, 3> EventQueue::predict_events() const {
   std::array<Event, 3> events{};
   if (occupied_words_ == 0) return events;
   std::size_t slot = get_slot(next_wheel_time_);
-  std::size_t remaining_count = slots_[slot].size();
+  std::uint32_t entry = first_entries_[slot];
   for (Event& event : events) {
-    if (remaining_count == 0) {
+    if (entry == kNoEntry) {
       slot = find_occupied_slot((slot + 1) % kSlotCount);
-      remaining_count = slots_[slot].size();
+      entry = first_entries_[slot];
     }
-    event = get_wheel_event(slots_[slot][--remaining_count]);
+    event = get_wheel_event(entries_[entry].key);
+    entry = entries_[entry].next;
   }
   return events;
+}
+
+std::uint32_t EventQueue::allocate_entry() {
+  if (first_free_entry_ != kNoEntry) {
+    return std::exchange(first_free_entry_, entries_[first_free_entry_].next);
+  }
+  entries_.emplace_back();
+  return static_cast<std::uint32_t>(entries_.size() - 1);
 }
 
 Event EventQueue::get_wheel_event(std::uint32_t key) const {

@@ -4,8 +4,6 @@
 #include <queue>
 #include <vector>
 
-#include "core/base/prefetch.h"
-#include "core/base/static_vector.h"
 #include "radio/link_table.h"
 #include "radio/local_clock.h"
 
@@ -48,10 +46,16 @@ class EventQueue {
   static constexpr std::size_t kWordBits = 64;
   static constexpr std::size_t kSlotCount = kWordBits * kWordBits;
 
-  /// Kinds and nodes, packed and in descending order. A full slot overflows into the heap.
-  struct alignas(kCacheLineBytes) Slot : StaticVector<std::uint32_t, 15> {};
+  static constexpr std::uint32_t kNoEntry = 0;
+
+  /// A slot is a list of entries in ascending order of key, which packs the kind and the node.
+  struct Entry {
+    std::uint32_t key = 0;
+    std::uint32_t next = kNoEntry;
+  };
 
   static std::size_t get_slot(MediumTime time) { return time.count() % kSlotCount; }
+  std::uint32_t allocate_entry();
   Event get_wheel_event(std::uint32_t key) const;
   std::size_t find_occupied_slot(std::size_t first_slot) const;
 
@@ -60,7 +64,10 @@ class EventQueue {
   std::priority_queue<Event, std::vector<Event>, std::greater<>> distant_events_;
   std::uint64_t occupied_words_ = 0;
   std::array<std::uint64_t, kWordBits> occupied_slots_{};
-  std::vector<Slot> slots_{kSlotCount};
+  std::array<std::uint32_t, kSlotCount> first_entries_{};
+  /// The most recently freed entry is reused first, so the wheel stays in the cache.
+  std::uint32_t first_free_entry_ = kNoEntry;
+  std::vector<Entry> entries_{Entry{}};
 };
 
 }  // namespace fieldmesh::radio
