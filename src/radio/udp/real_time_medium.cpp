@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <deque>
 #include <unordered_map>
 
 #include "radio/udp/attachment.h"
@@ -13,6 +14,8 @@ namespace {
 
 /// Events run in batches, because nodes need only millisecond timing.
 constexpr Duration kMinSleepTime = 200us;
+/// Waking a node takes about 15 us, so requests and events wait at most about 0.25 ms for replies.
+constexpr int kMaxReplyBatchSize = 16;
 constexpr Duration kWarningInterval = 10s;
 /// Enough for a simultaneous request from each of 1,000 nodes. The kernel may grant less.
 constexpr int kReceiveBufferBytes = 4 << 20;
@@ -66,6 +69,8 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
     TimedSocket::Endpoint endpoint;
     MediumTime heard_at{};
     MediumTime replied_at{};
+    /// Set while the node is in `reply_queue_`.
+    std::optional<MediumTime> reply_due_at;
     Duration retransmit_interval = kRetransmitInterval;
     std::uint64_t ended_session_id = 0;
   };
@@ -82,19 +87,20 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
       reject_datagram(
           source, fmt::format("node id {} is not in the field", to_underlying(message->node_id)));
     }
-    schedule_timer();
   }
+
+  void handle_batch_end() override { send_replies(); }
 
   void handle_timer() override {
     if (advance_medium().get_time() >= next_sweep_time_) sweep_peers();
-    schedule_timer();
+    send_replies();
   }
 
-  void handle_frame_queued(NodeIndex node) override { send_reply(node); }
+  void handle_frame_queued(NodeIndex node) override { queue_reply(node); }
 
   void handle_transmit_result(NodeIndex node, const TransmitResult& result) override {
     peers_[node].attachment->set_result(result);
-    send_reply(node);
+    queue_reply(node);
   }
 
   void handle_message(NodeIndex node, const NodeMessage& message,
@@ -114,7 +120,7 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
     peer.heard_at = now;
     record_lag(peer.attachment->get_delay(message));
     const std::size_t frame_count = medium_.get_queued_frames(node).size();
-    if (peer.attachment->apply_message(message)) send_reply(node);
+    if (peer.attachment->apply_message(message)) queue_reply(node);
     if (medium_.get_queued_frames(node).size() < frame_count) {
       peer.retransmit_interval = kRetransmitInterval;
     }
@@ -137,8 +143,26 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
     spdlog::warn("rejected a datagram from {}: {}", format_endpoint(source), reason);
   }
 
+  /// A reply is encoded when it is sent. Under load, one therefore carries several frames, and the
+  /// backlog is at most one datagram per node.
+  void queue_reply(NodeIndex node) {
+    if (peers_[node].reply_due_at) return;
+    peers_[node].reply_due_at = medium_.get_time();
+    reply_queue_.push_back(node);
+  }
+
+  void send_replies() {
+    for (int count = 0; count < kMaxReplyBatchSize && !reply_queue_.empty(); ++count) {
+      send_reply(reply_queue_.front());
+      reply_queue_.pop_front();
+    }
+    schedule_timer();
+  }
+
   void send_reply(NodeIndex node) {
     Peer& peer = peers_[node];
+    record_lag(medium_.get_time() - std::exchange(peer.reply_due_at, std::nullopt).value());
+    if (!peer.attachment) return;
     peer.replied_at = medium_.get_time();
     socket_.send_datagram(peer.attachment->encode_reply(), peer.endpoint);
     if (!medium_.get_queued_frames(node).empty()) request_sweep(peer.replied_at);
@@ -156,7 +180,7 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
       request_sweep(has_frames ? now : peer.heard_at + kNodeTimeout);
       if (!has_frames || now < peer.replied_at + peer.retransmit_interval) continue;
       peer.retransmit_interval = std::min(2 * peer.retransmit_interval, kMaxRetransmitInterval);
-      send_reply(node);
+      queue_reply(node);
     }
   }
 
@@ -167,6 +191,7 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
   }
 
   void schedule_timer() {
+    if (!reply_queue_.empty()) return socket_.request_timer(start_time_);
     const MediumTime time = std::min(medium_.get_next_event_time(), next_sweep_time_);
     if (time == kMaxTime) return;
     socket_.request_timer(start_time_ + std::max(time, medium_.get_time() + kMinSleepTime));
@@ -182,6 +207,7 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
   TimedSocket socket_;
   Medium medium_;
   std::vector<Peer> peers_;
+  std::deque<NodeIndex> reply_queue_;
   std::unordered_map<NodeId, NodeIndex> indices_;
   HostClock::time_point start_time_ = HostClock::now();
   MediumTime next_sweep_time_ = kMaxTime;

@@ -1,6 +1,12 @@
 #include "radio/udp/timed_socket.h"
 
 namespace fieldmesh::radio {
+namespace {
+
+/// Bounds the delay of timers and other handlers during a flood.
+constexpr int kMaxBatchSize = 64;
+
+}  // namespace
 
 TimedSocket::TimedSocket(asio::ip::udp::socket socket, Handler& handler)
     : socket_(std::move(socket)), timer_(socket_.get_executor()), handler_(handler) {
@@ -30,9 +36,20 @@ void TimedSocket::start_receive() {
       [this, lifetime = std::weak_ptr(lifetime_)](std::error_code error, std::size_t size) {
         if (lifetime.expired()) return;
         // An error reports an ICMP message for an earlier datagram, such as "port unreachable".
-        if (!error) handler_.handle_datagram({buffer_.data(), size}, source_);
+        if (!error) receive_batch(size);
         start_receive();
       });
+}
+
+void TimedSocket::receive_batch(std::size_t first_size) {
+  handler_.handle_datagram({buffer_.data(), first_size}, source_);
+  for (int count = 1; count < kMaxBatchSize; ++count) {
+    std::error_code error;
+    const std::size_t size = socket_.receive_from(asio::buffer(buffer_), source_, 0, error);
+    if (error) break;
+    handler_.handle_datagram({buffer_.data(), size}, source_);
+  }
+  handler_.handle_batch_end();
 }
 
 }  // namespace fieldmesh::radio

@@ -17,6 +17,8 @@ class TimedSocket {
   class Handler {
    public:
     virtual void handle_datagram(ByteView datagram, const Endpoint& source) = 0;
+    /// Follows the handle_datagram() calls for the datagrams that were waiting together.
+    virtual void handle_batch_end() {}
     virtual void handle_timer() = 0;
 
    protected:
@@ -34,6 +36,7 @@ class TimedSocket {
 
  private:
   void start_receive();
+  void receive_batch(std::size_t first_size);
 
   asio::ip::udp::socket socket_;
   asio::steady_timer timer_;

@@ -76,6 +76,10 @@ class UdpRadio::Client final : private TimedSocket::Handler {
     deliver_frames(*message);
   }
 
+  void handle_batch_end() override {
+    if (needs_acknowledgement_) send_state(false);
+  }
+
   void handle_timer() override {
     if (is_connected() && ++unanswered_count_ > kMaxUnansweredCount) {
       spdlog::warn("the medium at {} does not answer; reconnecting",
@@ -107,16 +111,14 @@ class UdpRadio::Client final : private TimedSocket::Handler {
   }
 
   void deliver_frames(const MediumMessage& message) {
-    bool needs_acknowledgement = !message.frames.empty();
+    needs_acknowledgement_ |= !message.frames.empty();
     std::uint64_t frame_index = message.first_frame_index;
     for (const QueuedFrame& frame : message.frames) {
       if (frame_index++ != state_.received_frame_count) continue;
       ++state_.received_frame_count;
-      const std::uint64_t sequence = state_.sequence;
+      needs_acknowledgement_ = true;
       handlers_.handle_frame(frame.get_view());
-      needs_acknowledgement = state_.sequence == sequence;
     }
-    if (needs_acknowledgement) send_state(false);
   }
 
   void publish_change() {
@@ -125,6 +127,7 @@ class UdpRadio::Client final : private TimedSocket::Handler {
   }
 
   void send_state(bool needs_reply) {
+    needs_acknowledgement_ = false;
     ++state_.sequence;
     state_.sent_at = clock_.get_time();
     state_.needs_reply = needs_reply;
@@ -151,6 +154,7 @@ class UdpRadio::Client final : private TimedSocket::Handler {
   Duration retransmit_interval_ = kRetransmitInterval;
   int unanswered_count_ = 0;
   bool has_request_ = false;
+  bool needs_acknowledgement_ = false;
 };
 
 UdpRadio::UdpRadio(asio::io_context& io_context, const asio::ip::udp::endpoint& medium_endpoint,
