@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "harness/graph.h"
+#include "host/parallel.h"
 
 namespace fieldmesh::harness {
 namespace {
@@ -28,8 +29,10 @@ Field::Field(std::vector<FieldNode> nodes, double range_m, std::uint64_t seed)
     : nodes_(sort_by_id(std::move(nodes))), links_(list_positions(nodes_), range_m, seed) {
   for (NodeIndex node = 0; node < get_node_count(); ++node) {
     if (is_pump(node)) pump_list_.push_back(node);
-    neighbors_.push_back(links_.find_usable_neighbors(node));
   }
+  neighbors_.resize(nodes_.size());
+  run_in_parallel(nodes_.size(),
+                  [this](NodeIndex node) { neighbors_[node] = links_.find_usable_neighbors(node); });
   for (FieldNode& node : nodes_) {
     if (!node.is_pump() && node.pump_id == kNoNode) {
       node.pump_id = get_id(std::ranges::min(pump_list_, {}, [&](NodeIndex pump) {

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <numbers>
 
+#include "host/parallel.h"
+
 namespace fieldmesh::radio {
 namespace {
 
@@ -16,7 +18,7 @@ float to_snr_db(float power) { return kDbPerNaturalLog * std::log(power); }
 
 PowerCache::PowerCache(const LinkTable& table)
     : table_(table), filters_(table.get_node_count()), entries_(kEntryCount) {
-  for (NodeIndex receiver = 0; receiver < filters_.size(); ++receiver) rebuild_filter(receiver);
+  run_in_parallel(filters_.size(), [this](NodeIndex receiver) { rebuild_filter(receiver); });
 }
 
 void PowerCache::handle_move(NodeIndex node) {

@@ -2,11 +2,14 @@
 
 #include <map>
 
+#include "host/parallel.h"
+
 namespace fieldmesh::radio {
 
 Topology::Topology(LinkTable table)
     : table_(std::move(table)), links_(table_.get_node_count()), sides_(table_.get_node_count()) {
-  for (NodeIndex sender = 0; sender < links_.size(); ++sender) rebuild_links(sender);
+  // No link is cut yet, so each call writes only its sender's list.
+  run_in_parallel(links_.size(), [this](NodeIndex sender) { rebuild_links(sender); });
 }
 
 bool Topology::is_cut(NodeIndex sender, NodeIndex receiver) const {

@@ -13,7 +13,7 @@ constexpr int kMaxZeroCostHandlerCount = 1'000'000;
 
 }  // namespace
 
-SimulatedNode::SimulatedNode(World& world, NodeIndex index)
+SimulatedNode::SimulatedNode(World& world, NodeIndex index, const Identity& identity)
     : world_(world),
       index_(index),
       cpu_(world.scheduler, world.run.get_field().is_pump(index) ? kPumpCosts : kControllerCosts),
@@ -27,7 +27,7 @@ SimulatedNode::SimulatedNode(World& world, NodeIndex index)
       entropy_(random_.derive_stream(0)),
       drift_ppb_(static_cast<std::int32_t>(random_.draw_below(2 * radio::kMaxDriftPpb + 1)) -
                  radio::kMaxDriftPpb),
-      identity_(world.run.issue_identity(index)) {}
+      identity_(identity) {}
 
 DropCounts SimulatedNode::get_drop_counts() const {
   DropCounts counts = is_running() ? firmware_->get_status().mesh.drop_counts : DropCounts{};

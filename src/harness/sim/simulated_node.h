@@ -18,7 +18,7 @@ namespace fieldmesh::harness {
 /// A method that does not apply in the node's state, such as pausing a stopped node, does nothing.
 class SimulatedNode final : private WallClock {
  public:
-  SimulatedNode(World& world, NodeIndex index);
+  SimulatedNode(World& world, NodeIndex index, const Identity& identity);
 
   // ---- Inspection ----
 

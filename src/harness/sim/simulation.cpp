@@ -1,5 +1,7 @@
 #include "harness/sim/simulation.h"
 
+#include "host/parallel.h"
+
 namespace fieldmesh::harness {
 namespace {
 
@@ -29,12 +31,31 @@ void apply_step_to_node(const Step& step, SimulatedNode& node) {
   }
 }
 
+/// Almost every usable link gets a session, except in a crowd.
+std::vector<MemoizingCrypto::IdentityPair> predict_handshakes(const Field& field) {
+  const auto is_crowded = [&](NodeIndex node) {
+    return field.get_neighbors(node).size() > kMaxSessionCount;
+  };
+  std::vector<MemoizingCrypto::IdentityPair> pairs;
+  for (NodeIndex node = 0; node < field.get_node_count(); ++node) {
+    if (is_crowded(node)) continue;
+    for (const NodeIndex neighbor : field.get_neighbors(node)) {
+      if (node < neighbor && !is_crowded(neighbor)) pairs.emplace_back(node, neighbor);
+    }
+  }
+  return pairs;
+}
+
 }  // namespace
 
 Simulation::Simulation(ScenarioRun& run)
     : world_(run, *this), nodes_(run.get_field().get_node_count()), recorder_(world_, nodes_) {
+  std::vector<Identity> identities(nodes_.size());
+  run_in_parallel(nodes_.size(),
+                  [&](NodeIndex index) { identities[index] = run.issue_identity(index); });
+  world_.memoizing_crypto.precompute_handshakes(identities, predict_handshakes(run.get_field()));
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
-    nodes_[index].emplace(world_, index).boot_firmware();
+    nodes_[index].emplace(world_, index, identities[index]).boot_firmware();
   }
 }
 
