@@ -46,9 +46,11 @@ class BasicNode : public Node, private NetworkClient {
   /// Loads the state that every handler reads into the cache. Only a simulator needs this.
   void prefetch_state() const {
     prefetch_leading_members(*this, identity_.pump_id, revocations_.get_state());
+    prefetch_object(identity_.certificate.role);
     mesh_.prefetch_state();
     transport_.prefetch_state();
   }
+  void prefetch_link(NodeId neighbor_id) { mesh_.prefetch_link(neighbor_id); }
 
  protected:
   /// `make_transport` takes a TransportContext and the logical Flash.

@@ -134,12 +134,21 @@ bool Mesh::send_receipt(NodeId destination, const Receipt& receipt) {
 }
 
 void Mesh::prefetch_state() const {
-  prefetch_object(environment_);
-  prefetch_object(links_, sizeof(links_) - sizeof(PerNeighbor<Neighbor>));
-  prefetch_object(routes_, 4 * kCacheLineBytes);
-  prefetch_leading_members(*this, handshake_, keeper_, order_server_, order_fetcher_, reconciler_,
-                           key_spreader_, advertiser_, router_, reverse_paths_, forwarder_,
-                           receipt_relay_);
+  prefetch_object(*this, sizeof(environment_) + sizeof(links_) - sizeof(PerNeighbor<Neighbor>) +
+                             kCacheLineBytes);
+  prefetch_object(routes_, 2 * kCacheLineBytes);
+  prefetch_object(forwarder_, 2 * kCacheLineBytes);
+  prefetch_leading_members(handshake_, keeper_, order_server_, order_fetcher_, order_notifier_,
+                           reconciler_, key_spreader_, advertiser_, router_, beacon_receiver_,
+                           reverse_paths_, path_updater_, receipt_relay_);
+}
+
+void Mesh::prefetch_link(NodeId neighbor_id) {
+  const Neighbor* neighbor = links_.neighbors.find_neighbor(neighbor_id);
+  prefetch_range<Route>(routes_.get_routes());
+  if (neighbor == nullptr) return;
+  prefetch_object(*neighbor);
+  routes_.prefetch_adverts(static_cast<NeighborIndex>(neighbor - &links_.neighbors[0]));
 }
 
 MeshStatus Mesh::get_status() const {

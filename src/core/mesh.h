@@ -26,6 +26,8 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   MeshStatus get_status() const;
   /// Loads the state that every handler reads into the cache.
   void prefetch_state() const;
+  /// Then loads what a beacon from `neighbor_id` reads.
+  void prefetch_link(NodeId neighbor_id);
 
   bool is_reachable(NodeId destination) const override;
   std::uint32_t get_route_cost(NodeId pump) const override;

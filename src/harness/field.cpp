@@ -51,6 +51,7 @@ std::vector<NodeId> Field::get_ids(std::span<const NodeIndex> nodes) const {
 }
 
 std::optional<NodeIndex> Field::find_index(NodeId id) const {
+  if (has_consecutive_ids() && to_underlying(id) - 1 < nodes_.size()) return to_underlying(id) - 1;
   const auto match = std::ranges::lower_bound(nodes_, id, {}, &FieldNode::id);
   if (match == nodes_.end() || match->id != id) return std::nullopt;
   return static_cast<NodeIndex>(match - nodes_.begin());

@@ -19,8 +19,7 @@ class Field {
   const std::vector<FieldNode>& get_nodes() const { return nodes_; }
   const FieldNode& get_node(NodeIndex node) const { return nodes_[node]; }
   NodeId get_id(NodeIndex node) const {
-    // Ids from 1 without gaps, as in a generated field, save a cache miss for every frame.
-    return to_underlying(nodes_.back().id) == nodes_.size() ? NodeId{node + 1} : nodes_[node].id;
+    return has_consecutive_ids() ? NodeId{node + 1} : nodes_[node].id;
   }
   bool is_pump(NodeIndex node) const { return nodes_[node].is_pump(); }
   std::vector<NodeId> get_ids(std::span<const NodeIndex> nodes) const;
@@ -37,6 +36,9 @@ class Field {
   bool reaches_any_pump(NodeIndex node) const;
 
  private:
+  /// Ids from 1 without gaps, as in a generated field, save cache misses for every frame.
+  bool has_consecutive_ids() const { return to_underlying(nodes_.back().id) == nodes_.size(); }
+
   std::vector<FieldNode> nodes_;
   radio::LinkTable links_;
   std::vector<NodeIndex> pump_list_;

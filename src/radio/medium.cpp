@@ -75,12 +75,19 @@ struct Medium::State {
 
   void prefetch_decoders(NodeIndex sender) {
     const FrameKind kind = radios[sender]->get_transceiver().get_signal().frame.kind;
-    const bool reaches_host = kind == FrameKind::kBroadcast || kind == FrameKind::kUnicast;
     for (const PowerLink& link : environment.channel.get_decoding_links(sender)) {
       prefetch_radio(link.receiver);
-      if (reaches_host) listener.prefetch_node(link.receiver);
+      if (kind == FrameKind::kUnicast) listener.prefetch_node(link.receiver);
     }
-    if (reaches_host) listener.prefetch_node(sender);
+    if (kind == FrameKind::kBroadcast || kind == FrameKind::kUnicast) listener.prefetch_node(sender);
+  }
+
+  /// A third of the radios that lock on to a broadcast lose it, so this waits for the outcomes.
+  void prefetch_broadcast_receivers(NodeIndex sender) {
+    for (const Notification& entry : environment.notifications) listener.prefetch_node(entry.node);
+    for (const Notification& entry : environment.notifications) {
+      listener.prefetch_link(sender, entry.node);
+    }
   }
 
   void run_event(const Event& event) {
@@ -98,6 +105,7 @@ struct Medium::State {
       for (const PowerLink& link : environment.channel.end_signal(signal)) {
         radios[link.receiver]->handle_signal_end(signal, link);
       }
+      if (signal.frame.kind == FrameKind::kBroadcast) prefetch_broadcast_receivers(event.node);
     }
   }
 

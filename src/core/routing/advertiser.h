@@ -36,13 +36,13 @@ class Advertiser final : public FrameSource {
   std::span<Route> get_page(std::size_t page_index);
   RouteAdverts collect_adverts(std::size_t page_index);
 
+  bool is_enabled_ = false;
   Instant beacon_at_;
   NeighborSchedule updates_;
   Environment& environment_;
   Links& links_;
   const RevocationLog& revocations_;
   RouteTable& table_;
-  bool is_enabled_ = false;
   Duration beacon_interval_;
   std::size_t next_page_index_ = 0;
   RateLimiter<kTriggerRate> trigger_budget_;

@@ -48,7 +48,10 @@ class FlashMessageStore final : public MessageStore {
   bool save_valve_record(const ValveRecord& record) override {
     return wipe_failed_appends() && inbox_.save_checkpoint(get_inbox_marks(), record);
   }
-  void prefetch_state() const { prefetch_leading_members(outbox_, inbox_); }
+  void prefetch_state() const {
+    prefetch_object(outbox_, sizeof(RecordLog) + sizeof(OutboxRange));
+    prefetch_object(inbox_, 2 * sizeof(RecordLog));
+  }
 
  private:
   /// A failed append to any log must not reappear after a later write.

@@ -62,6 +62,8 @@ class SimulatedNode final : private WallClock {
   void run_handlers();
   /// Loads what run_handlers() will read into the cache.
   void prefetch_state() const;
+  /// Then loads what a beacon from `neighbor_id` reads.
+  void prefetch_link(NodeId neighbor_id);
 
  private:
   struct Snapshot {

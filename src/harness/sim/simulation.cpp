@@ -104,6 +104,10 @@ void Simulation::prefetch_node(NodeIndex node) {
   nodes_[node]->prefetch_state();
 }
 
+void Simulation::prefetch_link(NodeIndex sender, NodeIndex receiver) {
+  nodes_[receiver]->prefetch_link(world_.run.get_field().get_id(sender));
+}
+
 void Simulation::run_scenario(ScenarioTime limit, ScenarioTime fault_horizon) {
   Workload& workload = world_.run.get_workload();
   while (true) {

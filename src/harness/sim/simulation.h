@@ -39,6 +39,7 @@ class Simulation final : private radio::MediumListener {
   void handle_frame_queued(NodeIndex node) override;
   void handle_transmit_result(NodeIndex node, const TransmitResult& result) override;
   void prefetch_node(NodeIndex node) override;
+  void prefetch_link(NodeIndex sender, NodeIndex receiver) override;
 
   /// The caller applies no fault of its own before `fault_horizon`.
   void run_scenario(ScenarioTime limit, ScenarioTime fault_horizon);
