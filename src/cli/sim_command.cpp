@@ -13,6 +13,7 @@ namespace {
 
 struct SimOptions {
   RunOptions run;
+  harness::SimulationOptions simulation;
   bool records_pcap = false;
 };
 
@@ -33,7 +34,7 @@ Result<> run_with_pcap(harness::Simulation& simulation, const harness::ScenarioR
   std::ofstream stream(path, std::ios::binary);
   if (!stream) return make_failure("cannot create {}: {}", path.string(), describe_errno());
   radio::PcapWriter writer(stream);
-  simulation.get_medium().add_tap([&](const radio::Transmission& transmission) {
+  simulation.add_tap([&](const radio::Transmission& transmission) {
     writer.write_transmission(transmission, run.get_field().get_id(transmission.sender));
   });
   run_with_progress(simulation, run.get_scenario());
@@ -46,7 +47,7 @@ Result<> run_sim(const SimOptions& options, Output& output) {
   // Consecutive events belong to unrelated nodes, so with small pages each one misses the TLB.
   mi_option_enable(mi_option_large_os_pages);
   FIELDMESH_TRY_ASSIGN(const auto run, prepare_run(options.run));
-  harness::Simulation simulation(*run);
+  harness::Simulation simulation(*run, options.simulation);
   if (options.records_pcap) {
     FIELDMESH_TRY(run_with_pcap(simulation, *run, options.run.output_directory / "air.pcap"));
   } else {
@@ -66,6 +67,11 @@ void add_sim_command(CLI::App& parent) {
       .add_flag("--pcap", options.records_pcap,
                 "Record every frame in air.pcap in the output directory")
       ->needs("--output");
+  command
+      .add_option("--threads", options.simulation.max_thread_count,
+                  "The most threads for a large field; the result does not depend on it")
+      ->check(CLI::Range(1, 32))
+      ->capture_default_str();
 }
 
 }  // namespace fieldmesh

@@ -31,8 +31,9 @@ Field::Field(std::vector<FieldNode> nodes, double range_m, std::uint64_t seed)
     if (is_pump(node)) pump_list_.push_back(node);
   }
   neighbors_.resize(nodes_.size());
-  run_in_parallel(nodes_.size(),
-                  [this](NodeIndex node) { neighbors_[node] = links_.find_usable_neighbors(node); });
+  run_in_parallel(nodes_.size(), [this](NodeIndex node) {
+    neighbors_[node] = links_.find_usable_neighbors(node);
+  });
   for (FieldNode& node : nodes_) {
     if (!node.is_pump() && node.pump_id == kNoNode) {
       node.pump_id = get_id(std::ranges::min(pump_list_, {}, [&](NodeIndex pump) {

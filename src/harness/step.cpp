@@ -2,6 +2,10 @@
 
 namespace fieldmesh::harness {
 
+radio::MediumOptions get_medium_options(const Scenario& scenario) {
+  return {.profile = scenario.mesh.profile, .loss = scenario.loss, .seed = scenario.seed};
+}
+
 void apply_step_to_medium(const Step& step, radio::Medium& medium) {
   if (step.action == Action::kPartition) medium.add_partition(step.nodes);
   if (step.action == Action::kHeal) medium.heal_partitions();

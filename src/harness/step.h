@@ -29,6 +29,8 @@ struct Step : ActionSettings {
   ScenarioTime scheduled_time{};
 };
 
+radio::MediumOptions get_medium_options(const Scenario& scenario);
+
 /// Applies partitions, heals, blocked links, loss and `move_to`. Other steps change nothing.
 void apply_step_to_medium(const Step& step, radio::Medium& medium);
 

@@ -4,8 +4,8 @@
 
 namespace fieldmesh::radio {
 
-BurstyLoss::BurstyLoss(std::size_t node_count, double loss, Random random)
-    : random_(random), losses_{loss}, loss_indices_(node_count) {}
+BurstyLoss::BurstyLoss(const LinkTable& table, double loss, Random random)
+    : table_(table), random_(random), losses_{loss}, loss_indices_(table.get_node_count()) {}
 
 void BurstyLoss::set_loss(double loss) {
   losses_ = {loss};
@@ -33,7 +33,8 @@ bool BurstyLoss::is_bad(NodeIndex first, NodeIndex second, MediumTime time) cons
   auto bin = static_cast<std::int64_t>(position);
   const float bin_start_product = std::exp(-1.0F);
   float max_product = std::exp(static_cast<float>(position - static_cast<double>(bin + 1)));
-  const Random link_random = random_.derive_stream(get_pair_key(first, second));
+  const Random link_random = random_.derive_stream(
+      get_pair_key(table_.get_original_index(first), table_.get_original_index(second)));
   for (;; --bin, max_product = 1) {
     Random random = link_random.derive_stream(bin);
     float product = random.draw_fraction();

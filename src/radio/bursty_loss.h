@@ -16,7 +16,8 @@ inline constexpr Duration kMeanBadStateDuration = 200ms;
 /// per link, and does not depend on the traffic.
 class BurstyLoss {
  public:
-  BurstyLoss(std::size_t node_count, double loss, Random random);
+  /// `table` must outlive the object.
+  BurstyLoss(const LinkTable& table, double loss, Random random);
 
   void set_loss(double loss);
   /// A link takes the loss that was set last on either of its ends.
@@ -25,6 +26,7 @@ class BurstyLoss {
   bool is_bad(NodeIndex first, NodeIndex second, MediumTime time) const;
 
  private:
+  const LinkTable& table_;
   Random random_;
   /// Every value that was set, oldest first, and the index into it for each node.
   std::vector<double> losses_;

@@ -31,8 +31,8 @@ bool passes_filter(const ReceiverState& state, const AirFrame& frame) {
 Channel::Channel(LinkTable links, Duration max_airtime, double loss, Random random)
     : topology_(std::move(links)),
       signals_(topology_, max_airtime),
-      bursty_loss_(topology_.get_link_table().get_node_count(), loss, random.derive_stream(0)),
-      random_(random.derive_stream(1)),
+      bursty_loss_(topology_.get_link_table(), loss, random.derive_stream(0)),
+      random_(derive_local_stream(random.derive_stream(1), topology_.get_link_table())),
       states_(topology_.get_link_table().get_node_count()),
       receivers_(states_.begin(), states_.end()),
       decoding_links_(states_.size()) {}

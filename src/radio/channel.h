@@ -13,6 +13,12 @@ namespace fieldmesh::radio {
 
 enum class DecodeOutcome : std::uint8_t { kDelivered, kLost, kCollided };
 
+/// Makes the media of different selections of one table draw different numbers from one seed.
+inline Random derive_local_stream(Random random, const LinkTable& links) {
+  const NodeIndex first_node = links.get_node_count() == 0 ? 0 : links.get_original_index(0);
+  return first_node == 0 ? random : random.derive_stream(first_node);
+}
+
 class Channel {
  public:
   Channel(LinkTable links, Duration max_airtime, double loss, Random random);

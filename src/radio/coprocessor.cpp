@@ -30,7 +30,7 @@ void Coprocessor::handle_timer(EventKind kind) {
     case EventKind::kFrameEnd:
       break;
     case EventKind::kFrameStart:
-      transceiver_.record_signal();
+      if (is_powered()) transceiver_.record_signal();  // Otherwise the signal is imported.
       break;
     case EventKind::kVisitTimeout:
       responder_.handle_visit_timeout();

@@ -31,15 +31,27 @@ LinkTable::LinkTable(std::vector<Position> positions, double range_m, std::uint6
     : positions_(std::move(positions)), range_m_(range_m), shadowing_(seed) {
   for (NodeIndex node = 0; node < positions_.size(); ++node) {
     cells_[get_cell(positions_[node])].push_back(node);
+    original_indices_.push_back(node);
   }
 }
 
+LinkTable LinkTable::select_nodes(std::span<const NodeIndex> nodes) const {
+  std::vector<Position> positions;
+  for (const NodeIndex node : nodes) positions.push_back(positions_[node]);
+  LinkTable table(std::move(positions), range_m_, 0);
+  table.shadowing_ = shadowing_;
+  for (NodeIndex& index : table.original_indices_) index = original_indices_[nodes[index]];
+  return table;
+}
+
 float LinkTable::get_snr_db(NodeIndex sender, NodeIndex receiver) const {
-  Random random = shadowing_.derive_stream(get_pair_key(sender, receiver));
+  const NodeIndex sender_key = original_indices_[sender];
+  const NodeIndex receiver_key = original_indices_[receiver];
+  Random random = shadowing_.derive_stream(get_pair_key(sender_key, receiver_key));
   const float pair_db = kPairSigmaDb * draw_normal(random, 0);
   const float direction_db =
       kDirectionSigmaDb *
-      draw_normal(random, sender < receiver ? 0 : std::numbers::pi_v<float> / 2);
+      draw_normal(random, sender_key < receiver_key ? 0 : std::numbers::pi_v<float> / 2);
   const double squared_distance =
       std::max(get_squared_distance(positions_[sender], positions_[receiver]),
                kMinDistanceM * kMinDistanceM);

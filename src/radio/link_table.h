@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -52,8 +53,13 @@ class LinkTable {
   /// Coordinates are finite and `range_m` is positive.
   LinkTable(std::vector<Position> positions, double range_m, std::uint64_t seed);
 
+  /// Returns the table of `nodes` alone, in their order and with the same signal levels.
+  LinkTable select_nodes(std::span<const NodeIndex> nodes) const;
+
   std::size_t get_node_count() const { return positions_.size(); }
   const Position& get_position(NodeIndex node) const { return positions_[node]; }
+  /// The node's index before any select_nodes(), which keys the random processes of its links.
+  NodeIndex get_original_index(NodeIndex node) const { return original_indices_[node]; }
   double get_range_m() const { return range_m_; }
 
   float get_snr_db(NodeIndex sender, NodeIndex receiver) const;
@@ -78,6 +84,7 @@ class LinkTable {
   Cell get_cell(Position position) const;
 
   std::vector<Position> positions_;
+  std::vector<NodeIndex> original_indices_;
   double range_m_;
   Random shadowing_;
   std::map<Cell, std::vector<NodeIndex>> cells_;

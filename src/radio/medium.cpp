@@ -79,7 +79,8 @@ struct Medium::State {
       prefetch_radio(link.receiver);
       if (kind == FrameKind::kUnicast) listener.prefetch_node(link.receiver);
     }
-    if (kind == FrameKind::kBroadcast || kind == FrameKind::kUnicast) listener.prefetch_node(sender);
+    if (kind == FrameKind::kBroadcast || kind == FrameKind::kUnicast)
+      listener.prefetch_node(sender);
   }
 
   /// A third of the radios that lock on to a broadcast lose it, so this waits for the outcomes.
@@ -130,6 +131,7 @@ Medium::Medium(LinkTable links, const MediumOptions& options, MediumListener& li
                               options.loss, Random(options.seed).derive_stream(kChannelStreamKey)),
            .random = Random(options.seed).derive_stream(kCoprocessorStreamKey)},
           listener}) {
+  state_->environment.random = derive_local_stream(state_->environment.random, get_link_table());
   for (NodeIndex node = 0; node < get_link_table().get_node_count(); ++node) {
     state_->radios[node].emplace(state_->environment, node);
   }
@@ -187,6 +189,14 @@ void Medium::set_promiscuous(NodeIndex node, bool is_promiscuous) {
 }
 
 void Medium::prefetch_radio(NodeIndex node) const { state_->prefetch_radio(node); }
+
+void Medium::set_signal_exporter(SignalExporter exporter) {
+  state_->environment.export_signal = std::move(exporter);
+}
+
+void Medium::import_signal(const Signal& signal) {
+  state_->radios[signal.sender]->get_transceiver().schedule_signal(signal);
+}
 
 void Medium::add_partition(std::span<const NodeIndex> nodes) {
   state_->environment.channel.get_topology().add_partition(nodes);

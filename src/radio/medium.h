@@ -10,6 +10,7 @@
 #include "radio/local_clock.h"
 #include "radio/observation.h"
 #include "radio/receive_queue.h"
+#include "radio/signal.h"
 
 namespace fieldmesh::radio {
 
@@ -86,6 +87,13 @@ class Medium {
   void set_promiscuous(NodeIndex node, bool is_promiscuous);
   /// A hint that a method will soon be called for `node`.
   void prefetch_radio(NodeIndex node) const;
+
+  // ---- A field that is divided among several media ----
+
+  void set_signal_exporter(SignalExporter exporter);
+  /// Transmits a signal of another medium, without counting or tapping it. Its sender is powered
+  /// off here, it starts after get_time(), and its bytes stay valid until its end.
+  void import_signal(const Signal& signal);
 
   // ---- Faults ----
 

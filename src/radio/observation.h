@@ -34,6 +34,7 @@ struct MediumCounters {
   /// Indexed by the first byte of the frame.
   std::array<std::uint64_t, 256> frame_count_by_type{};
 
+  MediumCounters& operator+=(const MediumCounters& other);
   /// Returns the nonzero counts, keyed by get_frame_type_name().
   std::map<std::string, std::uint64_t> get_counts_by_type_name() const;
 };

@@ -2,20 +2,10 @@
 
 #include <vector>
 
-#include "radio/air_frame.h"
-#include "radio/local_clock.h"
+#include "radio/signal.h"
 #include "radio/topology.h"
 
 namespace fieldmesh::radio {
-
-/// One frame in the air.
-struct Signal {
-  AirFrame frame;
-  MediumTime start_time{};
-  MediumTime end_time{};
-  NodeIndex sender = 0;
-  std::uint8_t channel = 0;
-};
 
 /// The recent signals by channel and area. Interference is computed from it only for a radio that
 /// senses or decodes, so a transmission does not visit the many nodes that it merely disturbs.

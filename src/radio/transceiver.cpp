@@ -56,7 +56,13 @@ MediumTime Transceiver::send_frame(ByteView bytes, std::uint8_t channel, bool is
   get_receiver().tune_channel(channel, end_time + profile.turnaround);
   get_receiver().get_state().expected_token = signal_.frame.token;
   set_timer(EventKind::kFrameStart, start_time);
+  if (environment_.export_signal) environment_.export_signal(signal_);
   return end_time;
+}
+
+void Transceiver::schedule_signal(const Signal& signal) {
+  signal_ = signal;
+  set_timer(EventKind::kFrameStart, signal.start_time);
 }
 
 MediumTime Transceiver::send_short_frame(const ShortFrame& frame, std::uint8_t channel) {

@@ -33,6 +33,7 @@ struct Environment {
   EventQueue events;
   MediumCounters counters;
   std::vector<Tap> taps;
+  SignalExporter export_signal;
   std::deque<Notification> notifications;
 };
 
@@ -69,6 +70,8 @@ class Transceiver {
   /// their end, which it returns. `bytes` must stay valid until then.
   MediumTime send_frame(ByteView bytes, std::uint8_t channel, bool is_bulk);
   MediumTime send_short_frame(const ShortFrame& frame, std::uint8_t channel);
+  /// See Medium::import_signal().
+  void schedule_signal(const Signal& signal);
   /// Handles kFrameStart: counts the signal and shows it to the taps.
   void record_signal();
 

@@ -198,13 +198,16 @@ class NonceAuditTest : public testing::Test {
     SymmetricKey key;
     key.fill(key_byte);
     ByteVector output(plaintext.size() + kTagBytes);
-    audit.seal_aead(key, encode_integer<sizeof(AeadNonce)>(counter), to_bytes(associated_data),
-                    to_bytes(plaintext), output);
+    recorder.seal_aead(key, encode_integer<sizeof(AeadNonce)>(counter), to_bytes(associated_data),
+                       to_bytes(plaintext), output);
   }
 
   HostCrypto crypto;
   int reuse_count = 0;
-  NonceAudit audit{crypto, [this](const AeadNonce& /*nonce*/) { ++reuse_count; }};
+  NonceAudit audit{[this](const Seal& /*seal*/) { ++reuse_count; }};
+  SealRecorder recorder{crypto, [this](const SealFingerprint& fingerprint) {
+                          audit.check_seals(std::array{Seal{.fingerprint = fingerprint}});
+                        }};
 };
 
 TEST_F(NonceAuditTest, AcceptsRetransmissionAndOtherKeyOrNonce) {

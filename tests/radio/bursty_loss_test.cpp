@@ -7,11 +7,14 @@
 namespace fieldmesh::radio {
 namespace {
 
+LinkTable create_table(std::size_t node_count) { return {std::vector<Position>(node_count), 1, 0}; }
+
 TEST(BurstyLossTest, BadStateTakesItsShareAndLasts200Milliseconds) {
   constexpr Duration kStep = 4ms;
   constexpr Duration kDuration = 4000s;
   for (const double loss : {0.05, 0.4}) {
-    const BurstyLoss process(2, loss, Random(1));
+    const LinkTable table = create_table(2);
+    const BurstyLoss process(table, loss, Random(1));
     std::chrono::duration<double, std::milli> bad_time{};
     int burst_count = 0;
     bool was_bad = false;
@@ -26,7 +29,8 @@ TEST(BurstyLossTest, BadStateTakesItsShareAndLasts200Milliseconds) {
 }
 
 TEST(BurstyLossTest, LinksAreIndependentAndSymmetric) {
-  const BurstyLoss process(500, 0.2, Random(1));
+  const LinkTable table = create_table(500);
+  const BurstyLoss process(table, 0.2, Random(1));
   int bad_count = 0;
   for (NodeIndex first = 0; first < 500; ++first) {
     for (NodeIndex second = 0; second < first; ++second) {
@@ -38,7 +42,8 @@ TEST(BurstyLossTest, LinksAreIndependentAndSymmetric) {
 }
 
 TEST(BurstyLossTest, LatestSettingOfEitherEndApplies) {
-  BurstyLoss process(3, 0, Random(1));
+  const LinkTable table = create_table(3);
+  BurstyLoss process(table, 0, Random(1));
   process.set_loss(1, std::vector<NodeIndex>{1});
   EXPECT_TRUE(process.is_bad(0, 1, 1s));
   EXPECT_FALSE(process.is_bad(0, 2, 1s));

@@ -28,10 +28,10 @@ T take_value_or_throw(Result<T> result) {
 }
 
 struct SimulatedMesh {
-  explicit SimulatedMesh(const Scenario& scenario)
-      : run(take_value_or_throw(ScenarioRun::create(scenario))), simulation(*run) {}
-  explicit SimulatedMesh(std::string_view scenario_text)
-      : SimulatedMesh(take_value_or_throw(parse_scenario(scenario_text))) {}
+  explicit SimulatedMesh(const Scenario& scenario, const SimulationOptions& options = {})
+      : run(take_value_or_throw(ScenarioRun::create(scenario))), simulation(*run, options) {}
+  explicit SimulatedMesh(std::string_view scenario_text, const SimulationOptions& options = {})
+      : SimulatedMesh(take_value_or_throw(parse_scenario(scenario_text)), options) {}
 
   /// Runs to the end of the drain and applies every checker.
   Outcome run_and_check() {

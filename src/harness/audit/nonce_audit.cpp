@@ -18,22 +18,29 @@ std::uint64_t hash_key_and_nonce(const SymmetricKey& key, const AeadNonce& nonce
 
 }  // namespace
 
-NonceAudit::NonceAudit(Crypto& inner, ReuseHandler handle_reuse)
-    : CryptoDecorator(inner), handle_reuse_(std::move(handle_reuse)), slots_(kInitialSlotCount) {}
-
-void NonceAudit::seal_aead(const SymmetricKey& key, const AeadNonce& nonce,
-                           ByteView associated_data, ByteView plaintext, MutableByteView output) {
-  const std::uint64_t hash = hash_key_and_nonce(key, nonce);
-  __builtin_prefetch(&slots_[hash & (slots_.size() - 1)]);
+void SealRecorder::seal_aead(const SymmetricKey& key, const AeadNonce& nonce,
+                             ByteView associated_data, ByteView plaintext, MutableByteView output) {
   CryptoDecorator::seal_aead(key, nonce, associated_data, plaintext, output);
-  const std::uint32_t tag_prefix = Reader(output.subspan(plaintext.size())).read_u32();
+  handle_seal_(
+      {hash_key_and_nonce(key, nonce), Reader(output.subspan(plaintext.size())).read_u32(), nonce});
+}
 
-  Entry& slot = find_slot(hash);
-  if (slot.key_and_nonce_hash == 0) {
-    slot = {hash, tag_prefix};
-    if (++entry_count_ > slots_.size() / 8 * 7) grow_table();
-  } else if (slot.tag_prefix != tag_prefix) {
-    handle_reuse_(nonce);
+NonceAudit::NonceAudit(ReuseHandler handle_reuse)
+    : handle_reuse_(std::move(handle_reuse)), slots_(kInitialSlotCount) {}
+
+void NonceAudit::check_seals(std::span<const Seal> seals) {
+  for (const Seal& seal : seals) {
+    __builtin_prefetch(&slots_[seal.fingerprint.key_and_nonce_hash & (slots_.size() - 1)]);
+  }
+  for (const Seal& seal : seals) {
+    const auto& [hash, tag_prefix, nonce] = seal.fingerprint;
+    Entry& slot = find_slot(hash);
+    if (slot.key_and_nonce_hash == 0) {
+      slot = {hash, tag_prefix};
+      if (++entry_count_ > slots_.size() / 8 * 7) grow_table();
+    } else if (slot.tag_prefix != tag_prefix) {
+      handle_reuse_(seal);
+    }
   }
 }
 

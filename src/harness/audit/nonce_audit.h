@@ -5,24 +5,51 @@
 #include <vector>
 
 #include "harness/audit/crypto_decorator.h"
+#include "harness/scenario.h"
 
 namespace fieldmesh::harness {
 
-/// Stores 12 bytes of fingerprints for each sealed message. With 20 million messages, a false
-/// report has a probability of about 1e-5.
-class NonceAudit final : public CryptoDecorator {
- public:
-  using ReuseHandler = std::function<void(const AeadNonce&)>;
+struct SealFingerprint {
+  std::uint64_t key_and_nonce_hash;  // Never 0.
+  /// Under one key and nonce, the tag is a fingerprint of the input.
+  std::uint32_t tag_prefix;
+  AeadNonce nonce;
+};
 
-  NonceAudit(Crypto& inner, ReuseHandler handle_reuse);
+struct Seal {
+  ScenarioTime time;
+  NodeIndex node;
+  SealFingerprint fingerprint;
+};
+
+class SealRecorder final : public CryptoDecorator {
+ public:
+  using SealHandler = std::function<void(const SealFingerprint&)>;
+
+  SealRecorder(Crypto& inner, SealHandler handle_seal)
+      : CryptoDecorator(inner), handle_seal_(std::move(handle_seal)) {}
 
   void seal_aead(const SymmetricKey& key, const AeadNonce& nonce, ByteView associated_data,
                  ByteView plaintext, MutableByteView output) override;
 
  private:
+  SealHandler handle_seal_;
+};
+
+/// Stores 12 bytes of fingerprints for each sealed message. With 20 million messages, a false
+/// report has a probability of about 1e-5.
+class NonceAudit {
+ public:
+  using ReuseHandler = std::function<void(const Seal&)>;
+
+  explicit NonceAudit(ReuseHandler handle_reuse);
+
+  /// A batch is faster than single seals, because its cache misses overlap.
+  void check_seals(std::span<const Seal> seals);
+
+ private:
   struct [[gnu::packed]] Entry {
     std::uint64_t key_and_nonce_hash = 0;  // 0 marks an empty slot.
-    /// Under one key and nonce, the tag is a fingerprint of the input.
     std::uint32_t tag_prefix = 0;
   };
 

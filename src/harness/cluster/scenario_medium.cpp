@@ -11,10 +11,6 @@ std::vector<NodeId> list_ids(const harness::Field& field) {
   return ids;
 }
 
-radio::MediumOptions get_medium_options(const harness::Scenario& scenario) {
-  return {.profile = scenario.mesh.profile, .loss = scenario.loss, .seed = scenario.seed};
-}
-
 }  // namespace
 
 ScenarioMedium::ScenarioMedium(const harness::ScenarioRun& run,

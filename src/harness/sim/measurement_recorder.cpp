@@ -18,8 +18,10 @@ double compute_erases_per_page(const FlashWear& start, const FlashWear& end) {
 
 }  // namespace
 
-MeasurementRecorder::MeasurementRecorder(World& world, const SimulatedNodes& nodes)
+MeasurementRecorder::MeasurementRecorder(World& world, const Regions& regions,
+                                         const SimulatedNodes& nodes)
     : world_(world),
+      regions_(regions),
       nodes_(nodes),
       loop_audit_(world.run.get_field(), world.violations),
       next_radio_time_(world.start_time),
@@ -34,34 +36,39 @@ ScenarioTime MeasurementRecorder::get_next_usage_time() const {
   return times[usage_samples_.size()];
 }
 
-void MeasurementRecorder::take_samples() {
-  const ScenarioTime now = world_.scheduler.get_time();
+void MeasurementRecorder::take_samples(ScenarioTime now) {
   if (now >= next_radio_time_) {
     next_radio_time_ += kRadioSampleInterval;
-    radio_samples_.push_back({now, world_.medium.get_counters()});
+    radio_samples_.push_back(sample_radios(now));
   }
   if (now >= next_route_time_) {
     next_route_time_ += LoopAudit::kSampleInterval;
-    sample_routes();
+    sample_routes(now);
   }
   if (now >= get_next_usage_time()) usage_samples_.push_back(sample_usage());
 }
 
-void MeasurementRecorder::sample_routes() {
+RadioSample MeasurementRecorder::sample_radios(ScenarioTime now) const {
+  radio::MediumCounters counters;
+  for (const auto& region : regions_) counters += region->get_medium().get_counters();
+  return {now, counters};
+}
+
+void MeasurementRecorder::sample_routes(ScenarioTime now) {
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     const SimulatedNode& node = *nodes_[index];
     if (!node.is_running() || node.is_paused() || world_.adversary.is_stolen(index)) continue;
     const NodeStatus status = node.get_firmware().get_status();
     loop_audit_.add_routes(index, status.mesh.routes);
   }
-  loop_audit_.check_sample(world_.scheduler.get_time());
+  loop_audit_.check_sample(now);
 }
 
 MeasurementRecorder::UsageSample MeasurementRecorder::sample_usage() const {
   UsageSample sample;
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     const double cpu_charge = to_seconds(nodes_[index]->get_cpu().get_busy_time()) * kCpuCurrentMa;
-    sample.push_back({world_.medium.get_usage(index).get_charge_millicoulombs() + cpu_charge,
+    sample.push_back({nodes_[index]->get_radio_usage().get_charge_millicoulombs() + cpu_charge,
                       nodes_[index]->get_disk().get_wear()});
   }
   return sample;
@@ -80,12 +87,10 @@ std::vector<NodeUsage> MeasurementRecorder::compute_usage() const {
   return usage;
 }
 
-Measurements MeasurementRecorder::collect_measurements() const {
-  Measurements measurements{.backend = "sim",
-                            .end_time = world_.scheduler.get_time(),
-                            .radio_samples = radio_samples_,
-                            .usage = compute_usage()};
-  measurements.radio_samples.push_back({measurements.end_time, world_.medium.get_counters()});
+Measurements MeasurementRecorder::collect_measurements(ScenarioTime now) const {
+  Measurements measurements{
+      .backend = "sim", .end_time = now, .radio_samples = radio_samples_, .usage = compute_usage()};
+  measurements.radio_samples.push_back(sample_radios(now));
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     if (world_.adversary.is_stolen(index)) continue;
     std::ranges::transform(measurements.drop_counts, nodes_[index]->get_drop_counts(),

@@ -8,13 +8,13 @@ namespace fieldmesh::harness {
 
 class MeasurementRecorder {
  public:
-  MeasurementRecorder(World& world, const SimulatedNodes& nodes);
+  MeasurementRecorder(World& world, const Regions& regions, const SimulatedNodes& nodes);
 
   ScenarioTime get_next_time() const;
   /// Call at get_next_time().
-  void take_samples();
+  void take_samples(ScenarioTime now);
   /// Returns everything except the violations and the adversary's results.
-  Measurements collect_measurements() const;
+  Measurements collect_measurements(ScenarioTime now) const;
 
  private:
   struct UsageTotals {
@@ -24,11 +24,13 @@ class MeasurementRecorder {
   using UsageSample = std::vector<UsageTotals>;
 
   ScenarioTime get_next_usage_time() const;
-  void sample_routes();
+  RadioSample sample_radios(ScenarioTime now) const;
+  void sample_routes(ScenarioTime now);
   UsageSample sample_usage() const;
   std::vector<NodeUsage> compute_usage() const;
 
   World& world_;
+  const Regions& regions_;
   const SimulatedNodes& nodes_;
   LoopAudit loop_audit_;
   ScenarioTime next_radio_time_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "host/parallel.h"
 #include "host/text.h"
 
 namespace fieldmesh::harness {
@@ -27,56 +26,6 @@ Value MemoizingCrypto::find_or_compute(Cache<Value>& cache, ByteParts parts, Com
   return entry->second;
 }
 
-template <typename Compute>
-std::optional<Secret<32>> MemoizingCrypto::find_or_compute_secret(const PrivateKey& private_key,
-                                                                  const PublicKey& public_key,
-                                                                  Compute compute) {
-  const PublicKey own_key = derive_public_key(private_key);
-  const auto [lower_key, higher_key] = std::minmax(own_key, public_key);
-  return find_or_compute(shared_secrets_, {lower_key, higher_key}, compute);
-}
-
-void MemoizingCrypto::precompute_handshakes(std::span<const Identity> identities,
-                                            std::span<const IdentityPair> pairs) {
-  precompute_identities(identities);
-  const auto get_keys = [&](std::size_t index) {
-    return std::tie(identities[pairs[index].first].private_key,
-                    identities[pairs[index].second].certificate.public_key);
-  };
-  std::vector<std::optional<Secret<32>>> secrets(pairs.size());
-  run_in_parallel(pairs.size(), [&](std::size_t index) {
-    const auto [private_key, public_key] = get_keys(index);
-    secrets[index] = CryptoDecorator::compute_shared_secret(private_key, public_key);
-  });
-  for (std::size_t index = 0; index < pairs.size(); ++index) {
-    const auto [private_key, public_key] = get_keys(index);
-    find_or_compute_secret(private_key, public_key, [&] { return secrets[index]; });
-  }
-}
-
-void MemoizingCrypto::precompute_identities(std::span<const Identity> identities) {
-  struct Results {
-    PublicKey public_key;
-    bool has_valid_signature;
-  };
-  std::vector<Results> results(identities.size());
-  run_in_parallel(identities.size(), [&](std::size_t index) {
-    const Identity& identity = identities[index];
-    const Certificate& certificate = identity.certificate;
-    results[index] = {CryptoDecorator::derive_public_key(identity.private_key),
-                      CryptoDecorator::verify_signature(
-                          identity.root_key, build_signed_message(certificate), certificate.signature)};
-  });
-  for (std::size_t index = 0; index < identities.size(); ++index) {
-    const Identity& identity = identities[index];
-    const Certificate& certificate = identity.certificate;
-    find_or_compute(public_keys_, {identity.private_key}, [&] { return results[index].public_key; });
-    find_or_compute(signature_results_,
-                    {identity.root_key, certificate.signature, build_signed_message(certificate)},
-                    [&] { return results[index].has_valid_signature; });
-  }
-}
-
 Secret<32> MemoizingCrypto::compute_prf(ByteView key, ByteParts parts) {
   concatenate_input(parts);
   if (input_ != last_prf_input_ || to_string_view(key) != last_prf_key_) {
@@ -94,7 +43,9 @@ PublicKey MemoizingCrypto::derive_public_key(const PrivateKey& private_key) {
 
 std::optional<Secret<32>> MemoizingCrypto::compute_shared_secret(const PrivateKey& private_key,
                                                                  const PublicKey& public_key) {
-  return find_or_compute_secret(private_key, public_key, [&] {
+  const PublicKey own_key = derive_public_key(private_key);
+  const auto [lower_key, higher_key] = std::minmax(own_key, public_key);
+  return find_or_compute(shared_secrets_, {lower_key, higher_key}, [&] {
     return CryptoDecorator::compute_shared_secret(private_key, public_key);
   });
 }

@@ -3,7 +3,6 @@
 #include <string>
 #include <unordered_map>
 
-#include "core/identity/identity.h"
 #include "harness/audit/crypto_decorator.h"
 
 namespace fieldmesh::harness {
@@ -13,14 +12,6 @@ namespace fieldmesh::harness {
 class MemoizingCrypto final : public CryptoDecorator {
  public:
   using CryptoDecorator::CryptoDecorator;
-
-  /// A pair of indices into a list of identities.
-  using IdentityPair = std::pair<std::uint32_t, std::uint32_t>;
-
-  /// Fills the caches, on several threads, with what the handshakes of `pairs` will compute.
-  /// `inner` must be thread-safe.
-  void precompute_handshakes(std::span<const Identity> identities,
-                             std::span<const IdentityPair> pairs);
 
   /// Remembers one call: the receivers of a broadcast check its tag consecutively.
   Secret<32> compute_prf(ByteView key, ByteParts parts) override;
@@ -35,13 +26,9 @@ class MemoizingCrypto final : public CryptoDecorator {
   template <typename Value>
   using Cache = std::unordered_map<std::string, Value>;
 
-  void precompute_identities(std::span<const Identity> identities);
   void concatenate_input(ByteParts parts);
   template <typename Value, typename Compute>
   Value find_or_compute(Cache<Value>& cache, ByteParts parts, Compute compute);
-  template <typename Compute>
-  std::optional<Secret<32>> find_or_compute_secret(const PrivateKey& private_key,
-                                                   const PublicKey& public_key, Compute compute);
 
   std::string input_;  // Reused, to avoid an allocation per call.
   std::string last_prf_input_;

@@ -1,25 +1,49 @@
 #include "harness/sim/node_client.h"
 
 namespace fieldmesh::harness {
+namespace {
+
+struct ReportContext {
+  History& history;
+  FrameAudit& audit;
+  ScenarioTime time;
+  NodeIndex node;
+};
+
+}  // namespace
+
+template <typename Report>
+void NodeClient::submit_report(Report report) {
+  region_.submit_report([&world = region_.get_world(), node = node_,
+                         function = std::move(report)](ScenarioTime time) {
+    function(ReportContext{world.run.get_history(), world.audit, time, node});
+  });
+}
+
+template <typename Report>
+void NodeClient::emit_report(Report report) {
+  cpu_.emit_effect([this, function = std::move(report)] { submit_report(function); });
+}
 
 void NodeClient::send_offer(Node& firmware, const Offer& offer) {
   unanswered_offer_ = std::make_unique<Offer>(offer);
-  const NodeId destination = world_.run.get_field().get_id(offer.destination);
+  const NodeId destination = region_.get_world().run.get_field().get_id(offer.destination);
   cpu_.emit_effect([this, id = firmware.send_message(destination, offer.payload)] {
-    const std::unique_ptr<Offer> answered = std::move(unanswered_offer_);
-    if (id) {
-      get_history().record_send(answered->time, *answered, *id);
-    } else {
-      get_history().record_refusal(answered->time, *answered, describe_send_error(id.error()));
-    }
+    submit_report([id, answered = std::move(unanswered_offer_)](const ReportContext& context) {
+      if (id) {
+        context.history.record_send(answered->time, *answered, *id);
+      } else {
+        context.history.record_refusal(answered->time, *answered, describe_send_error(id.error()));
+      }
+    });
   });
 }
 
 void NodeClient::submit_order(Node& firmware, const SignedOrder& order,
                               ScenarioTime hand_over_time) {
   if (!firmware.submit_order(order.bytes)) return;
-  cpu_.emit_effect([this, hand_over_time, ids = order.ids] {
-    get_history().record_submit(hand_over_time, node_, ids);
+  emit_report([hand_over_time, ids = order.ids](const ReportContext& context) {
+    context.history.record_submit(hand_over_time, context.node, ids);
   });
 }
 
@@ -30,22 +54,25 @@ void NodeClient::read_inbox(Node& firmware) {
     read_cursor_ = message->cursor;
     cpu_.emit_effect([this, message] {
       inbox_cursor_ = message->cursor;
-      get_history().record_delivery(get_time(), node_, *message);
+      submit_report([message](const ReportContext& context) {
+        context.history.record_delivery(context.time, context.node, *message);
+      });
     });
   }
 }
 
 void NodeClient::report_state(const Node& firmware) {
-  cpu_.emit_effect([this, epoch = firmware.get_status().mesh.state.epoch] {
-    world_.audit.record_state(get_time(), node_, epoch);
+  emit_report([epoch = firmware.get_status().mesh.state.epoch](const ReportContext& context) {
+    context.audit.record_state(context.time, context.node, epoch);
   });
 }
 
 void NodeClient::handle_boot(const Node& firmware, DiskMode disk_mode) {
+  World& world = region_.get_world();
   const InboxCursor last_cursor = firmware.get_status().last_inbox_cursor;
   if (last_cursor < inbox_cursor_ && disk_mode != DiskMode::kCorrupt) {
-    world_.violations.add_violation(
-        "inbox_durable", get_time(), world_.run.get_field().get_id(node_),
+    world.violations.add_violation(
+        "inbox_durable", region_.get_scheduler().get_time(), world.run.get_field().get_id(node_),
         "restarted with inbox cursor {} after its client had read cursor {}",
         to_underlying(last_cursor), to_underlying(inbox_cursor_));
   }
@@ -53,7 +80,7 @@ void NodeClient::handle_boot(const Node& firmware, DiskMode disk_mode) {
   read_cursor_ = inbox_cursor_;
   has_unread_messages_ = true;
   report_state(firmware);
-  for (const auto& [destination, id] : get_history().list_unsettled(node_)) {
+  for (const auto& [destination, id] : world.run.get_history().list_unsettled(node_)) {
     const MessageState state = firmware.get_message_state(destination, id);
     if (state != MessageState::kUnknown && state != MessageState::kQueued) {
       on_message_settled(destination, id, state);
@@ -62,57 +89,61 @@ void NodeClient::handle_boot(const Node& firmware, DiskMode disk_mode) {
 }
 
 void NodeClient::handle_power_loss() {
-  if (const std::unique_ptr<Offer> offer = std::move(unanswered_offer_)) {
-    get_history().record_unconfirmed_send(offer->time, *offer);
-  }
+  if (!unanswered_offer_) return;
+  submit_report([offer = std::move(unanswered_offer_)](const ReportContext& context) {
+    context.history.record_unconfirmed_send(offer->time, *offer);
+  });
 }
 
 void NodeClient::on_epoch_adopted(Epoch epoch, const KeyCommitment& commitment) {
-  cpu_.emit_effect([this, epoch, commitment] {
-    get_history().record_epoch(get_time(), node_, epoch, commitment);
-    world_.audit.record_adoption(get_time(), node_, epoch, commitment);
+  emit_report([epoch, commitment](const ReportContext& context) {
+    context.history.record_epoch(context.time, context.node, epoch, commitment);
+    context.audit.record_adoption(context.time, context.node, epoch, commitment);
   });
 }
 
 void NodeClient::on_epoch_retired(Epoch epoch) {
-  cpu_.emit_effect([this, epoch] {
-    get_history().record_retirement(get_time(), node_, epoch);
-    world_.audit.record_retirement(node_, epoch);
+  emit_report([epoch](const ReportContext& context) {
+    context.history.record_retirement(context.time, context.node, epoch);
+    context.audit.record_retirement(context.node, epoch);
   });
 }
 
 void NodeClient::on_revocation(NodeId id) {
-  cpu_.emit_effect([this, id] {
-    get_history().record_revocation(get_time(), node_, id);
-    world_.audit.record_revocation(get_time(), node_, id);
+  emit_report([id](const ReportContext& context) {
+    context.history.record_revocation(context.time, context.node, id);
+    context.audit.record_revocation(context.time, context.node, id);
   });
 }
 
 void NodeClient::on_route_changed(bool is_reachable) {
-  cpu_.emit_effect(
-      [this, is_reachable] { get_history().record_route(get_time(), node_, is_reachable); });
+  emit_report([is_reachable](const ReportContext& context) {
+    context.history.record_route(context.time, context.node, is_reachable);
+  });
 }
 
 void NodeClient::on_message_settled(NodeId destination, MessageId id, MessageState state) {
-  cpu_.emit_effect([this, destination, id, state] {
-    get_history().record_settlement(get_time(), node_, destination, id, state);
+  emit_report([destination, id, state](const ReportContext& context) {
+    context.history.record_settlement(context.time, context.node, destination, id, state);
   });
 }
 
 void NodeClient::on_frame_accepted(NodeId neighbor, Epoch epoch) {
-  cpu_.emit_effect([this, neighbor, epoch] {
-    world_.audit.check_acceptance(get_time(), node_, neighbor, epoch);
+  emit_report([neighbor, epoch](const ReportContext& context) {
+    context.audit.check_acceptance(context.time, context.node, neighbor, epoch);
   });
 }
 
 void NodeClient::on_packet_forwarded(NodeId origin, NodeId destination, NodeId next_hop) {
-  cpu_.emit_effect([this, origin, destination, next_hop] {
-    world_.audit.check_forwarding(get_time(), node_, origin, destination, next_hop);
+  emit_report([origin, destination, next_hop](const ReportContext& context) {
+    context.audit.check_forwarding(context.time, context.node, origin, destination, next_hop);
   });
 }
 
 void NodeClient::on_key_wrapped(NodeId neighbor, const KeyCommitment& /*commitment*/) {
-  cpu_.emit_effect([this, neighbor] { world_.audit.check_wrap(get_time(), node_, neighbor); });
+  emit_report([neighbor](const ReportContext& context) {
+    context.audit.check_wrap(context.time, context.node, neighbor);
+  });
 }
 
 }  // namespace fieldmesh::harness

@@ -4,13 +4,13 @@
 
 #include "core/node.h"
 #include "harness/sim/cpu.h"
-#include "harness/sim/world.h"
+#include "harness/sim/region.h"
 
 namespace fieldmesh::harness {
 
 class NodeClient final : public Observer {
  public:
-  NodeClient(World& world, NodeIndex node, Cpu& cpu) : world_(world), cpu_(cpu), node_(node) {}
+  NodeClient(Region& region, NodeIndex node, Cpu& cpu) : region_(region), cpu_(cpu), node_(node) {}
 
   void send_offer(Node& firmware, const Offer& offer);
   void submit_order(Node& firmware, const SignedOrder& order, ScenarioTime hand_over_time);
@@ -37,10 +37,15 @@ class NodeClient final : public Observer {
   void on_key_wrapped(NodeId neighbor, const KeyCommitment& commitment) override;
 
  private:
-  ScenarioTime get_time() const { return world_.scheduler.get_time(); }
-  History& get_history() { return world_.run.get_history(); }
+  /// Submits `report` at the time that the CPU has reached. It may run later and on another thread,
+  /// so it must not capture `this`.
+  template <typename Report>
+  void emit_report(Report report);
+  /// The same from inside an effect.
+  template <typename Report>
+  void submit_report(Report report);
 
-  World& world_;
+  Region& region_;
   Cpu& cpu_;
   NodeIndex node_;
   bool has_unread_messages_ = false;

@@ -13,21 +13,24 @@ constexpr int kMaxZeroCostHandlerCount = 1'000'000;
 
 }  // namespace
 
-SimulatedNode::SimulatedNode(World& world, NodeIndex index, const Identity& identity)
-    : world_(world),
+SimulatedNode::SimulatedNode(Region& region, NodeIndex index, LocalIndex local_index)
+    : world_(region.get_world()),
+      region_(region),
       index_(index),
-      cpu_(world.scheduler, world.run.get_field().is_pump(index) ? kPumpCosts : kControllerCosts),
-      crypto_(world.crypto, cpu_),
-      radio_(world.medium, index, cpu_),
+      local_index_(local_index),
+      cpu_(region.get_scheduler(),
+           world_.run.get_field().is_pump(index) ? kPumpCosts : kControllerCosts),
+      crypto_(region.get_crypto(), cpu_),
+      radio_(region.get_medium(), local_index, cpu_),
       firmware_radio_(radio_),
-      client_(world, index, cpu_),
-      disk_(world.scheduler, cpu_, world.run.get_field().is_pump(index)),
-      random_(create_random(world.run.get_scenario().seed, RandomStream::kHardware)
+      client_(region, index, cpu_),
+      disk_(region.get_scheduler(), cpu_, world_.run.get_field().is_pump(index)),
+      random_(create_random(world_.run.get_scenario().seed, RandomStream::kHardware)
                   .derive_stream(index)),
       entropy_(random_.derive_stream(0)),
       drift_ppb_(static_cast<std::int32_t>(random_.draw_below(2 * radio::kMaxDriftPpb + 1)) -
                  radio::kMaxDriftPpb),
-      identity_(identity) {}
+      identity_(world_.run.issue_identity(index)) {}
 
 DropCounts SimulatedNode::get_drop_counts() const {
   DropCounts counts = is_running() ? firmware_->get_status().mesh.drop_counts : DropCounts{};
@@ -44,7 +47,7 @@ void SimulatedNode::send_offer(const Offer& offer) {
 }
 
 void SimulatedNode::submit_order(const SignedOrder& order) {
-  post_call([this, order, time = world_.scheduler.get_time()](Node& node) {
+  post_call([this, order, time = region_.get_scheduler().get_time()](Node& node) {
     client_.submit_order(node, order, time);
   });
 }
@@ -64,9 +67,9 @@ void SimulatedNode::post_call(std::function<void(Node&)> call) {
 void SimulatedNode::boot_firmware(DiskMode disk_mode) {
   cut_power();
   replace_disk(disk_mode);
-  world_.current_node = index_;
+  region_.set_current_node(index_);
   cpu_.power_on(drift_ppb_);
-  world_.medium.power_on(index_, {world_.medium.get_time(), drift_ppb_});
+  region_.get_medium().power_on(local_index_, {region_.get_medium().get_time(), drift_ppb_});
   if (world_.adversary.is_stolen(index_)) attach_thief();
   if (disk_.get_operation_count() > 0) restate_revocations();
 
@@ -97,7 +100,7 @@ void SimulatedNode::replace_disk(DiskMode disk_mode) {
 void SimulatedNode::restate_revocations() {
   DiskImage image = disk_.capture_image();
   PageMap pages(image.flash);
-  const RevocationLog log(pages, world_.crypto, identity_.root_key, client_);
+  const RevocationLog log(pages, region_.get_crypto(), identity_.root_key, client_);
   for (auto id = log.find_next_revoked(kNoNode); id; id = log.find_next_revoked(*id)) {
     client_.on_revocation(*id);
   }
@@ -115,8 +118,8 @@ void SimulatedNode::cut_power() {
   transmit_result_.reset();
   is_paused_ = false;
   is_waiting_for_cpu_ = false;
-  world_.timers.set_deadline(index_, kMaxTime);
-  world_.medium.power_off(index_);
+  region_.get_timers().set_deadline(local_index_, kMaxTime);
+  region_.power_off_radio(local_index_);
   radio_.end_request();
   cpu_.power_off();
   disk_.restore_image(disk_.capture_image(), random_.draw_bits());
@@ -124,6 +127,9 @@ void SimulatedNode::cut_power() {
 }
 
 void SimulatedNode::schedule_power_loss(std::uint64_t skipped_count) {
+  if (!region_.is_whole_field()) {
+    throw std::logic_error("schedule_power_loss() needs a field that is not divided into regions");
+  }
   disk_.interrupt_operation(skipped_count, [this] { cut_power(); });
 }
 
@@ -143,7 +149,7 @@ void SimulatedNode::surrender_to_thief() {
   world_.adversary.read_flash(index_, image.flash);
   if (!is_running()) return;
   if (!thief_) attach_thief();
-  deadline_ = world_.scheduler.get_time();
+  deadline_ = region_.get_scheduler().get_time();
   run_handlers();
 }
 
@@ -163,8 +169,8 @@ void SimulatedNode::handle_transmit_result(const TransmitResult& result) {
 
 void SimulatedNode::run_handlers() {
   if (!is_running() || is_paused_ || is_waiting_for_cpu_) return;
-  world_.current_node = index_;
-  const ScenarioTime now = world_.scheduler.get_time();
+  region_.set_current_node(index_);
+  const ScenarioTime now = region_.get_scheduler().get_time();
   bool is_input_waiting = has_input();
   for (int count = 0; cpu_.is_idle() && (is_input_waiting || deadline_ <= now); ++count) {
     if (count == kMaxZeroCostHandlerCount) {
@@ -177,7 +183,8 @@ void SimulatedNode::run_handlers() {
     is_input_waiting = has_input();
   }
   if (!is_input_waiting) {
-    return world_.timers.set_deadline(index_, std::max(deadline_, cpu_.get_scenario_time()));
+    return region_.get_timers().set_deadline(local_index_,
+                                             std::max(deadline_, cpu_.get_scenario_time()));
   }
   is_waiting_for_cpu_ = true;
   cpu_.defer_effect([this] {
@@ -189,7 +196,7 @@ void SimulatedNode::run_handlers() {
 void SimulatedNode::prefetch_state() const {
   prefetch_range(std::span(reinterpret_cast<const std::byte*>(this),
                            reinterpret_cast<const std::byte*>(&disk_) + kCacheLineBytes));
-  controller_->prefetch_state();
+  if (is_running() && !pump_) controller_->prefetch_state();
 }
 
 void SimulatedNode::prefetch_link(NodeId neighbor_id) {
@@ -197,7 +204,8 @@ void SimulatedNode::prefetch_link(NodeId neighbor_id) {
 }
 
 bool SimulatedNode::has_input() const {
-  return transmit_result_ || !calls_.empty() || !world_.medium.get_queued_frames(index_).empty();
+  return transmit_result_ || !calls_.empty() ||
+         !region_.get_medium().get_queued_frames(local_index_).empty();
 }
 
 void SimulatedNode::handle_input() {
@@ -209,7 +217,7 @@ void SimulatedNode::handle_input() {
     calls_.front()(*firmware_);
     calls_.pop_front();
   } else {
-    handle_frame(world_.medium.pop_frame(index_)->get_view());
+    handle_frame(region_.get_medium().pop_frame(local_index_)->get_view());
   }
 }
 

@@ -6,7 +6,6 @@
 #include "core/controller_node.h"
 #include "harness/adversary/thief.h"
 #include "harness/seeded_entropy.h"
-#include "harness/sim/huge_page_allocator.h"
 #include "harness/sim/metered_crypto.h"
 #include "harness/sim/node_client.h"
 #include "harness/sim/radio_port.h"
@@ -18,7 +17,7 @@ namespace fieldmesh::harness {
 /// A method that does not apply in the node's state, such as pausing a stopped node, does nothing.
 class SimulatedNode final : private WallClock {
  public:
-  SimulatedNode(World& world, NodeIndex index, const Identity& identity);
+  SimulatedNode(Region& region, NodeIndex index, LocalIndex local_index);
 
   // ---- Inspection ----
 
@@ -28,6 +27,8 @@ class SimulatedNode final : private WallClock {
   const Node& get_firmware() const { return *firmware_; }
   const Identity& get_identity() const { return identity_; }
   const Cpu& get_cpu() const { return cpu_; }
+  Region& get_region() const { return region_; }
+  radio::RadioUsage get_radio_usage() const { return region_.get_medium().get_usage(local_index_); }
   SimulatedDisk& get_disk() { return disk_; }
   const SimulatedDisk& get_disk() const { return disk_; }
   /// Summed over all boots.
@@ -82,7 +83,9 @@ class SimulatedNode final : private WallClock {
 
   // Members that every frame needs come first, so that they share cache lines.
   World& world_;
+  Region& region_;
   NodeIndex index_;
+  LocalIndex local_index_;
   bool is_paused_ = false;
   bool is_waiting_for_cpu_ = false;
   ScenarioTime deadline_ = kMaxTime;
@@ -108,8 +111,7 @@ class SimulatedNode final : private WallClock {
   std::optional<ControllerNode> controller_;
 };
 
-/// Indexed by NodeIndex and always engaged: optional allows an array of an immovable type.
-using SimulatedNodes = 
-    std::vector<std::optional<SimulatedNode>, HugePageAllocator<std::optional<SimulatedNode>>>;
+/// Indexed by NodeIndex. The regions own the nodes.
+using SimulatedNodes = std::vector<SimulatedNode*>;
 
 }  // namespace fieldmesh::harness

@@ -1,9 +1,10 @@
 #include "harness/sim/simulation.h"
 
-#include "host/parallel.h"
-
 namespace fieldmesh::harness {
 namespace {
+
+/// Reports wait about this long, so that the coordinating thread reads them in batches.
+constexpr Duration kReportInterval = 2ms;
 
 void apply_step_to_node(const Step& step, SimulatedNode& node) {
   switch (step.action) {
@@ -31,32 +32,39 @@ void apply_step_to_node(const Step& step, SimulatedNode& node) {
   }
 }
 
-/// Almost every usable link gets a session, except in a crowd.
-std::vector<MemoizingCrypto::IdentityPair> predict_handshakes(const Field& field) {
-  const auto is_crowded = [&](NodeIndex node) {
-    return field.get_neighbors(node).size() > kMaxSessionCount;
-  };
-  std::vector<MemoizingCrypto::IdentityPair> pairs;
-  for (NodeIndex node = 0; node < field.get_node_count(); ++node) {
-    if (is_crowded(node)) continue;
-    for (const NodeIndex neighbor : field.get_neighbors(node)) {
-      if (node < neighbor && !is_crowded(neighbor)) pairs.emplace_back(node, neighbor);
-    }
+Regions create_regions(World& world, const SimulationOptions& options) {
+  const Field& field = world.run.get_field();
+  // A node that moves would leave the halos that were computed for it.
+  const bool moves_nodes = std::ranges::any_of(
+      world.run.get_scenario().events, [](const auto& event) { return event.move_to.has_value(); });
+  const bool is_divided = field.get_node_count() >= options.min_divided_node_count &&
+                          field.get_pumps().size() > 1 && !moves_nodes;
+  Regions regions;
+  for (RegionLayout& layout :
+       is_divided ? divide_field(field) : std::vector{select_whole_field(field)}) {
+    regions.push_back(std::make_unique<Region>(world, std::move(layout)));
   }
-  return pairs;
+  return regions;
 }
 
 }  // namespace
 
-Simulation::Simulation(ScenarioRun& run)
-    : world_(run, *this), nodes_(run.get_field().get_node_count()), recorder_(world_, nodes_) {
-  std::vector<Identity> identities(nodes_.size());
-  run_in_parallel(nodes_.size(),
-                  [&](NodeIndex index) { identities[index] = run.issue_identity(index); });
-  world_.memoizing_crypto.precompute_handshakes(identities, predict_handshakes(run.get_field()));
-  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
-    nodes_[index].emplace(world_, index, identities[index]).boot_firmware();
+Simulation::Simulation(ScenarioRun& run, const SimulationOptions& options)
+    : world_(run),
+      regions_(create_regions(world_, options)),
+      nodes_(run.get_field().get_node_count()),
+      recorder_(world_, regions_, nodes_),
+      now_(world_.start_time),
+      reports_delivered_at_(now_),
+      workers_(regions_.size(), options.max_thread_count,
+               std::bind_front(&Simulation::run_region, this)) {
+  WorkerPool(regions_.size(), options.max_thread_count, [this](std::size_t index) {
+    regions_[index]->create_nodes(nodes_);
+  }).run_batch();
+  for (const auto& region : regions_) {
+    for (const auto& source : regions_) region->subscribe_to_signals(*source);
   }
+  deliver_reports();
 }
 
 void Simulation::run_until(ScenarioTime time) {
@@ -83,7 +91,8 @@ void Simulation::run_to_end(const std::function<void()>& report_progress) {
 }
 
 Measurements Simulation::collect_measurements() {
-  Measurements measurements = recorder_.collect_measurements();
+  deliver_reports();
+  Measurements measurements = recorder_.collect_measurements(now_);
   measurements.violations = world_.violations.get_violations();
   world_.adversary.add_results(measurements);
   return measurements;
@@ -93,32 +102,39 @@ SimulatedNode& Simulation::get_node(NodeId id) {
   return *nodes_[world_.run.get_field().find_index(id).value()];
 }
 
-void Simulation::handle_frame_queued(NodeIndex node) { nodes_[node]->run_handlers(); }
-
-void Simulation::handle_transmit_result(NodeIndex node, const TransmitResult& result) {
-  nodes_[node]->handle_transmit_result(result);
+void Simulation::add_tap(radio::Tap tap) {
+  taps_.push_back(std::move(tap));
+  for (const auto& region : regions_) region->add_tap(taps_.back());
 }
 
-void Simulation::prefetch_node(NodeIndex node) {
-  world_.timers.prefetch_node(node);
-  nodes_[node]->prefetch_state();
-}
-
-void Simulation::prefetch_link(NodeIndex sender, NodeIndex receiver) {
-  nodes_[receiver]->prefetch_link(world_.run.get_field().get_id(sender));
+radio::Medium& Simulation::get_medium() {
+  if (regions_.size() > 1) {
+    throw std::logic_error(fmt::format("get_medium() needs 1 region, not {}", regions_.size()));
+  }
+  return regions_[0]->get_medium();
 }
 
 void Simulation::run_scenario(ScenarioTime limit, ScenarioTime fault_horizon) {
-  Workload& workload = world_.run.get_workload();
   while (true) {
     const ScenarioTime step_time = world_.run.get_next_step_time();
-    world_.scheduler.set_horizon(std::min(step_time, fault_horizon));
+    for (const auto& region : regions_) {
+      region->get_scheduler().set_horizon(std::min(step_time, fault_horizon));
+    }
+    run_traffic(limit, step_time);
+    deliver_reports();
+    if (step_time > now_) return;
+    execute_next_step();
+  }
+}
+
+void Simulation::run_traffic(ScenarioTime limit, ScenarioTime step_time) {
+  Workload& workload = world_.run.get_workload();
+  while (true) {
     run_events(std::min({limit, step_time, workload.get_next_time(), recorder_.get_next_time()}));
-    if (step_time <= get_time()) {
-      execute_next_step();
-    } else if (recorder_.get_next_time() <= get_time()) {
-      recorder_.take_samples();
-    } else if (workload.get_next_time() <= get_time()) {
+    if (step_time <= now_) return;
+    if (recorder_.get_next_time() <= now_) {
+      recorder_.take_samples(now_);
+    } else if (workload.get_next_time() <= now_) {
       const Offer offer = workload.take_offer();
       nodes_[offer.node]->send_offer(offer);
     } else {
@@ -127,46 +143,58 @@ void Simulation::run_scenario(ScenarioTime limit, ScenarioTime fault_horizon) {
   }
 }
 
+/// A window ends before any signal that is prepared in it can start.
 void Simulation::run_events(ScenarioTime limit) {
-  Scheduler& scheduler = world_.scheduler;
-  while (true) {
-    const ScenarioTime node_time =
-        std::min({limit, scheduler.get_next_effect_time(), world_.timers.get_earliest_deadline()});
-    // The medium's listener may schedule effects, so the medium advances one instant at a time.
-    const radio::MediumTime medium_time =
-        std::min(node_time - world_.start_time, world_.medium.get_next_event_time());
-    const ScenarioTime now = world_.start_time + medium_time;
-    scheduler.set_time(now);
-    world_.medium.advance_to(medium_time);
-
-    if (scheduler.get_next_effect_time() <= now) {
-      const DeferredEffect effect = scheduler.pop_effect();
-      effect.cpu->apply_effect(effect);
-    } else if (world_.timers.get_earliest_deadline() <= now) {
-      run_earliest_timer();
-    } else if (now == limit) {
-      return;
+  const Duration lookahead = world_.run.get_scenario().mesh.profile.turnaround - 1us;
+  ScenarioTime window_start = regions_.size() == 1 ? limit : now_;
+  do {
+    now_ = std::min(window_start + lookahead, limit);
+    workers_.run_batch();
+    window_start = limit;
+    for (const auto& region : regions_) region->export_signals();
+    for (const auto& region : regions_) {
+      window_start = std::min(window_start, region->get_next_event_time());
     }
-  }
+    if (now_ - reports_delivered_at_ >= kReportInterval) deliver_reports();
+  } while (now_ < limit);
 }
 
-void Simulation::run_earliest_timer() {
-  const NodeIndex node = world_.timers.get_earliest_node();
-  world_.timers.set_deadline(node, kMaxTime);
-  const NodeIndex next_node = world_.timers.get_earliest_node();
-  world_.medium.prefetch_radio(next_node);
-  prefetch_node(next_node);
-  nodes_[node]->run_handlers();
+void Simulation::run_region(std::size_t region_index) {
+  Region* const region = regions_[region_index].get();
+  if (std::ranges::count(thief_regions_, region) == 0) return region->run_events(now_);
+  if (region != thief_regions_.front()) return;
+  for (Region* const thief_region : thief_regions_) thief_region->run_events(now_);
+}
+
+void Simulation::deliver_reports() {
+  reports_delivered_at_ = now_;
+  merged_reports_.clear();
+  for (const auto& region : regions_) {
+    std::ranges::copy(region->get_reports().get_entries(), std::back_inserter(merged_reports_));
+    region->check_seals();
+  }
+  for (const ReportLog::Entry& entry : merged_reports_) __builtin_prefetch(entry.report);
+  std::ranges::stable_sort(merged_reports_, {}, &ReportLog::Entry::time);
+  for (const ReportLog::Entry& entry : merged_reports_) entry.run_report();
+  for (const auto& region : regions_) region->get_reports().clear_entries();
 }
 
 void Simulation::execute_next_step() {
   const Step& step = world_.run.take_step(
-      get_time(), [this](NodeIndex node) { return world_.medium.get_usage(node).transmit_time; });
-  apply_step_to_medium(step, world_.medium);
+      now_, [this](NodeIndex node) { return nodes_[node]->get_radio_usage().transmit_time; });
+  for (const auto& region : regions_) region->apply_step_to_medium(step);
+  if (step.action == Action::kSteal) add_thief_regions(step.nodes);
   world_.audit.handle_step(step);
   world_.adversary.handle_step(step);
   for (const NodeIndex node : step.nodes) apply_step_to_node(step, *nodes_[node]);
   for (const NodeIndex node : step.via) nodes_[node]->submit_order(step.order);
+}
+
+void Simulation::add_thief_regions(std::span<const NodeIndex> thieves) {
+  for (const NodeIndex thief : thieves) {
+    Region* const region = &nodes_[thief]->get_region();
+    if (std::ranges::count(thief_regions_, region) == 0) thief_regions_.push_back(region);
+  }
 }
 
 }  // namespace fieldmesh::harness

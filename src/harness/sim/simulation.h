@@ -1,19 +1,26 @@
-// Runs a scenario in one thread and in virtual time. The result is a function of the scenario and
-// its seed.
+// Runs a scenario in virtual time. The result is a function of the scenario and its seed, and does
+// not depend on the number of threads.
 #pragma once
 
 #include "harness/sim/measurement_recorder.h"
+#include "harness/sim/worker_pool.h"
 
 namespace fieldmesh::harness {
 
+struct SimulationOptions {
+  std::size_t max_thread_count = 4;
+  /// A smaller field is one region, because it has too few events in a window to share them.
+  std::size_t min_divided_node_count = 5000;
+};
+
 /// Faults on nodes and on the medium may be applied between calls of the run methods. The checkers
 /// of finish_run() know only of the faults that are events of the scenario.
-class Simulation final : private radio::MediumListener {
+class Simulation {
  public:
   /// Boots every node, at Scenario::get_start_time().
-  explicit Simulation(ScenarioRun& run);
+  explicit Simulation(ScenarioRun& run, const SimulationOptions& options = {});
 
-  ScenarioTime get_time() const { return world_.scheduler.get_time(); }
+  ScenarioTime get_time() const { return regions_[0]->get_scheduler().get_time(); }
 
   /// Runs everything up to and including `time`, with the scenario's events and traffic.
   void run_until(ScenarioTime time);
@@ -28,28 +35,38 @@ class Simulation final : private radio::MediumListener {
 
   /// Throws std::bad_optional_access if the field has no node `id`.
   SimulatedNode& get_node(NodeId id);
-  /// For taps, blocked links and counters.
-  radio::Medium& get_medium() { return world_.medium; }
-  /// An empty `should_drop` drops nothing.
+  /// `tap` sees the transmissions in time order, at the latest when a run method returns.
+  void add_tap(radio::Tap tap);
+  /// For blocked links and counters. Throws std::logic_error if the field has several regions.
+  radio::Medium& get_medium();
+  /// An empty `should_drop` drops nothing. Regions call it concurrently.
   void set_drop_predicate(DropPredicate should_drop) {
     world_.should_drop = std::move(should_drop);
   }
 
  private:
-  void handle_frame_queued(NodeIndex node) override;
-  void handle_transmit_result(NodeIndex node, const TransmitResult& result) override;
-  void prefetch_node(NodeIndex node) override;
-  void prefetch_link(NodeIndex sender, NodeIndex receiver) override;
-
   /// The caller applies no fault of its own before `fault_horizon`.
   void run_scenario(ScenarioTime limit, ScenarioTime fault_horizon);
+  /// Stops before the samples and offers at `step_time`.
+  void run_traffic(ScenarioTime limit, ScenarioTime step_time);
   void run_events(ScenarioTime limit);
-  void run_earliest_timer();
+  void run_region(std::size_t region_index);
+  void deliver_reports();
   void execute_next_step();
+  void add_thief_regions(std::span<const NodeIndex> thieves);
 
   World world_;
+  std::deque<radio::Tap> taps_;
+  Regions regions_;
+  /// The regions that have a thief. The task of the first one runs all of them.
+  std::vector<Region*> thief_regions_;
   SimulatedNodes nodes_;
   MeasurementRecorder recorder_;
+  /// The time that every region has reached, or is running to.
+  alignas(kCacheLineBytes) ScenarioTime now_;
+  alignas(kCacheLineBytes) ScenarioTime reports_delivered_at_;
+  std::vector<ReportLog::Entry> merged_reports_;  // Reused by every deliver_reports().
+  WorkerPool workers_;
 };
 
 }  // namespace fieldmesh::harness

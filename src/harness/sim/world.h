@@ -1,13 +1,9 @@
-// What all nodes of a simulation share.
+// What all regions of a simulation share. A region changes it only through its reports.
 #pragma once
 
-#include "crypto/host_crypto.h"
 #include "harness/adversary/adversary.h"
 #include "harness/audit/frame_audit.h"
 #include "harness/audit/nonce_audit.h"
-#include "harness/sim/memoizing_crypto.h"
-#include "harness/sim/scheduler.h"
-#include "harness/sim/timer_tree.h"
 
 namespace fieldmesh::harness {
 
@@ -15,23 +11,17 @@ namespace fieldmesh::harness {
 using DropPredicate = std::function<bool(NodeId receiver, const Frame& frame)>;
 
 struct World {
-  World(ScenarioRun& scenario_run, radio::MediumListener& listener);
+  explicit World(ScenarioRun& scenario_run);
 
   ScenarioRun& run;
   /// The scenario time at MediumTime 0.
   const ScenarioTime start_time;
-  Scheduler scheduler;
-  TimerTree timers;
-  radio::Medium medium;
-  /// The node whose handler runs, or ran last.
-  NodeIndex current_node = 0;
   DropPredicate should_drop;
 
-  HostCrypto host_crypto;
-  MemoizingCrypto memoizing_crypto;
-  NonceAudit crypto;
   ViolationList violations;
+  NonceAudit nonce_audit;
   FrameAudit audit;
+  /// Thieves use it directly, so the regions that have one run consecutively.
   Adversary adversary;
 };
 

@@ -1,0 +1,181 @@
+#include "harness/sim/region.h"
+
+#include "harness/sim/simulated_node.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+/// False for calls, announcements and link acknowledgements, which are most of all frames.
+bool needs_audit(ByteView bytes) {
+  return bytes.size() > radio::ShortFrame::capacity() || parse_frame(bytes);
+}
+
+}  // namespace
+
+Region::Region(World& world, RegionLayout layout)
+    : world_(world),
+      layout_(std::move(layout)),
+      is_whole_field_(layout_.own_count == world.run.get_field().get_node_count()),
+      mirrors_(layout_.own_count),
+      is_mirrored_(layout_.own_count),
+      medium_(world.run.get_field().get_links().select_nodes(layout_.nodes),
+              get_medium_options(world.run.get_scenario()), *this),
+      audit_tap_([&world](const radio::Transmission& transmission) {
+        world.audit.check_transmission(world.start_time + transmission.start_time, transmission);
+        world.adversary.record_transmission(transmission);
+      }),
+      seal_recorder_(memoizing_crypto_,
+                     [this](const SealFingerprint& fingerprint) {
+                       seals_.push_back({scheduler_.get_time(), current_node_, fingerprint});
+                     }),
+      scheduler_(world.start_time),
+      timers_(layout_.own_count),
+      next_event_time_(world.start_time),
+      halo_frames_(layout_.nodes.size() - layout_.own_count) {
+  for (LocalIndex node = 0; node < layout_.nodes.size(); ++node) {
+    local_indices_[layout_.nodes[node]] = node;
+  }
+  medium_.add_tap([this](const radio::Transmission& transmission) {
+    if (needs_audit(transmission.bytes)) report_transmission(transmission, audit_tap_);
+  });
+  medium_.set_signal_exporter([this](const radio::Signal& signal) {
+    if (is_mirrored_[signal.sender]) {
+      outgoing_signals_.push_back({signal, FrameBuffer(signal.frame.bytes)});
+    }
+  });
+}
+
+Region::~Region() = default;
+
+void Region::create_nodes(std::span<SimulatedNode*> field_nodes) {
+  nodes_ = decltype(nodes_)(layout_.own_count);
+  for (LocalIndex node = 0; node < nodes_.size(); ++node) {
+    field_nodes[layout_.nodes[node]] = &nodes_[node].emplace(*this, layout_.nodes[node], node);
+    nodes_[node]->boot_firmware();
+  }
+}
+
+void Region::run_events(ScenarioTime limit) {
+  import_signals();
+  const ScenarioTime start_time = world_.start_time;
+  while (true) {
+    const ScenarioTime node_time =
+        std::min(scheduler_.get_next_effect_time(), timers_.get_earliest_deadline());
+    const radio::MediumTime medium_time = medium_.get_next_event_time();
+    const ScenarioTime event_time =
+        medium_time == radio::kMaxTime ? node_time : std::min(node_time, start_time + medium_time);
+    // The medium's listener may schedule effects, so the medium advances one instant at a time.
+    const ScenarioTime now = std::min(event_time, limit);
+    scheduler_.set_time(now);
+    medium_.advance_to(now - start_time);
+    if (event_time > limit) {
+      next_event_time_ = event_time;
+      return;
+    }
+
+    if (scheduler_.get_next_effect_time() <= now) {
+      const DeferredEffect effect = scheduler_.pop_effect();
+      effect.cpu->apply_effect(effect);
+    } else if (timers_.get_earliest_deadline() <= now) {
+      run_earliest_timer();
+    }
+  }
+}
+
+void Region::run_earliest_timer() {
+  const LocalIndex node = timers_.get_earliest_node();
+  timers_.set_deadline(node, kMaxTime);
+  const LocalIndex next_node = timers_.get_earliest_node();
+  medium_.prefetch_radio(next_node);
+  prefetch_node(next_node);
+  nodes_[node]->run_handlers();
+}
+
+void Region::subscribe_to_signals(Region& source) {
+  for (auto node = static_cast<LocalIndex>(layout_.own_count); node < layout_.nodes.size();
+       ++node) {
+    const auto entry = source.local_indices_.find(layout_.nodes[node]);
+    if (entry == source.local_indices_.end() || entry->second >= source.layout_.own_count) continue;
+    source.mirrors_[entry->second].push_back({this, node});
+    source.is_mirrored_[entry->second] = true;
+  }
+}
+
+void Region::export_signals() {
+  for (const OwnedSignal& owned : outgoing_signals_) {
+    for (const auto& [region, node] : mirrors_[owned.signal.sender]) {
+      region->incoming_signals_.emplace_back(owned).signal.sender = node;
+      region->next_event_time_ =
+          std::min(region->next_event_time_, world_.start_time + owned.signal.start_time);
+    }
+  }
+  outgoing_signals_.clear();
+}
+
+void Region::import_signals() {
+  for (auto& [signal, bytes] : incoming_signals_) {
+    FrameBuffer& frame = halo_frames_[signal.sender - layout_.own_count];
+    frame.assign(bytes);
+    signal.frame.bytes = frame;
+    medium_.import_signal(signal);
+  }
+  incoming_signals_.clear();
+}
+
+void Region::power_off_radio(LocalIndex node) {
+  medium_.power_off(node);
+  for (const Mirror& mirror : mirrors_[node]) {
+    mirror.region->import_signals();
+    mirror.region->medium_.power_off(mirror.node);
+  }
+}
+
+void Region::apply_step_to_medium(const Step& step) {
+  Step local_step{static_cast<const ActionSettings&>(step)};
+  for (const NodeIndex node : step.nodes) {
+    if (local_indices_.contains(node)) local_step.nodes.push_back(local_indices_[node]);
+  }
+  for (const auto& [sender, receiver] : step.links) {
+    if (local_indices_.contains(sender) && local_indices_.contains(receiver)) {
+      local_step.links.emplace_back(local_indices_[sender], local_indices_[receiver]);
+    }
+  }
+  harness::apply_step_to_medium(local_step, medium_);
+}
+
+void Region::add_tap(const radio::Tap& tap) {
+  medium_.add_tap([this, &tap](const radio::Transmission& transmission) {
+    report_transmission(transmission, tap);
+  });
+}
+
+void Region::report_transmission(const radio::Transmission& transmission, const radio::Tap& tap) {
+  submit_report([&tap, start_time = transmission.start_time,
+                 sender = layout_.nodes[transmission.sender], channel = transmission.channel,
+                 bytes = FrameBuffer(transmission.bytes)](ScenarioTime /*time*/) {
+    tap({start_time, sender, channel, bytes});
+  });
+}
+
+void Region::check_seals() {
+  world_.nonce_audit.check_seals(seals_);
+  seals_.clear();
+}
+
+void Region::handle_frame_queued(LocalIndex node) { nodes_[node]->run_handlers(); }
+
+void Region::handle_transmit_result(LocalIndex node, const TransmitResult& result) {
+  nodes_[node]->handle_transmit_result(result);
+}
+
+void Region::prefetch_node(LocalIndex node) {
+  if (node >= layout_.own_count) return;
+  timers_.prefetch_node(node);
+  nodes_[node]->prefetch_state();
+}
+
+void Region::prefetch_link(LocalIndex sender, LocalIndex receiver) {
+  nodes_[receiver]->prefetch_link(world_.run.get_field().get_id(layout_.nodes[sender]));
+}
+
+}  // namespace fieldmesh::harness

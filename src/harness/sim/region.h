@@ -1,0 +1,125 @@
+// A part of the field with its own medium and event queues, which one thread runs at a time.
+//
+// A radio prepares each frame one turnaround before it starts. Regions can therefore run that long
+// without each other, and then exchange the frames that reach across their borders.
+#pragma once
+
+#include <unordered_map>
+
+#include "crypto/host_crypto.h"
+#include "harness/sim/huge_page_allocator.h"
+#include "harness/sim/memoizing_crypto.h"
+#include "harness/sim/region_layout.h"
+#include "harness/sim/report_log.h"
+#include "harness/sim/scheduler.h"
+#include "harness/sim/timer_tree.h"
+#include "harness/sim/world.h"
+
+namespace fieldmesh::harness {
+
+class SimulatedNode;
+
+/// An index into RegionLayout::nodes, as the region's medium and timers take it.
+using LocalIndex = radio::NodeIndex;
+
+class Region final : private radio::MediumListener {
+ public:
+  Region(World& world, RegionLayout layout);
+  ~Region();
+
+  // ---- For the region's nodes ----
+
+  World& get_world() const { return world_; }
+  Scheduler& get_scheduler() { return scheduler_; }
+  TimerTree& get_timers() { return timers_; }
+  radio::Medium& get_medium() { return medium_; }
+  Crypto& get_crypto() { return seal_recorder_; }
+  bool is_whole_field() const { return is_whole_field_; }
+  /// Names the node whose handler runs, for the nonce audit.
+  void set_current_node(NodeIndex node) { current_node_ = node; }
+
+  /// Calls `function` with the present time, once it has the World to itself.
+  template <typename Function>
+  void submit_report(Function function) {
+    if (is_whole_field_) return function(scheduler_.get_time());
+    reports_.add_report(scheduler_.get_time(), std::move(function));
+  }
+
+  // ---- Concurrently with other regions ----
+
+  /// Creates and boots the region's own nodes, and enters each in `field_nodes` at its NodeIndex.
+  void create_nodes(std::span<SimulatedNode*> field_nodes);
+  /// Runs the events up to and including `limit`.
+  void run_events(ScenarioTime limit);
+
+  // ---- While no region runs ----
+
+  /// Makes `source` export the signals of its nodes that are in this region's halo.
+  void subscribe_to_signals(Region& source);
+  /// Passes the signals that were prepared since the last call to the subscribed regions.
+  void export_signals();
+  /// As of the last run_events(), and including the signals that have arrived since.
+  ScenarioTime get_next_event_time() const { return next_event_time_; }
+  /// Also truncates the node's frame in the other regions.
+  void power_off_radio(LocalIndex node);
+  void apply_step_to_medium(const Step& step);
+  /// `tap` runs as a report, and its senders are indices of the field. It must outlive the region.
+  void add_tap(const radio::Tap& tap);
+  ReportLog& get_reports() { return reports_; }
+  /// Passes the seals since the last call to the nonce audit.
+  void check_seals();
+
+ private:
+  /// A node in the halo of another region.
+  struct Mirror {
+    Region* region;
+    LocalIndex node;
+  };
+
+  struct OwnedSignal {
+    radio::Signal signal;
+    FrameBuffer bytes;
+  };
+
+  /// Always engaged: optional allows an array of an immovable type.
+  using NodeSlot = std::optional<SimulatedNode>;
+
+  void handle_frame_queued(LocalIndex node) override;
+  void handle_transmit_result(LocalIndex node, const TransmitResult& result) override;
+  void prefetch_node(LocalIndex node) override;
+  void prefetch_link(LocalIndex sender, LocalIndex receiver) override;
+
+  void report_transmission(const radio::Transmission& transmission, const radio::Tap& tap);
+  void import_signals();
+  void run_earliest_timer();
+
+  World& world_;
+  const RegionLayout layout_;
+  const bool is_whole_field_;
+  std::unordered_map<NodeIndex, LocalIndex> local_indices_;
+  std::vector<std::vector<Mirror>> mirrors_;  // Of each own node.
+  std::vector<bool> is_mirrored_;             // The same, small enough to stay in the cache.
+  radio::Medium medium_;
+  radio::Tap audit_tap_;
+  HostCrypto host_crypto_;
+  MemoizingCrypto memoizing_crypto_{host_crypto_};
+  SealRecorder seal_recorder_;
+  std::vector<NodeSlot, HugePageAllocator<NodeSlot>> nodes_;
+
+  Scheduler scheduler_;
+  TimerTree timers_;
+  NodeIndex current_node_ = 0;
+  ReportLog reports_;
+  std::vector<Seal> seals_;
+
+  // The coordinating thread reads these after every window.
+  alignas(kCacheLineBytes) std::vector<OwnedSignal> outgoing_signals_;
+  std::vector<OwnedSignal> incoming_signals_;
+  ScenarioTime next_event_time_;
+  /// The bytes of each halo node's latest signal.
+  alignas(kCacheLineBytes) std::vector<FrameBuffer> halo_frames_;
+};
+
+using Regions = std::vector<std::unique_ptr<Region>>;
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,72 @@
+#include "harness/sim/region_layout.h"
+
+#include <numeric>
+#include <set>
+
+#include "host/parallel.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+constexpr double kRowHeightInRanges = 2;
+
+std::size_t find_nearest_pump_index(const Field& field, NodeIndex node) {
+  const std::vector<NodeIndex>& pumps = field.get_pumps();
+  const auto nearest = std::ranges::min_element(pumps, {}, [&](NodeIndex pump) {
+    return get_squared_distance(field.get_node(node).position, field.get_node(pump).position);
+  });
+  return nearest - pumps.begin();
+}
+
+/// Returns the regions, other than its own, in which a signal of `sender` has any effect.
+std::set<std::size_t> find_reached_regions(const radio::LinkTable& links,
+                                           std::span<const std::size_t> owners, NodeIndex sender) {
+  std::set<std::size_t> regions;
+  for (const NodeIndex receiver : links.find_candidates(sender, radio::kInterferenceSnrDb)) {
+    if (owners[receiver] != owners[sender] &&
+        links.get_snr_db(sender, receiver) >= radio::kInterferenceSnrDb) {
+      regions.insert(owners[receiver]);
+    }
+  }
+  return regions;
+}
+
+std::vector<NodeIndex> list_nodes_by_position(const Field& field) {
+  const double row_height_m = kRowHeightInRanges * field.get_links().get_range_m();
+  std::vector<NodeIndex> nodes = select_whole_field(field).nodes;
+  std::ranges::stable_sort(nodes, {}, [&](NodeIndex node) {
+    const Position position = field.get_node(node).position;
+    return std::pair(std::floor(position.y_m / row_height_m), position.x_m);
+  });
+  return nodes;
+}
+
+}  // namespace
+
+RegionLayout select_whole_field(const Field& field) {
+  RegionLayout layout{std::vector<NodeIndex>(field.get_node_count()), field.get_node_count()};
+  std::iota(layout.nodes.begin(), layout.nodes.end(), 0);
+  return layout;
+}
+
+std::vector<RegionLayout> divide_field(const Field& field) {
+  const std::vector<NodeIndex> nodes = list_nodes_by_position(field);
+  std::vector<RegionLayout> layouts(field.get_pumps().size());
+  std::vector<std::size_t> owners(nodes.size());
+  for (const NodeIndex node : nodes) {
+    owners[node] = find_nearest_pump_index(field, node);
+    layouts[owners[node]].nodes.push_back(node);
+    ++layouts[owners[node]].own_count;
+  }
+  std::vector<std::set<std::size_t>> reached_regions(nodes.size());
+  run_in_parallel(nodes.size(), [&](NodeIndex node) {
+    reached_regions[node] = find_reached_regions(field.get_links(), owners, node);
+  });
+  for (const NodeIndex node : nodes) {
+    for (const std::size_t region : reached_regions[node]) layouts[region].nodes.push_back(node);
+  }
+  std::erase_if(layouts, [](const RegionLayout& layout) { return layout.nodes.empty(); });
+  return layouts;
+}
+
+}  // namespace fieldmesh::harness

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+
+#include "radio/air_frame.h"
+#include "radio/link_table.h"
+#include "radio/local_clock.h"
+
+namespace fieldmesh::radio {
+
+/// One frame in the air.
+struct Signal {
+  AirFrame frame;
+  MediumTime start_time{};
+  MediumTime end_time{};
+  NodeIndex sender = 0;
+  std::uint8_t channel = 0;
+};
+
+/// Sees a signal one turnaround before its start. It must not call the medium.
+using SignalExporter = std::function<void(const Signal&)>;
+
+}  // namespace fieldmesh::radio

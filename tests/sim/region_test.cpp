@@ -1,0 +1,90 @@
+#include <gmock/gmock.h>
+
+#include "sim/simulated_mesh.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+/// Three regions, with a thief in two of them and faults across the borders.
+constexpr std::string_view kScenario = R"(
+  warmup_s = 12
+  duration_s = 10
+  drain_s = 60
+  field = { node_count = 60, pump_count = 3, width_m = 1800, height_m = 450 }
+  radio = { power = "always_on" }
+  traffic = { reading_interval_s = 5 }
+  event = [
+    { at_s = 1, action = "steal", nodes = { near = [0, 0], count = 1 }, attacks = ["replay"] },
+    { at_s = 1, action = "steal", nodes = { near = [1800, 0], count = 1 }, attacks = ["replay"] },
+    { at_s = 2, action = "restart", nodes = { fraction = 0.2, seed = 1 } },
+    { at_s = 3, action = "partition", nodes = { rect = [0, 0, 700, 450] } },
+    { at_s = 4, action = "revoke", nodes = { near = [0, 0], count = 1 }, via = [1] },
+    { at_s = 6, action = "heal" }])";
+
+constexpr SimulationOptions kDivided{.max_thread_count = 1, .min_divided_node_count = 0};
+
+struct Trace {
+  nlohmann::ordered_json report;
+  std::vector<std::tuple<radio::MediumTime, NodeIndex, ByteVector>> frames;
+};
+
+Trace record_trace(std::size_t thread_count) {
+  SimulatedMesh mesh(kScenario, {.max_thread_count = thread_count, .min_divided_node_count = 0});
+  Trace trace;
+  mesh.simulation.add_tap([&](const radio::Transmission& frame) {
+    trace.frames.emplace_back(frame.start_time, frame.sender,
+                              ByteVector(frame.bytes.begin(), frame.bytes.end()));
+  });
+  trace.report = mesh.run_and_check().report;
+  trace.report.erase("wall_time_s");
+  trace.report.erase("peak_rss_mib");
+  return trace;
+}
+
+TEST(RegionTest, ResultDoesNotDependOnTheThreadCount) {
+  const Trace expected = record_trace(1);
+  EXPECT_TRUE(expected.report["violations"].empty()) << expected.report["violations"];
+  EXPECT_EQ(expected.report["radio"]["frame_count"], expected.frames.size());
+  EXPECT_TRUE(std::ranges::is_sorted(expected.frames, {},
+                                     [](const auto& frame) { return std::get<0>(frame); }));
+
+  const Trace actual = record_trace(3);
+  EXPECT_EQ(actual.report, expected.report);
+  EXPECT_TRUE(actual.frames == expected.frames);
+}
+
+TEST(RegionTest, OrderCrossesBordersButNotAPartition) {
+  SimulatedMesh mesh(kScenario, kDivided);
+  EXPECT_THROW(mesh.simulation.get_medium(), std::logic_error);
+  mesh.simulation.run_until(6s - 1us);
+  EXPECT_EQ(mesh.get_status(NodeId{1}).state.epoch, Epoch{1});
+  EXPECT_EQ(mesh.get_status(NodeId{2}).state.epoch, Epoch{0});
+  EXPECT_TRUE(mesh.simulation.wait_until(
+      [&] { return mesh.get_status(NodeId{3}).state.epoch == Epoch{1}; }, 30s));
+}
+
+TEST(RegionTest, EachRegionHasEverySignalThatReachesItsNodes) {
+  const auto run = take_value_or_throw(ScenarioRun::create(take_value_or_throw(parse_scenario(
+      "field = { node_count = 400, pump_count = 4, width_m = 8000, height_m = 800 }"))));
+  const radio::LinkTable& links = run->get_field().get_links();
+  std::vector<int> owner_counts(links.get_node_count());
+  for (const RegionLayout& layout : divide_field(run->get_field())) {
+    EXPECT_LT(layout.nodes.size(), links.get_node_count());
+    const radio::LinkTable local_links = links.select_nodes(layout.nodes);
+    for (LocalIndex receiver = 0; receiver < layout.own_count; ++receiver) {
+      ++owner_counts[layout.nodes[receiver]];
+      for (NodeIndex sender = 0; sender < links.get_node_count(); ++sender) {
+        const float snr_db = links.get_snr_db(sender, layout.nodes[receiver]);
+        if (snr_db < radio::kInterferenceSnrDb) continue;
+        const auto entry = std::ranges::find(layout.nodes, sender);
+        ASSERT_NE(entry, layout.nodes.end());
+        const auto local_sender = static_cast<LocalIndex>(entry - layout.nodes.begin());
+        ASSERT_EQ(local_links.get_snr_db(local_sender, receiver), snr_db);
+      }
+    }
+  }
+  EXPECT_THAT(owner_counts, testing::Each(1));
+}
+
+}  // namespace
+}  // namespace fieldmesh::harness
