@@ -1,6 +1,7 @@
 #include "harness/cluster/child_process.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -32,6 +33,9 @@ struct ChildSettings {
   if (settings.mode == ChildProcess::Mode::kWorker) {
     setpgid(0, 0);
     setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNicenessIncrement);
+    // Otherwise each node that the medium wakes on its own core preempts it.
+    const sched_param parameters{};
+    sched_setscheduler(0, SCHED_BATCH, &parameters);
   } else {
     setsid();
   }
