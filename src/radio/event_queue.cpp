@@ -15,11 +15,12 @@ void EventQueue::push_event(Event event) {
   if (event.time - last_time_ >= Duration{kSlotCount}) return distant_events_.push(event);
 
   const std::size_t slot = get_slot(event.time);
-  const std::uint32_t key = static_cast<std::uint32_t>(event.kind) << kNodeBitCount | event.node;
+  const std::uint32_t key =
+      static_cast<std::uint32_t>(event.kind) << kNodeBitCount | event.original_index;
   const std::uint32_t entry = allocate_entry();
   std::uint32_t* link = &first_entries_[slot];
   while (*link != kNoEntry && entries_[*link].key < key) link = &entries_[*link].next;
-  entries_[entry] = {key, std::exchange(*link, entry)};
+  entries_[entry] = {key, event.node, std::exchange(*link, entry)};
   occupied_slots_[slot / kWordBits] |= get_bit(slot % kWordBits);
   occupied_words_ |= get_bit(slot / kWordBits);
   next_wheel_time_ = std::min(next_wheel_time_, event.time);
@@ -28,7 +29,7 @@ void EventQueue::push_event(Event event) {
 Event EventQueue::pop_event() {
   const std::size_t slot = get_slot(next_wheel_time_);
   const std::uint32_t entry = first_entries_[slot];
-  Event event = get_wheel_event(entries_[entry].key);
+  Event event = get_wheel_event(entries_[entry]);
   if (!distant_events_.empty() && distant_events_.top() < event) {
     event = distant_events_.top();
     distant_events_.pop();
@@ -59,7 +60,7 @@ std::array<Event, 3> EventQueue::predict_events() const {
       slot = find_occupied_slot((slot + 1) % kSlotCount);
       entry = first_entries_[slot];
     }
-    event = get_wheel_event(entries_[entry].key);
+    event = get_wheel_event(entries_[entry]);
     entry = entries_[entry].next;
   }
   return events;
@@ -73,9 +74,9 @@ std::uint32_t EventQueue::allocate_entry() {
   return static_cast<std::uint32_t>(entries_.size() - 1);
 }
 
-Event EventQueue::get_wheel_event(std::uint32_t key) const {
-  return {next_wheel_time_, static_cast<EventKind>(key >> kNodeBitCount),
-          key % (1U << kNodeBitCount)};
+Event EventQueue::get_wheel_event(const Entry& entry) const {
+  return {next_wheel_time_, static_cast<EventKind>(entry.key >> kNodeBitCount),
+          entry.key % (1U << kNodeBitCount), entry.node};
 }
 
 /// Searches circularly from `first_slot`. At least one slot is occupied.

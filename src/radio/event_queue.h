@@ -23,6 +23,8 @@ inline constexpr std::size_t kEventKindCount = 5;
 struct Event {
   MediumTime time;
   EventKind kind;
+  /// Breaks ties in the same way however a field is divided; see LinkTable::get_original_index().
+  NodeIndex original_index;
   NodeIndex node;
 
   auto operator<=>(const Event&) const = default;
@@ -48,15 +50,17 @@ class EventQueue {
 
   static constexpr std::uint32_t kNoEntry = 0;
 
-  /// A slot is a list of entries in ascending order of key, which packs the kind and the node.
+  /// A slot is a list of entries in ascending order of key, which packs the kind and the original
+  /// index.
   struct Entry {
     std::uint32_t key = 0;
+    NodeIndex node = 0;
     std::uint32_t next = kNoEntry;
   };
 
   static std::size_t get_slot(MediumTime time) { return time.count() % kSlotCount; }
   std::uint32_t allocate_entry();
-  Event get_wheel_event(std::uint32_t key) const;
+  Event get_wheel_event(const Entry& entry) const;
   std::size_t find_occupied_slot(std::size_t first_slot) const;
 
   MediumTime last_time_{};

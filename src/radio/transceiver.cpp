@@ -3,7 +3,10 @@
 namespace fieldmesh::radio {
 
 Transceiver::Transceiver(Environment& environment, NodeIndex node)
-    : environment_(environment), node_(node) {
+    : environment_(environment),
+      node_(node),
+      original_index_(
+          environment.channel.get_topology().get_link_table().get_original_index(node)) {
   deadlines_.fill(kMaxTime);
 }
 
@@ -15,7 +18,7 @@ void Transceiver::set_timer(EventKind kind, MediumTime deadline) {
   assert(deadline >= get_time());
   if (std::exchange(deadlines_[to_underlying(kind)], deadline) != deadline &&
       deadline != kMaxTime) {
-    environment_.events.push_event({deadline, kind, node_});
+    environment_.events.push_event({deadline, kind, original_index_, node_});
   }
 }
 

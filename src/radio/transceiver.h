@@ -83,6 +83,7 @@ class Transceiver {
 
   Environment& environment_;
   NodeIndex node_;
+  NodeIndex original_index_;
   std::array<bool, 2> holders_{};
   ShortFrame short_frame_;
   std::array<MediumTime, kEventKindCount> deadlines_;

@@ -7,13 +7,15 @@
 namespace fieldmesh::radio {
 namespace {
 
-TEST(EventQueue, OrdersMoreSimultaneousEventsThanOneSlotHolds) {
+TEST(EventQueueTest, OrdersSimultaneousEventsByOriginalIndex) {
   constexpr NodeIndex kEventCount = 100;
   EventQueue queue;
   for (NodeIndex index = 0; index < kEventCount; ++index) {
-    queue.push_event({5us, EventKind::kRequest, index * 37 % kEventCount});
+    queue.push_event({5us, EventKind::kRequest, index * 37 % kEventCount, index});
   }
-  for (NodeIndex node = 0; node < kEventCount; ++node) ASSERT_EQ(queue.pop_event().node, node);
+  for (NodeIndex index = 0; index < kEventCount; ++index) {
+    ASSERT_EQ(queue.pop_event().original_index, index);
+  }
   EXPECT_EQ(queue.get_next_time(), kMaxTime);
 }
 
@@ -26,8 +28,9 @@ TEST(EventQueueTest, PopsInTheOrderOfASortedSet) {
     ASSERT_EQ(queue.get_next_time(), expected.empty() ? kMaxTime : expected.begin()->time);
     if (expected.empty() || random.draw_below(100) < 49) {
       const Duration delay{random.draw_below(1U << random.draw_below(15))};
+      const NodeIndex node = random.draw_below(3);
       const Event event{now + delay, static_cast<EventKind>(random.draw_below(kEventKindCount)),
-                        random.draw_below(3)};
+                        node, node};
       queue.push_event(event);
       expected.insert(event);
     } else {
