@@ -7,7 +7,7 @@
 
 namespace fieldmesh::radio {
 
-/// The recent signals by channel and area. Interference is computed from it only for a radio that
+/// The recent signals by channel. Interference is computed from it only for a radio that
 /// senses or decodes, so a transmission does not visit the many nodes that it merely disturbs.
 class SignalLog {
  public:
@@ -28,10 +28,9 @@ class SignalLog {
     MediumTime end_time;
     Position position;
     NodeIndex sender;
-    std::uint8_t channel;
   };
   /// In ascending order of end time.
-  using Cell = std::vector<Entry>;
+  using Entries = std::vector<Entry>;
 
   struct Interferer {
     MediumTime start_time;
@@ -39,15 +38,13 @@ class SignalLog {
     float power;
   };
 
-  std::int64_t get_cell_coordinate(double coordinate_m) const;
-  Cell& get_cell(std::uint8_t channel, std::int64_t row, std::int64_t column);
   void collect_interferers(NodeIndex receiver, const Signal& interval);
   float sum_power(MediumTime time) const;
 
   Topology& topology_;
   Duration max_airtime_;
   double radius_m_;
-  std::vector<Cell> cells_;
+  std::array<Entries, kChannelCount> channels_;
   std::vector<Interferer> interferers_;  // Reused by every query.
 };
 
