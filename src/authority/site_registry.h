@@ -36,7 +36,7 @@ class SiteRegistry {
   const std::vector<Site>& get_sites() const { return sites_; }
   /// Returns the site where `id` is or was installed, or nullptr.
   const Site* find_site(NodeId id) const;
-  /// Returns the current ids of the sites with `name`, ignoring ASCII letter case.
+  /// Returns the current ids of the sites with `name`, as fold_name() compares them.
   std::vector<NodeId> find_ids_by_name(std::string_view name) const;
 
   /// Adds new devices and updates known ones. An empty cell keeps the known value, and a site

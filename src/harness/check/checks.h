@@ -1,4 +1,4 @@
-// One check for each promise that the history can show. docs/scenarios.md states their rules.
+// One check for each promise that the history can show. docs/reports.md states their rules.
 #pragma once
 
 #include "harness/check/evidence.h"
