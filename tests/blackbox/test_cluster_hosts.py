@@ -46,6 +46,8 @@ def test_host_rejoins_after_power_loss(bin_directory, run_fieldmesh, tmp_path):
         wait_until(lambda: not find_processes(tmp_path / "host0"))
         with records[0].open("a") as record:
             record.write('{"time_us":12')  # A torn write.
+        # The other host restarts node 4 during the outage, which must add no second kill.
+        wait_until(lambda: '"type":"stop"' in records[1].read_text())
         for process in (start_host(0), other_host, medium):
             assert process.wait(timeout=120) == 0
 

@@ -4,6 +4,7 @@
 #include "harness/cluster/distributed/distributed_run.h"
 #include "harness/cluster/distributed/medium_record.h"
 #include "harness/cluster/history_recorder.h"
+#include "harness/node_condition.h"
 
 namespace fieldmesh::cluster {
 namespace {
@@ -103,6 +104,15 @@ void add_power_steps(const harness::ScenarioRun& run, const HostRecord& record,
   }
 }
 
+/// Returns whether the steps that `run` has taken leave each of `nodes` stopped.
+bool are_nodes_stopped(const harness::ScenarioRun& run, const std::vector<NodeIndex>& nodes) {
+  std::map<NodeIndex, harness::NodeCondition> conditions;
+  for (const Step& step : run.get_steps()) {
+    for (const NodeIndex node : step.nodes) conditions[node].apply_step(step);
+  }
+  return std::ranges::all_of(nodes, [&](NodeIndex node) { return conditions[node].is_stopped; });
+}
+
 /// Gives `run` the scenario's steps and those of the power losses, in time order.
 void replay_steps(harness::ScenarioRun& run, const std::vector<HostRecord>& records) {
   std::vector<Step> power_steps;
@@ -118,6 +128,7 @@ void replay_steps(harness::ScenarioRun& run, const std::vector<HostRecord>& reco
   };
   for (Step& step : power_steps) {
     take_steps_before(step.time + 1us);
+    if (step.action == Action::kKill && are_nodes_stopped(run, step.nodes)) continue;
     last_time = step.scheduled_time = step.time = std::max(last_time, step.time);
     run.add_step(std::move(step));
   }
