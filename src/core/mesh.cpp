@@ -50,17 +50,27 @@ Instant Mesh::start_next_transmission() {
   // Receipts and packets alternate, so that a group of receipts does not fill the packet queue.
   std::array<FrameSource*, 2> traffic{&receipt_relay_, &forwarder_};
   if (transmitting_source_ == traffic[0]) std::swap(traffic[0], traffic[1]);
-  const std::initializer_list<std::pair<FrameSource*, bool>> sources{
-      {&key_spreader_, true},
-      {&handshake_, true},
-      {&reconciler_, true},
-      {&order_notifier_, true},
-      {&order_server_, true},
-      {&order_fetcher_, !order_notifier_.has_urgent_notice(environment_.get_time())},
-      {&router_, can_send},
-      {&advertiser_, links_.keys.has_key()},
-      {traffic[0], can_send},
-      {traffic[1], can_send}};
+  // Catch-up and link maintenance alternate too, so that neither starves the other in a crowd.
+  using GatedSource = std::pair<FrameSource*, bool>;
+  std::array<GatedSource, 5> control{
+      {{&handshake_, true},
+       {&reconciler_, true},
+       {&order_notifier_, true},
+       {&order_server_, true},
+       {&order_fetcher_, !order_notifier_.has_urgent_notice(environment_.get_time())}}};
+  if (transmitting_source_ == &handshake_ || transmitting_source_ == &reconciler_) {
+    std::ranges::rotate(control, control.begin() + 2);
+  }
+  const std::initializer_list<GatedSource> sources{{&key_spreader_, true},
+                                                   control[0],
+                                                   control[1],
+                                                   control[2],
+                                                   control[3],
+                                                   control[4],
+                                                   {&router_, can_send},
+                                                   {&advertiser_, links_.keys.has_key()},
+                                                   {traffic[0], can_send},
+                                                   {traffic[1], can_send}};
   const Instant now = environment_.get_time();
   Instant earliest = kNever;
   for (const auto& [source, is_enabled] : sources) {

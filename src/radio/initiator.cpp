@@ -1,6 +1,12 @@
 #include "radio/initiator.h"
 
 namespace fieldmesh::radio {
+namespace {
+
+/// The limit of the exponential backoff, at which a few hundred contenders rarely collide.
+constexpr unsigned kMaxBackoffSlotCount = 1024;
+
+}  // namespace
 
 void Initiator::start_request(const TransmitRequest& request) {
   request_ = std::make_unique<const TransmitRequest>(request);
@@ -101,7 +107,10 @@ void Initiator::access_channel() {
 
 void Initiator::start_sending() {
   if (request_->channel == kControlChannel) return send_next_frame();
-  phase_end_ = transceiver_->get_time() + request_->call_duration;
+  const MediumTime now = transceiver_->get_time();
+  // A scheduled broadcast shows its sender's phase, so a busy carrier must not delay its frame.
+  const bool has_fixed_end = request_->start && request_->destination == kNoNode;
+  phase_end_ = std::max(now, (has_fixed_end ? phase_end_ : now) + request_->call_duration);
   if (request_->destination != kNoNode) {
     phase_ = Phase::kCalling;
     send_call();
@@ -117,7 +126,7 @@ void Initiator::repeat_call() {
   if (transceiver_->get_time() > phase_end_) {
     fail_attempt(TransmitStatus::kNoAcknowledgement);
   } else if (const std::optional<MediumTime> deferral = find_repeat_deferral()) {
-    set_timer(draw_repeat_time(*deferral));
+    set_timer(draw_repeat_time(*deferral + draw_slots(0, 1)));
   } else {
     send_call();
   }
@@ -138,7 +147,8 @@ void Initiator::repeat_announcement() {
   } else if (get_countdown() < transceiver_->get_profile().turnaround) {
     set_timer(phase_end_);
   } else if (const std::optional<MediumTime> deferral = find_repeat_deferral()) {
-    set_timer(std::min(draw_repeat_time(*deferral), phase_end_));
+    // Calls go first. The frames on the air extend the receivers' samples meanwhile.
+    set_timer(std::min(draw_repeat_time(*deferral + draw_slots(1, 3)), phase_end_));
   } else {
     send_announcement();
   }
@@ -245,7 +255,16 @@ MediumTime Initiator::draw_repeat_time(MediumTime earliest) const {
 }
 
 Duration Initiator::draw_backoff() const {
-  return transceiver_->get_random().draw_below(request_->backoff_slot_count) *
+  // A scheduled attempt has to meet a sample, so only the others back off exponentially.
+  const unsigned exponent = request_->start ? 0 : busy_count_;
+  const unsigned slot_count = request_->backoff_slot_count;
+  return draw_slots(
+      0, std::clamp(slot_count << exponent, 1U, std::max(slot_count, kMaxBackoffSlotCount)) - 1);
+}
+
+/// Returns a whole number of backoff slots, uniform in [min_count, max_count].
+Duration Initiator::draw_slots(unsigned min_count, unsigned max_count) const {
+  return (min_count + transceiver_->get_random().draw_below(max_count - min_count + 1)) *
          transceiver_->get_profile().backoff_slot;
 }
 

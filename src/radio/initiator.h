@@ -61,6 +61,7 @@ class Initiator {
   Duration get_countdown() const;
   MediumTime draw_repeat_time(MediumTime earliest) const;
   Duration draw_backoff() const;
+  Duration draw_slots(unsigned min_count, unsigned max_count) const;
   void set_timer(MediumTime deadline) { transceiver_->set_timer(EventKind::kRequest, deadline); }
 
   Transceiver* transceiver_;

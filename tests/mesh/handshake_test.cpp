@@ -48,8 +48,9 @@ TEST_F(HandshakeTest, SimultaneousHellosGiveOneSession) {
   drop_frames(FrameType::kHello);
   second.request_session(first.id);
   run_handshake();
-  ASSERT_EQ(mesh.sent_frames.size(), 2U);
-  for (const FrameBuffer& hello : mesh.sent_frames) deliver_frame(hello);
+  for (const NodeId id : {first.id, second.id}) {
+    deliver_frame(mesh.find_sent_frames(FrameType::kHello, id).at(0));
+  }
   mesh.run_for(1s);
   EXPECT_TRUE(has_shared_session());
   EXPECT_EQ(first.started_session_count, 1U);
@@ -88,8 +89,30 @@ TEST_F(HandshakeTest, ForgedCertificatesGetNoReplyAndBoundedWork) {
   ++hello[kCertificateOffset + 10];
   for (int attempt = 0; attempt < 100; ++attempt) second.receive_frame(hello);
   mesh.run_for(1s);
-  EXPECT_EQ(mesh.sent_frames.size(), 1U);
+  EXPECT_EQ(mesh.sent_frames.size(), mesh.find_sent_frames(FrameType::kHello, first.id).size());
   EXPECT_EQ(mesh.crypto.get_public_key_operation_count(), std::size_t{kHandshakeRate.burst_count});
+}
+
+TEST_F(HandshakeTest, FloodOfEqualSignalStrengthDoesNotBlockTheVictimsOwnHandshake) {
+  drop_frames(FrameType::kHello);
+  run_handshake();
+  mesh.run_for(20s);
+  FrameBuffer hello = mesh.sent_frames.at(0);
+  ++hello[kCertificateOffset + 10];
+  mesh.should_drop = {};
+  for (int attempt = 0; attempt < 100; ++attempt) second.receive_frame(hello);
+  second.request_session(first.id);
+  mesh.run_for(1s);
+  EXPECT_TRUE(has_shared_session());
+}
+
+TEST_F(HandshakeTest, RequiredHelloIsRepeatedIfItsReplyIsLost) {
+  int reply_count = 0;
+  mesh.should_drop = [&](const FrameHeader& header) {
+    return header.type == FrameType::kHelloReply && ++reply_count == 1;
+  };
+  run_handshake();
+  EXPECT_TRUE(has_shared_session());
 }
 
 TEST_F(HandshakeTest, RoleIsNotTakenFromAForgedCertificate) {

@@ -167,8 +167,31 @@ TEST(CoprocessorTest, SixteenBusyCarrierSensesFailTheAttempt) {
   TestField field(TestField::make_clique(2), {.profile = kGfsk1m});
   field.medium.start_transmit(0, make_broadcast(0));
   field.run_for(100us);
-  EXPECT_EQ(field.run_request(1, make_broadcast(1)).status, TransmitStatus::kChannelBusy);
+  TransmitRequest request = make_broadcast(1);
+  request.start = {{}, 1us};  // Starts at once, and keeps its backoff window.
+  EXPECT_EQ(field.run_request(1, request).status, TransmitStatus::kChannelBusy);
   EXPECT_EQ(field.medium.get_time(), TestField::kStartTime + 100us + 15 * 80us);
+}
+
+TEST(CoprocessorTest, BackoffWindowGrowsUntilTheCarrierIsClear) {
+  TestField field(TestField::make_clique(2), {.profile = kOqpsk250k});
+  field.medium.start_transmit(0, make_broadcast(0));  // Lasts 26 slots.
+  field.run_for(300us);
+  EXPECT_EQ(field.run_request(1, make_broadcast(1)).status, TransmitStatus::kSent);
+}
+
+TEST(CoprocessorTest, BusyCarrierDoesNotDelayTheFrameOfAScheduledBroadcast) {
+  const auto measure_start_time = [](bool is_carrier_busy) {
+    TestField field(TestField::make_clique(2));
+    if (is_carrier_busy) field.medium.start_transmit(0, make_broadcast(0));
+    field.run_for(200us);
+    TransmitRequest request = make_broadcast(1, kDataChannel);
+    request.start = {{}, 1us};
+    request.call_duration = 20ms;
+    EXPECT_EQ(field.run_request(1, request).status, TransmitStatus::kSent);
+    return field.records.back().start_time;
+  };
+  EXPECT_EQ(measure_start_time(true), measure_start_time(false));
 }
 
 TEST(CoprocessorTest, BackoffIsUniformInSlots) {

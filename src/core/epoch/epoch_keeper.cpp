@@ -43,10 +43,10 @@ void EpochKeeper::load_key() {
   schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
 }
 
-OrderChunk EpochKeeper::read_newest_order() const {
+OrderChunk EpochKeeper::read_recent_order(std::size_t age) const {
   const std::size_t order_count = revocations_.get_order_count();
-  if (order_count == 0 || revocations_.read_chunk(order_count - 1, 1)) return {};
-  return revocations_.read_chunk(order_count - 1, 0).value_or(OrderChunk{});
+  if (age >= order_count || revocations_.read_chunk(order_count - 1 - age, 1)) return {};
+  return revocations_.read_chunk(order_count - 1 - age, 0).value_or(OrderChunk{});
 }
 
 bool EpochKeeper::should_reject_source(NodeId id) {

@@ -32,8 +32,8 @@ class EpochKeeper {
 
   const RevocationLog& get_revocations() const { return revocations_; }
   const RevocationState& get_state() const { return revocations_.get_state(); }
-  /// Returns the newest order if it has a single chunk, and an empty buffer otherwise.
-  OrderChunk read_newest_order() const;
+  /// Returns the order with `age` newer ones if it has a single chunk, and else an empty buffer.
+  OrderChunk read_recent_order(std::size_t age = 0) const;
 
   bool is_catching_up() const { return is_catching_up_; }
   /// True if frames from `id` must be dropped: it is revoked, or a corrupt order may revoke it.

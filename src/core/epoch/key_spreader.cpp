@@ -8,7 +8,9 @@ namespace {
 /// A node broadcasts if a neighbour has been sent fewer wraps than this.
 constexpr unsigned kSufficientWrapCount = 3;
 /// A neighbour with fewer chances than this to hear an offer gets an acknowledged status.
-constexpr unsigned kSufficientChanceCount = 5;
+constexpr unsigned kSufficientChanceCount = 3;
+/// So does one with fewer links than this, at which a few collisions can destroy every offer.
+constexpr unsigned kSufficientLinkCount = 8;
 constexpr unsigned kMaxRoundCount = 4;
 /// Up to this many revoked ids, a state digest takes one hash and needs no rate limit.
 constexpr std::uint32_t kMaxCheapPreviewIdCount = 256;
@@ -32,6 +34,7 @@ void KeySpreader::handle_offer(const Frame& frame) {
       await_own_wrap();
     }
   }
+  if (sender == nullptr && !unverified_) reconciler_.handle_epoch_hint(offer->epoch);
   if (offer->wakes_neighbors) record_announcement();
   // Tracking another key would reset round_count, and the node would offer its own without end.
   const bool is_spreading = unverified_ || offer_at_ != kNever || repair_at_ != kNever;
@@ -185,7 +188,7 @@ void KeySpreader::transmit_next(Instant now) {
     verify_at_ = now;  // The CPU checks the signature while the radio sends.
   } else if (links_.keys.has_key()) {
     broadcast_offer(keeper_.get_state(), links_.keys.get_adopted_key(),
-                    keeper_.read_newest_order());
+                    keeper_.read_recent_order());
     if (coverage_.round_count < kMaxRoundCount) schedule_offer();
   }
 }
@@ -252,11 +255,14 @@ void KeySpreader::repair_coverage(Instant now) {
   repair_at_ = kNever;
   // A node that heard any offer asks for itself. Links that carry routes connect the whole mesh,
   // so a status over those with few common neighbours reaches the nodes that may have heard none.
-  for (const NeighborIndex index : find_unserved(kSufficientChanceCount)) {
+  for (const NeighborIndex index : find_unserved(UINT8_MAX)) {
     const Neighbor& neighbor = links_.neighbors[index];
     const std::size_t chance_count = coverage_.wrap_counts[index] +
                                      links_.neighbors.find_matching(neighbor.live_neighbors).size();
-    if (now - neighbor.used_at < kActivityTimeout && chance_count < kSufficientChanceCount) {
+    const bool may_have_missed_offers =
+        chance_count < kSufficientChanceCount ||
+        neighbor.live_neighbors.estimate_size() < kSufficientLinkCount;
+    if (now - neighbor.used_at < kActivityTimeout && may_have_missed_offers) {
       reconciler_.schedule_status(index);
     }
   }

@@ -27,6 +27,8 @@ void OrderFetcher::handle_status(const Neighbor& sender, const StatusMessage& st
     // The other sources probably have the same orders. Any that has more reports again.
     if (fetch_.has_applied_order) sources_.clear();
     remove_source(sender.index);
+  } else if (status.key && status.digest == state.digest) {
+    remove_source(sender.index);
   }
 }
 

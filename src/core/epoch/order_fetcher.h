@@ -18,6 +18,7 @@ class OrderFetcher final : public FrameSource {
 
   /// The neighbours that have reported orders which the node lacked.
   NeighborSet get_sources() const { return sources_; }
+  bool is_active() const { return !sources_.empty(); }
 
   /// Any order in `status` has already been merged.
   void handle_status(const Neighbor& sender, const StatusMessage& status);
@@ -45,7 +46,6 @@ class OrderFetcher final : public FrameSource {
     bool is_awaiting_next_order() const { return has_last_page && missing_ids.empty(); }
   };
 
-  bool is_active() const { return !sources_.empty(); }
   bool is_fetching_from(NeighborIndex index) const { return is_active() && index == source_; }
   void add_source(NeighborIndex index, Epoch epoch);
   void switch_source();

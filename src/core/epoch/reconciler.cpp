@@ -4,6 +4,8 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxAttemptCount = 6;
+/// Up to this many consecutive link failures, a status is repeated with the link's own backoff.
+constexpr unsigned kPromptRetryCount = 16;
 constexpr int kHintRequestIntervals = 4;
 /// A link that carries nothing is not worth a query.
 constexpr Duration kUnusedSilenceTimeout = 3 * kSilenceTimeout;
@@ -47,15 +49,12 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   sender.session.beacon_counter = status->beacon_counter;
   const bool is_ready = receive_key(sender, *status);
 
-  const RevocationState& state = keeper_.get_state();
-  hinted_.erase(index);
-  ahead_.erase(index);
-  same_state_.erase(index);
-  if (status->epoch > state.epoch) ahead_.insert(index);
-  if (status->digest == state.digest) same_state_.insert(index);
+  const bool was_behind = behind_.contains(index);
+  record_reported_state(index, *status);
   fetcher_.handle_status(sender, *status);
 
-  if (is_ready) {
+  // During a catch-up, queries would only compete with it. The end that is behind reports its key.
+  if (is_ready || behind_.contains(index) || fetcher_.get_sources().contains(index)) {
     queried_.erase(index);
     schedule_.cancel_timer(index);
   } else {
@@ -65,13 +64,22 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   const bool needs_better_key =
       is_ready &&
       has_better_rank(links_.keys.get_adopted_key().commitment, status->key->commitment);
-  if (needs_better_key || (was_mismatched && is_ready)) schedule_status(index);
+  const bool needs_orders = behind_.contains(index) && !was_behind;
+  if (needs_better_key || needs_orders || (was_mismatched && is_ready)) schedule_status(index);
   if (status->is_query) {
     answering_.insert(index);
-    if (is_ready) schedule_status(index);
+    if (!queried_.contains(index)) schedule_status(index);
     schedule_.lower_deadline(index, environment_.get_time());
   }
   links_.neighbors.set_state(sender, is_ready ? LinkState::kReady : LinkState::kMismatched);
+}
+
+void Reconciler::record_reported_state(NeighborIndex index, const StatusMessage& status) {
+  const RevocationState& state = keeper_.get_state();
+  for (NeighborSet* set : {&hinted_, &ahead_, &behind_, &same_state_}) set->erase(index);
+  if (status.epoch > state.epoch) ahead_.insert(index);
+  if (status.epoch < state.epoch) behind_.insert(index);
+  if (status.digest == state.digest) same_state_.insert(index);
 }
 
 bool Reconciler::receive_key(Neighbor& sender, const StatusMessage& status) {
@@ -95,11 +103,24 @@ void Reconciler::handle_hint(const Neighbor& neighbor) {
   hint_at_ = std::min(hint_at_, std::max(earliest, hint_budget_.get_available_time()));
 }
 
+void Reconciler::handle_epoch_hint(Epoch epoch) {
+  if (epoch <= keeper_.get_state().epoch || !hinted_.empty() || fetcher_.is_active()) return;
+  // Random, with a bias to good links, so that one neighbour cannot absorb every hint.
+  const auto index =
+      (links_.neighbors.get_sessions() - queried_).find_minimum([this](NeighborIndex candidate) {
+        const Neighbor& neighbor = links_.neighbors[candidate];
+        return std::pair(!neighbor.is_alive(),
+                         environment_.draw_index(neighbor.quality.get_cost()));
+      });
+  if (index) handle_hint(links_.neighbors[*index]);
+}
+
 void Reconciler::handle_link_change(const Neighbor& neighbor, LinkState previous_state) {
   const NeighborIndex index = neighbor.index;
   if (!neighbor.is_alive()) ahead_.erase(index);
   if (!neighbor.has_session()) {
-    for (NeighborSet* set : {&queried_, &answering_, &same_state_, &hinted_}) set->erase(index);
+    for (NeighborSet* set : {&queried_, &answering_, &same_state_, &behind_, &hinted_})
+      set->erase(index);
     schedule_.cancel_timer(index);
   } else if (previous_state == LinkState::kUnauthenticated) {
     received_snr_db_[index] = neighbor.quality.get_signal();
@@ -125,7 +146,7 @@ void Reconciler::handle_state_change() {
 void Reconciler::handle_key_adoption() {
   hinted_.clear();
   for (const NeighborIndex index : links_.neighbors.get_sessions()) {
-    if (links_.neighbors[index].state == LinkState::kMismatched) schedule_status(index);
+    if (links_.neighbors[index].state == LinkState::kMismatched) schedule_query(index);
   }
 }
 
@@ -210,30 +231,45 @@ void Reconciler::transmit_next(Instant now) {
     }
     schedule_.schedule_retry(index, environment_.get_reply_timeout());
   }
+  send_status(neighbor);
+}
 
+void Reconciler::send_status(Neighbor& neighbor) {
+  const NeighborIndex index = neighbor.index;
   const RevocationState& state = keeper_.get_state();
-  const OrderChunk order = same_state_.contains(index) ? OrderChunk{} : keeper_.read_newest_order();
   // An answer is never a query, or two mismatched nodes would exchange them without a pause.
   StatusMessage status{.is_query = queried_.contains(index) && !answering_.contains(index),
                        .snr_db = received_snr_db_[index],
                        .boot_id = links_.boot_id,
                        .beacon_counter = links_.beacon_counter,
                        .epoch = state.epoch,
-                       .digest = state.digest,
-                       .order = order};
+                       .digest = state.digest};
   answering_.erase(index);
   if (links_.keys.has_key()) {
     const EpochKey& key = links_.keys.get_adopted_key();
     status.key = {key.commitment, keeper_.wrap_key_for(neighbor, state, key)};
   }
-  links_.send_frame(neighbor, FrameType::kStatus, encode_status(status));
+  // A neighbour that is behind gets one status for each recent order, which usually saves a fetch.
+  Burst frames;
+  for (std::size_t age = behind_.contains(index) ? kMaxBurstFrameCount : 1; age-- > 0;) {
+    const OrderChunk order =
+        same_state_.contains(index) ? OrderChunk{} : keeper_.read_recent_order(age);
+    if (order.empty() && age > 0) continue;
+    status.order = order;
+    frames.push_back(links_.cipher.seal_frame(neighbor, FrameType::kStatus, encode_status(status)));
+  }
+  links_.transmitter.send_unicast(neighbor, frames, TrafficClass::kControl);
 }
 
 void Reconciler::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
   if (neighbor == nullptr || !neighbor->has_session() || result.status == TransmitStatus::kSent) {
     return;
   }
-  if (schedule_.get_attempt_count(neighbor->index) < kMaxAttemptCount) {
+  // A weak link needs many attempts, and an exponential backoff would spread them over seconds.
+  if (neighbor->is_alive() && result.status == TransmitStatus::kNoAcknowledgement &&
+      neighbor->quality.get_failure_count() < kPromptRetryCount) {
+    schedule_.repeat_attempt(neighbor->index, neighbor->quality.get_retry_time());
+  } else if (schedule_.get_attempt_count(neighbor->index) < kMaxAttemptCount) {
     schedule_.schedule_retry(neighbor->index, environment_.get_reply_timeout() / 2);
   }
 }

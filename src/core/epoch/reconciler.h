@@ -20,6 +20,9 @@ class Reconciler final : public FrameSource {
   /// Reports unauthenticated evidence that `neighbor` has another key or session. Anyone can forge
   /// it, so it only causes a rate-limited query.
   void handle_hint(const Neighbor& neighbor);
+  /// The same for a node without a session that shows `epoch`. If that is higher than the node's
+  /// own, the neighbours probably have its key too, and one of them is asked.
+  void handle_epoch_hint(Epoch epoch);
   /// Sends statuses to the neighbour until it answers or is declared silent.
   void schedule_query(NeighborIndex index, Duration delay = {});
   /// Sends one status, with link-level retries only.
@@ -37,6 +40,8 @@ class Reconciler final : public FrameSource {
 
  private:
   bool receive_key(Neighbor& sender, const StatusMessage& status);
+  void record_reported_state(NeighborIndex index, const StatusMessage& status);
+  void send_status(Neighbor& neighbor);
 
   void query_hinted_neighbor(Instant now);
   void check_liveness(Instant now);
@@ -57,6 +62,7 @@ class Reconciler final : public FrameSource {
   NeighborSet answering_;   // A query has not been answered yet.
   NeighborSet same_state_;  // Reported the node's current state.
   NeighborSet ahead_;       // Reported a higher epoch.
+  NeighborSet behind_;      // Reported a lower epoch.
   NeighborSet hinted_;
   NeighborIndex last_hinted_ = 0;
   RateLimiter<kHintRate> hint_budget_;

@@ -1,13 +1,16 @@
 #include "core/link/handshake.h"
 
+#include <utility>
+
 namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxAttemptCount = 5;
-/// A hello may be addressed to a forged id, and the next beacon repeats it anyway.
-constexpr unsigned kMaxHelloAttemptCount = 3;
+/// For a hello or reply whose addressee may be forged, and which the next beacon causes again.
+constexpr unsigned kMaxUnprovenAttemptCount = 2;
 /// Spreads the hellos of all the nodes that heard the same beacon.
 constexpr int kHelloJitterHopTimes = 32;
+constexpr int kUrgentHelloJitterHopTimes = 3;
 /// Below the number of table entries that are reserved for handshakes.
 constexpr std::size_t kMaxPendingHelloCount = 3;
 /// Per signal strength, once a node's hellos have long gone unanswered.
@@ -47,9 +50,9 @@ void Handshake::request_session(NodeId id, std::int8_t snr_db, LinkDemand demand
   peers_[neighbor.index].sampled_at = sampled_at ? sampled_at : neighbor.sampled_at;
   schedule_frame(
       neighbor, FrameType::kHello,
-      environment_.draw_delay(
-          {}, (demand == LinkDemand::kOptional ? kHelloJitterHopTimes : kHelloJitterHopTimes / 4) *
-                  environment_.get_hop_time()));
+      environment_.draw_delay({}, (demand == LinkDemand::kOptional ? kHelloJitterHopTimes
+                                                                   : kUrgentHelloJitterHopTimes) *
+                                      environment_.get_hop_time()));
 }
 
 void Handshake::check_session(const Neighbor& neighbor) {
@@ -80,8 +83,8 @@ void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db, Instant rec
   const Neighbor* session_holder = neighbors_.find_session(id);
   if (session_holder != nullptr && session_name == compute_session_name(*session_holder)) return;
   if (!has_capacity(id, demand)) return;
-  if (!consume_budget(snr_db)) return;
   const Neighbor* existing = neighbors_.find_neighbor(id);
+  if (!consume_budget(existing, snr_db)) return;
   auto static_secret = existing != nullptr ? peers_[existing->index].static_secret : std::nullopt;
   if (!static_secret) static_secret = authenticate_certificate(id, certificate);
   if (!static_secret) return;
@@ -106,7 +109,7 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   Neighbor* neighbor = neighbors_.find_neighbor(frame.header.source);
   if (neighbor == nullptr) return environment_.count_drop(DropReason::kUnknownNeighbor);
   Peer& peer = peers_[neighbor->index];
-  if (!peer.static_secret && is_reply && consume_budget(snr_db)) {
+  if (!peer.static_secret && is_reply && consume_budget(neighbor, snr_db)) {
     peer.static_secret = authenticate_certificate(neighbor->id, certificate);
     neighbor->is_pump = peer.static_secret && is_pump(certificate);
   }
@@ -133,7 +136,7 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
 
 void Handshake::transmit_next(Instant now) {
   const Neighbor& neighbor = neighbors_[schedule_.pop_earliest()];
-  const Peer& peer = peers_[neighbor.index];
+  Peer& peer = peers_[neighbor.index];
   if (neighbor.id == kNoNode) return;
 
   Crypto& crypto = environment_.crypto;
@@ -145,6 +148,7 @@ void Handshake::transmit_next(Instant now) {
     if (!has_capacity(neighbor.id, peer.demand) || !schedule_.admit_request(neighbor.index, now)) {
       return;
     }
+    peer.is_solicited = true;
     writer.write_bytes(peer.own_nonce)
         .write_bytes(certificate)
         .write_u8(to_underlying(peer.demand))
@@ -165,12 +169,23 @@ void Handshake::transmit_next(Instant now) {
 }
 
 void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
-  if (neighbor == nullptr || result.status == TransmitStatus::kSent) return;
-  const unsigned max_attempt_count =
-      peers_[neighbor->index].static_secret ? kMaxAttemptCount : kMaxHelloAttemptCount;
-  if (schedule_.get_attempt_count(neighbor->index) < max_attempt_count) {
-    schedule_.schedule_retry(neighbor->index, environment_.get_reply_timeout() / 4);
+  if (neighbor == nullptr || schedule_.is_scheduled(neighbor->index)) return;
+  const Peer& peer = peers_[neighbor->index];
+  if (schedule_.get_attempt_count(neighbor->index) >= get_attempt_limit(peer)) return;
+  const Duration reply_timeout = environment_.get_reply_timeout();
+  if (result.status != TransmitStatus::kSent) {
+    schedule_.schedule_retry(neighbor->index, reply_timeout / 4);
+  } else if (peer.pending_type == FrameType::kHello && peer.demand == LinkDemand::kRequired) {
+    schedule_.schedule_retry(neighbor->index, 2 * reply_timeout);  // The reply may be lost.
   }
+}
+
+unsigned Handshake::get_attempt_limit(const Peer& peer) const {
+  if (peer.pending_type == FrameType::kHelloConfirm) return kMaxAttemptCount;
+  if (peer.pending_type == FrameType::kHelloReply) return kMaxUnprovenAttemptCount;
+  // In a crowd, the next beacon comes sooner than a retry, and from a link that may be better.
+  if (environment_.crowd.is_crowded()) return 1;
+  return peer.demand == LinkDemand::kRequired ? kMaxAttemptCount : kMaxUnprovenAttemptCount;
 }
 
 bool Handshake::is_worthwhile(std::int8_t snr_db, LinkDemand demand) const {
@@ -200,7 +215,8 @@ Tag Handshake::compute_session_name(const Neighbor& neighbor) const {
                                 : Tag{};
 }
 
-bool Handshake::consume_budget(std::int8_t snr_db) {
+bool Handshake::consume_budget(const Neighbor* sender, std::int8_t snr_db) {
+  if (sender != nullptr && std::exchange(peers_[sender->index].is_solicited, false)) return true;
   if (get_budget(snr_db).steps.try_consume_token(environment_.get_time())) return true;
   environment_.count_drop(DropReason::kRateLimited);
   return false;

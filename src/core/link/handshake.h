@@ -52,14 +52,17 @@ class Handshake final : public FrameSource {
     Instant reserved_until{};
     FrameType pending_type = FrameType::kHello;
     LinkDemand demand = LinkDemand::kOptional;
+    /// The node has sent a hello, so one answer needs no budget, which a flood may have used up.
+    bool is_solicited = false;
   };
 
   void handle_hello(const Frame& frame, std::int8_t snr_db, Instant received_at);
   void handle_proof(const Frame& frame, std::int8_t snr_db);
+  unsigned get_attempt_limit(const Peer& peer) const;
   bool is_worthwhile(std::int8_t snr_db, LinkDemand demand) const;
   bool has_capacity(NodeId id, LinkDemand demand) const;
   Tag compute_session_name(const Neighbor& neighbor) const;
-  bool consume_budget(std::int8_t snr_db);
+  bool consume_budget(const Neighbor* sender, std::int8_t snr_db);
   Budget& get_budget(std::int8_t snr_db);
   Neighbor& find_or_add_neighbor(NodeId id);
   std::optional<SymmetricKey> authenticate_certificate(NodeId id, ByteView certificate_bytes);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 
 #include "core/base/mix_bits.h"
 #include "core/base/types.h"
@@ -19,6 +20,12 @@ class NeighborFilter : public Bytes<24> {
   bool contains(NodeId id) const {
     return std::ranges::all_of(
         get_bits(id), [this](unsigned bit) { return ((*this)[bit / 8] >> bit % 8 & 1U) != 0; });
+  }
+  /// Valid for about 12 members or fewer, each of which sets 6 new bits on average.
+  unsigned estimate_size() const {
+    unsigned bit_count = 0;
+    for (const std::uint8_t byte : *this) bit_count += std::popcount(byte);
+    return bit_count / 6;
   }
 
  private:

@@ -59,8 +59,14 @@ class NeighborSchedule {
       return true;
     }
     // First attempts go ahead of retries.
-    lower_deadline(index, next_request_at_ + Duration{--attempt_counts_[index]});
+    repeat_attempt(index, next_request_at_ + Duration{attempt_counts_[index]});
     return false;
+  }
+
+  /// Schedules the attempt that pop_earliest() has counted again, without increasing the backoff.
+  void repeat_attempt(NeighborIndex index, Instant deadline) {
+    if (attempt_counts_[index] > 0) --attempt_counts_[index];
+    lower_deadline(index, deadline);
   }
 
   /// Moves the next attempt forward without resetting the backoff.

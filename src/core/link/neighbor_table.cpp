@@ -7,6 +7,7 @@ namespace {
 
 /// Prevents more than kMaxSessionCount neighbours from evicting each other in a cycle.
 constexpr Duration kMinIdleTimeForEviction = 5s;
+constexpr unsigned kMaxWorkingFailureCount = 3;
 
 }  // namespace
 
@@ -37,9 +38,13 @@ NeighborSet NeighborTable::find_matching(const NeighborFilter& filter) const {
   return matching;
 }
 
-std::size_t NeighborTable::count_alive() const {
+std::size_t NeighborTable::count_working() const {
   std::size_t count = 0;
-  for (const NeighborIndex index : sessions_) count += neighbors_[index].is_alive() ? 1 : 0;
+  for (const NeighborIndex index : sessions_) {
+    const Neighbor& neighbor = neighbors_[index];
+    if (neighbor.is_alive() && neighbor.quality.get_failure_count() <= kMaxWorkingFailureCount)
+      ++count;
+  }
   return count;
 }
 

@@ -82,7 +82,8 @@ class NeighborTable {
   Neighbor* find_neighbor(NodeId id);
   Neighbor* find_session(NodeId id);
   NeighborSet get_sessions() const { return sessions_; }
-  std::size_t count_alive() const;
+  /// Counts the neighbours that are alive and have answered one of the last few transmissions.
+  std::size_t count_working() const;
   /// Returns the neighbours that are alive.
   NeighborFilter build_filter() const;
   /// Returns the neighbours that are alive and match `filter`.

@@ -19,6 +19,11 @@ constexpr unsigned kCrowdBackoffExponent = 3;
 constexpr int kMaxCongestionHopTimes = 24;
 constexpr int kRefusalContentionTimes = 128;
 
+/// A link that is not ready may be a node's only way to the key, so its frames outlast contention.
+void raise_attempt_count(TransmitRequest& request) {
+  request.max_attempt_count = std::max<std::uint8_t>(request.max_attempt_count, 3);
+}
+
 }  // namespace
 
 Transmitter::Transmitter(Environment& environment, Radio& radio, NeighborTable& neighbors)
@@ -57,6 +62,7 @@ void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames,
     aim_at_sample(neighbor.sampled_at, get_sample_interval(neighbor.load),
                   neighbor.quality.get_failure_count(), request);
   }
+  if (neighbor.state == LinkState::kMismatched) raise_attempt_count(request);
   start_transmit(request);
 }
 
@@ -65,6 +71,7 @@ void Transmitter::send_handshake(const Neighbor& neighbor, const FrameBuffer& fr
   TransmitRequest request = build_request(neighbor, {&frame, 1});
   aim_at_sample(sampled_at, environment_.get_sample_interval(),
                 neighbor.quality.get_failure_count() + 3, request);
+  raise_attempt_count(request);
   start_transmit(request);
 }
 
@@ -143,7 +150,8 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   if (environment_.is_low_power() && !neighbor->is_pump &&
       result.acknowledged_count == kMaxBurstFrameCount) {
     neighbor->awake_until = now + environment_.get_sample_interval();
-  } else if (was_assumed_awake && !result.answered_at) {
+  } else if (was_assumed_awake && !result.answered_at &&
+             neighbor->awake_until <= now + environment_.get_sample_interval()) {
     neighbor->awake_until = {};
     return neighbor;
   }

@@ -87,7 +87,7 @@ struct TransmitRequest {
   /// while it waits, as it does during a backoff.
   std::optional<PeriodicSchedule> start;
   /// Each attempt, and each retry of a busy carrier sense, first waits a uniform number of slots
-  /// in [0, backoff_slot_count).
+  /// in [0, backoff_slot_count). Without `start`, each busy result doubles that, up to 1,024.
   std::uint16_t backoff_slot_count = 8;
   /// An attempt fails if no call is answered, if a frame is unacknowledged, or if the carrier is
   /// busy 16 times in a row.

@@ -56,7 +56,7 @@ void Advertiser::transmit_beacon(Instant now) {
   const Beacon beacon{
       .boot_id = links_.boot_id,
       .counter = ++links_.beacon_counter,
-      .state = take_prefix<StateFingerprint>(revocations_.get_state().digest),
+      .epoch = revocations_.get_state().epoch,
       .session_count = static_cast<std::uint8_t>(links_.neighbors.get_sessions().size()),
       .load = links_.load.get_level(now),
       .crowd_level =

@@ -16,7 +16,7 @@ FrameBuffer encode_beacon(Crypto& crypto, NodeId source, const EpochKey& key,
   Writer writer(frame);
   writer.write_u32(beacon.boot_id)
       .write_u32(beacon.counter)
-      .write_bytes(beacon.state)
+      .write_u32(to_underlying(beacon.epoch))
       .write_u8(beacon.session_count)
       .write_u8(beacon.load)
       .write_u8(beacon.crowd_level)
@@ -31,7 +31,7 @@ std::optional<Beacon> parse_beacon(const Frame& frame) {
   Reader reader(frame.body.first(frame.body.size() - kTagBytes));
   Beacon beacon{.boot_id = reader.read_u32(),
                 .counter = reader.read_u32(),
-                .state = reader.read_array<StateFingerprint>(),
+                .epoch = Epoch{reader.read_u32()},
                 .session_count = reader.read_u8(),
                 .load = reader.read_u8(),
                 .crowd_level = reader.read_u8(),

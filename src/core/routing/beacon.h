@@ -1,4 +1,4 @@
-// The periodic broadcast: a summary of the sender's state and its route adverts.
+// The periodic broadcast: the sender's epoch, a summary of its links, and its route adverts.
 #pragma once
 
 #include "core/link/key_ring.h"
@@ -6,13 +6,10 @@
 
 namespace fieldmesh {
 
-/// Enough of a StateDigest to notice a difference.
-using StateFingerprint = Bytes<4>;
-
 struct Beacon {
   std::uint32_t boot_id = 0;
   std::uint32_t counter = 0;
-  StateFingerprint state{};
+  Epoch epoch{};
   std::uint8_t session_count = 0;
   std::uint8_t load = 0;
   /// CrowdMeter::get_level(), or UINT8_MAX while the sender has not listened for long enough.

@@ -22,8 +22,16 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
     return verify_beacon(environment_.crypto, key, frame);
   });
   environment_.crowd.record_node(frame.header.source, received.received_at);
+  // In a crowd, a sender that is behind hears enough newer beacons to catch up by itself.
+  if (!is_authentic && environment_.crowd.is_crowded() &&
+      beacon->crowd_level >= CrowdMeter::kCrowdLevel && compare_epoch(*beacon) < 0) {
+    return;
+  }
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
-  if (sender == nullptr) return consider_link(frame.header.source, *beacon, is_authentic, received);
+  if (sender == nullptr) {
+    reconciler_.handle_epoch_hint(beacon->epoch);
+    return consider_link(frame.header.source, *beacon, is_authentic, received);
+  }
 
   if (!sender->sampled_at) sender->sampled_at = received.received_at;
   const LinkSession& session = sender->session;
@@ -63,13 +71,19 @@ bool BeaconReceiver::is_selected_responder(const Beacon& beacon, LinkDemand dema
   const CrowdMeter& crowd = environment_.crowd;
   const std::size_t min_link_count =
       environment_.identity.is_pump() ? kSufficientSessionCount : kMinCrowdLinkCount;
-  if (!crowd.is_crowded() || links_.neighbors.count_alive() < min_link_count) return true;
+  if (!crowd.is_crowded() || links_.neighbors.count_working() < min_link_count) return true;
   if (demand == LinkDemand::kOptional && !router_.is_shortened_by(beacon.adverts, snr_db)) {
     return false;
   }
   // A sender that hears few nodes is heard by few, each of which may be its only link.
   const unsigned level = std::min(crowd.get_level(), beacon.crowd_level);
-  return environment_.draw_index(level * level + 1) < kResponseWeight;
+  return environment_.draw_index(level * level + 1) <
+         (compare_epoch(beacon) > 0 ? 4 * kResponseWeight : kResponseWeight);
+}
+
+std::partial_ordering BeaconReceiver::compare_epoch(const Beacon& beacon) const {
+  if (!links_.keys.has_key()) return std::partial_ordering::unordered;
+  return beacon.epoch <=> links_.keys.get_adopted_key().epoch;
 }
 
 void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
@@ -90,6 +104,7 @@ void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
     return reconciler_.handle_hint(sender);  // It has lost this link.
   }
 
+  if (sender.state == LinkState::kMismatched) reconciler_.handle_hint(sender);  // It has caught up.
   sender.heard_at = environment_.get_time();
   sender.quality.record_reception();
   environment_.observer.on_frame_accepted(sender.id, links_.keys.get_adopted_key().epoch);

@@ -1,6 +1,8 @@
 // Checks received beacons, and decides from them which links to add, query or restore.
 #pragma once
 
+#include <compare>
+
 #include "core/epoch/reconciler.h"
 #include "core/routing/router.h"
 
@@ -24,6 +26,8 @@ class BeaconReceiver {
                      const ReceivedFrame& received);
   /// Decides whether this node is one of the few of a crowd that answer `beacon`.
   bool is_selected_responder(const Beacon& beacon, LinkDemand demand, std::int8_t snr_db);
+  /// Compares the epoch of `beacon` with that of the adopted key, if there is one.
+  std::partial_ordering compare_epoch(const Beacon& beacon) const;
   void accept_beacon(Neighbor& sender, const Beacon& beacon, const ReceivedFrame& received);
 
   Environment& environment_;

@@ -121,7 +121,7 @@ AttackFrame broadcast_false_routes(AttackContext& context, NodeId victim) {
   if (!recorded) return std::nullopt;
   Beacon& beacon = context.own_beacon;
   ++beacon.counter;
-  beacon.state = recorded->beacon.state;
+  beacon.epoch = recorded->beacon.epoch;
   beacon.adverts = build_false_adverts(context, recorded->beacon.adverts);
   return encode_beacon(context.knowledge.crypto, context.own_id,
                        context.select_epoch_key(recorded->key_id).key, beacon);

@@ -1,0 +1,69 @@
+// Nodes that miss the key offers of a rotation.
+#include <gmock/gmock.h>
+
+#include "mesh/node_device.h"
+
+namespace fieldmesh::test {
+namespace {
+
+/// pump - relay - leaf.
+class ReconciliationTest : public testing::Test {
+ protected:
+  ReconciliationTest() { mesh.run_for(30s); }
+
+  /// The leaf acknowledges frames meanwhile, but receives none.
+  void apply_orders_without_leaf(std::uint32_t order_count) {
+    mesh.should_drop = [this](const FrameHeader& header) {
+      return header.source == relay.id && header.destination != pump.id;
+    };
+    for (std::uint32_t index = 0; index < order_count; ++index) {
+      ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{100 + index})));
+      mesh.run_for(300ms);
+    }
+    ASSERT_EQ(leaf.get_status().state.epoch, Epoch{0});
+    mesh.should_drop = [](const FrameHeader& header) { return header.type == FrameType::kBeacon; };
+  }
+  /// The leaf has no session with the pump.
+  void overhear_last_offer_of_pump() {
+    leaf.receive_frame(mesh.find_sent_frames(FrameType::kKeyOffer, pump.id).back());
+    mesh.run_for(500ms);
+  }
+
+  TestMesh mesh;
+  NodeDevice& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
+  NodeDevice& relay = mesh.add_device<NodeDevice>(NodeId{2}, {pump.id});
+  NodeDevice& leaf = mesh.add_device<NodeDevice>(NodeId{3}, {relay.id});
+};
+
+TEST_F(ReconciliationTest, OfferFromANodeWithoutASessionCausesAQuery) {
+  apply_orders_without_leaf(1);
+  overhear_last_offer_of_pump();
+  EXPECT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
+}
+
+TEST_F(ReconciliationTest, FourMissedOrdersNeedNoFetch) {
+  apply_orders_without_leaf(kMaxBurstFrameCount);
+  mesh.should_drop = [](const FrameHeader& header) { return header.type != FrameType::kStatus; };
+  overhear_last_offer_of_pump();
+  EXPECT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
+}
+
+TEST(Repair, NodeWithFewLinksGetsAStatusHoweverOftenItWasServed) {
+  TestMesh mesh;
+  std::vector devices{&mesh.add_device<NodeDevice>(kMeshPumpId)};
+  for (std::uint32_t id = 2; id <= 7; ++id) {
+    NodeDevice& device = mesh.add_device<NodeDevice>(NodeId{id});
+    for (const NodeDevice* other : devices) mesh.connect_devices(device.id, other->id);
+    devices.push_back(&device);
+  }
+  mesh.run_for(30s);
+  mesh.should_drop = [](const FrameHeader& header) { return is_broadcast(header.type); };
+  ASSERT_TRUE(devices[0]->get_node().submit_order(mesh.sign_revocation(NodeId{100})));
+  mesh.run_for(1s);
+  for (NodeDevice* device : devices) {
+    EXPECT_EQ(device->get_status().key_commitment, devices[0]->get_status().key_commitment);
+  }
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
