@@ -23,7 +23,7 @@ a repeated nonce. All were missed deadlines.
 **Two promises that conflict.** In seeds 10535 and 11410 a pump and a controller both lose their disks, and
 the controller is later restored from a backup. Its acknowledged readings are then refilled after newer
 ones, which `exactly_once` reports. Suppressing that refill fixes the order but loses acknowledged data,
-and `RandomFaultTest` failed with it. The refill stays.
+and `RandomFaultTest` failed with it. [Order across lost disks](lost-disks.md) has the fix.
 
 **A fix that failed.** Pausing all of a node's transmissions after failures on several links starved
 the pump: it sent one frame a second, always a status, and delivered 27 of 5,000 readings (seed 134).

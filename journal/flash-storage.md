@@ -43,3 +43,27 @@ subset of the signed orders is a valid state, and this one keeps more thieves re
   page's first record, on the wrong guess that losing either was equivalent. The header could be lost
   and the key kept, outside the log, where the boot-time wipe did not reach it. Headers are now synced
   first.
+
+## Wear under commands
+
+`full_40000.toml` reported 5.5 years for the most worn controller, the one with 16% of its pump's commands.
+The estimate itself was wrong: it spread the writes over all 84 message pages, while commands went to a
+ring of 8. `HeavyWearTest` counts real erases over 90 days. Years until the most erased page wears out:
+
+| Design | Readings only | 14,112 commands a day | The same, with 23 pages of orders | 1,440 valve openings a day |
+| --- | --- | --- | --- | --- |
+| Fixed rings, 48 bytes a command | 11.6 | 1.3 | 1.3 | 1.0 |
+| Relative records of 24 bytes alone | 11.6 | 2.6 | 2.6 | 1.0 |
+| `PageMap` alone | 19.1 | 9.3 | 7.6 | 10.2 |
+| Both, but idle spare pages stay in place | 17.6 | 11.8 | 9.5 | 9.4 |
+| **Both** (chosen) | 19.1 | 12.6 | 10.1 | 10.2 |
+
+Moving the boundaries of the fixed rings was rejected by calculation: ten years need 62 pages for readings
+and 30 for commands, of 84. Relative records for readings were rejected because one corrupt record would
+then lose a page of readings, to save 5%.
+
+The simulator's estimate for a one-pump cell of 3,333 nodes (seed 1) went from 8.2 to 13.0 years. It
+extrapolates from 150 s, in which the busiest controller gets 24 commands on average, so it varies by seed.
+
+**Retention.** The model test's 100 retained messages had not been verified. The bound is 103, six full
+pages of 17 and one message, and `MinimumRetentionOfReadMessagesIsExact` shows that it is reached.

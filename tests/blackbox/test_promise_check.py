@@ -59,6 +59,7 @@ VALID_HISTORY = [
         ([DELIVER], [DELIVER | {"t": 9}], {"acknowledged_stored"}),
         ([DELIVER], [DELIVER | {"digest": "bb"}], {"integrity"}),
         ([], [DELIVER], {"once_in_order"}),
+        ([DELIVER], [DELIVER | {"event": "deliver_unordered"}], {"once_in_order"}),
         ([ACK], [ACK | {"event": "fail"}], {"no_loss"}),
         ([ACK], [], {"traffic_flows"}),
         ([], [dict(t=5, event="inbox", node=1, is_pump=True, messages=[])], {"durability"}),

@@ -3,6 +3,7 @@
 import getpass
 import json
 import queue
+import shutil
 import signal
 import socket
 from unittest.mock import ANY
@@ -12,6 +13,7 @@ from local_mesh import PUMP, RELAY, TIMEOUT_S, find_free_port, wait_until
 from paho.mqtt.client import Client
 
 DEVICE_TOPIC = f"application/{PUMP}/device/{RELAY}"
+EVENT_NAMES = ("up", "unordered", "valve", "response", "conn")
 
 
 class Broker:
@@ -21,7 +23,7 @@ class Broker:
         self.station = station
         self.directory = directory
         self.port = find_free_port()
-        self.queues = {name: queue.Queue() for name in ("up", "valve", "response", "conn")}
+        self.queues = {name: queue.Queue() for name in EVENT_NAMES}
         self.start_server()
         self.client = Client("test", clean_session=False)
         self.client.on_message = self.enqueue_message
@@ -110,6 +112,26 @@ def test_clean_restart_repeats_no_reading(station, broker):
     station.deliver_readings(b"second")
     broker.start_bridge()
     assert broker.read_event("up")["text"] == "second"
+
+
+def test_reading_of_unknown_order_is_published_and_marked(local_mesh, station, broker):
+    station.deliver_readings(b"old disk")
+    local_mesh.stop_node(PUMP)
+    local_mesh.stop_node(RELAY)
+    shutil.rmtree(local_mesh.get_data_directory(RELAY))
+    local_mesh.start_nodes(RELAY)
+    message_id = local_mesh.connect_client(RELAY).send_message(b"new disk")
+    local_mesh.stop_node(RELAY)
+    local_mesh.start_nodes(PUMP, RELAY)
+    assert local_mesh.connect_client(RELAY).await_message(message_id) == "unordered"
+    station.deliver_readings(b"last")
+
+    broker.start_bridge()
+    assert [event["text"] for event in broker.read_uplinks_until("last")] == ["old disk", "last"]
+    assert broker.read_event("unordered")["text"] == "new disk"
+    readings = station.get_json("readings")["readings"]
+    assert [reading["unordered"] for reading in readings] == [False, True, False]
+    assert station.run_command("export").stdout.splitlines()[2].endswith('"new disk",1')
 
 
 def test_no_reading_is_skipped_when_each_process_restarts(local_mesh, station, broker):
