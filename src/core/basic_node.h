@@ -71,6 +71,9 @@ class BasicNode : public Node, private NetworkClient {
   const Transport& get_transport() const { return transport_; }
 
  private:
+  bool is_segment_early(ByteView segment) const final {
+    return transport_.is_segment_early(segment);
+  }
   void handle_segment(NodeId origin, ByteView segment) final {
     transport_.handle_segment(origin, segment);
   }

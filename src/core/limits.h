@@ -18,7 +18,7 @@ inline constexpr std::size_t kTagBytes = 8;
 /// Type 1, source 3, destination 3, key id 2, counter 4.
 inline constexpr std::size_t kLinkHeaderBytes = 13;
 inline constexpr std::size_t kMaxLinkPayloadBytes = kMaxFrameBytes - kLinkHeaderBytes - kTagBytes;
-/// Kind and hop count 2, origin 3, destination 3, rank 2, detour target 3.
+/// Flags, hop count and serial 3, origin 3, destination 3, rank 2, detour 2.
 inline constexpr std::size_t kRoutingHeaderBytes = 13;
 /// A segment is the transport's unit: end-to-end header, payload and tag.
 inline constexpr std::size_t kMaxSegmentBytes = kMaxLinkPayloadBytes - kRoutingHeaderBytes;
@@ -58,13 +58,13 @@ inline constexpr std::size_t kInitialWindowSize = 8;
 inline constexpr std::size_t kMaxWindowSize = 32;
 /// The mesh retries each hop, so a shorter timeout would mostly repeat segments still under way.
 inline constexpr Duration kMinRetransmitTimeout = 700ms;
-/// Bounds the recovery from a fault that the sender cannot observe. Only a long measured round
-/// trip raises a timeout past this, and then at most to kMaxCongestedTimeout.
-inline constexpr Duration kMaxRetransmitTimeout = 15s;
-inline constexpr Duration kMaxTimeoutPerCost = 100ms;
+/// Bounds the recovery from a fault that the sender cannot observe. Only a long route or a long
+/// measured round trip raises a timeout past this, and then at most to kMaxCongestedTimeout.
+inline constexpr Duration kMaxRetransmitTimeout = 8s;
+/// Each hop of a busy route adds this many hop times to a round trip, and a wait for loss bursts.
+inline constexpr int kRoundTripHopTimes = 3;
+inline constexpr Duration kLossDelayPerHop = 40ms;
 inline constexpr Duration kMaxCongestedTimeout = 10min;
-/// After a longer round trip, a late message is probably queued, so it is not repeated unasked.
-inline constexpr Duration kCongestedRoundTrip = 5s;
 /// An idle controller refreshes the pump's reverse path, and finds out if the pump lost its disk.
 inline constexpr Duration kKeepaliveInterval = 48s;
 /// The number of controllers nearer to the pump grows with the square of the route cost. Spreading
@@ -118,10 +118,12 @@ inline constexpr RateLimit kHandshakeRate{6, 2s};
 inline constexpr RateLimit kHintRate{8, 1s};
 /// A link in use is queried after five beacon intervals without an authenticated frame.
 inline constexpr Duration kSilenceTimeout = 40s;
-/// Six mean loss bursts: 1 burst in 400 is mistaken for a dead neighbour.
-inline constexpr Duration kLinkFailureTimeout = 1200ms;
-/// In a saturated neighbourhood, calls on a sound link can go unanswered for many seconds.
-inline constexpr Duration kCongestedLinkFailureTimeout = 20s;
+/// Five mean loss bursts: 1 burst in 150 makes routes avoid the link.
+inline constexpr Duration kLinkSuspicionTimeout = 1s;
+/// In a saturated neighbourhood, calls on a sound link can go unanswered for several seconds.
+inline constexpr Duration kLinkFailureTimeout = 8s;
+/// After a forged link acknowledgement, a node asks for confirmations for this long.
+inline constexpr Duration kConfirmationPeriod = 10min;
 
 /// A sleeping controller listens for one window in this many: 0.11 mA on the reference profile.
 inline constexpr int kSampleIntervalWindows = 72;
@@ -174,11 +176,12 @@ inline constexpr Duration kMinSequenceInterval = 250ms;
 inline constexpr std::uint32_t kMaxSequenceJump = 1U << 16U;
 /// Four times the longest supported path of 250 hops; the field has 10 bits.
 inline constexpr std::uint16_t kMaxHopCount = 1023;
-/// A relay drops a packet that has had no next hop for this long. The sender still holds it.
-inline constexpr Duration kNoRouteTimeout = 3s;
-/// Bounds how long a downward packet waits for its next hop.
-inline constexpr Duration kQueueTimeout = 30s;
+/// The copies that one search makes of a packet: enough for every node within two hops.
+inline constexpr std::uint16_t kMaxSearchBudget = 96;
+inline constexpr RateLimit kSearchRate{4, 1s};
+/// A relay drops a packet of this age that has no next hop. The sender still holds it.
+inline constexpr Duration kNoRouteTimeout = 30s;
 /// Under overload, a shorter wait would drop mostly the packets of distant controllers.
-inline constexpr Duration kUpwardQueueTimeout = 4min;
+inline constexpr Duration kQueueTimeout = 10min;
 
 }  // namespace fieldmesh

@@ -12,6 +12,7 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       revocations_(revocations),
       client_(client),
       links_(environment_, platform.radio, *this),
+      confirmer_(links_),
       handshake_(environment_, links_.neighbors, links_.transmitter),
       keeper_(environment_, platform.flash, revocations, links_, *this),
       order_fetcher_(environment_, links_, keeper_),
@@ -22,11 +23,11 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       advertiser_(environment_, links_, revocations, routes_),
       router_(environment_, links_, revocations, routes_, advertiser_),
       beacon_receiver_(environment_, links_, handshake_, reconciler_, router_),
-      reverse_paths_(tables.reverse_paths),
-      path_updater_(environment_, links_.neighbors, routes_, reverse_paths_),
+      reverse_paths_(links_.neighbors, tables.reverse_paths),
+      path_search_(environment_, links_, revocations),
       next_hops_(environment_, links_.neighbors, routes_, reverse_paths_),
-      forwarder_(environment_, links_, revocations, router_, path_updater_, next_hops_, client,
-                 tables.packets),
+      forwarder_(environment_, links_, confirmer_, revocations, router_, reverse_paths_,
+                 path_search_, next_hops_, client, tables.packets),
       receipt_relay_(environment_, links_, revocations, next_hops_, client, tables.receipts) {}
 
 Instant Mesh::run_timers() {
@@ -69,6 +70,8 @@ Instant Mesh::start_next_transmission() {
                                                    control[4],
                                                    {&router_, can_send},
                                                    {&advertiser_, links_.keys.has_key()},
+                                                   {&confirmer_, true},
+                                                   {&path_search_, can_send},
                                                    {traffic[0], can_send},
                                                    {traffic[1], can_send}};
   const Instant now = environment_.get_time();
@@ -94,9 +97,14 @@ void Mesh::handle_transmit_result(const TransmitResult& result) {
 void Mesh::handle_link_change(Neighbor& neighbor, LinkState previous_state) {
   if (!neighbor.is_alive()) order_fetcher_.remove_source(neighbor.index);
   reconciler_.handle_link_change(neighbor, previous_state);
-  path_updater_.handle_link_change(neighbor);
+  reverse_paths_.handle_link_change(neighbor);
   router_.handle_link_change(neighbor, previous_state);
-  forwarder_.handle_route_change();
+  forwarder_.handle_link_change(neighbor);
+}
+
+void Mesh::handle_suspicion(const Neighbor& neighbor) {
+  // Routes avoid a suspect link, so only queries can show whether it has recovered.
+  reconciler_.schedule_query(neighbor.index, environment_.get_reply_timeout());
 }
 
 void Mesh::handle_state_change() {
@@ -123,7 +131,7 @@ bool Mesh::is_reachable(NodeId destination) const {
   if (!can_send_traffic()) return false;
   if (!environment_.identity.is_pump()) return get_route_cost(destination) > 0;
   return !revocations_.is_revoked(destination) &&
-         next_hops_.choose_downward(destination, environment_.get_time()).retry_at != kNever;
+         next_hops_.choose_receipt_hop(destination, environment_.get_time()).exists();
 }
 
 std::uint32_t Mesh::get_route_cost(NodeId pump) const {
@@ -131,11 +139,17 @@ std::uint32_t Mesh::get_route_cost(NodeId pump) const {
   return route != nullptr && route->is_reachable() ? route->cost / kUnitCost : 0;
 }
 
-bool Mesh::send_segment(NodeId destination, ByteView segment) {
+Duration Mesh::estimate_round_trip(NodeId pump) const {
+  return get_route_cost(pump) *
+         (kLossDelayPerHop + kRoundTripHopTimes * environment_.get_hop_time());
+}
+
+bool Mesh::send_segment(NodeId destination, ByteView segment, SegmentPriority priority) {
   if (!is_reachable(destination) || !has_segment_capacity()) return false;
-  const bool is_pump = environment_.identity.is_pump();
-  forwarder_.send_packet(is_pump ? PacketKind::kDownward : PacketKind::kUpward, destination,
-                         segment);
+  const PacketKind upward_kind =
+      priority == SegmentPriority::kDiscardable ? PacketKind::kDiscardable : PacketKind::kUpward;
+  forwarder_.send_packet(environment_.identity.is_pump() ? PacketKind::kDownward : upward_kind,
+                         destination, segment);
   return true;
 }
 
@@ -150,7 +164,7 @@ void Mesh::prefetch_state() const {
   prefetch_object(forwarder_, 2 * kCacheLineBytes);
   prefetch_leading_members(handshake_, keeper_, order_server_, order_fetcher_, order_notifier_,
                            reconciler_, key_spreader_, advertiser_, router_, beacon_receiver_,
-                           reverse_paths_, path_updater_, receipt_relay_);
+                           reverse_paths_, path_search_, confirmer_, receipt_relay_);
 }
 
 void Mesh::prefetch_link(NodeId neighbor_id) {
@@ -164,7 +178,7 @@ void Mesh::prefetch_link(NodeId neighbor_id) {
 MeshStatus Mesh::get_status() const {
   MeshStatus status{.state = revocations_.get_state(),
                     .is_reconciled = reconciler_.is_reconciled(),
-                    .queued_packet_count = forwarder_.get_queued_count(),
+                    .queued_packet_count = forwarder_.get_queue().size(),
                     .drop_counts = environment_.get_drop_counts()};
   if (links_.keys.has_key()) status.key_commitment = links_.keys.get_adopted_key().commitment;
   for (const NeighborIndex index : links_.neighbors.get_sessions()) {

@@ -31,15 +31,16 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
 
   bool is_reachable(NodeId destination) const override;
   std::uint32_t get_route_cost(NodeId pump) const override;
-  bool has_segment_capacity() const override { return forwarder_.has_capacity(); }
-  bool is_congested() const override { return forwarder_.is_congested(); }
-  bool send_segment(NodeId destination, ByteView segment) override;
+  Duration estimate_round_trip(NodeId pump) const override;
+  bool has_segment_capacity() const override { return forwarder_.get_queue().has_own_capacity(); }
+  bool send_segment(NodeId destination, ByteView segment, SegmentPriority priority) override;
   bool send_receipt(NodeId destination, const Receipt& receipt) override;
   Duration get_segment_interval() const override { return environment_.get_contention_time(); }
   Duration get_receipt_delay() const override { return receipt_relay_.get_delay(); }
 
  private:
   void handle_link_change(Neighbor& neighbor, LinkState previous_state) override;
+  void handle_suspicion(const Neighbor& neighbor) override;
   void handle_state_change() override;
   void handle_key_adoption() override;
   void handle_catch_up_start(const OrderId& first_order_id) override;
@@ -57,6 +58,7 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   FrameSource* transmitting_source_ = nullptr;
   bool may_have_new_key_ = false;
   Links links_;
+  Confirmer confirmer_;
   Handshake handshake_;
   EpochKeeper keeper_;
   OrderFetcher order_fetcher_;
@@ -69,7 +71,7 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   Router router_;
   BeaconReceiver beacon_receiver_;
   ReversePaths reverse_paths_;
-  PathUpdater path_updater_;
+  PathSearch path_search_;
   NextHops next_hops_;
   Forwarder forwarder_;
   ReceiptRelay receipt_relay_;

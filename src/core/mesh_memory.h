@@ -24,7 +24,7 @@ class MeshMemory {
 };
 
 /// One controller may relay for all 3,333 of a pump.
-using ControllerMeshMemory = MeshMemory<20, 96, 3584>;
+using ControllerMeshMemory = MeshMemory<20, 84, 3584>;
 using PumpMeshMemory = MeshMemory<64, 4096, 65536>;
 
 }  // namespace fieldmesh

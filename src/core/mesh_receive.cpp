@@ -42,12 +42,14 @@ void Mesh::handle_sealed_frame(const Frame& frame, std::int8_t snr_db) {
   const auto opened = links_.cipher.open_frame(*sender, frame);
   if (opened) {
     links_.transmitter.record_reception(environment_.get_time());
+    confirmer_.record_frame(*sender, environment_.get_time());
     return dispatch_frame(*opened, snr_db);
   }
 
   environment_.count_drop(opened.error());
   if (opened.error() != DropReason::kReplay) reconciler_.handle_hint(*sender);
   if (opened.error() == DropReason::kUnknownKey) {
+    confirmer_.record_deferred_frame(*sender);
     if (deferred_frames_.full()) deferred_frames_.erase(deferred_frames_.begin());
     deferred_frames_.push_back(FrameBuffer(frame.bytes));
   }
@@ -69,6 +71,8 @@ void Mesh::dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db) {
     case FrameType::kOrderInventory:
     case FrameType::kOrderChunk:
       return handle_catch_up_frame(frame);
+    case FrameType::kConfirmation:
+      return forwarder_.handle_confirmation(frame);
     case FrameType::kPacket:
       return forwarder_.handle_packet(frame);
     case FrameType::kReceipts:

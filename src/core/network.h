@@ -2,7 +2,7 @@
 //
 // The mesh carries segments between a controller and a pump. It retries each hop and applies
 // backpressure, so loss is rare, but it may lose, duplicate, reorder and delay, and a relay may
-// forge `origin`. A congested relay may drop upward segments of at most kSegmentOverheadBytes.
+// forge `origin`.
 // A pump reaches a controller over the path of that controller's last segments.
 #pragma once
 
@@ -14,6 +14,11 @@ namespace fieldmesh {
 /// A pump's end-to-end acknowledgement, opaque to the mesh.
 using Receipt = Bytes<kReceiptBytes>;
 
+enum class SegmentPriority : std::uint8_t {
+  kNormal,
+  kDiscardable,  // Probably redundant, so a congested relay may drop it on its way to a pump.
+};
+
 class Network {
  public:
   /// True if the node has reconciled with its neighbours since boot, holds its state's key and
@@ -21,13 +26,13 @@ class Network {
   virtual bool is_reachable(NodeId destination) const = 0;
   /// Returns the expected transmissions to `pump`, or 0 if there is no route.
   virtual std::uint32_t get_route_cost(NodeId pump) const = 0;
+  /// Returns the round trip to `pump` over a busy and lossy route, or 0 if there is none.
+  virtual Duration estimate_round_trip(NodeId pump) const = 0;
   /// True if the queue has room for one more of this node's own segments.
   virtual bool has_segment_capacity() const = 0;
-  /// True while upward packets wait in this node's queue. A missing answer is then more likely
-  /// delayed than lost, and a retransmission would add to the delay.
-  virtual bool is_congested() const = 0;
   /// Queues at most kMaxSegmentBytes. Returns false unless both conditions above hold.
-  [[nodiscard]] virtual bool send_segment(NodeId destination, ByteView segment) = 0;
+  [[nodiscard]] virtual bool send_segment(NodeId destination, ByteView segment,
+                                          SegmentPriority priority) = 0;
   /// Pumps only. The mesh holds a receipt for up to get_receipt_delay() to aggregate it with
   /// others, and replaces a queued one for the same destination. Returns false if `destination`
   /// is unreachable or the queue is full.
@@ -43,6 +48,9 @@ class Network {
 /// Handlers may call the Network.
 class NetworkClient {
  public:
+  /// True if `segment` has overtaken one that must be handled first. The mesh then holds it for as
+  /// long as it has room, and asks again after each other segment.
+  virtual bool is_segment_early(ByteView segment) const = 0;
   virtual void handle_segment(NodeId origin, ByteView segment) = 0;
   virtual void handle_receipt(NodeId origin, const Receipt& receipt) = 0;
   /// The RevocationLog's state has changed.

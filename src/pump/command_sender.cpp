@@ -72,7 +72,7 @@ void CommandSender::send_next_segment(const ControllerRecord& record) {
       is_sendable(command) ? seal_command(record.keys, command)
                            : context_.seal_control(record.keys, {.request = make_request(record)});
   // A refusal is handled like a loss, by the retransmission timer.
-  std::ignore = context_.network.send_segment(controller_, segment);
+  std::ignore = context_.network.send_segment(controller_, segment, SegmentPriority::kNormal);
   window_.record_send();
 }
 

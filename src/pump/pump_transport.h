@@ -32,6 +32,8 @@ class PumpTransport {
   PumpTransport& operator=(const PumpTransport&) = delete;
 
   // As in NetworkClient.
+  /// Readings wait in the reorder buffer of their session.
+  static bool is_segment_early(ByteView /*segment*/) { return false; }
   void handle_segment(NodeId origin, ByteView segment);
   void handle_receipt(NodeId /*origin*/, const Receipt& /*receipt*/) {}
   void handle_state_change();

@@ -25,7 +25,8 @@ void ReplyQueue::send_replies() {
   }
   for (; !segments_.empty() && network.has_segment_capacity(); segments_.pop_front()) {
     const auto& [destination, segment] = segments_.front();
-    if (is_deliverable(destination)) std::ignore = network.send_segment(destination, segment);
+    if (is_deliverable(destination))
+      std::ignore = network.send_segment(destination, segment, SegmentPriority::kNormal);
   }
 }
 

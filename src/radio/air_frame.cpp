@@ -5,12 +5,11 @@
 namespace fieldmesh::radio {
 namespace {
 
-// The flags byte of a call.
-constexpr unsigned kChannelMask = 0x0F;
-constexpr unsigned kFrameCountShift = 4;
-constexpr unsigned kFrameCountMask = 0x07;
-constexpr unsigned kBulkFlag = 0x80;
-static_assert(kChannelCount == kChannelMask + 1 && kMaxBurstFrameCount <= kFrameCountMask);
+// The last 2 bytes of a call hold, from the top: frame count - 1, channel, flow and nonce.
+constexpr unsigned kFrameCountShift = 14;
+constexpr unsigned kChannelShift = 10;
+constexpr unsigned kFlowShift = 5;
+static_assert(kMaxBurstFrameCount == 4 && kChannelCount == 16 && kFlowCount == 32);
 
 FrameKind read_fields(AirFrame& frame) {
   Reader reader(frame.bytes);
@@ -22,17 +21,14 @@ FrameKind read_fields(AirFrame& frame) {
       return reader.is_complete() ? FrameKind::kAnswer : FrameKind::kBroadcast;
     case FrameType::kCall: {
       frame.destination = reader.read_node_id();
-      const unsigned flags = reader.read_u8();
-      reader.read_u8();
-      frame.data_channel = flags & kChannelMask;
-      frame.frame_count = flags >> kFrameCountShift & kFrameCountMask;
-      frame.is_bulk = (flags & kBulkFlag) != 0;
-      return reader.is_complete() && frame.frame_count <= kMaxBurstFrameCount
-                 ? FrameKind::kCall
-                 : FrameKind::kBroadcast;
+      const unsigned fields = reader.read_u16();
+      frame.frame_count = static_cast<std::uint8_t>((fields >> kFrameCountShift) + 1);
+      frame.data_channel = (fields >> kChannelShift) % kChannelCount;
+      frame.flow = static_cast<Flow>((fields >> kFlowShift) % kFlowCount);
+      return reader.is_complete() ? FrameKind::kCall : FrameKind::kBroadcast;
     }
     case FrameType::kAnnouncement:
-      frame.data_channel = reader.read_u8() & kChannelMask;
+      frame.data_channel = reader.read_u8() % kChannelCount;
       frame.countdown = Duration{reader.read_u24()};
       return reader.is_complete() ? FrameKind::kAnnouncement : FrameKind::kBroadcast;
     default:
@@ -62,14 +58,15 @@ ShortFrame encode_answer(FrameType type, std::uint16_t token) {
 
 ShortFrame encode_call(const TransmitRequest& request, std::size_t frame_count,
                        std::uint8_t nonce) {
-  const auto flags = static_cast<std::uint8_t>(request.channel | frame_count << kFrameCountShift |
-                                               (request.is_bulk ? kBulkFlag : 0U));
+  const auto fields = static_cast<std::uint16_t>(
+      (frame_count - 1) << kFrameCountShift | unsigned{request.channel} << kChannelShift |
+      unsigned{to_underlying(request.flow)} % kFlowCount << kFlowShift |
+      nonce % (1U << kFlowShift));
   ShortFrame frame;
   Writer(frame)
       .write_u8(to_underlying(FrameType::kCall))
       .write_node_id(request.destination)
-      .write_u8(flags)
-      .write_u8(nonce);
+      .write_u16(fields);
   return frame;
 }
 

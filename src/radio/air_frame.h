@@ -21,7 +21,7 @@ struct AirFrame {
   FrameKind kind = FrameKind::kBroadcast;
   std::uint8_t data_channel = 0;  // kCall and kAnnouncement.
   std::uint8_t frame_count = 0;   // kCall.
-  bool is_bulk = false;           // kCall; for kUnicast it is a bit of the preamble's length field.
+  Flow flow = kControlFlow;       // kCall.
 
   FrameType get_type() const { return FrameType{bytes[0]}; }
 };

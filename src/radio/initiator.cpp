@@ -164,8 +164,8 @@ void Initiator::send_announcement() {
 
 void Initiator::send_next_frame() {
   const RadioProfile& profile = transceiver_->get_profile();
-  const MediumTime end_time = transceiver_->send_frame(request_->frames[result_.acknowledged_count],
-                                                       request_->channel, request_->is_bulk);
+  const MediumTime end_time =
+      transceiver_->send_frame(request_->frames[result_.acknowledged_count], request_->channel);
   ++try_count_;
   if (result_.transmission_count < UINT8_MAX) ++result_.transmission_count;
   if (request_->destination == kNoNode) {

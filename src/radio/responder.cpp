@@ -34,7 +34,8 @@ std::optional<QueuedFrame> Responder::pop_frame() {
 
 void Responder::handle_call(const Signal& signal) {
   if (is_visiting() || queue_.size() == kReceiveQueueCapacity) return;
-  if (refuses_frame(signal.frame)) {
+  if ((transceiver_->get_receiver().get_settings().refused_flows & to_mask(signal.frame.flow)) !=
+      0) {
     send_answer(FrameType::kLinkBusy, signal);
     return;
   }
@@ -49,10 +50,6 @@ void Responder::handle_unicast(const Signal& signal, float power) {
   if (visit_ == Visit::kBroadcast) return;
   const std::size_t hash = hash_bytes(signal.frame.bytes);
   if (hash != last_frame_hash_) {
-    if (refuses_frame(signal.frame)) {
-      send_answer(FrameType::kLinkBusy, signal);
-      return;
-    }
     if (!queue_frame(signal, power)) return;
     if (is_visiting()) last_frame_hash_ = hash;
   }
@@ -107,10 +104,6 @@ void Responder::handle_appointment_timer(bool can_leave) {
     start_visit(Visit::kBroadcast, appointment.channel, appointment.start_time);
   }
   schedule_appointment();
-}
-
-bool Responder::refuses_frame(const AirFrame& frame) const {
-  return frame.is_bulk && !transceiver_->get_receiver().get_settings().accepts_bulk;
 }
 
 bool Responder::queue_frame(const Signal& signal, float power) {

@@ -45,8 +45,6 @@ class Responder {
   };
   /// A full table keeps the earliest appointments.
   static constexpr std::size_t kMaxAppointmentCount = 4;
-
-  bool refuses_frame(const AirFrame& frame) const;
   bool queue_frame(const Signal& signal, float power);
   MediumTime send_answer(FrameType type, const Signal& signal);
   void start_visit(Visit visit, std::uint8_t channel, MediumTime frame_time);

@@ -49,13 +49,12 @@ bool Transceiver::decode_signal(const Signal& signal, const PowerLink& link) {
   return outcome == DecodeOutcome::kDelivered;
 }
 
-MediumTime Transceiver::send_frame(ByteView bytes, std::uint8_t channel, bool is_bulk) {
+MediumTime Transceiver::send_frame(ByteView bytes, std::uint8_t channel) {
   assert(get_time() >= signal_.end_time);
   const RadioProfile& profile = get_profile();
   const MediumTime start_time = get_time() + profile.turnaround;
   const MediumTime end_time = start_time + profile.get_airtime(bytes.size() + kChecksumBytes);
   signal_ = {parse_air_frame(bytes), start_time, end_time, node_, channel};
-  signal_.frame.is_bulk |= is_bulk;
   get_receiver().tune_channel(channel, end_time + profile.turnaround);
   get_receiver().get_state().expected_token = signal_.frame.token;
   set_timer(EventKind::kFrameStart, start_time);
@@ -70,7 +69,7 @@ void Transceiver::schedule_signal(const Signal& signal) {
 
 MediumTime Transceiver::send_short_frame(const ShortFrame& frame, std::uint8_t channel) {
   short_frame_ = frame;
-  return send_frame(short_frame_, channel, false);
+  return send_frame(short_frame_, channel);
 }
 
 void Transceiver::record_signal() {

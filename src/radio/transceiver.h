@@ -12,7 +12,7 @@
 namespace fieldmesh::radio {
 
 /// How often one frame is sent during one visit to a data channel.
-inline constexpr int kMaxTransmissionsPerVisit = 3;
+inline constexpr int kMaxTransmissionsPerVisit = 8;
 
 /// How long a radio listens on either side of the expected start of a frame. It covers the
 /// relative drift of two clocks over a countdown of 125 ms.
@@ -68,7 +68,7 @@ class Transceiver {
 
   /// Sends `bytes` one turnaround from now, and listens on `channel` from one turnaround after
   /// their end, which it returns. `bytes` must stay valid until then.
-  MediumTime send_frame(ByteView bytes, std::uint8_t channel, bool is_bulk);
+  MediumTime send_frame(ByteView bytes, std::uint8_t channel);
   MediumTime send_short_frame(const ShortFrame& frame, std::uint8_t channel);
   /// See Medium::import_signal().
   void schedule_signal(const Signal& signal);

@@ -187,11 +187,13 @@ Seeds generate_node_seeds() {
   add_sealed(FrameType::kRouteRequest, encode_route_request({test::kMeshPumpId, RouteSequence{5}}));
   add_sealed(FrameType::kStatus, encode_status({.is_query = true, .epoch = Epoch{3}}));
   add_sealed(FrameType::kOrderRequest, encode_order_request({}));
+  add_sealed(FrameType::kConfirmation,
+             encode_confirmation({.reports_loss = true, .is_query = true}));
   ReceiptBatch batch{.origin = test::kMeshPumpId};
   batch.receipts.push_back({kLeafId});
   add_sealed(FrameType::kReceipts, encode_receipt_batch(batch));
   for (const PacketKind kind :
-       {PacketKind::kUpward, PacketKind::kDownward, PacketKind::kPathUpdate}) {
+       {PacketKind::kUpward, PacketKind::kDownward, PacketKind::kDiscardable}) {
     Packet packet{.kind = kind, .origin = kLeafId, .destination = test::kMeshPumpId};
     if (packet.is_downward()) std::swap(packet.origin, packet.destination);
     packet.body.resize(32);

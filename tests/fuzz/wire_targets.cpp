@@ -1,5 +1,6 @@
 // The core's stateless parsers. Each input is given to all of them.
 #include "core/epoch/key_offer.h"
+#include "core/link/confirmer.h"
 #include "core/transport/session_handshake.h"
 #include "core/transport/stream_control.h"
 #include "fuzz/fuzz_target.h"
@@ -30,6 +31,7 @@ void parse_link_payload(ByteView input) {
   check_round_trip(input, parse_order_chunk_message, encode_order_chunk_message);
   check_round_trip(input, parse_route_adverts, encode_route_adverts);
   check_round_trip(input, parse_route_request, encode_route_request);
+  check_round_trip(input, parse_confirmation, encode_confirmation);
   check_round_trip(input, parse_packet, encode_packet);
   check_round_trip(input, parse_receipt_batch, encode_receipt_batch);
 }

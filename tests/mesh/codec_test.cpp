@@ -3,6 +3,7 @@
 
 #include "core/epoch/key_offer.h"
 #include "core/epoch/status_message.h"
+#include "core/link/confirmer.h"
 #include "core/routing/beacon.h"
 #include "core/routing/packet.h"
 #include "crypto/host_crypto.h"
@@ -137,20 +138,31 @@ TEST(Codec, Packet) {
                 .origin = kLowerId,
                 .destination = kHigherId,
                 .rank = 0x0020,
-                .sequence_bits = 2};
+                .is_confirmable = true,
+                .serial = 127};
   packet.body.assign(to_bytes("ab"));
-  check_codec(packet, encode_packet, parse_packet, "0bff 010203 040506 0020 6162", 10);
+  check_codec(packet, encode_packet, parse_packet, "0bff 010203 040506 0020 7f 6162", 11);
 
   packet.kind = PacketKind::kDownward;
-  packet.detour_target = NodeId{9};
-  check_codec(packet, encode_packet, parse_packet, "6bff 010203 040506 0020 000009 6162", 13);
+  packet.detour_target = 9;
+  packet.has_backlog = true;
+  check_codec(packet, encode_packet, parse_packet, "6bff 010203 040506 0020 ff 0009 6162", 13);
 
-  packet.kind = PacketKind::kPathUpdate;
-  std::swap(packet.detour_target, packet.detour_source);
-  check_codec(packet, encode_packet, parse_packet, "9bff 010203 040506 0020 000009 6162", 13);
+  std::swap(packet.detour_target, packet.search_budget);
+  check_codec(packet, encode_packet, parse_packet, "7bff 010203 040506 0020 ff 0009 6162", 13);
 
-  EXPECT_TRUE(parse_packet(ByteVector(10 + kMaxSegmentBytes, 1)));
-  EXPECT_FALSE(parse_packet(ByteVector(11 + kMaxSegmentBytes, 1))) << "no room for a detour";
+  packet.kind = PacketKind::kDiscardable;
+  std::swap(packet.search_budget, packet.detour_source);
+  std::swap(packet.is_confirmable, packet.is_sequence_odd);
+  check_codec(packet, encode_packet, parse_packet, "97ff 010203 040506 0020 ff 0009 6162", 13);
+
+  EXPECT_TRUE(parse_packet(ByteVector(11 + kMaxSegmentBytes, 1)));
+  EXPECT_FALSE(parse_packet(ByteVector(12 + kMaxSegmentBytes, 1))) << "no room for a detour";
+}
+
+TEST(Codec, Confirmation) {
+  check_codec(Confirmation{.window = {.accepted = 5, .highest = 9}, .is_query = true},
+              encode_confirmation, parse_confirmation, "00000009 0000000000000005 02", 13);
 }
 
 TEST(Codec, Receipts) {

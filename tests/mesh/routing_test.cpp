@@ -1,8 +1,6 @@
-// The route table and the reverse paths.
+// The route table.
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
-
-#include "core/routing/reverse_paths.h"
 #include "core/routing/route_table.h"
 #include "radio/random.h"
 
@@ -116,64 +114,6 @@ RC_GTEST_PROP(RouteTable, HasNoLoopUnderLostReorderedAndDuplicatedAdverts, (std:
     }
   }
   RC_ASSERT(longest_hop_count >= 3);
-}
-
-/// Has a single set, so every id competes for the same entries.
-struct SmallReversePaths {
-  std::array<ReversePaths::Entry, 32> entries{};
-  ReversePaths paths{entries};
-};
-
-TEST(ReversePaths, EntryOutlivesThreeKeepalivesAndThenExpires) {
-  SmallReversePaths table;
-  Instant now = table.paths.run_timers({});
-  const Instant learned_at = now;
-  table.paths.learn_path(NodeId{5}, 31);
-  for (; now < learned_at + 3 * kKeepaliveInterval; now += 1s) table.paths.run_timers(now);
-  EXPECT_EQ(table.paths.find_path(NodeId{5}), 31);
-  for (; now < learned_at + 10 * kKeepaliveInterval; now += 1s) {
-    table.paths.learn_path(NodeId{6}, 2);
-    table.paths.run_timers(now);
-  }
-  EXPECT_EQ(table.paths.find_path(NodeId{5}), std::nullopt);
-  EXPECT_EQ(table.paths.find_path(NodeId{6}), 2);
-}
-
-TEST(ReversePaths, EntryIsRecentUntilItMissesAKeepalive) {
-  SmallReversePaths table;
-  table.paths.run_timers({});
-  table.paths.learn_path(NodeId{5}, 31);
-  Instant now{};
-  for (; now < Instant{60s}; now += 1s) table.paths.run_timers(now);
-  EXPECT_TRUE(table.entries.front().is_recent());
-  for (; now <= Instant{90s}; now += 1s) table.paths.run_timers(now);
-  EXPECT_FALSE(table.entries.front().is_recent());
-  EXPECT_FALSE(table.entries.back().is_recent());
-}
-
-RC_GTEST_PROP(ReversePaths, MatchesALeastRecentlyUsedList, (std::uint64_t seed)) {
-  radio::Random random(seed);
-  SmallReversePaths table;
-  using Path = std::pair<NodeId, NeighborIndex>;
-  std::vector<Path> model;  // Oldest first.
-  const auto draw_id = [&] { return NodeId{kMaxNodeId - random.draw_below(50)}; };
-  for (int step = 0; step < 500; ++step) {
-    const NodeId id = draw_id();
-    const auto neighbor = static_cast<NeighborIndex>(random.draw_below(kNeighborCapacity));
-    table.paths.learn_path(id, neighbor);
-    std::erase_if(model, [&](const Path& path) { return path.first == id; });
-    model.emplace_back(id, neighbor);
-    if (model.size() > table.entries.size()) model.erase(model.begin());
-    if (random.draw_below(20) == 0) {
-      table.paths.remove_paths(neighbor);
-      std::erase_if(model, [&](const Path& path) { return path.second == neighbor; });
-    }
-
-    const NodeId queried_id = draw_id();
-    const auto expected = std::ranges::find(model, queried_id, &Path::first);
-    RC_ASSERT(table.paths.find_path(queried_id).value_or(UINT8_MAX) ==
-              (expected != model.end() ? expected->second : UINT8_MAX));
-  }
 }
 
 }  // namespace

@@ -43,15 +43,17 @@ TEST_P(UnicastTest, FullReceiveQueueAcknowledgesNothing) {
   EXPECT_EQ(field.run_request(0, request).acknowledged_count, 1);
 }
 
-TEST_P(UnicastTest, BackpressureRefusesOnlyBulk) {
-  field.medium.configure_listening(1, {.address = get_address(1), .accepts_bulk = false});
-  TransmitRequest request = make_unicast(0, 1, GetParam());
-  request.is_bulk = true;
+TEST(CoprocessorTest, BackpressureRefusesOnlyTheListedFlows) {
+  TestField field{TestField::make_clique(3)};
+  field.medium.configure_listening(1,
+                                   {.address = get_address(1), .refused_flows = to_mask(Flow{31})});
+  TransmitRequest request = make_unicast(0, 1, kDataChannel);
+  request.flow = Flow{31};
   request.max_attempt_count = 3;
   EXPECT_EQ(field.run_request(0, request).status, TransmitStatus::kReceiverBusy);
   EXPECT_EQ(field.find_records(FrameType::kLinkBusy).size(), 1U);
   EXPECT_TRUE(field.frames[1].empty());
-  request.is_bulk = false;
+  request.flow = Flow{15};
   EXPECT_EQ(field.run_request(0, request).status, TransmitStatus::kSent);
 }
 
@@ -151,7 +153,7 @@ TEST(CoprocessorTest, BothEndsReturnToTheControlChannelWhenTheLinkFails) {
   field.medium.set_link_blocked(0, 1, true);
   field.run_for(100us);
   EXPECT_EQ(field.run_request(2, make_unicast(2, 1)).status, TransmitStatus::kSent);
-  EXPECT_EQ(field.wait_for_result(0).transmission_count, 3);
+  EXPECT_EQ(field.wait_for_result(0).transmission_count, 8);
   EXPECT_EQ(field.run_request(2, make_unicast(2, 0)).status, TransmitStatus::kSent);
 }
 
@@ -287,7 +289,7 @@ TransmitRequest draw_request(Random& random, NodeIndex node) {
                                 ? make_broadcast(node, channel, 10 + random.draw_below(200))
                                 : make_unicast(node, random.draw_below(kRandomNodeCount), channel,
                                                1 + random.draw_below(4));
-  request.is_bulk = random.draw_below(2) == 0;
+  request.flow = static_cast<Flow>(random.draw_below(2));
   request.backoff_slot_count = static_cast<std::uint16_t>(random.draw_below(10));
   request.max_attempt_count = static_cast<std::uint8_t>(random.draw_below(3));
   request.call_duration = random.draw_below(4) * 1ms;
@@ -309,7 +311,7 @@ ListenSettings draw_settings(Random& random, NodeIndex node) {
           .samples = {Instant{Duration{random.draw_below(9000)}}, random.draw_below(8) * 400us},
           .sample_window = random.draw_below(4) * 200us,
           .linger = random.draw_below(2) * 500us,
-          .accepts_bulk = random.draw_below(4) != 0};
+          .refused_flows = random.draw_below(4) == 0 ? to_mask(Flow{1}) : 0};
 }
 
 TEST(CoprocessorTest, RandomCommandsGiveEachRequestOneResultAndKeepRadiosHalfDuplex) {

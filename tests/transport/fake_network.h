@@ -22,6 +22,7 @@ struct Datagram {
 struct PathSettings {
   bool is_reachable = true;
   bool has_capacity = true;
+  /// Discardable segments are then dropped.
   bool is_congested = false;
   std::uint32_t route_cost = 3;
   Duration latency = 50ms;
@@ -73,8 +74,9 @@ class FakeNetwork final : public Network {
   bool is_reachable(NodeId /*destination*/) const override { return path_.settings.is_reachable; }
   std::uint32_t get_route_cost(NodeId /*pump*/) const override { return path_.settings.route_cost; }
   bool has_segment_capacity() const override { return path_.settings.has_capacity; }
-  bool is_congested() const override { return path_.settings.is_congested; }
-  bool send_segment(NodeId destination, ByteView segment) override {
+  Duration estimate_round_trip(NodeId pump) const override { return get_route_cost(pump) * 100ms; }
+  bool send_segment(NodeId destination, ByteView segment, SegmentPriority priority) override {
+    if (path_.settings.is_congested && priority == SegmentPriority::kDiscardable) return true;
     return send_datagram({own_id_, destination, false, Segment(segment)});
   }
   bool send_receipt(NodeId destination, const Receipt& receipt) override {

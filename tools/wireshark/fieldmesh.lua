@@ -59,11 +59,10 @@ end
 
 local function read_call(reader, packet)
   packet.cols.dst = reader:read_field("destination", 3):uint()
-  local flags = reader:read_range(1)
-  for _, name in ipairs({ "bulk", "frame_count", "data_channel" }) do
-    reader.tree:add(fields[name], flags)
-  end
-  reader:read_field("nonce", 1)
+  local range = reader:read_range(2)
+  reader.tree:add(fields.frame_count, range, range:bitfield(0, 2) + 1)
+  reader.tree:add(fields.data_channel, range, range:bitfield(2, 4))
+  reader.tree:add(fields.flow, range, range:bitfield(6, 5))
 end
 
 local function read_announcement(reader)
@@ -173,6 +172,7 @@ local FRAME_TYPES = {
   [0x32] = { name = "order_inventory", header = "unicast", read_body = read_sealed_body },
   [0x33] = { name = "order_chunk", header = "unicast", read_body = read_sealed_body },
   [0x34] = { name = "order_notice", header = "unicast", read_body = read_sealed_body },
+  [0x35] = { name = "confirmation", header = "unicast", read_body = read_sealed_body },
   [0x38] = { name = "packet", header = "unicast", read_body = read_sealed_body },
   [0x39] = { name = "receipts", header = "unicast", read_body = read_sealed_body },
   [0x3A] = { name = "route_update", header = "unicast", read_body = read_sealed_body },
@@ -199,8 +199,8 @@ define_field("bytes", "tag", "Tag")
 define_field("bytes", "nonce", "Nonce")
 define_field("bytes", "signature", "Signature")
 define_field("uint16", "token", "End of the answered frame", base.HEX)
-define_field("bool", "bulk", "Bulk", 8, nil, 0x80)
-define_field("uint8", "frame_count", "Frame count", base.DEC, nil, 0x70)
+define_field("uint8", "flow", "Flow")
+define_field("uint8", "frame_count", "Frame count")
 define_field("uint8", "data_channel", "Data channel", base.DEC, nil, 0x0F)
 define_field("uint24", "countdown_us", "Microseconds until the frame")
 define_field("uint32", "boot_id", "Boot id", base.HEX)

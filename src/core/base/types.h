@@ -13,6 +13,10 @@ enum class NodeId : std::uint32_t {};
 inline constexpr NodeId kNoNode{0};
 inline constexpr std::uint32_t kMaxNodeId = 0xFFFFFF;
 
+/// The low 16 bits of a node id, which almost always identify it among a node's neighbours.
+using ShortId = std::uint16_t;
+constexpr ShortId get_short_id(NodeId id) { return static_cast<ShortId>(id); }
+
 /// Number of revoked ids plus the rotation count; 24 bits on the wire.
 enum class Epoch : std::uint32_t {};
 inline constexpr std::uint32_t kMaxEpoch = 0xFFFFFF;

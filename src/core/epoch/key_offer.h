@@ -6,14 +6,9 @@
 
 namespace fieldmesh {
 
-/// The low 16 bits of a node id. A receiver tries the wraps that carry its own.
-using ShortId = std::uint16_t;
-
-constexpr ShortId get_short_id(NodeId id) { return static_cast<ShortId>(to_underlying(id)); }
-
 struct KeyOffer {
   struct Wrap {
-    ShortId receiver = 0;
+    ShortId receiver = 0;  // A receiver tries every wrap that carries its own.
     KeyWrap wrap{};
   };
 

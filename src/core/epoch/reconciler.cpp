@@ -258,7 +258,7 @@ void Reconciler::send_status(Neighbor& neighbor) {
     status.order = order;
     frames.push_back(links_.cipher.seal_frame(neighbor, FrameType::kStatus, encode_status(status)));
   }
-  links_.transmitter.send_unicast(neighbor, frames, TrafficClass::kControl);
+  links_.transmitter.send_unicast(neighbor, frames);
 }
 
 void Reconciler::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {

@@ -3,7 +3,11 @@
 namespace fieldmesh {
 namespace {
 
-constexpr unsigned kMinFailureCount = 8;
+constexpr unsigned kSuspectFailureCount = 8;
+/// Bounds of the backoff, in fractions of Backoff::unit.
+constexpr int kMinRefusalEighths = 16;
+constexpr int kMaxFailureHalves = 16;
+constexpr Cost kSuspicionCost = 18 * kUnitCost;
 constexpr unsigned kMaxCountedAttempts = 32;
 constexpr Duration kMaxProbeInterval = 10min;
 
@@ -11,7 +15,7 @@ constexpr Duration kMaxProbeInterval = 10min;
 /// interference is enough to destroy a frame.
 Cost estimate_cost(int snr_db) {
   constexpr int kLowestSnrDb = 6;
-  constexpr std::array<Cost, 9> kCosts{320, 160, 72, 40, 26, 20, 18, 17, kUnitCost};
+  constexpr std::array<Cost, 9> kCosts{1280, 640, 112, 44, 26, 20, 18, 17, kUnitCost};
   return kCosts[std::clamp<int>(snr_db - kLowestSnrDb, 0, kCosts.size() - 1)];
 }
 
@@ -21,9 +25,8 @@ std::uint8_t increment_count(std::uint8_t count) {
 
 }  // namespace
 
-void LinkQuality::set_signal(std::int8_t snr_db) { snr_db_ = snr_db; }
-
-void LinkQuality::record_result(const TransmitResult& result, Instant now, Duration hop_time) {
+void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant now,
+                                Backoff backoff) {
   if (result.status == TransmitStatus::kCancelled) return;
   if (result.transmission_count > 0) {
     const unsigned sample = result.acknowledged_count > 0
@@ -32,16 +35,28 @@ void LinkQuality::record_result(const TransmitResult& result, Instant now, Durat
     measured_cost_ = static_cast<Cost>((15U * measured_cost_ + sample) / 16U);
   }
   const bool is_refused = result.status == TransmitStatus::kReceiverBusy;
-  if (result.acknowledged_count > 0 || is_refused) failure_count_ = 0;
+  if (result.acknowledged_count > 0 || is_refused) {
+    if (failure_count_ > 0 || now >= retry_at_) blocked_flows_ = 0;
+    failure_count_ = 0;
+    is_suspect_ = false;
+  }
   if (result.acknowledged_count > 0) refusal_count_ = 0;
 
+  // Each backoff is a small share of the time already spent waiting. With a doubling one, a chain
+  // of blocked relays stays as slow as it has ever been.
   if (is_refused) {
-    retry_at_ = now + compute_backoff(hop_time, refusal_count_, 32 * hop_time);
+    blocked_flows_ |= to_mask(flow);
+    retry_at_ = now + backoff.offset +
+                backoff.unit * (kMinRefusalEighths + refusal_count_ * refusal_count_) / 8;
     refusal_count_ = increment_count(refusal_count_);
   } else if (result.status == TransmitStatus::kNoAcknowledgement) {
     if (failure_count_ == 0) first_failure_at_ = now;
-    retry_at_ = now + compute_backoff(hop_time, failure_count_, 8 * hop_time);
+    blocked_flows_ = ~FlowMask{};
     failure_count_ = increment_count(failure_count_);
+    retry_at_ =
+        now + backoff.offset + backoff.unit * std::min<int>(failure_count_, kMaxFailureHalves) / 2;
+    is_suspect_ =
+        failure_count_ >= kSuspectFailureCount && now - first_failure_at_ >= kLinkSuspicionTimeout;
   }
 }
 
@@ -49,7 +64,10 @@ void LinkQuality::record_reception() {
   measured_cost_ = static_cast<Cost>((15U * measured_cost_ + kUnitCost) / 16U);
 }
 
-Cost LinkQuality::get_cost() const { return std::max(estimate_cost(snr_db_), measured_cost_); }
+Cost LinkQuality::get_cost() const {
+  const Cost cost = std::max(estimate_cost(snr_db_), measured_cost_);
+  return is_suspect_ ? static_cast<Cost>(cost + kSuspicionCost) : cost;
+}
 
 bool LinkQuality::is_probe_due(Instant now) const {
   return failure_count_ == 0 ||
@@ -57,10 +75,9 @@ bool LinkQuality::is_probe_due(Instant now) const {
              std::min<Duration>(2 * (retry_at_ - first_failure_at_), kMaxProbeInterval);
 }
 
-bool LinkQuality::has_failed(Instant now, Instant heard_at, bool is_congested) const {
-  Duration timeout = kLinkFailureTimeout * (heard_at > first_failure_at_ ? 4 : 1);
-  if (is_congested || now - heard_at < kLinkFailureTimeout) timeout = kCongestedLinkFailureTimeout;
-  return failure_count_ >= kMinFailureCount && now - first_failure_at_ >= timeout;
+bool LinkQuality::has_failed(Instant now, Instant heard_at) const {
+  return failure_count_ == kMaxCountedAttempts &&
+         now - first_failure_at_ >= kLinkFailureTimeout * (heard_at > first_failure_at_ ? 2 : 1);
 }
 
 }  // namespace fieldmesh

@@ -1,4 +1,4 @@
-// The estimate of one link's cost, and the backoff after failed transmissions.
+// The estimate of one link's cost, and the backoff after failed and refused transmissions.
 #pragma once
 
 #include "core/platform/radio.h"
@@ -10,26 +10,34 @@ using Cost = std::uint16_t;
 inline constexpr Cost kUnitCost = 16;
 inline constexpr Cost kInfiniteCost = 0xFFFF;
 
+/// The wait after a failure or refusal is `offset` plus a growing multiple of `unit`.
+struct Backoff {
+  Duration unit{};
+  Duration offset{};
+};
+
 class LinkQuality {
  public:
   /// `snr_db` is that of the weaker direction.
-  void set_signal(std::int8_t snr_db);
+  void set_signal(std::int8_t snr_db) { snr_db_ = snr_db; }
   std::int8_t get_signal() const { return snr_db_; }
-
-  void record_result(const TransmitResult& result, Instant now, Duration hop_time);
+  void record_result(const TransmitResult& result, Flow flow, Instant now, Backoff backoff);
   /// An authenticated frame arrived. Old failures lose weight, so an unused link recovers.
   void record_reception();
 
   Cost get_cost() const;
-  /// Traffic for this link waits, or takes another link, until this instant.
-  Instant get_retry_time() const { return retry_at_; }
+  /// Frames of `flow` wait, or take another link, until this instant.
+  Instant get_retry_time(Flow flow = kControlFlow) const {
+    return (blocked_flows_ & to_mask(flow)) != 0 ? retry_at_ : Instant{};
+  }
   /// The number of consecutive transmissions that got no answer.
   unsigned get_failure_count() const { return failure_count_; }
-  Instant get_first_failure_time() const { return first_failure_at_; }
-  /// True if transmissions have failed for longer than a loss burst explains. A neighbour
-  /// heard since then, at `heard_at`, is more likely congested than gone and gets more time.
-  /// So does every neighbour while `is_congested`.
-  bool has_failed(Instant now, Instant heard_at, bool is_congested) const;
+  /// True if transmissions have failed for longer than most loss bursts last. Routes avoid such a
+  /// link but keep it as their last resort, because a retraction disturbs every node behind it.
+  bool is_suspect() const { return is_suspect_; }
+  /// True if they have failed for longer than a loss burst or congestion explains. A neighbour that
+  /// has been heard since, at `heard_at`, gets twice the time.
+  bool has_failed(Instant now, Instant heard_at) const;
   /// True if a link that nothing needs is worth another attempt. The pause grows with the time for
   /// which it has been failing, so a one-way link costs almost nothing.
   bool is_probe_due(Instant now) const;
@@ -37,10 +45,12 @@ class LinkQuality {
  private:
   Instant retry_at_{};
   Instant first_failure_at_{};
+  FlowMask blocked_flows_ = 0;
   Cost measured_cost_ = kUnitCost;
   std::uint8_t failure_count_ = 0;
   std::uint8_t refusal_count_ = 0;
   std::int8_t snr_db_ = 0;
+  bool is_suspect_ = false;
 };
 
 }  // namespace fieldmesh

@@ -21,6 +21,14 @@ Neighbor* NeighborTable::find_session(NodeId id) {
   return neighbor != nullptr && neighbor->has_session() ? neighbor : nullptr;
 }
 
+Neighbor* NeighborTable::find_alive(std::optional<ShortId> id) {
+  if (!id) return nullptr;
+  for (const NeighborIndex index : sessions_) {
+    if (get_short_id(ids_[index]) == id && neighbors_[index].is_alive()) return &neighbors_[index];
+  }
+  return nullptr;
+}
+
 NeighborFilter NeighborTable::build_filter() const {
   NeighborFilter filter;
   for (const NeighborIndex index : sessions_) {

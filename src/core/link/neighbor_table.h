@@ -60,14 +60,16 @@ struct Neighbor {
 
   bool has_session() const { return state != LinkState::kUnauthenticated; }
   bool is_alive() const { return state >= LinkState::kMismatched; }
-  bool accepts_traffic(Instant now) const {
-    return state == LinkState::kReady && quality.get_retry_time() <= now;
+  bool accepts_traffic(Instant now, Flow flow = kControlFlow) const {
+    return state == LinkState::kReady && quality.get_retry_time(flow) <= now;
   }
 };
 
 class LinkListener {
  public:
   virtual void handle_link_change(Neighbor& neighbor, LinkState previous_state) = 0;
+  /// LinkQuality::is_suspect() has become true on a live link.
+  virtual void handle_suspicion(const Neighbor& /*neighbor*/) {}
 
  protected:
   ~LinkListener() = default;
@@ -81,6 +83,8 @@ class NeighborTable {
   const Neighbor& operator[](NeighborIndex index) const { return neighbors_[index]; }
   Neighbor* find_neighbor(NodeId id);
   Neighbor* find_session(NodeId id);
+  /// Returns null if `id` is nullopt or matches no live neighbour.
+  Neighbor* find_alive(std::optional<ShortId> id);
   NeighborSet get_sessions() const { return sessions_; }
   /// Counts the neighbours that are alive and have answered one of the last few transmissions.
   std::size_t count_working() const;
@@ -99,6 +103,7 @@ class NeighborTable {
   void start_session(Neighbor& neighbor, const LinkSession& session, std::int8_t snr_db,
                      Instant now);
   void set_state(Neighbor& neighbor, LinkState state);
+  void report_suspicion(const Neighbor& neighbor) { listener_.handle_suspicion(neighbor); }
 
  private:
   NeighborIndex find_eviction_candidate() const;

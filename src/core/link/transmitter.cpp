@@ -17,7 +17,10 @@ constexpr std::uint8_t kMaxAttemptCount = 4;
 constexpr std::uint8_t kMaxCrowdAttemptCount = 2;
 constexpr unsigned kCrowdBackoffExponent = 3;
 constexpr int kMaxCongestionHopTimes = 24;
-constexpr int kRefusalContentionTimes = 128;
+constexpr int kTrafficDelayDivisor = 2;
+constexpr int kMaxWeakCallCount = 6;
+/// After this many failures, a neighbour that should be awake is called at its samples again.
+constexpr unsigned kMaxAwakeFailureCount = 3;
 
 /// A link that is not ready may be a node's only way to the key, so its frames outlast contention.
 void raise_attempt_count(TransmitRequest& request) {
@@ -53,14 +56,21 @@ TransmitRequest Transmitter::build_request(const Neighbor& neighbor,
       .max_attempt_count = is_crowded ? kMaxCrowdAttemptCount : kMaxAttemptCount};
 }
 
-void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames,
-                               TrafficClass traffic_class) {
+void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames, Flow flow) {
   TransmitRequest request = build_request(neighbor, frames);
-  request.is_bulk = traffic_class == TrafficClass::kBulk;
-  is_callee_assumed_awake_ = environment_.get_time() < neighbor.awake_until;
+  request.flow = flow;
+  is_callee_assumed_awake_ = environment_.is_low_power() && !neighbor.is_pump &&
+                             environment_.get_time() < neighbor.awake_until;
   if (!neighbor.is_pump && !is_callee_assumed_awake_) {
     aim_at_sample(neighbor.sampled_at, get_sample_interval(neighbor.load),
                   neighbor.quality.get_failure_count(), request);
+  }
+  if ((request.start || frames.full()) && neighbor.quality.get_signal() <= kGoodSnrDb &&
+      !neighbor.quality.is_suspect()) {
+    // A call that the neighbour hears but cannot decode keeps its receiver on for the next one.
+    const int repeat_count =
+        std::min(neighbor.quality.get_cost() / kUnitCost - 1, kMaxWeakCallCount);
+    request.call_duration += repeat_count * environment_.get_sample_window();
   }
   if (neighbor.state == LinkState::kMismatched) raise_attempt_count(request);
   start_transmit(request);
@@ -107,7 +117,7 @@ void Transmitter::aim_at_sample(std::optional<Instant> sampled_at, Duration inte
 void Transmitter::send_unicast(const Neighbor& neighbor, const FrameBuffer& frame) {
   Burst frames;
   frames.push_back(frame);
-  send_unicast(neighbor, frames, TrafficClass::kControl);
+  send_unicast(neighbor, frames);
 }
 
 void Transmitter::send_broadcast(const FrameBuffer& frame, Audience audience) {
@@ -133,6 +143,7 @@ std::uint8_t Transmitter::draw_data_channel() {
 void Transmitter::start_transmit(const TransmitRequest& request) {
   assert(is_idle());
   destination_ = request.destination;
+  flow_ = request.flow;
   radio_.start_transmit(request);
 }
 
@@ -145,24 +156,43 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   destination_.reset();
   const bool was_assumed_awake = std::exchange(is_callee_assumed_awake_, false);
   if (neighbor == nullptr) return nullptr;
+  if (result.status != TransmitStatus::kSent) {
+    std::uint32_t& counter = neighbor->session.send_counter;
+    counter += -counter % kCounterAlignment;
+  }
   if (result.was_sampled && result.answered_at) record_answer(*neighbor, *result.answered_at);
   const Instant now = environment_.get_time();
-  if (environment_.is_low_power() && !neighbor->is_pump &&
-      result.acknowledged_count == kMaxBurstFrameCount) {
-    neighbor->awake_until = now + environment_.get_sample_interval();
+  const Instant burst_end = now + environment_.get_sample_interval();
+  if (result.status == TransmitStatus::kReceiverBusy) {
+    record_exchange(*neighbor);  // A node stays awake while it refuses a flow.
+  } else if (result.acknowledged_count == kMaxBurstFrameCount) {
+    neighbor->awake_until = std::max(neighbor->awake_until, burst_end);
   } else if (was_assumed_awake && !result.answered_at &&
-             neighbor->awake_until <= now + environment_.get_sample_interval()) {
+             (neighbor->awake_until < burst_end ||
+              neighbor->quality.get_failure_count() >= kMaxAwakeFailureCount)) {
     neighbor->awake_until = {};
     return neighbor;
   }
   update_congestion(*neighbor, result);
-  neighbor->quality.record_result(result, now + environment_.draw_congestion_delay(),
-                                  environment_.get_hop_time());
-  if (neighbor->is_alive() &&
-      neighbor->quality.has_failed(now, neighbor->heard_at, now < congested_until_)) {
-    neighbors_.set_state(*neighbor, LinkState::kSilent);
-  }
+  update_link(*neighbor, result, now);
   return neighbor;
+}
+
+void Transmitter::update_link(Neighbor& neighbor, const TransmitResult& result, Instant now) {
+  const bool is_awake = neighbor.is_pump || now < neighbor.awake_until;
+  const Duration unit = is_awake ? environment_.get_contention_time() : environment_.get_hop_time();
+  // Packets and receipts end the congestion, so they yield to it less than other frames do.
+  const int divisor = flow_ == kControlFlow && !neighbor.is_pump ? 1 : kTrafficDelayDivisor;
+  const bool was_suspect = neighbor.quality.is_suspect();
+  neighbor.quality.record_result(result, flow_, now,
+                                 {environment_.draw_delay(unit / 2, unit * 3 / 2),
+                                  environment_.draw_congestion_delay() / divisor});
+  if (!neighbor.is_alive()) return;
+  if (neighbor.quality.has_failed(now, neighbor.heard_at)) {
+    neighbors_.set_state(neighbor, LinkState::kSilent);
+  } else if (neighbor.quality.is_suspect() && !was_suspect) {
+    neighbors_.report_suspicion(neighbor);
+  }
 }
 
 void Transmitter::record_answer(Neighbor& neighbor, Instant answered_at) const {
@@ -197,13 +227,6 @@ void Transmitter::set_advertised_load(std::uint8_t load) {
 }
 
 void Transmitter::update_congestion(const Neighbor& neighbor, const TransmitResult& result) {
-  if (result.status == TransmitStatus::kReceiverBusy) {
-    // A dead relay also causes a few refusals, so only repeated ones count for long.
-    const Instant now = environment_.get_time();
-    const Duration extension = kRefusalContentionTimes * environment_.get_contention_time();
-    congested_until_ =
-        std::min(std::max(congested_until_, now) + extension, now + kCongestedLinkFailureTimeout);
-  }
   Duration& delay = environment_.congestion_delay;
   if (result.answered_at || result.status == TransmitStatus::kCancelled) {
     delay = delay * 2 / 3;
@@ -252,9 +275,10 @@ void Transmitter::record_phase(Neighbor& neighbor, Instant received_at) {
     neighbor.sampled_at = received_at;
 }
 
-void Transmitter::set_accepts_bulk(bool accepts_bulk) {
-  if (listen_settings_.accepts_bulk == accepts_bulk) return;
-  listen_settings_.accepts_bulk = accepts_bulk;
+void Transmitter::set_refused_flows(FlowMask scope, FlowMask refused) {
+  if (refused != 0) stay_awake_for_exchange();
+  refused |= listen_settings_.refused_flows & ~scope;
+  if (std::exchange(listen_settings_.refused_flows, refused) == refused) return;
   radio_.configure_listening(listen_settings_);
 }
 

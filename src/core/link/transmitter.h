@@ -24,11 +24,6 @@ class FrameSource {
   ~FrameSource() = default;
 };
 
-enum class TrafficClass : std::uint8_t {
-  kControl,
-  kBulk,  // Packets towards a pump, which a congested receiver refuses.
-};
-
 enum class Audience : std::uint8_t {
   kAwake,       // Announced briefly, so that concurrent broadcasts use different channels.
   kAll,         // In low power, the frame is announced for a whole sample interval.
@@ -40,7 +35,7 @@ class Transmitter {
   Transmitter(Environment& environment, Radio& radio, NeighborTable& neighbors);
 
   bool is_idle() const { return !destination_; }
-  void send_unicast(const Neighbor& neighbor, const Burst& frames, TrafficClass traffic_class);
+  void send_unicast(const Neighbor& neighbor, const Burst& frames, Flow flow = kControlFlow);
   void send_unicast(const Neighbor& neighbor, const FrameBuffer& frame);
   /// Aims at `sampled_at`, even for a pump, so that the frame's arrival is a reference for phases.
   void send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
@@ -50,7 +45,8 @@ class Transmitter {
   /// Updates the link's estimate and state, and returns its neighbour, if any.
   Neighbor* complete_transmit(const TransmitResult& result);
 
-  void set_accepts_bulk(bool accepts_bulk);
+  /// Refuses the flows in `refused`, and accepts the others in `scope`.
+  void set_refused_flows(FlowMask scope, FlowMask refused);
   /// A busy relay samples more often, which its neighbours derive from the load in its beacon.
   void set_advertised_load(std::uint8_t load);
   void keep_awake(Duration duration);
@@ -82,14 +78,14 @@ class Transmitter {
   void record_answer(Neighbor& neighbor, Instant answered_at) const;
   std::uint8_t draw_data_channel();
   void update_congestion(const Neighbor& neighbor, const TransmitResult& result);
+  void update_link(Neighbor& neighbor, const TransmitResult& result, Instant now);
   void start_transmit(const TransmitRequest& request);
 
   Environment& environment_;
   Radio& radio_;
   NeighborTable& neighbors_;
   std::optional<NodeId> destination_;  // Of the outstanding request.
-  /// A neighbour has refused packets recently, so others may be too busy to answer.
-  Instant congested_until_{};
+  Flow flow_{};
   ListenSettings listen_settings_;
   NodeId last_failed_id_{};
   bool is_callee_assumed_awake_ = false;

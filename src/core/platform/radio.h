@@ -62,6 +62,15 @@ struct PeriodicSchedule {
   bool operator==(const PeriodicSchedule&) const = default;
 };
 
+/// Names the frames that a congested receiver can refuse together.
+enum class Flow : std::uint8_t {};
+inline constexpr std::uint8_t kFlowCount = 32;
+/// Never refused.
+inline constexpr Flow kControlFlow{0};
+/// One bit for each Flow.
+using FlowMask = std::uint32_t;
+constexpr FlowMask to_mask(Flow flow) { return FlowMask{1} << to_underlying(flow) % kFlowCount; }
+
 struct ListenSettings {
   NodeId address{};
   /// The receiver is on continuously before this instant and samples afterwards.
@@ -71,8 +80,8 @@ struct ListenSettings {
   Duration sample_window{};
   /// How long the receiver stays on after a unicast exchange, for further callers.
   Duration linger{};
-  /// Backpressure: if false, bulk transmissions are answered with kLinkBusy and not delivered.
-  bool accepts_bulk = true;
+  /// Backpressure: calls for these flows are answered with kLinkBusy.
+  FlowMask refused_flows = 0;
 
   bool operator==(const ListenSettings&) const = default;
 };
@@ -81,8 +90,7 @@ struct TransmitRequest {
   NodeId destination{};  // kNoNode broadcasts exactly one frame.
   StaticVector<FrameBuffer, kMaxBurstFrameCount> frames;
   std::uint8_t channel = kControlChannel;
-  /// Subject to the destination's ListenSettings::accepts_bulk.
-  bool is_bulk = false;
+  Flow flow = kControlFlow;
   /// If set, each attempt starts at the next instant of this schedule. The radio keeps receiving
   /// while it waits, as it does during a backoff.
   std::optional<PeriodicSchedule> start;

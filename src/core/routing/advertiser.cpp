@@ -100,7 +100,7 @@ void Advertiser::transmit_update() {
     frames.push_back(
         links_.cipher.seal_frame(neighbor, FrameType::kRouteUpdate, encode_route_adverts(adverts)));
   }
-  if (!frames.empty()) links_.transmitter.send_unicast(neighbor, frames, TrafficClass::kControl);
+  if (!frames.empty()) links_.transmitter.send_unicast(neighbor, frames);
 }
 
 void Advertiser::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {

@@ -1,38 +1,32 @@
-// The packet queue: relays packets hop by hop, with retries and backpressure.
+// Relays packets hop by hop.
 #pragma once
 
-#include "core/base/span_vector.h"
+#include "core/link/confirmer.h"
+#include "core/routing/duplicate_filter.h"
 #include "core/routing/next_hops.h"
-#include "core/routing/path_updater.h"
+#include "core/routing/packet_queue.h"
+#include "core/routing/path_search.h"
 #include "core/routing/router.h"
-#include "core/routing/upward_pacer.h"
 
 namespace fieldmesh {
 
-struct QueuedPacket {
-  Instant queued_at{};
-  /// When the packet is dropped for lack of a next hop; kNever while it has one.
-  Instant no_route_expiry = kNever;
-  bool is_in_flight = false;
-  Packet packet;
-};
-
 class Forwarder final : public FrameSource {
  public:
-  Forwarder(Environment& environment, Links& links, const RevocationLog& revocations,
-            Router& router, PathUpdater& path_updater, const NextHops& next_hops,
-            NetworkClient& client, std::span<QueuedPacket> storage);
+  Forwarder(Environment& environment, Links& links, Confirmer& confirmer,
+            const RevocationLog& revocations, Router& router, ReversePaths& reverse_paths,
+            PathSearch& path_search, const NextHops& next_hops, NetworkClient& client,
+            std::span<QueuedPacket> storage);
 
-  std::size_t get_queued_count() const { return queue_.size(); }
-  bool has_capacity() const;
-  /// As in Network.
-  bool is_congested() const;
-  /// Queues a packet of this node. Requires has_capacity().
+  const PacketQueue& get_queue() const { return queue_; }
+  /// Queues a packet of this node. Requires PacketQueue::has_own_capacity().
   void send_packet(PacketKind kind, NodeId destination, ByteView body);
 
   void handle_packet(const AuthenticatedFrame& frame);
+  void handle_confirmation(const AuthenticatedFrame& frame);
   /// A waiting packet may have a next hop now.
   void handle_route_change();
+  /// Packets that a lost link or an ended session left unconfirmed are sent again.
+  void handle_link_change(const Neighbor& neighbor);
   void drop_revoked_packets();
 
   Instant get_transmit_deadline() const override { return transmit_at_; }
@@ -40,34 +34,27 @@ class Forwarder final : public FrameSource {
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
-  struct RecentPacket {
-    std::uint32_t fingerprint = 0;
-    std::uint32_t received_at_ms = 0;
-    std::uint16_t hop_count = 0;
-  };
-
-  bool is_excess_probe(const Packet& packet) const;
-  bool has_upward_delay(Duration delay) const;
-  bool may_be_deadlocked(const QueuedPacket& queued, Instant now) const;
   bool is_revoked(const Packet& packet) const;
-  bool is_duplicate(const Packet& packet, Instant now);
+  void deliver_packet(const Packet& packet);
   void enqueue_packet(const Packet& packet);
+  /// Updates the packet's state and the transmit deadline. Returns false if it has expired.
+  bool schedule_packet(QueuedPacket& queued, Instant now);
+  bool may_be_deadlocked(const QueuedPacket& queued, Instant now) const;
   void transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant now);
-  void pace_upward_packets(const TransmitResult& result);
-  void update_backpressure();
 
   Instant transmit_at_ = kNever;
+  PacketQueue queue_;
   Environment& environment_;
   Links& links_;
+  Confirmer& confirmer_;
   const RevocationLog& revocations_;
   Router& router_;
-  PathUpdater& path_updater_;
+  ReversePaths& reverse_paths_;
+  PathSearch& path_search_;
   const NextHops& next_hops_;
   NetworkClient& client_;
-  UpwardPacer pacer_;
-  SpanVector<QueuedPacket> queue_;
-  std::array<RecentPacket, 16> recent_packets_{};
-  std::size_t next_recent_index_ = 0;
+  std::uint8_t next_serial_;
+  DuplicateFilter duplicates_;
 };
 
 }  // namespace fieldmesh

@@ -13,40 +13,33 @@ constexpr Cost kSpreadCost = kUnitCost / 2;
 /// Fewer failures usually mean that the neighbour was busy on another channel.
 constexpr unsigned kDetourFailureCount = 3;
 
-/// A link that has just fallen silent is usually in a long loss burst, and a reverse path has no
-/// alternative to waiting for it.
-bool is_expected_back(const Neighbor& neighbor, Instant now) {
-  return neighbor.is_alive() ||
-         (neighbor.has_session() &&
-          now - neighbor.quality.get_first_failure_time() < 4 * kLinkFailureTimeout);
-}
-
 }  // namespace
 
 NextHop NextHops::choose_next_hop(const Packet& packet, Instant now) const {
-  Neighbor* target = neighbors_.find_neighbor(packet.detour_target);
-  if (target != nullptr && target->is_alive()) {
-    // A second detour would lose the first one's source, from which reverse paths are learned.
-    return packet.is_downward() ? choose_direct_or_detour(target, now) : choose_direct(target, now);
+  const Flow flow = packet.get_flow();
+  Neighbor* target = neighbors_.find_alive(packet.detour_target);
+  if (target != nullptr && (packet.is_downward() || !target->quality.is_suspect())) {
+    return choose_direct(target, flow, now);
   }
   return packet.is_downward()
-             ? choose_direct_or_detour(find_downward_neighbor(packet.destination), now)
+             ? choose_direct_or_detour(find_downward_neighbor(packet.destination), flow, now)
              : choose_upward(packet, now);
 }
 
-NextHop NextHops::choose_downward(NodeId controller_id, Instant now) const {
-  return choose_direct(find_downward_neighbor(controller_id), now);
+NextHop NextHops::choose_receipt_hop(NodeId controller_id, Instant now) const {
+  return choose_direct(find_downward_neighbor(controller_id), kReceiptFlow, now);
 }
 
 NextHop NextHops::choose_upward(const Packet& packet, Instant now) const {
   const Route* route = routes_.find_route(packet.destination);
   if (route == nullptr || !route->is_reachable()) return {};
 
+  const Flow flow = packet.get_flow();
   Instant retry_at = kNever;
   NeighborSet available;
   for (const NeighborIndex index : routes_.find_feasible(*route, route->distance)) {
     if (routes_.get_cost_via(*route, index) > route->cost + kMaxAlternateCost) continue;
-    const NextHop hop = choose_direct(&neighbors_[index], now);
+    const NextHop hop = choose_direct(&neighbors_[index], flow, now);
     if (hop.neighbor != nullptr) available.insert(index);
     retry_at = std::min(retry_at, hop.retry_at);
   }
@@ -59,27 +52,26 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now) const {
     return routes_.get_cost_via(*route, index) + neighbor.load + noise;
   });
   if (best) return {&neighbors_[*best]};
-  NextHop hop = choose_direct_or_detour(&neighbors_[route->next_hop], now);
+  NextHop hop = choose_direct_or_detour(&neighbors_[route->next_hop], flow, now);
   hop.retry_at = retry_at;
   return hop;
 }
 
 Neighbor* NextHops::find_downward_neighbor(NodeId controller_id) const {
-  const auto index = reverse_paths_.find_path(controller_id);
-  return index && is_expected_back(neighbors_[*index], environment_.get_time())
-             ? &neighbors_[*index]
-             : neighbors_.find_neighbor(controller_id);
+  Neighbor* neighbor = reverse_paths_.find_path(controller_id);
+  return neighbor != nullptr ? neighbor : neighbors_.find_neighbor(controller_id);
 }
 
-NextHop NextHops::choose_direct(Neighbor* neighbor, Instant now) const {
-  if (neighbor == nullptr || !is_expected_back(*neighbor, now)) return {};
+NextHop NextHops::choose_direct(Neighbor* neighbor, Flow flow, Instant now) const {
+  if (neighbor == nullptr || !neighbor->is_alive()) return {};
   if (neighbor->state != LinkState::kReady)
     return {nullptr, now + environment_.get_reply_timeout()};
-  return {neighbor->accepts_traffic(now) ? neighbor : nullptr, neighbor->quality.get_retry_time()};
+  return {neighbor->accepts_traffic(now, flow) ? neighbor : nullptr,
+          neighbor->quality.get_retry_time(flow), std::nullopt, &neighbor->quality};
 }
 
-NextHop NextHops::choose_direct_or_detour(Neighbor* neighbor, Instant now) const {
-  const NextHop direct = choose_direct(neighbor, now);
+NextHop NextHops::choose_direct_or_detour(Neighbor* neighbor, Flow flow, Instant now) const {
+  const NextHop direct = choose_direct(neighbor, flow, now);
   if (direct.neighbor != nullptr || direct.retry_at == kNever ||
       neighbor->quality.get_failure_count() < kDetourFailureCount) {
     return direct;
@@ -87,12 +79,12 @@ NextHop NextHops::choose_direct_or_detour(Neighbor* neighbor, Instant now) const
   NeighborSet common;
   for (const NeighborIndex index : neighbors_.get_sessions()) {
     const Neighbor& other = neighbors_[index];
-    if (other.accepts_traffic(now) && other.live_neighbors.contains(neighbor->id))
+    if (other.accepts_traffic(now, kDetourFlow) && other.live_neighbors.contains(neighbor->id))
       common.insert(index);
   }
   const auto best = common.find_minimum(
       [this](NeighborIndex index) { return neighbors_[index].quality.get_cost(); });
-  return best ? NextHop{&neighbors_[*best], direct.retry_at, neighbor->id} : direct;
+  return best ? NextHop{&neighbors_[*best], direct.retry_at, get_short_id(neighbor->id)} : direct;
 }
 
 std::optional<std::uint16_t> NextHops::count_downward_hop(NodeId pump_id, Cost sender_rank,
@@ -107,10 +99,12 @@ Cost NextHops::get_own_rank(NodeId pump_id) const {
   return route != nullptr ? route->distance.get_rank() : kInfiniteCost;
 }
 
-bool NextHops::has_nearer_pump(NodeId pump_id) const {
+bool NextHops::has_flow_collision(const Packet& packet) const {
+  const NodeId pump_id = packet.get_pump_id();
   const Route* route = routes_.find_route(pump_id);
   return route != nullptr && std::ranges::any_of(routes_.get_routes(), [&](const Route& other) {
-           return other.cost < route->cost;
+           return other.cost < route->cost &&
+                  get_pump_flow(other.pump_id, packet.is_downward()) == packet.get_flow();
          });
 }
 

@@ -14,7 +14,13 @@ struct NextHop {
   /// When to choose again if `neighbor` is null; kNever if there is no route at all.
   Instant retry_at = kNever;
   /// The true next hop, if `neighbor` is only a detour to it.
-  NodeId detour_target{};
+  std::optional<ShortId> detour_target;
+  /// The link to the true next hop, if it is ready and no detour is taken.
+  const LinkQuality* link = nullptr;
+
+  bool is_suspect() const { return link != nullptr && link->is_suspect(); }
+
+  bool exists() const { return neighbor != nullptr || retry_at != kNever; }
 };
 
 class NextHops {
@@ -28,7 +34,7 @@ class NextHops {
 
   NextHop choose_next_hop(const Packet& packet, Instant now) const;
   /// Never a detour.
-  NextHop choose_downward(NodeId controller_id, Instant now) const;
+  NextHop choose_receipt_hop(NodeId controller_id, Instant now) const;
   Neighbor* find_downward_neighbor(NodeId controller_id) const;
 
   /// Returns the hop count after a downward hop, or nullopt at the limit. Ranks rise along a sound
@@ -36,13 +42,13 @@ class NextHops {
   std::optional<std::uint16_t> count_downward_hop(NodeId pump_id, Cost sender_rank,
                                                   std::uint16_t hop_count) const;
   Cost get_own_rank(NodeId pump_id) const;
-  /// True if the route to another pump costs less than the one to `pump_id`.
-  bool has_nearer_pump(NodeId pump_id) const;
+  /// True if the packets of a nearer pump are in the same flow as `packet`.
+  bool has_flow_collision(const Packet& packet) const;
 
  private:
   NextHop choose_upward(const Packet& packet, Instant now) const;
-  NextHop choose_direct(Neighbor* neighbor, Instant now) const;
-  NextHop choose_direct_or_detour(Neighbor* neighbor, Instant now) const;
+  NextHop choose_direct(Neighbor* neighbor, Flow flow, Instant now) const;
+  NextHop choose_direct_or_detour(Neighbor* neighbor, Flow flow, Instant now) const;
 
   Environment& environment_;
   NeighborTable& neighbors_;

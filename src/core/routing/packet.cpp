@@ -6,26 +6,42 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kKindShift = 14;
-constexpr unsigned kDetourTargetFlag = 1U << 13U;
-constexpr unsigned kDetourSourceFlag = 1U << 12U;
-constexpr unsigned kSequenceShift = 10;
+constexpr unsigned kOptionShift = 12;
+/// The fields of option types 1 to 3. Type 0 has none.
+constexpr std::array kOptions{&Packet::detour_source, &Packet::detour_target,
+                              &Packet::search_budget};
+constexpr unsigned kConfirmableFlag = 1U << 11U;
+constexpr unsigned kOddSequenceFlag = 1U << 10U;
+constexpr unsigned kBacklogFlag = kSerialCount;
+
+constexpr unsigned kFirstPumpFlow = to_underlying(kDetourFlow) + 1;
+/// A prime, so that 13 pump ids of almost any stride do not collide.
+constexpr unsigned kFlowsPerDirection = 13;
+static_assert(kFirstPumpFlow + 2 * kFlowsPerDirection <= kFlowCount);
 
 }  // namespace
 
+Flow get_pump_flow(NodeId pump_id, bool is_downward) {
+  const unsigned index = to_underlying(pump_id) % kFlowsPerDirection;
+  return static_cast<Flow>(kFirstPumpFlow + 2 * index + (is_downward ? 1 : 0));
+}
+
 LinkPayload encode_packet(const Packet& packet) {
-  LinkPayload payload;
+  unsigned option_type = kOptions.size();
+  while (option_type > 0 && !(packet.*kOptions[option_type - 1])) --option_type;
   const unsigned control = unsigned{to_underlying(packet.kind)} << kKindShift |
-                           unsigned{packet.sequence_bits} << kSequenceShift | packet.hop_count |
-                           (packet.detour_target != kNoNode ? kDetourTargetFlag : 0) |
-                           (packet.detour_source != kNoNode ? kDetourSourceFlag : 0);
-  Writer(payload)
-      .write_u16(static_cast<std::uint16_t>(control))
+                           option_type << kOptionShift |
+                           (packet.is_confirmable ? kConfirmableFlag : 0) |
+                           (packet.is_sequence_odd ? kOddSequenceFlag : 0) | packet.hop_count;
+  LinkPayload payload;
+  Writer writer(payload);
+  writer.write_u16(static_cast<std::uint16_t>(control))
       .write_node_id(packet.origin)
       .write_node_id(packet.destination)
-      .write_u16(packet.rank);
-  if (packet.detour_target != kNoNode) Writer(payload).write_node_id(packet.detour_target);
-  if (packet.detour_source != kNoNode) Writer(payload).write_node_id(packet.detour_source);
-  Writer(payload).write_bytes(packet.body);
+      .write_u16(packet.rank)
+      .write_u8(static_cast<std::uint8_t>(packet.serial | (packet.has_backlog ? kBacklogFlag : 0)));
+  if (option_type > 0) writer.write_u16((packet.*kOptions[option_type - 1]).value_or(0));
+  writer.write_bytes(packet.body);
   return payload;
 }
 
@@ -37,14 +53,16 @@ std::optional<Packet> parse_packet(ByteView payload) {
                 .origin = reader.read_node_id(),
                 .destination = reader.read_node_id(),
                 .rank = reader.read_u16(),
-                .sequence_bits = static_cast<std::uint8_t>(control >> kSequenceShift & 3U)};
-  if ((control & kDetourTargetFlag) != 0) {
-    packet.detour_target = reader.read_node_id();
-  } else if ((control & kDetourSourceFlag) != 0) {
-    packet.detour_source = reader.read_node_id();
+                .is_sequence_odd = (control & kOddSequenceFlag) != 0,
+                .is_confirmable = (control & kConfirmableFlag) != 0};
+  const std::uint8_t serial_byte = reader.read_u8();
+  packet.has_backlog = (serial_byte & kBacklogFlag) != 0;
+  packet.serial = serial_byte % kSerialCount;
+  if (const unsigned option_type = control >> kOptionShift & 3U; option_type > 0) {
+    packet.*kOptions[option_type - 1] = reader.read_u16();
   }
   const ByteView body = reader.read_remaining();
-  if (!reader.is_valid() || packet.kind > PacketKind::kPathUpdate || packet.origin == kNoNode ||
+  if (!reader.is_valid() || packet.kind > PacketKind::kDiscardable || packet.origin == kNoNode ||
       body.size() > kMaxSegmentBytes) {
     return std::nullopt;
   }

@@ -7,10 +7,18 @@
 namespace fieldmesh {
 
 enum class PacketKind : std::uint8_t {
-  kUpward = 0,      // A segment for a pump, forwarded by the route table.
-  kDownward = 1,    // A segment for a controller, forwarded along reverse paths.
-  kPathUpdate = 2,  // Upward; see PathUpdater.
+  kUpward = 0,       // A segment for a pump, forwarded by the route table.
+  kDownward = 1,     // A segment for a controller, forwarded along reverse paths.
+  kDiscardable = 2,  // As kUpward, but a congested relay may drop it.
 };
+
+inline constexpr Flow kReceiptFlow{1};
+/// Packets on their way to, or held by, the middle node of a detour.
+inline constexpr Flow kDetourFlow{2};
+/// Each direction of each pump is a flow of its own, unless two pump ids collide.
+Flow get_pump_flow(NodeId pump_id, bool is_downward);
+
+inline constexpr std::uint8_t kSerialCount = 128;
 
 struct Packet {
   PacketKind kind{};
@@ -19,15 +27,26 @@ struct Packet {
   NodeId destination{};
   /// The last sender's rank towards the pump, from which the receiver detects a loop.
   Cost rank = 0;
-  /// The low 2 bits of the sequence number that `rank` belongs to.
-  std::uint8_t sequence_bits = 0;
+  /// The lowest bit of the sequence number that `rank` belongs to.
+  bool is_sequence_odd = false;
+  /// The last sender keeps the packet until it is confirmed; see Confirmer.
+  bool is_confirmable = false;
+  /// The last sender has many more packets, so the receiver stays awake.
+  bool has_backlog = false;
+  /// Counts the origin's packets, modulo kSerialCount; see ReversePaths.
+  std::uint8_t serial = 0;
   /// If set, the receiver only passes the packet on to this neighbour, around a failing link.
-  NodeId detour_target{};
-  /// If set, the packet has come over a detour from this node. A frame has at most one of the two.
-  NodeId detour_source{};
+  std::optional<ShortId> detour_target;
+  /// If set, the packet has come over a detour from this node.
+  std::optional<ShortId> detour_source;
+  /// If set, the further copies that the receiver may make; see PathSearch. A frame has at most one
+  /// of these three fields.
+  std::optional<std::uint16_t> search_budget;
   ByteBuffer<kMaxSegmentBytes> body;
 
   bool is_downward() const { return kind == PacketKind::kDownward; }
+  NodeId get_pump_id() const { return is_downward() ? origin : destination; }
+  Flow get_flow() const { return get_pump_flow(get_pump_id(), is_downward()); }
 };
 
 struct AddressedReceipt {

@@ -6,11 +6,13 @@ namespace fieldmesh {
 namespace {
 
 constexpr std::size_t kMaxReceiptBurstCount = 2;
-constexpr int kReceiptsPerHopTime = 4;
 constexpr int kFullDelayGroupSize = 64;
 /// A relay with this load level holds receipts for 1 / kRelayHoldDivisor of the pump's delay.
 constexpr int kFullHoldLoad = 24;
 constexpr int kRelayHoldDivisor = 12;
+/// Beyond this many hops from the pump the hold falls with the square of the distance, so the holds
+/// of a path of any length add up to little more than the pump's delay.
+constexpr int kFullHoldDistance = 6;
 /// A longer hold fills frames better, which matters most on a battery.
 constexpr int kAlwaysOnContentionTimes = 120;
 constexpr Duration kLowPowerDelay = 4s;
@@ -30,7 +32,8 @@ ReceiptRelay::ReceiptRelay(Environment& environment, Links& links, const Revocat
 Duration ReceiptRelay::get_delay() const {
   return environment_.is_low_power()
              ? kLowPowerDelay
-             : kAlwaysOnContentionTimes * environment_.get_contention_time();
+             : std::min(kAlwaysOnContentionTimes * environment_.get_contention_time(),
+                        kLowPowerDelay);
 }
 
 bool ReceiptRelay::send_receipt(const AddressedReceipt& content) {
@@ -49,7 +52,7 @@ void ReceiptRelay::handle_batch(const AuthenticatedFrame& frame) {
     if (content.destination == environment_.own_id) {
       client_.handle_receipt(batch->origin, content.receipt);
     } else if (enqueue_receipt({batch->origin, content, *hop_count})) {
-      hold_receipts();
+      hold_receipts(batch->origin);
     } else {
       environment_.count_drop(DropReason::kQueueFull);
     }
@@ -67,16 +70,20 @@ bool ReceiptRelay::enqueue_receipt(const QueuedReceipt& receipt) {
     }
   }
   if (queue_.full()) return false;
+  if (queue_.empty()) progress_at_ = environment_.get_time();
   queue_.push_back(receipt);
+  update_backpressure();
   return true;
 }
 
-void ReceiptRelay::hold_receipts() {
+void ReceiptRelay::hold_receipts(NodeId origin) {
   // A busy relay gets its share of a group in many frames from several neighbours.
   const Instant now = environment_.get_time();
   if (now > release_at_) {
     const int load = std::min<int>(links_.load.get_level(now), kFullHoldLoad);
-    release_at_ = now + get_delay() * load / (kFullHoldLoad * kRelayHoldDivisor);
+    const int distance = std::max(next_hops_.get_own_rank(origin) / kUnitCost, kFullHoldDistance);
+    release_at_ = now + get_delay() * load / (kFullHoldLoad * kRelayHoldDivisor) *
+                            (kFullHoldDistance * kFullHoldDistance) / (distance * distance);
   }
   if (queue_.size() > queue_.capacity() / 4) release_at_ = now;
   transmit_at_ = std::min(transmit_at_, release_at_);
@@ -96,27 +103,33 @@ void ReceiptRelay::release_receipts(Instant now) {
   release_at_ = now + get_delay() * std::min(held_count, kFullDelayGroupSize) / kFullDelayGroupSize;
 }
 
-NextHop ReceiptRelay::choose_next_hop(NodeId destination, Instant now) const {
-  const NextHop hop = next_hops_.choose_downward(destination, now);
-  if (hop.neighbor == nullptr || now >= paced_until_[hop.neighbor->index]) return hop;
-  return {.retry_at = paced_until_[hop.neighbor->index]};
+void ReceiptRelay::update_backpressure() {
+  const bool has_room =
+      queue_.size() + kMaxReceiptBurstCount * kMaxReceiptsPerFrame <= queue_.capacity();
+  links_.transmitter.set_refused_flows(to_mask(kReceiptFlow), has_room ? 0 : to_mask(kReceiptFlow));
 }
 
 void ReceiptRelay::transmit_next(Instant now) {
   transmit_at_ = kNever;
   release_receipts(now);
+  const bool is_filling = queue_.size() > queue_.capacity() / 2;
+  // Two relays with full queues from different pumps can each wait for the other.
+  const bool is_deadlocked = is_filling && now - progress_at_ > kNoRouteTimeout;
   queue_.erase_if([&](const QueuedReceipt& queued) {
     if (!queued.is_released) return false;
     const NodeId destination = queued.content.destination;
     if (revocations_.is_revoked(queued.origin) || revocations_.is_revoked(destination)) return true;
-    const NextHop hop = choose_next_hop(destination, now);
+    const NextHop hop = next_hops_.choose_receipt_hop(destination, now);
     transmit_at_ = std::min(transmit_at_, hop.retry_at);
-    if (hop.retry_at == kNever) environment_.count_drop(DropReason::kNoRoute);
-    return hop.retry_at == kNever;
+    const bool is_dropped = !hop.exists() || (hop.is_suspect() && is_filling) || is_deadlocked;
+    if (is_dropped) environment_.count_drop(DropReason::kNoRoute);
+    return is_dropped;
   });
+  update_backpressure();
   for (QueuedReceipt& queued : queue_) {
     if (!queued.is_released) continue;
-    if (Neighbor* neighbor = choose_next_hop(queued.content.destination, now).neighbor) {
+    if (Neighbor* neighbor =
+            next_hops_.choose_receipt_hop(queued.content.destination, now).neighbor) {
       return transmit_burst(queued.origin, *neighbor, now);
     }
   }
@@ -131,7 +144,7 @@ void ReceiptRelay::transmit_burst(NodeId origin, Neighbor& neighbor, Instant now
     frames.push_back(
         links_.cipher.seal_frame(neighbor, FrameType::kReceipts, encode_receipt_batch(batch)));
   }
-  links_.transmitter.send_unicast(neighbor, frames, TrafficClass::kControl);
+  links_.transmitter.send_unicast(neighbor, frames, kReceiptFlow);
 }
 
 ReceiptBatch ReceiptRelay::build_batch(NodeId origin, const Neighbor& neighbor,
@@ -141,7 +154,7 @@ ReceiptBatch ReceiptRelay::build_batch(NodeId origin, const Neighbor& neighbor,
     if (batch.receipts.full()) break;
     const NodeId destination = queued.content.destination;
     if (!queued.is_released || queued.frame_index || queued.origin != origin ||
-        next_hops_.choose_downward(destination, now).neighbor != &neighbor) {
+        next_hops_.choose_receipt_hop(destination, now).neighbor != &neighbor) {
       continue;
     }
     batch.hop_count = std::max(batch.hop_count, queued.hop_count);
@@ -152,18 +165,13 @@ ReceiptBatch ReceiptRelay::build_batch(NodeId origin, const Neighbor& neighbor,
   return batch;
 }
 
-void ReceiptRelay::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
-  const std::size_t previous_size = queue_.size();
+void ReceiptRelay::handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& result) {
   queue_.erase_if([&](QueuedReceipt& queued) {
     const auto frame_index = std::exchange(queued.frame_index, std::nullopt);
     return frame_index && *frame_index < result.acknowledged_count;
   });
-  // Receipts have no backpressure, so a neighbour gets time to pass them on before it gets more.
-  const auto sent_count = static_cast<int>(previous_size - queue_.size());
-  if (neighbor != nullptr && sent_count >= int{kMaxReceiptsPerFrame}) {
-    paced_until_[neighbor->index] =
-        environment_.get_time() + sent_count * environment_.get_hop_time() / kReceiptsPerHopTime;
-  }
+  if (result.acknowledged_count > 0) progress_at_ = environment_.get_time();
+  update_backpressure();
   transmit_at_ = queue_.empty() ? kNever : Instant{};
 }
 

@@ -33,8 +33,8 @@ class ReceiptRelay final : public FrameSource {
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
-  NextHop choose_next_hop(NodeId destination, Instant now) const;
-  void hold_receipts();
+  void hold_receipts(NodeId origin);
+  void update_backpressure();
   void release_receipts(Instant now);
   bool enqueue_receipt(const QueuedReceipt& receipt);
   void transmit_burst(NodeId origin, Neighbor& neighbor, Instant now);
@@ -49,7 +49,8 @@ class ReceiptRelay final : public FrameSource {
   const NextHops& next_hops_;
   NetworkClient& client_;
   SpanVector<QueuedReceipt> queue_;
-  PerNeighbor<Instant> paced_until_{};
+  /// When a receipt last left the queue, or entered an empty one.
+  Instant progress_at_{};
   /// New receipts are held until this instant.
   Instant release_at_{};
 };

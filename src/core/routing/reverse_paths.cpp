@@ -1,57 +1,79 @@
 #include "core/routing/reverse_paths.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "core/base/mix_bits.h"
+#include "core/routing/packet.h"
 
 namespace fieldmesh {
 namespace {
 
+using Entry = ReversePaths::Entry;
+
 constexpr Duration kAgeInterval = 30s;
-constexpr unsigned kMaxAge = 7;
-constexpr unsigned kMaxRecentAge = 2;
+constexpr unsigned kMaxLifetime = 7;
+constexpr unsigned kMinRecentLifetime = 5;
+/// A serial that is further behind comes from a controller that has restarted.
+constexpr unsigned kMaxOvertakenCount = 16;
+
+std::uint32_t get_tag(NodeId id) { return to_underlying(id) / ReversePaths::kSetCount; }
+
+/// The offset by the tag's hash spreads strided ids evenly.
+std::size_t get_set_index(NodeId id) {
+  return (to_underlying(id) + mix_bits(get_tag(id))) % ReversePaths::kSetCount;
+}
+
+bool is_entry_of(Entry entry, NodeId id) { return entry.lifetime > 0 && entry.tag == get_tag(id); }
 
 }  // namespace
 
-bool ReversePaths::Entry::is_recent() const { return id != 0 && age <= kMaxRecentAge; }
-
-void ReversePaths::learn_path(NodeId id, NeighborIndex neighbor) {
-  const std::span<Entry> set = get_set(id);
-  // Entries are ordered by age, so the free ones come last.
-  const auto replaced = std::find_if(set.begin(), set.end() - 1, [id](Entry entry) {
-    return entry.id == to_underlying(id) || entry.id == 0;
-  });
-  std::move_backward(set.begin(), replaced, replaced + 1);
-  set.front() = {.id = to_underlying(id) & kMaxNodeId, .neighbor = neighbor & 0x1FU};
+void ReversePaths::learn_path(NodeId id, std::uint8_t serial, const Neighbor& neighbor) {
+  Entry& entry = find_entry(id);
+  const bool is_outdated = is_entry_of(entry, id) && entry.lifetime >= kMinRecentLifetime &&
+                           (unsigned{entry.serial} - serial) % kSerialCount <= kMaxOvertakenCount;
+  if (is_outdated && neighbors_[entry.neighbor].has_session()) return;
+  Entry* const first = get_set(get_set_index(id)).data();
+  std::move_backward(first, &entry, &entry + 1);
+  *first = {get_tag(id) & 0x1FFFFU, neighbor.index & 0x1FU, serial & 0x7FU, kMaxLifetime};
 }
 
-std::optional<NeighborIndex> ReversePaths::find_path(NodeId id) const {
-  for (const Entry entry : get_set(id)) {
-    if (entry.id == 0) break;
-    if (entry.id == to_underlying(id)) return static_cast<NeighborIndex>(entry.neighbor);
-  }
-  return std::nullopt;
+Neighbor* ReversePaths::find_path(NodeId id) const {
+  const Entry entry = find_entry(id);
+  Neighbor& neighbor = neighbors_[entry.neighbor];
+  return is_entry_of(entry, id) && neighbor.is_alive() ? &neighbor : nullptr;
 }
 
-void ReversePaths::remove_paths(NeighborIndex neighbor) {
-  const auto is_removed = [neighbor](Entry entry) { return entry.neighbor == neighbor; };
-  for (auto set = entries_.begin(); set != entries_.end(); set += kSetSize) {
-    if (set->id == 0) continue;
-    std::fill(std::remove_if(set, set + kSetSize, is_removed), set + kSetSize, Entry{});
+void ReversePaths::handle_link_change(const Neighbor& neighbor) {
+  const NodeId previous_id = std::exchange(neighbor_ids_[neighbor.index], neighbor.id);
+  if (previous_id == neighbor.id || previous_id == kNoNode) return;
+  const auto is_removed = [&](Entry entry) { return entry.neighbor == neighbor.index; };
+  for (std::size_t set_index = 0; set_index < kSetCount; ++set_index) {
+    const std::span<Entry> set = get_set(set_index);
+    if (set.front().lifetime == 0) continue;
+    std::fill(std::remove_if(set.begin(), set.end(), is_removed), set.end(), Entry{});
   }
 }
 
 Instant ReversePaths::run_timers(Instant now) {
   if (now < age_at_) return age_at_;
   for (Entry& entry : entries_) {
-    if (entry.id != 0 && entry.age++ == kMaxAge) entry = {};
+    if (entry.lifetime > 0) --entry.lifetime;
   }
   return age_at_ = now + kAgeInterval;
 }
 
-std::span<ReversePaths::Entry> ReversePaths::get_set(NodeId id) const {
-  // Fibonacci hashing spreads consecutive and strided ids evenly.
-  const std::uint64_t hash = static_cast<std::uint32_t>(to_underlying(id) * 0x9E3779B1U);
-  const auto set_index = static_cast<std::size_t>(hash * (entries_.size() / kSetSize) >> 32U);
-  return entries_.subspan(set_index * kSetSize, kSetSize);
+Entry& ReversePaths::find_entry(NodeId id) const {
+  const std::span<Entry> set = get_set(get_set_index(id));
+  // Entries are ordered by age, so the free ones come last.
+  return *std::find_if(set.begin(), set.end() - 1, [id](Entry entry) {
+    return entry.lifetime == 0 || entry.tag == get_tag(id);
+  });
+}
+
+std::span<Entry> ReversePaths::get_set(std::size_t set_index) const {
+  const std::size_t set_size = entries_.size() / kSetCount;
+  return entries_.subspan(set_index * set_size, set_size);
 }
 
 }  // namespace fieldmesh

@@ -1,12 +1,15 @@
-// The neighbour from which each controller's traffic last arrived. Commands and receipts follow
-// these entries away from a pump.
+// The neighbour from which each controller's newest packet first arrived. Commands and receipts
+// follow these entries away from a pump.
+//
+// Each step along a path leads to an entry from a newer packet, or from an earlier hop of the same
+// one. So paths have no loops, even if packets overtake each other or turn back at a broken link.
 #pragma once
 
 #include <optional>
 #include <span>
 
 #include "core/base/types.h"
-#include "core/link/neighbor_set.h"
+#include "core/link/neighbor_table.h"
 
 namespace fieldmesh {
 
@@ -14,33 +17,40 @@ namespace fieldmesh {
 /// reappears with that controller's next packet.
 class ReversePaths {
  public:
-  struct Entry {
-    std::uint32_t id : 24 = 0;  // 0 in a free entry.
-    std::uint32_t neighbor : 5 = 0;
-    std::uint32_t age : 3 = 0;
+  static constexpr std::uint32_t kSetCount = 128;
 
-    /// True for 60 to 90 s after the path is learned. An older entry has missed a keepalive, so
-    /// the controller's packets now take another path.
-    bool is_recent() const;
+  struct Entry {
+    /// The id divided by kSetCount. The remainder follows from the entry's set.
+    std::uint32_t tag : 17 = 0;
+    std::uint32_t neighbor : 5 = 0;
+    std::uint32_t serial : 7 = 0;
+    /// Counts down. 0 in a free entry.
+    std::uint32_t lifetime : 3 = 0;
   };
 
-  /// entries.size() is a multiple of kSetSize.
-  explicit ReversePaths(std::span<Entry> entries) : entries_(entries) {}
+  /// entries.size() is a multiple of kSetCount.
+  ReversePaths(NeighborTable& neighbors, std::span<Entry> entries)
+      : neighbors_(neighbors), entries_(entries) {}
 
-  void learn_path(NodeId id, NeighborIndex neighbor);
-  std::optional<NeighborIndex> find_path(NodeId id) const;
-  void remove_paths(NeighborIndex neighbor);
+  /// `serial` is that of the packet from `id` that `neighbor` has sent.
+  void learn_path(NodeId id, std::uint8_t serial, const Neighbor& neighbor);
+  /// Returns null unless the path leads to a live neighbour.
+  Neighbor* find_path(NodeId id) const;
+  void handle_link_change(const Neighbor& neighbor);
   /// Drops the entries that have not been learned again for a few keepalive intervals.
   Instant run_timers(Instant now);
-  std::span<const Entry> get_entries() const { return entries_; }
 
  private:
-  static constexpr std::size_t kSetSize = 32;
-
-  std::span<Entry> get_set(NodeId id) const;
+  std::span<Entry> get_set(std::size_t set_index) const;
+  /// Returns the entry of `id`, or else the one that it would replace.
+  Entry& find_entry(NodeId id) const;
 
   Instant age_at_{};
+  NeighborTable& neighbors_;
   std::span<Entry> entries_;
+  /// The node that each index means. Paths outlast a neighbour's restart, but not the reuse of its
+  /// index.
+  PerNeighbor<NodeId> neighbor_ids_{};
 };
 
 }  // namespace fieldmesh

@@ -8,11 +8,10 @@ namespace {
 constexpr Duration kInactiveDelay = 4s;
 /// A new sequence number resets ranks, which makes more neighbours feasible again.
 constexpr Duration kSequenceRefreshInterval = 10min;
+constexpr std::size_t kMaxUnicastNeighborCount = 10;
 constexpr Cost kConsiderableCost = 4 * kUnitCost;
 
-std::uint8_t get_sequence_bits(Distance distance) {
-  return to_underlying(distance.get_sequence()) & 3U;
-}
+bool is_sequence_odd(Distance distance) { return to_underlying(distance.get_sequence()) % 2 == 1; }
 
 }  // namespace
 
@@ -111,15 +110,19 @@ void Router::handle_request(const Neighbor& sender, const RouteRequest& request)
                             now - route->requested_at < 2 * environment_.get_reply_timeout();
   route->requested_sequence = std::max(route->requested_sequence, request.sequence);
   // A starved node repeats its own request with backoff, so requests cannot circulate.
-  if (route->is_reachable() && !is_forwarded) schedule_request(*route, now);
-  if (!route->is_reachable()) advertiser_.send_update(sender.index);
+  if (is_starved(*route)) {
+    advertiser_.send_update(sender.index);
+    if (route->request_count == 0 && route->is_reachable()) schedule_request(*route, now);
+  } else if (!is_forwarded) {
+    schedule_request(*route, now);
+  }
 }
 
 void Router::stamp_rank(Packet& packet) const {
-  const Route* route = table_.find_route(packet.is_downward() ? packet.origin : packet.destination);
+  const Route* route = table_.find_route(packet.get_pump_id());
   const Distance distance = route != nullptr ? route->distance : Distance{};
   packet.rank = distance.get_rank();
-  packet.sequence_bits = get_sequence_bits(distance);
+  packet.is_sequence_odd = is_sequence_odd(distance);
 }
 
 void Router::validate_hop(const Neighbor& sender, const Packet& packet) {
@@ -129,7 +132,7 @@ void Router::validate_hop(const Neighbor& sender, const Packet& packet) {
   if (route->active_until <= now && !route->is_reachable()) schedule_request(*route, now);
   route->active_until = std::max(route->active_until, now + kActivityTimeout);
 
-  const bool is_rank_inverted = packet.sequence_bits == get_sequence_bits(route->distance) &&
+  const bool is_rank_inverted = packet.is_sequence_odd == is_sequence_odd(route->distance) &&
                                 packet.rank <= route->distance.get_rank();
   const bool is_retracted = !route->is_reachable() && route->advertised_cost == kInfiniteCost;
   if (is_rank_inverted || is_retracted) advertiser_.send_update(sender.index);
@@ -185,6 +188,7 @@ void Router::update_route(Route& route) {
   const Instant now = environment_.get_time();
   if (route.is_reachable() != was_reachable) {
     route.request_count = 0;
+    announce_reachability(route);
     if (&route == &get_home_route()) environment_.observer.on_route_changed(route.is_reachable());
   }
   if (!route.is_reachable()) {
@@ -194,14 +198,39 @@ void Router::update_route(Route& route) {
   } else if (!was_reachable || route.distance.get_sequence() > previous_sequence) {
     notify_requesters(route);
   }
-  // A retraction waits until a sequence request has failed; see transmit_next().
-  if (route.is_reachable()) announce_change(route);
+  if (route.is_reachable() && is_starved(route)) {
+    // Unless its own link is the cause, the cheaper adverts may merely be older than the change.
+    schedule_request(
+        route, links_.neighbors[route.next_hop].quality.is_suspect() && route.request_count == 0
+                   ? now
+                   : now + kBeaconInterval * 3 / 2);
+  } else if (route.is_reachable()) {
+    route.request_count = 0;
+  }
+  announce_change(route);
+}
+
+bool Router::is_starved(const Route& route) const {
+  if (!route.is_reachable()) return true;
+  if (environment_.get_time() >= route.active_until) return false;
+  const auto cheapest = table_.find_cheapest(route, table_.find_advertisers(route));
+  return cheapest && table_.get_cost_via(route, *cheapest) + kConsiderableCost < route.cost;
+}
+
+void Router::announce_reachability(const Route& route) {
+  // Few neighbours means few other beacons to make up for a lost one.
+  if (links_.neighbors.get_sessions().size() > kMaxUnicastNeighborCount) return;
+  const NeighborSet advertisers = table_.find_advertisers(route);
+  for (const NeighborIndex index :
+       route.is_reachable() ? links_.neighbors.get_sessions() - advertisers : advertisers) {
+    advertiser_.send_update(index);
+  }
 }
 
 void Router::announce_change(const Route& route) {
   const bool is_active = environment_.get_time() < route.active_until;
   const int change = std::abs(route.cost - route.advertised_cost);
-  if (route.advertised_cost == kInfiniteCost) {
+  if ((route.advertised_cost == kInfiniteCost) == route.is_reachable()) {
     advertiser_.trigger_beacon(is_active ? environment_.get_reply_timeout() : kInactiveDelay);
   } else if (is_active && change > kConsiderableCost + route.cost / 8) {
     advertiser_.trigger_beacon(4 * environment_.get_reply_timeout());
@@ -258,18 +287,16 @@ void Router::transmit_next(Instant now) {
   earliest_request_at_ = std::ranges::min(request_deadlines_);
 
   Route& route = table_.get_routes()[requesting_route_index_];
-  if (route.is_reachable() && route.requesters.empty()) return;
-  const NeighborSet candidates = route.is_reachable() ? table_.find_feasible(route, route.distance)
-                                                      : table_.find_advertisers(route);
+  const bool is_own_request = is_starved(route);
+  if (!is_own_request && route.requesters.empty()) return;
+  const NeighborSet candidates =
+      is_own_request ? table_.find_advertisers(route) : table_.find_feasible(route, route.distance);
   const auto target = candidates.find_minimum([&](NeighborIndex index) {
     return std::pair(!links_.neighbors[index].accepts_traffic(now),
                      table_.get_cost_via(route, index));
   });
-  if (!route.is_reachable()) {
+  if (is_own_request) {
     const Duration reply_timeout = environment_.get_reply_timeout();
-    if ((!target || route.request_count > 0) && route.advertised_cost != kInfiniteCost) {
-      advertiser_.trigger_beacon(now < route.active_until ? reply_timeout : kInactiveDelay);
-    }
     const Duration delay = compute_backoff(4 * reply_timeout, route.request_count, kBeaconInterval);
     route.request_count =
         static_cast<std::uint8_t>(target ? std::min(route.request_count + 1, 16) : 0);

@@ -40,6 +40,9 @@ class Router final : public FrameSource {
   bool is_acceptable(const RouteAdvert& advert, const Route* route) const;
   void handle_request(const Neighbor& sender, const RouteRequest& request);
   void update_route(Route& route);
+  /// True if the route has no feasible next hop, or an unfeasible one that is considerably cheaper.
+  bool is_starved(const Route& route) const;
+  void announce_reachability(const Route& route);
   void announce_change(const Route& route);
   void notify_requesters(Route& route);
   void schedule_request(const Route& route, Instant deadline);

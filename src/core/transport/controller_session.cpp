@@ -9,6 +9,7 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kRepliesPerHello = 3;
+constexpr int kFirstPromotionFactor = 2;
 
 /// Assumes a field that is filled in every direction.
 std::int64_t estimate_nearer_count(const TransportContext& context) {
@@ -28,6 +29,7 @@ void ControllerSession::close_session() {
 }
 
 void ControllerSession::schedule_hello() {
+  reset_retry_priority();
   if (is_open()) return;
   hello_timeout_count_ = 0;
   hello_deadline_ = initiator_ ? std::min(hello_deadline_, compute_hello_deadline())
@@ -40,8 +42,9 @@ void ControllerSession::expedite_hello() {
 }
 
 void ControllerSession::send_hello() {
+  const auto priority = initiator_ ? choose_retry_priority(std::nullopt) : SegmentPriority::kNormal;
   if (!initiator_) initiator_.emplace(context_.crypto, context_.entropy, context_.identity);
-  transmit_segment(initiator_->encode_hello());
+  transmit_segment(initiator_->encode_hello(), priority);
   reply_budget_ = kRepliesPerHello;
   hello_deadline_ = compute_hello_deadline();
   ++hello_timeout_count_;
@@ -54,6 +57,7 @@ std::optional<SessionOffer> ControllerSession::handle_reply(ByteView segment) {
   if (!result) return std::nullopt;
 
   initiator_.reset();
+  reset_retry_priority();
   hello_deadline_ = kNever;
   hello_timeout_count_ = 0;
   const Instant now = context_.clock.get_time();
@@ -75,12 +79,13 @@ void ControllerSession::handle_reject(ByteView segment) {
   }
 }
 
-void ControllerSession::send_segment(SegmentType type, MessageId id, ByteView payload) {
+void ControllerSession::send_segment(SegmentType type, MessageId id, ByteView payload,
+                                     SegmentPriority priority) {
   const StateDigest& digest = context_.revocations.get_state().digest;
   const UpHeader header{type, static_cast<std::uint16_t>(next_counter_++),
                         truncate_sequence(id.sequence), battery_percent_, digest[0]};
   const Segment segment = seal_up_segment(context_.crypto, *keys_, header, {digest, id}, payload);
-  transmit_segment(segment);
+  transmit_segment(segment, priority);
   sent_segments_[header.counter % sent_segments_.size()] = {last_sent_at_, make_reject(segment)};
   if (header.counter == UINT16_MAX) close_session();
 }
@@ -95,22 +100,33 @@ void ControllerSession::set_battery_percent(std::optional<std::uint8_t> percent)
   battery_percent_ = percent ? std::min<std::uint8_t>(*percent, 100) : kUnknownBatteryPercent;
 }
 
-Instant ControllerSession::compute_hello_deadline() const {
-  const std::int64_t cost = context_.network.get_route_cost(context_.identity.pump_id);
+SegmentPriority ControllerSession::choose_retry_priority(std::optional<Duration> round_trip) {
   // In this time the pump can receive one segment from each controller that may be nearer to it.
   const Duration round_time =
       context_.network.get_segment_interval() * estimate_nearer_count(context_);
-  const Duration timeout =
-      std::min(kMinHelloTimeout + kHelloTimeoutPerCost * cost, context_.get_max_timeout());
-  const Duration limit = std::max(context_.get_max_timeout(), 3 * round_time);
-  return context_.clock.get_time() +
-         context_.add_jitter(apply_backoff(timeout, hello_timeout_count_, limit));
+  // Lasting congestion must not discard every retry of a segment that was really lost.
+  const Duration interval =
+      apply_backoff(kFirstPromotionFactor *
+                        std::max(context_.get_max_timeout(), round_trip.value_or(round_time / 2)),
+                    promotion_count_, kMaxCongestedTimeout);
+  if (context_.clock.get_time() - last_normal_at_ < interval) return SegmentPriority::kDiscardable;
+  ++promotion_count_;
+  return SegmentPriority::kNormal;
 }
 
-void ControllerSession::transmit_segment(ByteView segment) {
+Instant ControllerSession::compute_hello_deadline() const {
+  const std::int64_t cost = context_.network.get_route_cost(context_.identity.pump_id);
+  const Duration timeout = kMinHelloTimeout + kHelloTimeoutPerCost * cost;
+  return context_.clock.get_time() +
+         context_.add_jitter(
+             apply_backoff(timeout, hello_timeout_count_, context_.get_max_timeout()));
+}
+
+void ControllerSession::transmit_segment(ByteView segment, SegmentPriority priority) {
   // A refusal is handled like a loss, by the retransmission timers.
-  std::ignore = context_.network.send_segment(context_.identity.pump_id, segment);
+  std::ignore = context_.network.send_segment(context_.identity.pump_id, segment, priority);
   last_sent_at_ = context_.clock.get_time();
+  if (priority == SegmentPriority::kNormal) last_normal_at_ = last_sent_at_;
 }
 
 }  // namespace fieldmesh

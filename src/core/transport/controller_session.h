@@ -22,12 +22,15 @@ class ControllerSession {
   /// Discards the keys and schedules a new handshake.
   void close_session();
 
-  Instant get_hello_deadline() const { return context_.defer_deadline(hello_deadline_); }
+  Instant get_hello_deadline() const { return hello_deadline_; }
   /// The route has appeared: schedules the first hello, or cancels the backoff of a repeated one.
   void schedule_hello();
   /// A message is waiting: skips the random delay before the first hello.
   void expedite_hello();
   void send_hello();
+  /// Retries are discardable, except for one after each of a series of doubling intervals.
+  SegmentPriority choose_retry_priority(std::optional<Duration> round_trip);
+  void reset_retry_priority() { promotion_count_ = 0; }
   /// Returns the pump's offer if `segment` opened the session.
   std::optional<SessionOffer> handle_reply(ByteView segment);
   /// Closes the session if `segment` quotes a recent segment of it.
@@ -36,7 +39,8 @@ class ControllerSession {
   void ignore_earlier_rejects() { first_rejectable_counter_ = next_counter_; }
 
   /// Requires is_open(). Closes the session when its counter is exhausted.
-  void send_segment(SegmentType type, MessageId id, ByteView payload);
+  void send_segment(SegmentType type, MessageId id, ByteView payload,
+                    SegmentPriority priority = SegmentPriority::kNormal);
   std::uint32_t get_next_counter() const { return next_counter_; }
   Instant get_last_send_time() const { return last_sent_at_; }
   /// Returns the time since the segment with `counter` was sent, if it is among the latest.
@@ -51,7 +55,7 @@ class ControllerSession {
   };
 
   Instant compute_hello_deadline() const;
-  void transmit_segment(ByteView segment);
+  void transmit_segment(ByteView segment, SegmentPriority priority);
 
   const TransportContext& context_;
   std::optional<SessionInitiator> initiator_;
@@ -68,6 +72,9 @@ class ControllerSession {
   std::uint32_t next_counter_ = 1;
   std::uint32_t first_rejectable_counter_ = 1;
   std::array<SentSegment, kMaxWindowSize> sent_segments_{};  // Indexed by counter, modulo the size.
+  /// When the last segment of normal priority was sent.
+  Instant last_normal_at_{};
+  unsigned promotion_count_ = 0;
   Instant last_sent_at_{};
   std::uint8_t battery_percent_ = kUnknownBatteryPercent;
 };

@@ -18,6 +18,13 @@ ControllerTransport::ControllerTransport(const TransportContext& context, Flash&
   handle_state_change();
 }
 
+bool ControllerTransport::is_segment_early(ByteView segment) const {
+  const auto header = parse_down_header(segment);
+  const SequenceNumber expected = receiver_.get_position().sequence;
+  return session_.is_open() && header && header->type != SegmentType::kDownControl &&
+         expand_sequence(header->sequence_bits, expected) > expected;
+}
+
 void ControllerTransport::handle_segment(NodeId origin, ByteView segment) {
   if (is_revoked_ || origin != context_.identity.pump_id) return;
   const SegmentType type = get_segment_type(segment);

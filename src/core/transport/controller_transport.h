@@ -17,6 +17,7 @@ class ControllerTransport {
   ControllerTransport& operator=(const ControllerTransport&) = delete;
 
   // As in NetworkClient.
+  bool is_segment_early(ByteView segment) const;
   void handle_segment(NodeId origin, ByteView segment);
   void handle_receipt(NodeId origin, const Receipt& receipt);
   void handle_state_change();

@@ -35,6 +35,8 @@ void OutboxSender::handle_status(const StreamStatus& status) {
   // On one disk the position grows with the echo, so only a new echo proves that it moved back.
   if (status.echo > highest_echo_) {
     highest_echo_ = status.echo;
+    session_.reset_retry_priority();
+    repeat_count_ = 0;
     if (const auto age = session_.get_segment_age(status.echo)) window_.record_round_trip(*age);
   } else if (status.echo < highest_echo_ || is_rolled_back || is_other_stream) {
     return;
@@ -48,16 +50,23 @@ void OutboxSender::handle_status(const StreamStatus& status) {
   const std::size_t settled_count = outbox_.apply_status(status);
   if (settled_count > 0) window_.record_progress(settled_count);
 
-  const bool is_loss_confirmed = recovery_counter_ && status.echo >= *recovery_counter_;
+  const bool is_lost = is_loss_confirmed(status, settled_count);
   const bool is_request_answered = !was_stream_open && settled_count > 0;
-  if (is_rolled_back || is_loss_confirmed || is_request_answered ||
-      is_stream_open() != was_stream_open) {
+  if (is_rolled_back || is_lost || is_request_answered || is_stream_open() != was_stream_open) {
     restart_window();
   }
-  if (settled_count > 0) recovery_counter_.reset();
   if (outbox_.get_head().stream != head.stream) session_.ignore_earlier_rejects();
   // Only a handshake tells from which message to continue in these cases.
   if (is_other_stream || outbox_.has_unsettled_message()) session_.close_session();
+}
+
+bool OutboxSender::is_loss_confirmed(const StreamStatus& status, std::size_t settled_count) {
+  if (recovery_ && settled_count >= recovery_->message_count) recovery_.reset();
+  if (!recovery_) return false;
+  recovery_->message_count -= settled_count;
+  const auto round_trip = session_.get_segment_age(status.echo);
+  return status.echo > recovery_->counter && round_trip &&
+         context_.clock.get_time() - recovery_->sent_at > 3 * *round_trip / 2;
 }
 
 void OutboxSender::handle_receipt(const ReceiptContent& receipt) {
@@ -68,28 +77,29 @@ void OutboxSender::handle_receipt(const ReceiptContent& receipt) {
 
 void OutboxSender::handle_route_restored() {
   window_.reset_backoff();
+  repeat_count_ = 0;
   route_restored_at_ = context_.clock.get_time();
 }
 
 Instant OutboxSender::get_deadline() const {
   if (has_unsent_segment()) return Instant{};
-  if (window_.get_in_flight_count() > 0) return context_.defer_deadline(window_.get_deadline());
+  if (window_.get_in_flight_count() > 0) return window_.get_deadline();
   const Instant sent_at = session_.get_last_send_time();
-  return context_.defer_deadline(sent_at < route_restored_at_
-                                     ? route_restored_at_
-                                     : sent_at + window_.scale_interval(keepalive_interval_));
+  return sent_at < route_restored_at_ ? route_restored_at_
+                                      : sent_at + window_.scale_interval(keepalive_interval_);
 }
 
 void OutboxSender::send_next_segment() {
   const std::size_t in_flight_count = window_.get_in_flight_count();
   if (!has_unsent_segment()) {
     if (in_flight_count > 0) return handle_timeout();
-    return session_.send_segment(SegmentType::kKeepalive, outbox_.get_head(), {});
+    return session_.send_segment(SegmentType::kKeepalive, outbox_.get_head(), {},
+                                 SegmentPriority::kDiscardable);
   }
   if (!is_stream_open()) {
-    send_request();
+    send_request(SegmentPriority::kNormal);
     window_.record_send();
-  } else if (send_message(in_flight_count)) {
+  } else if (send_message(in_flight_count, SegmentPriority::kNormal)) {
     window_.record_send();
   }
 }
@@ -101,21 +111,21 @@ bool OutboxSender::has_unsent_segment() const {
          in_flight_count < outbox_.get_backlog_count();
 }
 
-void OutboxSender::send_request() {
+void OutboxSender::send_request(SegmentPriority priority) {
   const StreamRequest request{.first = outbox_.get_head(),
                               .expected_position = pump_position_,
                               .is_unordered = !outbox_.is_head_ordered()};
   const StreamControl control{receiver_.take_status(), request, outbox_.get_backlog_count() == 0};
-  session_.send_segment(SegmentType::kUpControl, {}, encode_stream_control(control));
+  session_.send_segment(SegmentType::kUpControl, {}, encode_stream_control(control), priority);
 }
 
-bool OutboxSender::send_message(std::size_t offset) {
+bool OutboxSender::send_message(std::size_t offset, SegmentPriority priority) {
   const auto message = outbox_.read_message(offset);
   is_stream_exhausted_ = !message;
   if (message) {
     const bool is_valve = message->kind == MessageKind::kValve;
     session_.send_segment(is_valve ? SegmentType::kUpValve : SegmentType::kUpApplication,
-                          message->id, message->payload);
+                          message->id, message->payload, priority);
   } else if (offset == 0) {
     // The head was evicted during a refill, or has become corrupt. A request will skip it.
     outbox_.seek_to(outbox_.get_head().sequence);
@@ -125,30 +135,28 @@ bool OutboxSender::send_message(std::size_t offset) {
 }
 
 void OutboxSender::handle_timeout() {
-  if (!recovery_counter_) recovery_counter_ = session_.get_next_counter();
+  if (!recovery_)
+    recovery_ = {window_.get_in_flight_count(), session_.get_next_counter() - 1,
+                 session_.get_last_send_time()};
   window_.record_timeout();
+  const SegmentPriority priority = session_.choose_retry_priority(
+      is_confirmed_ ? std::optional(window_.get_latest_round_trip()) : std::nullopt);
   if (!is_stream_open()) {
-    send_request();
-  } else if (window_.get_timeout_count() <= kMaxRepeatCount &&
-             window_.get_latest_round_trip() <
-                 context_.network.get_receipt_delay() + kCongestedRoundTrip) {
-    send_message(0);
-    // If only receipts are being lost, a newer message must not wait for one.
-    const std::size_t offset = window_.get_in_flight_count();
-    if (offset < std::min(outbox_.get_backlog_count(), kInitialWindowSize) &&
-        context_.network.has_segment_capacity() && send_message(offset)) {
-      window_.record_send();
-    }
+    send_request(priority);
+  } else if (repeat_count_ < kMaxRepeatCount && context_.clock.get_time() - recovery_->sent_at >
+                                                    window_.get_latest_round_trip() * 3 / 2) {
+    ++repeat_count_;
+    send_message(0, priority);
   } else {
     // More losses in a row are less likely than congestion or an outage, so save the airtime.
-    session_.send_segment(SegmentType::kProbe, outbox_.get_head(), {});
+    session_.send_segment(SegmentType::kProbe, outbox_.get_head(), {}, priority);
   }
 }
 
 void OutboxSender::restart_window() {
   window_.clear_in_flight();
   window_.reset_backoff();
-  recovery_counter_.reset();
+  recovery_.reset();
 }
 
 }  // namespace fieldmesh

@@ -27,12 +27,22 @@ class OutboxSender {
   void send_next_segment();
 
  private:
+  /// The messages that were in flight at a timeout and are still unacknowledged.
+  struct Recovery {
+    std::size_t message_count = 0;
+    /// That of the last segment before the timeout.
+    std::uint32_t counter = 0;
+    Instant sent_at{};
+  };
+
+  /// True if a segment that was sent well after the messages of `recovery_` has overtaken them.
+  bool is_loss_confirmed(const StreamStatus& status, std::size_t settled_count);
   /// True if the pump expects the outbox's head next.
   bool is_stream_open() const { return is_confirmed_ && pump_position_ == outbox_.get_head(); }
   bool has_unsent_segment() const;
-  void send_request();
+  void send_request(SegmentPriority priority);
   /// Returns false if the message `offset` after the head cannot be sent in the open stream.
-  bool send_message(std::size_t offset);
+  bool send_message(std::size_t offset, SegmentPriority priority);
   void handle_timeout();
   void restart_window();
 
@@ -51,9 +61,9 @@ class OutboxSender {
   /// The message after those in flight is in another stream or unreadable, so it has to wait.
   bool is_stream_exhausted_ = false;
   std::uint32_t highest_echo_ = 0;
-  /// The counter of the first segment sent after a timeout. Its echo shows that whatever was sent
-  /// earlier and is still unacknowledged is lost, rather than delayed.
-  std::optional<std::uint32_t> recovery_counter_;
+  /// Timeouts since the last answer that have repeated a message.
+  unsigned repeat_count_ = 0;
+  std::optional<Recovery> recovery_;
 };
 
 }  // namespace fieldmesh

@@ -5,7 +5,7 @@
 namespace fieldmesh {
 
 Duration SendWindow::scale_interval(Duration interval) const {
-  return std::clamp(std::ranges::min(latest_round_trips_) * 3, interval, kMaxCongestedTimeout);
+  return std::clamp(std::ranges::min(latest_round_trips_) * 3 / 2, interval, kMaxCongestedTimeout);
 }
 
 void SendWindow::record_round_trip(Duration sample) {
@@ -20,6 +20,7 @@ void SendWindow::record_round_trip(Duration sample) {
   const Duration error = sample - smoothed_round_trip_;
   round_trip_deviation_ += (std::chrono::abs(error) - round_trip_deviation_) / 4;
   smoothed_round_trip_ += error / 4;
+  if (in_flight_count_ > 0) deadline_ = std::min(deadline_, compute_deadline());
 }
 
 void SendWindow::record_send() {
@@ -40,7 +41,7 @@ void SendWindow::record_progress(std::size_t count) {
 
 void SendWindow::record_timeout() {
   ++timeout_count_;
-  size_ = 1;
+  size_ = context_.identity.is_pump() ? 1 : kInitialWindowSize;
   deadline_ = compute_deadline();
 }
 
@@ -67,7 +68,10 @@ Instant SendWindow::compute_deadline() const {
   if (!context_.identity.is_pump()) timeout += context_.network.get_receipt_delay();
   // The mesh needs two timeouts to route around a dead relay, and traffic should follow at once.
   const unsigned backoff_count = std::max(timeout_count_, 1U) - 1;
-  timeout = apply_backoff(timeout, backoff_count, scale_interval(context_.get_max_timeout()));
+  // A controller's retries are discardable, so they need not wait for a long round trip.
+  const Duration limit = context_.identity.is_pump() ? scale_interval(context_.get_max_timeout())
+                                                     : context_.get_max_timeout();
+  timeout = apply_backoff(timeout, backoff_count, limit);
   return context_.clock.get_time() + context_.add_jitter(timeout);
 }
 

@@ -26,7 +26,7 @@ class SendWindow {
   void record_send();
   /// The oldest `count` messages are settled.
   void record_progress(std::size_t count);
-  /// Shrinks the window to one message and restarts the timer with twice the timeout.
+  /// Shrinks the window and restarts the timer with twice the timeout.
   void record_timeout();
   /// Treats everything in flight as lost, so that it is sent again.
   void clear_in_flight();

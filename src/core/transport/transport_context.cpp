@@ -22,13 +22,7 @@ tl::expected<void, SendError> TransportContext::check_message(NodeId destination
 }
 
 Duration TransportContext::get_max_timeout() const {
-  return kMaxRetransmitTimeout + kMaxTimeoutPerCost * network.get_route_cost(identity.pump_id);
-}
-
-Instant TransportContext::defer_deadline(Instant deadline) const {
-  if (deadline == kNever || !network.is_congested()) return deadline;
-  // Bounded, because the queue before a weak link may never become empty.
-  return deadline + network.get_segment_interval() * kControllersPerPump;
+  return kMaxRetransmitTimeout + network.estimate_round_trip(identity.pump_id);
 }
 
 std::uint64_t TransportContext::generate_u64() const {

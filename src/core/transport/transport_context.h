@@ -27,8 +27,6 @@ struct TransportContext {
                                                             ByteView payload) const;
   /// The longest retransmission timeout while there is no sign of congestion.
   Duration get_max_timeout() const;
-  /// Returns `deadline`, postponed while the Network is congested.
-  Instant defer_deadline(Instant deadline) const;
   std::uint64_t generate_u64() const;
   /// Returns a uniformly distributed duration in [0, limit].
   Duration generate_delay(Duration limit) const;

@@ -35,6 +35,8 @@ std::string_view get_frame_type_name(FrameType type) {
       return "order_inventory";
     case FrameType::kOrderChunk:
       return "order_chunk";
+    case FrameType::kConfirmation:
+      return "confirmation";
     case FrameType::kPacket:
       return "packet";
     case FrameType::kReceipts:

@@ -31,6 +31,7 @@ enum class FrameType : std::uint8_t {
   kOrderInventory = 0x32,
   kOrderChunk = 0x33,
   kOrderNotice = 0x34,
+  kConfirmation = 0x35,
   // Encrypted under the pairwise key mixed with the epoch key.
   kPacket = 0x38,
   kReceipts = 0x39,
@@ -48,7 +49,7 @@ constexpr bool is_handshake(FrameType type) {
   return type >= FrameType::kHello && type <= FrameType::kHelloConfirm;
 }
 constexpr bool uses_control_key(FrameType type) {
-  return type >= FrameType::kStatus && type <= FrameType::kOrderNotice;
+  return type >= FrameType::kStatus && type <= FrameType::kConfirmation;
 }
 constexpr bool uses_traffic_key(FrameType type) {
   return type >= FrameType::kPacket && type <= FrameType::kRouteRequest;

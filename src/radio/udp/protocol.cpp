@@ -25,6 +25,8 @@ class Encoder {
   void visit_value(std::uint8_t value) { writer_.write_u8(value); }
   void visit_value(std::int8_t value) { writer_.write_u8(value); }
   void visit_value(std::uint16_t value) { writer_.write_u16(value); }
+  void visit_value(std::uint32_t value) { writer_.write_u32(value); }
+  void visit_value(Flow flow) { visit_value(to_underlying(flow)); }
   void visit_value(std::uint64_t value) { writer_.write_u64(value); }
   void visit_value(NodeId value) { writer_.write_node_id(value); }
   void visit_value(TransmitStatus value) { writer_.write_u8(to_underlying(value)); }
@@ -53,6 +55,8 @@ class Decoder {
   void visit_value(std::uint8_t& value) { value = reader_.read_u8(); }
   void visit_value(std::int8_t& value) { value = static_cast<std::int8_t>(reader_.read_u8()); }
   void visit_value(std::uint16_t& value) { value = reader_.read_u16(); }
+  void visit_value(std::uint32_t& value) { value = reader_.read_u32(); }
+  void visit_value(Flow& flow) { flow = Flow{reader_.read_u8()}; }
   void visit_value(std::uint64_t& value) { value = reader_.read_u64(); }
   void visit_value(NodeId& value) { value = reader_.read_node_id(); }
   void visit_value(TransmitStatus& value) {
@@ -103,10 +107,10 @@ struct Layout {
   void visit_field(PeriodicSchedule& schedule) { visit_fields(schedule.anchor, schedule.interval); }
   void visit_field(ListenSettings& settings) {
     visit_fields(settings.address, settings.continuous_until, settings.samples,
-                 settings.sample_window, settings.linger, settings.accepts_bulk);
+                 settings.sample_window, settings.linger, settings.refused_flows);
   }
   void visit_field(TransmitRequest& request) {
-    visit_fields(request.destination, request.channel, request.is_bulk, request.start,
+    visit_fields(request.destination, request.channel, request.flow, request.start,
                  request.backoff_slot_count, request.max_attempt_count, request.call_duration,
                  request.frames);
   }

@@ -1,0 +1,118 @@
+#include "core/routing/reverse_paths.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "radio/random.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr NodeId kId{5};
+
+/// A table of `SetSize` entries per set, beside a session with every neighbour.
+template <std::size_t SetSize>
+struct TestPaths final : LinkListener {
+  TestPaths() {
+    for (std::uint32_t index = 0; index < kMaxSessionCount; ++index) add_neighbor();
+  }
+  void add_neighbor() {
+    neighbors.start_session(neighbors.add_neighbor(NodeId{++last_id}, {}), {}, 20, {});
+  }
+  void handle_link_change(Neighbor& neighbor, LinkState /*previous_state*/) override {
+    paths.handle_link_change(neighbor);
+  }
+  void learn_path(NodeId id, unsigned serial, NeighborIndex index) {
+    paths.learn_path(id, static_cast<std::uint8_t>(serial), neighbors[index]);
+  }
+  /// Returns -1 if there is no path.
+  int find_index(NodeId id) const {
+    const Neighbor* neighbor = paths.find_path(id);
+    return neighbor != nullptr ? neighbor->index : -1;
+  }
+
+  std::uint32_t last_id = 0;
+  NeighborTable neighbors{*this};
+  std::array<ReversePaths::Entry, SetSize * ReversePaths::kSetCount> entries{};
+  ReversePaths paths{neighbors, entries};
+};
+
+/// Returns ids that compete for the entries of one set.
+std::vector<NodeId> find_colliding_ids(std::size_t count) {
+  TestPaths<1> table;
+  std::vector<NodeId> ids;
+  for (std::uint32_t id = kMaxNodeId; ids.size() < count; --id) {
+    table.learn_path(kId, 0, 0);
+    table.learn_path(NodeId{id}, 0, 0);
+    if (table.find_index(kId) < 0) ids.push_back(NodeId{id});
+  }
+  return ids;
+}
+
+TEST(ReversePaths, EntryOutlivesThreeKeepalivesAndThenExpires) {
+  TestPaths<2> table;
+  Instant now = table.paths.run_timers({});
+  const Instant learned_at = now;
+  table.learn_path(kId, 0, 27);
+  for (; now < learned_at + 3 * kKeepaliveInterval; now += 1s) table.paths.run_timers(now);
+  EXPECT_EQ(table.find_index(kId), 27);
+  for (unsigned serial = 0; now < learned_at + 10 * kKeepaliveInterval; now += 1s) {
+    table.learn_path(NodeId{6}, serial++, 2);
+    table.paths.run_timers(now);
+  }
+  EXPECT_EQ(table.find_index(kId), -1);
+  EXPECT_EQ(table.find_index(NodeId{6}), 2);
+}
+
+TEST(ReversePaths, OvertakenOrReturningPacketChangesNoPath) {
+  TestPaths<1> table;
+  table.learn_path(kId, 1, 7);
+  for (const unsigned serial : {1U, 0U, 127U}) table.learn_path(kId, serial, 8);
+  EXPECT_EQ(table.find_index(kId), 7);
+  table.learn_path(kId, 2, 8);
+  EXPECT_EQ(table.find_index(kId), 8);
+}
+
+TEST(ReversePaths, AnySerialReplacesAnEntryThatHasMissedAKeepalive) {
+  TestPaths<1> table;
+  table.paths.run_timers({});
+  table.learn_path(kId, 1, 7);
+  Instant now{};
+  for (; now < Instant{60s}; now += 1s) table.paths.run_timers(now);
+  table.learn_path(kId, 0, 8);
+  EXPECT_EQ(table.find_index(kId), 7);
+  for (; now <= Instant{90s}; now += 1s) table.paths.run_timers(now);
+  table.learn_path(kId, 0, 8);
+  EXPECT_EQ(table.find_index(kId), 8);
+}
+
+RC_GTEST_PROP(ReversePaths, SetMatchesALeastRecentlyUsedList, (std::uint64_t seed)) {
+  constexpr std::size_t kSetSize = 32;
+  radio::Random random(seed);
+  TestPaths<kSetSize> table;
+  using Path = std::pair<NodeId, NeighborIndex>;
+  std::vector<Path> model;  // Oldest first.
+  const std::vector<NodeId> ids = find_colliding_ids(50);
+  std::vector<unsigned> serials(ids.size());
+  for (int step = 0; step < 500; ++step) {
+    const std::size_t id_index = random.draw_below(50);
+    const NodeId id = ids[id_index];
+    const auto neighbor = static_cast<NeighborIndex>(random.draw_below(kMaxSessionCount));
+    table.learn_path(id, serials[id_index]++, neighbor);
+    std::erase_if(model, [&](const Path& path) { return path.first == id; });
+    model.emplace_back(id, neighbor);
+    if (model.size() > kSetSize) model.erase(model.begin());
+    if (random.draw_below(20) == 0) {
+      table.neighbors.remove_neighbor(table.neighbors[neighbor]);
+      table.add_neighbor();  // Takes the same index.
+      std::erase_if(model, [&](const Path& path) { return path.second == neighbor; });
+    }
+
+    const NodeId queried_id = ids[random.draw_below(50)];
+    const auto expected = std::ranges::find(model, queried_id, &Path::first);
+    RC_ASSERT(table.find_index(queried_id) == (expected != model.end() ? expected->second : -1));
+  }
+}
+
+}  // namespace
+}  // namespace fieldmesh
