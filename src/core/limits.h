@@ -116,6 +116,9 @@ inline constexpr Duration kWeakLinkDelay = 6s;
 inline constexpr RateLimit kHandshakeRate{6, 2s};
 /// Status queries that unauthenticated frames may cause.
 inline constexpr RateLimit kHintRate{8, 1s};
+/// Those of them that nodes without a session cause, per state. A revoked node hears these for
+/// ever.
+inline constexpr RateLimit kEpochHintRate{4, 30s};
 /// A link in use is queried after five beacon intervals without an authenticated frame.
 inline constexpr Duration kSilenceTimeout = 40s;
 /// Five mean loss bursts: 1 burst in 150 makes routes avoid the link.

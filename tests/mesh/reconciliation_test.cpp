@@ -1,6 +1,7 @@
 // Nodes that miss the key offers of a rotation.
 #include <gmock/gmock.h>
 
+#include "core/epoch/key_offer.h"
 #include "mesh/node_device.h"
 
 namespace fieldmesh::test {
@@ -39,6 +40,16 @@ TEST_F(ReconciliationTest, OfferFromANodeWithoutASessionCausesAQuery) {
   apply_orders_without_leaf(1);
   overhear_last_offer_of_pump();
   EXPECT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
+}
+
+TEST_F(ReconciliationTest, EpochThatNoNeighborHasCausesFewQueries) {
+  mesh.sent_frames.clear();
+  for (int count = 0; count < 60; ++count) {
+    leaf.receive_frame(encode_key_offer(NodeId{50}, {.epoch = Epoch{9}}));
+    mesh.run_for(1s);
+  }
+  EXPECT_THAT(mesh.find_sent_frames(FrameType::kStatus, leaf.id).size(),
+              testing::AllOf(testing::Ge(1U), testing::Le(6U)));
 }
 
 TEST_F(ReconciliationTest, FourMissedOrdersNeedNoFetch) {

@@ -112,7 +112,9 @@ void Reconciler::handle_epoch_hint(Epoch epoch) {
         return std::pair(!neighbor.is_alive(),
                          environment_.draw_index(neighbor.quality.get_cost()));
       });
-  if (index) handle_hint(links_.neighbors[*index]);
+  if (index && epoch_hint_budget_.try_consume_token(environment_.get_time())) {
+    handle_hint(links_.neighbors[*index]);
+  }
 }
 
 void Reconciler::handle_link_change(const Neighbor& neighbor, LinkState previous_state) {
@@ -136,6 +138,7 @@ void Reconciler::handle_link_change(const Neighbor& neighbor, LinkState previous
 void Reconciler::handle_state_change() {
   same_state_.clear();
   hint_budget_ = {};
+  epoch_hint_budget_ = {};
   // A node that learns of its own revocation gets no key, but still passes the order on. One that
   // has lost an order asks for it.
   const RevocationLog& revocations = keeper_.get_revocations();

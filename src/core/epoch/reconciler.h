@@ -66,6 +66,7 @@ class Reconciler final : public FrameSource {
   NeighborSet hinted_;
   NeighborIndex last_hinted_ = 0;
   RateLimiter<kHintRate> hint_budget_;
+  RateLimiter<kEpochHintRate> epoch_hint_budget_;
   PerNeighbor<std::int8_t> received_snr_db_{};
 };
 

@@ -8,6 +8,8 @@ namespace {
 constexpr unsigned kMaxAttemptCount = 5;
 /// For a hello or reply whose addressee may be forged, and which the next beacon causes again.
 constexpr unsigned kMaxUnprovenAttemptCount = 2;
+/// After more, the node is probably being ignored, as a revoked one is.
+constexpr unsigned kMaxUnansweredHelloCount = 6;
 /// Spreads the hellos of all the nodes that heard the same beacon.
 constexpr int kHelloJitterHopTimes = 32;
 constexpr int kUrgentHelloJitterHopTimes = 3;
@@ -175,7 +177,8 @@ void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
   const Duration reply_timeout = environment_.get_reply_timeout();
   if (result.status != TransmitStatus::kSent) {
     schedule_.schedule_retry(neighbor->index, reply_timeout / 4);
-  } else if (peer.pending_type == FrameType::kHello && peer.demand == LinkDemand::kRequired) {
+  } else if (peer.pending_type == FrameType::kHello && peer.demand == LinkDemand::kRequired &&
+             unanswered_hello_count_ <= kMaxUnansweredHelloCount) {
     schedule_.schedule_retry(neighbor->index, 2 * reply_timeout);  // The reply may be lost.
   }
 }
