@@ -43,13 +43,13 @@ class Handshake final : public FrameSource {
   };
 
   struct Peer {
+    /// Unauthenticated, so it replaces Neighbor::sampled_at only with a new session.
+    std::optional<Instant> sampled_at;
+    Instant reserved_until{};
     std::optional<SymmetricKey> static_secret;  // Set once the certificate is verified.
     HandshakeNonce own_nonce{};
     /// What the pending frame needs: the peer's nonce for a reply, ours as used for a confirmation.
     HandshakeNonce pending_nonce{};
-    /// Unauthenticated, so it replaces Neighbor::sampled_at only with a new session.
-    std::optional<Instant> sampled_at;
-    Instant reserved_until{};
     FrameType pending_type = FrameType::kHello;
     LinkDemand demand = LinkDemand::kOptional;
     /// The node has sent a hello, so one answer needs no budget, which a flood may have used up.

@@ -43,6 +43,9 @@ struct Neighbor {
   NodeId id{};
   NeighborIndex index = 0;
   LinkState state = LinkState::kUnauthenticated;
+  bool is_pump = false;
+  /// From its last beacon.
+  std::uint8_t load = 0;
   /// The last authenticated frame.
   Instant heard_at{};
   /// When the link last carried traffic or a selected route. The oldest is evicted first.
@@ -52,9 +55,7 @@ struct Neighbor {
   std::optional<Instant> sampled_at;
   /// Its receiver is probably on until this instant.
   Instant awake_until{};
-  bool is_pump = false;
   /// From its last beacon.
-  std::uint8_t load = 0;
   NeighborFilter live_neighbors;
   LinkSession session;
 

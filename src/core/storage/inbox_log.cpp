@@ -114,6 +114,10 @@ std::optional<InboxMessage> find_message_after(const RecordLog& log, InboxCursor
   return find_message(log, page_begin, cursor);
 }
 
+tl::expected<LogPosition, LogError> append_record(RecordLog& log, const Record& record) {
+  return log.append_record(record.type, record.payload);
+}
+
 bool is_earlier(const std::optional<InboxMessage>& left, const std::optional<InboxMessage>& right) {
   return left && (!right || left->cursor < right->cursor);
 }
@@ -137,6 +141,7 @@ InboxLog::InboxLog(Flash& flash)
 bool InboxLog::save_checkpoint(const InboxMarks& marks, const ValveRecord& valve_record) {
   const InboxCheckpoint checkpoint{checkpoint_.last_cursor, marks, valve_record};
   const auto position = append_record(control_log_, encode_checkpoint(checkpoint));
+  evict_oldest_pages();
   if (!position) return false;
   checkpoint_ = checkpoint;
   checkpoint_position_ = *position;
@@ -151,6 +156,12 @@ bool InboxLog::append_message(NodeId source, MessageId id, MessageKind kind, Byt
       !save_checkpoint(checkpoint_.marks, checkpoint_.valve_record)) {
     return false;
   }
+  const bool is_written = write_message(source, id, kind, payload);
+  evict_oldest_pages();
+  return is_written;
+}
+
+bool InboxLog::write_message(NodeId source, MessageId id, MessageKind kind, ByteView payload) {
   const InboxCursor cursor{to_underlying(checkpoint_.last_cursor) + 1};
   const InboxMessage message{cursor, source, id, kind, Payload(payload)};
   RecordLog& log = kind == MessageKind::kApplication ? application_log_ : control_log_;
@@ -168,12 +179,6 @@ std::optional<InboxMessage> InboxLog::read_message_after(InboxCursor cursor) con
 void InboxLog::release_messages(InboxCursor cursor) {
   released_cursor_ = std::clamp(cursor, released_cursor_, checkpoint_.last_cursor);
   evict_oldest_pages();
-}
-
-tl::expected<LogPosition, LogError> InboxLog::append_record(RecordLog& log, const Record& record) {
-  const auto position = log.append_record(record.type, record.payload);
-  evict_oldest_pages();
-  return position;
 }
 
 void InboxLog::apply_messages_after_checkpoint() {

@@ -47,7 +47,8 @@ class InboxLog {
   }
 
  private:
-  tl::expected<LogPosition, LogError> append_record(RecordLog& log, const Record& record);
+  /// Separate from append_message(), so that its 1 KiB of stack is free during an eviction.
+  bool write_message(NodeId source, MessageId id, MessageKind kind, ByteView payload);
   void apply_messages_after_checkpoint();
   void apply_message(const InboxMessage& message);
   void evict_oldest_pages();
