@@ -70,7 +70,7 @@ void add_sim_command(CLI::App& parent) {
   command
       .add_option("--threads", options.simulation.max_thread_count,
                   "The most threads for a large field; the result does not depend on it")
-      ->check(CLI::Range(1, 32))
+      ->check(CLI::Range(std::size_t{1}, harness::WorkerPool::kMaxThreadCount))
       ->capture_default_str();
 }
 

@@ -14,9 +14,12 @@ constexpr Duration kIdlePollInterval = 5ms;
 /// Polls for a few microseconds, and then offers the core to any other thread.
 template <typename Condition>
 bool poll_briefly(Condition condition) {
-  constexpr int kPollCount = 20'000;
+  constexpr int kPollCount = 500;
   for (int count = 0; count < kPollCount; ++count) {
     if (condition()) return true;
+#ifdef __x86_64__
+    __builtin_ia32_pause();  // Leaves the execution units to the core's other hardware thread.
+#endif
   }
   std::this_thread::yield();
   return false;
@@ -26,8 +29,10 @@ bool poll_briefly(Condition condition) {
 
 WorkerPool::WorkerPool(std::size_t task_count, std::size_t max_thread_count, TaskFunction run_task)
     : run_task_(std::move(run_task)),
-      tasks_(task_count),
-      thread_count_(std::clamp<std::size_t>(max_thread_count, 1, task_count)),
+      task_count_(task_count),
+      shares_(std::clamp<std::size_t>(std::min(max_thread_count, task_count), 1, kMaxThreadCount)),
+      batch_({.thread_count = static_cast<std::uint8_t>(shares_.size())}),
+      thread_count_(shares_.size()),
       governor_(thread_count_) {
   for (std::size_t index = 1; index < thread_count_; ++index) {
     workers_.emplace_back(
@@ -36,70 +41,57 @@ WorkerPool::WorkerPool(std::size_t task_count, std::size_t max_thread_count, Tas
 }
 
 void WorkerPool::run_batch() {
-  if (workers_.empty()) {
-    for (std::size_t index = 0; index < tasks_.size(); ++index) run_task_(index);
-    return;
+  Batch batch = batch_;
+  ++batch.number;
+  batch.thread_count = static_cast<std::uint8_t>(thread_count_);
+  batch_.store(batch, std::memory_order_release);
+  // This thread takes over the share of a worker that is asleep or preempted.
+  for (std::size_t index = 0; index < batch.thread_count; ++index) try_run_share(batch, index);
+  if (!workers_.empty()) update_thread_count();
+
+  const std::span<Share> shares = std::span(shares_).first(batch.thread_count);
+  for (const Share& share : shares) {
+    while (!poll_briefly([&] { return share.finished_batch == batch.number; })) continue;
   }
-  const std::uint64_t batch = ++batch_;
-  run_unclaimed_tasks(batch, 0);
-  update_thread_count();
-  const std::uint64_t final_count = batch * tasks_.size();
-  while (!poll_briefly([&] { return finished_task_count_ == final_count; })) {
-  }
-  if (!has_failed_) return;
-  for (const Task& task : tasks_) {
-    if (task.exception) std::rethrow_exception(task.exception);
+  for (const Share& share : shares) {
+    if (share.exception) std::rethrow_exception(share.exception);
   }
 }
 
 void WorkerPool::run_worker(const std::stop_token& stop_token, std::size_t thread_index) {
-  std::uint64_t batch = 0;
+  std::uint64_t batch_number = 0;
   HostClock::time_point idle_since = HostClock::now();
   while (!stop_token.stop_requested()) {
-    const bool is_enabled = thread_index < thread_count_;
-    if (is_enabled && batch != batch_) {
-      batch = batch_;
-      run_unclaimed_tasks(batch, thread_index);
+    const Batch batch = batch_;
+    const bool is_enabled = thread_index < batch.thread_count;
+    if (is_enabled && batch.number != batch_number) {
+      batch_number = batch.number;
+      try_run_share(batch, thread_index);
       idle_since = HostClock::now();
     } else if (is_enabled && HostClock::now() - idle_since < kIdleTimeout) {
-      poll_briefly([&] { return batch != batch_; });
+      poll_briefly([&] { return batch_.load().number != batch_number; });
     } else {
       std::this_thread::sleep_for(kIdlePollInterval);
     }
   }
 }
 
-/// A thread starts with its own share, whose data is in its cache, and then takes tasks from the
-/// ends of the other shares. A batch therefore never waits for a worker to start.
-void WorkerPool::run_unclaimed_tasks(std::uint64_t batch, std::size_t thread_index) {
-  const std::size_t task_count = tasks_.size();
-  const std::size_t thread_count = std::max(thread_count_.load(), thread_index + 1);
-  const std::size_t begin = thread_index * task_count / thread_count;
-  const std::size_t end = (thread_index + 1) * task_count / thread_count;
-  std::size_t finished_count = 0;
-  for (std::size_t index = begin; index < end; ++index) {
-    if (try_run_task(batch, index)) ++finished_count;
+void WorkerPool::try_run_share(Batch batch, std::size_t share_index) {
+  Share& share = shares_[share_index];
+  std::uint64_t claimed_batch = share.claimed_batch;
+  if (claimed_batch >= batch.number ||
+      !share.claimed_batch.compare_exchange_strong(claimed_batch, batch.number)) {
+    return;
   }
-  finished_task_count_ += finished_count;
-  for (std::size_t index = begin + task_count; index-- > end;) {
-    if (try_run_task(batch, index % task_count)) ++finished_task_count_;
-  }
-}
-
-bool WorkerPool::try_run_task(std::uint64_t batch, std::size_t task_index) {
-  Task& task = tasks_[task_index];
-  std::uint64_t expected = batch - 1;
-  if (task.claimed_batch != expected ||
-      !task.claimed_batch.compare_exchange_strong(expected, batch)) {
-    return false;
-  }
+  const std::size_t begin = share_index * task_count_ / batch.thread_count;
+  const std::size_t end = (share_index + 1) * task_count_ / batch.thread_count;
   try {
-    run_task_(task_index);
+    share.exception = nullptr;
+    for (std::size_t index = begin; index < end; ++index) run_task_(index);
   } catch (...) {
-    task.exception = std::current_exception();
-    has_failed_ = true;
+    share.exception = std::current_exception();
   }
-  return true;
+  share.finished_batch.store(batch.number, std::memory_order_release);
 }
 
 void WorkerPool::update_thread_count() {

@@ -17,6 +17,8 @@ class WorkerPool {
  public:
   using TaskFunction = std::function<void(std::size_t task_index)>;
 
+  static constexpr std::size_t kMaxThreadCount = 32;
+
   /// `max_thread_count` includes the caller of run_batch().
   WorkerPool(std::size_t task_count, std::size_t max_thread_count, TaskFunction run_task);
 
@@ -26,24 +28,28 @@ class WorkerPool {
  private:
   using HostClock = std::chrono::steady_clock;
 
-  struct alignas(kCacheLineBytes) Task {
+  struct Batch {
+    std::uint64_t number : 56 = 0;
+    std::uint64_t thread_count : 8 = 0;
+  };
+
+  /// The consecutive tasks of one thread, whose cache therefore holds their data.
+  struct alignas(kCacheLineBytes) Share {
     std::atomic<std::uint64_t> claimed_batch = 0;
+    std::atomic<std::uint64_t> finished_batch = 0;
     std::exception_ptr exception;
   };
 
   void run_worker(const std::stop_token& stop_token, std::size_t thread_index);
-  void run_unclaimed_tasks(std::uint64_t batch, std::size_t thread_index);
-  bool try_run_task(std::uint64_t batch, std::size_t task_index);
+  void try_run_share(Batch batch, std::size_t share_index);
   void update_thread_count();
 
   TaskFunction run_task_;
-  std::vector<Task> tasks_;
-  alignas(kCacheLineBytes) std::atomic<std::uint64_t> batch_ = 0;
-  std::atomic<std::size_t> thread_count_;
-  std::atomic<bool> has_failed_ = false;
-  /// Over all batches.
-  alignas(kCacheLineBytes) std::atomic<std::uint64_t> finished_task_count_ = 0;
-  alignas(kCacheLineBytes) ThreadGovernor governor_;
+  std::size_t task_count_;
+  std::vector<Share> shares_;
+  alignas(kCacheLineBytes) std::atomic<Batch> batch_;
+  alignas(kCacheLineBytes) std::size_t thread_count_;
+  ThreadGovernor governor_;
   HostClock::time_point sampled_at_ = HostClock::now();
   std::clock_t sampled_cpu_time_ = std::clock();
   std::vector<std::jthread> workers_;
