@@ -56,6 +56,8 @@ inline constexpr std::size_t kInboxMarkCount = 8;
 /// sequence number.
 inline constexpr std::size_t kInitialWindowSize = 8;
 inline constexpr std::size_t kMaxWindowSize = 32;
+/// Messages that follow a stream request at once, which saves a round trip after each boot.
+inline constexpr std::size_t kMaxEarlyMessageCount = 4;
 /// The mesh retries each hop, so a shorter timeout would mostly repeat segments still under way.
 inline constexpr Duration kMinRetransmitTimeout = 700ms;
 /// Bounds the recovery from a fault that the sender cannot observe. Only a long route or a long
@@ -134,6 +136,7 @@ inline constexpr int kSampleIntervalWindows = 72;
 inline constexpr Duration kMaxSampleInterval = 64ms;
 /// From this load level, 12 packets a second, a relay samples twice as often; from twice this
 /// level, four times. Such a relay needs a solar panel anyway, and its callers would collide.
+/// On a slower profile, the level is that of the same airtime.
 inline constexpr int kBusyRelayLoad = 48;
 /// The handshakes after a boot are far cheaper between nodes that are awake.
 inline constexpr Duration kBootAwakeTime = 20s;

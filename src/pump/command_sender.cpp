@@ -1,6 +1,7 @@
 #include "pump/command_sender.h"
 
 #include <tuple>
+#include <utility>
 
 #include "pump/valve_status.h"
 
@@ -52,28 +53,50 @@ void CommandSender::handle_status(const StreamStatus& status, std::uint16_t coun
   }
   if (status.position == get_head()) record.command_position = status.position;
   if (settled_count > 0) window_.record_progress(settled_count);
-  if (was_requesting) window_.clear_in_flight();
+  // The answer to a probe shows that the commands sent well before it are lost.
+  const bool is_probe_answered = status.echo != 0 && status.echo == probe_timestamp_;
+  if (was_requesting || is_probe_answered) window_.clear_in_flight();
+}
+
+void CommandSender::reset_backoff() {
+  window_.reset_backoff();
+  // The round trips of an outage leave a timeout of minutes, until an answer measures a new one.
+  is_probe_due_ = window_.get_in_flight_count() > 0 &&
+                  context_.clock.get_time() - last_sent_at_ > 2 * kMaxRetransmitTimeout;
 }
 
 Instant CommandSender::get_deadline() const {
-  return has_unsent_segment() ? Instant{} : window_.get_deadline();
+  return has_unsent_segment() || (is_probe_due_ && !queue_.empty()) ? Instant{}
+                                                                    : window_.get_deadline();
 }
 
 void CommandSender::send_next_segment(const ControllerRecord& record) {
+  last_sent_at_ = context_.clock.get_time();
+  probe_timestamp_ = 0;
+  if (std::exchange(is_probe_due_, false) && !has_unsent_segment()) {
+    const Segment probe = seal_request(record);
+    probe_timestamp_ = parse_down_header(probe).value_or(DownHeader{}).timestamp;
+    return send_segment(probe);
+  }
   if (!has_unsent_segment()) {
-    // A controller discards commands that arrive out of order, so all in flight are sent again.
+    // A controller holds commands that arrive out of order only briefly, so all are sent again.
     window_.record_timeout();
     window_.clear_in_flight();
     // A request is shorter than a command, and corrects a position taken from a replayed status.
     if (++unanswered_count_ > 2) position_.reset();
   }
   const Command& command = get_command(window_.get_in_flight_count());
-  const Segment segment =
-      is_sendable(command) ? seal_command(record.keys, command)
-                           : context_.seal_control(record.keys, {.request = make_request(record)});
+  send_segment(is_sendable(command) ? seal_command(record.keys, command) : seal_request(record));
+  window_.record_send();
+}
+
+Segment CommandSender::seal_request(const ControllerRecord& record) const {
+  return context_.seal_control(record.keys, {.request = make_request(record)});
+}
+
+void CommandSender::send_segment(const Segment& segment) const {
   // A refusal is handled like a loss, by the retransmission timer.
   std::ignore = context_.network.send_segment(controller_, segment, SegmentPriority::kNormal);
-  window_.record_send();
 }
 
 const Command& CommandSender::get_command(std::size_t index) const {

@@ -26,7 +26,7 @@ class CommandSender {
   void start_session(Duration handshake_round_trip);
   /// `counter` is that of the segment that carried `status`.
   void handle_status(const StreamStatus& status, std::uint16_t counter, ControllerRecord& record);
-  void reset_backoff() { window_.reset_backoff(); }
+  void reset_backoff();
 
   /// When send_next_segment() is due.
   Instant get_deadline() const;
@@ -39,6 +39,8 @@ class CommandSender {
   bool is_sendable(const Command& command) const;
   bool has_unsent_segment() const;
   void settle_head(MessageState state);
+  Segment seal_request(const ControllerRecord& record) const;
+  void send_segment(const Segment& segment) const;
   Segment seal_command(const SessionKeys& keys, const Command& command) const;
   Instant compute_valve_deadline(const Command& command) const;
 
@@ -48,6 +50,10 @@ class CommandSender {
   std::list<Command> queue_;  // Unlike a deque, it allocates nothing while empty.
   SequenceNumber next_sequence_{};
   SendWindow window_;
+  Instant last_sent_at_{};
+  /// That of the last segment, if it was a probe; otherwise 0.
+  std::uint32_t probe_timestamp_ = 0;
+  bool is_probe_due_ = false;
   /// The controller's position, as reported in this session and this boot of the pump.
   std::optional<MessageId> position_;
   std::uint16_t status_counter_ = 0;

@@ -18,13 +18,10 @@ void PumpSession::handle_hello(const SessionHello& hello) {
   }
   const ControllerRecord record = record_.value_or(ControllerRecord{});
   const StreamRequest request = sender_.make_request(record);
-  const SessionOffer offer{context_.revocations.get_state().epoch,
-                           record.position,
-                           record.last_stored,
-                           context_.get_pump_time(),
-                           record.opened_at,
-                           request.first,
-                           request.anchor};
+  const RevocationState& state = context_.revocations.get_state();
+  const SessionOffer offer{
+      state.epoch,      record.position, record.last_stored, context_.get_pump_time(),
+      record.opened_at, request.first,   request.anchor,     take_prefix<Bytes<4>>(state.digest)};
   const auto response =
       respond_to_hello(context_.crypto, context_.entropy, context_.identity, hello, offer);
   if (!response) return;
@@ -34,11 +31,33 @@ void PumpSession::handle_hello(const SessionHello& hello) {
 
 bool PumpSession::handle_segment(const UpHeader& header, ByteView segment,
                                  const RevocationState& state) {
+  const bool is_opened = process_segment(header, segment, state);
+  if (is_opened && header.type == SegmentType::kUpControl) {
+    std::erase_if(early_messages_, [this](const EarlyMessage& early) {
+      return process_segment(early.header, early.segment, early.state);
+    });
+  } else if (!is_opened &&
+             (header.type == SegmentType::kUpApplication || header.type == SegmentType::kUpValve)) {
+    if (early_messages_.size() == kMaxEarlyMessageCount)
+      early_messages_.erase(early_messages_.begin());
+    early_messages_.push_back({header, Segment(segment), state});
+    return handshake_ != nullptr;  // Its request is probably on the way.
+  }
+  return is_opened;
+}
+
+bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
+                                  const RevocationState& state) {
   const MessageId id = get_expected_id(header);
   const auto payload = open_segment({state.digest, id}, segment);
   if (!payload) return false;
-  if (header.counter > record_->highest_counter) record_contact(header, state);
+  const bool is_newest = header.counter > record_->highest_counter;
+  if (is_newest) record_contact(header, state);
 
+  // A retry of a stored message suggests lost receipts. A control segment is routed with more care.
+  if (header.type != SegmentType::kUpControl && header.type != SegmentType::kKeepalive &&
+      is_newest && id < record_->position)
+    is_status_due_ = true;
   switch (header.type) {
     case SegmentType::kUpControl:
       handle_control(header, *payload);

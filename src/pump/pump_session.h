@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "core/transport/session_handshake.h"
 #include "pump/command_sender.h"
@@ -23,7 +24,7 @@ class PumpSession {
   bool is_unused() const { return !record_ && !handshake_ && sender_.get_queued_count() == 0; }
 
   void handle_hello(const SessionHello& hello);
-  /// Returns false if `segment` cannot be opened under `state`.
+  /// Returns false if `segment` cannot be opened under `state` and should be rejected.
   [[nodiscard]] bool handle_segment(const UpHeader& header, ByteView segment,
                                     const RevocationState& state);
   /// Queues the answers to what was handled. They state the position, so the caller first commits.
@@ -37,6 +38,16 @@ class PumpSession {
     bool is_reply_due = true;
   };
 
+  /// A message that could not be opened, perhaps because it has overtaken the request for its
+  /// stream.
+  struct EarlyMessage {
+    UpHeader header;
+    Segment segment;
+    RevocationState state;
+  };
+
+  /// As handle_segment(), but without holding or retrying early messages.
+  bool process_segment(const UpHeader& header, ByteView segment, const RevocationState& state);
   /// Returns the id that the sender of a segment with `header` must have bound it to.
   MessageId get_expected_id(const UpHeader& header) const;
   std::optional<Payload> open_segment(const UpBinding& binding, ByteView segment);
@@ -49,6 +60,7 @@ class PumpSession {
   std::optional<ControllerRecord> record_;
   std::unique_ptr<Handshake> handshake_;
   SessionHello last_hello_;
+  std::vector<EarlyMessage> early_messages_;
   ReadingReceiver receiver_;
   CommandSender sender_;
   bool is_receipt_due_ = false;

@@ -12,10 +12,10 @@ constexpr unsigned kMaxCountedAttempts = 32;
 constexpr Duration kMaxProbeInterval = 10min;
 
 /// The cost before any measurement. It rises steeply near the sensitivity limit, where weak
-/// interference is enough to destroy a frame.
+/// interference is enough to destroy a frame. Below 8 dB a link is only a last resort.
 Cost estimate_cost(int snr_db) {
   constexpr int kLowestSnrDb = 6;
-  constexpr std::array<Cost, 9> kCosts{1280, 640, 112, 44, 26, 20, 18, 17, kUnitCost};
+  constexpr std::array<Cost, 9> kCosts{3072, 2048, 112, 44, 26, 20, 18, 17, kUnitCost};
   return kCosts[std::clamp<int>(snr_db - kLowestSnrDb, 0, kCosts.size() - 1)];
 }
 

@@ -17,7 +17,7 @@ constexpr std::uint8_t kMaxAttemptCount = 4;
 constexpr std::uint8_t kMaxCrowdAttemptCount = 2;
 constexpr unsigned kCrowdBackoffExponent = 3;
 constexpr int kMaxCongestionHopTimes = 24;
-constexpr int kTrafficDelayDivisor = 2;
+constexpr int kTrafficDelayDivisor = 4;
 constexpr int kMaxWeakCallCount = 6;
 /// After this many failures, a neighbour that should be awake is called at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
@@ -206,7 +206,10 @@ void Transmitter::record_answer(Neighbor& neighbor, Instant answered_at) const {
 }
 
 Duration Transmitter::get_sample_interval(std::uint8_t load) const {
-  const int divisor = load >= 2 * kBusyRelayLoad ? 4 : (load >= kBusyRelayLoad ? 2 : 1);
+  const auto scaled_load = static_cast<int>(load * kGfsk2m.bits_per_second /
+                                            environment_.settings.profile.bits_per_second);
+  const int divisor =
+      scaled_load >= 2 * kBusyRelayLoad ? 4 : (scaled_load >= kBusyRelayLoad ? 2 : 1);
   return environment_.get_sample_interval() / divisor;
 }
 

@@ -36,6 +36,11 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   if (!sender->sampled_at) sender->sampled_at = received.received_at;
   const LinkSession& session = sender->session;
   if (beacon->boot_id != session.boot_id) {
+    // Until the new handshake, the adverts from before a restart could close a loop.
+    if (is_authentic && sender->is_alive() &&
+        received.received_at - sender->heard_at > 2 * kBeaconInterval) {
+      links_.neighbors.set_state(*sender, LinkState::kSilent);
+    }
     handshake_.request_session(sender->id, received.snr_db, LinkDemand::kUseful,
                                received.received_at);
   } else if (is_authentic && beacon->counter - session.beacon_counter - 1 < kMaxCounterJump) {

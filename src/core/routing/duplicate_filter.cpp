@@ -11,15 +11,17 @@ bool DuplicateFilter::accept_packet(const Packet& packet) {
   const std::uint64_t tag = Reader(body.last(std::min<std::size_t>(body.size(), 4))).read_u32();
   const auto fingerprint = static_cast<std::uint32_t>(
       mix_bits(tag << 32U | to_underlying(packet.origin) << 8U | packet.serial));
-  const Entry entry{fingerprint & 0x3FFFFFU, packet.hop_count & 0x3FFU};
-  // An upward packet with two more hops may have returned after a route change, and be the only
-  // copy.
-  const auto is_original = [&](Entry other) {
-    return other.fingerprint == entry.fingerprint &&
-           (packet.is_downward() || entry.hop_count < other.hop_count + 2);
-  };
-  if (std::ranges::any_of(entries_, is_original)) return false;
-  entries_[next_index_++ % entries_.size()] = entry;
+  for (std::size_t index = 0; index < kSize; ++index) {
+    // An upward packet with two more hops may have returned after a route change, and be the only
+    // copy.
+    if (fingerprints_[index] == fingerprint &&
+        (packet.is_downward() || packet.hop_count < hop_counts_[index] + 2)) {
+      return false;
+    }
+  }
+  fingerprints_[next_index_] = fingerprint;
+  hop_counts_[next_index_] = packet.hop_count;
+  next_index_ = (next_index_ + 1) % kSize;
   return true;
 }
 

@@ -11,12 +11,10 @@ class DuplicateFilter {
   [[nodiscard]] bool accept_packet(const Packet& packet);
 
  private:
-  struct Entry {
-    std::uint32_t fingerprint : 22 = 0;
-    std::uint32_t hop_count : 10 = 0;
-  };
+  static constexpr std::size_t kSize = 40;
 
-  std::array<Entry, 48> entries_{};
+  std::array<std::uint32_t, kSize> fingerprints_{};
+  std::array<std::uint16_t, kSize> hop_counts_{};
   std::size_t next_index_ = 0;
 };
 

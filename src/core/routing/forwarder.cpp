@@ -9,6 +9,7 @@ namespace {
 using State = QueuedPacket::State;
 
 constexpr int kConfirmationReplyTimeouts = 4;
+constexpr std::uint8_t kMaxQueryCount = 6;
 /// A downward packet starts a search once its link has failed this often and for this long.
 constexpr unsigned kSearchFailureCount = 6;
 constexpr Duration kSearchDelay = 300ms;
@@ -147,17 +148,7 @@ void Forwarder::transmit_next(Instant now) {
 
 bool Forwarder::schedule_packet(QueuedPacket& queued, Instant now) {
   if (queued.state == State::kEarly) return now < queued.queued_at + kNoRouteTimeout;
-  const Neighbor& last_hop = links_.neighbors[queued.next_hop];
-  if (queued.state == State::kUnconfirmed && queued.frame_counter &&
-      now < queued.queued_at + kQueueTimeout && now - last_hop.heard_at < kSilenceTimeout) {
-    // A copy sent on a mere timeout would add to the congestion that delays the confirmation.
-    if (now >= queued.query_at) {
-      confirmer_.schedule_query(queued.next_hop);
-      queued.query_at = now + kConfirmationReplyTimeouts * environment_.get_reply_timeout();
-    }
-    transmit_at_ = std::min(transmit_at_, queued.query_at);
-    return true;
-  }
+  if (queued.state == State::kUnconfirmed && await_confirmation(queued, now)) return true;
   const NextHop hop = next_hops_.choose_next_hop(queued.packet, now);
   const bool is_downward = queued.packet.is_downward();
   const bool is_stuck = !hop.exists() || (hop.link != nullptr &&
@@ -174,6 +165,23 @@ bool Forwarder::schedule_packet(QueuedPacket& queued, Instant now) {
     return false;
   }
   transmit_at_ = std::min({transmit_at_, hop.retry_at, expiry});
+  return true;
+}
+
+bool Forwarder::await_confirmation(QueuedPacket& queued, Instant now) {
+  if (!queued.frame_counter) return false;
+  if (now >= queued.query_at) {
+    // Forged acknowledgements can hide a link that has failed.
+    if (queued.query_count == kMaxQueryCount) {
+      links_.neighbors.set_state(links_.neighbors[queued.next_hop], LinkState::kSilent);
+      return false;
+    }
+    // A copy sent on a mere timeout would add to the congestion that delays the confirmation.
+    confirmer_.schedule_query(queued.next_hop);
+    queued.query_at = now + (kConfirmationReplyTimeouts + 2 * queued.query_count++) *
+                                environment_.get_reply_timeout();
+  }
+  transmit_at_ = std::min(transmit_at_, queued.query_at);
   return true;
 }
 
@@ -205,6 +213,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
     if (hop.detour_target) call_flow = kDetourFlow;
     queued->state = State::kInFlight;
     queued->next_hop = neighbor.index;
+    queued->query_count = 0;
     queued->frame_counter = neighbor.session.send_counter;
     frames.push_back(links_.cipher.seal_frame(neighbor, FrameType::kPacket, encode_packet(packet)));
     environment_.observer.on_packet_forwarded(packet.origin, packet.destination, neighbor.id);

@@ -39,6 +39,8 @@ class Forwarder final : public FrameSource {
   void enqueue_packet(const Packet& packet);
   /// Updates the packet's state and the transmit deadline. Returns false if it has expired.
   bool schedule_packet(QueuedPacket& queued, Instant now);
+  /// Asks for an overdue confirmation. Returns false if none can be expected any more.
+  bool await_confirmation(QueuedPacket& queued, Instant now);
   bool may_be_deadlocked(const QueuedPacket& queued, Instant now) const;
   void transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant now);
 

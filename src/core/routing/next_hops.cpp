@@ -10,6 +10,9 @@ constexpr int kInvertedHopWeight = 32;
 /// Each origin adds its own offset below this to each neighbour's cost. That spreads origins over
 /// next hops of similar cost, and keeps the packets of one origin in order.
 constexpr Cost kSpreadCost = kUnitCost / 2;
+/// No battery lasts five years from this load level on. Steering packets away from such a relay
+/// would only make its neighbours need solar panels too.
+constexpr int kSolarPanelLoad = 32;
 /// Fewer failures usually mean that the neighbour was busy on another channel.
 constexpr unsigned kDetourFailureCount = 3;
 
@@ -49,7 +52,8 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now) const {
         mix_bits(to_underlying(packet.origin) | std::uint64_t{to_underlying(neighbor.id)} << 24U) %
         kSpreadCost;
     // A neighbour that relays 4 packets a second counts as one transmission more.
-    return routes_.get_cost_via(*route, index) + neighbor.load + noise;
+    const bool needs_solar_panel = environment_.is_low_power() && neighbor.load >= kSolarPanelLoad;
+    return routes_.get_cost_via(*route, index) + (needs_solar_panel ? 0 : neighbor.load) + noise;
   });
   if (best) return {&neighbors_[*best]};
   NextHop hop = choose_direct_or_detour(&neighbors_[route->next_hop], flow, now);

@@ -13,6 +13,7 @@ constexpr std::size_t kBacklogCount = 6;
 constexpr std::size_t kHeadroomCount = 8;
 /// Beyond this queueing delay, a backlog takes no discardable packets.
 constexpr int kDiscardReplyTimeouts = 6;
+constexpr int kStallReplyTimeouts = 8;
 constexpr FlowMask kPacketFlows = ~(to_mask(kControlFlow) | to_mask(kReceiptFlow));
 
 bool is_unsent(const QueuedPacket& queued) {
@@ -91,12 +92,17 @@ bool PacketQueue::evict_packet(const Packet& new_packet) {
 }
 
 void PacketQueue::update_backpressure() {
-  const bool is_congested =
-      count_packets(is_unsent) + kHeadroomCount >= packets_.capacity() ||
-      count_packets(is_in_custody) + kMaxBurstFrameCount > packets_.capacity();
-  // A flow with no packet here is always accepted. Two relays that hold packets for different
-  // pumps, or for opposite directions, would otherwise each refuse the other.
-  transmitter_.set_refused_flows(kPacketFlows, is_congested ? get_held_flows() : 0);
+  // A flow with no packet here is refused only by a full queue that moves. Two relays that hold
+  // packets for different pumps, or for opposite directions, would otherwise each refuse the other.
+  FlowMask refused = 0;
+  if (count_packets(is_in_custody) + kMaxBurstFrameCount > packets_.capacity()) {
+    const bool is_stalled = environment_.get_time() - progress_at_ >
+                            kStallReplyTimeouts * environment_.get_reply_timeout();
+    refused = is_stalled ? get_held_flows() : kPacketFlows;
+  } else if (count_packets(is_unsent) + kHeadroomCount >= packets_.capacity()) {
+    refused = get_held_flows();
+  }
+  transmitter_.set_refused_flows(kPacketFlows, refused);
 }
 
 }  // namespace fieldmesh

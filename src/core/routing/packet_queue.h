@@ -23,6 +23,7 @@ struct QueuedPacket {
   std::optional<std::uint32_t> frame_counter;
   NeighborIndex next_hop = 0;
   State state = State::kReady;
+  std::uint8_t query_count = 0;
   bool has_searched = false;
   Packet packet;
 };
@@ -58,7 +59,9 @@ class PacketQueue {
   /// Calls `predicate` once for each packet, in order. It may change the packet's state.
   template <typename Predicate>
   void erase_if(Predicate predicate) {
+    const std::size_t previous_size = size();
     packets_.erase_if(predicate);
+    if (size() < previous_size) progress_at_ = environment_.get_time();
     update_backpressure();
   }
 
@@ -74,6 +77,8 @@ class PacketQueue {
   SpanVector<QueuedPacket> packets_;
   Environment& environment_;
   Transmitter& transmitter_;
+  /// When a packet last left the queue.
+  Instant progress_at_{};
 };
 
 }  // namespace fieldmesh

@@ -20,7 +20,9 @@ std::int64_t estimate_nearer_count(const TransportContext& context) {
 }  // namespace
 
 Duration get_spread_interval(const TransportContext& context) {
-  return kHelloInterval * estimate_nearer_count(context);
+  // A long route spreads the arrivals by itself.
+  const Duration transit_time = context.network.estimate_round_trip(context.identity.pump_id);
+  return std::max(kHelloInterval * estimate_nearer_count(context) - transit_time, Duration{});
 }
 
 void ControllerSession::close_session() {
@@ -29,7 +31,9 @@ void ControllerSession::close_session() {
 }
 
 void ControllerSession::schedule_hello() {
+  // The outage has probably lost what was in flight, so the next retry is not discardable.
   reset_retry_priority();
+  last_normal_at_ = Instant{-kMaxCongestedTimeout};
   if (is_open()) return;
   hello_timeout_count_ = 0;
   hello_deadline_ = initiator_ ? std::min(hello_deadline_, compute_hello_deadline())
@@ -66,17 +70,25 @@ std::optional<SessionOffer> ControllerSession::handle_reply(ByteView segment) {
       now + apply_backoff(kMinSessionInterval, short_session_count_++, kMaxSessionInterval);
   keys_ = result->keys;
   pump_epoch_ = result->offer.epoch;
-  next_counter_ = first_rejectable_counter_ = 1;
+  pump_state_prefix_ = result->offer.state_prefix;
+  next_counter_ = 1;
   sent_segments_ = {};
   return result->offer;
 }
 
 void ControllerSession::handle_reject(ByteView segment) {
   const auto reject = parse_reject(segment);
-  if (is_open() && reject && reject->counter >= first_rejectable_counter_ &&
-      *reject == sent_segments_[reject->counter % sent_segments_.size()].expected_reject) {
-    close_session();
-  }
+  if (!is_open() || !reject) return;
+  const SentSegment& sent = sent_segments_[reject->counter % sent_segments_.size()];
+  if (*reject == sent.expected_reject && sent.is_rejectable) close_session();
+}
+
+void ControllerSession::ignore_earlier_rejects() {
+  for (SentSegment& sent : sent_segments_) sent.is_rejectable = false;
+}
+
+void ControllerSession::ignore_last_reject() {
+  sent_segments_[(next_counter_ - 1) % sent_segments_.size()].is_rejectable = false;
 }
 
 void ControllerSession::send_segment(SegmentType type, MessageId id, ByteView payload,
@@ -86,7 +98,8 @@ void ControllerSession::send_segment(SegmentType type, MessageId id, ByteView pa
                         truncate_sequence(id.sequence), battery_percent_, digest[0]};
   const Segment segment = seal_up_segment(context_.crypto, *keys_, header, {digest, id}, payload);
   transmit_segment(segment, priority);
-  sent_segments_[header.counter % sent_segments_.size()] = {last_sent_at_, make_reject(segment)};
+  sent_segments_[header.counter % sent_segments_.size()] = {last_sent_at_, make_reject(segment),
+                                                            true};
   if (header.counter == UINT16_MAX) close_session();
 }
 

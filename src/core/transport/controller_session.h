@@ -17,17 +17,29 @@ class ControllerSession {
   bool is_open() const { return keys_.has_value(); }
   /// Requires is_open().
   const SessionKeys& get_keys() const { return *keys_; }
+  /// True if the pump's reply has shown this controller's present revocation state.
+  bool has_pump_state() const {
+    return take_prefix<Bytes<4>>(context_.revocations.get_state().digest) == pump_state_prefix_;
+  }
   /// True if the pump has shown a later epoch than this controller's.
   bool is_behind_pump() const { return context_.revocations.get_state().epoch < pump_epoch_; }
   /// Discards the keys and schedules a new handshake.
   void close_session();
 
-  Instant get_hello_deadline() const { return hello_deadline_; }
+  Instant get_hello_deadline() const {
+    return initiator_ ? limit_deadline(hello_deadline_) : hello_deadline_;
+  }
+  /// Shortens a retransmission timer that started while the route was longer.
+  Instant limit_deadline(Instant deadline) const {
+    return std::min(deadline, last_sent_at_ + context_.get_max_timeout() * 5 / 4);
+  }
   /// The route has appeared: schedules the first hello, or cancels the backoff of a repeated one.
   void schedule_hello();
   /// A message is waiting: skips the random delay before the first hello.
   void expedite_hello();
   void send_hello();
+  /// A reject of the segment that was just sent will not close the session.
+  void ignore_last_reject();
   /// Retries are discardable, except for one after each of a series of doubling intervals.
   SegmentPriority choose_retry_priority(std::optional<Duration> round_trip);
   void reset_retry_priority() { promotion_count_ = 0; }
@@ -36,7 +48,7 @@ class ControllerSession {
   /// Closes the session if `segment` quotes a recent segment of it.
   void handle_reject(ByteView segment);
   /// The pump is about to leave the stream of the segments sent so far, and will reject copies.
-  void ignore_earlier_rejects() { first_rejectable_counter_ = next_counter_; }
+  void ignore_earlier_rejects();
 
   /// Requires is_open(). Closes the session when its counter is exhausted.
   void send_segment(SegmentType type, MessageId id, ByteView payload,
@@ -52,6 +64,7 @@ class ControllerSession {
   struct SentSegment {
     Instant sent_at{};
     Reject expected_reject;
+    bool is_rejectable = false;
   };
 
   Instant compute_hello_deadline() const;
@@ -69,8 +82,8 @@ class ControllerSession {
 
   std::optional<SessionKeys> keys_;
   Epoch pump_epoch_{};
+  Bytes<4> pump_state_prefix_{};
   std::uint32_t next_counter_ = 1;
-  std::uint32_t first_rejectable_counter_ = 1;
   std::array<SentSegment, kMaxWindowSize> sent_segments_{};  // Indexed by counter, modulo the size.
   /// When the last segment of normal priority was sent.
   Instant last_normal_at_{};

@@ -53,7 +53,11 @@ void OutboxSender::handle_status(const StreamStatus& status) {
   const bool is_lost = is_loss_confirmed(status, settled_count);
   const bool is_request_answered = !was_stream_open && settled_count > 0;
   if (is_rolled_back || is_lost || is_request_answered || is_stream_open() != was_stream_open) {
+    const bool keeps_early_messages =
+        is_stream_open() && !is_lost && status.position.stream == head.stream;
+    const std::size_t sent_count = keeps_early_messages ? early_count_ : 0;
     restart_window();
+    for (std::size_t count = settled_count; count < sent_count; ++count) window_.record_send();
   }
   if (outbox_.get_head().stream != head.stream) session_.ignore_earlier_rejects();
   // Only a handshake tells from which message to continue in these cases.
@@ -70,6 +74,8 @@ bool OutboxSender::is_loss_confirmed(const StreamStatus& status, std::size_t set
 }
 
 void OutboxSender::handle_receipt(const ReceiptContent& receipt) {
+  // Only the answer to the request tells how the early messages were stored.
+  if (early_count_ > 0 && !request_accepts_receipt_) return;
   StreamStatus status{receipt.position, receipt.echo};
   if (receipt.position.stream == pump_position_.stream) status.open_bounds = pump_bounds_;
   handle_status(status);
@@ -83,7 +89,7 @@ void OutboxSender::handle_route_restored() {
 
 Instant OutboxSender::get_deadline() const {
   if (has_unsent_segment()) return Instant{};
-  if (window_.get_in_flight_count() > 0) return window_.get_deadline();
+  if (window_.get_in_flight_count() > 0) return session_.limit_deadline(window_.get_deadline());
   const Instant sent_at = session_.get_last_send_time();
   return sent_at < route_restored_at_ ? route_restored_at_
                                       : sent_at + window_.scale_interval(keepalive_interval_);
@@ -96,26 +102,31 @@ void OutboxSender::send_next_segment() {
     return session_.send_segment(SegmentType::kKeepalive, outbox_.get_head(), {},
                                  SegmentPriority::kDiscardable);
   }
-  if (!is_stream_open()) {
+  if (is_request_due()) {
     send_request(SegmentPriority::kNormal);
-    window_.record_send();
-  } else if (send_message(in_flight_count, SegmentPriority::kNormal)) {
-    window_.record_send();
+    return window_.record_send();
   }
+  if (!send_message(get_sent_count(), SegmentPriority::kNormal)) return;
+  if (is_stream_open()) return window_.record_send();
+  ++early_count_;
+  session_.ignore_last_reject();  // The pump cannot open it before the request.
 }
 
 bool OutboxSender::has_unsent_segment() const {
   const std::size_t in_flight_count = window_.get_in_flight_count();
   if (in_flight_count == 0) return !is_stream_open() || outbox_.get_backlog_count() > 0;
-  return is_stream_open() && window_.has_room() && !is_stream_exhausted_ &&
-         in_flight_count < outbox_.get_backlog_count();
+  const bool has_room = is_stream_open() ? window_.has_room()
+                                         : early_count_ < kMaxEarlyMessageCount &&
+                                               (is_confirmed_ || session_.has_pump_state());
+  return has_room && !is_stream_exhausted_ && get_sent_count() < outbox_.get_backlog_count();
 }
 
 void OutboxSender::send_request(SegmentPriority priority) {
   const StreamRequest request{.first = outbox_.get_head(),
                               .expected_position = pump_position_,
                               .is_unordered = !outbox_.is_head_ordered()};
-  const StreamControl control{receiver_.take_status(), request, outbox_.get_backlog_count() == 0};
+  request_accepts_receipt_ = outbox_.get_backlog_count() == 0;
+  const StreamControl control{receiver_.take_status(), request, request_accepts_receipt_};
   session_.send_segment(SegmentType::kUpControl, {}, encode_stream_control(control), priority);
 }
 
@@ -157,6 +168,8 @@ void OutboxSender::restart_window() {
   window_.clear_in_flight();
   window_.reset_backoff();
   recovery_.reset();
+  early_count_ = 0;
+  is_stream_exhausted_ = false;
 }
 
 }  // namespace fieldmesh

@@ -39,6 +39,10 @@ class OutboxSender {
   bool is_loss_confirmed(const StreamStatus& status, std::size_t settled_count);
   /// True if the pump expects the outbox's head next.
   bool is_stream_open() const { return is_confirmed_ && pump_position_ == outbox_.get_head(); }
+  /// The messages from the head on that have been sent.
+  std::size_t get_sent_count() const {
+    return is_stream_open() ? window_.get_in_flight_count() : early_count_;
+  }
   bool has_unsent_segment() const;
   void send_request(SegmentPriority priority);
   /// Returns false if the message `offset` after the head cannot be sent in the open stream.
@@ -61,8 +65,11 @@ class OutboxSender {
   /// The message after those in flight is in another stream or unreadable, so it has to wait.
   bool is_stream_exhausted_ = false;
   std::uint32_t highest_echo_ = 0;
+  /// The messages that have followed the request in flight, without waiting for its answer.
+  std::uint8_t early_count_ = 0;
+  bool request_accepts_receipt_ = false;
   /// Timeouts since the last answer that have repeated a message.
-  unsigned repeat_count_ = 0;
+  std::uint8_t repeat_count_ = 0;
   std::optional<Recovery> recovery_;
 };
 

@@ -5,8 +5,8 @@
 namespace fieldmesh {
 namespace {
 
-/// Epoch 3, three message ids 36, two times 10, anchor flag 1, anchor 8.
-constexpr std::size_t kOfferBytes = 58;
+/// Epoch 3, three message ids 36, two times 10, anchor flag 1, anchor 8, state prefix 4.
+constexpr std::size_t kOfferBytes = 62;
 static_assert(1 + sizeof(PublicKey) + kCertificateBytes + kOfferBytes + 2 * kTagBytes <=
                   kMaxSegmentBytes,
               "a reply must fit in one segment");
@@ -81,7 +81,8 @@ ByteBuffer<kOfferBytes> encode_offer(const SessionOffer& offer) {
       .write_bytes(encode_pump_time(offer.opened_at))
       .write_bytes(encode_message_id(offer.first_command))
       .write_u8(offer.command_anchor.has_value())
-      .write_u64(to_underlying(offer.command_anchor.value_or(StreamId{})));
+      .write_u64(to_underlying(offer.command_anchor.value_or(StreamId{})))
+      .write_bytes(offer.state_prefix);
   return bytes;
 }
 
@@ -89,7 +90,10 @@ SessionOffer parse_offer(const Bytes<kOfferBytes>& bytes) {
   Reader reader(bytes);
   SessionOffer offer{Epoch{reader.read_u24()}, read_message_id(reader), read_message_id(reader),
                      read_pump_time(reader),   read_pump_time(reader),  read_message_id(reader)};
-  if (reader.read_u8() != 0) offer.command_anchor = StreamId{reader.read_u64()};
+  const bool has_anchor = reader.read_u8() != 0;
+  const StreamId anchor{reader.read_u64()};
+  if (has_anchor) offer.command_anchor = anchor;
+  offer.state_prefix = reader.read_array<Bytes<4>>();
   return offer;
 }
 

@@ -28,6 +28,8 @@ struct SessionOffer {
   /// As StreamRequest::first and StreamRequest::anchor, for commands.
   MessageId first_command;
   std::optional<StreamId> command_anchor;
+  /// The first bytes of the pump's state digest.
+  Bytes<4> state_prefix{};
 };
 
 /// The controller's side of one handshake.
