@@ -126,7 +126,8 @@ TEST_F(DeliveryTest, LostAcknowledgementsCauseNoDuplicates) {
   controller.send_messages(3);
   pump.send_messages(3);
   path.settings.drop_filter = [](const Datagram& datagram) {
-    return datagram.is_receipt || datagram.has_type(SegmentType::kUpControl);
+    return datagram.is_receipt || datagram.has_type(SegmentType::kUpControl) ||
+           datagram.has_type(SegmentType::kDownControl);
   };
   run_for(10min);
   EXPECT_THAT(controller.acknowledged, IsEmpty());
