@@ -60,7 +60,7 @@ Instant Mesh::start_next_transmission() {
        {&order_server_, true},
        {&order_fetcher_, !order_notifier_.has_urgent_notice(environment_.get_time())}}};
   if (transmitting_source_ == &handshake_ || transmitting_source_ == &reconciler_) {
-    std::ranges::rotate(control, control.begin() + 2);
+    std::rotate(control.begin(), control.begin() + 2, control.end());
   }
   const std::initializer_list<GatedSource> sources{{&key_spreader_, true},
                                                    control[0],
@@ -112,6 +112,7 @@ void Mesh::handle_state_change() {
   key_spreader_.handle_state_change();
   order_server_.retry_pending_requests();
   router_.handle_state_change();
+  reverse_paths_.handle_state_change();
   forwarder_.drop_revoked_packets();
   client_.handle_state_change();
 }

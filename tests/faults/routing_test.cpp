@@ -56,6 +56,36 @@ TEST_P(RoutingHeavyTest, OpposingBacklogsForTwoPumpsDoNotDeadlock) {
   expect_all_acknowledged(FaultMesh(scenario).expect_no_violation());
 }
 
+TEST_P(RoutingTest, FlowsOfTwoPumpsDoNotBlockEachOther) {
+  // Only kSender reports to kEastPump, through relays that hold a backlog for kPump.
+  constexpr NodeId kSender{3};
+  constexpr NodeId kRelay{4};
+  constexpr NodeId kEastPump{10};
+  FaultScenario scenario(GetParam(), 10, 1);
+  scenario.field.nodes.back().role = Role::kPump;
+  for (auto& node : scenario.field.nodes) {
+    if (node.role != Role::kPump) node.pump_id = node.id == kSender ? kEastPump : kPump;
+  }
+  scenario.duration = 20s;
+  scenario.loss = 0;
+  scenario.traffic = {.reading_interval = 500ms, .commands_per_s = 0};
+  FaultMesh mesh(scenario);
+  mesh.restrict_to_chain();
+  mesh.simulation.run_until(10s);
+  mesh.set_link_blocked(kPump, NodeId{2}, true);
+  ASSERT_TRUE(mesh.simulation.wait_until(
+      [&] { return mesh.get_status(kRelay).queued_packet_count >= 12; }, 5s));
+
+  mesh.simulation.run_until(mesh.simulation.get_time() + 500ms);
+  const std::size_t delivered_count = mesh.find_events(EventType::kDeliver, kEastPump).size();
+  mesh.simulation.run_until(mesh.simulation.get_time() + 2s);
+  EXPECT_GE(mesh.find_events(EventType::kDeliver, kEastPump).size(), delivered_count + 3);
+  EXPECT_GE(mesh.get_status(kRelay).queued_packet_count, 12U);
+
+  mesh.set_link_blocked(kPump, NodeId{2}, false);
+  expect_all_acknowledged(mesh.expect_no_violation());
+}
+
 TEST_P(RoutingTest, RelaysRebootUnderCommands) {
   constexpr NodeId kLeaf{6};
   FaultScenario scenario(GetParam(), 6, 1);

@@ -16,6 +16,8 @@ class ScriptedDevice final : public TestDevice, private Observer, private LinkLi
   void request_session(NodeId peer_id);
   Neighbor* find_neighbor(NodeId peer_id) { return links_.neighbors.find_neighbor(peer_id); }
   Neighbor* find_session(NodeId peer_id) { return links_.neighbors.find_session(peer_id); }
+  Environment& get_environment() { return environment_; }
+  Transmitter& get_transmitter() { return links_.transmitter; }
   const EpochKey& get_initial_key() const { return links_.keys.get_adopted_key(); }
 
   // Each requires a session with the receiver.

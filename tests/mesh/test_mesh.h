@@ -36,6 +36,8 @@ class TestDevice : public Clock, public Radio {
   const NodeId id;
   const Identity identity;
   MemoryFlash flash;
+  /// Recorded, but without effect on the radio.
+  ListenSettings listen_settings;
 
  protected:
   Platform get_platform();
@@ -49,7 +51,7 @@ class TestDevice : public Clock, public Radio {
   virtual void handle_transmit_result(const TransmitResult& result) = 0;
   virtual Instant run_timers() = 0;
 
-  void configure_listening(const ListenSettings& /*settings*/) final {}
+  void configure_listening(const ListenSettings& settings) final { listen_settings = settings; }
   void start_transmit(const TransmitRequest& request) final;
   /// A broadcast is never withdrawn: on a real radio it ends before the signature check does.
   void cancel_transmit() final { is_cancelled_ = request_.destination != kNoNode; }

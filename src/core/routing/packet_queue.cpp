@@ -46,7 +46,7 @@ void PacketQueue::push_packet(const Packet& packet, State state) {
   const bool is_discarded =
       packet.kind == PacketKind::kDiscardable && has_backlog() &&
       has_upward_delay(kDiscardReplyTimeouts * environment_.get_reply_timeout());
-  if (is_discarded || (packets_.full() && !evict_packet(packet))) {
+  if (is_discarded || (packets_.full() && !evict_packet(packet, state))) {
     return environment_.count_drop(DropReason::kQueueFull);
   }
   packets_.push_back({.queued_at = environment_.get_time(), .state = state, .packet = packet});
@@ -72,7 +72,7 @@ FlowMask PacketQueue::get_held_flows() const {
   return flows;
 }
 
-bool PacketQueue::evict_packet(const Packet& new_packet) {
+bool PacketQueue::evict_packet(const Packet& new_packet, State new_state) {
   // The oldest of the lowest value goes. A new flow displaces any packet, so no flow blocks
   // another.
   constexpr int kNormalValue = 3;
@@ -83,7 +83,8 @@ bool PacketQueue::evict_packet(const Packet& new_packet) {
     return queued.state == State::kUnconfirmed ? 2 : kNormalValue;
   };
   const QueuedPacket* victim = std::ranges::min_element(packets_, {}, get_value);
-  const bool is_new_flow = (get_held_flows() & get_held_flow(new_packet)) == 0;
+  const bool is_new_flow =
+      new_state != State::kEarly && (get_held_flows() & get_held_flow(new_packet)) == 0;
   if (get_value(*victim) >= kNormalValue && !is_new_flow) return false;
   environment_.count_drop(victim->state == State::kUnroutable ? DropReason::kNoRoute
                                                               : DropReason::kQueueFull);

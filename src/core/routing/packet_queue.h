@@ -71,7 +71,7 @@ class PacketQueue {
   bool has_upward_delay(Duration delay) const;
   FlowMask get_held_flows() const;
   /// Returns false if every queued packet is worth as much as `new_packet`.
-  bool evict_packet(const Packet& new_packet);
+  bool evict_packet(const Packet& new_packet, QueuedPacket::State new_state);
   void update_backpressure();
 
   SpanVector<QueuedPacket> packets_;

@@ -55,6 +55,12 @@ void ReversePaths::handle_link_change(const Neighbor& neighbor) {
   }
 }
 
+void ReversePaths::handle_state_change() {
+  for (Entry& entry : entries_) {
+    if (entry.lifetime >= kMinRecentLifetime) entry.lifetime = kMinRecentLifetime - 1;
+  }
+}
+
 Instant ReversePaths::run_timers(Instant now) {
   if (now < age_at_) return age_at_;
   for (Entry& entry : entries_) {

@@ -37,6 +37,8 @@ class ReversePaths {
   /// Returns null unless the path leads to a live neighbour.
   Neighbor* find_path(NodeId id) const;
   void handle_link_change(const Neighbor& neighbor);
+  /// Lets any serial replace each entry, because a revoked node may have forged the stored one.
+  void handle_state_change();
   /// Drops the entries that have not been learned again for a few keepalive intervals.
   Instant run_timers(Instant now);
 

@@ -1,0 +1,108 @@
+#include "core/routing/packet_queue.h"
+
+#include <gmock/gmock.h>
+
+#include "mesh/scripted_device.h"
+
+namespace fieldmesh::test {
+namespace {
+
+using State = QueuedPacket::State;
+
+class PacketQueueTest : public testing::Test {
+ protected:
+  static constexpr NodeId kOtherPumpId{2};
+  static constexpr std::size_t kCapacity = 20;
+
+  /// Returns the packet's serial, which counts the calls.
+  std::uint8_t push_packet(State state = State::kReady, PacketKind kind = PacketKind::kUpward,
+                           NodeId pump_id = kMeshPumpId) {
+    Packet packet{.kind = kind, .origin = NodeId{9}, .destination = pump_id, .serial = push_count};
+    if (packet.is_downward()) std::swap(packet.origin, packet.destination);
+    queue.push_packet(packet, state);
+    return push_count++;
+  }
+  void fill_queue(std::size_t size, State state = State::kReady) {
+    for (std::size_t count = queue.size(); count < size; ++count) push_packet(state);
+  }
+  bool has_packet(std::uint8_t serial) const {
+    return std::ranges::any_of(
+        queue, [serial](const QueuedPacket& queued) { return queued.packet.serial == serial; });
+  }
+  FlowMask get_refused_flows() const { return device.listen_settings.refused_flows; }
+
+  TestMesh mesh;
+  ScriptedDevice& device = mesh.add_device<ScriptedDevice>(NodeId{5});
+  std::array<QueuedPacket, kCapacity> storage{};
+  PacketQueue queue{device.get_environment(), device.get_transmitter(), storage};
+  const FlowMask upward_flow = to_mask(get_pump_flow(kMeshPumpId, /*is_downward=*/false));
+  std::uint8_t push_count = 0;
+};
+
+TEST_F(PacketQueueTest, EvictsUnroutableThenDiscardableThenUnconfirmedPackets) {
+  const std::uint8_t ready = push_packet();
+  const std::uint8_t unconfirmed = push_packet(State::kUnconfirmed);
+  const std::uint8_t discardable = push_packet(State::kReady, PacketKind::kDiscardable);
+  const std::uint8_t unroutable = push_packet(State::kUnroutable);
+  const std::uint8_t early = push_packet(State::kEarly, PacketKind::kDownward);
+  fill_queue(kCapacity);
+  for (const std::uint8_t victim : {unroutable, early, discardable, unconfirmed}) {
+    ASSERT_TRUE(has_packet(victim));
+    EXPECT_TRUE(has_packet(push_packet()));
+    ASSERT_FALSE(has_packet(victim));
+  }
+  EXPECT_FALSE(has_packet(push_packet()));
+  EXPECT_TRUE(has_packet(ready));
+}
+
+TEST_F(PacketQueueTest, NewFlowEvictsTheOldestPacketThatIsNotInFlight) {
+  const std::uint8_t in_flight = push_packet(State::kInFlight);
+  const std::uint8_t oldest_ready = push_packet();
+  fill_queue(kCapacity);
+  EXPECT_TRUE(has_packet(push_packet(State::kReady, PacketKind::kUpward, kOtherPumpId)));
+  EXPECT_TRUE(has_packet(in_flight));
+  EXPECT_FALSE(has_packet(oldest_ready));
+}
+
+TEST_F(PacketQueueTest, EarlySegmentEvictsNoReadyPacket) {
+  fill_queue(kCapacity);
+  EXPECT_FALSE(has_packet(push_packet(State::kEarly, PacketKind::kDownward)));
+}
+
+TEST_F(PacketQueueTest, BackpressureRefusesOnlyHeldFlowsAndLeavesRoomForTwoBursts) {
+  fill_queue(kCapacity - 2 * kMaxBurstFrameCount - 1);
+  EXPECT_EQ(get_refused_flows(), 0U);
+  push_packet();
+  EXPECT_EQ(get_refused_flows(), upward_flow);
+  push_packet(State::kReady, PacketKind::kDownward);
+  EXPECT_EQ(get_refused_flows(),
+            upward_flow | to_mask(get_pump_flow(kMeshPumpId, /*is_downward=*/true)));
+  queue.erase_if([](const QueuedPacket& queued) { return queued.packet.serial < 2; });
+  EXPECT_EQ(get_refused_flows(), 0U);
+}
+
+TEST_F(PacketQueueTest, UnconfirmedPacketsCauseBackpressureAndUnroutableOnesDoNot) {
+  fill_queue(kCapacity - kMaxBurstFrameCount, State::kUnconfirmed);
+  fill_queue(kCapacity, State::kUnroutable);
+  EXPECT_EQ(get_refused_flows(), 0U);
+  push_packet(State::kUnconfirmed);
+  EXPECT_EQ(get_refused_flows(), ~(to_mask(kControlFlow) | to_mask(kReceiptFlow)));
+}
+
+TEST_F(PacketQueueTest, StalledFullQueueRefusesOnlyHeldFlows) {
+  fill_queue(kCapacity);
+  mesh.run_for(5s);
+  queue.erase_if([](const QueuedPacket& /*queued*/) { return false; });
+  EXPECT_EQ(get_refused_flows(), upward_flow);
+}
+
+TEST_F(PacketQueueTest, OnlyAnOldBacklogDropsDiscardablePackets) {
+  fill_queue(kCapacity / 2);
+  EXPECT_TRUE(has_packet(push_packet(State::kReady, PacketKind::kDiscardable)));
+  mesh.run_for(5s);
+  EXPECT_FALSE(has_packet(push_packet(State::kReady, PacketKind::kDiscardable)));
+  EXPECT_TRUE(has_packet(push_packet()));
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
