@@ -30,6 +30,8 @@ ACK = dict(t=3, event="ack", node=2, destination=1, message=0)
 ADOPTION = dict(t=12, event="epoch", node=2, epoch=1, key_id="01")
 SAMPLE = dict(t=22, event="valve_sample", node=2, reply_s=22, open=True, remaining_s=9)
 RESTART = dict(t=6, event="fault", action="restart", nodes=[1], disk="empty")
+UNORDERED = DELIVER | {"event": "deliver_unordered"}
+DISK_LOSS = RESTART | dict(t=0.5, nodes=[2])
 VALVE_OPEN = dict(controller=2, command="a", action="open", duration_s=10, expires_s=25)
 UNCONFIRMED = dict(VALVE_OPEN, t=21.5, event="valve_command", node=1, command=None, expires_s=50)
 UNCONFIRMED_READ = dict(t=39, event="valve_deliver", node=2, command="b")
@@ -59,7 +61,9 @@ VALID_HISTORY = [
         ([DELIVER], [DELIVER | {"t": 9}], {"acknowledged_stored"}),
         ([DELIVER], [DELIVER | {"digest": "bb"}], {"integrity"}),
         ([], [DELIVER], {"once_in_order"}),
-        ([DELIVER], [DELIVER | {"event": "deliver_unordered"}], {"once_in_order"}),
+        ([DELIVER], [UNORDERED], {"once_in_order"}),
+        ([DELIVER], [UNORDERED, DISK_LOSS], {"once_in_order"}),
+        ([DELIVER], [UNORDERED, DISK_LOSS, DISK_LOSS | dict(t=1.5, disk="keep")], set()),
         ([ACK], [ACK | {"event": "fail"}], {"no_loss"}),
         ([ACK], [], {"traffic_flows"}),
         ([], [dict(t=5, event="inbox", node=1, is_pump=True, messages=[])], {"durability"}),

@@ -128,6 +128,20 @@ TEST(AdoptionDeadline, LapsesIfTheOnlyHolderLosesItsDisk) {
   EXPECT_THAT(list_failed_checks("keep"), Contains("adoption_deadline"));
 }
 
+TEST(AdoptionDeadline, SnapshotHoldsAnOrderOnlyAfterItsWrite) {
+  const auto list_failed_checks = [](double snapshot_s) {
+    ScriptedRun run(
+        make_line_scenario(format_event(10, "rotate", "via = [2]") +
+                           format_event(snapshot_s, "snapshot", "nodes = [2]") +
+                           format_event(11, "restart", "nodes = [2]\ndisk = 'snapshot'")));
+    run.submit_order(10, 2, {});
+    run.adopt_key(10.02, {2}, 1);
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks(10.01), IsEmpty());
+  EXPECT_THAT(list_failed_checks(10.03), Contains("adoption_deadline"));
+}
+
 TEST(KeyAgreement, FailsOnTwoKeysForOneStateInAComponent) {
   ScriptedRun run = start_revocation();
   run.adopt_key(12, {4}, 1, {5}, /*variant=*/1);

@@ -96,6 +96,19 @@ TEST(SendOrder, RefillAfterALaterReadingMustBeUnorderedAndUnique) {
               ElementsAre("exactly_once"));
 }
 
+TEST(SendOrder, NeitherASingleRollbackNorAPauseExplainsAnUnorderedReading) {
+  for (const std::string& events :
+       {format_event(7, "snapshot", "nodes = [2]") + format_restart(8, 2, "snapshot"),
+        format_restart(5, 2, "empty") + format_event(7, "pause", "nodes = [2]") +
+            format_event(8, "resume", "nodes = [2]")}) {
+    ScriptedRun run(make_line_scenario(events));
+    const Offer offer = run.send_message(6, 2);
+    run.deliver_message(12, offer, MessageKind::kUnordered);
+    run.settle_message(13, offer, MessageState::kUnordered);
+    EXPECT_THAT(run.list_failed_checks(), ElementsAre("send_order")) << events;
+  }
+}
+
 TEST(SendOrder, AllowsAnUnorderedReadingOnlyUntilTheNewDiskHasAnAcknowledgement) {
   const auto list_failed_checks = [](std::string_view disk, double exchange_s, double send_s) {
     ScriptedRun run(make_line_scenario(format_restart(5, 2, disk) + format_restart(10, 2, "keep")));

@@ -84,14 +84,14 @@ TEST(Report, RotationRunsUntilTheAgreedKey) {
   EXPECT_DOUBLE_EQ(rotation["floor_s"], 4 * 0.032 + 3 * 0.001032);
 }
 
-TEST(Report, ReplacementOfTheAgreedKeyIsReportedSeparately) {
+TEST(Report, AdoptionIncludesAReplacementOfTheAgreedKey) {
   ScriptedRun run(make_line_scenario(format_event(10, "revoke", "nodes = [5]\nvia = [1]")));
   run.submit_order(10, 1, {5});
   run.adopt_key(11, {1, 2, 3, 4}, 1, {5});
   run.adopt_key(80, {1, 2, 3, 4}, 1, {}, /*variant=*/1);
   const json rotation = run.finish_run().report["rotations"][0];
-  EXPECT_EQ(rotation["adoption_s"]["max"], 1);
-  EXPECT_EQ(rotation["last_adoption_s"]["max"], 70);
+  EXPECT_EQ(rotation["first_agreement_s"]["max"], 1);
+  EXPECT_EQ(rotation["adoption_s"]["max"], 70);
 }
 
 TEST(Report, NodeWithoutAUsablePathIsNotEligibleEvenIfItAdopts) {

@@ -85,9 +85,14 @@ TEST_P(HeavyWearTest, MostErasedPageHasTheExpectedLife) {
     }
   }
   std::uint32_t max_erase_count = 0;
+  std::uint32_t total_erase_count = 0;
   for (std::size_t page_index = 0; page_index < kFlashPageCount; ++page_index) {
     max_erase_count = std::max(max_erase_count, flash.get_erase_count(page_index));
+    total_erase_count += flash.get_erase_count(page_index);
   }
+  // The simulator's wear estimate relies on this bound.
+  EXPECT_GE(total_erase_count,
+            max_erase_count * (kLevelledPageCount + 1 - GetParam().order_page_count));
   const double life_years = 10'000.0 / (max_erase_count + 1) * kBootCount * kDaysPerBoot / 365.25;
   RecordProperty("life_years", std::to_string(life_years));
   EXPECT_GE(life_years, GetParam().expected_life_years);

@@ -89,6 +89,9 @@ void KeyTimeline::replay_history(const ScenarioRun& run) {
         // A previous key is held only in memory.
         KeyEntry& disk = disks[node];
         disk.min_accepted_epoch = std::max(disk.min_accepted_epoch, disk.epoch);
+        // A `submit` has the time of the hand-over, so a snapshot may follow it and still precede
+        // the write. Only `revocation` and `epoch` events prove that the snapshot has the order.
+        if (step.loses_disk()) disk.held = {.revoked = disk.known_revoked};
         append_entry(node, event.time, false);
       }
     } else if (is_key_event(event.type)) {

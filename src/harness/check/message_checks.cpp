@@ -42,20 +42,44 @@ std::string_view find_delivery_defect(const Evidence& evidence, const HistoryEve
   return {};
 }
 
-/// True if `message`, delivered at `time`, is a reading from a boot that had ended, and its sender
-/// lost a disk either after the send or with no acknowledgement between the loss and the send. Only
-/// then can the nodes be unable to tell whether it is older than another disk's readings.
+/// Counts the restarts of `node` in [from, until] with a disk in `disk_mode`.
+std::size_t count_restarts(const Evidence& evidence, NodeIndex node, DiskMode disk_mode,
+                           ScenarioTime from, ScenarioTime until) {
+  return std::ranges::count_if(evidence.run.get_steps(), [&](const Step& step) {
+    return step.action == Action::kRestart && step.disk == disk_mode && step.time >= from &&
+           step.time <= until && std::ranges::binary_search(step.nodes, node);
+  });
+}
+
+/// True if the nodes may be unable to tell whether `message`, delivered at `time`, is older than
+/// another disk's readings. It must be a reading from a boot that had ended, and its sender must
+/// have lost a disk either after the send or with no acknowledgement between the loss and the send.
 bool may_be_unordered(const Evidence& evidence, const MessageRecord& message, ScenarioTime time) {
+  const GroundTruth& truth = evidence.truth;
+  const auto count_later_restarts = [&](DiskMode disk_mode) {
+    return count_restarts(evidence, message.source, disk_mode, message.send_time, time);
+  };
+  const std::size_t loss_count = truth.count_disk_losses(message.source, message.send_time, time);
+  if (message.kind != TrafficKind::kReading ||
+      loss_count + count_later_restarts(DiskMode::kKeep) == 0) {
+    return false;
+  }
+  // Until a single rollback, the message preceded all later ones in one log. So a pump that has
+  // kept its disk has none of those without it.
+  const bool is_single_rollback =
+      loss_count == 1 && count_later_restarts(DiskMode::kSnapshot) == 1 &&
+      truth.count_disk_losses(message.destination, ScenarioTime::min(), time) == 0;
+  if (loss_count > 0 && !is_single_rollback) return true;
+
   const auto has_lost_disk_since = [&](ScenarioTime start) {
-    return evidence.truth.count_disk_losses(message.source, start, time) > 0;
+    return truth.count_disk_losses(message.source, start, message.send_time) > 0;
   };
   const auto proves_order = [&](const MessageRecord& other) {
     return other.source == message.source && other.ack_time < message.send_time &&
            !other.is_unordered && !has_lost_disk_since(other.send_time) &&
-           !evidence.truth.loses_disk_after(other.destination, other.send_time);
+           !truth.loses_disk_after(other.destination, other.send_time);
   };
-  return message.kind == TrafficKind::kReading && has_lost_disk_since(ScenarioTime::min()) &&
-         !evidence.truth.is_active_throughout(message.source, message.send_time, time) &&
+  return has_lost_disk_since(ScenarioTime::min()) &&
          std::ranges::none_of(evidence.messages, proves_order);
 }
 

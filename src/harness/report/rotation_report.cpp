@@ -44,13 +44,13 @@ Json describe_rotation(const Evidence& evidence, const TrafficReport& traffic,
   std::size_t adopted_count = 0;
   std::vector<double> adoption_delays;
   std::vector<double> first_adoption_delays;
-  std::vector<double> last_adoption_delays;
+  std::vector<double> first_agreement_delays;
   std::vector<double> retirement_delays;
   for (const NodeRotation& node : trace.eligible_nodes) {
     adopted_count += node.adoption_time != kMaxTime;
     adoption_delays.push_back(evidence.get_elapsed_s(start, node.adoption_time));
     first_adoption_delays.push_back(evidence.get_elapsed_s(start, node.first_adoption_time));
-    last_adoption_delays.push_back(evidence.get_elapsed_s(start, node.last_adoption_time));
+    first_agreement_delays.push_back(evidence.get_elapsed_s(start, node.first_agreement_time));
     retirement_delays.push_back(evidence.get_elapsed_s(start, node.retirement_time));
   }
   std::ranges::sort(adoption_delays);
@@ -72,7 +72,7 @@ Json describe_rotation(const Evidence& evidence, const TrafficReport& traffic,
           {"adopted_count", adopted_count},
           {"adoption_s", summarize_distribution(adoption_delays)},
           {"first_adoption_s", summarize_distribution(first_adoption_delays)},
-          {"last_adoption_s", summarize_distribution(last_adoption_delays)},
+          {"first_agreement_s", summarize_distribution(first_agreement_delays)},
           {"retirement_s", summarize_distribution(retirement_delays)},
           {"frames_per_node", round_to_digits(frames_per_node, 3)},
           {"frames_by_type", frame_counts},

@@ -172,8 +172,8 @@ class RotationTracer {
         return entry.key_id == key_id || (entry.epoch > epoch && covers_orders(node, entry));
       });
     };
-    rotation.adoption_time = find_adoption_time(agreed_key_id);
-    rotation.last_adoption_time = find_adoption_time(final_key_id);
+    rotation.first_agreement_time = find_adoption_time(agreed_key_id);
+    rotation.adoption_time = find_adoption_time(final_key_id);
     rotation.retirement_time = keys.find_time(node, step_.time, [&](const KeyEntry& entry) {
       return epoch == previous_epoch || entry.min_accepted_epoch > previous_epoch;
     });

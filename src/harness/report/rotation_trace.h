@@ -10,10 +10,10 @@ struct NodeRotation {
   NodeIndex node = 0;
   /// Of any key that covers the orders.
   ScenarioTime first_adoption_time = kMaxTime;
-  /// Of the key on which the component agrees, or of a later epoch's.
+  /// Of the first key that the whole component adopts, or of a later epoch's.
+  ScenarioTime first_agreement_time = kMaxTime;
+  /// Of the key on which the component finally agrees, or of a later epoch's.
   ScenarioTime adoption_time = kMaxTime;
-  /// The same for the last key of that epoch, which may have replaced the agreed one.
-  ScenarioTime last_adoption_time = kMaxTime;
   ScenarioTime retirement_time = kMaxTime;
 };
 

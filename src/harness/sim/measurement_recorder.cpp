@@ -1,11 +1,9 @@
 #include "harness/sim/measurement_recorder.h"
 
+#include "core/storage/page_map.h"
+
 namespace fieldmesh::harness {
 namespace {
-
-/// PageMap spreads the erases over all pages but those with long-lived records. With this count,
-/// the estimate is at least the wear of the most erased page in HeavyWearTest, given few orders.
-constexpr std::size_t kLevelledPageCount = 116;
 
 /// A short run may erase nothing, so each page of written bytes counts as the erase that it will
 /// need.

@@ -87,6 +87,20 @@ class History:
             for fault in self.node_faults[node]
         )
 
+    def may_be_unordered(self, send: Event, delivery_s: float) -> bool:
+        """The sender lost a disk and ended the reading's boot. One restart alone is no cause."""
+        sender_restarts, pump_restarts = (
+            [f for f in self.node_faults[node] if f["action"] == "restart" and f["t"] <= delivery_s]
+            for node in (send["node"], send["destination"])
+        )
+        disks = {restart.get("disk", "keep") for restart in sender_restarts}
+        return (
+            send["kind"] == "reading"
+            and any(restart["t"] >= send["t"] for restart in sender_restarts)
+            and disks != {"keep"}
+            and ("corrupt" in disks or len(sender_restarts + pump_restarts) > 1)
+        )
+
     def is_interrupted(self, node: int, start_s: float, end_s: float) -> bool:
         """Returns whether `node` is stopped, paused or restarted between the two times."""
         is_down = False

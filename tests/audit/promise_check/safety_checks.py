@@ -79,7 +79,7 @@ class SafetyChecker:
             return
         previous = disk.last_messages.get(source, -1)
         if event.get("unordered"):
-            is_valid = send["kind"] == "reading" and self.history.has_lost_disk(source)
+            is_valid = self.history.may_be_unordered(send, event["t"])
         else:
             is_valid = message > previous
             disk.last_messages[source] = max(previous, message)
