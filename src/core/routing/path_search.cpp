@@ -32,10 +32,13 @@ void PathSearch::spread_packet(const Packet& packet, std::size_t budget, Neighbo
   NeighborSet targets;
   for (const NeighborIndex index : candidates) {
     const Neighbor& neighbor = links_.neighbors[index];
-    if (neighbor.state == LinkState::kReady && !neighbor.quality.is_suspect() &&
-        targets.size() < budget) {
+    if (neighbor.state == LinkState::kReady && !neighbor.quality.is_suspect())
       targets.insert(index);
-    }
+  }
+  // At random, so that a repeated search reaches other nodes.
+  while (targets.size() > budget) {
+    targets.erase(targets.get_successor(
+        static_cast<NeighborIndex>(environment_.draw_index(kNeighborCapacity))));
   }
   targets_.assign(targets);
   if (targets.empty()) return;

@@ -44,6 +44,8 @@ Neighbor* ReversePaths::find_path(NodeId id) const {
   return is_entry_of(entry, id) && neighbor.is_alive() ? &neighbor : nullptr;
 }
 
+bool ReversePaths::has_entry(NodeId id) const { return is_entry_of(find_entry(id), id); }
+
 void ReversePaths::handle_link_change(const Neighbor& neighbor) {
   const NodeId previous_id = std::exchange(neighbor_ids_[neighbor.index], neighbor.id);
   if (previous_id == neighbor.id || previous_id == kNoNode) return;

@@ -36,6 +36,8 @@ class ReversePaths {
   void learn_path(NodeId id, std::uint8_t serial, const Neighbor& neighbor);
   /// Returns null unless the path leads to a live neighbour.
   Neighbor* find_path(NodeId id) const;
+  /// True even if the path's neighbour has failed or been revoked.
+  bool has_entry(NodeId id) const;
   void handle_link_change(const Neighbor& neighbor);
   /// Lets any serial replace each entry, because a revoked node may have forged the stored one.
   void handle_state_change();
