@@ -121,5 +121,15 @@ TEST_F(SecrecyTest, ControlFailsIfAdversaryCannotDeriveSessions) {
   EXPECT_THAT(collect_check_names(check_air().violations), ElementsAre("secrecy_control"));
 }
 
+TEST(SecrecyControl, IgnoresAWrapForAnHonestNodeWithTheThiefsShortId) {
+  SimulatedMesh mesh(R"(
+    warmup_s = 20
+    duration_s = 10
+    radio = { power = "always_on" }
+    field = { nodes = [[1, "pump", 0, 0], [3, "controller", 50, 0], [65539, "controller", 0, 50]] }
+    event = [{ at_s = 2, action = "revoke", nodes = [3], via = [1] }])");
+  EXPECT_THAT(mesh.run_and_check().violations, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace fieldmesh::harness

@@ -43,8 +43,9 @@ std::vector<Frame> list_protected_frames(const Recording& recording) {
 }
 
 /// Opens the frames that stolen nodes were entitled to, and removes them from `frames`.
-nlohmann::ordered_json run_control(Knowledge& knowledge, std::vector<Frame>& frames,
-                                   ScenarioTime time, ViolationList& log) {
+nlohmann::ordered_json run_control(Knowledge& knowledge, const Field& field,
+                                   std::vector<Frame>& frames, ScenarioTime time,
+                                   ViolationList& log) {
   std::map<std::string, ControlCounts> counts{{"beacon", {}}, {"unicast", {}}, {"wrap", {}}};
   StolenSecrets& secrets = knowledge.secrets;
   std::erase_if(frames, [&](const Frame& frame) {
@@ -66,8 +67,15 @@ nlohmann::ordered_json run_control(Knowledge& knowledge, std::vector<Frame>& fra
     const Frame frame = parse_frame(bytes).value();
     // A thief's own offer may be for a state that it has invented.
     if (frame.header.type != FrameType::kKeyOffer || secrets.has_stolen_end(frame.header)) continue;
-    for (const bool is_opened : secrets.open_key_offer(frame))
-      counts["key_offer"].add_result(is_opened);
+    for (const auto& [receiver, is_opened] : secrets.open_key_offer(frame)) {
+      // The wrap may be for an honest node that has the same short id as a stolen one.
+      const auto is_honest_receiver = [&, short_id = receiver](const FieldNode& node) {
+        return get_short_id(node.id) == short_id && !secrets.get_identities().contains(node.id);
+      };
+      if (is_opened || std::ranges::none_of(field.get_nodes(), is_honest_receiver)) {
+        counts["key_offer"].add_result(is_opened);
+      }
+    }
   }
 
   nlohmann::ordered_json report;
@@ -177,7 +185,7 @@ nlohmann::ordered_json check_secrecy(Knowledge& knowledge, ScenarioRun& run, Sce
   std::vector<Frame> frames = list_protected_frames(knowledge.recording);
   nlohmann::ordered_json report;
   report["stolen_node_count"] = knowledge.secrets.get_identities().size();
-  report["control"] = run_control(knowledge, frames, end_time, log);
+  report["control"] = run_control(knowledge, run.get_field(), frames, end_time, log);
   report["obtained_epoch_key_count"] = check_adopted_keys(knowledge.secrets, run, log);
   report["trials"] = run_trials(knowledge, frames, end_time, log);
   return report;

@@ -133,16 +133,17 @@ void StolenSecrets::analyze_status(const Frame& frame) {
             status->key->wrap);
 }
 
-std::vector<bool> StolenSecrets::open_key_offer(const Frame& frame) {
+std::vector<std::pair<ShortId, bool>> StolenSecrets::open_key_offer(const Frame& frame) {
   const NodeId sender = frame.header.source;
   const KeyOffer offer = parse_key_offer(frame).value_or(KeyOffer{});
-  std::vector<bool> results;
+  std::vector<std::pair<ShortId, bool>> results;
   for (const KeyOffer::Wrap& entry : offer.wraps) {
     const auto receivers = peers_.find({sender, entry.receiver});
     if (receivers == peers_.end()) continue;
-    results.push_back(std::ranges::any_of(receivers->second, [&](NodeId receiver) {
+    const bool is_opened = std::ranges::any_of(receivers->second, [&](NodeId receiver) {
       return open_offered_wrap(sender, receiver, offer, entry.wrap);
-    }));
+    });
+    results.emplace_back(entry.receiver, is_opened);
   }
   return results;
 }

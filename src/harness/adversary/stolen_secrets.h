@@ -54,8 +54,8 @@ class StolenSecrets {
   LinkSession* find_session(NodeId first, NodeId second);
   /// Opens a sealed unicast frame.
   std::optional<OpenedFrame> open_frame(const Frame& frame);
-  /// Returns whether each wrap opened, for those on a link that has a stolen end.
-  std::vector<bool> open_key_offer(const Frame& frame);
+  /// Returns the receiver of each wrap on a link that has a stolen end, and whether it opened.
+  std::vector<std::pair<ShortId, bool>> open_key_offer(const Frame& frame);
 
  private:
   struct Link {
