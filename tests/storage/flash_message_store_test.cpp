@@ -83,17 +83,46 @@ TEST(FlashMessageStoreTest, MinimumRetentionOfReadMessagesIsExact) {
   EXPECT_EQ(min_held_count, 103U);  // As in docs/storage.md.
 }
 
-TEST(FlashMessageStoreTest, RelativeMessagesAreNotDecodedWithoutTheirBase) {
+TEST(FlashMessageStoreTest, CorruptInboxByteLosesAtMostOneMessage) {
+  constexpr std::size_t kMessageCount = 2 * 19 + 5;
+  auto [initial_flash, model] = Image{};
+  FlashMessageStore initial_store(initial_flash);
+  ASSERT_TRUE(model.apply_action(initial_store, Action::kOpenStream, 0));
+  while (model.inbox.size() < kMessageCount) {
+    ASSERT_TRUE(model.apply_action(initial_store, Action::kReceive, kMaxPayloadBytes));
+  }
+  // Each byte of the first three records of the middle page and of the last one.
+  for (const std::size_t page : {1, 2}) {
+    for (std::size_t offset = kPageHeaderBytes; offset < 700; ++offset) {
+      MemoryFlash flash = initial_flash;
+      flash.corrupt_byte((kInboxApplicationRegion.first_page + page) * kFlashPageBytes + offset, 1);
+      const FlashMessageStore store(flash);
+      std::size_t count = 0;
+      for (auto message = store.read_inbox({}); message;
+           message = store.read_inbox(message->cursor), ++count) {
+        ASSERT_EQ(message->id, model.inbox.at(to_underlying(message->cursor) - 1).id);
+      }
+      ASSERT_GE(count, kMessageCount - 1) << "page " << page << ", offset " << offset;
+      ASSERT_TRUE(std::ranges::equal(store.get_inbox_marks(), model.marks));
+    }
+  }
+}
+
+TEST(FlashMessageStoreTest, RelativeMessagesAreNotDecodedWithoutTheirBases) {
   auto [flash, model] = Image{};
   FlashMessageStore store(flash);
-  ASSERT_TRUE(model.apply_action(store, Action::kOpenStream, 0));
-  for (int count = 0; count < 3 * 19; ++count) {
-    ASSERT_TRUE(model.apply_action(store, Action::kReceive, kMaxPayloadBytes));
+  for (const int message_count : {19 + 10, 1}) {  // The second stream's is not a base.
+    ASSERT_TRUE(model.apply_action(store, Action::kOpenStream, model.inbox.size()));
+    for (int count = 0; count < message_count; ++count) {
+      ASSERT_TRUE(model.apply_action(store, Action::kReceive, kMaxPayloadBytes));
+    }
   }
-  flash.corrupt_byte((kInboxApplicationRegion.first_page + 1) * kFlashPageBytes + 20, 1);
+  for (const std::size_t offset : {20, 300}) {
+    flash.corrupt_byte((kInboxApplicationRegion.first_page + 1) * kFlashPageBytes + offset, 1);
+  }
   const InboxMessage message = store.read_inbox(InboxCursor{19}).value();
-  EXPECT_EQ(message.cursor, InboxCursor{39});
-  EXPECT_EQ(message.id, model.inbox[38].id);
+  EXPECT_EQ(message.cursor, InboxCursor{30});
+  EXPECT_EQ(message.id, model.inbox[29].id);
 }
 
 TEST(FlashMessageStoreTest, RefusedReadingDoesNotReappearAfterAnInboxWrite) {

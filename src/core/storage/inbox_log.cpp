@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kSparePageCount = 1;
 /// The checkpoint is repeated at this distance, long before its page is needed again.
 constexpr std::size_t kCheckpointIntervalBytes = kFlashPageBytes;
+/// With two bases in a page, one corrupt record loses no other message.
+constexpr std::size_t kBaseMessageCount = 2;
 
 Record encode_checkpoint(const InboxCheckpoint& checkpoint) {
   Record record{.type = RecordType::kInboxCheckpoint};
@@ -52,35 +54,51 @@ std::optional<InboxMessage> decode_full_message(const Record& record) {
   return message;
 }
 
-/// Returns the first record in the page of `position`, if that is a message. A relative message
-/// stores only its payload and its distance from this one, which halves the wear of a short
-/// command.
-std::optional<InboxMessage> read_base_message(const RecordLog& log, LogPosition position) {
-  const auto record = log.read_record(get_page_begin(get_page(position)) + kPageHeaderBytes);
-  return record ? decode_full_message(*record) : std::nullopt;
+/// Returns the first intact full message in [position, end), and advances `position` past it.
+std::optional<InboxMessage> scan_full_messages(const RecordLog& log, LogPosition& position,
+                                               LogPosition end) {
+  while (position < end) {
+    const auto record = log.read_record(position);
+    position = record ? record->get_end() : position + kFlashWordBytes;
+    if (record && record->type == RecordType::kInboxMessage) return decode_full_message(*record);
+  }
+  return std::nullopt;
 }
 
-Record encode_message(const RecordLog& log, const InboxMessage& message) {
-  const auto base = read_base_message(
-      log, get_append_position(log.get_end(), sizeof(std::uint16_t) + message.payload.size()));
-  if (!base) return encode_full_message(message);
+/// True if only the payload and an equal step in cursor and sequence number distinguish the two.
+bool is_base_of(const std::optional<InboxMessage>& base, const InboxMessage& message) {
+  if (!base) return false;
   const std::uint64_t distance = to_underlying(message.cursor) - to_underlying(base->cursor);
-  const auto stored_distance = static_cast<std::uint16_t>(distance);
-  if (distance != stored_distance || message.source != base->source || message.kind != base->kind ||
-      message.id != MessageId{base->id.stream, base->id.sequence + stored_distance}) {
-    return encode_full_message(message);
+  return distance <= UINT16_MAX && message.source == base->source && message.kind == base->kind &&
+         message.id ==
+             MessageId{base->id.stream, base->id.sequence + static_cast<std::uint16_t>(distance)};
+}
+
+/// A relative message stores only its payload and the low bits of its cursor, which halves the wear
+/// of a short command. The page's first full messages are its bases, and any one of them decodes
+/// it.
+Record encode_message(const RecordLog& log, const InboxMessage& message) {
+  LogPosition position = get_page_begin(
+      get_page(get_append_position(log.get_end(), sizeof(std::uint16_t) + message.payload.size())));
+  for (std::size_t count = 0; count < kBaseMessageCount; ++count) {
+    if (!is_base_of(scan_full_messages(log, position, log.get_end()), message)) {
+      return encode_full_message(message);
+    }
   }
   Record record{.type = RecordType::kInboxRelativeMessage};
-  Writer(record.payload).write_u16(stored_distance).write_bytes(message.payload);
+  Writer writer(record.payload);
+  writer.write_u16(static_cast<std::uint16_t>(message.cursor)).write_bytes(message.payload);
   return record;
 }
 
 std::optional<InboxMessage> decode_message(const RecordLog& log, const Record& record) {
   if (record.type != RecordType::kInboxRelativeMessage) return decode_full_message(record);
-  std::optional<InboxMessage> message = read_base_message(log, record.position);
+  LogPosition position = get_page_begin(get_page(record.position));
+  std::optional<InboxMessage> message = scan_full_messages(log, position, record.position);
   if (!message) return std::nullopt;
   Reader reader(record.payload);
-  const std::uint16_t distance = reader.read_u16();
+  const auto distance =
+      static_cast<std::uint16_t>(reader.read_u16() - to_underlying(message->cursor));
   message->cursor = InboxCursor{to_underlying(message->cursor) + distance};
   message->id.sequence = message->id.sequence + distance;
   message->payload = reader.read_buffer<Payload>();

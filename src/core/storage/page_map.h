@@ -14,7 +14,7 @@ namespace fieldmesh {
 
 /// In the long run, no page gets more than one in this many erases. Each page of orders after the
 /// first lowers the count by one, because its records do not move.
-inline constexpr std::size_t kLevelledPageCount = 116;
+inline constexpr std::size_t kLevelledPageCount = 115;
 
 /// A Flash with logical addresses. A page without a physical one reads as zeros until it is erased.
 class PageMap final : public Flash {
