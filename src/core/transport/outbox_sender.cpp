@@ -75,7 +75,7 @@ bool OutboxSender::is_loss_confirmed(const StreamStatus& status, std::size_t set
 
 void OutboxSender::handle_receipt(const ReceiptContent& receipt) {
   // Only the answer to the request tells how the early messages were stored.
-  if (early_count_ > 0 && !request_accepts_receipt_) return;
+  if (!is_stream_open() && !request_accepts_receipt_) return;
   StreamStatus status{receipt.position, receipt.echo};
   if (receipt.position.stream == pump_position_.stream) status.open_bounds = pump_bounds_;
   handle_status(status);

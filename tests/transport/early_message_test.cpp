@@ -1,0 +1,101 @@
+// Messages that follow a stream request without waiting for its answer.
+#include "transport/testbed.h"
+
+namespace fieldmesh::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class EarlyMessageTest : public SessionTest {
+ protected:
+  void run_until_request() {
+    for (int step = 0; step < 1000 && path.count_segments(SegmentType::kUpControl) == 0; ++step) {
+      run_for(10ms);
+    }
+  }
+  /// Restarts the controller with `count` queued messages, and drops everything after its hello.
+  /// Returns the request and the early messages.
+  std::vector<Datagram> capture_first_segments(std::size_t count) {
+    controller.restart_node();
+    controller.send_messages(count);
+    path.settings.drop_filter = [](const Datagram& datagram) {
+      return drop_upward(datagram) && !datagram.has_type(SegmentType::kHello);
+    };
+    run_until_request();
+    path.settings.drop_filter = nullptr;
+    return {path.history.begin() + 2, path.history.end()};
+  }
+};
+
+TEST_F(EarlyMessageTest, OnlyFourMessagesPrecedeTheAnswer) {
+  const std::vector<Datagram> segments = capture_first_segments(10);
+  EXPECT_TRUE(segments.at(0).has_type(SegmentType::kUpControl));
+  EXPECT_EQ(path.count_segments(SegmentType::kUpApplication), 4U);
+  run_for(10s);
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 10));
+}
+
+TEST_F(EarlyMessageTest, MessagesThatOvertakeTheRequestAreNotSentAgain) {
+  std::vector<Datagram> segments = capture_first_segments(4);
+  std::reverse(segments.begin(), segments.end());
+  for (const Datagram& datagram : segments) deliver_datagram(datagram);
+  run_for(10s);
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 4));
+  EXPECT_THAT(controller.acknowledged, ElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(path.count_segments(SegmentType::kUpApplication), 4U);
+  EXPECT_EQ(path.count_segments(SegmentType::kHello), 1U);
+}
+
+TEST_F(EarlyMessageTest, HeldMessagesOfARevokedControllerAreNotStored) {
+  const std::vector<Datagram> segments = capture_first_segments(1);
+  deliver_datagram(segments.at(1));
+  revoke_node(kControllerId);
+  deliver_datagram(segments.at(0));
+  run_for(10s);
+  EXPECT_THAT(pump.read_numbers(), IsEmpty());
+}
+
+TEST_F(EarlyMessageTest, ReceiptDoesNotSettleAMessageOfAnUnansweredRequest) {
+  // The snapshot has message 0, which the pump stores, and message 1, which it does not get.
+  path.settings.drop_filter = drop_downward;
+  controller.send_messages(1);
+  run_for(100ms);
+  controller.send_messages(1);
+  const Disk snapshot = controller.disk;
+  path.settings.drop_filter = nullptr;
+  controller.restart_node(Disk{});
+  controller.send_messages(1);
+  run_for(10s);
+
+  // The first request settles message 0. The second opens the stream as unordered, and takes the
+  // controller's last capacity. Its answer is lost.
+  controller.restart_node(snapshot);
+  path.history.clear();
+  path.settings.drop_filter = [this](const Datagram& datagram) {
+    if (path.count_segments(SegmentType::kUpControl) < 2) return false;
+    path.settings.has_capacity = drop_downward(datagram);
+    return datagram.has_type(SegmentType::kDownControl);
+  };
+  run_until_request();
+  run_for(300ms);
+  ASSERT_THAT(pump.read_numbers(MessageKind::kUnordered), ElementsAre(1));
+
+  // A delayed copy of the early message 1 causes a receipt.
+  deliver_datagram(*std::find_if(path.history.rbegin(), path.history.rend(), [](const auto& sent) {
+    return sent.has_type(SegmentType::kUpApplication);
+  }));
+  run_for(100ms);
+  path.settings.has_capacity = true;
+  pump.transport->run_timers();
+  path.settings.has_capacity = false;
+  run_for(2s);
+  ASSERT_TRUE(std::ranges::any_of(path.history, &Datagram::is_receipt));
+
+  path.settings = {};
+  run_for(10s);
+  EXPECT_THAT(controller.unordered, ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
