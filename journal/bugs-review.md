@@ -58,3 +58,18 @@ These five come from reading and have no test.
   bug in the core. The strict rule is restored.
 - The refused-order test waits for a new node to finish formatting its flash. It is as strict as
   before: the reference image is still read before the first submission and compared byte for byte.
+
+## The forwarding rework and early messages
+
+A second review read 6372c9f and a723310. Each finding got a test that failed before the fix.
+
+| Bug | Fix | Test |
+| --- | --- | --- |
+| An insider forged a serial that made relays ignore a victim's next packets. The false reverse path outlived the revocation. | After a change of state, any serial replaces an entry. | `ForgedSerialDoesNotOutliveTheRevocation` |
+| A command that had overtaken another counted as a new flow, and evicted a relayed packet. | It evicts only packets of low value. | `EarlySegmentEvictsNoReadyPacket` |
+| Between a second stream request and its first early message, a receipt reported an unordered reading as ordered. 24,000 `RandomFaultTest` seeds missed it. | Receipts wait for the answer to the request. | `ReceiptDoesNotSettleAMessageOfAnUnansweredRequest` |
+| One corrupt byte in the first message of an inbox page lost 19 acknowledged messages of 200 bytes. | A page has two full messages, and either decodes the relative ones. That costs 24 bytes a page. | `CorruptInboxByteLosesAtMostOneMessage` |
+
+The review found no nonce reuse and no payload sent before the pump had confirmed the revocation state.
+Removing confirmations, the path search, the holding of early commands or per-flow backpressure each
+fails a test in `forwarding_test.cpp` or `routing_test.cpp`.

@@ -14,7 +14,6 @@ class SendWindow {
   std::size_t get_in_flight_count() const { return in_flight_count_; }
   bool has_room() const { return in_flight_count_ < size_; }
   /// Consecutive timeouts without an acknowledgement.
-  unsigned get_timeout_count() const { return timeout_count_; }
   /// kNever while nothing is in flight.
   Instant get_deadline() const { return deadline_; }
   /// Returns `interval`, or a multiple of the round trip if the path is slower than that. One

@@ -1,0 +1,42 @@
+# Reviews of changed tests and checks
+
+A model that had not written the changes compared each changed test and check since 44d2a60 with its
+earlier form and with the requirements.
+
+## Weaker than before, and restored
+
+| Change | Defect | Now |
+| --- | --- | --- |
+| `adoption_s` ran until the first key that a whole component adopted (0ae5dd7). | The report format defines it by the key on which the component *finally* agrees. A key replaced after 70 s reported 1 s. | `adoption_s` has its specified meaning. The other figure is `first_agreement_s`. |
+| `send_order` allowed an unordered reading after any disk loss and any interruption of the sender (97d3926). | A pause or a single rollback excused a reading whose order the nodes can prove. | The boot must have ended, and one rollback does not count while the pump keeps its disk. |
+| The Python checker allowed an unordered reading from any node that ever lost a disk. | A loss after the delivery, or before a boot that still ran, excused it. | It needs a restart between the send and the delivery, and a second restart or a corrupt disk. |
+| The wear estimate divides by a count of levelled pages (bb24b71). | No test checked that count. | `HeavyWearTest` asserts it. It fell from 116 to 115 when the inbox format changed. |
+
+## Wrong checks, and replaced
+
+| Check | False report | Now |
+| --- | --- | --- |
+| `adoption_deadline` | A snapshot taken between a hand-over and its write counted as holding the order. | Only a `revocation` or `epoch` event proves that. |
+| `secrecy_control`, seed 1541 | A wrap for an honest node counted as one that the thief must open, because their ids had equal low 16 bits. | Such a wrap counts only if it opens. `secrecy` is unchanged. |
+
+## Accepted
+
+| Change | Reason |
+| --- | --- |
+| `exactly_once` compares sets; `no_loss` and `send_order` lose their exemptions for failed and restored readings. | Stricter. |
+| `RandomFaultTest` keeps the snapshot when it erases a disk, and allows no failed reading. Acknowledgements are checked by inbox kind. | Stricter. |
+| Two `DiskFaultTest` cases expect `unordered` instead of `failed`. | The reading is no longer lost, and the ordered sequence is still exact. |
+| A node that gets an order only over a link that is not usable is not eligible. | The report format requires a path of usable links. `adoption_deadline` still times that node's component from its first holder. |
+| `superseded_key` opens a frame whose key id collides (5f6dc9d). | Only a frame that opens under a key of the sender's epoch or a later one is exempt. |
+| The nonce audit checks seals in batches. | Same fingerprints and rule. |
+| The valve checker's commands without a reply; the bound on the send skew. | Stricter: each needs evidence. |
+| `merge` adds no kill for stopped nodes (da30531). | It is skipped only if every node of the step is stopped, and the test now forces that case. |
+| `reverse_paths_test` replaces three cases of `routing_test`. | Same lifetimes and the same model, with real neighbours and serials. |
+| Coprocessor tests: flows instead of a bulk flag, 8 transmissions instead of 3, 16 carrier senses only for a scheduled request. | They follow changed radio parameters, and each is still exact. The control channel is no longer refusable, so the backpressure case runs on the data channel only. |
+| `FakeNetwork` drops discardable segments when congested. | Harsher: before, it only reported congestion. |
+| `CorruptPageLosesOnlyItsOwnRecords` first writes 20 valve records. | It expects the valve record to survive, which needs a checkpoint in a second page. The assertions are unchanged. |
+| The message store model settles one message per action and retains 103 messages instead of 100. | It follows the interface, and compares 200 messages instead of 40. |
+| `LostAcknowledgementsCauseNoDuplicates` also drops control segments (d099d51). | They are acknowledgements now. The assertions are unchanged. |
+
+Unordered readings depart from the promise that messages arrive in send order. They are marked, they
+need a lost controller disk, and [no design avoids both that and loss](lost-disks.md).
