@@ -23,6 +23,8 @@ class Case:
     overrides: tuple[tuple[str, object], ...] = ()
     uses_real_processes: bool = False
     max_seed_count: int | None = None
+    # For figures that depend on the host's speed.
+    runs_alone: bool = False
 
     def render_scenario(self) -> str:
         path = SCENARIO_DIRECTORY / f"{self.scenario_name or self.name}.toml"
@@ -94,9 +96,14 @@ TABLES = {
                 figures.RETIREMENT.with_target(10),
                 *list_rotation_traffic_figures(0.5),
                 figures.FORMATION.with_target(60),
-                figures.WALL_TIME.with_target(300),
-                figures.PEAK_MEMORY.with_target(8192),
             ),
+        ),
+        Case(
+            "simulator_cost",
+            (figures.WALL_TIME.with_target(300), figures.PEAK_MEMORY.with_target(8192)),
+            scenario_name="full_40000_always_on",
+            max_seed_count=3,
+            runs_alone=True,
         ),
         Case("split_40000_always_on", (figures.HEAL_ADOPTION.with_target(15),)),
         Case("relay_killed", (figures.FLOW_RESTORED.with_target(2),)),
@@ -120,6 +127,7 @@ TABLES = {
             scenario_name="standin_full_load",
             uses_real_processes=True,
             max_seed_count=3,
+            runs_alone=True,
         ),
     ],
     "Irregular layouts and traffic": [

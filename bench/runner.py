@@ -4,6 +4,7 @@ import concurrent.futures
 import dataclasses
 import hashlib
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -19,13 +20,15 @@ SIMULATED_NODE_MIB = 0.15
 NODE_PROCESS_MIB = 10
 # Low power takes about this many times longer to simulate.
 LOW_POWER_COST_FACTOR = 4
+# The limit of `fieldmesh sim --threads`.
+MAX_THREAD_COUNT = 32
 
 
 @dataclasses.dataclass(frozen=True)
 class RunSettings:
     program: Path
     output_directory: Path
-    core_count: int
+    max_job_count: int
     memory_mib: int
     timeout_s: float
 
@@ -62,7 +65,14 @@ def measure_available_memory_mib() -> int:
     return int(re.findall(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())[0]) // 1024
 
 
-def run_scenario(job: Job, settings: RunSettings) -> Report:
+def choose_thread_count(job: Job, job_count: int, settings: RunSettings) -> int:
+    """A job uses a core twice as efficiently as a thread, so threads get only the idle cores."""
+    concurrent_count = min(job_count, settings.max_job_count, settings.memory_mib // job.memory_mib)
+    spare_count = len(os.sched_getaffinity(0)) // max(int(concurrent_count), 1)
+    return min(max(spare_count, 1), MAX_THREAD_COUNT)
+
+
+def run_scenario(job: Job, thread_count: int, settings: RunSettings) -> Report:
     """Returns the report without its lists of sites."""
     with tempfile.TemporaryDirectory() as directory:
         scenario_path = Path(directory) / f"{job.case.name}.toml"
@@ -71,6 +81,8 @@ def run_scenario(job: Job, settings: RunSettings) -> Report:
             shutil.copy(job.roster_path, directory)
         subcommand = ["cluster", "run"] if job.case.uses_real_processes else ["sim"]
         arguments = [*subcommand, str(scenario_path), "--seed", str(job.seed), "--json"]
+        if not job.case.runs_alone:
+            arguments += ["--threads", str(thread_count)]
         process = subprocess.run(
             [settings.program, *arguments],
             capture_output=True,
@@ -86,7 +98,7 @@ def run_scenario(job: Job, settings: RunSettings) -> Report:
     return report
 
 
-def run_job(job: Job, settings: RunSettings) -> Result:
+def run_job(job: Job, thread_count: int, settings: RunSettings) -> Result:
     """Reuses a stored report of the same program, scenario and seed."""
     path = settings.output_directory / f"{job.case.name}.{job.seed}.result.json"
     result = Result(
@@ -100,7 +112,7 @@ def run_job(job: Job, settings: RunSettings) -> Result:
         if dataclasses.replace(stored, report=None) == result:
             return stored
     try:
-        result.report = run_scenario(job, settings)
+        result.report = run_scenario(job, thread_count, settings)
     except subprocess.TimeoutExpired:
         result.error = f"timeout after {settings.timeout_s} s"
     except subprocess.SubprocessError as error:
@@ -110,12 +122,12 @@ def run_job(job: Job, settings: RunSettings) -> Result:
 
 
 def can_start(job: Job, running_jobs: list[Job], settings: RunSettings) -> bool:
-    """Real processes must keep real time, so they run alone. So does an oversized job."""
+    """A job that exceeds the memory limit runs alone."""
     jobs = [job, *running_jobs]
     return not running_jobs or (
-        len(jobs) <= settings.core_count
+        len(jobs) <= settings.max_job_count
         and sum(member.memory_mib for member in jobs) <= settings.memory_mib
-        and not any(member.case.uses_real_processes for member in jobs)
+        and not any(member.case.runs_alone for member in jobs)
     )
 
 
@@ -131,12 +143,13 @@ def run_jobs(jobs: list[Job], settings: RunSettings) -> list[Result]:
     pending_jobs = list(jobs)
     running: dict[concurrent.futures.Future[Result], Job] = {}
     results: list[Result] = []
-    with concurrent.futures.ThreadPoolExecutor(settings.core_count) as executor:
+    with concurrent.futures.ThreadPoolExecutor(settings.max_job_count) as executor:
         while pending_jobs or running:
             for job in list(pending_jobs):
                 if can_start(job, list(running.values()), settings):
                     pending_jobs.remove(job)
-                    running[executor.submit(run_job, job, settings)] = job
+                    thread_count = choose_thread_count(job, len(jobs) - len(results), settings)
+                    running[executor.submit(run_job, job, thread_count, settings)] = job
             future = next(concurrent.futures.as_completed(running))
             job = running.pop(future)
             results.append(future.result())

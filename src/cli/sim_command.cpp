@@ -69,9 +69,9 @@ void add_sim_command(CLI::App& parent) {
       ->needs("--output");
   command
       .add_option("--threads", options.simulation.max_thread_count,
-                  "The most threads for a large field; the result does not depend on it")
-      ->check(CLI::Range(std::size_t{1}, harness::WorkerPool::kMaxThreadCount))
-      ->capture_default_str();
+                  "The most threads for a large field (default: one per core); the result does not "
+                  "depend on it")
+      ->check(CLI::Range(std::size_t{1}, harness::WorkerPool::kMaxThreadCount));
 }
 
 }  // namespace fieldmesh

@@ -1,5 +1,7 @@
 #include "host/parallel.h"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <atomic>
 #include <future>
@@ -14,6 +16,13 @@ constexpr std::size_t kMaxThreadCount = 8;
 
 }  // namespace
 
+std::size_t count_available_cores() {
+  cpu_set_t cores;
+  // The call fails on a host with more cores than cpu_set_t holds.
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return std::thread::hardware_concurrency();
+  return CPU_COUNT(&cores);
+}
+
 void run_in_parallel(std::size_t count, const std::function<void(std::size_t)>& function) {
   std::atomic<std::size_t> next_index = 0;
   const auto run_batches = [&] {
@@ -22,8 +31,8 @@ void run_in_parallel(std::size_t count, const std::function<void(std::size_t)>& 
       for (std::size_t index = begin; index < end; ++index) function(index);
     }
   };
-  const auto thread_count = std::min<std::size_t>(
-      {count / kBatchSize, std::thread::hardware_concurrency(), kMaxThreadCount});
+  const auto thread_count =
+      std::min({count / kBatchSize, count_available_cores(), kMaxThreadCount});
   std::vector<std::future<void>> workers;
   while (workers.size() + 1 < thread_count) {
     workers.push_back(std::async(std::launch::async, run_batches));

@@ -1,6 +1,7 @@
 """The run and summary steps of `make bench`."""
 
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -46,6 +47,18 @@ def test_second_run_reuses_the_result(result_path, bin_directory):
     program = bin_directory / "fieldmesh"
     run_bench("run", CASE, "--seeds", 1, "--program", program, "--output", result_path.parent)
     assert result_path.stat().st_mtime_ns == modification_time
+
+
+@pytest.mark.parametrize("case, job_count", [(CASE, 1), (CASE, 64), ("simulator_cost", 64)])
+def test_threads_get_the_cores_that_jobs_leave_idle(tmp_path, case, job_count):
+    program = tmp_path / "fieldmesh"
+    program.write_text('#!/bin/sh\necho "$@" >&2\n')
+    program.chmod(0o755)
+    options = ["--seeds", "1-64", "--jobs", job_count, "--program", program, "--output", tmp_path]
+    run_bench("run", case, *options, "--memory-mib", 1_000_000, expected_status=1)
+    arguments = json.loads((tmp_path / f"{case}.1.result.json").read_text())["error"]
+    thread_count = min(max(len(os.sched_getaffinity(0)) // job_count, 1), 32)
+    assert arguments.endswith(f"--threads {thread_count}" if case == CASE else "--json")
 
 
 def test_summary_compares_the_worst_seed_with_the_target(result_path, tmp_path):

@@ -4,11 +4,12 @@
 
 #include "harness/sim/measurement_recorder.h"
 #include "harness/sim/worker_pool.h"
+#include "host/parallel.h"
 
 namespace fieldmesh::harness {
 
 struct SimulationOptions {
-  std::size_t max_thread_count = 4;
+  std::size_t max_thread_count = count_available_cores();
   /// A smaller field is one region, because it has too few events in a window to share them.
   std::size_t min_divided_node_count = 5000;
 };
