@@ -46,6 +46,7 @@ Result<> run_demo(const DemoOptions& options, Output& output) {
   output.print_result(outcome.report,
                       fmt::format("\nChecked figures\n{}\n{}",
                                   format_resource_summary(measurements), outcome.summary));
+  FIELDMESH_TRY(harness::check_conclusive(outcome));
   if (!outcome.violations.empty()) return make_failure("a promise was violated");
   return {};
 }

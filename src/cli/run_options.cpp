@@ -64,6 +64,7 @@ Result<> conclude_run(harness::ScenarioRun& run, const harness::Measurements& me
   }
   output.print_result(outcome.report, outcome.summary);
   if (outcome.violations.empty()) return {};
+  FIELDMESH_TRY(harness::check_conclusive(outcome));
   const std::string arguments =
       options.random_seed
           ? fmt::format("--random {}", *options.random_seed)

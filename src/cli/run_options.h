@@ -21,8 +21,8 @@ void add_run_options(CLI::App& command, RunOptions& options);
 /// Loads or generates the scenario, and creates the output directory.
 [[nodiscard]] Result<std::unique_ptr<harness::ScenarioRun>> prepare_run(const RunOptions& options);
 
-/// Checks the run, writes its files and prints its summary or report. A violation is an error of
-/// ErrorKind::kFailure, so returning the result from the command sets the exit code.
+/// Checks the run, writes its files and prints its summary or report. A violation is an error, so
+/// returning the result from the command sets the exit code.
 [[nodiscard]] Result<> conclude_run(harness::ScenarioRun& run,
                                     const harness::Measurements& measurements,
                                     const RunOptions& options, Output& output);

@@ -16,6 +16,24 @@ namespace fieldmesh::harness {
 namespace {
 
 constexpr int kReportVersion = 1;
+/// Several reply timeouts. A host that is overloaded for long exceeds it in the cold start.
+constexpr Duration kMaxTolerableLag = 250ms;
+/// The checks with a deadline in real time. Every other one must pass on the slowest host.
+constexpr std::array kTimedChecks{"adoption_deadline", "key_agreement", "traffic_flows",
+                                  "eventual_delivery", "routing_loop",  "revoked_addressed",
+                                  "superseded_key"};
+
+double get_max_lag_s(const Json& report) {
+  return report.value(Json::json_pointer("/medium/max_lag_s"), 0.0);
+}
+
+bool is_inconclusive(const Json& report) {
+  const Json& violations = report.at("violations");
+  return !violations.empty() && get_max_lag_s(report) > to_seconds(kMaxTolerableLag) &&
+         std::ranges::all_of(violations, [](const Json& violation) {
+           return std::ranges::count(kTimedChecks, violation.at("check").get<std::string>()) > 0;
+         });
+}
 
 long get_peak_rss_mib() {
   rusage usage{};
@@ -70,10 +88,21 @@ Json build_report(const Evidence& evidence, const TrafficReport& traffic,
   report["wall_time_s"] = round_to_digits(evidence.run.get_wall_time().count(), 3);
   report["peak_rss_mib"] = get_peak_rss_mib();
   report.update(measurements.extra);
+  report["inconclusive"] = is_inconclusive(report);
   return report;
 }
 
 }  // namespace
+
+Result<> check_conclusive(const Outcome& outcome) {
+  if (outcome.report.at("inconclusive") == false) return {};
+  return tl::unexpected(
+      Error{ErrorKind::kInconclusive,
+            fmt::format(
+                "no verdict: the host fell up to {:.2f} s behind real time, which can cause these "
+                "missed deadlines; use more cores, fewer nodes or `fieldmesh sim`",
+                get_max_lag_s(outcome.report))});
+}
 
 Result<Outcome> finish_run(ScenarioRun& run, const Measurements& measurements,
                            const std::filesystem::path& output_directory) {

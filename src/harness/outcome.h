@@ -18,6 +18,9 @@ struct Outcome {
   std::vector<Violation> violations;
 };
 
+/// Returns an error of ErrorKind::kInconclusive if the host's lag can explain every violation.
+[[nodiscard]] Result<> check_conclusive(const Outcome& outcome);
+
 /// Writes history.jsonl, report.json and report.html, unless `output_directory` is empty.
 [[nodiscard]] Result<Outcome> finish_run(ScenarioRun& run, const Measurements& measurements,
                                          const std::filesystem::path& output_directory);

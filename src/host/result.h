@@ -11,8 +11,9 @@
 namespace fieldmesh {
 
 enum class ErrorKind {
-  kBadInput,  // The user must change an argument or a file; exit code 2.
-  kFailure,   // The input is valid, but the operation failed; exit code 1.
+  kBadInput,      // The user must change an argument or a file; exit code 2.
+  kFailure,       // The input is valid, but the operation failed; exit code 1.
+  kInconclusive,  // An overloaded host prevented a verdict; exit code 3.
 };
 
 struct Error {
@@ -23,8 +24,10 @@ struct Error {
 
 inline constexpr int kExitFailure = 1;
 inline constexpr int kExitBadInput = 2;
+inline constexpr int kExitInconclusive = 3;
 
 inline int get_exit_code(const Error& error) {
+  if (error.kind == ErrorKind::kInconclusive) return kExitInconclusive;
   return error.kind == ErrorKind::kBadInput ? kExitBadInput : kExitFailure;
 }
 

@@ -217,6 +217,28 @@ TEST(Report, CountsEveryBackEndViolationAndKeepsTheFirstTwenty) {
   EXPECT_THAT(outcome.summary, HasSubstr("node 2: reused {0}"));
 }
 
+Outcome finish_lagging_run(double max_lag_s, std::initializer_list<const char*> failed_checks) {
+  ScriptedRun run(make_line_scenario());
+  run.get_measurements().extra["medium"]["max_lag_s"] = max_lag_s;
+  for (const char* check : failed_checks) run.get_measurements().violations.push_back({check});
+  return run.finish_run();
+}
+
+TEST(Report, MissedDeadlineOnAnOverloadedHostIsInconclusive) {
+  const Outcome outcome = finish_lagging_run(2.5, {"traffic_flows"});
+  EXPECT_THAT(outcome.summary, HasSubstr("INCONCLUSIVE traffic_flows"));
+  const Result<> result = check_conclusive(outcome);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(get_exit_code(result.error()), 3);
+  EXPECT_THAT(result.error().message, HasSubstr("2.50 s behind real time"));
+}
+
+TEST(Report, LagAffectsNoOtherVerdict) {
+  EXPECT_TRUE(check_conclusive(finish_lagging_run(2.5, {})));
+  EXPECT_TRUE(check_conclusive(finish_lagging_run(0.1, {"traffic_flows"})));
+  EXPECT_TRUE(check_conclusive(finish_lagging_run(2.5, {"traffic_flows", "no_loss"})));
+}
+
 TEST(HtmlReport, EscapesMarkupInItsData) {
   ScriptedRun run(make_line_scenario());
   run.get_measurements().violations.push_back({"check", 1s, kNoNode, "</script><img src=x>"});

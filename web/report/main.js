@@ -17,6 +17,7 @@ function renderHeader(report) {
   const count = Object.values(report.violation_counts).reduce((sum, value) => sum + value, 0);
   const verdict = getElement("verdict", HTMLElement);
   verdict.textContent = count === 0 ? "Every promise held" : `Violations: ${count}`;
+  if (report.inconclusive) verdict.textContent = "No verdict: the host was overloaded";
   verdict.className = count === 0 ? "passed" : "failed";
   getElement("violations", HTMLElement).hidden = count === 0;
 }

@@ -34,6 +34,7 @@ interface RunReport {
   formed: boolean;
   violations: { check: string; t: number; node: number; message: string }[];
   violation_counts: Record<string, number>;
+  inconclusive: boolean;
   rotations: ReportRotation[];
   readings: { sent: number; delivered: number; latency_s: Distribution };
   energy: { mean_current_ma: Distribution };

@@ -37,8 +37,9 @@ std::string format_traffic(const Json& report, const char* kind) {
 
 void append_violations(const Json& report, std::vector<std::string>& lines) {
   if (report.at("violations").empty()) lines.emplace_back("every promise held");
+  const char* const verdict = report.at("inconclusive") == true ? "INCONCLUSIVE" : "VIOLATED";
   for (const auto& [check, count] : report.at("violation_counts").items()) {
-    lines.push_back(fmt::format("VIOLATED {} ({} in all)", check, count.dump()));
+    lines.push_back(fmt::format("{} {} ({} in all)", verdict, check, count.dump()));
     std::size_t line_count = 0;
     for (const Json& violation : report.at("violations")) {
       if (get_text(violation, "check") != check || ++line_count > kMaxLineCountPerCheck) continue;

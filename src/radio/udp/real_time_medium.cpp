@@ -131,8 +131,8 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
     if (lag > kLagThreshold) {
       ++statistics_.late_count;
       if (take_warning(next_lag_warning_time_)) {
-        spdlog::warn("the medium fell {} ms behind real time (late_count {})", lag / 1ms,
-                     statistics_.late_count);
+        spdlog::warn("the host is busy: the medium fell {} ms behind real time (late_count {})",
+                     lag / 1ms, statistics_.late_count);
       }
     }
   }
