@@ -4,5 +4,6 @@ set -euo pipefail
 cd "$(dirname "$0")"
 
 # A Node.js that is not Debian's does not search the directory of Debian's modules.
-NODE_PATH=/usr/share/nodejs eslint .
+# The default format needs packages that eslint only recommends.
+NODE_PATH=/usr/share/nodejs eslint --format unix .
 tsc --project .
