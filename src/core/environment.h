@@ -4,6 +4,7 @@
 #include <random>
 
 #include "core/identity/identity.h"
+#include "core/link/channel_meter.h"
 #include "core/link/crowd_meter.h"
 #include "core/mesh_status.h"
 #include "core/observer.h"
@@ -68,10 +69,10 @@ class Environment {
   const Identity& identity;
   const NodeId own_id;
   const MeshSettings settings;
-  /// Grows while calls fail on many links: retries would then only congest the control channel
-  /// more.
+  /// Grows while calls fail on many links, which shows congestion that `channel` cannot sense.
   Duration congestion_delay{};
   CrowdMeter crowd;
+  ChannelMeter channel;
 
  private:
   Clock& clock_;

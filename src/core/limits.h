@@ -66,6 +66,8 @@ inline constexpr Duration kMaxRetransmitTimeout = 8s;
 /// Each hop of a busy route adds this many hop times to a round trip, and a wait for loss bursts.
 inline constexpr int kRoundTripHopTimes = 3;
 inline constexpr Duration kLossDelayPerHop = 40ms;
+/// On a congested channel, a segment that is late is usually still in a relay's queue.
+inline constexpr int kRoundTripChannelDelays = 4;
 inline constexpr Duration kMaxCongestedTimeout = 10min;
 /// An idle controller refreshes the pump's reverse path, and finds out if the pump lost its disk.
 inline constexpr Duration kKeepaliveInterval = 48s;
@@ -118,6 +120,8 @@ inline constexpr Duration kWeakLinkDelay = 6s;
 inline constexpr RateLimit kHandshakeRate{6, 2s};
 /// Status queries that unauthenticated frames may cause.
 inline constexpr RateLimit kHintRate{8, 1s};
+/// Of those, the ones that a replay can cause on a link that has recently been proven to work.
+inline constexpr RateLimit kReplayableHintRate{8, 20s};
 /// Those of them that nodes without a session cause, per state. A revoked node hears these for
 /// ever.
 inline constexpr RateLimit kEpochHintRate{4, 30s};

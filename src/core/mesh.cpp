@@ -103,7 +103,9 @@ void Mesh::handle_link_change(Neighbor& neighbor, LinkState previous_state) {
 }
 
 void Mesh::handle_suspicion(const Neighbor& neighbor) {
-  // Routes avoid a suspect link, so only queries can show whether it has recovered.
+  // Routes avoid a suspect link, so only queries can show whether it has recovered. On a
+  // congested channel they wait for a beacon that arrives after the congestion.
+  if (environment_.channel.is_congested()) return;
   reconciler_.schedule_query(neighbor.index, environment_.get_reply_timeout());
 }
 
@@ -144,7 +146,8 @@ std::uint32_t Mesh::get_route_cost(NodeId pump) const {
 
 Duration Mesh::estimate_round_trip(NodeId pump) const {
   return get_route_cost(pump) *
-         (kLossDelayPerHop + kRoundTripHopTimes * environment_.get_hop_time());
+             (kLossDelayPerHop + kRoundTripHopTimes * environment_.get_hop_time()) +
+         kRoundTripChannelDelays * environment_.channel.get_delay();
 }
 
 bool Mesh::send_segment(NodeId destination, ByteView segment, SegmentPriority priority) {

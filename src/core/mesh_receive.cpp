@@ -51,7 +51,9 @@ void Mesh::handle_sealed_frame(const Frame& frame, std::int8_t snr_db) {
   }
 
   environment_.count_drop(opened.error());
-  if (opened.error() != DropReason::kReplay) reconciler_.handle_hint(*sender);
+  if (opened.error() != DropReason::kReplay && reconciler_.admit_replayable_hint(*sender)) {
+    reconciler_.handle_hint(*sender);
+  }
   if (opened.error() == DropReason::kUnknownKey) {
     confirmer_.record_deferred_frame(*sender);
     if (deferred_frames_.full()) deferred_frames_.erase(deferred_frames_.begin());

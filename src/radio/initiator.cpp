@@ -11,7 +11,7 @@ constexpr unsigned kMaxBackoffSlotCount = 1024;
 void Initiator::start_request(const TransmitRequest& request) {
   request_ = std::make_unique<const TransmitRequest>(request);
   result_ = {};
-  is_cancelled_ = false;
+  is_cancelled_ = has_sampled_channel_ = false;
   attempt_count_ = 0;
   schedule_attempt();
 }
@@ -92,7 +92,17 @@ void Initiator::start_backoff() {
   set_timer(std::max(phase_end_, ready_time) + draw_backoff());
 }
 
+void Initiator::sample_channel() {
+  const ReceiverState& state = transceiver_->get_receiver().get_state();
+  const MediumTime now = transceiver_->get_time();
+  if (has_sampled_channel_ || now < std::max(state.listen_from, callee_return_time_)) return;
+  has_sampled_channel_ = true;
+  result_.was_channel_busy = now < state.locked_until + transceiver_->get_profile().turnaround ||
+                             transceiver_->is_carrier_busy();
+}
+
 void Initiator::access_channel() {
+  sample_channel();
   if (const std::optional<MediumTime> deferral = find_deferral()) {
     set_timer(draw_repeat_time(*deferral));
   } else if (!transceiver_->is_carrier_busy()) {

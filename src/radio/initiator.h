@@ -44,6 +44,8 @@ class Initiator {
 
   void schedule_attempt();
   void start_backoff();
+  /// Sets TransmitResult::was_channel_busy, once per request.
+  void sample_channel();
   void access_channel();
   void start_sending();
   void repeat_call();
@@ -69,6 +71,7 @@ class Initiator {
   Phase phase_ = Phase::kIdle;
   bool is_cancelled_ = false;
   bool is_suspended_ = false;
+  bool has_sampled_channel_ = false;
   std::uint8_t attempt_count_ = 0;
   std::uint8_t busy_count_ = 0;
   /// Transmissions of the current frame in this attempt.

@@ -27,11 +27,11 @@ TEST(ProtocolTest, LargestMessagesRoundTrip) {
   EXPECT_EQ(parsed.settings, message.settings);
   EXPECT_THAT(encode_message(parsed), testing::ElementsAreArray(datagram));
 
-  MediumMessage reply{.result = {.answered_at = Instant{1s}}};
+  MediumMessage reply{.result = {.answered_at = Instant{1s}, .was_channel_busy = true}};
   while (!reply.frames.full())
     reply.frames.push_back({message.request->frames[0], -3, Instant{2s}});
   const Datagram reply_datagram = encode_message(reply);
-  EXPECT_EQ(reply_datagram.size(), 1090U);
+  EXPECT_EQ(reply_datagram.size(), 1091U);
   EXPECT_THAT(encode_message(parse_medium_message(reply_datagram).value()),
               testing::ElementsAreArray(reply_datagram));
 }

@@ -29,7 +29,8 @@ void KeySpreader::handle_offer(const Frame& frame) {
     // Checking the order at hand may remove `sender`.
     verify_order();
     if (!sender->has_session()) return;
-    if (!accept_offer(*sender, *offer)) {
+    if (!accept_offer(*sender, *offer) &&
+        (is_preferable(*offer) || reconciler_.admit_replayable_hint(*sender))) {
       reconciler_.handle_hint(*sender);
       await_own_wrap();
     }
@@ -60,6 +61,13 @@ void KeySpreader::record_announcement() {
 bool KeySpreader::has_key(const KeyCommitment& commitment) const {
   return links_.keys.find_key(commitment) != nullptr ||
          (unverified_ && unverified_->key.commitment == commitment);
+}
+
+bool KeySpreader::is_preferable(const KeyOffer& offer) const {
+  if (!links_.keys.has_key()) return true;
+  const EpochKey& key = links_.keys.get_adopted_key();
+  return offer.epoch == key.epoch ? has_better_rank(offer.commitment, key.commitment)
+                                  : offer.epoch > key.epoch;
 }
 
 bool KeySpreader::accept_offer(const Neighbor& sender, const KeyOffer& offer) {

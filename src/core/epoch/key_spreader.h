@@ -48,6 +48,8 @@ class KeySpreader final : public FrameSource {
 
   void track_key(const KeyCommitment& commitment);
   void record_coverage(const Neighbor* sender, const KeyOffer& offer);
+  /// True if the node would adopt the offered key instead of its own.
+  bool is_preferable(const KeyOffer& offer) const;
   bool has_key(const KeyCommitment& commitment) const;
   bool accept_offer(const Neighbor& sender, const KeyOffer& offer);
   std::optional<EpochKey> unwrap_own_key(const Neighbor& sender, const KeyOffer& offer,

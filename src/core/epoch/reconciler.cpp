@@ -103,6 +103,17 @@ void Reconciler::handle_hint(const Neighbor& neighbor) {
   hint_at_ = std::min(hint_at_, std::max(earliest, hint_budget_.get_available_time()));
 }
 
+bool Reconciler::admit_replayable_hint(const Neighbor& neighbor) {
+  // A neighbour that really has another key or session soon stops being heard.
+  const Instant now = environment_.get_time();
+  const Duration beacon_interval = kBeaconInterval + environment_.crowd.get_beacon_delay();
+  if (!links_.keys.has_key() || neighbor.state != LinkState::kReady ||
+      now - neighbor.heard_at > beacon_interval * 3 / 2) {
+    return true;
+  }
+  return replayable_hint_budget_.try_consume_token(now);
+}
+
 void Reconciler::handle_epoch_hint(Epoch epoch) {
   if (epoch <= keeper_.get_state().epoch || !hinted_.empty() || fetcher_.is_active()) return;
   // Random, with a bias to good links, so that one neighbour cannot absorb every hint.
@@ -137,6 +148,7 @@ void Reconciler::handle_link_change(const Neighbor& neighbor, LinkState previous
 
 void Reconciler::handle_state_change() {
   same_state_.clear();
+  replayable_hint_budget_ = {};
   hint_budget_ = {};
   epoch_hint_budget_ = {};
   // A node that learns of its own revocation gets no key, but still passes the order on. One that
@@ -215,7 +227,10 @@ void Reconciler::check_reconciliation(Instant now) {
 void Reconciler::transmit_next(Instant now) {
   const NeighborIndex index = schedule_.pop_earliest();
   Neighbor& neighbor = links_.neighbors[index];
-  if (!answering_.contains(index) && !schedule_.admit_request(index, now)) return;
+  const bool is_urgent = neighbor.state == LinkState::kMismatched &&
+                         neighbor.quality.get_failure_count() < kPromptRetryCount / 2 &&
+                         schedule_.get_attempt_count(index) < kMaxAttemptCount / 2;
+  if (!answering_.contains(index) && !is_urgent && !schedule_.admit_request(index, now)) return;
   if (queried_.contains(index)) {
     const bool is_acknowledged = neighbor.quality.get_failure_count() == 0;
     const bool is_unanswered =

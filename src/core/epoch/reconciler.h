@@ -23,6 +23,8 @@ class Reconciler final : public FrameSource {
   /// The same for a node without a session that shows `epoch`. If that is higher than the node's
   /// own, the neighbours probably have its key too, and one of them is asked.
   void handle_epoch_hint(Epoch epoch);
+  /// Returns false if evidence that any old frame of `neighbor` could give is not worth a hint.
+  [[nodiscard]] bool admit_replayable_hint(const Neighbor& neighbor);
   /// Sends statuses to the neighbour until it answers or is declared silent.
   void schedule_query(NeighborIndex index, Duration delay = {});
   /// Sends one status, with link-level retries only.
@@ -66,6 +68,7 @@ class Reconciler final : public FrameSource {
   NeighborSet hinted_;
   NeighborIndex last_hinted_ = 0;
   RateLimiter<kHintRate> hint_budget_;
+  RateLimiter<kReplayableHintRate> replayable_hint_budget_;
   RateLimiter<kEpochHintRate> epoch_hint_budget_;
   PerNeighbor<std::int8_t> received_snr_db_{};
 };

@@ -9,6 +9,11 @@ namespace {
 constexpr Duration kExpiryInterval = 4s;
 /// Per unit of get_excess().
 constexpr int kRequestIntervalCallPeriods = 16;
+constexpr Duration kBeaconDelayStep = 320ms;
+/// A third of the range: two such nodes hear mostly the same others.
+constexpr int kNearbySnrDb = 24;
+/// From a boot: three beacon intervals of a crowd. Later, a forged level has no effect.
+constexpr Duration kMeasurementTime = 72s;
 
 }  // namespace
 
@@ -21,6 +26,18 @@ void CrowdMeter::record_node(NodeId id, Instant now) {
   const std::size_t index = mix_bits(to_underlying(id)) % kBitCount;
   if (!heard_[index]) ++level_;
   heard_[index] = true;
+}
+
+void CrowdMeter::record_reported_level(std::uint8_t level, std::int8_t snr_db, Instant now) {
+  if (now >= Instant{kMeasurementTime}) {
+    reported_level_ = 0;
+  } else if (snr_db >= kNearbySnrDb && level <= kBitCount) {
+    reported_level_ = std::max(reported_level_, level);
+  }
+}
+
+Duration CrowdMeter::get_beacon_delay() const {
+  return is_crowded() ? get_excess() * kBeaconDelayStep : Duration{};
 }
 
 Duration CrowdMeter::get_request_interval(const RadioProfile& profile) const {

@@ -175,7 +175,11 @@ void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
   const Peer& peer = peers_[neighbor->index];
   if (schedule_.get_attempt_count(neighbor->index) >= get_attempt_limit(peer)) return;
   const Duration reply_timeout = environment_.get_reply_timeout();
-  if (result.status != TransmitStatus::kSent) {
+  if (result.status != TransmitStatus::kSent && is_contended_answer(peer)) {
+    schedule_.lower_deadline(
+        neighbor->index,
+        environment_.get_time() + environment_.draw_delay({}, environment_.get_hop_time()));
+  } else if (result.status != TransmitStatus::kSent) {
     schedule_.schedule_retry(neighbor->index, reply_timeout / 4);
   } else if (peer.pending_type == FrameType::kHello && peer.demand == LinkDemand::kRequired &&
              unanswered_hello_count_ <= kMaxUnansweredHelloCount) {
@@ -183,9 +187,14 @@ void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
   }
 }
 
+bool Handshake::is_contended_answer(const Peer& peer) const {
+  return peer.pending_type != FrameType::kHello && environment_.channel.is_congested();
+}
+
 unsigned Handshake::get_attempt_limit(const Peer& peer) const {
-  if (peer.pending_type == FrameType::kHelloConfirm) return kMaxAttemptCount;
-  if (peer.pending_type == FrameType::kHelloReply) return kMaxUnprovenAttemptCount;
+  const unsigned factor = is_contended_answer(peer) ? 2 : 1;
+  if (peer.pending_type == FrameType::kHelloConfirm) return factor * kMaxAttemptCount;
+  if (peer.pending_type == FrameType::kHelloReply) return factor * kMaxUnprovenAttemptCount;
   // In a crowd, the next beacon comes sooner than a retry, and from a link that may be better.
   if (environment_.crowd.is_crowded()) return 1;
   return peer.demand == LinkDemand::kRequired ? kMaxAttemptCount : kMaxUnprovenAttemptCount;

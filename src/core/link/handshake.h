@@ -58,6 +58,8 @@ class Handshake final : public FrameSource {
 
   void handle_hello(const Frame& frame, std::int8_t snr_db, Instant received_at);
   void handle_proof(const Frame& frame, std::int8_t snr_db);
+  /// Such a frame is retried sooner and more often, because a new handshake would cost more.
+  bool is_contended_answer(const Peer& peer) const;
   unsigned get_attempt_limit(const Peer& peer) const;
   bool is_worthwhile(std::int8_t snr_db, LinkDemand demand) const;
   bool has_capacity(NodeId id, LinkDemand demand) const;

@@ -44,17 +44,20 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
 
   // Each backoff is a small share of the time already spent waiting. With a doubling one, a chain
   // of blocked relays stays as slow as it has ever been.
+  const Duration refusal_delay =
+      backoff.unit * (kMinRefusalEighths + refusal_count_ * refusal_count_) / 8;
   if (is_refused) {
     blocked_flows_ |= to_mask(flow);
-    retry_at_ = now + backoff.offset +
-                backoff.unit * (kMinRefusalEighths + refusal_count_ * refusal_count_) / 8;
+    retry_at_ = now + backoff.offset + refusal_delay;
     refusal_count_ = increment_count(refusal_count_);
   } else if (result.status == TransmitStatus::kNoAcknowledgement) {
     if (failure_count_ == 0) first_failure_at_ = now;
     blocked_flows_ = ~FlowMask{};
     failure_count_ = increment_count(failure_count_);
+    const Duration delay = backoff.unit * std::min<int>(failure_count_, kMaxFailureHalves) / 2;
+    // The callers of a full relay collide, and prompt retries would keep it from draining.
     retry_at_ =
-        now + backoff.offset + backoff.unit * std::min<int>(failure_count_, kMaxFailureHalves) / 2;
+        now + backoff.offset + (refusal_count_ > 0 ? std::max(delay, refusal_delay) : delay);
     is_suspect_ =
         failure_count_ >= kSuspectFailureCount && now - first_failure_at_ >= kLinkSuspicionTimeout;
   }

@@ -49,11 +49,12 @@ class NeighborSchedule {
     return index;
   }
 
-  /// Spaces requests in a crowd. Returns false, and reschedules the attempt that pop_earliest() has
-  /// just counted, if it is too early for another.
+  /// Spaces requests in a crowd and on a congested channel. Returns false, and reschedules the
+  /// attempt that pop_earliest() has just counted, if it is too early for another.
   [[nodiscard]] bool admit_request(NeighborIndex index, Instant now) {
     const Duration interval =
-        environment_.crowd.get_request_interval(environment_.settings.profile);
+        std::max(environment_.crowd.get_request_interval(environment_.settings.profile),
+                 environment_.channel.get_delay());
     if (now >= next_request_at_) {
       next_request_at_ = now + environment_.draw_delay(interval / 2, interval * 3 / 2);
       return true;

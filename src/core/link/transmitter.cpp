@@ -18,9 +18,19 @@ constexpr std::uint8_t kMaxCrowdAttemptCount = 2;
 constexpr unsigned kCrowdBackoffExponent = 3;
 constexpr int kMaxCongestionHopTimes = 24;
 constexpr int kTrafficDelayDivisor = 4;
+constexpr int kKeyDelayDivisor = 8;
 constexpr int kMaxWeakCallCount = 6;
 /// After this many failures, a neighbour that should be awake is called at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
+
+bool is_traffic(FrameType type) {
+  return type == FrameType::kPacket || type == FrameType::kReceipts ||
+         type == FrameType::kConfirmation;
+}
+
+bool is_catch_up(FrameType type) {
+  return type >= FrameType::kOrderRequest && type <= FrameType::kOrderNotice;
+}
 
 /// A link that is not ready may be a node's only way to the key, so its frames outlast contention.
 void raise_attempt_count(TransmitRequest& request) {
@@ -45,7 +55,9 @@ Transmitter::Transmitter(Environment& environment, Radio& radio, NeighborTable& 
 
 TransmitRequest Transmitter::build_request(const Neighbor& neighbor,
                                            std::span<const FrameBuffer> frames) {
-  const bool is_crowded = environment_.crowd.is_crowded();
+  // A few nodes carry the traffic of a whole crowd, so they need more than an equal share.
+  const bool is_crowded = environment_.crowd.is_crowded() && !environment_.identity.is_pump() &&
+                          !is_traffic(FrameType{frames[0][0]});
   const unsigned backoff_exponent =
       std::min(neighbor.quality.get_failure_count(), 2U) + (is_crowded ? kCrowdBackoffExponent : 0);
   return {
@@ -144,6 +156,7 @@ void Transmitter::start_transmit(const TransmitRequest& request) {
   assert(is_idle());
   destination_ = request.destination;
   flow_ = request.flow;
+  frame_type_ = FrameType{request.frames[0][0]};
   radio_.start_transmit(request);
 }
 
@@ -154,6 +167,9 @@ void Transmitter::cancel_transmit() {
 Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   Neighbor* neighbor = neighbors_.find_neighbor(destination_.value_or(kNoNode));
   destination_.reset();
+  if (result.status != TransmitStatus::kCancelled) {
+    environment_.channel.record_access(result.was_channel_busy, environment_.settings.profile);
+  }
   const bool was_assumed_awake = std::exchange(is_callee_assumed_awake_, false);
   if (neighbor == nullptr) return nullptr;
   if (result.status != TransmitStatus::kSent) {
@@ -178,15 +194,27 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   return neighbor;
 }
 
-void Transmitter::update_link(Neighbor& neighbor, const TransmitResult& result, Instant now) {
+Backoff Transmitter::draw_backoff(const Neighbor& neighbor, TransmitStatus status, Instant now) {
   const bool is_awake = neighbor.is_pump || now < neighbor.awake_until;
-  const Duration unit = is_awake ? environment_.get_contention_time() : environment_.get_hop_time();
-  // Packets and receipts end the congestion, so they yield to it less than other frames do.
-  const int divisor = flow_ == kControlFlow && !neighbor.is_pump ? 1 : kTrafficDelayDivisor;
+  Duration unit = is_awake ? environment_.get_contention_time() : environment_.get_hop_time();
+  // Keys and traffic end the congestion, so they yield to it less than other frames do.
+  Duration offset = environment_.draw_congestion_delay();
+  if (neighbor.state == LinkState::kMismatched || is_catch_up(frame_type_)) {
+    offset /= kKeyDelayDivisor;
+  } else {
+    if (flow_ != kControlFlow || neighbor.is_pump) offset /= kTrafficDelayDivisor;
+    if (!is_traffic(frame_type_)) {
+      offset += environment_.draw_delay({}, environment_.channel.get_delay() / 2);
+    } else if (status != TransmitStatus::kReceiverBusy) {
+      unit /= 1 + environment_.crowd.get_excess() / 8;  // As in an ordinary neighbourhood.
+    }
+  }
+  return {environment_.draw_delay(unit / 2, unit * 3 / 2), offset};
+}
+
+void Transmitter::update_link(Neighbor& neighbor, const TransmitResult& result, Instant now) {
   const bool was_suspect = neighbor.quality.is_suspect();
-  neighbor.quality.record_result(result, flow_, now,
-                                 {environment_.draw_delay(unit / 2, unit * 3 / 2),
-                                  environment_.draw_congestion_delay() / divisor});
+  neighbor.quality.record_result(result, flow_, now, draw_backoff(neighbor, result.status, now));
   if (!neighbor.is_alive()) return;
   if (neighbor.quality.has_failed(now, neighbor.heard_at)) {
     neighbors_.set_state(neighbor, LinkState::kSilent);
@@ -231,7 +259,9 @@ void Transmitter::set_advertised_load(std::uint8_t load) {
 
 void Transmitter::update_congestion(const Neighbor& neighbor, const TransmitResult& result) {
   Duration& delay = environment_.congestion_delay;
-  if (result.answered_at || result.status == TransmitStatus::kCancelled) {
+  // The nodes of a crowd all hear each other, so ChannelMeter measures their congestion.
+  if (result.answered_at || result.status == TransmitStatus::kCancelled ||
+      environment_.crowd.is_crowded()) {
     delay = delay * 2 / 3;
     return;
   }

@@ -78,6 +78,7 @@ class Transmitter {
   void record_answer(Neighbor& neighbor, Instant answered_at) const;
   std::uint8_t draw_data_channel();
   void update_congestion(const Neighbor& neighbor, const TransmitResult& result);
+  Backoff draw_backoff(const Neighbor& neighbor, TransmitStatus status, Instant now);
   void update_link(Neighbor& neighbor, const TransmitResult& result, Instant now);
   void start_transmit(const TransmitRequest& request);
 
@@ -86,6 +87,7 @@ class Transmitter {
   NeighborTable& neighbors_;
   std::optional<NodeId> destination_;  // Of the outstanding request.
   Flow flow_{};
+  FrameType frame_type_{};
   ListenSettings listen_settings_;
   NodeId last_failed_id_{};
   bool is_callee_assumed_awake_ = false;

@@ -122,6 +122,8 @@ struct TransmitResult {
   std::optional<Instant> answered_at;
   /// That call started inside one of the destination's sample windows (kLinkAckSampled).
   bool was_sampled = false;
+  /// Another radio was using the channel when the request first tried to access it.
+  bool was_channel_busy = false;
 };
 
 /// A broadcast, or a unicast to ListenSettings::address, with its checksum verified and removed.

@@ -5,8 +5,6 @@ namespace {
 
 constexpr Duration kMinBeaconInterval = 2s;
 constexpr int kFirstBeaconReplyTimeouts = 8;
-/// Per unit of CrowdMeter::get_excess().
-constexpr Duration kCrowdDelayStep = 320ms;
 
 }  // namespace
 
@@ -59,8 +57,8 @@ void Advertiser::transmit_beacon(Instant now) {
       .epoch = revocations_.get_state().epoch,
       .session_count = static_cast<std::uint8_t>(links_.neighbors.get_sessions().size()),
       .load = links_.load.get_level(now),
-      .crowd_level =
-          now < Instant{kWeakLinkDelay} ? std::uint8_t{UINT8_MAX} : environment_.crowd.get_level(),
+      .crowd_level = now < Instant{kWeakLinkDelay} ? std::uint8_t{UINT8_MAX}
+                                                   : environment_.crowd.get_measured_level(),
       .live_neighbors = links_.neighbors.build_filter(),
       .adverts = collect_adverts(next_page_index_)};
   links_.transmitter.set_advertised_load(beacon.load);
@@ -85,9 +83,7 @@ void Advertiser::transmit_beacon(Instant now) {
 }
 
 Duration Advertiser::get_crowd_delay() const {
-  // The announcements of 100 nodes at the normal rate would leave no room for calls.
-  if (!environment_.crowd.is_crowded() || environment_.identity.is_pump()) return {};
-  return environment_.crowd.get_excess() * kCrowdDelayStep;
+  return environment_.identity.is_pump() ? Duration{} : environment_.crowd.get_beacon_delay();
 }
 
 void Advertiser::transmit_update() {

@@ -22,6 +22,8 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
     return verify_beacon(environment_.crypto, key, frame);
   });
   environment_.crowd.record_node(frame.header.source, received.received_at);
+  environment_.crowd.record_reported_level(beacon->crowd_level, received.snr_db,
+                                           received.received_at);
   // In a crowd, a sender that is behind hears enough newer beacons to catch up by itself.
   if (!is_authentic && environment_.crowd.is_crowded() &&
       beacon->crowd_level >= CrowdMeter::kCrowdLevel && compare_epoch(*beacon) < 0) {
@@ -33,20 +35,29 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
     return consider_link(frame.header.source, *beacon, is_authentic, received);
   }
 
-  if (!sender->sampled_at) sender->sampled_at = received.received_at;
-  const LinkSession& session = sender->session;
-  if (beacon->boot_id != session.boot_id) {
-    // Until the new handshake, the adverts from before a restart could close a loop.
-    if (is_authentic && sender->is_alive() &&
-        received.received_at - sender->heard_at > 2 * kBeaconInterval) {
-      links_.neighbors.set_state(*sender, LinkState::kSilent);
-    }
+  const bool is_same_boot = beacon->boot_id == sender->session.boot_id;
+  const bool is_fresh =
+      is_same_boot && beacon->counter - sender->session.beacon_counter - 1 < kMaxCounterJump;
+  if (is_fresh && is_authentic) return accept_beacon(*sender, *beacon, received);
+  // Calls to a neighbour with another key would otherwise get longer as its phase gets older.
+  if (!sender->sampled_at ||
+      (is_fresh && received.received_at - *sender->sampled_at > kBeaconInterval * 3 / 2)) {
+    sender->sampled_at = received.received_at;
+  }
+
+  environment_.count_drop(is_authentic ? DropReason::kReplay : DropReason::kUnknownKey);
+  const bool shows_restart = is_authentic && !is_same_boot;
+  // Until the new handshake, the adverts from before a restart could close a loop.
+  if (shows_restart && sender->is_alive() &&
+      received.received_at - sender->heard_at > 2 * kBeaconInterval) {
+    links_.neighbors.set_state(*sender, LinkState::kSilent);
+  }
+  const bool is_news = shows_restart || compare_epoch(*beacon) > 0;
+  if (!is_news && !reconciler_.admit_replayable_hint(*sender)) return;
+  if (!is_same_boot) {
     handshake_.request_session(sender->id, received.snr_db, LinkDemand::kUseful,
                                received.received_at);
-  } else if (is_authentic && beacon->counter - session.beacon_counter - 1 < kMaxCounterJump) {
-    return accept_beacon(*sender, *beacon, received);
   }
-  environment_.count_drop(is_authentic ? DropReason::kReplay : DropReason::kUnknownKey);
   reconciler_.handle_hint(*sender);
 }
 
@@ -110,6 +121,9 @@ void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
   }
 
   if (sender.state == LinkState::kMismatched) reconciler_.handle_hint(sender);  // It has caught up.
+  if (sender.quality.is_suspect() && !environment_.channel.is_congested()) {
+    reconciler_.handle_hint(sender);
+  }
   sender.heard_at = environment_.get_time();
   sender.quality.record_reception();
   environment_.observer.on_frame_accepted(sender.id, links_.keys.get_adopted_key().epoch);

@@ -77,6 +77,7 @@ NextHop NextHops::choose_direct(Neighbor* neighbor, Flow flow, Instant now) cons
 NextHop NextHops::choose_direct_or_detour(Neighbor* neighbor, Flow flow, Instant now) const {
   const NextHop direct = choose_direct(neighbor, flow, now);
   if (direct.neighbor != nullptr || direct.retry_at == kNever ||
+      environment_.channel.is_congested() ||
       neighbor->quality.get_failure_count() < kDetourFailureCount) {
     return direct;
   }

@@ -116,7 +116,7 @@ struct Layout {
   }
   void visit_field(TransmitResult& result) {
     visit_fields(result.status, result.acknowledged_count, result.transmission_count,
-                 result.answered_at, result.was_sampled);
+                 result.answered_at, result.was_sampled, result.was_channel_busy);
   }
   void visit_field(QueuedFrame& frame) {
     visit_fields(frame.snr_db, frame.received_at, frame.bytes);

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "core/platform/radio.h"
+
+namespace fieldmesh {
+
+/// Measures the share of the time for which other radios occupy the control channel. On a congested
+/// channel most failures are collisions, and each reaction to one causes more.
+class ChannelMeter {
+ public:
+  /// `was_busy` is TransmitResult::was_channel_busy.
+  void record_access(bool was_busy, const RadioProfile& profile);
+
+  bool is_congested() const;
+  /// Spaces the frames that can wait. It grows with each access to a congested channel, so it
+  /// adapts to any number of contenders, and is zero on a quiet channel.
+  Duration get_delay() const { return delay_; }
+
+ private:
+  Duration delay_{};
+  int busy_permille_ = 0;
+};
+
+}  // namespace fieldmesh
