@@ -164,6 +164,10 @@ inline constexpr Duration kMaxReplacementDelay = 15s;
 inline constexpr Duration kForgeryPenalty = 10s;
 /// Failed checks of one neighbour's offers. An honest neighbour relays at most one forgery an hour.
 inline constexpr RateLimit kForgedOfferRate{2, kForgeryPenalty};
+/// Work, per state, for order broadcasts that do not prove a new state and may be replays.
+inline constexpr RateLimit kOrderReplayRate{2, 1h};
+/// A neighbour with fewer chances than this to hear a broadcast also gets an acknowledged frame.
+inline constexpr std::size_t kSufficientChanceCount = 3;
 /// Checks of all stored orders that received frames may cause.
 inline constexpr RateLimit kOrderCheckRate{2, 10s};
 /// After a forged order, a node verifies before it relays for this long. An insider can therefore

@@ -19,7 +19,8 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       reconciler_(environment_, links_, handshake_, keeper_, order_fetcher_),
       order_server_(environment_, links_, keeper_, reconciler_),
       order_notifier_(environment_, links_),
-      key_spreader_(environment_, links_, keeper_, reconciler_),
+      order_broadcaster_(environment_, links_, keeper_, order_fetcher_),
+      key_spreader_(environment_, links_, keeper_, reconciler_, order_broadcaster_),
       advertiser_(environment_, links_, revocations, routes_),
       router_(environment_, links_, revocations, routes_, advertiser_),
       beacon_receiver_(environment_, links_, handshake_, reconciler_, router_),
@@ -33,13 +34,15 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
 Instant Mesh::run_timers() {
   const Instant now = environment_.get_time();
   key_spreader_.run_timers(now);
+  order_broadcaster_.run_timers(now);
   Instant deadline = keeper_.run_timers(now);
   if (std::exchange(may_have_new_key_, false)) retry_deferred_frames();
   deadline = std::min({deadline, reconciler_.run_timers(now), router_.run_timers(now),
                        reverse_paths_.run_timers(now)});
   if (reconciler_.is_reconciled()) advertiser_.enable_adverts();
   deadline = std::min(deadline, start_next_transmission());
-  return std::min(deadline, key_spreader_.get_timer_deadline());
+  return std::min(
+      {deadline, key_spreader_.get_timer_deadline(), order_broadcaster_.get_timer_deadline()});
 }
 
 Instant Mesh::start_next_transmission() {
@@ -52,28 +55,18 @@ Instant Mesh::start_next_transmission() {
   std::array<FrameSource*, 2> traffic{&receipt_relay_, &forwarder_};
   if (transmitting_source_ == traffic[0]) std::swap(traffic[0], traffic[1]);
   // Catch-up and link maintenance alternate too, so that neither starves the other in a crowd.
-  using GatedSource = std::pair<FrameSource*, bool>;
-  std::array<GatedSource, 5> control{
-      {{&handshake_, true},
-       {&reconciler_, true},
-       {&order_notifier_, true},
-       {&order_server_, true},
-       {&order_fetcher_, !order_notifier_.has_urgent_notice(environment_.get_time())}}};
+  std::array<FrameSource*, 5> control{&handshake_, &reconciler_, &order_notifier_, &order_server_,
+                                      &order_fetcher_};
   if (transmitting_source_ == &handshake_ || transmitting_source_ == &reconciler_) {
     std::rotate(control.begin(), control.begin() + 2, control.end());
   }
-  const std::initializer_list<GatedSource> sources{{&key_spreader_, true},
-                                                   control[0],
-                                                   control[1],
-                                                   control[2],
-                                                   control[3],
-                                                   control[4],
-                                                   {&router_, can_send},
-                                                   {&advertiser_, links_.keys.has_key()},
-                                                   {&confirmer_, true},
-                                                   {&path_search_, can_send},
-                                                   {traffic[0], can_send},
-                                                   {traffic[1], can_send}};
+  using GatedSource = std::pair<FrameSource*, bool>;
+  const std::initializer_list<GatedSource> sources{
+      {&order_broadcaster_, true}, {&key_spreader_, true},    {control[0], true},
+      {control[1], true},          {control[2], true},        {control[3], true},
+      {control[4], true},          {&router_, can_send},      {&advertiser_, links_.keys.has_key()},
+      {&confirmer_, true},         {&path_search_, can_send}, {traffic[0], can_send},
+      {traffic[1], can_send}};
   const Instant now = environment_.get_time();
   Instant earliest = kNever;
   for (const auto& [source, is_enabled] : sources) {
@@ -112,6 +105,7 @@ void Mesh::handle_suspicion(const Neighbor& neighbor) {
 void Mesh::handle_state_change() {
   reconciler_.handle_state_change();
   key_spreader_.handle_state_change();
+  order_broadcaster_.handle_state_change();
   order_server_.retry_pending_requests();
   router_.handle_state_change();
   reverse_paths_.handle_state_change();
@@ -123,10 +117,12 @@ void Mesh::handle_key_adoption() {
   may_have_new_key_ = true;
   reconciler_.handle_key_adoption();
   key_spreader_.handle_key_adoption();
+  order_broadcaster_.handle_key_adoption();
   order_server_.retry_pending_requests();
 }
 
 void Mesh::handle_catch_up_start(const OrderId& first_order_id) {
+  order_broadcaster_.start_relaying(first_order_id);
   order_notifier_.schedule_notices(first_order_id, order_fetcher_.get_sources());
 }
 
@@ -169,8 +165,9 @@ void Mesh::prefetch_state() const {
   prefetch_object(routes_, 2 * kCacheLineBytes);
   prefetch_object(forwarder_, 2 * kCacheLineBytes);
   prefetch_leading_members(handshake_, keeper_, order_server_, order_fetcher_, order_notifier_,
-                           reconciler_, key_spreader_, advertiser_, router_, beacon_receiver_,
-                           reverse_paths_, path_search_, confirmer_, receipt_relay_);
+                           order_broadcaster_, reconciler_, key_spreader_, advertiser_, router_,
+                           beacon_receiver_, reverse_paths_, path_search_, confirmer_,
+                           receipt_relay_);
 }
 
 void Mesh::prefetch_link(NodeId neighbor_id) {

@@ -48,6 +48,7 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   bool can_send_traffic() const { return links_.keys.has_key() && reconciler_.is_reconciled(); }
   void handle_sealed_frame(const Frame& frame, std::int8_t snr_db);
   void dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db);
+  void handle_order_broadcast(const Frame& frame);
   void handle_catch_up_frame(const AuthenticatedFrame& frame);
   void retry_deferred_frames();
   Instant start_next_transmission();
@@ -65,6 +66,7 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   Reconciler reconciler_;
   OrderServer order_server_;
   OrderNotifier order_notifier_;
+  OrderBroadcaster order_broadcaster_;
   KeySpreader key_spreader_;
   RouteTable routes_;
   Advertiser advertiser_;

@@ -23,6 +23,8 @@ void Mesh::handle_frame(const ReceivedFrame& received) {
   } else if (header.type == FrameType::kKeyOffer) {
     may_have_new_key_ = true;
     key_spreader_.handle_offer(*frame);
+  } else if (header.type == FrameType::kOrderBroadcast) {
+    handle_order_broadcast(*frame);
   } else if (is_handshake(header.type)) {
     handshake_.handle_frame(*frame, received.snr_db, received.received_at);
   } else {
@@ -89,12 +91,22 @@ void Mesh::dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db) {
   }
 }
 
+void Mesh::handle_order_broadcast(const Frame& frame) {
+  const bool was_idle = links_.transmitter.is_idle();
+  order_broadcaster_.handle_broadcast(frame);
+  if (was_idle && !links_.transmitter.is_idle()) transmitting_source_ = &order_broadcaster_;
+  order_server_.retry_pending_requests();
+  const Neighbor* sender = links_.neighbors.find_session(frame.header.source);
+  if (sender != nullptr) order_notifier_.cancel_notice(sender->index);
+}
+
 void Mesh::handle_catch_up_frame(const AuthenticatedFrame& frame) {
   links_.transmitter.record_exchange(frame.sender);
   order_notifier_.cancel_notice(frame.sender.index);
   if (frame.type == FrameType::kOrderNotice) return order_fetcher_.handle_notice(frame);
   if (frame.type == FrameType::kOrderRequest) return order_server_.handle_request(frame);
   order_fetcher_.handle_response(frame);
+  if (frame.type == FrameType::kOrderChunk) order_broadcaster_.handle_fetched_chunk(frame);
   order_server_.retry_pending_requests();
 }
 

@@ -27,10 +27,14 @@ FrameKind read_fields(AirFrame& frame) {
       frame.flow = static_cast<Flow>((fields >> kFlowShift) % kFlowCount);
       return reader.is_complete() ? FrameKind::kCall : FrameKind::kBroadcast;
     }
-    case FrameType::kAnnouncement:
-      frame.data_channel = reader.read_u8() % kChannelCount;
+    case FrameType::kAnnouncement: {
+      const unsigned fields = reader.read_u8();
+      frame.frame_count =
+          static_cast<std::uint8_t>(fields / kChannelCount % kMaxBurstFrameCount + 1);
+      frame.data_channel = fields % kChannelCount;
       frame.countdown = Duration{reader.read_u24()};
       return reader.is_complete() ? FrameKind::kAnnouncement : FrameKind::kBroadcast;
+    }
     default:
       if (const auto parsed = parse_frame(frame.bytes)) {
         frame.destination = parsed->header.destination;
@@ -70,11 +74,12 @@ ShortFrame encode_call(const TransmitRequest& request, std::size_t frame_count,
   return frame;
 }
 
-ShortFrame encode_announcement(std::uint8_t data_channel, Duration countdown) {
+ShortFrame encode_announcement(std::uint8_t data_channel, Duration countdown,
+                               std::size_t frame_count) {
   ShortFrame frame;
   Writer(frame)
       .write_u8(to_underlying(FrameType::kAnnouncement))
-      .write_u8(data_channel)
+      .write_u8(static_cast<std::uint8_t>((frame_count - 1) * kChannelCount + data_channel))
       .write_u24(static_cast<std::uint32_t>(countdown.count()));
   return frame;
 }

@@ -20,7 +20,7 @@ struct AirFrame {
   std::uint16_t token = 0;
   FrameKind kind = FrameKind::kBroadcast;
   std::uint8_t data_channel = 0;  // kCall and kAnnouncement.
-  std::uint8_t frame_count = 0;   // kCall.
+  std::uint8_t frame_count = 0;   // kCall and kAnnouncement.
   Flow flow = kControlFlow;       // kCall.
 
   FrameType get_type() const { return FrameType{bytes[0]}; }
@@ -33,6 +33,7 @@ AirFrame parse_air_frame(ByteView bytes);
 ShortFrame encode_answer(FrameType type, std::uint16_t token);
 /// `nonce` makes the token differ between callers of one destination.
 ShortFrame encode_call(const TransmitRequest& request, std::size_t frame_count, std::uint8_t nonce);
-ShortFrame encode_announcement(std::uint8_t data_channel, Duration countdown);
+ShortFrame encode_announcement(std::uint8_t data_channel, Duration countdown,
+                               std::size_t frame_count = 1);
 
 }  // namespace fieldmesh::radio

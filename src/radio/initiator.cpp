@@ -59,8 +59,11 @@ void Initiator::handle_answer(const AirFrame& answer) {
 }
 
 void Initiator::handle_timer() {
-  if (phase_ == Phase::kBroadcasting) return finish_request(TransmitStatus::kSent);
+  if (phase_ == Phase::kBroadcasting && result_.transmission_count == request_->frames.size()) {
+    return finish_request(TransmitStatus::kSent);
+  }
   if (is_cancelled_) return finish_request(TransmitStatus::kCancelled);
+  if (phase_ == Phase::kBroadcasting) return send_next_frame();
   if (phase_ == Phase::kScheduled) return start_backoff();
   is_suspended_ = responder_->is_visiting();
   if (is_suspended_) return;
@@ -165,8 +168,9 @@ void Initiator::repeat_announcement() {
 }
 
 void Initiator::send_announcement() {
-  transceiver_->send_short_frame(encode_announcement(request_->channel, get_countdown()),
-                                 kControlChannel);
+  transceiver_->send_short_frame(
+      encode_announcement(request_->channel, get_countdown(), request_->frames.size()),
+      kControlChannel);
   const MediumTime earliest =
       transceiver_->get_time() + transceiver_->get_profile().get_call_period();
   set_timer(std::min(draw_repeat_time(earliest), phase_end_));
@@ -174,8 +178,9 @@ void Initiator::send_announcement() {
 
 void Initiator::send_next_frame() {
   const RadioProfile& profile = transceiver_->get_profile();
-  const MediumTime end_time =
-      transceiver_->send_frame(request_->frames[result_.acknowledged_count], request_->channel);
+  const std::size_t index =
+      request_->destination == kNoNode ? result_.transmission_count : result_.acknowledged_count;
+  const MediumTime end_time = transceiver_->send_frame(request_->frames[index], request_->channel);
   ++try_count_;
   if (result_.transmission_count < UINT8_MAX) ++result_.transmission_count;
   if (request_->destination == kNoNode) {

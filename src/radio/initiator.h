@@ -39,7 +39,7 @@ class Initiator {
     kCalling,       // Senses the carrier and repeats the call.
     kAnnouncing,    // Senses the carrier and repeats the announcement, or sends the frame.
     kAwaitingAck,   // Retries the frame or fails the attempt.
-    kBroadcasting,  // Reports the result.
+    kBroadcasting,  // Sends the next frame or reports the result.
   };
 
   void schedule_attempt();

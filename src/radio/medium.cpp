@@ -21,8 +21,9 @@ static_assert(FrameBuffer::capacity() + kChecksumBytes == kMaxAirFrameBytes);
 std::optional<std::string_view> find_request_error(const TransmitRequest& request) {
   if (request.frames.empty()) return "frames is empty";
   if (std::ranges::any_of(request.frames, &FrameBuffer::empty)) return "a frame has 0 bytes";
-  if (request.destination == kNoNode && request.frames.size() > 1) {
-    return "a broadcast has more than 1 frame";
+  if (request.destination == kNoNode && request.channel == kControlChannel &&
+      request.frames.size() > 1) {
+    return "a broadcast on channel 0 has more than 1 frame";
   }
   if (request.channel >= kChannelCount) return "channel is not in [0, 15]";
   if (request.start && request.start->interval <= 0us) return "start.interval is not positive";

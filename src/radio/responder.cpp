@@ -19,7 +19,7 @@ MediumTime Responder::get_departure_time() const {
 
 bool Responder::has_appointment(const AirFrame& announcement) const {
   const Appointment appointment{transceiver_->get_time() + announcement.countdown,
-                                announcement.data_channel};
+                                announcement.data_channel, announcement.frame_count};
   return std::ranges::find(appointments_, appointment) != appointments_.end();
 }
 
@@ -61,8 +61,8 @@ void Responder::handle_broadcast(const Signal& signal, float power) { queue_fram
 void Responder::handle_announcement(const Signal& signal) {
   // Otherwise an announced frame that is itself an announcement could chain visits without end.
   if (is_visiting()) return;
-  const Appointment appointment{signal.end_time + signal.frame.countdown,
-                                signal.frame.data_channel};
+  const Appointment appointment{signal.end_time + signal.frame.countdown, signal.frame.data_channel,
+                                signal.frame.frame_count};
   if (!appointments_.full()) {
     appointments_.push_back(appointment);
   } else if (Appointment& latest = appointments_[kMaxAppointmentCount - 1];
@@ -80,6 +80,8 @@ void Responder::handle_visit_timeout() {
   const MediumTime locked_until = transceiver_->get_receiver().get_state().locked_until;
   if (locked_until <= transceiver_->get_time() || remaining_lock_count_-- == 0) {
     end_visit();
+  } else if (visit_ == Visit::kBroadcast && remaining_lock_count_ > 0) {
+    expect_frame(locked_until + transceiver_->get_profile().turnaround);
   } else if (visit_ == Visit::kBroadcast) {
     transceiver_->set_timer(EventKind::kVisitTimeout, locked_until);
   } else {
@@ -100,7 +102,7 @@ void Responder::handle_appointment_timer(bool can_leave) {
   const Appointment appointment = appointments_[0];
   appointments_.erase(appointments_.begin());
   if (can_leave && !is_visiting() && now < appointment.start_time) {
-    remaining_lock_count_ = 1;
+    remaining_lock_count_ = appointment.frame_count;
     start_visit(Visit::kBroadcast, appointment.channel, appointment.start_time);
   }
   schedule_appointment();

@@ -40,6 +40,7 @@ class Responder {
   struct Appointment {
     MediumTime start_time{};
     std::uint8_t channel = 0;
+    std::uint8_t frame_count = 0;
 
     bool operator==(const Appointment&) const = default;
   };

@@ -43,6 +43,21 @@ TEST_P(LongLayoutHeavyTest, OneOrderOf1000Ids) {
   expect_adoption_in_time(scenario, GetParam());
 }
 
+// 15 neighbours per node, which share the control channel, over 78 km.
+TEST_P(LongLayoutHeavyTest, OneOrderOf1000IdsOnDenseStrip) {
+  constexpr std::uint32_t kNodeCount = 2600;
+  FaultScenario scenario("canal.toml");
+  scenario.events.clear();
+  scenario.field.nodes.clear();
+  for (std::uint32_t id = 1; id <= kNodeCount; ++id) {
+    scenario.field.nodes.push_back({.id = NodeId{id},
+                                    .role = id % 650 == 325 ? Role::kPump : Role::kController,
+                                    .position = {30.0 * id, static_cast<double>(id * 113 % 300)}});
+  }
+  scenario.add_revocation(5s, scenario.add_spare_nodes(1000), {kFirstNode});
+  expect_adoption_in_time(scenario, GetParam());
+}
+
 TEST_P(LongLayoutHeavyTest, PartitionMissed200Epochs) {
   FaultScenario scenario("canal.toml");
   scenario.events.clear();

@@ -19,6 +19,8 @@ void parse_broadcast(ByteView input) {
   };
   check_round_trip(input, parse_body(parse_key_offer),
                    std::bind_front(encode_key_offer, NodeId{1}));
+  check_round_trip(input, parse_body(parse_order_broadcast),
+                   std::bind_front(encode_order_broadcast, NodeId{1}));
   check_round_trip(input, parse_body(parse_beacon), [&](const Beacon& beacon) {
     return encode_beacon(crypto, NodeId{1}, {}, beacon);
   });

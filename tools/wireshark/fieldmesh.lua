@@ -66,7 +66,9 @@ local function read_call(reader, packet)
 end
 
 local function read_announcement(reader)
-  reader:read_field("data_channel", 1)
+  local range = reader:read_range(1)
+  reader.tree:add(fields.frame_count, range, range:bitfield(2, 2) + 1)
+  reader.tree:add(fields.data_channel, range, range:bitfield(4, 4))
   return ("frame in %d us"):format(reader:read_field("countdown_us", 3):uint())
 end
 
@@ -120,6 +122,16 @@ local function read_key_offer(reader)
   return ("epoch %d for [%s]"):format(epoch, table.concat(receivers, " "))
 end
 
+local function read_order_broadcast(reader)
+  if reader:read_field("has_previous_order", 1):uint() % 2 == 1 then
+    reader:read_field("order.previous_id", 8)
+  end
+  reader:read_field("order.id", 8)
+  local chunk_index = reader:read_field("order.chunk_index", 2):uint()
+  reader:read_field("order.chunk", reader:get_remaining_size())
+  return ("chunk %d"):format(chunk_index)
+end
+
 local function read_certificate(reader)
   reader:read_field("certificate.version", 1)
   reader:read_field("certificate.id", 3)
@@ -164,6 +176,7 @@ local FRAME_TYPES = {
   [0x24] = { name = "announcement", read_body = read_announcement },
   [0x28] = { name = "beacon", header = "broadcast", read_body = read_beacon },
   [0x29] = { name = "key_offer", header = "broadcast", read_body = read_key_offer },
+  [0x2A] = { name = "order_broadcast", header = "broadcast", read_body = read_order_broadcast },
   [0x2C] = { name = "hello", header = "unicast", read_body = read_hello },
   [0x2D] = { name = "hello_reply", header = "unicast", read_body = read_hello_reply },
   [0x2E] = { name = "hello_confirm", header = "unicast", read_body = read_hello_confirm },
@@ -214,6 +227,11 @@ define_field("uint16", "advert.cost", "Cost")
 define_field("bool", "wakes_neighbors", "Announced for a whole sample interval", 8, nil, 0x01)
 define_field("uint32", "epoch", "Epoch")
 define_field("bytes", "commitment", "Key commitment")
+define_field("bool", "has_previous_order", "Names the previous order", 8, nil, 0x01)
+define_field("bytes", "order.previous_id", "Previous order id")
+define_field("bytes", "order.id", "Order id")
+define_field("uint16", "order.chunk_index", "Chunk index")
+define_field("bytes", "order.chunk", "Chunk")
 define_field("uint8", "order.size", "Order size")
 define_field("uint8", "order.version", "Version")
 define_field("uint24", "order.rotation_count", "Rotation count")

@@ -85,16 +85,23 @@ RevocationLog::Result EpochKeeper::merge_head(const Neighbor& sender, Epoch send
     environment_.count_drop(DropReason::kRateLimited);
     return tl::unexpected(OrderError::kBadSignature);
   }
-  // The radio works on its own, so a frame under the old key is withdrawn before the state changes.
-  if (head.chunk_count == 1) links_.transmitter.cancel_transmit();
-  const RevocationLog::Result result = revocations_.add_head(head);
+  const RevocationLog::Result result = merge_head(sender_epoch, head, RadioContent::kUnknown);
   if (!result && result.error() == OrderError::kBadSignature) {
     penalized_until = environment_.get_time() + kForgeryPenalty;
   }
+  return result;
+}
+
+RevocationLog::Result EpochKeeper::merge_head(Epoch sender_epoch, const OrderHead& head,
+                                              RadioContent radio_content) {
+  // The radio works on its own, so a frame under the old key is withdrawn before the state changes.
+  if (head.chunk_count == 1 && radio_content == RadioContent::kUnknown)
+    links_.transmitter.cancel_transmit();
+  const RevocationLog::Result result = revocations_.add_head(head);
   const bool is_first = links_.keys.has_key() || !is_catching_up_;
   const bool expects_more = result == OrderOutcome::kIncomplete ||
                             (result == OrderOutcome::kApplied && get_state().epoch < sender_epoch);
-  if (is_first && expects_more && sender.has_session()) {
+  if (is_first && expects_more) {
     is_catching_up_ = true;
     listener_.handle_catch_up_start(head.id);
   }
@@ -108,7 +115,7 @@ RevocationLog::Result EpochKeeper::merge_chunk(Epoch sender_epoch, ByteView chun
 
 RevocationLog::Result EpochKeeper::merge_offered_order(Epoch offered_epoch, const OrderHead& head,
                                                        RadioContent radio_content) {
-  if (radio_content != RadioContent::kOfferOfThisOrder) links_.transmitter.cancel_transmit();
+  if (radio_content != RadioContent::kNoOldKey) links_.transmitter.cancel_transmit();
   return finish_merge(revocations_.add_head(head), offered_epoch);
 }
 

@@ -22,8 +22,8 @@ class EpochListener {
 /// The epoch of a sender that is itself catching up.
 inline constexpr Epoch kUnknownHigherEpoch{kMaxEpoch};
 
-/// What the radio holds while an order is merged.
-enum class RadioContent : std::uint8_t { kUnknown, kOfferOfThisOrder };
+/// What the radio holds while an order is merged. A frame under the old key must be withdrawn.
+enum class RadioContent : std::uint8_t { kUnknown, kNoOldKey };
 
 class EpochKeeper {
  public:
@@ -47,6 +47,9 @@ class EpochKeeper {
   /// `sender` if the order revokes it.
   RevocationLog::Result merge_head(const Neighbor& sender, Epoch sender_epoch,
                                    const OrderHead& head);
+  /// The caller has checked that the order is unknown, and limits the rate of forgeries.
+  RevocationLog::Result merge_head(Epoch sender_epoch, const OrderHead& head,
+                                   RadioContent radio_content);
   RevocationLog::Result merge_chunk(Epoch sender_epoch, ByteView chunk);
   /// Merges the single-chunk order of a key offer. Anyone can replay an offer, so a forged one does
   /// not count against the sealed frames of its sender.

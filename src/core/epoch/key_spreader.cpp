@@ -7,9 +7,7 @@ namespace {
 
 /// A node broadcasts if a neighbour has been sent fewer wraps than this.
 constexpr unsigned kSufficientWrapCount = 3;
-/// A neighbour with fewer chances than this to hear an offer gets an acknowledged status.
-constexpr unsigned kSufficientChanceCount = 3;
-/// So does one with fewer links than this, at which a few collisions can destroy every offer.
+/// A neighbour with fewer links than this gets a status: a few collisions can destroy every offer.
 constexpr unsigned kSufficientLinkCount = 8;
 constexpr unsigned kMaxRoundCount = 4;
 /// Up to this many revoked ids, a state digest takes one hash and needs no rate limit.
@@ -18,8 +16,12 @@ constexpr std::uint32_t kMaxCheapPreviewIdCount = 256;
 }  // namespace
 
 KeySpreader::KeySpreader(Environment& environment, Links& links, EpochKeeper& keeper,
-                         Reconciler& reconciler)
-    : environment_(environment), links_(links), keeper_(keeper), reconciler_(reconciler) {}
+                         Reconciler& reconciler, OrderBroadcaster& broadcaster)
+    : environment_(environment),
+      links_(links),
+      keeper_(keeper),
+      reconciler_(reconciler),
+      broadcaster_(broadcaster) {}
 
 void KeySpreader::handle_offer(const Frame& frame) {
   const auto offer = parse_key_offer(frame);
@@ -31,6 +33,7 @@ void KeySpreader::handle_offer(const Frame& frame) {
     if (!sender->has_session()) return;
     if (!accept_offer(*sender, *offer) &&
         (is_preferable(*offer) || reconciler_.admit_replayable_hint(*sender))) {
+      broadcaster_.handle_unusable_offer(*sender);
       reconciler_.handle_hint(*sender);
       await_own_wrap();
     }
@@ -168,19 +171,27 @@ void KeySpreader::handle_key_adoption() {
   if (unverified_) return;  // The key is about to be superseded.
   track_key(links_.keys.get_adopted_key().commitment);
   schedule_offer();
-  repair_at_ = offer_at_ + environment_.get_reply_timeout();
+  // In low power, a neighbour that got the key has announced its own offer within two hop times.
+  repair_at_ = offer_at_ + (environment_.is_low_power() ? 2 * environment_.get_hop_time()
+                                                        : environment_.get_reply_timeout());
   wake_budget_ = {};
   links_.transmitter.keep_awake(2 * environment_.get_reply_timeout());
 }
 
 void KeySpreader::schedule_offer() {
-  // A later round waits until the neighbours' own offers have been overheard.
+  const Instant now = environment_.get_time();
   const Duration contention_time = environment_.get_contention_time();
-  const Duration delay =
-      coverage_.round_count == 0
-          ? environment_.draw_delay({}, contention_time)
-          : 4 * contention_time + environment_.draw_delay({}, environment_.get_hop_time());
-  offer_at_ = environment_.get_time() + delay;
+  if (coverage_.round_count > 0) {
+    // A later round waits until the neighbours' own offers have been overheard.
+    offer_at_ =
+        now + 4 * contention_time + environment_.draw_delay({}, environment_.get_hop_time());
+  } else if (environment_.crowd.is_crowded()) {
+    offer_at_ = now + environment_.draw_delay({}, contention_time);
+  } else {
+    // The nodes at the front go first.
+    const auto new_count = static_cast<int>((find_unserved(1) - coverage_.awake).size());
+    offer_at_ = now + environment_.draw_delay({}, 2 * contention_time / (1 + new_count));
+  }
 }
 
 void KeySpreader::run_timers(Instant now) {
@@ -192,7 +203,7 @@ void KeySpreader::transmit_next(Instant now) {
   offer_at_ = kNever;
   if (unverified_) {
     broadcast_offer(unverified_->state, unverified_->key, unverified_->order);
-    if (!links_.transmitter.is_idle()) radio_content_ = RadioContent::kOfferOfThisOrder;
+    if (!links_.transmitter.is_idle()) radio_content_ = RadioContent::kNoOldKey;
     verify_at_ = now;  // The CPU checks the signature while the radio sends.
   } else if (links_.keys.has_key()) {
     broadcast_offer(keeper_.get_state(), links_.keys.get_adopted_key(),
@@ -218,9 +229,10 @@ NeighborSet KeySpreader::find_unserved(unsigned wrap_count_limit) const {
 
 bool KeySpreader::should_wake_neighbors() {
   if (!environment_.is_low_power()) return false;
-  // Concurrent announcements jam each other, so only a few of the nodes at the front send one:
-  // mostly those with many sleeping neighbours, and more of them in each round.
   const std::size_t asleep_count = (find_unserved(1) - coverage_.awake).size();
+  if (asleep_count > 1 && !environment_.crowd.is_crowded()) return true;
+  // Concurrent announcements jam each other, so only a few of the other nodes send one: mostly
+  // those with many sleeping neighbours, and more of them in each round.
   return asleep_count > 0 &&
          environment_.draw_index(links_.neighbors.get_sessions().size() +
                                  std::size_t{2} * environment_.crowd.get_excess()) <
@@ -230,7 +242,9 @@ bool KeySpreader::should_wake_neighbors() {
 void KeySpreader::broadcast_offer(const RevocationState& state, const EpochKey& key,
                                   ByteView order) {
   const NeighborSet sessions = links_.neighbors.get_sessions();
-  if (environment_.get_time() < crowd_awake_until_) coverage_.awake = sessions;
+  if (environment_.get_time() < std::max(crowd_awake_until_, broadcaster_.get_awake_time()))
+    coverage_.awake = sessions;
+  const NeighborSet was_awake = coverage_.awake;
   const bool wakes_neighbors = should_wake_neighbors();
   if (wakes_neighbors || !environment_.is_low_power()) coverage_.awake = sessions;
   const NeighborSet asleep = sessions - coverage_.awake;
@@ -243,8 +257,9 @@ void KeySpreader::broadcast_offer(const RevocationState& state, const EpochKey& 
                  .order = order};
   NeighborSet candidates = find_unserved(UINT8_MAX) - asleep;
   while (offer.wraps.size() < offer.get_wrap_capacity()) {
-    const auto index = candidates.find_minimum([this](NeighborIndex candidate) {
-      return std::pair(coverage_.wrap_counts[candidate], environment_.draw_index(256));
+    const auto index = candidates.find_minimum([&](NeighborIndex candidate) {
+      return std::tuple(coverage_.wrap_counts[candidate], was_awake.contains(candidate),
+                        environment_.draw_index(256));
     });
     if (!index) break;
     candidates.erase(*index);
@@ -261,6 +276,10 @@ void KeySpreader::broadcast_offer(const RevocationState& state, const EpochKey& 
 
 void KeySpreader::repair_coverage(Instant now) {
   repair_at_ = kNever;
+  if (broadcaster_.has_pending_burst()) {
+    repair_at_ = now + environment_.get_reply_timeout();  // The offers have not started.
+    return;
+  }
   // A node that heard any offer asks for itself. Links that carry routes connect the whole mesh,
   // so a status over those with few common neighbours reaches the nodes that may have heard none.
   for (const NeighborIndex index : find_unserved(UINT8_MAX)) {

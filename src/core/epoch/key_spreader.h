@@ -9,13 +9,15 @@
 #pragma once
 
 #include "core/epoch/key_offer.h"
+#include "core/epoch/order_broadcaster.h"
 #include "core/epoch/reconciler.h"
 
 namespace fieldmesh {
 
 class KeySpreader final : public FrameSource {
  public:
-  KeySpreader(Environment& environment, Links& links, EpochKeeper& keeper, Reconciler& reconciler);
+  KeySpreader(Environment& environment, Links& links, EpochKeeper& keeper, Reconciler& reconciler,
+              OrderBroadcaster& broadcaster);
 
   /// The caller has checked that the source is not revoked.
   void handle_offer(const Frame& frame);
@@ -24,7 +26,10 @@ class KeySpreader final : public FrameSource {
 
   void run_timers(Instant now);
   Instant get_timer_deadline() const { return std::min(verify_at_, repair_at_); }
-  Instant get_transmit_deadline() const override { return offer_at_; }
+  /// A neighbour cannot use the key before it has the last chunk.
+  Instant get_transmit_deadline() const override {
+    return broadcaster_.has_pending_burst() ? kNever : offer_at_;
+  }
   void transmit_next(Instant now) override;
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
@@ -71,6 +76,7 @@ class KeySpreader final : public FrameSource {
   Links& links_;
   EpochKeeper& keeper_;
   Reconciler& reconciler_;
+  OrderBroadcaster& broadcaster_;
   RateLimiter<kWakeRate> wake_budget_;
   RateLimiter<kHintRate> preview_budget_;
   Instant hinted_awake_until_{};

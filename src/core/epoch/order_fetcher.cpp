@@ -42,19 +42,43 @@ bool OrderFetcher::is_better_source(const Neighbor& neighbor) const {
 void OrderFetcher::handle_notice(const AuthenticatedFrame& frame) {
   const auto order_id = parse_order_notice(frame.payload);
   if (!order_id) return environment_.count_drop(DropReason::kMalformed);
-  const RevocationLog& revocations = keeper_.get_revocations();
-  const bool is_missing = !revocations.find_order(*order_id);
-  const bool was_active = is_active();
   // A sender that started later than this node may be fetching from it, directly or not.
-  if (was_active ? revocations.find_readable_order(*order_id).has_value()
-                 : !is_missing && links_.keys.has_key())
+  if (keeper_.get_revocations().find_readable_order(*order_id) &&
+      (links_.keys.has_key() || keeper_.is_catching_up())) {
     return;
-  add_source(frame.sender.index, kUnknownHigherEpoch);
-  if (was_active) return;
-  // The sender's earlier orders are probably known, so its inventory is skipped.
+  }
+  if (is_active()) return add_source(frame.sender.index, kUnknownHigherEpoch);
+  fetch_order(frame.sender, *order_id);
+}
+
+void OrderFetcher::fetch_order(const Neighbor& source, const OrderId& order_id) {
+  if (!sources_.contains(source.index)) add_source(source.index, kUnknownHigherEpoch);
+  restart_fetch(source.index);
+  // The source's earlier orders are probably known, so its inventory is skipped.
   fetch_.has_last_page = true;
-  fetch_.newest_id = *order_id;
-  if (is_missing) fetch_.missing_ids.push_back(*order_id);
+  fetch_.newest_id = order_id;
+  if (!keeper_.get_revocations().find_order(order_id)) fetch_.missing_ids.push_back(order_id);
+  broadcasts_until_ = {};
+}
+
+void OrderFetcher::fetch_inventory(const Neighbor& source) {
+  if (is_active() && !fetch_.is_awaiting_next_order()) return;
+  if (!sources_.contains(source.index)) add_source(source.index, kUnknownHigherEpoch);
+  restart_fetch(source.index);
+  broadcasts_until_ = {};
+}
+
+void OrderFetcher::handle_broadcast_progress() {
+  const Instant now = environment_.get_time();
+  const Duration reply_timeout = environment_.get_reply_timeout();
+  broadcasts_until_ = now + reply_timeout;
+  progress_at_ = fetch_.answered_at = fetch_.applied_at = now;
+  if (!is_active()) return;
+  const RevocationLog& revocations = keeper_.get_revocations();
+  for (OrderId* id = fetch_.missing_ids.begin(); id != fetch_.missing_ids.end();) {
+    id = revocations.find_order(*id) ? fetch_.missing_ids.erase(id) : id + 1;
+  }
+  if (revocations.get_expected_chunk()) request_at_ = now + 2 * reply_timeout;
 }
 
 void OrderFetcher::add_source(NeighborIndex index, Epoch epoch) {
@@ -141,7 +165,7 @@ void OrderFetcher::record_merge(const OrderId& order_id, RevocationLog::Result r
   request_at_ = fetch_.answered_at = now;
   if (result == OrderOutcome::kIncomplete) {
     progress_at_ = now;
-    request_at_ += environment_.get_reply_timeout();  // The source sends the rest unasked.
+    request_at_ += environment_.get_reply_timeout();  // The source sends what it has.
     links_.transmitter.stay_awake_for_exchange();
     return;
   }
@@ -162,7 +186,8 @@ std::optional<ExpectedChunk> OrderFetcher::find_next_position() const {
 }
 
 void OrderFetcher::transmit_next(Instant now) {
-  if (now - progress_at_ > kProgressTimeout) {
+  if (now - progress_at_ > kProgressTimeout ||
+      (fetch_.is_awaiting_next_order() && is_receiving_broadcasts())) {
     sources_.clear();
     return switch_source();
   }

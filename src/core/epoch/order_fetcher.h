@@ -1,8 +1,7 @@
 // Catch-up: fetches the orders that the node lacks, from one neighbour at a time.
 //
 // After the source's known orders it asks for the next one, and the source answers as soon as it
-// has it. Orders and chunks therefore cross the mesh as a pipeline, and the time grows with the
-// sum of hop count and backlog, not with their product.
+// has it or a key. While broadcasts bring the following chunks, it only fills their gaps.
 #pragma once
 
 #include "core/epoch/epoch_keeper.h"
@@ -19,10 +18,17 @@ class OrderFetcher final : public FrameSource {
   /// The neighbours that have reported orders which the node lacked.
   NeighborSet get_sources() const { return sources_; }
   bool is_active() const { return !sources_.empty(); }
+  bool is_receiving_broadcasts() const { return environment_.get_time() < broadcasts_until_; }
 
   /// Any order in `status` has already been merged.
   void handle_status(const Neighbor& sender, const StatusMessage& status);
   void handle_notice(const AuthenticatedFrame& frame);
+  /// Fetches the rest of `order_id`, and then the source's later orders.
+  void fetch_order(const Neighbor& source, const OrderId& order_id);
+  /// Fetches all orders of `source` that the node lacks.
+  void fetch_inventory(const Neighbor& source);
+  /// A broadcast has brought a chunk, so requests for the following ones can wait.
+  void handle_broadcast_progress();
   /// Handles kOrderInventory and kOrderChunk.
   void handle_response(const AuthenticatedFrame& frame);
   void remove_source(NeighborIndex index);
@@ -63,6 +69,7 @@ class OrderFetcher final : public FrameSource {
   EpochKeeper& keeper_;
   /// When a source was last added or a chunk last verified.
   Instant progress_at_{};
+  Instant broadcasts_until_{};
   NeighborSet sources_;
   NeighborIndex source_ = 0;
   Fetch fetch_;

@@ -19,6 +19,15 @@ ExpectedChunk read_position(Reader& reader) {
 
 }  // namespace
 
+FrameBuffer encode_order_broadcast(NodeId source, const OrderBroadcast& broadcast) {
+  FrameBuffer frame = encode_frame_header({FrameType::kOrderBroadcast, source, kNoNode, kNoKeyId});
+  Writer writer(frame);
+  writer.write_u8(broadcast.previous_order_id ? 1 : 0);
+  if (broadcast.previous_order_id) writer.write_bytes(*broadcast.previous_order_id);
+  writer.write_bytes(encode_order_chunk_message(broadcast.message));
+  return frame;
+}
+
 LinkPayload encode_order_request(const OrderRequest& request) {
   LinkPayload payload;
   Writer(payload).write_u16(request.inventory_offset);
@@ -45,6 +54,17 @@ std::optional<OrderId> parse_order_notice(ByteView payload) {
   const auto order_id = reader.read_array<OrderId>();
   if (!reader.is_complete()) return std::nullopt;
   return order_id;
+}
+
+std::optional<OrderBroadcast> parse_order_broadcast(const Frame& frame) {
+  Reader reader(frame.body);
+  std::optional<OrderId> previous_order_id;
+  if ((reader.read_u8() & 1U) != 0) previous_order_id = reader.read_array<OrderId>();
+  const auto message = parse_order_chunk_message(reader.read_remaining());
+  if (!reader.is_valid() || !message || message->chunk.size() > kMaxOrderChunkBytes) {
+    return std::nullopt;
+  }
+  return OrderBroadcast{*message, previous_order_id};
 }
 
 std::optional<OrderRequest> parse_order_request(ByteView payload) {

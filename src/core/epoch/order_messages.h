@@ -29,12 +29,21 @@ struct OrderChunkMessage {
   ByteView chunk;
 };
 
+/// The body of kOrderBroadcast.
+struct OrderBroadcast {
+  OrderChunkMessage message;
+  /// With a head: the order before it in the sender's log, if any.
+  std::optional<OrderId> previous_order_id;
+};
+
+FrameBuffer encode_order_broadcast(NodeId source, const OrderBroadcast& broadcast);
 LinkPayload encode_order_request(const OrderRequest& request);
 LinkPayload encode_order_inventory(const OrderInventory& inventory);
 LinkPayload encode_order_chunk_message(const OrderChunkMessage& message);
 
 /// The payload of kOrderNotice is an order id.
 [[nodiscard]] std::optional<OrderId> parse_order_notice(ByteView payload);
+[[nodiscard]] std::optional<OrderBroadcast> parse_order_broadcast(const Frame& frame);
 [[nodiscard]] std::optional<OrderRequest> parse_order_request(ByteView payload);
 [[nodiscard]] std::optional<OrderInventory> parse_order_inventory(ByteView payload);
 [[nodiscard]] std::optional<OrderChunkMessage> parse_order_chunk_message(ByteView payload);

@@ -1,7 +1,5 @@
 #include "core/epoch/order_notifier.h"
 
-#include <utility>
-
 namespace fieldmesh {
 namespace {
 
@@ -14,30 +12,18 @@ constexpr Duration kLeadTime = 4ms;
 void OrderNotifier::schedule_notices(const OrderId& first_order_id, NeighborSet sources) {
   const Instant now = environment_.get_time();
   order_id_ = first_order_id;
-  receivers_ = late_receivers_ = {};
+  receivers_ = {};
   for (const NeighborIndex index : links_.neighbors.get_sessions() - sources) {
     const Neighbor& neighbor = links_.neighbors[index];
-    bool is_redundant = neighbor.quality.get_signal() < kGoodSnrDb;
-    for (const NeighborIndex source : sources) {
-      is_redundant |= links_.neighbors[source].live_neighbors.contains(neighbor.id);
-    }
-    if (!is_redundant) {
+    // The links that carry routes connect the whole mesh.
+    if (now - neighbor.used_at < kActivityTimeout &&
+        links_.neighbors.find_matching(neighbor.live_neighbors).size() < kSufficientChanceCount) {
       receivers_.insert(index);
-    } else if (now - neighbor.used_at < kActivityTimeout) {
-      // The links that carry routes connect the whole mesh. The delay lets better paths win.
-      late_receivers_.insert(index);
     }
   }
-  late_notice_at_ = now + environment_.get_reply_timeout();
   attempt_counts_ = {};
-  notice_at_ = {};
-}
-
-bool OrderNotifier::has_urgent_notice(Instant now) const {
-  if (now >= late_notice_at_ || notice_at_ >= late_notice_at_) return false;
-  const auto index =
-      receivers_.find_minimum([this](NeighborIndex receiver) { return attempt_counts_[receiver]; });
-  return index && attempt_counts_[*index] == 0;
+  // By then a neighbour that heard the first broadcast has usually relayed it.
+  notice_at_ = now + 2 * environment_.get_hop_time();
 }
 
 void OrderNotifier::transmit_next(Instant now) {
@@ -47,8 +33,7 @@ void OrderNotifier::transmit_next(Instant now) {
     }
   }
   if (receivers_.empty()) {
-    receivers_ = std::exchange(late_receivers_, {});
-    notice_at_ = receivers_.empty() ? kNever : late_notice_at_;
+    notice_at_ = kNever;
     return;
   }
   const auto get_call_time = [this](NeighborIndex index) {

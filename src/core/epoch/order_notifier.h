@@ -1,5 +1,5 @@
-// Tells the neighbours that the node has started to receive more than a key offer can carry, so
-// that they fetch it while it is still arriving. A lost notice only costs time.
+// Tells the neighbours that have few chances to hear an order broadcast that one has started, so
+// that they fetch the order while it is still arriving. A lost notice only costs time.
 #pragma once
 
 #include "core/epoch/order_messages.h"
@@ -14,13 +14,7 @@ class OrderNotifier final : public FrameSource {
 
   /// `sources` already have the order.
   void schedule_notices(const OrderId& first_order_id, NeighborSet sources);
-  void cancel_notice(NeighborIndex index) {
-    receivers_.erase(index);
-    late_receivers_.erase(index);
-  }
-  /// True while a first notice waits for its receiver's next sample. Fetching pauses
-  /// meanwhile, because a signature check would make the node miss that sample.
-  bool has_urgent_notice(Instant now) const;
+  void cancel_notice(NeighborIndex index) { receivers_.erase(index); }
 
   Instant get_transmit_deadline() const override { return notice_at_; }
   void transmit_next(Instant now) override;
@@ -28,11 +22,9 @@ class OrderNotifier final : public FrameSource {
 
  private:
   Instant notice_at_ = kNever;
-  Instant late_notice_at_{};
   Environment& environment_;
   Links& links_;
   NeighborSet receivers_;
-  NeighborSet late_receivers_;
   OrderId order_id_{};
   PerNeighbor<std::uint8_t> attempt_counts_{};
 };

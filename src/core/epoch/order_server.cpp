@@ -72,8 +72,7 @@ bool OrderServer::send_chunks(Neighbor& requester, std::size_t order_index,
   }
   if (frames.empty()) return false;
   pending_.erase(requester.index);
-  is_last_burst_ = order_index < revocations.get_order_count() &&
-                   !revocations.read_chunk(order_index, position.chunk_index);
+  is_last_burst_ = !revocations.read_chunk(order_index, position.chunk_index);
   links_.transmitter.stay_awake_for_exchange();
   links_.transmitter.send_unicast(requester, frames);
   return true;

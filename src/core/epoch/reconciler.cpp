@@ -13,6 +13,8 @@ constexpr Duration kUnusedSilenceTimeout = 3 * kSilenceTimeout;
 constexpr int kSettleReplyTimeouts = 8;
 /// Bounds the delay that an insider can cause by claiming an epoch that it cannot prove.
 constexpr Duration kMaxReconciliationTime = 20s;
+/// Bounds the charge that probes of a dead neighbour cost after each rotation: at most 9 mAh.
+constexpr Duration kBridgeProbePeriod = 24h;
 /// A session is closed long before its frame counter can wrap.
 constexpr std::uint32_t kMaxSendCounter = 0xF0000000;
 
@@ -96,6 +98,7 @@ bool Reconciler::receive_key(Neighbor& sender, const StatusMessage& status) {
 }
 
 void Reconciler::handle_hint(const Neighbor& neighbor) {
+  if (fetcher_.is_receiving_broadcasts()) return;  // Keys differ meanwhile.
   if (schedule_.is_scheduled(neighbor.index) && neighbor.is_alive()) return;
   hinted_.insert(neighbor.index);
   // During a rotation the key usually arrives unasked within this delay.
@@ -149,6 +152,7 @@ void Reconciler::handle_link_change(const Neighbor& neighbor, LinkState previous
 void Reconciler::handle_state_change() {
   same_state_.clear();
   replayable_hint_budget_ = {};
+  state_changed_at_ = environment_.get_time();
   hint_budget_ = {};
   epoch_hint_budget_ = {};
   // A node that learns of its own revocation gets no key, but still passes the order on. One that
@@ -172,7 +176,10 @@ void Reconciler::schedule_query(NeighborIndex index, Duration delay) {
 
 Instant Reconciler::run_timers(Instant now) {
   if (now >= hint_at_) query_hinted_neighbor(now);
-  if (now >= liveness_check_at_) check_liveness(now);
+  if (now >= liveness_check_at_) {
+    check_liveness(now);
+    probe_lost_bridge(now);
+  }
   if (!is_reconciled_) check_reconciliation(now);
   return std::min({hint_at_, liveness_check_at_, reconciliation_check_at_});
 }
@@ -209,6 +216,27 @@ void Reconciler::check_liveness(Instant now) {
       schedule_query(index);
     }
   }
+}
+
+void Reconciler::probe_lost_bridge(Instant now) {
+  if (!state_changed_at_ || now - *state_changed_at_ > kBridgeProbePeriod) return;
+  NeighborSet lost;
+  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
+    const Instant heard_at = links_.neighbors[index].heard_at;
+    if (heard_at < *state_changed_at_ && now - heard_at > 2 * kBeaconInterval) lost.insert(index);
+  }
+  NeighborSet bridges;
+  for (const NeighborIndex index : lost) {
+    const Neighbor& neighbor = links_.neighbors[index];
+    if (neighbor.quality.get_signal() >= kMinSnrDb &&
+        (links_.neighbors.find_matching(neighbor.live_neighbors) - lost).empty()) {
+      bridges.insert(index);
+    }
+  }
+  const auto index = bridges.find_minimum([this](NeighborIndex candidate) {
+    return environment_.draw_index(links_.neighbors[candidate].quality.get_cost());
+  });
+  if (index) schedule_status(*index);
 }
 
 void Reconciler::check_reconciliation(Instant now) {

@@ -47,6 +47,9 @@ class Reconciler final : public FrameSource {
 
   void query_hinted_neighbor(Instant now);
   void check_liveness(Instant now);
+  /// Sends a status to a neighbour that has not been heard since the state changed, and that no
+  /// other neighbour reaches. Beacons alone can take 30 s to find a lossy link that has healed.
+  void probe_lost_bridge(Instant now);
   void check_reconciliation(Instant now);
 
   bool is_reconciled_ = false;
@@ -55,6 +58,7 @@ class Reconciler final : public FrameSource {
   Instant reconciliation_check_at_ = kNever;
   NeighborSchedule schedule_;
   Instant reconciliation_limit_ = kNever;
+  std::optional<Instant> state_changed_at_;
   Environment& environment_;
   Links& links_;
   Handshake& handshake_;

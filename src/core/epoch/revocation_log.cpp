@@ -220,6 +220,11 @@ bool RevocationLog::has_new_id(ByteView ids) const {
   return false;
 }
 
+bool RevocationLog::proves_new_state(const OrderHead& head) const {
+  return head.rotation_count > state_.rotation_count || head.id_count > state_.revoked_count ||
+         has_new_id(head.ids);
+}
+
 bool RevocationLog::is_known_redundant(const OrderHead& head) const {
   if (head.chunk_count > 1) return head.id == last_redundant_order_ || find_order(head.id);
   return head.rotation_count <= state_.rotation_count && !has_new_id(head.ids);
@@ -227,10 +232,7 @@ bool RevocationLog::is_known_redundant(const OrderHead& head) const {
 
 /// Searching first means receiving a useful order twice, so a few are written without evidence.
 bool RevocationLog::should_write_order(const OrderHead& head) {
-  if (head.rotation_count > state_.rotation_count || head.id_count > state_.revoked_count ||
-      head.id == last_useful_order_ || has_new_id(head.ids)) {
-    return true;
-  }
+  if (proves_new_state(head) || head.id == last_useful_order_) return true;
   if (speculative_write_count_ == kMaxSpeculativeWriteCount) return false;
   ++speculative_write_count_;
   return true;

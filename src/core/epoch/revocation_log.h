@@ -51,6 +51,9 @@ class RevocationLog {
   /// Returns the state that a single-chunk order would produce. It verifies and stores nothing.
   RevocationState preview_state(const OrderHead& head) const;
 
+  /// True if `head` alone shows that its order, if genuine, adds to the state.
+  bool proves_new_state(const OrderHead& head) const;
+
   /// Verifies and stores a whole encoded order. The signature is checked before redundancy.
   [[nodiscard]] Result add_order(ByteView order);
   /// Starts an order; if it verifies, it replaces one that is partly received. A stored order,

@@ -133,9 +133,13 @@ void Transmitter::send_unicast(const Neighbor& neighbor, const FrameBuffer& fram
 }
 
 void Transmitter::send_broadcast(const FrameBuffer& frame, Audience audience) {
-  TransmitRequest request{.backoff_slot_count = kBroadcastBackoffSlotCount,
+  send_broadcast(Burst(std::span(&frame, 1)), audience);
+}
+
+void Transmitter::send_broadcast(const Burst& frames, Audience audience) {
+  TransmitRequest request{.frames = frames,
+                          .backoff_slot_count = kBroadcastBackoffSlotCount,
                           .max_attempt_count = kMaxAttemptCount};
-  request.frames.push_back(frame);
   request.call_duration = audience == Audience::kAwake ? 2 * environment_.get_sample_window()
                                                        : environment_.get_sample_interval();
   if (request.call_duration > Duration{}) request.channel = draw_data_channel();

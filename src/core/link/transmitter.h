@@ -40,6 +40,7 @@ class Transmitter {
   /// Aims at `sampled_at`, even for a pump, so that the frame's arrival is a reference for phases.
   void send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
                       std::optional<Instant> sampled_at);
+  void send_broadcast(const Burst& frames, Audience audience);
   void send_broadcast(const FrameBuffer& frame, Audience audience);
   void cancel_transmit();
   /// Updates the link's estimate and state, and returns its neighbour, if any.

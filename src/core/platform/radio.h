@@ -10,7 +10,7 @@
 //                               exchange the frames and acknowledgements, and return.
 //   broadcast, control channel  Carrier sense, then the frame.
 //   broadcast, data channel     Short announcements that name the channel and count down to the
-//                               frame, repeated for `call_duration`; then the frame, once.
+//                               frame, repeated for `call_duration`; then the frames, once each.
 #pragma once
 
 #include <optional>
@@ -87,7 +87,7 @@ struct ListenSettings {
 };
 
 struct TransmitRequest {
-  NodeId destination{};  // kNoNode broadcasts exactly one frame.
+  NodeId destination{};  // kNoNode broadcasts. On the control channel, one frame only.
   StaticVector<FrameBuffer, kMaxBurstFrameCount> frames;
   std::uint8_t channel = kControlChannel;
   Flow flow = kControlFlow;

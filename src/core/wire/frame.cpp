@@ -19,6 +19,8 @@ std::string_view get_frame_type_name(FrameType type) {
       return "beacon";
     case FrameType::kKeyOffer:
       return "key_offer";
+    case FrameType::kOrderBroadcast:
+      return "order_broadcast";
     case FrameType::kHello:
       return "hello";
     case FrameType::kHelloReply:

@@ -19,8 +19,9 @@ enum class FrameType : std::uint8_t {
   kCall = 0x23,
   kAnnouncement = 0x24,
   // Broadcast.
-  kBeacon = 0x28,    // State summary and route advert, MACed under the epoch key.
-  kKeyOffer = 0x29,  // An order and key wraps for several neighbours.
+  kBeacon = 0x28,          // State summary and route advert, MACed under the epoch key.
+  kKeyOffer = 0x29,        // An order and key wraps for several neighbours.
+  kOrderBroadcast = 0x2A,  // One chunk of an order.
   // Neighbour handshake.
   kHello = 0x2C,
   kHelloReply = 0x2D,
@@ -43,7 +44,7 @@ enum class FrameType : std::uint8_t {
 std::string_view get_frame_type_name(FrameType type);
 
 constexpr bool is_broadcast(FrameType type) {
-  return type == FrameType::kBeacon || type == FrameType::kKeyOffer;
+  return type >= FrameType::kBeacon && type <= FrameType::kOrderBroadcast;
 }
 constexpr bool is_handshake(FrameType type) {
   return type >= FrameType::kHello && type <= FrameType::kHelloConfirm;

@@ -31,7 +31,8 @@ double get_rate(std::span<const RadioSample> samples, const CounterReader& read_
 }
 
 bool carries_order_or_key(FrameType type) {
-  return type == FrameType::kKeyOffer || (uses_control_key(type) && type != FrameType::kStatus);
+  return type == FrameType::kKeyOffer || type == FrameType::kOrderBroadcast ||
+         (uses_control_key(type) && type != FrameType::kStatus);
 }
 
 bool is_control_frame(FrameType type) {
