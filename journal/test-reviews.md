@@ -11,6 +11,7 @@ earlier form and with the requirements.
 | `send_order` allowed an unordered reading after any disk loss and any interruption of the sender (97d3926). | A pause or a single rollback excused a reading whose order the nodes can prove. | The boot must have ended, and one rollback does not count while the pump keeps its disk. |
 | The Python checker allowed an unordered reading from any node that ever lost a disk. | A loss after the delivery, or before a boot that still ran, excused it. | It needs a restart between the send and the delivery, and a second restart or a corrupt disk. |
 | The wear estimate divides by a count of levelled pages (bb24b71). | No test checked that count. | `HeavyWearTest` asserts it. It fell from 116 to 115 when the inbox format changed. |
+| A run on a lagging host exited with status 3 if only timed checks failed (874c510). | The scenario format fixes status 1 for a violation. One lag of 0.25 s in the cold start also sufficed to withhold the verdict on a later `superseded_key`. | Status 1. The report and the error message still name the lag. |
 
 ## Wrong checks, and replaced
 
@@ -37,6 +38,7 @@ earlier form and with the requirements.
 | `CorruptPageLosesOnlyItsOwnRecords` first writes 20 valve records. | It expects the valve record to survive, which needs a checkpoint in a second page. The assertions are unchanged. |
 | The message store model settles one message per action and retains 103 messages instead of 100. | It follows the interface, and compares 200 messages instead of 40. |
 | `LostAcknowledgementsCauseNoDuplicates` also drops control segments (d099d51). | They are acknowledgements now. The assertions are unchanged. |
+| `LargestMessagesRoundTrip` expects 1,137 and 1,091 bytes. | The datagrams have new fields, and the sizes are still exact. |
 
 Unordered readings depart from the promise that messages arrive in send order. They are marked, they
 need a lost controller disk, and [no design avoids both that and loss](lost-disks.md).

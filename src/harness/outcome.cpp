@@ -96,12 +96,10 @@ Json build_report(const Evidence& evidence, const TrafficReport& traffic,
 
 Result<> check_conclusive(const Outcome& outcome) {
   if (outcome.report.at("inconclusive") == false) return {};
-  return tl::unexpected(
-      Error{ErrorKind::kInconclusive,
-            fmt::format(
-                "no verdict: the host fell up to {:.2f} s behind real time, which can cause these "
-                "missed deadlines; use more cores, fewer nodes or `fieldmesh sim`",
-                get_max_lag_s(outcome.report))});
+  return make_failure(
+      "a check failed, but the host fell up to {:.2f} s behind real time, which can cause missed "
+      "deadlines; use more cores, fewer nodes or `fieldmesh sim`",
+      get_max_lag_s(outcome.report));
 }
 
 Result<Outcome> finish_run(ScenarioRun& run, const Measurements& measurements,

@@ -18,7 +18,7 @@ struct Outcome {
   std::vector<Violation> violations;
 };
 
-/// Returns an error of ErrorKind::kInconclusive if the host's lag can explain every violation.
+/// Returns an error that names the host's lag, if that can explain every violation.
 [[nodiscard]] Result<> check_conclusive(const Outcome& outcome);
 
 /// Writes history.jsonl, report.json and report.html, unless `output_directory` is empty.

@@ -11,9 +11,8 @@
 namespace fieldmesh {
 
 enum class ErrorKind {
-  kBadInput,      // The user must change an argument or a file; exit code 2.
-  kFailure,       // The input is valid, but the operation failed; exit code 1.
-  kInconclusive,  // An overloaded host prevented a verdict; exit code 3.
+  kBadInput,  // The user must change an argument or a file; exit code 2.
+  kFailure,   // The input is valid, but the operation failed; exit code 1.
 };
 
 struct Error {
@@ -24,10 +23,8 @@ struct Error {
 
 inline constexpr int kExitFailure = 1;
 inline constexpr int kExitBadInput = 2;
-inline constexpr int kExitInconclusive = 3;
 
 inline int get_exit_code(const Error& error) {
-  if (error.kind == ErrorKind::kInconclusive) return kExitInconclusive;
   return error.kind == ErrorKind::kBadInput ? kExitBadInput : kExitFailure;
 }
 

@@ -229,7 +229,7 @@ TEST(Report, MissedDeadlineOnAnOverloadedHostIsInconclusive) {
   EXPECT_THAT(outcome.summary, HasSubstr("INCONCLUSIVE traffic_flows"));
   const Result<> result = check_conclusive(outcome);
   ASSERT_FALSE(result);
-  EXPECT_EQ(get_exit_code(result.error()), 3);
+  EXPECT_EQ(get_exit_code(result.error()), 1);
   EXPECT_THAT(result.error().message, HasSubstr("2.50 s behind real time"));
 }
 

@@ -23,6 +23,7 @@ constexpr std::string_view kScenario = R"(
 
 constexpr SimulationOptions kDivided{.max_thread_count = 1, .min_divided_node_count = 0};
 
+// NOLINTNEXTLINE(bugprone-exception-escape): raised inside the constructor of a null JSON value.
 struct Trace {
   nlohmann::ordered_json report;
   std::vector<std::tuple<radio::MediumTime, NodeIndex, ByteVector>> frames;
