@@ -85,6 +85,8 @@ inline constexpr Duration kMinSessionInterval = 2s;
 inline constexpr Duration kMaxSessionInterval = 35s;
 /// A shorter loss of the route, such as a key change, leaves the transport's timers unchanged.
 inline constexpr Duration kMinOutage = 2s;
+/// Concurrent orders merge within this time, so a state that ends sooner may be a local one.
+inline constexpr Duration kMaxTransientStateTime = 30s;
 /// Spreads the backlog of the controllers that regain their routes at the same instant.
 inline constexpr Duration kMaxResumeSpread = 10s;
 /// Leaves the CPU to received frames between two steps of a page erase.

@@ -3,6 +3,13 @@
 #include <utility>
 
 namespace fieldmesh {
+namespace {
+
+bool is_message(const UpHeader& header) {
+  return header.type == SegmentType::kUpApplication || header.type == SegmentType::kUpValve;
+}
+
+}  // namespace
 
 PumpSession::PumpSession(const PumpContext& context, GroupCommit& writes, NodeId controller)
     : context_(context),
@@ -36,8 +43,7 @@ bool PumpSession::handle_segment(const UpHeader& header, ByteView segment,
     std::erase_if(early_messages_, [this](const EarlyMessage& early) {
       return process_segment(early.header, early.segment, early.state);
     });
-  } else if (!is_opened &&
-             (header.type == SegmentType::kUpApplication || header.type == SegmentType::kUpValve)) {
+  } else if (!is_opened && is_message(header)) {
     if (early_messages_.size() == kMaxEarlyMessageCount)
       early_messages_.erase(early_messages_.begin());
     early_messages_.push_back({header, Segment(segment), state});
@@ -54,10 +60,10 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
   const bool is_newest = header.counter > record_->highest_counter;
   if (is_newest) record_contact(header, state);
 
-  // A retry of a stored message suggests lost receipts. A control segment is routed with more care.
-  if (header.type != SegmentType::kUpControl && header.type != SegmentType::kKeepalive &&
-      is_newest && id < record_->position)
-    is_status_due_ = true;
+  // A probe or a retry of a stored message suggests lost receipts. A control segment is routed
+  // with more care.
+  const bool is_retry = is_message(header) && id < record_->position;
+  if (is_newest && (is_retry || header.type == SegmentType::kProbe)) is_status_due_ = true;
   switch (header.type) {
     case SegmentType::kUpControl:
       handle_control(header, *payload);

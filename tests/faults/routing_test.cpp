@@ -104,8 +104,6 @@ TEST_P(RoutingTest, RelaysRebootUnderCommands) {
 /// Removes kPump from a grid of 16 with a second pump in the opposite corner.
 void expect_routes_vanish(PowerMode power_mode, Action action) {
   constexpr NodeId kOtherPump{16};
-  // A loop-free route has at most 14 hops, and adjacent nodes need fewer than 2 transmissions.
-  constexpr float kMaxLoopFreeCost = 28;
   const NodeIds controllers = make_id_range(2, 15);
   FaultScenario scenario(power_mode, 4, 4);
   scenario.duration = 100s;
@@ -120,10 +118,14 @@ void expect_routes_vanish(PowerMode power_mode, Action action) {
   for (ScenarioTime time = 10s; time < scenario.duration; time += 50ms) {
     mesh.simulation.run_until(time);
     for (const NodeId id : controllers) {
-      const auto route = find_route(mesh, id, kPump);
-      if (!route) continue;
-      ASSERT_LE(route->expected_transmissions, kMaxLoopFreeCost);
-      last_route_time = time;
+      // A cost can count to infinity only around a loop.
+      std::size_t hop_count = 0;
+      for (auto route = find_route(mesh, id, kPump); route;
+           route = route->next_hop == kPump ? std::nullopt
+                                            : find_route(mesh, route->next_hop, kPump)) {
+        ASSERT_LT(hop_count++, scenario.field.nodes.size());
+        last_route_time = time;
+      }
     }
   }
   EXPECT_LT(to_seconds(last_route_time - 10s), 30);

@@ -12,7 +12,7 @@ constexpr std::size_t kBacklogCount = 6;
 /// flow.
 constexpr std::size_t kHeadroomCount = 8;
 /// Beyond this queueing delay, a backlog takes no discardable packets.
-constexpr int kDiscardReplyTimeouts = 6;
+constexpr int kDiscardReplyTimeouts = 2;
 constexpr int kStallReplyTimeouts = 8;
 constexpr FlowMask kPacketFlows = ~(to_mask(kControlFlow) | to_mask(kReceiptFlow));
 

@@ -14,8 +14,9 @@ using Entry = ReversePaths::Entry;
 constexpr Duration kAgeInterval = 30s;
 constexpr unsigned kMaxLifetime = 7;
 constexpr unsigned kMinRecentLifetime = 5;
-/// A serial that is further behind comes from a controller that has restarted.
-constexpr unsigned kMaxOvertakenCount = 16;
+/// A serial that is further behind is taken as new. A restarted controller's random serial, or a
+/// forged one, can make this many packets look outdated, and each loses its answer.
+constexpr unsigned kMaxOvertakenCount = 3;
 
 std::uint32_t get_tag(NodeId id) { return to_underlying(id) / ReversePaths::kSetCount; }
 

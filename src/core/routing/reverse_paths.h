@@ -2,7 +2,7 @@
 // follow these entries away from a pump.
 //
 // Each step along a path leads to an entry from a newer packet, or from an earlier hop of the same
-// one. So paths have no loops, even if packets overtake each other or turn back at a broken link.
+// one. So paths have no loops if a packet turns back at a broken link, or a few others overtake it.
 #pragma once
 
 #include <optional>

@@ -10,6 +10,9 @@ constexpr Duration kInactiveDelay = 4s;
 constexpr Duration kSequenceRefreshInterval = 10min;
 constexpr std::size_t kMaxUnicastNeighborCount = 10;
 constexpr Cost kConsiderableCost = 4 * kUnitCost;
+/// A link is stalled once it has been mismatched for one to two of these intervals.
+constexpr Duration kStallCheckInterval = 4s;
+constexpr Cost kStalledLinkCost = 18 * kUnitCost;
 
 bool is_sequence_odd(Distance distance) { return to_underlying(distance.get_sequence()) % 2 == 1; }
 
@@ -139,7 +142,8 @@ void Router::validate_hop(const Neighbor& sender, const Packet& packet) {
 }
 
 void Router::update_link_cost(const Neighbor& neighbor) {
-  const Cost cost = neighbor.quality.get_cost();
+  const auto cost = static_cast<Cost>(neighbor.quality.get_cost() +
+                                      (stalled_.contains(neighbor.index) ? kStalledLinkCost : 0));
   if (std::abs(cost - table_.get_link_cost(neighbor.index)) < cost / 4) return;
   table_.set_link_cost(neighbor.index, cost);
   for (Route& route : table_.get_routes()) {
@@ -151,6 +155,13 @@ void Router::update_link_cost(const Neighbor& neighbor) {
 }
 
 void Router::handle_link_change(const Neighbor& neighbor, LinkState previous_state) {
+  mismatched_.erase(neighbor.index);
+  if (neighbor.state == LinkState::kMismatched) {
+    stall_check_at_ = std::min(stall_check_at_, environment_.get_time() + kStallCheckInterval);
+  } else if (stalled_.contains(neighbor.index)) {
+    stalled_.erase(neighbor.index);
+    if (neighbor.is_alive()) update_link_cost(neighbor);
+  }
   if (!neighbor.is_alive()) {
     table_.clear_adverts(neighbor.index);
     for (Route& route : table_.get_routes()) {
@@ -257,7 +268,21 @@ void Router::schedule_sequence(RouteSequence sequence) {
 Instant Router::run_timers(Instant now) {
   if (now >= advance_at_) advance_sequence(now);
   if (now >= expire_at_) expire_unused_routes(now);
-  return std::min(advance_at_, expire_at_);
+  if (now >= stall_check_at_) find_stalled_links(now);
+  return std::min({advance_at_, expire_at_, stall_check_at_});
+}
+
+void Router::find_stalled_links(Instant now) {
+  stall_check_at_ = kNever;
+  for (const NeighborIndex index : links_.neighbors.get_sessions() - stalled_) {
+    if (mismatched_.contains(index)) {
+      stalled_.insert(index);
+      update_link_cost(links_.neighbors[index]);
+    } else if (links_.neighbors[index].state == LinkState::kMismatched) {
+      mismatched_.insert(index);
+      stall_check_at_ = now + kStallCheckInterval;
+    }
+  }
 }
 
 void Router::expire_unused_routes(Instant now) {

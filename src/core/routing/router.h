@@ -50,17 +50,22 @@ class Router final : public FrameSource {
   void advance_sequence(Instant now);
   /// Keeps the pump ids that an insider invented from outliving it.
   void expire_unused_routes(Instant now);
+  /// Makes routes avoid a neighbour that answers but does not adopt the key, as with a full disk.
+  void find_stalled_links(Instant now);
 
   Instant earliest_request_at_ = kNever;
   Instant advance_at_ = kNever;  // Of a pump's own sequence number.
   Instant advanced_at_{};
   Instant expire_at_{kRouteExpiryInterval};
+  Instant stall_check_at_ = kNever;
   Environment& environment_;
   Links& links_;
   const RevocationLog& revocations_;
   RouteTable& table_;
   Advertiser& advertiser_;
   NeighborSet awaiting_first_update_;
+  NeighborSet mismatched_;  // Since the last stall check.
+  NeighborSet stalled_;
   std::size_t requesting_route_index_ = 0;
   std::array<Instant, kMaxPumpCount> request_deadlines_;
 };

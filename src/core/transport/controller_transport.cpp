@@ -1,6 +1,7 @@
 #include "core/transport/controller_transport.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/base/prefetch.h"
 
@@ -15,7 +16,7 @@ ControllerTransport::ControllerTransport(const TransportContext& context, Flash&
       receiver_(context_, store_, valve_),
       sender_(context_, session_, outbox_, receiver_),
       unreachable_since_(context.clock.get_time() - kMinOutage) {
-  handle_state_change();
+  apply_revocations();
 }
 
 bool ControllerTransport::is_segment_early(ByteView segment) const {
@@ -45,6 +46,14 @@ void ControllerTransport::handle_receipt(NodeId origin, const Receipt& receipt) 
 }
 
 void ControllerTransport::handle_state_change() {
+  const Instant now = context_.clock.get_time();
+  // The pump may have skipped a state that lasted briefly, and then cannot open its segments.
+  if (now - std::exchange(state_changed_at_, now) < kMaxTransientStateTime)
+    sender_.restart_window();
+  apply_revocations();
+}
+
+void ControllerTransport::apply_revocations() {
   is_revoked_ = context_.is_either_revoked(context_.identity.pump_id);
   if (!is_revoked_) return;
   session_.close_session();

@@ -44,6 +44,7 @@ class ControllerTransport {
   void prefetch_state() const;
 
  private:
+  void apply_revocations();
   bool is_pump_reachable() const;
   void track_reachability();
   void maintain_store();
@@ -64,6 +65,7 @@ class ControllerTransport {
   /// Empty while the pump is reachable.
   std::optional<Instant> unreachable_since_;
   Instant resume_at_{};
+  Instant state_changed_at_{-kMaxTransientStateTime};
   /// Set while the store is erasing a page.
   std::optional<Instant> next_maintenance_at_;
 };

@@ -18,6 +18,8 @@ class OutboxSender {
   void handle_receipt(const ReceiptContent& receipt);
   /// Cancels the backoff. An idle sender sends a keepalive, which rebuilds the reverse path.
   void handle_route_restored();
+  /// Treats everything in flight as lost.
+  void restart_window();
 
   /// True if the next segment is a stream request, which also carries the receiver's status.
   bool is_request_due() const { return !is_stream_open() && window_.get_in_flight_count() == 0; }
@@ -48,7 +50,6 @@ class OutboxSender {
   /// Returns false if the message `offset` after the head cannot be sent in the open stream.
   bool send_message(std::size_t offset, SegmentPriority priority);
   void handle_timeout();
-  void restart_window();
 
   const TransportContext& context_;
   ControllerSession& session_;
