@@ -38,8 +38,6 @@ class Environment {
            Duration{draw_index(static_cast<std::size_t>((maximum - minimum).count() + 1))};
   }
 
-  Duration draw_congestion_delay() { return draw_delay({}, congestion_delay); }
-
   bool is_low_power() const { return settings.power_mode == PowerMode::kLow; }
   /// Long enough to contain the start of one of a series of calls.
   Duration get_sample_window() const {
@@ -69,8 +67,6 @@ class Environment {
   const Identity& identity;
   const NodeId own_id;
   const MeshSettings settings;
-  /// Grows while calls fail on many links, which shows congestion that `channel` cannot sense.
-  Duration congestion_delay{};
   CrowdMeter crowd;
   ChannelMeter channel;
 

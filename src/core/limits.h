@@ -127,7 +127,8 @@ inline constexpr RateLimit kReplayableHintRate{8, 20s};
 /// Those of them that nodes without a session cause, per state. A revoked node hears these for
 /// ever.
 inline constexpr RateLimit kEpochHintRate{4, 30s};
-/// A link in use is queried after five beacon intervals without an authenticated frame.
+/// A link in use is queried after half of this time without an authenticated frame, and in a crowd,
+/// where beacons are rarer, after all of it.
 inline constexpr Duration kSilenceTimeout = 40s;
 /// Five mean loss bursts: 1 burst in 150 makes routes avoid the link.
 inline constexpr Duration kLinkSuspicionTimeout = 1s;

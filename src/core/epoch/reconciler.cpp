@@ -134,6 +134,11 @@ void Reconciler::handle_epoch_hint(Epoch epoch) {
 void Reconciler::handle_link_change(const Neighbor& neighbor, LinkState previous_state) {
   const NeighborIndex index = neighbor.index;
   if (!neighbor.is_alive()) ahead_.erase(index);
+  // A neighbour that has caught up with this node may show it by traffic instead of a status.
+  if (neighbor.state == LinkState::kReady &&
+      neighbor.session.highest_epoch == keeper_.get_state().epoch) {
+    same_state_.insert(index);
+  }
   if (!neighbor.has_session()) {
     for (NeighborSet* set : {&queried_, &answering_, &same_state_, &behind_, &hinted_})
       set->erase(index);
@@ -203,13 +208,14 @@ void Reconciler::query_hinted_neighbor(Instant now) {
 }
 
 void Reconciler::check_liveness(Instant now) {
-  liveness_check_at_ = now + kBeaconInterval;
+  liveness_check_at_ = now + kBeaconInterval / 2;
+  const Duration timeout = environment_.crowd.is_crowded() ? kSilenceTimeout : kSilenceTimeout / 2;
   for (const NeighborIndex index : links_.neighbors.get_sessions()) {
     Neighbor& neighbor = links_.neighbors[index];
     if (neighbor.session.send_counter > kMaxSendCounter) {
       links_.neighbors.set_state(neighbor, LinkState::kUnauthenticated);
     }
-    if (!neighbor.is_alive() || now - neighbor.heard_at < kSilenceTimeout) continue;
+    if (!neighbor.is_alive() || now - neighbor.heard_at < timeout) continue;
     if (now - neighbor.heard_at > kUnusedSilenceTimeout) {
       links_.neighbors.set_state(neighbor, LinkState::kSilent);
     } else if (now - neighbor.used_at < kSilenceTimeout && !queried_.contains(index)) {

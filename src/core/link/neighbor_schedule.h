@@ -29,9 +29,7 @@ class NeighborSchedule {
   void schedule_retry(NeighborIndex index, Duration initial_delay) {
     const unsigned retry_count = std::max(get_attempt_count(index), 1U) - 1;
     const Duration delay = compute_backoff(initial_delay, retry_count, kBeaconInterval / 2);
-    lower_deadline(index, environment_.get_time() +
-                              environment_.draw_delay(
-                                  delay, delay * 3 / 2 + 2 * environment_.congestion_delay));
+    lower_deadline(index, environment_.get_time() + environment_.draw_delay(delay, delay * 3 / 2));
   }
 
   void cancel_timer(NeighborIndex index) {

@@ -16,9 +16,6 @@ constexpr std::uint8_t kMaxAttemptCount = 4;
 /// In a crowd, a failed call is usually a collision, and a prompt retry causes another.
 constexpr std::uint8_t kMaxCrowdAttemptCount = 2;
 constexpr unsigned kCrowdBackoffExponent = 3;
-constexpr int kMaxCongestionHopTimes = 24;
-constexpr int kTrafficDelayDivisor = 4;
-constexpr int kKeyDelayDivisor = 8;
 constexpr int kMaxWeakCallCount = 6;
 /// After this many failures, a neighbour that should be awake is called at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
@@ -193,7 +190,6 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
     neighbor->awake_until = {};
     return neighbor;
   }
-  update_congestion(*neighbor, result);
   update_link(*neighbor, result, now);
   return neighbor;
 }
@@ -201,14 +197,11 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
 Backoff Transmitter::draw_backoff(const Neighbor& neighbor, TransmitStatus status, Instant now) {
   const bool is_awake = neighbor.is_pump || now < neighbor.awake_until;
   Duration unit = is_awake ? environment_.get_contention_time() : environment_.get_hop_time();
-  // Keys and traffic end the congestion, so they yield to it less than other frames do.
-  Duration offset = environment_.draw_congestion_delay();
-  if (neighbor.state == LinkState::kMismatched || is_catch_up(frame_type_)) {
-    offset /= kKeyDelayDivisor;
-  } else {
-    if (flow_ != kControlFlow || neighbor.is_pump) offset /= kTrafficDelayDivisor;
+  Duration offset{};
+  // Keys and traffic end a congestion, so only other frames yield to it.
+  if (neighbor.state != LinkState::kMismatched && !is_catch_up(frame_type_)) {
     if (!is_traffic(frame_type_)) {
-      offset += environment_.draw_delay({}, environment_.channel.get_delay() / 2);
+      offset = environment_.draw_delay({}, environment_.channel.get_delay() / 2);
     } else if (status != TransmitStatus::kReceiverBusy) {
       unit /= 1 + environment_.crowd.get_excess() / 8;  // As in an ordinary neighbourhood.
     }
@@ -259,20 +252,6 @@ void Transmitter::set_advertised_load(std::uint8_t load) {
   }
   listen_settings_.samples.interval = interval;
   radio_.configure_listening(listen_settings_);
-}
-
-void Transmitter::update_congestion(const Neighbor& neighbor, const TransmitResult& result) {
-  Duration& delay = environment_.congestion_delay;
-  // The nodes of a crowd all hear each other, so ChannelMeter measures their congestion.
-  if (result.answered_at || result.status == TransmitStatus::kCancelled ||
-      environment_.crowd.is_crowded()) {
-    delay = delay * 2 / 3;
-    return;
-  }
-  // Repeated failures on one link are more likely a loss burst, and a silent node may not exist.
-  if (!neighbor.is_alive() || std::exchange(last_failed_id_, neighbor.id) == neighbor.id) return;
-  const Duration hop_time = environment_.get_hop_time();
-  delay = std::min(2 * delay + hop_time / 8, kMaxCongestionHopTimes * hop_time);
 }
 
 void Transmitter::record_reception(Instant received_at) {

@@ -78,7 +78,6 @@ class Transmitter {
   PeriodicSchedule get_base_schedule() const;
   void record_answer(Neighbor& neighbor, Instant answered_at) const;
   std::uint8_t draw_data_channel();
-  void update_congestion(const Neighbor& neighbor, const TransmitResult& result);
   Backoff draw_backoff(const Neighbor& neighbor, TransmitStatus status, Instant now);
   void update_link(Neighbor& neighbor, const TransmitResult& result, Instant now);
   void start_transmit(const TransmitRequest& request);
@@ -90,7 +89,6 @@ class Transmitter {
   Flow flow_{};
   FrameType frame_type_{};
   ListenSettings listen_settings_;
-  NodeId last_failed_id_{};
   bool is_callee_assumed_awake_ = false;
   std::uint8_t advertised_load_ = 0;
   std::size_t burst_frame_count_ = 0;

@@ -17,6 +17,11 @@ std::int64_t estimate_nearer_count(const TransportContext& context) {
   return std::min(kControllersPerSquaredCost * cost * cost, kControllersPerPump);
 }
 
+/// In this time the pump can receive one segment from each controller that may be nearer to it.
+Duration estimate_round_time(const TransportContext& context) {
+  return context.network.get_segment_interval() * estimate_nearer_count(context);
+}
+
 }  // namespace
 
 Duration get_spread_interval(const TransportContext& context) {
@@ -114,9 +119,7 @@ void ControllerSession::set_battery_percent(std::optional<std::uint8_t> percent)
 }
 
 SegmentPriority ControllerSession::choose_retry_priority(std::optional<Duration> round_trip) {
-  // In this time the pump can receive one segment from each controller that may be nearer to it.
-  const Duration round_time =
-      context_.network.get_segment_interval() * estimate_nearer_count(context_);
+  const Duration round_time = estimate_round_time(context_);
   // Lasting congestion must not discard every retry of a segment that was really lost.
   const Duration interval =
       apply_backoff(kFirstPromotionFactor *
@@ -125,6 +128,13 @@ SegmentPriority ControllerSession::choose_retry_priority(std::optional<Duration>
   if (context_.clock.get_time() - last_normal_at_ < interval) return SegmentPriority::kDiscardable;
   ++promotion_count_;
   return SegmentPriority::kNormal;
+}
+
+SegmentPriority ControllerSession::choose_keepalive_priority() const {
+  // A restarted pump can send no command before it arrives.
+  return context_.clock.get_time() - last_normal_at_ < estimate_round_time(context_)
+             ? SegmentPriority::kDiscardable
+             : SegmentPriority::kNormal;
 }
 
 Instant ControllerSession::compute_hello_deadline() const {

@@ -100,7 +100,7 @@ void OutboxSender::send_next_segment() {
   if (!has_unsent_segment()) {
     if (in_flight_count > 0) return handle_timeout();
     return session_.send_segment(SegmentType::kKeepalive, outbox_.get_head(), {},
-                                 SegmentPriority::kDiscardable);
+                                 session_.choose_keepalive_priority());
   }
   if (is_request_due()) {
     send_request(SegmentPriority::kNormal);
