@@ -160,8 +160,9 @@ inline constexpr std::size_t kKeysPerState = 4;
 inline constexpr Duration kKeyTimeout = 2s;
 /// The same while a neighbour claims further orders: a key for an intermediate state is wasted.
 inline constexpr Duration kCatchUpKeyTimeout = 6s;
-/// Replacements within one state that are immediate; later ones back off exponentially.
-inline constexpr unsigned kImmediateReplacementCount = 3;
+/// Replacements within one state that are immediate; later ones back off exponentially. Of n keys
+/// that a long heal generates, a node adopts about ln n, and a backoff would recur on every hop.
+inline constexpr unsigned kImmediateReplacementCount = 10;
 inline constexpr Duration kMaxReplacementDelay = 15s;
 /// A neighbour that sent a forged order gets no signature check for this long.
 inline constexpr Duration kForgeryPenalty = 10s;

@@ -10,6 +10,11 @@ constexpr unsigned kSufficientWrapCount = 3;
 /// A neighbour with fewer links than this gets a status: a few collisions can destroy every offer.
 constexpr unsigned kSufficientLinkCount = 8;
 constexpr unsigned kMaxRoundCount = 4;
+/// Beside a long order a frame holds fewer wraps than this, and further frames follow it.
+constexpr std::size_t kMinBurstWrapCount = 8;
+/// Concurrent announcements can all be lost at a sleeping node, which would then wait for a beacon.
+/// So about this many of its neighbours announce again when the channel is quiet.
+constexpr unsigned kLateOfferCount = 2;
 /// Up to this many revoked ids, a state digest takes one hash and needs no rate limit.
 constexpr std::uint32_t kMaxCheapPreviewIdCount = 256;
 
@@ -206,8 +211,10 @@ void KeySpreader::transmit_next(Instant now) {
     if (!links_.transmitter.is_idle()) radio_content_ = RadioContent::kNoOldKey;
     verify_at_ = now;  // The CPU checks the signature while the radio sends.
   } else if (links_.keys.has_key()) {
-    broadcast_offer(keeper_.get_state(), links_.keys.get_adopted_key(),
-                    keeper_.read_recent_order());
+    // An order that the neighbours already have would only displace wraps.
+    broadcast_offer(
+        keeper_.get_state(), links_.keys.get_adopted_key(),
+        broadcaster_.has_carried(keeper_.get_state()) ? OrderChunk{} : keeper_.read_recent_order());
     if (coverage_.round_count < kMaxRoundCount) schedule_offer();
   }
 }
@@ -256,7 +263,8 @@ void KeySpreader::broadcast_offer(const RevocationState& state, const EpochKey& 
                  .commitment = key.commitment,
                  .order = order};
   NeighborSet candidates = find_unserved(UINT8_MAX) - asleep;
-  while (offer.wraps.size() < offer.get_wrap_capacity()) {
+  Burst frames;
+  for (std::size_t wrap_count = 0; !frames.full();) {
     const auto index = candidates.find_minimum([&](NeighborIndex candidate) {
       return std::tuple(coverage_.wrap_counts[candidate], was_awake.contains(candidate),
                         environment_.draw_index(256));
@@ -269,9 +277,15 @@ void KeySpreader::broadcast_offer(const RevocationState& state, const EpochKey& 
     offer.wraps.push_back(
         {get_short_id(receiver.id), keeper_.wrap_key_for(receiver, state, key, order)});
     ++coverage_.wrap_counts[*index];
+    ++wrap_count;
+    if (offer.wraps.size() < offer.get_wrap_capacity()) continue;
+    frames.push_back(encode_key_offer(environment_.own_id, offer));
+    offer.wraps.clear();
+    if (wrap_count >= kMinBurstWrapCount) break;
   }
-  links_.transmitter.send_broadcast(encode_key_offer(environment_.own_id, offer),
-                                    wakes_neighbors ? Audience::kAll : Audience::kAwake);
+  if (!offer.wraps.empty()) frames.push_back(encode_key_offer(environment_.own_id, offer));
+  if (frames.empty()) return;
+  links_.transmitter.send_broadcast(frames, wakes_neighbors ? Audience::kAll : Audience::kAwake);
 }
 
 void KeySpreader::repair_coverage(Instant now) {
@@ -293,6 +307,17 @@ void KeySpreader::repair_coverage(Instant now) {
       reconciler_.schedule_status(index);
     }
   }
+  if (environment_.is_low_power() && !environment_.crowd.is_crowded()) schedule_late_offer(now);
+}
+
+void KeySpreader::schedule_late_offer(Instant now) {
+  if (environment_.draw_index(links_.neighbors.get_sessions().size() + 1) >= kLateOfferCount)
+    return;
+  coverage_ = {.commitment = coverage_.commitment,
+               .holders = coverage_.holders,
+               .round_count = kMaxRoundCount - 1};
+  const Duration hop_time = environment_.get_hop_time();
+  offer_at_ = now + environment_.draw_delay(2 * hop_time, 10 * hop_time);
 }
 
 }  // namespace fieldmesh

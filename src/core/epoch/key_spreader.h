@@ -67,6 +67,7 @@ class KeySpreader final : public FrameSource {
   NeighborSet find_unserved(unsigned wrap_count_limit) const;
   void broadcast_offer(const RevocationState& state, const EpochKey& key, ByteView order);
   void repair_coverage(Instant now);
+  void schedule_late_offer(Instant now);
 
   Instant offer_at_ = kNever;
   Instant verify_at_ = kNever;

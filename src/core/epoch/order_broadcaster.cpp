@@ -136,6 +136,7 @@ void OrderBroadcaster::handle_unusable_offer(const Neighbor& sender) {
 
 void OrderBroadcaster::handle_state_change() {
   old_head_budget_ = missed_head_budget_ = {};
+  if (cursor_) carried_epoch_ = keeper_.get_state().epoch;
   schedule_burst();
 }
 
@@ -148,16 +149,16 @@ void OrderBroadcaster::handle_key_adoption() {
 }
 
 void OrderBroadcaster::schedule_repair(const Neighbor& sender, const OrderId& order_id) {
-  // Until the next burst is due, another neighbour may still relay the missing chunk.
+  // Meanwhile another neighbour may still relay the missing chunk.
   const Instant now = environment_.get_time();
-  const Duration interval = get_burst_interval();
+  const Duration max_delay = get_burst_interval() / 2;
   const Neighbor* source = links_.neighbors.find_session(repair_source_);
-  if (repair_at_ > now + interval || source == nullptr ||
+  if (repair_at_ > now + max_delay || source == nullptr ||
       sender.quality.get_cost() < source->quality.get_cost()) {
     repair_source_ = sender.id;
   }
   repair_order_id_ = order_id;
-  repair_at_ = std::min(repair_at_, now + environment_.draw_delay(interval / 2, interval));
+  repair_at_ = std::min(repair_at_, now + environment_.draw_delay(max_delay / 2, max_delay));
   links_.transmitter.stay_awake_for_exchange();
 }
 
@@ -222,7 +223,7 @@ std::optional<ExpectedChunk> OrderBroadcaster::find_chunk(const ExpectedChunk& p
 /// A radio hears one burst at a time, so the relays of one must finish before the next arrives.
 /// The constant part is for the signature checks.
 Duration OrderBroadcaster::get_burst_interval() const {
-  return 60ms + 6 * environment_.get_contention_time();
+  return 60ms + 4 * environment_.get_contention_time();
 }
 
 void OrderBroadcaster::schedule_burst() {

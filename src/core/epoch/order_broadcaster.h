@@ -27,6 +27,8 @@ class OrderBroadcaster final : public FrameSource {
   void handle_key_adoption();
 
   bool has_pending_burst() const { return burst_at_ != kNever || sending_count_ > 0; }
+  /// True if broadcasts have brought the neighbours to `state` too.
+  bool has_carried(const RevocationState& state) const { return carried_epoch_ == state.epoch; }
   /// The neighbours have heard the same broadcasts, and probably stay awake until this instant.
   Instant get_awake_time() const { return awake_until_; }
 
@@ -73,6 +75,7 @@ class OrderBroadcaster final : public FrameSource {
   bool is_first_burst_ = false;
   /// repair_order_id_ was skipped, so later orders do not postpone its repair.
   bool has_skipped_order_ = false;
+  Epoch carried_epoch_{};
   NodeId repair_source_{};
   OrderId repair_order_id_{};
   OrderId last_head_id_{};
