@@ -48,8 +48,51 @@ crash take 13.0 million states and 136 s, with two attacks 8.8 million, and four
 a crash did not finish in 400 s. The mutation that always keeps the last key was expected to fail on
 two nodes, but needs three.
 
-## Open: two cores
+## A rotation at full load took 3.4 s
 
-Confined to two cores that other programs were also using, and with a warm-up of 50 s instead of
-120 s, the 1,000-node stand-in formed in 43 s and every node adopted the key in 14.3 s, but only 118
-of 1,492 readings were delivered. The medium lagged by up to 858 ms. The cause is not yet known.
+On 8 cores the medium fell up to 0.5 s behind, which is four reply timeouts, so nodes repeated their
+requests and added to its backlog. In a profile of the harness at full load, `sendto` takes 49%, two thirds
+of that in the wake-up of the receiving process; no function of the radio model exceeds 1.1%. A
+rotation queued one datagram per reception, faster than they could be sent.
+
+`standin_full_load` with a warm-up of 40 s and 25 s of traffic, confined to 8 cores of a host at a load
+of 12 to 39 on 32. The versions alternated, and each cell has seeds 201, 202 and 203.
+
+| Version | Longest lag, ms | Last adoption, s | Reading p99, s |
+| --- | --- | --- | --- |
+| One datagram per reception (1fb92ef) | 522, 439, 289 | 4.91, 2.65, 1.52 | 18.2, 5.4, 1.7 |
+| At most one waiting reply per node, encoded when it is sent (e2690b5) | 77, 89, 66 | 0.46, 0.47, 0.39 | 0.21, 0.25, 0.23 |
+| Nodes under `SCHED_BATCH` as well (799bd52) | 64, 55, 49 | 0.47, 0.59, 0.31 | 0.25, 0.31, 0.16 |
+
+Coalescing is the whole gain. `SCHED_BATCH` shortens the longest lag by a quarter, and has no visible
+effect on the protocol's figures. Shared memory instead of UDP was not built: it would not remove the
+wake-ups.
+
+The whole scenario at 7f1ade8, on 8 cores at a load of 13 to 87, for seeds 101, 102 and 103:
+
+| Back end | Last adoption, s | Frames per node | Reading p99, s | Million frames | Thousand collisions |
+| --- | --- | --- | --- | --- | --- |
+| `sim` | 0.20, 0.22, 0.33 | 1.57, 1.45, 1.55 | 0.091, 0.094, 0.095 | 1.96, 1.85, 1.91 | 83, 74, 77 |
+| `cluster run` | 0.40, 0.36, 0.35 | 1.48, 1.44, 1.58 | 0.109, 0.119, 0.100 | 1.93, 1.82, 1.87 | 68, 59, 62 |
+
+On seed 101 the packet counts agree within 0.6%, and real processes send 4% fewer calls. The probable
+cause is that their cold start is spread over a longer time and so collides less; that was not isolated.
+
+## Few cores, and a false verdict
+
+Before the coalescing, two shared cores delivered 118 of 1,492 readings of `standin_1000`. Single runs
+since then, with the processes confined by `taskset` on the shared host:
+
+| Scenario | Cores | Load | Longest lag | Last adoption | Reading p99 | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `standin_1000` | 2 | 22 to 35 | 0.42 s | 1.95 s | 0.70 s | Passes |
+| `standin_full_load` | 2 | 39 to 89 | 0.20 s | 1.09 s | 0.39 s | Passes |
+| `standin_full_load` | 2 | 17 to 41 | 0.17 s | 0.94 s | 0.16 s | Passes |
+| `standin_1000` | 1 | 22 to 86 | 1.28 s | 4.42 s | 3.0 s | Passes |
+| `standin_1000` | 1 | 39 to 89 | 2.46 s | 10.95 s | 230 s | 4,924 violations of `traffic_flows` |
+
+The last run blamed the protocol for the host. A run is now marked inconclusive if the lag exceeded
+0.25 s and only checks with a deadline failed. Refusing to start on few cores would have rejected the
+four runs that passed. Extending deadlines by the lag would not have helped, because 2.5 s of lag
+caused 230 s of delay. An exit status of its own was tried, and removed because the scenario format
+defines only 0, 1 and 2.

@@ -127,7 +127,73 @@ Not built: memoized AEAD (Mbed TLS is 4% to 5%, and only opening could be saved)
 audit (1%), and numbering generated nodes by position, which would give the protocol ids that are
 more regular than a real field's.
 
-`full_40000_always_on` took 413 s and 3,108 MiB on the loaded host, before the last two commits. It
-has not been timed on an idle one, so the 5-minute target is not shown to be met. The profile is
-flat. Calls and link acknowledgements are about three quarters of its 58.7 million frames; the remaining
-levers are fewer of those, and running regions of the field on several threads.
+`full_40000_always_on` then took 413 s and 3,108 MiB on the loaded host, and a median of 492 s in the
+benchmark. The profile was flat, so the remaining option was several threads.
+
+## Regions on several threads
+
+A radio prepares each frame one turnaround, 60 µs, before it starts. Regions around the pumps therefore
+run in windows of that length, and exchange their border frames in between. A full run has 4.3 million
+windows of about 50 µs of wall time, too short for a thread to sleep, so the workers poll.
+
+Each change by itself, on 10,000 nodes and 4 pumps, always on, for 50 s. The host had a load of 27 to
+38 on 32 cores, and one binary took between 34 and 50 s, so only differences above 20% are significant.
+The first five versions ran concurrently, as did the next three; the last two alternated.
+
+| Change | Threads | Wall time of three runs, s |
+| --- | --- | --- |
+| Before (092c905) | 1 | 63.5, 40.6, 42.3 |
+| The array of nodes in huge pages (40fe221) | 1 | 60.7, 43.0, 44.4 |
+| The timing wheel's entries in a pool (1fb92ef) | 1 | 58.8, 38.9, 45.7 |
+| Links, identities and secrets computed in parallel (3e77255) | 1, after the setup | 54.6, 33.9, 38.9 |
+| Prefetching for a beacon's receivers (c2d4436) | the same | 49.6, 42.1, 34.6 |
+| Regions (ff841ba) | 1 | 42.6, 41.8, 39.4 |
+| Simultaneous events in the field's order, for correctness (098a751) | 1 | 44.1, 37.3, 44.9 |
+| One signal list per channel (a3e565a) | 1 | 43.5, 39.5, 43.6 |
+| Regions that any idle thread takes (a6520af, with 21% more frames) | 4 | 31.3, 29.2, 27.5 |
+| Each region on one thread (c8b21bd) | 4 | 27.3, 27.2, 25.7 |
+
+Only the threads are a clear gain. The parallel setup and the fixed assignment were faster in all three
+pairs, by 7% to 15% and by 7% to 13%. The other gains are within the noise at this size.
+
+Not kept: wheel slots of 8 µs instead of 1 µs, to touch fewer cache lines. On 10,000 nodes in low power,
+side by side, it took 74.3, 77.0 and 62.8 s against 78.2, 65.6 and 65.2 s.
+
+### What limits the speedup
+
+Timing each region in each window of `full_40000_always_on` gives the critical path for any number of
+threads. In seconds per 5 virtual seconds:
+
+| Phase | All regions | 4 threads | 6 | 12 | Measured on 4 |
+| --- | --- | --- | --- | --- | --- |
+| The first 5 s | 163 | 54 | 39 | 25 | 59 |
+| Idle | 2.5 | 1.9 | 1.9 | 1.8 | 2.2 |
+| Full load | 7.2 | 3.6 | 3.1 | 2.7 | 4.3 |
+
+The barrier itself costs under 5%. The limit is that a window holds few events: one beacon, with all
+its receivers, takes about 100 µs in one region while the others wait. Longer windows were not built.
+They need a bound on each region's next border frame, and some region sends one in almost every window.
+
+More threads still help, so the default rose from 4 to one per core. Single runs, in 3.6 GiB or less:
+
+| Scenario | Threads | Load | Frames | Wall time |
+| --- | --- | --- | --- | --- |
+| `full_40000_always_on`, seed 101 | 4 | about 30 | 74 million | 301 s |
+| The same, seed 102 | 6 | about 28 | 74 million | 217 s |
+| `full_40000`, seed 102 | 6 | about 22 | 225 million | 287 s |
+
+In low power, 58% of the CPU time is polling, and no other function exceeds 2%.
+
+### Few or busy cores
+
+A polling thread that shares its core would stall the others, so the pool measures its CPU time every
+50 ms and drops a thread if 0.4 cores are missing. 6,000 nodes and 12 pumps for 11 s, on two cores:
+
+| Other processes on those cores | `--threads 1`, s | Default, s |
+| --- | --- | --- |
+| None pinned; alternating runs | 30.6, 28.3, 27.4 | 15.0, 18.8, 16.2 |
+| 4 busy loops; alternating runs | 61.6, 95.3, 76.8 | 76.0, 105.9, 80.1 |
+| 2 busy loops; both runs at once | 74.4, 65.0, 71.3 | 71.9, 64.4, 70.9 |
+
+The second row suggested a cost of 4% to 23%, but its runs met different background loads. Side by
+side, wall time and CPU time are equal within 4%.
