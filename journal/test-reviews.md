@@ -39,6 +39,7 @@ earlier form and with the requirements.
 | The message store model settles one message per action and retains 103 messages instead of 100. | It follows the interface, and compares 200 messages instead of 40. |
 | `LostAcknowledgementsCauseNoDuplicates` also drops control segments (d099d51). | They are acknowledgements now. The assertions are unchanged. |
 | `LargestMessagesRoundTrip` expects 1,137 and 1,091 bytes. | The datagrams have new fields, and the sizes are still exact. |
+| `RoutesTo*PumpVanish` asserts that next hops form no cycle, instead of a cost of at most 28 (7f1ade8). | A loop-free route over one 7 dB link costs 128, so the bound was wrong. The new assertion runs at the same 50 ms samples, keeps the 30 s limit, and fails in both power modes without the feasibility condition. |
 
 Unordered readings depart from the promise that messages arrive in send order. They are marked, they
 need a lost controller disk, and [no design avoids both that and loss](lost-disks.md).

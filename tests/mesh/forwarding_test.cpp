@@ -98,6 +98,31 @@ TEST_F(ForwardingTest, CommandCrossesARestartedRelayWithoutAKeepalive) {
   expect_command_before_any_upward_packet(leaf);
 }
 
+TEST_F(ForwardingTest, CommandCrossesThePumpsRevokedFirstHopWithoutAKeepalive) {
+  NodeDevice& relay = add_chain(pump, 1);
+  NodeDevice& downstream = add_chain(relay, 1);
+  NodeDevice& leaf = add_chain(downstream, 2);
+  mesh.connect_devices(add_chain(pump, 2).id, downstream.id);
+  open_streams(leaf);
+  ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(relay.id)));
+  mesh.run_for(500ms);
+  expect_command_before_any_upward_packet(leaf);
+}
+
+TEST_F(ForwardingTest, RouteAvoidsANextHopThatCannotStoreAnOrder) {
+  NodeDevice& relay = add_chain(pump, 1);
+  NodeDevice& leaf = add_chain(relay, 1);
+  mesh.connect_devices(add_chain(pump, 6).id, leaf.id);
+  open_streams(leaf);
+  relay.flash.inject_io_errors(0, UINT32_MAX);
+  ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{100})));
+  mesh.run_for(1s);
+  ASSERT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
+  send_message(leaf, pump);
+  mesh.run_for(15s);
+  EXPECT_EQ(count_stored(pump), 2U);
+}
+
 TEST_F(ForwardingTest, ReorderedCommandsAreNotSentAgain) {
   NodeDevice& leaf = add_chain(pump, 1);
   open_streams(leaf);

@@ -59,6 +59,21 @@ TEST_F(ReconciliationTest, FourMissedOrdersNeedNoFetch) {
   EXPECT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
 }
 
+TEST_F(ReconciliationTest, RestartedPumpReconcilesWithANeighborThatShowsItsKeyOnlyByTraffic) {
+  mesh.disconnect_devices(pump.id, relay.id);
+  ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{100})));
+  mesh.run_for(1s);
+  pump.restart_node();
+  mesh.connect_devices(pump.id, relay.id);
+  mesh.should_drop = [this](const FrameHeader& header) {
+    return header.type == FrameType::kStatus && header.source == relay.id &&
+           relay.get_status().state.epoch == Epoch{1};
+  };
+  mesh.run_for(30s);
+  ASSERT_EQ(relay.get_status().key_commitment, pump.get_status().key_commitment);
+  EXPECT_TRUE(pump.get_status().is_reconciled);
+}
+
 TEST(Repair, NodeWithFewLinksGetsAStatusHoweverOftenItWasServed) {
   TestMesh mesh;
   std::vector devices{&mesh.add_device<NodeDevice>(kMeshPumpId)};

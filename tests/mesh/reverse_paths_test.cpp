@@ -73,6 +73,17 @@ TEST(ReversePaths, OvertakenOrReturningPacketChangesNoPath) {
   EXPECT_EQ(table.find_index(kId), 8);
 }
 
+TEST(ReversePaths, RestartWithASerialJustBehindMisroutesAtMostFourAnswers) {
+  for (unsigned first_serial = 0; first_serial < 128; ++first_serial) {
+    TestPaths<1> table;
+    table.learn_path(kId, 1, 7);
+    for (unsigned count = 0; count < 5; ++count) {
+      table.learn_path(kId, (first_serial + count) % 128, 8);
+    }
+    EXPECT_EQ(table.find_index(kId), 8) << "first_serial " << first_serial;
+  }
+}
+
 TEST(ReversePaths, AnySerialReplacesAnEntryThatHasMissedAKeepalive) {
   TestPaths<1> table;
   table.paths.run_timers({});

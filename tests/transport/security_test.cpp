@@ -179,6 +179,20 @@ TEST_F(SecurityTest, PumpLearnsOfTheAdoptionFromOrdinaryTraffic) {
   EXPECT_THAT(path.history, SizeIs(4));
 }
 
+TEST_F(SecurityTest, ReadingSealedUnderAStateThatThePumpSkipsIsSentAgainAtOnce) {
+  const SignedOrder first = environment.authority.sign_revocation(std::array{NodeId{7}}).value();
+  const SignedOrder second = environment.authority.sign_revocation(std::array{NodeId{8}}).value();
+  pump.apply_order(second);
+  pump.apply_order(first);
+  controller.apply_order(first);
+  controller.send_messages(3);
+  run_for(100ms);
+  ASSERT_THAT(pump.read_numbers(), IsEmpty());
+  controller.apply_order(second);
+  run_for(100ms);
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 3));
+}
+
 TEST_F(SecurityTest, DifferentStateOfTheSameEpochIsNotReportedAsCurrent) {
   const std::array ids{NodeId{7}, NodeId{8}};
   pump.apply_order(environment.authority.sign_revocation({&ids[0], 1}).value());
