@@ -101,6 +101,29 @@ TEST_P(RotationTest, NeighborsSwitchAtDifferentTimesUnderTwoWayTraffic) {
   }
 }
 
+TEST_P(RotationTest, NodeThatRestartsBeforeItsFirstKeyReportsEpochZero) {
+  static constexpr NodeId kLeaf{2};
+  FaultScenario scenario(GetParam(), 2, 1);
+  scenario.add_revocation(10s, scenario.add_spare_nodes(100), {kPump});
+  scenario.add_event(11500ms, Action::kRestart, {kLeaf});
+  FaultMesh mesh(scenario);
+  mesh.simulation.run_until(10s);
+  mesh.simulation.set_drop_predicate([](NodeId receiver, const Frame& frame) {
+    const FrameType type = frame.header.type;
+    return receiver == kLeaf && (type == FrameType::kKeyOffer || type == FrameType::kStatus);
+  });
+  mesh.simulation.run_until(11499ms);
+  ASSERT_EQ(mesh.get_epoch(kLeaf), 100U);
+  ASSERT_FALSE(mesh.get_status(kLeaf).key_commitment);
+  mesh.simulation.run_until(11501ms);
+  mesh.simulation.set_drop_predicate({});
+  mesh.expect_no_violation();
+  const std::vector<HistoryEvent> events = mesh.find_events(EventType::kEpoch, kLeaf);
+  ASSERT_GE(events.size(), 3U);
+  EXPECT_EQ(events[1].value, 0U);
+  EXPECT_EQ(events[1].detail, events[0].detail);
+}
+
 TEST_P(RotationTest, KeyOfferOvertakesQueuedPackets) {
   static constexpr NodeId kRelay{2};
   FaultScenario scenario(GetParam(), 9, 1);

@@ -26,8 +26,10 @@ EpochKeeper::EpochKeeper(Environment& environment, Flash& flash, RevocationLog& 
 void EpochKeeper::load_key() {
   const RevocationState& state = get_state();
   std::optional<StoredKey> stored = key_store_.load_key();
-  if (state.epoch == Epoch{0}) {
-    stored = StoredKey{state.epoch, state.digest, environment_.identity.initial_epoch_key};
+  // The provisioned key is not in the store, but it is the last one that the node had.
+  if (state.epoch == Epoch{0} || !stored) {
+    stored = StoredKey{Epoch{0}, revocations_.compute_empty_digest(),
+                       environment_.identity.initial_epoch_key};
   }
   if (stored && stored->epoch <= state.epoch) {
     const EpochKey key =

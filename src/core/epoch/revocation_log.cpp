@@ -16,6 +16,12 @@ constexpr unsigned kMaxSpeculativeWriteCount = 2;
 
 NodeId decode_id(const EncodedId& id) { return Reader(id).read_node_id(); }
 
+Digest extend_digest(Crypto& crypto, const Digest& chain, std::uint32_t rotation_count,
+                     ByteView ids) {
+  return crypto.compute_hash(
+      {to_bytes(kStateLabel), chain, encode_integer<3>(rotation_count), ids});
+}
+
 void insert_ids(const IdBlock& ids, BloomFilter& filter) {
   for (const EncodedId& id : ids) filter.insert_id(decode_id(id));
 }
@@ -81,6 +87,10 @@ RevocationState RevocationLog::preview_state(const OrderHead& head) const {
   assert(head.chunk_count == 1);
   const StoredOrder order(head, head.bytes);
   return compute_state(&order);
+}
+
+StateDigest RevocationLog::compute_empty_digest() const {
+  return take_prefix<StateDigest>(extend_digest(crypto_, {}, 0, {}));
 }
 
 RevocationLog::Result RevocationLog::add_order(ByteView order) {
@@ -204,8 +214,7 @@ RevocationState RevocationLog::compute_state(const StoredOrder* new_order) const
   visit_id_blocks(store_, new_order, [&](const IdBlock& block) {
     const ByteView ids(reinterpret_cast<const std::uint8_t*>(block.data()),
                        block.size() * sizeof(EncodedId));
-    chain = crypto_.compute_hash(
-        {to_bytes(kStateLabel), chain, encode_integer<3>(state.rotation_count), ids});
+    chain = extend_digest(crypto_, chain, state.rotation_count, ids);
     state.revoked_count += static_cast<std::uint32_t>(block.size());
   });
   state.digest = take_prefix<StateDigest>(chain);

@@ -51,6 +51,8 @@ class RevocationLog {
   /// Returns the state that a single-chunk order would produce. It verifies and stores nothing.
   RevocationState preview_state(const OrderHead& head) const;
 
+  /// Returns the digest of the state of epoch 0.
+  StateDigest compute_empty_digest() const;
   /// True if `head` alone shows that its order, if genuine, adds to the state.
   bool proves_new_state(const OrderHead& head) const;
 

@@ -32,7 +32,7 @@ double get_rate(std::span<const RadioSample> samples, const CounterReader& read_
 
 bool carries_order_or_key(FrameType type) {
   return type == FrameType::kKeyOffer || type == FrameType::kOrderBroadcast ||
-         (uses_control_key(type) && type != FrameType::kStatus);
+         (type >= FrameType::kOrderRequest && type <= FrameType::kOrderNotice);
 }
 
 bool is_control_frame(FrameType type) {
