@@ -101,3 +101,73 @@ controller kept accepting the pump's beacons and sending to it, and the pump's f
 new session, so the link dropped packets for the rest of the run. Such a sender now gets a hello that
 may evict another link, and the seed passes. With this change, these of the same 97 seeds fail:
 49, 86, 113, 118, 242, 246.
+
+## Measuring the channel
+
+About 1% of random scenarios still failed, nearly all of them yards and clusters on `oqpsk-250k`. A
+trace of every transmit request showed 1,200 to 1,500 calls a second for 150 successful exchanges.
+Each failure was read as a broken link, and caused queries, detours, searches, route requests and
+end-to-end retries. `CrowdMeter` could not see this: clusters of 35 nodes are below its threshold, and
+it reads low after a mass boot.
+
+The share of first carrier senses that are busy separates the cases: 2 to 5% on `standin_1000.toml`,
+and 45 to 60% in the failing seeds. `ChannelMeter` averages it.
+
+One change at a time, before the meter, on 38 hard seeds (10 failed, 13.9 M calls):
+
+| Change | Failing seeds | Calls |
+| --- | --- | --- |
+| A crowd never sleeps (an upper bound; 4.7 mA instead of 2.6) | 7 | 8.6 M |
+| No searches in a crowd | 7 | 11.3 M |
+| Longer end-to-end timeouts | 7 | 13.6 M |
+| No queries on suspect links | 8 | 12.3 M |
+| Three times the request spacing | 8 | 12.2 M |
+| 2.5 times the beacon delay | 8 | 12.9 M |
+| No confirmations (an upper bound) | 5 | 10.8 M |
+| 5 sufficient sessions instead of 12 | 5 | 11.9 M |
+
+No single source dominates, because the others fill the channel. With the meter, on 28 hard seeds.
+"Adoption" is the mean of each seed's longest time from being connected to holding the key, and
+"margin" the mean of its worst delivery time minus the deadline, limited to -99 to 60 s:
+
+| Variant | Failing seeds | Adoption | Margin | Calls |
+| --- | --- | --- | --- | --- |
+| Before | 8 | | | 14.4 M |
+| No searches, detours or suspicion queries; refusal backoff kept; phases from any fresh beacon | 6 | | | 10.4 M |
+| Also request spacing and end-to-end timeouts by channel delay (base) | 2 | 26 s | -54 s | 9.2 M |
+| Base, pausing after every frame except those for keys | 6 | 24 s | -28 s | 9.3 M |
+| Base, awake for 4 s after each congested access (4.1 mA instead of 2.6) | 4 | 22 s | -56 s | 7.7 M |
+| Base, backoff between repeated calls and longer sample extensions | 3 | 26 s | -60 s | 7.8 M |
+| Base, prompt retries for handshake answers and mismatched links (kept) | 4 | 24 s | -49 s | 10.1 M |
+| The same, no `congestion_delay` (kept for crowds and for traffic) | 3 | 25 s | -64 s | 10.8 M |
+| The same, traffic backs off like other frames in a crowd | 5 | 20 s | -36 s | 9.1 M |
+| First commit | 2 | 20 s | -45 s | 11.0 M |
+| That, shorter series of calls (kept) | 2 | 17 s | -45 s | 9.4 M |
+| That, slower beacons, updates and route requests (kept) | 1 | 19 s | -45 s | 11.0 M |
+| That, slower confirmations and polls of a refusing relay | 2 | 21 s | -48 s | 10.7 M |
+
+Pacing all traffic was the wrong guess again: a few relays carry the whole crowd, and an equal share
+starves them. We also expected wrong sample phases to explain most failures. They explain 12% of aimed
+calls; the rest are collisions. Alternating traffic with control frames, no repair statuses in a crowd
+and fewer hellos from nodes without links gave nothing measurable.
+
+## Nodes that a rotation leaves behind
+
+The remaining adoption misses were single nodes. In seed 3350, a query to the one working neighbour
+waited 40 s behind the retries to blocked ones. In 40208, replayed beacons of distant nodes drew five
+long hellos each, which jammed the only bridge. In 5576 a node heard one beacon in 90 s and gave up
+after two hellos. On 28 seeds with slow adoption:
+
+| Variant, cumulative | Failing seeds | Adoption |
+| --- | --- | --- |
+| Before | 4 | 32 s |
+| Working links first | 3 | 30 s |
+| Ignored hellos are spaced | 1 | 28 s |
+| A lagging node tries harder | 3 | 24 s |
+
+On 99 fresh yards on `oqpsk-250k`, staying awake for a congested handshake took adoption from 11.1 to
+10.0 s, and lagging to 9.0 s. The first raises the median current of these runs by 11%. A lagging node
+that beacons sooner and asks for more answers gained nothing.
+
+Still failing: a pump whose few controllers share relays with an overloaded one (3887), and long
+chains of clusters with forged acknowledgements, where a backlog drains at 2 packets a second (4639).

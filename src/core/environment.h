@@ -6,6 +6,7 @@
 #include "core/identity/identity.h"
 #include "core/link/channel_meter.h"
 #include "core/link/crowd_meter.h"
+#include "core/link/lag_detector.h"
 #include "core/mesh_status.h"
 #include "core/observer.h"
 #include "core/platform/platform.h"
@@ -69,6 +70,7 @@ class Environment {
   const MeshSettings settings;
   CrowdMeter crowd;
   ChannelMeter channel;
+  LagDetector lag;
 
  private:
   Clock& clock_;

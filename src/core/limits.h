@@ -66,7 +66,7 @@ inline constexpr Duration kMaxRetransmitTimeout = 8s;
 /// Each hop of a busy route adds this many hop times to a round trip, and a wait for loss bursts.
 inline constexpr int kRoundTripHopTimes = 3;
 inline constexpr Duration kLossDelayPerHop = 40ms;
-/// On a congested channel, a segment that is late is usually still in a relay's queue.
+/// On a congested channel, a request or segment that is late is usually still in a relay's queue.
 inline constexpr int kRoundTripChannelDelays = 4;
 inline constexpr Duration kMaxCongestedTimeout = 10min;
 /// An idle controller refreshes the pump's reverse path, and finds out if the pump lost its disk.

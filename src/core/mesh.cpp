@@ -115,6 +115,7 @@ void Mesh::handle_state_change() {
 
 void Mesh::handle_key_adoption() {
   may_have_new_key_ = true;
+  environment_.lag.record_adoption(links_.keys.get_adopted_key().epoch);
   reconciler_.handle_key_adoption();
   key_spreader_.handle_key_adoption();
   order_broadcaster_.handle_key_adoption();

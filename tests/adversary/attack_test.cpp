@@ -63,8 +63,9 @@ TEST(AttackEffectTest, SinkholeAttractsRoutesUntilRevoked) {
       return !status.routes.empty() && status.routes[0].next_hop == kThief;
     });
   };
+  // The thief's own adverts retract the false ones, so the count changes several times a second.
   EXPECT_TRUE(
-      mesh.simulation.wait_until([&] { return count_routes_through_thief() >= 3; }, 44s, 1s));
+      mesh.simulation.wait_until([&] { return count_routes_through_thief() >= 3; }, 44s, 50ms));
   mesh.simulation.run_until(35s);
   EXPECT_EQ(count_routes_through_thief(), 0);
   EXPECT_THAT(mesh.run_and_check().violations, IsEmpty());

@@ -26,5 +26,16 @@ TEST(CrowdMeter, KeepsItsLevelDuringCongestionAndExpiresDepartedNodes) {
   EXPECT_LE(meter.get_level(), 5);
 }
 
+TEST(CrowdMeter, UsesTheLevelOfANearbyNodeOnlyAfterABoot) {
+  CrowdMeter meter;
+  meter.record_reported_level(78, 10, Instant{1s});
+  EXPECT_FALSE(meter.is_crowded());
+  meter.record_reported_level(78, 40, Instant{1s});
+  EXPECT_TRUE(meter.is_crowded());
+  EXPECT_EQ(meter.get_measured_level(), 0);
+  meter.record_reported_level(78, 40, Instant{2min});
+  EXPECT_FALSE(meter.is_crowded());
+}
+
 }  // namespace
 }  // namespace fieldmesh

@@ -18,8 +18,8 @@ TestDevice::TestDevice(TestMesh& test_mesh, NodeId node_id)
   reset_platform();
 }
 
-void TestDevice::receive_frame(ByteView bytes) {
-  handle_frame({bytes, kTestSnrDb, get_time()});
+void TestDevice::receive_frame(ByteView bytes, std::int8_t snr_db) {
+  handle_frame({bytes, snr_db, get_time()});
   timer_at_ = mesh.get_time();
 }
 

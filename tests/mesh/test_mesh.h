@@ -29,7 +29,7 @@ class TestDevice : public Clock, public Radio {
   virtual ~TestDevice() = default;
 
   /// Delivers `bytes` at once, whoever built them.
-  void receive_frame(ByteView bytes);
+  void receive_frame(ByteView bytes, std::int8_t snr_db = kTestSnrDb);
   Instant get_time() final;
 
   TestMesh& mesh;

@@ -182,6 +182,15 @@ TEST(CoprocessorTest, BackoffWindowGrowsUntilTheCarrierIsClear) {
   EXPECT_EQ(field.run_request(1, make_broadcast(1)).status, TransmitStatus::kSent);
 }
 
+TEST(CoprocessorTest, ResultReportsABusyChannelAtTheFirstAccess) {
+  TestField field(TestField::make_clique(2), {.profile = kOqpsk250k});
+  field.medium.start_transmit(0, make_broadcast(0));
+  field.run_for(300us);
+  EXPECT_TRUE(field.run_request(1, make_broadcast(1)).was_channel_busy);
+  field.run_for(10ms);
+  EXPECT_FALSE(field.run_request(1, make_broadcast(1)).was_channel_busy);
+}
+
 TEST(CoprocessorTest, BusyCarrierDoesNotDelayTheFrameOfAScheduledBroadcast) {
   const auto measure_start_time = [](bool is_carrier_busy) {
     TestField field(TestField::make_clique(2));

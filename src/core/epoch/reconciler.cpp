@@ -114,7 +114,7 @@ bool Reconciler::admit_replayable_hint(const Neighbor& neighbor) {
       now - neighbor.heard_at > beacon_interval * 3 / 2) {
     return true;
   }
-  return replayable_hint_budget_.try_consume_token(now);
+  return !environment_.channel.is_congested() && replayable_hint_budget_.try_consume_token(now);
 }
 
 void Reconciler::handle_epoch_hint(Epoch epoch) {
@@ -264,7 +264,7 @@ void Reconciler::transmit_next(Instant now) {
   const bool is_urgent = neighbor.state == LinkState::kMismatched &&
                          neighbor.quality.get_failure_count() < kPromptRetryCount / 2 &&
                          schedule_.get_attempt_count(index) < kMaxAttemptCount / 2;
-  if (!answering_.contains(index) && !is_urgent && !schedule_.admit_request(index, now)) return;
+  if (!answering_.contains(index) && !is_urgent && !schedule_.admit_request(neighbor, now)) return;
   if (queried_.contains(index)) {
     const bool is_acknowledged = neighbor.quality.get_failure_count() == 0;
     const bool is_unanswered =

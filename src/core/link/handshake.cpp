@@ -6,6 +6,10 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxAttemptCount = 5;
+/// About a minute, for a node that is behind and may not hear the next beacon either.
+constexpr unsigned kMaxPersistentAttemptCount = 16;
+/// After this many hellos in vain at one good signal strength, its beacons are probably replays.
+constexpr unsigned kMaxTrustedHelloCount = 3;
 /// For a hello or reply whose addressee may be forged, and which the next beacon causes again.
 constexpr unsigned kMaxUnprovenAttemptCount = 2;
 /// After more, the node is probably being ignored, as a revoked one is.
@@ -44,11 +48,21 @@ void Handshake::request_session(NodeId id, std::int8_t snr_db, LinkDemand demand
   const Instant now = environment_.get_time();
   Instant& next_hello_at = get_budget(snr_db).next_hello_at;
   const std::size_t max_pending_count = environment_.crowd.is_crowded() ? 1 : kMaxPendingHelloCount;
-  if (schedule_.get_scheduled_count() >= max_pending_count || now < next_hello_at) return;
+  if (schedule_.get_scheduled_count() >= max_pending_count ||
+      (now < next_hello_at && !environment_.lag.is_lagging(now)) ||
+      now - last_hello_at_ < environment_.lag.get_hello_interval()) {
+    return;
+  }
+  last_hello_at_ = now;
+  std::uint8_t& futile_count = futile_hello_counts_[get_signal_class(snr_db)];
+  const bool is_probable_replay = snr_db >= kGoodSnrDb && futile_count >= kMaxTrustedHelloCount;
   next_hello_at = now + compute_backoff(environment_.get_contention_time(),
-                                        unanswered_hello_count_++, kMaxHelloInterval);
+                                        std::max<unsigned>(futile_count, unanswered_hello_count_++),
+                                        kMaxHelloInterval);
+  if (snr_db >= kGoodSnrDb && futile_count < UINT8_MAX) ++futile_count;
   const Neighbor& neighbor = find_or_add_neighbor(id);
   peers_[neighbor.index].demand = demand;
+  peers_[neighbor.index].is_probable_replay = is_probable_replay;
   peers_[neighbor.index].sampled_at = sampled_at ? sampled_at : neighbor.sampled_at;
   schedule_frame(
       neighbor, FrameType::kHello,
@@ -60,6 +74,7 @@ void Handshake::request_session(NodeId id, std::int8_t snr_db, LinkDemand demand
 void Handshake::check_session(const Neighbor& neighbor) {
   if (schedule_.is_scheduled(neighbor.index)) return;
   peers_[neighbor.index].demand = LinkDemand::kUseful;
+  peers_[neighbor.index].is_probable_replay = false;
   peers_[neighbor.index].sampled_at = neighbor.sampled_at;
   schedule_frame(neighbor, FrameType::kHello);
 }
@@ -129,10 +144,15 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   peer.pending_nonce = peer.own_nonce;
   environment_.entropy.fill_random(peer.own_nonce);
   get_budget(snr_db).steps.refund_tokens(1);
-  unanswered_hello_count_ = 0;
+  unanswered_hello_count_ = futile_hello_counts_[get_signal_class(snr_db)] = 0;
+  environment_.lag.record_session();
   schedule_.cancel_timer(neighbor->index);
   if (is_reply) schedule_frame(*neighbor, FrameType::kHelloConfirm);
   if (peer.sampled_at) neighbor->sampled_at = peer.sampled_at;
+  if (environment_.channel.is_congested()) {
+    transmitter_.stay_awake_for_exchange();
+    transmitter_.record_exchange(*neighbor);
+  }
   neighbors_.start_session(*neighbor, session, snr_db, environment_.get_time());
 }
 
@@ -147,7 +167,7 @@ void Handshake::transmit_next(Instant now) {
       encode_frame_header({peer.pending_type, environment_.own_id, neighbor.id, kNoKeyId});
   Writer writer(frame);
   if (peer.pending_type == FrameType::kHello) {
-    if (!has_capacity(neighbor.id, peer.demand) || !schedule_.admit_request(neighbor.index, now)) {
+    if (!has_capacity(neighbor.id, peer.demand) || !schedule_.admit_request(neighbor, now)) {
       return;
     }
     peer.is_solicited = true;
@@ -167,12 +187,21 @@ void Handshake::transmit_next(Instant now) {
     writer.write_bytes(peer.pending_nonce);
     writer.write_bytes(compute_handshake_tag(crypto, neighbor.session, frame));
   }
-  transmitter_.send_handshake(neighbor, frame, peer.sampled_at);
+  // A busy carrier delays a hello, which falsifies the phase in it. So both ends stay awake, and
+  // only some attempts allow for a peer that senses no congestion and sleeps.
+  if (environment_.channel.is_congested()) transmitter_.stay_awake_for_exchange();
+  const bool is_peer_awake =
+      is_contended_answer(peer) && schedule_.get_attempt_count(neighbor.index) % 3 != 0;
+  transmitter_.send_handshake(neighbor, frame, is_peer_awake ? std::nullopt : peer.sampled_at);
 }
 
 void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
   if (neighbor == nullptr || schedule_.is_scheduled(neighbor->index)) return;
   const Peer& peer = peers_[neighbor->index];
+  if (result.status == TransmitStatus::kSent && peer.pending_type == FrameType::kHello &&
+      !neighbor->has_session()) {
+    environment_.lag.record_delivered_hello();
+  }
   if (schedule_.get_attempt_count(neighbor->index) >= get_attempt_limit(peer)) return;
   const Duration reply_timeout = environment_.get_reply_timeout();
   if (result.status != TransmitStatus::kSent && is_contended_answer(peer)) {
@@ -182,7 +211,7 @@ void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
   } else if (result.status != TransmitStatus::kSent) {
     schedule_.schedule_retry(neighbor->index, reply_timeout / 4);
   } else if (peer.pending_type == FrameType::kHello && peer.demand == LinkDemand::kRequired &&
-             unanswered_hello_count_ <= kMaxUnansweredHelloCount) {
+             (unanswered_hello_count_ <= kMaxUnansweredHelloCount || is_last_resort())) {
     schedule_.schedule_retry(neighbor->index, 2 * reply_timeout);  // The reply may be lost.
   }
 }
@@ -191,13 +220,19 @@ bool Handshake::is_contended_answer(const Peer& peer) const {
   return peer.pending_type != FrameType::kHello && environment_.channel.is_congested();
 }
 
+bool Handshake::is_last_resort() const {
+  return environment_.lag.is_behind(environment_.get_time()) &&
+         schedule_.get_scheduled_count() == 0;
+}
+
 unsigned Handshake::get_attempt_limit(const Peer& peer) const {
   const unsigned factor = is_contended_answer(peer) ? 2 : 1;
   if (peer.pending_type == FrameType::kHelloConfirm) return factor * kMaxAttemptCount;
   if (peer.pending_type == FrameType::kHelloReply) return factor * kMaxUnprovenAttemptCount;
   // In a crowd, the next beacon comes sooner than a retry, and from a link that may be better.
-  if (environment_.crowd.is_crowded()) return 1;
-  return peer.demand == LinkDemand::kRequired ? kMaxAttemptCount : kMaxUnprovenAttemptCount;
+  if (environment_.crowd.is_crowded() || peer.is_probable_replay) return 1;
+  if (peer.demand != LinkDemand::kRequired) return kMaxUnprovenAttemptCount;
+  return is_last_resort() ? kMaxPersistentAttemptCount : kMaxAttemptCount;
 }
 
 bool Handshake::is_worthwhile(std::int8_t snr_db, LinkDemand demand) const {
@@ -235,7 +270,7 @@ bool Handshake::consume_budget(const Neighbor* sender, std::int8_t snr_db) {
 }
 
 Handshake::Budget& Handshake::get_budget(std::int8_t snr_db) {
-  return budgets_[static_cast<std::uint8_t>(snr_db) % budgets_.size()];
+  return budgets_[get_signal_class(snr_db)];
 }
 
 Neighbor& Handshake::find_or_add_neighbor(NodeId id) {

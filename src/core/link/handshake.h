@@ -37,6 +37,8 @@ class Handshake final : public FrameSource {
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
+  static constexpr std::size_t kSignalClassCount = 16;
+
   struct Budget {
     RateLimiter<kHandshakeRate> steps;  // Caused by received hellos and replies.
     Instant next_hello_at{};
@@ -54,17 +56,23 @@ class Handshake final : public FrameSource {
     LinkDemand demand = LinkDemand::kOptional;
     /// The node has sent a hello, so one answer needs no budget, which a flood may have used up.
     bool is_solicited = false;
+    bool is_probable_replay = false;
   };
 
   void handle_hello(const Frame& frame, std::int8_t snr_db, Instant received_at);
   void handle_proof(const Frame& frame, std::int8_t snr_db);
   /// Such a frame is retried sooner and more often, because a new handshake would cost more.
   bool is_contended_answer(const Peer& peer) const;
+  /// True if the node needs a key, and no other hello is pending.
+  bool is_last_resort() const;
   unsigned get_attempt_limit(const Peer& peer) const;
   bool is_worthwhile(std::int8_t snr_db, LinkDemand demand) const;
   bool has_capacity(NodeId id, LinkDemand demand) const;
   Tag compute_session_name(const Neighbor& neighbor) const;
   bool consume_budget(const Neighbor* sender, std::int8_t snr_db);
+  static std::size_t get_signal_class(std::int8_t snr_db) {
+    return static_cast<std::uint8_t>(snr_db) % kSignalClassCount;
+  }
   Budget& get_budget(std::int8_t snr_db);
   Neighbor& find_or_add_neighbor(NodeId id);
   std::optional<SymmetricKey> authenticate_certificate(NodeId id, ByteView certificate_bytes);
@@ -76,7 +84,10 @@ class Handshake final : public FrameSource {
   Transmitter& transmitter_;
   /// A first contact cannot be authenticated cheaply. Budgets are separate per signal strength,
   /// so a flood from one transmitter does not use up those of most honest nodes.
-  std::array<Budget, 16> budgets_{};
+  std::array<Budget, kSignalClassCount> budgets_{};
+  /// Hellos since the last session at that strength. Weak links, which lose most, are not counted.
+  std::array<std::uint8_t, kSignalClassCount> futile_hello_counts_{};
+  Instant last_hello_at_{};
   unsigned unanswered_hello_count_ = 0;
   PerNeighbor<Peer> peers_{};
 };

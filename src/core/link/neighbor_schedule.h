@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/environment.h"
-#include "core/link/neighbor_set.h"
+#include "core/link/neighbor_table.h"
 
 namespace fieldmesh {
 
@@ -49,16 +49,19 @@ class NeighborSchedule {
 
   /// Spaces requests in a crowd and on a congested channel. Returns false, and reschedules the
   /// attempt that pop_earliest() has just counted, if it is too early for another.
-  [[nodiscard]] bool admit_request(NeighborIndex index, Instant now) {
-    const Duration interval =
-        std::max(environment_.crowd.get_request_interval(environment_.settings.profile),
-                 environment_.channel.get_delay());
+  [[nodiscard]] bool admit_request(const Neighbor& neighbor, Instant now) {
     if (now >= next_request_at_) {
+      const Duration interval =
+          std::max(environment_.crowd.get_request_interval(environment_.settings.profile),
+                   environment_.channel.get_delay()) /
+          (environment_.lag.is_lagging(now) ? kLaggingRequestRateFactor : 1);
       next_request_at_ = now + environment_.draw_delay(interval / 2, interval * 3 / 2);
       return true;
     }
-    // First attempts go ahead of retries.
-    repeat_attempt(index, next_request_at_ + Duration{attempt_counts_[index]});
+    // First attempts on working links go ahead, or the retries on dead ones would starve them.
+    repeat_attempt(neighbor.index,
+                   next_request_at_ + Duration{attempt_counts_[neighbor.index] +
+                                               neighbor.quality.get_failure_count()});
     return false;
   }
 
@@ -75,6 +78,8 @@ class NeighborSchedule {
   }
 
  private:
+  static constexpr int kLaggingRequestRateFactor = 3;
+
   Instant earliest_ = kNever;
   Instant next_request_at_{};
   Environment& environment_;

@@ -16,6 +16,7 @@ constexpr std::uint8_t kMaxAttemptCount = 4;
 /// In a crowd, a failed call is usually a collision, and a prompt retry causes another.
 constexpr std::uint8_t kMaxCrowdAttemptCount = 2;
 constexpr unsigned kCrowdBackoffExponent = 3;
+constexpr Duration kRecentUseTime = 2s;
 constexpr int kMaxWeakCallCount = 6;
 /// After this many failures, a neighbour that should be awake is called at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
@@ -113,9 +114,14 @@ void Transmitter::aim_at_sample(std::optional<Instant> sampled_at, Duration inte
   request.call_duration = interval;
 
   const RadioProfile& profile = environment_.settings.profile;
-  // The first failures are usually a loss burst; later ones may be a wrong phase.
-  const Duration guard = (environment_.get_time() + interval - *sampled_at) / kDriftDivisor +
-                         (std::clamp(failure_count, 2U, 6U) - 2) * window / 2;
+  Duration guard = (environment_.get_time() + interval - *sampled_at) / kDriftDivisor;
+  if (environment_.channel.is_congested() && failure_count % 4 != 2) {
+    // Long series of calls collide with each other, so most attempts allow only for typical drift.
+    guard /= 3;
+  } else {
+    // The first failures are usually a loss burst; later ones may be a wrong phase.
+    guard += (std::clamp(failure_count, 2U, 6U) - 2) * window / 2;
+  }
   const Duration lead = guard + profile.turnaround;
   if (2 * lead >= interval) return;
   request.start = {*sampled_at - lead, interval};
@@ -198,9 +204,10 @@ Backoff Transmitter::draw_backoff(const Neighbor& neighbor, TransmitStatus statu
   const bool is_awake = neighbor.is_pump || now < neighbor.awake_until;
   Duration unit = is_awake ? environment_.get_contention_time() : environment_.get_hop_time();
   Duration offset{};
-  // Keys and traffic end a congestion, so only other frames yield to it.
+  // Keys and traffic end a congestion, so only other frames yield to it. A backoff blocks the
+  // whole link, so every frame on a link in use counts as traffic.
   if (neighbor.state != LinkState::kMismatched && !is_catch_up(frame_type_)) {
-    if (!is_traffic(frame_type_)) {
+    if (!is_traffic(frame_type_) && now - neighbor.used_at > kRecentUseTime) {
       offset = environment_.draw_delay({}, environment_.channel.get_delay() / 2);
     } else if (status != TransmitStatus::kReceiverBusy) {
       unit /= 1 + environment_.crowd.get_excess() / 8;  // As in an ordinary neighbourhood.

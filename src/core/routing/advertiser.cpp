@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kMinBeaconInterval = 2s;
 constexpr int kFirstBeaconReplyTimeouts = 8;
+constexpr int kBeaconChannelDelays = 4;
 
 }  // namespace
 
@@ -83,12 +84,19 @@ void Advertiser::transmit_beacon(Instant now) {
 }
 
 Duration Advertiser::get_crowd_delay() const {
-  return environment_.identity.is_pump() ? Duration{} : environment_.crowd.get_beacon_delay();
+  return environment_.identity.is_pump()
+             ? Duration{}
+             : environment_.crowd.get_beacon_delay() +
+                   kBeaconChannelDelays * environment_.channel.get_delay();
 }
 
 void Advertiser::transmit_update() {
   Neighbor& neighbor = links_.neighbors[updates_.pop_earliest()];
   if (neighbor.state != LinkState::kReady) return;
+  if (environment_.channel.is_congested() && !environment_.identity.is_pump() &&
+      !updates_.admit_request(neighbor, environment_.get_time())) {
+    return;
+  }
   Burst frames;
   for (std::size_t page_index = 0; page_index < get_page_count(); ++page_index) {
     const RouteAdverts adverts = collect_adverts(page_index);

@@ -24,24 +24,27 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   environment_.crowd.record_node(frame.header.source, received.received_at);
   environment_.crowd.record_reported_level(beacon->crowd_level, received.snr_db,
                                            received.received_at);
+  if (compare_epoch(*beacon) > 0)
+    environment_.lag.record_higher_epoch(beacon->epoch, received.received_at);
+  Neighbor* sender = links_.neighbors.find_session(frame.header.source);
+  const bool is_same_boot = sender == nullptr || beacon->boot_id == sender->session.boot_id;
   // In a crowd, a sender that is behind hears enough newer beacons to catch up by itself.
-  if (!is_authentic && environment_.crowd.is_crowded() &&
+  if (!is_authentic && is_same_boot && environment_.crowd.is_crowded() &&
       beacon->crowd_level >= CrowdMeter::kCrowdLevel && compare_epoch(*beacon) < 0) {
     return;
   }
-  Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   if (sender == nullptr) {
     reconciler_.handle_epoch_hint(beacon->epoch);
     return consider_link(frame.header.source, *beacon, is_authentic, received);
   }
 
-  const bool is_same_boot = beacon->boot_id == sender->session.boot_id;
   const bool is_fresh =
       is_same_boot && beacon->counter - sender->session.beacon_counter - 1 < kMaxCounterJump;
   if (is_fresh && is_authentic) return accept_beacon(*sender, *beacon, received);
   // Calls to a neighbour with another key would otherwise get longer as its phase gets older.
   if (!sender->sampled_at ||
-      (is_fresh && received.received_at - *sender->sampled_at > kBeaconInterval * 3 / 2)) {
+      (is_fresh && compare_epoch(*beacon) != 0 &&
+       received.received_at - *sender->sampled_at > kBeaconInterval * 3 / 2)) {
     sender->sampled_at = received.received_at;
   }
 
@@ -87,6 +90,8 @@ bool BeaconReceiver::is_selected_responder(const Beacon& beacon, LinkDemand dema
   const CrowdMeter& crowd = environment_.crowd;
   const std::size_t min_link_count =
       environment_.identity.is_pump() ? kSufficientSessionCount : kMinCrowdLinkCount;
+  if (compare_epoch(beacon) > 0 && environment_.lag.is_lagging(environment_.get_time()))
+    return true;
   if (!crowd.is_crowded() || links_.neighbors.count_working() < min_link_count) return true;
   if (demand == LinkDemand::kOptional && !router_.is_shortened_by(beacon.adverts, snr_db)) {
     return false;

@@ -322,7 +322,9 @@ void Router::transmit_next(Instant now) {
   });
   if (is_own_request) {
     const Duration reply_timeout = environment_.get_reply_timeout();
-    const Duration delay = compute_backoff(4 * reply_timeout, route.request_count, kBeaconInterval);
+    const Duration delay =
+        compute_backoff(4 * reply_timeout, route.request_count, kBeaconInterval) +
+        kRoundTripChannelDelays * environment_.channel.get_delay();
     route.request_count =
         static_cast<std::uint8_t>(target ? std::min(route.request_count + 1, 16) : 0);
     if (target) schedule_request(route, now + delay);

@@ -1,0 +1,19 @@
+// Generated dense layouts whose control channel used to collapse. See journal/crowds.md.
+#include "faults/fault_mesh.h"
+#include "harness/random_scenario.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+void expect_seed_passes(std::uint64_t seed) {
+  FaultMesh(generate_random_scenario(seed)).expect_no_violation();
+}
+
+TEST(CrowdHeavyTest, YardCatchesUpAfterAPauseHasAgedEveryPhase) { expect_seed_passes(1254); }
+
+TEST(CrowdHeavyTest, YardDeliversItsBacklogAfterAMassRestart) { expect_seed_passes(21738); }
+
+TEST(CrowdHeavyTest, ReplayingThiefDoesNotStopAClustersTraffic) { expect_seed_passes(20423); }
+
+}  // namespace
+}  // namespace fieldmesh::harness

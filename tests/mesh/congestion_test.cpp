@@ -1,0 +1,147 @@
+// The reactions of the link layer to a congested channel, to replays and to a missed rotation.
+#include <gmock/gmock.h>
+
+#include "core/routing/beacon.h"
+#include "mesh/scripted_device.h"
+
+namespace fieldmesh::test {
+namespace {
+
+void congest_channel(Environment& environment) {
+  for (int index = 0; index < 100; ++index) {
+    environment.channel.record_access(true, environment.settings.profile);
+  }
+}
+
+/// A pump and a controller with a ready link.
+class CongestionTest : public testing::Test {
+ protected:
+  CongestionTest() {
+    mesh.run_for(30s);
+    mesh.sent_frames.clear();
+  }
+
+  /// Its tag is not valid.
+  FrameBuffer forge_beacon(NodeId source, const Beacon& beacon) {
+    return encode_beacon(mesh.crypto, source, EpochKey{}, beacon);
+  }
+  std::size_t count_sent_frames(FrameType type) const {
+    return mesh.find_sent_frames(type, controller.id).size();
+  }
+
+  TestMesh mesh;
+  NodeDevice& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
+  NodeDevice& controller = mesh.add_device<NodeDevice>(NodeId{2}, {pump.id});
+};
+
+TEST_F(CongestionTest, ReplayedBeaconsOfAWorkingNeighborCauseFewQueries) {
+  mesh.run_for(10s);
+  const FrameBuffer beacon = mesh.find_sent_frames(FrameType::kBeacon, pump.id).back();
+  for (int index = 0; index < 120; ++index) {
+    controller.receive_frame(beacon);
+    mesh.run_for(1s);
+  }
+  EXPECT_LE(count_sent_frames(FrameType::kStatus), 15U);
+}
+
+TEST_F(CongestionTest, BeaconsOfDistantNodesCauseFewHellosWhileOtherHandshakesSucceed) {
+  std::size_t futile_count = 0;
+  for (std::uint32_t index = 0; index < 120; ++index) {
+    if (index % 20 == 19) pump.restart_node();
+    const FrameBuffer beacon = forge_beacon(NodeId{100 + index}, {});
+    controller.receive_frame(beacon, kTestSnrDb + 1);
+    mesh.run_for(1s);
+  }
+  for (const FrameBuffer& hello : mesh.find_sent_frames(FrameType::kHello, controller.id)) {
+    if (parse_frame(hello).value().header.destination != pump.id) ++futile_count;
+  }
+  EXPECT_LE(futile_count, 40U);
+  EXPECT_EQ(controller.get_status().neighbor_count, 1U);
+}
+
+TEST_F(CongestionTest, OneBeaconOfAHigherEpochCausesHellosForHalfAMinute) {
+  controller.receive_frame(forge_beacon(NodeId{50}, {.epoch = Epoch{1}}));
+  mesh.run_for(30s);
+  mesh.sent_frames.clear();
+  mesh.run_for(30s);
+  EXPECT_GT(count_sent_frames(FrameType::kHello), 0U);
+  mesh.run_for(10s);
+  mesh.sent_frames.clear();
+  mesh.run_for(60s);
+  EXPECT_EQ(count_sent_frames(FrameType::kHello), 0U);
+}
+
+TEST(Congestion, BothEndsOfAHandshakeStayAwake) {
+  TestMesh mesh;
+  mesh.settings.power_mode = PowerMode::kLow;
+  auto& first = mesh.add_device<ScriptedDevice>(NodeId{2});
+  auto& second = mesh.add_device<ScriptedDevice>(NodeId{3}, {first.id});
+  mesh.run_for(2 * kBootAwakeTime);
+  congest_channel(first.get_environment());
+  congest_channel(second.get_environment());
+  first.request_session(second.id);
+  mesh.run_for(200ms);
+  ASSERT_NE(second.find_session(first.id), nullptr);
+  EXPECT_GT(first.listen_settings.continuous_until, first.get_time());
+  EXPECT_GT(second.listen_settings.continuous_until, second.get_time());
+}
+
+TEST(Congestion, RequestOnAWorkingLinkGoesAheadOfThoseOnFailingLinks) {
+  TestMesh mesh;
+  Environment& environment = mesh.add_device<ScriptedDevice>(NodeId{2}).get_environment();
+  congest_channel(environment);
+  NeighborSchedule schedule(environment);
+  std::array<Neighbor, 2> neighbors{{{.index = 0}, {.index = 1}}};
+  const Instant now = environment.get_time();
+  neighbors[0].quality.record_result({.status = TransmitStatus::kNoAcknowledgement}, kControlFlow,
+                                     now, {});
+  ASSERT_TRUE(schedule.admit_request(neighbors[0], now));
+  for (const Neighbor& neighbor : neighbors) ASSERT_FALSE(schedule.admit_request(neighbor, now));
+  EXPECT_EQ(schedule.pop_earliest(), 1);
+}
+
+TEST(LinkQuality, FailureAfterRefusalsKeepsTheirBackoff) {
+  LinkQuality quality;
+  const Backoff backoff{.unit = 10ms};
+  for (int index = 0; index < 8; ++index) {
+    quality.record_result({.status = TransmitStatus::kReceiverBusy}, Flow{3}, {}, backoff);
+  }
+  const Instant refused_until = quality.get_retry_time(Flow{3});
+  quality.record_result({.status = TransmitStatus::kNoAcknowledgement}, Flow{3}, {}, backoff);
+  EXPECT_GE(quality.get_retry_time(Flow{3}), refused_until);
+}
+
+TEST(LagDetector, LagsUntilTheAwaitedEpochIsAdopted) {
+  LagDetector lag;
+  EXPECT_FALSE(lag.is_behind({}));
+  lag.record_higher_epoch(Epoch{9}, {});
+  EXPECT_FALSE(lag.is_lagging(Instant{1s}));
+  lag.record_adoption(Epoch{5});
+  EXPECT_TRUE(lag.is_lagging(Instant{10s}));
+  lag.record_adoption(Epoch{9});
+  EXPECT_FALSE(lag.is_behind(Instant{10s}));
+}
+
+TEST(LagDetector, ForgedEpochsCauseLagForAFifthOfTheTime) {
+  LagDetector lag;
+  int lagging_count = 0;
+  for (Instant now{}; now < Instant{1000s}; now += 1s) {
+    lag.record_higher_epoch(Epoch{9}, now);
+    lagging_count += lag.is_lagging(now) ? 1 : 0;
+  }
+  EXPECT_LE(lagging_count, 4 * 60);
+}
+
+TEST(LagDetector, IgnoredHellosEndTheLagAndSpaceFurtherOnes) {
+  LagDetector lag;
+  lag.record_higher_epoch(Epoch{9}, {});
+  for (int index = 0; index < 30; ++index) lag.record_delivered_hello();
+  EXPECT_FALSE(lag.is_behind(Instant{10s}));
+  EXPECT_EQ(lag.get_hello_interval(), 6s);
+  lag.record_session();
+  lag.record_session();
+  EXPECT_EQ(lag.get_hello_interval(), Duration{});
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
