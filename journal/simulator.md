@@ -134,7 +134,7 @@ benchmark. The profile was flat, so the remaining option was several threads.
 
 A radio prepares each frame one turnaround, 60 µs, before it starts. Regions around the pumps therefore
 run in windows of that length, and exchange their border frames in between. A full run has 4.3 million
-windows of about 50 µs of wall time, too short for a thread to sleep, so the workers poll.
+windows of 50 to 70 µs of wall time, too short for a thread to sleep, so the workers poll.
 
 Each change by itself, on 10,000 nodes and 4 pumps, always on, for 50 s. The host had a load of 27 to
 38 on 32 cores, and one binary took between 34 and 50 s, so only differences above 20% are significant.
@@ -172,7 +172,8 @@ threads. In seconds per 5 virtual seconds:
 
 The barrier itself costs under 5%. The limit is that a window holds few events: one beacon, with all
 its receivers, takes about 100 µs in one region while the others wait. Longer windows were not built.
-They need a bound on each region's next border frame, and some region sends one in almost every window.
+They need a bound on each region's next border frame, and by a rough estimate some region sends one
+in almost every window.
 
 More threads still help, so the default rose from 4 to one per core. Single runs, in 3.6 GiB or less:
 
