@@ -59,3 +59,23 @@ that its sender knows is superseded.
 A node that loses power between an order and its key generates one after its restart. With a plain
 lowest-hash rank that key would re-key the whole mesh half of the time. The generator now grinds two
 bits of the commitment, so a timeout key always loses, and the wire format needs no field for it.
+
+## The slowest nodes
+
+| Cause | Change | Measured on | Before | After |
+| --- | --- | --- | --- | --- |
+| Nodes behind the front offered as early as those at it | Delay inversely proportional to the unserved neighbours | 3,333 nodes, always on, 36 rotations: p99 | 0.34 s | 0.27 s |
+| In low power, a front node often drew no announcement | That delay, wraps for sleeping neighbours first, and always announce for two of them | Canal, `oqpsk-250k` | 35 to 41 s | 32 to 37 s |
+| A lost offer on a sparse link waited a reply timeout | Repair after two hop times in low power | The same | 32 to 37 s | 29 to 30 s |
+| A sleeping node heard only collisions, and waited for a beacon | About two neighbours announce again later, for 0.12 frames per node | 2,000 nodes, 36 to 48 rotations: mean of the last adoption | 2.1 s | 1.6 s |
+| A long boundary generates dozens of keys, and a node adopts up to 9. The backoff from the fourth recurred on every hop. | Ten immediate replacements | Heal of 8,000 nodes along 24 km, low power | 4.6, 6.2, 17.0 s | 6.1, 4.0, 5.5 s |
+| An order of 34 ids leaves room for 2 wraps | Up to 4 offers in a burst, for 5.9 frames per node instead of 4.2 | Strip of 73 hops, `oqpsk-250k` | 12.7 s | 11.0 s |
+
+Making the radio wait when it had heard two announcements gave 1.95 s on the fourth row, within the
+noise, and was not kept. The last rotation figures in this file are from short runs with several
+rotations each; `docs/performance.md` has the full cases.
+
+**Frames per node at 100,000 nodes.** The 1.9, against 1.5 at 40,000, does not come from the pump
+count: 10,000 nodes give 1.35 with 3 pumps and with 30. That scenario rotated 10 s after traffic began,
+so two thirds of the steady-state window had no load. The same timing gives 1.41 on 10,000 nodes and
+1.5 instead of 1.3 on 3,333. It now rotates at 30 s.

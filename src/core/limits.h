@@ -180,8 +180,7 @@ inline constexpr Duration kEarlyRelaySuspension = 1h;
 
 // ---- Routing ----
 
-/// Mean steady-state interval. A healed link that loses half of its frames carries 12 beacons in
-/// 48 s, so it stays undiscovered with a probability below 1 in 2,000.
+/// Mean steady-state interval. Beacons reveal a healed link; a single lossy one is also probed.
 inline constexpr Duration kBeaconInterval = 8s;
 /// A route or link is in use for this long after a packet: longer than the keepalive interval.
 inline constexpr Duration kActivityTimeout = 90s;

@@ -43,6 +43,13 @@ TEST_P(LongLayoutHeavyTest, OneOrderOf1000Ids) {
   expect_adoption_in_time(scenario, GetParam());
 }
 
+TEST_P(LongLayoutHeavyTest, LargestOrder) {
+  FaultScenario scenario("canal.toml");
+  scenario.events.clear();
+  scenario.add_revocation(5s, scenario.add_spare_nodes(kMaxRevokedCount), {kFirstNode});
+  expect_adoption_in_time(scenario, GetParam());
+}
+
 // 15 neighbours per node, which share the control channel, over 78 km.
 TEST_P(LongLayoutHeavyTest, OneOrderOf1000IdsOnDenseStrip) {
   constexpr std::uint32_t kNodeCount = 2600;

@@ -10,9 +10,10 @@ constexpr std::size_t kMaxBurstHeadCount = 2;
 /// After a new chunk, the node stays awake for one more than this many reply timeouts. If no other
 /// chunk arrives in one to two times that many, it fetches the rest.
 constexpr int kStallReplyTimeouts = 3;
-/// Once this many neighbours have sent a chunk, only a neighbour with few links counts as
-/// uncovered. The others also hear senders with which they have no session.
+/// In a dense area, nodes also hear senders with which they have no session. Once this many have
+/// sent a chunk there, only a neighbour with few common neighbours counts as uncovered.
 constexpr std::size_t kSufficientSenderCount = 2;
+constexpr std::size_t kDenseSessionCount = 10;
 /// A node with this many uncovered neighbours announces a head without a random delay.
 constexpr int kEarlyRelayNeighborCount = 3;
 
@@ -151,7 +152,7 @@ void OrderBroadcaster::handle_key_adoption() {
 void OrderBroadcaster::schedule_repair(const Neighbor& sender, const OrderId& order_id) {
   // Meanwhile another neighbour may still relay the missing chunk.
   const Instant now = environment_.get_time();
-  const Duration max_delay = get_burst_interval() / 2;
+  const Duration max_delay = get_burst_interval() / 4;
   const Neighbor* source = links_.neighbors.find_session(repair_source_);
   if (repair_at_ > now + max_delay || source == nullptr ||
       sender.quality.get_cost() < source->quality.get_cost()) {
@@ -203,6 +204,7 @@ int OrderBroadcaster::count_uncovered(const ExpectedChunk& position) const {
   for (const NeighborIndex index : uncovered) {
     if (!neighbors[index].is_alive() ||
         (senders.size() >= kSufficientSenderCount &&
+         neighbors.get_sessions().size() >= kDenseSessionCount &&
          neighbors.find_matching(neighbors[index].live_neighbors).size() >=
              kSufficientChanceCount)) {
       uncovered.erase(index);

@@ -165,7 +165,7 @@ void OrderFetcher::record_merge(const OrderId& order_id, RevocationLog::Result r
   request_at_ = fetch_.answered_at = now;
   if (result == OrderOutcome::kIncomplete) {
     progress_at_ = now;
-    request_at_ += environment_.get_reply_timeout();  // The source sends what it has.
+    request_at_ += environment_.get_reply_timeout() / 2;  // The source sends what it has.
     links_.transmitter.stay_awake_for_exchange();
     return;
   }

@@ -1,5 +1,5 @@
-// Tells the neighbours that have few chances to hear an order broadcast that one has started, so
-// that they fetch the order while it is still arriving. A lost notice only costs time.
+// Tells the neighbours at which an order broadcast could stop that one has started, so that they
+// fetch the order while it is still arriving. A lost notice only costs time.
 #pragma once
 
 #include "core/epoch/order_messages.h"
@@ -14,17 +14,22 @@ class OrderNotifier final : public FrameSource {
 
   /// `sources` already have the order.
   void schedule_notices(const OrderId& first_order_id, NeighborSet sources);
-  void cancel_notice(NeighborIndex index) { receivers_.erase(index); }
+  /// The neighbour has the order, and passes it on to its own neighbours.
+  void cancel_notice(NeighborIndex index);
 
   Instant get_transmit_deadline() const override { return notice_at_; }
   void transmit_next(Instant now) override;
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
+  bool needs_notice(const Neighbor& neighbor) const;
+
   Instant notice_at_ = kNever;
   Environment& environment_;
   Links& links_;
   NeighborSet receivers_;
+  /// The nodes that this one, or a neighbour that has the order, reaches.
+  NeighborFilter covered_;
   OrderId order_id_{};
   PerNeighbor<std::uint8_t> attempt_counts_{};
 };

@@ -13,7 +13,7 @@ constexpr Duration kUnusedSilenceTimeout = 3 * kSilenceTimeout;
 constexpr int kSettleReplyTimeouts = 8;
 /// Bounds the delay that an insider can cause by claiming an epoch that it cannot prove.
 constexpr Duration kMaxReconciliationTime = 20s;
-/// Bounds the charge that probes of a dead neighbour cost after each rotation: at most 9 mAh.
+/// Bounds the charge that probes of a dead neighbour cost after each rotation: at most 15 mAh.
 constexpr Duration kBridgeProbePeriod = 24h;
 /// A session is closed long before its frame counter can wrap.
 constexpr std::uint32_t kMaxSendCounter = 0xF0000000;
