@@ -87,6 +87,10 @@ inline constexpr Duration kMaxSessionInterval = 35s;
 inline constexpr Duration kMinOutage = 2s;
 /// Concurrent orders merge within this time, so a state that ends sooner may be a local one.
 inline constexpr Duration kMaxTransientStateTime = 30s;
+/// An order that revokes more nodes may break a reverse path more often than searches can bridge.
+/// Idle controllers then send a keepalive, spread over at least this time.
+inline constexpr std::uint32_t kMaxSearchedBreakCount = 3;
+inline constexpr Duration kMinPathRefreshSpread = 15s;
 /// Spreads the backlog of the controllers that regain their routes at the same instant.
 inline constexpr Duration kMaxResumeSpread = 10s;
 /// Leaves the CPU to received frames between two steps of a page erase.

@@ -61,6 +61,7 @@ TEST_P(RoutingTest, FlowsOfTwoPumpsDoNotBlockEachOther) {
   constexpr NodeId kSender{3};
   constexpr NodeId kRelay{4};
   constexpr NodeId kEastPump{10};
+  constexpr std::size_t kRefusedCount = 8;  // A relay refuses a flow with this many packets.
   FaultScenario scenario(GetParam(), 10, 1);
   scenario.field.nodes.back().role = Role::kPump;
   for (auto& node : scenario.field.nodes) {
@@ -74,13 +75,13 @@ TEST_P(RoutingTest, FlowsOfTwoPumpsDoNotBlockEachOther) {
   mesh.simulation.run_until(10s);
   mesh.set_link_blocked(kPump, NodeId{2}, true);
   ASSERT_TRUE(mesh.simulation.wait_until(
-      [&] { return mesh.get_status(kRelay).queued_packet_count >= 12; }, 5s));
+      [&] { return mesh.get_status(kRelay).queued_packet_count >= kRefusedCount; }, 5s));
 
   mesh.simulation.run_until(mesh.simulation.get_time() + 500ms);
   const std::size_t delivered_count = mesh.find_events(EventType::kDeliver, kEastPump).size();
   mesh.simulation.run_until(mesh.simulation.get_time() + 2s);
   EXPECT_GE(mesh.find_events(EventType::kDeliver, kEastPump).size(), delivered_count + 3);
-  EXPECT_GE(mesh.get_status(kRelay).queued_packet_count, 12U);
+  EXPECT_GE(mesh.get_status(kRelay).queued_packet_count, kRefusedCount);
 
   mesh.set_link_blocked(kPump, NodeId{2}, false);
   expect_all_acknowledged(mesh.expect_no_violation());

@@ -69,16 +69,33 @@ TEST_F(PacketQueueTest, EarlySegmentEvictsNoReadyPacket) {
   EXPECT_FALSE(has_packet(push_packet(State::kEarly, PacketKind::kDownward)));
 }
 
-TEST_F(PacketQueueTest, BackpressureRefusesOnlyHeldFlowsAndLeavesRoomForTwoBursts) {
-  fill_queue(kCapacity - 2 * kMaxBurstFrameCount - 1);
+TEST_F(PacketQueueTest, BackpressureRefusesOnlyFlowsThatHaveTheirShare) {
+  const FlowMask downward_flow = to_mask(get_pump_flow(kMeshPumpId, /*is_downward=*/true));
+  fill_queue(7);
   EXPECT_EQ(get_refused_flows(), 0U);
   push_packet();
   EXPECT_EQ(get_refused_flows(), upward_flow);
+  for (int count = 0; count < 3; ++count) push_packet(State::kReady, PacketKind::kDownward);
+  EXPECT_EQ(get_refused_flows(), upward_flow);
   push_packet(State::kReady, PacketKind::kDownward);
-  EXPECT_EQ(get_refused_flows(),
-            upward_flow | to_mask(get_pump_flow(kMeshPumpId, /*is_downward=*/true)));
-  queue.erase_if([](const QueuedPacket& queued) { return queued.packet.serial < 2; });
-  EXPECT_EQ(get_refused_flows(), 0U);
+  EXPECT_EQ(get_refused_flows(), upward_flow | downward_flow);
+  queue.erase_if([](const QueuedPacket& queued) { return queued.packet.serial == 0; });
+  EXPECT_EQ(get_refused_flows(), upward_flow | downward_flow);
+  queue.erase_if([](const QueuedPacket& queued) { return queued.packet.serial == 1; });
+  EXPECT_EQ(get_refused_flows(), downward_flow);
+}
+
+TEST_F(PacketQueueTest, SmallBacklogCountsOnlyAfterACongestion) {
+  const auto keep_two = [](const QueuedPacket& queued) { return queued.packet.serial >= 2; };
+  fill_queue(6);
+  queue.erase_if(keep_two);
+  EXPECT_FALSE(queue.has_backlog());
+  mesh.run_for(5s);
+  fill_queue(6);
+  queue.erase_if(keep_two);
+  EXPECT_TRUE(queue.has_backlog());
+  mesh.run_for(10s);
+  EXPECT_FALSE(queue.has_backlog());
 }
 
 TEST_F(PacketQueueTest, UnconfirmedPacketsCauseBackpressureAndUnroutableOnesDoNot) {

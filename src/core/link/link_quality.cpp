@@ -6,6 +6,7 @@ namespace {
 constexpr unsigned kSuspectFailureCount = 8;
 /// Bounds of the backoff, in fractions of Backoff::unit.
 constexpr int kMinRefusalEighths = 16;
+constexpr int kMaxRefusalCount = 12;
 constexpr int kMaxFailureHalves = 16;
 constexpr Cost kSuspicionCost = 18 * kUnitCost;
 constexpr unsigned kMaxCountedAttempts = 32;
@@ -49,7 +50,7 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
   if (is_refused) {
     blocked_flows_ |= to_mask(flow);
     retry_at_ = now + backoff.offset + refusal_delay;
-    refusal_count_ = increment_count(refusal_count_);
+    if (refusal_count_ < kMaxRefusalCount) ++refusal_count_;
   } else if (result.status == TransmitStatus::kNoAcknowledgement) {
     if (failure_count_ == 0) first_failure_at_ = now;
     blocked_flows_ = ~FlowMask{};

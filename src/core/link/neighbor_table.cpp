@@ -68,7 +68,8 @@ Neighbor& NeighborTable::add_neighbor(NodeId id, Instant now) {
 void NeighborTable::remove_neighbor(Neighbor& neighbor) {
   set_state(neighbor, LinkState::kUnauthenticated);
   ids_[neighbor.index] = kNoNode;
-  neighbor = Neighbor{.index = neighbor.index};
+  // Unused indexes are taken first, because the reuse of this one removes its reverse paths.
+  neighbor = Neighbor{.index = neighbor.index, .used_at = neighbor.used_at};
 }
 
 bool NeighborTable::can_evict(Instant now) const {

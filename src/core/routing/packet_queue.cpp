@@ -1,5 +1,7 @@
 #include "core/routing/packet_queue.h"
 
+#include <bit>
+
 namespace fieldmesh {
 namespace {
 
@@ -8,11 +10,17 @@ using State = QueuedPacket::State;
 /// A controller's own packets leave the rest of the queue to the nodes behind it.
 constexpr int kMaxOwnPacketCount = 2;
 constexpr std::size_t kBacklogCount = 6;
-/// The room that backpressure leaves: a burst that was accepted just before, and one of another
-/// flow.
-constexpr std::size_t kHeadroomCount = 8;
-/// Beyond this queueing delay, a backlog takes no discardable packets.
-constexpr int kDiscardReplyTimeouts = 2;
+/// For this long after a congestion, a smaller backlog counts too. Each sleep would cost a
+/// congested chain a sample interval per hop.
+constexpr Duration kCongestionTime = 10s;
+constexpr std::size_t kRecurringBacklogCount = 2;
+/// A flow is refused once it has its equal share of this many packets, or its direction's limit. A
+/// flow that filled the queue would leave the others one burst per hop, and both directions stall.
+constexpr std::size_t kSharedCount = 14;
+constexpr std::size_t kMaxUpwardCount = 8;
+constexpr std::size_t kMaxDownwardCount = 4;
+/// Beyond this queueing delay, a backlog is a congestion, and takes no discardable packets.
+constexpr int kCongestedReplyTimeouts = 2;
 constexpr int kStallReplyTimeouts = 8;
 constexpr FlowMask kPacketFlows = ~(to_mask(kControlFlow) | to_mask(kReceiptFlow));
 
@@ -24,8 +32,8 @@ bool is_in_custody(const QueuedPacket& queued) {
   return is_unsent(queued) || queued.state == State::kUnconfirmed;
 }
 
-FlowMask get_held_flow(const Packet& packet) {
-  return to_mask(packet.detour_target ? kDetourFlow : packet.get_flow());
+Flow get_held_flow(const Packet& packet) {
+  return packet.detour_target ? kDetourFlow : packet.get_flow();
 }
 
 }  // namespace
@@ -40,12 +48,18 @@ bool PacketQueue::has_own_capacity() const {
              (has_upward_delay(environment_.get_reply_timeout()) ? 1 : kMaxOwnPacketCount);
 }
 
-bool PacketQueue::has_backlog() const { return count_packets(is_in_custody) >= kBacklogCount; }
+bool PacketQueue::has_backlog() const {
+  return count_packets(is_in_custody) >=
+         (environment_.get_time() < congested_until_ ? kRecurringBacklogCount : kBacklogCount);
+}
+
+bool PacketQueue::is_congested() const {
+  return count_packets(is_in_custody) >= kBacklogCount &&
+         has_upward_delay(kCongestedReplyTimeouts * environment_.get_reply_timeout());
+}
 
 void PacketQueue::push_packet(const Packet& packet, State state) {
-  const bool is_discarded =
-      packet.kind == PacketKind::kDiscardable && has_backlog() &&
-      has_upward_delay(kDiscardReplyTimeouts * environment_.get_reply_timeout());
+  const bool is_discarded = packet.kind == PacketKind::kDiscardable && is_congested();
   if (is_discarded || (packets_.full() && !evict_packet(packet, state))) {
     return environment_.count_drop(DropReason::kQueueFull);
   }
@@ -67,7 +81,7 @@ bool PacketQueue::has_upward_delay(Duration delay) const {
 FlowMask PacketQueue::get_held_flows() const {
   FlowMask flows = 0;
   for (const QueuedPacket& queued : packets_) {
-    if (is_in_custody(queued)) flows |= get_held_flow(queued.packet);
+    if (is_in_custody(queued)) flows |= to_mask(get_held_flow(queued.packet));
   }
   return flows;
 }
@@ -84,7 +98,7 @@ bool PacketQueue::evict_packet(const Packet& new_packet, State new_state) {
   };
   const QueuedPacket* victim = std::ranges::min_element(packets_, {}, get_value);
   const bool is_new_flow =
-      new_state != State::kEarly && (get_held_flows() & get_held_flow(new_packet)) == 0;
+      new_state != State::kEarly && (get_held_flows() & to_mask(get_held_flow(new_packet))) == 0;
   if (get_value(*victim) >= kNormalValue && !is_new_flow) return false;
   environment_.count_drop(victim->state == State::kUnroutable ? DropReason::kNoRoute
                                                               : DropReason::kQueueFull);
@@ -92,16 +106,35 @@ bool PacketQueue::evict_packet(const Packet& new_packet, State new_state) {
   return true;
 }
 
+FlowMask PacketQueue::find_excess_flows() const {
+  std::array<std::size_t, kFlowCount> counts{};
+  for (const QueuedPacket& queued : packets_) {
+    if (is_unsent(queued)) ++counts[to_underlying(get_held_flow(queued.packet))];
+  }
+  const std::size_t share = kSharedCount / std::max(std::popcount(get_held_flows()), 1);
+  FlowMask flows = 0;
+  for (const QueuedPacket& queued : packets_) {
+    const Flow flow = get_held_flow(queued.packet);
+    const std::size_t limit = queued.packet.is_downward() ? kMaxDownwardCount : kMaxUpwardCount;
+    if (counts[to_underlying(flow)] >= std::clamp<std::size_t>(share, 1, limit))
+      flows |= to_mask(flow);
+  }
+  return flows;
+}
+
 void PacketQueue::update_backpressure() {
+  const Instant now = environment_.get_time();
+  const std::size_t custody_count = count_packets(is_in_custody);
+  if (is_congested()) congested_until_ = now + kCongestionTime;
   // A flow with no packet here is refused only by a full queue that moves. Two relays that hold
   // packets for different pumps, or for opposite directions, would otherwise each refuse the other.
   FlowMask refused = 0;
-  if (count_packets(is_in_custody) + kMaxBurstFrameCount > packets_.capacity()) {
-    const bool is_stalled = environment_.get_time() - progress_at_ >
-                            kStallReplyTimeouts * environment_.get_reply_timeout();
+  if (custody_count + kMaxBurstFrameCount > packets_.capacity()) {
+    const bool is_stalled =
+        now - progress_at_ > kStallReplyTimeouts * environment_.get_reply_timeout();
     refused = is_stalled ? get_held_flows() : kPacketFlows;
-  } else if (count_packets(is_unsent) + kHeadroomCount >= packets_.capacity()) {
-    refused = get_held_flows();
+  } else if (custody_count > 1 && !environment_.identity.is_pump()) {
+    refused = find_excess_flows();
   }
   transmitter_.set_refused_flows(kPacketFlows, refused);
 }

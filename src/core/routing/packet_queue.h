@@ -69,7 +69,9 @@ class PacketQueue {
   std::size_t count_packets(bool (*predicate)(const QueuedPacket&)) const;
   /// True if an upward packet has waited for longer than `delay`.
   bool has_upward_delay(Duration delay) const;
+  bool is_congested() const;
   FlowMask get_held_flows() const;
+  FlowMask find_excess_flows() const;
   /// Returns false if every queued packet is worth as much as `new_packet`.
   bool evict_packet(const Packet& new_packet, QueuedPacket::State new_state);
   void update_backpressure();
@@ -79,6 +81,7 @@ class PacketQueue {
   Transmitter& transmitter_;
   /// When a packet last left the queue.
   Instant progress_at_{};
+  Instant congested_until_{};
 };
 
 }  // namespace fieldmesh

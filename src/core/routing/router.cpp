@@ -210,11 +210,13 @@ void Router::update_route(Route& route) {
     notify_requesters(route);
   }
   if (route.is_reachable() && is_starved(route)) {
-    // Unless its own link is the cause, the cheaper adverts may merely be older than the change.
-    schedule_request(
-        route, links_.neighbors[route.next_hop].quality.is_suspect() && route.request_count == 0
-                   ? now
-                   : now + kBeaconInterval * 3 / 2);
+    // The cheaper adverts may merely be older than the change, unless the node's own link is the
+    // cause or a neighbour is starved too.
+    const bool is_urgent = !route.requesters.empty() ||
+                           links_.neighbors[route.next_hop].quality.is_suspect() ||
+                           stalled_.contains(route.next_hop);
+    schedule_request(route,
+                     is_urgent && route.request_count == 0 ? now : now + kBeaconInterval * 3 / 2);
   } else if (route.is_reachable()) {
     route.request_count = 0;
   }

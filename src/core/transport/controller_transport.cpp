@@ -15,7 +15,8 @@ ControllerTransport::ControllerTransport(const TransportContext& context, Flash&
       valve_(context_, store_, outbox_),
       receiver_(context_, store_, valve_),
       sender_(context_, session_, outbox_, receiver_),
-      unreachable_since_(context.clock.get_time() - kMinOutage) {
+      unreachable_since_(context.clock.get_time() - kMinOutage),
+      epoch_(context.revocations.get_state().epoch) {
   apply_revocations();
 }
 
@@ -48,8 +49,10 @@ void ControllerTransport::handle_receipt(NodeId origin, const Receipt& receipt) 
 void ControllerTransport::handle_state_change() {
   const Instant now = context_.clock.get_time();
   // The pump may have skipped a state that lasted briefly, and then cannot open its segments.
-  if (now - std::exchange(state_changed_at_, now) < kMaxTransientStateTime)
-    sender_.restart_window();
+  if (now - std::exchange(state_changed_at_, now) < kMaxTransientStateTime) sender_.suspect_loss();
+  const Epoch epoch = context_.revocations.get_state().epoch;
+  if (to_underlying(epoch) > to_underlying(std::exchange(epoch_, epoch)) + kMaxSearchedBreakCount)
+    sender_.schedule_path_refresh();
   apply_revocations();
 }
 

@@ -64,6 +64,7 @@ class ControllerTransport {
   bool is_revoked_ = false;
   /// Empty while the pump is reachable.
   std::optional<Instant> unreachable_since_;
+  Epoch epoch_;
   Instant resume_at_{};
   Instant state_changed_at_{-kMaxTransientStateTime};
   /// Set while the store is erasing a page.

@@ -1,5 +1,7 @@
 #include "core/transport/outbox_sender.h"
 
+#include <utility>
+
 namespace fieldmesh {
 namespace {
 
@@ -49,6 +51,7 @@ void OutboxSender::handle_status(const StreamStatus& status) {
   if (is_rolled_back && !is_other_stream) outbox_.seek_to(status.position.sequence);
   const std::size_t settled_count = outbox_.apply_status(status);
   if (settled_count > 0) window_.record_progress(settled_count);
+  if (window_.get_in_flight_count() == 0) has_repeated_window_ = is_loss_suspected_ = false;
 
   const bool is_lost = is_loss_confirmed(status, settled_count);
   const bool is_request_answered = !was_stream_open && settled_count > 0;
@@ -84,15 +87,27 @@ void OutboxSender::handle_receipt(const ReceiptContent& receipt) {
 void OutboxSender::handle_route_restored() {
   window_.reset_backoff();
   repeat_count_ = 0;
-  route_restored_at_ = context_.clock.get_time();
+  refresh_at_ = path_lost_at_ = context_.clock.get_time();
+}
+
+void OutboxSender::suspect_loss() {
+  if (window_.get_in_flight_count() == 0) return;
+  is_loss_suspected_ = true;
+  if (!std::exchange(has_repeated_window_, true)) restart_window();
+}
+
+void OutboxSender::schedule_path_refresh() {
+  const Duration spread = std::max(get_spread_interval(context_), kMinPathRefreshSpread);
+  path_lost_at_ = context_.clock.get_time();
+  refresh_at_ = path_lost_at_ + context_.generate_delay(spread);
 }
 
 Instant OutboxSender::get_deadline() const {
   if (has_unsent_segment()) return Instant{};
   if (window_.get_in_flight_count() > 0) return session_.limit_deadline(window_.get_deadline());
   const Instant sent_at = session_.get_last_send_time();
-  return sent_at < route_restored_at_ ? route_restored_at_
-                                      : sent_at + window_.scale_interval(keepalive_interval_);
+  return std::min(sent_at < path_lost_at_ ? refresh_at_ : kNever,
+                  sent_at + window_.scale_interval(keepalive_interval_));
 }
 
 void OutboxSender::send_next_segment() {
@@ -146,6 +161,7 @@ bool OutboxSender::send_message(std::size_t offset, SegmentPriority priority) {
 }
 
 void OutboxSender::handle_timeout() {
+  if (is_loss_suspected_) return restart_window();
   if (!recovery_)
     recovery_ = {window_.get_in_flight_count(), session_.get_next_counter() - 1,
                  session_.get_last_send_time()};
@@ -169,7 +185,7 @@ void OutboxSender::restart_window() {
   window_.reset_backoff();
   recovery_.reset();
   early_count_ = 0;
-  is_stream_exhausted_ = false;
+  is_stream_exhausted_ = is_loss_suspected_ = false;
 }
 
 }  // namespace fieldmesh

@@ -18,8 +18,11 @@ class OutboxSender {
   void handle_receipt(const ReceiptContent& receipt);
   /// Cancels the backoff. An idle sender sends a keepalive, which rebuilds the reverse path.
   void handle_route_restored();
-  /// Treats everything in flight as lost.
-  void restart_window();
+  /// Makes an idle sender rebuild the reverse path soon.
+  void schedule_path_refresh();
+  /// Sends everything in flight again: at once, or if that is still unacknowledged from an earlier
+  /// call, at the next timeout.
+  void suspect_loss();
 
   /// True if the next segment is a stream request, which also carries the receiver's status.
   bool is_request_due() const { return !is_stream_open() && window_.get_in_flight_count() == 0; }
@@ -50,6 +53,7 @@ class OutboxSender {
   /// Returns false if the message `offset` after the head cannot be sent in the open stream.
   bool send_message(std::size_t offset, SegmentPriority priority);
   void handle_timeout();
+  void restart_window();
 
   const TransportContext& context_;
   ControllerSession& session_;
@@ -57,7 +61,9 @@ class OutboxSender {
   CommandReceiver& receiver_;
   SendWindow window_;
   Duration keepalive_interval_;
-  Instant route_restored_at_{};
+  /// A keepalive is due at `refresh_at_` unless a segment has been sent since `path_lost_at_`.
+  Instant path_lost_at_{};
+  Instant refresh_at_{};
 
   MessageId pump_position_;
   StreamBounds pump_bounds_;
@@ -69,6 +75,8 @@ class OutboxSender {
   /// The messages that have followed the request in flight, without waiting for its answer.
   std::uint8_t early_count_ = 0;
   bool request_accepts_receipt_ = false;
+  bool has_repeated_window_ = false;
+  bool is_loss_suspected_ = false;
   /// Timeouts since the last answer that have repeated a message.
   std::uint8_t repeat_count_ = 0;
   std::optional<Recovery> recovery_;
