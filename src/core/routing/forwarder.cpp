@@ -53,6 +53,14 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
   frame.sender.used_at = now;
   if (packet->has_backlog) links_.transmitter.stay_awake_for_exchange();
   if (++packet->hop_count >= kMaxHopCount) return environment_.count_drop(DropReason::kHopLimit);
+  const bool has_arrived = packet->destination == environment_.own_id;
+  if (packet->is_downward() && !has_arrived &&
+      packet->detour_source == get_short_id(environment_.own_id)) {
+    // The detour has returned it, so its neighbour filter is stale or has a false positive.
+    frame.sender.live_neighbors = {};
+    packet->detour_source.reset();
+    return enqueue_packet(*packet);
+  }
   // Paths skip the middle node of a detour, if the detour's ends are neighbours.
   const Neighbor* source =
       links_.neighbors.find_alive(std::exchange(packet->detour_source, std::nullopt));
@@ -61,9 +69,11 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
     reverse_paths_.learn_path(packet->origin, packet->serial, previous_hop);
     handle_route_change();
   }
-  const bool has_arrived = packet->destination == environment_.own_id;
   if (packet->detour_target && !has_arrived) {
     packet->detour_source = get_short_id(frame.sender.id);
+    if (packet->is_downward() && links_.neighbors.find_alive(packet->detour_target) == nullptr) {
+      packet->detour_target = packet->detour_source;
+    }
     return enqueue_packet(*packet);
   }
   if (!duplicates_.accept_packet(*packet)) return environment_.count_drop(DropReason::kDuplicate);
