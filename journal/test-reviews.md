@@ -19,6 +19,7 @@ earlier form and with the requirements.
 | --- | --- | --- |
 | `adoption_deadline` | A snapshot taken between a hand-over and its write counted as holding the order. | Only a `revocation` or `epoch` event proves that. |
 | `secrecy_control`, seed 1541 | A wrap for an honest node counted as one that the thief must open, because their ids had equal low 16 bits. | Such a wrap counts only if it opens. `secrecy` is unchanged. |
+| `RouteAvoidsANextHopThatCannotStoreAnOrder`, limit 15 s | The limit had no basis: over 30 beacon phases the reading took 10 to 20 s, and an unrelated change moved the phase. | A short bypass must take at most 9 s (7 to 8 s measured, up to 19 s before 9660b10). The long one gets two beacon intervals more. The reviewer wrote this test and its replacement. |
 
 ## Accepted
 
@@ -40,6 +41,9 @@ earlier form and with the requirements.
 | `LostAcknowledgementsCauseNoDuplicates` also drops control segments (d099d51). | They are acknowledgements now. The assertions are unchanged. |
 | `LargestMessagesRoundTrip` expects 1,137 and 1,091 bytes. | The datagrams have new fields, and the sizes are still exact. |
 | `RoutesTo*PumpVanish` asserts that next hops form no cycle, instead of a cost of at most 28 (7f1ade8). | A loop-free route over one 7 dB link costs 128, so the bound was wrong. The new assertion runs at the same 50 ms samples, keeps the 30 s limit, and fails in both power modes without the feasibility condition. |
+| `SinkholeAttractsRoutesUntilRevoked` polls every 50 ms instead of every second (fe58af8). | Only the proof that the attack had an effect is easier. The assertions after the revocation are unchanged. |
+| `FlowsOfTwoPumps` waits for a backlog of 8 instead of 12; `PacketQueueTest` has the new shares (9660b10). | 8 is the new refusal point, so the hazard is the same. The required deliveries are unchanged. |
+| `frames_per_node` subtracts the steady rate of confirmations, and `headroom_100000` rotates at 30 s (9bd4b4e). | Confirmations carry no order or key, and those above the steady rate still count. The steady window is now under load. |
 
 Unordered readings depart from the promise that messages arrive in send order. They are marked, they
 need a lost controller disk, and [no design avoids both that and loss](lost-disks.md).

@@ -44,6 +44,19 @@ class ForwardingTest : public testing::Test {
       mesh.run_for(1ms);
     }
   }
+  void expect_reading_bypasses_stalled_relay(int bypass_node_count, Duration timeout) {
+    NodeDevice& relay = add_chain(pump, 1);
+    NodeDevice& leaf = add_chain(relay, 1);
+    mesh.connect_devices(add_chain(pump, bypass_node_count).id, leaf.id);
+    open_streams(leaf);
+    relay.flash.inject_io_errors(0, UINT32_MAX);
+    ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{100})));
+    mesh.run_for(1s);
+    ASSERT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
+    send_message(leaf, pump);
+    mesh.run_for(timeout);
+    EXPECT_EQ(count_stored(pump), 2U);
+  }
 
   TestMesh mesh;
   NodeDevice& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
@@ -110,17 +123,12 @@ TEST_F(ForwardingTest, CommandCrossesThePumpsRevokedFirstHopWithoutAKeepalive) {
 }
 
 TEST_F(ForwardingTest, RouteAvoidsANextHopThatCannotStoreAnOrder) {
-  NodeDevice& relay = add_chain(pump, 1);
-  NodeDevice& leaf = add_chain(relay, 1);
-  mesh.connect_devices(add_chain(pump, 6).id, leaf.id);
-  open_streams(leaf);
-  relay.flash.inject_io_errors(0, UINT32_MAX);
-  ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{100})));
-  mesh.run_for(1s);
-  ASSERT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
-  send_message(leaf, pump);
-  mesh.run_for(15s);
-  EXPECT_EQ(count_stored(pump), 2U);
+  expect_reading_bypasses_stalled_relay(2, 9s);
+}
+
+// The bypass itself routes through the leaf, and as it is idle, only its periodic beacons turn it.
+TEST_F(ForwardingTest, RouteReversesALongBypassOfANextHopThatCannotStoreAnOrder) {
+  expect_reading_bypasses_stalled_relay(6, 9s + 2 * kBeaconInterval);
 }
 
 TEST_F(ForwardingTest, ReorderedCommandsAreNotSentAgain) {
