@@ -47,3 +47,21 @@ earlier form and with the requirements.
 
 Unordered readings depart from the promise that messages arrive in send order. They are marked, they
 need a lost controller disk, and [no design avoids both that and loss](lost-disks.md).
+
+## Overload beside another pump
+
+`traffic_flows` decided overload per pump, as if each had its own channel. In seed 59, three pumps share
+one yard on `oqpsk-250k`. Two are offered 94 and 55 readings a second, which as full frames take 1.2
+channels, and the third gets 10. The third was held to the latency bound, which applies only below the
+radio's capacity. Seeds 188, 252, 2589, 2936 and 5328 also have one pump beside an overloaded one.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the check, and schedule the air fairly among pumps | Not promised: above capacity, traffic may be delayed or refused. |
+| Exempt the whole run if any pump is overloaded | Too weak: a distant pump would go unchecked. |
+| **Exempt a message only if every path between its ends crosses saturated air** (chosen) | The six seeds pass. |
+
+Saturation counts only the traffic of overloaded pumps, and only at its source and destination, so it
+does not depend on the routes that the protocol chose. A run without an overloaded pump is checked as
+before, and exempt traffic still must not stall. This is a weaker check in those runs, not a fix of the
+system: the lightly loaded pump's readings took up to 226 s in seed 59 and 284 s in seed 188.

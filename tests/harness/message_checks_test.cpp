@@ -213,6 +213,30 @@ TEST(EventualDelivery, ExemptsANodeOnlyWhileAFaultCutsItOff) {
   }
 }
 
+TEST(TrafficFlows, AnotherPumpsOverloadExemptsOnlyRoutesThroughItsAir) {
+  // Pump 1 has three controllers, and pump 2 has two, which are within its capacity.
+  const auto list_failed_checks = [](std::uint32_t source, bool is_delivered) {
+    ScriptedRun run(R"(warmup_s = 120
+      duration_s = 200
+      drain_s = 200
+      radio = { power = "always_on" }
+      traffic = { reading_interval_s = 0.01, commands_per_s = 0 }
+      [field]
+      nodes = [[1, "pump", 0, 0], [3, "controller", -50, 0], [4, "controller", -60, 0],
+               [5, "controller", -70, 0], [6, "controller", 180, 0, 2],
+               [2, "pump", 540, 0], [7, "controller", 700, 0], [8, "pump", 360, 0]])");
+    const Offer offer = run.send_message(1, source, 2);
+    if (is_delivered) {
+      run.deliver_message(100, offer);
+      run.settle_message(101, offer);
+    }
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks(6, true), IsEmpty());
+  EXPECT_THAT(list_failed_checks(7, true), ElementsAre("traffic_flows"));
+  EXPECT_THAT(list_failed_checks(6, false), ElementsAre("eventual_delivery"));
+}
+
 TEST(EventualDelivery, OverloadedPumpMustMakeProgress) {
   ScriptedRun run(make_line_scenario(kOverload));
   run.send_message(1, 2);
