@@ -169,5 +169,10 @@ On 99 fresh yards on `oqpsk-250k`, staying awake for a congested handshake took 
 10.0 s, and lagging to 9.0 s. The first raises the median current of these runs by 11%. A lagging node
 that beacons sooner and asks for more answers gained nothing.
 
-Still failing: a pump whose few controllers share relays with an overloaded one (3887), and long
+In an overloaded yard (seed 59), key exchanges had fewer attempts and longer retry delays than the
+traffic that they competed with. Giving them the same took adoption from 20 to 16 s on 28 hard seeds,
+and changed nothing on 90 ordinary yards (7.9 and 8.0 s). A backoff window four times as wide for
+traffic gave 14 s, but made the traffic later.
+
+Still failing: a pump whose few controllers share relays with an overloaded one (3887, 6237), and long
 chains of clusters with forged acknowledgements, where a backlog drains at 2 packets a second (4639).

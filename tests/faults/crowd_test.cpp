@@ -13,6 +13,8 @@ TEST(CrowdHeavyTest, YardCatchesUpAfterAPauseHasAgedEveryPhase) { expect_seed_pa
 
 TEST(CrowdHeavyTest, YardDeliversItsBacklogAfterAMassRestart) { expect_seed_passes(21738); }
 
+TEST(CrowdHeavyTest, KeyReachesTheEdgeOfAnOverloadedYard) { expect_seed_passes(3751); }
+
 TEST(CrowdHeavyTest, ReplayingThiefDoesNotStopAClustersTraffic) { expect_seed_passes(20423); }
 
 }  // namespace

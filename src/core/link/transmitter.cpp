@@ -26,8 +26,10 @@ bool is_traffic(FrameType type) {
          type == FrameType::kConfirmation;
 }
 
-bool is_catch_up(FrameType type) {
-  return type >= FrameType::kOrderRequest && type <= FrameType::kOrderNotice;
+/// True if one end of the link may be waiting for an order or a key.
+bool is_key_exchange(const Neighbor& neighbor, FrameType type) {
+  return neighbor.state == LinkState::kMismatched ||
+         (type >= FrameType::kOrderRequest && type <= FrameType::kOrderNotice);
 }
 
 /// A link that is not ready may be a node's only way to the key, so its frames outlast contention.
@@ -53,9 +55,10 @@ Transmitter::Transmitter(Environment& environment, Radio& radio, NeighborTable& 
 
 TransmitRequest Transmitter::build_request(const Neighbor& neighbor,
                                            std::span<const FrameBuffer> frames) {
+  const FrameType type{frames[0][0]};
   // A few nodes carry the traffic of a whole crowd, so they need more than an equal share.
-  const bool is_crowded = environment_.crowd.is_crowded() && !environment_.identity.is_pump() &&
-                          !is_traffic(FrameType{frames[0][0]});
+  const bool is_crowded =
+      environment_.crowd.is_crowded() && !environment_.identity.is_pump() && !is_traffic(type);
   const unsigned backoff_exponent =
       std::min(neighbor.quality.get_failure_count(), 2U) + (is_crowded ? kCrowdBackoffExponent : 0);
   return {
@@ -63,7 +66,8 @@ TransmitRequest Transmitter::build_request(const Neighbor& neighbor,
       .frames = Burst(frames),
       .channel = draw_data_channel(),
       .backoff_slot_count = static_cast<std::uint16_t>(kCallBackoffSlotCount << backoff_exponent),
-      .max_attempt_count = is_crowded ? kMaxCrowdAttemptCount : kMaxAttemptCount};
+      .max_attempt_count = is_crowded && !is_key_exchange(neighbor, type) ? kMaxCrowdAttemptCount
+                                                                          : kMaxAttemptCount};
 }
 
 void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames, Flow flow) {
@@ -206,12 +210,11 @@ Backoff Transmitter::draw_backoff(const Neighbor& neighbor, TransmitStatus statu
   Duration offset{};
   // Keys and traffic end a congestion, so only other frames yield to it. A backoff blocks the
   // whole link, so every frame on a link in use counts as traffic.
-  if (neighbor.state != LinkState::kMismatched && !is_catch_up(frame_type_)) {
-    if (!is_traffic(frame_type_) && now - neighbor.used_at > kRecentUseTime) {
-      offset = environment_.draw_delay({}, environment_.channel.get_delay() / 2);
-    } else if (status != TransmitStatus::kReceiverBusy) {
-      unit /= 1 + environment_.crowd.get_excess() / 8;  // As in an ordinary neighbourhood.
-    }
+  if (!is_key_exchange(neighbor, frame_type_) && !is_traffic(frame_type_) &&
+      now - neighbor.used_at > kRecentUseTime) {
+    offset = environment_.draw_delay({}, environment_.channel.get_delay() / 2);
+  } else if (status != TransmitStatus::kReceiverBusy) {
+    unit /= 1 + environment_.crowd.get_excess() / 8;  // As in an ordinary neighbourhood.
   }
   return {environment_.draw_delay(unit / 2, unit * 3 / 2), offset};
 }
