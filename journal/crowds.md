@@ -174,5 +174,8 @@ traffic that they competed with. Giving them the same took adoption from 20 to 1
 and changed nothing on 90 ordinary yards (7.9 and 8.0 s). A backoff window four times as wide for
 traffic gave 14 s, but made the traffic later.
 
+Seed 3751 has a node whose only links are weak and end at the edge of an overloaded yard. One hello in
+20 arrived, their backoff allowed 15 a minute, and a reply had two attempts. Both now persist.
+
 Still failing: a pump whose few controllers share relays with an overloaded one (3887, 6237), and long
 chains of clusters with forged acknowledgements, where a backlog drains at 2 packets a second (4639).

@@ -6,8 +6,13 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxAttemptCount = 5;
-/// About a minute, for a node that is behind and may not hear the next beacon either.
-constexpr unsigned kMaxPersistentAttemptCount = 16;
+/// For a node that is behind and may not hear the next beacon either. On a weak link at the edge of
+/// a crowd, one hello in 20 arrives.
+constexpr unsigned kMaxPersistentAttemptCount = 128;
+constexpr Duration kMaxPersistentDelay = 1s;
+constexpr unsigned kMaxWeakReplyAttemptCount = 16;
+/// Below this strength, the calls of a crowd out of range destroy most frames.
+constexpr int kRobustSnrDb = 13;
 /// After this many hellos in vain at one good signal strength, its beacons are probably replays.
 constexpr unsigned kMaxTrustedHelloCount = 3;
 /// For a hello or reply whose addressee may be forged, and which the next beacon causes again.
@@ -110,6 +115,7 @@ void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db, Instant rec
   if (!peers_[neighbor.index].static_secret) neighbor.is_pump = is_pump(certificate);
   peers_[neighbor.index].static_secret = static_secret;
   peers_[neighbor.index].pending_nonce = peer_nonce;
+  peers_[neighbor.index].needs_weak_link = demand == LinkDemand::kRequired && snr_db < kRobustSnrDb;
   peers_[neighbor.index].sampled_at = transmitter_.decode_phase(phase_offset, received_at);
   peers_[neighbor.index].reserved_until = received_at + 4 * environment_.get_reply_timeout();
   schedule_frame(neighbor, FrameType::kHelloReply);
@@ -204,10 +210,14 @@ void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
   }
   if (schedule_.get_attempt_count(neighbor->index) >= get_attempt_limit(peer)) return;
   const Duration reply_timeout = environment_.get_reply_timeout();
-  if (result.status != TransmitStatus::kSent && is_contended_answer(peer)) {
-    schedule_.lower_deadline(
-        neighbor->index,
-        environment_.get_time() + environment_.draw_delay({}, environment_.get_hop_time()));
+  const Instant now = environment_.get_time();
+  if (result.status != TransmitStatus::kSent &&
+      (is_contended_answer(peer) || peer.is_weak_reply())) {
+    schedule_.lower_deadline(neighbor->index,
+                             now + environment_.draw_delay({}, environment_.get_hop_time()));
+  } else if (result.status != TransmitStatus::kSent && peer.pending_type == FrameType::kHello &&
+             is_last_resort()) {
+    schedule_.lower_deadline(neighbor->index, now + environment_.draw_delay({}, kMaxPersistentDelay));
   } else if (result.status != TransmitStatus::kSent) {
     schedule_.schedule_retry(neighbor->index, reply_timeout / 4);
   } else if (peer.pending_type == FrameType::kHello && peer.demand == LinkDemand::kRequired &&
@@ -227,6 +237,7 @@ bool Handshake::is_last_resort() const {
 
 unsigned Handshake::get_attempt_limit(const Peer& peer) const {
   const unsigned factor = is_contended_answer(peer) ? 2 : 1;
+  if (peer.is_weak_reply()) return kMaxWeakReplyAttemptCount;
   if (peer.pending_type == FrameType::kHelloConfirm) return factor * kMaxAttemptCount;
   if (peer.pending_type == FrameType::kHelloReply) return factor * kMaxUnprovenAttemptCount;
   // In a crowd, the next beacon comes sooner than a retry, and from a link that may be better.

@@ -57,6 +57,10 @@ class Handshake final : public FrameSource {
     /// The node has sent a hello, so one answer needs no budget, which a flood may have used up.
     bool is_solicited = false;
     bool is_probable_replay = false;
+    /// The peer's last hello was weak and had LinkDemand::kRequired.
+    bool needs_weak_link = false;
+
+    bool is_weak_reply() const { return needs_weak_link && pending_type == FrameType::kHelloReply; }
   };
 
   void handle_hello(const Frame& frame, std::int8_t snr_db, Instant received_at);
