@@ -15,6 +15,8 @@ TEST(CrowdHeavyTest, YardDeliversItsBacklogAfterAMassRestart) { expect_seed_pass
 
 TEST(CrowdHeavyTest, KeyReachesTheEdgeOfAnOverloadedYard) { expect_seed_passes(3751); }
 
+TEST(CrowdHeavyTest, RouteReturnsOverAWeakLinkThatOnlyOneEndLost) { expect_seed_passes(1584); }
+
 TEST(CrowdHeavyTest, ReplayingThiefDoesNotStopAClustersTraffic) { expect_seed_passes(20423); }
 
 }  // namespace

@@ -217,7 +217,8 @@ void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
                              now + environment_.draw_delay({}, environment_.get_hop_time()));
   } else if (result.status != TransmitStatus::kSent && peer.pending_type == FrameType::kHello &&
              is_last_resort()) {
-    schedule_.lower_deadline(neighbor->index, now + environment_.draw_delay({}, kMaxPersistentDelay));
+    schedule_.lower_deadline(neighbor->index,
+                             now + environment_.draw_delay({}, kMaxPersistentDelay));
   } else if (result.status != TransmitStatus::kSent) {
     schedule_.schedule_retry(neighbor->index, reply_timeout / 4);
   } else if (peer.pending_type == FrameType::kHello && peer.demand == LinkDemand::kRequired &&

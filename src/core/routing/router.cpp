@@ -38,7 +38,14 @@ Router::Router(Environment& environment, Links& links, const RevocationLog& revo
 void Router::handle_frame(const AuthenticatedFrame& frame) {
   if (frame.type == FrameType::kRouteUpdate) {
     if (const auto adverts = parse_route_adverts(frame.payload)) {
-      return handle_adverts(frame.sender, *adverts);
+      handle_adverts(frame.sender, *adverts);
+      // Only the sender may have lost the link, and with it this node's adverts.
+      const auto is_needed = [&](const RouteAdvert& advert) {
+        const Route* route = table_.find_route(advert.pump_id);
+        return advert.cost == kInfiniteCost && route != nullptr && route->is_reachable();
+      };
+      if (std::ranges::any_of(*adverts, is_needed)) advertiser_.send_update(frame.sender.index);
+      return;
     }
   } else if (const auto request = parse_route_request(frame.payload)) {
     return handle_request(frame.sender, *request);
