@@ -21,7 +21,7 @@ def test_promises_hold_on_real_processes(bin_directory, tmp_path):
     summary = run_promise_check("run", tmp_path / "run", "--bin-directory", bin_directory, *options)
     assert summary["violations"] == {}
     assert summary["faults"].keys() >= {"kill", "pause", "empty", "partition", "revoke"}
-    assert summary["events"].keys() >= {"ack", "valve_deliver"}
+    assert summary["events"].keys() >= {"ack", "valve_deliver", "retry", "altered_order"}
 
 
 SEND = dict(t=1, event="send", node=2, destination=1, message=0, digest="aa", kind="reading")
@@ -37,6 +37,10 @@ UNCONFIRMED = dict(VALVE_OPEN, t=21.5, event="valve_command", node=1, command=No
 UNCONFIRMED_READ = dict(t=39, event="valve_deliver", node=2, command="b")
 PUMP_RESTART = RESTART | dict(t=21.6, disk="keep")
 LATE_SAMPLE = SAMPLE | dict(t=40, reply_s=40)
+RETRY = dict(t=30, event="retry", node=1, expected_id="a-1", message_id="a-1", duplicate=True)
+THIEF_SEND = SEND | dict(t=14, node=3, message=1)
+THIEF_DELIVER = DELIVER | dict(t=15, source=3, message=1)
+COMMAND_READ = dict(t=21, event="valve_deliver", node=2, command="a", command_id="a-1")
 VALID_HISTORY = [
     *(dict(t=0, event="epoch", node=node, epoch=0, key_id="00") for node in (1, 2, 3)),
     dict(t=0, event="route", node=2, reachable=True),
@@ -80,6 +84,20 @@ VALID_HISTORY = [
         ([], [UNCONFIRMED, PUMP_RESTART, UNCONFIRMED_READ, LATE_SAMPLE], set()),
         ([], [UNCONFIRMED, PUMP_RESTART, LATE_SAMPLE], {"valve_closed"}),
         ([SAMPLE], [UNCONFIRMED, PUMP_RESTART, SAMPLE | {"open": False}], {"valve_open"}),
+        ([], [RETRY], set()),
+        ([], [RETRY | {"message_id": "a-2"}], {"request_id"}),
+        ([], [dict(t=9, event="altered_order", node=1, code=None)], {"orders_authentic"}),
+        ([], [THIEF_SEND | dict(message=n, message_id="a-1") for n in (1, 2)], {"message_id"}),
+        ([], [COMMAND_READ, COMMAND_READ], {"once_in_order"}),
+        ([], [RESTART | {"t": 13}, DELIVER | {"t": 14}, THIEF_SEND, THIEF_DELIVER], {"catch_up"}),
+        (
+            [],
+            [
+                dict(t=21.2, event="fault", action="revoke", nodes=[2]),
+                dict(t=21.5, event="revocation", node=2, revoked=[2]),
+            ],
+            {"valve_closed"},
+        ),
     ],
 )
 def test_checker_reports_the_violated_promise(tmp_path, removed, added, expected):

@@ -15,6 +15,7 @@ from format_checks import check_history_format, check_report
 from history import Event, History
 from liveness_checks import AdoptionChecker, check_traffic
 from process_mesh import ProcessMesh
+from request_checks import check_catch_up, check_requests
 from safety_checks import SafetyChecker
 from valve_checks import ValveChecker
 
@@ -40,7 +41,7 @@ def check_directory(directory: Path, checks_deadlines: bool) -> Event:
     """Prints the first violations of each promise to stderr, and returns a summary."""
     history = History(directory / "history.jsonl")
     safety, valves = SafetyChecker(history), ValveChecker(history)
-    violations = [*safety.check_events(), *valves.check_events()]
+    violations = [*safety.check_events(), *valves.check_events(), *check_requests(history)]
     summary: Event = {
         "events": Counter(event["event"] for event in history.events),
         "faults": Counter(fault.get("disk", fault["action"]) for fault in history.by_type["fault"]),
@@ -49,6 +50,7 @@ def check_directory(directory: Path, checks_deadlines: bool) -> Event:
     if checks_deadlines:
         adoption = AdoptionChecker(history)
         violations += [*adoption.check_events(), *check_traffic(history, safety.disks)]
+        violations += check_catch_up(history)
         summary["max_adoption_s"] = adoption.max_delay_s
     if (report_path := directory / "report.json").exists():
         violations += check_history_format(history)

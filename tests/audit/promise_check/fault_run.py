@@ -147,6 +147,7 @@ class FaultRun:
             if self.is_settled():
                 break
         for client in self.mesh.clients.values():
+            client.retry_commands()
             for controller, message_id in client.valve_commands:
                 client.request_valve_outcome(controller, message_id)
             await asyncio.wait_for(client.request_stored_state().wait(), DRAIN_TIMEOUT_S)

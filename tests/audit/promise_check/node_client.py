@@ -8,8 +8,10 @@ import os
 import socket
 import struct
 import time
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +20,7 @@ from history import Event
 MESSAGE_NUMBER_BYTES = 4
 PAYLOAD_BYTES = 200
 CLOSE_EXPIRY_S = 86_400
+RETRIED_COMMAND_COUNT = 50
 DELIVERY_EVENTS = {"application": "deliver", "unordered": "deliver_unordered"}
 SETTLEMENT_EVENTS = {
     "acknowledged": "ack",
@@ -74,6 +77,8 @@ class NodeClient:
         self.inbox_position: Event = {}
         self.unsettled: dict[tuple[int, str], int] = {}  # By destination and message id.
         self.valve_commands: list[tuple[int, str]] = []  # Controller and message id.
+        # Method, parameters and message id of the last commands that the current disk stored.
+        self.stored_commands: deque[tuple[str, Event, str]] = deque(maxlen=RETRIED_COMMAND_COUNT)
         self.key_id = ""
         self.queued_message_count = 0
 
@@ -100,6 +105,7 @@ class NodeClient:
         )
         for destination, message_id in self.unsettled:
             self.await_message({"destination": destination, "message_id": message_id})
+        self.retry_commands()
 
     def write_request(self, method: str, handler: Callable[[Event], object], **fields: Any) -> None:
         """`handler` gets each item, and the result. Does nothing while the node is stopped."""
@@ -108,6 +114,37 @@ class NodeClient:
             self.handlers[request_id] = handler
             request = {"id": request_id, "method": method, **fields}
             self.writer.write(json.dumps(request).encode() + b"\n")
+
+    def write_command(self, method: str, handler: Callable[[Event], object], **fields: Any) -> None:
+        """Writes a pump's request with a unique `request_id`, and keeps it for retry_commands."""
+        fields["request_id"] = os.urandom(8).hex()
+
+        def handle_result(result: Event) -> None:
+            if "message_id" in result:
+                self.stored_commands.append((method, fields, result["message_id"]))
+            handler(result)
+
+        self.write_request(method, handle_result, **fields)
+
+    def retry_commands(self) -> None:
+        """Repeats stored commands, as a client does whose replies were lost."""
+
+        def handle_result(expected_id: str, result: Event) -> None:
+            if result.get("error", {}).get("code") != "destination_revoked":
+                fields = {"message_id": result["message_id"], "duplicate": result.get("duplicate")}
+                self.record_event("retry", expected_id=expected_id, **fields)
+
+        for method, fields, message_id in self.stored_commands:
+            self.write_request(method, partial(handle_result, message_id), **fields)
+
+    def submit_altered_order(self, order: bytes) -> None:
+        """Submits `order` with a higher rotation count and the original signature."""
+        altered = order[:3] + bytes([order[3] + 1]) + order[4:]
+
+        def handle_result(result: Event) -> None:
+            self.record_event("altered_order", code=result.get("error", {}).get("code"))
+
+        self.write_request("submit", handle_result, order=altered.hex())
 
     async def read_replies(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -145,12 +182,13 @@ class NodeClient:
     def handle_message(self, item: Event, boot: str) -> None:
         self.inbox_position = {"after": item["cursor"], "boot": boot}
         time_s = self.recorder.get_time(item["time_us"])
+        fields = {} if self.is_pump else {"command_id": item["message_id"]}
         if name := DELIVERY_EVENTS.get(item["kind"]):
-            fields = describe_payload(bytes.fromhex(item["payload"]))
+            fields |= describe_payload(bytes.fromhex(item["payload"]))
             self.record_event(name, t=time_s, source=item["source"], **fields)
         elif not self.is_pump:
             command = f"{self.node}/{item['message_id']}"
-            self.record_event("valve_deliver", t=time_s, command=command)
+            self.record_event("valve_deliver", t=time_s, command=command, **fields)
 
     def await_message(self, key: Event) -> None:
         self.write_request("await", lambda result: self.handle_settlement(key | result), **key)
@@ -193,7 +231,8 @@ class NodeClient:
                 event["message_id"] = result["message_id"]
                 self.unsettled[destination, result["message_id"]] = message
 
-        self.write_request("send", handle_result, payload=payload.hex(), destination=destination)
+        write = self.write_command if self.is_pump else self.write_request
+        write("send", handle_result, payload=payload.hex(), destination=destination)
 
     def send_valve_command(self, method: str, controller: int, **times: int) -> None:
         """The pump may store the command and stop before it replies. `command` is then None."""
@@ -215,10 +254,11 @@ class NodeClient:
                 return
             self.valve_commands.append((controller, result["message_id"]))
             event["command"] = f"{controller}/{result['message_id']}"
+            event["message_id"] = result["message_id"]
             event["t"] = self.recorder.get_time(result["created_us"])
             event["expires_s"] = event["t"] + expiry_s
 
-        self.write_request(method, handle_result, controller=controller, **times)
+        self.write_command(method, handle_result, controller=controller, **times)
 
     def request_valve_outcome(self, controller: int, message_id: str) -> None:
         def handle_result(result: Event) -> None:

@@ -1,6 +1,7 @@
 """A mesh of fieldmeshd processes under `fieldmesh cluster up`, and the faults to apply to it."""
 
 import asyncio
+import base64
 import os
 import random
 import shutil
@@ -109,6 +110,7 @@ class ProcessMesh:
         if disk != "keep":
             shutil.rmtree(self.get_data_directory(node))
             client.inbox_position = {}
+            client.stored_commands.clear()
         if disk == "snapshot":
             shutil.copytree(self.directory / f"snapshots/{node}", self.get_data_directory(node))
         self.record_fault("restart", [node], disk=disk, rereads_inbox=disk != "keep")
@@ -119,6 +121,7 @@ class ProcessMesh:
         """Signs a revocation, or a rotation if `revoked` is empty, and hands it to `via`."""
         arguments = ["revoke", "--yes", *revoked] if revoked else ["rotate"]
         order = await self.run_command(*arguments)
+        self.clients[via].submit_altered_order(base64.b64decode(order.partition(":")[2]))
         self.record_fault(str(arguments[0]), revoked, via=[via])
         await self.run_command("submit", "--socket", self.get_data_directory(via), order)
         self.recorder.record_event("submit", node=via, revoked=revoked)

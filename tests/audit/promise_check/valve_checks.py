@@ -17,6 +17,9 @@ class ValveChecker:
         self.commands: dict[int, list[Event]] = defaultdict(list)
         for command in history.by_type["valve_command"]:
             self.commands[command["controller"]].append(command)
+        self.own_revocations = [
+            event for event in history.by_type["revocation"] if event["node"] in event["revoked"]
+        ]
         self.states = {e["command"]: e["state"] for e in history.by_type["valve_outcome"]}
         first_reads = {e["command"]: e for e in history.by_type["valve_deliver"][::-1]}
         self.read_times = {command_id: read["t"] for command_id, read in first_reads.items()}
@@ -29,11 +32,21 @@ class ValveChecker:
             commands = [command for command in commands if self.may_affect_sample(command, sample)]
             if sample["open"] and not self.may_be_open(sample, commands):
                 yield Violation("valve_closed", "no unexpired command explains it", sample)
+            if sample["open"] and self.knows_own_revocation(sample):
+                yield Violation("valve_closed", "the controller knows that it is revoked", sample)
             if not sample["open"] and commands and self.must_be_open(sample, commands[-1]):
                 yield Violation("valve_open", f"closed despite {commands[-1]}", sample)
         for command in self.history.by_type["valve_command"]:
             if description := self.find_outcome_error(command):
                 yield Violation("valve_outcome", description, command)
+
+    def knows_own_revocation(self, sample: Event) -> bool:
+        return any(
+            event["node"] == sample["node"]
+            and event["t"] < sample["t"]
+            and not self.history.has_lost_disk(sample["node"], event["t"])
+            for event in self.own_revocations
+        )
 
     def may_affect_sample(self, command: Event, sample: Event) -> bool:
         """A command without a reply counts only if the controller's inbox shows an unknown id.
