@@ -177,5 +177,13 @@ traffic gave 14 s, but made the traffic later.
 Seed 3751 has a node whose only links are weak and end at the edge of an overloaded yard. One hello in
 20 arrived, their backoff allowed 15 a minute, and a reply had two attempts. Both now persist.
 
-Still failing: a pump whose few controllers share relays with an overloaded one (3887, 6237), and long
-chains of clusters with forged acknowledgements, where a backlog drains at 2 packets a second (4639).
+In seed 1584 only one end declared a weak link silent. It got no route update when the link recovered,
+and lost the next five beacons. A retraction is now answered.
+
+At commit e9438f0, the 77 yards and low-power clusters on `oqpsk-250k` among seeds 1 to 2,000 pass. So
+do 41 of 43 seeds that had failed, all of which were used for tuning; 59, 3887 and 6237 also depend
+on the corrected overload check. Seeds 4639 and 11544 fail `traffic_flows`. In 4639, a long chain of
+clusters with forged acknowledgements drains its backlog at 2 packets a second.
+
+Not fixed: one-way neighbours share the hello backoff with usable ones, and delayed a link by 75 s in
+one run of seed 1525. Preferring ids without failures would also slow a node's only weak link.
