@@ -79,3 +79,6 @@ rotations each; `docs/performance.md` has the full cases.
 count: 10,000 nodes give 1.35 with 3 pumps and with 30. That scenario rotated 10 s after traffic began,
 so two thirds of the steady-state window had no load. The same timing gives 1.41 on 10,000 nodes and
 1.5 instead of 1.3 on 3,333. It now rotates at 30 s.
+One run of 100,000 nodes with a 70 s warm-up then gave 1.66: 1.11 offers, 0.52 statuses and no
+beacons. 40,000 nodes give 1.44 with the full warm-up and 1.59 with 50 s, so the rest is probably the
+warm-up. That was not confirmed with a full-length run.
