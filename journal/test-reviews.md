@@ -44,6 +44,7 @@ earlier form and with the requirements.
 | `SinkholeAttractsRoutesUntilRevoked` polls every 50 ms instead of every second (fe58af8). | Only the proof that the attack had an effect is easier. The assertions after the revocation are unchanged. |
 | `FlowsOfTwoPumps` waits for a backlog of 8 instead of 12; `PacketQueueTest` has the new shares (9660b10). | 8 is the new refusal point, so the hazard is the same. The required deliveries are unchanged. |
 | `frames_per_node` subtracts the steady rate of confirmations, and `headroom_100000` rotates at 30 s (9bd4b4e). | Confirmations carry no order or key, and those above the steady rate still count. The steady window is now under load. |
+| The Python checker's request ids, message ids, altered orders and catch-up (5fbe1b1). | They only add checks. |
 
 Unordered readings depart from the promise that messages arrive in send order. They are marked, they
 need a lost controller disk, and [no design avoids both that and loss](lost-disks.md).

@@ -59,8 +59,9 @@ std::vector<bool> DeliveryDeadlines::find_saturated_nodes(double reading_load) c
     air_loads[node] += load;
     for (const NodeIndex neighbor : field.get_neighbors(node)) air_loads[neighbor] += load;
   }
-  std::vector<bool> is_saturated;
-  for (const double load : air_loads) is_saturated.push_back(load > 1);
+  std::vector<bool> is_saturated(air_loads.size());
+  for (NodeIndex node = 0; node < air_loads.size(); ++node)
+    is_saturated[node] = air_loads[node] > 1;
   return is_saturated;
 }
 
