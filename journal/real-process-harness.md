@@ -78,6 +78,9 @@ The whole scenario at 7f1ade8, on 8 cores at a load of 13 to 87, for seeds 101, 
 On seed 101 the packet counts agree within 0.6%, and real processes send 4% fewer calls. The probable
 cause is that their cold start is spread over a longer time and so collides less; that was not isolated.
 
+At af377c6, seeds 301 to 303 took 0.61, 0.64 and 0.49 s against 0.20, 0.21 and 0.20 s in `sim`, with
+frame counts within 2.3%. Those runs shared the host and its disk with four other meshes of 1,000 processes.
+
 ## Few cores, and a false verdict
 
 Before the coalescing, two shared cores delivered 118 of 1,492 readings of `standin_1000`. Single runs

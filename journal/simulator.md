@@ -181,6 +181,7 @@ More threads still help, so the default rose from 4 to one per core. Single runs
 | --- | --- | --- | --- | --- |
 | `full_40000_always_on`, seed 101 | 4 | about 30 | 74 million | 301 s |
 | The same, seed 102 | 6 | about 28 | 74 million | 217 s |
+| The same, seed 301, beside five meshes of 1,000 processes (af377c6) | 6 | about 20 | 69 million | 251 s |
 | `full_40000`, seed 102 | 6 | about 22 | 225 million | 287 s |
 
 In low power, 58% of the CPU time is polling, and no other function exceeds 2%.
