@@ -19,6 +19,12 @@ which shares no code with `src/harness`. It then also wrote the fixes of round 1
 | Docs | An accepted message fails only after a lost disk or a revocation | `no_loss` |
 | Docs | A pump that lost its disk is refilled | `pump_refill` |
 | Docs | A valve opens only before the expiry and for the duration; a close or restart closes it | `valve_closed`, `valve_open`, `valve_outcome` |
+| Docs | A controller closes its valve when it learns of its own revocation | `valve_closed`, from round 3 |
+| Docs | A node with an old or empty disk exchanges no new message with a revoked node | `catch_up`, from round 3 |
+| Docs | A retry with the same `request_id` returns the stored command, also after a restart | `request_id`, from round 3 |
+| Docs | A message id never names two payloads | `message_id`, from round 3 |
+| Docs | Valve commands share one ordered stream with other commands | `once_in_order`, from round 3 |
+| Docs | An altered order is refused | `orders_authentic`, from round 3 |
 | Docs | SIGKILL is safe at any instant, and a client can resume | `availability` |
 | Docs | The formats of the history and the report | `format`, `report` |
 
@@ -82,3 +88,52 @@ The checker found no violation in 19 simulations or in the power-loss history. T
 `traffic_flows` failed on `--random 7009`. On the second build of round 1, its delivery checks also
 failed on the strips of `--random 9023` and `9024`; neither was traced. 9024 still fails on de87254,
 with a median latency of 132 s.
+
+## Round 3: 9660b10
+
+A second checker, who had also written none of the product, listed the promises again and added the
+six checks marked above, each with an altered history that must fail it. The recorder now repeats a
+pump's last 50 commands after a restart and at the end, and submits an altered copy of each order. It
+repeats only commands that had a reply. The check of a revoked controller's valve is rarely exercised:
+among seeds 301 to 306, only 301 had a valve open at that moment.
+
+| Seeds (nodes) | Power | Slowest adoption | Latency p99 | Result |
+| --- | --- | --- | --- | --- |
+| 301 (66), 303 (82), 304 (42), 306 (98), 307 (122), 308 (82), 310 (26) | low | 2.0 s | 50 to 80 s | Passed |
+| 302 (66), 305 (82), 309 (30) | always on | 0.75 s | 50 to 60 s | Passed |
+
+Two new scenarios are in `tests/audit/promise_check/scenarios`. Both passed in `sim`, and
+`three_way_partition.toml` in `cluster run`. `cluster run` refuses a corrupt disk, so the last event of
+`strip_with_thief.toml` became an empty disk. On 5fbe1b1 that version passed in `cluster run`, both
+passed on seeds 8111 to 8122 in `sim`, and `split_and_heal.toml` on seeds 8131 to 8133.
+
+## Round 4: 00c2f42, new seeds
+
+| Seed | Power | Nodes | Accepted messages | Kills | Pauses | Slowest adoption | Latency p99 | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 401 | low | 66 | 10,091 | 76 | 60 | 1.75 s | 78 s | Passed |
+| 402 | always on | 66 | 9,240 | 73 | 62 | 0.75 s | 57 s | Passed |
+| 403 | low | 122 | 16,207 | 143 | 111 | 1.75 s | 100 s | Passed |
+| 404 | always on | 102 | 13,986 | 108 | 99 | 1.0 s | 58 s | Passed |
+| 405 | low | 82 | 11,886 | 117 | 64 | 2.0 s | 87 s | Passed |
+| 406 | low | 34 | 4,837 | 46 | 22 | 1.25 s | 62 s | Passed |
+| 407 | always on | 42 | 6,069 | 63 | 47 | 0.5 s | 51 s | Passed |
+| 408 | low | 98 | 12,772 | 97 | 63 | 2.25 s | 68 s | Passed |
+| 409 | low | 50 | 6,765 | 63 | 33 | 2.75 s | 67 s | Passed |
+| 410 | always on | 82 | 11,110 | 106 | 69 | 1.0 s | 64 s | Passed |
+
+Neither this checker nor the harness found a violation in these scenarios. The figures are the slowest
+adoption.
+
+| Scenario | Nodes | `sim`, seeds 4001 to 4003 | `cluster run`, seed 4001 |
+| --- | --- | --- | --- |
+| `split_and_heal.toml` | 1,000 | 2.0 s | 2.0 s |
+| `three_way_partition.toml` | 240 | 3.5 s | 2.5 s |
+| `strip_with_thief.toml` | 300 | 1.75 s | 1.75 s |
+
+No seed of rounds 3 and 4 was run twice on one back end. The slow drain of seed 203 did not recur on
+these seeds: with 66 to 82 nodes in low power, the latency p99 fell from 145-206 s to 65-87 s. Seed 203
+itself was not repeated.
+
+These runs do not cover a revoked pump, a full disk, a controller's full inbox or overload. SIGKILL
+keeps unsynced writes, so only the simulations cover power loss.
