@@ -102,6 +102,34 @@ TEST_P(RoutingTest, RelaysRebootUnderCommands) {
   EXPECT_LT(outcome.report["commands"]["latency_s"]["max"].get<double>(), 30);
 }
 
+TEST_P(RoutingTest, RouteThroughARestartedRelayExpiresDespiteItsAcknowledgements) {
+  static constexpr NodeId kRelay{2};
+  static constexpr NodeId kLeaf{3};
+  FaultScenario scenario(GetParam(), 3, 1);
+  scenario.duration = 60s;
+  scenario.traffic = {.reading_interval = 1s, .commands_per_s = 0};
+  scenario.add_event(10s, Action::kRestart, {kRelay});
+  FaultMesh mesh(scenario);
+  mesh.restrict_to_chain();
+  mesh.simulation.run_until(10s);
+  ASSERT_TRUE(find_route(mesh, kLeaf, kPump));
+
+  // Only link acknowledgements arrive, between loss bursts that make the link suspect.
+  mesh.simulation.set_drop_predicate(
+      [](NodeId receiver, const Frame& /*frame*/) { return receiver == kLeaf; });
+  for (ScenarioTime time = 10s; time < 38s; time += 2s) {
+    mesh.set_link_blocked(kRelay, kLeaf, true);
+    mesh.simulation.run_until(time + 1500ms);
+    mesh.set_link_blocked(kRelay, kLeaf, false);
+    mesh.simulation.run_until(time + 2s);
+  }
+  EXPECT_FALSE(find_route(mesh, kLeaf, kPump));
+
+  mesh.simulation.set_drop_predicate({});
+  EXPECT_TRUE(
+      mesh.simulation.wait_until([&] { return find_route(mesh, kLeaf, kPump).has_value(); }, 20s));
+}
+
 /// Removes kPump from a grid of 16 with a second pump in the opposite corner.
 void expect_routes_vanish(PowerMode power_mode, Action action) {
   constexpr NodeId kOtherPump{16};

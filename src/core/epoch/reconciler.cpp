@@ -7,6 +7,7 @@ constexpr unsigned kMaxAttemptCount = 6;
 /// Up to this many consecutive link failures, a status is repeated with the link's own backoff.
 constexpr unsigned kPromptRetryCount = 16;
 constexpr int kHintRequestIntervals = 4;
+constexpr Duration kLivenessCheckInterval = kBeaconInterval / 2;
 /// A link that carries nothing is not worth a query.
 constexpr Duration kUnusedSilenceTimeout = 3 * kSilenceTimeout;
 /// After a boot, how long other neighbours get to report once the first link is ready.
@@ -208,7 +209,7 @@ void Reconciler::query_hinted_neighbor(Instant now) {
 }
 
 void Reconciler::check_liveness(Instant now) {
-  liveness_check_at_ = now + kBeaconInterval / 2;
+  liveness_check_at_ = now + kLivenessCheckInterval;
   const Duration timeout = environment_.crowd.is_crowded() ? kSilenceTimeout : kSilenceTimeout / 2;
   for (const NeighborIndex index : links_.neighbors.get_sessions()) {
     Neighbor& neighbor = links_.neighbors[index];
@@ -216,7 +217,10 @@ void Reconciler::check_liveness(Instant now) {
       links_.neighbors.set_state(neighbor, LinkState::kUnauthenticated);
     }
     if (!neighbor.is_alive() || now - neighbor.heard_at < timeout) continue;
-    if (now - neighbor.heard_at > kUnusedSilenceTimeout) {
+    // A restarted neighbour's radio acknowledges queries, and its old adverts can close a loop.
+    const bool is_unanswered =
+        queried_.contains(index) && now - neighbor.heard_at >= timeout + kLivenessCheckInterval;
+    if (is_unanswered || now - neighbor.heard_at > kUnusedSilenceTimeout) {
       links_.neighbors.set_state(neighbor, LinkState::kSilent);
     } else if (now - neighbor.used_at < kSilenceTimeout && !queried_.contains(index)) {
       schedule_query(index);
