@@ -8,7 +8,7 @@ constexpr unsigned kSuspectFailureCount = 8;
 constexpr int kMinRefusalEighths = 16;
 constexpr int kMaxRefusalCount = 12;
 constexpr int kMaxFailureHalves = 16;
-constexpr Cost kSuspicionCost = 18 * kUnitCost;
+constexpr Cost kAvoidanceCost = 18 * kUnitCost;
 constexpr unsigned kMaxCountedAttempts = 32;
 constexpr Duration kMaxProbeInterval = 10min;
 
@@ -70,7 +70,7 @@ void LinkQuality::record_reception() {
 
 Cost LinkQuality::get_cost() const {
   const Cost cost = std::max(estimate_cost(snr_db_), measured_cost_);
-  return is_suspect_ ? static_cast<Cost>(cost + kSuspicionCost) : cost;
+  return is_avoided() ? static_cast<Cost>(cost + kAvoidanceCost) : cost;
 }
 
 bool LinkQuality::is_probe_due(Instant now) const {

@@ -35,8 +35,12 @@ class LinkQuality {
   /// True if transmissions have failed for longer than most loss bursts last. Routes avoid such a
   /// link but keep it as their last resort, because a retraction disturbs every node behind it.
   bool is_suspect() const { return is_suspect_; }
-  /// True if they have failed for longer than a loss burst or congestion explains. A neighbour that
-  /// has been heard since, at `heard_at`, gets twice the time.
+  /// A stalled neighbour answers but does not adopt the key, as with a full disk.
+  void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
+  /// True if get_cost() includes the penalty of a suspect or stalled link.
+  bool is_avoided() const { return is_suspect_ || is_stalled_; }
+  /// True if transmissions have failed for longer than a loss burst or congestion explains. A
+  /// neighbour that has been heard since, at `heard_at`, gets twice the time.
   bool has_failed(Instant now, Instant heard_at) const;
   /// True if a link that nothing needs is worth another attempt. The pause grows with the time for
   /// which it has been failing, so a one-way link costs almost nothing.
@@ -51,6 +55,7 @@ class LinkQuality {
   std::uint8_t refusal_count_ = 0;
   std::int8_t snr_db_ = 0;
   bool is_suspect_ = false;
+  bool is_stalled_ = false;
 };
 
 }  // namespace fieldmesh

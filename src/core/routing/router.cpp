@@ -12,7 +12,6 @@ constexpr std::size_t kMaxUnicastNeighborCount = 10;
 constexpr Cost kConsiderableCost = 4 * kUnitCost;
 /// A link is stalled once it has been mismatched for one to two of these intervals.
 constexpr Duration kStallCheckInterval = 4s;
-constexpr Cost kStalledLinkCost = 18 * kUnitCost;
 
 bool is_sequence_odd(Distance distance) { return to_underlying(distance.get_sequence()) % 2 == 1; }
 
@@ -149,8 +148,7 @@ void Router::validate_hop(const Neighbor& sender, const Packet& packet) {
 }
 
 void Router::update_link_cost(const Neighbor& neighbor) {
-  const auto cost = static_cast<Cost>(neighbor.quality.get_cost() +
-                                      (stalled_.contains(neighbor.index) ? kStalledLinkCost : 0));
+  const Cost cost = neighbor.quality.get_cost();
   if (std::abs(cost - table_.get_link_cost(neighbor.index)) < cost / 4) return;
   table_.set_link_cost(neighbor.index, cost);
   for (Route& route : table_.get_routes()) {
@@ -165,8 +163,8 @@ void Router::handle_link_change(const Neighbor& neighbor, LinkState previous_sta
   mismatched_.erase(neighbor.index);
   if (neighbor.state == LinkState::kMismatched) {
     stall_check_at_ = std::min(stall_check_at_, environment_.get_time() + kStallCheckInterval);
-  } else if (stalled_.contains(neighbor.index)) {
-    stalled_.erase(neighbor.index);
+  } else if (neighbor.quality.is_avoided()) {
+    links_.neighbors[neighbor.index].quality.set_stalled(false);
     if (neighbor.is_alive()) update_link_cost(neighbor);
   }
   if (!neighbor.is_alive()) {
@@ -203,31 +201,33 @@ void Router::update_route(Route& route) {
   const RouteSequence previous_sequence = route.distance.get_sequence();
   table_.select_next_hop(route);
 
-  const Instant now = environment_.get_time();
   if (route.is_reachable() != was_reachable) {
     route.request_count = 0;
     announce_reachability(route);
     if (&route == &get_home_route()) environment_.observer.on_route_changed(route.is_reachable());
   }
-  if (!route.is_reachable()) {
-    if (was_reachable || request_deadlines_[table_.get_index(route)] == kNever) {
-      schedule_request(route, now < route.active_until ? now : now + kInactiveDelay / 8);
-    }
-  } else if (!was_reachable || route.distance.get_sequence() > previous_sequence) {
+  if (route.is_reachable() &&
+      (!was_reachable || route.distance.get_sequence() > previous_sequence)) {
     notify_requesters(route);
   }
-  if (route.is_reachable() && is_starved(route)) {
+  schedule_starvation_request(route, was_reachable);
+  announce_change(route);
+}
+
+void Router::schedule_starvation_request(Route& route, bool was_reachable) {
+  const Instant now = environment_.get_time();
+  if (!is_starved(route)) {
+    route.request_count = 0;
+  } else if (route.is_reachable()) {
     // The cheaper adverts may merely be older than the change, unless the node's own link is the
     // cause or a neighbour is starved too.
-    const bool is_urgent = !route.requesters.empty() ||
-                           links_.neighbors[route.next_hop].quality.is_suspect() ||
-                           stalled_.contains(route.next_hop);
+    const bool is_urgent =
+        !route.requesters.empty() || links_.neighbors[route.next_hop].quality.is_avoided();
     schedule_request(route,
                      is_urgent && route.request_count == 0 ? now : now + kBeaconInterval * 3 / 2);
-  } else if (route.is_reachable()) {
-    route.request_count = 0;
+  } else if (was_reachable || request_deadlines_[table_.get_index(route)] == kNever) {
+    schedule_request(route, now < route.active_until ? now : now + kInactiveDelay / 8);
   }
-  announce_change(route);
 }
 
 bool Router::is_starved(const Route& route) const {
@@ -283,9 +283,9 @@ Instant Router::run_timers(Instant now) {
 
 void Router::find_stalled_links(Instant now) {
   stall_check_at_ = kNever;
-  for (const NeighborIndex index : links_.neighbors.get_sessions() - stalled_) {
+  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
     if (mismatched_.contains(index)) {
-      stalled_.insert(index);
+      links_.neighbors[index].quality.set_stalled(true);
       update_link_cost(links_.neighbors[index]);
     } else if (links_.neighbors[index].state == LinkState::kMismatched) {
       mismatched_.insert(index);

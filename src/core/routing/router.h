@@ -42,6 +42,7 @@ class Router final : public FrameSource {
   void update_route(Route& route);
   /// True if the route has no feasible next hop, or an unfeasible one that is considerably cheaper.
   bool is_starved(const Route& route) const;
+  void schedule_starvation_request(Route& route, bool was_reachable);
   void announce_reachability(const Route& route);
   void announce_change(const Route& route);
   void notify_requesters(Route& route);
@@ -65,7 +66,6 @@ class Router final : public FrameSource {
   Advertiser& advertiser_;
   NeighborSet awaiting_first_update_;
   NeighborSet mismatched_;  // Since the last stall check.
-  NeighborSet stalled_;
   std::size_t requesting_route_index_ = 0;
   std::array<Instant, kMaxPumpCount> request_deadlines_;
 };
