@@ -67,3 +67,26 @@ extrapolates from 150 s, in which the busiest controller gets 24 commands on ave
 
 **Retention.** The model test's 100 retained messages had not been verified. The bound is 103, six full
 pages of 17 and one message, and `MinimumRetentionOfReadMessagesIsExact` shows that it is reached.
+
+## A corrupt page header
+
+The ends of a log were the lowest and highest valid headers, so one flipped bit in the first or last
+header lost up to 4 KiB of acknowledged records, and a whole log of keys or orders, which usually has one
+page. `CorruptByteLosesWholeOrdersOnly` had started after the header. A lost key page also kept its key
+outside the log, where nothing wiped it.
+
+The difficulty is that a discarded page also has intact records behind an invalid header.
+
+| Option | Verdict |
+| --- | --- |
+| A second header in each page, or the sequence number in each record's checksum | Exact, but a new format, and existing flash would stay exposed. Not built. |
+| Zero every record of a discarded page | 42 ms a page, half an erase. Not built. |
+| Adopt any adjacent page that has an intact record | The index after the last page usually holds the discarded page of the previous lap. One flipped bit in its marker would append old records after new ones. Not built. |
+| **Decode the header's redundancy** (chosen) | No change of format and no RAM. |
+
+The discard marker differs from a header in three bytes, so a majority corrects one. The sequence number
+and the checksum each name the lap. The checksum has priority, because one flipped bit turns page 1 of a
+4-page ring into page 5. If both are corrupt, a page with free space after a full one is the last.
+
+The first version put a page of unknown lap at the front of the log. `PageHeaderTest` showed that in a
+full ring this can be the newest page, which would hide the older messages, so it is dropped instead.

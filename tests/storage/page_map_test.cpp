@@ -119,7 +119,7 @@ TEST(PageMapTest, CorruptHeaderInTheMiddleOfALogLosesNoRecord) {
   MemoryFlash flash = make_remapped_flash();
   const std::size_t logical_page = kOutboxRegion.first_page + kOutboxRegion.page_count / 2;
   std::size_t physical_page = 0;
-  while (find_logical_page(flash, physical_page, 0) != logical_page) ++physical_page;
+  while (find_logical_page(flash, physical_page, kPageHeaderBytes) != logical_page) ++physical_page;
   ASSERT_NE(physical_page, logical_page);
   flash.corrupt_byte(physical_page * kFlashPageBytes + 5, 1);
 

@@ -91,7 +91,7 @@ TEST(RevocationLogFaultTest, CorruptByteLosesWholeOrdersOnly) {
     }
   }
   const std::size_t written_bytes = initial.get_counters().written_word_count * kFlashWordBytes;
-  for (std::size_t offset = kPageHeaderBytes; offset < written_bytes; ++offset) {
+  for (std::size_t offset = 0; offset < written_bytes; ++offset) {
     MemoryFlash flash = initial;
     flash.corrupt_byte(kOrderRegion.first_page * kFlashPageBytes + offset, 0x10);
     const RevocationState state = ObservedLog(flash).log.get_state();

@@ -9,8 +9,8 @@ namespace fieldmesh {
 
 PageMap::PageMap(Flash& flash) : flash_(flash) {
   std::iota(physical_pages_.begin(), physical_pages_.end(), 0);
-  load_pages(0);
-  load_pages(kPageHeaderBytes);  // The first record identifies a page whose header is corrupt.
+  load_pages(kFlashWordBytes);
+  load_pages(kFlashPageBytes);  // Any record identifies a page whose header is corrupt.
 }
 
 void PageMap::read_bytes(std::size_t address, MutableByteView output) {
@@ -54,10 +54,10 @@ std::size_t PageMap::get_physical_address(std::size_t address) const {
   return physical_pages_[address / kFlashPageBytes] * kFlashPageBytes + address % kFlashPageBytes;
 }
 
-void PageMap::load_pages(std::size_t record_offset) {
+void PageMap::load_pages(std::size_t end_offset) {
   for (std::size_t physical_page = 0; physical_page < kFlashPageCount; ++physical_page) {
     if (is_allocated_[physical_page]) continue;
-    const auto page_index = find_logical_page(flash_, physical_page, record_offset);
+    const auto page_index = find_logical_page(flash_, physical_page, end_offset);
     if (page_index && !is_mapped_[*page_index]) map_page(*page_index, physical_page);
   }
 }

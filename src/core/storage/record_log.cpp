@@ -18,6 +18,9 @@ static_assert(get_record_bytes(kPageHeaderPayloadBytes) == kPageHeaderBytes);
 constexpr unsigned kImmediateWipeRetryCount = 8;
 /// The flash wears out long before this sequence number, and a higher one could wrap.
 constexpr std::uint32_t kMaxPage = INT32_MAX;
+/// Bounds the search for the sequence number of a log's only page. Only keys and orders shrink to
+/// one page, and this many laps hold 1.5 million keys.
+constexpr std::uint32_t kMaxSearchedLapCount = 4096;
 
 constexpr std::uint8_t kErasedByte = 0xFF;
 constexpr Word kErasedWord{kErasedByte, kErasedByte, kErasedByte, kErasedByte};
@@ -50,6 +53,37 @@ std::optional<Record> load_record(Flash& flash, std::size_t address, std::size_t
   return record;
 }
 
+ByteBuffer<kPageHeaderPayloadBytes> encode_page_header(std::uint32_t page) {
+  ByteBuffer<kPageHeaderPayloadBytes> payload;
+  Writer(payload).write_u8(kFormatVersion).write_u32(page);
+  return payload;
+}
+
+/// True if the page is erased or discarded. No byte of a header's type, size and version is wiped
+/// or erased, so their majority decides despite a corrupt byte or an interrupted erase.
+bool is_unused_page(Flash& flash, std::size_t page_index) {
+  Bytes<3> prefix;
+  flash.read_bytes(page_index * kFlashPageBytes, prefix);
+  return std::ranges::count(prefix, 0) + std::ranges::count(prefix, kErasedByte) >= 2;
+}
+
+/// Returns the first of `logical_pages` for which a record before `end_offset` was written.
+std::optional<std::size_t> match_logical_page(Flash& flash, std::size_t page_index,
+                                              std::size_t end_offset, FlashRegion logical_pages) {
+  if (is_unused_page(flash, page_index)) return std::nullopt;
+  for (std::size_t offset = 0; offset < end_offset; offset += kFlashWordBytes) {
+    const std::size_t address = page_index * kFlashPageBytes + offset;
+    Bytes<1> type;
+    flash.read_bytes(address, type);
+    if (type[0] == 0 || type[0] > to_underlying(RecordType::kLast)) continue;
+    for (std::size_t index = 0; index < logical_pages.page_count; ++index) {
+      const std::size_t logical_page = logical_pages.first_page + index;
+      if (load_record(flash, address, logical_page * kFlashPageBytes + offset)) return logical_page;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::size_t measure_written_bytes(Flash& flash, std::size_t page_index) {
@@ -65,22 +99,14 @@ std::size_t measure_written_bytes(Flash& flash, std::size_t page_index) {
 }
 
 std::optional<std::size_t> find_logical_page(Flash& flash, std::size_t physical_page,
-                                             std::size_t offset) {
-  Word first_word;
-  flash.read_bytes(physical_page * kFlashPageBytes, first_word);
-  if (first_word == kErasedWord || first_word == kWipedWord) return std::nullopt;
-  for (std::size_t page_index = 0; page_index < kFlashPageCount; ++page_index) {
-    if (load_record(flash, physical_page * kFlashPageBytes + offset,
-                    page_index * kFlashPageBytes + offset)) {
-      return page_index;
-    }
-  }
-  return std::nullopt;
+                                             std::size_t end_offset) {
+  return match_logical_page(flash, physical_page, end_offset, {0, kFlashPageCount});
 }
 
 RecordLog::RecordLog(Flash& flash, FlashRegion region, std::size_t spare_page_count)
     : flash_(flash), region_(region), spare_page_count_(spare_page_count) {
   load_page_headers();
+  if (!has_unsupported_version_) recover_damaged_pages();
   first_undiscarded_page_ = first_page_;
   if (next_page_ != 0) recover_end();
 }
@@ -208,6 +234,71 @@ void RecordLog::load_page_headers() {
   if (next_page_ - first_page_ > page_count) first_page_ = next_page_ - page_count;
 }
 
+/// A damaged page between two intact ones is in the log already.
+void RecordLog::recover_damaged_pages() {
+  if (next_page_ == 0) recover_only_page();
+  if (next_page_ == 0) return;
+  while (get_free_page_count() != 0 && is_damaged_page(next_page_) && has_opened_next_page()) {
+    ++next_page_;
+  }
+  while (get_free_page_count() != 0 && first_page_ != 0 && is_damaged_page(first_page_ - 1)) {
+    // Records out of order would hide more than one page.
+    const bool may_be_last = get_free_page_count() == 1 && is_full_page(next_page_ - 1);
+    if (may_be_last && score_page_header(first_page_ - 1) == 0) return;
+    --first_page_;
+  }
+}
+
+void RecordLog::recover_only_page() {
+  for (std::uint32_t slot = 0; slot < region_.page_count; ++slot) {
+    if (!is_damaged_page(slot)) continue;
+    std::uint32_t best_page = slot;
+    int best_score = 0;
+    for (std::uint32_t lap = 0; lap < kMaxSearchedLapCount; ++lap) {
+      const auto page = static_cast<std::uint32_t>(slot + lap * region_.page_count);
+      if (const int score = score_page_header(page); score > best_score) {
+        best_page = page;
+        best_score = score;
+      }
+    }
+    if (best_page < next_page_) continue;
+    first_page_ = best_page;
+    next_page_ = best_page + 1;
+  }
+}
+
+bool RecordLog::has_opened_next_page() const {
+  const auto page_count = static_cast<std::uint32_t>(region_.page_count);
+  const int score = score_page_header(next_page_);
+  const int previous_score =
+      next_page_ < page_count ? 0 : score_page_header(next_page_ - page_count);
+  if (score != previous_score) return score > previous_score;
+  // Only the last page of a log has room for a record.
+  return is_full_page(next_page_ - 1) && (next_page_ < page_count || !is_full_page(next_page_));
+}
+
+bool RecordLog::is_damaged_page(std::uint32_t page) const {
+  const std::size_t page_index = get_page_index(page);
+  const std::size_t address = page_index * kFlashPageBytes;
+  return !load_record(flash_, address, address) &&
+         match_logical_page(flash_, page_index, kFlashPageBytes, {page_index, 1});
+}
+
+bool RecordLog::is_full_page(std::uint32_t page) const {
+  return kFlashPageBytes - measure_written_bytes(flash_, get_page_index(page)) <
+         get_record_bytes(kMaxRecordPayloadBytes);
+}
+
+int RecordLog::score_page_header(std::uint32_t page) const {
+  const std::size_t address = get_address(get_page_begin(page));
+  Bytes<kPageHeaderBytes> header;
+  flash_.read_bytes(address, header);
+  const auto payload = encode_page_header(page);
+  const Word checksum = compute_checksum(address, RecordType::kPageHeader, payload);
+  if (std::ranges::equal(ByteView(header).last(checksum.size()), checksum)) return 2;
+  return Reader(ByteView(header).subspan(kRecordHeaderBytes + 1)).read_u32() == page ? 1 : 0;
+}
+
 void RecordLog::recover_end() {
   const LogPosition page_begin = get_page_begin(next_page_ - 1);
   end_ = page_begin +
@@ -248,8 +339,7 @@ bool RecordLog::open_page() {
   while (erased_page_count_ == 0) {
     if (!step_spare_page()) return false;
   }
-  ByteBuffer<kPageHeaderPayloadBytes> header;
-  Writer(header).write_u8(kFormatVersion).write_u32(next_page_);
+  const auto header = encode_page_header(next_page_);
   // A retry after a failure writes the same bytes, so the page needs no further erase.
   const LogPosition page_begin = get_page_begin(next_page_);
   if (!write_record(get_address(page_begin), RecordType::kPageHeader, header)) return false;

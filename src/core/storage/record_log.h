@@ -52,6 +52,7 @@ enum class RecordType : std::uint8_t {
   kInboxMessage = 7,
   kInboxCheckpoint = 8,
   kInboxRelativeMessage = 9,
+  kLast = kInboxRelativeMessage,
 };
 
 struct Record {
@@ -66,10 +67,10 @@ enum class LogError : std::uint8_t { kFull, kIoFailure, kUnsupportedVersion };
 
 /// Returns the size of the shortest word-aligned prefix of a page after which all is erased.
 std::size_t measure_written_bytes(Flash& flash, std::size_t page_index);
-/// Returns the logical page for which the record at `offset` in `physical_page` was written, unless
-/// that record is invalid or the page is discarded.
+/// Returns the logical page for which the first intact record of `physical_page` was written,
+/// unless none starts before `end_offset` or the page is discarded.
 std::optional<std::size_t> find_logical_page(Flash& flash, std::size_t physical_page,
-                                             std::size_t offset);
+                                             std::size_t end_offset);
 
 class RecordLog {
  public:
@@ -114,6 +115,17 @@ class RecordLog {
   std::size_t get_address(LogPosition position) const;
   bool write_record(std::size_t address, RecordType type, ByteView payload);
   void load_page_headers();
+  /// Extends the log at both ends by the pages whose headers are corrupt.
+  void recover_damaged_pages();
+  void recover_only_page();
+  /// Decides whether the damaged page at the index of next_page_ is that page or one of the
+  /// previous lap.
+  bool has_opened_next_page() const;
+  /// True if the index of `page` has an intact record and a corrupt header, and is not discarded.
+  bool is_damaged_page(std::uint32_t page) const;
+  bool is_full_page(std::uint32_t page) const;
+  /// Returns 2 if the stored checksum is that of `page`, 1 if only the sequence number is, or 0.
+  int score_page_header(std::uint32_t page) const;
   void recover_end();
   bool discard_released_page();
   bool step_spare_page();
