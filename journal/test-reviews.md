@@ -51,18 +51,28 @@ need a lost controller disk, and [no design avoids both that and loss](lost-disk
 
 ## Overload beside another pump
 
-`traffic_flows` decided overload per pump, as if each had its own channel. In seed 59, three pumps share
-one yard on `oqpsk-250k`. Two are offered 94 and 55 readings a second, which as full frames take 1.2
-channels, and the third gets 10. The third was held to the latency bound, which applies only below the
-radio's capacity. Seeds 188, 252, 2589, 2936 and 5328 also have one pump beside an overloaded one.
+Random seeds 59, 188, 252, 2589, 2936 and 5328 have a pump within its capacity beside an overloaded one,
+all on `oqpsk-250k`, and its readings were late. 36c48fd exempted a message if every path between its
+ends crossed "saturated air". A second model reviewed that and **reverted it**.
 
-| Option | Verdict |
-| --- | --- |
-| Keep the check, and schedule the air fairly among pumps | Not promised: above capacity, traffic may be delayed or refused. |
-| Exempt the whole run if any pump is overloaded | Too weak: a distant pump would go unchecked. |
-| **Exempt a message only if every path between its ends crosses saturated air** (chosen) | The six seeds pass. |
+The exemption counted an overloaded pump's traffic against one channel at all of its neighbours. The
+radio has 16, and each pump has its own receiver, so that sum is not a capacity of the radio. To test
+whether the radio can carry the late messages, the workload was thinned at the overloaded pumps only, as
+if their controllers had held or refused the excess, which the design permits. The other pump's
+messages, the faults and the firmware were the same. Late messages under the per-pump check, at 4645989:
 
-Saturation counts only the traffic of overloaded pumps, and only at its source and destination, so it
-does not depend on the routes that the protocol chose. A run without an overloaded pump is checked as
-before, and exempt traffic still must not stall. This is a weaker check in those runs, not a fix of the
-system: the lightly loaded pump's readings took up to 226 s in seed 59 and 284 s in seed 188.
+| Seed | Offered to the light pump, per s | Delivered to overloaded pumps meanwhile, per s | As generated | Thinned to 90% of the threshold | To 50% |
+| --- | --- | --- | --- | --- | --- |
+| 59 | 11 | 54 | 0 | 0 | 0 |
+| 188 | 10 | 41 | 218 | 40 | 0 |
+| 252 | 24 | 31 | 373 | 0 | 0 |
+| 2589 | 10 | 35 | 9 | 0 | 0 |
+| 2936 | 19 | 86 | 0 | 0 | 0 |
+| 5328 | 8 | 38 | 327 | 99 | 0 |
+
+In each seed a schedule exists that meets the bound, so the delay comes from how the mesh shares relays
+and the control channel among pumps. Seeds 59 and 2936 did not need the exemption at all. The other four
+fail again, as a known defect of the system.
+
+The 90% column counts late messages of every pump. It shows that the per-pump threshold is optimistic in
+low power when several pumps share an area: those runs have no overloaded pump.

@@ -213,7 +213,7 @@ TEST(EventualDelivery, ExemptsANodeOnlyWhileAFaultCutsItOff) {
   }
 }
 
-TEST(TrafficFlows, AnotherPumpsOverloadExemptsOnlyRoutesThroughItsAir) {
+TEST(TrafficFlows, AnotherPumpsOverloadExemptsNoMessage) {
   // Pump 1 has three controllers, and pump 2 has two, which are within its capacity.
   const auto list_failed_checks = [](std::uint32_t source, bool is_delivered) {
     ScriptedRun run(R"(warmup_s = 120
@@ -232,7 +232,7 @@ TEST(TrafficFlows, AnotherPumpsOverloadExemptsOnlyRoutesThroughItsAir) {
     }
     return run.list_failed_checks();
   };
-  EXPECT_THAT(list_failed_checks(6, true), IsEmpty());
+  EXPECT_THAT(list_failed_checks(6, true), ElementsAre("traffic_flows"));
   EXPECT_THAT(list_failed_checks(7, true), ElementsAre("traffic_flows"));
   EXPECT_THAT(list_failed_checks(6, false), ElementsAre("eventual_delivery"));
 }

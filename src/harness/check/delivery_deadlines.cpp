@@ -42,41 +42,8 @@ DeliveryDeadlines::DeliveryDeadlines(const Evidence& evidence) : evidence_(evide
                                                      : scenario.traffic.get_readings_per_s();
     loads_[evidence.field.get_pump(node)] += rate / capacity_per_s;
   }
-  find_overloaded_controllers(
-      find_saturated_nodes(scenario.traffic.get_readings_per_s() / capacity_per_s));
   for (const Phase& phase : evidence.truth.get_phases()) {
     insider_end_times_.push_back(evidence.find_insider_end_times(phase));
-  }
-}
-
-std::vector<bool> DeliveryDeadlines::find_saturated_nodes(double reading_load) const {
-  const Field& field = evidence_.field;
-  std::vector<double> air_loads(field.get_node_count());
-  for (NodeIndex node = 0; node < field.get_node_count(); ++node) {
-    const double pump_load = loads_.at(field.get_pump(node));
-    if (pump_load <= 1) continue;
-    const double load = field.is_pump(node) ? pump_load : reading_load;
-    air_loads[node] += load;
-    for (const NodeIndex neighbor : field.get_neighbors(node)) air_loads[neighbor] += load;
-  }
-  std::vector<bool> is_saturated(air_loads.size());
-  for (NodeIndex node = 0; node < air_loads.size(); ++node)
-    is_saturated[node] = air_loads[node] > 1;
-  return is_saturated;
-}
-
-void DeliveryDeadlines::find_overloaded_controllers(const std::vector<bool>& is_saturated) {
-  const Field& field = evidence_.field;
-  is_overloaded_.resize(field.get_node_count());
-  if (std::find(is_saturated.begin(), is_saturated.end(), true) == is_saturated.end()) return;
-  const auto is_unsaturated = [&](NodeIndex first, NodeIndex second) {
-    return !is_saturated[first] && !is_saturated[second];
-  };
-  for (const NodeIndex pump : field.get_pumps()) {
-    const std::vector<std::uint32_t> hop_counts = count_hops(field, is_unsaturated, {pump});
-    for (NodeIndex node = 0; node < field.get_node_count(); ++node) {
-      if (field.get_pump(node) == pump) is_overloaded_[node] = hop_counts[node] == kUnreached;
-    }
   }
 }
 

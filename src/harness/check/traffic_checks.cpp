@@ -7,7 +7,7 @@
 namespace fieldmesh::harness {
 namespace {
 
-/// A pump whose overloaded traffic gets no acknowledgement for this long has stalled.
+/// An overloaded pump whose traffic gets no acknowledgement for this long has stalled.
 constexpr Duration kStallTimeout = 60s;
 
 /// True if the message is still to be acknowledged, between nodes that end up connected.
@@ -31,7 +31,7 @@ void check_traffic_flows(const Evidence& evidence, ViolationList& violations) {
   for (const MessageRecord& message : evidence.messages) {
     const bool is_refused = message.outcome == SendOutcome::kRefused;
     if (!is_refused && !(message.is_accepted() && message.is_delivered())) continue;
-    if (deadlines.is_overloaded(message)) continue;
+    if (deadlines.is_overloaded(message.get_pump())) continue;
     const ScenarioTime base_deadline = deadlines.get_base_deadline(message);
     if (!is_refused && message.delivery_time <= base_deadline) continue;
 
@@ -55,14 +55,12 @@ void check_eventual_delivery(const Evidence& evidence, ViolationList& violations
   const DeliveryDeadlines deadlines(evidence);
   std::vector<bool> is_draining(evidence.field.get_node_count());
   for (const MessageRecord& message : evidence.messages) {
-    if (message.is_acknowledged() && message.ack_time > evidence.end_time - kStallTimeout &&
-        deadlines.is_overloaded(message)) {
-      is_draining[message.get_pump()] = true;
+    if (message.is_acknowledged() && message.ack_time > evidence.end_time - kStallTimeout) {
+      is_draining[message.get_pump()] = deadlines.is_overloaded(message.get_pump());
     }
   }
   for (const MessageRecord& message : evidence.messages) {
-    if (!is_outstanding(evidence, message)) continue;
-    if (deadlines.is_overloaded(message) && is_draining[message.get_pump()]) continue;
+    if (!is_outstanding(evidence, message) || is_draining[message.get_pump()]) continue;
     if (deadlines.get_deadline(message) > evidence.end_time) continue;
     violations.add_violation(
         "eventual_delivery", evidence.end_time, evidence.field.get_id(message.source),
