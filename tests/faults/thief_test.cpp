@@ -1,5 +1,6 @@
 // Replays and forgeries by a simulated thief, before and after its revocation.
 #include "core/epoch/key_offer.h"
+#include "core/epoch/order_messages.h"
 #include "faults/fault_mesh.h"
 #include "harness/adversary/stolen_secrets.h"
 
@@ -120,6 +121,68 @@ TEST_P(ThiefTest, ForgedOrderInKeyOfferHasBoundedCostAndNoEffect) {
   mesh.simulation.run_until(kAttackDuration + 6s);
   mesh.expect_common_key(2, {kThief});
   expect_all_acknowledged(mesh.expect_no_violation());
+}
+
+TEST_P(ThiefTest, ForgedOrderBroadcastsHaveBoundedCostAndNoEffect) {
+  constexpr Duration kAttackDuration = 120s;
+  FaultScenario scenario(GetParam(), 4, 4);
+  scenario.duration = kAttackDuration;
+  scenario.add_event(0s, Action::kSteal, {kThief});
+  FaultMesh mesh(scenario);
+  mesh.simulation.run_until(0s);
+  int relayed_count = 0;
+  mesh.add_frame_tap([&](NodeId /*sender*/, const Frame& frame) {
+    relayed_count += frame.header.type == FrameType::kOrderBroadcast ? 1 : 0;
+  });
+  SeededEntropy entropy(radio::Random(1));
+  const NodeIds victims{NodeId{2}, NodeId{5}, NodeId{7}, NodeId{10}};
+  for (ScenarioTime time = 0s; time < kAttackDuration; time += 100ms) {
+    mesh.simulation.run_until(time);
+    const bool is_single_chunk = time % 200ms == 0s;
+    const ByteVector order =
+        Authority(entropy).sign_revocation(make_id_range(1, is_single_chunk ? 1 : 100))->bytes;
+    const OrderHead head = parse_order(order).value();
+    // A different source does not renew the budget.
+    const NodeId source = static_cast<NodeId>(1 + time / 100ms % 20);
+    for (const NodeId id : victims) {
+      for (std::size_t index = 0; index < head.chunk_count; ++index) {
+        mesh.simulation.get_node(id).inject_frame(encode_order_broadcast(
+            source, {.message = {{head.id, index}, head.get_layout().get_chunk(order, index)}}));
+      }
+    }
+  }
+
+  EXPECT_EQ(relayed_count, 0);
+  for (const NodeId id : make_id_range(1, 16)) {
+    SCOPED_TRACE(to_underlying(id));
+    const std::uint32_t check_count = mesh.get_drop_count(id, DropReason::kBadOrder);
+    EXPECT_EQ(check_count > 0, std::ranges::count(victims, id) > 0);
+    EXPECT_LE(check_count, 2 + kAttackDuration / kForgeryPenalty);
+    const FlashWear& wear = mesh.simulation.get_node(id).get_disk().get_wear();
+    EXPECT_EQ(wear.key_byte_count + wear.order_byte_count, 0U);
+  }
+  mesh.expect_common_key(0);
+  expect_all_acknowledged(mesh.expect_no_violation());
+}
+
+TEST_P(ThiefTest, LargeOrdersPassAThiefThatForgesAndReplaysTheirChunks) {
+  FaultScenario scenario(GetParam(), 4, 4);
+  scenario.duration = 200s;
+  NodeIds ids = scenario.add_spare_nodes(1000);
+  scenario.add_event(1s, Action::kSteal, {kThief}).attacks = {Attack::kReplay, Attack::kForgeEpoch};
+  scenario.add_revocation(10s, NodeIds(ids.begin(), ids.begin() + 100), {kPump});
+  ids.push_back(kThief);
+  scenario.add_revocation(70s, NodeIds(ids.begin() + 500, ids.end()), {kPump});
+  scenario.add_revocation(130s, ids, {kPump});
+  FaultMesh mesh(scenario);
+  int spoofed_count = 0;
+  mesh.add_frame_tap([&](NodeId sender, const Frame& frame) {
+    const bool is_spoofed = sender != frame.header.source;
+    spoofed_count += is_spoofed && frame.header.type == FrameType::kOrderBroadcast ? 1 : 0;
+  });
+  expect_all_acknowledged(mesh.expect_no_violation());
+  EXPECT_GT(spoofed_count, 100);
+  mesh.expect_common_key(1001, {kThief});
 }
 
 TEST_P(ThiefTest, RevokedThiefForgesLinkAcknowledgementsBesidePump) {

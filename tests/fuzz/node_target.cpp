@@ -29,7 +29,8 @@ enum class Action : std::uint8_t {
   kOpenValve,
   kRestartNode,
   kRenewSession,
-  kDropFrames,  // The argument is the frame type.
+  kDropFrames,      // The argument is the frame type.
+  kBroadcastChunk,  // The data is the source id, the chunk index and a mask for the frame's body.
   kCount,
 };
 
@@ -72,6 +73,9 @@ class NodeRun {
         break;
       case Action::kSendOffer:
         send_offer(node, sign_order(argument), data);
+        break;
+      case Action::kBroadcastChunk:
+        broadcast_chunk(node, sign_order(argument), data);
         break;
       case Action::kMutatePlaintext:
         mesh_.crypto.mutate_plaintext = [data, skip_count = argument %
@@ -136,6 +140,17 @@ class NodeRun {
     if (order.size() > kMaxOrderHeadBytes) order.clear();
     xor_bytes(order, mask);
     if (insider_->find_session(node.id) != nullptr) insider_->send_offer(node, order);
+  }
+  static void broadcast_chunk(NodeDevice& node, ByteView order, ByteView data) {
+    Reader reader(data);
+    const OrderHead head = parse_order(order).value();
+    const NodeId source{reader.read_u8() % 8U + 1};
+    const std::size_t index = reader.read_u8() % head.chunk_count;
+    FrameBuffer frame = encode_order_broadcast(
+        source, {.message = {{head.id, index}, head.get_layout().get_chunk(order, index)}});
+    const std::size_t body_size = parse_frame(frame).value().body.size();
+    xor_bytes(MutableByteView(frame).last(body_size), reader.read_remaining());
+    node.receive_frame(frame);
   }
 
   test::TestMesh mesh_;

@@ -75,6 +75,9 @@ Seeds generate_wire_seeds() {
   pump.get_node().submit_order(mesh.sign_revocation(NodeId{10})).value();
   mesh.run_for(1s);
   for (const FrameBuffer& frame : mesh.sent_frames) seeds.add_bytes(frame);
+  seeds.add_bytes(encode_order_broadcast(
+      pump.id,
+      {.message = {.chunk = mesh.sign_revocation(NodeId{11})}, .previous_order_id = OrderId{1}}));
   seeds.add_bytes(encode_certificate(pump.identity.certificate));
   return seeds;
 }

@@ -40,6 +40,7 @@ void Adversary::handle_step(const Step& step) {
   if (step.action == Action::kRevoke || step.action == Action::kRotate) {
     // An order that this log refuses is refused by every node too.
     std::ignore = knowledge_->public_orders.add_order(step.order.bytes);
+    knowledge_->signed_orders.push_back(step.order.bytes);
     if (is_recording_) knowledge_->secrets.add_order(knowledge_->root_key, step.order.bytes);
   }
 }

@@ -31,6 +31,31 @@ FrameBuffer build_hello(AttackContext& context, const Certificate& certificate, 
   return encode_hello(certificate, victim, context.entropy.generate_array<HandshakeNonce>());
 }
 
+/// An order broadcast has no tag, so even a revoked thief can name any source and predecessor.
+FrameBuffer build_order_broadcast(AttackContext& context, NodeId neighbor,
+                                  const OrderChunkMessage& message) {
+  OrderBroadcast broadcast{.message = message};
+  if (message.position.chunk_index == 0 && context.draw_index(2) == 0) {
+    broadcast.previous_order_id = context.entropy.generate_array<OrderId>();
+  }
+  return encode_order_broadcast(context.draw_index(2) == 0 ? context.own_id : neighbor, broadcast);
+}
+
+struct PublicChunk {
+  ExpectedChunk position;
+  OrderChunk bytes;
+};
+
+/// Returns any chunk of any order that the operator has signed.
+std::optional<PublicChunk> draw_public_chunk(AttackContext& context) {
+  if (context.knowledge.signed_orders.empty()) return std::nullopt;
+  const ByteVector& order = context.draw_item(context.knowledge.signed_orders);
+  const OrderHead head = parse_order(order).value();
+  const std::size_t chunk_index = context.draw_index(head.chunk_count);
+  return PublicChunk{{head.id, chunk_index},
+                     OrderChunk(head.get_layout().get_chunk(order, chunk_index))};
+}
+
 // ---- replay ----
 
 AttackFrame replay_neighbor_frame(AttackContext& context, NodeId victim) {
@@ -51,6 +76,13 @@ AttackFrame replay_distant_frame(AttackContext& context, NodeId /*victim*/) {
   const Recording::Samples& samples = context.knowledge.recording.get_samples();
   if (samples.empty()) return std::nullopt;
   return context.draw_item(context.draw_item(samples).second.get_frames());
+}
+
+/// Includes compacted orders, and heads whose later chunks never follow.
+AttackFrame replay_order_chunk(AttackContext& context, NodeId victim) {
+  const auto chunk = draw_public_chunk(context);
+  if (!chunk || context.knowledge.is_field_partitioned) return std::nullopt;
+  return build_order_broadcast(context, victim, {chunk->position, chunk->bytes});
 }
 
 // ---- impersonate ----
@@ -206,19 +238,46 @@ OrderChunk read_newest_order_head(const Knowledge& knowledge) {
   return knowledge.public_orders.read_chunk(order_count - 1, 0).value();
 }
 
-AttackFrame offer_forged_order(AttackContext& context, NodeId victim) {
+/// Returns an order with a random signature for `id_count` ids from that of a neighbour on.
+ByteVector forge_order(AttackContext& context, std::uint32_t id_count) {
   struct RandomSigner final : RootSigner {
     Signature signature{};
     Signature sign_message(ByteView /*message*/) const override { return signature; }
   } signer;
   context.entropy.fill_random(signer.signature);
-  const std::array ids{context.draw_neighbor().value()};
-  Bytes<OrderLayout(1).get_total_size()> order{};
+  const std::uint32_t first_id =
+      std::min(to_underlying(context.draw_neighbor().value()), kMaxNodeId + 1 - id_count);
+  std::vector<NodeId> ids;
+  for (std::uint32_t index = 0; index < id_count; ++index) ids.push_back(NodeId{first_id + index});
+  ByteVector order(OrderLayout(id_count).get_total_size());
   encode_order(context.knowledge.crypto, signer, context.draw_index(2) * kMaxRotationCount, ids,
                order);
+  return order;
+}
+
+AttackFrame offer_forged_order(AttackContext& context, NodeId victim) {
+  const ByteVector order = forge_order(context, 1);
   const RevocationState state =
       context.knowledge.public_orders.preview_state(parse_order_head(order).value());
   return offer_own_key(context, victim, state, order);
+}
+
+/// Any chunk of a forged order of one or of two chunks.
+AttackFrame broadcast_forged_order(AttackContext& context, NodeId victim) {
+  const ByteVector order = forge_order(
+      context, context.draw_index(2) == 0 ? 1 : OrderLayout::kMaxSingleChunkIdCount + 1);
+  const OrderHead head = parse_order(order).value();
+  const std::size_t chunk_index = context.draw_index(head.chunk_count);
+  return build_order_broadcast(
+      context, victim, {{head.id, chunk_index}, head.get_layout().get_chunk(order, chunk_index)});
+}
+
+/// Claims the position of a genuine chunk, which may also make a relay skip that chunk.
+AttackFrame broadcast_altered_chunk(AttackContext& context, NodeId victim) {
+  auto chunk = draw_public_chunk(context);
+  if (!chunk) return std::nullopt;
+  ++chunk->bytes[context.draw_index(chunk->bytes.size())];
+  return build_order_broadcast(context, victim, {chunk->position, chunk->bytes});
 }
 
 /// Races the operator's order with a key that the thief knows.
@@ -279,7 +338,7 @@ AttackFrame send_recorded_certificate(AttackContext& context, NodeId victim) {
 std::vector<Tactic> list_tactics(Attack attack) {
   switch (attack) {
     case Attack::kReplay:
-      return {replay_neighbor_frame, replay_key_frame, replay_distant_frame};
+      return {replay_neighbor_frame, replay_key_frame, replay_distant_frame, replay_order_chunk};
     case Attack::kImpersonate:
       return {forge_neighbor_beacon, forge_link_source, forge_packet_origin, forge_neighbor_hello};
     case Attack::kSinkhole:
@@ -287,8 +346,8 @@ std::vector<Tactic> list_tactics(Attack attack) {
     case Attack::kForgeAck:
       return {forge_receipt, reflect_segment};
     case Attack::kForgeEpoch:
-      return {offer_forged_order, offer_key_with_public_order, relay_bare_order,
-              offer_competing_key};
+      return {offer_forged_order,  offer_key_with_public_order, relay_bare_order,
+              offer_competing_key, broadcast_forged_order,      broadcast_altered_chunk};
     case Attack::kRequestKey:
       return {query_without_key, request_orders, rejoin_with_stolen_identity};
     case Attack::kHandshakeFlood:

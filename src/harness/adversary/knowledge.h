@@ -30,6 +30,8 @@ struct Knowledge {
   NullObserver null_observer;
   /// Holds each order from the moment that it is signed.
   RevocationLog public_orders;
+  /// Also those that public_orders has dropped.
+  std::vector<ByteVector> signed_orders;
   const RevocationState initial_state;
   /// No signal crosses a partition, so thieves relay no order while one lasts.
   bool is_field_partitioned = false;
