@@ -68,6 +68,21 @@ extrapolates from 150 s, in which the busiest controller gets 24 commands on ave
 **Retention.** The model test's 100 retained messages had not been verified. The bound is 103, six full
 pages of 17 and one message, and `MinimumRetentionOfReadMessagesIsExact` shows that it is reached.
 
+**The worst seed's 10.0 years is sampling error.** The report takes the highest rate of 150 s. In that
+window the busiest controller gets 24 commands with a standard deviation of 5, the worst of 12 pumps and 10
+seeds gets far more, and the one revocation counts as if it recurred every 150 s. The same one-pump cell
+over a longer `duration_s`, at 4645989:
+
+| Seed | 150 s | 3,000 s |
+| --- | --- | --- |
+| 1 | 12.7 years | 12.8 years |
+| 2 | 12.7 | 12.5 |
+| 3 | 10.4 | 12.5 |
+
+That agrees with the 12.6 years of `HeavyWearTest`, which counts real erases. Readings are two thirds of
+that controller's writes, and 200 of their 236 bytes are payload. Dropping the settlement record would
+gain 5%, so the format was left alone, and so was the estimate.
+
 ## A corrupt page header
 
 The ends of a log were the lowest and highest valid headers, so one flipped bit in the first or last

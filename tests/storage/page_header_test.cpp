@@ -153,7 +153,9 @@ TEST(CorruptHeaderTest, PageOfUnknownPositionIsDroppedRatherThanReordered) {
     corrupt_header(flash, page, kWholeMask);
     const auto records = read_records(flash);
     EXPECT_GE(records.size(), expected.size() - kRecordsPerPage);
-    EXPECT_FALSE(std::ranges::search(expected, records).empty()) << page;
+    EXPECT_TRUE(std::search(expected.begin(), expected.end(), records.begin(), records.end()) !=
+                expected.end())
+        << page;
   }
 }
 
@@ -172,7 +174,7 @@ TEST(CorruptHeaderTest, CurrentKeySurvivesAndIsWipedByTheNext) {
   EXPECT_EQ(KeyStore(pages).load_key().value().epoch, Epoch{2});
   save_key(3);
   const auto bytes = read_region(flash, {0, kFlashPageCount});
-  EXPECT_TRUE(std::ranges::search_n(bytes, 4, 2).empty());
+  EXPECT_TRUE(std::search_n(bytes.begin(), bytes.end(), 4, 2) == bytes.end());
 }
 
 TEST(CorruptHeaderTest, MultiChunkOrderSurvivesInTheOnlyPageOfAWrappedLog) {
