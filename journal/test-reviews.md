@@ -19,7 +19,7 @@ earlier form and with the requirements.
 | --- | --- | --- |
 | `adoption_deadline` | A snapshot taken between a hand-over and its write counted as holding the order. | Only a `revocation` or `epoch` event proves that. |
 | `secrecy_control`, seed 1541 | A wrap for an honest node counted as one that the thief must open, because their ids had equal low 16 bits. | Such a wrap counts only if it opens. `secrecy` is unchanged. |
-| `RouteAvoidsANextHopThatCannotStoreAnOrder`, limit 15 s | The limit had no basis: over 30 beacon phases the reading took 10 to 20 s, and an unrelated change moved the phase. | A short bypass must take at most 9 s (7 to 8 s measured, up to 19 s before 9660b10). The long one gets two beacon intervals more. The reviewer wrote this test and its replacement. |
+| `RouteAvoidsANextHopThatCannotStoreAnOrder`, limit 15 s | The limit had no basis: over 30 beacon phases the reading took 10 to 20 s, and an unrelated change moved the phase. | A short bypass must take at most 9 s (7 to 8 s measured, up to 19 s before 9660b10). The long one first got 25 s. A second model measured it at 7.2 s in each of 196 phases, so that limit was weaker than the original without need. Both now have 9 s at four phases, and all 8 cases fail without the stalled-link penalty. |
 
 ## Accepted
 
@@ -76,3 +76,24 @@ fail again, as a known defect of the system.
 
 The 90% column counts late messages of every pump. It shows that the per-pump threshold is optimistic in
 low power when several pumps share an area: those runs have no overloaded pump.
+
+## Tests that replay one seed
+
+A generated scenario takes another course after any change, so a test of one seed may stop reaching the
+mechanism for which it was added. Each mechanism was switched off in turn, at b23cf3d:
+
+| Switched off | Seed tests that fail | Direct tests that fail |
+| --- | --- | --- |
+| The answer to a retraction | `RouteReturnsOverAWeakLinkThatOnlyOneEndLost` | None. Added `RetractionIsAnsweredWithTheReceiversRoute`. |
+| Persistent handshakes on a weak link | `KeyReachesTheEdgeOfAnOverloadedYard` | None. Added `ReplyToAWeakRequiredHelloHasMoreAttempts`. |
+| Lag detection | `KeyReachesTheEdgeOfAnOverloadedYard` | 2 |
+| The channel meter | `YardCatchesUpAfterAPauseHasAgedEveryPhase`, `YardDeliversItsBacklogAfterAMassRestart` | 3 |
+| The limits on hellos and queries that replays cause | None | 2, for hellos only. Added `ReplayedBeaconsCauseNoQueryOnACongestedChannel`. |
+| Full attempts for key exchanges in a crowd | None | None. Added `OrderRequestInACrowdHasAsManyAttemptsAsTraffic`. |
+| Shorter series of calls under congestion | None | None. Added `SeriesOfCallsToASleepingNodeIsShorter`. |
+
+`ReplayingThiefDoesNotStopAClustersTraffic` passed under every mutation, so it is now only one more
+random scenario. All five stay, because a violation in any of them is a defect.
+
+`OneOrderOf1000IdsOnDenseStrip/oqpsk_250k` takes 128 s without order broadcasts, so it tests them. It is
+not marginal: 31.7 to 33.7 s on 8 seeds, against 60 s. It does not depend on order notices (33.4 s).

@@ -44,6 +44,20 @@ TEST_F(CongestionTest, ReplayedBeaconsOfAWorkingNeighborCauseFewQueries) {
   EXPECT_LE(count_sent_frames(FrameType::kStatus), 15U);
 }
 
+TEST_F(CongestionTest, ReplayedBeaconsCauseNoQueryOnACongestedChannel) {
+  mesh.is_channel_busy = true;
+  mesh.run_for(60s);
+  const FrameBuffer beacon = mesh.find_sent_frames(FrameType::kBeacon, pump.id).back();
+  mesh.sent_frames.clear();
+  for (int index = 0; index < 120; ++index) {
+    // The packets prove that the pump is alive, although its beacons are slower now.
+    ASSERT_TRUE(pump.get_node().send_message(controller.id, to_bytes("command")));
+    mesh.run_for(1s);
+    controller.receive_frame(beacon);
+  }
+  EXPECT_EQ(count_sent_frames(FrameType::kStatus), 0U);
+}
+
 TEST_F(CongestionTest, BeaconsOfDistantNodesCauseFewHellosWhileOtherHandshakesSucceed) {
   std::size_t futile_count = 0;
   for (std::uint32_t index = 0; index < 120; ++index) {
@@ -84,6 +98,63 @@ TEST(Congestion, BothEndsOfAHandshakeStayAwake) {
   ASSERT_NE(second.find_session(first.id), nullptr);
   EXPECT_GT(first.listen_settings.continuous_until, first.get_time());
   EXPECT_GT(second.listen_settings.continuous_until, second.get_time());
+}
+
+TEST(Congestion, ReplyToAWeakRequiredHelloHasMoreAttempts) {
+  const auto count_replies = [](std::int8_t snr_db) {
+    TestMesh mesh;
+    auto& first = mesh.add_device<ScriptedDevice>(NodeId{2});
+    auto& second = mesh.add_device<ScriptedDevice>(NodeId{3});  // Out of range.
+    first.request_session(second.id);
+    mesh.run_for(1s);
+    second.receive_frame(mesh.find_sent_frames(FrameType::kHello, first.id).at(0), snr_db);
+    mesh.run_for(30s);
+    return mesh.find_sent_frames(FrameType::kHelloReply, second.id).size();
+  };
+  EXPECT_LE(count_replies(kTestSnrDb), 4U);
+  EXPECT_GE(count_replies(9), 12U);
+}
+
+TEST(Congestion, OrderRequestInACrowdHasAsManyAttemptsAsTraffic) {
+  TestMesh mesh;
+  auto& first = mesh.add_device<ScriptedDevice>(NodeId{2});
+  auto& second = mesh.add_device<ScriptedDevice>(NodeId{3}, {first.id});
+  first.request_session(second.id);
+  mesh.run_for(1s);
+  first.find_session(second.id)->state = LinkState::kReady;
+  for (std::uint32_t id = 100; id < 220; ++id) {
+    first.get_environment().crowd.record_node(NodeId{id}, first.get_time());
+  }
+  const auto get_attempt_count = [&](FrameType type) {
+    Burst frames;
+    frames.push_back(encode_frame_header({type, first.id, second.id, kNoKeyId}));
+    first.get_transmitter().send_unicast(*first.find_session(second.id), frames, kControlFlow);
+    const int attempt_count = first.get_last_request().max_attempt_count;
+    mesh.run_for(10ms);
+    return attempt_count;
+  };
+  const int traffic_attempt_count = get_attempt_count(FrameType::kPacket);
+  EXPECT_EQ(get_attempt_count(FrameType::kOrderRequest), traffic_attempt_count);
+  EXPECT_LT(get_attempt_count(FrameType::kRouteUpdate), traffic_attempt_count);
+}
+
+TEST(Congestion, SeriesOfCallsToASleepingNodeIsShorter) {
+  TestMesh mesh;
+  mesh.settings.power_mode = PowerMode::kLow;
+  auto& device = mesh.add_device<ScriptedDevice>(NodeId{2});
+  mesh.run_for(60s);
+  const auto get_call_duration = [&] {
+    const Neighbor neighbor{.id = NodeId{3}};
+    device.get_transmitter().send_handshake(
+        neighbor, encode_frame_header({FrameType::kStatus, device.id, neighbor.id, kNoKeyId}),
+        Instant{});
+    const Duration call_duration = device.get_last_request().call_duration;
+    mesh.run_for(10ms);
+    return call_duration;
+  };
+  const Duration quiet_duration = get_call_duration();
+  congest_channel(device.get_environment());
+  EXPECT_LT(get_call_duration(), quiet_duration / 2);
 }
 
 TEST(Congestion, RequestOnAWorkingLinkGoesAheadOfThoseOnFailingLinks) {

@@ -44,19 +44,6 @@ class ForwardingTest : public testing::Test {
       mesh.run_for(1ms);
     }
   }
-  void expect_reading_bypasses_stalled_relay(int bypass_node_count, Duration timeout) {
-    NodeDevice& relay = add_chain(pump, 1);
-    NodeDevice& leaf = add_chain(relay, 1);
-    mesh.connect_devices(add_chain(pump, bypass_node_count).id, leaf.id);
-    open_streams(leaf);
-    relay.flash.inject_io_errors(0, UINT32_MAX);
-    ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{100})));
-    mesh.run_for(1s);
-    ASSERT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
-    send_message(leaf, pump);
-    mesh.run_for(timeout);
-    EXPECT_EQ(count_stored(pump), 2U);
-  }
 
   TestMesh mesh;
   NodeDevice& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
@@ -122,13 +109,28 @@ TEST_F(ForwardingTest, CommandCrossesThePumpsRevokedFirstHopWithoutAKeepalive) {
   expect_command_before_any_upward_packet(leaf);
 }
 
-TEST_F(ForwardingTest, RouteAvoidsANextHopThatCannotStoreAnOrder) {
-  expect_reading_bypasses_stalled_relay(2, 9s);
-}
+/// The node count of the bypass, and the delay in seconds that shifts the phase of the beacons.
+class StalledRelayTest : public ForwardingTest,
+                         public testing::WithParamInterface<std::tuple<int, int>> {};
 
-// The bypass itself routes through the leaf, and as it is idle, only its periodic beacons turn it.
-TEST_F(ForwardingTest, RouteReversesALongBypassOfANextHopThatCannotStoreAnOrder) {
-  expect_reading_bypasses_stalled_relay(6, 9s + 2 * kBeaconInterval);
+// A bypass of 6 nodes itself routes through the leaf at first.
+INSTANTIATE_TEST_SUITE_P(, StalledRelayTest,
+                         testing::Combine(testing::Values(2, 6), testing::Range(0, 8, 2)));
+
+TEST_P(StalledRelayTest, RouteAvoidsANextHopThatCannotStoreAnOrder) {
+  const auto [bypass_node_count, delay_s] = GetParam();
+  NodeDevice& relay = add_chain(pump, 1);
+  NodeDevice& leaf = add_chain(relay, 1);
+  mesh.connect_devices(add_chain(pump, bypass_node_count).id, leaf.id);
+  open_streams(leaf);
+  mesh.run_for(delay_s * 1s);
+  relay.flash.inject_io_errors(0, UINT32_MAX);
+  ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{100})));
+  mesh.run_for(1s);
+  ASSERT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
+  send_message(leaf, pump);
+  mesh.run_for(9s);
+  EXPECT_EQ(count_stored(pump), 2U);
 }
 
 TEST_F(ForwardingTest, ReorderedCommandsAreNotSentAgain) {

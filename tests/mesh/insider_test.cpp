@@ -41,6 +41,16 @@ class InsiderTest : public testing::Test {
   ScriptedDevice& insider = mesh.add_device<ScriptedDevice>(NodeId{4}, {relay.id});
 };
 
+TEST_F(InsiderTest, RetractionIsAnsweredWithTheReceiversRoute) {
+  mesh.sent_frames.clear();
+  const RouteAdverts adverts(std::array{RouteAdvert{pump.id, {}, kInfiniteCost}});
+  insider.send_frame(relay, FrameType::kRouteUpdate, encode_route_adverts(adverts));
+  mesh.run_for(1s);
+  const auto updates = mesh.find_sent_frames(FrameType::kRouteUpdate, relay.id);
+  ASSERT_THAT(updates, SizeIs(1));
+  EXPECT_EQ(parse_frame(updates[0]).value().header.destination, insider.id);
+}
+
 TEST_F(InsiderTest, ForgedOrderIsRelayedOnceAndChangesNothing) {
   const auto initial_key = leaf.get_status().key_commitment;
   insider.send_offer(relay, forge_order(NodeId{100}));

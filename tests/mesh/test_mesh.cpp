@@ -88,7 +88,7 @@ void TestMesh::complete_transmit(TestDevice& sender) {
       }
     }
   }
-  TransmitResult result{TransmitStatus::kSent};
+  TransmitResult result{.status = TransmitStatus::kSent, .was_channel_busy = is_channel_busy};
   if (sender.neighbor_ids_.contains(request.destination)) {
     result.acknowledged_count = static_cast<std::uint8_t>(request.frames.size());
     result.transmission_count = result.acknowledged_count;

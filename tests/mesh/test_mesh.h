@@ -31,6 +31,7 @@ class TestDevice : public Clock, public Radio {
   /// Delivers `bytes` at once, whoever built them.
   void receive_frame(ByteView bytes, std::int8_t snr_db = kTestSnrDb);
   Instant get_time() final;
+  const TransmitRequest& get_last_request() const { return request_; }
 
   TestMesh& mesh;
   const NodeId id;
@@ -91,6 +92,8 @@ class TestMesh {
   Authority authority{entropy};
   /// A frame for which this returns true is acknowledged, but not delivered.
   std::function<bool(const FrameHeader&)> should_drop;
+  /// Reported with each transmit result, without delaying the frames.
+  bool is_channel_busy = false;
   std::vector<FrameBuffer> sent_frames;
 
  private:
