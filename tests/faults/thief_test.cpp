@@ -165,6 +165,37 @@ TEST_P(ThiefTest, ForgedOrderBroadcastsHaveBoundedCostAndNoEffect) {
   expect_all_acknowledged(mesh.expect_no_violation());
 }
 
+TEST_P(ThiefTest, ReplayedHeadWithForgedChunksDelaysNeitherTrafficNorAnOrder) {
+  constexpr NodeId kRelay{3};
+  FaultScenario scenario(GetParam(), 5, 1);
+  scenario.duration = 160s;
+  NodeIds ids = scenario.add_spare_nodes(41);
+  scenario.add_revocation(0s, NodeIds(ids.begin(), ids.end() - 1), {kPump});
+  scenario.add_revocation(15s, ids, {kPump});  // Compacts the first order.
+  scenario.add_revocation(100s, scenario.add_spare_nodes(1000), {kPump});
+  FaultMesh mesh(scenario);
+  mesh.restrict_to_chain();
+  std::vector<FrameBuffer> chunks;
+  mesh.add_frame_tap([&](NodeId sender, const Frame& frame) {
+    if (sender == kPump && frame.header.type == FrameType::kOrderBroadcast) {
+      chunks.emplace_back(frame.bytes);
+    }
+  });
+  mesh.simulation.run_until(30s);
+  const FrameBuffer head = chunks.at(0);
+  FrameBuffer forged_chunk = chunks.at(1);
+  ++forged_chunk[forged_chunk.size() - 1];
+  for (ScenarioTime time = 30s; time < scenario.duration; time += 10ms) {
+    mesh.simulation.run_until(time);
+    mesh.simulation.get_node(kRelay).inject_frame(time % 100ms == 0s ? head : forged_chunk);
+  }
+  EXPECT_GT(mesh.get_drop_count(kRelay, DropReason::kBadOrder), 1000U);
+  const Outcome outcome = mesh.expect_no_violation();
+  expect_all_acknowledged(outcome);
+  EXPECT_LT(outcome.report["readings"]["latency_s"]["max"].get<double>(), 5);
+  EXPECT_LT(to_seconds(mesh.find_adoption_time(NodeId{5}, 1041)), 110);
+}
+
 TEST_P(ThiefTest, LargeOrdersPassAThiefThatForgesAndReplaysTheirChunks) {
   FaultScenario scenario(GetParam(), 4, 4);
   scenario.duration = 200s;
