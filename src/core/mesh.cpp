@@ -26,9 +26,10 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       beacon_receiver_(environment_, links_, handshake_, reconciler_, router_),
       reverse_paths_(links_.neighbors, tables.reverse_paths),
       path_search_(environment_, links_, revocations),
+      path_repair_(environment_, tables.orphans, tables.sent_packets),
       next_hops_(environment_, links_.neighbors, routes_, reverse_paths_),
       forwarder_(environment_, links_, confirmer_, revocations, router_, reverse_paths_,
-                 path_search_, next_hops_, client, tables.packets),
+                 path_search_, path_repair_, next_hops_, client, tables.packets),
       receipt_relay_(environment_, links_, revocations, next_hops_, client, tables.receipts) {}
 
 Instant Mesh::run_timers() {
@@ -100,6 +101,7 @@ void Mesh::handle_suspicion(const Neighbor& neighbor) {
   // congested channel they wait for a beacon that arrives after the congestion.
   if (environment_.channel.is_congested()) return;
   reconciler_.schedule_query(neighbor.index, environment_.get_reply_timeout());
+  forwarder_.report_lost_relay(neighbor);
 }
 
 void Mesh::handle_state_change() {

@@ -74,6 +74,7 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   BeaconReceiver beacon_receiver_;
   ReversePaths reverse_paths_;
   PathSearch path_search_;
+  PathRepair path_repair_;
   NextHops next_hops_;
   Forwarder forwarder_;
   ReceiptRelay receipt_relay_;

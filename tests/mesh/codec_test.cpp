@@ -160,6 +160,27 @@ TEST(Codec, Packet) {
   EXPECT_FALSE(parse_packet(ByteVector(12 + kMaxSegmentBytes, 1))) << "no room for a detour";
 }
 
+TEST(Codec, TunneledPacket) {
+  Packet packet{.kind = PacketKind::kDownward,
+                .origin = kLowerId,
+                .destination = kHigherId,
+                .waypoint = NodeId{0x070809},
+                .serial = 5};
+  packet.body.assign(to_bytes("ab"));
+  check_codec(packet, encode_packet, parse_packet, "4400 010203 040506 070809 05 6162", 12);
+
+  packet.body.resize(kMaxSegmentBytes);
+  EXPECT_TRUE(parse_packet(encode_packet(packet)));
+  packet.body.resize(2);
+  packet.detour_target = 9;
+  EXPECT_FALSE(parse_packet(encode_packet(packet))) << "a waypoint excludes every option";
+}
+
+TEST(Codec, PathNotice) {
+  check_codec(PathNotice{kLowerId, kHigherId, 5}, encode_path_notice, parse_path_notice,
+              "010203 040506 05", 7);
+}
+
 TEST(Codec, Confirmation) {
   check_codec(Confirmation{.window = {.accepted = 5, .highest = 9}, .is_query = true},
               encode_confirmation, parse_confirmation, "00000009 0000000000000005 02", 13);

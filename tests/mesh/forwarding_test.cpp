@@ -14,6 +14,20 @@ class ForwardingTest : public testing::Test {
     for (; count > 0; --count) last = &mesh.add_device<NodeDevice>(NodeId{++last_id_}, {last->id});
     return *last;
   }
+  /// Each node of the bypass has a second branch, which halves a search's budget at every hop.
+  void add_bypass_beyond_search_radius(NodeDevice& first, const NodeDevice& last) {
+    NodeDevice* node = &first;
+    for (unsigned budget = kMaxSearchBudget; budget > 0; budget /= 2) {
+      node = &add_chain(*node, 1);
+      add_chain(*node, 1);
+    }
+    mesh.connect_devices(node->id, last.id);
+  }
+  bool run_until_stored(NodeDevice& device, std::uint64_t count, Duration timeout) {
+    const Instant deadline = mesh.get_time() + timeout;
+    while (count_stored(device) < count && mesh.get_time() < deadline) mesh.run_for(10ms);
+    return count_stored(device) == count;
+  }
   /// Forms the mesh, and opens the streams in both directions between the pump and `leaf`.
   void open_streams(NodeDevice& leaf) {
     mesh.run_for(20s);
@@ -106,6 +120,31 @@ TEST_F(ForwardingTest, CommandCrossesThePumpsRevokedFirstHopWithoutAKeepalive) {
   open_streams(leaf);
   ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(relay.id)));
   mesh.run_for(500ms);
+  expect_command_before_any_upward_packet(leaf);
+}
+
+TEST_F(ForwardingTest, CommandIsTunneledAroundARevokedRelayBeyondTheSearchRadius) {
+  NodeDevice& relay = add_chain(pump, 1);
+  NodeDevice& orphan = add_chain(relay, 1);
+  NodeDevice& leaf = add_chain(orphan, 2);
+  add_bypass_beyond_search_radius(pump, orphan);
+  open_streams(leaf);
+  ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(relay.id)));
+  mesh.run_for(3s);
+  expect_command_before_any_upward_packet(leaf);
+}
+
+TEST_F(ForwardingTest, CommandIsTunneledAroundADistantDeadRelayBeyondTheSearchRadius) {
+  NodeDevice& upstream = add_chain(pump, 2);
+  NodeDevice& relay = add_chain(upstream, 1);
+  NodeDevice& orphan = add_chain(relay, 1);
+  NodeDevice& leaf = add_chain(orphan, 2);
+  add_bypass_beyond_search_radius(upstream, orphan);
+  open_streams(leaf);
+  mesh.disconnect_devices(relay.id, upstream.id);
+  mesh.disconnect_devices(relay.id, orphan.id);
+  send_message(orphan, pump);
+  ASSERT_TRUE(run_until_stored(pump, 2, 20s));
   expect_command_before_any_upward_packet(leaf);
 }
 

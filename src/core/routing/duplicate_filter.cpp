@@ -10,7 +10,8 @@ bool DuplicateFilter::accept_packet(const Packet& packet) {
   const ByteView body(packet.body);
   const std::uint64_t tag = Reader(body.last(std::min<std::size_t>(body.size(), 4))).read_u32();
   const auto fingerprint = static_cast<std::uint32_t>(
-      mix_bits(tag << 32U | to_underlying(packet.origin) << 8U | packet.serial));
+      mix_bits(tag << 32U | to_underlying(packet.origin) << 8U | packet.serial) +
+      to_underlying(packet.waypoint));
   for (std::size_t index = 0; index < kSize; ++index) {
     // An upward packet with two more hops may have returned after a route change, and be the only
     // copy.

@@ -13,14 +13,16 @@ constexpr std::uint8_t kMaxQueryCount = 6;
 /// A downward packet starts a search once its link has failed this often and for this long.
 constexpr unsigned kSearchFailureCount = 6;
 constexpr Duration kSearchDelay = 300ms;
+/// Reaches the orphan's siblings that have had no packet to send, and so have not noticed the loss.
+constexpr std::uint16_t kOrphanSearchBudget = 32;
 constexpr Duration kDeadlockDelay = 3s;
 
 }  // namespace
 
 Forwarder::Forwarder(Environment& environment, Links& links, Confirmer& confirmer,
                      const RevocationLog& revocations, Router& router, ReversePaths& reverse_paths,
-                     PathSearch& path_search, const NextHops& next_hops, NetworkClient& client,
-                     std::span<QueuedPacket> storage)
+                     PathSearch& path_search, PathRepair& path_repair, const NextHops& next_hops,
+                     NetworkClient& client, std::span<QueuedPacket> storage)
     : queue_(environment, links.transmitter, storage),
       environment_(environment),
       links_(links),
@@ -29,6 +31,7 @@ Forwarder::Forwarder(Environment& environment, Links& links, Confirmer& confirme
       router_(router),
       reverse_paths_(reverse_paths),
       path_search_(path_search),
+      path_repair_(path_repair),
       next_hops_(next_hops),
       client_(client),
       next_serial_(static_cast<std::uint8_t>(links.boot_id)) {}
@@ -38,6 +41,7 @@ void Forwarder::send_packet(PacketKind kind, NodeId destination, ByteView body) 
   packet.serial = next_serial_++ % kSerialCount;
   packet.body.assign(body);
   std::ignore = duplicates_.accept_packet(packet);  // A search may bring a copy back.
+  if (packet.is_downward()) path_repair_.record_packet(packet);
   enqueue_packet(packet);
 }
 
@@ -67,6 +71,7 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
   const Neighbor& previous_hop = source != nullptr ? *source : frame.sender;
   if (!packet->is_downward()) {
     reverse_paths_.learn_path(packet->origin, packet->serial, previous_hop);
+    path_repair_.discard_packets(packet->origin);
     handle_route_change();
   }
   if (packet->detour_target && !has_arrived) {
@@ -78,6 +83,10 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
   }
   if (!duplicates_.accept_packet(*packet)) return environment_.count_drop(DropReason::kDuplicate);
   if (has_arrived) return deliver_packet(*packet);
+  if (packet->waypoint == environment_.own_id) {
+    packet->waypoint = kNoNode;
+    packet->search_budget = kOrphanSearchBudget;
+  }
   if (!packet->is_downward()) {
     router_.validate_hop(previous_hop, *packet);
   } else if (packet->search_budget && !next_hops_.choose_next_hop(*packet, now).exists()) {
@@ -88,7 +97,8 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
 }
 
 bool Forwarder::is_revoked(const Packet& packet) const {
-  return revocations_.is_revoked(packet.origin) || revocations_.is_revoked(packet.destination);
+  return revocations_.is_revoked(packet.origin) || revocations_.is_revoked(packet.destination) ||
+         (packet.is_tunneled() && revocations_.is_revoked(packet.waypoint));
 }
 
 void Forwarder::handle_confirmation(const AuthenticatedFrame& frame) {
@@ -109,6 +119,12 @@ void Forwarder::handle_confirmation(const AuthenticatedFrame& frame) {
 }
 
 void Forwarder::deliver_packet(const Packet& packet) {
+  if (packet.kind == PacketKind::kPathNotice) {
+    const auto notice = parse_path_notice(packet.body);
+    if (!notice) return environment_.count_drop(DropReason::kMalformed);
+    transmit_at_ = {};
+    return path_repair_.handle_notice(packet.origin, *notice);
+  }
   if (client_.is_segment_early(packet.body)) return queue_.push_packet(packet, State::kEarly);
   client_.handle_segment(packet.origin, packet.body);
   while (const auto next = queue_.pop_first([this](const QueuedPacket& queued) {
@@ -131,7 +147,29 @@ void Forwarder::handle_link_change(const Neighbor& neighbor) {
   for (QueuedPacket& queued : queue_) {
     if (!neighbor.is_alive() && queued.next_hop == neighbor.index) queued.frame_counter.reset();
   }
+  // A neighbour that has merely restarted finds its children with a search.
+  if (neighbor.state == LinkState::kSilent ||
+      (!neighbor.has_session() && revocations_.is_revoked(neighbor.id)))
+    report_lost_relay(neighbor);
+  if (!neighbor.is_alive()) upward_relays_.erase(neighbor.index);
   handle_route_change();
+}
+
+void Forwarder::report_lost_relay(const Neighbor& neighbor) {
+  if (!upward_relays_.contains(neighbor.index)) return;
+  upward_relays_.erase(neighbor.index);
+  const Instant now = environment_.get_time();
+  if (neighbor.is_pump || now - neighbor.used_at > kActivityTimeout) return;
+  for (const Route& route : next_hops_.get_routes()) {
+    if (route.pump_id != environment_.own_id && now < route.active_until)
+      send_notice(route.pump_id, {.relay_id = neighbor.id});
+  }
+}
+
+void Forwarder::send_notice(NodeId pump_id, const PathNotice& notice) {
+  if (pump_id == environment_.own_id) return path_repair_.handle_notice(pump_id, notice);
+  if (!revocations_.is_revoked(pump_id))
+    send_packet(PacketKind::kPathNotice, pump_id, encode_path_notice(notice));
 }
 
 void Forwarder::drop_revoked_packets() {
@@ -142,8 +180,13 @@ void Forwarder::drop_revoked_packets() {
 }
 
 void Forwarder::transmit_next(Instant now) {
+  end_unconfirmed_links(now);
   transmit_at_ = kNever;
   queue_.erase_if([&](QueuedPacket& queued) { return !schedule_packet(queued, now); });
+  if (!queue_.has_backlog()) {
+    search_stuck_packet(now);
+    enqueue_tunneled_copy(now);
+  }
 
   // Downward packets go first: they are few, and most of them answer a waiting controller.
   for (const bool is_downward : {true, false}) {
@@ -156,17 +199,51 @@ void Forwarder::transmit_next(Instant now) {
   }
 }
 
+void Forwarder::end_unconfirmed_links(Instant now) {
+  NeighborSet failed;
+  for (const QueuedPacket& queued : queue_) {
+    if (queued.state == State::kUnconfirmed && queued.frame_counter && now >= queued.query_at &&
+        queued.query_count == kMaxQueryCount)
+      failed.insert(queued.next_hop);
+  }
+  // A link change may add a packet to the queue.
+  for (const NeighborIndex index : failed)
+    links_.neighbors.set_state(links_.neighbors[index], LinkState::kSilent);
+}
+
+void Forwarder::search_stuck_packet(Instant now) {
+  for (QueuedPacket& queued : queue_) {
+    const Packet& packet = queued.packet;
+    if (!packet.is_downward() || packet.is_tunneled() || queued.has_searched ||
+        queued.state == State::kEarly || queued.state == State::kUnconfirmed)
+      continue;
+    const NextHop hop = next_hops_.choose_next_hop(packet, now);
+    const bool is_stuck = !hop.exists() || (hop.link != nullptr &&
+                                            hop.link->get_failure_count() >= kSearchFailureCount &&
+                                            now - queued.queued_at > kSearchDelay);
+    if (!is_stuck || !path_search_.start_search(packet, now)) continue;
+    queued.has_searched = true;
+    const Neighbor* detour_target = links_.neighbors.find_alive(packet.detour_target);
+    const NodeId relay_id = detour_target != nullptr
+                                ? detour_target->id
+                                : reverse_paths_.find_neighbor_id(packet.destination);
+    if (relay_id != kNoNode && relay_id != packet.destination)
+      send_notice(packet.origin, {relay_id, packet.destination, packet.serial});
+    return;
+  }
+}
+
+void Forwarder::enqueue_tunneled_copy(Instant now) {
+  if (const auto copy = path_repair_.take_next_copy(now); copy && !is_revoked(*copy))
+    enqueue_packet(*copy);
+  transmit_at_ = std::min(transmit_at_, path_repair_.get_deadline());
+}
+
 bool Forwarder::schedule_packet(QueuedPacket& queued, Instant now) {
   if (queued.state == State::kEarly) return now < queued.queued_at + kNoRouteTimeout;
   if (queued.state == State::kUnconfirmed && await_confirmation(queued, now)) return true;
   const NextHop hop = next_hops_.choose_next_hop(queued.packet, now);
   const bool is_downward = queued.packet.is_downward();
-  const bool is_stuck = !hop.exists() || (hop.link != nullptr &&
-                                          hop.link->get_failure_count() >= kSearchFailureCount &&
-                                          now - queued.queued_at > kSearchDelay);
-  if (is_downward && is_stuck && !queued.has_searched && !queue_.has_backlog()) {
-    queued.has_searched = path_search_.start_search(queued.packet, now);
-  }
   const bool has_route = hop.exists() && !(is_downward && hop.is_suspect());
   queued.state = has_route || hop.neighbor != nullptr ? State::kReady : State::kUnroutable;
   const Instant expiry = queued.queued_at + (has_route ? kQueueTimeout : kNoRouteTimeout);
@@ -181,11 +258,6 @@ bool Forwarder::schedule_packet(QueuedPacket& queued, Instant now) {
 bool Forwarder::await_confirmation(QueuedPacket& queued, Instant now) {
   if (!queued.frame_counter) return false;
   if (now >= queued.query_at) {
-    // Forged acknowledgements can hide a link that has failed.
-    if (queued.query_count == kMaxQueryCount) {
-      links_.neighbors.set_state(links_.neighbors[queued.next_hop], LinkState::kSilent);
-      return false;
-    }
     // A copy sent on a mere timeout would add to the congestion that delays the confirmation.
     confirmer_.schedule_query(queued.next_hop);
     queued.query_at = now + (kConfirmationReplyTimeouts + 2 * queued.query_count++) *
@@ -213,6 +285,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
     Packet packet = queued->packet;
     const NextHop hop = next_hops_.choose_next_hop(packet, now);
     const bool is_same_route = packet.destination == first.packet.destination &&
+                               packet.waypoint == first.packet.waypoint &&
                                packet.detour_target == first.packet.detour_target;
     if (hop.neighbor != &neighbor && !is_same_route) continue;
     if (packet.detour_target != get_short_id(neighbor.id) || hop.detour_target) {
@@ -243,12 +316,13 @@ void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
     const bool is_acknowledged = burst_index++ < result.acknowledged_count;
     if (is_acknowledged && queued.packet.has_backlog && neighbor != nullptr)
       links_.transmitter.record_exchange(*neighbor);
+    if (is_acknowledged && !queued.packet.is_downward()) upward_relays_.insert(queued.next_hop);
     queued.state = is_acknowledged ? State::kUnconfirmed : State::kReady;
     queued.query_at =
         environment_.get_time() + kConfirmationReplyTimeouts * environment_.get_reply_timeout();
     return (is_acknowledged && !queued.packet.is_confirmable) || is_revoked(queued.packet);
   });
-  transmit_at_ = kNever;
+  transmit_at_ = path_repair_.get_deadline();
   handle_route_change();
 }
 

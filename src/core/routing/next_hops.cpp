@@ -20,6 +20,8 @@ constexpr unsigned kDetourFailureCount = 3;
 
 NextHop NextHops::choose_next_hop(const Packet& packet, Instant now) const {
   const Flow flow = packet.get_flow();
+  if (packet.is_tunneled())
+    return choose_direct(find_downward_neighbor(packet.waypoint), flow, now);
   Neighbor* target = neighbors_.find_alive(packet.detour_target);
   if (target != nullptr && (packet.is_downward() || !target->quality.is_suspect())) {
     return choose_direct(target, flow, now);

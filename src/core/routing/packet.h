@@ -10,6 +10,7 @@ enum class PacketKind : std::uint8_t {
   kUpward = 0,       // A segment for a pump, forwarded by the route table.
   kDownward = 1,     // A segment for a controller, forwarded along reverse paths.
   kDiscardable = 2,  // As kUpward, but a congested relay may drop it.
+  kPathNotice = 3,   // As kUpward, but the body is a PathNotice.
 };
 
 inline constexpr Flow kReceiptFlow{1};
@@ -25,6 +26,9 @@ struct Packet {
   std::uint16_t hop_count = 0;
   NodeId origin{};
   NodeId destination{};
+  /// Unless it is kNoNode, a downward packet follows the reverse path of this node first. Such a
+  /// packet has no rank and no option.
+  NodeId waypoint{};
   /// The last sender's rank towards the pump, from which the receiver detects a loop.
   Cost rank = 0;
   /// The lowest bit of the sequence number that `rank` belongs to.
@@ -45,8 +49,17 @@ struct Packet {
   ByteBuffer<kMaxSegmentBytes> body;
 
   bool is_downward() const { return kind == PacketKind::kDownward; }
+  bool is_tunneled() const { return waypoint != kNoNode; }
   NodeId get_pump_id() const { return is_downward() ? origin : destination; }
   Flow get_flow() const { return get_pump_flow(get_pump_id(), is_downward()); }
+};
+
+/// Tells a pump that the origin cannot reach a neighbour; see PathRepair.
+struct PathNotice {
+  NodeId relay_id{};
+  /// Those of a downward packet that is stuck. kNoNode if the relay carried upward packets.
+  NodeId destination{};
+  std::uint8_t serial = 0;
 };
 
 struct AddressedReceipt {
@@ -64,8 +77,10 @@ struct ReceiptBatch {
 };
 
 LinkPayload encode_packet(const Packet& packet);
+LinkPayload encode_path_notice(const PathNotice& notice);
 LinkPayload encode_receipt_batch(const ReceiptBatch& batch);
 [[nodiscard]] std::optional<Packet> parse_packet(ByteView payload);
+[[nodiscard]] std::optional<PathNotice> parse_path_notice(ByteView body);
 [[nodiscard]] std::optional<ReceiptBatch> parse_receipt_batch(ByteView payload);
 
 }  // namespace fieldmesh

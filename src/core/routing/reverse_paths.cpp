@@ -45,7 +45,10 @@ Neighbor* ReversePaths::find_path(NodeId id) const {
   return is_entry_of(entry, id) && neighbor.is_alive() ? &neighbor : nullptr;
 }
 
-bool ReversePaths::has_entry(NodeId id) const { return is_entry_of(find_entry(id), id); }
+NodeId ReversePaths::find_neighbor_id(NodeId id) const {
+  const Entry entry = find_entry(id);
+  return is_entry_of(entry, id) ? neighbor_ids_[entry.neighbor] : kNoNode;
+}
 
 void ReversePaths::handle_link_change(const Neighbor& neighbor) {
   const NodeId previous_id = std::exchange(neighbor_ids_[neighbor.index], neighbor.id);

@@ -36,8 +36,9 @@ class ReversePaths {
   void learn_path(NodeId id, std::uint8_t serial, const Neighbor& neighbor);
   /// Returns null unless the path leads to a live neighbour.
   Neighbor* find_path(NodeId id) const;
-  /// True even if the path's neighbour has failed or been revoked.
-  bool has_entry(NodeId id) const;
+  /// Returns the id of the path's neighbour, even if it has failed or been revoked, or kNoNode.
+  NodeId find_neighbor_id(NodeId id) const;
+  bool has_entry(NodeId id) const { return find_neighbor_id(id) != kNoNode; }
   void handle_link_change(const Neighbor& neighbor);
   /// Lets any serial replace each entry, because a revoked node may have forged the stored one.
   void handle_state_change();
