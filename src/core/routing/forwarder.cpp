@@ -58,9 +58,8 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
   if (packet->has_backlog) links_.transmitter.stay_awake_for_exchange();
   if (++packet->hop_count >= kMaxHopCount) return environment_.count_drop(DropReason::kHopLimit);
   const bool has_arrived = packet->destination == environment_.own_id;
-  if (packet->is_downward() && !has_arrived &&
-      packet->detour_source == get_short_id(environment_.own_id)) {
-    // The detour has returned it, so its neighbour filter is stale or has a false positive.
+  if (!has_arrived && packet->detour_source == get_short_id(environment_.own_id)) {
+    // The detour has returned it, so its link to the target has failed too, or never existed.
     frame.sender.live_neighbors = {};
     packet->detour_source.reset();
     return enqueue_packet(*packet);
@@ -290,7 +289,9 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
     if (hop.neighbor != &neighbor && !is_same_route) continue;
     if (packet.detour_target != get_short_id(neighbor.id) || hop.detour_target) {
       router_.stamp_rank(packet);
-      packet.detour_source.reset();
+      // A source that gets its packet back must know, or it would choose the same detour again.
+      if (packet.detour_source != get_short_id(neighbor.id) || hop.detour_target)
+        packet.detour_source.reset();
     }
     packet.detour_target = hop.detour_target;
     if (hop.detour_target) call_flow = kDetourFlow;
