@@ -47,6 +47,21 @@ TEST_F(EarlyMessageTest, MessagesThatOvertakeTheRequestAreNotSentAgain) {
   EXPECT_EQ(path.count_segments(SegmentType::kHello), 1U);
 }
 
+TEST_F(EarlyMessageTest, RepeatedReplyFromBeforeARotationAllowsEarlyMessages) {
+  controller.restart_node();
+  controller.send_messages(1);
+  path.settings.drop_filter = drop_downward;
+  run_for(1s);
+  ASSERT_EQ(path.count_segments(SegmentType::kHelloReply), 1U);
+  revoke_node(NodeId{999});
+
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kUpControl);
+  };
+  run_until_request();
+  EXPECT_EQ(path.count_segments(SegmentType::kUpApplication), 1U);
+}
+
 TEST_F(EarlyMessageTest, HeldMessagesOfARevokedControllerAreNotStored) {
   const std::vector<Datagram> segments = capture_first_segments(1);
   deliver_datagram(segments.at(1));

@@ -18,6 +18,7 @@ constexpr std::uint8_t kMaxCrowdAttemptCount = 2;
 constexpr unsigned kCrowdBackoffExponent = 3;
 constexpr Duration kRecentUseTime = 2s;
 constexpr int kMaxWeakCallCount = 6;
+constexpr int kMaxSampleMultiplier = 4;
 /// After this many failures, a neighbour that should be awake is called at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
 
@@ -206,7 +207,10 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
 
 Backoff Transmitter::draw_backoff(const Neighbor& neighbor, TransmitStatus status, Instant now) {
   const bool is_awake = neighbor.is_pump || now < neighbor.awake_until;
-  Duration unit = is_awake ? environment_.get_contention_time() : environment_.get_hop_time();
+  Duration unit = environment_.get_contention_time() +
+                  (is_awake ? Duration{} : get_sample_interval(neighbor.load));
+  // A relay's call usually fails only because its callee is visiting the next relay.
+  if (is_traffic(frame_type_) && status != TransmitStatus::kReceiverBusy) unit /= 2;
   Duration offset{};
   // Keys and traffic end a congestion, so only other frames yield to it. A backoff blocks the
   // whole link, so every frame on a link in use counts as traffic.
@@ -240,12 +244,20 @@ void Transmitter::record_answer(Neighbor& neighbor, Instant answered_at) const {
   neighbor.sampled_at = answered_at - sample_index * interval;
 }
 
-Duration Transmitter::get_sample_interval(std::uint8_t load) const {
+int Transmitter::get_sample_multiplier(std::uint8_t load) const {
   const auto scaled_load = static_cast<int>(load * kGfsk2m.bits_per_second /
                                             environment_.settings.profile.bits_per_second);
-  const int divisor =
-      scaled_load >= 2 * kBusyRelayLoad ? 4 : (scaled_load >= kBusyRelayLoad ? 2 : 1);
-  return environment_.get_sample_interval() / divisor;
+  if (scaled_load >= 2 * kBusyRelayLoad) return kMaxSampleMultiplier;
+  return scaled_load >= kBusyRelayLoad ? 2 : 1;
+}
+
+bool Transmitter::is_trunk_link(const Neighbor& neighbor) const {
+  return environment_.is_low_power() &&
+         get_sample_multiplier(std::min(neighbor.load, advertised_load_)) == kMaxSampleMultiplier;
+}
+
+Duration Transmitter::get_sample_interval(std::uint8_t load) const {
+  return environment_.get_sample_interval() / get_sample_multiplier(load);
 }
 
 PeriodicSchedule Transmitter::get_base_schedule() const {

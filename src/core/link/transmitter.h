@@ -50,6 +50,8 @@ class Transmitter {
   void set_refused_flows(FlowMask scope, FlowMask refused);
   /// A busy relay samples more often, which its neighbours derive from the load in its beacon.
   void set_advertised_load(std::uint8_t load);
+  /// True if both ends already sample at the highest rate, and so need solar panels.
+  bool is_trunk_link(const Neighbor& neighbor) const;
   void keep_awake(Duration duration);
   /// Counts an authenticated unicast frame. A full burst means a backlog, so both ends assume that
   /// the receiver stays on for one more sample interval.
@@ -74,6 +76,7 @@ class Transmitter {
   void aim_at_sample(std::optional<Instant> sampled_at, Duration interval, unsigned failure_count,
                      TransmitRequest& request) const;
   TransmitRequest build_request(const Neighbor& neighbor, std::span<const FrameBuffer> frames);
+  int get_sample_multiplier(std::uint8_t load) const;
   Duration get_sample_interval(std::uint8_t load) const;
   PeriodicSchedule get_base_schedule() const;
   void record_answer(Neighbor& neighbor, Instant answered_at) const;

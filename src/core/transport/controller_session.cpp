@@ -30,6 +30,11 @@ Duration get_spread_interval(const TransportContext& context) {
   return std::max(kHelloInterval * estimate_nearer_count(context) - transit_time, Duration{});
 }
 
+void ControllerSession::record_state() {
+  if (state_prefixes_.full()) state_prefixes_.erase(state_prefixes_.begin());
+  state_prefixes_.push_back(take_prefix<Bytes<4>>(context_.revocations.get_state().digest));
+}
+
 void ControllerSession::close_session() {
   keys_.reset();
   hello_deadline_ = earliest_hello_;

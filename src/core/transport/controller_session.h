@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -12,15 +13,18 @@ namespace fieldmesh {
 /// Nothing of it is stored, so each boot has a new session.
 class ControllerSession {
  public:
-  explicit ControllerSession(const TransportContext& context) : context_(context) {}
+  explicit ControllerSession(const TransportContext& context) : context_(context) {
+    record_state();
+  }
 
   bool is_open() const { return keys_.has_value(); }
   /// Requires is_open().
   const SessionKeys& get_keys() const { return *keys_; }
-  /// True if the pump's reply has shown this controller's present revocation state.
+  /// True if the pump's reply has shown this controller's present revocation state or a recent one.
   bool has_pump_state() const {
-    return take_prefix<Bytes<4>>(context_.revocations.get_state().digest) == pump_state_prefix_;
+    return std::ranges::find(state_prefixes_, pump_state_prefix_) != state_prefixes_.end();
   }
+  void record_state();
   /// True if the pump has shown a later epoch than this controller's.
   bool is_behind_pump() const { return context_.revocations.get_state().epoch < pump_epoch_; }
   /// Discards the keys and schedules a new handshake.
@@ -84,6 +88,8 @@ class ControllerSession {
   std::optional<SessionKeys> keys_;
   Epoch pump_epoch_{};
   Bytes<4> pump_state_prefix_{};
+  /// The latest states of this boot. A repeated reply shows the state at the first hello.
+  StaticVector<Bytes<4>, 8> state_prefixes_;
   std::uint32_t next_counter_ = 1;
   std::array<SentSegment, kMaxWindowSize> sent_segments_{};  // Indexed by counter, modulo the size.
   /// When the last segment of normal priority was sent.

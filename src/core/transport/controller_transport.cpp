@@ -47,6 +47,7 @@ void ControllerTransport::handle_receipt(NodeId origin, const Receipt& receipt) 
 }
 
 void ControllerTransport::handle_state_change() {
+  session_.record_state();
   const Instant now = context_.clock.get_time();
   // The pump may have skipped a state that lasted briefly, and then cannot open its segments.
   if (now - std::exchange(state_changed_at_, now) < kMaxTransientStateTime) sender_.suspect_loss();

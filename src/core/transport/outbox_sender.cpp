@@ -51,7 +51,7 @@ void OutboxSender::handle_status(const StreamStatus& status) {
   if (is_rolled_back && !is_other_stream) outbox_.seek_to(status.position.sequence);
   const std::size_t settled_count = outbox_.apply_status(status);
   if (settled_count > 0) window_.record_progress(settled_count);
-  if (window_.get_in_flight_count() == 0) has_repeated_window_ = is_loss_suspected_ = false;
+  if (window_.get_in_flight_count() == 0) loss_suspicion_ = LossSuspicion::kNone;
 
   const bool is_lost = is_loss_confirmed(status, settled_count);
   const bool is_request_answered = !was_stream_open && settled_count > 0;
@@ -92,8 +92,9 @@ void OutboxSender::handle_route_restored() {
 
 void OutboxSender::suspect_loss() {
   if (window_.get_in_flight_count() == 0) return;
-  is_loss_suspected_ = true;
-  if (!std::exchange(has_repeated_window_, true)) restart_window();
+  if (std::exchange(loss_suspicion_, LossSuspicion::kRepeatAtTimeout) == LossSuspicion::kNone) {
+    restart_window();
+  }
 }
 
 void OutboxSender::schedule_path_refresh() {
@@ -161,7 +162,7 @@ bool OutboxSender::send_message(std::size_t offset, SegmentPriority priority) {
 }
 
 void OutboxSender::handle_timeout() {
-  if (is_loss_suspected_) return restart_window();
+  if (loss_suspicion_ == LossSuspicion::kRepeatAtTimeout) return restart_window();
   if (!recovery_)
     recovery_ = {window_.get_in_flight_count(), session_.get_next_counter() - 1,
                  session_.get_last_send_time()};
@@ -185,7 +186,8 @@ void OutboxSender::restart_window() {
   window_.reset_backoff();
   recovery_.reset();
   early_count_ = 0;
-  is_stream_exhausted_ = is_loss_suspected_ = false;
+  is_stream_exhausted_ = false;
+  loss_suspicion_ = std::min(loss_suspicion_, LossSuspicion::kRepeated);
 }
 
 }  // namespace fieldmesh

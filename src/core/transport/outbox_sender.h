@@ -32,6 +32,12 @@ class OutboxSender {
   void send_next_segment();
 
  private:
+  enum class LossSuspicion : std::uint8_t {
+    kNone,
+    kRepeated,         // The window has been sent again, and is still unacknowledged.
+    kRepeatAtTimeout,  // A further loss is suspected since.
+  };
+
   /// The messages that were in flight at a timeout and are still unacknowledged.
   struct Recovery {
     std::size_t message_count = 0;
@@ -75,8 +81,7 @@ class OutboxSender {
   /// The messages that have followed the request in flight, without waiting for its answer.
   std::uint8_t early_count_ = 0;
   bool request_accepts_receipt_ = false;
-  bool has_repeated_window_ = false;
-  bool is_loss_suspected_ = false;
+  LossSuspicion loss_suspicion_ = LossSuspicion::kNone;
   /// Timeouts since the last answer that have repeated a message.
   std::uint8_t repeat_count_ = 0;
   std::optional<Recovery> recovery_;

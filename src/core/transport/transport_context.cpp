@@ -22,7 +22,7 @@ tl::expected<void, SendError> TransportContext::check_message(NodeId destination
 }
 
 Duration TransportContext::get_max_timeout() const {
-  return kMaxRetransmitTimeout + network.estimate_round_trip(identity.pump_id);
+  return kMaxRetransmitTimeout + network.estimate_round_trip(identity.pump_id) / 2;
 }
 
 std::uint64_t TransportContext::generate_u64() const {
