@@ -61,19 +61,19 @@ void CommandSender::handle_status(const StreamStatus& status, std::uint16_t coun
 void CommandSender::reset_backoff() {
   window_.reset_backoff();
   // The round trips of an outage leave a timeout of minutes, until an answer measures a new one.
-  is_probe_due_ = window_.get_in_flight_count() > 0 &&
-                  context_.clock.get_time() - last_sent_at_ > 2 * kMaxRetransmitTimeout;
+  probe_at_ =
+      window_.get_in_flight_count() > 0 ? last_sent_at_ + 2 * kMaxRetransmitTimeout : kNever;
 }
 
 Instant CommandSender::get_deadline() const {
-  return has_unsent_segment() || (is_probe_due_ && !queue_.empty()) ? Instant{}
-                                                                    : window_.get_deadline();
+  if (has_unsent_segment()) return Instant{};
+  return std::min(window_.get_deadline(), queue_.empty() ? kNever : probe_at_);
 }
 
 void CommandSender::send_next_segment(const ControllerRecord& record) {
   last_sent_at_ = context_.clock.get_time();
   probe_timestamp_ = 0;
-  if (std::exchange(is_probe_due_, false) && !has_unsent_segment()) {
+  if (std::exchange(probe_at_, kNever) <= last_sent_at_ && !has_unsent_segment()) {
     const Segment probe = seal_request(record);
     probe_timestamp_ = parse_down_header(probe).value_or(DownHeader{}).timestamp;
     return send_segment(probe);

@@ -53,7 +53,7 @@ class CommandSender {
   Instant last_sent_at_{};
   /// That of the last segment, if it was a probe; otherwise 0.
   std::uint32_t probe_timestamp_ = 0;
-  bool is_probe_due_ = false;
+  Instant probe_at_ = kNever;
   /// The controller's position, as reported in this session and this boot of the pump.
   std::optional<MessageId> position_;
   std::uint16_t status_counter_ = 0;

@@ -195,6 +195,22 @@ TEST_F(DeliveryTest, OneLongRoundTripDoesNotDelayTheNextRecovery) {
   EXPECT_THAT(controller.acknowledged, SizeIs(2));
 }
 
+TEST_F(DeliveryTest, PumpProbesAControllerThatWasHeardSoonAfterALostCommand) {
+  path.settings.latency = 1min;
+  for (int index = 0; index < 10; ++index) {
+    pump.send_messages(1);
+    run_for(3min);
+  }
+  ASSERT_THAT(pump.acknowledged, SizeIs(10));
+  path.settings = {.drop_filter = drop_all};
+  pump.send_messages(1);
+  run_for(1s);
+  path.settings = {};
+  controller.send_messages(1);
+  run_for(20s);
+  EXPECT_THAT(pump.acknowledged, SizeIs(11));
+}
+
 TEST_F(DeliveryTest, CongestionPostponesRetransmissionsForABoundedTime) {
   path.settings = {.is_congested = true, .drop_filter = drop_all};
   controller.send_messages(1);
