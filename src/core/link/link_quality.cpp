@@ -39,7 +39,7 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
   if (result.acknowledged_count > 0 || is_refused) {
     if (failure_count_ > 0 || now >= retry_at_) blocked_flows_ = 0;
     failure_count_ = 0;
-    is_suspect_ = false;
+    is_suspect_ = is_corroborated_ = false;
   }
   if (result.acknowledged_count > 0) refusal_count_ = 0;
 
@@ -59,8 +59,8 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
     // The callers of a full relay collide, and prompt retries would keep it from draining.
     retry_at_ =
         now + backoff.offset + (refusal_count_ > 0 ? std::max(delay, refusal_delay) : delay);
-    is_suspect_ =
-        failure_count_ >= kSuspectFailureCount && now - first_failure_at_ >= kLinkSuspicionTimeout;
+    is_suspect_ = failure_count_ >= kSuspectFailureCount &&
+                  (is_corroborated_ || now - first_failure_at_ >= kLinkSuspicionTimeout);
   }
 }
 

@@ -35,6 +35,9 @@ class LinkQuality {
   /// True if transmissions have failed for longer than most loss bursts last. Routes avoid such a
   /// link but keep it as their last resort, because a retraction disturbs every node behind it.
   bool is_suspect() const { return is_suspect_; }
+  /// Another node has lost its route as well, so the current failures need not last as long before
+  /// the link is suspect.
+  void corroborate_failures() { is_corroborated_ = true; }
   /// A stalled neighbour answers but does not adopt the key, as with a full disk.
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   /// True if get_cost() includes the penalty of a suspect or stalled link.
@@ -55,6 +58,7 @@ class LinkQuality {
   std::uint8_t refusal_count_ = 0;
   std::int8_t snr_db_ = 0;
   bool is_suspect_ = false;
+  bool is_corroborated_ = false;
   bool is_stalled_ = false;
 };
 

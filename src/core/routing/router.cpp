@@ -350,6 +350,10 @@ void Router::transmit_next(Instant now) {
 void Router::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
   if (result.status == TransmitStatus::kSent) return;
   Route& route = table_.get_routes()[requesting_route_index_];
+  // The children of a dead relay ask each other, and each would otherwise wait its own timeout.
+  if (neighbor != nullptr && result.status == TransmitStatus::kNoAcknowledgement &&
+      !route.requesters.empty() && !environment_.channel.is_congested())
+    neighbor->quality.corroborate_failures();
   if (route.request_count > 0) --route.request_count;
   schedule_request(route, neighbor != nullptr ? neighbor->quality.get_retry_time() : Instant{});
 }
