@@ -4,14 +4,25 @@
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
+namespace {
 
-bool DuplicateFilter::accept_packet(const Packet& packet) {
+std::uint32_t compute_fingerprint(const Packet& packet) {
   // A segment ends in a tag, which tells it from an older one with the same serial.
   const ByteView body(packet.body);
   const std::uint64_t tag = Reader(body.last(std::min<std::size_t>(body.size(), 4))).read_u32();
-  const auto fingerprint = static_cast<std::uint32_t>(
+  return static_cast<std::uint32_t>(
       mix_bits(tag << 32U | to_underlying(packet.origin) << 8U | packet.serial) +
       to_underlying(packet.waypoint));
+}
+
+}  // namespace
+
+bool DuplicateFilter::contains_packet(const Packet& packet) const {
+  return std::ranges::find(fingerprints_, compute_fingerprint(packet)) != fingerprints_.end();
+}
+
+bool DuplicateFilter::accept_packet(const Packet& packet) {
+  const std::uint32_t fingerprint = compute_fingerprint(packet);
   for (std::size_t index = 0; index < kSize; ++index) {
     // An upward packet with two more hops may have returned after a route change, and be the only
     // copy.

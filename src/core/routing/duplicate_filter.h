@@ -9,6 +9,8 @@ class DuplicateFilter {
  public:
   /// Returns false if `packet` is a copy of one of the last few.
   [[nodiscard]] bool accept_packet(const Packet& packet);
+  /// True even for a copy that accept_packet() takes because it has returned.
+  bool contains_packet(const Packet& packet) const;
 
  private:
   static constexpr std::size_t kSize = 40;

@@ -69,7 +69,10 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
       links_.neighbors.find_alive(std::exchange(packet->detour_source, std::nullopt));
   const Neighbor& previous_hop = source != nullptr ? *source : frame.sender;
   if (!packet->is_downward()) {
-    reverse_paths_.learn_path(packet->origin, packet->serial, previous_hop);
+    // A packet that has turned back would leave a loop, however many others have overtaken it.
+    if (!duplicates_.contains_packet(*packet) ||
+        reverse_paths_.find_path(packet->origin) == nullptr)
+      reverse_paths_.learn_path(packet->origin, packet->serial, previous_hop);
     path_repair_.discard_packets(packet->origin);
     handle_route_change();
   }
@@ -90,6 +93,11 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
     router_.validate_hop(previous_hop, *packet);
   } else if (packet->search_budget && !next_hops_.choose_next_hop(*packet, now).exists()) {
     return path_search_.continue_search(*packet, frame.sender);
+  } else if (!packet->search_budget && !packet->is_tunneled() &&
+             reverse_paths_.find_path(packet->destination) == &previous_hop) {
+    // Each of the two nodes has its path through the other. Without one, the packet starts a
+    // search.
+    reverse_paths_.remove_path(packet->destination);
   }
   packet->search_budget.reset();
   enqueue_packet(*packet);
@@ -266,15 +274,10 @@ bool Forwarder::await_confirmation(QueuedPacket& queued, Instant now) {
   return true;
 }
 
-bool Forwarder::may_be_deadlocked(const QueuedPacket& queued, Instant now) const {
-  // Flows whose ids collide can each wait for the other. Waits for the nearest pump alone form no
-  // cycle, because the cost to it falls at every hop.
-  return now - queued.queued_at > kDeadlockDelay && next_hops_.has_flow_collision(queued.packet);
-}
-
 void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant now) {
   const Flow flow = first.packet.get_flow();
-  const bool ignores_backpressure = may_be_deadlocked(first, now);
+  const bool ignores_backpressure = now - first.queued_at > kDeadlockDelay &&
+                                    next_hops_.can_wait_form_cycle(first.packet, neighbor);
   Flow call_flow = flow;
   Burst frames;
   for (QueuedPacket* queued = &first; queued != queue_.end() && !frames.full(); ++queued) {

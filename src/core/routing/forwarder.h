@@ -50,7 +50,6 @@ class Forwarder final : public FrameSource {
   bool schedule_packet(QueuedPacket& queued, Instant now);
   /// Asks for an overdue confirmation. Returns false if none can be expected any more.
   bool await_confirmation(QueuedPacket& queued, Instant now);
-  bool may_be_deadlocked(const QueuedPacket& queued, Instant now) const;
   void transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant now);
 
   Instant transmit_at_ = kNever;

@@ -106,13 +106,21 @@ Cost NextHops::get_own_rank(NodeId pump_id) const {
   return route != nullptr ? route->distance.get_rank() : kInfiniteCost;
 }
 
-bool NextHops::has_flow_collision(const Packet& packet) const {
-  const NodeId pump_id = packet.get_pump_id();
-  const Route* route = routes_.find_route(pump_id);
-  return route != nullptr && std::ranges::any_of(routes_.get_routes(), [&](const Route& other) {
-           return other.cost < route->cost &&
-                  get_pump_flow(other.pump_id, packet.is_downward()) == packet.get_flow();
-         });
+bool NextHops::can_wait_form_cycle(const Packet& packet, const Neighbor& neighbor) const {
+  const Route* route = routes_.find_route(packet.get_pump_id());
+  if (route == nullptr) return packet.is_downward();
+  // Reverse paths from before and after a route change can cross one link in opposite directions.
+  if (packet.is_downward() &&
+      (!routes_.find_advertisers(*route).contains(neighbor.index) ||
+       !route->distance.is_better_than(routes_.get_advertised_distance(*route, neighbor.index)))) {
+    return route->pump_id != environment_.own_id;
+  }
+  // Flows whose ids collide can each wait for the other. Waits for the nearest pump alone form no
+  // cycle, because the cost to it falls at every hop.
+  return std::ranges::any_of(routes_.get_routes(), [&](const Route& other) {
+    return other.cost < route->cost &&
+           get_pump_flow(other.pump_id, packet.is_downward()) == packet.get_flow();
+  });
 }
 
 }  // namespace fieldmesh

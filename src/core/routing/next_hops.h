@@ -43,8 +43,9 @@ class NextHops {
                                                   std::uint16_t hop_count) const;
   std::span<const Route> get_routes() const { return routes_.get_routes(); }
   Cost get_own_rank(NodeId pump_id) const;
-  /// True if the packets of a nearer pump are in the same flow as `packet`.
-  bool has_flow_collision(const Packet& packet) const;
+  /// True if a wait of `packet` for `neighbor` can be part of a cycle of relays that refuse each
+  /// other. Every such cycle has a hop for which this holds.
+  bool can_wait_form_cycle(const Packet& packet, const Neighbor& neighbor) const;
 
  private:
   NextHop choose_upward(const Packet& packet, Instant now) const;

@@ -39,6 +39,12 @@ void ReversePaths::learn_path(NodeId id, std::uint8_t serial, const Neighbor& ne
   *first = {get_tag(id) & 0x1FFFFU, neighbor.index & 0x1FU, serial & 0x7FU, kMaxLifetime};
 }
 
+void ReversePaths::remove_path(NodeId id) {
+  const std::span<Entry> set = get_set(get_set_index(id));
+  const auto is_removed = [id](Entry entry) { return is_entry_of(entry, id); };
+  std::fill(std::remove_if(set.begin(), set.end(), is_removed), set.end(), Entry{});
+}
+
 Neighbor* ReversePaths::find_path(NodeId id) const {
   const Entry entry = find_entry(id);
   Neighbor& neighbor = neighbors_[entry.neighbor];

@@ -34,6 +34,7 @@ class ReversePaths {
 
   /// `serial` is that of the packet from `id` that `neighbor` has sent.
   void learn_path(NodeId id, std::uint8_t serial, const Neighbor& neighbor);
+  void remove_path(NodeId id);
   /// Returns null unless the path leads to a live neighbour.
   Neighbor* find_path(NodeId id) const;
   /// Returns the id of the path's neighbour, even if it has failed or been revoked, or kNoNode.
