@@ -67,3 +67,29 @@ would end the binary search in flash, so we did not build it.
 
 The estimate beside `kBeaconInterval` assumed a strong link. A usable link may lose half of its frames
 to distance as well, and a sleeping node needs both the announcement and the frame.
+
+## Under attack
+
+The simulated thief forges heads and chunks, alters genuine chunks and replays those of every signed
+order, under its own id or a neighbour's. Forgeries changed no state and cost the documented one check
+per 10 s. With them, the median current one hop from the thief of `revoked_thief.toml` rose from 0.26 and
+0.27 mA to 0.30 and 0.29 mA (seeds 1 and 2), and stayed at 0.17 mA two hops away.
+
+**Replays found a livelock.** A node that accepts the head of a compacted order keeps it as a partial
+order for ever, because no neighbour has the rest. A node between two holders of different heads fetched
+each in turn, and each counted as progress. Two replayed frames sufficed. The limit on old heads applied
+only to broadcasts, not to fetches. In a field of 300 nodes with a revoked, replaying thief and four
+compacted orders, over 1,500 s, seeds 1 and 2:
+
+| Variant | Current, p99 | Order requests |
+| --- | --- | --- |
+| Before | 4.8 and 5.2 mA | 67,000 and 102,000 |
+| A budget for relaying old heads (the first guess: the notices were not the cause) | 4.0 and 5.2 mA | 39,000 and 58,000 |
+| **A budget for accepting them, on both paths** (chosen) | 0.25 and 0.25 mA | 15,000 and 12,000 |
+| No attack, with one compacted order | 0.22 and 0.22 mA | 900 and 700 |
+
+A sender whose status shows another state is exempt, so that a thief cannot use up the budget to block a
+genuine order whose head has no new id. Such an order may then spread hop by hop instead of by broadcast.
+
+A wrong guess: a forged last chunk cancels the receiver's transmit request before its hash is checked.
+At 200 forgeries a second that did not raise the worst reading latency on a chain of 5 by more than 0.1 s.

@@ -196,6 +196,22 @@ TEST_P(ThiefTest, ReplayedHeadWithForgedChunksDelaysNeitherTrafficNorAnOrder) {
   EXPECT_LT(to_seconds(mesh.find_adoption_time(NodeId{5}, 1041)), 110);
 }
 
+TEST_P(ThiefTest, ReplayedCompactedOrdersDoNotBlockAnOrderWithoutANewIdInItsHead) {
+  FaultScenario scenario(GetParam(), 5, 4);
+  scenario.duration = 400s;
+  const NodeIds spare_ids = scenario.add_spare_nodes(46);
+  for (int index = 0; index < 5; ++index) {  // Each compacts the one before.
+    scenario.add_revocation(index * 5s, NodeIds(spare_ids.begin(), spare_ids.begin() + 40 + index),
+                            {kPump});
+  }
+  scenario.add_revocation(25s, {kThief}, {kPump});
+  scenario.add_event(30s, Action::kSteal, {kThief}).attacks = {Attack::kReplay};
+  scenario.add_revocation(300s, NodeIds(spare_ids.begin() + 5, spare_ids.end()), {kPump});
+  FaultMesh mesh(scenario);
+  expect_all_acknowledged(mesh.expect_no_violation());
+  mesh.expect_common_key(47, {kThief});
+}
+
 TEST_P(ThiefTest, LargeOrdersPassAThiefThatForgesAndReplaysTheirChunks) {
   FaultScenario scenario(GetParam(), 4, 4);
   scenario.duration = 200s;

@@ -16,11 +16,12 @@ class OrderBroadcastTest : public testing::Test {
     while (ids.size() < id_count) ids.push_back(static_cast<NodeId>(1000 + ids.size()));
     return authority.sign_revocation(ids).value().bytes;
   }
-  /// Returns a frame that names the relay as its source.
-  FrameBuffer encode_chunk(const ByteVector& order, std::size_t chunk_index) const {
+  /// The default `source` is the relay.
+  static FrameBuffer encode_chunk(const ByteVector& order, std::size_t chunk_index,
+                                  NodeId source = NodeId{2}) {
     const OrderHead head = parse_order(order).value();
     return encode_order_broadcast(
-        relay.id,
+        source,
         {.message = {{head.id, chunk_index}, head.get_layout().get_chunk(order, chunk_index)}});
   }
   /// Delivers `frame` to the leaf every 100 ms, and returns the public-key operations meanwhile.
@@ -105,6 +106,30 @@ TEST_F(OrderBroadcastTest, ReplaysOfACompactedOrderCauseBoundedWork) {
   repeat_frame(encode_chunk(compacted, 1), 120s);
   EXPECT_TRUE(mesh.find_sent_frames(FrameType::kOrderRequest, leaf.id).empty());
   expect_common_key(101);
+}
+
+TEST_F(OrderBroadcastTest, HeadsOfTwoCompactedOrdersDoNotDisplaceEachOtherForEver) {
+  std::vector<ByteVector> orders;
+  for (const std::uint32_t id_count : {100, 101, 102}) {
+    orders.push_back(sign_id_range(mesh.authority, id_count));
+    ASSERT_TRUE(pump.get_node().submit_order(orders.back()));
+    mesh.run_for(20s);
+  }
+  // Both ends then send a notice to the relay, which fetches from each in turn.
+  mesh.should_drop = [](const FrameHeader& header) {
+    return header.type == FrameType::kOrderBroadcast;
+  };
+  ASSERT_TRUE(leaf.get_node().send_message(pump.id, to_bytes("reading")));
+  ASSERT_TRUE(pump.get_node().send_message(leaf.id, to_bytes("command")));
+  mesh.run_for(1s);
+  pump.receive_frame(encode_chunk(orders[0], 0, NodeId{50}));
+  leaf.receive_frame(encode_chunk(orders[1], 0, NodeId{50}));
+  mesh.run_for(60s);
+  ASSERT_FALSE(mesh.find_sent_frames(FrameType::kOrderRequest, relay.id).empty());
+  mesh.sent_frames.clear();
+  mesh.run_for(30s);
+  EXPECT_EQ(mesh.find_sent_frames(FrameType::kOrderRequest, relay.id).size(), 0U);
+  expect_common_key(102);
 }
 
 TEST_F(OrderBroadcastTest, ProbeFindsAHealedBridgeWithoutBeacons) {

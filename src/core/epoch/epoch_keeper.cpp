@@ -96,6 +96,14 @@ RevocationLog::Result EpochKeeper::merge_head(const Neighbor& sender, Epoch send
 
 RevocationLog::Result EpochKeeper::merge_head(Epoch sender_epoch, const OrderHead& head,
                                               RadioContent radio_content) {
+  // Replayed heads of compacted orders displace each other, and each would count as progress. A
+  // sender whose status has shown another state is exempt, so a replay cannot block an order.
+  if (sender_epoch == kUnknownHigherEpoch && head.chunk_count > 1 &&
+      !revocations_.proves_new_state(head) &&
+      !old_head_budget_.try_consume_token(environment_.get_time())) {
+    environment_.count_drop(DropReason::kRateLimited);
+    return tl::unexpected(OrderError::kUnexpectedChunk);
+  }
   // The radio works on its own, so a frame under the old key is withdrawn before the state changes.
   if (head.chunk_count == 1 && radio_content == RadioContent::kUnknown)
     links_.transmitter.cancel_transmit();
@@ -149,6 +157,7 @@ bool EpochKeeper::enter_state() {
   }
   replace_at_ = kNever;
   replacement_count_ = 0;
+  old_head_budget_ = {};
   maintain_at_ = overlap_end;
   for (NeighborIndex index = 0; index < kNeighborCapacity; ++index) {
     Neighbor& neighbor = links_.neighbors[index];

@@ -95,6 +95,7 @@ class EpochKeeper {
   bool is_catching_up_ = false;
   StateDigest entered_digest_;
   RateLimiter<kOrderCheckRate> check_budget_;
+  RateLimiter<kOrderReplayRate> old_head_budget_;
   KeyStore key_store_;
   PerNeighbor<Instant> penalized_until_{};
 };
