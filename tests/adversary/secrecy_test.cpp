@@ -103,6 +103,23 @@ TEST_F(LeakedWrapTest, DetectsWrapInKeyOffer) {
   EXPECT_THAT(collect_check_names(check_air().violations), ElementsAre("secrecy"));
 }
 
+TEST_F(LeakedWrapTest, KeyWhoseStateIsLearnedAfterItsOfferIsNoLeak) {
+  const RevocationState other_state{Epoch{9}, StateDigest{9}};
+  const EpochKey key = bind_key(crypto, other_state.epoch, other_state.digest, {});
+  KeyOffer offer{.epoch = key.epoch, .commitment = key.commitment};
+  offer.wraps.push_back(
+      {get_short_id(kThief), wrap_key(crypto, session.pairwise_key,
+                                      {neighbor, kThief, other_state, key.commitment}, key.key)});
+  air.push_back(encode_key_offer(neighbor, offer));
+  air.push_back(encode_beacon(crypto, neighbor, key, {}));
+  // Its wrap does not open, so it reveals only the state.
+  const StatusMessage status{
+      .epoch = key.epoch, .digest = other_state.digest, .key = {{key.commitment, {}}}};
+  air.push_back(seal_link_frame(crypto, session.control_key, {FrameType::kStatus, neighbor, kThief},
+                                1000, encode_status(status)));
+  EXPECT_THAT(check_air().violations, testing::IsEmpty());
+}
+
 TEST_F(SecrecyTest, DetectsWrapProtectedOnlyByOldEpochKey) {
   air.push_back(seal_link_frame(crypto, get_thief_identity().initial_epoch_key,
                                 {FrameType::kStatus, kPump, NodeId{2}}, 0, encode_status({})));

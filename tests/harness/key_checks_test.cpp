@@ -39,6 +39,15 @@ TEST(RevokedExcluded, FailsOnCommandAcceptedAfterARestart) {
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("revoked_excluded"));
 }
 
+TEST(RevokedExcluded, CommandAtTheInstantOfARestartIsJudgedByTheRestoredDisk) {
+  for (const auto& [disk, is_excluded] : {std::pair{"keep", true}, {"empty", false}}) {
+    ScriptedRun run = complete_revocation(
+        format_event(20, "restart", fmt::format("nodes = [1]\ndisk = '{}'", disk)));
+    run.send_message(20, 1, 5);
+    EXPECT_EQ(run.list_failed_checks().contains("revoked_excluded"), is_excluded);
+  }
+}
+
 TEST(EpochMonotonic, EpochMayFallOnlyToThatOfTheRestoredDisk) {
   for (const auto& [disk, may_fall] :
        {std::pair{"keep", false}, {"snapshot", false}, {"empty", true}}) {

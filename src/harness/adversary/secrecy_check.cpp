@@ -48,6 +48,21 @@ nlohmann::ordered_json run_control(Knowledge& knowledge, const Field& field,
                                    ViolationList& log) {
   std::map<std::string, ControlCounts> counts{{"beacon", {}}, {"unicast", {}}, {"wrap", {}}};
   StolenSecrets& secrets = knowledge.secrets;
+  // Offers come first: one may open only now that its state is known, and yield another key.
+  for (const ByteVector& bytes : knowledge.recording.get_key_frames()) {
+    const Frame frame = parse_frame(bytes).value();
+    // A thief's own offer may be for a state that it has invented.
+    if (frame.header.type != FrameType::kKeyOffer || secrets.has_stolen_end(frame.header)) continue;
+    for (const auto& [receiver, is_opened] : secrets.open_key_offer(frame)) {
+      // The wrap may be for an honest node that has the same short id as a stolen one.
+      const auto is_honest_receiver = [&, short_id = receiver](const FieldNode& node) {
+        return get_short_id(node.id) == short_id && !secrets.get_identities().contains(node.id);
+      };
+      if (is_opened || std::ranges::none_of(field.get_nodes(), is_honest_receiver)) {
+        counts["key_offer"].add_result(is_opened);
+      }
+    }
+  }
   std::erase_if(frames, [&](const Frame& frame) {
     const FrameHeader& header = frame.header;
     const bool has_epoch_key = !secrets.find_epoch_keys(header.key_id).empty();
@@ -63,20 +78,6 @@ nlohmann::ordered_json run_control(Knowledge& knowledge, const Field& field,
     }
     return true;
   });
-  for (const ByteVector& bytes : knowledge.recording.get_key_frames()) {
-    const Frame frame = parse_frame(bytes).value();
-    // A thief's own offer may be for a state that it has invented.
-    if (frame.header.type != FrameType::kKeyOffer || secrets.has_stolen_end(frame.header)) continue;
-    for (const auto& [receiver, is_opened] : secrets.open_key_offer(frame)) {
-      // The wrap may be for an honest node that has the same short id as a stolen one.
-      const auto is_honest_receiver = [&, short_id = receiver](const FieldNode& node) {
-        return get_short_id(node.id) == short_id && !secrets.get_identities().contains(node.id);
-      };
-      if (is_opened || std::ranges::none_of(field.get_nodes(), is_honest_receiver)) {
-        counts["key_offer"].add_result(is_opened);
-      }
-    }
-  }
 
   nlohmann::ordered_json report;
   for (const auto& [kind, count] : counts) {

@@ -7,6 +7,16 @@
 namespace fieldmesh::harness {
 namespace {
 
+/// True if the node knows that the event's peer is revoked, however events of that instant are
+/// ordered. A restart among them may restore a disk from before the revocation.
+bool knows_revocation(const Evidence& evidence, const HistoryEvent& event) {
+  for (const KeyEntry& entry : evidence.keys.get_entries(event.node, event.time - 1us)) {
+    if (entry.time > event.time) break;
+    if (!evidence.keys.contains_id(entry.known_revoked, event.peer)) return false;
+  }
+  return true;
+}
+
 /// True if the delivered message may have been in the inbox before the revocation of its source.
 bool may_precede_revocation(const Evidence& evidence, const HistoryEvent& delivery) {
   // The node may have learned of the revocation more than once, on different disks.
@@ -29,8 +39,7 @@ void check_revoked_excluded(const Evidence& evidence, ViolationList& violations)
   for (const HistoryEvent& event : evidence.events) {
     const bool is_send = event.type == EventType::kSend && !event.is_unconfirmed;
     if (!is_send && event.type != EventType::kDeliver) continue;
-    const KeyEntry& entry = evidence.keys.get_entry(event.node, event.time - 1us);
-    if (!evidence.keys.contains_id(entry.known_revoked, event.peer)) continue;
+    if (!knows_revocation(evidence, event)) continue;
     if (!evidence.truth.is_honest(event.node, event.time)) continue;
     if (!is_send && may_precede_revocation(evidence, event)) continue;
     violations.add_violation("revoked_excluded", event.time, evidence.field.get_id(event.node),
