@@ -121,5 +121,12 @@ TEST_F(PacketQueueTest, OnlyAnOldBacklogDropsDiscardablePackets) {
   EXPECT_TRUE(has_packet(push_packet()));
 }
 
+TEST_F(PacketQueueTest, PathNoticesLeaveRoomForTheNodesOwnPackets) {
+  const Packet notice{
+      .kind = PacketKind::kPathNotice, .origin = device.id, .destination = kOtherPumpId};
+  for (int count = 0; count < 2; ++count) queue.push_packet(notice, State::kUnroutable);
+  EXPECT_TRUE(queue.has_own_capacity());
+}
+
 }  // namespace
 }  // namespace fieldmesh::test

@@ -41,7 +41,9 @@ Flow get_held_flow(const Packet& packet) {
 bool PacketQueue::has_own_capacity() const {
   if (count_packets(is_unsent) >= packets_.capacity() * 3 / 4) return false;
   const auto is_own = [this](const QueuedPacket& queued) {
-    return queued.packet.origin == environment_.own_id && queued.state != State::kUnconfirmed;
+    // A notice may be for an unreachable pump.
+    return queued.packet.origin == environment_.own_id && queued.state != State::kUnconfirmed &&
+           queued.packet.kind != PacketKind::kPathNotice;
   };
   return environment_.identity.is_pump() ||
          std::ranges::count_if(packets_, is_own) <
