@@ -41,6 +41,19 @@ The currents are of one pump's field of 3,333 nodes at full load on `gfsk-2m`, 4
 The first two woke the busy relay's lightly loaded neighbours, and doubled the number of sites that
 need a solar panel. Requiring the load at both ends wakes only relays that need one already.
 
+## Timers of the transport
+
+3,500 runs on the 78 seeds of 1 to 14,000 that still missed the shorter deadlines.
+
+| Option | Effect | Decision |
+| --- | --- | --- |
+| A restarted pump searches for controllers instead of waiting for their keepalives | -0.17 | Kept |
+| A pump repeats a command 5 times, not twice, before it falls back to a request | -0.13 | Kept |
+| A pump's timeout is capped at 1.5 recent round trips, not 3 | -0.08 | Kept |
+| A controller repeats a reading 8 times, not 3 | -0.14 | No: it exceeds the tested bounds on retransmissions |
+| Earlier promotion of discardable retries | +0.10 | No |
+| A pump's window after a timeout, its probe delay and its longest timeout | Within the error | No |
+
 ## Routing loops after a restart
 
 Seeds 741 and 12601 kept a loop for 30 s. A restart erases a node's feasibility distance, so it can

@@ -200,6 +200,8 @@ inline constexpr std::uint16_t kMaxHopCount = 1023;
 /// The copies that one search makes of a packet: enough for every node within two hops.
 inline constexpr std::uint16_t kMaxSearchBudget = 96;
 inline constexpr RateLimit kSearchRate{4, 1s};
+/// After a boot, a pump searches for any controller until each has had time for a keepalive.
+inline constexpr Duration kBootSearchTime = 70s;
 /// A relay drops a packet of this age that has no next hop. The sender still holds it.
 inline constexpr Duration kNoRouteTimeout = 30s;
 /// Under overload, a shorter wait would drop mostly the packets of distant controllers.

@@ -132,9 +132,10 @@ void Mesh::handle_catch_up_start(const OrderId& first_order_id) {
 bool Mesh::is_reachable(NodeId destination) const {
   if (!can_send_traffic()) return false;
   if (!environment_.identity.is_pump()) return get_route_cost(destination) > 0;
-  // A search finds the rest of a path whose first hop is gone.
+  // A search finds the rest of a path whose first hop is gone, or was forgotten in a restart.
   return !revocations_.is_revoked(destination) &&
          (reverse_paths_.has_entry(destination) ||
+          environment_.get_time() < Instant{kBootSearchTime} ||
           next_hops_.choose_receipt_hop(destination, environment_.get_time()).exists());
 }
 

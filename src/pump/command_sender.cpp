@@ -83,7 +83,7 @@ void CommandSender::send_next_segment(const ControllerRecord& record) {
     window_.record_timeout();
     window_.clear_in_flight();
     // A request is shorter than a command, and corrects a position taken from a replayed status.
-    if (++unanswered_count_ > 2) position_.reset();
+    if (++unanswered_count_ > kMaxCommandRepeatCount) position_.reset();
   }
   const Command& command = get_command(window_.get_in_flight_count());
   send_segment(is_sendable(command) ? seal_command(record.keys, command) : seal_request(record));

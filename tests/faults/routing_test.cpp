@@ -102,6 +102,19 @@ TEST_P(RoutingTest, RelaysRebootUnderCommands) {
   EXPECT_LT(outcome.report["commands"]["latency_s"]["max"].get<double>(), 30);
 }
 
+TEST_P(RoutingTest, RestartedPumpReachesIdleControllersBeforeTheirKeepalives) {
+  FaultScenario scenario(GetParam(), 6, 1);
+  scenario.duration = 120s;
+  scenario.traffic = {.reading_interval = 1h, .commands_per_s = 0.5};
+  scenario.traffic.command_zipf_exponent = 0;
+  scenario.add_event(60s, Action::kRestart, {kPump});
+  FaultMesh mesh(scenario);
+  mesh.restrict_to_chain();
+  const Outcome outcome = mesh.expect_no_violation();
+  EXPECT_GE(outcome.report["commands"]["acked"].get<int>(), 40);
+  EXPECT_LT(outcome.report["commands"]["latency_s"]["max"].get<double>(), 15);
+}
+
 TEST_P(RoutingTest, RouteThroughARestartedRelayExpiresDespiteItsAcknowledgements) {
   static constexpr NodeId kRelay{2};
   static constexpr NodeId kLeaf{3};

@@ -62,8 +62,7 @@ Instant SendWindow::compute_deadline() const {
                kMinRetransmitTimeout);
   // One segment that waited out a fault inflates the estimate for minutes; congestion delays all.
   timeout = std::min(timeout, kMinRetransmitTimeout + context_.network.get_receipt_delay() / 4 +
-                                  (context_.identity.is_pump() ? 6 : 3) *
-                                      std::ranges::min(latest_round_trips_) / 2);
+                                  3 * std::ranges::min(latest_round_trips_) / 2);
   // A controller is answered by receipts, which the mesh may hold.
   if (!context_.identity.is_pump()) timeout += context_.network.get_receipt_delay();
   // The mesh needs two timeouts to route around a dead relay, and traffic should follow at once.
