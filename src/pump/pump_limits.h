@@ -3,7 +3,7 @@
 
 #include <cstddef>
 
-#include "core/base/time.h"
+#include "core/base/rate_limiter.h"
 
 namespace fieldmesh {
 
@@ -14,6 +14,9 @@ inline constexpr Duration kCommitRetryInterval = 1s;
 inline constexpr std::size_t kMaxUncommittedMessageCount = 1024;
 /// Handshake replies, statuses and rejects that wait for the mesh. Further ones are dropped.
 inline constexpr std::size_t kMaxQueuedReplyCount = 1024;
+/// Control segments that answer a probe or a retry; receipts answer the others. Each takes a call
+/// on every hop, and more timeouts than this are due to congestion and not to a broken path.
+inline constexpr RateLimit kOptionalStatusRate{64, 1s};
 inline constexpr std::size_t kMaxQueuedCommandsPerController = 1024;
 inline constexpr std::size_t kMaxQueuedCommandCount = 65536;
 /// Further timeouts send a stream request, which costs a round trip once the path works again.

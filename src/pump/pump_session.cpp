@@ -63,7 +63,7 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
   // A probe or a retry of a stored message suggests lost receipts. A control segment is routed
   // with more care.
   const bool is_retry = is_message(header) && id < record_->position;
-  if (is_newest && (is_retry || header.type == SegmentType::kProbe)) is_status_due_ = true;
+  if (is_newest && (is_retry || header.type == SegmentType::kProbe)) is_receipt_loss_suspected_ = true;
   switch (header.type) {
     case SegmentType::kUpControl:
       handle_control(header, *payload);
@@ -86,7 +86,7 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
     handshake_->replied_at = context_.clock.get_time();
     replies.push_segment(controller_, handshake_->response.reply);
   }
-  if (is_status_due_) {
+  if (is_status_due_ || (is_receipt_loss_suspected_ && replies.try_reserve_optional_status())) {
     StreamStatus status{.position = record_->position,
                         .echo = record_->highest_counter,
                         .open_bounds = record_->open_bounds};
@@ -99,7 +99,7 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
     replies.push_receipt(controller_, seal_receipt(context_.crypto, record_->keys,
                                                    {record_->position, record_->highest_counter}));
   }
-  is_status_due_ = is_receipt_due_ = false;
+  is_status_due_ = is_receipt_due_ = is_receipt_loss_suspected_ = false;
 }
 
 MessageId PumpSession::get_expected_id(const UpHeader& header) const {

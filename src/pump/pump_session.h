@@ -65,6 +65,7 @@ class PumpSession {
   CommandSender sender_;
   bool is_receipt_due_ = false;
   bool is_status_due_ = false;
+  bool is_receipt_loss_suspected_ = false;
   std::optional<ClosedStream> closed_stream_;
 };
 

@@ -1,7 +1,5 @@
 #include "pump/reply_queue.h"
 
-#include "pump/pump_limits.h"
-
 namespace fieldmesh {
 
 void ReplyQueue::push_segment(NodeId destination, const Segment& segment) {

@@ -5,6 +5,7 @@
 
 #include "core/transport/segment.h"
 #include "core/transport/transport_context.h"
+#include "pump/pump_limits.h"
 
 namespace fieldmesh {
 
@@ -18,6 +19,10 @@ class ReplyQueue {
   void push_segment(NodeId destination, const Segment& segment);
   void push_receipt(NodeId destination, const Receipt& receipt) {
     receipts_[destination] = receipt;
+  }
+  /// True if a control segment may be sent where a receipt would do; see kOptionalStatusRate.
+  [[nodiscard]] bool try_reserve_optional_status() {
+    return optional_statuses_.try_consume_token(context_.clock.get_time());
   }
   bool is_full() const;
   bool has_segments() const { return !segments_.empty(); }
@@ -37,6 +42,7 @@ class ReplyQueue {
   const TransportContext& context_;
   std::deque<Reply> segments_;
   std::map<NodeId, Receipt> receipts_;
+  RateLimiter<kOptionalStatusRate> optional_statuses_;
 };
 
 }  // namespace fieldmesh

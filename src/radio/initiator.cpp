@@ -1,12 +1,6 @@
 #include "radio/initiator.h"
 
 namespace fieldmesh::radio {
-namespace {
-
-/// The limit of the exponential backoff, at which a few hundred contenders rarely collide.
-constexpr unsigned kMaxBackoffSlotCount = 1024;
-
-}  // namespace
 
 void Initiator::start_request(const TransmitRequest& request) {
   request_ = std::make_unique<const TransmitRequest>(request);
@@ -274,7 +268,7 @@ Duration Initiator::draw_backoff() const {
   const unsigned exponent = request_->start ? 0 : busy_count_;
   const unsigned slot_count = request_->backoff_slot_count;
   return draw_slots(
-      0, std::clamp(slot_count << exponent, 1U, std::max(slot_count, kMaxBackoffSlotCount)) - 1);
+      0, std::clamp(slot_count << exponent, 1U, std::max<unsigned>(slot_count, request_->max_backoff_slot_count)) - 1);
 }
 
 /// Returns a whole number of backoff slots, uniform in [min_count, max_count].

@@ -182,6 +182,27 @@ TEST(LinkQuality, FailureAfterRefusalsKeepsTheirBackoff) {
   EXPECT_GE(quality.get_retry_time(Flow{3}), refused_until);
 }
 
+TEST(LinkQuality, AcceptedBurstsLowerTheRefusalBackoffInSteps) {
+  LinkQuality quality;
+  const Backoff backoff{.unit = 8ms};
+  const auto measure_refusal_delay = [&] {
+    quality.record_result({.status = TransmitStatus::kReceiverBusy}, Flow{3}, {}, backoff);
+    return quality.get_retry_time(Flow{3}).time_since_epoch();
+  };
+  const auto accept_bursts = [&](int burst_count) {
+    for (int index = 0; index < burst_count; ++index) {
+      quality.record_result({.acknowledged_count = 1, .transmission_count = 1}, Flow{3}, {},
+                            backoff);
+    }
+  };
+  const Duration initial_delay = measure_refusal_delay();
+  for (int index = 0; index < 30; ++index) measure_refusal_delay();
+  accept_bursts(1);
+  EXPECT_GT(measure_refusal_delay(), 10 * initial_delay);
+  accept_bursts(10);
+  EXPECT_EQ(measure_refusal_delay(), initial_delay);
+}
+
 TEST(LagDetector, LagsUntilTheAwaitedEpochIsAdopted) {
   LagDetector lag;
   EXPECT_FALSE(lag.is_behind({}));

@@ -6,7 +6,10 @@ namespace {
 constexpr unsigned kSuspectFailureCount = 8;
 /// Bounds of the backoff, in fractions of Backoff::unit.
 constexpr int kMinRefusalEighths = 16;
-constexpr int kMaxRefusalCount = 12;
+constexpr int kMaxRefusalCount = 20;
+/// An accepted burst cancels this many refusals, so the backoff settles where a relay that stays
+/// full is polled about this often per burst. More polls would congest the control channel.
+constexpr std::uint8_t kRefusalsPerBurst = 2;
 constexpr int kMaxFailureHalves = 16;
 constexpr Cost kAvoidanceCost = 18 * kUnitCost;
 constexpr unsigned kMaxCountedAttempts = 32;
@@ -41,7 +44,7 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
     failure_count_ = 0;
     is_suspect_ = is_corroborated_ = false;
   }
-  if (result.acknowledged_count > 0) refusal_count_ = 0;
+  if (result.acknowledged_count > 0) refusal_count_ -= std::min(refusal_count_, kRefusalsPerBurst);
 
   // Each backoff is a small share of the time already spent waiting. With a doubling one, a chain
   // of blocked relays stays as slow as it has ever been.

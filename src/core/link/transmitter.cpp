@@ -16,6 +16,13 @@ constexpr std::uint8_t kMaxAttemptCount = 4;
 /// In a crowd, a failed call is usually a collision, and a prompt retry causes another.
 constexpr std::uint8_t kMaxCrowdAttemptCount = 2;
 constexpr unsigned kCrowdBackoffExponent = 3;
+/// Backoff windows on a congested channel. A saturated pump is on the control channel only for the
+/// few slots between two visits, so it must call before its neighbours do.
+constexpr std::uint16_t kPumpBackoffSlotCount = 2;
+constexpr std::uint16_t kMaxPriorityBackoffSlotCount = 16;
+constexpr std::uint16_t kMaxLastHopBackoffSlotCount = 64;
+/// Enough calls to outlast one visit of the callee to a data channel.
+constexpr std::uint8_t kPriorityAttemptCount = 12;
 constexpr Duration kRecentUseTime = 2s;
 constexpr int kMaxWeakCallCount = 6;
 constexpr int kMaxSampleMultiplier = 4;
@@ -71,9 +78,28 @@ TransmitRequest Transmitter::build_request(const Neighbor& neighbor,
                                                                           : kMaxAttemptCount};
 }
 
-void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames, Flow flow) {
+void Transmitter::prioritize_request(const Neighbor& neighbor, Direction direction,
+                                     TransmitRequest& request) const {
+  // A crowd has too many contenders for a narrow window.
+  if (!environment_.channel.is_congested() || environment_.crowd.is_crowded()) return;
+  if (environment_.identity.is_pump()) {
+    request.backoff_slot_count = request.max_backoff_slot_count = kPumpBackoffSlotCount;
+  } else if (direction == Direction::kDownward ||
+             is_key_exchange(neighbor, FrameType{request.frames[0][0]})) {
+    request.max_backoff_slot_count = kMaxPriorityBackoffSlotCount;
+  } else if (neighbor.is_pump) {
+    request.max_backoff_slot_count = kMaxLastHopBackoffSlotCount;
+  } else {
+    return;
+  }
+  request.max_attempt_count = kPriorityAttemptCount;
+}
+
+void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames, Flow flow,
+                               Direction direction) {
   TransmitRequest request = build_request(neighbor, frames);
   request.flow = flow;
+  prioritize_request(neighbor, direction, request);
   is_callee_assumed_awake_ = environment_.is_low_power() && !neighbor.is_pump &&
                              environment_.get_time() < neighbor.awake_until;
   if (!neighbor.is_pump && !is_callee_assumed_awake_) {

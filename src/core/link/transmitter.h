@@ -30,12 +30,18 @@ enum class Audience : std::uint8_t {
   kAllInPhase,  // The same, timed so that the frame's arrival reveals the sender's sample phase.
 };
 
+enum class Direction : std::uint8_t {
+  kOther,
+  kDownward,  // Traffic from a pump.
+};
+
 class Transmitter {
  public:
   Transmitter(Environment& environment, Radio& radio, NeighborTable& neighbors);
 
   bool is_idle() const { return !destination_; }
-  void send_unicast(const Neighbor& neighbor, const Burst& frames, Flow flow = kControlFlow);
+  void send_unicast(const Neighbor& neighbor, const Burst& frames, Flow flow = kControlFlow,
+                    Direction direction = Direction::kOther);
   void send_unicast(const Neighbor& neighbor, const FrameBuffer& frame);
   /// Aims at `sampled_at`, even for a pump, so that the frame's arrival is a reference for phases.
   void send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
@@ -77,6 +83,9 @@ class Transmitter {
                      TransmitRequest& request) const;
   TransmitRequest build_request(const Neighbor& neighbor, std::span<const FrameBuffer> frames);
   int get_sample_multiplier(std::uint8_t load) const;
+  /// On a congested channel, favours the frames that take load off it.
+  void prioritize_request(const Neighbor& neighbor, Direction direction,
+                          TransmitRequest& request) const;
   Duration get_sample_interval(std::uint8_t load) const;
   PeriodicSchedule get_base_schedule() const;
   void record_answer(Neighbor& neighbor, Instant answered_at) const;

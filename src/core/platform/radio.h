@@ -95,8 +95,10 @@ struct TransmitRequest {
   /// while it waits, as it does during a backoff.
   std::optional<PeriodicSchedule> start;
   /// Each attempt, and each retry of a busy carrier sense, first waits a uniform number of slots
-  /// in [0, backoff_slot_count). Without `start`, each busy result doubles that, up to 1,024.
+  /// in [0, backoff_slot_count). Without `start`, each busy result doubles that.
   std::uint16_t backoff_slot_count = 8;
+  /// The limit of that doubling. At the default, a few hundred contenders rarely collide.
+  std::uint16_t max_backoff_slot_count = 1024;
   /// An attempt fails if no call is answered, if a frame is unacknowledged, or if the carrier is
   /// busy 16 times in a row.
   std::uint8_t max_attempt_count = 1;

@@ -42,8 +42,10 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now) const {
   const Flow flow = packet.get_flow();
   Instant retry_at = kNever;
   NeighborSet available;
+  // On a congested channel, a longer path takes its airtime from the selected one.
+  const Cost alternate_cost = environment_.channel.is_congested() ? kSpreadCost : kMaxAlternateCost;
   for (const NeighborIndex index : routes_.find_feasible(*route, route->distance)) {
-    if (routes_.get_cost_via(*route, index) > route->cost + kMaxAlternateCost) continue;
+    if (routes_.get_cost_via(*route, index) > route->cost + alternate_cost) continue;
     const NextHop hop = choose_direct(&neighbors_[index], flow, now);
     if (hop.neighbor != nullptr) available.insert(index);
     retry_at = std::min(retry_at, hop.retry_at);

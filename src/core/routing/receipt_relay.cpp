@@ -144,7 +144,7 @@ void ReceiptRelay::transmit_burst(NodeId origin, Neighbor& neighbor, Instant now
     frames.push_back(
         links_.cipher.seal_frame(neighbor, FrameType::kReceipts, encode_receipt_batch(batch)));
   }
-  links_.transmitter.send_unicast(neighbor, frames, kReceiptFlow);
+  links_.transmitter.send_unicast(neighbor, frames, kReceiptFlow, Direction::kDownward);
 }
 
 ReceiptBatch ReceiptRelay::build_batch(NodeId origin, const Neighbor& neighbor,

@@ -77,7 +77,7 @@ std::optional<SessionOffer> ControllerSession::handle_reply(ByteView segment) {
   const Instant now = context_.clock.get_time();
   if (now > earliest_hello_ + kMaxSessionInterval) short_session_count_ = 0;
   earliest_hello_ =
-      now + apply_backoff(kMinSessionInterval, short_session_count_++, kMaxSessionInterval);
+      now + compute_backoff(kMinSessionInterval, short_session_count_++, kMaxSessionInterval);
   keys_ = result->keys;
   pump_epoch_ = result->offer.epoch;
   pump_state_prefix_ = result->offer.state_prefix;
@@ -127,9 +127,9 @@ SegmentPriority ControllerSession::choose_retry_priority(std::optional<Duration>
   const Duration round_time = estimate_round_time(context_);
   // Lasting congestion must not discard every retry of a segment that was really lost.
   const Duration interval =
-      apply_backoff(kFirstPromotionFactor *
-                        std::max(context_.get_max_timeout(), round_trip.value_or(round_time / 2)),
-                    promotion_count_, kMaxCongestedTimeout);
+      compute_backoff(kFirstPromotionFactor *
+                          std::max(context_.get_max_timeout(), round_trip.value_or(round_time / 2)),
+                      promotion_count_, kMaxCongestedTimeout);
   if (context_.clock.get_time() - last_normal_at_ < interval) return SegmentPriority::kDiscardable;
   ++promotion_count_;
   return SegmentPriority::kNormal;
@@ -147,7 +147,7 @@ Instant ControllerSession::compute_hello_deadline() const {
   const Duration timeout = kMinHelloTimeout + kHelloTimeoutPerCost * cost;
   return context_.clock.get_time() +
          context_.add_jitter(
-             apply_backoff(timeout, hello_timeout_count_, context_.get_max_timeout()));
+             compute_backoff(timeout, hello_timeout_count_, context_.get_max_timeout()));
 }
 
 void ControllerSession::transmit_segment(ByteView segment, SegmentPriority priority) {

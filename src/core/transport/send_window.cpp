@@ -70,7 +70,7 @@ Instant SendWindow::compute_deadline() const {
   // A controller's retries are discardable, so they need not wait for a long round trip.
   const Duration limit = context_.identity.is_pump() ? scale_interval(context_.get_max_timeout())
                                                      : context_.get_max_timeout();
-  timeout = apply_backoff(timeout, backoff_count, limit);
+  timeout = compute_backoff(timeout, backoff_count, limit);
   return context_.clock.get_time() + context_.add_jitter(timeout);
 }
 

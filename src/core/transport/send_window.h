@@ -45,9 +45,4 @@ class SendWindow {
   unsigned timeout_count_ = 0;
 };
 
-/// Returns `timeout` doubled `count` times, and at most `limit`.
-constexpr Duration apply_backoff(Duration timeout, unsigned count, Duration limit) {
-  return std::min(timeout * (1 << std::min(count, 12U)), limit);
-}
-
 }  // namespace fieldmesh

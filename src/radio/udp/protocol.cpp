@@ -111,7 +111,7 @@ struct Layout {
   }
   void visit_field(TransmitRequest& request) {
     visit_fields(request.destination, request.channel, request.flow, request.start,
-                 request.backoff_slot_count, request.max_attempt_count, request.call_duration,
+                 request.backoff_slot_count, request.max_backoff_slot_count, request.max_attempt_count, request.call_duration,
                  request.frames);
   }
   void visit_field(TransmitResult& result) {
