@@ -63,7 +63,8 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
   // A probe or a retry of a stored message suggests lost receipts. A control segment is routed
   // with more care.
   const bool is_retry = is_message(header) && id < record_->position;
-  if (is_newest && (is_retry || header.type == SegmentType::kProbe)) is_receipt_loss_suspected_ = true;
+  if (is_newest && (is_retry || header.type == SegmentType::kProbe))
+    is_receipt_loss_suspected_ = true;
   switch (header.type) {
     case SegmentType::kUpControl:
       handle_control(header, *payload);

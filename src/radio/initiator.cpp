@@ -267,8 +267,10 @@ Duration Initiator::draw_backoff() const {
   // A scheduled attempt has to meet a sample, so only the others back off exponentially.
   const unsigned exponent = request_->start ? 0 : busy_count_;
   const unsigned slot_count = request_->backoff_slot_count;
-  return draw_slots(
-      0, std::clamp(slot_count << exponent, 1U, std::max<unsigned>(slot_count, request_->max_backoff_slot_count)) - 1);
+  return draw_slots(0,
+                    std::clamp(slot_count << exponent, 1U,
+                               std::max<unsigned>(slot_count, request_->max_backoff_slot_count)) -
+                        1);
 }
 
 /// Returns a whole number of backoff slots, uniform in [min_count, max_count].

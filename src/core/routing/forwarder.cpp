@@ -309,7 +309,9 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
   neighbor.used_at = now;
   // A destination consumes its packets, so it never has to refuse them.
   const bool is_refusable = !ignores_backpressure && first.packet.destination != neighbor.id;
-  links_.transmitter.send_unicast(neighbor, frames, is_refusable ? call_flow : kControlFlow, first.packet.is_downward() ? Direction::kDownward : Direction::kOther);
+  links_.transmitter.send_unicast(
+      neighbor, frames, is_refusable ? call_flow : kControlFlow,
+      first.packet.is_downward() ? Direction::kDownward : Direction::kOther);
 }
 
 void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
