@@ -6,7 +6,6 @@
 #include "core/identity/identity.h"
 #include "core/link/channel_meter.h"
 #include "core/link/crowd_meter.h"
-#include "core/link/lag_detector.h"
 #include "core/mesh_status.h"
 #include "core/observer.h"
 #include "core/platform/platform.h"
@@ -70,7 +69,6 @@ class Environment {
   const MeshSettings settings;
   CrowdMeter crowd;
   ChannelMeter channel;
-  LagDetector lag;
 
  private:
   Clock& clock_;

@@ -118,6 +118,8 @@ inline constexpr std::size_t kSufficientSessionCount = 12;
 /// fewer than kSparseSessionCount sessions.
 inline constexpr int kGoodSnrDb = 10;
 inline constexpr std::size_t kSparseSessionCount = 6;
+/// Below this strength, the calls of a crowd out of range destroy most frames.
+inline constexpr int kRobustSnrDb = 13;
 /// Below this strength a link loses more than four frames in five.
 inline constexpr int kMinSnrDb = 7;
 /// After a boot, good links get this long to make the weak ones unnecessary.
@@ -131,6 +133,8 @@ inline constexpr RateLimit kReplayableHintRate{8, 20s};
 /// Those of them that nodes without a session cause, per state. A revoked node hears these for
 /// ever.
 inline constexpr RateLimit kEpochHintRate{4, 30s};
+/// Unanswered probes for a key or route, per state. The burst lasts a minute.
+inline constexpr RateLimit kProbeRate{240, 4s};
 /// A link in use is queried after half of this time without an authenticated frame, and in a crowd,
 /// where beacons are rarer, after all of it.
 inline constexpr Duration kSilenceTimeout = 40s;

@@ -17,13 +17,15 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       keeper_(environment_, platform.flash, revocations, links_, *this),
       order_fetcher_(environment_, links_, keeper_),
       reconciler_(environment_, links_, handshake_, keeper_, order_fetcher_),
+      link_prober_(environment_, links_, handshake_, reconciler_, order_fetcher_),
       order_server_(environment_, links_, keeper_, reconciler_),
       order_notifier_(environment_, links_),
       order_broadcaster_(environment_, links_, keeper_, order_fetcher_),
-      key_spreader_(environment_, links_, keeper_, reconciler_, order_broadcaster_),
+      key_spreader_(environment_, links_, keeper_, reconciler_, link_prober_, order_broadcaster_),
       advertiser_(environment_, links_, revocations, routes_),
       router_(environment_, links_, revocations, routes_, advertiser_),
-      beacon_receiver_(environment_, links_, handshake_, reconciler_, router_),
+      beacon_receiver_(environment_, links_, handshake_, reconciler_, link_prober_, router_,
+                       routes_),
       reverse_paths_(links_.neighbors, tables.reverse_paths),
       path_search_(environment_, links_, revocations),
       path_repair_(environment_, tables.orphans, tables.sent_packets),
@@ -40,6 +42,7 @@ Instant Mesh::run_timers() {
   if (std::exchange(may_have_new_key_, false)) retry_deferred_frames();
   deadline = std::min({deadline, reconciler_.run_timers(now), router_.run_timers(now),
                        reverse_paths_.run_timers(now)});
+  link_prober_.set_has_route(routes_.get_routes()[0].is_reachable());
   if (reconciler_.is_reconciled()) advertiser_.enable_adverts();
   deadline = std::min(deadline, start_next_transmission());
   return std::min(
@@ -63,11 +66,13 @@ Instant Mesh::start_next_transmission() {
   }
   using GatedSource = std::pair<FrameSource*, bool>;
   const std::initializer_list<GatedSource> sources{
-      {&order_broadcaster_, true}, {&key_spreader_, true},    {control[0], true},
-      {control[1], true},          {control[2], true},        {control[3], true},
-      {control[4], true},          {&router_, can_send},      {&advertiser_, links_.keys.has_key()},
-      {&confirmer_, true},         {&path_search_, can_send}, {traffic[0], can_send},
-      {traffic[1], can_send}};
+      {&order_broadcaster_, true}, {&key_spreader_, true},
+      {control[0], true},          {control[1], true},
+      {control[2], true},          {control[3], true},
+      {control[4], true},          {&link_prober_, true},
+      {&router_, can_send},        {&advertiser_, links_.keys.has_key()},
+      {&confirmer_, true},         {&path_search_, can_send},
+      {traffic[0], can_send},      {traffic[1], can_send}};
   const Instant now = environment_.get_time();
   Instant earliest = kNever;
   for (const auto& [source, is_enabled] : sources) {
@@ -104,8 +109,16 @@ void Mesh::handle_suspicion(const Neighbor& neighbor) {
   forwarder_.report_lost_relay(neighbor);
 }
 
+void Mesh::handle_eviction(const Neighbor& neighbor) {
+  // The radio still acknowledges the neighbour's packets, and only a beacon stops them.
+  if (environment_.get_time() - neighbor.used_at < kActivityTimeout) {
+    advertiser_.trigger_beacon(environment_.get_reply_timeout());
+  }
+}
+
 void Mesh::handle_state_change() {
   reconciler_.handle_state_change();
+  link_prober_.handle_state_change();
   key_spreader_.handle_state_change();
   order_broadcaster_.handle_state_change();
   order_server_.retry_pending_requests();
@@ -117,8 +130,8 @@ void Mesh::handle_state_change() {
 
 void Mesh::handle_key_adoption() {
   may_have_new_key_ = true;
-  environment_.lag.record_adoption(links_.keys.get_adopted_key().epoch);
   reconciler_.handle_key_adoption();
+  link_prober_.handle_key_adoption();
   key_spreader_.handle_key_adoption();
   order_broadcaster_.handle_key_adoption();
   order_server_.retry_pending_requests();

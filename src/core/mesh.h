@@ -41,6 +41,7 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
  private:
   void handle_link_change(Neighbor& neighbor, LinkState previous_state) override;
   void handle_suspicion(const Neighbor& neighbor) override;
+  void handle_eviction(const Neighbor& neighbor) override;
   void handle_state_change() override;
   void handle_key_adoption() override;
   void handle_catch_up_start(const OrderId& first_order_id) override;
@@ -64,6 +65,7 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   EpochKeeper keeper_;
   OrderFetcher order_fetcher_;
   Reconciler reconciler_;
+  LinkProber link_prober_;
   OrderServer order_server_;
   OrderNotifier order_notifier_;
   OrderBroadcaster order_broadcaster_;

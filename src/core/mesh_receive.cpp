@@ -36,6 +36,7 @@ void Mesh::handle_sealed_frame(const Frame& frame, std::int8_t snr_db) {
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   if (sender == nullptr) {
     environment_.count_drop(DropReason::kUnknownNeighbor);
+    link_prober_.record_caller(frame.header.source, snr_db);
     // Beacons never tell a false positive of the neighbour filter that its session has ended.
     const bool is_false_positive = links_.neighbors.build_filter().contains(frame.header.source);
     // The radio acknowledges the frames of a route from before a restart, so it stays selected.
@@ -73,7 +74,8 @@ void Mesh::dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db) {
   switch (frame.type) {
     case FrameType::kStatus:
       may_have_new_key_ = true;
-      return reconciler_.handle_status(frame, snr_db);
+      reconciler_.handle_status(frame, snr_db);
+      return link_prober_.handle_status(frame.sender);
     case FrameType::kOrderNotice:
     case FrameType::kOrderRequest:
     case FrameType::kOrderInventory:

@@ -203,36 +203,13 @@ TEST(LinkQuality, AcceptedBurstsLowerTheRefusalBackoffInSteps) {
   EXPECT_EQ(measure_refusal_delay(), initial_delay);
 }
 
-TEST(LagDetector, LagsUntilTheAwaitedEpochIsAdopted) {
-  LagDetector lag;
-  EXPECT_FALSE(lag.is_behind({}));
-  lag.record_higher_epoch(Epoch{9}, {});
-  EXPECT_FALSE(lag.is_lagging(Instant{1s}));
-  lag.record_adoption(Epoch{5});
-  EXPECT_TRUE(lag.is_lagging(Instant{10s}));
-  lag.record_adoption(Epoch{9});
-  EXPECT_FALSE(lag.is_behind(Instant{10s}));
-}
-
-TEST(LagDetector, ForgedEpochsCauseLagForAFifthOfTheTime) {
-  LagDetector lag;
-  int lagging_count = 0;
-  for (Instant now{}; now < Instant{1000s}; now += 1s) {
-    lag.record_higher_epoch(Epoch{9}, now);
-    lagging_count += lag.is_lagging(now) ? 1 : 0;
-  }
-  EXPECT_LE(lagging_count, 4 * 60);
-}
-
-TEST(LagDetector, IgnoredHellosEndTheLagAndSpaceFurtherOnes) {
-  LagDetector lag;
-  lag.record_higher_epoch(Epoch{9}, {});
-  for (int index = 0; index < 30; ++index) lag.record_delivered_hello();
-  EXPECT_FALSE(lag.is_behind(Instant{10s}));
-  EXPECT_EQ(lag.get_hello_interval(), 6s);
-  lag.record_session();
-  lag.record_session();
-  EXPECT_EQ(lag.get_hello_interval(), Duration{});
+TEST(HelloThrottle, IgnoredHellosSpaceFurtherOnes) {
+  HelloThrottle throttle;
+  for (int index = 0; index < 30; ++index) throttle.record_delivered_hello();
+  EXPECT_EQ(throttle.get_interval(), 6s);
+  throttle.record_session();
+  throttle.record_session();
+  EXPECT_EQ(throttle.get_interval(), Duration{});
 }
 
 }  // namespace

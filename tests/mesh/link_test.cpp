@@ -130,6 +130,13 @@ TEST_F(FullNeighborTableTest, EvictsSilentAndThenLeastRecentlyUsedSessions) {
   EXPECT_EQ(table.get_sessions().size(), kMaxSessionCount);
 }
 
+TEST_F(FullNeighborTableTest, EvictedNeighborIsNeverAFalsePositiveOfTheFilter) {
+  for (std::uint32_t id = 100; id < 400; ++id) {
+    add_session(id, Instant{id * 1s});
+    ASSERT_FALSE(table.build_filter().contains(NodeId{closed_ids.back()}));
+  }
+}
+
 TEST_F(FullNeighborTableTest, CanEvictOnlyAnIdleOrSilentSession) {
   EXPECT_FALSE(table.can_evict(Instant{1s}));
   EXPECT_TRUE(table.can_evict(Instant{1h}));

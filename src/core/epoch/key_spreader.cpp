@@ -21,11 +21,12 @@ constexpr std::uint32_t kMaxCheapPreviewIdCount = 256;
 }  // namespace
 
 KeySpreader::KeySpreader(Environment& environment, Links& links, EpochKeeper& keeper,
-                         Reconciler& reconciler, OrderBroadcaster& broadcaster)
+                         Reconciler& reconciler, LinkProber& prober, OrderBroadcaster& broadcaster)
     : environment_(environment),
       links_(links),
       keeper_(keeper),
       reconciler_(reconciler),
+      prober_(prober),
       broadcaster_(broadcaster) {}
 
 void KeySpreader::handle_offer(const Frame& frame) {
@@ -40,6 +41,7 @@ void KeySpreader::handle_offer(const Frame& frame) {
         (is_preferable(*offer) || reconciler_.admit_replayable_hint(*sender))) {
       broadcaster_.handle_unusable_offer(*sender);
       reconciler_.handle_hint(*sender);
+      if (is_preferable(*offer)) prober_.add_candidate(*sender, LinkProber::Need::kKey);
       await_own_wrap();
     }
   }

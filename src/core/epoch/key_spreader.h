@@ -9,15 +9,15 @@
 #pragma once
 
 #include "core/epoch/key_offer.h"
+#include "core/epoch/link_prober.h"
 #include "core/epoch/order_broadcaster.h"
-#include "core/epoch/reconciler.h"
 
 namespace fieldmesh {
 
 class KeySpreader final : public FrameSource {
  public:
   KeySpreader(Environment& environment, Links& links, EpochKeeper& keeper, Reconciler& reconciler,
-              OrderBroadcaster& broadcaster);
+              LinkProber& prober, OrderBroadcaster& broadcaster);
 
   /// The caller has checked that the source is not revoked.
   void handle_offer(const Frame& frame);
@@ -77,6 +77,7 @@ class KeySpreader final : public FrameSource {
   Links& links_;
   EpochKeeper& keeper_;
   Reconciler& reconciler_;
+  LinkProber& prober_;
   OrderBroadcaster& broadcaster_;
   RateLimiter<kWakeRate> wake_budget_;
   RateLimiter<kHintRate> preview_budget_;

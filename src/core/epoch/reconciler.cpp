@@ -52,7 +52,9 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   sender.session.beacon_counter = status->beacon_counter;
   const bool is_ready = receive_key(sender, *status);
 
-  const bool was_behind = behind_.contains(index);
+  // Otherwise one lost answer would end the link, or put it behind all others on a busy channel.
+  if ((!is_ready || !sender.is_alive())) sender.quality.clear_failures();
+
   record_reported_state(index, *status);
   fetcher_.handle_status(sender, *status);
 
@@ -67,8 +69,8 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   const bool needs_better_key =
       is_ready &&
       has_better_rank(links_.keys.get_adopted_key().commitment, status->key->commitment);
-  const bool needs_orders = behind_.contains(index) && !was_behind;
-  if (needs_better_key || needs_orders || (was_mismatched && is_ready)) schedule_status(index);
+  if (needs_better_key || behind_.contains(index) || (was_mismatched && is_ready))
+    schedule_status(index);
   if (status->is_query) {
     answering_.insert(index);
     if (!queried_.contains(index)) schedule_status(index);
@@ -108,11 +110,12 @@ void Reconciler::handle_hint(const Neighbor& neighbor) {
 }
 
 bool Reconciler::admit_replayable_hint(const Neighbor& neighbor) {
-  // A neighbour that really has another key or session soon stops being heard.
   const Instant now = environment_.get_time();
+  if (!links_.keys.has_key()) return true;
+  if (!neighbor.is_alive()) return neighbor.quality.is_probe_due(now);
+  // A neighbour that really has another key or session soon stops being heard.
   const Duration beacon_interval = kBeaconInterval + environment_.crowd.get_beacon_delay();
-  if (!links_.keys.has_key() || neighbor.state != LinkState::kReady ||
-      now - neighbor.heard_at > beacon_interval * 3 / 2) {
+  if (neighbor.state != LinkState::kReady || now - neighbor.heard_at > beacon_interval * 3 / 2) {
     return true;
   }
   return !environment_.channel.is_congested() && replayable_hint_budget_.try_consume_token(now);
@@ -230,6 +233,8 @@ void Reconciler::check_liveness(Instant now) {
 
 void Reconciler::probe_lost_bridge(Instant now) {
   if (!state_changed_at_ || now - *state_changed_at_ > kBridgeProbePeriod) return;
+  // The links in a crowd have few common neighbours, and none of them is a bridge.
+  if (environment_.crowd.is_crowded()) return;
   NeighborSet lost;
   for (const NeighborIndex index : links_.neighbors.get_sessions()) {
     const Instant heard_at = links_.neighbors[index].heard_at;
@@ -287,14 +292,14 @@ void Reconciler::transmit_next(Instant now) {
     }
     schedule_.schedule_retry(index, environment_.get_reply_timeout());
   }
-  send_status(neighbor);
+  // An answer is never a query, or two mismatched nodes would exchange them without a pause.
+  send_status(neighbor, queried_.contains(index) && !answering_.contains(index));
 }
 
-void Reconciler::send_status(Neighbor& neighbor) {
+void Reconciler::send_status(Neighbor& neighbor, bool is_query) {
   const NeighborIndex index = neighbor.index;
   const RevocationState& state = keeper_.get_state();
-  // An answer is never a query, or two mismatched nodes would exchange them without a pause.
-  StatusMessage status{.is_query = queried_.contains(index) && !answering_.contains(index),
+  StatusMessage status{.is_query = is_query,
                        .snr_db = received_snr_db_[index],
                        .boot_id = links_.boot_id,
                        .beacon_counter = links_.beacon_counter,

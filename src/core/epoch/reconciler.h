@@ -31,6 +31,8 @@ class Reconciler final : public FrameSource {
   void schedule_status(NeighborIndex index) {
     schedule_.schedule_first(index, environment_.get_time());
   }
+  /// Sends one query now, without retries. The Transmitter must be idle.
+  void send_query(Neighbor& neighbor) { send_status(neighbor, true); }
   void handle_link_change(const Neighbor& neighbor, LinkState previous_state);
   void handle_state_change();
   void handle_key_adoption();
@@ -43,7 +45,7 @@ class Reconciler final : public FrameSource {
  private:
   bool receive_key(Neighbor& sender, const StatusMessage& status);
   void record_reported_state(NeighborIndex index, const StatusMessage& status);
-  void send_status(Neighbor& neighbor);
+  void send_status(Neighbor& neighbor, bool is_query);
 
   void query_hinted_neighbor(Instant now);
   void check_liveness(Instant now);

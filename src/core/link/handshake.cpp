@@ -6,13 +6,12 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxAttemptCount = 5;
-/// For a node that is behind and may not hear the next beacon either. On a weak link at the edge of
-/// a crowd, one hello in 20 arrives.
-constexpr unsigned kMaxPersistentAttemptCount = 128;
-constexpr Duration kMaxPersistentDelay = 1s;
+/// On a weak link at the edge of a crowd, one call in 10 is answered. A lost confirmation leaves
+/// only one end with the session.
 constexpr unsigned kMaxWeakReplyAttemptCount = 16;
-/// Below this strength, the calls of a crowd out of range destroy most frames.
-constexpr int kRobustSnrDb = 13;
+constexpr unsigned kMaxWeakConfirmAttemptCount = 48;
+/// A candidate does not take the table entry of a handshake that started more recently.
+constexpr Duration kMinEntryAge = 4s;
 /// After this many hellos in vain at one good signal strength, its beacons are probably replays.
 constexpr unsigned kMaxTrustedHelloCount = 3;
 /// For a hello or reply whose addressee may be forged, and which the next beacon causes again.
@@ -53,9 +52,8 @@ void Handshake::request_session(NodeId id, std::int8_t snr_db, LinkDemand demand
   const Instant now = environment_.get_time();
   Instant& next_hello_at = get_budget(snr_db).next_hello_at;
   const std::size_t max_pending_count = environment_.crowd.is_crowded() ? 1 : kMaxPendingHelloCount;
-  if (schedule_.get_scheduled_count() >= max_pending_count ||
-      (now < next_hello_at && !environment_.lag.is_lagging(now)) ||
-      now - last_hello_at_ < environment_.lag.get_hello_interval()) {
+  if (schedule_.get_scheduled_count() >= max_pending_count || now < next_hello_at ||
+      now - last_hello_at_ < throttle_.get_interval()) {
     return;
   }
   last_hello_at_ = now;
@@ -82,6 +80,30 @@ void Handshake::check_session(const Neighbor& neighbor) {
   peers_[neighbor.index].is_probable_replay = false;
   peers_[neighbor.index].sampled_at = neighbor.sampled_at;
   schedule_frame(neighbor, FrameType::kHello);
+}
+
+Neighbor* Handshake::record_candidate(NodeId id, std::int8_t snr_db,
+                                      std::optional<Instant> sampled_at) {
+  Neighbor* neighbor = neighbors_.find_neighbor(id);
+  if (neighbor == nullptr) {
+    const Neighbor& oldest = neighbors_.find_replaceable();
+    if (oldest.id != kNoNode && environment_.get_time() - oldest.used_at < kMinEntryAge) {
+      return nullptr;
+    }
+    neighbor = &find_or_add_neighbor(id);
+  }
+  neighbor->quality.set_signal(snr_db);
+  if (sampled_at) peers_[neighbor->index].sampled_at = neighbor->sampled_at = sampled_at;
+  return neighbor;
+}
+
+void Handshake::send_required_hello(const Neighbor& neighbor) {
+  if (!has_capacity(neighbor.id, LinkDemand::kRequired)) return;
+  Peer& peer = peers_[neighbor.index];
+  peer.demand = LinkDemand::kRequired;
+  peer.sampled_at = neighbor.sampled_at;
+  // The margin for the drift of so old a phase is a whole sample interval.
+  send_hello(neighbor, peer.sampled_at.value_or(environment_.get_time() - 1h));
 }
 
 void Handshake::handle_frame(const Frame& frame, std::int8_t snr_db, Instant received_at) {
@@ -115,7 +137,7 @@ void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db, Instant rec
   if (!peers_[neighbor.index].static_secret) neighbor.is_pump = is_pump(certificate);
   peers_[neighbor.index].static_secret = static_secret;
   peers_[neighbor.index].pending_nonce = peer_nonce;
-  peers_[neighbor.index].needs_weak_link = demand == LinkDemand::kRequired && snr_db < kRobustSnrDb;
+  peers_[neighbor.index].needs_weak_link = demand != LinkDemand::kOptional && snr_db < kRobustSnrDb;
   peers_[neighbor.index].sampled_at = transmitter_.decode_phase(phase_offset, received_at);
   peers_[neighbor.index].reserved_until = received_at + 4 * environment_.get_reply_timeout();
   schedule_frame(neighbor, FrameType::kHelloReply);
@@ -148,10 +170,11 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   }
 
   peer.pending_nonce = peer.own_nonce;
+  peer.needs_weak_link = peer.demand != LinkDemand::kOptional && snr_db < kRobustSnrDb;
   environment_.entropy.fill_random(peer.own_nonce);
   get_budget(snr_db).steps.refund_tokens(1);
   unanswered_hello_count_ = futile_hello_counts_[get_signal_class(snr_db)] = 0;
-  environment_.lag.record_session();
+  throttle_.record_session();
   schedule_.cancel_timer(neighbor->index);
   if (is_reply) schedule_frame(*neighbor, FrameType::kHelloConfirm);
   if (peer.sampled_at) neighbor->sampled_at = peer.sampled_at;
@@ -164,41 +187,54 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
 
 void Handshake::transmit_next(Instant now) {
   const Neighbor& neighbor = neighbors_[schedule_.pop_earliest()];
-  Peer& peer = peers_[neighbor.index];
+  const Peer& peer = peers_[neighbor.index];
   if (neighbor.id == kNoNode) return;
+  if (peer.pending_type == FrameType::kHello) {
+    if (!has_capacity(neighbor.id, peer.demand) || !schedule_.admit_request(neighbor, now)) return;
+    return send_hello(neighbor, peer.sampled_at);
+  }
 
   Crypto& crypto = environment_.crypto;
-  const auto certificate = encode_certificate(environment_.identity.certificate);
   FrameBuffer frame =
       encode_frame_header({peer.pending_type, environment_.own_id, neighbor.id, kNoKeyId});
   Writer writer(frame);
-  if (peer.pending_type == FrameType::kHello) {
-    if (!has_capacity(neighbor.id, peer.demand) || !schedule_.admit_request(neighbor, now)) {
-      return;
-    }
-    peer.is_solicited = true;
-    writer.write_bytes(peer.own_nonce)
-        .write_bytes(certificate)
-        .write_u8(to_underlying(peer.demand))
-        .write_u16(transmitter_.encode_own_phase(peer.sampled_at))
-        .write_bytes(compute_session_name(neighbor));
-  } else if (peer.pending_type == FrameType::kHelloReply && peer.static_secret) {
+  if (peer.pending_type == FrameType::kHelloReply && peer.static_secret) {
     const LinkSession session =
         derive_link_session(crypto, *peer.static_secret, {environment_.own_id, peer.own_nonce},
                             {neighbor.id, peer.pending_nonce});
-    writer.write_bytes(peer.own_nonce).write_bytes(certificate);
+    writer.write_bytes(peer.own_nonce)
+        .write_bytes(encode_certificate(environment_.identity.certificate));
     writer.write_bytes(compute_handshake_tag(crypto, session, frame));
   } else if (peer.pending_type == FrameType::kHelloConfirm) {
     if (!neighbor.has_session()) return;
     writer.write_bytes(peer.pending_nonce);
     writer.write_bytes(compute_handshake_tag(crypto, neighbor.session, frame));
   }
-  // A busy carrier delays a hello, which falsifies the phase in it. So both ends stay awake, and
-  // only some attempts allow for a peer that senses no congestion and sleeps.
-  if (environment_.channel.is_congested()) transmitter_.stay_awake_for_exchange();
+  // Only some attempts allow for a peer that senses no congestion and sleeps.
   const bool is_peer_awake =
       is_contended_answer(peer) && schedule_.get_attempt_count(neighbor.index) % 3 != 0;
-  transmitter_.send_handshake(neighbor, frame, is_peer_awake ? std::nullopt : peer.sampled_at);
+  send_frame(neighbor, frame, is_peer_awake ? std::nullopt : peer.sampled_at);
+}
+
+void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> call_at) {
+  Peer& peer = peers_[neighbor.index];
+  peer.is_solicited = true;
+  FrameBuffer frame =
+      encode_frame_header({FrameType::kHello, environment_.own_id, neighbor.id, kNoKeyId});
+  Writer(frame)
+      .write_bytes(peer.own_nonce)
+      .write_bytes(encode_certificate(environment_.identity.certificate))
+      .write_u8(to_underlying(peer.demand))
+      .write_u16(transmitter_.encode_own_phase(peer.sampled_at))
+      .write_bytes(compute_session_name(neighbor));
+  send_frame(neighbor, frame, call_at);
+}
+
+void Handshake::send_frame(const Neighbor& neighbor, const FrameBuffer& frame,
+                           std::optional<Instant> sampled_at) {
+  // A busy carrier delays a hello, which falsifies the phase in it. So both ends stay awake.
+  if (environment_.channel.is_congested()) transmitter_.stay_awake_for_exchange();
+  transmitter_.send_handshake(neighbor, frame, sampled_at);
 }
 
 void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
@@ -206,23 +242,19 @@ void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
   const Peer& peer = peers_[neighbor->index];
   if (result.status == TransmitStatus::kSent && peer.pending_type == FrameType::kHello &&
       !neighbor->has_session()) {
-    environment_.lag.record_delivered_hello();
+    throttle_.record_delivered_hello();
   }
   if (schedule_.get_attempt_count(neighbor->index) >= get_attempt_limit(peer)) return;
   const Duration reply_timeout = environment_.get_reply_timeout();
   const Instant now = environment_.get_time();
   if (result.status != TransmitStatus::kSent &&
-      (is_contended_answer(peer) || peer.is_weak_reply())) {
+      (is_contended_answer(peer) || peer.is_weak_answer())) {
     schedule_.lower_deadline(neighbor->index,
                              now + environment_.draw_delay({}, environment_.get_hop_time()));
-  } else if (result.status != TransmitStatus::kSent && peer.pending_type == FrameType::kHello &&
-             is_last_resort()) {
-    schedule_.lower_deadline(neighbor->index,
-                             now + environment_.draw_delay({}, kMaxPersistentDelay));
   } else if (result.status != TransmitStatus::kSent) {
     schedule_.schedule_retry(neighbor->index, reply_timeout / 4);
   } else if (peer.pending_type == FrameType::kHello && peer.demand == LinkDemand::kRequired &&
-             (unanswered_hello_count_ <= kMaxUnansweredHelloCount || is_last_resort())) {
+             unanswered_hello_count_ <= kMaxUnansweredHelloCount) {
     schedule_.schedule_retry(neighbor->index, 2 * reply_timeout);  // The reply may be lost.
   }
 }
@@ -231,20 +263,17 @@ bool Handshake::is_contended_answer(const Peer& peer) const {
   return peer.pending_type != FrameType::kHello && environment_.channel.is_congested();
 }
 
-bool Handshake::is_last_resort() const {
-  return environment_.lag.is_behind(environment_.get_time()) &&
-         schedule_.get_scheduled_count() == 0;
-}
-
 unsigned Handshake::get_attempt_limit(const Peer& peer) const {
   const unsigned factor = is_contended_answer(peer) ? 2 : 1;
-  if (peer.is_weak_reply()) return kMaxWeakReplyAttemptCount;
+  if (peer.is_weak_answer()) {
+    return peer.pending_type == FrameType::kHelloReply ? kMaxWeakReplyAttemptCount
+                                                       : kMaxWeakConfirmAttemptCount;
+  }
   if (peer.pending_type == FrameType::kHelloConfirm) return factor * kMaxAttemptCount;
   if (peer.pending_type == FrameType::kHelloReply) return factor * kMaxUnprovenAttemptCount;
   // In a crowd, the next beacon comes sooner than a retry, and from a link that may be better.
   if (environment_.crowd.is_crowded() || peer.is_probable_replay) return 1;
-  if (peer.demand != LinkDemand::kRequired) return kMaxUnprovenAttemptCount;
-  return is_last_resort() ? kMaxPersistentAttemptCount : kMaxAttemptCount;
+  return peer.demand == LinkDemand::kRequired ? kMaxAttemptCount : kMaxUnprovenAttemptCount;
 }
 
 bool Handshake::is_worthwhile(std::int8_t snr_db, LinkDemand demand) const {

@@ -8,6 +8,7 @@
 // session and is ignored by a node that shares it, so one can be sent on any suspicion.
 #pragma once
 
+#include "core/link/hello_throttle.h"
 #include "core/link/link_keys.h"
 #include "core/link/neighbor_schedule.h"
 #include "core/link/transmitter.h"
@@ -29,6 +30,11 @@ class Handshake final : public FrameSource {
                        std::optional<Instant> sampled_at);
   /// Replaces the session with `neighbor` if the neighbour has lost it.
   void check_session(const Neighbor& neighbor);
+  /// Keeps the strength and phase of a node without a session for send_required_hello(). Returns
+  /// null if all table entries are in use.
+  Neighbor* record_candidate(NodeId id, std::int8_t snr_db, std::optional<Instant> sampled_at);
+  /// Sends one hello now, if the table has room for the link. The Transmitter must be idle.
+  void send_required_hello(const Neighbor& neighbor);
   /// The caller has checked that the source is not revoked.
   void handle_frame(const Frame& frame, std::int8_t snr_db, Instant received_at);
 
@@ -57,18 +63,19 @@ class Handshake final : public FrameSource {
     /// The node has sent a hello, so one answer needs no budget, which a flood may have used up.
     bool is_solicited = false;
     bool is_probable_replay = false;
-    /// The peer's last hello was weak and had LinkDemand::kRequired.
+    /// The peer's last hello or reply was weak, and the link is not optional.
     bool needs_weak_link = false;
 
-    bool is_weak_reply() const { return needs_weak_link && pending_type == FrameType::kHelloReply; }
+    bool is_weak_answer() const { return needs_weak_link && pending_type != FrameType::kHello; }
   };
 
   void handle_hello(const Frame& frame, std::int8_t snr_db, Instant received_at);
   void handle_proof(const Frame& frame, std::int8_t snr_db);
+  void send_hello(const Neighbor& neighbor, std::optional<Instant> call_at);
+  void send_frame(const Neighbor& neighbor, const FrameBuffer& frame,
+                  std::optional<Instant> sampled_at);
   /// Such a frame is retried sooner and more often, because a new handshake would cost more.
   bool is_contended_answer(const Peer& peer) const;
-  /// True if the node needs a key, and no other hello is pending.
-  bool is_last_resort() const;
   unsigned get_attempt_limit(const Peer& peer) const;
   bool is_worthwhile(std::int8_t snr_db, LinkDemand demand) const;
   bool has_capacity(NodeId id, LinkDemand demand) const;
@@ -92,6 +99,7 @@ class Handshake final : public FrameSource {
   /// Hellos since the last session at that strength. Weak links, which lose most, are not counted.
   std::array<std::uint8_t, kSignalClassCount> futile_hello_counts_{};
   Instant last_hello_at_{};
+  HelloThrottle throttle_;
   unsigned unanswered_hello_count_ = 0;
   PerNeighbor<Peer> peers_{};
 };

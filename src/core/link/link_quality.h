@@ -24,6 +24,8 @@ class LinkQuality {
   void record_result(const TransmitResult& result, Flow flow, Instant now, Backoff backoff);
   /// An authenticated frame arrived. Old failures lose weight, so an unused link recovers.
   void record_reception();
+  /// The neighbour has sent a status, so it hears this node's radio and the link works both ways.
+  void clear_failures() { failure_count_ = 0; }
 
   Cost get_cost() const;
   /// Frames of `flow` wait, or take another link, until this instant.

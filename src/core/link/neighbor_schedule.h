@@ -53,8 +53,7 @@ class NeighborSchedule {
     if (now >= next_request_at_) {
       const Duration interval =
           std::max(environment_.crowd.get_request_interval(environment_.settings.profile),
-                   environment_.channel.get_delay()) /
-          (environment_.lag.is_lagging(now) ? kLaggingRequestRateFactor : 1);
+                   environment_.channel.get_delay());
       next_request_at_ = now + environment_.draw_delay(interval / 2, interval * 3 / 2);
       return true;
     }
@@ -78,8 +77,6 @@ class NeighborSchedule {
   }
 
  private:
-  static constexpr int kLaggingRequestRateFactor = 3;
-
   Instant earliest_ = kNever;
   Instant next_request_at_{};
   Environment& environment_;

@@ -56,13 +56,17 @@ std::size_t NeighborTable::count_working() const {
   return count;
 }
 
-Neighbor& NeighborTable::add_neighbor(NodeId id, Instant now) {
-  auto* oldest = std::ranges::min_element(neighbors_, {}, [](const Neighbor& neighbor) {
+Neighbor& NeighborTable::find_replaceable() {
+  return *std::ranges::min_element(neighbors_, {}, [](const Neighbor& neighbor) {
     return std::pair(neighbor.has_session(), neighbor.used_at);
   });
-  const auto index = static_cast<NeighborIndex>(oldest - neighbors_.begin());
+}
+
+Neighbor& NeighborTable::add_neighbor(NodeId id, Instant now) {
+  Neighbor& neighbor = find_replaceable();
+  const auto index = static_cast<NeighborIndex>(&neighbor - neighbors_.data());
   ids_[index] = id;
-  return *oldest = Neighbor{.id = id, .index = index, .used_at = now};
+  return neighbor = Neighbor{.id = id, .index = index, .used_at = now};
 }
 
 void NeighborTable::remove_neighbor(Neighbor& neighbor) {
@@ -73,7 +77,7 @@ void NeighborTable::remove_neighbor(Neighbor& neighbor) {
 }
 
 bool NeighborTable::can_evict(Instant now) const {
-  const Neighbor& candidate = neighbors_[find_eviction_candidate()];
+  const Neighbor& candidate = neighbors_[find_eviction_candidate(sessions_)];
   return !candidate.is_alive() ||
          now - std::max(candidate.used_at, evicted_at_) >= kMinIdleTimeForEviction;
 }
@@ -84,7 +88,7 @@ void NeighborTable::start_session(Neighbor& neighbor, const LinkSession& session
   set_state(neighbor, LinkState::kUnauthenticated);
   if (sessions_.size() >= kMaxSessionCount) {
     evicted_at_ = now;
-    set_state(neighbors_[find_eviction_candidate()], LinkState::kUnauthenticated);
+    evict_session(neighbor.id);
   }
   neighbor.session = session;
   neighbor.quality = {};
@@ -107,11 +111,29 @@ void NeighborTable::set_state(Neighbor& neighbor, LinkState state) {
   listener_.handle_link_change(neighbor, previous_state);
 }
 
-NeighborIndex NeighborTable::find_eviction_candidate() const {
+void NeighborTable::evict_session(NodeId new_id) {
+  // The evicted node finds out from the next beacon's filter, so it must not be a false positive.
+  NeighborSet candidates = sessions_;
+  NeighborIndex evicted = find_eviction_candidate(candidates);
+  while (candidates.size() > 1) {
+    NeighborFilter filter;
+    filter.insert(new_id);
+    for (const NeighborIndex index : sessions_) {
+      if (index != evicted && neighbors_[index].is_alive()) filter.insert(ids_[index]);
+    }
+    if (!filter.contains(ids_[evicted])) break;
+    candidates.erase(evicted);
+    evicted = find_eviction_candidate(candidates);
+  }
+  set_state(neighbors_[evicted], LinkState::kUnauthenticated);
+  listener_.handle_eviction(neighbors_[evicted]);
+}
+
+NeighborIndex NeighborTable::find_eviction_candidate(NeighborSet candidates) const {
   const auto get_value = [this](NeighborIndex index) {
     return std::pair(neighbors_[index].is_alive(), neighbors_[index].used_at);
   };
-  return sessions_.find_minimum(get_value).value_or(0);
+  return candidates.find_minimum(get_value).value_or(0);
 }
 
 }  // namespace fieldmesh

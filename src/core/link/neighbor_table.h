@@ -71,6 +71,8 @@ class LinkListener {
   virtual void handle_link_change(Neighbor& neighbor, LinkState previous_state) = 0;
   /// LinkQuality::is_suspect() has become true on a live link.
   virtual void handle_suspicion(const Neighbor& /*neighbor*/) {}
+  /// The session with `neighbor`, which does not know it, has made room for another.
+  virtual void handle_eviction(const Neighbor& /*neighbor*/) {}
 
  protected:
   ~LinkListener() = default;
@@ -94,7 +96,9 @@ class NeighborTable {
   /// Returns the neighbours that are alive and match `filter`.
   NeighborSet find_matching(const NeighborFilter& filter) const;
 
-  /// Replaces the least recently used entry that has no session; there always is one.
+  /// Returns the least recently used entry that has no session; there always is one.
+  Neighbor& find_replaceable();
+  /// Replaces that entry.
   Neighbor& add_neighbor(NodeId id, Instant now);
   void remove_neighbor(Neighbor& neighbor);
 
@@ -107,7 +111,8 @@ class NeighborTable {
   void report_suspicion(const Neighbor& neighbor) { listener_.handle_suspicion(neighbor); }
 
  private:
-  NeighborIndex find_eviction_candidate() const;
+  NeighborIndex find_eviction_candidate(NeighborSet candidates) const;
+  void evict_session(NodeId new_id);
 
   LinkListener& listener_;
   NeighborSet sessions_;

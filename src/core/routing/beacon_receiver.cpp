@@ -24,9 +24,8 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   environment_.crowd.record_node(frame.header.source, received.received_at);
   environment_.crowd.record_reported_level(beacon->crowd_level, received.snr_db,
                                            received.received_at);
-  if (compare_epoch(*beacon) > 0)
-    environment_.lag.record_higher_epoch(beacon->epoch, received.received_at);
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
+  prober_.record_beacon(frame.header.source, received, find_need(sender, *beacon, is_authentic));
   const bool is_same_boot = sender == nullptr || beacon->boot_id == sender->session.boot_id;
   // In a crowd, a sender that is behind hears enough newer beacons to catch up by itself.
   if (!is_authentic && is_same_boot && environment_.crowd.is_crowded() &&
@@ -64,6 +63,26 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   reconciler_.handle_hint(*sender);
 }
 
+std::optional<LinkProber::Need> BeaconReceiver::find_need(const Neighbor* sender,
+                                                          const Beacon& beacon,
+                                                          bool is_authentic) const {
+  if (!is_authentic) {
+    // An equal epoch may be that of another state, but is more often forged.
+    const bool is_plausible = sender != nullptr ? sender->quality.get_failure_count() > 0
+                                                : links_.neighbors.count_working() == 0;
+    const std::partial_ordering order = compare_epoch(beacon);
+    if (order > 0 || (order == 0 && is_plausible)) return LinkProber::Need::kKey;
+    return std::nullopt;
+  }
+  const Route& home = routes_.get_routes()[0];
+  const auto* advert = std::ranges::find(beacon.adverts, home.pump_id, &RouteAdvert::pump_id);
+  if (home.is_reachable() || advert == beacon.adverts.end() || advert->cost == kInfiniteCost ||
+      (sender != nullptr && sender->is_alive())) {
+    return std::nullopt;
+  }
+  return LinkProber::Need::kRoute;
+}
+
 void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_authentic,
                                    const ReceivedFrame& received) {
   LinkDemand demand = LinkDemand::kOptional;
@@ -90,8 +109,6 @@ bool BeaconReceiver::is_selected_responder(const Beacon& beacon, LinkDemand dema
   const CrowdMeter& crowd = environment_.crowd;
   const std::size_t min_link_count =
       environment_.identity.is_pump() ? kSufficientSessionCount : kMinCrowdLinkCount;
-  if (compare_epoch(beacon) > 0 && environment_.lag.is_lagging(environment_.get_time()))
-    return true;
   if (!crowd.is_crowded() || links_.neighbors.count_working() < min_link_count) return true;
   if (demand == LinkDemand::kOptional && !router_.is_shortened_by(beacon.adverts, snr_db)) {
     return false;
@@ -116,13 +133,16 @@ void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
   if (!sender.is_alive()) {
     // The link may work in one direction only, so it takes a status exchange to restore it.
     if (router_.is_improved_by(beacon.adverts, received.snr_db) ||
-        sender.quality.is_probe_due(received.received_at)) {
+        (sender.quality.is_probe_due(received.received_at) &&
+         !environment_.channel.is_congested())) {
       reconciler_.handle_hint(sender);
     }
     return;
   }
   if (!sender.live_neighbors.contains(environment_.own_id)) {
-    return reconciler_.handle_hint(sender);  // It has lost this link.
+    // It has lost this link, and its radio may acknowledge packets that it cannot open.
+    links_.neighbors.set_state(sender, LinkState::kMismatched);
+    return reconciler_.handle_hint(sender);
   }
 
   if (sender.state == LinkState::kMismatched) reconciler_.handle_hint(sender);  // It has caught up.

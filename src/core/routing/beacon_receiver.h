@@ -3,7 +3,7 @@
 
 #include <compare>
 
-#include "core/epoch/reconciler.h"
+#include "core/epoch/link_prober.h"
 #include "core/routing/router.h"
 
 namespace fieldmesh {
@@ -11,17 +11,23 @@ namespace fieldmesh {
 class BeaconReceiver {
  public:
   BeaconReceiver(Environment& environment, Links& links, Handshake& handshake,
-                 Reconciler& reconciler, Router& router)
+                 Reconciler& reconciler, LinkProber& prober, Router& router,
+                 const RouteTable& routes)
       : environment_(environment),
         links_(links),
         handshake_(handshake),
         reconciler_(reconciler),
-        router_(router) {}
+        prober_(prober),
+        router_(router),
+        routes_(routes) {}
 
   /// The caller has checked that the source is not revoked.
   void handle_beacon(const Frame& frame, const ReceivedFrame& received);
 
  private:
+  /// Returns what `beacon` shows that this node lacks. `sender` is null without a session.
+  std::optional<LinkProber::Need> find_need(const Neighbor* sender, const Beacon& beacon,
+                                            bool is_authentic) const;
   void consider_link(NodeId id, const Beacon& beacon, bool is_authentic,
                      const ReceivedFrame& received);
   /// Decides whether this node is one of the few of a crowd that answer `beacon`.
@@ -34,7 +40,9 @@ class BeaconReceiver {
   Links& links_;
   Handshake& handshake_;
   Reconciler& reconciler_;
+  LinkProber& prober_;
   Router& router_;
+  const RouteTable& routes_;
 };
 
 }  // namespace fieldmesh

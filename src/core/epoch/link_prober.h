@@ -1,0 +1,60 @@
+// Retries the neighbours that have shown a key or a route which this node lacks, until one answers.
+// Their beacons are too rare for that on a weak link, and many of them may not hear this node.
+#pragma once
+
+#include "core/epoch/reconciler.h"
+
+namespace fieldmesh {
+
+class LinkProber final : public FrameSource {
+ public:
+  enum class Need : std::uint8_t { kKey, kRoute };
+
+  LinkProber(Environment& environment, Links& links, Handshake& handshake, Reconciler& reconciler,
+             const OrderFetcher& fetcher)
+      : environment_(environment),
+        links_(links),
+        handshake_(handshake),
+        reconciler_(reconciler),
+        fetcher_(fetcher) {}
+
+  /// `need` is what the beacon, which may be forged, shows and this node lacks.
+  void record_beacon(NodeId source, const ReceivedFrame& received, std::optional<Need> need);
+  void add_candidate(const Neighbor& neighbor, Need need);
+  /// Ends the probes of `sender` unless it has orders that this node has yet to fetch.
+  void handle_status(const Neighbor& sender);
+  /// A node without a session has sent a unicast frame, so it hears this node's radio.
+  void record_caller(NodeId source, std::int8_t snr_db);
+  void handle_key_adoption() { key_holders_.clear(); }
+  /// The loss of the route to the node's own pump starts probes of the silent neighbours.
+  void set_has_route(bool has_route);
+  void handle_state_change() { budget_ = {}; }
+
+  Instant get_transmit_deadline() const override { return probe_at_; }
+  void transmit_next(Instant now) override;
+  void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
+
+ private:
+  void start_probes();
+  void remove_candidate(NeighborIndex index);
+  std::optional<NeighborIndex> choose_candidate();
+  Duration draw_interval();
+
+  Instant probe_at_ = kNever;
+  Instant expire_at_{};
+  Environment& environment_;
+  Links& links_;
+  Handshake& handshake_;
+  Reconciler& reconciler_;
+  const OrderFetcher& fetcher_;
+  NeighborSet key_holders_;
+  NeighborSet route_holders_;
+  bool has_route_ = false;
+  /// Acknowledged a query without answering it, so the next probe checks the session.
+  NeighborSet unanswered_;
+  RateLimiter<kProbeRate> budget_;
+  /// The share of recent beacons that showed nothing needed. Their senders may be probing too.
+  int peer_permille_ = 1000;
+};
+
+}  // namespace fieldmesh

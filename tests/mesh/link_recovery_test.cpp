@@ -1,0 +1,116 @@
+// Links that work in one direction, rarely, or at one end only.
+#include <gtest/gtest.h>
+
+#include "core/routing/beacon.h"
+#include "mesh/scripted_device.h"
+
+namespace fieldmesh::test {
+namespace {
+
+/// pump - relay - leaf.
+class LinkRecoveryTest : public testing::Test {
+ protected:
+  LinkRecoveryTest() { mesh.run_for(30s); }
+
+  void set_link_connected(bool is_connected) {
+    is_connected ? mesh.connect_devices(relay.id, leaf.id)
+                 : mesh.disconnect_devices(relay.id, leaf.id);
+  }
+  void drop_beacons() {
+    mesh.should_drop = [](const FrameHeader& header) { return header.type == FrameType::kBeacon; };
+  }
+  /// Leaves the leaf without a session, and one epoch behind.
+  void rotate_without_leaf() {
+    set_link_connected(false);
+    leaf.restart_node();
+    ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{100})));
+    mesh.run_for(300s);
+    drop_beacons();
+  }
+  FrameBuffer get_relay_beacon() const {
+    return mesh.find_sent_frames(FrameType::kBeacon, relay.id).back();
+  }
+  /// Delivers a beacon of the relay's epoch from a node that does not hear the leaf.
+  void deliver_one_way_beacon(std::uint32_t source_id) {
+    const FrameBuffer bytes = get_relay_beacon();
+    leaf.receive_frame(encode_beacon(mesh.crypto, NodeId{source_id}, {},
+                                     parse_beacon(parse_frame(bytes).value()).value()));
+  }
+  std::size_t count_leaf_frames(FrameType type) const {
+    return mesh.find_sent_frames(type, leaf.id).size();
+  }
+
+  TestMesh mesh;
+  NodeDevice& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
+  NodeDevice& relay = mesh.add_device<NodeDevice>(NodeId{2}, {pump.id});
+  NodeDevice& leaf = mesh.add_device<NodeDevice>(NodeId{3}, {relay.id});
+};
+
+TEST_F(LinkRecoveryTest, OneBeaconOfAWeakLinkAmongOneWayLinksBringsTheKey) {
+  rotate_without_leaf();
+  for (std::uint32_t id = 50; id < 60; ++id) {
+    deliver_one_way_beacon(id);
+    mesh.run_for(50ms);
+  }
+  leaf.receive_frame(get_relay_beacon(), 8);
+  mesh.run_for(10s);
+  set_link_connected(true);
+  mesh.run_for(10s);
+  EXPECT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
+}
+
+TEST_F(LinkRecoveryTest, ForgedEpochsCauseABoundedNumberOfProbes) {
+  rotate_without_leaf();
+  std::size_t initial_count = 0;
+  for (int count = 0; count < 20; ++count) {
+    if (count == 10) initial_count = count_leaf_frames(FrameType::kHello);
+    deliver_one_way_beacon(50);
+    mesh.run_for(40s);
+  }
+  EXPECT_LE(count_leaf_frames(FrameType::kHello) - initial_count, 400s / kProbeRate.interval + 50);
+}
+
+TEST_F(LinkRecoveryTest, NodeWithoutARouteProbesItsSilentLink) {
+  set_link_connected(false);
+  for (int count = 0; count < 150 && !leaf.get_status().routes.empty(); ++count) mesh.run_for(1s);
+  ASSERT_TRUE(leaf.get_status().routes.empty());
+  mesh.run_for(40s);
+  drop_beacons();
+  set_link_connected(true);
+  mesh.run_for(3s);
+  EXPECT_EQ(leaf.get_status().neighbor_count, 1U);
+}
+
+TEST_F(LinkRecoveryTest, ConfirmationOutlastsAnOutageOfAWeakLink) {
+  rotate_without_leaf();
+  mesh.should_drop = [](const FrameHeader& header) { return header.type != FrameType::kHello; };
+  set_link_connected(true);
+  leaf.receive_frame(get_relay_beacon(), 8);
+  mesh.run_for(100ms);
+  set_link_connected(false);
+  leaf.receive_frame(mesh.find_sent_frames(FrameType::kHelloReply, relay.id).back(), 8);
+  mesh.sent_frames.clear();
+  mesh.run_for(2s);
+  EXPECT_GE(count_leaf_frames(FrameType::kHelloConfirm), 20U);
+}
+
+TEST_F(LinkRecoveryTest, PacketsWaitOnceABeaconLacksTheLink) {
+  const auto& key_holder = mesh.add_device<ScriptedDevice>(NodeId{9});
+  const FrameBuffer bytes = get_relay_beacon();
+  Beacon beacon = parse_beacon(parse_frame(bytes).value()).value();
+  ++beacon.counter;
+  beacon.live_neighbors = {};
+  mesh.should_drop = [](const FrameHeader& /*header*/) { return true; };
+  leaf.receive_frame(encode_beacon(mesh.crypto, relay.id, key_holder.get_initial_key(), beacon));
+  mesh.sent_frames.clear();
+  ASSERT_TRUE(leaf.get_node().send_message(pump.id, to_bytes("reading")));
+  mesh.run_for(1s);
+  EXPECT_EQ(count_leaf_frames(FrameType::kPacket), 0U);
+
+  mesh.should_drop = {};
+  mesh.run_for(3s);
+  EXPECT_TRUE(pump.get_node().read_inbox({}));
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
