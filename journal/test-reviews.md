@@ -19,8 +19,9 @@ earlier form and with the requirements.
 | --- | --- | --- |
 | `adoption_deadline` | A snapshot taken between a hand-over and its write counted as holding the order. | Only a `revocation` or `epoch` event proves that. |
 | `secrecy_control`, seed 1541 | A wrap for an honest node counted as one that the thief must open, because their ids had equal low 16 bits. | Such a wrap counts only if it opens. `secrecy` is unchanged. |
-| `secrecy`, seed 10444 | A key offer opened only in the control, once its state was known, and after that key's beacons had been set aside for the trials. Its receiver, 110592, is not among the 5 ids that the key's state revokes. | Offers are opened first. The check of each key's holders is unchanged. No second review. |
-| `revoked_excluded`, seed 30427 | A node restarted from an old snapshot and accepted a reading in the same microsecond, and was judged by the disk that it had lost. | It must know the revocation throughout that instant. No second review. |
+| `secrecy`, seed 10444 | A key offer opened only in the control, once its state was known, and after that key's beacons had been set aside for the trials. Its receiver, 110592, is not among the 5 ids that the key's state revokes. | Offers are opened first. The check of each key's holders is unchanged. Accepted in a second review. |
+| `revoked_excluded`, seed 30427 | A node restarted from an old snapshot and accepted a reading in the same microsecond, and was judged by the disk that it had lost. | It must know the revocation throughout that instant. Accepted in a second review. |
+| `adoption_deadline`, seed 25628 | An isolated node with a corrupt key generated a new one. As its first `epoch` event after a boot, that was taken for the stored key, so the checker never learned the key's state. | The first report of a key always counts as an adoption. |
 | `RouteAvoidsANextHopThatCannotStoreAnOrder`, limit 15 s | The limit had no basis: over 30 beacon phases the reading took 10 to 20 s, and an unrelated change moved the phase. | A short bypass must take at most 9 s (7 to 8 s measured, up to 19 s before 9660b10). The long one first got 25 s. A second model measured it at 7.2 s in each of 196 phases, so that limit was weaker than the original without need. Both now have 9 s at four phases, and all 8 cases fail without the stalled-link penalty. |
 
 ## Accepted
@@ -46,6 +47,8 @@ earlier form and with the requirements.
 | `SinkholeAttractsRoutesUntilRevoked` polls every 50 ms instead of every second (fe58af8). | Only the proof that the attack had an effect is easier. The assertions after the revocation are unchanged. |
 | `FlowsOfTwoPumps` waits for a backlog of 8 instead of 12; `PacketQueueTest` has the new shares (9660b10). | 8 is the new refusal point, so the hazard is the same. The required deliveries are unchanged. |
 | `frames_per_node` subtracts the steady rate of confirmations, and `headroom_100000` rotates at 30 s (9bd4b4e). | Confirmations carry no order or key, and those above the steady rate still count. The steady window is now under load. |
+| `LargestMessagesRoundTrip` expects 1,139 bytes (c5fcc61). | A new 2-byte field, and the size is still exact. |
+| Two `LagDetector` tests went with the class (86bfeaa). | `LinkRecoveryTest` bounds the probes themselves under forged epochs, and the test of ignored hellos is kept. The new bound is a rate, not a fifth of the time: one forged beacon every 30 s from changing sources raises the highest current of a 4 x 4 grid from 0.16 to 0.25 mA, where it had no effect before. |
 | The Python checker's request ids, message ids, altered orders and catch-up (5fbe1b1). | They only add checks. |
 
 Unordered readings depart from the promise that messages arrive in send order. They are marked, they

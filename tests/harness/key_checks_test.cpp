@@ -151,6 +151,19 @@ TEST(AdoptionDeadline, SnapshotHoldsAnOrderOnlyAfterItsWrite) {
   EXPECT_THAT(list_failed_checks(10.03), Contains("adoption_deadline"));
 }
 
+TEST(AdoptionDeadline, CountsAKeyThatALoneNodeGeneratesAfterACorruptDisk) {
+  const auto list_failed_checks = [](double adoption_s) {
+    ScriptedRun run =
+        complete_revocation(format_event(20, "partition", "nodes = [4]") +
+                            format_event(30, "restart", "nodes = [4]\ndisk = 'corrupt'"));
+    run.learn_revocations(30, 4, {5});
+    run.adopt_key(adoption_s, {4}, 1, {5}, /*variant=*/1);
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks(32), IsEmpty());
+  EXPECT_THAT(list_failed_checks(91), ElementsAre("adoption_deadline"));
+}
+
 TEST(KeyAgreement, FailsOnTwoKeysForOneStateInAComponent) {
   ScriptedRun run = start_revocation();
   run.adopt_key(12, {4}, 1, {5}, /*variant=*/1);

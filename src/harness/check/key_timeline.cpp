@@ -1,6 +1,7 @@
 #include "harness/check/key_timeline.h"
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "harness/check/disk_model.h"
 #include "harness/check/tally.h"
@@ -74,6 +75,7 @@ bool KeyTimeline::includes_order(ObservedState state, const SignedOrder& order) 
 void KeyTimeline::replay_history(const ScenarioRun& run) {
   DiskModel<KeyEntry> disks(entries_.size());
   std::vector<bool> has_reported_key(entries_.size());
+  std::unordered_set<std::uint64_t> key_ids;
   const auto append_entry = [&](NodeIndex node, ScenarioTime time, bool is_adoption) {
     KeyEntry& entry = entries_[node].emplace_back(disks[node]);
     entry.time = time;
@@ -97,7 +99,10 @@ void KeyTimeline::replay_history(const ScenarioRun& run) {
     } else if (is_key_event(event.type)) {
       const bool is_epoch = event.type == EventType::kEpoch;
       apply_event(run, event, disks[event.node]);
-      append_entry(event.node, event.time, is_epoch && has_reported_key[event.node]);
+      // A boot restates the stored key first, unless the disk has none that is intact.
+      const bool is_new_key = is_epoch && event.value > 0 && key_ids.insert(event.detail).second;
+      append_entry(event.node, event.time,
+                   is_new_key || (is_epoch && has_reported_key[event.node]));
       if (is_epoch) has_reported_key[event.node] = true;
     }
   }
