@@ -54,6 +54,19 @@ need a solar panel. Requiring the load at both ends wakes only relays that need 
 | Earlier promotion of discardable retries | +0.10 | No |
 | A pump's window after a timeout, its probe delay and its longest timeout | Within the error | No |
 
+A failing seed passes under any perturbation about 40% of the time, so an option that often has no
+effect on a run looks better than it is. The table above has that bias. The next one, of 4,500 runs on
+149 seeds, shifts the first beacon of each run at random instead. Without that shift, opposite
+changes of one threshold both showed -0.2.
+
+| Option | Effect | Decision |
+| --- | --- | --- |
+| No path notices beyond a route cost of 40; none at all | -0.07; -0.14 | The limit is 24. On seed 15138 they were over half of the packets that reached the pump. |
+| Discardable path notices | -0.04 | Kept |
+| Links are suspect after 3 s on slow hops | -0.07 | Not built |
+| Relays stay awake for each other from 12 packets a second | -0.04 | No: 11% more current |
+| Every second hello retry is not discardable; an urgent request for a route of half the cost | Within the error | No |
+
 ## Routing loops after a restart
 
 Seeds 741 and 12601 kept a loop for 30 s. A restart erases a node's feasibility distance, so it can

@@ -55,6 +55,13 @@ TEST_F(PacketQueueTest, EvictsUnroutableThenDiscardableThenUnconfirmedPackets) {
   EXPECT_TRUE(has_packet(ready));
 }
 
+TEST_F(PacketQueueTest, ReadingEvictsAPathNotice) {
+  const std::uint8_t notice = push_packet(State::kReady, PacketKind::kPathNotice);
+  fill_queue(kCapacity);
+  EXPECT_TRUE(has_packet(push_packet()));
+  EXPECT_FALSE(has_packet(notice));
+}
+
 TEST_F(PacketQueueTest, NewFlowEvictsTheOldestPacketThatIsNotInFlight) {
   const std::uint8_t in_flight = push_packet(State::kInFlight);
   const std::uint8_t oldest_ready = push_packet();

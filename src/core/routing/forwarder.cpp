@@ -15,6 +15,8 @@ constexpr unsigned kSearchFailureCount = 6;
 constexpr Duration kSearchDelay = 300ms;
 /// Reaches the orphan's siblings that have had no packet to send, and so have not noticed the loss.
 constexpr std::uint16_t kOrphanSearchBudget = 32;
+/// Further from the pump, a relay carries few paths, and a notice loads every hop of a long route.
+constexpr Cost kMaxNoticeRank = 24 * kUnitCost;
 constexpr Duration kDeadlockDelay = 3s;
 
 }  // namespace
@@ -175,7 +177,7 @@ void Forwarder::report_lost_relay(const Neighbor& neighbor) {
 
 void Forwarder::send_notice(NodeId pump_id, const PathNotice& notice) {
   if (pump_id == environment_.own_id) return path_repair_.handle_notice(pump_id, notice);
-  if (!revocations_.is_revoked(pump_id))
+  if (!revocations_.is_revoked(pump_id) && next_hops_.get_own_rank(pump_id) <= kMaxNoticeRank)
     send_packet(PacketKind::kPathNotice, pump_id, encode_path_notice(notice));
 }
 

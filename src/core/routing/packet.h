@@ -10,7 +10,7 @@ enum class PacketKind : std::uint8_t {
   kUpward = 0,       // A segment for a pump, forwarded by the route table.
   kDownward = 1,     // A segment for a controller, forwarded along reverse paths.
   kDiscardable = 2,  // As kUpward, but a congested relay may drop it.
-  kPathNotice = 3,   // As kUpward, but the body is a PathNotice.
+  kPathNotice = 3,   // As kDiscardable, but the body is a PathNotice.
 };
 
 inline constexpr Flow kReceiptFlow{1};
@@ -48,6 +48,9 @@ struct Packet {
   std::optional<std::uint16_t> search_budget;
   ByteBuffer<kMaxSegmentBytes> body;
 
+  bool is_discardable() const {
+    return kind == PacketKind::kDiscardable || kind == PacketKind::kPathNotice;
+  }
   bool is_downward() const { return kind == PacketKind::kDownward; }
   bool is_tunneled() const { return waypoint != kNoNode; }
   NodeId get_pump_id() const { return is_downward() ? origin : destination; }

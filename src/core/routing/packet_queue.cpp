@@ -61,7 +61,7 @@ bool PacketQueue::is_congested() const {
 }
 
 void PacketQueue::push_packet(const Packet& packet, State state) {
-  const bool is_discarded = packet.kind == PacketKind::kDiscardable && is_congested();
+  const bool is_discarded = packet.is_discardable() && is_congested();
   if (is_discarded || (packets_.full() && !evict_packet(packet, state))) {
     return environment_.count_drop(DropReason::kQueueFull);
   }
@@ -95,7 +95,7 @@ bool PacketQueue::evict_packet(const Packet& new_packet, State new_state) {
   const auto get_value = [](const QueuedPacket& queued) {
     if (queued.state == State::kInFlight) return kNormalValue + 1;
     if (!is_in_custody(queued)) return 0;
-    if (queued.packet.kind == PacketKind::kDiscardable) return 1;
+    if (queued.packet.is_discardable()) return 1;
     return queued.state == State::kUnconfirmed ? 2 : kNormalValue;
   };
   const QueuedPacket* victim = std::ranges::min_element(packets_, {}, get_value);
