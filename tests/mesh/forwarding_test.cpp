@@ -148,6 +148,40 @@ TEST_F(ForwardingTest, CommandIsTunneledAroundADistantDeadRelayBeyondTheSearchRa
   expect_command_before_any_upward_packet(leaf);
 }
 
+TEST_F(ForwardingTest, ChildrenOfADeadRelayShareOneSuspicionTimeout) {
+  NodeDevice& relay = add_chain(pump, 1);
+  std::vector<NodeDevice*> children;
+  for (int count = 0; count < 5; ++count) {
+    NodeDevice& child = add_chain(relay, 1);
+    for (const NodeDevice* sibling : children) mesh.connect_devices(child.id, sibling->id);
+    children.push_back(&child);
+  }
+  mesh.connect_devices(add_chain(pump, 6).id, children.back()->id);
+  open_streams(*children.front());
+  mesh.disconnect_devices(relay.id, pump.id);
+  for (const NodeDevice* child : children) mesh.disconnect_devices(relay.id, child->id);
+
+  send_message(*children.front(), pump);
+  EXPECT_TRUE(run_until_stored(pump, 2, 1500ms));
+}
+
+TEST_F(ForwardingTest, PacketDoesNotCirculateBetweenDetoursToADeadRelay) {
+  NodeDevice& relay = add_chain(pump, 1);
+  NodeDevice& first = add_chain(relay, 1);
+  NodeDevice& second = add_chain(relay, 1);
+  mesh.connect_devices(first.id, second.id);
+  open_streams(first);
+  mesh.disconnect_devices(relay.id, first.id);
+  mesh.disconnect_devices(relay.id, second.id);
+
+  send_message(first, pump);
+  mesh.run_for(3s);
+  const auto is_returned = [&](const FrameBuffer& frame) {
+    return parse_frame(frame).value().header.destination == first.id;
+  };
+  EXPECT_LE(std::ranges::count_if(find_packets(second), is_returned), 5);
+}
+
 /// The node count of the bypass, and the delay in seconds that shifts the phase of the beacons.
 class StalledRelayTest : public ForwardingTest,
                          public testing::WithParamInterface<std::tuple<int, int>> {};

@@ -4,6 +4,8 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kSuspectFailureCount = 8;
+/// By Corroboration. Loss bursts cover two links for 0.4 s as rarely as one link for 1 s.
+constexpr std::array<Duration, 3> kSuspicionTimeouts{kLinkSuspicionTimeout, 400ms, 0ms};
 /// Bounds of the backoff, in fractions of Backoff::unit.
 constexpr int kMinRefusalEighths = 16;
 constexpr int kMaxRefusalCount = 20;
@@ -42,7 +44,8 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
   if (result.acknowledged_count > 0 || is_refused) {
     if (failure_count_ > 0 || now >= retry_at_) blocked_flows_ = 0;
     failure_count_ = 0;
-    is_suspect_ = is_corroborated_ = false;
+    is_suspect_ = false;
+    corroboration_ = Corroboration::kNone;
   }
   if (result.acknowledged_count > 0) refusal_count_ -= std::min(refusal_count_, kRefusalsPerBurst);
 
@@ -62,9 +65,19 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
     // The callers of a full relay collide, and prompt retries would keep it from draining.
     retry_at_ =
         now + backoff.offset + (refusal_count_ > 0 ? std::max(delay, refusal_delay) : delay);
-    is_suspect_ = failure_count_ >= kSuspectFailureCount &&
-                  (is_corroborated_ || now - first_failure_at_ >= kLinkSuspicionTimeout);
+    update_suspicion(now);
   }
+}
+
+void LinkQuality::corroborate_failures(Corroboration corroboration, Instant now) {
+  if (failure_count_ == 0) return;
+  corroboration_ = std::max(corroboration_, corroboration);
+  update_suspicion(now);
+}
+
+void LinkQuality::update_suspicion(Instant now) {
+  is_suspect_ = failure_count_ >= kSuspectFailureCount &&
+                now - first_failure_at_ >= kSuspicionTimeouts[to_underlying(corroboration_)];
 }
 
 void LinkQuality::record_reception() {

@@ -16,6 +16,14 @@ struct Backoff {
   Duration offset{};
 };
 
+/// Evidence that another node cannot reach a neighbour either. It shortens the time for which the
+/// link's current failures must last before it is suspect.
+enum class Corroboration : std::uint8_t {
+  kNone,
+  kDetour,        // A detour to the neighbour has failed on a second link.
+  kRouteRequest,  // Another node has lost its route, after a timeout of its own.
+};
+
 class LinkQuality {
  public:
   /// `snr_db` is that of the weaker direction.
@@ -37,9 +45,8 @@ class LinkQuality {
   /// True if transmissions have failed for longer than most loss bursts last. Routes avoid such a
   /// link but keep it as their last resort, because a retraction disturbs every node behind it.
   bool is_suspect() const { return is_suspect_; }
-  /// Another node has lost its route as well, so the current failures need not last as long before
-  /// the link is suspect.
-  void corroborate_failures() { is_corroborated_ = true; }
+  /// Has no effect unless the last transmission has failed.
+  void corroborate_failures(Corroboration corroboration, Instant now);
   /// A stalled neighbour answers but does not adopt the key, as with a full disk.
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   /// True if get_cost() includes the penalty of a suspect or stalled link.
@@ -52,6 +59,8 @@ class LinkQuality {
   bool is_probe_due(Instant now) const;
 
  private:
+  void update_suspicion(Instant now);
+
   Instant retry_at_{};
   Instant first_failure_at_{};
   FlowMask blocked_flows_ = 0;
@@ -60,7 +69,7 @@ class LinkQuality {
   std::uint8_t refusal_count_ = 0;
   std::int8_t snr_db_ = 0;
   bool is_suspect_ = false;
-  bool is_corroborated_ = false;
+  Corroboration corroboration_ = Corroboration::kNone;
   bool is_stalled_ = false;
 };
 

@@ -63,6 +63,8 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
   if (!has_arrived && packet->detour_source == get_short_id(environment_.own_id)) {
     // The detour has returned it, so its link to the target has failed too, or never existed.
     frame.sender.live_neighbors = {};
+    if (!packet->is_downward())
+      router_.corroborate_next_hops(packet->destination, Corroboration::kDetour);
     packet->detour_source.reset();
     return enqueue_packet(*packet);
   }
@@ -319,17 +321,21 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
 void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
   if (!environment_.identity.is_pump()) links_.load.count_packets(result.acknowledged_count);
   std::size_t burst_index = 0;
+  bool is_detour_end = false;
   queue_.erase_if([&](QueuedPacket& queued) {
     if (queued.state != State::kInFlight) return false;
     const bool is_acknowledged = burst_index++ < result.acknowledged_count;
     if (is_acknowledged && queued.packet.has_backlog && neighbor != nullptr)
       links_.transmitter.record_exchange(*neighbor);
     if (is_acknowledged && !queued.packet.is_downward()) upward_relays_.insert(queued.next_hop);
+    is_detour_end |=
+        neighbor != nullptr && queued.packet.detour_target == get_short_id(neighbor->id);
     queued.state = is_acknowledged ? State::kUnconfirmed : State::kReady;
     queued.query_at =
         environment_.get_time() + kConfirmationReplyTimeouts * environment_.get_reply_timeout();
     return (is_acknowledged && !queued.packet.is_confirmable) || is_revoked(queued.packet);
   });
+  if (is_detour_end) router_.corroborate_failures(*neighbor, Corroboration::kDetour);
   transmit_at_ = path_repair_.get_deadline();
   handle_route_change();
 }

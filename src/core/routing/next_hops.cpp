@@ -60,6 +60,8 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now) const {
     return routes_.get_cost_via(*route, index) + (needs_solar_panel ? 0 : neighbor.load) + noise;
   });
   if (best) return {&neighbors_[*best]};
+  // Two nodes that have both lost the target would pass the packet back and forth.
+  if (packet.detour_source) return {nullptr, retry_at};
   NextHop hop = choose_direct_or_detour(&neighbors_[route->next_hop], flow, now);
   hop.retry_at = retry_at;
   return hop;

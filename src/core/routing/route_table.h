@@ -9,6 +9,8 @@ struct Route {
   NodeId pump_id{};  // kNoNode in a free entry.
   Cost cost = kInfiniteCost;
   NeighborIndex next_hop = 0;
+  /// The cheapest advertiser at the time of the node's own last request.
+  NeighborIndex request_target = 0;
   Distance distance;
   Cost advertised_cost = kInfiniteCost;
   std::uint8_t request_count = 0;

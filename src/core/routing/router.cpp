@@ -113,6 +113,8 @@ void Router::handle_request(const Neighbor& sender, const RouteRequest& request)
   }
   route->requesters.insert(sender.index);
   if (is_own(*route)) return schedule_sequence(request.sequence);
+  // The children of a dead relay ask each other, and each would otherwise wait its own timeout.
+  corroborate_next_hops(route->pump_id, Corroboration::kRouteRequest);
 
   const Instant now = environment_.get_time();
   const bool is_forwarded = request.sequence <= route->requested_sequence &&
@@ -157,6 +159,22 @@ void Router::update_link_cost(const Neighbor& neighbor) {
       update_route(route);
     }
   }
+}
+
+void Router::corroborate_failures(Neighbor& neighbor, Corroboration corroboration) {
+  if (!neighbor.is_alive() || neighbor.quality.is_suspect() || environment_.channel.is_congested())
+    return;
+  neighbor.quality.corroborate_failures(corroboration, environment_.get_time());
+  if (!neighbor.quality.is_suspect()) return;
+  update_link_cost(neighbor);
+  links_.neighbors.report_suspicion(neighbor);
+}
+
+void Router::corroborate_next_hops(NodeId pump_id, Corroboration corroboration) {
+  const Route* route = table_.find_route(pump_id);
+  if (route == nullptr) return;
+  for (const NeighborIndex index : table_.find_feasible(*route, route->distance))
+    corroborate_failures(links_.neighbors[index], corroboration);
 }
 
 void Router::handle_link_change(const Neighbor& neighbor, LinkState previous_state) {
@@ -223,8 +241,12 @@ void Router::schedule_starvation_request(Route& route, bool was_reachable) {
     // cause or a neighbour is starved too.
     const bool is_urgent =
         !route.requesters.empty() || links_.neighbors[route.next_hop].quality.is_avoided();
-    schedule_request(route,
-                     is_urgent && route.request_count == 0 ? now : now + kBeaconInterval * 3 / 2);
+    if (route.request_count == 0) {
+      // The requesters rely on an advert that no longer holds.
+      for (const NeighborIndex requester : route.requesters) advertiser_.send_update(requester);
+    }
+    const bool is_first = route.request_count == 0 || has_new_request_target(route);
+    schedule_request(route, is_urgent && is_first ? now : now + kBeaconInterval * 3 / 2);
   } else if (was_reachable || request_deadlines_[table_.get_index(route)] == kNever) {
     schedule_request(route, now < route.active_until ? now : now + kInactiveDelay / 8);
   }
@@ -235,6 +257,12 @@ bool Router::is_starved(const Route& route) const {
   if (environment_.get_time() >= route.active_until) return false;
   const auto cheapest = table_.find_cheapest(route, table_.find_advertisers(route));
   return cheapest && table_.get_cost_via(route, *cheapest) + kConsiderableCost < route.cost;
+}
+
+bool Router::has_new_request_target(const Route& route) const {
+  // A neighbour that is starved too answers with its new cost, and the next one is asked at once.
+  return route.is_reachable() && !environment_.channel.is_congested() &&
+         table_.find_cheapest(route, table_.find_advertisers(route)) != route.request_target;
 }
 
 void Router::announce_reachability(const Route& route) {
@@ -253,7 +281,9 @@ void Router::announce_change(const Route& route) {
   if ((route.advertised_cost == kInfiniteCost) == route.is_reachable()) {
     advertiser_.trigger_beacon(is_active ? environment_.get_reply_timeout() : kInactiveDelay);
   } else if (is_active && change > kConsiderableCost + route.cost / 8) {
-    advertiser_.trigger_beacon(4 * environment_.get_reply_timeout());
+    const bool is_urgent =
+        route.request_count > 0 || links_.neighbors[route.next_hop].quality.is_suspect();
+    advertiser_.trigger_beacon((is_urgent ? 1 : 4) * environment_.get_reply_timeout());
   }
 }
 
@@ -330,6 +360,8 @@ void Router::transmit_next(Instant now) {
                      table_.get_cost_via(route, index));
   });
   if (is_own_request) {
+    if (has_new_request_target(route)) route.request_count = 0;
+    route.request_target = table_.find_cheapest(route, candidates).value_or(0);
     const Duration reply_timeout = environment_.get_reply_timeout();
     const Duration delay =
         compute_backoff(4 * reply_timeout, route.request_count, kBeaconInterval) +
@@ -350,10 +382,8 @@ void Router::transmit_next(Instant now) {
 void Router::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
   if (result.status == TransmitStatus::kSent) return;
   Route& route = table_.get_routes()[requesting_route_index_];
-  // The children of a dead relay ask each other, and each would otherwise wait its own timeout.
-  if (neighbor != nullptr && result.status == TransmitStatus::kNoAcknowledgement &&
-      !route.requesters.empty() && !environment_.channel.is_congested())
-    neighbor->quality.corroborate_failures();
+  if (neighbor != nullptr && !route.requesters.empty())
+    corroborate_failures(*neighbor, Corroboration::kRouteRequest);
   if (route.request_count > 0) --route.request_count;
   schedule_request(route, neighbor != nullptr ? neighbor->quality.get_retry_time() : Instant{});
 }

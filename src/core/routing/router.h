@@ -25,6 +25,10 @@ class Router final : public FrameSource {
   void validate_hop(const Neighbor& sender, const Packet& packet);
 
   void update_link_cost(const Neighbor& neighbor);
+  /// Applies `corroboration` to the link, unless failures are mostly collisions.
+  void corroborate_failures(Neighbor& neighbor, Corroboration corroboration);
+  /// The same for every neighbour that can be the next hop towards `pump_id`.
+  void corroborate_next_hops(NodeId pump_id, Corroboration corroboration);
   void handle_link_change(const Neighbor& neighbor, LinkState previous_state);
   void handle_state_change();
 
@@ -43,6 +47,8 @@ class Router final : public FrameSource {
   /// True if the route has no feasible next hop, or an unfeasible one that is considerably cheaper.
   bool is_starved(const Route& route) const;
   void schedule_starvation_request(Route& route, bool was_reachable);
+  /// True if the cheapest advert of a reachable route has changed since the node's last request.
+  bool has_new_request_target(const Route& route) const;
   void announce_reachability(const Route& route);
   void announce_change(const Route& route);
   void notify_requesters(Route& route);
