@@ -182,6 +182,21 @@ TEST_F(ForwardingTest, PacketDoesNotCirculateBetweenDetoursToADeadRelay) {
   EXPECT_LE(std::ranges::count_if(find_packets(second), is_returned), 5);
 }
 
+TEST_F(ForwardingTest, SoleLinkThatRecoversCarriesNoPathNotice) {
+  NodeDevice& relay = add_chain(pump, 1);
+  NodeDevice& leaf = add_chain(relay, 1);
+  open_streams(leaf);
+  mesh.disconnect_devices(relay.id, leaf.id);
+  send_message(leaf, pump);
+  mesh.run_for(kLinkSuspicionTimeout + 100ms);
+  mesh.connect_devices(relay.id, leaf.id);
+  mesh.run_for(1s);
+
+  ASSERT_EQ(count_stored(pump), 2U);
+  const std::size_t notice_bytes = kLinkHeaderBytes + 11 + 7 + kTagBytes;
+  for (const FrameBuffer& frame : find_packets(relay)) EXPECT_NE(frame.size(), notice_bytes);
+}
+
 /// The node count of the bypass, and the delay in seconds that shifts the phase of the beacons.
 class StalledRelayTest : public ForwardingTest,
                          public testing::WithParamInterface<std::tuple<int, int>> {};

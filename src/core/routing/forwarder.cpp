@@ -250,10 +250,27 @@ void Forwarder::enqueue_tunneled_copy(Instant now) {
   transmit_at_ = std::min(transmit_at_, path_repair_.get_deadline());
 }
 
+const Neighbor* Forwarder::find_reported_relay(const Packet& packet) {
+  if (packet.kind != PacketKind::kPathNotice || packet.origin != environment_.own_id)
+    return nullptr;
+  const auto notice = parse_path_notice(packet.body);
+  if (!notice || notice->destination != kNoNode) return nullptr;
+  const Neighbor* relay = links_.neighbors.find_neighbor(notice->relay_id);
+  return relay != nullptr && relay->is_alive() ? relay : nullptr;
+}
+
 bool Forwarder::schedule_packet(QueuedPacket& queued, Instant now) {
   if (queued.state == State::kEarly) return now < queued.queued_at + kNoRouteTimeout;
   if (queued.state == State::kUnconfirmed && await_confirmation(queued, now)) return true;
   const NextHop hop = next_hops_.choose_next_hop(queued.packet, now);
+  if (const Neighbor* relay = find_reported_relay(queued.packet)) {
+    // Most suspect links recover, and a notice is useful only on a route around the relay.
+    if (relay->quality.get_failure_count() == 0) return false;
+    if (hop.neighbor == relay || hop.detour_target == get_short_id(relay->id)) {
+      queued.state = State::kUnroutable;
+      return now < queued.queued_at + kNoRouteTimeout;
+    }
+  }
   const bool is_downward = queued.packet.is_downward();
   const bool has_route = hop.exists() && !(is_downward && hop.is_suspect());
   queued.state = has_route || hop.neighbor != nullptr ? State::kReady : State::kUnroutable;

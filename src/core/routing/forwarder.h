@@ -46,6 +46,9 @@ class Forwarder final : public FrameSource {
   /// Starts a search for the oldest stuck downward packet that has had none, and tells its pump.
   void search_stuck_packet(Instant now);
   void enqueue_tunneled_copy(Instant now);
+  /// Returns the relay that `packet` reports as lost, if it is this node's orphan notice and that
+  /// link is alive.
+  const Neighbor* find_reported_relay(const Packet& packet);
   /// Updates the packet's state and the transmit deadline. Returns false if it has expired.
   bool schedule_packet(QueuedPacket& queued, Instant now);
   /// Asks for an overdue confirmation. Returns false if none can be expected any more.
