@@ -84,6 +84,16 @@ TEST(ReversePaths, RestartWithASerialJustBehindMisroutesAtMostFourAnswers) {
   }
 }
 
+TEST(ReversePaths, KeepaliveReplacesAForgedSerialThatHasHiddenTwoPackets) {
+  TestPaths<1> table;
+  table.paths.run_timers({});
+  table.learn_path(kId, 1, 7);
+  for (const unsigned serial : {126U, 127U}) table.learn_path(kId, serial, 8);
+  for (Instant now{}; now < Instant{kKeepaliveInterval}; now += 1s) table.paths.run_timers(now);
+  table.learn_path(kId, 0, 8);
+  EXPECT_EQ(table.find_index(kId), 8);
+}
+
 TEST(ReversePaths, AnySerialReplacesAnEntryThatHasMissedAKeepalive) {
   TestPaths<1> table;
   table.paths.run_timers({});

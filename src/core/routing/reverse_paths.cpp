@@ -33,7 +33,11 @@ void ReversePaths::learn_path(NodeId id, std::uint8_t serial, const Neighbor& ne
   Entry& entry = find_entry(id);
   const bool is_outdated = is_entry_of(entry, id) && entry.lifetime >= kMinRecentLifetime &&
                            (unsigned{entry.serial} - serial) % kSerialCount <= kMaxOvertakenCount;
-  if (is_outdated && neighbors_[entry.neighbor].has_session()) return;
+  if (is_outdated && neighbors_[entry.neighbor].has_session()) {
+    // The stored serial may be forged or from an earlier boot, so each conflict ages the entry.
+    if (serial != entry.serial) --entry.lifetime;
+    return;
+  }
   Entry* const first = get_set(get_set_index(id)).data();
   std::move_backward(first, &entry, &entry + 1);
   *first = {get_tag(id) & 0x1FFFFU, neighbor.index & 0x1FU, serial & 0x7FU, kMaxLifetime};
