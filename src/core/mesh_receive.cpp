@@ -27,6 +27,9 @@ void Mesh::handle_frame(const ReceivedFrame& received) {
     handle_order_broadcast(*frame);
   } else if (is_handshake(header.type)) {
     handshake_.handle_frame(*frame, received.snr_db, received.received_at);
+    const Neighbor* sender = links_.neighbors.find_neighbor(header.source);
+    if (sender != nullptr && !sender->has_session())
+      link_prober_.record_caller(sender->id, received.snr_db);
   } else {
     handle_sealed_frame(*frame, received.snr_db);
   }

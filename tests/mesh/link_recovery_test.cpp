@@ -59,6 +59,19 @@ TEST_F(LinkRecoveryTest, OneBeaconOfAWeakLinkAmongOneWayLinksBringsTheKey) {
   EXPECT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
 }
 
+TEST_F(LinkRecoveryTest, ProbesContinueAfterAnIntermediateEpoch) {
+  const ByteVector first_order = mesh.sign_revocation(NodeId{101});
+  set_link_connected(false);
+  ASSERT_TRUE(pump.get_node().submit_order(first_order));
+  rotate_without_leaf();
+  leaf.receive_frame(get_relay_beacon());
+  ASSERT_TRUE(leaf.get_node().submit_order(first_order));
+  mesh.run_for(20s);
+  set_link_connected(true);
+  mesh.run_for(5s);
+  EXPECT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
+}
+
 TEST_F(LinkRecoveryTest, ForgedEpochsCauseABoundedNumberOfProbes) {
   rotate_without_leaf();
   std::size_t initial_count = 0;
@@ -92,6 +105,27 @@ TEST_F(LinkRecoveryTest, ConfirmationOutlastsAnOutageOfAWeakLink) {
   mesh.sent_frames.clear();
   mesh.run_for(2s);
   EXPECT_GE(count_leaf_frames(FrameType::kHelloConfirm), 20U);
+}
+
+TEST_F(LinkRecoveryTest, LinkLeavesACompetingKeyOnceTheNeighborProvesTheAdoptedOne) {
+  Environment& environment = mesh.add_device<ScriptedDevice>(NodeId{9}).get_environment();
+  const auto make_key = [&](std::uint8_t value) {
+    EpochKey key;
+    key.commitment.fill(value);
+    return key;
+  };
+  KeyRing keys;
+  keys.current.push_back(make_key(1));
+  LinkCipher cipher(environment, keys);
+  Neighbor neighbor{.id = relay.id, .state = LinkState::kReady};
+  const auto get_sealing_key_id = [&] {
+    return parse_frame(cipher.seal_frame(neighbor, FrameType::kPacket, {})).value().header.key_id;
+  };
+  cipher.select_traffic_key(neighbor, make_key(2));
+  cipher.record_proven_key(neighbor, make_key(3).get_id());
+  EXPECT_EQ(get_sealing_key_id(), make_key(2).get_id());
+  cipher.record_proven_key(neighbor, make_key(1).get_id());
+  EXPECT_EQ(get_sealing_key_id(), make_key(1).get_id());
 }
 
 TEST_F(LinkRecoveryTest, PacketsWaitOnceABeaconLacksTheLink) {

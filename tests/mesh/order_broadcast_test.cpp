@@ -132,6 +132,27 @@ TEST_F(OrderBroadcastTest, HeadsOfTwoCompactedOrdersDoNotDisplaceEachOtherForEve
   expect_common_key(102);
 }
 
+TEST_F(OrderBroadcastTest, NewSourcesDoNotProlongTheWaitForAnOrderThatAllHaveInPart) {
+  mesh.disconnect_devices(relay.id, leaf.id);
+  std::vector<NodeDevice*> sources;
+  for (std::uint32_t id = 10; id < 16; ++id) {
+    sources.push_back(&mesh.add_device<NodeDevice>(NodeId{id}, {pump.id}));
+  }
+  mesh.run_for(20s);
+  ASSERT_TRUE(pump.get_node().submit_order(sign_id_range(mesh.authority, 300)));
+  mesh.run_for(5s);
+  const ByteVector lost_order = sign_id_range(mesh.authority, 400);
+  for (NodeDevice* source : sources) source->receive_frame(encode_chunk(lost_order, 0, pump.id));
+  mesh.run_for(30s);
+
+  for (NodeDevice* source : sources) {
+    mesh.connect_devices(source->id, leaf.id);
+    leaf.receive_frame(mesh.find_sent_frames(FrameType::kBeacon, source->id).back());
+    mesh.run_for(3s);
+  }
+  expect_common_key(300);
+}
+
 TEST_F(OrderBroadcastTest, ProbeFindsAHealedBridgeWithoutBeacons) {
   mesh.disconnect_devices(relay.id, leaf.id);
   ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{99})));

@@ -41,7 +41,7 @@ void KeySpreader::handle_offer(const Frame& frame) {
         (is_preferable(*offer) || reconciler_.admit_replayable_hint(*sender))) {
       broadcaster_.handle_unusable_offer(*sender);
       reconciler_.handle_hint(*sender);
-      if (is_preferable(*offer)) prober_.add_candidate(*sender, LinkProber::Need::kKey);
+      if (is_preferable(*offer)) prober_.add_key_holder(*sender, offer->epoch);
       await_own_wrap();
     }
   }

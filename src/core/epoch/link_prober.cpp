@@ -19,7 +19,7 @@ constexpr unsigned kStrongLinkFailureWeight = 4;
 
 }  // namespace
 
-void LinkProber::record_beacon(NodeId source, const ReceivedFrame& received,
+void LinkProber::record_beacon(NodeId source, Epoch epoch, const ReceivedFrame& received,
                                std::optional<Need> need) {
   peer_permille_ += ((need ? 0 : 1000) - peer_permille_) / kAveragedBeaconCount;
   if (!need || received.snr_db < kMinSnrDb) return;
@@ -27,20 +27,28 @@ void LinkProber::record_beacon(NodeId source, const ReceivedFrame& received,
   if (neighbor == nullptr) {
     neighbor = handshake_.record_candidate(source, received.snr_db, received.received_at);
   }
-  if (neighbor != nullptr) add_candidate(*neighbor, *need);
+  if (neighbor == nullptr) return;
+  if (need == Need::kKey) return add_key_holder(*neighbor, epoch);
+  route_holders_.insert(neighbor->index);
+  start_probes();
 }
 
-void LinkProber::add_candidate(const Neighbor& neighbor, Need need) {
-  (need == Need::kKey ? key_holders_ : route_holders_).insert(neighbor.index);
+void LinkProber::add_key_holder(const Neighbor& neighbor, Epoch epoch) {
+  key_holders_.insert(neighbor.index);
+  shown_epochs_[neighbor.index] = epoch;
   start_probes();
+}
+
+void LinkProber::handle_key_adoption() {
+  for (const NeighborIndex index : key_holders_) {
+    if (shown_epochs_[index] <= links_.keys.get_adopted_key().epoch) key_holders_.erase(index);
+  }
 }
 
 void LinkProber::record_caller(NodeId source, std::int8_t snr_db) {
   if (probe_at_ == kNever || snr_db < kMinSnrDb) return;
-  Neighbor* neighbor = handshake_.record_candidate(source, snr_db, std::nullopt);
-  if (neighbor == nullptr) return;
-  neighbor->quality.clear_failures();
-  (key_holders_.empty() ? route_holders_ : key_holders_).insert(neighbor->index);
+  const Neighbor* neighbor = handshake_.record_candidate(source, snr_db, std::nullopt);
+  if (neighbor != nullptr) callers_.insert(neighbor->index);
 }
 
 void LinkProber::set_has_route(bool has_route) {
@@ -63,11 +71,12 @@ void LinkProber::handle_status(const Neighbor& sender) {
 void LinkProber::remove_candidate(NeighborIndex index) {
   key_holders_.erase(index);
   route_holders_.erase(index);
+  callers_.erase(index);
 }
 
 void LinkProber::transmit_next(Instant now) {
   if (now >= expire_at_ || (key_holders_.empty() && has_route_)) {
-    key_holders_ = route_holders_ = {};
+    key_holders_ = route_holders_ = callers_ = {};
     probe_at_ = kNever;
     return;
   }
@@ -75,6 +84,7 @@ void LinkProber::transmit_next(Instant now) {
   const auto index = choose_candidate();
   if (!index || fetcher_.is_active() || fetcher_.is_receiving_broadcasts()) return;
   Neighbor& neighbor = links_.neighbors[*index];
+  if (callers_.contains(*index)) neighbor.used_at = now;  // Keeps its table entry.
   if (neighbor.id == kNoNode) return remove_candidate(*index);
   if (!budget_.try_consume_token(now)) {
     probe_at_ = budget_.get_available_time();
@@ -88,6 +98,7 @@ void LinkProber::transmit_next(Instant now) {
 void LinkProber::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
   if (neighbor == nullptr || result.status != TransmitStatus::kSent) return;
   const Instant now = environment_.get_time();
+  callers_.insert(neighbor->index);
   neighbor->used_at = now;  // Keeps the table entry for the answer.
   if (neighbor->has_session() && !unanswered_.contains(neighbor->index)) {
     unanswered_.insert(neighbor->index);
@@ -100,11 +111,18 @@ void LinkProber::handle_transmit_result(Neighbor* neighbor, const TransmitResult
 }
 
 std::optional<NeighborIndex> LinkProber::choose_candidate() {
-  NeighborSet candidates = key_holders_.empty() ? route_holders_ : key_holders_;
-  // Beacons from the edge of a crowd can be half a minute apart.
-  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
-    if (!links_.neighbors[index].is_alive()) candidates.insert(index);
+  NeighborSet candidates = key_holders_;
+  for (const NeighborIndex index : route_holders_) candidates.insert(index);
+  // The beacons of a congested neighbour can be half a minute apart, so lost links count too. A
+  // node with few sessions also retries those that it never completed.
+  const bool is_sparse = links_.neighbors.get_sessions().size() < kSparseSessionCount;
+  for (NeighborIndex index = 0; index < kNeighborCapacity; ++index) {
+    const Neighbor& neighbor = links_.neighbors[index];
+    if (neighbor.has_session() ? !neighbor.is_alive() : is_sparse && neighbor.id != kNoNode) {
+      candidates.insert(index);
+    }
   }
+  if (!callers_.empty() && environment_.draw_index(2) == 0) candidates = callers_;
   return candidates.find_minimum([this](NeighborIndex index) {
     const LinkQuality& quality = links_.neighbors[index].quality;
     const unsigned weight = quality.get_signal() >= kRobustSnrDb ? kStrongLinkFailureWeight : 1;

@@ -18,14 +18,15 @@ class LinkProber final : public FrameSource {
         reconciler_(reconciler),
         fetcher_(fetcher) {}
 
-  /// `need` is what the beacon, which may be forged, shows and this node lacks.
-  void record_beacon(NodeId source, const ReceivedFrame& received, std::optional<Need> need);
-  void add_candidate(const Neighbor& neighbor, Need need);
+  /// `need` is what the beacon of `epoch`, which may be forged, shows and this node lacks.
+  void record_beacon(NodeId source, Epoch epoch, const ReceivedFrame& received,
+                     std::optional<Need> need);
+  void add_key_holder(const Neighbor& neighbor, Epoch epoch);
   /// Ends the probes of `sender` unless it has orders that this node has yet to fetch.
   void handle_status(const Neighbor& sender);
   /// A node without a session has sent a unicast frame, so it hears this node's radio.
   void record_caller(NodeId source, std::int8_t snr_db);
-  void handle_key_adoption() { key_holders_.clear(); }
+  void handle_key_adoption();
   /// The loss of the route to the node's own pump starts probes of the silent neighbours.
   void set_has_route(bool has_route);
   void handle_state_change() { budget_ = {}; }
@@ -49,12 +50,15 @@ class LinkProber final : public FrameSource {
   const OrderFetcher& fetcher_;
   NeighborSet key_holders_;
   NeighborSet route_holders_;
+  /// Known to hear this node. Anyone can forge that, so they get only half of the probes.
+  NeighborSet callers_;
   bool has_route_ = false;
   /// Acknowledged a query without answering it, so the next probe checks the session.
   NeighborSet unanswered_;
   RateLimiter<kProbeRate> budget_;
   /// The share of recent beacons that showed nothing needed. Their senders may be probing too.
   int peer_permille_ = 1000;
+  PerNeighbor<Epoch> shown_epochs_{};  // Of key_holders_.
 };
 
 }  // namespace fieldmesh

@@ -69,6 +69,8 @@ class OrderFetcher final : public FrameSource {
   EpochKeeper& keeper_;
   /// When a source was last added or a chunk last verified.
   Instant progress_at_{};
+  /// The same, but only the first source counts: a crowd keeps supplying new ones.
+  Instant stalled_since_{};
   Instant broadcasts_until_{};
   NeighborSet sources_;
   NeighborIndex source_ = 0;

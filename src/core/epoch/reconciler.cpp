@@ -53,7 +53,7 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   const bool is_ready = receive_key(sender, *status);
 
   // Otherwise one lost answer would end the link, or put it behind all others on a busy channel.
-  if ((!is_ready || !sender.is_alive())) sender.quality.clear_failures();
+  if (!is_ready || !sender.is_alive()) sender.quality.clear_failures();
 
   record_reported_state(index, *status);
   fetcher_.handle_status(sender, *status);

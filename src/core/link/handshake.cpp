@@ -82,8 +82,8 @@ void Handshake::check_session(const Neighbor& neighbor) {
   schedule_frame(neighbor, FrameType::kHello);
 }
 
-Neighbor* Handshake::record_candidate(NodeId id, std::int8_t snr_db,
-                                      std::optional<Instant> sampled_at) {
+const Neighbor* Handshake::record_candidate(NodeId id, std::int8_t snr_db,
+                                            std::optional<Instant> sampled_at) {
   Neighbor* neighbor = neighbors_.find_neighbor(id);
   if (neighbor == nullptr) {
     const Neighbor& oldest = neighbors_.find_replaceable();
@@ -101,7 +101,7 @@ void Handshake::send_required_hello(const Neighbor& neighbor) {
   if (!has_capacity(neighbor.id, LinkDemand::kRequired)) return;
   Peer& peer = peers_[neighbor.index];
   peer.demand = LinkDemand::kRequired;
-  peer.sampled_at = neighbor.sampled_at;
+  if (neighbor.sampled_at) peer.sampled_at = neighbor.sampled_at;
   // The margin for the drift of so old a phase is a whole sample interval.
   send_hello(neighbor, peer.sampled_at.value_or(environment_.get_time() - 1h));
 }

@@ -32,7 +32,8 @@ class Handshake final : public FrameSource {
   void check_session(const Neighbor& neighbor);
   /// Keeps the strength and phase of a node without a session for send_required_hello(). Returns
   /// null if all table entries are in use.
-  Neighbor* record_candidate(NodeId id, std::int8_t snr_db, std::optional<Instant> sampled_at);
+  const Neighbor* record_candidate(NodeId id, std::int8_t snr_db,
+                                   std::optional<Instant> sampled_at);
   /// Sends one hello now, if the table has room for the link. The Transmitter must be idle.
   void send_required_hello(const Neighbor& neighbor);
   /// The caller has checked that the source is not revoked.

@@ -47,6 +47,13 @@ void LinkCipher::select_traffic_key(Neighbor& neighbor, const EpochKey& key) {
   neighbor.session.traffic_key = derive_key(neighbor.session, key);
 }
 
+void LinkCipher::record_proven_key(Neighbor& neighbor, KeyId key_id) const {
+  std::optional<TrafficKey>& traffic_key = neighbor.session.traffic_key;
+  if (traffic_key && traffic_key->id != key_id && keys_.get_adopted_key().get_id() == key_id) {
+    traffic_key.reset();
+  }
+}
+
 tl::expected<LinkCipher::OpenedTraffic, DropReason> LinkCipher::open_traffic(
     const LinkSession& session, const Frame& frame, LinkPayload& payload) {
   // Key ids are short and may collide, so every key with the frame's id is tried.

@@ -31,6 +31,9 @@ class LinkCipher {
 
   /// Makes `key`, of the current state, the one that traffic to `neighbor` is sent under.
   void select_traffic_key(Neighbor& neighbor, const EpochKey& key);
+  /// Returns the link to the adopted key if a beacon of `neighbor` under `key_id` has proven it.
+  /// The neighbour may have discarded the competitor that it proved earlier.
+  void record_proven_key(Neighbor& neighbor, KeyId key_id) const;
 
  private:
   struct OpenedTraffic {

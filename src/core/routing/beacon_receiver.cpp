@@ -25,7 +25,8 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   environment_.crowd.record_reported_level(beacon->crowd_level, received.snr_db,
                                            received.received_at);
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
-  prober_.record_beacon(frame.header.source, received, find_need(sender, *beacon, is_authentic));
+  prober_.record_beacon(frame.header.source, beacon->epoch, received,
+                        find_need(sender, *beacon, is_authentic));
   const bool is_same_boot = sender == nullptr || beacon->boot_id == sender->session.boot_id;
   // In a crowd, a sender that is behind hears enough newer beacons to catch up by itself.
   if (!is_authentic && is_same_boot && environment_.crowd.is_crowded() &&
@@ -39,7 +40,10 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
 
   const bool is_fresh =
       is_same_boot && beacon->counter - sender->session.beacon_counter - 1 < kMaxCounterJump;
-  if (is_fresh && is_authentic) return accept_beacon(*sender, *beacon, received);
+  if (is_fresh && is_authentic) {
+    links_.cipher.record_proven_key(*sender, frame.header.key_id);
+    return accept_beacon(*sender, *beacon, received);
+  }
   // Calls to a neighbour with another key would otherwise get longer as its phase gets older.
   if (!sender->sampled_at ||
       (is_fresh && compare_epoch(*beacon) != 0 &&
