@@ -67,6 +67,15 @@ TEST_F(PathRepairTest, ExpiredOrphanGetsNoCopy) {
   EXPECT_THAT(take_waypoints(), IsEmpty());
 }
 
+TEST_F(PathRepairTest, RemovedOrphanUsesUpNoCopy) {
+  for (int count = 0; count < 20; ++count) repair.handle_notice(kOtherId, {kRelayId});
+  repair.handle_notice(kOrphanId, {kRelayId});
+  repair.remove_orphans_if([](NodeId id) { return id == kOtherId; });
+  report_stuck_packet();
+  mesh.run_for(2s);
+  EXPECT_THAT(take_waypoints(), ElementsAre(kOrphanId));
+}
+
 TEST_F(PathRepairTest, RepeatedNoticesCauseAtMost16CopiesOfAPacket) {
   for (std::uint32_t id = 100; id < 200; ++id) repair.handle_notice(NodeId{id}, {kRelayId});
   report_stuck_packet();

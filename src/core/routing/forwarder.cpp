@@ -184,6 +184,7 @@ void Forwarder::send_notice(NodeId pump_id, const PathNotice& notice) {
 }
 
 void Forwarder::drop_revoked_packets() {
+  path_repair_.remove_orphans_if([this](NodeId id) { return revocations_.is_revoked(id); });
   // A packet in flight stays until its result arrives, which indexes the burst.
   queue_.erase_if([this](const QueuedPacket& queued) {
     return queued.state != State::kInFlight && is_revoked(queued.packet);

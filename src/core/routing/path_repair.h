@@ -37,6 +37,13 @@ class PathRepair {
   /// Stores a downward packet of this pump, replacing the oldest.
   void record_packet(const Packet& packet);
   void discard_packets(NodeId destination);
+  /// Removes the orphans whose id satisfies `predicate`.
+  template <typename Predicate>
+  void remove_orphans_if(Predicate predicate) {
+    for (Orphan& orphan : orphans_) {
+      if (orphan.id != kNoNode && predicate(orphan.id)) orphan = {};
+    }
+  }
   void handle_notice(NodeId origin, const PathNotice& notice);
 
   /// When take_next_copy() is due.
