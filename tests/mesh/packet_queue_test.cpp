@@ -128,6 +128,15 @@ TEST_F(PacketQueueTest, OnlyAnOldBacklogDropsDiscardablePackets) {
   EXPECT_TRUE(has_packet(push_packet()));
 }
 
+TEST_F(PacketQueueTest, CongestedQueueTakesOnlyItsOwnPathNotices) {
+  fill_queue(8);
+  mesh.run_for(1s);
+  EXPECT_FALSE(has_packet(push_packet(State::kReady, PacketKind::kPathNotice)));
+  queue.push_packet(
+      {.kind = PacketKind::kPathNotice, .origin = device.id, .destination = kMeshPumpId});
+  EXPECT_EQ(queue.size(), 9U);
+}
+
 TEST_F(PacketQueueTest, PathNoticesLeaveRoomForTheNodesOwnPackets) {
   const Packet notice{
       .kind = PacketKind::kPathNotice, .origin = device.id, .destination = kOtherPumpId};

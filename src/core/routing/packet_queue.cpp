@@ -61,7 +61,10 @@ bool PacketQueue::is_congested() const {
 }
 
 void PacketQueue::push_packet(const Packet& packet, State state) {
-  const bool is_discarded = packet.is_discardable() && is_congested();
+  // The loss of its relay congests a busy orphan, and it sends only one notice.
+  const bool is_own_notice =
+      packet.kind == PacketKind::kPathNotice && packet.origin == environment_.own_id;
+  const bool is_discarded = packet.is_discardable() && !is_own_notice && is_congested();
   if (is_discarded || (packets_.full() && !evict_packet(packet, state))) {
     return environment_.count_drop(DropReason::kQueueFull);
   }
