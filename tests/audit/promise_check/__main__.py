@@ -10,27 +10,41 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from fault_run import FaultRun
+from disk_fault_run import DiskFaultRun
 from format_checks import check_history_format, check_report
+from header_fault_run import HeaderFaultRun
 from history import Event, History
 from liveness_checks import AdoptionChecker, check_traffic
-from process_mesh import ProcessMesh
+from process_mesh import ProcessMesh, create_lattice, create_strip
+from relay_fault_run import RelayFaultRun
 from request_checks import check_catch_up, check_requests
+from revocation_checks import check_revoked_destinations
 from safety_checks import SafetyChecker
 from valve_checks import ValveChecker
 
 EXAMPLES_PER_PROMISE = 3
+# By the value of --faults: the class of the run, and its default reading interval in seconds.
+FAULT_RUNS = {
+    "disks": (DiskFaultRun, 2),
+    "relays": (RelayFaultRun, 30),
+    "headers": (HeaderFaultRun, 0.1),
+}
+HEADER_RUN_NODE_COUNT = 7
 
 
 async def record_history(options: argparse.Namespace) -> None:
     options.directory.mkdir(parents=True)
     generator = random.Random(options.seed)
+    run_class, reading_interval_s = FAULT_RUNS[options.faults]
+    node_count = options.node_count if options.faults == "disks" else HEADER_RUN_NODE_COUNT
+    is_lattice = options.faults == "relays"
+    positions = create_lattice() if is_lattice else create_strip(node_count, generator)
     with tempfile.TemporaryDirectory() as directory:
-        mesh = ProcessMesh(options.bin_directory, Path(directory), options.node_count, generator)
+        mesh = ProcessMesh(options.bin_directory, Path(directory), positions, generator)
         await mesh.start_mesh(options.power)
         try:
-            run = FaultRun(mesh, generator, options.duration_s)
-            await run.run_faults(options.reading_interval_s)
+            run = run_class(mesh, generator, options.duration_s)
+            await run.run_faults(options.reading_interval_s or reading_interval_s)
         finally:
             mesh.recorder.write_history(options.directory / "history.jsonl")
             await mesh.stop_mesh()
@@ -42,9 +56,11 @@ def check_directory(directory: Path, checks_deadlines: bool) -> Event:
     history = History(directory / "history.jsonl")
     safety, valves = SafetyChecker(history), ValveChecker(history)
     violations = [*safety.check_events(), *valves.check_events(), *check_requests(history)]
+    violations += check_revoked_destinations(history)
     summary: Event = {
         "events": Counter(event["event"] for event in history.events),
         "faults": Counter(fault.get("disk", fault["action"]) for fault in history.by_type["fault"]),
+        "corrupt_header_count": sum(e["header_count"] for e in history.by_type["corruption"]),
         "valve_states": Counter(valves.states.values()),
     }
     if checks_deadlines:
@@ -69,10 +85,11 @@ def parse_options() -> argparse.Namespace:
     run = commands.add_parser("run", help="record a history on real processes, and check it")
     run.add_argument("directory", type=Path, help="output directory; must not exist")
     run.add_argument("--bin-directory", type=Path, default=Path("build/release/bin"))
-    run.add_argument("--node-count", type=int, default=66)
+    run.add_argument("--faults", choices=FAULT_RUNS, default="disks")
+    run.add_argument("--node-count", type=int, default=66, help="only with --faults disks")
     run.add_argument("--power", choices=("low", "always_on"), default="low")
     run.add_argument("--duration-s", type=float, default=240)
-    run.add_argument("--reading-interval-s", type=float, default=2)
+    run.add_argument("--reading-interval-s", type=float, help="the default depends on --faults")
     run.add_argument("--seed", type=int, default=1)
     run.set_defaults(no_deadlines=False)
     check = commands.add_parser("check", help="check the output of `run` or of a scenario")

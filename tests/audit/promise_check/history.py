@@ -110,3 +110,10 @@ class History:
                     return True
                 is_down = fault["action"] in ("kill", "pause")
         return is_down
+
+    def is_down(self, node: int, start_s: float, end_s: float) -> bool:
+        """Returns whether `node` is stopped or paused for the whole time between the two times."""
+        return self.is_interrupted(node, start_s, start_s) and not any(
+            fault["action"] in ("restart", "resume") and start_s <= fault["t"] <= end_s
+            for fault in self.node_faults[node]
+        )

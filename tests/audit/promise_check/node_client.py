@@ -81,6 +81,7 @@ class NodeClient:
         self.stored_commands: deque[tuple[str, Event, str]] = deque(maxlen=RETRIED_COMMAND_COUNT)
         self.key_id = ""
         self.queued_message_count = 0
+        self.next_hops: dict[int, int] = {}  # By pump.
 
     def record_event(self, name: str, **fields: Any) -> Event:
         return self.recorder.record_event(name, node=self.node, **fields)
@@ -272,8 +273,8 @@ class NodeClient:
         time_s = self.recorder.get_time()
 
         def handle_status(result: Event) -> None:
-            next_hops = [route["next_hop"] for route in result["routes"]]
-            self.record_event("next_hops", t=time_s, next_hops=next_hops)
+            self.next_hops = {route["pump"]: route["next_hop"] for route in result["routes"]}
+            self.record_event("next_hops", t=time_s, next_hops=list(self.next_hops.values()))
             self.queued_message_count = result["queued_message_count"]
 
         def handle_valve(result: Event) -> None:

@@ -8,30 +8,59 @@ import shutil
 import signal
 from pathlib import Path
 
+from flash_corruption import corrupt_page_headers
 from node_client import NodeClient, Recorder
 
 PUMPS = (1, 2)
 ROW_COUNT = 4
 # About half of the radio range, so that a few stopped nodes do not disconnect the others.
 SPACING_M = 130
+# A link spans one step of the lattice and rarely two, so the way around a block has 14 hops.
+LATTICE_SPACING_M = 180
+BLOCK_STEP_COUNT = 4
+
+Positions = dict[int, tuple[float, float]]
+
+
+def create_strip(node_count: int, generator: random.Random) -> Positions:
+    width_m = (node_count - len(PUMPS) - 1) // ROW_COUNT * SPACING_M
+    positions = {1: (0.1 * width_m, 200.0), 2: (0.9 * width_m, 200.0)}
+    for index in range(node_count - len(PUMPS)):
+        x_m, y_m = (SPACING_M * n + generator.uniform(0, 30) for n in divmod(index, ROW_COUNT))
+        positions[len(positions) + 1] = x_m, y_m
+    return positions
+
+
+def create_lattice() -> Positions:
+    """Returns 63 nodes on the edges of 3 by 2 blocks, with a pump at each inner corner."""
+    step = BLOCK_STEP_COUNT
+    points = [(step, step), (2 * step, step)]
+    points += [
+        (x, y)
+        for x in range(3 * step + 1)
+        for y in range(2 * step + 1)
+        if (x % step == 0 or y % step == 0) and (x, y) not in points
+    ]
+    return {
+        node: (x * LATTICE_SPACING_M, y * LATTICE_SPACING_M)
+        for node, (x, y) in enumerate(points, start=1)
+    }
 
 
 class ProcessMesh:
     def __init__(
-        self, bin_directory: Path, directory: Path, node_count: int, generator: random.Random
+        self, bin_directory: Path, directory: Path, positions: Positions, generator: random.Random
     ) -> None:
         self.program = bin_directory.resolve() / "fieldmesh"
         self.directory = directory
+        self.positions = positions
+        self.generator = generator
         self.recorder = Recorder()
         # Concurrent `cluster` commands fail, as do concurrent commands of the authority.
         self.cluster_lock, self.authority_lock = asyncio.Lock(), asyncio.Lock()
-        self.controllers = list(range(len(PUMPS) + 1, node_count + 1))
-        width_m = (len(self.controllers) - 1) // ROW_COUNT * SPACING_M
-        self.positions = {1: (0.1 * width_m, 200.0), 2: (0.9 * width_m, 200.0)}
-        for index, node in enumerate(self.controllers):
-            x_m, y_m = (SPACING_M * n + generator.uniform(0, 30) for n in divmod(index, ROW_COUNT))
-            self.positions[node] = x_m, y_m
-        self.west_nodes = [node for node, (x_m, _) in self.positions.items() if x_m < width_m / 2]
+        self.controllers = [node for node in positions if node not in PUMPS]
+        width_m = max(x_m for x_m, _ in positions.values())
+        self.west_nodes = [node for node, (x_m, _) in positions.items() if x_m < width_m / 2]
         # One controller in five belongs to the distant pump, so a partition separates the two.
         self.pumps = {
             node: PUMPS[(node in self.west_nodes) == (node % 5 == 0)] for node in self.controllers
@@ -99,14 +128,26 @@ class ProcessMesh:
         self.record_fault("resume", [node])
 
     async def restart_node(self, node: int, outage_s: float, disk: str) -> None:
-        """Sends SIGKILL, and starts the node again. `disk` is keep, snapshot or empty."""
+        await self.kill_node(node)
+        await asyncio.sleep(outage_s)
+        await self.start_node(node, disk)
+
+    async def kill_node(self, node: int) -> None:
         client = self.clients[node]
         client.expects_exit = True
         await self.run_command("cluster", "stop", node)
         self.record_fault("kill", [node])
         assert client.reader_task is not None
         await client.reader_task
-        await asyncio.sleep(outage_s)
+
+    async def start_node(self, node: int, disk: str) -> None:
+        """`disk` is keep, snapshot, empty or headers. The checks read headers as keep."""
+        client = self.clients[node]
+        if disk == "headers":
+            path = self.get_data_directory(node) / "flash.bin"
+            header_count = corrupt_page_headers(path, self.generator)
+            self.recorder.record_event("corruption", node=node, header_count=header_count)
+            disk = "keep"
         if disk != "keep":
             shutil.rmtree(self.get_data_directory(node))
             client.inbox_position = {}

@@ -7,6 +7,9 @@ from dataclasses import dataclass, field
 
 from history import READ_LAG_S, Event, History, Violation
 
+# docs/storage.md promises 103 read messages of 200 bytes. Unread ones may have displaced some.
+MIN_CONTROLLER_INBOX_COUNT = 50
+
 
 @dataclass
 class Disk:
@@ -97,7 +100,7 @@ class SafetyChecker:
 
     def check_inbox(self, event: Event, disk: Disk) -> Iterator[Violation]:
         """The inbox holds all that was read from it. A controller may evict the oldest."""
-        expected = disk.inbox if event["is_pump"] else disk.inbox[-1:]
+        expected = disk.inbox if event["is_pump"] else disk.inbox[-MIN_CONTROLLER_INBOX_COUNT:]
         if missing := set(expected) - set(event["messages"]):
             yield Violation("durability", f"lacks {sorted(missing)}", event | {"messages": None})
 
@@ -135,7 +138,7 @@ class SafetyChecker:
     def check_settlements(self) -> Iterator[Violation]:
         history = self.history
         read_times = {event["message"]: event["t"] for event in history.by_type["deliver"][::-1]}
-        for event in history.by_type["ack"] + history.by_type["fail"]:
+        for event in history.by_type["ack"] + history.by_type["fail"] + history.by_type["unknown"]:
             send = history.sends.get(event["message"])
             if send is None:
                 yield Violation("integrity", "settled a message that was never sent", event)
@@ -144,10 +147,10 @@ class SafetyChecker:
             elif event["event"] == "ack":
                 if not self.is_read_in_time(event, read_times.get(event["message"]), send["t"]):
                     yield Violation("acknowledged_stored", "not in the inbox", event)
-            elif not history.has_lost_disk(send["node"]) and not (
+            elif not history.has_lost_disk(send["node"], send["t"]) and not (
                 send["kind"] == "command" and history.has_lost_disk(send["destination"], send["t"])
             ):
-                yield Violation("no_loss", "failed without a lost disk", event)
+                yield Violation("no_loss", "failed or forgotten without a lost disk", event)
 
     def is_read_in_time(self, ack: Event, read_s: float | None, send_s: float) -> bool:
         if read_s is not None and read_s <= ack["t"] + READ_LAG_S:

@@ -1,0 +1,54 @@
+"""Checks messages to revoked nodes, which a relay's queue or a pump's tunnel may still hold."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from history import READ_LAG_S, Event, History, Violation
+
+
+def check_revoked_destinations(history: History) -> Iterator[Violation]:
+    learned_times: dict[int, dict[int, float]] = defaultdict(dict)  # By revoked id, then node.
+    for event in history.by_type["revocation"]:
+        for revoked in event["revoked"] if event["node"] not in history.final.stolen else ():
+            learned_times[revoked].setdefault(event["node"], event["t"])
+    yield from check_queued_messages(history, learned_times)
+    for revoked, times in learned_times.items():
+        yield from check_late_deliveries(history, revoked, times)
+
+
+def check_queued_messages(
+    history: History, learned_times: dict[int, dict[int, float]]
+) -> Iterator[Violation]:
+    """A sender that learns of its peer's revocation fails the messages queued for that peer."""
+    settlements = {e["message"]: e for e in history.by_type["ack"] + history.by_type["fail"]}
+    for send in history.by_type["send"]:
+        learned_s = learned_times.get(send["destination"], {}).get(send["node"])
+        if learned_s is None or send["t"] > learned_s or send.get("unconfirmed"):
+            continue  # SafetyChecker reports a message that was accepted later.
+        due_s = learned_s + READ_LAG_S
+        if history.has_lost_disk(send["node"], send["t"]) or due_s > history.end_s:
+            continue
+        settled_s = settlements.get(send["message"], {}).get("t", math.inf)
+        is_late = settled_s > due_s and not history.is_interrupted(send["node"], learned_s, due_s)
+        if is_late or settled_s == math.inf:
+            yield Violation("revoked_queued", f"still queued at {due_s:.1f} s", send)
+
+
+def check_late_deliveries(
+    history: History, revoked: int, learned_times: dict[int, float]
+) -> Iterator[Violation]:
+    """A revoked node stores nothing new once every honest node that runs has learned of it."""
+    nodes = {event["node"] for event in history.by_type["epoch"]} - history.final.stolen
+    first_reads: dict[object, Event] = {}
+    for event in history.by_type["deliver"] + history.by_type["valve_deliver"]:
+        if event["node"] == revoked:
+            first_reads.setdefault(event.get("command") or event["message"], event)
+    for read in first_reads.values():
+        stored_s = read["t"] - READ_LAG_S
+        if not history.is_interrupted(revoked, stored_s, read["t"]) and all(
+            learned_times.get(node, math.inf) < stored_s
+            or history.is_down(node, stored_s, read["t"])
+            for node in nodes
+        ):
+            yield Violation("revoked_forwarded", "every running node knew the revocation", read)
