@@ -182,6 +182,43 @@ TEST(LinkQuality, FailureAfterRefusalsKeepsTheirBackoff) {
   EXPECT_GE(quality.get_retry_time(Flow{3}), refused_until);
 }
 
+TEST(LinkQuality, RefusalsOfOneFlowDoNotDelayAnotherAfterAFailure) {
+  LinkQuality quality;
+  const Backoff backoff{.unit = 10ms};
+  for (int index = 0; index < 8; ++index) {
+    quality.record_result({.status = TransmitStatus::kReceiverBusy}, Flow{3}, {}, backoff);
+  }
+  quality.record_result({.status = TransmitStatus::kNoAcknowledgement}, Flow{5}, {}, backoff);
+  EXPECT_EQ(quality.get_retry_time(Flow{5}), Instant{backoff.unit / 2});
+}
+
+TEST(Congestion, PumpAndDownwardTrafficBackOffLessThanUpwardTraffic) {
+  TestMesh mesh;
+  const auto build_request = [&](NodeId sender_id, Direction direction) {
+    auto& sender = mesh.add_device<ScriptedDevice>(sender_id);
+    congest_channel(sender.get_environment());
+    Burst frames;
+    frames.push_back(FrameBuffer(Bytes<1>{to_underlying(FrameType::kPacket)}));
+    sender.get_transmitter().send_unicast({.id = NodeId{9}}, frames, Flow{3}, direction);
+    return sender.get_last_request();
+  };
+  const TransmitRequest pump = build_request(kMeshPumpId, Direction::kDownward);
+  const TransmitRequest downward = build_request(NodeId{2}, Direction::kDownward);
+  const TransmitRequest upward = build_request(NodeId{3}, Direction::kNotDownward);
+  EXPECT_LT(pump.max_backoff_slot_count, upward.backoff_slot_count);
+  EXPECT_LT(downward.max_backoff_slot_count, upward.max_backoff_slot_count);
+  EXPECT_GT(downward.max_attempt_count, upward.max_attempt_count);
+}
+
+TEST(Congestion, BackoffWindowOfAPumpsBroadcastDoesNotGrow) {
+  TestMesh mesh;
+  auto& pump = mesh.add_device<ScriptedDevice>(kMeshPumpId);
+  pump.get_transmitter().send_broadcast(FrameBuffer(Bytes<1>{to_underlying(FrameType::kBeacon)}),
+                                        Audience::kAll);
+  EXPECT_EQ(pump.get_last_request().max_backoff_slot_count,
+            pump.get_last_request().backoff_slot_count);
+}
+
 TEST(LinkQuality, AcceptedBurstsLowerTheRefusalBackoffInSteps) {
   LinkQuality quality;
   const Backoff backoff{.unit = 8ms};

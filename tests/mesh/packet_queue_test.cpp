@@ -82,7 +82,7 @@ TEST_F(PacketQueueTest, BackpressureRefusesOnlyFlowsThatHaveTheirShare) {
   EXPECT_EQ(get_refused_flows(), 0U);
   push_packet();
   EXPECT_EQ(get_refused_flows(), upward_flow);
-  for (int count = 0; count < 3; ++count) push_packet(State::kReady, PacketKind::kDownward);
+  for (int count = 0; count < 6; ++count) push_packet(State::kReady, PacketKind::kDownward);
   EXPECT_EQ(get_refused_flows(), upward_flow);
   push_packet(State::kReady, PacketKind::kDownward);
   EXPECT_EQ(get_refused_flows(), upward_flow | downward_flow);
@@ -90,6 +90,15 @@ TEST_F(PacketQueueTest, BackpressureRefusesOnlyFlowsThatHaveTheirShare) {
   EXPECT_EQ(get_refused_flows(), upward_flow | downward_flow);
   queue.erase_if([](const QueuedPacket& queued) { return queued.packet.serial == 1; });
   EXPECT_EQ(get_refused_flows(), downward_flow);
+}
+
+TEST_F(PacketQueueTest, OnlyDelayedPacketsForTheOwnPumpLimitOwnPackets) {
+  push_packet(State::kReady, PacketKind::kUpward, kOtherPumpId);
+  mesh.run_for(5s);
+  queue.push_packet({.kind = PacketKind::kUpward, .origin = device.id, .destination = kMeshPumpId});
+  EXPECT_TRUE(queue.has_own_capacity());
+  mesh.run_for(5s);
+  EXPECT_FALSE(queue.has_own_capacity());
 }
 
 TEST_F(PacketQueueTest, SmallBacklogCountsOnlyAfterACongestion) {

@@ -182,6 +182,15 @@ TEST(CoprocessorTest, BackoffWindowGrowsUntilTheCarrierIsClear) {
   EXPECT_EQ(field.run_request(1, make_broadcast(1)).status, TransmitStatus::kSent);
 }
 
+TEST(CoprocessorTest, BackoffWindowStopsGrowingAtItsLimit) {
+  TestField field(TestField::make_clique(2), {.profile = kOqpsk250k});
+  field.medium.start_transmit(0, make_broadcast(0));  // Lasts 26 slots.
+  field.run_for(300us);
+  TransmitRequest request = make_broadcast(1);
+  request.max_backoff_slot_count = 1;
+  EXPECT_EQ(field.run_request(1, request).status, TransmitStatus::kChannelBusy);
+}
+
 TEST(CoprocessorTest, ResultReportsABusyChannelAtTheFirstAccess) {
   TestField field(TestField::make_clique(2), {.profile = kOqpsk250k});
   field.medium.start_transmit(0, make_broadcast(0));

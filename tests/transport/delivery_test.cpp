@@ -221,6 +221,34 @@ TEST_F(DeliveryTest, CongestionPostponesRetransmissionsForABoundedTime) {
   EXPECT_THAT(controller.acknowledged, SizeIs(1));
 }
 
+TEST_F(DeliveryTest, MessageThatIsOvertakenOnACongestedPathIsNotSentAgain) {
+  path.settings = {.is_congested = true, .latency = 60s};
+  controller.send_messages(1);
+  run_for(20s);
+  path.settings.latency = 10s;
+  controller.send_messages(1);
+  run_for(2min);
+  EXPECT_THAT(controller.acknowledged, SizeIs(2));
+  EXPECT_EQ(path.count_segments(SegmentType::kUpApplication), 2);
+}
+
+TEST_F(DeliveryTest, ControlSegmentsThatAnswerProbesAreRateLimited) {
+  path.settings.drop_filter = drop_downward;
+  controller.send_messages(1);
+  const auto is_probe = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kProbe);
+  };
+  run_for(1min);
+  ASSERT_TRUE(std::ranges::any_of(path.history, is_probe));
+  EXPECT_GT(path.count_segments(SegmentType::kDownControl), 0);
+  const TransportContext context = pump.make_context();
+  ReplyQueue replies(context);
+  for (int index = 0; index < kOptionalStatusRate.burst_count; ++index) {
+    ASSERT_TRUE(replies.try_reserve_optional_status());
+  }
+  EXPECT_FALSE(replies.try_reserve_optional_status());
+}
+
 TEST_F(DeliveryTest, IdleControllerSendsAKeepaliveWhenItsRouteReturns) {
   path.settings.is_reachable = false;
   run_for(5s);

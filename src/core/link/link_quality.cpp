@@ -40,31 +40,34 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
                                 : kUnitCost * (result.transmission_count + 1U);
     measured_cost_ = static_cast<Cost>((15U * measured_cost_ + sample) / 16U);
   }
-  const bool is_refused = result.status == TransmitStatus::kReceiverBusy;
-  if (result.acknowledged_count > 0 || is_refused) {
-    if (failure_count_ > 0 || now >= retry_at_) blocked_flows_ = 0;
+  const bool is_busy = result.status == TransmitStatus::kReceiverBusy;
+  if (result.acknowledged_count > 0 || is_busy) {
     failure_count_ = 0;
     is_suspect_ = false;
     corroboration_ = Corroboration::kNone;
   }
-  if (result.acknowledged_count > 0) refusal_count_ -= std::min(refusal_count_, kRefusalsPerBurst);
+  if (result.acknowledged_count > 0) {
+    refusal_count_ -= std::min(refusal_count_, kRefusalsPerBurst);
+    refused_flows_ &= ~to_mask(flow);
+  }
 
   // Each backoff is a small share of the time already spent waiting. With a doubling one, a chain
   // of blocked relays stays as slow as it has ever been.
-  const Duration refusal_delay =
-      backoff.unit * (kMinRefusalEighths + refusal_count_ * refusal_count_) / 8;
-  if (is_refused) {
-    blocked_flows_ |= to_mask(flow);
-    retry_at_ = now + backoff.offset + refusal_delay;
+  const auto compute_refusal_delay = [&](int count) {
+    return backoff.unit * (kMinRefusalEighths + count * count) / 8;
+  };
+  if (is_busy) {
+    refusal_delay_ = compute_refusal_delay(refusal_count_);
+    refused_flows_ |= to_mask(flow);
+    retry_at_ = now + backoff.offset;
     if (refusal_count_ < kMaxRefusalCount) ++refusal_count_;
   } else if (result.status == TransmitStatus::kNoAcknowledgement) {
     if (failure_count_ == 0) first_failure_at_ = now;
-    blocked_flows_ = ~FlowMask{};
     failure_count_ = increment_count(failure_count_);
     const Duration delay = backoff.unit * std::min<int>(failure_count_, kMaxFailureHalves) / 2;
+    retry_at_ = now + backoff.offset + delay;
     // The callers of a full relay collide, and prompt retries would keep it from draining.
-    retry_at_ =
-        now + backoff.offset + (refusal_count_ > 0 ? std::max(delay, refusal_delay) : delay);
+    refusal_delay_ = std::max(compute_refusal_delay(refusal_count_) - delay, Duration{});
     update_suspicion(now);
   }
 }

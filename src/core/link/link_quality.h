@@ -38,7 +38,8 @@ class LinkQuality {
   Cost get_cost() const;
   /// Frames of `flow` wait, or take another link, until this instant.
   Instant get_retry_time(Flow flow = kControlFlow) const {
-    return (blocked_flows_ & to_mask(flow)) != 0 ? retry_at_ : Instant{};
+    if (is_refused(flow)) return retry_at_ + refusal_delay_;
+    return failure_count_ > 0 ? retry_at_ : Instant{};
   }
   /// The number of consecutive transmissions that got no answer.
   unsigned get_failure_count() const { return failure_count_; }
@@ -60,10 +61,14 @@ class LinkQuality {
 
  private:
   void update_suspicion(Instant now);
+  bool is_refused(Flow flow) const { return (refused_flows_ & to_mask(flow)) != 0; }
 
   Instant retry_at_{};
   Instant first_failure_at_{};
-  FlowMask blocked_flows_ = 0;
+  /// The flows that the neighbour has not accepted since it refused them, and what they add to
+  /// `retry_at_`. An overloaded pump's backoff thus does not delay the flows of other pumps.
+  FlowMask refused_flows_ = 0;
+  std::chrono::duration<std::uint32_t, std::micro> refusal_delay_{};
   Cost measured_cost_ = kUnitCost;
   std::uint8_t failure_count_ = 0;
   std::uint8_t refusal_count_ = 0;

@@ -83,7 +83,7 @@ void Transmitter::prioritize_request(const Neighbor& neighbor, Direction directi
   // A crowd has too many contenders for a narrow window.
   if (!environment_.channel.is_congested() || environment_.crowd.is_crowded()) return;
   if (environment_.identity.is_pump()) {
-    request.backoff_slot_count = request.max_backoff_slot_count = kPumpBackoffSlotCount;
+    request.backoff_slot_count = kPumpBackoffSlotCount;
   } else if (direction == Direction::kDownward ||
              is_key_exchange(neighbor, FrameType{request.frames[0][0]})) {
     request.max_backoff_slot_count = kMaxPriorityBackoffSlotCount;
@@ -190,8 +190,12 @@ std::uint8_t Transmitter::draw_data_channel() {
   return static_cast<std::uint8_t>(1 + environment_.draw_index(kChannelCount - 1));
 }
 
-void Transmitter::start_transmit(const TransmitRequest& request) {
+void Transmitter::start_transmit(TransmitRequest& request) {
   assert(is_idle());
+  // Each visit restarts a backoff, so a saturated pump would never finish a long one. Its channel
+  // meter cannot show that, because the channel is usually clear when a visit ends.
+  if (environment_.identity.is_pump() && !environment_.crowd.is_crowded())
+    request.max_backoff_slot_count = request.backoff_slot_count;
   destination_ = request.destination;
   flow_ = request.flow;
   frame_type_ = FrameType{request.frames[0][0]};

@@ -31,7 +31,7 @@ enum class Audience : std::uint8_t {
 };
 
 enum class Direction : std::uint8_t {
-  kOther,
+  kNotDownward,
   kDownward,  // Traffic from a pump.
 };
 
@@ -41,7 +41,7 @@ class Transmitter {
 
   bool is_idle() const { return !destination_; }
   void send_unicast(const Neighbor& neighbor, const Burst& frames, Flow flow = kControlFlow,
-                    Direction direction = Direction::kOther);
+                    Direction direction = Direction::kNotDownward);
   void send_unicast(const Neighbor& neighbor, const FrameBuffer& frame);
   /// Aims at `sampled_at`, even for a pump, so that the frame's arrival is a reference for phases.
   void send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
@@ -92,7 +92,7 @@ class Transmitter {
   std::uint8_t draw_data_channel();
   Backoff draw_backoff(const Neighbor& neighbor, TransmitStatus status, Instant now);
   void update_link(Neighbor& neighbor, const TransmitResult& result, Instant now);
-  void start_transmit(const TransmitRequest& request);
+  void start_transmit(TransmitRequest& request);
 
   Environment& environment_;
   Radio& radio_;

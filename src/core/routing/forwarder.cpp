@@ -200,15 +200,21 @@ void Forwarder::transmit_next(Instant now) {
     enqueue_tunneled_copy(now);
   }
 
-  // Downward packets go first: they are few, and most of them answer a waiting controller.
-  for (const bool is_downward : {true, false}) {
+  for (const int rank : {0, 1, 2}) {
     for (QueuedPacket& queued : queue_) {
-      if (queued.state != State::kReady || queued.packet.is_downward() != is_downward) continue;
+      if (queued.state != State::kReady || get_service_rank(queued.packet) != rank) continue;
       if (Neighbor* neighbor = next_hops_.choose_next_hop(queued.packet, now).neighbor) {
         return transmit_burst(queued, *neighbor, now);
       }
     }
   }
+}
+
+int Forwarder::get_service_rank(const Packet& packet) const {
+  // Downward packets go first: they are few, and most of them answer a waiting controller.
+  if (packet.is_downward()) return 0;
+  // Upward flows take turns, because the oldest packet is always that of an overloaded pump.
+  return packet.get_flow() != last_upward_flow_ ? 1 : 2;
 }
 
 void Forwarder::end_unconfirmed_links(Instant now) {
@@ -300,6 +306,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
   const Flow flow = first.packet.get_flow();
   const bool ignores_backpressure = now - first.queued_at > kDeadlockDelay &&
                                     next_hops_.can_wait_form_cycle(first.packet, neighbor);
+  if (!first.packet.is_downward()) last_upward_flow_ = flow;
   Flow call_flow = flow;
   Burst frames;
   for (QueuedPacket* queued = &first; queued != queue_.end() && !frames.full(); ++queued) {
@@ -333,7 +340,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
   const bool is_refusable = !ignores_backpressure && first.packet.destination != neighbor.id;
   links_.transmitter.send_unicast(
       neighbor, frames, is_refusable ? call_flow : kControlFlow,
-      first.packet.is_downward() ? Direction::kDownward : Direction::kOther);
+      first.packet.is_downward() ? Direction::kDownward : Direction::kNotDownward);
 }
 
 void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {

@@ -53,6 +53,8 @@ class Forwarder final : public FrameSource {
   bool schedule_packet(QueuedPacket& queued, Instant now);
   /// Asks for an overdue confirmation. Returns false if none can be expected any more.
   bool await_confirmation(QueuedPacket& queued, Instant now);
+  /// Packets of a lower rank are sent first, and those of one rank in order of arrival.
+  int get_service_rank(const Packet& packet) const;
   void transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant now);
 
   Instant transmit_at_ = kNever;
@@ -69,6 +71,7 @@ class Forwarder final : public FrameSource {
   NetworkClient& client_;
   NeighborSet upward_relays_;
   std::uint8_t next_serial_;
+  Flow last_upward_flow_{};
   DuplicateFilter duplicates_;
 };
 

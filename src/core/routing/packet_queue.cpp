@@ -7,18 +7,18 @@ namespace {
 
 using State = QueuedPacket::State;
 
-/// A controller's own packets leave the rest of the queue to the nodes behind it.
-constexpr int kMaxOwnPacketCount = 2;
+/// A controller's own packets fill one burst, and leave the rest of the queue to the nodes behind
+/// it.
+constexpr int kMaxOwnPacketCount = 4;
 constexpr std::size_t kBacklogCount = 6;
 /// For this long after a congestion, a smaller backlog counts too. Each sleep would cost a
 /// congested chain a sample interval per hop.
 constexpr Duration kCongestionTime = 10s;
 constexpr std::size_t kRecurringBacklogCount = 2;
-/// A flow is refused once it has its equal share of this many packets, or its direction's limit. A
+/// A flow is refused once it has its equal share of this many packets, or kMaxFlowCount. A
 /// flow that filled the queue would leave the others one burst per hop, and both directions stall.
 constexpr std::size_t kSharedCount = 14;
-constexpr std::size_t kMaxUpwardCount = 8;
-constexpr std::size_t kMaxDownwardCount = 4;
+constexpr std::size_t kMaxFlowCount = 8;
 /// Beyond this queueing delay, a backlog is a congestion, and takes no discardable packets.
 constexpr int kCongestedReplyTimeouts = 2;
 constexpr int kStallReplyTimeouts = 8;
@@ -39,7 +39,7 @@ Flow get_held_flow(const Packet& packet) {
 }  // namespace
 
 bool PacketQueue::has_own_capacity() const {
-  if (count_packets(is_unsent) >= packets_.capacity() * 3 / 4) return false;
+  if (count_packets(is_unsent) >= packets_.capacity() * 7 / 8) return false;
   const auto is_own = [this](const QueuedPacket& queued) {
     // A notice may be for an unreachable pump.
     return queued.packet.origin == environment_.own_id && queued.state != State::kUnconfirmed &&
@@ -47,7 +47,9 @@ bool PacketQueue::has_own_capacity() const {
   };
   return environment_.identity.is_pump() ||
          std::ranges::count_if(packets_, is_own) <
-             (has_upward_delay(environment_.get_reply_timeout()) ? 1 : kMaxOwnPacketCount);
+             (has_upward_delay(environment_.get_reply_timeout(), environment_.identity.pump_id)
+                  ? 1
+                  : kMaxOwnPacketCount);
 }
 
 bool PacketQueue::has_backlog() const {
@@ -76,10 +78,11 @@ std::size_t PacketQueue::count_packets(bool (*predicate)(const QueuedPacket&)) c
   return static_cast<std::size_t>(std::ranges::count_if(packets_, predicate));
 }
 
-bool PacketQueue::has_upward_delay(Duration delay) const {
+bool PacketQueue::has_upward_delay(Duration delay, std::optional<NodeId> pump_id) const {
   const Instant threshold = environment_.get_time() - delay;
   return std::ranges::any_of(packets_, [&](const QueuedPacket& queued) {
-    return is_unsent(queued) && !queued.packet.is_downward() && queued.queued_at < threshold;
+    return is_unsent(queued) && !queued.packet.is_downward() && queued.queued_at < threshold &&
+           (!pump_id || queued.packet.destination == pump_id);
   });
 }
 
@@ -120,8 +123,7 @@ FlowMask PacketQueue::find_excess_flows() const {
   FlowMask flows = 0;
   for (const QueuedPacket& queued : packets_) {
     const Flow flow = get_held_flow(queued.packet);
-    const std::size_t limit = queued.packet.is_downward() ? kMaxDownwardCount : kMaxUpwardCount;
-    if (counts[to_underlying(flow)] >= std::clamp<std::size_t>(share, 1, limit))
+    if (counts[to_underlying(flow)] >= std::clamp<std::size_t>(share, 1, kMaxFlowCount))
       flows |= to_mask(flow);
   }
   return flows;

@@ -67,8 +67,8 @@ class PacketQueue {
 
  private:
   std::size_t count_packets(bool (*predicate)(const QueuedPacket&)) const;
-  /// True if an upward packet has waited for longer than `delay`.
-  bool has_upward_delay(Duration delay) const;
+  /// True if an upward packet, for `pump_id` if given, has waited for longer than `delay`.
+  bool has_upward_delay(Duration delay, std::optional<NodeId> pump_id = std::nullopt) const;
   bool is_congested() const;
   FlowMask get_held_flows() const;
   FlowMask find_excess_flows() const;

@@ -6,6 +6,7 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxRepeatCount = 3;
+constexpr int kCongestedLossRoundTrips = 4;
 
 }  // namespace
 
@@ -72,8 +73,11 @@ bool OutboxSender::is_loss_confirmed(const StreamStatus& status, std::size_t set
   if (!recovery_) return false;
   recovery_->message_count -= settled_count;
   const auto round_trip = session_.get_segment_age(status.echo);
-  return status.echo > recovery_->counter && round_trip &&
-         context_.clock.get_time() - recovery_->sent_at > 3 * *round_trip / 2;
+  if (status.echo <= recovery_->counter || !round_trip) return false;
+  // A round trip of this length is spent in queues, which delay the paths of one origin unequally.
+  const bool is_congested = *round_trip > context_.get_max_timeout();
+  return context_.clock.get_time() - recovery_->sent_at >
+         (is_congested ? kCongestedLossRoundTrips * *round_trip : 3 * *round_trip / 2);
 }
 
 void OutboxSender::handle_receipt(const ReceiptContent& receipt) {
@@ -171,8 +175,10 @@ void OutboxSender::handle_timeout() {
       is_confirmed_ ? std::optional(window_.get_latest_round_trip()) : std::nullopt);
   if (!is_stream_open()) {
     send_request(priority);
-  } else if (repeat_count_ < kMaxRepeatCount && context_.clock.get_time() - recovery_->sent_at >
-                                                    window_.get_latest_round_trip() * 3 / 2) {
+  } else if (priority == SegmentPriority::kDiscardable && repeat_count_ < kMaxRepeatCount &&
+             context_.clock.get_time() - recovery_->sent_at >
+                 window_.get_latest_round_trip() * 3 / 2) {
+    // A copy that no relay may drop would take the place of a new message in a congested queue.
     ++repeat_count_;
     send_message(0, priority);
   } else {
