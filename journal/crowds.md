@@ -185,5 +185,4 @@ do 41 of 43 seeds that had failed, all of which were used for tuning; 59, 3887 a
 on the corrected overload check. Seeds 4639 and 11544 fail `traffic_flows`. In 4639, a long chain of
 clusters with forged acknowledgements drains its backlog at 2 packets a second.
 
-Not fixed: one-way neighbours share the hello backoff with usable ones, and delayed a link by 75 s in
-one run of seed 1525. Preferring ids without failures would also slow a node's only weak link.
+[Link probes](link-probes.md) replaced the lagging state, and have the later experiments.

@@ -22,6 +22,7 @@ void Mesh::handle_frame(const ReceivedFrame& received) {
     forwarder_.handle_route_change();
   } else if (header.type == FrameType::kKeyOffer) {
     may_have_new_key_ = true;
+    link_prober_.record_offer(header.source, received.snr_db);
     key_spreader_.handle_offer(*frame);
   } else if (header.type == FrameType::kOrderBroadcast) {
     handle_order_broadcast(*frame);

@@ -72,6 +72,14 @@ TEST_F(LinkRecoveryTest, ProbesContinueAfterAnIntermediateEpoch) {
   EXPECT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
 }
 
+TEST_F(LinkRecoveryTest, IsolatedNodeProbesTheSenderOfAnOffer) {
+  rotate_without_leaf();
+  set_link_connected(true);
+  leaf.receive_frame(encode_key_offer(relay.id, {.epoch = Epoch{1}}));
+  mesh.run_for(10s);
+  EXPECT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
+}
+
 TEST_F(LinkRecoveryTest, ForgedEpochsCauseABoundedNumberOfProbes) {
   rotate_without_leaf();
   std::size_t initial_count = 0;

@@ -153,6 +153,19 @@ TEST_F(OrderBroadcastTest, NewSourcesDoNotProlongTheWaitForAnOrderThatAllHaveInP
   expect_common_key(300);
 }
 
+TEST_F(OrderBroadcastTest, SourceDoesNotListAStalledPartialOrder) {
+  mesh.disconnect_devices(relay.id, leaf.id);
+  ASSERT_TRUE(pump.get_node().submit_order(sign_id_range(mesh.authority, 300)));
+  mesh.run_for(5s);
+  relay.receive_frame(encode_chunk(sign_id_range(mesh.authority, 400), 0, pump.id));
+  mesh.run_for(30s);
+
+  mesh.connect_devices(relay.id, leaf.id);
+  leaf.receive_frame(mesh.find_sent_frames(FrameType::kBeacon, relay.id).back());
+  mesh.run_for(2s);
+  expect_common_key(300);
+}
+
 TEST_F(OrderBroadcastTest, ProbeFindsAHealedBridgeWithoutBeacons) {
   mesh.disconnect_devices(relay.id, leaf.id);
   ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{99})));

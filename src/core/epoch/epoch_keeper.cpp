@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kMaintenanceStepInterval = 10ms;
 constexpr Duration kInitialReplacementDelay = 100ms;
 constexpr Duration kShutdownDelay = 15s;
+constexpr Duration kPartialOrderTimeout = 7s;
 
 }  // namespace
 
@@ -49,6 +50,12 @@ OrderChunk EpochKeeper::read_recent_order(std::size_t age) const {
   const std::size_t order_count = revocations_.get_order_count();
   if (age >= order_count || revocations_.read_chunk(order_count - 1 - age, 1)) return {};
   return revocations_.read_chunk(order_count - 1 - age, 0).value_or(OrderChunk{});
+}
+
+std::size_t EpochKeeper::get_served_order_count() const {
+  return environment_.get_time() < partial_order_stalls_at_
+             ? revocations_.get_readable_order_count()
+             : revocations_.get_order_count();
 }
 
 bool EpochKeeper::should_reject_source(NodeId id) {
@@ -131,6 +138,9 @@ RevocationLog::Result EpochKeeper::merge_offered_order(Epoch offered_epoch, cons
 
 RevocationLog::Result EpochKeeper::finish_merge(RevocationLog::Result result, Epoch sender_epoch) {
   if (!result) environment_.count_drop(DropReason::kBadOrder);
+  if (result == OrderOutcome::kIncomplete) {
+    partial_order_stalls_at_ = environment_.get_time() + kPartialOrderTimeout;
+  }
   if (!enter_state()) return result;
   // A state above the sender's is a merge of two diverged states, for which nobody has a key yet.
   if (get_state().epoch > sender_epoch) {

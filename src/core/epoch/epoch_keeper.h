@@ -34,6 +34,9 @@ class EpochKeeper {
   const RevocationState& get_state() const { return revocations_.get_state(); }
   /// Returns the order with `age` newer ones if it has a single chunk, and else an empty buffer.
   OrderChunk read_recent_order(std::size_t age = 0) const;
+  /// Counts the stored orders and a partial one that is still growing. The rest of a stalled one
+  /// may never arrive, and a neighbour that waited for it would not fetch the others.
+  std::size_t get_served_order_count() const;
 
   bool is_catching_up() const { return is_catching_up_; }
   /// True if frames from `id` must be dropped: it is revoked, or a corrupt order may revoke it.
@@ -86,6 +89,7 @@ class EpochKeeper {
   Instant retire_at_ = kNever;
   Instant maintain_at_{};
   Instant shutdown_at_ = kNever;
+  Instant partial_order_stalls_at_{};
   Environment& environment_;
   RevocationLog& revocations_;
   Links& links_;

@@ -22,15 +22,23 @@ constexpr unsigned kStrongLinkFailureWeight = 4;
 void LinkProber::record_beacon(NodeId source, Epoch epoch, const ReceivedFrame& received,
                                std::optional<Need> need) {
   peer_permille_ += ((need ? 0 : 1000) - peer_permille_) / kAveragedBeaconCount;
-  if (!need || received.snr_db < kMinSnrDb) return;
+  if ((!need && !is_sparse()) || received.snr_db < kMinSnrDb) return;
   const Neighbor* neighbor = links_.neighbors.find_session(source);
   if (neighbor == nullptr) {
     neighbor = handshake_.record_candidate(source, received.snr_db, received.received_at);
   }
-  if (neighbor == nullptr) return;
+  if (neighbor == nullptr || !need) return;
   if (need == Need::kKey) return add_key_holder(*neighbor, epoch);
   route_holders_.insert(neighbor->index);
   start_probes();
+}
+
+void LinkProber::record_offer(NodeId source, std::int8_t snr_db) {
+  if (has_route_ || !is_sparse() || snr_db < kMinSnrDb ||
+      links_.neighbors.find_session(source) != nullptr) {
+    return;
+  }
+  if (handshake_.record_candidate(source, snr_db, std::nullopt) != nullptr) start_probes();
 }
 
 void LinkProber::add_key_holder(const Neighbor& neighbor, Epoch epoch) {
@@ -114,11 +122,10 @@ std::optional<NeighborIndex> LinkProber::choose_candidate() {
   NeighborSet candidates = key_holders_;
   for (const NeighborIndex index : route_holders_) candidates.insert(index);
   // The beacons of a congested neighbour can be half a minute apart, so lost links count too. A
-  // node with few sessions also retries those that it never completed.
-  const bool is_sparse = links_.neighbors.get_sessions().size() < kSparseSessionCount;
+  // node with few sessions also tries every node that it has heard.
   for (NeighborIndex index = 0; index < kNeighborCapacity; ++index) {
     const Neighbor& neighbor = links_.neighbors[index];
-    if (neighbor.has_session() ? !neighbor.is_alive() : is_sparse && neighbor.id != kNoNode) {
+    if (neighbor.has_session() ? !neighbor.is_alive() : is_sparse() && neighbor.id != kNoNode) {
       candidates.insert(index);
     }
   }

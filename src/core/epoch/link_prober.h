@@ -21,6 +21,8 @@ class LinkProber final : public FrameSource {
   /// `need` is what the beacon of `epoch`, which may be forged, shows and this node lacks.
   void record_beacon(NodeId source, Epoch epoch, const ReceivedFrame& received,
                      std::optional<Need> need);
+  /// A key offer may be the only frame that an isolated node hears from a congested neighbour.
+  void record_offer(NodeId source, std::int8_t snr_db);
   void add_key_holder(const Neighbor& neighbor, Epoch epoch);
   /// Ends the probes of `sender` unless it has orders that this node has yet to fetch.
   void handle_status(const Neighbor& sender);
@@ -36,6 +38,10 @@ class LinkProber final : public FrameSource {
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
+  bool is_sparse() const {
+    return links_.neighbors.get_sessions().size() < kSparseSessionCount ||
+           links_.neighbors.count_working() == 0;
+  }
   void start_probes();
   void remove_candidate(NeighborIndex index);
   std::optional<NeighborIndex> choose_candidate();

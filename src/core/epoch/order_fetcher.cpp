@@ -72,7 +72,7 @@ void OrderFetcher::handle_broadcast_progress() {
   const Instant now = environment_.get_time();
   const Duration reply_timeout = environment_.get_reply_timeout();
   broadcasts_until_ = now + reply_timeout;
-  progress_at_ = stalled_since_ = fetch_.answered_at = fetch_.applied_at = now;
+  progress_at_ = fetch_.answered_at = fetch_.applied_at = now;
   if (!is_active()) return;
   const RevocationLog& revocations = keeper_.get_revocations();
   for (OrderId* id = fetch_.missing_ids.begin(); id != fetch_.missing_ids.end();) {
@@ -83,11 +83,10 @@ void OrderFetcher::handle_broadcast_progress() {
 
 void OrderFetcher::add_source(NeighborIndex index, Epoch epoch) {
   const bool was_active = is_active();
-  if (!sources_.contains(index)) progress_at_ = environment_.get_time();
   source_epochs_[index] = epoch;
   sources_.insert(index);
   if (was_active) return;
-  stalled_since_ = progress_at_;
+  progress_at_ = environment_.get_time();
   restart_fetch(index);
 }
 
@@ -166,13 +165,13 @@ void OrderFetcher::record_merge(const OrderId& order_id, RevocationLog::Result r
   const Instant now = environment_.get_time();
   request_at_ = fetch_.answered_at = now;
   if (result == OrderOutcome::kIncomplete) {
-    progress_at_ = stalled_since_ = now;
+    progress_at_ = now;
     request_at_ += environment_.get_reply_timeout() / 2;  // The source sends what it has.
     links_.transmitter.stay_awake_for_exchange();
     return;
   }
   if (result == OrderOutcome::kApplied) {
-    progress_at_ = stalled_since_ = fetch_.applied_at = now;
+    progress_at_ = fetch_.applied_at = now;
     fetch_.has_applied_order = true;
   }
   fetch_.missing_ids.erase(std::ranges::find(fetch_.missing_ids, order_id));
@@ -202,7 +201,7 @@ void OrderFetcher::transmit_next(Instant now) {
   }
   // A source lists an order of which it has only a part, and that part may never grow.
   if (const auto position = find_next_position();
-      position && fetch_.missing_ids.size() > 1 && now - stalled_since_ > kProgressTimeout / 2) {
+      position && fetch_.missing_ids.size() > 1 && now - progress_at_ > kProgressTimeout / 2) {
     fetch_.missing_ids.erase(std::ranges::find(fetch_.missing_ids, position->order_id));
     fetch_.has_skipped_order = true;
   }

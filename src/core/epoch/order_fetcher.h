@@ -67,10 +67,8 @@ class OrderFetcher final : public FrameSource {
   Environment& environment_;
   Links& links_;
   EpochKeeper& keeper_;
-  /// When a source was last added or a chunk last verified.
+  /// When the catch-up started or a chunk was last verified. A crowd keeps supplying new sources.
   Instant progress_at_{};
-  /// The same, but only the first source counts: a crowd keeps supplying new ones.
-  Instant stalled_since_{};
   Instant broadcasts_until_{};
   NeighborSet sources_;
   NeighborIndex source_ = 0;

@@ -42,13 +42,14 @@ void OrderServer::answer_request(Neighbor& requester, const OrderRequest& reques
   if (!request.position) return send_inventory(requester, request.inventory_offset);
   const RevocationLog& revocations = keeper_.get_revocations();
   auto order_index = revocations.find_readable_order(request.position->order_id);
-  if (!order_index) return send_inventory(requester, 0);
+  const std::size_t order_count = keeper_.get_served_order_count();
+  if (!order_index || *order_index >= order_count) return send_inventory(requester, 0);
   std::size_t chunk_index = request.position->chunk_index;
   if (chunk_index == kNextOrderIndex) {
     ++*order_index;
     chunk_index = 0;
   }
-  if (*order_index == revocations.get_readable_order_count()) {
+  if (*order_index == order_count) {
     if (!links_.keys.has_key()) return;
     pending_.erase(requester.index);
     reconciler_.schedule_status(requester.index);
@@ -81,7 +82,7 @@ bool OrderServer::send_chunks(Neighbor& requester, std::size_t order_index,
 void OrderServer::send_inventory(Neighbor& requester, std::uint16_t offset) {
   const RevocationLog& revocations = keeper_.get_revocations();
   OrderInventory inventory{.offset = offset};
-  const std::size_t order_count = revocations.get_readable_order_count();
+  const std::size_t order_count = keeper_.get_served_order_count();
   for (std::size_t age = offset; age < order_count && !inventory.order_ids.full(); ++age) {
     inventory.order_ids.push_back(revocations.get_order_id(order_count - 1 - age));
   }
