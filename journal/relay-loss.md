@@ -36,7 +36,7 @@ The tunnels cost a controller 56 bytes of RAM. The notices caused four defects o
 | --- | --- | --- |
 | Notices for unreachable pumps took both of a controller's own queue entries for 30 s. | Seed 3813 | They do not count. |
 | On long strips they were over half of the packets at the pump. | Seed 15138 | Relays may discard them, and distant nodes send none. |
-| A weak sole link queued a notice at each suspicion, ahead of its readings. | Seed 1584 | A notice never crosses the lost relay, and is dropped if the link recovers. The seed passed after this, but its scenario also passed 100 of 100 other seeds before, so the cause is not proven. |
+| A weak sole link queued a notice at each suspicion, ahead of its readings. | Seed 1584 | A notice never crosses the lost relay, and is dropped if the link recovers. That is not the seed's root cause: a thief forges acknowledgements on that link, and the seed failed again after other changes. |
 | A revoked insider's notices used up the copies for 90 s. | Review | The revocation removes them. |
 
 ## Readings
@@ -86,7 +86,7 @@ after, and the mean of the p99 was 0.327 and 0.323 mA. The later build has other
 
 | Defect | Seeds | Fix |
 | --- | --- | --- |
-| Reverse paths from before and after a route change crossed a link in opposite directions. Both relays held 4 downward packets and refused each other for minutes. | 3588 and 17563; 8 more had the same symptom | After 3 s, a hop that leads no further from the pump ignores backpressure. |
+| Reverse paths from before and after a route change crossed a link in opposite directions. Both relays held 4 downward packets and refused each other for minutes. | 3588 and 17563; 7 more had the same symptom | After 3 s, a hop that leads no further from the pump ignores backpressure. |
 | Two relays had their paths through each other, and commands were dropped as duplicates without a search. The likely cause is a packet that turned back after more than 3 others had overtaken it. | 2452 | A known packet changes no path, and a packet from the path's own neighbour removes the path. |
 | A relay kept a path towards a revoked thief although three real packets crossed it. The likely cause is a forged packet that was delayed past the revocation; the wrap from serial 127 to 0 is handled correctly. | 2621 | Each ignored packet ages the entry. |
 | After an outage, the pump heard a controller 11 s after a lost request, and waited for the next keepalive. | 7560 | The probe is scheduled, not only tested. |
