@@ -49,6 +49,7 @@ earlier form and with the requirements.
 | `frames_per_node` subtracts the steady rate of confirmations, and `headroom_100000` rotates at 30 s (9bd4b4e). | Confirmations carry no order or key, and those above the steady rate still count. The steady window is now under load. |
 | `LargestMessagesRoundTrip` expects 1,139 bytes (c5fcc61). | A new 2-byte field, and the size is still exact. |
 | Two `LagDetector` tests went with the class (86bfeaa). | `LinkRecoveryTest` bounds the probes themselves under forged epochs, and the test of ignored hellos is kept. The new bound is a rate, not a fifth of the time: one forged beacon every 30 s from changing sources raises the highest current of a 4 x 4 grid from 0.16 to 0.25 mA, where it had no effect before. |
+| `BackpressureRefusesOnlyFlowsThatHaveTheirShare` refuses at 7 downward packets instead of 4 (f443058). | The limit changed, and the test still asserts both sides of it. |
 | The Python checker's request ids, message ids, altered orders and catch-up (5fbe1b1). | They only add checks. |
 
 Unordered readings depart from the promise that messages arrive in send order. They are marked, they
