@@ -154,5 +154,32 @@ TEST_F(LinkRecoveryTest, PacketsWaitOnceABeaconLacksTheLink) {
   EXPECT_TRUE(pump.get_node().read_inbox({}));
 }
 
+TEST(SamplePhase, ForgedAnswerMovesItNoFurtherThanRetriesSearch) {
+  TestMesh mesh;
+  mesh.settings.power_mode = PowerMode::kLow;
+  auto& caller = mesh.add_device<ScriptedDevice>(NodeId{2});
+  auto& callee = mesh.add_device<ScriptedDevice>(NodeId{3}, {caller.id});
+  caller.request_session(callee.id);
+  mesh.run_for(1s);
+  Neighbor& neighbor = *caller.find_session(callee.id);
+  const Duration interval = caller.get_environment().get_sample_interval();
+  const Duration window = caller.get_environment().get_sample_window();
+  const Instant sampled_at = caller.get_time();
+  neighbor.sampled_at = sampled_at;
+  const auto answer_call = [&](Instant answered_at) {
+    Transmitter& transmitter = caller.get_transmitter();
+    transmitter.send_unicast(neighbor, caller.seal_frame(callee.id, FrameType::kStatus, {}));
+    TransmitResult result{TransmitStatus::kSent};
+    result.answered_at = answered_at;
+    result.was_sampled = true;
+    transmitter.complete_transmit(result);
+    mesh.run_for(10ms);
+  };
+  answer_call(sampled_at + interval + 6 * window);
+  EXPECT_EQ(neighbor.sampled_at, sampled_at);
+  answer_call(sampled_at + interval + window);
+  EXPECT_EQ(neighbor.sampled_at, sampled_at + interval + window);
+}
+
 }  // namespace
 }  // namespace fieldmesh::test

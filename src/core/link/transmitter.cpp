@@ -8,6 +8,8 @@ namespace {
 
 /// Two clocks drift apart by at most 80 ppm.
 constexpr int kDriftDivisor = 12'500;
+/// Beyond the drift, retries search this many sample windows on each side of a phase.
+constexpr int kMaxPhaseStepWindows = 2;
 constexpr std::uint16_t kUnknownPhase = 0xFFFF;
 static_assert(kMaxSampleInterval < Duration{kUnknownPhase});
 constexpr std::uint16_t kCallBackoffSlotCount = 8;
@@ -269,6 +271,11 @@ void Transmitter::record_answer(Neighbor& neighbor, Instant answered_at) const {
   const Duration interval = get_sample_interval(neighbor.load);
   if (interval == Duration{}) return;
   const Duration elapsed = answered_at - neighbor.sampled_at.value_or(answered_at);
+  // Anyone can answer a call, from its own sample window. A phase that moved further than the
+  // retries search would leave the neighbour unreachable until its next beacon.
+  const Duration offset = std::chrono::abs((elapsed + interval / 2) % interval - interval / 2);
+  if (offset > elapsed / kDriftDivisor + kMaxPhaseStepWindows * environment_.get_sample_window())
+    return;
   const auto sample_index =
       (elapsed + interval / 2) % environment_.get_sample_interval() / interval;
   neighbor.sampled_at = answered_at - sample_index * interval;
