@@ -38,6 +38,10 @@ class Router final : public FrameSource {
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
+  /// How long a change waits if no traffic uses the route.
+  static constexpr Duration kInactiveDelay = 4s;
+  static constexpr Cost kConsiderableCost = 4 * kUnitCost;
+
   /// The first route: a controller's to its pump, or a pump's to itself.
   Route& get_home_route() { return table_.get_routes()[0]; }
   bool is_own(const Route& route) const { return route.pump_id == environment_.own_id; }

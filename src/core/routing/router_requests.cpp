@@ -1,0 +1,118 @@
+// The part of Router that recovers from starvation with sequence requests.
+#include "core/routing/router.h"
+
+namespace fieldmesh {
+
+void Router::handle_request(const Neighbor& sender, const RouteRequest& request) {
+  Route* route = table_.find_route(request.pump_id);
+  if (route == nullptr || get_epoch(request.sequence) > revocations_.get_state().epoch) return;
+  if (route->is_reachable() && route->distance.get_sequence() >= request.sequence) {
+    return advertiser_.send_update(sender.index);
+  }
+  route->requesters.insert(sender.index);
+  if (is_own(*route)) return schedule_sequence(request.sequence);
+  // The children of a dead relay ask each other, and each would otherwise wait its own timeout.
+  corroborate_next_hops(route->pump_id, Corroboration::kRouteRequest);
+
+  const Instant now = environment_.get_time();
+  const bool is_forwarded = request.sequence <= route->requested_sequence &&
+                            now - route->requested_at < 2 * environment_.get_reply_timeout();
+  route->requested_sequence = std::max(route->requested_sequence, request.sequence);
+  // A starved node repeats its own request with backoff, so requests cannot circulate.
+  if (is_starved(*route)) {
+    advertiser_.send_update(sender.index);
+    if (route->request_count == 0 && route->is_reachable()) schedule_request(*route, now);
+  } else if (!is_forwarded) {
+    schedule_request(*route, now);
+  }
+}
+
+void Router::schedule_starvation_request(Route& route, bool was_reachable) {
+  const Instant now = environment_.get_time();
+  if (!is_starved(route)) {
+    route.request_count = 0;
+  } else if (route.is_reachable()) {
+    // The cheaper adverts may merely be older than the change, unless the node's own link is the
+    // cause or a neighbour is starved too.
+    const bool is_urgent =
+        !route.requesters.empty() || links_.neighbors[route.next_hop].quality.is_avoided();
+    if (route.request_count == 0) {
+      // The requesters rely on an advert that no longer holds.
+      for (const NeighborIndex requester : route.requesters) advertiser_.send_update(requester);
+    }
+    const bool is_first = route.request_count == 0 || has_new_request_target(route);
+    schedule_request(route, is_urgent && is_first ? now : now + kBeaconInterval * 3 / 2);
+  } else if (was_reachable || request_deadlines_[table_.get_index(route)] == kNever) {
+    schedule_request(route, now < route.active_until ? now : now + kInactiveDelay / 8);
+  }
+}
+
+bool Router::is_starved(const Route& route) const {
+  if (!route.is_reachable()) return true;
+  if (environment_.get_time() >= route.active_until) return false;
+  const auto cheapest = table_.find_cheapest(route, table_.find_advertisers(route));
+  return cheapest && table_.get_cost_via(route, *cheapest) + kConsiderableCost < route.cost;
+}
+
+bool Router::has_new_request_target(const Route& route) const {
+  // A neighbour that is starved too answers with its new cost, and the next one is asked at once.
+  return route.is_reachable() && !environment_.channel.is_congested() &&
+         table_.find_cheapest(route, table_.find_advertisers(route)) != route.request_target;
+}
+
+void Router::notify_requesters(Route& route) {
+  for (const NeighborIndex requester : route.requesters) advertiser_.send_update(requester);
+  if (route.distance.get_sequence() >= route.requested_sequence) route.requesters.clear();
+}
+
+void Router::schedule_request(const Route& route, Instant deadline) {
+  Instant& request_at = request_deadlines_[table_.get_index(route)];
+  request_at = std::min(request_at, deadline);
+  earliest_request_at_ = std::min(earliest_request_at_, deadline);
+}
+
+void Router::transmit_next(Instant now) {
+  auto* deadline = std::ranges::min_element(request_deadlines_);
+  requesting_route_index_ = deadline - request_deadlines_.begin();
+  *deadline = kNever;
+  earliest_request_at_ = std::ranges::min(request_deadlines_);
+
+  Route& route = table_.get_routes()[requesting_route_index_];
+  const bool is_own_request = is_starved(route);
+  if (!is_own_request && route.requesters.empty()) return;
+  const NeighborSet candidates =
+      is_own_request ? table_.find_advertisers(route) : table_.find_feasible(route, route.distance);
+  const auto target = candidates.find_minimum([&](NeighborIndex index) {
+    return std::pair(!links_.neighbors[index].accepts_traffic(now),
+                     table_.get_cost_via(route, index));
+  });
+  if (is_own_request) {
+    if (has_new_request_target(route)) route.request_count = 0;
+    route.request_target = table_.find_cheapest(route, candidates).value_or(0);
+    const Duration reply_timeout = environment_.get_reply_timeout();
+    const Duration delay =
+        compute_backoff(4 * reply_timeout, route.request_count, kBeaconInterval) +
+        kRoundTripChannelDelays * environment_.channel.get_delay();
+    route.request_count =
+        static_cast<std::uint8_t>(target ? std::min(route.request_count + 1, 16) : 0);
+    if (target) schedule_request(route, now + delay);
+  }
+  if (!target || links_.neighbors[*target].state != LinkState::kReady) return;
+
+  route.requested_sequence =
+      std::max(route.requested_sequence, get_next(route.distance.get_sequence()));
+  route.requested_at = now;
+  links_.send_frame(links_.neighbors[*target], FrameType::kRouteRequest,
+                    encode_route_request({route.pump_id, route.requested_sequence}));
+}
+
+void Router::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
+  if (result.status == TransmitStatus::kSent) return;
+  Route& route = table_.get_routes()[requesting_route_index_];
+  if (neighbor != nullptr && !route.requesters.empty())
+    corroborate_failures(*neighbor, Corroboration::kRouteRequest);
+  if (route.request_count > 0) --route.request_count;
+  schedule_request(route, neighbor != nullptr ? neighbor->quality.get_retry_time() : Instant{});
+}
+
+}  // namespace fieldmesh
