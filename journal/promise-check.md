@@ -25,6 +25,9 @@ which shares no code with `src/harness`. It then also wrote the fixes of round 1
 | Docs | A message id never names two payloads | `message_id`, from round 3 |
 | Docs | Valve commands share one ordered stream with other commands | `once_in_order`, from round 3 |
 | Docs | An altered order is refused | `orders_authentic`, from round 3 |
+| Docs | A corrupt page header loses no message, order or key | Every check, with no exemption for that restart, from round 5 |
+| Docs | A sender fails the messages queued for a peer that it knows is revoked | `revoked_queued`, from round 5 |
+| Brief | Nothing is forwarded to a revoked node once all running nodes know | `revoked_forwarded`, from round 5 |
 | Docs | SIGKILL is safe at any instant, and a client can resume | `availability` |
 | Docs | The formats of the history and the report | `format`, `report` |
 
@@ -137,3 +140,46 @@ itself was not repeated.
 
 These runs do not cover a revoked pump, a full disk, a controller's full inbox or overload. SIGKILL
 keeps unsynced writes, so only the simulations cover power loss.
+
+## Round 5: cf1365d, with new fault schedules
+
+A third checker, who had written none of the product, listed the promises again and found these gaps.
+
+| Gap | Change |
+| --- | --- |
+| Both pumps lose disks in every run. That exempted most commands from `no_loss` and `traffic_flows`, and most valve outcomes. | `--faults relays` and `--faults headers` lose no disk. |
+| `no_loss` excused a sender that had ever lost a disk, and ignored the state `unknown`. | Only a loss after the send counts, and `unknown` is a failure. |
+| `durability` checked only a controller's last message. | It checks the last 50. |
+| Nothing checked the messages already queued for a revoked node. | `revoked_queued`, `revoked_forwarded` |
+| No real process had a corrupt disk. | A restart can change one byte in half or all of the intact page headers. |
+| In the dense strip, a search finds the way around any lost relay. | The lattice of `--faults relays`, and `relays_around_holes.toml` |
+
+- **`--faults relays`.** 63 nodes on the edges of 3 by 2 blocks, with a reading every 30 s. It kills a
+  relay and sends commands to the controllers behind it, revokes one of those or the relay, restarts
+  a pump with commands in flight, and rotates three times while restarted controllers with 40 queued
+  readings open sessions. Every restart corrupts headers.
+- **`--faults headers`.** 7 nodes with 10 readings a second each, so that the message logs wrap, and
+  about 175 rotations. Every restart corrupts headers.
+- **`--faults disks`** is the earlier schedule, in which some restarts now corrupt headers.
+
+Controls show that the hazards occur and that the checks detect them:
+
+| Control | Result |
+| --- | --- |
+| A daemon built without `recover_damaged_pages()`, seed 606, `relays` | 296 `no_loss`, 33 `durability`, 28 `epoch_monotonic` and 23 `revoked_excluded` violations |
+| A daemon that logs each tunneled copy, seed 605, `relays` | 304 copies, and no violation |
+| Four altered histories of seed 603, one for each new or stricter check | Each fails that check |
+
+Early messages are not counted: a client cannot tell them from others.
+
+| Faults | Low power: seeds (nodes) | Always on | Accepted messages | Kills | Corrupt headers | Slowest adoption | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `disks` | 601 (66), 614 (98), 617 (42), 620 (66) | 602 (66), 618 (82) | 59,436 | 642 | 1,192 | 1.75 s | Passed |
+| `relays` | 603, 609, 616 | 604, 610 | 13,460 | 160 | 572 | 14.75 s | Passed |
+| `headers` | 607, 615 | 608, 619 | 44,577 | 515 | 2,337 | 1.75 s | Passed |
+
+The simulator ran `relays_around_holes.toml` (seeds 611 to 613), the two other scenarios of this
+directory and `split_and_heal.toml` (621, 622), and `--random` 60601 to 60630. This checker found no
+violation; it applies no deadlines to random fields. **The harness's `traffic_flows` failed on
+`--random 60625`**, a 35 km strip on `oqpsk-250k` in low power: 11 messages were late, the slowest
+took 169 s, and all were delivered.
