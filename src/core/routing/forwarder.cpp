@@ -178,21 +178,27 @@ void Forwarder::transmit_next(Instant now) {
     enqueue_tunneled_copy(now);
   }
 
-  for (const int rank : {0, 1, 2}) {
-    for (QueuedPacket& queued : queue_) {
-      if (queued.state != State::kReady || get_service_rank(queued.packet) != rank) continue;
-      if (Neighbor* neighbor = next_hops_.choose_next_hop(queued.packet, now).neighbor) {
-        return transmit_burst(queued, *neighbor, now);
-      }
+  QueuedPacket* first = nullptr;
+  Neighbor* next_hop = nullptr;
+  for (QueuedPacket& queued : queue_) {
+    if (queued.state != State::kReady ||
+        (first != nullptr && get_priority(queued.packet) <= get_priority(first->packet)))
+      continue;
+    if (Neighbor* neighbor = next_hops_.choose_next_hop(queued.packet, now).neighbor) {
+      first = &queued;
+      next_hop = neighbor;
     }
   }
+  if (first != nullptr) transmit_burst(*first, *next_hop, now);
 }
 
-int Forwarder::get_service_rank(const Packet& packet) const {
+int Forwarder::get_priority(const Packet& packet) const {
   // Downward packets go first: they are few, and most of them answer a waiting controller.
-  if (packet.is_downward()) return 0;
-  // Upward flows take turns, because the oldest packet is always that of an overloaded pump.
-  return packet.get_flow() != last_upward_flow_ ? 1 : 2;
+  if (packet.is_downward()) return kFlowCount;
+  // Upward flows are served round-robin, because the oldest packet is always that of an overloaded
+  // pump. The last flow gets 0, and the one after it the highest value.
+  return (to_underlying(last_upward_flow_) + kFlowCount - to_underlying(packet.get_flow())) %
+         kFlowCount;
 }
 
 void Forwarder::end_unconfirmed_links(Instant now) {

@@ -53,8 +53,8 @@ class Forwarder final : public FrameSource {
   bool schedule_packet(QueuedPacket& queued, Instant now);
   /// Asks for an overdue confirmation. Returns false if none can be expected any more.
   bool await_confirmation(QueuedPacket& queued, Instant now);
-  /// Packets of a lower rank are sent first, and those of one rank in order of arrival.
-  int get_service_rank(const Packet& packet) const;
+  /// Packets of a higher priority are sent first, and those of equal priority in order of arrival.
+  int get_priority(const Packet& packet) const;
   void transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant now);
 
   Instant transmit_at_ = kNever;
