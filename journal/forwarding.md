@@ -91,6 +91,7 @@ mix of hellos, requests and retries. 12 seeds each:
 
 None reaches 90% on the worst seed. Priority access made other scenarios worse, and was dropped. Not
 tried: a reply in the same visit as the frame that it answers, which would need no call.
+[Overload](overload.md) has the causes that were found later.
 
 ## Searches
 
