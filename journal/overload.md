@@ -75,6 +75,24 @@ to the field's centre, beside the pump, after 60 s.
 On `gfsk-2m`, 444 readings a second for 90 s (seed 701) gave 373 a second in the last 15 s before, and
 430 after.
 
+## A factorial run
+
+768 runs on seeds 701 to 724 at `70daacf`, each with a random level of every option. The standard errors
+are 0.3 points and 0.2 readings a second.
+
+| Option | Share of the peak, points | Readings a second in the last 30 s |
+| --- | --- | --- |
+| An upward flow gets 4 queue entries, not 8 | +7.2 | -15.9 |
+| An end-to-end window of 1 after a timeout | +1.0 | +0.5 |
+| Retries are promoted after 6 timeouts, not 2 | +0.6 | +3.6 |
+| Under congestion, an origin waits for its preferred next hop | +0.4 | -0.7 |
+| A refusal backoff of up to 30 steps, not 20 | -0.2 | -1.6 |
+| Without the two changes for overtaken messages | -0.5, -0.9 | -0.8, -0.7 |
+
+The first option would meet the target on most seeds by lowering the peak by 20 readings a second, so
+it was rejected. The next two, tried together at a promotion after 4 timeouts, failed
+`FlowsOfTwoPumpsDoNotBlockEachOther` and `CongestionPostponesRetransmissionsForABoundedTime`.
+
 ## Several pumps
 
 Round-robin service of flows, and a refusal backoff and an own-packet limit per flow, took the failing

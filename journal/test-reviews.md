@@ -21,7 +21,7 @@ earlier form and with the requirements.
 | `secrecy_control`, seed 1541 | A wrap for an honest node counted as one that the thief must open, because their ids had equal low 16 bits. | Such a wrap counts only if it opens. `secrecy` is unchanged. |
 | `secrecy`, seed 10444 | A key offer opened only in the control, once its state was known, and after that key's beacons had been set aside for the trials. Its receiver, 110592, is not among the 5 ids that the key's state revokes. | Offers are opened first. The check of each key's holders is unchanged. Accepted in a second review. |
 | `revoked_excluded`, seed 30427 | A node restarted from an old snapshot and accepted a reading in the same microsecond, and was judged by the disk that it had lost. | It must know the revocation throughout that instant. Accepted in a second review. |
-| `adoption_deadline`, seed 25628 | An isolated node with a corrupt key generated a new one. As its first `epoch` event after a boot, that was taken for the stored key, so the checker never learned the key's state. | The first report of a key always counts as an adoption. |
+| `adoption_deadline`, seed 25628 | An isolated node with a corrupt key generated a new one. As its first `epoch` event after a boot, that was taken for the stored key, so the checker never learned the key's state. | The first report of a key always counts as an adoption. Accepted in a second review: a key that no node has reported cannot be a stored one. |
 | `RouteAvoidsANextHopThatCannotStoreAnOrder`, limit 15 s | The limit had no basis: over 30 beacon phases the reading took 10 to 20 s, and an unrelated change moved the phase. | A short bypass must take at most 9 s (7 to 8 s measured, up to 19 s before 9660b10). The long one first got 25 s. A second model measured it at 7.2 s in each of 196 phases, so that limit was weaker than the original without need. Both now have 9 s at four phases, and all 8 cases fail without the stalled-link penalty. |
 
 ## Accepted
