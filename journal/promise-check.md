@@ -183,3 +183,43 @@ directory and `split_and_heal.toml` (621, 622), and `--random` 60601 to 60630. T
 violation; it applies no deadlines to random fields. **The harness's `traffic_flows` failed on
 `--random 60625`**, a 35 km strip on `oqpsk-250k` in low power: 11 messages were late, the slowest
 took 169 s, and all were delivered.
+
+## Round 6: 70daacf, new seeds
+
+| Faults | Low power: seeds (nodes) | Always on | Accepted messages | Kills | Corrupt headers | Slowest adoption | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `disks` | 701 (66), 703 (122), 705 (82), 706 (34), 708 (98) | 702 (66), 704 (102), 707 (42) | 86,484 | 892 | 1,642 | 3.5 s | Passed |
+| `relays` | 713, 715, 716, 717 | 712, 714, 718 | 18,777 | 224 | 783 | 20.5 s | Passed |
+| `headers` | 721, 723 | 722, 724 | 46,716 | 516 | 2,382 | 7.0 s | Passed |
+
+Other jobs raised the host's load above 50 on 32 cores during most of these runs. The slowest reading
+took 210 s (seed 703), across a partition and two lost disks of its pump. In `relays`, the slowest
+message took 50 s. The checker does not know the lattice, so its adoption times there may include time
+for which stopped and revoked relays cut a node off.
+
+| Scenario | `sim`, seeds 731 to 733 | `cluster run`, seed 731 |
+| --- | --- | --- |
+| `split_and_heal.toml` | Passed, 1.75 s | Passed, 1.5 s |
+| `strip_with_thief.toml` | Passed, 2.25 s | Passed, 4.0 s |
+| `relays_around_holes.toml` | Passed, 2.0 s | Passed, 1.0 s |
+| `three_way_partition.toml` | Passed, 2.5 s | **A duplicate delivery**, 2.0 s |
+
+The figures are the slowest adoption. `--random` 60701 to 60760 passed both checkers.
+
+- **The duplicate is a defect of the cluster harness.** Both checkers reported one command twice at
+  node 56, which had a snapshot, a restart, a delivery and then a restore. The restored node did not
+  know its client's boot, so it resumed the inbox at cursor 0, as `docs/local-socket.md` allows. The
+  harness recorded that second read as a delivery. The node had no route yet, and its flash holds the
+  command once. `restore_after_restart.toml` reproduces it with two nodes in `cluster run`, and passes
+  in `sim`. The check was not relaxed.
+- **Seed 711 (`relays`, low power) ended after 141 s with an exception in the recorder.** It chose a
+  relay 2 s after a pump's restart, which withdraws every route for about that long. The partial
+  history violates only `valve_outcome`, because outcomes are read at the end. The recorder now waits
+  up to 30 s for a route. Seed 711 was not repeated; 717 and 718 ran with the change.
+- **An unrevoked insider delays the final key.** In `split_and_heal.toml`, one side does not know that
+  its thief is revoked until the heal, and replaces its key repeatedly. The report's `adoption_s` for
+  the first order was 64.6, 26.7 and 8.7 s in `sim` and 21.4 s in `cluster run`. Every node had a key
+  for the new state within 1.3 s, which is what both checkers hold to the 60 s deadline.
+
+Real processes still do not cover a full disk, a full inbox, overload or power loss, and the key and
+order logs do not wrap in `headers`.

@@ -8,10 +8,11 @@ import asyncio
 import math
 import time
 
-from fault_run import FaultRun
+from fault_run import SAMPLE_INTERVAL_S, FaultRun
 from process_mesh import BLOCK_STEP_COUNT, LATTICE_SPACING_M, PUMPS
 
 FORMATION_S = 10
+ROUTE_TIMEOUT_S = 30
 RELAY_OUTAGE_S = 12
 COMMAND_BURST_COUNT = 3
 # Fills more than two flash pages, and exceeds the 4 early messages of a session.
@@ -46,11 +47,18 @@ class RelayFaultRun(FaultRun):
             path.append(node)
         return [node for node in path[1:] if node not in PUMPS and node not in self.thieves]
 
-    def choose_relay(self, pump: int) -> tuple[int, list[int]]:
-        """Returns a relay, weighted by its use, and the controllers whose routes cross it."""
-        routes = {node: self.list_relays(node) for node in self.list_controllers(pump)}
-        relay = self.generator.choice([node for relays in routes.values() for node in relays])
-        return relay, [node for node, relays in routes.items() if relay in relays]
+    async def choose_relay(self, pump: int) -> tuple[int, list[int]]:
+        """Returns a relay, weighted by its use, and the controllers whose routes cross it.
+
+        Waits for a route, because a pump's restart withdraws all of them for a few seconds.
+        """
+        async with asyncio.timeout(ROUTE_TIMEOUT_S):
+            while True:
+                routes = {node: self.list_relays(node) for node in self.list_controllers(pump)}
+                if candidates := [node for relays in routes.values() for node in relays]:
+                    relay = self.generator.choice(candidates)
+                    return relay, [node for node, relays in routes.items() if relay in relays]
+                await asyncio.sleep(SAMPLE_INTERVAL_S)
 
     def may_revoke(self, node: int) -> bool:
         """Thieves that are over a block apart, and not at corners, leave the lattice connected."""
@@ -74,7 +82,7 @@ class RelayFaultRun(FaultRun):
             self.send_reading(thief)
 
     async def kill_relay(self, pump: int) -> None:
-        relay, controllers = self.choose_relay(pump)
+        relay, controllers = await self.choose_relay(pump)
         await self.mesh.kill_node(relay)
         self.send_commands(controllers)
         await asyncio.sleep(RELAY_OUTAGE_S)
@@ -82,7 +90,7 @@ class RelayFaultRun(FaultRun):
 
     async def revoke_behind_lost_relay(self, pump: int) -> None:
         """The pump holds stuck packets for the thief, or has it as a waypoint."""
-        relay, controllers = self.choose_relay(pump)
+        relay, controllers = await self.choose_relay(pump)
         await self.mesh.kill_node(relay)
         self.send_commands(controllers)
         await asyncio.sleep(self.generator.uniform(0, 2))
@@ -91,7 +99,7 @@ class RelayFaultRun(FaultRun):
         await self.mesh.start_node(relay, "headers")
 
     async def revoke_relay(self, pump: int) -> None:
-        relay, controllers = self.choose_relay(pump)
+        relay, controllers = await self.choose_relay(pump)
         self.send_commands([relay, *controllers])
         await self.revoke_first_eligible([relay], self.generator.choice([pump, *controllers]))
         self.send_commands(controllers)
