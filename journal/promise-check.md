@@ -211,7 +211,8 @@ The figures are the slowest adoption. `--random` 60701 to 60760 passed both chec
   know its client's boot, so it resumed the inbox at cursor 0, as `docs/local-socket.md` allows. The
   harness recorded that second read as a delivery. The node had no route yet, and its flash holds the
   command once. `restore_after_restart.toml` reproduces it with two nodes in `cluster run`, and passes
-  in `sim`. The check was not relaxed.
+  in `sim`. The check was not relaxed. The harness's client now returns to its last cursor of the
+  snapshot's boot; the node is unchanged.
 - **Seed 711 (`relays`, low power) ended after 141 s with an exception in the recorder.** It chose a
   relay 2 s after a pump's restart, which withdraws every route for about that long. The partial
   history violates only `valve_outcome`, because outcomes are read at the end. The recorder now waits

@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+from pathlib import Path
 
 import pytest
 from cluster_support import (
@@ -53,6 +54,15 @@ def test_run_executes_each_action(run_fieldmesh, tmp_path):
     assert (output / "air.pcap").stat().st_size > 16 * report["radio"]["frame_count"]
     assert not list(output.glob("mesh-*"))
     assert not find_processes(output)
+
+
+def test_restore_from_before_a_restart_delivers_nothing_twice(run_fieldmesh, tmp_path):
+    directory = Path(__file__).parents[1] / "audit/promise_check/scenarios"
+    scenario = directory / "restore_after_restart.toml"
+    run_fieldmesh("cluster", "run", scenario, "--output", tmp_path, timeout=180)
+    times = [event["t"] for event in find_events(tmp_path, "deliver", node=2)]
+    assert min(times) < 4 and max(times) > 12
+    assert any(6 < time < 12 for time in times)
 
 
 def test_thief_attacks_across_a_restart_and_stays_locked_out(run_fieldmesh, tmp_path):

@@ -83,6 +83,7 @@ Result<> NodeGroup::update_disks(const harness::Step& step) {
       FIELDMESH_TRY(save_snapshot(node));
     } else if (step.disk == DiskMode::kSnapshot) {
       FIELDMESH_TRY(settings_.directory.restore_snapshot(get_id(node)));
+      members_.at(node).session->handle_restore();
     } else if (step.disk == DiskMode::kEmpty) {
       FIELDMESH_TRY(settings_.directory.erase_data(get_id(node)));
     }
@@ -186,6 +187,7 @@ Result<> NodeGroup::save_snapshot(NodeIndex node) {
   const bool was_paused = members_.at(node).state == State::kPaused;
   set_paused(node, true);
   FIELDMESH_TRY(settings_.directory.save_snapshot(get_id(node)));
+  members_.at(node).session->handle_snapshot();
   set_paused(node, was_paused);
   return {};
 }

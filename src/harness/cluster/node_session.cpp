@@ -40,6 +40,7 @@ void NodeSession::track_observation(const Observation& observation) {
 }
 
 void NodeSession::open() {
+  if (kill_time_ && !snapshot_query_) snapshot_query_ = inbox_query_;
   kill_time_.reset();
   connect();
 }

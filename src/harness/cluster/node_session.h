@@ -25,6 +25,10 @@ class NodeSession {
   void open();
   /// For a node that was killed at `kill_time`: reads what it had already written, then closes.
   void close(ScenarioTime kill_time);
+  /// A restored disk does not know the boots after its snapshot, so it would resume a cursor of
+  /// theirs from the start. The session returns to its last cursor of the snapshot's boot instead.
+  void handle_snapshot() { snapshot_query_.reset(); }
+  void handle_restore() { inbox_query_ = snapshot_query_.value_or(inbox_query_); }
   bool is_closed() const { return state_ == State::kClosed; }
 
   void send_message(const harness::Offer& offer, NodeId destination);
@@ -56,6 +60,8 @@ class NodeSession {
   std::size_t open_submit_count_ = 0;
   client::EventPosition event_position_;
   client::InboxQuery inbox_query_{.follow = true};
+  /// Nullopt until the boot of the last snapshot has ended.
+  std::optional<client::InboxQuery> snapshot_query_;
   std::optional<client::InboxItem> last_item_;
   std::set<std::pair<NodeId, MessageId>> unsettled_;
 };
