@@ -123,9 +123,10 @@ std::optional<NeighborIndex> LinkProber::choose_candidate() {
   for (const NeighborIndex index : route_holders_) candidates.insert(index);
   // The beacons of a congested neighbour can be half a minute apart, so lost links count too. A
   // node with few sessions also tries every node that it has heard.
+  const bool includes_all = is_sparse();
   for (NeighborIndex index = 0; index < kNeighborCapacity; ++index) {
     const Neighbor& neighbor = links_.neighbors[index];
-    if (neighbor.has_session() ? !neighbor.is_alive() : is_sparse() && neighbor.id != kNoNode) {
+    if (neighbor.has_session() ? !neighbor.is_alive() : includes_all && neighbor.id != kNoNode) {
       candidates.insert(index);
     }
   }

@@ -53,11 +53,10 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
 
   // Each backoff is a small share of the time already spent waiting. With a doubling one, a chain
   // of blocked relays stays as slow as it has ever been.
-  const auto compute_refusal_delay = [&](int count) {
-    return backoff.unit * (kMinRefusalEighths + count * count) / 8;
-  };
+  const Duration refusal_delay =
+      backoff.unit * (kMinRefusalEighths + refusal_count_ * refusal_count_) / 8;
   if (is_busy) {
-    refusal_delay_ = compute_refusal_delay(refusal_count_);
+    refusal_delay_ = refusal_delay;
     refused_flows_ |= to_mask(flow);
     retry_at_ = now + backoff.offset;
     if (refusal_count_ < kMaxRefusalCount) ++refusal_count_;
@@ -67,7 +66,7 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
     const Duration delay = backoff.unit * std::min<int>(failure_count_, kMaxFailureHalves) / 2;
     retry_at_ = now + backoff.offset + delay;
     // The callers of a full relay collide, and prompt retries would keep it from draining.
-    refusal_delay_ = std::max(compute_refusal_delay(refusal_count_) - delay, Duration{});
+    refusal_delay_ = std::max(refusal_delay - delay, Duration{});
     update_suspicion(now);
   }
 }

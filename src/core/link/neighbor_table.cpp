@@ -29,9 +29,9 @@ Neighbor* NeighborTable::find_alive(std::optional<ShortId> id) {
   return nullptr;
 }
 
-NeighborFilter NeighborTable::build_filter() const {
+NeighborFilter NeighborTable::build_filter(NeighborSet members) const {
   NeighborFilter filter;
-  for (const NeighborIndex index : sessions_) {
+  for (const NeighborIndex index : members) {
     const Neighbor& neighbor = neighbors_[index];
     if (neighbor.is_alive()) filter.insert(neighbor.id);
   }
@@ -116,11 +116,10 @@ void NeighborTable::evict_session(NodeId new_id) {
   NeighborSet candidates = sessions_;
   NeighborIndex evicted = find_eviction_candidate(candidates);
   while (candidates.size() > 1) {
-    NeighborFilter filter;
+    NeighborSet remaining = sessions_;
+    remaining.erase(evicted);
+    NeighborFilter filter = build_filter(remaining);
     filter.insert(new_id);
-    for (const NeighborIndex index : sessions_) {
-      if (index != evicted && neighbors_[index].is_alive()) filter.insert(ids_[index]);
-    }
     if (!filter.contains(ids_[evicted])) break;
     candidates.erase(evicted);
     evicted = find_eviction_candidate(candidates);

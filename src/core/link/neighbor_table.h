@@ -92,7 +92,7 @@ class NeighborTable {
   /// Counts the neighbours that are alive and have answered one of the last few transmissions.
   std::size_t count_working() const;
   /// Returns the neighbours that are alive.
-  NeighborFilter build_filter() const;
+  NeighborFilter build_filter() const { return build_filter(sessions_); }
   /// Returns the neighbours that are alive and match `filter`.
   NeighborSet find_matching(const NeighborFilter& filter) const;
 
@@ -111,6 +111,7 @@ class NeighborTable {
   void report_suspicion(const Neighbor& neighbor) { listener_.handle_suspicion(neighbor); }
 
  private:
+  NeighborFilter build_filter(NeighborSet members) const;
   NeighborIndex find_eviction_candidate(NeighborSet candidates) const;
   void evict_session(NodeId new_id);
 

@@ -213,15 +213,6 @@ void Forwarder::end_unconfirmed_links(Instant now) {
     links_.neighbors.set_state(links_.neighbors[index], LinkState::kSilent);
 }
 
-const Neighbor* Forwarder::find_reported_relay(const Packet& packet) {
-  if (packet.kind != PacketKind::kPathNotice || packet.origin != environment_.own_id)
-    return nullptr;
-  const auto notice = parse_path_notice(packet.body);
-  if (!notice || notice->destination != kNoNode) return nullptr;
-  const Neighbor* relay = links_.neighbors.find_neighbor(notice->relay_id);
-  return relay != nullptr && relay->is_alive() ? relay : nullptr;
-}
-
 bool Forwarder::schedule_packet(QueuedPacket& queued, Instant now) {
   if (queued.state == State::kEarly) return now < queued.queued_at + kNoRouteTimeout;
   if (queued.state == State::kUnconfirmed && await_confirmation(queued, now)) return true;

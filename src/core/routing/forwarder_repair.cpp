@@ -31,6 +31,15 @@ void Forwarder::send_notice(NodeId pump_id, const PathNotice& notice) {
     send_packet(PacketKind::kPathNotice, pump_id, encode_path_notice(notice));
 }
 
+const Neighbor* Forwarder::find_reported_relay(const Packet& packet) {
+  if (packet.kind != PacketKind::kPathNotice || packet.origin != environment_.own_id)
+    return nullptr;
+  const auto notice = parse_path_notice(packet.body);
+  if (!notice || notice->destination != kNoNode) return nullptr;
+  const Neighbor* relay = links_.neighbors.find_neighbor(notice->relay_id);
+  return relay != nullptr && relay->is_alive() ? relay : nullptr;
+}
+
 void Forwarder::search_stuck_packet(Instant now) {
   for (QueuedPacket& queued : queue_) {
     const Packet& packet = queued.packet;

@@ -27,6 +27,11 @@ std::size_t get_set_index(NodeId id) {
 
 bool is_entry_of(Entry entry, NodeId id) { return entry.lifetime > 0 && entry.tag == get_tag(id); }
 
+/// Keeps the other entries in order of age, ahead of the free ones.
+void remove_entries_if(std::span<Entry> set, auto predicate) {
+  std::fill(std::remove_if(set.begin(), set.end(), predicate), set.end(), Entry{});
+}
+
 }  // namespace
 
 void ReversePaths::learn_path(NodeId id, std::uint8_t serial, const Neighbor& neighbor) {
@@ -44,9 +49,8 @@ void ReversePaths::learn_path(NodeId id, std::uint8_t serial, const Neighbor& ne
 }
 
 void ReversePaths::remove_path(NodeId id) {
-  const std::span<Entry> set = get_set(get_set_index(id));
-  const auto is_removed = [id](Entry entry) { return is_entry_of(entry, id); };
-  std::fill(std::remove_if(set.begin(), set.end(), is_removed), set.end(), Entry{});
+  remove_entries_if(get_set(get_set_index(id)),
+                    [id](Entry entry) { return is_entry_of(entry, id); });
 }
 
 Neighbor* ReversePaths::find_path(NodeId id) const {
@@ -67,7 +71,7 @@ void ReversePaths::handle_link_change(const Neighbor& neighbor) {
   for (std::size_t set_index = 0; set_index < kSetCount; ++set_index) {
     const std::span<Entry> set = get_set(set_index);
     if (set.front().lifetime == 0) continue;
-    std::fill(std::remove_if(set.begin(), set.end(), is_removed), set.end(), Entry{});
+    remove_entries_if(set, is_removed);
   }
 }
 

@@ -1,7 +1,5 @@
 #include "core/transport/outbox_sender.h"
 
-#include <utility>
-
 namespace fieldmesh {
 namespace {
 
@@ -96,8 +94,11 @@ void OutboxSender::handle_route_restored() {
 
 void OutboxSender::suspect_loss() {
   if (window_.get_in_flight_count() == 0) return;
-  if (std::exchange(loss_suspicion_, LossSuspicion::kRepeatAtTimeout) == LossSuspicion::kNone) {
+  if (loss_suspicion_ == LossSuspicion::kNone) {
+    loss_suspicion_ = LossSuspicion::kRepeated;
     restart_window();
+  } else {
+    loss_suspicion_ = LossSuspicion::kRepeatAtTimeout;
   }
 }
 
