@@ -39,14 +39,14 @@ void TestDevice::start_transmit(const TransmitRequest& request) {
   transmit_at_ = mesh.get_time() + kTransmitTime;
 }
 
-void TestMesh::connect_devices(NodeId first, NodeId second) {
-  devices_.at(first)->neighbor_ids_.insert(second);
-  devices_.at(second)->neighbor_ids_.insert(first);
+void TestMesh::connect_devices(NodeId first, NodeId second, std::int8_t snr_db) {
+  devices_.at(first)->neighbor_snrs_db_[second] = snr_db;
+  devices_.at(second)->neighbor_snrs_db_[first] = snr_db;
 }
 
 void TestMesh::disconnect_devices(NodeId first, NodeId second) {
-  devices_.at(first)->neighbor_ids_.erase(second);
-  devices_.at(second)->neighbor_ids_.erase(first);
+  devices_.at(first)->neighbor_snrs_db_.erase(second);
+  devices_.at(second)->neighbor_snrs_db_.erase(first);
 }
 
 void TestMesh::run_for(Duration duration) {
@@ -82,14 +82,14 @@ void TestMesh::complete_transmit(TestDevice& sender) {
     const auto parsed = parse_frame(frame);
     if (!parsed) throw std::logic_error("a device sent a malformed frame");
     if (should_drop && should_drop(parsed->header)) continue;
-    for (const NodeId id : sender.neighbor_ids_) {
+    for (const auto& [id, snr_db] : sender.neighbor_snrs_db_) {
       if (request.destination == kNoNode || request.destination == id) {
-        devices_.at(id)->receive_frame(frame);
+        devices_.at(id)->receive_frame(frame, snr_db);
       }
     }
   }
   TransmitResult result{.status = TransmitStatus::kSent, .was_channel_busy = is_channel_busy};
-  if (sender.neighbor_ids_.contains(request.destination)) {
+  if (sender.neighbor_snrs_db_.contains(request.destination)) {
     result.acknowledged_count = static_cast<std::uint8_t>(request.frames.size());
     result.transmission_count = result.acknowledged_count;
   } else if (request.destination != kNoNode) {

@@ -63,7 +63,7 @@ class TestDevice : public Clock, public Radio {
   Instant transmit_at_ = kNever;
   TransmitRequest request_;
   bool is_cancelled_ = false;
-  std::set<NodeId> neighbor_ids_;
+  std::map<NodeId, std::int8_t> neighbor_snrs_db_;
 };
 
 /// Every request takes 1 ms, and nothing collides or sleeps.
@@ -76,7 +76,7 @@ class TestMesh {
     for (const NodeId neighbor_id : neighbor_ids) connect_devices(id, neighbor_id);
     return device;
   }
-  void connect_devices(NodeId first, NodeId second);
+  void connect_devices(NodeId first, NodeId second, std::int8_t snr_db = kTestSnrDb);
   void disconnect_devices(NodeId first, NodeId second);
 
   Instant get_time() const { return now_; }

@@ -1,6 +1,7 @@
 // The estimate of one link's cost, and the backoff after failed and refused transmissions.
 #pragma once
 
+#include "core/limits.h"
 #include "core/platform/radio.h"
 
 namespace fieldmesh {
@@ -52,6 +53,8 @@ class LinkQuality {
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   /// True if get_cost() includes the penalty of a suspect or stalled link.
   bool is_avoided() const { return is_suspect_ || is_stalled_; }
+  /// True if the signal level alone loses most frames, so that the link carries little traffic.
+  bool is_marginal() const { return snr_db_ <= kMinSnrDb; }
   /// True if transmissions have failed for longer than a loss burst or congestion explains. A
   /// neighbour that has been heard since, at `heard_at`, gets twice the time.
   bool has_failed(Instant now, Instant heard_at) const;

@@ -225,8 +225,7 @@ bool Forwarder::schedule_packet(QueuedPacket& queued, Instant now) {
       return now < queued.queued_at + kNoRouteTimeout;
     }
   }
-  const bool is_downward = queued.packet.is_downward();
-  const bool has_route = hop.exists() && !(is_downward && hop.is_suspect());
+  const bool has_route = hop.exists() && !hop.is_last_resort(queued.packet.is_downward());
   queued.state = has_route || hop.neighbor != nullptr ? State::kReady : State::kUnroutable;
   const Instant expiry = queued.queued_at + (has_route ? kQueueTimeout : kNoRouteTimeout);
   if (now >= expiry) {

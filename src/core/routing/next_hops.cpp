@@ -75,7 +75,7 @@ Neighbor* NextHops::find_downward_neighbor(NodeId controller_id) const {
 NextHop NextHops::choose_direct(Neighbor* neighbor, Flow flow, Instant now) const {
   if (neighbor == nullptr || !neighbor->is_alive()) return {};
   if (neighbor->state != LinkState::kReady)
-    return {nullptr, now + environment_.get_reply_timeout()};
+    return {nullptr, now + environment_.get_reply_timeout(), std::nullopt, &neighbor->quality};
   return {neighbor->accepts_traffic(now, flow) ? neighbor : nullptr,
           neighbor->quality.get_retry_time(flow), std::nullopt, &neighbor->quality};
 }

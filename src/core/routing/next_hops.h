@@ -15,10 +15,14 @@ struct NextHop {
   Instant retry_at = kNever;
   /// The true next hop, if `neighbor` is only a detour to it.
   std::optional<ShortId> detour_target;
-  /// The link to the true next hop, if it is ready and no detour is taken.
+  /// The link to the true next hop, if it is alive and no detour is taken.
   const LinkQuality* link = nullptr;
 
-  bool is_suspect() const { return link != nullptr && link->is_suspect(); }
+  /// True if packets may wait for the link indefinitely. They must not cause backpressure, which
+  /// would also stop the packets for other links.
+  bool is_last_resort(bool is_downward) const {
+    return link != nullptr && ((link->is_marginal()) || (is_downward && link->is_avoided()));
+  }
 
   bool exists() const { return neighbor != nullptr || retry_at != kNever; }
 };

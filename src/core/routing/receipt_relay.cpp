@@ -121,7 +121,8 @@ void ReceiptRelay::transmit_next(Instant now) {
     if (revocations_.is_revoked(queued.origin) || revocations_.is_revoked(destination)) return true;
     const NextHop hop = next_hops_.choose_receipt_hop(destination, now);
     transmit_at_ = std::min(transmit_at_, hop.retry_at);
-    const bool is_dropped = !hop.exists() || (hop.is_suspect() && is_filling) || is_deadlocked;
+    const bool is_dropped =
+        !hop.exists() || (is_filling && hop.is_last_resort(/*is_downward=*/true)) || is_deadlocked;
     if (is_dropped) environment_.count_drop(DropReason::kNoRoute);
     return is_dropped;
   });
