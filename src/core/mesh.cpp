@@ -163,6 +163,26 @@ Duration Mesh::estimate_round_trip(NodeId pump) const {
          kRoundTripChannelDelays * environment_.channel.get_delay();
 }
 
+void Mesh::set_controller_count(std::size_t count) {
+  routes_.get_routes()[0].controller_count =
+      static_cast<std::uint16_t>(std::min<std::size_t>(count, UINT16_MAX));
+}
+
+std::optional<Duration> Mesh::find_overload_share(Duration offer_interval) const {
+  const Duration message_time =
+      environment_.settings.profile.get_airtime(kMaxAirFrameBytes) *
+      (environment_.is_low_power() ? kLowPowerMessageAirtimes : kAlwaysOnMessageAirtimes);
+  const auto get_share = [&](const Route& route) { return route.controller_count * message_time; };
+  const auto needs_priority = [&](const Route& route) {
+    return route.cost <= kMaxSharedAirCost * kUnitCost && route.controller_count > 0 &&
+           get_share(route) <= offer_interval;
+  };
+  const Duration share = get_share(routes_.get_routes()[0]);
+  if (share <= offer_interval || std::ranges::none_of(routes_.get_routes(), needs_priority))
+    return std::nullopt;
+  return share;
+}
+
 bool Mesh::send_segment(NodeId destination, ByteView segment, SegmentPriority priority) {
   if (!is_reachable(destination) || !has_segment_capacity()) return false;
   const PacketKind upward_kind =

@@ -37,6 +37,9 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   bool send_receipt(NodeId destination, const Receipt& receipt) override;
   Duration get_segment_interval() const override { return environment_.get_contention_time(); }
   Duration get_receipt_delay() const override { return receipt_relay_.get_delay(); }
+  Duration get_channel_delay() const override { return environment_.channel.get_delay(); }
+  void set_controller_count(std::size_t count) override;
+  std::optional<Duration> find_overload_share(Duration offer_interval) const override;
 
  private:
   void handle_link_change(Neighbor& neighbor, LinkState previous_state) override;

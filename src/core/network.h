@@ -6,6 +6,8 @@
 // A pump reaches a controller over the path of that controller's last segments.
 #pragma once
 
+#include <optional>
+
 #include "core/base/types.h"
 #include "core/limits.h"
 
@@ -40,6 +42,13 @@ class Network {
   virtual Duration get_receipt_delay() const = 0;
   /// The mean time between the segments that a saturated pump receives, rounded up.
   virtual Duration get_segment_interval() const = 0;
+  /// Zero on a quiet control channel, and seconds on a saturated one.
+  virtual Duration get_channel_delay() const = 0;
+  /// Pumps only: sets the count that the pump's route adverts carry.
+  virtual void set_controller_count(std::size_t count) = 0;
+  /// If one message per `offer_interval` from each controller overloads this node's pump but not
+  /// another one nearby, returns the interval at which they would just fill its capacity.
+  virtual std::optional<Duration> find_overload_share(Duration offer_interval) const = 0;
 
  protected:
   ~Network() = default;

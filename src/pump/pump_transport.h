@@ -75,6 +75,8 @@ class PumpTransport {
   GroupCommit writes_;
   ReplyQueue replies_;
   std::map<NodeId, PumpSession> sessions_;
+  /// Of `sessions_`.
+  std::size_t unrevoked_count_ = 0;
   /// Newest first.
   std::deque<RevocationState> recent_states_;
   /// The sessions whose replies wait for the next commit.

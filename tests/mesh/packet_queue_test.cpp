@@ -101,6 +101,14 @@ TEST_F(PacketQueueTest, OnlyDelayedPacketsForTheOwnPumpLimitOwnPackets) {
   EXPECT_FALSE(queue.has_own_capacity());
 }
 
+TEST_F(PacketQueueTest, PacketsForAnotherPumpLeaveRoomForOneOwnPacket) {
+  while (queue.size() < kCapacity - 2)
+    push_packet(State::kReady, PacketKind::kUpward, kOtherPumpId);
+  EXPECT_TRUE(queue.has_own_capacity());
+  queue.push_packet({.kind = PacketKind::kUpward, .origin = device.id, .destination = kMeshPumpId});
+  EXPECT_FALSE(queue.has_own_capacity());
+}
+
 TEST_F(PacketQueueTest, SmallBacklogCountsOnlyAfterACongestion) {
   const auto keep_two = [](const QueuedPacket& queued) { return queued.packet.serial >= 2; };
   fill_queue(6);

@@ -29,6 +29,9 @@ struct PathSettings {
   /// A random extra delay of up to this much, which reorders datagrams.
   Duration jitter{};
   Duration receipt_delay = 1s;
+  Duration channel_delay{};
+  /// The result of find_overload_share().
+  std::optional<Duration> overload_share;
   double loss_probability = 0;
   double duplicate_probability = 0;
   /// Drops the datagrams for which it returns true.
@@ -60,6 +63,8 @@ class FakePath {
   std::multimap<Instant, Datagram> in_flight;
   /// Everything sent, including what was dropped.
   std::vector<Datagram> history;
+  /// As the pump has last set it.
+  std::size_t controller_count = 0;
 
  private:
   Clock& clock_;
@@ -84,6 +89,11 @@ class FakeNetwork final : public Network {
   }
   Duration get_segment_interval() const override { return 4ms; }
   Duration get_receipt_delay() const override { return path_.settings.receipt_delay; }
+  Duration get_channel_delay() const override { return path_.settings.channel_delay; }
+  void set_controller_count(std::size_t count) override { path_.controller_count = count; }
+  std::optional<Duration> find_overload_share(Duration /*offer_interval*/) const override {
+    return path_.settings.overload_share;
+  }
 
  private:
   bool send_datagram(const Datagram& datagram) {

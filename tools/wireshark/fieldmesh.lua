@@ -6,7 +6,7 @@ local CAPTURE_HEADER_BYTES = 5
 local TAG_BYTES = 8
 local SIGNATURE_BYTES = 64
 local CERTIFICATE_BYTES = 101
-local ADVERT_BYTES = 13
+local ADVERT_BYTES = 15
 local WRAP_BYTES = 18
 local RETRACTED_COST = 0xFFFF
 local COST_PER_TRANSMISSION = 16
@@ -78,6 +78,7 @@ local function read_advert(reader)
   reader:read_field("advert.counter", 3)
   reader:read_field("advert.rank", 2)
   local cost = reader:read_field("advert.cost", 2):uint()
+  reader:read_field("advert.controller_count", 2)
   if cost == RETRACTED_COST then return ("pump %d retracted"):format(pump) end
   return ("pump %d at %.1f transmissions"):format(pump, cost / COST_PER_TRANSMISSION)
 end
@@ -224,6 +225,7 @@ define_field("uint24", "advert.epoch", "Sequence epoch")
 define_field("uint24", "advert.counter", "Sequence counter")
 define_field("uint16", "advert.rank", "Rank")
 define_field("uint16", "advert.cost", "Cost")
+define_field("uint16", "advert.controller_count", "Controller count")
 define_field("bool", "wakes_neighbors", "Announced for a whole sample interval", 8, nil, 0x01)
 define_field("uint32", "epoch", "Epoch")
 define_field("bytes", "commitment", "Key commitment")

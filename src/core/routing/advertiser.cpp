@@ -126,7 +126,7 @@ RouteAdverts Advertiser::collect_adverts(std::size_t page_index) {
   RouteAdverts adverts;
   for (const Route& route : get_page(page_index)) {
     if (route.distance != Distance{})
-      adverts.push_back({route.pump_id, route.distance, route.cost});
+      adverts.push_back({route.pump_id, route.distance, route.cost, route.controller_count});
   }
   return adverts;
 }

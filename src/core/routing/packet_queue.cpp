@@ -39,15 +39,21 @@ Flow get_held_flow(const Packet& packet) {
 }  // namespace
 
 bool PacketQueue::has_own_capacity() const {
-  if (count_packets(is_unsent) >= packets_.capacity() * 7 / 8) return false;
+  const Identity& identity = environment_.identity;
+  const Flow own_flow = get_pump_flow(identity.is_pump() ? environment_.own_id : identity.pump_id,
+                                      identity.is_pump());
+  // A queue that other flows have filled still accepts the first packet of this one.
+  if (count_packets(is_unsent) >= packets_.capacity() * 7 / 8 &&
+      (get_held_flows() & to_mask(own_flow)) != 0)
+    return false;
   const auto is_own = [this](const QueuedPacket& queued) {
     // A notice may be for an unreachable pump.
     return queued.packet.origin == environment_.own_id && queued.state != State::kUnconfirmed &&
            queued.packet.kind != PacketKind::kPathNotice;
   };
-  return environment_.identity.is_pump() ||
+  return identity.is_pump() ||
          std::ranges::count_if(packets_, is_own) <
-             (has_upward_delay(environment_.get_reply_timeout(), environment_.identity.pump_id)
+             (has_upward_delay(environment_.get_reply_timeout(), identity.pump_id)
                   ? 1
                   : kMaxOwnPacketCount);
 }

@@ -43,10 +43,12 @@ struct RouteAdvert {
   Distance distance;
   /// The current cost, which may exceed the rank. kInfiniteCost retracts the route.
   Cost cost = kInfiniteCost;
+  /// The unrevoked controllers that the pump knows.
+  std::uint16_t controller_count = 0;
 };
 
-inline constexpr std::size_t kRouteAdvertBytes = 13;
-inline constexpr std::size_t kMaxAdvertsPerFrame = 15;
+inline constexpr std::size_t kRouteAdvertBytes = 15;
+inline constexpr std::size_t kMaxAdvertsPerFrame = 13;
 using RouteAdverts = StaticVector<RouteAdvert, kMaxAdvertsPerFrame>;
 
 /// Asks for a route with at least this sequence number.

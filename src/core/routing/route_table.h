@@ -20,6 +20,8 @@ struct Route {
   NeighborSet recent_advertisers;
   /// The neighbours that wait for `requested_sequence`.
   NeighborSet requesters;
+  /// From the next hop's last advert.
+  std::uint16_t controller_count = 0;
   RouteSequence requested_sequence{};
   Instant requested_at{};
   /// Traffic has used the route recently, so its changes are urgent until this instant.

@@ -63,6 +63,8 @@ void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts)
     if (route == nullptr) continue;
     if (!is_own(*route)) {
       if (table_.record_advert(*route, sender.index, advert)) update_route(*route);
+      if (route->is_reachable() && route->next_hop == sender.index)
+        route->controller_count = advert.controller_count;
     } else if (advert.distance.get_sequence() > route->distance.get_sequence()) {
       schedule_sequence(get_next(advert.distance.get_sequence()));  // From before a restart.
     }

@@ -82,6 +82,7 @@ Instant ControllerTransport::get_deadline() const {
 tl::expected<MessageId, SendError> ControllerTransport::send_message(NodeId destination,
                                                                      ByteView payload) {
   return context_.check_message(destination, payload).and_then([&] {
+    sender_.record_offer();
     return outbox_.append_message(MessageKind::kApplication, payload);
   });
 }

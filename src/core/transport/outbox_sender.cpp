@@ -15,6 +15,7 @@ OutboxSender::OutboxSender(const TransportContext& context, ControllerSession& s
       outbox_(outbox),
       receiver_(receiver),
       window_(context),
+      pacer_(context),
       keepalive_interval_(context.add_jitter(kKeepaliveInterval)) {}
 
 void OutboxSender::start_session(const SessionOffer& offer) {
@@ -38,7 +39,9 @@ void OutboxSender::handle_status(const StreamStatus& status) {
     highest_echo_ = status.echo;
     session_.reset_retry_priority();
     repeat_count_ = 0;
-    if (const auto age = session_.get_segment_age(status.echo)) window_.record_round_trip(*age);
+    const auto round_trip = session_.get_segment_age(status.echo);
+    if (round_trip) window_.record_round_trip(*round_trip);
+    pacer_.record_round_trip(round_trip);
   } else if (status.echo < highest_echo_ || is_rolled_back || is_other_stream) {
     return;
   }
@@ -109,16 +112,16 @@ void OutboxSender::schedule_path_refresh() {
 }
 
 Instant OutboxSender::get_deadline() const {
-  if (has_unsent_segment()) return Instant{};
-  if (window_.get_in_flight_count() > 0) return session_.limit_deadline(window_.get_deadline());
+  if (window_.get_in_flight_count() > 0)
+    return std::min(get_send_time(), session_.limit_deadline(window_.get_deadline()));
   const Instant sent_at = session_.get_last_send_time();
-  return std::min(sent_at < path_lost_at_ ? refresh_at_ : kNever,
-                  sent_at + window_.scale_interval(keepalive_interval_));
+  return std::min({get_send_time(), sent_at < path_lost_at_ ? refresh_at_ : kNever,
+                   sent_at + window_.scale_interval(keepalive_interval_)});
 }
 
 void OutboxSender::send_next_segment() {
   const std::size_t in_flight_count = window_.get_in_flight_count();
-  if (!has_unsent_segment()) {
+  if (get_send_time() > context_.clock.get_time()) {
     if (in_flight_count > 0) return handle_timeout();
     return session_.send_segment(SegmentType::kKeepalive, outbox_.get_head(), {},
                                  session_.choose_keepalive_priority());
@@ -128,9 +131,17 @@ void OutboxSender::send_next_segment() {
     return window_.record_send();
   }
   if (!send_message(get_sent_count(), SegmentPriority::kNormal)) return;
-  if (is_stream_open()) return window_.record_send();
+  if (is_stream_open()) {
+    window_.record_send();
+    return pacer_.record_send(has_unsent_segment());
+  }
   ++early_count_;
   session_.ignore_last_reject();  // The pump cannot open it before the request.
+}
+
+Instant OutboxSender::get_send_time() const {
+  if (!has_unsent_segment()) return kNever;
+  return is_stream_open() ? pacer_.get_send_time() : Instant{};
 }
 
 bool OutboxSender::has_unsent_segment() const {
@@ -172,6 +183,7 @@ void OutboxSender::handle_timeout() {
     recovery_ = {window_.get_in_flight_count(), session_.get_next_counter() - 1,
                  session_.get_last_send_time()};
   window_.record_timeout();
+  pacer_.record_round_trip(std::nullopt);
   const SegmentPriority priority = session_.choose_retry_priority(
       is_confirmed_ ? std::optional(window_.get_latest_round_trip()) : std::nullopt);
   if (!is_stream_open()) {

@@ -3,6 +3,7 @@
 #include "core/transport/command_receiver.h"
 #include "core/transport/controller_session.h"
 #include "core/transport/outbox.h"
+#include "core/transport/overload_pacer.h"
 #include "core/transport/send_window.h"
 
 namespace fieldmesh {
@@ -14,6 +15,7 @@ class OutboxSender {
                CommandReceiver& receiver);
 
   void start_session(const SessionOffer& offer);
+  void record_offer() { pacer_.record_offer(); }
   void handle_status(const StreamStatus& status);
   void handle_receipt(const ReceiptContent& receipt);
   /// Cancels the backoff. An idle sender sends a keepalive, which rebuilds the reverse path.
@@ -55,6 +57,8 @@ class OutboxSender {
     return is_stream_open() ? window_.get_in_flight_count() : early_count_;
   }
   bool has_unsent_segment() const;
+  /// When the next request or message may be sent, or kNever if there is none.
+  Instant get_send_time() const;
   void send_request(SegmentPriority priority);
   /// Returns false if the message `offset` after the head cannot be sent in the open stream.
   bool send_message(std::size_t offset, SegmentPriority priority);
@@ -66,6 +70,7 @@ class OutboxSender {
   Outbox& outbox_;
   CommandReceiver& receiver_;
   SendWindow window_;
+  OverloadPacer pacer_;
   Duration keepalive_interval_;
   /// A keepalive is due at `refresh_at_` unless a segment has been sent since `path_lost_at_`.
   Instant path_lost_at_{};

@@ -1,0 +1,77 @@
+#include "core/transport/overload_pacer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/platform/radio.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr std::uint8_t kMinOfferCount = 3;
+constexpr std::uint8_t kAveragedOfferCount = 16;
+/// Beyond the receipt delay, a round trip of more than these has waited in a queue.
+constexpr Duration kMaxQueueingDelay = 1500ms;
+constexpr Duration kMaxDelayPerHop = 100ms;
+/// A channel delay of this length shows that calls collide, even if this route has no queue.
+constexpr Duration kMaxChannelDelay = 1500ms;
+/// The first decrease goes straight to this rate, because the queues are already full.
+constexpr float kMaxDecreasedRate = 0.25F;
+constexpr float kMinRate = 0.05F;
+/// The messages of one burst report the same queue.
+constexpr Duration kMinDecreaseInterval = 2s;
+/// The rate grows by one share in this time, or doubles if that is more.
+constexpr Duration kIncreaseTime = 20s;
+/// A burst needs only one call per hop, but a long pause after it would delay the next increase.
+constexpr Duration kMaxBurstPause = 15s;
+
+}  // namespace
+
+void OverloadPacer::record_offer() {
+  const Instant now = context_.clock.get_time();
+  const Duration interval = now - std::exchange(offered_at_, now);
+  if (offer_count_ > 0) offer_interval_ += (interval - offer_interval_) / offer_count_;
+  if (offer_count_ < kAveragedOfferCount) ++offer_count_;
+}
+
+void OverloadPacer::record_send(bool has_more) {
+  const auto share = find_share();
+  if (!share) {
+    send_at_ = {};
+    return;
+  }
+  const Instant now = context_.clock.get_time();
+  if (burst_count_ == 0) send_at_ = now;
+  send_at_ += std::chrono::duration_cast<Duration>(context_.add_jitter(*share) / rate_);
+  // After a longer pause, a keepalive would cost almost as much airtime as the message.
+  send_at_ = std::min(send_at_, now + kKeepaliveInterval);
+  const bool continues_burst = has_more && send_at_ < now + kMaxBurstPause;
+  burst_count_ = continues_burst ? (burst_count_ + 1U) % kMaxBurstFrameCount : 0;
+}
+
+void OverloadPacer::record_round_trip(std::optional<Duration> round_trip) {
+  if (!find_share()) return;
+  const Instant now = context_.clock.get_time();
+  const std::chrono::duration<float> elapsed = now - std::exchange(adjusted_at_, now);
+  if (round_trip && !is_queueing(*round_trip)) {
+    const float increase = std::min(elapsed / kIncreaseTime, 1.0F) * std::max(rate_, 1.0F);
+    rate_ = std::min(rate_ + increase, kMaxRate);
+  } else if (now >= decreased_at_ + kMinDecreaseInterval) {
+    decreased_at_ = now;
+    rate_ = std::clamp(rate_ / 2, kMinRate, kMaxDecreasedRate);
+  }
+}
+
+std::optional<Duration> OverloadPacer::find_share() const {
+  if (offer_count_ < kMinOfferCount) return std::nullopt;
+  return context_.network.find_overload_share(offer_interval_);
+}
+
+bool OverloadPacer::is_queueing(Duration round_trip) const {
+  const Network& network = context_.network;
+  const Duration path_delay = network.get_route_cost(context_.identity.pump_id) * kMaxDelayPerHop;
+  return round_trip > network.get_receipt_delay() + path_delay + kMaxQueueingDelay ||
+         network.get_channel_delay() > kMaxChannelDelay;
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,68 @@
+// The pace of a controller whose pump is overloaded beside one that is not.
+#include "transport/testbed.h"
+
+namespace fieldmesh::test {
+namespace {
+
+class OverloadPacerTest : public SessionTest {
+ protected:
+  OverloadPacerTest() { path.settings.overload_share = 2s; }
+
+  /// Offers one message a second, which is two shares, and returns how many arrive meanwhile.
+  std::size_t count_deliveries(std::chrono::seconds duration) {
+    const std::size_t previous_count = pump.read_numbers().size();
+    for (; duration > 0s; --duration) {
+      controller.send_messages(1);
+      run_for(1s);
+    }
+    return pump.read_numbers().size() - previous_count;
+  }
+};
+
+TEST_F(OverloadPacerTest, PathWithoutQueueingIsNotPaced) { EXPECT_EQ(count_deliveries(60s), 60U); }
+
+TEST_F(OverloadPacerTest, LongRoundTripsLowerTheRateBelowTheShare) {
+  path.settings.latency = 2s;
+  count_deliveries(30s);
+  EXPECT_THAT(count_deliveries(200s), testing::AllOf(testing::Ge(4U), testing::Le(25U)));
+}
+
+TEST_F(OverloadPacerTest, SaturatedChannelLowersTheRateBelowTheShare) {
+  path.settings.channel_delay = 3s;
+  count_deliveries(30s);
+  EXPECT_THAT(count_deliveries(200s), testing::AllOf(testing::Ge(4U), testing::Le(25U)));
+}
+
+TEST_F(OverloadPacerTest, ControllerWithinItsShareIgnoresQueueing) {
+  path.settings.overload_share.reset();
+  path.settings.channel_delay = 3s;
+  EXPECT_EQ(count_deliveries(60s), 60U);
+}
+
+TEST_F(OverloadPacerTest, BacklogDrainsOnceTheQueueingEnds) {
+  path.settings.channel_delay = 3s;
+  ASSERT_LT(count_deliveries(100s), 50U);
+  path.settings.channel_delay = {};
+  run_for(150s);
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 100));
+}
+
+TEST_F(OverloadPacerTest, NoPauseExceedsTheKeepaliveInterval) {
+  path.settings.overload_share = 100s;
+  path.settings.channel_delay = 3s;
+  count_deliveries(30s);
+  EXPECT_EQ(count_deliveries(480s), 10U);
+  EXPECT_EQ(path.count_segments(SegmentType::kKeepalive), 0U);
+}
+
+TEST_F(OverloadPacerTest, PumpCountsItsUnrevokedControllersAcrossARestart) {
+  EXPECT_EQ(path.controller_count, 1U);
+  path.controller_count = 0;
+  pump.restart_node();
+  EXPECT_EQ(path.controller_count, 1U);
+  revoke_node(kControllerId);
+  EXPECT_EQ(path.controller_count, 0U);
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
