@@ -105,3 +105,25 @@ and the checksum each name the lap. The checksum has priority, because one flipp
 
 The first version put a page of unknown lap at the front of the log. `PageHeaderTest` showed that in a
 full ring this can be the newest page, which would hide the older messages, so it is dropped instead.
+
+## Headers that look discarded, and pages of unknown lap
+
+Two losses remained: a header whose first bytes read 0x00 or 0xFF, and a full page whose sequence number
+and checksum were both corrupt. The header alone cannot decide either.
+
+| Option | Verdict |
+| --- | --- |
+| Discard by zeroing the whole header | Recovers the oldest page too, while its checksum survives. But pages that are already discarded keep theirs, so it needs format version 2 and prevents downgrades. A zeroed header would still be lost. Not built. |
+| Discard by zeroing each record's checksum | Any intact record would then prove a page in use. It needs version 2 as well, and up to 255 writes (10 ms) a page. Not built. |
+| Flags for "has a successor" in the header's padding byte | A third write to one word, and existing pages have no flags. Not built. |
+| Accept a header whose checksum is that of the next sequence number | Covers only damage that spares the checksum, and not the lap. Not built. |
+| **Compare record numbers** (chosen) | No new write, no RAM and no change of format. It covers both kinds, whatever the header reads. A boot now also scans the discarded pages, which doubled the time of `PowerLossWhilePagesMoveKeepsEveryLog` (1.4 to 2.9 s, one run each). |
+
+Two hazards were found in design. A settlement has the number of an earlier message, so it cannot be the
+lower bound: discarded messages would be above it. And numbers restart if every page of a log is
+destroyed, so a discarded page whose header still names its own lap is never appended. That guard fails
+only if such a page also has the next sequence number, or a damaged header.
+
+A wrapped order log's only page lost its multi-chunk orders with a wholly corrupt header, which the
+documentation had not listed: chunks name their head by position, and the lap was taken as 0. The lap
+now comes from that position.

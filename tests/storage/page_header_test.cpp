@@ -1,6 +1,7 @@
 // Corrupt page headers lose no record, and discarded pages do not return.
 #include "core/epoch/key_store.h"
 #include "core/storage/page_map.h"
+#include "core/storage/record_number.h"
 #include "storage/message_store_model.h"
 #include "storage/revocation_fixture.h"
 
@@ -26,6 +27,8 @@ std::vector<HeaderMask> list_partial_masks() {
 }
 
 constexpr HeaderMask kWholeMask{7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7};
+/// The sequence number and the checksum.
+constexpr HeaderMask kLapMask{0, 0, 0, 0, 7, 7, 7, 7, 7, 7, 7, 7};
 
 void corrupt_header(MemoryFlash& flash, std::size_t physical_page, const HeaderMask& mask) {
   for (std::size_t offset = 0; offset < mask.size(); ++offset) {
@@ -45,7 +48,7 @@ std::vector<std::size_t> list_pages(MemoryFlash& flash, bool is_in_use) {
   return pages;
 }
 
-/// Appends records, and keeps the last `page_count` pages.
+/// Appends records that have no number, and keeps the last `page_count` pages.
 void append_records(MemoryFlash& flash, std::size_t record_count, std::uint32_t page_count) {
   PageMap pages(flash);
   RecordLog log(pages, kRegion, /*spare_page_count=*/0);
@@ -53,7 +56,7 @@ void append_records(MemoryFlash& flash, std::size_t record_count, std::uint32_t 
     const std::uint32_t page = get_page(get_append_position(log.get_end(), kMaxPayloadBytes));
     const LogPosition begin = get_page_begin(page < page_count ? 0 : page + 1 - page_count);
     log.release_pages_before(begin);
-    log.append_record(RecordType::kOutboxMessage, make_payload(index, kMaxPayloadBytes)).value();
+    log.append_record(RecordType::kOrderHead, make_payload(index, kMaxPayloadBytes)).value();
     log.release_pages_before(begin);
     finish_maintenance(log);
   }
@@ -106,6 +109,10 @@ TEST_P(PageHeaderTest, WhollyCorruptHeaderLosesNoRecord) {
   for (std::size_t page_count = 0; page_count < 10; ++page_count) {
     expect_no_loss(page_count * kRecordsPerPage + 3, {kWholeMask});
   }
+}
+
+TEST_P(PageHeaderTest, FullPageOfUnknownLapLosesNoRecordUnlessTheRingIsFull) {
+  if (GetParam() != kRegion.page_count) expect_no_loss(6 * kRecordsPerPage, {kLapMask});
 }
 
 TEST_P(PageHeaderTest, DiscardedPageDoesNotReturn) {
@@ -181,7 +188,7 @@ TEST(CorruptHeaderTest, MultiChunkOrderSurvivesInTheOnlyPageOfAWrappedLog) {
   MemoryFlash initial;
   RecordLog log(initial, kOrderRegion, 0);
   while (get_page(log.get_end()) <= kOrderRegion.page_count) {
-    log.append_record(RecordType::kOrderChunk, make_payload(1, kMaxPayloadBytes)).value();
+    append_order_chunk(log, log.get_end(), make_payload(1, kMaxPayloadBytes)).value();
     log.release_pages_before(log.get_end());
     finish_maintenance(log);
   }
@@ -189,7 +196,9 @@ TEST(CorruptHeaderTest, MultiChunkOrderSurvivesInTheOnlyPageOfAWrappedLog) {
   ASSERT_TRUE(ObservedLog(initial).log.add_order(revocations.sign_order()));
   const std::vector<std::size_t> pages = list_pages(initial, true);
   ASSERT_EQ(pages.size(), 1U);
-  for (const HeaderMask& mask : list_partial_masks()) {
+  std::vector<HeaderMask> masks = list_partial_masks();
+  masks.push_back(kWholeMask);
+  for (const HeaderMask& mask : masks) {
     MemoryFlash flash = initial;
     corrupt_header(flash, pages[0], mask);
     ASSERT_TRUE(revocations.matches_state(ObservedLog(flash).log.get_state()));
@@ -209,6 +218,196 @@ TEST(CorruptHeaderTest, AcknowledgedAndQueuedMessagesSurviveEveryHeaderBeingCorr
     corrupt_header(flash, page, {0, 0, 0, 0, 0, 0, 1});
     PageMap pages(flash);
     ASSERT_EQ(model.find_difference(FlashMessageStore(pages)), "") << "page " << page;
+  }
+}
+
+/// Returns each way to damage the header of `physical_page` that hides its state or its lap.
+std::vector<HeaderMask> list_misleading_masks(MemoryFlash& flash, std::size_t physical_page) {
+  HeaderMask header;
+  flash.read_bytes(physical_page * kFlashPageBytes, header);
+  std::vector<HeaderMask> masks{kLapMask, kWholeMask};
+  for (const std::uint8_t value : Bytes<2>{0x00, 0xFF}) {
+    for (const std::size_t size : {std::size_t{2}, kFlashWordBytes, kPageHeaderBytes}) {
+      HeaderMask& mask = masks.emplace_back();
+      for (std::size_t offset = 0; offset < size; ++offset) mask[offset] = header[offset] ^ value;
+    }
+  }
+  return masks;
+}
+
+/// Returns the positions of the records in the log of `region`.
+std::vector<LogPosition> list_positions(MemoryFlash& flash, FlashRegion region) {
+  PageMap pages(flash);
+  const RecordLog log(pages, region, 0);
+  std::vector<LogPosition> positions;
+  for (auto record = log.find_record(0); record; record = log.find_record(record->get_end())) {
+    positions.push_back(record->position);
+  }
+  return positions;
+}
+
+/// Sends, settles and receives `count` messages. Settlements lag by more than a page.
+void exchange_messages(MemoryFlash& flash, MessageStoreModel& model, std::size_t count) {
+  PageMap pages(flash);
+  FlashMessageStore store(pages);
+  if (model.marks.empty()) {
+    ASSERT_TRUE(model.apply_action(store, Action::kOpenStream, 0));
+  }
+  for (std::size_t index = 0; index < count; ++index) {
+    finish_maintenance(store);
+    ASSERT_TRUE(model.apply_action(store, Action::kSend, kMaxPayloadBytes));
+    if (model.outbox.size() > 40) {
+      ASSERT_TRUE(model.apply_action(store, Action::kAcknowledge, 1));
+    }
+    ASSERT_TRUE(model.apply_action(store, Action::kReceive, kMaxPayloadBytes));
+    ASSERT_TRUE(model.apply_action(store, Action::kReceive, 2));
+  }
+}
+
+/// The parameter is the region of a message log that has wrapped.
+class MessagePageHeaderTest : public testing::TestWithParam<FlashRegion> {
+ protected:
+  void SetUp() override { exchange_messages(initial_, model_, 1500); }
+
+  MemoryFlash initial_;
+  MessageStoreModel model_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Logs, MessagePageHeaderTest,
+                         testing::Values(kOutboxRegion, kInboxControlRegion,
+                                         kInboxApplicationRegion));
+
+TEST_P(MessagePageHeaderTest, OnlyTheOldestPageCanBeTakenForDiscarded) {
+  const auto [first_page, page_count] = GetParam();
+  // Each round fills the last page further, so that some rounds find it full.
+  for (int round = 0; round < 20; ++round) {
+    exchange_messages(initial_, model_, 7);
+    const std::vector<LogPosition> expected = list_positions(initial_, GetParam());
+    const std::uint32_t oldest = get_page(expected.front());
+    const std::uint32_t newest = get_page(expected.back());
+    for (const std::size_t page : list_pages(initial_, true)) {
+      const std::size_t slot = *find_logical_page(initial_, page, kPageHeaderBytes) - first_page;
+      const bool is_oldest = slot == oldest % page_count;
+      if (!is_oldest && slot != (oldest + 1) % page_count && slot != newest % page_count) continue;
+      for (const HeaderMask& mask : list_misleading_masks(initial_, page)) {
+        MemoryFlash flash = initial_;
+        corrupt_header(flash, page, mask);
+        std::vector<LogPosition> remaining = expected;
+        if (is_oldest && mask != kLapMask && mask != kWholeMask) {
+          std::erase_if(remaining, [&](LogPosition kept) { return get_page(kept) == oldest; });
+        }
+        ASSERT_EQ(list_positions(flash, GetParam()), remaining)
+            << "round " << round << ", slot " << slot << ", mask " << testing::PrintToString(mask);
+      }
+    }
+  }
+}
+
+TEST_P(MessagePageHeaderTest, DiscardedPageDoesNotReturnAfterATornErase) {
+  const std::vector<LogPosition> expected = list_positions(initial_, GetParam());
+  const std::vector<std::size_t> discarded_pages = list_pages(initial_, false);
+  ASSERT_FALSE(discarded_pages.empty());
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    MemoryFlash flash = initial_;
+    for (const std::size_t page : discarded_pages) {
+      // Seeds 0 to 5 leave only the numbers of the records to identify the page as discarded.
+      if (seed < 6) {
+        corrupt_header(flash, page, list_misleading_masks(flash, page)[seed + 2]);
+      } else {
+        ASSERT_EQ(flash.step_erase(page), EraseProgress::kInProgress);
+      }
+    }
+    flash.cycle_power(seed);
+    ASSERT_EQ(list_positions(flash, GetParam()), expected) << "seed " << seed;
+  }
+}
+
+TEST(CorruptHeaderTest, StoreContinuesAfterItsNewestHeadersAreZeroed) {
+  MemoryFlash flash;
+  MessageStoreModel model;
+  exchange_messages(flash, model, 400);
+  for (int round = 0; round < 30; ++round) {
+    const std::vector<std::size_t> old_pages = list_pages(flash, true);
+    exchange_messages(flash, model, 11);
+    if (round % 10 != 0) continue;
+    for (const std::size_t page : list_pages(flash, true)) {
+      if (std::ranges::binary_search(old_pages, page)) continue;
+      ASSERT_TRUE(flash.write_bytes(page * kFlashPageBytes, HeaderMask{}));
+    }
+    PageMap pages(flash);
+    ASSERT_EQ(model.find_difference(FlashMessageStore(pages), 50), "") << "round " << round;
+  }
+}
+
+TEST(CorruptHeaderTest, FullRingOfUnreadMessagesKeepsEveryPageOfUnknownLap) {
+  MemoryFlash initial;
+  MessageStoreModel model;
+  exchange_messages(initial, model, 200);
+  PageMap pages(initial);
+  InboxLog inbox(pages);
+  while (inbox.append_message(kModelPump, model.inbox.back().id, MessageKind::kApplication,
+                              make_payload(1, kMaxPayloadBytes))) {
+  }
+  const std::vector<LogPosition> expected = list_positions(initial, kInboxApplicationRegion);
+  ASSERT_EQ(get_page(expected.back()) - get_page(expected.front()) + 1,
+            kInboxApplicationRegion.page_count);
+  for (const std::size_t page : list_pages(initial, true)) {
+    for (const HeaderMask& mask : {kLapMask, kWholeMask}) {
+      MemoryFlash flash = initial;
+      corrupt_header(flash, page, mask);
+      ASSERT_EQ(list_positions(flash, kInboxApplicationRegion), expected) << "page " << page;
+    }
+  }
+}
+
+TEST(CorruptHeaderTest, DiscardedMessagesAreNotNewerThanTheirSettlements) {
+  MemoryFlash flash;
+  MessageStoreModel model;
+  PageMap pages(flash);
+  FlashMessageStore store(pages);
+  for (const Action action : {Action::kSend, Action::kAcknowledge, Action::kSend}) {
+    for (int count = 0; count < 900; ++count) {
+      ASSERT_TRUE(model.apply_action(store, action, kMaxPayloadBytes));
+      finish_maintenance(store);
+    }
+  }
+  const std::vector<std::size_t> discarded_pages = list_pages(flash, false);
+  ASSERT_FALSE(discarded_pages.empty());
+  for (const std::size_t page : discarded_pages) {
+    EXPECT_FALSE(has_newer_record(flash, page, find_record_owner(flash, page).value(),
+                                  find_lowest_number(pages, kOutboxRegion)));
+  }
+}
+
+TEST(CorruptHeaderTest, DiscardedPagesDoNotFollowALogThatRestartedItsNumbers) {
+  MemoryFlash flash;
+  MessageStoreModel model;
+  exchange_messages(flash, model, 400);
+  for (const std::size_t page : list_pages(flash, true)) flash.corrupt_page(page, page);
+  ASSERT_TRUE(list_positions(flash, kInboxApplicationRegion).empty());
+  model = {};
+  for (int round = 0; round < 8; ++round) {
+    exchange_messages(flash, model, 10);
+    PageMap pages(flash);
+    ASSERT_EQ(model.find_difference(FlashMessageStore(pages)), "") << "round " << round;
+  }
+}
+
+TEST(CorruptHeaderTest, CurrentKeySurvivesAHeaderThatLooksDiscarded) {
+  MemoryFlash initial;
+  for (std::uint32_t epoch = 1; epoch < 500; ++epoch) {
+    PageMap initial_pages(initial);
+    KeyStore store(initial_pages);
+    ASSERT_TRUE(store.save_key(StoredKey{Epoch{epoch}}));
+    finish_maintenance(store);
+    if (epoch % 46 != 0) continue;
+    const std::size_t page = list_pages(initial, true).at(0);
+    for (const HeaderMask& mask : list_misleading_masks(initial, page)) {
+      MemoryFlash flash = initial;
+      corrupt_header(flash, page, mask);
+      PageMap pages(flash);
+      ASSERT_EQ(KeyStore(pages).load_key().value_or(StoredKey{}).epoch, Epoch{epoch});
+    }
   }
 }
 

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "core/storage/record_log.h"
+#include "core/storage/inbox_log.h"
+#include "core/storage/record_number.h"
 
 namespace fieldmesh {
 
@@ -11,6 +12,7 @@ PageMap::PageMap(Flash& flash) : flash_(flash) {
   std::iota(physical_pages_.begin(), physical_pages_.end(), 0);
   load_pages(kFlashWordBytes);
   load_pages(kFlashPageBytes);  // Any record identifies a page whose header is corrupt.
+  load_newer_pages();
 }
 
 void PageMap::read_bytes(std::size_t address, MutableByteView output) {
@@ -59,6 +61,27 @@ void PageMap::load_pages(std::size_t end_offset) {
     if (is_allocated_[physical_page]) continue;
     const auto page_index = find_logical_page(flash_, physical_page, end_offset);
     if (page_index && !is_mapped_[*page_index]) map_page(*page_index, physical_page);
+  }
+}
+
+/// A corrupt header can look discarded or erased.
+void PageMap::load_newer_pages() {
+  constexpr std::array kNumberedRegions{kKeyRegion, kOutboxRegion, kInboxControlRegion,
+                                        kInboxApplicationRegion};
+  std::array<std::optional<std::uint64_t>, kNumberedRegions.size()> lowest_numbers;
+  std::ranges::transform(kNumberedRegions, lowest_numbers.begin(),
+                         [this](FlashRegion region) { return find_lowest_number(*this, region); });
+  for (std::size_t physical_page = 0; physical_page < kFlashPageCount; ++physical_page) {
+    if (is_allocated_[physical_page]) continue;
+    const auto page_index = find_record_owner(flash_, physical_page);
+    if (!page_index || is_mapped_[*page_index]) continue;
+    for (std::size_t index = 0; index < kNumberedRegions.size(); ++index) {
+      const auto [first_page, page_count] = kNumberedRegions[index];
+      if (*page_index >= first_page && *page_index < first_page + page_count &&
+          has_newer_record(flash_, physical_page, *page_index, lowest_numbers[index])) {
+        map_page(*page_index, physical_page);
+      }
+    }
   }
 }
 

@@ -31,6 +31,7 @@ class PageMap final : public Flash {
  private:
   std::size_t get_physical_address(std::size_t address) const;
   void load_pages(std::size_t end_offset);
+  void load_newer_pages();
   void map_page(std::size_t page_index, std::size_t physical_page);
   void allocate_page(std::size_t page_index);
   void rotate_erased_pages(std::size_t page_index);

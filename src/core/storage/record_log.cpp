@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/storage/crc32.h"
+#include "core/storage/record_number.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
@@ -12,6 +13,8 @@ using Word = Bytes<kFlashWordBytes>;
 
 constexpr std::uint8_t kFormatVersion = 1;
 constexpr std::size_t kPageHeaderPayloadBytes = 5;
+constexpr Bytes<3> kHeaderPrefix{to_underlying(RecordType::kPageHeader), kPageHeaderPayloadBytes,
+                                 kFormatVersion};
 static_assert(get_record_bytes(kPageHeaderPayloadBytes) == kPageHeaderBytes);
 
 /// After this many failures, a wipe is retried only when something else wakes the node.
@@ -67,10 +70,18 @@ bool is_unused_page(Flash& flash, std::size_t page_index) {
   return std::ranges::count(prefix, 0) + std::ranges::count(prefix, kErasedByte) >= 2;
 }
 
+/// True if the page is erased, or PageMap reads it as zeros. It saves scanning such pages at boot.
+bool is_blank_page(Flash& flash, std::size_t page_index) {
+  Word first_word;
+  Word last_word;
+  flash.read_bytes(page_index * kFlashPageBytes + kPageHeaderBytes, first_word);
+  flash.read_bytes((page_index + 1) * kFlashPageBytes - kFlashWordBytes, last_word);
+  return first_word == last_word && (first_word == kErasedWord || first_word == kWipedWord);
+}
+
 /// Returns the first of `logical_pages` for which a record before `end_offset` was written.
 std::optional<std::size_t> match_logical_page(Flash& flash, std::size_t page_index,
                                               std::size_t end_offset, FlashRegion logical_pages) {
-  if (is_unused_page(flash, page_index)) return std::nullopt;
   for (std::size_t offset = 0; offset < end_offset; offset += kFlashWordBytes) {
     const std::size_t address = page_index * kFlashPageBytes + offset;
     Bytes<1> type;
@@ -100,7 +111,31 @@ std::size_t measure_written_bytes(Flash& flash, std::size_t page_index) {
 
 std::optional<std::size_t> find_logical_page(Flash& flash, std::size_t physical_page,
                                              std::size_t end_offset) {
+  if (is_unused_page(flash, physical_page)) return std::nullopt;
   return match_logical_page(flash, physical_page, end_offset, {0, kFlashPageCount});
+}
+
+std::optional<std::size_t> find_record_owner(Flash& flash, std::size_t physical_page) {
+  if (is_blank_page(flash, physical_page)) return std::nullopt;
+  return match_logical_page(flash, physical_page, kFlashPageBytes, {0, kFlashPageCount});
+}
+
+std::optional<Record> find_page_record(Flash& flash, std::size_t page_index,
+                                       std::size_t logical_page, std::size_t& offset) {
+  if (is_blank_page(flash, page_index)) return std::nullopt;
+  for (; offset < kFlashPageBytes; offset += kFlashWordBytes) {
+    std::optional<Record> record = load_record(flash, page_index * kFlashPageBytes + offset,
+                                               logical_page * kFlashPageBytes + offset);
+    if (!record) continue;
+    offset += get_record_bytes(record->payload.size());
+    return record;
+  }
+  return std::nullopt;
+}
+
+bool has_intact_header(Flash& flash, std::size_t logical_page) {
+  const std::size_t address = logical_page * kFlashPageBytes;
+  return load_record(flash, address, address).has_value();
 }
 
 RecordLog::RecordLog(Flash& flash, FlashRegion region, std::size_t spare_page_count)
@@ -238,12 +273,14 @@ void RecordLog::load_page_headers() {
 void RecordLog::recover_damaged_pages() {
   if (next_page_ == 0) recover_only_page();
   if (next_page_ == 0) return;
-  while (get_free_page_count() != 0 && is_damaged_page(next_page_) && has_opened_next_page()) {
+  while (get_free_page_count() != 0 &&
+         (is_newer_page(next_page_) || (is_damaged_page(next_page_) && has_opened_next_page()))) {
     ++next_page_;
   }
   while (get_free_page_count() != 0 && first_page_ != 0 && is_damaged_page(first_page_ - 1)) {
     // Records out of order would hide more than one page.
-    const bool may_be_last = get_free_page_count() == 1 && is_full_page(next_page_ - 1);
+    const bool may_be_last = get_free_page_count() == 1 && is_full_page(next_page_ - 1) &&
+                             !find_lowest_number(flash_, region_);
     if (may_be_last && score_page_header(first_page_ - 1) == 0) return;
     --first_page_;
   }
@@ -251,8 +288,10 @@ void RecordLog::recover_damaged_pages() {
 
 void RecordLog::recover_only_page() {
   for (std::uint32_t slot = 0; slot < region_.page_count; ++slot) {
-    if (!is_damaged_page(slot)) continue;
-    std::uint32_t best_page = slot;
+    if (!is_damaged_page(slot) && !is_newer_page(slot)) continue;
+    // An order's head is less than one lap before its chunks.
+    std::uint32_t best_page = find_head_page(flash_, get_page_index(slot)).value_or(0);
+    while (best_page % region_.page_count != slot) ++best_page;
     int best_score = 0;
     for (std::uint32_t lap = 0; lap < kMaxSearchedLapCount; ++lap) {
       const auto page = static_cast<std::uint32_t>(slot + lap * region_.page_count);
@@ -273,15 +312,32 @@ bool RecordLog::has_opened_next_page() const {
   const int previous_score =
       next_page_ < page_count ? 0 : score_page_header(next_page_ - page_count);
   if (score != previous_score) return score > previous_score;
+  // An undiscarded page of the previous lap is followed by the log's first page, without a gap.
+  Bytes<kHeaderPrefix.size()> prefix;
+  flash_.read_bytes(get_address(get_page_begin(next_page_)), prefix);
+  if (prefix == kHeaderPrefix && !is_damaged_page(next_page_ + 1) && get_free_page_count() > 1)
+    return true;
   // Only the last page of a log has room for a record.
   return is_full_page(next_page_ - 1) && (next_page_ < page_count || !is_full_page(next_page_));
 }
 
 bool RecordLog::is_damaged_page(std::uint32_t page) const {
   const std::size_t page_index = get_page_index(page);
-  const std::size_t address = page_index * kFlashPageBytes;
-  return !load_record(flash_, address, address) &&
+  return !has_intact_header(flash_, page_index) && !is_unused_page(flash_, page_index) &&
          match_logical_page(flash_, page_index, kFlashPageBytes, {page_index, 1});
+}
+
+bool RecordLog::is_newer_page(std::uint32_t page) const {
+  const std::size_t page_index = get_page_index(page);
+  if (is_blank_page(flash_, page_index) || has_intact_header(flash_, page_index)) return false;
+  // Numbers restart if a log loses all its pages, so a header that names another lap has priority.
+  Word stored_page;
+  flash_.read_bytes(page_index * kFlashPageBytes + kFlashWordBytes, stored_page);
+  const std::uint32_t named_page = Reader(stored_page).read_u24();
+  if (next_page_ != 0 && named_page != page && get_page_index(named_page) == page_index &&
+      score_page_header(named_page) == 2)
+    return false;
+  return has_newer_record(flash_, page_index, page_index, find_lowest_number(flash_, region_));
 }
 
 bool RecordLog::is_full_page(std::uint32_t page) const {

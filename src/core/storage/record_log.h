@@ -71,6 +71,14 @@ std::size_t measure_written_bytes(Flash& flash, std::size_t page_index);
 /// unless none starts before `end_offset` or the page is discarded.
 std::optional<std::size_t> find_logical_page(Flash& flash, std::size_t physical_page,
                                              std::size_t end_offset);
+/// Returns the logical page for which the first intact record of `physical_page` was written,
+/// even if the page is discarded.
+std::optional<std::size_t> find_record_owner(Flash& flash, std::size_t physical_page);
+/// Returns the first intact record for `logical_page` in `page_index` at or after `offset`, and
+/// advances `offset` past it.
+std::optional<Record> find_page_record(Flash& flash, std::size_t page_index,
+                                       std::size_t logical_page, std::size_t& offset);
+bool has_intact_header(Flash& flash, std::size_t logical_page);
 
 class RecordLog {
  public:
@@ -123,6 +131,9 @@ class RecordLog {
   bool has_opened_next_page() const;
   /// True if the index of `page` has an intact record and a corrupt header, and is not discarded.
   bool is_damaged_page(std::uint32_t page) const;
+  /// True if the index of `page` has a corrupt header, and records that prove it to be newer than a
+  /// page of the log.
+  bool is_newer_page(std::uint32_t page) const;
   bool is_full_page(std::uint32_t page) const;
   /// Returns 2 if the stored checksum is that of `page`, 1 if only the sequence number is, or 0.
   int score_page_header(std::uint32_t page) const;
