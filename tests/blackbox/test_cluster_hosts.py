@@ -80,3 +80,44 @@ def test_start_time_of_an_ended_run_is_refused(run_fieldmesh, tmp_path):
     options = ["--start-time", 1000, "--listen", "127.0.0.1:0", "--record", tmp_path / "record"]
     result = run_fieldmesh("cluster", "medium", scenario, *options, expected_status=2)
     assert "already ended" in result.stderr
+
+
+def test_restore_after_power_loss_is_checked_against_the_snapshot(
+    bin_directory, run_fieldmesh, tmp_path
+):
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(
+        """
+        warmup_s = 3
+        duration_s = 12
+        drain_s = 10
+        field.nodes = [[1, "pump", 0, 0], [2, "controller", 50, 0, 1], [3, "controller", 0, 50, 1]]
+        traffic.commands_per_s = 8
+        event = [
+            { at_s = 3, action = "snapshot", nodes = [2, 3] },
+            { at_s = 10, action = "restart", nodes = [2, 3], disk = "snapshot" },
+        ]
+        """
+    )
+    address = f"127.0.0.1:{find_free_port(socket.SOCK_DGRAM)}"
+    common = [scenario, "--start-time", int(time.time()) + 2]
+    directory, record, medium_record = (tmp_path / name for name in ("host", "record", "medium"))
+    medium_options = ["medium", *common, "--listen", address, "--record", medium_record]
+    host_options = ["host", *common, "--host-index", 0, "--host-count", 1, "--medium", address]
+    host_options += ["--directory", directory, "--record", record]
+    with start_fieldmesh(bin_directory, "cluster", *medium_options) as medium:
+        with start_fieldmesh(bin_directory, "cluster", *host_options):
+            wait_until(lambda: record.exists() and '"step_count":1' in record.read_text())
+        wait_until(lambda: not find_processes(directory))
+        (directory / "snapshots/3/flash.bin").unlink()
+        run_fieldmesh("cluster", *host_options, timeout=120)
+        assert medium.wait(timeout=120) == 0
+
+    output = tmp_path / "output"
+    merge = ["cluster", "merge", scenario, medium_record, record, "--output", output]
+    run_fieldmesh(*merge, expected_status=1)
+    # Node 2's client read in a boot that its snapshot does not know.
+    [boot] = find_events(output, "fault", action="restart", nodes=[1, 2, 3])
+    assert any(boot["t"] < event["t"] < 10 for event in find_events(output, "deliver", node=2))
+    violations = {(entry["check"], entry["node"]) for entry in read_report(output)["violations"]}
+    assert violations == {("inbox_durable", 3)}

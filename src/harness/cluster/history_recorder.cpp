@@ -47,11 +47,20 @@ void HistoryRecorder::record_detail(ScenarioTime time, NodeIndex node, const Inb
 }
 
 void HistoryRecorder::record_detail(ScenarioTime time, NodeIndex node, const InboxLoss& loss) {
-  const auto replaces_disk = [&](const harness::Step& step) {
-    return step.time >= loss.read_time - kMaxReadLag && step.time <= time &&
-           step.disk != harness::DiskMode::kKeep && std::ranges::binary_search(step.nodes, node);
-  };
-  if (std::ranges::any_of(run_.get_steps(), replaces_disk)) return;
+  bool is_on_disk = true;
+  bool is_in_snapshot = false;
+  for (const harness::Step& step : run_.get_steps()) {
+    if (step.time < loss.read_time - kMaxReadLag || step.time > time ||
+        !std::ranges::binary_search(step.nodes, node)) {
+      continue;
+    }
+    if (step.action == harness::Action::kSnapshot) {
+      is_in_snapshot = is_on_disk && step.time > loss.read_time;
+    } else if (step.disk != harness::DiskMode::kKeep) {
+      is_on_disk = is_in_snapshot && step.disk == harness::DiskMode::kSnapshot;
+    }
+  }
+  if (!is_on_disk) return;
   violations_.push_back({"inbox_durable", time, run_.get_field().get_id(node),
                          fmt::format("the message read at {:.3f} s is missing after a restart",
                                      harness::to_seconds(loss.read_time))});

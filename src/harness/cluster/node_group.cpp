@@ -83,12 +83,20 @@ Result<> NodeGroup::update_disks(const harness::Step& step) {
       FIELDMESH_TRY(save_snapshot(node));
     } else if (step.disk == DiskMode::kSnapshot) {
       FIELDMESH_TRY(settings_.directory.restore_snapshot(get_id(node)));
-      members_.at(node).session->handle_restore();
     } else if (step.disk == DiskMode::kEmpty) {
       FIELDMESH_TRY(settings_.directory.erase_data(get_id(node)));
     }
   }
+  track_step(step);
   return {};
+}
+
+void NodeGroup::track_step(const harness::Step& step) {
+  for (const NodeIndex node : select_members(step.nodes)) {
+    NodeSession& session = *members_.at(node).session;
+    if (step.action == Action::kSnapshot) session.handle_snapshot(step.time);
+    if (step.disk == DiskMode::kSnapshot) session.handle_restore();
+  }
 }
 
 void NodeGroup::send_offer(const harness::Offer& offer) {
@@ -187,7 +195,6 @@ Result<> NodeGroup::save_snapshot(NodeIndex node) {
   const bool was_paused = members_.at(node).state == State::kPaused;
   set_paused(node, true);
   FIELDMESH_TRY(settings_.directory.save_snapshot(get_id(node)));
-  members_.at(node).session->handle_snapshot();
   set_paused(node, was_paused);
   return {};
 }

@@ -49,6 +49,8 @@ class NodeGroup {
 
   /// See NodeSession::track_observation().
   void track_observation(const Observation& observation);
+  /// Tells the sessions of a snapshot or restore that has been executed.
+  void track_step(const harness::Step& step);
   /// Asks each running node for its status. The replies arrive in the result.
   std::shared_ptr<const StatusPoll> request_statuses();
   /// Returns the statuses of the running nodes that reply within a few seconds.

@@ -28,11 +28,10 @@ void NodeSession::track_observation(const Observation& observation) {
     event_position_ = event->position;
     settled = std::get_if<client::SettledEvent>(&event->detail);
   } else if (const auto* read = std::get_if<InboxRead>(&observation.detail)) {
-    inbox_query_.after = read->item.message.cursor;
-    inbox_query_.boot = read->boot;
-    last_item_ = read->item;
+    reads_.push_back({observation.time, *read});
+    is_last_read_lost_ = false;
   } else if (std::holds_alternative<InboxLoss>(observation.detail)) {
-    last_item_.reset();
+    is_last_read_lost_ = true;
   } else if (const auto* reply = std::get_if<SendReply>(&observation.detail)) {
     if (reply->error_code.empty()) unsettled_.emplace(reply->destination, reply->id);
   }
@@ -40,7 +39,6 @@ void NodeSession::track_observation(const Observation& observation) {
 }
 
 void NodeSession::open() {
-  if (kill_time_ && !snapshot_query_) snapshot_query_ = inbox_query_;
   kill_time_.reset();
   connect();
 }
@@ -49,6 +47,11 @@ void NodeSession::close(ScenarioTime kill_time) {
   kill_time_ = kill_time;
   waiting_requests_.clear();
   retry_timer_.cancel();
+}
+
+void NodeSession::handle_restore() {
+  while (!reads_.empty() && reads_.back().time >= snapshot_time_) reads_.pop_back();
+  is_last_read_lost_ = false;
 }
 
 void NodeSession::send_message(const harness::Offer& offer, NodeId destination) {
@@ -89,9 +92,14 @@ void NodeSession::handle_greeting(const client::Greeting& greeting) {
   state_ = State::kConnected;
   client_.subscribe_events(event_position_, std::bind_front(&NodeSession::handle_event, this),
                            [this](const client::RequestError&) { handle_disconnection(); });
-  if (last_item_) verify_inbox();
+  client::InboxQuery query{.follow = true};
+  if (!reads_.empty()) {
+    if (!is_last_read_lost_) verify_inbox();
+    query.after = reads_.back().read.item.message.cursor;
+    query.boot = reads_.back().read.boot;
+  }
   client_.read_inbox(
-      inbox_query_,
+      query,
       [this, boot = greeting.boot](const client::InboxItem& item) {
         report_observation(clock_.to_scenario_time(item.time), InboxRead{boot, item});
       },
@@ -117,7 +125,7 @@ void NodeSession::handle_disconnection() {
 }
 
 void NodeSession::verify_inbox() {
-  const client::InboxItem expected = *last_item_;
+  const client::InboxItem expected = reads_.back().read.item;
   const auto is_found = std::make_shared<bool>(false);
   client_.read_inbox(
       {.after = InboxCursor{to_underlying(expected.message.cursor) - 1}, .limit = 1},

@@ -25,10 +25,11 @@ class NodeSession {
   void open();
   /// For a node that was killed at `kill_time`: reads what it had already written, then closes.
   void close(ScenarioTime kill_time);
-  /// A restored disk does not know the boots after its snapshot, so it would resume a cursor of
-  /// theirs from the start. The session returns to its last cursor of the snapshot's boot instead.
-  void handle_snapshot() { snapshot_query_.reset(); }
-  void handle_restore() { inbox_query_ = snapshot_query_.value_or(inbox_query_); }
+  /// `time` is that of the snapshot in the history.
+  void handle_snapshot(ScenarioTime time) { snapshot_time_ = time; }
+  /// Returns to the last message read before the snapshot, as the checks' model of the disk does.
+  /// The restored node may not know the boot of a later cursor, and would resume from the start.
+  void handle_restore();
   bool is_closed() const { return state_ == State::kClosed; }
 
   void send_message(const harness::Offer& offer, NodeId destination);
@@ -38,6 +39,11 @@ class NodeSession {
 
  private:
   enum class State { kClosed, kConnecting, kConnected };
+
+  struct TimedRead {
+    ScenarioTime time;
+    InboxRead read;
+  };
 
   void connect();
   void handle_greeting(const client::Greeting& greeting);
@@ -59,10 +65,10 @@ class NodeSession {
   std::vector<std::function<void()>> waiting_requests_;
   std::size_t open_submit_count_ = 0;
   client::EventPosition event_position_;
-  client::InboxQuery inbox_query_{.follow = true};
-  /// Nullopt until the boot of the last snapshot has ended.
-  std::optional<client::InboxQuery> snapshot_query_;
-  std::optional<client::InboxItem> last_item_;
+  /// In time order. A restore removes those that it undoes.
+  std::vector<TimedRead> reads_;
+  ScenarioTime snapshot_time_{};
+  bool is_last_read_lost_ = false;
   std::set<std::pair<NodeId, MessageId>> unsettled_;
 };
 

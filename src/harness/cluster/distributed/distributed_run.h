@@ -21,6 +21,12 @@ struct MediumSettings {
   std::filesystem::path record_path;
 };
 
+/// Returns the time of a scenario's step in the merged history. Steps with one scheduled time are
+/// spaced out, so that an observation can lie between them.
+constexpr ScenarioTime get_step_time(ScenarioTime scheduled_time, std::size_t step_index) {
+  return scheduled_time + static_cast<Duration::rep>(step_index) * 2us;
+}
+
 /// Refuses a run that has already ended, and events that need more than one participant's state.
 [[nodiscard]] Result<> check_distributed_run(const harness::Scenario& scenario,
                                              const RunIdentity& identity);

@@ -27,7 +27,7 @@ class HostRun final : private TimelineHandler {
     FIELDMESH_TRY(loop_.run_for(run_.get_scenario().get_start_time() - clock_.get_time()));
     for (const RecordEntry& entry : earlier_entries) {
       if (const auto* event = std::get_if<HostEvent>(&entry)) {
-        step_count_ = event->step_count;
+        for (; step_count_ < event->step_count; ++step_count_) nodes_.track_step(take_past_step());
       } else {
         nodes_.track_observation(std::get<Observation>(entry));
       }
@@ -48,21 +48,28 @@ class HostRun final : private TimelineHandler {
   /// the nodes that the steps so far have not stopped.
   Result<std::vector<NodeIndex>> skip_to(ScenarioTime now) {
     while (run_.get_workload().get_next_time() < now) run_.get_workload().take_offer();
+    for (; run_.get_next_step_time() < now; ++step_count_) {
+      FIELDMESH_TRY(nodes_.update_disks(take_past_step()));
+    }
     std::map<NodeIndex, harness::NodeCondition> conditions;
-    while (run_.get_next_step_time() < now) {
-      const harness::Step& step = run_.take_step(now, {});
+    for (const harness::Step& step : run_.get_steps()) {
       for (const NodeIndex node : step.nodes) conditions[node].apply_step(step);
-      if (run_.get_steps().size() <= step_count_) continue;
-      FIELDMESH_TRY(nodes_.update_disks(step));
-      ++step_count_;
     }
     std::vector<NodeIndex> nodes = own_nodes_;
     std::erase_if(nodes, [&](NodeIndex node) { return conditions[node].is_stopped; });
     return nodes;
   }
 
+  const harness::Step& take_past_step() {
+    return run_.take_step(get_step_time(run_.get_next_step_time(), step_count_), {});
+  }
+
   Result<> execute_step(const harness::Step& step) override {
-    FIELDMESH_TRY(nodes_.execute_step(step));
+    harness::Step dated_step = step;
+    if (step.action == Action::kSnapshot) {
+      dated_step.time = get_step_time(step.scheduled_time, step_count_);  // As after the merge.
+    }
+    FIELDMESH_TRY(nodes_.execute_step(dated_step));
     ++step_count_;
     if (step.action == Action::kKill || step.action == Action::kRestart) {
       record_event(step.scheduled_time, HostEvent::Type::kStop, step.nodes);

@@ -15,12 +15,6 @@ using harness::Step;
 /// A host that first starts later than this after the cold start was without power until then.
 constexpr Duration kStartTolerance = 1s;
 
-/// Returns the time of a scenario's step in the merged history. Steps with one scheduled time are
-/// spaced out, so that an observation can lie between them.
-ScenarioTime get_step_time(ScenarioTime scheduled_time, std::size_t step_index) {
-  return scheduled_time + static_cast<Duration::rep>(step_index) * 2us;
-}
-
 bool has_valid_indices(const RecordEntry& entry, NodeIndex node_count) {
   if (const auto* event = std::get_if<HostEvent>(&entry)) {
     return std::ranges::all_of(event->nodes, [&](NodeIndex node) { return node < node_count; });
