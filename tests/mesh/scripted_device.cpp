@@ -42,9 +42,12 @@ void ScriptedDevice::handle_frame(const ReceivedFrame& received) {
   if (is_handshake(frame->header.type))
     return handshake_.handle_frame(*frame, received.snr_db, received.received_at);
   Neighbor* sender = find_session(frame->header.source);
-  if (sender == nullptr || frame->header.type != FrameType::kStatus) return;
+  const bool is_packet = frame->header.type == FrameType::kPacket;
+  if (sender == nullptr || (!is_packet && frame->header.type != FrameType::kStatus)) return;
   const auto opened = links_.cipher.open_frame(*sender, *frame);
-  const auto status = opened ? parse_status(opened->payload) : std::nullopt;
+  if (!opened) return;
+  if (is_packet) return received_packets.push_back(parse_packet(opened->payload).value());
+  const auto status = parse_status(opened->payload);
   if (status && status->is_query) querying_neighbors_.insert(sender->index);
 }
 

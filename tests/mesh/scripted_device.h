@@ -3,6 +3,7 @@
 #include "core/epoch/key_offer.h"
 #include "core/link/handshake.h"
 #include "core/link/links.h"
+#include "core/routing/packet.h"
 #include "mesh/node_device.h"
 
 namespace fieldmesh::test {
@@ -30,6 +31,7 @@ class ScriptedDevice final : public TestDevice, private Observer, private LinkLi
   void send_offer(NodeDevice& receiver, ByteView order);
 
   std::size_t started_session_count = 0;
+  std::vector<Packet> received_packets;
 
  private:
   void handle_frame(const ReceivedFrame& received) override;

@@ -1,0 +1,161 @@
+// The decisions of one production relay between scripted neighbours.
+#include <gmock/gmock.h>
+
+#include "core/routing/beacon.h"
+#include "mesh/scripted_device.h"
+
+namespace fieldmesh::test {
+namespace {
+
+constexpr NodeId kRelayId{2};
+constexpr Cost kParentRank = 4 * kUnitCost;
+
+/// The relay has a child, and parents that advertise routes to pumps which do not exist.
+struct RelayMesh {
+  explicit RelayMesh(PowerMode power_mode = PowerMode::kAlwaysOn)
+      : relay(add_relay(power_mode)), child(add_neighbor(relay)) {}
+
+  NodeDevice& add_relay(PowerMode power_mode) {
+    mesh.settings.power_mode = power_mode;
+    return mesh.add_device<NodeDevice>(kRelayId);
+  }
+  ScriptedDevice& add_neighbor(const NodeDevice& node) {
+    auto& neighbor = mesh.add_device<ScriptedDevice>(NodeId{++last_id}, {node.id});
+    neighbor.request_session(node.id);
+    mesh.run_for(1s);
+    return neighbor;
+  }
+  void advertise_route(ScriptedDevice& parent, NodeDevice& node, Cost rank, Cost cost,
+                       NodeId pump_id = kMeshPumpId) {
+    RouteAdverts adverts;
+    adverts.push_back({pump_id, Distance(RouteSequence{1}, rank), cost});
+    parent.send_frame(node, FrameType::kRouteUpdate, encode_route_adverts(adverts));
+    mesh.run_for(100ms);
+  }
+  ScriptedDevice& add_parent(NodeDevice& node, Cost rank, Cost extra_cost = 0) {
+    ScriptedDevice& parent = add_neighbor(node);
+    advertise_route(parent, node, rank, rank + extra_cost);
+    return parent;
+  }
+  void send_upward_packet(NodeId pump_id = kMeshPumpId) {
+    const Packet packet{.origin = child.id,
+                        .destination = pump_id,
+                        .rank = kInfiniteCost - 1,
+                        .serial = static_cast<std::uint8_t>(++packet_count % kSerialCount)};
+    child.send_frame(relay, FrameType::kPacket, encode_packet(packet));
+  }
+
+  TestMesh mesh;
+  std::uint32_t last_id = 10;
+  std::size_t packet_count = 0;
+  NodeDevice& relay;
+  ScriptedDevice& child;
+};
+
+/// Excludes the relay's own packets.
+std::vector<NodeId> list_forwarded_destinations(const ScriptedDevice& parent) {
+  std::vector<NodeId> destinations;
+  for (const Packet& packet : parent.received_packets) {
+    if (packet.origin != kRelayId) destinations.push_back(packet.destination);
+  }
+  return destinations;
+}
+
+TEST(Relay, ServesUpwardFlowsRoundRobin) {
+  constexpr std::array kPumpIds{NodeId{101}, NodeId{102}, NodeId{103}};
+  for (const NodeId light_pump_id : kPumpIds) {
+    RelayMesh test;
+    ScriptedDevice& parent = test.add_neighbor(test.relay);
+    for (const NodeId pump_id : kPumpIds) {
+      test.advertise_route(parent, test.relay, kParentRank, kParentRank, pump_id);
+    }
+    // Two flows have two bursts each, all older than the only packet of the third.
+    for (const NodeId pump_id : kPumpIds) {
+      if (pump_id == light_pump_id) continue;
+      for (int count = 0; count < 8; ++count) test.send_upward_packet(pump_id);
+    }
+    test.send_upward_packet(light_pump_id);
+    test.mesh.run_for(1s);
+    std::vector<NodeId> destinations = list_forwarded_destinations(parent);
+    ASSERT_EQ(destinations.size(), 17U);
+    destinations.resize(9);  // One burst of each flow.
+    EXPECT_THAT(destinations, testing::Contains(light_pump_id));
+  }
+}
+
+TEST(Relay, TakesOnlyNarrowAlternatesOnACongestedChannel) {
+  const auto takes_alternate = [](bool is_congested, Cost extra_cost) {
+    RelayMesh test;
+    const ScriptedDevice& selected = test.add_parent(test.relay, kParentRank);
+    const ScriptedDevice& alternate = test.add_parent(test.relay, kParentRank, extra_cost);
+    test.mesh.is_channel_busy = is_congested;
+    test.mesh.run_for(60s);
+    test.mesh.disconnect_devices(test.relay.id, selected.id);
+    test.send_upward_packet();
+    test.mesh.run_for(100ms);  // The failing link is not suspect yet.
+    return !list_forwarded_destinations(alternate).empty();
+  };
+  EXPECT_TRUE(takes_alternate(false, 3 * kUnitCost));
+  EXPECT_FALSE(takes_alternate(false, 3 * kUnitCost + 1));
+  EXPECT_TRUE(takes_alternate(true, kUnitCost / 2));
+  EXPECT_FALSE(takes_alternate(true, kUnitCost / 2 + 1));
+}
+
+TEST(Relay, StaysAwakeForABusyRelayWithoutABacklog) {
+  const auto is_next_relay_awake = [](Duration packet_interval) {
+    RelayMesh test(PowerMode::kLow);
+    auto& next_relay = test.mesh.add_device<NodeDevice>(NodeId{3}, {test.relay.id});
+    test.add_parent(next_relay, kParentRank);
+    test.mesh.run_for(2 * kBootAwakeTime);
+    for (Duration elapsed{}; elapsed < 60s; elapsed += packet_interval) {
+      test.send_upward_packet();
+      test.mesh.run_for(packet_interval);
+    }
+    // The child advertises no load, so nothing keeps the first relay awake.
+    EXPECT_LT(test.relay.listen_settings.continuous_until, test.relay.get_time());
+    return next_relay.listen_settings.continuous_until > next_relay.get_time();
+  };
+  EXPECT_FALSE(is_next_relay_awake(50ms));  // A load of at most 80.
+  EXPECT_TRUE(is_next_relay_awake(25ms));
+}
+
+TEST(Relay, SendsNoPathNoticeBeyondRank24) {
+  const auto count_notices = [](Cost relay_rank) {
+    RelayMesh test;
+    const auto parent_rank = static_cast<Cost>(relay_rank - kUnitCost);
+    const ScriptedDevice& lost = test.add_parent(test.relay, parent_rank);
+    const ScriptedDevice& alternate = test.add_parent(test.relay, parent_rank, 4 * kUnitCost);
+    test.send_upward_packet();
+    test.mesh.run_for(100ms);
+    test.mesh.disconnect_devices(test.relay.id, lost.id);
+    test.send_upward_packet();
+    test.mesh.run_for(5s);
+    EXPECT_EQ(list_forwarded_destinations(alternate).size(), 1U);
+    return std::ranges::count(alternate.received_packets, PacketKind::kPathNotice, &Packet::kind);
+  };
+  EXPECT_EQ(count_notices(24 * kUnitCost), 1);
+  EXPECT_EQ(count_notices(24 * kUnitCost + 1), 0);
+}
+
+TEST(Relay, SendsABeaconAfterEvictingALinkInUse) {
+  const auto count_beacons_after_eviction = [](Duration idle_time) {
+    RelayMesh test;
+    for (std::size_t count = 1; count < kMaxSessionCount; ++count) test.add_neighbor(test.relay);
+    test.mesh.run_for(idle_time);
+    const auto count_beacons = [&] {
+      return test.mesh.find_sent_frames(FrameType::kBeacon, test.relay.id).size();
+    };
+    // After a periodic beacon, the next one is at least 6 s away.
+    test.mesh.sent_frames.clear();
+    while (count_beacons() == 0) test.mesh.run_for(100ms);
+    test.mesh.sent_frames.clear();
+    EXPECT_EQ(test.relay.get_status().neighbor_count, kMaxSessionCount);
+    EXPECT_NE(test.add_neighbor(test.relay).find_session(test.relay.id), nullptr);
+    return count_beacons();
+  };
+  EXPECT_EQ(count_beacons_after_eviction(20s), 1U);
+  EXPECT_EQ(count_beacons_after_eviction(kActivityTimeout - 20s), 0U);
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
