@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "core/routing/packet.h"
+#include "harness/check/evidence.h"
 #include "sim/simulated_mesh.h"
 
 namespace fieldmesh::harness {
@@ -69,6 +71,44 @@ TEST(AttackEffectTest, SinkholeAttractsRoutesUntilRevoked) {
   mesh.simulation.run_until(35s);
   EXPECT_EQ(count_routes_through_thief(), 0);
   EXPECT_THAT(mesh.run_and_check().violations, IsEmpty());
+}
+
+TEST(AttackEffectTest, TrafficRecoversFromForgedPathNoticesAfterTheRevocation) {
+  Scenario scenario =
+      take_value_or_throw(parse_scenario(build_theft_scenario(Attack::kImpersonate)));
+  scenario.traffic.commands_per_s = 4;
+  SimulatedMesh mesh(scenario);
+  // Notices are encrypted, but no other packet has their size.
+  Packet notice{.kind = PacketKind::kPathNotice};
+  notice.body.assign(encode_path_notice({}));
+  const std::size_t notice_body_size =
+      sizeof(std::uint32_t) + encode_packet(notice).size() + kTagBytes;
+  std::size_t relayed_count = 0;
+  mesh.simulation.set_drop_predicate([&](NodeId receiver, const Frame& frame) {
+    if (receiver == NodeId{1} && frame.header.source != kThief &&
+        frame.header.type == FrameType::kPacket && frame.body.size() == notice_body_size) {
+      ++relayed_count;
+    }
+    return false;
+  });
+  mesh.simulation.run_until(5s);
+  EXPECT_EQ(relayed_count, 0U);
+  mesh.simulation.run_until(25s);
+  EXPECT_GT(relayed_count, 20U);
+  mesh.simulation.run_until(30s);
+  relayed_count = 0;
+  EXPECT_THAT(mesh.run_and_check().violations, IsEmpty());
+  EXPECT_EQ(relayed_count, 0U);
+
+  std::size_t message_count = 0;
+  const Evidence evidence(*mesh.run, mesh.simulation.get_time(), /*read_lag=*/{});
+  for (const MessageRecord& message : evidence.messages) {
+    const NodeId controller = mesh.run->get_field().get_id(message.get_controller());
+    if (!message.is_accepted() || message.send_time < 30s || controller == kThief) continue;
+    ++message_count;
+    EXPECT_LT(message.delivery_time, message.send_time + 2s) << "message " << message.number;
+  }
+  EXPECT_GT(message_count, 40U);
 }
 
 TEST(AttackEffectTest, ThiefWithoutAttacksFollowsProtocolThroughRestart) {

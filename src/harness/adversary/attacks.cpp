@@ -120,6 +120,25 @@ AttackFrame forge_packet_origin(AttackContext& context, NodeId victim) {
                             build_upward_packet(context, draw_field_id(context)));
 }
 
+/// Blames a neighbour as a lost relay, in the name of any node. The notice is an orphan's, or
+/// reports the captured packet as stuck, which makes its pump send copies to such orphans.
+AttackFrame forge_path_notice(AttackContext& context, NodeId victim) {
+  const NodeId origin = draw_field_id(context);
+  Packet packet{.kind = PacketKind::kPathNotice,
+                .origin = origin,
+                .destination = get_pump_id(context, origin),
+                .rank = kInfiniteCost - 1,
+                .serial = static_cast<std::uint8_t>(context.draw_index(kSerialCount))};
+  PathNotice notice{.relay_id = context.draw_neighbor().value()};
+  const std::optional<Packet>& captured = context.captured_packet;
+  if (captured && captured->is_downward() && context.draw_index(2) == 0) {
+    packet.destination = captured->origin;
+    notice = {notice.relay_id, captured->destination, captured->serial};
+  }
+  packet.body.assign(encode_path_notice(notice));
+  return context.seal_frame(FrameType::kPacket, victim, encode_packet(packet));
+}
+
 /// A fresh hello with the recorded certificate of `source`.
 AttackFrame forge_hello(AttackContext& context, NodeId source, NodeId victim) {
   for (const ByteView bytes : list_key_frames(context, source)) {
@@ -340,7 +359,8 @@ std::vector<Tactic> list_tactics(Attack attack) {
     case Attack::kReplay:
       return {replay_neighbor_frame, replay_key_frame, replay_distant_frame, replay_order_chunk};
     case Attack::kImpersonate:
-      return {forge_neighbor_beacon, forge_link_source, forge_packet_origin, forge_neighbor_hello};
+      return {forge_neighbor_beacon, forge_link_source, forge_packet_origin, forge_path_notice,
+              forge_neighbor_hello};
     case Attack::kSinkhole:
       return {broadcast_false_routes, send_false_routes};
     case Attack::kForgeAck:
