@@ -103,3 +103,32 @@ random scenario. All five stay, because a violation in any of them is a defect.
 
 `OneOrderOf1000IdsOnDenseStrip/oqpsk_250k` takes 128 s without order broadcasts, so it tests them. It is
 not marginal: 31.7 to 33.7 s on 8 seeds, against 60 s. It does not depend on order notices (33.4 s).
+
+## The client's cursor after a restored snapshot
+
+A model that had not written 9008135 reviewed it. **Accepted in principle, and completed.** The node
+resumes at the lower of the client's cursor and its own at the restore, so no message stored after the
+restore can be skipped, and the checks' model of the disk still holds those from before the snapshot. The
+change therefore hides no duplicate that the earlier harness could tell from a second read. Three gaps
+remained:
+
+| Gap | Effect | Now |
+| --- | --- | --- |
+| Nothing read the restored messages, and any restore excused `inbox_durable`. | **A hidden loss.** A snapshot without its flash file passed. | The last message read before the snapshot must be there. Earlier ones are not read again, as after any restart. |
+| The cursor was that of the boot's end, while the model returns to the time of the snapshot. | A message stored before the copy and read after that time left the model, so its duplicate would pass. Found by reading; one run had such a read 0.7 ms after the snapshot's time. | The client returns to its last read before the snapshot's time in the history. |
+| A host that rejoined after a power loss did not recover the snapshot's cursor. | The false `exactly_once` that the commit was meant to remove | The host replays its steps along with its observations. |
+
+`test_restore_after_power_loss_is_checked_against_the_snapshot` shows the first and the third: with
+9008135 it reports a duplicate at the intact node, and nothing at the node that lost its messages.
+
+## Direct tests of relay mechanisms
+
+Each mechanism was switched off in turn. Of the 169 tests in `tests/mesh`, only the new one failed.
+
+| Switched off | Test in `relay_test.cpp` |
+| --- | --- |
+| Round-robin service, both to arrival order and to skipping only the last flow | `ServesUpwardFlowsRoundRobin` |
+| The narrow limit on alternates under congestion | `TakesOnlyNarrowAlternatesOnACongestedChannel` |
+| The backlog flag on trunk links | `StaysAwakeForABusyRelayWithoutABacklog` |
+| The rank limit of path notices | `SendsNoPathNoticeBeyondRank24` |
+| The beacon after an eviction | `SendsABeaconAfterEvictingALinkInUse` |
