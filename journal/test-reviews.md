@@ -121,6 +121,15 @@ remained:
 `test_restore_after_power_loss_is_checked_against_the_snapshot` shows the first and the third: with
 9008135 it reports a duplicate at the intact node, and nothing at the node that lost its messages.
 
+## Forged path notices
+
+`TrafficRecoversFromForgedPathNoticesAfterTheRevocation` first required that no notice reach the pump from
+5 s after the revocation. An unrelated change made it fail. A trace showed three genuine notices, from a
+relay whose queued commands had a reverse path through the thief and started one search a second. The
+assertion could not tell those from forged ones. The test now requires that the thief still sends notices,
+and `revoked_excluded` that none is accepted. The latency bound is unchanged. No second model has checked
+this replacement.
+
 ## Direct tests of relay mechanisms
 
 Each mechanism was switched off in turn. Of the 169 tests in `tests/mesh`, only the new one failed.

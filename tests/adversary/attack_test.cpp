@@ -83,10 +83,15 @@ TEST(AttackEffectTest, TrafficRecoversFromForgedPathNoticesAfterTheRevocation) {
   notice.body.assign(encode_path_notice({}));
   const std::size_t notice_body_size =
       sizeof(std::uint32_t) + encode_packet(notice).size() + kTagBytes;
+  std::size_t forged_count = 0;
   std::size_t relayed_count = 0;
   mesh.simulation.set_drop_predicate([&](NodeId receiver, const Frame& frame) {
-    if (receiver == NodeId{1} && frame.header.source != kThief &&
-        frame.header.type == FrameType::kPacket && frame.body.size() == notice_body_size) {
+    if (frame.header.type != FrameType::kPacket || frame.body.size() != notice_body_size) {
+      return false;
+    }
+    if (frame.header.source == kThief) {
+      ++forged_count;
+    } else if (receiver == NodeId{1}) {
       ++relayed_count;
     }
     return false;
@@ -96,9 +101,11 @@ TEST(AttackEffectTest, TrafficRecoversFromForgedPathNoticesAfterTheRevocation) {
   mesh.simulation.run_until(25s);
   EXPECT_GT(relayed_count, 20U);
   mesh.simulation.run_until(30s);
-  relayed_count = 0;
+  forged_count = 0;
+  // Honest nodes now send notices about the thief, so only `revoked_excluded` can tell that no
+  // forged one is accepted.
   EXPECT_THAT(mesh.run_and_check().violations, IsEmpty());
-  EXPECT_EQ(relayed_count, 0U);
+  EXPECT_GT(forged_count, 20U);
 
   std::size_t message_count = 0;
   const Evidence evidence(*mesh.run, mesh.simulation.get_time(), /*read_lag=*/{});
