@@ -141,6 +141,8 @@ inline constexpr RateLimit kReplayableHintRate{8, 20s};
 inline constexpr RateLimit kEpochHintRate{4, 30s};
 /// Unanswered probes for a key or route, per state. The burst lasts a minute.
 inline constexpr RateLimit kProbeRate{240, 4s};
+/// Probes that answer a weak beacon of a lower epoch, per state. Anyone can replay such a beacon.
+inline constexpr RateLimit kOutdatedBeaconRate{16, 30s};
 /// A link in use is queried after half of this time without an authenticated frame, and in a crowd,
 /// where beacons are rarer, after all of it.
 inline constexpr Duration kSilenceTimeout = 40s;

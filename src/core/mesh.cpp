@@ -43,6 +43,7 @@ Instant Mesh::run_timers() {
   deadline = std::min({deadline, reconciler_.run_timers(now), router_.run_timers(now),
                        reverse_paths_.run_timers(now)});
   link_prober_.set_has_route(routes_.get_routes()[0].is_reachable());
+  if (link_prober_.take_beacon_request()) advertiser_.send_probe_beacon();
   if (reconciler_.is_reconciled()) advertiser_.enable_adverts();
   deadline = std::min(deadline, start_next_transmission());
   return std::min(

@@ -80,6 +80,50 @@ TEST_F(LinkRecoveryTest, IsolatedNodeProbesTheSenderOfAnOffer) {
   EXPECT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
 }
 
+TEST_F(LinkRecoveryTest, NodeThatHearsNoKeyHolderSendsAnnouncedBeacons) {
+  rotate_without_leaf();
+  deliver_one_way_beacon(50);
+  mesh.sent_frames.clear();
+  int announced_count = 0;
+  for (const Instant end = mesh.get_time() + 40s; mesh.get_time() < end; mesh.run_for(1ms)) {
+    if (count_leaf_frames(FrameType::kBeacon) == 0) continue;
+    mesh.sent_frames.clear();
+    if (leaf.get_last_request().channel != kControlChannel) ++announced_count;
+  }
+  EXPECT_GE(announced_count, 8);
+}
+
+TEST_F(LinkRecoveryTest, IsolatedNodeSendsMoreBeaconsOnlyForAMinuteAfterItsBoot) {
+  set_link_connected(false);
+  leaf.restart_node();
+  mesh.sent_frames.clear();
+  mesh.run_for(64s);
+  EXPECT_GE(count_leaf_frames(FrameType::kBeacon), 16U);
+  mesh.sent_frames.clear();
+  mesh.run_for(64s);
+  EXPECT_LE(count_leaf_frames(FrameType::kBeacon), 10U);
+}
+
+TEST_F(LinkRecoveryTest, CongestedNodeAnswersABoundedNumberOfOutdatedBeaconsWithLongCalls) {
+  mesh.is_channel_busy = true;
+  relay.restart_node();  // Without a session, each answer is a hello.
+  rotate_without_leaf();
+  const FrameBuffer beacon = mesh.find_sent_frames(FrameType::kBeacon, leaf.id).back();
+  int answer_count = 0;
+  for (int count = 0; count < 40; ++count) {
+    relay.receive_frame(beacon, 9);
+    bool has_answered = false;
+    for (const Instant end = mesh.get_time() + 500ms; mesh.get_time() < end; mesh.run_for(1ms)) {
+      const TransmitRequest& request = relay.get_last_request();
+      has_answered |= request.destination == leaf.id && request.call_duration > Duration{} &&
+                      !mesh.find_sent_frames(FrameType::kHello, relay.id).empty();
+      mesh.sent_frames.clear();
+    }
+    if (has_answered) ++answer_count;
+  }
+  EXPECT_EQ(answer_count, kOutdatedBeaconRate.burst_count);
+}
+
 TEST_F(LinkRecoveryTest, ForgedEpochsCauseABoundedNumberOfProbes) {
   rotate_without_leaf();
   std::size_t initial_count = 0;

@@ -166,6 +166,16 @@ TEST_F(OrderBroadcastTest, SourceDoesNotListAStalledPartialOrder) {
   expect_common_key(300);
 }
 
+TEST_F(OrderBroadcastTest, SourceServesTheRequestThatFollowsItsProbeOfASilentLink) {
+  mesh.disconnect_devices(relay.id, leaf.id);
+  ASSERT_TRUE(pump.get_node().submit_order(sign_id_range(mesh.authority, 300)));
+  mesh.run_for(300s);
+  mesh.should_drop = [](const FrameHeader& header) { return header.type == FrameType::kBeacon; };
+  mesh.connect_devices(relay.id, leaf.id);
+  mesh.run_for(kBeaconInterval / 2 + 1s);
+  expect_common_key(300);
+}
+
 TEST_F(OrderBroadcastTest, ProbeFindsAHealedBridgeWithoutBeacons) {
   mesh.disconnect_devices(relay.id, leaf.id);
   ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{99})));

@@ -293,10 +293,11 @@ void Reconciler::transmit_next(Instant now) {
     schedule_.schedule_retry(index, environment_.get_reply_timeout());
   }
   // An answer is never a query, or two mismatched nodes would exchange them without a pause.
-  send_status(neighbor, queried_.contains(index) && !answering_.contains(index));
+  links_.transmitter.send_unicast(
+      neighbor, seal_statuses(neighbor, queried_.contains(index) && !answering_.contains(index)));
 }
 
-void Reconciler::send_status(Neighbor& neighbor, bool is_query) {
+Burst Reconciler::seal_statuses(Neighbor& neighbor, bool is_query) {
   const NeighborIndex index = neighbor.index;
   const RevocationState& state = keeper_.get_state();
   StatusMessage status{.is_query = is_query,
@@ -319,7 +320,7 @@ void Reconciler::send_status(Neighbor& neighbor, bool is_query) {
     status.order = order;
     frames.push_back(links_.cipher.seal_frame(neighbor, FrameType::kStatus, encode_status(status)));
   }
-  links_.transmitter.send_unicast(neighbor, frames);
+  return frames;
 }
 
 void Reconciler::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {

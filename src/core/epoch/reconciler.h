@@ -32,7 +32,9 @@ class Reconciler final : public FrameSource {
     schedule_.schedule_first(index, environment_.get_time());
   }
   /// Sends one query now, without retries. The Transmitter must be idle.
-  void send_query(Neighbor& neighbor) { send_status(neighbor, true); }
+  void send_query(Neighbor& neighbor) {
+    links_.transmitter.send_probe(neighbor, seal_statuses(neighbor, true));
+  }
   void handle_link_change(const Neighbor& neighbor, LinkState previous_state);
   void handle_state_change();
   void handle_key_adoption();
@@ -45,7 +47,7 @@ class Reconciler final : public FrameSource {
  private:
   bool receive_key(Neighbor& sender, const StatusMessage& status);
   void record_reported_state(NeighborIndex index, const StatusMessage& status);
-  void send_status(Neighbor& neighbor, bool is_query);
+  Burst seal_statuses(Neighbor& neighbor, bool is_query);
 
   void query_hinted_neighbor(Instant now);
   void check_liveness(Instant now);

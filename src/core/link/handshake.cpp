@@ -103,7 +103,8 @@ void Handshake::send_required_hello(const Neighbor& neighbor) {
   peer.demand = LinkDemand::kRequired;
   if (neighbor.sampled_at) peer.sampled_at = neighbor.sampled_at;
   // The margin for the drift of so old a phase is a whole sample interval.
-  send_hello(neighbor, peer.sampled_at.value_or(environment_.get_time() - 1h));
+  send_hello(neighbor, peer.sampled_at.value_or(environment_.get_time() - 1h),
+             neighbor.quality.is_weak() ? CallSeries::kLong : CallSeries::kShort);
 }
 
 void Handshake::handle_frame(const Frame& frame, std::int8_t snr_db, Instant received_at) {
@@ -191,7 +192,7 @@ void Handshake::transmit_next(Instant now) {
   if (neighbor.id == kNoNode) return;
   if (peer.pending_type == FrameType::kHello) {
     if (!has_capacity(neighbor.id, peer.demand) || !schedule_.admit_request(neighbor, now)) return;
-    return send_hello(neighbor, peer.sampled_at);
+    return send_hello(neighbor, peer.sampled_at, CallSeries::kShort);
   }
 
   Crypto& crypto = environment_.crypto;
@@ -213,10 +214,12 @@ void Handshake::transmit_next(Instant now) {
   // Only some attempts allow for a peer that senses no congestion and sleeps.
   const bool is_peer_awake =
       is_contended_answer(peer) && schedule_.get_attempt_count(neighbor.index) % 3 != 0;
-  send_frame(neighbor, frame, is_peer_awake ? std::nullopt : peer.sampled_at);
+  send_frame(neighbor, frame, is_peer_awake ? std::nullopt : peer.sampled_at,
+             peer.is_weak_answer() ? CallSeries::kLong : CallSeries::kShort);
 }
 
-void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> call_at) {
+void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> call_at,
+                           CallSeries series) {
   Peer& peer = peers_[neighbor.index];
   peer.is_solicited = true;
   FrameBuffer frame =
@@ -227,14 +230,14 @@ void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> call
       .write_u8(to_underlying(peer.demand))
       .write_u16(transmitter_.encode_own_phase(peer.sampled_at))
       .write_bytes(compute_session_name(neighbor));
-  send_frame(neighbor, frame, call_at);
+  send_frame(neighbor, frame, call_at, series);
 }
 
 void Handshake::send_frame(const Neighbor& neighbor, const FrameBuffer& frame,
-                           std::optional<Instant> sampled_at) {
+                           std::optional<Instant> sampled_at, CallSeries series) {
   // A busy carrier delays a hello, which falsifies the phase in it. So both ends stay awake.
   if (environment_.channel.is_congested()) transmitter_.stay_awake_for_exchange();
-  transmitter_.send_handshake(neighbor, frame, sampled_at);
+  transmitter_.send_handshake(neighbor, frame, sampled_at, series);
 }
 
 void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {

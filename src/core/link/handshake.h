@@ -72,9 +72,9 @@ class Handshake final : public FrameSource {
 
   void handle_hello(const Frame& frame, std::int8_t snr_db, Instant received_at);
   void handle_proof(const Frame& frame, std::int8_t snr_db);
-  void send_hello(const Neighbor& neighbor, std::optional<Instant> call_at);
+  void send_hello(const Neighbor& neighbor, std::optional<Instant> call_at, CallSeries series);
   void send_frame(const Neighbor& neighbor, const FrameBuffer& frame,
-                  std::optional<Instant> sampled_at);
+                  std::optional<Instant> sampled_at, CallSeries series);
   /// Such a frame is retried sooner and more often, because a new handshake would cost more.
   bool is_contended_answer(const Peer& peer) const;
   unsigned get_attempt_limit(const Peer& peer) const;

@@ -27,6 +27,10 @@ constexpr std::uint16_t kMaxLastHopBackoffSlotCount = 64;
 constexpr std::uint8_t kPriorityAttemptCount = 12;
 constexpr Duration kRecentUseTime = 2s;
 constexpr int kMaxWeakCallCount = 6;
+/// What CallSeries::kLong adds to each attempt, and the least announcement to Audience::kCongested.
+constexpr int kLongSeriesWindows = 8;
+/// Fewer failures in a key exchange usually mean that the neighbour was busy.
+constexpr unsigned kLongSeriesFailureCount = 2;
 constexpr int kMaxSampleMultiplier = 4;
 /// After this many failures, a neighbour that should be awake is called at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
@@ -99,6 +103,29 @@ void Transmitter::prioritize_request(const Neighbor& neighbor, Direction directi
 
 void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames, Flow flow,
                                Direction direction) {
+  TransmitRequest request = build_unicast_request(neighbor, frames, flow, direction);
+  if (neighbor.quality.is_weak() &&
+      neighbor.quality.get_failure_count() >= kLongSeriesFailureCount &&
+      is_key_exchange(neighbor, FrameType{frames[0][0]})) {
+    extend_calls(request);
+  }
+  start_transmit(request);
+}
+
+void Transmitter::send_probe(const Neighbor& neighbor, const Burst& frames) {
+  TransmitRequest request =
+      build_unicast_request(neighbor, frames, kControlFlow, Direction::kNotDownward);
+  if (neighbor.quality.is_weak()) extend_calls(request);
+  start_transmit(request);
+}
+
+void Transmitter::extend_calls(TransmitRequest& request) const {
+  request.call_duration += kLongSeriesWindows * environment_.get_sample_window();
+  raise_attempt_count(request);
+}
+
+TransmitRequest Transmitter::build_unicast_request(const Neighbor& neighbor, const Burst& frames,
+                                                   Flow flow, Direction direction) {
   TransmitRequest request = build_request(neighbor, frames);
   request.flow = flow;
   prioritize_request(neighbor, direction, request);
@@ -116,15 +143,16 @@ void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames, Fl
     request.call_duration += repeat_count * environment_.get_sample_window();
   }
   if (neighbor.state == LinkState::kMismatched) raise_attempt_count(request);
-  start_transmit(request);
+  return request;
 }
 
 void Transmitter::send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
-                                 std::optional<Instant> sampled_at) {
+                                 std::optional<Instant> sampled_at, CallSeries series) {
   TransmitRequest request = build_request(neighbor, {&frame, 1});
   aim_at_sample(sampled_at, environment_.get_sample_interval(),
                 neighbor.quality.get_failure_count() + 3, request);
   raise_attempt_count(request);
+  if (series == CallSeries::kLong) extend_calls(request);
   start_transmit(request);
 }
 
@@ -178,8 +206,11 @@ void Transmitter::send_broadcast(const Burst& frames, Audience audience) {
                           .max_attempt_count = kMaxAttemptCount};
   request.call_duration = audience == Audience::kAwake ? 2 * environment_.get_sample_window()
                                                        : environment_.get_sample_interval();
+  if (audience == Audience::kCongested && !environment_.is_low_power()) {
+    request.call_duration = kLongSeriesWindows * environment_.get_sample_window();
+  }
   if (request.call_duration > Duration{}) request.channel = draw_data_channel();
-  if (audience == Audience::kAllInPhase && listen_settings_.continuous_until != kNever) {
+  if (audience >= Audience::kAllInPhase && listen_settings_.continuous_until != kNever) {
     // The frame starts one interval after the first announcement ends: early in a sample window.
     request.start = get_base_schedule();
     request.start->anchor -= environment_.settings.profile.turnaround;

@@ -28,6 +28,12 @@ enum class Audience : std::uint8_t {
   kAwake,       // Announced briefly, so that concurrent broadcasts use different channels.
   kAll,         // In low power, the frame is announced for a whole sample interval.
   kAllInPhase,  // The same, timed so that the frame's arrival reveals the sender's sample phase.
+  kCongested,   // As kAllInPhase, and announced even if receivers are always on.
+};
+
+enum class CallSeries : std::uint8_t {
+  kShort,
+  kLong,  // For a weak link into a congested neighbourhood, where 1 call in 30 may be answered.
 };
 
 enum class Direction : std::uint8_t {
@@ -43,9 +49,11 @@ class Transmitter {
   void send_unicast(const Neighbor& neighbor, const Burst& frames, Flow flow = kControlFlow,
                     Direction direction = Direction::kNotDownward);
   void send_unicast(const Neighbor& neighbor, const FrameBuffer& frame);
+  /// As send_unicast(), with CallSeries::kLong on a weak link.
+  void send_probe(const Neighbor& neighbor, const Burst& frames);
   /// Aims at `sampled_at`, even for a pump, so that the frame's arrival is a reference for phases.
   void send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
-                      std::optional<Instant> sampled_at);
+                      std::optional<Instant> sampled_at, CallSeries series = CallSeries::kShort);
   void send_broadcast(const Burst& frames, Audience audience);
   void send_broadcast(const FrameBuffer& frame, Audience audience);
   void cancel_transmit();
@@ -82,6 +90,9 @@ class Transmitter {
   void aim_at_sample(std::optional<Instant> sampled_at, Duration interval, unsigned failure_count,
                      TransmitRequest& request) const;
   TransmitRequest build_request(const Neighbor& neighbor, std::span<const FrameBuffer> frames);
+  TransmitRequest build_unicast_request(const Neighbor& neighbor, const Burst& frames, Flow flow,
+                                        Direction direction);
+  void extend_calls(TransmitRequest& request) const;
   int get_sample_multiplier(std::uint8_t load) const;
   /// On a congested channel, favours the frames that take load off it.
   void prioritize_request(const Neighbor& neighbor, Direction direction,

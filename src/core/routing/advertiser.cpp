@@ -1,5 +1,7 @@
 #include "core/routing/advertiser.h"
 
+#include <utility>
+
 namespace fieldmesh {
 namespace {
 
@@ -37,6 +39,11 @@ void Advertiser::trigger_beacon(Duration max_delay) {
   if (beacon_at_ > earliest + max_delay) {
     beacon_at_ = earliest + environment_.draw_delay(max_delay / 4, max_delay);
   }
+}
+
+void Advertiser::send_probe_beacon() {
+  beacon_at_ = {};
+  next_audience_ = Audience::kCongested;
 }
 
 void Advertiser::send_update(NeighborIndex neighbor) {
@@ -80,7 +87,7 @@ void Advertiser::transmit_beacon(Instant now) {
   }
   links_.transmitter.send_broadcast(encode_beacon(environment_.crypto, environment_.own_id,
                                                   links_.keys.get_adopted_key(), beacon),
-                                    Audience::kAllInPhase);
+                                    std::exchange(next_audience_, Audience::kAllInPhase));
 }
 
 Duration Advertiser::get_crowd_delay() const {

@@ -17,6 +17,8 @@ class Advertiser final : public FrameSource {
   void enable_adverts();
   /// Sends a beacon within `max_delay`, subject to a rate limit, and repeats it with backoff.
   void trigger_beacon(Duration max_delay);
+  /// Sends a beacon now, announced so that it also reaches a congested neighbourhood.
+  void send_probe_beacon();
   void send_update(NeighborIndex neighbor);
 
   Instant get_transmit_deadline() const override {
@@ -37,6 +39,7 @@ class Advertiser final : public FrameSource {
   RouteAdverts collect_adverts(std::size_t page_index);
 
   bool is_enabled_ = false;
+  Audience next_audience_ = Audience::kAllInPhase;
   Instant beacon_at_;
   NeighborSchedule updates_;
   Environment& environment_;

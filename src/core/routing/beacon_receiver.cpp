@@ -27,6 +27,9 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   prober_.record_beacon(frame.header.source, beacon->epoch, received,
                         find_need(sender, *beacon, is_authentic));
+  if (!is_authentic && compare_epoch(*beacon) < 0) {
+    prober_.record_outdated_beacon(frame.header.source, received);
+  }
   const bool is_same_boot = sender == nullptr || beacon->boot_id == sender->session.boot_id;
   // In a crowd, a sender that is behind hears enough newer beacons to catch up by itself.
   if (!is_authentic && is_same_boot && environment_.crowd.is_crowded() &&
