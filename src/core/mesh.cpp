@@ -166,7 +166,7 @@ Duration Mesh::estimate_round_trip(NodeId pump) const {
 
 void Mesh::set_controller_count(std::size_t count) {
   routes_.get_routes()[0].controller_count =
-      static_cast<std::uint16_t>(std::min<std::size_t>(count, UINT16_MAX));
+      static_cast<std::uint16_t>(std::min<std::size_t>(count, PumpLoad::kMaxControllerCount));
 }
 
 std::optional<Duration> Mesh::find_overload_share(Duration offer_interval) const {
@@ -175,8 +175,8 @@ std::optional<Duration> Mesh::find_overload_share(Duration offer_interval) const
       (environment_.is_low_power() ? kLowPowerMessageAirtimes : kAlwaysOnMessageAirtimes);
   const auto get_share = [&](const Route& route) { return route.controller_count * message_time; };
   const auto needs_priority = [&](const Route& route) {
-    return route.cost <= kMaxSharedAirCost * kUnitCost && route.controller_count > 0 &&
-           get_share(route) <= offer_interval;
+    return route.cost <= kMaxSharedAirCost * kUnitCost &&
+           environment_.get_time() < route.delayed_until && get_share(route) <= offer_interval;
   };
   const Duration share = get_share(routes_.get_routes()[0]);
   if (share <= offer_interval || std::ranges::none_of(routes_.get_routes(), needs_priority))

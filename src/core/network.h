@@ -46,8 +46,11 @@ class Network {
   virtual Duration get_channel_delay() const = 0;
   /// Pumps only: sets the count that the pump's route adverts carry.
   virtual void set_controller_count(std::size_t count) = 0;
+  /// Pumps only: a controller's readings are late. The pump's adverts say so for a while.
+  virtual void report_delay() = 0;
   /// If one message per `offer_interval` from each controller overloads this node's pump but not
-  /// another one nearby, returns the interval at which they would just fill its capacity.
+  /// another one nearby, which reports a delay, returns the interval at which they would just fill
+  /// its capacity.
   virtual std::optional<Duration> find_overload_share(Duration offer_interval) const = 0;
 
  protected:

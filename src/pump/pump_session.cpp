@@ -132,6 +132,7 @@ void PumpSession::record_contact(const UpHeader& header, const RevocationState& 
   record_->state_digest = state.digest;
   writes_.stage_controller(controller_, *record_);
   sender_.reset_backoff();
+  if (header.is_delayed) context_.network.report_delay();
 }
 
 void PumpSession::handle_control(const UpHeader& header, ByteView payload) {

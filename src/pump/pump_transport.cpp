@@ -34,19 +34,19 @@ void PumpTransport::handle_state_change() {
   recent_states_.push_front(context_.revocations.get_state());
   if (recent_states_.size() > kRecentStateCount) recent_states_.pop_back();
   writes_.discard_revoked_messages();
-  unrevoked_count_ = 0;
+  revoked_count_ = 0;
   for (auto& [controller, session] : sessions_) {
-    if (!context_.is_either_revoked(controller)) {
-      ++unrevoked_count_;
-    } else if (session.get_sender().get_queued_count() > 0) {
+    if (!context_.is_either_revoked(controller)) continue;
+    ++revoked_count_;
+    if (session.get_sender().get_queued_count() > 0) {
       session.get_sender().fail_queued_commands();
       schedule_sender(controller, kNever);
     }
   }
-  context_.network.set_controller_count(unrevoked_count_);
 }
 
 void PumpTransport::run_timers() {
+  context_.network.set_controller_count(sessions_.size() - revoked_count_);
   if (writes_.get_deadline() <= context_.clock.get_time()) std::ignore = writes_.commit_writes();
   const bool is_committed = writes_.get_deadline() == kNever;
   if (is_committed) {
@@ -104,9 +104,7 @@ std::vector<ControllerStatus> PumpTransport::list_controllers() const {
 }
 
 PumpSession& PumpTransport::get_or_create_session(NodeId controller) {
-  const auto [entry, is_new] = sessions_.try_emplace(controller, context_, writes_, controller);
-  if (is_new) context_.network.set_controller_count(++unrevoked_count_);
-  return entry->second;
+  return sessions_.try_emplace(controller, context_, writes_, controller).first->second;
 }
 
 tl::expected<MessageId, SendError> PumpTransport::send_command(NodeId destination, MessageKind kind,

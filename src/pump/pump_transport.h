@@ -76,7 +76,7 @@ class PumpTransport {
   ReplyQueue replies_;
   std::map<NodeId, PumpSession> sessions_;
   /// Of `sessions_`.
-  std::size_t unrevoked_count_ = 0;
+  std::size_t revoked_count_ = 0;
   /// Newest first.
   std::deque<RevocationState> recent_states_;
   /// The sessions whose replies wait for the next commit.

@@ -158,6 +158,29 @@ TEST_F(InsiderTest, ReplayedFrameIsDropped) {
   EXPECT_EQ(relay.get_drop_count(DropReason::kReplay), initial_count + 1);
 }
 
+TEST_F(InsiderTest, DelayFlagSpreadsAtOnceAndEndsWithoutItsSource) {
+  constexpr NodeId kOtherPumpId{100};
+  const auto get_advertised_load = [&] {
+    const FrameBuffer bytes = mesh.find_sent_frames(FrameType::kBeacon, leaf.id).back();
+    const Beacon beacon = parse_beacon(parse_frame(bytes).value()).value();
+    const auto* advert = std::ranges::find(beacon.adverts, kOtherPumpId, &RouteAdvert::pump_id);
+    return advert != beacon.adverts.end() ? advert->load : PumpLoad{};
+  };
+  RouteAdverts adverts(std::array{RouteAdvert{kOtherPumpId, {RouteSequence{1}, 0}, 0, {7}}});
+  insider.send_frame(relay, FrameType::kRouteUpdate, encode_route_adverts(adverts));
+  mesh.run_for(30s);
+  EXPECT_EQ(get_advertised_load().controller_count, 7);
+  EXPECT_FALSE(get_advertised_load().is_delayed);
+
+  adverts[0].load.is_delayed = true;
+  insider.send_frame(relay, FrameType::kRouteUpdate, encode_route_adverts(adverts));
+  mesh.run_for(500ms);
+  EXPECT_TRUE(get_advertised_load().is_delayed);
+  mesh.run_for(75s);
+  EXPECT_EQ(get_advertised_load().controller_count, 7);
+  EXPECT_FALSE(get_advertised_load().is_delayed);
+}
+
 TEST_F(InsiderTest, FakePumpsLeaveTheBeaconsAfterTheRevocation) {
   for (const std::uint32_t first_id : {100, 200}) {
     insider.send_frame(relay, FrameType::kRouteUpdate,

@@ -65,6 +65,7 @@ class FakePath {
   std::vector<Datagram> history;
   /// As the pump has last set it.
   std::size_t controller_count = 0;
+  std::size_t delay_report_count = 0;
 
  private:
   Clock& clock_;
@@ -91,6 +92,7 @@ class FakeNetwork final : public Network {
   Duration get_receipt_delay() const override { return path_.settings.receipt_delay; }
   Duration get_channel_delay() const override { return path_.settings.channel_delay; }
   void set_controller_count(std::size_t count) override { path_.controller_count = count; }
+  void report_delay() override { ++path_.delay_report_count; }
   std::optional<Duration> find_overload_share(Duration /*offer_interval*/) const override {
     return path_.settings.overload_share;
   }

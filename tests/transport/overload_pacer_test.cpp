@@ -19,7 +19,37 @@ class OverloadPacerTest : public SessionTest {
   }
 };
 
-TEST_F(OverloadPacerTest, PathWithoutQueueingIsNotPaced) { EXPECT_EQ(count_deliveries(60s), 60U); }
+TEST_F(OverloadPacerTest, RateReachesTheOfferedOneWithoutQueueing) {
+  count_deliveries(120s);
+  EXPECT_EQ(pump.read_numbers().size(), 120U);
+}
+
+TEST_F(OverloadPacerTest, SlowClientIsNeitherPacedNorReported) {
+  path.settings.overload_share = 100s;
+  path.settings.latency = 20s;
+  for (int index = 0; index < 20; ++index) {
+    controller.send_messages(1);
+    run_for(15s);
+  }
+  EXPECT_EQ(pump.read_numbers().size(), 19U);
+  EXPECT_EQ(path.delay_report_count, 0U);
+}
+
+TEST_F(OverloadPacerTest, BacklogIsReportedToThePumpUntilItClears) {
+  path.settings.overload_share.reset();
+  controller.transport->set_battery_percent(73);
+  count_deliveries(30s);
+  EXPECT_EQ(path.delay_report_count, 0U);
+  path.settings.latency = 4s;
+  count_deliveries(30s);
+  EXPECT_GT(path.delay_report_count, 0U);
+  EXPECT_EQ(pump.transport->list_controllers().at(0).battery_percent, 73);
+  path.settings.latency = 50ms;
+  count_deliveries(30s);
+  path.delay_report_count = 0;
+  count_deliveries(30s);
+  EXPECT_EQ(path.delay_report_count, 0U);
+}
 
 TEST_F(OverloadPacerTest, LongRoundTripsLowerTheRateBelowTheShare) {
   path.settings.latency = 2s;
@@ -59,8 +89,10 @@ TEST_F(OverloadPacerTest, PumpCountsItsUnrevokedControllersAcrossARestart) {
   EXPECT_EQ(path.controller_count, 1U);
   path.controller_count = 0;
   pump.restart_node();
+  run_for(1s);
   EXPECT_EQ(path.controller_count, 1U);
   revoke_node(kControllerId);
+  run_for(1s);
   EXPECT_EQ(path.controller_count, 0U);
 }
 

@@ -133,7 +133,10 @@ RouteAdverts Advertiser::collect_adverts(std::size_t page_index) {
   RouteAdverts adverts;
   for (const Route& route : get_page(page_index)) {
     if (route.distance != Distance{})
-      adverts.push_back({route.pump_id, route.distance, route.cost, route.controller_count});
+      adverts.push_back({route.pump_id,
+                         route.distance,
+                         route.cost,
+                         {route.controller_count, environment_.get_time() < route.delayed_until}});
   }
   return adverts;
 }

@@ -3,6 +3,8 @@
 namespace fieldmesh {
 namespace {
 
+constexpr std::uint16_t kDelayedFlag = PumpLoad::kMaxControllerCount + 1;
+
 Bytes<6> encode_sequence(RouteSequence sequence) {
   return encode_integer<6>(to_underlying(sequence));
 }
@@ -10,6 +12,11 @@ Bytes<6> encode_sequence(RouteSequence sequence) {
 RouteSequence read_sequence(Reader& reader) {
   const RouteSequence first = get_first_sequence(Epoch{reader.read_u24()});
   return RouteSequence{to_underlying(first) | reader.read_u24()};
+}
+
+PumpLoad read_load(Reader& reader) {
+  const std::uint16_t bits = reader.read_u16();
+  return {static_cast<std::uint16_t>(bits % kDelayedFlag), (bits & kDelayedFlag) != 0};
 }
 
 }  // namespace
@@ -22,7 +29,7 @@ LinkPayload encode_route_adverts(const RouteAdverts& adverts) {
         .write_bytes(encode_sequence(advert.distance.get_sequence()))
         .write_u16(advert.distance.get_rank())
         .write_u16(advert.cost)
-        .write_u16(advert.controller_count);
+        .write_u16(advert.load.controller_count | (advert.load.is_delayed ? kDelayedFlag : 0));
   }
   return payload;
 }
@@ -39,7 +46,7 @@ std::optional<RouteAdverts> parse_route_adverts(ByteView bytes) {
   while (reader.get_remaining_size() > 0 && !adverts.full()) {
     const RouteAdvert advert{reader.read_node_id(),
                              Distance{read_sequence(reader), reader.read_u16()}, reader.read_u16(),
-                             reader.read_u16()};
+                             read_load(reader)};
     if (advert.pump_id == kNoNode) return std::nullopt;
     adverts.push_back(advert);
   }

@@ -38,13 +38,22 @@ class Distance {
   std::uint64_t value_ = 0;
 };
 
+/// What the controllers of other pumps need to know to leave this one enough airtime.
+struct PumpLoad {
+  static constexpr std::uint16_t kMaxControllerCount = 0x7FFF;
+
+  /// The unrevoked controllers that the pump knows.
+  std::uint16_t controller_count = 0;
+  /// One of them has recently reported that its readings are late.
+  bool is_delayed = false;
+};
+
 struct RouteAdvert {
   NodeId pump_id{};
   Distance distance;
   /// The current cost, which may exceed the rank. kInfiniteCost retracts the route.
   Cost cost = kInfiniteCost;
-  /// The unrevoked controllers that the pump knows.
-  std::uint16_t controller_count = 0;
+  PumpLoad load;
 };
 
 inline constexpr std::size_t kRouteAdvertBytes = 15;

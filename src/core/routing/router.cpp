@@ -9,6 +9,10 @@ constexpr Duration kSequenceRefreshInterval = 10min;
 constexpr std::size_t kMaxUnicastNeighborCount = 10;
 /// Half the cost of a marginal link. A route that falls by this much has left one.
 constexpr Cost kMarginalCost = 64 * kUnitCost;
+/// Pacing removes the delay that causes it, so each end of a report risks another delay.
+constexpr Duration kDelayReportTime = 2min;
+/// Longer than the beacon interval on a congested channel.
+constexpr Duration kDelayHoldTime = 30s;
 /// A link is stalled once it has been mismatched for one to two of these intervals.
 constexpr Duration kStallCheckInterval = 4s;
 
@@ -63,12 +67,27 @@ void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts)
     if (route == nullptr) continue;
     if (!is_own(*route)) {
       if (table_.record_advert(*route, sender.index, advert)) update_route(*route);
-      if (route->is_reachable() && route->next_hop == sender.index)
-        route->controller_count = advert.controller_count;
+      record_load(*route, sender, advert);
     } else if (advert.distance.get_sequence() > route->distance.get_sequence()) {
       schedule_sequence(get_next(advert.distance.get_sequence()));  // From before a restart.
     }
   }
+}
+
+void Router::record_load(Route& route, const Neighbor& sender, const RouteAdvert& advert) {
+  // Only feasible neighbours count, so a report cannot circle after the pump has ended it.
+  if (advert.cost == kInfiniteCost || !advert.distance.is_better_than(route.distance)) return;
+  if (route.next_hop == sender.index) route.controller_count = advert.load.controller_count;
+  if (advert.load.is_delayed) extend_delay(route, kDelayHoldTime);
+}
+
+void Router::report_delay() { extend_delay(get_home_route(), kDelayReportTime); }
+
+void Router::extend_delay(Route& route, Duration duration) {
+  const Instant now = environment_.get_time();
+  if (now >= route.delayed_until && route.cost <= kMaxSharedAirCost * kUnitCost)
+    advertiser_.trigger_beacon(environment_.get_reply_timeout());
+  route.delayed_until = now + duration;
 }
 
 bool Router::is_acceptable(const RouteAdvert& advert, const Route* route) const {

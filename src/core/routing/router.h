@@ -24,6 +24,9 @@ class Router final : public FrameSource {
   /// Marks the route of an upward packet active, and corrects a sender whose adverts are stale.
   void validate_hop(const Neighbor& sender, const Packet& packet);
 
+  /// As in Network.
+  void report_delay();
+
   void update_link_cost(const Neighbor& neighbor);
   /// Applies `corroboration` to the link, unless failures are mostly collisions.
   void corroborate_failures(Neighbor& neighbor, Corroboration corroboration);
@@ -47,6 +50,8 @@ class Router final : public FrameSource {
   bool is_own(const Route& route) const { return route.pump_id == environment_.own_id; }
   bool is_acceptable(const RouteAdvert& advert, const Route* route) const;
   void handle_request(const Neighbor& sender, const RouteRequest& request);
+  void record_load(Route& route, const Neighbor& sender, const RouteAdvert& advert);
+  void extend_delay(Route& route, Duration duration);
   void update_route(Route& route);
   /// True if the route has no feasible next hop, or an unfeasible one that is considerably cheaper.
   bool is_starved(const Route& route) const;

@@ -104,8 +104,12 @@ void ControllerSession::ignore_last_reject() {
 void ControllerSession::send_segment(SegmentType type, MessageId id, ByteView payload,
                                      SegmentPriority priority) {
   const StateDigest& digest = context_.revocations.get_state().digest;
-  const UpHeader header{type, static_cast<std::uint16_t>(next_counter_++),
-                        truncate_sequence(id.sequence), battery_percent_, digest[0]};
+  const UpHeader header{type,
+                        static_cast<std::uint16_t>(next_counter_++),
+                        truncate_sequence(id.sequence),
+                        battery_percent_,
+                        digest[0],
+                        is_delayed_};
   const Segment segment = seal_up_segment(context_.crypto, *keys_, header, {digest, id}, payload);
   transmit_segment(segment, priority);
   sent_segments_[header.counter % sent_segments_.size()] = {last_sent_at_, make_reject(segment),

@@ -63,6 +63,7 @@ class ControllerSession {
   /// Returns the time since the segment with `counter` was sent, if it is among the latest.
   std::optional<Duration> get_segment_age(std::uint32_t counter) const;
 
+  void set_delayed(bool is_delayed) { is_delayed_ = is_delayed; }
   void set_battery_percent(std::optional<std::uint8_t> percent);
 
  private:
@@ -97,6 +98,7 @@ class ControllerSession {
   unsigned promotion_count_ = 0;
   Instant last_sent_at_{};
   std::uint8_t battery_percent_ = kUnknownBatteryPercent;
+  bool is_delayed_ = false;
 };
 
 /// The interval over which the controllers at this one's distance from the pump spread an action.

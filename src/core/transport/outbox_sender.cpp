@@ -120,6 +120,7 @@ Instant OutboxSender::get_deadline() const {
 }
 
 void OutboxSender::send_next_segment() {
+  session_.set_delayed(pacer_.is_delayed(outbox_.get_queued_count()));
   const std::size_t in_flight_count = window_.get_in_flight_count();
   if (get_send_time() > context_.clock.get_time()) {
     if (in_flight_count > 0) return handle_timeout();

@@ -10,14 +10,17 @@ namespace {
 
 constexpr std::uint8_t kMinOfferCount = 3;
 constexpr std::uint8_t kAveragedOfferCount = 16;
+/// A slower client gets too few round trips to adapt its rate within a message's deadline.
+constexpr Duration kMaxOfferInterval = 10s;
+/// Beyond the receipt delay, a backlog of this age is reported to the pump.
+constexpr Duration kMaxBacklogAge = 3s;
 /// Beyond the receipt delay, a round trip of more than these has waited in a queue.
 constexpr Duration kMaxQueueingDelay = 1500ms;
 constexpr Duration kMaxDelayPerHop = 100ms;
 /// A channel delay of this length shows that calls collide, even if this route has no queue.
 constexpr Duration kMaxChannelDelay = 1500ms;
-/// The first decrease goes straight to this rate, because the queues are already full.
-constexpr float kMaxDecreasedRate = 0.25F;
 constexpr float kMinRate = 0.05F;
+constexpr float kMaxRate = 64;
 /// The messages of one burst report the same queue.
 constexpr Duration kMinDecreaseInterval = 2s;
 /// The rate grows by one share in this time, or doubles if that is more.
@@ -26,6 +29,12 @@ constexpr Duration kIncreaseTime = 20s;
 constexpr Duration kMaxBurstPause = 15s;
 
 }  // namespace
+
+bool OverloadPacer::is_delayed(std::size_t queued_count) const {
+  const Duration backlog_age = (static_cast<std::int64_t>(queued_count) - 1) * offer_interval_;
+  return is_frequent_sender() &&
+         backlog_age > context_.network.get_receipt_delay() + kMaxBacklogAge;
+}
 
 void OverloadPacer::record_offer() {
   const Instant now = context_.clock.get_time();
@@ -50,20 +59,25 @@ void OverloadPacer::record_send(bool has_more) {
 }
 
 void OverloadPacer::record_round_trip(std::optional<Duration> round_trip) {
-  if (!find_share()) return;
   const Instant now = context_.clock.get_time();
   const std::chrono::duration<float> elapsed = now - std::exchange(adjusted_at_, now);
-  if (round_trip && !is_queueing(*round_trip)) {
+  if (!find_share()) {
+    rate_ = kInitialRate;
+  } else if (round_trip && !is_queueing(*round_trip)) {
     const float increase = std::min(elapsed / kIncreaseTime, 1.0F) * std::max(rate_, 1.0F);
     rate_ = std::min(rate_ + increase, kMaxRate);
   } else if (now >= decreased_at_ + kMinDecreaseInterval) {
     decreased_at_ = now;
-    rate_ = std::clamp(rate_ / 2, kMinRate, kMaxDecreasedRate);
+    rate_ = std::clamp(rate_ / 2, kMinRate, kInitialRate);
   }
 }
 
+bool OverloadPacer::is_frequent_sender() const {
+  return offer_count_ >= kMinOfferCount && offer_interval_ < kMaxOfferInterval;
+}
+
 std::optional<Duration> OverloadPacer::find_share() const {
-  if (offer_count_ < kMinOfferCount) return std::nullopt;
+  if (!is_frequent_sender()) return std::nullopt;
   return context_.network.find_overload_share(offer_interval_);
 }
 

@@ -1,21 +1,23 @@
 // Leaves the air to a nearby pump that is within its capacity.
 //
 // Backpressure gives every flow an equal turn, but an overloaded pump's traffic keeps all queues
-// and the control channel full. Its controllers therefore slow down at the first sign of queueing,
-// and those of the other pump do not.
+// and the control channel full. Once the other pump's controllers report a delay, those of the
+// overloaded pump slow down for as long as they see queueing.
 #pragma once
 
 #include "core/transport/transport_context.h"
 
 namespace fieldmesh {
 
-/// Has no effect unless Network::find_overload_share() returns a value.
+/// Delays no message unless Network::find_overload_share() returns a value.
 class OverloadPacer {
  public:
   explicit OverloadPacer(const TransportContext& context) : context_(context) {}
 
   /// The earliest time for the next message.
   Instant get_send_time() const { return burst_count_ == 0 ? send_at_ : Instant{}; }
+  /// True if a client that sends often has offered these unacknowledged messages too long ago.
+  bool is_delayed(std::size_t queued_count) const;
 
   /// The client has added a message to the outbox.
   void record_offer();
@@ -25,8 +27,10 @@ class OverloadPacer {
   void record_round_trip(std::optional<Duration> round_trip);
 
  private:
-  static constexpr float kMaxRate = 64;
+  /// The rate at the start and after queueing. It is low because the queues are already full.
+  static constexpr float kInitialRate = 0.25F;
 
+  bool is_frequent_sender() const;
   std::optional<Duration> find_share() const;
   bool is_queueing(Duration round_trip) const;
 
@@ -38,7 +42,7 @@ class OverloadPacer {
   Instant adjusted_at_{};
   Instant decreased_at_{};
   /// In multiples of this controller's equal share of its pump's capacity.
-  float rate_ = kMaxRate;
+  float rate_ = kInitialRate;
   std::uint8_t offer_count_ = 0;
   std::uint8_t burst_count_ = 0;
 };

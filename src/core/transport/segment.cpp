@@ -5,6 +5,8 @@
 namespace fieldmesh {
 namespace {
 
+/// The top bit of the battery level.
+constexpr std::uint8_t kDelayedFlag = 0x80;
 constexpr std::size_t kHeaderBytes = 6;
 static_assert(kHeaderBytes + kTagBytes == kSegmentOverheadBytes);
 
@@ -88,7 +90,7 @@ Segment seal_up_segment(Crypto& crypto, const SessionKeys& keys, const UpHeader&
       .write_u8(to_underlying(header.type))
       .write_u16(header.counter)
       .write_u8(header.sequence_bits)
-      .write_u8(header.battery_percent)
+      .write_u8(header.battery_percent | (header.is_delayed ? kDelayedFlag : 0))
       .write_u8(header.state_hint);
   append_sealed(crypto, keys.up, encode_binding(binding), payload, segment);
   return segment;
@@ -96,8 +98,10 @@ Segment seal_up_segment(Crypto& crypto, const SessionKeys& keys, const UpHeader&
 
 std::optional<UpHeader> parse_up_header(ByteView segment) {
   Reader reader(segment);
-  const UpHeader header{SegmentType{reader.read_u8()}, reader.read_u16(), reader.read_u8(),
-                        reader.read_u8(), reader.read_u8()};
+  UpHeader header{SegmentType{reader.read_u8()}, reader.read_u16(), reader.read_u8(),
+                  reader.read_u8(), reader.read_u8()};
+  header.is_delayed = (header.battery_percent & kDelayedFlag) != 0;
+  header.battery_percent %= kDelayedFlag;
   if (header.type < SegmentType::kUpControl || header.type > SegmentType::kProbe ||
       !has_valid_size(segment, kHeaderBytes)) {
     return std::nullopt;

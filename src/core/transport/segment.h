@@ -50,7 +50,7 @@ constexpr std::uint8_t truncate_sequence(SequenceNumber sequence) {
 
 // ---- Upward ----
 
-inline constexpr std::uint8_t kUnknownBatteryPercent = 0xFF;
+inline constexpr std::uint8_t kUnknownBatteryPercent = 0x7F;
 
 struct UpHeader {
   SegmentType type{};
@@ -59,6 +59,8 @@ struct UpHeader {
   std::uint8_t sequence_bits = 0;
   std::uint8_t battery_percent = kUnknownBatteryPercent;
   std::uint8_t state_hint = 0;  // The first byte of UpBinding::state_digest.
+  /// OverloadPacer::is_delayed().
+  bool is_delayed = false;
 };
 
 /// Authenticated, but not sent.
