@@ -86,7 +86,12 @@ void CommandSender::send_next_segment(const ControllerRecord& record) {
     if (++unanswered_count_ > kMaxCommandRepeatCount) position_.reset();
   }
   const Command& command = get_command(window_.get_in_flight_count());
-  send_segment(is_sendable(command) ? seal_command(record.keys, command) : seal_request(record));
+  const bool needs_request = !is_sendable(command);
+  if (needs_request) send_segment(seal_request(record));
+  // A controller that has answered will probably open the stream. Without waiting for that, each
+  // queued stream of a pump that restarted several times takes one round trip instead of two.
+  if (!needs_request || (position_ && can_seal(command)))
+    send_segment(seal_command(record.keys, command));
   window_.record_send();
 }
 
@@ -104,9 +109,12 @@ const Command& CommandSender::get_command(std::size_t index) const {
 }
 
 bool CommandSender::is_sendable(const Command& command) const {
-  return position_ == get_head() && command.id.stream == get_head().stream &&
-         (command.kind != MessageKind::kValve ||
-          controller_clock_.is_fresh(context_.clock.get_time()));
+  return position_ == get_head() && command.id.stream == get_head().stream && can_seal(command);
+}
+
+bool CommandSender::can_seal(const Command& command) const {
+  return command.kind != MessageKind::kValve ||
+         controller_clock_.is_fresh(context_.clock.get_time());
 }
 
 bool CommandSender::has_unsent_segment() const {

@@ -37,6 +37,8 @@ class CommandSender {
   const Command& get_command(std::size_t index) const;
   /// True if `command` can be sent without a request and its answer first.
   bool is_sendable(const Command& command) const;
+  /// False for a valve command whose deadline needs a new sample of the controller's clock.
+  bool can_seal(const Command& command) const;
   bool has_unsent_segment() const;
   void settle_head(MessageState state);
   Segment seal_request(const ControllerRecord& record) const;

@@ -36,6 +36,19 @@ TEST_F(EarlyMessageTest, OnlyFourMessagesPrecedeTheAnswer) {
   EXPECT_EQ(pump.read_numbers(), make_numbers(0, 10));
 }
 
+TEST_F(EarlyMessageTest, EachFurtherCommandStreamTakesOneRoundTrip) {
+  constexpr MessageNumber kStreamCount = 6;
+  path.settings.is_reachable = false;
+  for (MessageNumber count = 0; count < kStreamCount; ++count) {
+    pump.restart_node();
+    pump.send_messages(1);
+  }
+  path.settings.is_reachable = true;
+  // The first stream takes two, because a restarted pump does not know the controller's position.
+  run_for((kStreamCount + 1) * 2 * path.settings.latency + kReachabilityPollInterval);
+  EXPECT_EQ(controller.read_numbers(), make_numbers(0, kStreamCount));
+}
+
 TEST_F(EarlyMessageTest, MessagesThatOvertakeTheRequestAreNotSentAgain) {
   std::vector<Datagram> segments = capture_first_segments(4);
   std::reverse(segments.begin(), segments.end());
