@@ -13,6 +13,8 @@ constexpr Cost kMarginalCost = 64 * kUnitCost;
 constexpr Duration kDelayReportTime = 2min;
 /// Longer than the beacon interval on a congested channel.
 constexpr Duration kDelayHoldTime = 30s;
+/// A link of 9 dB or less, or one that needs two transmissions per frame.
+constexpr Cost kWeakLinkCost = 2 * kUnitCost;
 /// A link is stalled once it has been mismatched for one to two of these intervals.
 constexpr Duration kStallCheckInterval = 4s;
 
@@ -66,7 +68,11 @@ void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts)
     }
     if (route == nullptr) continue;
     if (!is_own(*route)) {
-      if (table_.record_advert(*route, sender.index, advert)) update_route(*route);
+      if (table_.record_advert(*route, sender.index, advert)) {
+        if (advert.cost == kInfiniteCost && route->next_hop == sender.index)
+          discard_weak_fallbacks(*route);
+        update_route(*route);
+      }
       record_load(*route, sender, advert);
     } else if (advert.distance.get_sequence() > route->distance.get_sequence()) {
       schedule_sequence(get_next(advert.distance.get_sequence()));  // From before a restart.
@@ -88,6 +94,17 @@ void Router::extend_delay(Route& route, Duration duration) {
   if (now >= route.delayed_until && route.cost <= kMaxSharedAirCost * kUnitCost)
     advertiser_.trigger_beacon(environment_.get_reply_timeout());
   route.delayed_until = now + duration;
+}
+
+void Router::discard_weak_fallbacks(Route& route) {
+  const NeighborSet fallbacks = table_.find_feasible(route, route.distance);
+  for (const NeighborIndex index : fallbacks) {
+    if (table_.get_link_cost(index) < kWeakLinkCost) return;
+  }
+  for (const NeighborIndex index : fallbacks) {
+    std::ignore = table_.record_advert(route, index, {.pump_id = route.pump_id});
+    advertiser_.send_update(index);  // It answers the retraction if it still has the route.
+  }
 }
 
 bool Router::is_acceptable(const RouteAdvert& advert, const Route* route) const {

@@ -52,6 +52,9 @@ class Router final : public FrameSource {
   void handle_request(const Neighbor& sender, const RouteRequest& request);
   void record_load(Route& route, const Neighbor& sender, const RouteAdvert& advert);
   void extend_delay(Route& route, Duration duration);
+  /// After a retraction by the next hop, discards the feasible adverts if all are from weak links.
+  /// They are probably stale too, and their retractions can take seconds.
+  void discard_weak_fallbacks(Route& route);
   void update_route(Route& route);
   /// True if the route has no feasible next hop, or an unfeasible one that is considerably cheaper.
   bool is_starved(const Route& route) const;
