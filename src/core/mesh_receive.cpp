@@ -89,6 +89,8 @@ void Mesh::dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db) {
       return forwarder_.handle_confirmation(frame);
     case FrameType::kPacket:
       return forwarder_.handle_packet(frame);
+    case FrameType::kConfirmingPacket:
+      return forwarder_.handle_confirming_packet(frame);
     case FrameType::kReceipts:
       return receipt_relay_.handle_batch(frame);
     default:

@@ -9,6 +9,8 @@ namespace {
 
 using State = QueuedPacket::State;
 
+constexpr FlowMask kDetourMask = to_mask(kDetourFlow);
+
 class PacketQueueTest : public testing::Test {
  protected:
   static constexpr NodeId kOtherPumpId{2};
@@ -55,6 +57,18 @@ TEST_F(PacketQueueTest, EvictsUnroutableThenDiscardableThenUnconfirmedPackets) {
   EXPECT_TRUE(has_packet(ready));
 }
 
+TEST_F(PacketQueueTest, BacklogRefusesDetours) {
+  fill_queue(5);
+  EXPECT_EQ(get_refused_flows(), 0U);
+  fill_queue(6);
+  EXPECT_EQ(get_refused_flows(), kDetourMask);
+}
+
+TEST_F(PacketQueueTest, OwnPacketsDoNotEvictUnconfirmedOnes) {
+  fill_queue(kCapacity, State::kUnconfirmed);
+  EXPECT_FALSE(queue.has_own_capacity());
+}
+
 TEST_F(PacketQueueTest, ReadingEvictsAPathNotice) {
   const std::uint8_t notice = push_packet(State::kReady, PacketKind::kPathNotice);
   fill_queue(kCapacity);
@@ -79,17 +93,17 @@ TEST_F(PacketQueueTest, EarlySegmentEvictsNoReadyPacket) {
 TEST_F(PacketQueueTest, BackpressureRefusesOnlyFlowsThatHaveTheirShare) {
   const FlowMask downward_flow = to_mask(get_pump_flow(kMeshPumpId, /*is_downward=*/true));
   fill_queue(7);
-  EXPECT_EQ(get_refused_flows(), 0U);
+  EXPECT_EQ(get_refused_flows(), kDetourMask);
   push_packet();
-  EXPECT_EQ(get_refused_flows(), upward_flow);
+  EXPECT_EQ(get_refused_flows(), kDetourMask | upward_flow);
   for (int count = 0; count < 6; ++count) push_packet(State::kReady, PacketKind::kDownward);
-  EXPECT_EQ(get_refused_flows(), upward_flow);
+  EXPECT_EQ(get_refused_flows(), kDetourMask | upward_flow);
   push_packet(State::kReady, PacketKind::kDownward);
-  EXPECT_EQ(get_refused_flows(), upward_flow | downward_flow);
+  EXPECT_EQ(get_refused_flows(), kDetourMask | upward_flow | downward_flow);
   queue.erase_if([](const QueuedPacket& queued) { return queued.packet.serial == 0; });
-  EXPECT_EQ(get_refused_flows(), upward_flow | downward_flow);
+  EXPECT_EQ(get_refused_flows(), kDetourMask | upward_flow | downward_flow);
   queue.erase_if([](const QueuedPacket& queued) { return queued.packet.serial == 1; });
-  EXPECT_EQ(get_refused_flows(), downward_flow);
+  EXPECT_EQ(get_refused_flows(), kDetourMask | downward_flow);
 }
 
 TEST_F(PacketQueueTest, OnlyDelayedPacketsForTheOwnPumpLimitOwnPackets) {
@@ -125,7 +139,7 @@ TEST_F(PacketQueueTest, SmallBacklogCountsOnlyAfterACongestion) {
 TEST_F(PacketQueueTest, UnconfirmedPacketsCauseBackpressureAndUnroutableOnesDoNot) {
   fill_queue(kCapacity - kMaxBurstFrameCount, State::kUnconfirmed);
   fill_queue(kCapacity, State::kUnroutable);
-  EXPECT_EQ(get_refused_flows(), 0U);
+  EXPECT_EQ(get_refused_flows(), kDetourMask);
   push_packet(State::kUnconfirmed);
   EXPECT_EQ(get_refused_flows(), ~(to_mask(kControlFlow) | to_mask(kReceiptFlow)));
 }

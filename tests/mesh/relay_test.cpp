@@ -1,6 +1,7 @@
 // The decisions of one production relay between scripted neighbours.
 #include <gmock/gmock.h>
 
+#include "core/link/confirmer.h"
 #include "core/routing/beacon.h"
 #include "mesh/scripted_device.h"
 
@@ -44,6 +45,29 @@ struct RelayMesh {
                         .serial = static_cast<std::uint8_t>(++packet_count % kSerialCount)};
     child.send_frame(relay, FrameType::kPacket, encode_packet(packet));
   }
+  void send_downward_packet(ScriptedDevice& parent) {
+    const Packet packet{.kind = PacketKind::kDownward,
+                        .origin = kMeshPumpId,
+                        .destination = child.id,
+                        .serial = static_cast<std::uint8_t>(++packet_count % kSerialCount)};
+    parent.send_frame(relay, FrameType::kPacket, encode_packet(packet));
+  }
+  /// The child sends one burst of a backlog, and asks for its confirmation.
+  void send_confirmable_burst() {
+    for (std::uint8_t serial = 0; serial < kMaxBurstFrameCount; ++serial) {
+      child.send_frame(relay, FrameType::kPacket,
+                       encode_packet({.origin = child.id,
+                                      .destination = kMeshPumpId,
+                                      .rank = kInfiniteCost - 1,
+                                      .is_confirmable = true,
+                                      .has_backlog = true,
+                                      .serial = serial}));
+      mesh.run_for(1ms);
+    }
+  }
+  std::size_t count_relay_frames(FrameType type) const {
+    return mesh.find_sent_frames(type, relay.id).size();
+  }
 
   TestMesh mesh;
   std::uint32_t last_id = 10;
@@ -59,6 +83,13 @@ std::vector<NodeId> list_forwarded_destinations(const ScriptedDevice& parent) {
     if (packet.origin != kRelayId) destinations.push_back(packet.destination);
   }
   return destinations;
+}
+
+/// Runs until `parent` has received the first burst, for at most 1 s.
+void run_until_forwarded(TestMesh& mesh, const ScriptedDevice& parent) {
+  for (int step = 0; step < 10'000 && list_forwarded_destinations(parent).empty(); ++step) {
+    mesh.run_for(100us);
+  }
 }
 
 TEST(Relay, ServesUpwardFlowsRoundRobin) {
@@ -81,6 +112,108 @@ TEST(Relay, ServesUpwardFlowsRoundRobin) {
     destinations.resize(9);  // One burst of each flow.
     EXPECT_THAT(destinations, testing::Contains(light_pump_id));
   }
+}
+
+TEST(Relay, DownwardBacklogDoesNotStarveTheUpwardFlow) {
+  RelayMesh test;
+  ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
+  for (int count = 0; count < 8; ++count) test.send_downward_packet(parent);
+  test.send_upward_packet();
+  run_until_forwarded(test.mesh, parent);
+  EXPECT_LE(test.child.received_packets.size(), kMaxBurstFrameCount);
+  EXPECT_EQ(list_forwarded_destinations(parent).size(), 1U);
+}
+
+TEST(Relay, ForwardsAnIncomingBurstAsOneBurst) {
+  RelayMesh test;
+  const ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
+  // Each frame arrives while the radio still holds the request for the earlier ones.
+  for (std::size_t count = 0; count < kMaxBurstFrameCount; ++count) {
+    test.send_upward_packet();
+    test.mesh.run_for(100us);
+  }
+  run_until_forwarded(test.mesh, parent);
+  EXPECT_EQ(list_forwarded_destinations(parent).size(), kMaxBurstFrameCount);
+}
+
+TEST(Relay, LimitsTheBackoffWindowOfPackets) {
+  RelayMesh test;
+  test.add_parent(test.relay, kParentRank);
+  test.send_upward_packet();
+  test.mesh.run_for(100us);
+  EXPECT_EQ(test.relay.get_last_request().max_backoff_slot_count, 64);
+}
+
+TEST(Relay, ConfirmsABurstOfABacklogOnce) {
+  RelayMesh test;
+  test.add_parent(test.relay, kParentRank);
+  test.send_confirmable_burst();
+  test.mesh.run_for(20ms);
+  EXPECT_EQ(test.count_relay_frames(FrameType::kConfirmation), 1U);
+}
+
+TEST(Relay, ConfirmsSeparatelyOnlyIfTheConfirmingPacketFails) {
+  for (const bool is_connected : {true, false}) {
+    RelayMesh test;
+    ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
+    test.send_confirmable_burst();
+    if (!is_connected) test.mesh.disconnect_devices(test.relay.id, test.child.id);
+    test.send_downward_packet(parent);
+    test.mesh.run_for(200ms);
+    EXPECT_GT(test.count_relay_frames(FrameType::kConfirmingPacket), 0U);
+    EXPECT_EQ(test.count_relay_frames(FrameType::kConfirmation) == 0, is_connected);
+  }
+}
+
+TEST(Relay, AppliesBothPartsOfAConfirmingPacket) {
+  RelayMesh test;
+  const ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
+  LinkPayload payload = encode_confirmation({.reports_loss = true});
+  test.child.send_frame(test.relay, FrameType::kConfirmingPacket,
+                        ByteView(payload).first(kConfirmationBytes - 1));
+  EXPECT_EQ(test.relay.get_drop_count(DropReason::kMalformed), 1U);
+
+  Writer(payload).write_bytes(encode_packet(
+      {.origin = test.child.id, .destination = kMeshPumpId, .rank = kInfiniteCost - 1}));
+  test.child.send_frame(test.relay, FrameType::kConfirmingPacket, payload);
+  test.mesh.run_for(2ms);
+  ASSERT_EQ(list_forwarded_destinations(parent).size(), 1U);
+  EXPECT_TRUE(parent.received_packets.back().is_confirmable);
+}
+
+TEST(Relay, LosesNoDownwardPacketInALossBurstThatMakesTheLinkSuspect) {
+  RelayMesh test(PowerMode::kLow);
+  ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
+  test.mesh.disconnect_devices(test.relay.id, test.child.id);
+  const FlowMask downward_flow = to_mask(get_pump_flow(kMeshPumpId, /*is_downward=*/true));
+  for (Duration elapsed{}; elapsed < kLinkSuspicionTimeout * 3 / 2; elapsed += 10ms) {
+    if ((test.relay.listen_settings.refused_flows & downward_flow) == 0)
+      test.send_downward_packet(parent);
+    test.mesh.run_for(10ms);
+  }
+  test.mesh.connect_devices(test.relay.id, test.child.id);
+  test.mesh.run_for(1s);
+  EXPECT_EQ(test.child.received_packets.size(), test.packet_count);
+}
+
+TEST(Relay, RetractsARouteThatOnlyAWeakLinkStillAdvertises) {
+  const auto keeps_route = [](std::int8_t fallback_snr_db) {
+    RelayMesh test;
+    ScriptedDevice& selected = test.add_parent(test.relay, kParentRank);
+    auto& fallback = test.mesh.add_device<ScriptedDevice>(NodeId{20});
+    test.mesh.connect_devices(fallback.id, test.relay.id, fallback_snr_db);
+    fallback.request_session(test.relay.id);
+    test.mesh.run_for(kWeakLinkDelay + 5s);
+    test.advertise_route(fallback, test.relay, kParentRank, kParentRank);
+    test.advertise_route(selected, test.relay, kParentRank, kInfiniteCost);
+    const bool has_route = !test.relay.get_status().routes.empty();
+    // A fresh advert, such as the answer to the retraction, restores the route.
+    test.advertise_route(fallback, test.relay, kParentRank, kParentRank);
+    EXPECT_FALSE(test.relay.get_status().routes.empty());
+    return has_route;
+  };
+  EXPECT_TRUE(keeps_route(kGoodSnrDb));
+  EXPECT_FALSE(keeps_route(kGoodSnrDb - 1));
 }
 
 TEST(Relay, TakesOnlyNarrowAlternatesOnACongestedChannel) {

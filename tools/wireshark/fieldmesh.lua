@@ -191,6 +191,7 @@ local FRAME_TYPES = {
   [0x39] = { name = "receipts", header = "unicast", read_body = read_sealed_body },
   [0x3A] = { name = "route_update", header = "unicast", read_body = read_sealed_body },
   [0x3B] = { name = "route_request", header = "unicast", read_body = read_sealed_body },
+  [0x3C] = { name = "confirming_packet", header = "unicast", read_body = read_sealed_body },
 }
 
 local type_names = {}

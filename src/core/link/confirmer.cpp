@@ -40,6 +40,13 @@ void Confirmer::record_frame(const Neighbor& sender, Instant now) {
   if (!sender.session.replay_window.has_acknowledged_gap()) deferred_.erase(sender.index);
 }
 
+std::optional<Confirmation> Confirmer::take_delayed_confirmation(const Neighbor& neighbor) {
+  if (!delayed_.contains(neighbor.index)) return std::nullopt;
+  delayed_.erase(neighbor.index);
+  if (delayed_.empty()) release_at_ = kNever;
+  return Confirmation{neighbor.session.replay_window};
+}
+
 void Confirmer::transmit_next(Instant now) {
   if (now >= release_at_) {
     for (const NeighborIndex index : delayed_) pending_.insert(index);

@@ -17,6 +17,8 @@ struct Confirmation {
   bool is_query = false;
 };
 
+inline constexpr std::size_t kConfirmationBytes = 13;
+
 LinkPayload encode_confirmation(const Confirmation& confirmation);
 [[nodiscard]] std::optional<Confirmation> parse_confirmation(ByteView payload);
 
@@ -36,6 +38,9 @@ class Confirmer final : public FrameSource {
     delayed_.insert(sender.index);
     release_at_ = std::min(release_at_, deadline);
   }
+  /// Returns the delayed confirmation for `neighbor`, if any. The caller sends it with a packet,
+  /// and calls record_confirmable_packet() again if that frame fails.
+  std::optional<Confirmation> take_delayed_confirmation(const Neighbor& neighbor);
   void schedule_query(NeighborIndex index) {
     queried_.insert(index);
     pending_.insert(index);

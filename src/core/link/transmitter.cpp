@@ -18,6 +18,8 @@ constexpr std::uint8_t kMaxAttemptCount = 4;
 /// In a crowd, a failed call is usually a collision, and a prompt retry causes another.
 constexpr std::uint8_t kMaxCrowdAttemptCount = 2;
 constexpr unsigned kCrowdBackoffExponent = 3;
+/// Each visit restarts a backoff, so a busy relay would rarely finish a longer one.
+constexpr std::uint16_t kMaxTrafficBackoffSlotCount = 64;
 /// Backoff windows on a congested channel. A saturated pump is on the control channel only for the
 /// few slots between two visits, so it must call before its neighbours do.
 constexpr std::uint16_t kPumpBackoffSlotCount = 2;
@@ -37,7 +39,7 @@ constexpr unsigned kMaxAwakeFailureCount = 3;
 
 bool is_traffic(FrameType type) {
   return type == FrameType::kPacket || type == FrameType::kReceipts ||
-         type == FrameType::kConfirmation;
+         type == FrameType::kConfirmation || type == FrameType::kConfirmingPacket;
 }
 
 /// True if one end of the link may be waiting for an order or a key.
@@ -128,6 +130,8 @@ TransmitRequest Transmitter::build_unicast_request(const Neighbor& neighbor, con
                                                    Flow flow, Direction direction) {
   TransmitRequest request = build_request(neighbor, frames);
   request.flow = flow;
+  if (is_traffic(FrameType{frames[0][0]}) && !environment_.crowd.is_crowded())
+    request.max_backoff_slot_count = kMaxTrafficBackoffSlotCount;
   prioritize_request(neighbor, direction, request);
   is_callee_assumed_awake_ = environment_.is_low_power() && !neighbor.is_pump &&
                              environment_.get_time() < neighbor.awake_until;

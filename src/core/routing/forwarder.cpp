@@ -9,6 +9,9 @@ namespace {
 using State = QueuedPacket::State;
 
 constexpr int kConfirmationReplyTimeouts = 4;
+/// The sender of a backlog needs its queue entries back. This delay still outlasts its burst, and
+/// usually the wait for a packet in the other direction that can carry the confirmation.
+constexpr int kBacklogConfirmationContentionTimes = 4;
 constexpr std::uint8_t kMaxQueryCount = 6;
 /// Reaches the orphan's siblings that have had no packet to send, and so have not noticed the loss.
 constexpr std::uint16_t kOrphanSearchBudget = 32;
@@ -47,8 +50,10 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
   if (!packet) return environment_.count_drop(DropReason::kMalformed);
   if (packet->is_confirmable)
     confirmer_.record_confirmable_packet(
-        frame.sender, environment_.get_time() +
-                          (packet->has_backlog ? Duration{} : environment_.get_reply_timeout()));
+        frame.sender,
+        environment_.get_time() + (packet->has_backlog ? kBacklogConfirmationContentionTimes *
+                                                             environment_.get_contention_time()
+                                                       : environment_.get_reply_timeout()));
   if (is_revoked(*packet)) return environment_.count_drop(DropReason::kRevoked);
   const Instant now = environment_.get_time();
   frame.sender.used_at = now;
@@ -102,6 +107,16 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
   enqueue_packet(*packet);
 }
 
+void Forwarder::handle_confirming_packet(const AuthenticatedFrame& frame) {
+  const ByteView payload(frame.payload);
+  if (payload.size() < kConfirmationBytes) return environment_.count_drop(DropReason::kMalformed);
+  AuthenticatedFrame part = frame;
+  part.payload.assign(payload.first(kConfirmationBytes));
+  handle_confirmation(part);
+  part.payload.assign(payload.subspan(kConfirmationBytes));
+  handle_packet(part);
+}
+
 bool Forwarder::is_revoked(const Packet& packet) const {
   return revocations_.is_revoked(packet.origin) || revocations_.is_revoked(packet.destination) ||
          (packet.is_tunneled() && revocations_.is_revoked(packet.waypoint));
@@ -141,8 +156,25 @@ void Forwarder::deliver_packet(const Packet& packet) {
 }
 
 void Forwarder::enqueue_packet(const Packet& packet) {
+  // A burst is built when its first packet arrives, so each hop would split it in two. A node that
+  // has just received a frame is not in an exchange of its own, so cancelling wastes no airtime.
+  if (packet.origin != environment_.own_id && can_join_burst(packet))
+    links_.transmitter.cancel_transmit();
   queue_.push_packet(packet);
   transmit_at_ = {};
+}
+
+bool Forwarder::can_join_burst(const Packet& packet) const {
+  const auto is_in_flight = [](const QueuedPacket& queued) {
+    return queued.state == State::kInFlight;
+  };
+  const QueuedPacket* first = std::ranges::find_if(queue_, is_in_flight);
+  return first != queue_.end() &&
+         std::cmp_less(std::ranges::count_if(queue_, is_in_flight), kMaxBurstFrameCount) &&
+         first->packet.get_flow() == packet.get_flow() &&
+         first->packet.detour_target == packet.detour_target &&
+         (!packet.is_downward() ||
+          reverse_paths_.find_path(packet.destination) == &links_.neighbors[first->next_hop]);
 }
 
 void Forwarder::handle_route_change() {
@@ -193,12 +225,9 @@ void Forwarder::transmit_next(Instant now) {
 }
 
 int Forwarder::get_priority(const Packet& packet) const {
-  // Downward packets go first: they are few, and most of them answer a waiting controller.
-  if (packet.is_downward()) return kFlowCount;
-  // Upward flows are served round-robin, because the oldest packet is always that of an overloaded
+  // Flows are served round-robin, because the oldest packet is always that of an overloaded
   // pump. The last flow gets 0, and the one after it the highest value.
-  return (to_underlying(last_upward_flow_) + kFlowCount - to_underlying(packet.get_flow())) %
-         kFlowCount;
+  return (to_underlying(last_flow_) + kFlowCount - to_underlying(packet.get_flow())) % kFlowCount;
 }
 
 void Forwarder::end_unconfirmed_links(Instant now) {
@@ -252,7 +281,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
   const Flow flow = first.packet.get_flow();
   const bool ignores_backpressure = now - first.queued_at > kDeadlockDelay &&
                                     next_hops_.can_wait_form_cycle(first.packet, neighbor);
-  if (!first.packet.is_downward()) last_upward_flow_ = flow;
+  last_flow_ = flow;
   Flow call_flow = flow;
   Burst frames;
   for (QueuedPacket* queued = &first; queued != queue_.end() && !frames.full(); ++queued) {
@@ -277,7 +306,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
     queued->next_hop = neighbor.index;
     queued->query_count = 0;
     queued->frame_counter = neighbor.session.send_counter;
-    frames.push_back(links_.cipher.seal_frame(neighbor, FrameType::kPacket, encode_packet(packet)));
+    append_frame(frames, neighbor, packet);
     environment_.observer.on_packet_forwarded(packet.origin, packet.destination, neighbor.id);
     if (ignores_backpressure) break;  // The neighbour has little room.
   }
@@ -289,7 +318,26 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
       first.packet.is_downward() ? Direction::kDownward : Direction::kNotDownward);
 }
 
+void Forwarder::append_frame(Burst& frames, Neighbor& neighbor, const Packet& packet) {
+  LinkPayload payload = encode_packet(packet);
+  FrameType type = FrameType::kPacket;
+  if (payload.size() + kConfirmationBytes <= kMaxLinkPayloadBytes) {
+    if (const auto confirmation = confirmer_.take_delayed_confirmation(neighbor)) {
+      const LinkPayload body = std::exchange(payload, encode_confirmation(*confirmation));
+      Writer(payload).write_bytes(body);
+      type = FrameType::kConfirmingPacket;
+      confirming_frame_index_ = static_cast<std::uint8_t>(frames.size());
+    }
+  }
+  frames.push_back(links_.cipher.seal_frame(neighbor, type, payload));
+}
+
 void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
+  if (std::exchange(confirming_frame_index_, std::nullopt) >= result.acknowledged_count &&
+      neighbor != nullptr) {
+    confirmer_.record_confirmable_packet(
+        *neighbor, environment_.get_time() + environment_.get_contention_time());
+  }
   if (!environment_.identity.is_pump()) links_.load.count_packets(result.acknowledged_count);
   std::size_t burst_index = 0;
   bool is_detour_end = false;

@@ -24,6 +24,7 @@ class Forwarder final : public FrameSource {
 
   void handle_packet(const AuthenticatedFrame& frame);
   void handle_confirmation(const AuthenticatedFrame& frame);
+  void handle_confirming_packet(const AuthenticatedFrame& frame);
   /// A waiting packet may have a next hop now.
   void handle_route_change();
   /// Packets that a lost link or an ended session left unconfirmed are sent again.
@@ -40,6 +41,8 @@ class Forwarder final : public FrameSource {
   bool is_revoked(const Packet& packet) const;
   void deliver_packet(const Packet& packet);
   void enqueue_packet(const Packet& packet);
+  /// True if the burst that the radio holds has room for `packet`, and the same next hop.
+  bool can_join_burst(const Packet& packet) const;
   void send_notice(NodeId pump_id, const PathNotice& notice);
   /// Ends the links whose last query is unanswered. Forged acknowledgements can hide their failure.
   void end_unconfirmed_links(Instant now);
@@ -56,6 +59,8 @@ class Forwarder final : public FrameSource {
   /// Packets of a higher priority are sent first, and those of equal priority in order of arrival.
   int get_priority(const Packet& packet) const;
   void transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant now);
+  /// Seals `packet`, with the delayed confirmation for `neighbor` if that fits.
+  void append_frame(Burst& frames, Neighbor& neighbor, const Packet& packet);
 
   Instant transmit_at_ = kNever;
   PacketQueue queue_;
@@ -71,7 +76,9 @@ class Forwarder final : public FrameSource {
   NetworkClient& client_;
   NeighborSet upward_relays_;
   std::uint8_t next_serial_;
-  Flow last_upward_flow_{};
+  Flow last_flow_{};
+  /// The frame of the outstanding burst that carries a confirmation.
+  std::optional<std::uint8_t> confirming_frame_index_;
   DuplicateFilter duplicates_;
 };
 

@@ -21,7 +21,12 @@ struct NextHop {
   /// True if packets may wait for the link indefinitely. They must not cause backpressure, which
   /// would also stop the packets for other links.
   bool is_last_resort(bool is_downward) const {
-    return link != nullptr && ((link->is_marginal()) || (is_downward && link->is_avoided()));
+    if (link == nullptr) return false;
+    // Most suspect links recover, and meanwhile a busy flow would evict every waiting packet.
+    constexpr unsigned kLostLinkFailureCount = 32;
+    const bool may_recover =
+        link->is_suspect() && link->get_failure_count() < kLostLinkFailureCount;
+    return link->is_marginal() || (is_downward && link->is_avoided() && !may_recover);
   }
 
   bool exists() const { return neighbor != nullptr || retry_at != kNever; }

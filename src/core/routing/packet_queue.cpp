@@ -43,7 +43,7 @@ bool PacketQueue::has_own_capacity() const {
   const Flow own_flow = get_pump_flow(identity.is_pump() ? environment_.own_id : identity.pump_id,
                                       identity.is_pump());
   // A queue that other flows have filled still accepts the first packet of this one.
-  if (count_packets(is_unsent) >= packets_.capacity() * 7 / 8 &&
+  if (count_packets(is_in_custody) >= packets_.capacity() * 7 / 8 &&
       (get_held_flows() & to_mask(own_flow)) != 0)
     return false;
   const auto is_own = [this](const QueuedPacket& queued) {
@@ -148,6 +148,8 @@ void PacketQueue::update_backpressure() {
     refused = is_stalled ? get_held_flows() : kPacketFlows;
   } else if (custody_count > 1 && !environment_.identity.is_pump()) {
     refused = find_excess_flows();
+    // Beside both directions of a pump, detours would fill the queue, and it would drop packets.
+    if (custody_count >= kBacklogCount) refused |= to_mask(kDetourFlow);
   }
   transmitter_.set_refused_flows(kPacketFlows, refused);
 }

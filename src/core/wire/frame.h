@@ -38,6 +38,7 @@ enum class FrameType : std::uint8_t {
   kReceipts = 0x39,
   kRouteUpdate = 0x3A,
   kRouteRequest = 0x3B,
+  kConfirmingPacket = 0x3C,  // The payload of kConfirmation, then that of kPacket.
 };
 
 /// Returns the name used in reports, or "unknown".
@@ -53,7 +54,7 @@ constexpr bool uses_control_key(FrameType type) {
   return type >= FrameType::kStatus && type <= FrameType::kConfirmation;
 }
 constexpr bool uses_traffic_key(FrameType type) {
-  return type >= FrameType::kPacket && type <= FrameType::kRouteRequest;
+  return type >= FrameType::kPacket && type <= FrameType::kConfirmingPacket;
 }
 
 /// The first 2 bytes of a KeyCommitment, big-endian.

@@ -36,7 +36,8 @@ bool carries_order_or_key(FrameType type) {
 }
 
 bool is_control_frame(FrameType type) {
-  const bool is_data = type == FrameType::kPacket || type == FrameType::kReceipts;
+  const bool is_data = type == FrameType::kPacket || type == FrameType::kConfirmingPacket ||
+                       type == FrameType::kReceipts;
   return is_broadcast(type) || is_handshake(type) || uses_control_key(type) ||
          (uses_traffic_key(type) && !is_data);
 }
