@@ -2,8 +2,8 @@
 
 ## Problem
 
-About 1 random seed in 1,500 offers two or three pumps of one small field 85 to 215 readings a second
-on `oqpsk-250k`, and fails `traffic_flows`. The field delivers 40 to 110 of them. One pump is offered
+About 1 random seed in 1,500 offered two or three pumps of one small field 85 to 215 readings a second
+on `oqpsk-250k`, and failed `traffic_flows`. The field delivers 40 to 110 of them. One pump is offered
 less than its own capacity, so the check holds its messages to the latency bound, and they take up to
 330 s. Nothing is lost. [Test reviews](test-reviews.md#overload-beside-another-pump) explains why the
 check stands.
@@ -35,6 +35,57 @@ receive 25 to 55 readings a second, and the light one is offered 24. An equal sh
 even max-min fairness fails the check. Only a policy in which overloaded pumps get less than the light
 one passes: thinning their traffic to half of a pump's capacity did, on all six seeds tried.
 
-That policy needs each controller to know that its pump is overloaded, for example from its own rate
-and a controller count in the pump's status. It would cut an overloaded pump from about 50 readings a
-second to 15 wherever another pump is near. It was not built.
+Every controller of a scenario offers the same rate, so no rule that a controller or relay applies to
+its own traffic can tell the two pumps apart. The pump's controller count has to travel in the adverts.
+
+## Pacing at the controllers
+
+The *hard set* is the 18 failing seeds of 40,000 and 11 near misses. Each run shifts the first beacon at
+random. Throughput is the geometric mean of the messages delivered until 60 s after the traffic ends.
+
+| Controllers of an overloaded pump, with the true count | Failing runs of 87 | Throughput |
+| --- | --- | --- |
+| Not paced | 49 | 9,556 |
+| Fixed at 0.5 shares | 17 | 5,216 |
+| Fixed at 0.25 shares | 8 | 4,121 |
+| Adapted to the round trip, single messages | 18 | 6,919 |
+| The same in bursts of 4 | 10 | 6,429 |
+
+Two factorial runs of 2,610 runs each then chose the rules. Effects are changes of log(1 + late
+messages), with a standard error of 0.06, and of log(throughput).
+
+| Option | Late | Throughput | Decision |
+| --- | --- | --- | --- |
+| A long channel delay counts as queueing | -0.20 | -0.16 | Kept |
+| A timeout counts as queueing | -0.21 | -0.07 | Kept |
+| Yield within a route cost of 12, not 24 or more | +0.31 | +0.03 | No |
+| A lowest rate of 0.2 shares, not 0.05 | +0.17 | +0.10 | No |
+| The rate doubles in 30 s, not 120 s | -0.04 | +0.17 | Kept, at 20 s |
+
+The first version raised the rate by a fixed step per answer. At a low rate answers are minutes apart,
+so overloaded pumps stayed at 2 readings a second on idle air. The step now grows with the elapsed time.
+
+## The wrong guess: queueing is enough of a reason
+
+c26189e paced whenever a lighter pump was near. The first test written for it showed the cost. A compact
+grid carries 57 readings a second in low power, three times the nominal capacity, with a p99 latency of
+1 s. Pacing raised that to 105 to 130 s, and helped nobody. Requiring two or three signs of queueing in
+a row lowered the cost and raised the late messages by 0.27 and 0.40: a controller cannot see whom it
+harms. So the light pump has to ask.
+
+| Condition for pacing | Late, against always | p99 of the grid |
+| --- | --- | --- |
+| A light controller reports a long round trip, and the flag follows selected next hops | +0.58 | not measured |
+| It reports its backlog, and any feasible neighbour passes the flag on (kept) | +0.10 | 1 to 2 s in 17 of 17 runs |
+| It reports either | 0.00 | Over 100 s in 2 of 17 runs |
+
+The first failed twice over. A starved controller queues one packet at a time, so its round trips stay
+short while its outbox grows. And the beacons of one next hop took 30 to 100 s to cross a congested field.
+
+## Result
+
+On the hard set, 54% of the runs failed without pacing and 16% with it, as a mean over the levels of the
+last factorial run. Four seeds cause most of those: three yards or clusters after mass restarts, where
+handshakes and statuses fill the channel, and one with a path of 13 hops. Overloaded pumps deliver about
+15% fewer messages until 200 s after the traffic ends. Clients that send less than once in 10 s are exempt, so the
+brief's workload is never paced, however unevenly its pumps are loaded.

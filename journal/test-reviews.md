@@ -78,7 +78,7 @@ messages, the faults and the firmware were the same. Late messages under the per
 
 In each seed a schedule exists that meets the bound, so the delay comes from how the mesh shares relays
 and the control channel among pumps. Seeds 59 and 2936 did not need the exemption at all. The other four
-fail again, as a known defect of the system.
+were a defect of the system, which [pacing](shared-overload.md#pacing-at-the-controllers) addresses.
 
 The 90% column counts late messages of every pump. It shows that the per-pump threshold is optimistic in
 low power when several pumps share an area: those runs have no overloaded pump.

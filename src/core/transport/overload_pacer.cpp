@@ -19,8 +19,9 @@ constexpr Duration kMaxQueueingDelay = 1500ms;
 constexpr Duration kMaxDelayPerHop = 100ms;
 /// A channel delay of this length shows that calls collide, even if this route has no queue.
 constexpr Duration kMaxChannelDelay = 1500ms;
-constexpr float kMinRate = 0.05F;
-constexpr float kMaxRate = 64;
+constexpr int kShareRate = 1000;
+constexpr int kMinRate = kShareRate / 20;
+constexpr int kMaxRate = 64 * kShareRate;
 /// The messages of one burst report the same queue.
 constexpr Duration kMinDecreaseInterval = 2s;
 /// The rate grows by one share in this time, or doubles if that is more.
@@ -51,7 +52,7 @@ void OverloadPacer::record_send(bool has_more) {
   }
   const Instant now = context_.clock.get_time();
   if (burst_count_ == 0) send_at_ = now;
-  send_at_ += std::chrono::duration_cast<Duration>(context_.add_jitter(*share) / rate_);
+  send_at_ += context_.add_jitter(*share) * kShareRate / rate_;
   // After a longer pause, a keepalive would cost almost as much airtime as the message.
   send_at_ = std::min(send_at_, now + kKeepaliveInterval);
   const bool continues_burst = has_more && send_at_ < now + kMaxBurstPause;
@@ -60,11 +61,11 @@ void OverloadPacer::record_send(bool has_more) {
 
 void OverloadPacer::record_round_trip(std::optional<Duration> round_trip) {
   const Instant now = context_.clock.get_time();
-  const std::chrono::duration<float> elapsed = now - std::exchange(adjusted_at_, now);
+  const Duration elapsed = std::min(now - std::exchange(adjusted_at_, now), kIncreaseTime);
   if (!find_share()) {
     rate_ = kInitialRate;
   } else if (round_trip && !is_queueing(*round_trip)) {
-    const float increase = std::min(elapsed / kIncreaseTime, 1.0F) * std::max(rate_, 1.0F);
+    const auto increase = static_cast<int>(std::max(rate_, kShareRate) * elapsed / kIncreaseTime);
     rate_ = std::min(rate_ + increase, kMaxRate);
   } else if (now >= decreased_at_ + kMinDecreaseInterval) {
     decreased_at_ = now;

@@ -28,7 +28,7 @@ class OverloadPacer {
 
  private:
   /// The rate at the start and after queueing. It is low because the queues are already full.
-  static constexpr float kInitialRate = 0.25F;
+  static constexpr int kInitialRate = 250;
 
   bool is_frequent_sender() const;
   std::optional<Duration> find_share() const;
@@ -41,8 +41,8 @@ class OverloadPacer {
   Instant send_at_{};
   Instant adjusted_at_{};
   Instant decreased_at_{};
-  /// In multiples of this controller's equal share of its pump's capacity.
-  float rate_ = kInitialRate;
+  /// In thousandths of this controller's equal share of its pump's capacity.
+  int rate_ = kInitialRate;
   std::uint8_t offer_count_ = 0;
   std::uint8_t burst_count_ = 0;
 };
