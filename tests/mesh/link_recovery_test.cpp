@@ -198,6 +198,19 @@ TEST_F(LinkRecoveryTest, PacketsWaitOnceABeaconLacksTheLink) {
   EXPECT_TRUE(pump.get_node().read_inbox({}));
 }
 
+TEST_F(LinkRecoveryTest, RouteReturnsAtOnceAfterAForgedRetraction) {
+  const auto& key_holder = mesh.add_device<ScriptedDevice>(NodeId{9});
+  const FrameBuffer bytes = get_relay_beacon();
+  Beacon beacon = parse_beacon(parse_frame(bytes).value()).value();
+  beacon.counter += 100;
+  beacon.adverts[0].cost = kInfiniteCost;
+  drop_beacons();
+  leaf.receive_frame(encode_beacon(mesh.crypto, relay.id, key_holder.get_initial_key(), beacon));
+  ASSERT_TRUE(leaf.get_status().routes.empty());
+  mesh.run_for(100ms);
+  EXPECT_EQ(leaf.get_status().routes.size(), 1U);
+}
+
 TEST(SamplePhase, ForgedAnswerMovesItNoFurtherThanRetriesSearch) {
   TestMesh mesh;
   mesh.settings.power_mode = PowerMode::kLow;

@@ -13,6 +13,8 @@ class Router final : public FrameSource {
          RouteTable& table, Advertiser& advertiser);
 
   void handle_adverts(const Neighbor& sender, const RouteAdverts& adverts);
+  /// Returns the retraction to `sender`, which answers with a route update if it has the route.
+  void verify_retraction(const Neighbor& sender) { advertiser_.send_update(sender.index); }
   /// Handles kRouteUpdate and kRouteRequest.
   void handle_frame(const AuthenticatedFrame& frame);
   /// True if a link to the sender of `adverts` would add a route or shorten one considerably.
