@@ -52,6 +52,59 @@ What gained nothing, and was not kept:
 Forged epochs keep a node probing at one frame per 4 s, about 0.1 mA. `standin_1000`, seeds 3 to 8,
 gave 2.02 frames per node before and 1.98 with the first probes. Its median current stays 0.178 mA.
 
+## Nodes at the edge of a yard
+
+Seeds 202209 and 5576 still missed the deadline. We built 175 hard yards on `oqpsk-250k`: half of the
+nodes blocked towards 60% of the others, a restart of 30%, a revocation, and in 60% three thieves.
+4 of 303 runs missed 60 s. The slow node was outside the yard, and one of two things had happened:
+
+- It never heard its only usable neighbour, whose beacons are 24 to 36 s apart. It spent 150 probes on
+  one-way links.
+- The neighbour heard it 22 times and sent 5 hellos of one attempt, which all failed.
+
+The mean over all yards hides this, which is why the earlier beacon variant seemed to gain nothing. We
+took the 14 scenarios with such a node, with 12 shifts of the first beacon each (168 runs):
+
+| Variant | Over 45 s | Over 60 s | Mean |
+| --- | --- | --- | --- |
+| Before | 38 | 19 | 33.9 s |
+| Prototype of all six changes below | 3 | 2 | 23.7 s |
+| Without announcing probe beacons when receivers are always on | 18 | 5 | 27.8 s |
+| Without the holder's answer to a weak outdated beacon | 9 | 4 | 26.4 s |
+| Without long calls on weak links | 10 | 3 | 24.8 s |
+| Without keeping the probing node awake (not kept) | 7 | 2 | 23.9 s |
+| Without a preference for stronger candidates (not kept) | 3 | 0 | 23.6 s |
+| As kept, with beacons and answers also for nodes that hear a crowd only weakly | 5 | 1 | 23.8 s |
+| As kept, without that extension | 14 | 6 | 25.4 s |
+
+The sixth change is the probe beacons themselves: without them, 220 runs of 44 slow yards had 6 misses
+instead of 1. Differences of less than about 5 runs are noise. Long calls alone made things worse: 5
+misses instead of 2 in 132 runs. The remaining misses that we traced have 8 dB links and 20% loss.
+
+Seed 202209 went from a mean of 44 s (16 shifts) to 24 s (16 shifts), with other changes to main in
+between. `standin_1000`, seeds 3 to 6, has a median current of 0.178 mA and 1.9 to 2.0 frames per node
+before and after.
+
+Nodes inside a saturated yard still take up to about 50 s. On 112 runs of 14 such yards, with a mean of
+25.0 s, these gained nothing: no order notices in a crowd (25.8 s), spaced notices (24.7 s), and spaced
+notices with one round of key offers (25.6 s).
+
+## Traffic far below capacity
+
+Each count is of runs with a shifted first beacon.
+
+| Cause | Found by | Fix |
+| --- | --- | --- |
+| Packets for a 7 dB link, the only way to a pump or to some controllers, filled every relay before it. That stopped the traffic of connected nodes. | Seeds 11507 (4 of 8 failed), 207806 and 9911 (1 of 8 each) | They count as unroutable and cause no backpressure: 0 of 16 each. |
+| Commands for a neighbour with a full disk did the same for 10 minutes. | Seed 215631: 8 of 8 | The same: 0 of 16. |
+| A route stayed on a 7 dB link for 85 s after a good one returned. Only beacons carried the lower cost, and 8 in a row were lost on an 8 dB link. | Seed 2452: 3 of 8 | Route updates carry it, within 3 s. 2 of 16 runs still failed, by at most 13 s: the backlog of 130 nodes then crosses 20 hops at 20% loss. |
+| A revocation was lost with the node that held it, so the thieves' pooled secrets gave them the epoch key for minutes. A forged retraction with a high counter also hid the genuine beacons. | Seeds 16886 and 24223: 3 of 48 failed, and 8 came within 30 s of the deadline | The node returns the retraction in a route update, which the neighbour answers: none of 48 within 30 s. |
+| A node without a route heard no beacon on its last link, of 9 dB, for 33 s. The other end heard three retractions and ignored them. | Seed 211601, in 1 of 9 runs | Such a beacon makes the link needed. Only a test shows the gain. |
+| A source ignored the order requests that followed its own probe of a silent link. | `SourceDoesNotListAStalledPartialOrder`, after a change in timing | The request restores the link. |
+
+Not fixed: a holder of the epoch key can also falsify a neighbour's sample phase with forged beacons.
+That is the likely cause of 12 s of failed calls in seed 24223.
+
 ## Bugs
 
 | Bug | Found by | Fix |

@@ -211,6 +211,22 @@ TEST_F(LinkRecoveryTest, RouteReturnsAtOnceAfterAForgedRetraction) {
   EXPECT_EQ(leaf.get_status().routes.size(), 1U);
 }
 
+TEST_F(LinkRecoveryTest, NodeAddsAWeakLinkToANeighborThatHasLostItsRoute) {
+  for (std::uint32_t id = 10; id < 10 + kSparseSessionCount; ++id) {
+    mesh.add_device<NodeDevice>(NodeId{id}, {pump.id});
+  }
+  mesh.run_for(30s);
+  set_link_connected(false);
+  for (int count = 0; count < 150 && !leaf.get_status().routes.empty(); ++count) mesh.run_for(1s);
+  ASSERT_TRUE(leaf.get_status().routes.empty());
+  mesh.should_drop = [&](const FrameHeader& header) {
+    return header.type == FrameType::kBeacon && header.source == pump.id;
+  };
+  mesh.connect_devices(pump.id, leaf.id, 9);
+  mesh.run_for(10s);
+  EXPECT_EQ(leaf.get_status().routes.size(), 1U);
+}
+
 TEST(SamplePhase, ForgedAnswerMovesItNoFurtherThanRetriesSearch) {
   TestMesh mesh;
   mesh.settings.power_mode = PowerMode::kLow;

@@ -94,7 +94,8 @@ void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_auth
                                    const ReceivedFrame& received) {
   LinkDemand demand = LinkDemand::kOptional;
   const std::size_t session_count = links_.neighbors.get_sessions().size();
-  if (!is_authentic || router_.is_improved_by(beacon.adverts, received.snr_db)) {
+  if (!is_authentic || router_.is_improved_by(beacon.adverts, received.snr_db) ||
+      needs_own_route(id, beacon)) {
     // In a crowd, a common neighbour will bring the key or route without an eviction.
     const bool is_crowded =
         std::max<std::size_t>(session_count, beacon.session_count) >= kOptionalSessionCount;
@@ -109,6 +110,16 @@ void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_auth
   if (demand == LinkDemand::kOptional && has_enough_links) return;
   if (!is_selected_responder(beacon, demand, received.snr_db)) return;
   handshake_.request_session(id, received.snr_db, demand, received.received_at);
+}
+
+bool BeaconReceiver::needs_own_route(NodeId id, const Beacon& beacon) const {
+  // A one-way link would otherwise cost hellos for as long as its sender has no route.
+  const Neighbor* sender = links_.neighbors.find_neighbor(id);
+  if (sender != nullptr && !sender->quality.is_probe_due(environment_.get_time())) return false;
+  const Route& home = routes_.get_routes()[0];
+  const auto* advert = std::ranges::find(beacon.adverts, home.pump_id, &RouteAdvert::pump_id);
+  return home.is_reachable() && advert != beacon.adverts.end() && advert->cost == kInfiniteCost &&
+         beacon.live_neighbors.estimate_size() < kSparseSessionCount;
 }
 
 bool BeaconReceiver::is_selected_responder(const Beacon& beacon, LinkDemand demand,

@@ -28,6 +28,9 @@ class BeaconReceiver {
   /// Returns what `beacon` shows that this node lacks. `sender` is null without a session.
   std::optional<LinkProber::Need> find_need(const Neighbor* sender, const Beacon& beacon,
                                             bool is_authentic) const;
+  /// True if the sender has few links and has lost the route to this node's pump, which this node
+  /// has. On a weak link, the sender may not hear this node's beacons for half a minute.
+  bool needs_own_route(NodeId id, const Beacon& beacon) const;
   void consider_link(NodeId id, const Beacon& beacon, bool is_authentic,
                      const ReceivedFrame& received);
   /// Decides whether this node is one of the few of a crowd that answer `beacon`.
