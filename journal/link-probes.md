@@ -131,3 +131,10 @@ are refused. Where a thief forges acknowledgements, confirmations are up to 45% 
 | That, and two calls in three are not aimed at a sample | 5 | -48 s | 4.8 mA |
 
 None was worth its current. Appending confirmations to packet bursts was not tried.
+
+## Replayed weak hellos
+
+Seed 21742 held a pump's neighbour for 394 s. Three revoked thieves replayed recorded hellos at 8 to
+12 dB. Each got 16 attempts of a long reply, 11 attempts a second in all, and handshakes go ahead of
+statuses and traffic. The budget for hellos had been sized for 2 short attempts each. Long attempts now
+have their own budget, which a new session refills.

@@ -132,6 +132,9 @@ inline constexpr int kMinSnrDb = 7;
 inline constexpr Duration kWeakLinkDelay = 6s;
 /// Handshake steps that lead to no session, per signal strength: burst and sustained interval.
 inline constexpr RateLimit kHandshakeRate{6, 2s};
+/// Long attempts of replies to weak hellos, since the last new session. Anyone can replay a hello,
+/// and these attempts would otherwise keep the transmitter from all other frames.
+inline constexpr RateLimit kWeakReplyRate{64, 1s};
 /// Status queries that unauthenticated frames may cause.
 inline constexpr RateLimit kHintRate{8, 1s};
 /// Of those, the ones that a replay can cause on a link that has recently been proven to work.

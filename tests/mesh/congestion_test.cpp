@@ -115,6 +115,21 @@ TEST(Congestion, ReplyToAWeakRequiredHelloHasMoreAttempts) {
   EXPECT_GE(count_replies(9), 12U);
 }
 
+TEST(Congestion, ReplayedWeakHellosGetFewAttemptsEach) {
+  TestMesh mesh;
+  auto& first = mesh.add_device<ScriptedDevice>(NodeId{2});
+  auto& second = mesh.add_device<ScriptedDevice>(NodeId{3});  // Out of range.
+  first.request_session(second.id);
+  mesh.run_for(1s);
+  const FrameBuffer hello = mesh.find_sent_frames(FrameType::kHello, first.id).at(0);
+  constexpr std::size_t kReplayCount = 100;
+  for (std::size_t index = 0; index < kReplayCount; ++index) {
+    second.receive_frame(hello, 9);
+    mesh.run_for(2s);
+  }
+  EXPECT_LE(mesh.find_sent_frames(FrameType::kHelloReply, second.id).size(), 5 * kReplayCount);
+}
+
 TEST(Congestion, OrderRequestInACrowdHasAsManyAttemptsAsTraffic) {
   TestMesh mesh;
   auto& first = mesh.add_device<ScriptedDevice>(NodeId{2});

@@ -176,6 +176,7 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   get_budget(snr_db).steps.refund_tokens(1);
   unanswered_hello_count_ = futile_hello_counts_[get_signal_class(snr_db)] = 0;
   throttle_.record_session();
+  weak_reply_budget_ = {};
   schedule_.cancel_timer(neighbor->index);
   if (is_reply) schedule_frame(*neighbor, FrameType::kHelloConfirm);
   if (peer.sampled_at) neighbor->sampled_at = peer.sampled_at;
@@ -188,7 +189,7 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
 
 void Handshake::transmit_next(Instant now) {
   const Neighbor& neighbor = neighbors_[schedule_.pop_earliest()];
-  const Peer& peer = peers_[neighbor.index];
+  Peer& peer = peers_[neighbor.index];
   if (neighbor.id == kNoNode) return;
   if (peer.pending_type == FrameType::kHello) {
     if (!has_capacity(neighbor.id, peer.demand) || !schedule_.admit_request(neighbor, now)) return;
@@ -200,6 +201,7 @@ void Handshake::transmit_next(Instant now) {
       encode_frame_header({peer.pending_type, environment_.own_id, neighbor.id, kNoKeyId});
   Writer writer(frame);
   if (peer.pending_type == FrameType::kHelloReply && peer.static_secret) {
+    peer.needs_weak_link = peer.needs_weak_link && weak_reply_budget_.try_consume_token(now);
     const LinkSession session =
         derive_link_session(crypto, *peer.static_secret, {environment_.own_id, peer.own_nonce},
                             {neighbor.id, peer.pending_nonce});

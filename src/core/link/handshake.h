@@ -99,6 +99,7 @@ class Handshake final : public FrameSource {
   std::array<Budget, kSignalClassCount> budgets_{};
   /// Hellos since the last session at that strength. Weak links, which lose most, are not counted.
   std::array<std::uint8_t, kSignalClassCount> futile_hello_counts_{};
+  RateLimiter<kWeakReplyRate> weak_reply_budget_;
   Instant last_hello_at_{};
   HelloThrottle throttle_;
   unsigned unanswered_hello_count_ = 0;
