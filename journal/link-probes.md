@@ -79,7 +79,8 @@ took the 14 scenarios with such a node, with 12 shifts of the first beacon each 
 
 The sixth change is the probe beacons themselves: without them, 220 runs of 44 slow yards had 6 misses
 instead of 1. Differences of less than about 5 runs are noise. Long calls alone made things worse: 5
-misses instead of 2 in 132 runs. The remaining misses that we traced have 8 dB links and 20% loss.
+misses instead of 2 in 132 runs. With 12 fresh shifts, the final code had 6 runs over 45 s and 3 over 60 s.
+The remaining misses that we traced have 8 dB links and 20% loss.
 
 Seed 202209 went from a mean of 44 s (16 shifts) to 24 s (16 shifts), with other changes to main in
 between. `standin_1000`, seeds 3 to 6, has a median current of 0.178 mA and 1.9 to 2.0 frames per node
@@ -97,7 +98,7 @@ Each count is of runs with a shifted first beacon.
 | --- | --- | --- |
 | Packets for a 7 dB link, the only way to a pump or to some controllers, filled every relay before it. That stopped the traffic of connected nodes. | Seeds 11507 (4 of 8 failed), 207806 and 9911 (1 of 8 each) | They count as unroutable and cause no backpressure: 0 of 16 each. |
 | Commands for a neighbour with a full disk did the same for 10 minutes. | Seed 215631: 8 of 8 | The same: 0 of 16. |
-| A route stayed on a 7 dB link for 85 s after a good one returned. Only beacons carried the lower cost, and 8 in a row were lost on an 8 dB link. | Seed 2452: 3 of 8 | Route updates carry it, within 3 s. 2 of 16 runs still failed, by at most 13 s: the backlog of 130 nodes then crosses 20 hops at 20% loss. |
+| A route stayed on a 7 dB link for 85 s after a good one returned. Only beacons carried the lower cost, and 8 in a row were lost on an 8 dB link. | Seed 2452: 3 of 8 | Route updates carry it, within 3 s. 2 of 16 runs still failed, by at most 13 s: the backlog of 130 nodes then crosses 20 hops at 20% loss. With later changes to main none of 16 failed, the worst by a margin of 1 s. |
 | A revocation was lost with the node that held it, so the thieves' pooled secrets gave them the epoch key for minutes. A forged retraction with a high counter also hid the genuine beacons. | Seeds 16886 and 24223: 3 of 48 failed, and 8 came within 30 s of the deadline | The node returns the retraction in a route update, which the neighbour answers: none of 48 within 30 s. |
 | A node without a route heard no beacon on its last link, of 9 dB, for 33 s. The other end heard three retractions and ignored them. | Seed 211601, in 1 of 9 runs | Such a beacon makes the link needed. Only a test shows the gain. |
 | A source ignored the order requests that followed its own probe of a silent link. | `SourceDoesNotListAStalledPartialOrder`, after a change in timing | The request restores the link. |
