@@ -48,26 +48,20 @@ void Forwarder::send_packet(PacketKind kind, NodeId destination, ByteView body) 
 void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
   auto packet = parse_packet(frame.payload);
   if (!packet) return environment_.count_drop(DropReason::kMalformed);
-  if (packet->is_confirmable)
-    confirmer_.record_confirmable_packet(
-        frame.sender,
-        environment_.get_time() + (packet->has_backlog ? kBacklogConfirmationContentionTimes *
-                                                             environment_.get_contention_time()
-                                                       : environment_.get_reply_timeout()));
-  if (is_revoked(*packet)) return environment_.count_drop(DropReason::kRevoked);
   const Instant now = environment_.get_time();
+  if (packet->is_confirmable) {
+    const Duration delay = packet->has_backlog ? kBacklogConfirmationContentionTimes *
+                                                     environment_.get_contention_time()
+                                               : environment_.get_reply_timeout();
+    confirmer_.record_confirmable_packet(frame.sender, now + delay);
+  }
+  if (is_revoked(*packet)) return environment_.count_drop(DropReason::kRevoked);
   frame.sender.used_at = now;
   if (packet->has_backlog) links_.transmitter.stay_awake_for_exchange();
   if (++packet->hop_count >= kMaxHopCount) return environment_.count_drop(DropReason::kHopLimit);
   const bool has_arrived = packet->destination == environment_.own_id;
-  if (!has_arrived && packet->detour_source == get_short_id(environment_.own_id)) {
-    // The detour has returned it, so its link to the target has failed too, or never existed.
-    frame.sender.live_neighbors = {};
-    if (!packet->is_downward())
-      router_.corroborate_next_hops(packet->destination, Corroboration::kDetour);
-    packet->detour_source.reset();
-    return enqueue_packet(*packet);
-  }
+  if (!has_arrived && packet->detour_source == get_short_id(environment_.own_id))
+    return handle_returned_packet(*packet, frame.sender);
   // Paths skip the middle node of a detour, if the detour's ends are neighbours.
   const Neighbor* source =
       links_.neighbors.find_alive(std::exchange(packet->detour_source, std::nullopt));
@@ -80,31 +74,47 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
     path_repair_.discard_packets(packet->origin);
     handle_route_change();
   }
-  if (packet->detour_target && !has_arrived) {
-    packet->detour_source = get_short_id(frame.sender.id);
-    if (packet->is_downward() && links_.neighbors.find_alive(packet->detour_target) == nullptr) {
-      packet->detour_target = packet->detour_source;
-    }
-    return enqueue_packet(*packet);
-  }
+  if (packet->detour_target && !has_arrived) return complete_detour(*packet, frame.sender);
   if (!duplicates_.accept_packet(*packet)) return environment_.count_drop(DropReason::kDuplicate);
   if (has_arrived) return deliver_packet(*packet);
-  if (packet->waypoint == environment_.own_id) {
-    packet->waypoint = kNoNode;
-    packet->search_budget = kOrphanSearchBudget;
+  relay_packet(*packet, frame.sender, previous_hop);
+}
+
+void Forwarder::handle_returned_packet(Packet& packet, Neighbor& sender) {
+  // The detour's link to the target has failed too, or never existed.
+  sender.live_neighbors = {};
+  if (!packet.is_downward())
+    router_.corroborate_next_hops(packet.destination, Corroboration::kDetour);
+  packet.detour_source.reset();
+  enqueue_packet(packet);
+}
+
+void Forwarder::complete_detour(Packet& packet, const Neighbor& sender) {
+  packet.detour_source = get_short_id(sender.id);
+  if (packet.is_downward() && links_.neighbors.find_alive(packet.detour_target) == nullptr) {
+    packet.detour_target = packet.detour_source;
   }
-  if (!packet->is_downward()) {
-    router_.validate_hop(previous_hop, *packet);
-  } else if (packet->search_budget && !next_hops_.choose_next_hop(*packet, now).exists()) {
-    return path_search_.continue_search(*packet, frame.sender);
-  } else if (!packet->search_budget && !packet->is_tunneled() &&
-             reverse_paths_.find_path(packet->destination) == &previous_hop) {
+  enqueue_packet(packet);
+}
+
+void Forwarder::relay_packet(Packet& packet, const Neighbor& sender, const Neighbor& previous_hop) {
+  if (packet.waypoint == environment_.own_id) {
+    packet.waypoint = kNoNode;
+    packet.search_budget = kOrphanSearchBudget;
+  }
+  if (!packet.is_downward()) {
+    router_.validate_hop(previous_hop, packet);
+  } else if (packet.search_budget &&
+             !next_hops_.choose_next_hop(packet, environment_.get_time()).exists()) {
+    return path_search_.continue_search(packet, sender);
+  } else if (!packet.search_budget && !packet.is_tunneled() &&
+             reverse_paths_.find_path(packet.destination) == &previous_hop) {
     // Each of the two nodes has its path through the other. Without one, the packet starts a
     // search.
-    reverse_paths_.remove_path(packet->destination);
+    reverse_paths_.remove_path(packet.destination);
   }
-  packet->search_budget.reset();
-  enqueue_packet(*packet);
+  packet.search_budget.reset();
+  enqueue_packet(packet);
 }
 
 void Forwarder::handle_confirming_packet(const AuthenticatedFrame& frame) {

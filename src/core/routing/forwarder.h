@@ -39,6 +39,11 @@ class Forwarder final : public FrameSource {
 
  private:
   bool is_revoked(const Packet& packet) const;
+  /// `packet` has come back from the detour through `sender`.
+  void handle_returned_packet(Packet& packet, Neighbor& sender);
+  /// Passes `packet` to its detour target, or returns it.
+  void complete_detour(Packet& packet, const Neighbor& sender);
+  void relay_packet(Packet& packet, const Neighbor& sender, const Neighbor& previous_hop);
   void deliver_packet(const Packet& packet);
   void enqueue_packet(const Packet& packet);
   /// True if the burst that the radio holds has room for `packet`, and the same next hop.
