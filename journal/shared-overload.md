@@ -82,10 +82,14 @@ harms. So the light pump has to ask.
 The first failed twice over. A starved controller queues one packet at a time, so its round trips stay
 short while its outbox grows. And the beacons of one next hop took 30 to 100 s to cross a congested field.
 
+A review found that the flag, which each hop held for 30 s, outlived a thief's revocation by 545 s at 20
+hops. Adverts now carry the remaining time, and a new state clears it. That clearing costs nothing on the
+hard set: 49 of 323 runs fail with it, and 57 of 373 without.
+
 ## Result
 
-On the hard set, 54% of the runs failed without pacing and 16% with it, as a mean over the levels of the
-last factorial run. Four seeds cause most of those: three yards or clusters after mass restarts, where
-handshakes and statuses fill the channel, and one with a path of 13 hops. Overloaded pumps deliver about
-15% fewer messages until 200 s after the traffic ends. Clients that send less than once in 10 s are exempt, so the
+With the [faster relays](bottleneck-relays.md), 45% of 137 runs on the hard set fail without pacing, and
+15% of 323 with it. Most of those are yards or clusters after mass restarts, where handshakes and statuses
+fill the channel. Pacing costs 12% of the messages delivered until 200 s after the traffic ends.
+Clients that send less than once in 10 s are exempt, so the
 brief's workload is never paced, however unevenly its pumps are loaded.

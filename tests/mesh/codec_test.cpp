@@ -29,8 +29,7 @@ std::string repeat_digit(char digit, std::size_t byte_count) {
   return std::string(2 * byte_count, digit);
 }
 
-const RouteAdvert kAdvert{
-    kLowerId, {RouteSequence{0x000007'000008}, 0x0020}, 0x0030, {0x0D05, true}};
+const RouteAdvert kAdvert{kLowerId, {RouteSequence{0x000007'000008}, 0x0020}, 0x0030, {0x0D05, 8}};
 const std::string kAdvertFields = "010203 000007 000008 0020 0030 8d05";
 
 TEST(Codec, FrameHeader) {

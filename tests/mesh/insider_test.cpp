@@ -158,27 +158,41 @@ TEST_F(InsiderTest, ReplayedFrameIsDropped) {
   EXPECT_EQ(relay.get_drop_count(DropReason::kReplay), initial_count + 1);
 }
 
-TEST_F(InsiderTest, DelayFlagSpreadsAtOnceAndEndsWithoutItsSource) {
-  constexpr NodeId kOtherPumpId{100};
-  const auto get_advertised_load = [&] {
+class DelayReportTest : public InsiderTest {
+ protected:
+  static constexpr NodeId kOtherPumpId{100};
+
+  DelayReportTest() {
+    advertise_load({.controller_count = 7});
+    mesh.run_for(30s);
+    advertise_load({.controller_count = 7, .delay_time_units = 6});
+    mesh.run_for(500ms);
+  }
+  void advertise_load(PumpLoad load) {
+    const RouteAdverts adverts(
+        std::array{RouteAdvert{kOtherPumpId, {RouteSequence{1}, 0}, 0, load}});
+    insider.send_frame(relay, FrameType::kRouteUpdate, encode_route_adverts(adverts));
+  }
+  PumpLoad get_leaf_load() const {
     const FrameBuffer bytes = mesh.find_sent_frames(FrameType::kBeacon, leaf.id).back();
     const Beacon beacon = parse_beacon(parse_frame(bytes).value()).value();
     const auto* advert = std::ranges::find(beacon.adverts, kOtherPumpId, &RouteAdvert::pump_id);
-    return advert != beacon.adverts.end() ? advert->load : PumpLoad{};
-  };
-  RouteAdverts adverts(std::array{RouteAdvert{kOtherPumpId, {RouteSequence{1}, 0}, 0, {7}}});
-  insider.send_frame(relay, FrameType::kRouteUpdate, encode_route_adverts(adverts));
-  mesh.run_for(30s);
-  EXPECT_EQ(get_advertised_load().controller_count, 7);
-  EXPECT_FALSE(get_advertised_load().is_delayed);
+    if (advert == beacon.adverts.end()) throw std::logic_error("the leaf has no advert");
+    return advert->load;
+  }
+};
 
-  adverts[0].load.is_delayed = true;
-  insider.send_frame(relay, FrameType::kRouteUpdate, encode_route_adverts(adverts));
-  mesh.run_for(500ms);
-  EXPECT_TRUE(get_advertised_load().is_delayed);
-  mesh.run_for(75s);
-  EXPECT_EQ(get_advertised_load().controller_count, 7);
-  EXPECT_FALSE(get_advertised_load().is_delayed);
+TEST_F(DelayReportTest, SpreadsAtOnceAndEndsWithItsTime) {
+  EXPECT_GT(get_leaf_load().delay_time_units, 0);
+  mesh.run_for(60s);
+  EXPECT_EQ(get_leaf_load().controller_count, 7);
+  EXPECT_EQ(get_leaf_load().delay_time_units, 0);
+}
+
+TEST_F(DelayReportTest, EndsWithTheRevocationOfItsSource) {
+  revoke_insider();
+  mesh.run_for(11s);
+  EXPECT_EQ(get_leaf_load().delay_time_units, 0);
 }
 
 TEST_F(InsiderTest, FakePumpsLeaveTheBeaconsAfterTheRevocation) {

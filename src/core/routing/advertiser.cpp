@@ -132,11 +132,11 @@ std::span<Route> Advertiser::get_page(std::size_t page_index) {
 RouteAdverts Advertiser::collect_adverts(std::size_t page_index) {
   RouteAdverts adverts;
   for (const Route& route : get_page(page_index)) {
-    if (route.distance != Distance{})
-      adverts.push_back({route.pump_id,
-                         route.distance,
-                         route.cost,
-                         {route.controller_count, environment_.get_time() < route.delayed_until}});
+    if (route.distance == Distance{}) continue;
+    const Duration delay_time = std::max(route.delayed_until - environment_.get_time(), Duration{});
+    const PumpLoad load{route.controller_count,
+                        static_cast<std::uint8_t>(delay_time / PumpLoad::kDelayTimeUnit)};
+    adverts.push_back({route.pump_id, route.distance, route.cost, load});
   }
   return adverts;
 }

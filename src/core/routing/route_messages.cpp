@@ -3,7 +3,7 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint16_t kDelayedFlag = PumpLoad::kMaxControllerCount + 1;
+constexpr unsigned kDelayTimeShift = 12;
 
 Bytes<6> encode_sequence(RouteSequence sequence) {
   return encode_integer<6>(to_underlying(sequence));
@@ -16,7 +16,8 @@ RouteSequence read_sequence(Reader& reader) {
 
 PumpLoad read_load(Reader& reader) {
   const std::uint16_t bits = reader.read_u16();
-  return {static_cast<std::uint16_t>(bits % kDelayedFlag), (bits & kDelayedFlag) != 0};
+  return {static_cast<std::uint16_t>(bits & PumpLoad::kMaxControllerCount),
+          static_cast<std::uint8_t>(bits >> kDelayTimeShift)};
 }
 
 }  // namespace
@@ -29,7 +30,7 @@ LinkPayload encode_route_adverts(const RouteAdverts& adverts) {
         .write_bytes(encode_sequence(advert.distance.get_sequence()))
         .write_u16(advert.distance.get_rank())
         .write_u16(advert.cost)
-        .write_u16(advert.load.controller_count | (advert.load.is_delayed ? kDelayedFlag : 0));
+        .write_u16(advert.load.controller_count | advert.load.delay_time_units << kDelayTimeShift);
   }
   return payload;
 }

@@ -40,12 +40,16 @@ class Distance {
 
 /// What the controllers of other pumps need to know to leave this one enough airtime.
 struct PumpLoad {
-  static constexpr std::uint16_t kMaxControllerCount = 0x7FFF;
+  /// More controllers overload any pump at the rates that are paced.
+  static constexpr std::uint16_t kMaxControllerCount = 0x0FFF;
+  static constexpr Duration kDelayTimeUnit = 10s;
+  static constexpr Duration kMaxDelayTime = 15 * kDelayTimeUnit;
 
   /// The unrevoked controllers that the pump knows.
   std::uint16_t controller_count = 0;
-  /// One of them has recently reported that its readings are late.
-  bool is_delayed = false;
+  /// For how much longer the pump counts as delayed, after a controller has reported late readings.
+  /// Each hop rounds it down, so a report ends nowhere later than at the pump.
+  std::uint8_t delay_time_units = 0;
 };
 
 struct RouteAdvert {

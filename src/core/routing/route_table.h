@@ -26,7 +26,7 @@ struct Route {
   Instant requested_at{};
   /// Traffic has used the route recently, so its changes are urgent until this instant.
   Instant active_until{};
-  /// PumpLoad::is_delayed holds until this instant.
+  /// The end of PumpLoad::delay_time_units.
   Instant delayed_until{};
 
   bool is_reachable() const { return cost != kInfiniteCost; }

@@ -9,10 +9,6 @@ constexpr Duration kSequenceRefreshInterval = 10min;
 constexpr std::size_t kMaxUnicastNeighborCount = 10;
 /// Half the cost of a marginal link. A route that falls by this much has left one.
 constexpr Cost kMarginalCost = 64 * kUnitCost;
-/// Pacing removes the delay that causes it, so each end of a report risks another delay.
-constexpr Duration kDelayReportTime = 2min;
-/// Longer than the beacon interval on a congested channel.
-constexpr Duration kDelayHoldTime = 30s;
 /// A link of 9 dB or less, or one that needs two transmissions per frame.
 constexpr Cost kWeakLinkCost = 2 * kUnitCost;
 /// A link is stalled once it has been mismatched for one to two of these intervals.
@@ -84,16 +80,17 @@ void Router::record_load(Route& route, const Neighbor& sender, const RouteAdvert
   // Only feasible neighbours count, so a report cannot circle after the pump has ended it.
   if (advert.cost == kInfiniteCost || !advert.distance.is_better_than(route.distance)) return;
   if (route.next_hop == sender.index) route.controller_count = advert.load.controller_count;
-  if (advert.load.is_delayed) extend_delay(route, kDelayHoldTime);
+  if (advert.load.delay_time_units > 0)
+    extend_delay(route, advert.load.delay_time_units * PumpLoad::kDelayTimeUnit);
 }
 
-void Router::report_delay() { extend_delay(get_home_route(), kDelayReportTime); }
+void Router::report_delay() { extend_delay(get_home_route(), PumpLoad::kMaxDelayTime); }
 
 void Router::extend_delay(Route& route, Duration duration) {
   const Instant now = environment_.get_time();
   if (now >= route.delayed_until && route.cost <= kMaxSharedAirCost * kUnitCost)
     advertiser_.trigger_beacon(environment_.get_reply_timeout());
-  route.delayed_until = now + duration;
+  route.delayed_until = std::max(route.delayed_until, now + duration);
 }
 
 void Router::discard_weak_fallbacks(Route& route) {
@@ -215,6 +212,7 @@ void Router::handle_link_change(const Neighbor& neighbor, LinkState previous_sta
 
 void Router::handle_state_change() {
   for (Route& route : table_.get_routes()) {
+    route.delayed_until = {};  // A node that is now revoked may have reported the delay.
     if (is_own(route)) {
       schedule_sequence(get_first_sequence(revocations_.get_state().epoch));
     } else if (revocations_.is_revoked(route.pump_id)) {
