@@ -121,8 +121,10 @@ and checksum were both corrupt. The header alone cannot decide either.
 
 Two hazards were found in design. A settlement has the number of an earlier message, so it cannot be the
 lower bound: discarded messages would be above it. And numbers restart if every page of a log is
-destroyed, so a discarded page whose header still names its own lap is never appended. That guard fails
-only if such a page also has the next sequence number, or a damaged header.
+destroyed, so a discarded page whose header still names its own lap is never appended. A review showed that
+this guard is not enough: after every header of an outbox was zeroed, its old pages followed the new
+ones at the next boot, and 20 accepted readings counted as settled, for 72 of 88 log lengths. Such a log
+now erases its discarded pages at boot, at 85 ms each.
 
 A wrapped order log's only page lost its multi-chunk orders with a wholly corrupt header, which the
 documentation had not listed: chunks name their head by position, and the lap was taken as 0. The lap

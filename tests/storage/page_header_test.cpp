@@ -411,5 +411,20 @@ TEST(CorruptHeaderTest, CurrentKeySurvivesAHeaderThatLooksDiscarded) {
   }
 }
 
+TEST(CorruptHeaderTest, PagesOfTheFirstLapDoNotFollowALogThatRestartedItsNumbers) {
+  MemoryFlash flash;
+  MessageStoreModel model;
+  exchange_messages(flash, model, 80);
+  for (const std::size_t page : list_pages(flash, true)) {
+    ASSERT_TRUE(flash.write_bytes(page * kFlashPageBytes, Bytes<kFlashWordBytes>{}));
+  }
+  model = {};
+  for (int round = 0; round < 8; ++round) {
+    exchange_messages(flash, model, 5);
+    PageMap pages(flash);
+    ASSERT_EQ(model.find_difference(FlashMessageStore(pages)), "") << "round " << round;
+  }
+}
+
 }  // namespace
 }  // namespace fieldmesh

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <tuple>
 
 #include "core/storage/inbox_log.h"
 #include "core/storage/record_number.h"
@@ -74,12 +75,17 @@ void PageMap::load_newer_pages() {
   for (std::size_t physical_page = 0; physical_page < kFlashPageCount; ++physical_page) {
     if (is_allocated_[physical_page]) continue;
     const auto page_index = find_record_owner(flash_, physical_page);
-    if (!page_index || is_mapped_[*page_index]) continue;
+    if (!page_index) continue;
     for (std::size_t index = 0; index < kNumberedRegions.size(); ++index) {
       const auto [first_page, page_count] = kNumberedRegions[index];
-      if (*page_index >= first_page && *page_index < first_page + page_count &&
-          has_newer_record(flash_, physical_page, *page_index, lowest_numbers[index])) {
-        map_page(*page_index, physical_page);
+      if (*page_index < first_page || *page_index >= first_page + page_count) continue;
+      if (has_newer_record(flash_, physical_page, *page_index, lowest_numbers[index])) {
+        if (!is_mapped_[*page_index]) map_page(*page_index, physical_page);
+      } else if (!lowest_numbers[index] && first_page != kKeyRegion.first_page) {
+        // The log may restart its numbers, and a later boot would take this page for a newer one.
+        while (flash_.step_erase(physical_page) == EraseProgress::kInProgress) {
+        }
+        std::ignore = flash_.sync_writes();
       }
     }
   }
