@@ -126,6 +126,11 @@ this guard is not enough: after every header of an outbox was zeroed, its old pa
 ones at the next boot, and 20 accepted readings counted as settled, for 72 of 88 log lengths. Such a log
 now erases its discarded pages at boot, at 85 ms each.
 
+Random damage to up to three pages then failed 20 of 736 cases. A damaged page behind a destroyed one
+stayed outside the log, and joined it when appends reached its index. Newer pages are now adopted across
+the gap, and none of 1,613 cases fails. Last, a recovered page is lost once it is the oldest, so
+appending to it would put new messages at risk. It is closed instead.
+
 A wrapped order log's only page lost its multi-chunk orders with a wholly corrupt header, which the
 documentation had not listed: chunks name their head by position, and the lap was taken as 0. The lap
 now comes from that position.

@@ -426,5 +426,36 @@ TEST(CorruptHeaderTest, PagesOfTheFirstLapDoNotFollowALogThatRestartedItsNumbers
   }
 }
 
+TEST(CorruptHeaderTest, NewerPageAfterADestroyedOneIsKept) {
+  MemoryFlash flash;
+  MessageStoreModel model;
+  exchange_messages(flash, model, 80);
+  const LogPosition last_position = list_positions(flash, kOutboxRegion).back();
+  const std::size_t last_page = kOutboxRegion.first_page + get_page(last_position);
+  for (const std::size_t page : list_pages(flash, true)) {
+    const std::size_t logical_page = find_logical_page(flash, page, kPageHeaderBytes).value();
+    if (logical_page == last_page - 1) flash.corrupt_page(page, page);
+    if (logical_page != last_page) continue;
+    ASSERT_TRUE(flash.write_bytes(page * kFlashPageBytes, Bytes<kFlashWordBytes>{}));
+  }
+  EXPECT_EQ(list_positions(flash, kOutboxRegion).back(), last_position);
+}
+
+TEST(CorruptHeaderTest, NothingIsAppendedToAPageThatLooksDiscarded) {
+  MemoryFlash flash;
+  MessageStoreModel model;
+  exchange_messages(flash, model, 80);
+  const std::uint32_t last_page = get_page(list_positions(flash, kOutboxRegion).back());
+  for (const std::size_t page : list_pages(flash, true)) {
+    if (find_logical_page(flash, page, kPageHeaderBytes) != kOutboxRegion.first_page + last_page)
+      continue;
+    ASSERT_TRUE(flash.write_bytes(page * kFlashPageBytes, Bytes<kFlashWordBytes>{}));
+  }
+  exchange_messages(flash, model, 1);
+  EXPECT_EQ(get_page(list_positions(flash, kOutboxRegion).back()), last_page + 1);
+  PageMap pages(flash);
+  EXPECT_EQ(model.find_difference(FlashMessageStore(pages)), "");
+}
+
 }  // namespace
 }  // namespace fieldmesh

@@ -14,6 +14,11 @@ RouteSequence read_sequence(Reader& reader) {
   return RouteSequence{to_underlying(first) | reader.read_u24()};
 }
 
+std::uint16_t encode_load(PumpLoad load) {
+  return static_cast<std::uint16_t>(load.controller_count | load.delay_time_units
+                                                                << kDelayTimeShift);
+}
+
 PumpLoad read_load(Reader& reader) {
   const std::uint16_t bits = reader.read_u16();
   return {static_cast<std::uint16_t>(bits & PumpLoad::kMaxControllerCount),
@@ -30,7 +35,7 @@ LinkPayload encode_route_adverts(const RouteAdverts& adverts) {
         .write_bytes(encode_sequence(advert.distance.get_sequence()))
         .write_u16(advert.distance.get_rank())
         .write_u16(advert.cost)
-        .write_u16(advert.load.controller_count | advert.load.delay_time_units << kDelayTimeShift);
+        .write_u16(encode_load(advert.load));
   }
   return payload;
 }

@@ -143,7 +143,10 @@ RecordLog::RecordLog(Flash& flash, FlashRegion region, std::size_t spare_page_co
   load_page_headers();
   if (!has_unsupported_version_) recover_damaged_pages();
   first_undiscarded_page_ = first_page_;
-  if (next_page_ != 0) recover_end();
+  if (next_page_ == 0) return;
+  recover_end();
+  // A page that looks discarded is lost once it is the oldest, so it takes no further records.
+  if (is_unused_page(flash_, get_page_index(next_page_ - 1))) end_ = get_page_begin(next_page_);
 }
 
 std::optional<Record> RecordLog::read_record(LogPosition position) const {
@@ -273,8 +276,11 @@ void RecordLog::load_page_headers() {
 void RecordLog::recover_damaged_pages() {
   if (next_page_ == 0) recover_only_page();
   if (next_page_ == 0) return;
-  while (get_free_page_count() != 0 &&
-         (is_newer_page(next_page_) || (is_damaged_page(next_page_) && has_opened_next_page()))) {
+  // A newer page can follow a destroyed one. If left out, it would join the log at a later boot.
+  for (std::uint32_t page = next_page_; page < first_page_ + region_.page_count; ++page) {
+    if (is_newer_page(page)) next_page_ = page + 1;
+  }
+  while (get_free_page_count() != 0 && is_damaged_page(next_page_) && has_opened_next_page()) {
     ++next_page_;
   }
   while (get_free_page_count() != 0 && first_page_ != 0 && is_damaged_page(first_page_ - 1)) {
