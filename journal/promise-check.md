@@ -28,6 +28,9 @@ which shares no code with `src/harness`. It then also wrote the fixes of round 1
 | Docs | A corrupt page header loses no message, order or key | Every check, with no exemption for that restart, from round 5 |
 | Docs | A sender fails the messages queued for a peer that it knows is revoked | `revoked_queued`, from round 5 |
 | Brief | Nothing is forwarded to a revoked node once all running nodes know | `revoked_forwarded`, from round 5 |
+| Docs | An overloaded pump's controllers yield, so a nearby pump within its capacity keeps its deadlines | The harness's `traffic_flows`, and latencies against a daemon without pacing, from round 7 |
+| Docs | Discarded pages never return, and newer pages are kept whatever their headers read | Random damage to the store alone, from round 7: see [test reviews](test-reviews.md#changes-from-06a17fe-to-48693de) |
+| Docs | A command sent behind its request keeps its order and arrives once | `once_in_order`, across pump restarts |
 | Docs | SIGKILL is safe at any instant, and a client can resume | `availability` |
 | Docs | The formats of the history and the report | `format`, `report` |
 
@@ -224,3 +227,53 @@ The figures are the slowest adoption. `--random` 60701 to 60760 passed both chec
 
 Real processes still do not cover a full disk, a full inbox, overload or power loss, and the key and
 order logs do not wrap in `headers`.
+
+## Round 7: 6560473 and 48693de, new seeds
+
+A further checker, who had written none of the product, first [reviewed the changes](test-reviews.md#changes-from-06a17fe-to-48693de)
+and proposed two storage patches, which 6560473 and 48693de contain. The second commit differs from the
+first only in the recovery of damaged pages.
+
+| Commit | Faults | Low power: seeds (nodes) | Always on | Accepted messages | Kills | Corrupt headers | Slowest adoption | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6560473 | `disks` | 801 (66), 803 (122), 805 (42) | 802 (66), 804 (102) | 59,639 | 604 | 1,138 | 2.25 s | Passed |
+| 6560473 | `relays` | 811, 813 | 812 | 8,029 | 96 | 332 | 14.25 s | Passed |
+| 6560473 | `headers` | 821 | 822 | 21,971 | 255 | 1,215 | 2.0 s | Passed |
+| 48693de | `disks` | 806 (66), 808 (98), 810 (82) | 807 (82), 809 (42) | 51,052 | 536 | 935 | 2.75 s | Passed |
+| 48693de | `relays` | 815, 816 | 814 | 7,841 | 96 | 345 | 6.75 s | Passed |
+| 48693de | `headers` | 823, 825 | 824, 826 | 48,575 | 519 | 2,460 | 1.75 s | Passed |
+
+The slowest message took 188 s in `disks` (seed 801), and at most 38 s in the other schedules. No seed
+was run twice on one commit and back end.
+
+`split_and_heal.toml` passed both checkers on seeds 831 to 833, in `sim` on both commits, and in
+`cluster run` (831 on 6560473, the others on 48693de). The slowest adoption was 5.0 s in `sim` and 3.0 s
+on real processes. As in round 6, the unrevoked insider delayed the final key: the first order's
+`adoption_s` was 66.9, 23.5 and 11.5 s in `sim`, and 69.8, 40.6 and 13.1 s on real processes.
+
+### Pacing on real processes
+
+Each field ran once in `cluster run` on `oqpsk-250k`, and once with a daemon whose `find_share()` returns
+nothing. The figures are the median and the slowest reading. Every reading arrived once and in order.
+
+| Field, seed | Daemon | Light pump | Overloaded pumps | `traffic_flows` |
+| --- | --- | --- | --- | --- |
+| `overload_beside_light_pump.toml` (two pumps, low power), 842 | Paced | 0.2 s, 4.6 s | 104 s, 244 s | Passed |
+| | Not paced | 0.6 s, 14.8 s | 19 s, 118 s | Passed |
+| `light_pump_behind_two_overloads.toml` (three pumps, always on), 843 | Paced | 29 s, 74 s | 94 s and 31 s, 194 s | **Failed** |
+| | Not paced | 61 s, 129 s | 42 s and 38 s, 145 s | **Failed** |
+| An 8 x 6 grid (two pumps, always on), 841, on 6560473 | Paced | 0.7 s, 6.3 s | 21 s, 99 s | Passed |
+| | Not paced | 0.6 s, 6.0 s | 19 s, 119 s | Passed |
+
+- **Pacing acts outside the simulator, and has a cost.** On the first field it doubled the overloaded
+  pump's slowest latency, although the light pump met its deadlines without it. On the grid it had no
+  visible effect.
+- **The failure is not fixed.** That field was chosen, from 18 tried in `sim`, as the only one that
+  failed without pacing. In `sim` it fails on 2 of 5 seeds with pacing (slowest light reading 22 to 68 s)
+  and on all 5 without (101 to 143 s). In the real run, about half of the overloaded pumps' controllers
+  fell from 3.8 readings a second to under 0.5, and the others, mostly the more distant, took the freed
+  airtime. Those pumps still received about 60 readings a second, and the light one 14 to 20 of the 23
+  offered. The history does not show whether the fast controllers lacked the report or saw no queueing.
+
+Real processes still do not cover a full disk, a full inbox or power loss. They corrupt one byte of a
+header, so headers that look discarded are tested only in the store.

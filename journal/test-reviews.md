@@ -127,8 +127,9 @@ remained:
 5 s after the revocation. An unrelated change made it fail. A trace showed three genuine notices, from a
 relay whose queued commands had a reverse path through the thief and started one search a second. The
 assertion could not tell those from forged ones. The test now requires that the thief still sends notices,
-and `revoked_excluded` that none is accepted. The latency bound is unchanged. No second model has checked
-this replacement.
+and `revoked_accepted` that none is accepted. The latency bound is unchanged. A second model accepted
+this: that audit sees every accepted frame from the instant of the revocation, not from 5 s later. The
+comment had named `revoked_excluded`, which covers only messages.
 
 ## Direct tests of relay mechanisms
 
@@ -141,3 +142,39 @@ Each mechanism was switched off in turn. Of the 169 tests in `tests/mesh`, only 
 | The backlog flag on trunk links | `StaysAwakeForABusyRelayWithoutABacklog` |
 | The rank limit of path notices | `SendsNoPathNoticeBeyondRank24` |
 | The beacon after an eviction | `SendsABeaconAfterEvictingALinkInUse` |
+
+## Changes from 06a17fe to 48693de
+
+A model that had written none of them reviewed these.
+
+| Change | Verdict |
+| --- | --- |
+| `PageHeaderTest` appends order heads instead of outbox messages. | Accepted. Its payloads were not valid messages, so their numbers would have been arbitrary. Records without numbers leave recovery only the header, as before, and `MessagePageHeaderTest` covers numbered ones. |
+| `MultiChunkOrderSurvives...` writes chunks with a head reference, and adds the wholly corrupt header. | Stricter. |
+| `PacketQueueTest` expects the detour flow in its refusal masks. | Accepted. The masks are still exact, and `BacklogRefusesDetours` asserts both sides of the new limit. |
+| `relay_test.cpp` | No assertion was changed or removed. |
+| Codec sizes: adverts of 15 bytes, beacons of 68, and 14 adverts refused instead of 16 | Accepted. Each is exact, and 14 is one above the new capacity. |
+| `PathWithoutQueueingIsNotPaced` (60 of 60 in 60 s) became `RateReachesTheOfferedOneWithoutQueueing` (120 of 120 in 120 s). | Weaker, and accepted: a controller that yields now starts below its share by design. `ControllerWithinItsShareIgnoresQueueing` keeps the old bound for one that does not yield. |
+| `PumpCountsItsUnrevokedControllers...` waits 1 s. | Accepted. The count is now set in `run_timers()`, and the values are the same. |
+| `DelayFlagSpreadsAtOnce...` became two `DelayReportTest` cases. | Stricter: 60 s instead of 75 s, and a case for the revocation. |
+| `PumpWithinItsCapacityMeetsItsDeadlines`, in both power modes, became two seed tests and a low-power case with a drain limit. | The low-power case is stricter. The always-on case has no successor on that grid; run by hand at 2e1d330, it passed. With pacing compiled out at 0cf3bda, the test of seed 188 failed and **that of seed 252 passed**, so only the first tests pacing. |
+
+The review of `src/` found three defects, each confirmed by a run and since fixed.
+
+| Defect | Evidence | Fix |
+| --- | --- | --- |
+| A thief's delay flag outlived its revocation, because each hop held it for 30 s after the previous one. | 20 hops away, it was advertised for 545 s more. | c54c1cd: 9 s, one beacon interval. Each hop rounds the time down, so a report now reaches 14 hops at most. |
+| After a message log lost every page, it restarted its numbers, and a later boot appended its old pages. | With every header zeroed, 20 accepted readings counted as settled. 72 of 88 log lengths failed, and 14 of 88 with the pages overwritten. | 6560473 |
+| A page with a damaged header behind a destroyed page stayed outside the log, and joined it once appends reached its index. | 20 of 736 random cases with 1 to 3 damaged pages, 12 of them with new readings counted as settled. Before c1727da, 3 of 1,201 changed state at a later boot, and none in that way. | 48693de: 0 of 3,339 cases with up to 5 damaged pages |
+
+The reviewer wrote the two storage patches. The random cases damaged the outbox or the application
+inbox, and then compared the store before and after each of 11 reboots, with appends between them.
+
+Reading found no defect in these:
+
+- **Confirming packets.** The frame audit selects by `uses_traffic_key()`, the node fuzzer has seeds, and
+  the dissector names the type. The thief replays them, but neither builds one nor takes a packet from one.
+- **Commands behind their request.** The tag covers the message id, and a controller stores only the id
+  at its position, so a command that overtakes its request is dropped or held.
+- **Answers to outdated beacons.** A revocation removes the table entry that a pending answer needs. The
+  budget bounds replays, and an answer is a hello or a sealed query.

@@ -102,7 +102,7 @@ TEST(AttackEffectTest, TrafficRecoversFromForgedPathNoticesAfterTheRevocation) {
   EXPECT_GT(relayed_count, 20U);
   mesh.simulation.run_until(30s);
   forged_count = 0;
-  // Honest nodes now send notices about the thief, so only `revoked_excluded` can tell that no
+  // Honest nodes now send notices about the thief, so only `revoked_accepted` can tell that no
   // forged one is accepted.
   EXPECT_THAT(mesh.run_and_check().violations, IsEmpty());
   EXPECT_GT(forged_count, 20U);
