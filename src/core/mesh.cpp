@@ -58,7 +58,9 @@ Instant Mesh::start_next_transmission() {
   const bool can_send = can_send_traffic();
   // Receipts and packets alternate, so that a group of receipts does not fill the packet queue.
   std::array<FrameSource*, 2> traffic{&receipt_relay_, &forwarder_};
-  if (transmitting_source_ == traffic[0]) std::swap(traffic[0], traffic[1]);
+  if (last_traffic_source_ == traffic[0]) std::swap(traffic[0], traffic[1]);
+  // Confirmations take only every second turn, or retries of unanswered packets would sustain them.
+  const bool is_confirmers_turn = transmitting_source_ != &confirmer_;
   // Catch-up and link maintenance alternate too, so that neither starves the other in a crowd.
   std::array<FrameSource*, 5> control{&handshake_, &reconciler_, &order_notifier_, &order_server_,
                                       &order_fetcher_};
@@ -66,14 +68,21 @@ Instant Mesh::start_next_transmission() {
     std::rotate(control.begin(), control.begin() + 2, control.end());
   }
   using GatedSource = std::pair<FrameSource*, bool>;
-  const std::initializer_list<GatedSource> sources{
-      {&order_broadcaster_, true}, {&key_spreader_, true},
-      {control[0], true},          {control[1], true},
-      {control[2], true},          {control[3], true},
-      {control[4], true},          {&link_prober_, true},
-      {&router_, can_send},        {&advertiser_, links_.keys.has_key()},
-      {&confirmer_, true},         {&path_search_, can_send},
-      {traffic[0], can_send},      {traffic[1], can_send}};
+  const std::initializer_list<GatedSource> sources{{&order_broadcaster_, true},
+                                                   {&key_spreader_, true},
+                                                   {control[0], true},
+                                                   {control[1], true},
+                                                   {control[2], true},
+                                                   {control[3], true},
+                                                   {control[4], true},
+                                                   {&link_prober_, true},
+                                                   {&router_, can_send},
+                                                   {&advertiser_, links_.keys.has_key()},
+                                                   {&confirmer_, is_confirmers_turn},
+                                                   {&path_search_, can_send},
+                                                   {traffic[0], can_send},
+                                                   {traffic[1], can_send},
+                                                   {&confirmer_, true}};
   const Instant now = environment_.get_time();
   Instant earliest = kNever;
   for (const auto& [source, is_enabled] : sources) {
@@ -81,6 +90,7 @@ Instant Mesh::start_next_transmission() {
     earliest = std::min(earliest, source->get_transmit_deadline());
     if (earliest > now) continue;
     transmitting_source_ = source;
+    if (source == traffic[0] || source == traffic[1]) last_traffic_source_ = source;
     source->transmit_next(now);
     return links_.transmitter.is_idle() ? now : kNever;
   }

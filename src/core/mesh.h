@@ -61,6 +61,7 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   Environment environment_;
   RevocationLog& revocations_;
   NetworkClient& client_;
+  FrameSource* last_traffic_source_ = nullptr;
   FrameSource* transmitting_source_ = nullptr;
   bool may_have_new_key_ = false;
   Links links_;

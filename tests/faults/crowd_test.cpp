@@ -17,6 +17,8 @@ TEST(CrowdHeavyTest, KeyReachesTheEdgeOfAnOverloadedYard) { expect_seed_passes(3
 
 TEST(CrowdHeavyTest, RouteReturnsOverAWeakLinkThatOnlyOneEndLost) { expect_seed_passes(1584); }
 
+TEST(CrowdHeavyTest, ConfirmationsDoNotKeepAPumpFromAnswering) { expect_seed_passes(318910); }
+
 TEST(CrowdHeavyTest, ReplayingThiefDoesNotStopAClustersTraffic) { expect_seed_passes(20423); }
 
 }  // namespace

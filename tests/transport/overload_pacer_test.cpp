@@ -19,9 +19,9 @@ class OverloadPacerTest : public SessionTest {
   }
 };
 
-TEST_F(OverloadPacerTest, RateReachesTheOfferedOneWithoutQueueing) {
-  count_deliveries(120s);
-  EXPECT_EQ(pump.read_numbers().size(), 120U);
+TEST_F(OverloadPacerTest, RateRisesToOneShareWithoutQueueing) {
+  count_deliveries(60s);
+  EXPECT_THAT(count_deliveries(200s), testing::AllOf(testing::Ge(80U), testing::Le(100U)));
 }
 
 TEST_F(OverloadPacerTest, SlowClientIsNeitherPacedNorReported) {
@@ -69,11 +69,11 @@ TEST_F(OverloadPacerTest, ControllerWithinItsShareIgnoresQueueing) {
   EXPECT_EQ(count_deliveries(60s), 60U);
 }
 
-TEST_F(OverloadPacerTest, BacklogDrainsOnceTheQueueingEnds) {
+TEST_F(OverloadPacerTest, BacklogDrainsOnceTheOtherPumpIsNoLongerDelayed) {
   path.settings.channel_delay = 3s;
   ASSERT_LT(count_deliveries(100s), 50U);
-  path.settings.channel_delay = {};
-  run_for(150s);
+  path.settings.overload_share.reset();
+  run_for(60s);
   EXPECT_EQ(pump.read_numbers(), make_numbers(0, 100));
 }
 

@@ -11,6 +11,7 @@ constexpr std::size_t kMaxUnicastNeighborCount = 10;
 constexpr Cost kMarginalCost = 64 * kUnitCost;
 /// A link of 9 dB or less, or one that needs two transmissions per frame.
 constexpr Cost kWeakLinkCost = 2 * kUnitCost;
+constexpr Duration kBusyLinkTime = 5s;
 /// A link is stalled once it has been mismatched for one to two of these intervals.
 constexpr Duration kStallCheckInterval = 4s;
 
@@ -77,8 +78,7 @@ void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts)
 }
 
 void Router::record_load(Route& route, const Neighbor& sender, const RouteAdvert& advert) {
-  // Only feasible neighbours count, so a report cannot circle after the pump has ended it.
-  if (advert.cost == kInfiniteCost || !advert.distance.is_better_than(route.distance)) return;
+  if (advert.cost == kInfiniteCost) return;
   if (route.next_hop == sender.index) route.controller_count = advert.load.controller_count;
   if (advert.load.delay_time_units > 0)
     extend_delay(route, advert.load.delay_time_units * PumpLoad::kDelayTimeUnit);
@@ -88,8 +88,13 @@ void Router::report_delay() { extend_delay(get_home_route(), PumpLoad::kMaxDelay
 
 void Router::extend_delay(Route& route, Duration duration) {
   const Instant now = environment_.get_time();
-  if (now >= route.delayed_until && route.cost <= kMaxSharedAirCost * kUnitCost)
+  if (now >= route.delayed_until && route.cost <= kMaxSharedAirCost * kUnitCost) {
     advertiser_.trigger_beacon(environment_.get_reply_timeout());
+    // The congestion destroys most beacons, so the neighbours that cause it are also told directly.
+    for (const NeighborIndex index : links_.neighbors.get_sessions()) {
+      if (now - links_.neighbors[index].used_at < kBusyLinkTime) advertiser_.send_update(index);
+    }
+  }
   route.delayed_until = std::max(route.delayed_until, now + duration);
 }
 

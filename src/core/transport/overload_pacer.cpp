@@ -21,10 +21,10 @@ constexpr Duration kMaxDelayPerHop = 100ms;
 constexpr Duration kMaxChannelDelay = 1500ms;
 constexpr int kShareRate = 1000;
 constexpr int kMinRate = kShareRate / 20;
-constexpr int kMaxRate = 64 * kShareRate;
 /// The messages of one burst report the same queue.
 constexpr Duration kMinDecreaseInterval = 2s;
-/// The rate grows by one share in this time, or doubles if that is more.
+/// The rate grows by one share in this time. It never exceeds one share, because a controller
+/// beside its pump sees no queueing and would take all the airtime that the others leave.
 constexpr Duration kIncreaseTime = 20s;
 /// A burst needs only one call per hop, but a long pause after it would delay the next increase.
 constexpr Duration kMaxBurstPause = 15s;
@@ -65,8 +65,8 @@ void OverloadPacer::record_round_trip(std::optional<Duration> round_trip) {
   if (!find_share()) {
     rate_ = kInitialRate;
   } else if (round_trip && !is_queueing(*round_trip)) {
-    const auto increase = static_cast<int>(std::max(rate_, kShareRate) * elapsed / kIncreaseTime);
-    rate_ = std::min(rate_ + increase, kMaxRate);
+    const auto increase = static_cast<int>(kShareRate * elapsed / kIncreaseTime);
+    rate_ = std::min(rate_ + increase, kShareRate);
   } else if (now >= decreased_at_ + kMinDecreaseInterval) {
     decreased_at_ = now;
     rate_ = std::clamp(rate_ / 2, kMinRate, kInitialRate);
