@@ -277,3 +277,53 @@ nothing. The figures are the median and the slowest reading. Every reading arriv
 
 Real processes still do not cover a full disk, a full inbox or power loss. They corrupt one byte of a
 header, so headers that look discarded are tested only in the store.
+
+## Round 8: e32aa19, new seeds
+
+A further checker, who had written none of the product, ran this round and
+[reviewed the changes](test-reviews.md#changes-from-eb3f5fe-to-e32aa19-and-the-two-storage-patches).
+No seed was run twice on one back end.
+
+| Faults | Low power: seeds (nodes) | Always on | Accepted messages | Kills | Corrupt headers | Slowest adoption | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `disks` | 851 (66), 853 (98) | 852 (66), 854 (42) | 38,179 | 417 | 781 | 1.25 s | Passed |
+| `relays` | 861, 863 | 862, 864 | 10,372 | 128 | 429 | 16.75 s | Passed |
+| `headers` | 871, 873 | 872, 874 | 44,275 | 516 | 2,369 | 2.75 s | Passed |
+
+The slowest message took 135 s in `disks` (seed 851), and at most 38 s in the other schedules.
+
+| `split_and_heal.toml` | Harness | This checker, and its slowest adoption |
+| --- | --- | --- |
+| 881, `sim` and `cluster run` | Passed | Passed, 1.25 s |
+| 882, `sim` | Passed | Passed, 58.0 s |
+| 882, `cluster run` | Passed | **`adoption_deadline` at node 140** |
+
+**The two checkers disagree on whether node 140 was connected.** It is 9 m from the partition's boundary.
+Its nearest nodes on its side are 226 m and 305 m away, at a range of 268 m. The harness derives usable
+links from signal levels, finds no path, and excludes the node in both back ends. This checker has no
+signal levels and assumes that each side is connected, so it cannot confirm that. In `sim`, the node
+received the order after 58 s. The 582 eligible nodes adopted within 1.1 s. The check was not relaxed.
+
+### Pacing
+
+**Round 7's failure is fixed.** `light_pump_behind_two_overloads.toml` passed the harness in `cluster run`
+on seeds 843 (the one that failed), 252, 891 and 892. The light pump's median reading took 0.2 to 0.3 s
+and its slowest 15 to 22 s, against 29 s and 74 s before. The overloaded pumps' medians were 97 to 133 s.
+This checker passes all four with `--no-deadlines`. Three were first checked without that option, and
+it reported the overloaded pumps' readings as late.
+
+Each change was then removed alone, in `sim` on seeds 901 to 920:
+
+| Build | Failed runs | Slowest light reading | Median at pump 1 | Median at pump 3 |
+| --- | --- | --- | --- | --- |
+| e32aa19 | 0 | 7 to 37 s | 81 to 117 s | 120 to 154 s |
+| Without the route updates to busy neighbours | 5 | 8 to 122 s | | |
+| With the earlier pacer, without the cap at one share | 0 | 11 to 35 s | 58 to 111 s | 86 to 126 s |
+
+**Open: the cap delays a pump that is within its capacity.** A share assumes that all of a pump's
+controllers send equally often. In `few_senders_beside_delayed_pump.toml`, 3 of 60 controllers offer a
+fifth of their pump's capacity, and the other pump is paused for 10 s. On 9 of seeds 1 to 20, they then
+yield on an idle channel, and their slowest reading takes 127 to 135 s. With the earlier pacer it takes
+55 to 60 s. The other seeds take 10 s. Nothing is lost, and a client that sends less than once in 10 s is
+never paced. The harness passes the scenario, because it counts stopped controllers in a pump's load.
+The cap gains nothing on the field above; its gain on other fields was not measured here.

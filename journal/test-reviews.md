@@ -178,3 +178,28 @@ Reading found no defect in these:
   at its position, so a command that overtakes its request is dropped or held.
 - **Answers to outdated beacons.** A revocation removes the table entry that a pending answer needs. The
   budget bounds replays, and an answer is a hello or a sealed query.
+
+## Changes from eb3f5fe to e32aa19, and the two storage patches
+
+A model that had written none of them reviewed these.
+
+| Change | Verdict |
+| --- | --- |
+| `RateReachesTheOfferedOneWithoutQueueing` became `RateRisesToOneShareWithoutQueueing`. | Accepted for the new design. It bounds the rate on both sides, and fails without the cap, with a cap of 0.75 shares, and without any increase. The cap itself has [a cost](promise-check.md#pacing). |
+| `BacklogDrainsOnceTheQueueingEnds` became `BacklogDrainsOnceTheOtherPumpIsNoLongerDelayed`. | Accepted, with a gap. It allows 60 s instead of 150 s, but now ends the pacing. A pacer that never raises a rate below 0.25 shares passes all 9 pacer tests. |
+| `ConfirmationsDoNotKeepAPumpFromAnswering` | Accepted. Its seed fails `traffic_flows` with the earlier `mesh.cpp`. |
+| Route updates that report a delay to busy neighbours | No test was added, and the seeds of both `LightPumpMeetsItsDeadlines*` tests pass without them. |
+
+Reading found no defect in the order of frame sources, or in taking a delay from an unfeasible neighbour:
+a node rounds the remaining time down whenever it advertises it, and a new state clears it.
+
+6560473 and 48693de are accepted. The previous review's random damage to message logs passed 2,566 cases
+on new seeds. A new sweep cut the power during `save_key()` and then damaged one page header: 24 of 2,880
+cases lost the key, against 72 before 48693de. None returned an earlier key or lost a later one.
+
+| Open, and older than the patches | Effect |
+| --- | --- |
+| Power fails after the key log opens a page and before the key is written. The first word of the previous page is then zeroed. `is_newer_page()` refuses that page, because its header names the current lap, and `is_damaged_page()` refuses it as discarded. | The node boots without its key and must fetch it, although `docs/storage.md` says that a page with an intact key is in use. |
+
+By reading only: `load_newer_pages()` ignores a failed erase, so an I/O error at that boot leaves the
+hazard that 6560473 removes.
