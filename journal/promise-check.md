@@ -302,7 +302,8 @@ The slowest message took 135 s in `disks` (seed 851), and at most 38 s in the ot
 Its nearest nodes on its side are 226 m and 305 m away, at a range of 268 m. The harness derives usable
 links from signal levels, finds no path, and excludes the node in both back ends. This checker has no
 signal levels and assumes that each side is connected, so it cannot confirm that. In `sim`, the node
-received the order after 58 s. The 582 eligible nodes adopted within 1.1 s. The check was not relaxed.
+received the order after 58 s. On real processes it received it only after the heal, within 0.4 s.
+The 582 eligible nodes adopted within 1.1 s. The check was not relaxed.
 
 ### Pacing
 
