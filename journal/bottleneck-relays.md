@@ -72,6 +72,14 @@ link. On eight strips of 200 nodes the last route returned 33 s after the revoca
 | Later requests or answers, earlier beacons, another order of updates, staying awake | -1 to +2 | No |
 | An orphan of a revoked node raises its subtree's sequence number | Single runs: about -20 on two seeds, longer outage on one | No: it also cuts off nodes with a working alternate |
 
+## A pump that only confirmed
+
+On seed 318910, a pump beside a yard answered no hello for 130 s. Confirmations went ahead of traffic,
+three of four calls for them failed, and without receipts the controllers kept sending packets to
+confirm. Confirmations now take every second turn, and that seed's reading p99 falls from 139 to 30 s.
+On 28 failing seeds the change of log(1 + late messages) is -0.17, with an error of 0.09. Yielding only
+after a failed confirmation gave -0.18 there, and a p99 of 42 s on that seed.
+
 ## Result
 
 Runs with a random shift, at `45fe1b9` and at `773cc28`:

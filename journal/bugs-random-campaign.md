@@ -3,7 +3,7 @@
 When low power first ran, 70 of seeds 1 to 200 failed. No failure was a wrong delivery, a leaked key or
 a repeated nonce. All were missed deadlines. Later campaigns' bugs are in [forwarding](forwarding.md#bugs),
 [crowds](crowds.md), [link probes](link-probes.md#bugs), [relay loss](relay-loss.md),
-[long strips](long-strips.md) and [shared overload](shared-overload.md).
+[long strips](long-strips.md), [bottleneck relays](bottleneck-relays.md) and [shared overload](shared-overload.md).
 
 | Bug | Found by | Fix |
 | --- | --- | --- |

@@ -86,10 +86,22 @@ A review found that the flag, which each hop held for 30 s, outlived a thief's r
 hops. Adverts now carry the remaining time, and a new state clears it. That clearing costs nothing on the
 hard set: 49 of 323 runs fail with it, and 57 of 373 without.
 
+The promise check then found that the field of seed 252, without faults, still failed on 2 of 5 seeds.
+Beacons took up to 80 s to carry the report across it, and controllers beside their pump saw no queueing
+and rose to 40 shares. The effects on that field are from 400 runs, with a standard error of 0.14.
+
+| Option | Late | Decision |
+| --- | --- | --- |
+| A new report also travels in route updates on busy links; on all links | -0.72; -0.79 | Busy links |
+| The rate is capped at 2; 1; 0.5 shares | -0.16; -0.35; -0.33 | One share. It costs 12% of the throughput on the hard set. |
+| Any neighbour passes the report on, feasible or not | -0.17 | Kept, because the remaining time falls at each hop |
+
+With these, 2 of 240 fresh seeds of that field fail. None of the three helps the hard set.
+
 ## Result
 
 With the [faster relays](bottleneck-relays.md), 45% of 137 runs on the hard set fail without pacing, and
 15% of 323 with it. Most of those are yards or clusters after mass restarts, where handshakes and statuses
-fill the channel. Pacing costs 12% of the messages delivered until 200 s after the traffic ends.
+fill the channel. Without the cap, pacing costs 12% of the messages delivered until 200 s after the traffic ends.
 Clients that send less than once in 10 s are exempt, so the
 brief's workload is never paced, however unevenly its pumps are loaded.
