@@ -11,8 +11,10 @@ unsynced writes, each with 150 nodes; two of them held the pumps.
 | `de87254` | 29.1, 63.3 and 65.3 s | 8,247 and 319: all | Every promise held |
 | `cf1365d` | 20.1, 24.5 and 61.5 s: 0.1, 0.0 and 0.5 s after an order | 8,619 and 334: all | Every promise held |
 | `70daacf` | 20.1 and 24.6 s, each 0.1 s after an order; 62.3 and 63.2 s | 8,603 and 346: all | Every promise held |
+| `48693de` | 20.1 and 24.6 s, each 0.1 s after an order; 66.0 and 66.7 s | 6,233 and 254: all | Every promise held |
+| `e32aa19` | 29.5, 30.8, 72.2 and 72.7 s: timed late, between rotations | 6,643 and 267: all | Every promise held |
 
 The first merge reported `orders_authentic` 40 times, because one machine's clock was 37 ms behind and
 its nodes seemed to learn an order before it was signed. With that skew corrected the same records pass.
 The runs of `de87254` were meant to cut power inside a rotation too, and were timed a few seconds late.
-In the last run all four machines lost power. Its rotations took 0.6 to 2.1 s.
+From `70daacf` on, all four machines lost power.

@@ -98,6 +98,15 @@ and rose to 40 shares. The effects on that field are from 400 runs, with a stand
 
 With these, 2 of 240 fresh seeds of that field fail. None of the three helps the hard set.
 
+The next check found the cost of assuming that all controllers send equally often. With 3 senders among
+60 controllers, a pause of the other pump for 10 s delayed their readings by up to 135 s.
+
+| Option | Slowest of those readings, 20 seeds | Failing runs on the field of seed 252 |
+| --- | --- | --- |
+| No cap, and no pacing before the first queueing | 10 s | 14 of 96 |
+| No cap, and the controller's own pump must be delayed too | 10 s | 10 of 96 |
+| The cap, and that condition (kept) | 10 s | 2 of 128 |
+
 ## Result
 
 With the [faster relays](bottleneck-relays.md), 45% of 137 runs on the hard set fail without pacing, and

@@ -188,8 +188,11 @@ std::optional<Duration> Mesh::find_overload_share(Duration offer_interval) const
     return route.cost <= kMaxSharedAirCost * kUnitCost &&
            environment_.get_time() < route.delayed_until && get_share(route) <= offer_interval;
   };
-  const Duration share = get_share(routes_.get_routes()[0]);
-  if (share <= offer_interval || std::ranges::none_of(routes_.get_routes(), needs_priority))
+  // The other controllers may send less than this one, but then its pump has no backlog.
+  const Route& home = routes_.get_routes()[0];
+  const Duration share = get_share(home);
+  const bool is_overloaded = share > offer_interval && environment_.get_time() < home.delayed_until;
+  if (!is_overloaded || std::ranges::none_of(routes_.get_routes(), needs_priority))
     return std::nullopt;
   return share;
 }

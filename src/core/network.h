@@ -48,9 +48,8 @@ class Network {
   virtual void set_controller_count(std::size_t count) = 0;
   /// Pumps only: a controller's readings are late. The pump's adverts say so for a while.
   virtual void report_delay() = 0;
-  /// If one message per `offer_interval` from each controller overloads this node's pump but not
-  /// another one nearby, which reports a delay, returns the interval at which they would just fill
-  /// its capacity.
+  /// If this node's pump and another one nearby are delayed, and one message per `offer_interval`
+  /// from each controller overloads only the first, returns the interval that just fills it.
   virtual std::optional<Duration> find_overload_share(Duration offer_interval) const = 0;
 
  protected:
