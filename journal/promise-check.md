@@ -328,3 +328,47 @@ yield on an idle channel, and their slowest reading takes 127 to 135 s. With the
 55 to 60 s. The other seeds take 10 s. Nothing is lost, and a client that sends less than once in 10 s is
 never paced. The harness passes the scenario, because it counts stopped controllers in a pump's load.
 The cap gains nothing on the field above; its gain on other fields was not measured here.
+
+## Round 9: c5bf38e, new seeds
+
+This commit lets a controller yield only while its own pump is delayed too. The checker had written none
+of the product. Each real run was made once, all eight at the same time.
+
+| Faults | Seeds: low power, always on | Accepted messages | Kills | Corrupt headers | Slowest adoption | Slowest message | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `disks` | 901, 902 | 19,059 | 176 | 346 | 1.5 s | 141 s | Passed |
+| `relays` | 903, 904 | 5,265 | 64 | 213 | 3.75 s | 28 s | Passed |
+| `headers` | 905, 906 | 21,557 | 249 | 1,172 | 1.0 s | 35 s | Passed |
+
+Both scenarios passed the harness and this checker in `cluster run`:
+
+- **`split_and_heal.toml`, seed 931.** The harness reports 33.8 s for the first order. That side reached
+  the epoch in 0.7 s, and replaced its key within that epoch after 1 s and after 33 s. The history does
+  not show why; the scenario's thief offers competing keys. This checker times epochs and reports 1.5 s.
+- **`light_pump_behind_two_overloads.toml`, seed 932,** checked with `--no-deadlines`. The light pump's
+  median reading took 0.9 s and its slowest 23 s. The overloaded pumps' medians were 121 s and 163 s.
+  In `sim` on seeds 21 to 40, all runs pass, and the slowest light reading is 31 s before and after the commit.
+
+### Pacing
+
+`few_senders_beside_delayed_pump.toml` in `sim` on seeds 21 to 40, with the nodes of its `pause` and
+`resume` events varied. The harness passes every run, and nothing is lost.
+
+| Paused for 10 s | Build | Runs with a reading slower than 11 s | Slowest reading |
+| --- | --- | --- | --- |
+| Pump 1, as committed | e32aa19 | 5 | 134 s |
+| Pump 1, as committed | c5bf38e | 0 | 10.0 s |
+| Pump 2 | c5bf38e | 0 | 10.1 s |
+| Both pumps | e32aa19 | 11 | 144 s |
+| Both pumps | c5bf38e | **9** | **144 s** |
+| Both pumps, without the 57 stopped controllers in the field | c5bf38e | 0 | 10.1 s |
+
+**Round 8's case is fixed,** and this checker passes all 20 runs with deadlines.
+
+**Open: an outage of both pumps has the same effect as before.** It delays both, which satisfies the new
+condition although neither is overloaded. The 3 senders then yield on an idle channel, and this checker
+reports 325 to 352 late readings (`traffic_flows`) in each of the 9 runs. It needs clients that send more
+than their share, while most of the pump's controllers send little or nothing.
+
+**No test covers the new condition.** The commit adds none, and the harness passes the scenario with
+either build. A test would have to assert the slowest reading.
