@@ -13,6 +13,13 @@ TEST(SharedOverloadHeavyTest, LightPumpMeetsItsDeadlinesWithMoreThanAnEqualShare
   FaultMesh(generate_random_scenario(252)).expect_no_violation();
 }
 
+TEST(SharedOverloadHeavyTest, FewFrequentSendersDoNotYieldToAPumpThatWasPaused) {
+  FaultMesh mesh(take_value_or_throw(
+      load_scenario(FIELDMESH_SOURCE_DIR
+                    "/tests/audit/promise_check/scenarios/few_senders_beside_delayed_pump.toml")));
+  EXPECT_LT(mesh.expect_no_violation().report["readings"]["latency_s"]["max"].get<double>(), 15);
+}
+
 TEST(SharedOverloadHeavyTest, OverloadedPumpIsNotPacedWhileTheOtherIsNotDelayed) {
   // Pump 2 is offered three times its capacity, which this grid of few hops can carry.
   std::string nodes = R"([1, "pump", 360, 300], [2, "pump", 480, 300])";
