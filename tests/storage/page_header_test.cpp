@@ -379,18 +379,23 @@ TEST(CorruptHeaderTest, DiscardedMessagesAreNotNewerThanTheirSettlements) {
   }
 }
 
+/// Exchanges `message_count` messages in each of several boots, and expects no earlier ones.
+void expect_only_new_messages(MemoryFlash& flash, std::size_t message_count) {
+  MessageStoreModel model;
+  for (int round = 0; round < 8; ++round) {
+    exchange_messages(flash, model, message_count);
+    PageMap pages(flash);
+    ASSERT_EQ(model.find_difference(FlashMessageStore(pages)), "") << "round " << round;
+  }
+}
+
 TEST(CorruptHeaderTest, DiscardedPagesDoNotFollowALogThatRestartedItsNumbers) {
   MemoryFlash flash;
   MessageStoreModel model;
   exchange_messages(flash, model, 400);
   for (const std::size_t page : list_pages(flash, true)) flash.corrupt_page(page, page);
   ASSERT_TRUE(list_positions(flash, kInboxApplicationRegion).empty());
-  model = {};
-  for (int round = 0; round < 8; ++round) {
-    exchange_messages(flash, model, 10);
-    PageMap pages(flash);
-    ASSERT_EQ(model.find_difference(FlashMessageStore(pages)), "") << "round " << round;
-  }
+  expect_only_new_messages(flash, 10);
 }
 
 TEST(CorruptHeaderTest, CurrentKeySurvivesAHeaderThatLooksDiscarded) {
@@ -418,12 +423,7 @@ TEST(CorruptHeaderTest, PagesOfTheFirstLapDoNotFollowALogThatRestartedItsNumbers
   for (const std::size_t page : list_pages(flash, true)) {
     ASSERT_TRUE(flash.write_bytes(page * kFlashPageBytes, Bytes<kFlashWordBytes>{}));
   }
-  model = {};
-  for (int round = 0; round < 8; ++round) {
-    exchange_messages(flash, model, 5);
-    PageMap pages(flash);
-    ASSERT_EQ(model.find_difference(FlashMessageStore(pages)), "") << "round " << round;
-  }
+  expect_only_new_messages(flash, 5);
 }
 
 TEST(CorruptHeaderTest, NewerPageAfterADestroyedOneIsKept) {

@@ -2,7 +2,7 @@
 //
 // Backpressure gives every flow an equal turn, but an overloaded pump's traffic keeps all queues
 // and the control channel full. Once the other pump's controllers report a delay, those of the
-// overloaded pump slow down for as long as they see queueing.
+// overloaded pump send at most their share, and less while they see queueing.
 #pragma once
 
 #include "core/transport/transport_context.h"
