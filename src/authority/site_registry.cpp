@@ -71,6 +71,8 @@ Result<> SiteRegistry::merge_entry(const RosterEntry& entry) {
   if (!entry.name.empty()) site.name = entry.name;
   if (entry.position) site.position = entry.position;
   if (entry.geo_position) site.geo_position = entry.geo_position;
+  if (entry.has_block_column) site.block = entry.block;
+  if (entry.has_solar_column) site.is_solar = entry.is_solar;
 
   // Adding a nearer pump must not silently reassign a controller that is already installed.
   if (site.role == Role::kPump || (!is_new && !entry.has_explicit_pump)) return {};

@@ -21,7 +21,19 @@ constexpr std::size_t kMaxSiteNameBytes = 200;
 constexpr double kMaxCoordinateMetres = 1e8;
 
 /// Indices into get_columns().
-enum Column : std::size_t { kId, kRole, kSite, kX, kY, kLatitude, kLongitude, kPump, kPublicKey };
+enum Column : std::size_t {
+  kId,
+  kRole,
+  kSite,
+  kX,
+  kY,
+  kLatitude,
+  kLongitude,
+  kPump,
+  kPublicKey,
+  kBlock,
+  kSolar
+};
 
 std::span<const TableColumn> get_columns() {
   static const TableColumn columns[] = {
@@ -34,6 +46,8 @@ std::span<const TableColumn> get_columns() {
       {{"longitude", "lon", "long", "lng", "longitude deg"}},
       {{"pump_id", "pump", "pump station", "pump name"}},
       {{"public_key"}},
+      {{"block", "block name", "irrigation block", "irrigation zone"}},
+      {{"solar", "solar panel", "solar powered"}},
   };
   return columns;
 }
@@ -58,10 +72,21 @@ Result<Role> parse_role(const TableRow& row) {
   return make_cell_error(row, kRole, "must be pump or controller");
 }
 
-Result<std::string> parse_site_name(const TableRow& row) {
-  std::string name = row.cells[kSite];
+Result<bool> parse_flag(const TableRow& row, Column column) {
+  const std::string value = to_lower_case(row.cells[column]);
+  for (const char* name : {"yes", "y", "true", "1", "x"}) {
+    if (value == name) return true;
+  }
+  for (const char* name : {"", "no", "n", "false", "0", "-"}) {
+    if (value == name) return false;
+  }
+  return make_cell_error(row, column, "must be yes or no");
+}
+
+Result<std::string> parse_name(const TableRow& row, Column column) {
+  std::string name = row.cells[column];
   if (name.size() > kMaxSiteNameBytes) {
-    return make_cell_error(row, kSite, fmt::format("exceeds {} bytes", kMaxSiteNameBytes));
+    return make_cell_error(row, column, fmt::format("exceeds {} bytes", kMaxSiteNameBytes));
   }
   std::erase(name, '\r');
   std::ranges::replace_if(
@@ -142,7 +167,11 @@ class RosterParser {
     entry.id = *id;
     entry.row_number = row.row_number;
     FIELDMESH_TRY_ASSIGN(entry.role, parse_role(row));
-    FIELDMESH_TRY_ASSIGN(entry.name, parse_site_name(row));
+    FIELDMESH_TRY_ASSIGN(entry.name, parse_name(row, kSite));
+    FIELDMESH_TRY_ASSIGN(entry.block, parse_name(row, kBlock));
+    FIELDMESH_TRY_ASSIGN(entry.is_solar, parse_flag(row, kSolar));
+    entry.has_block_column = !table_.headers[kBlock].empty();
+    entry.has_solar_column = !table_.headers[kSolar].empty();
     if (!row.cells[kPublicKey].empty()) {
       FIELDMESH_TRY_ASSIGN(entry.public_key, parse_public_key(row.cells[kPublicKey]));
     }

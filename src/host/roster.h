@@ -15,6 +15,9 @@ struct RosterEntry : Site {
   /// False if the pump cell is empty, and pump_id is therefore the nearest pump.
   bool has_explicit_pump = false;
   bool is_position_projected = false;
+  /// If the roster has such a column, an empty cell means "none" and not "unchanged".
+  bool has_block_column = false;
+  bool has_solar_column = false;
 };
 
 /// In file order. Ids are unique, and each controller's pump_id names a pump of the roster.

@@ -41,6 +41,10 @@ struct Site {
   std::vector<NodeId> replaced_ids;
   /// Set if the device generated its own key pair.
   std::optional<PublicKey> public_key;
+  /// The irrigation block, whose valves are commanded together. Empty if the site is in none.
+  std::string block;
+  /// The device has a solar panel, so its battery does not limit its duty cycle.
+  bool is_solar = false;
 
   bool operator==(const Site&) const = default;
 };

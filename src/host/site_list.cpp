@@ -38,12 +38,16 @@ void to_json(Json& json, const Site& site) {
   if (site.pump_id != kNoNode) json["pump_id"] = site.pump_id;
   if (!site.replaced_ids.empty()) json["replaced_ids"] = site.replaced_ids;
   if (site.public_key) json["public_key"] = encode_hex(*site.public_key);
+  if (!site.block.empty()) json["block"] = site.block;
+  if (site.is_solar) json["solar"] = true;
 }
 
 void from_json(const Json& json, Site& site) {
   site = {.id = convert_node_id(json.at("id")),
           .role = convert_role(json.at("role")),
-          .name = json.at("site")};
+          .name = json.at("site"),
+          .block = json.value("block", ""),
+          .is_solar = json.value("solar", false)};
   if (json.contains("x_m")) site.position = {json.at("x_m"), json.at("y_m")};
   if (json.contains("latitude")) site.geo_position = {json.at("latitude"), json.at("longitude")};
   if (json.contains("pump_id")) site.pump_id = convert_node_id(json.at("pump_id"));

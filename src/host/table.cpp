@@ -115,6 +115,7 @@ Result<Table> build_table(std::string_view text, char delimiter, std::size_t hea
   FIELDMESH_TRY_ASSIGN(const FieldIndices field_indices, map_columns(header, columns));
 
   Table table{.delimiter = delimiter};
+  for (const auto index : field_indices) table.headers.push_back(index ? header[*index] : "");
   for (std::size_t index = 0; index < header.size(); ++index) {
     if (!header[index].empty() &&
         std::count(field_indices.begin(), field_indices.end(), index) == 0) {

@@ -26,6 +26,8 @@ struct TableRow {
 
 struct Table {
   char delimiter = ',';
+  /// The header of each requested column; empty if the table lacks that column.
+  std::vector<std::string> headers;
   std::vector<TableRow> rows;
   /// The headers that match no requested column.
   std::vector<std::string> ignored_headers;

@@ -106,6 +106,15 @@ TEST(RosterTest, AssignsTheNearestPumpUnlessOneIsNamed) {
   EXPECT_EQ(roster[2].pump_id, kNoNode);
 }
 
+TEST(RosterTest, ReadsBlockAndSolarColumns) {
+  const std::string text = "id,role,x,y,Block,Solar panel\n1,pump,0,0\n2,controller,900,0, North ,";
+  const Roster roster = parse_roster(text + "Yes").value();
+  EXPECT_EQ(roster[1].block, "North");
+  EXPECT_TRUE(roster[1].is_solar);
+  EXPECT_FALSE(roster[0].is_solar);
+  EXPECT_THAT(get_error_message(parse_roster(text + "soon")), HasSubstr("row 3: solar \"soon\""));
+}
+
 TEST(RosterTest, ProjectsDegreesAcrossTheAntimeridian) {
   const Roster roster =
       parse_roster("id;role;lat;lon\n1;pump;59,995;179,995\n2;controller;60.005;-179.995\n")
