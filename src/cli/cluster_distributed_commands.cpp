@@ -66,8 +66,7 @@ Result<> run_merge(const MergeOptions& options, Output& output) {
 void add_scenario_options(CLI::App& command, RunOptions& options) {
   command.group(kHelpGroup);
   command.add_option("SCENARIO", options.scenario_path, "Scenario file (TOML)")->required();
-  command.add_option("--seed", options.seed, "Override the scenario's seed")
-      ->check(CLI::Range(std::int64_t{0}, INT64_MAX).description(""));
+  add_seed_option(command, "--seed", options.seed, "Override the scenario's seed");
 }
 
 void add_participant_options(CLI::App& command, cluster::RunIdentity& identity,

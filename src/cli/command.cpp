@@ -3,6 +3,26 @@
 #include <iostream>
 
 namespace fieldmesh {
+namespace {
+
+/// An error may quote a file, whose control characters must not reach the terminal. Escapes the C0
+/// controls other than the newline, DEL, and the UTF-8 form of the C1 controls.
+std::string escape_control_characters(std::string_view text) {
+  std::string escaped;
+  for (const char character : text) {
+    const auto byte = static_cast<unsigned char>(character);
+    const bool ends_c1_control = escaped.ends_with('\xC2') && byte >= 0x80 && byte < 0xA0;
+    if (ends_c1_control) escaped.pop_back();
+    if (ends_c1_control || (byte < 0x20 && character != '\n') || byte == 0x7F) {
+      escaped += fmt::format("\\x{:02x}", byte);
+    } else {
+      escaped += character;
+    }
+  }
+  return escaped;
+}
+
+}  // namespace
 
 void Output::print_result(const nlohmann::ordered_json& json, std::string_view text) {
   if (is_json_) {
@@ -14,7 +34,7 @@ void Output::print_result(const nlohmann::ordered_json& json, std::string_view t
 }
 
 void Output::print_error(const Error& error) {
-  std::cerr << "fieldmesh: error: " << error.message << '\n';
+  std::cerr << "fieldmesh: error: " << escape_control_characters(error.message) << '\n';
   if (is_json_ && !has_result_) print_result({{"error", error.message}}, {});
 }
 

@@ -1,5 +1,7 @@
 #include "cli/run_options.h"
 
+#include <charconv>
+
 #include "harness/random_scenario.h"
 #include "host/file.h"
 
@@ -26,8 +28,20 @@ Result<> prepare_output_directory(const RunOptions& options) {
 
 }  // namespace
 
+CLI::Option* add_seed_option(CLI::App& command, const std::string& name,
+                             std::optional<std::uint64_t>& seed, const std::string& description) {
+  // CLI11's own conversion saturates on overflow, and reads a leading zero as octal.
+  const auto parse_seed = [name, &seed](const std::string& text) {
+    const char* const end = text.data() + text.size();
+    const auto [parsed_end, error] = std::from_chars(text.data(), end, seed.emplace());
+    if (error == std::errc{} && parsed_end == end && seed <= std::uint64_t{INT64_MAX}) return;
+    throw CLI::ValidationError(
+        name, fmt::format("must be an integer from 0 to {}, but is {:?}", INT64_MAX, text));
+  };
+  return command.add_option_function<std::string>(name, parse_seed, description)->type_name("SEED");
+}
+
 void add_run_options(CLI::App& command, RunOptions& options) {
-  const auto seed_range = CLI::Range(std::int64_t{0}, INT64_MAX).description("");
   CLI::Option* path = command.add_option("SCENARIO", options.scenario_path,
                                          "Scenario file (TOML), or a roster (.csv)");
   command
@@ -35,10 +49,8 @@ void add_run_options(CLI::App& command, RunOptions& options) {
                   "Directory for history.jsonl, report.json and report.html")
       ->type_name("DIR");
   CLI::Option* seed =
-      command.add_option("--seed", options.seed, "Override the scenario's seed")->check(seed_range);
-  command.add_option("--random", options.random_seed, "Generate the scenario from a seed")
-      ->type_name("SEED")
-      ->check(seed_range)
+      add_seed_option(command, "--seed", options.seed, "Override the scenario's seed");
+  add_seed_option(command, "--random", options.random_seed, "Generate the scenario from a seed")
       ->excludes(path)
       ->excludes(seed);
 }

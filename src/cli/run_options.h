@@ -15,6 +15,10 @@ struct RunOptions {
   std::optional<std::uint64_t> random_seed;
 };
 
+/// Adds an option that takes a decimal integer from 0 to INT64_MAX, the range of a scenario's seed.
+CLI::Option* add_seed_option(CLI::App& command, const std::string& name,
+                             std::optional<std::uint64_t>& seed, const std::string& description);
+
 /// Adds SCENARIO, --output, --seed and --random.
 void add_run_options(CLI::App& command, RunOptions& options);
 

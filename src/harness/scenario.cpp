@@ -74,7 +74,7 @@ std::vector<FieldNode> read_roster_nodes(const TomlValue& value,
   std::vector<FieldNode> nodes;
   for (const RosterEntry& entry : *roster) {
     const Position position{entry.position->x_m, entry.position->y_m};
-    nodes.push_back({entry.id, entry.role, position, entry.pump_id, entry.name});
+    nodes.push_back({entry.id, entry.role, position, entry.pump_id, entry.name, entry.is_solar});
   }
   return nodes;
 }
@@ -295,11 +295,8 @@ Result<Scenario> create_roster_scenario(const std::filesystem::path& path) {
 
 Result<Scenario> parse_scenario(std::string_view toml_text, const std::filesystem::path& path) {
   try {
-    const toml::table document = toml::parse(toml_text);
+    const toml::table document = parse_toml(toml_text);
     return read_scenario(TomlValue(document, ""), path);
-  } catch (const toml::parse_error& error) {
-    return make_input_error("{}: line {}: {}", path.native(), error.source().begin.line,
-                            error.description());
   } catch (const TomlError& error) {
     return make_input_error("{}: {}", path.native(), error.what());
   }

@@ -109,6 +109,10 @@ struct FieldNode {
   /// kNoNode on a pump. On a controller of FieldSettings, kNoNode means the nearest pump.
   NodeId pump_id{};
   std::string site_name;
+  /// A solar panel keeps the battery full.
+  bool is_solar = false;
+  /// The share of the battery's capacity that is left at the cold start.
+  double remaining_charge_fraction = 1;
 
   bool is_pump() const { return role == Role::kPump; }
 };

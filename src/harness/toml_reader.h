@@ -15,6 +15,9 @@ struct TomlError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// Throws TomlError for invalid syntax, and for a key of more than 8 dotted parts.
+toml::table parse_toml(std::string_view text);
+
 /// A value of the document and its dotted key.
 class TomlValue {
  public:

@@ -61,6 +61,30 @@ def test_pcap_requires_output_directory(run_fieldmesh: RunFieldmesh, scenario_pa
     assert "--output" in result.stderr
 
 
+@pytest.mark.parametrize("option", ["--seed", "--random"])
+@pytest.mark.parametrize("seed", [2**63, 10**30, -1, "1x"])
+def test_seed_outside_the_range_is_refused(
+    run_fieldmesh: RunFieldmesh, option: str, seed: object
+) -> None:
+    result = run_fieldmesh("sim", f"{option}={seed}", expected_status=2)
+    assert f"{option}: must be an integer from 0 to {2**63 - 1}" in result.stderr
+
+
+@pytest.mark.parametrize("text", [
+    r'"\u001b[2J" = 1',
+    r'radio.profile = "\u001b[2J"',
+    r'field.roster = "\u001b[2J\u009b.csv"',
+    '"\x9b[2J" = 1\n"\x9b[2J" = 2',
+])
+def test_error_escapes_terminal_control_characters(
+    run_fieldmesh: RunFieldmesh, scenario_path: Path, text: str
+) -> None:
+    scenario_path.write_text(text, encoding="utf-8")
+    message = run_fieldmesh("sim", scenario_path, expected_status=2).stderr
+    assert "[2J" in message
+    assert message.rstrip().isprintable()
+
+
 # A quick sample of the campaign, and seeds whose bugs journal/bugs-random-campaign.md describes.
 @pytest.mark.parametrize("seed", [1, 2, 3, 4, 5, 7, 27, 134, 11320])
 def test_random_scenario_keeps_every_promise(run_fieldmesh: RunFieldmesh, seed: int) -> None:

@@ -76,6 +76,18 @@ TEST(Scenario, RejectsInvalidTablesWithKeyAndLine) {
   }
 }
 
+TEST(Scenario, LimitsThePartsOfAKeyButNotOtherDots) {
+  for (const char* part : {"a", " 1 ", R"("=")", "'#'", R"("\",")"}) {
+    const std::string key = fmt::to_string(fmt::join(std::vector(40'000, part), "."));
+    for (const std::string& text :
+         {key + " = 1", "[" + key + "]", "x = ['''a'''', {" + key + " = 1}]"}) {
+      EXPECT_THAT(get_error("# '\n" + text), HasSubstr("line 2: a key has more than 8 dotted"));
+    }
+  }
+  EXPECT_THAT(get_error("# ..........\nfield.roster = '../../../../../none.csv'"),
+              HasSubstr("field.roster is invalid"));
+}
+
 TEST(Scenario, RejectsInvalidFields) {
   EXPECT_THAT(get_error(""), HasSubstr("field is required"));
   EXPECT_THAT(get_error("field.nodes = [[1, 'controller', 0, 0]]"), HasSubstr("has 0 pumps"));
