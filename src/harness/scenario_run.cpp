@@ -27,25 +27,13 @@ Result<> check_message_count(const Scenario& scenario) {
                           count, kMaxMessageCount);
 }
 
-/// Resolves every event on a copy of the resolver.
-Result<> check_events(const Scenario& scenario, StepResolver resolver) {
-  for (const ScenarioEvent& event : scenario.events) {
-    const auto steps = resolver.resolve_event(event, [](NodeIndex) { return Duration{}; });
-    if (!steps) return make_input_error("line {}: {}", event.line_number, steps.error().message);
-    if (event.has_order() && steps->back().via.empty()) {
-      return make_input_error("line {}: via selects no running node", event.line_number);
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<std::unique_ptr<ScenarioRun>> ScenarioRun::create(Scenario scenario) {
   FIELDMESH_TRY(check_message_count(scenario));
   FIELDMESH_TRY_ASSIGN(std::vector<FieldNode> nodes, generate_layout(scenario));
   std::unique_ptr<ScenarioRun> run(new ScenarioRun(std::move(scenario), std::move(nodes)));
-  FIELDMESH_TRY(check_events(run->scenario_, *run->resolver_));
+  FIELDMESH_TRY(run->check_events());
   return run;
 }
 
@@ -58,6 +46,24 @@ ScenarioRun::ScenarioRun(Scenario scenario, std::vector<FieldNode> nodes)
       resolver_(std::make_unique<StepResolver>(field_, authority_)) {}
 
 ScenarioRun::~ScenarioRun() = default;
+
+Result<> ScenarioRun::check_events() {
+  StepResolver resolver = *resolver_;
+  for (const ScenarioEvent& event : scenario_.events) {
+    const auto steps = resolver.resolve_event(event, [](NodeIndex) { return Duration{}; });
+    if (!steps) return make_input_error("line {}: {}", event.line_number, steps.error().message);
+    if (event.has_order() && steps->back().via.empty()) {
+      return make_input_error("line {}: via selects no running node", event.line_number);
+    }
+    if (!event.move_to) continue;
+    std::span<const NodeIndex> nodes = steps->back().nodes;
+    if (const auto* relay = std::get_if<BusiestRelaySelector>(&event.nodes.value())) {
+      nodes = field_.get_neighbors(field_.find_index(relay->pump_id).value());
+    }
+    moves_.push_back({{nodes.begin(), nodes.end()}, *event.move_to});
+  }
+  return {};
+}
 
 Identity ScenarioRun::issue_identity(NodeIndex node) const {
   SeededEntropy entropy(create_random(scenario_.seed, RandomStream::kIdentity).derive_stream(node));

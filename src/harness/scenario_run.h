@@ -18,6 +18,12 @@ class StepResolver;
 /// Returns how long the node's radio has transmitted so far: RadioUsage::transmit_time.
 using TransmitTimeProbe = std::function<Duration(NodeIndex)>;
 
+/// The nodes that one event may move, and their destination.
+struct Move {
+  std::vector<NodeIndex> nodes;
+  Position destination;
+};
+
 class ScenarioRun {
  public:
   /// Generates the field and checks that every event can be resolved.
@@ -26,6 +32,7 @@ class ScenarioRun {
 
   const Scenario& get_scenario() const { return scenario_; }
   const Field& get_field() const { return field_; }
+  const std::vector<Move>& get_moves() const { return moves_; }
   Workload& get_workload() { return workload_; }
   History& get_history() { return history_; }
   const History& get_history() const { return history_; }
@@ -52,6 +59,8 @@ class ScenarioRun {
 
  private:
   ScenarioRun(Scenario scenario, std::vector<FieldNode> nodes);
+  /// Resolves every event on a copy of the resolver, and fills `moves_`.
+  Result<> check_events();
 
   std::chrono::steady_clock::time_point created_at_ = std::chrono::steady_clock::now();
   Scenario scenario_;
@@ -60,6 +69,7 @@ class ScenarioRun {
   History history_;
   Authority authority_;
   std::unique_ptr<StepResolver> resolver_;
+  std::vector<Move> moves_;
   std::size_t next_event_index_ = 0;
   std::deque<Step> resolved_steps_;
   std::deque<Step> steps_;

@@ -19,6 +19,7 @@ constexpr std::string_view kScenario = R"(
     { at_s = 2, action = "restart", nodes = { fraction = 0.2, seed = 1 } },
     { at_s = 3, action = "partition", nodes = { rect = [0, 0, 700, 450] } },
     { at_s = 4, action = "revoke", nodes = { near = [0, 0], count = 1 }, via = [1] },
+    { at_s = 6, action = "steal", nodes = { near = [0, 0], count = 1 }, move_to = [1700, 200] },
     { at_s = 6, action = "heal" }])";
 
 constexpr SimulationOptions kDivided{.max_thread_count = 1, .min_divided_node_count = 0};
@@ -66,10 +67,15 @@ TEST(RegionTest, OrderCrossesBordersButNotAPartition) {
 
 TEST(RegionTest, EachRegionHasEverySignalThatReachesItsNodes) {
   const auto run = take_value_or_throw(ScenarioRun::create(take_value_or_throw(parse_scenario(
-      "field = { node_count = 400, pump_count = 4, width_m = 8000, height_m = 800 }"))));
-  const radio::LinkTable& links = run->get_field().get_links();
+      R"(field = { node_count = 400, pump_count = 4, width_m = 8000, height_m = 800 }
+         event = [{ at_s = 1, action = "steal", nodes = [10, 20, 30], move_to = [100, 400] },
+                  { at_s = 2, action = "steal", nodes = [40], move_to = [7900, 400] }])"))));
+  radio::LinkTable links = run->get_field().get_links();
+  for (const Move& move : run->get_moves()) {
+    for (const NodeIndex node : move.nodes) links.move_node(node, move.destination);
+  }
   std::vector<int> owner_counts(links.get_node_count());
-  for (const RegionLayout& layout : divide_field(run->get_field())) {
+  for (const RegionLayout& layout : divide_field(run->get_field(), run->get_moves())) {
     EXPECT_LT(layout.nodes.size(), links.get_node_count());
     const radio::LinkTable local_links = links.select_nodes(layout.nodes);
     for (LocalIndex receiver = 0; receiver < layout.own_count; ++receiver) {

@@ -31,6 +31,22 @@ std::set<std::size_t> find_reached_regions(const radio::LinkTable& links,
   return regions;
 }
 
+/// A node that moves may reach any region, and its own region hears the nodes at its destination.
+void add_move(const Field& field, std::span<const std::size_t> owners, const Move& move,
+              std::span<std::set<std::size_t>> reached_regions) {
+  const std::set<std::size_t> all_regions(owners.begin(), owners.end());
+  std::set<std::size_t> own_regions;
+  for (const NodeIndex node : move.nodes) {
+    reached_regions[node] = all_regions;
+    own_regions.insert(owners[node]);
+  }
+  const double radius_m = field.get_links().get_max_distance_m(radio::kInterferenceSnrDb);
+  for (NodeIndex node = 0; node < field.get_node_count(); ++node) {
+    if (get_distance_m(field.get_node(node).position, move.destination) > radius_m) continue;
+    reached_regions[node].insert(own_regions.begin(), own_regions.end());
+  }
+}
+
 std::vector<NodeIndex> list_nodes_by_position(const Field& field) {
   const double row_height_m = kRowHeightInRanges * field.get_links().get_range_m();
   std::vector<NodeIndex> nodes = select_whole_field(field).nodes;
@@ -49,7 +65,7 @@ RegionLayout select_whole_field(const Field& field) {
   return layout;
 }
 
-std::vector<RegionLayout> divide_field(const Field& field) {
+std::vector<RegionLayout> divide_field(const Field& field, std::span<const Move> moves) {
   const std::vector<NodeIndex> nodes = list_nodes_by_position(field);
   std::vector<RegionLayout> layouts(field.get_pumps().size());
   std::vector<std::size_t> owners(nodes.size());
@@ -62,7 +78,9 @@ std::vector<RegionLayout> divide_field(const Field& field) {
   run_in_parallel(nodes.size(), [&](NodeIndex node) {
     reached_regions[node] = find_reached_regions(field.get_links(), owners, node);
   });
+  for (const Move& move : moves) add_move(field, owners, move, reached_regions);
   for (const NodeIndex node : nodes) {
+    reached_regions[node].erase(owners[node]);
     for (const std::size_t region : reached_regions[node]) layouts[region].nodes.push_back(node);
   }
   std::erase_if(layouts, [](const RegionLayout& layout) { return layout.nodes.empty(); });

@@ -1,7 +1,7 @@
 // The division of a field into regions that run concurrently. It depends only on the scenario.
 #pragma once
 
-#include "harness/field.h"
+#include "harness/scenario_run.h"
 
 namespace fieldmesh::harness {
 
@@ -15,7 +15,8 @@ struct RegionLayout {
 RegionLayout select_whole_field(const Field& field);
 
 /// Returns the nodes around each pump, in an order that keeps neighbours close in memory. Traffic
-/// flows towards the pumps, so few frames cross the borders.
-std::vector<RegionLayout> divide_field(const Field& field);
+/// flows towards the pumps, so few frames cross the borders. The halos stay complete after any of
+/// `moves`.
+std::vector<RegionLayout> divide_field(const Field& field, std::span<const Move> moves);
 
 }  // namespace fieldmesh::harness

@@ -34,14 +34,11 @@ void apply_step_to_node(const Step& step, SimulatedNode& node) {
 
 Regions create_regions(World& world, const SimulationOptions& options) {
   const Field& field = world.run.get_field();
-  // A node that moves would leave the halos that were computed for it.
-  const bool moves_nodes = std::ranges::any_of(
-      world.run.get_scenario().events, [](const auto& event) { return event.move_to.has_value(); });
-  const bool is_divided = field.get_node_count() >= options.min_divided_node_count &&
-                          field.get_pumps().size() > 1 && !moves_nodes;
+  const bool is_divided =
+      field.get_node_count() >= options.min_divided_node_count && field.get_pumps().size() > 1;
   Regions regions;
-  for (RegionLayout& layout :
-       is_divided ? divide_field(field) : std::vector{select_whole_field(field)}) {
+  for (RegionLayout& layout : is_divided ? divide_field(field, world.run.get_moves())
+                                         : std::vector{select_whole_field(field)}) {
     regions.push_back(std::make_unique<Region>(world, std::move(layout)));
   }
   return regions;
