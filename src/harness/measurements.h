@@ -12,11 +12,18 @@
 
 namespace fieldmesh::harness {
 
-inline constexpr Duration kRadioSampleInterval = 250ms;
+/// What a node, or a set of nodes, has used since the cold start.
+struct Consumption {
+  Duration transmit_time{};
+  /// In mA x s. The simulator includes the CPU and the flash.
+  double charge_millicoulombs = 0;
+};
 
 struct RadioSample {
   ScenarioTime time{};
   radio::MediumCounters counters;  // Totals since the cold start.
+  /// Summed over the nodes, each until it is stolen.
+  Consumption honest_consumption;
 };
 
 /// One node's consumption from time 0 to Scenario::duration.
@@ -34,7 +41,7 @@ struct Measurements {
   ScenarioTime end_time{};
   /// The longest time from a commit to a running node's inbox until its `deliver` event.
   Duration max_read_lag = 100ms;
-  /// In time order: about one per kRadioSampleInterval from the cold start, and one at `end_time`.
+  /// In time order: those that RadioSampler schedules, and one at `end_time`.
   std::vector<RadioSample> radio_samples;
   /// Indexed by NodeIndex.
   std::vector<NodeUsage> usage;

@@ -59,6 +59,16 @@ Json describe_violations(const ViolationList& violations) {
   return json;
 }
 
+Json describe_exemptions(const ViolationList& violations) {
+  Json json = Json::array();
+  for (const auto& [check, counts] : violations.get_exemption_counts()) {
+    for (const auto& [description, count] : counts) {
+      json.push_back({{"check", check}, {"count", count}, {"description", description}});
+    }
+  }
+  return json;
+}
+
 Json build_report(const Evidence& evidence, const TrafficReport& traffic,
                   const Measurements& measurements, const ViolationList& violations) {
   const Scenario& scenario = evidence.run.get_scenario();
@@ -73,6 +83,7 @@ Json build_report(const Evidence& evidence, const TrafficReport& traffic,
   report.update(describe_field(evidence));
   report["violations"] = describe_violations(violations);
   report["violation_counts"] = violations.get_counts();
+  report["exemptions"] = describe_exemptions(violations);
   report["rotations"] = describe_rotations(evidence, traffic, measurements.radio_samples);
   report["readings"] = traffic.describe_totals(TrafficKind::kReading);
   report["commands"] = traffic.describe_totals(TrafficKind::kCommand);
@@ -89,6 +100,7 @@ Json build_report(const Evidence& evidence, const TrafficReport& traffic,
   report["peak_rss_mib"] = get_peak_rss_mib();
   report.update(measurements.extra);
   report["inconclusive"] = is_inconclusive(report);
+  report["verdict"] = format_verdict(report);
   return report;
 }
 

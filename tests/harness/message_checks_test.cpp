@@ -237,6 +237,19 @@ TEST(TrafficFlows, AnotherPumpsOverloadExemptsNoMessage) {
   EXPECT_THAT(list_failed_checks(6, false), ElementsAre("eventual_delivery"));
 }
 
+TEST(TrafficFlows, OneAndAHalfTimesTheDesignLoadIsNoOverloadOnGfsk) {
+  for (const char* profile : {"gfsk-2m", "gfsk-1m"}) {
+    // The four controllers offer 1.5 times the readings of 3,550.
+    ScriptedRun run(make_line_scenario(
+        fmt::format("[radio]\nprofile = '{}'\nloss = 0.2\n[traffic]\nreading_interval_s = 0.02253\n"
+                    "commands_per_s = 1.5",
+                    profile)));
+    run.exchange_message(1, 3, 390);
+    run.send_message(1, 2);
+    EXPECT_THAT(run.list_failed_checks(), ElementsAre("eventual_delivery", "traffic_flows"));
+  }
+}
+
 TEST(EventualDelivery, OverloadedPumpMustMakeProgress) {
   ScriptedRun run(make_line_scenario(kOverload));
   run.send_message(1, 2);

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "harness/radio_sampler.h"
 #include "harness/scripted_run.h"
 #include "host/file.h"
 #include "support/temporary_directory.h"
@@ -135,23 +136,75 @@ TEST(Report, HealRunsUntilTheMergedState) {
   EXPECT_EQ(rotations[2]["max_hop_count"], 2);
 }
 
-TEST(Report, FramesPerNodeCountsKeyFramesAndExcessBeacons) {
-  ScriptedRun run(make_line_scenario(format_event(50, "rotate", "via = [1]")));
+TEST(Report, RotationCostIsWhatExceedsTheBaselineBeforeAnyRotation) {
+  ScriptedRun run(make_line_scenario(format_event(50, "rotate", "via = [1]") +
+                                     format_event(75, "rotate", "via = [1]")));
   run.adopt_key(51, {1, 2, 3, 4, 5}, 1);
-  radio::MediumCounters counters;
+  run.adopt_key(76, {1, 2, 3, 4, 5}, 2);
+  RadioSample sample;
   const auto add_frames = [&](FrameType type, int count) {
-    counters.frame_count_by_type[to_underlying(type)] += count;
+    sample.counters.frame_count_by_type[to_underlying(type)] += count;
+    sample.honest_consumption.transmit_time += count * 1ms;
+    sample.honest_consumption.charge_millicoulombs += count * 0.5;
   };
-  for (ScenarioTime time{}; time < 100s; time += 1s) {
-    run.get_measurements().radio_samples.push_back({time, counters});
+  for (; sample.time < 100s; sample.time += 1s) {
+    run.get_measurements().radio_samples.push_back(sample);
     add_frames(FrameType::kBeacon, 2);
-    if (time != 50s) continue;
+    if (sample.time != 50s && sample.time != 75s) continue;
     add_frames(FrameType::kBeacon, 4);
     add_frames(FrameType::kKeyOffer, 6);
     add_frames(FrameType::kLinkAck, 100);
     add_frames(FrameType::kPacket, 100);
   }
-  EXPECT_EQ(run.finish_run().report["rotations"][0]["frames_per_node"], 2);
+  const json rotations = run.finish_run().report["rotations"];
+  ASSERT_EQ(rotations.size(), 2);
+  for (const json& rotation : rotations) {
+    EXPECT_EQ(rotation["frames_per_node"], 2);
+    EXPECT_EQ(rotation["frames_by_type"]["link_ack"], 100);
+    EXPECT_EQ(rotation["airtime_ms_per_node"], 42);
+    EXPECT_EQ(rotation["charge_mc_per_node"], 21);
+  }
+}
+
+TEST(RadioSampler, SampleCountDoesNotGrowWithTheDuration) {
+  const auto run = create_run(R"(duration_s = 30e6
+    field = { node_count = 3, width_m = 10, height_m = 10 }
+    event = [{ at_s = 20e6, action = "rotate", via = [1] }])");
+  RadioSampler sampler(*run);
+  std::vector<ScenarioTime> times;
+  while (sampler.get_next_time() < run->get_scenario().get_end_time()) {
+    times.push_back(sampler.get_next_time());
+    sampler.take_sample(times.back(), {}, [](NodeIndex) { return Consumption{}; });
+  }
+  EXPECT_LT(times.size(), 5000);
+  const ScenarioTime event_time = 20'000'000s;
+  EXPECT_THAT(times, testing::IsSupersetOf({event_time - 30s, event_time, event_time + 250ms}));
+}
+
+TEST(Verdict, IsUnqualifiedOnlyWithoutExemptionsAndUnreachableNodes) {
+  EXPECT_EQ(ScriptedRun(make_line_scenario()).finish_run().report["verdict"], "every promise held");
+  ScriptedRun run(R"(field.nodes = [[1, "pump", 0, 0], [2, "controller", 9000, 0]])");
+  EXPECT_THAT(run.finish_run().summary, HasSubstr("where it applies; unreachable nodes: 1 of 2"));
+}
+
+TEST(Verdict, StatesEachExemption) {
+  ScriptedRun run(make_line_scenario("[traffic]\nreading_interval_s = 0.01\n" +
+                                     format_event(0, "kill", "nodes = [4]") +
+                                     format_event(390, "rotate", "via = [1]")));
+  run.exchange_message(1, 2, 390);
+  run.send_message(1, 3);
+  run.send_message(1, 5);
+  run.send_message(2, 5);
+  run.adopt_key(391, {1, 2}, 1);
+  const std::string summary = run.finish_run().summary;
+  for (const char* expected :
+       {"traffic_flows (1 in all): messages late or refused while pump 1 is offered 401 ",
+        "eventual_delivery (1 in all): messages unacknowledged while pump 1 is offered 401 ",
+        "eventual_delivery (2 in all): messages unacknowledged because their ends are not",
+        "key_agreement (1 in all): nodes with another key because the run ended within 60 s",
+        "every promise held where it applies; exempt cases: 5"}) {
+    EXPECT_THAT(summary, HasSubstr(expected));
+  }
 }
 
 TEST(Report, TrafficExcludesStolenNodesAndAgesUndeliveredMessages) {

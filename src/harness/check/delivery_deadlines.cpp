@@ -14,10 +14,20 @@ constexpr Duration kRecoveryLimit = 120s;
 constexpr double kAlwaysOnChannelShare = 0.25;
 constexpr double kLowPowerChannelShare = 0.125;
 
-double get_capacity_per_s(const Scenario& scenario) {
+/// 1.5 times the design load of a pump that has 7% more controllers than the average of 3,333. The
+/// gfsk profiles must carry it at up to kDesignLoss, in either power mode.
+constexpr double kRequiredMessagesPerS = 180;
+constexpr double kDesignLoss = 0.2;
+
+double compute_capacity_per_s(const Scenario& scenario) {
   const bool is_low_power = scenario.mesh.power_mode == PowerMode::kLow;
-  return (is_low_power ? kLowPowerChannelShare : kAlwaysOnChannelShare) * (1 - scenario.loss) /
-         to_seconds(scenario.mesh.profile.get_airtime(kMaxAirFrameBytes));
+  const double availability = std::max(1 - scenario.loss, 1e-9);
+  const double estimate = (is_low_power ? kLowPowerChannelShare : kAlwaysOnChannelShare) *
+                          availability /
+                          to_seconds(scenario.mesh.profile.get_airtime(kMaxAirFrameBytes));
+  if (scenario.mesh.profile == kOqpsk250k) return estimate;
+  return std::max(estimate,
+                  kRequiredMessagesPerS * std::min(availability / (1 - kDesignLoss), 1.0));
 }
 
 /// Returns how long the start of `phase` may delay any message.
@@ -34,17 +44,23 @@ Duration get_backlog_time(Duration outage, double load) {
 
 }  // namespace
 
-DeliveryDeadlines::DeliveryDeadlines(const Evidence& evidence) : evidence_(evidence) {
+DeliveryDeadlines::DeliveryDeadlines(const Evidence& evidence)
+    : evidence_(evidence), capacity_per_s_(compute_capacity_per_s(evidence.run.get_scenario())) {
   const Scenario& scenario = evidence.run.get_scenario();
-  const double capacity_per_s = std::max(get_capacity_per_s(scenario), 1e-9);
   for (NodeIndex node = 0; node < evidence.field.get_node_count(); ++node) {
     const double rate = evidence.field.is_pump(node) ? scenario.traffic.commands_per_s
                                                      : scenario.traffic.get_readings_per_s();
-    loads_[evidence.field.get_pump(node)] += rate / capacity_per_s;
+    loads_[evidence.field.get_pump(node)] += rate / capacity_per_s_;
   }
   for (const Phase& phase : evidence.truth.get_phases()) {
     insider_end_times_.push_back(evidence.find_insider_end_times(phase));
   }
+}
+
+std::string DeliveryDeadlines::describe_overload(NodeIndex pump) const {
+  return fmt::format("pump {} is offered {:.0f} messages per second and has capacity for {:.0f}",
+                     evidence_.field.get_id(pump), loads_.at(pump) * capacity_per_s_,
+                     capacity_per_s_);
 }
 
 ScenarioTime DeliveryDeadlines::get_base_deadline(const MessageRecord& message) const {

@@ -15,9 +15,11 @@ class DeliveryDeadlines {
   ScenarioTime get_deadline(const MessageRecord& message) const;
   /// True if the offered load exceeds the capacity of the air around `pump`.
   bool is_overloaded(NodeIndex pump) const { return loads_.at(pump) > 1; }
+  std::string describe_overload(NodeIndex pump) const;
 
  private:
   const Evidence& evidence_;
+  double capacity_per_s_;
   /// By pump: offered load divided by capacity.
   std::map<NodeIndex, double> loads_;
   /// By phase.

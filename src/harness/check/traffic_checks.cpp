@@ -10,9 +10,18 @@ namespace {
 /// An overloaded pump whose traffic gets no acknowledgement for this long has stalled.
 constexpr Duration kStallTimeout = 60s;
 
+bool has_stolen_end(const Evidence& evidence, const MessageRecord& message) {
+  return evidence.truth.is_ever_stolen(message.source) ||
+         evidence.truth.is_ever_stolen(message.destination);
+}
+
+bool is_unsettled(const MessageRecord& message) {
+  return message.is_accepted() && !message.is_acknowledged() && !message.has_failed;
+}
+
 /// True if the message is still to be acknowledged, between nodes that end up connected.
 bool is_outstanding(const Evidence& evidence, const MessageRecord& message) {
-  return message.is_accepted() && !message.is_acknowledged() && !message.has_failed &&
+  return is_unsettled(message) &&
          evidence.truth.get_phases().back().are_connected(message.source, message.destination) &&
          !evidence.truth.loses_disk_after(message.source, message.send_time);
 }
@@ -31,9 +40,14 @@ void check_traffic_flows(const Evidence& evidence, ViolationList& violations) {
   for (const MessageRecord& message : evidence.messages) {
     const bool is_refused = message.outcome == SendOutcome::kRefused;
     if (!is_refused && !(message.is_accepted() && message.is_delivered())) continue;
-    if (deadlines.is_overloaded(message.get_pump())) continue;
     const ScenarioTime base_deadline = deadlines.get_base_deadline(message);
     if (!is_refused && message.delivery_time <= base_deadline) continue;
+    if (deadlines.is_overloaded(message.get_pump())) {
+      violations.count_exemption(
+          "traffic_flows",
+          "messages late or refused while " + deadlines.describe_overload(message.get_pump()));
+      continue;
+    }
 
     const ScenarioTime deadline = deadlines.get_deadline(message);
     const NodeId source = evidence.field.get_id(message.source);
@@ -47,6 +61,10 @@ void check_traffic_flows(const Evidence& evidence, ViolationList& violations) {
                                "message {} to connected node {}, sent at {:.3f} s, took {:.3f} s",
                                message.number, destination, to_seconds(message.send_time),
                                to_seconds(message.delivery_time - message.send_time));
+    } else if (!has_stolen_end(evidence, message)) {
+      violations.count_exemption("traffic_flows",
+                                 "messages late or refused during a cold start, a fault, a "
+                                 "disconnection or an insider's attack");
     }
   }
 }
@@ -60,13 +78,25 @@ void check_eventual_delivery(const Evidence& evidence, ViolationList& violations
     }
   }
   for (const MessageRecord& message : evidence.messages) {
-    if (!is_outstanding(evidence, message) || is_draining[message.get_pump()]) continue;
-    if (deadlines.get_deadline(message) > evidence.end_time) continue;
-    violations.add_violation(
-        "eventual_delivery", evidence.end_time, evidence.field.get_id(message.source),
-        "message {} to connected node {}, sent at {:.3f} s, was never {}", message.number,
-        evidence.field.get_id(message.destination), to_seconds(message.send_time),
-        message.is_delivered() ? "acknowledged" : "delivered");
+    if (!is_unsettled(message) || has_stolen_end(evidence, message)) continue;
+    const auto exempt_message = [&](const std::string& reason) {
+      violations.count_exemption("eventual_delivery", "messages unacknowledged " + reason);
+    };
+    if (evidence.truth.loses_disk_after(message.source, message.send_time)) {
+      exempt_message("because their sender lost its disk");
+    } else if (!is_outstanding(evidence, message)) {
+      exempt_message("because their ends are not connected");
+    } else if (is_draining[message.get_pump()]) {
+      exempt_message("while " + deadlines.describe_overload(message.get_pump()));
+    } else if (deadlines.get_deadline(message) > evidence.end_time) {
+      exempt_message("because the run ended before their deadline");
+    } else {
+      violations.add_violation(
+          "eventual_delivery", evidence.end_time, evidence.field.get_id(message.source),
+          "message {} to connected node {}, sent at {:.3f} s, was never {}", message.number,
+          evidence.field.get_id(message.destination), to_seconds(message.send_time),
+          message.is_delivered() ? "acknowledged" : "delivered");
+    }
   }
 }
 

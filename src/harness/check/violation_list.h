@@ -8,7 +8,8 @@
 
 namespace fieldmesh::harness {
 
-/// Counts every violation and keeps the first few of each check.
+/// Counts every violation and keeps the first few of each check. Also counts the cases that failed
+/// a check but that its promise does not cover.
 class ViolationList {
  public:
   static constexpr std::size_t kMaxKeptPerCheck = 20;
@@ -21,12 +22,20 @@ class ViolationList {
         {check, time, node, fmt::format(format, std::forward<Arguments>(arguments)...)});
   }
 
+  /// `description` is a plural noun phrase, which the verdict prints with the count.
+  void count_exemption(const std::string& check, const std::string& description) {
+    ++exemption_counts_[check][description];
+  }
+
   const std::vector<Violation>& get_violations() const { return kept_; }
   const std::map<std::string, std::size_t>& get_counts() const { return counts_; }
+  /// By check, then by description.
+  const auto& get_exemption_counts() const { return exemption_counts_; }
 
  private:
   std::vector<Violation> kept_;
   std::map<std::string, std::size_t> counts_;
+  std::map<std::string, std::map<std::string, std::size_t>> exemption_counts_;
 };
 
 }  // namespace fieldmesh::harness

@@ -16,6 +16,7 @@ std::vector<NodeId> list_ids(const harness::Field& field) {
 ScenarioMedium::ScenarioMedium(const harness::ScenarioRun& run,
                                const asio::ip::udp::endpoint& listen_endpoint)
     : run_(run),
+      sampler_(run),
       medium_(io_context_, listen_endpoint, list_ids(run.get_field()), run.get_field().get_links(),
               get_medium_options(run.get_scenario())),
       address_(radio::format_endpoint(medium_.get_endpoint())) {
@@ -67,10 +68,7 @@ void ScenarioMedium::detach_nodes(std::span<const NodeIndex> nodes) {
 }
 
 void ScenarioMedium::update_measurements(ScenarioTime now, harness::Measurements& measurements) {
-  auto& samples = measurements.radio_samples;
-  if (samples.empty() || now - samples.back().time >= harness::kRadioSampleInterval) {
-    samples.push_back(take_sample(now));
-  }
+  if (now >= sampler_.get_next_time()) measurements.radio_samples.push_back(take_sample(now));
   if (now >= 0s && initial_charges_.empty()) initial_charges_ = measure_charges();
   if (now >= run_.get_scenario().duration && measurements.usage.empty()) {
     const std::vector<double> charges = measure_charges();
@@ -94,7 +92,12 @@ Result<> ScenarioMedium::finish_measurements(ScenarioTime now,
 }
 
 harness::RadioSample ScenarioMedium::take_sample(ScenarioTime now) {
-  return {now, call_medium([](radio::Medium& medium) { return medium.get_counters(); })};
+  return call_medium([&](radio::Medium& medium) {
+    return sampler_.take_sample(now, medium.get_counters(), [&](NodeIndex node) {
+      const radio::RadioUsage usage = medium.get_usage(node);
+      return harness::Consumption{usage.transmit_time, usage.get_charge_millicoulombs()};
+    });
+  });
 }
 
 std::vector<double> ScenarioMedium::measure_charges() {

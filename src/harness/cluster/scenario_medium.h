@@ -8,8 +8,7 @@
 #include <thread>
 
 #include "harness/cluster/scenario_clock.h"
-#include "harness/measurements.h"
-#include "harness/scenario_run.h"
+#include "harness/radio_sampler.h"
 #include "radio/pcap_writer.h"
 #include "radio/udp/real_time_medium.h"
 
@@ -59,6 +58,7 @@ class ScenarioMedium {
   std::vector<double> measure_charges();
 
   const harness::ScenarioRun& run_;
+  harness::RadioSampler sampler_;
   asio::io_context io_context_;
   radio::RealTimeMedium medium_;
   std::string address_;

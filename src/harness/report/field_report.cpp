@@ -48,17 +48,18 @@ Json describe_currents_near_thieves(const Evidence& evidence, const std::vector<
   }
   const std::vector<std::uint32_t> hop_counts = count_hops(
       evidence.field, [](NodeIndex, NodeIndex) { return true; }, thieves);
-  const auto summarize_at_distance = [&](std::uint32_t hop_count) {
+  const auto summarize_at_distance = [&](std::uint32_t min_hop_count, std::uint32_t max_hop_count) {
     std::vector<double> selected;
     for (NodeIndex node = 0; node < currents.size(); ++node) {
-      if (hop_counts[node] != hop_count || std::isnan(currents[node])) continue;
-      selected.push_back(currents[node]);
+      if (hop_counts[node] < min_hop_count || hop_counts[node] > max_hop_count) continue;
+      if (!std::isnan(currents[node])) selected.push_back(currents[node]);
     }
     return summarize_distribution(std::move(selected));
   };
-  return {{"one_hop", summarize_at_distance(1)},
-          {"two_hops", summarize_at_distance(2)},
-          {"three_hops", summarize_at_distance(3)}};
+  return {{"one_hop", summarize_at_distance(1, 1)},
+          {"two_hops", summarize_at_distance(2, 2)},
+          {"three_hops", summarize_at_distance(3, 3)},
+          {"beyond_three_hops", summarize_at_distance(4, kUnreached - 1)}};
 }
 
 }  // namespace

@@ -6,9 +6,7 @@ namespace fieldmesh::harness {
 namespace {
 
 using radio::MediumCounters;
-using CounterReader = std::function<std::uint64_t(const MediumCounters&)>;
-
-constexpr Duration kSteadyStateWindow = 30s;
+using CounterReader = std::function<double(const RadioSample&)>;
 
 /// Interpolates between samples.
 double get_count_at(std::span<const RadioSample> samples, const CounterReader& read_counter,
@@ -17,9 +15,9 @@ double get_count_at(std::span<const RadioSample> samples, const CounterReader& r
   const auto next = std::ranges::upper_bound(samples, time, {}, &RadioSample::time);
   if (next == samples.begin()) return 0;
   const RadioSample& previous = *(next - 1);
-  const auto count = static_cast<double>(read_counter(previous.counters));
+  const double count = read_counter(previous);
   if (next == samples.end()) return count;
-  return std::lerp(count, static_cast<double>(read_counter(next->counters)),
+  return std::lerp(count, read_counter(*next),
                    to_seconds(time - previous.time) / to_seconds(next->time - previous.time));
 }
 
@@ -35,11 +33,21 @@ bool carries_order_or_key(FrameType type) {
          (type >= FrameType::kOrderRequest && type <= FrameType::kOrderNotice);
 }
 
-bool is_control_frame(FrameType type) {
-  const bool is_data = type == FrameType::kPacket || type == FrameType::kConfirmingPacket ||
-                       type == FrameType::kReceipts;
-  return is_broadcast(type) || is_handshake(type) || uses_control_key(type) ||
-         (uses_traffic_key(type) && !is_data);
+bool carries_messages(FrameType type) {
+  return type == FrameType::kPacket || type == FrameType::kConfirmingPacket ||
+         type == FrameType::kReceipts;
+}
+
+/// True for link acknowledgements and wake-up repetitions.
+bool is_medium_access_frame(FrameType type) {
+  return !is_broadcast(type) && !is_handshake(type) && !uses_control_key(type) &&
+         !uses_traffic_key(type);
+}
+
+/// Interpolation at `time` would move part of a burst that starts then to before it.
+ScenarioTime round_down_to_sample(std::span<const RadioSample> samples, ScenarioTime time) {
+  const auto next = std::ranges::upper_bound(samples, time, {}, &RadioSample::time);
+  return next == samples.begin() ? time : (next - 1)->time;
 }
 
 }  // namespace
@@ -53,7 +61,10 @@ Json describe_radio(std::span<const RadioSample> samples) {
 }
 
 Json describe_radio_timeline(std::span<const RadioSample> samples, const TimeBuckets& buckets) {
-  const auto list_rates = [&](const CounterReader& read_counter) {
+  const auto list_rates = [&](std::uint64_t MediumCounters::*counter) {
+    const auto read_counter = [&](const RadioSample& sample) {
+      return double(sample.counters.*counter);
+    };
     std::vector<double> rates;
     for (ScenarioTime from{}; rates.size() < buckets.count; from += buckets.width) {
       const double rate = get_rate(samples, read_counter, from, from + buckets.width);
@@ -65,27 +76,32 @@ Json describe_radio_timeline(std::span<const RadioSample> samples, const TimeBuc
           {"collisions_per_s", list_rates(&MediumCounters::collision_count)}};
 }
 
-std::map<std::string, double> count_rotation_frames(std::span<const RadioSample> samples,
-                                                    ScenarioTime from, ScenarioTime until) {
-  std::map<std::string, double> counts;
-  if (samples.empty()) return counts;
-  // Start at a sample, because interpolation would move part of the first burst before `from`.
-  const auto next = std::ranges::upper_bound(samples, from, {}, &RadioSample::time);
-  if (next != samples.begin()) from = (next - 1)->time;
-  const ScenarioTime steady_from = std::max(from - kSteadyStateWindow, samples.front().time);
-
+RotationCost measure_rotation_cost(std::span<const RadioSample> samples, TimeInterval baseline,
+                                   TimeInterval rotation) {
+  baseline.until = round_down_to_sample(samples, baseline.until);
+  rotation.from = round_down_to_sample(samples, rotation.from);
+  const auto measure_increase = [&](const CounterReader& read_counter, bool has_baseline = true) {
+    double rate = get_rate(samples, read_counter, rotation.from, rotation.until);
+    if (has_baseline) rate -= get_rate(samples, read_counter, baseline.from, baseline.until);
+    return std::max(0.0, rate * to_seconds(rotation.until - rotation.from));
+  };
+  RotationCost cost;
+  cost.airtime_ms = measure_increase([](const RadioSample& sample) {
+    return 1000 * to_seconds(sample.honest_consumption.transmit_time);
+  });
+  cost.charge_millicoulombs = measure_increase(
+      [](const RadioSample& sample) { return sample.honest_consumption.charge_millicoulombs; });
   for (std::size_t byte = 0; byte <= UINT8_MAX; ++byte) {
     const auto type = static_cast<FrameType>(byte);
-    if (!is_control_frame(type)) continue;
-    const auto read_counter = [&](const MediumCounters& counters) {
-      return counters.frame_count_by_type[byte];
+    const auto read_counter = [&](const RadioSample& sample) {
+      return double(sample.counters.frame_count_by_type[byte]);
     };
-    double rate = get_rate(samples, read_counter, from, until);
-    if (!carries_order_or_key(type)) rate -= get_rate(samples, read_counter, steady_from, from);
-    const double count = std::round(rate * to_seconds(until - from));
-    if (count > 0) counts[std::string(get_frame_type_name(type))] = count;
+    const double count = std::round(measure_increase(read_counter, !carries_order_or_key(type)));
+    if (count == 0 || carries_messages(type)) continue;
+    cost.frame_counts_by_type[std::string(get_frame_type_name(type))] += count;
+    if (!is_medium_access_frame(type)) cost.frame_count += count;
   }
-  return counts;
+  return cost;
 }
 
 }  // namespace fieldmesh::harness

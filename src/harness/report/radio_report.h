@@ -11,9 +11,24 @@ Json describe_radio(std::span<const RadioSample> samples);
 /// Returns {"frames_per_s", "collisions_per_s"}.
 Json describe_radio_timeline(std::span<const RadioSample> samples, const TimeBuckets& buckets);
 
-/// Counts, by type name, the frames in [from, until] that a rotation at `from` caused: all that
-/// carry orders or keys, and other control frames above their rate before `from`.
-std::map<std::string, double> count_rotation_frames(std::span<const RadioSample> samples,
-                                                    ScenarioTime from, ScenarioTime until);
+struct TimeInterval {
+  ScenarioTime from{};
+  ScenarioTime until{};
+};
+
+/// Totals over the field.
+struct RotationCost {
+  /// Every type but those of readings and commands.
+  std::map<std::string, double> frame_counts_by_type;
+  /// Without link acknowledgements and wake-up repetitions.
+  double frame_count = 0;
+  double airtime_ms = 0;
+  double charge_millicoulombs = 0;
+};
+
+/// Counts all frames in `rotation` that carry orders or keys, and of everything else what exceeds
+/// the rate in `baseline`.
+RotationCost measure_rotation_cost(std::span<const RadioSample> samples, TimeInterval baseline,
+                                   TimeInterval rotation);
 
 }  // namespace fieldmesh::harness

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "harness/radio_sampler.h"
 #include "harness/report/radio_report.h"
 #include "harness/report/rotation_trace.h"
 
@@ -20,13 +21,29 @@ double get_floor_s(const RadioProfile& profile, std::uint32_t hop_count) {
                     hop_count * profile.get_airtime(kMaxAirFrameBytes));
 }
 
-/// The tail stops at the next step, whose frames are not this rotation's.
+/// The tail stops at the next step, whose frames are not this rotation's, and where the traffic
+/// of the baseline stops.
 ScenarioTime find_frame_count_end(const Evidence& evidence, ScenarioTime last_adoption_time) {
   ScenarioTime end = std::min(last_adoption_time + kFrameCountTail, evidence.end_time);
+  const ScenarioTime traffic_end = evidence.run.get_scenario().duration;
+  if (traffic_end > last_adoption_time) end = std::min(end, traffic_end);
   for (const Step& step : evidence.run.get_steps()) {
     if (step.time > last_adoption_time) end = std::min(end, step.time);
   }
   return end;
+}
+
+/// Returns the latest interval before `start` that no other rotation disturbs. It starts no earlier
+/// than the traffic, unless the rotation does.
+TimeInterval find_baseline(const ScenarioRun& run, ScenarioTime start) {
+  for (auto step = run.get_steps().rbegin(); step != run.get_steps().rend(); ++step) {
+    const bool is_rotation = step->has_order() || step->action == Action::kHeal;
+    if (is_rotation && step->time > start - kBaselineDuration - kFrameCountTail) {
+      start = std::min(start, step->time);
+    }
+  }
+  const ScenarioTime earliest = start >= 1s ? 0s : run.get_scenario().get_start_time();
+  return {std::max(start - kBaselineDuration, earliest), start};
 }
 
 Json describe_adoption_curve(const std::vector<double>& sorted_delays) {
@@ -57,11 +74,12 @@ Json describe_rotation(const Evidence& evidence, const TrafficReport& traffic,
 
   const ScenarioTime last_adoption_time =
       start + from_seconds(get_percentile(adoption_delays, 100));
-  const auto frame_counts =
-      count_rotation_frames(samples, start, find_frame_count_end(evidence, last_adoption_time));
-  double frame_count = 0;
-  for (const auto& [type_name, count] : frame_counts) frame_count += count;
-  const double frames_per_node = eligible_count == 0 ? 0 : frame_count / double(eligible_count);
+  const RotationCost cost =
+      measure_rotation_cost(samples, find_baseline(evidence.run, start),
+                            {start, find_frame_count_end(evidence, last_adoption_time)});
+  const auto divide_by_nodes = [&](double total) {
+    return eligible_count == 0 ? 0 : round_to_digits(total / double(eligible_count), 3);
+  };
 
   const ScenarioTime window_end = start + kLatencyWindow;
   return {{"trigger", kActionNames[to_underlying(trace.step->action)]},
@@ -74,8 +92,10 @@ Json describe_rotation(const Evidence& evidence, const TrafficReport& traffic,
           {"first_adoption_s", summarize_distribution(first_adoption_delays)},
           {"first_agreement_s", summarize_distribution(first_agreement_delays)},
           {"retirement_s", summarize_distribution(retirement_delays)},
-          {"frames_per_node", round_to_digits(frames_per_node, 3)},
-          {"frames_by_type", frame_counts},
+          {"frames_per_node", divide_by_nodes(cost.frame_count)},
+          {"frames_by_type", cost.frame_counts_by_type},
+          {"airtime_ms_per_node", divide_by_nodes(cost.airtime_ms)},
+          {"charge_mc_per_node", divide_by_nodes(cost.charge_millicoulombs)},
           {"reading_latency_s", traffic.describe_latency(TrafficKind::kReading, start, window_end)},
           {"command_latency_s", traffic.describe_latency(TrafficKind::kCommand, start, window_end)},
           {"adoption_curve", describe_adoption_curve(adoption_delays)}};

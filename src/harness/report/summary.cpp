@@ -17,11 +17,12 @@ std::string get_text(const Json& json, const char* key) { return json.at(key); }
 std::string format_rotation(const Json& rotation) {
   return fmt::format(
       "{} at {} s: {} of {} nodes adopted, the last after {:.2f} s ({} hops, floor {:.2f} s), "
-      "{:.2f} frames per node",
+      "per node {:.2f} frames, {:.1f} ms of airtime and {:.2f} mC",
       get_text(rotation, "trigger"), get_number(rotation, "/at_s"),
       get_number(rotation, "/adopted_count"), get_number(rotation, "/eligible_count"),
       get_number(rotation, "/adoption_s/max"), get_number(rotation, "/max_hop_count"),
-      get_number(rotation, "/floor_s"), get_number(rotation, "/frames_per_node"));
+      get_number(rotation, "/floor_s"), get_number(rotation, "/frames_per_node"),
+      get_number(rotation, "/airtime_ms_per_node"), get_number(rotation, "/charge_mc_per_node"));
 }
 
 std::string format_traffic(const Json& report, const char* kind) {
@@ -36,7 +37,6 @@ std::string format_traffic(const Json& report, const char* kind) {
 }
 
 void append_violations(const Json& report, std::vector<std::string>& lines) {
-  if (report.at("violations").empty()) lines.emplace_back("every promise held");
   const char* const verdict = report.at("inconclusive") == true ? "INCONCLUSIVE" : "VIOLATED";
   for (const auto& [check, count] : report.at("violation_counts").items()) {
     lines.push_back(fmt::format("{} {} ({} in all)", verdict, check, count.dump()));
@@ -50,6 +50,26 @@ void append_violations(const Json& report, std::vector<std::string>& lines) {
 }
 
 }  // namespace
+
+std::string format_verdict(const Json& report) {
+  const Json& exemptions = report.at("exemptions");
+  const double node_count = get_number(report, "/node_count");
+  const double unreachable_count = node_count - get_number(report, "/connected_node_count");
+  std::string verdict = "every promise held";
+  if (!report.at("violations").empty()) {
+    verdict =
+        report.at("inconclusive") == true ? "the run is inconclusive" : "a promise was violated";
+  } else if (!exemptions.empty() || unreachable_count > 0) {
+    verdict += " where it applies";
+  }
+  if (unreachable_count > 0) {
+    verdict += fmt::format("; unreachable nodes: {} of {}", unreachable_count, node_count);
+  }
+  double exempt_count = 0;
+  for (const Json& exemption : exemptions) exempt_count += get_number(exemption, "/count");
+  if (exempt_count > 0) verdict += fmt::format("; exempt cases: {}", exempt_count);
+  return verdict;
+}
 
 std::string format_summary(const Json& report) {
   std::vector<std::string> lines;
@@ -76,7 +96,13 @@ std::string format_summary(const Json& report) {
   lines.push_back(fmt::format("ended at {:.1f} s; wall time {:.1f} s, peak RSS {} MiB",
                               get_number(report, "/end_s"), get_number(report, "/wall_time_s"),
                               get_number(report, "/peak_rss_mib")));
+  for (const Json& exemption : report.at("exemptions")) {
+    lines.push_back(fmt::format("EXEMPT from {} ({} in all): {}", get_text(exemption, "check"),
+                                get_number(exemption, "/count"),
+                                get_text(exemption, "description")));
+  }
   append_violations(report, lines);
+  lines.push_back(get_text(report, "verdict"));
   return fmt::to_string(fmt::join(lines, "\n"));
 }
 

@@ -6,6 +6,9 @@
 
 namespace fieldmesh::harness {
 
+/// Returns one line: whether the promises held, and how many nodes and cases they did not cover.
+std::string format_verdict(const Json& report);
+
 /// Returns the main figures of report.json as a few lines, with no final newline.
 std::string format_summary(const Json& report);
 

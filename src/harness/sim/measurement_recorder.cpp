@@ -22,11 +22,11 @@ MeasurementRecorder::MeasurementRecorder(World& world, const Regions& regions,
       regions_(regions),
       nodes_(nodes),
       loop_audit_(world.run.get_field(), world.violations),
-      next_radio_time_(world.start_time),
+      radio_sampler_(world.run),
       next_route_time_(world.start_time) {}
 
 ScenarioTime MeasurementRecorder::get_next_time() const {
-  return std::min({next_radio_time_, next_route_time_, get_next_usage_time()});
+  return std::min({radio_sampler_.get_next_time(), next_route_time_, get_next_usage_time()});
 }
 
 ScenarioTime MeasurementRecorder::get_next_usage_time() const {
@@ -35,10 +35,7 @@ ScenarioTime MeasurementRecorder::get_next_usage_time() const {
 }
 
 void MeasurementRecorder::take_samples(ScenarioTime now) {
-  if (now >= next_radio_time_) {
-    next_radio_time_ += kRadioSampleInterval;
-    radio_samples_.push_back(sample_radios(now));
-  }
+  if (now >= radio_sampler_.get_next_time()) radio_samples_.push_back(sample_radios(now));
   if (now >= next_route_time_) {
     next_route_time_ += LoopAudit::kSampleInterval;
     sample_routes(now);
@@ -46,10 +43,17 @@ void MeasurementRecorder::take_samples(ScenarioTime now) {
   if (now >= get_next_usage_time()) usage_samples_.push_back(sample_usage());
 }
 
-RadioSample MeasurementRecorder::sample_radios(ScenarioTime now) const {
+Consumption MeasurementRecorder::get_consumption(NodeIndex node) const {
+  const radio::RadioUsage usage = nodes_[node]->get_radio_usage();
+  const double cpu_charge = to_seconds(nodes_[node]->get_cpu().get_busy_time()) * kCpuCurrentMa;
+  return {usage.transmit_time, usage.get_charge_millicoulombs() + cpu_charge};
+}
+
+RadioSample MeasurementRecorder::sample_radios(ScenarioTime now) {
   radio::MediumCounters counters;
   for (const auto& region : regions_) counters += region->get_medium().get_counters();
-  return {now, counters};
+  return radio_sampler_.take_sample(now, counters,
+                                    std::bind_front(&MeasurementRecorder::get_consumption, this));
 }
 
 void MeasurementRecorder::sample_routes(ScenarioTime now) {
@@ -65,9 +69,8 @@ void MeasurementRecorder::sample_routes(ScenarioTime now) {
 MeasurementRecorder::UsageSample MeasurementRecorder::sample_usage() const {
   UsageSample sample;
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
-    const double cpu_charge = to_seconds(nodes_[index]->get_cpu().get_busy_time()) * kCpuCurrentMa;
-    sample.push_back({nodes_[index]->get_radio_usage().get_charge_millicoulombs() + cpu_charge,
-                      nodes_[index]->get_disk().get_wear()});
+    sample.push_back(
+        {get_consumption(index).charge_millicoulombs, nodes_[index]->get_disk().get_wear()});
   }
   return sample;
 }
@@ -85,7 +88,7 @@ std::vector<NodeUsage> MeasurementRecorder::compute_usage() const {
   return usage;
 }
 
-Measurements MeasurementRecorder::collect_measurements(ScenarioTime now) const {
+Measurements MeasurementRecorder::collect_measurements(ScenarioTime now) {
   Measurements measurements{
       .backend = "sim", .end_time = now, .radio_samples = radio_samples_, .usage = compute_usage()};
   measurements.radio_samples.push_back(sample_radios(now));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "harness/audit/loop_audit.h"
+#include "harness/radio_sampler.h"
 #include "harness/sim/simulated_node.h"
 
 namespace fieldmesh::harness {
@@ -14,7 +15,7 @@ class MeasurementRecorder {
   /// Call at get_next_time().
   void take_samples(ScenarioTime now);
   /// Returns everything except the violations and the adversary's results.
-  Measurements collect_measurements(ScenarioTime now) const;
+  Measurements collect_measurements(ScenarioTime now);
 
  private:
   struct UsageTotals {
@@ -24,7 +25,8 @@ class MeasurementRecorder {
   using UsageSample = std::vector<UsageTotals>;
 
   ScenarioTime get_next_usage_time() const;
-  RadioSample sample_radios(ScenarioTime now) const;
+  Consumption get_consumption(NodeIndex node) const;
+  RadioSample sample_radios(ScenarioTime now);
   void sample_routes(ScenarioTime now);
   UsageSample sample_usage() const;
   std::vector<NodeUsage> compute_usage() const;
@@ -33,7 +35,7 @@ class MeasurementRecorder {
   const Regions& regions_;
   const SimulatedNodes& nodes_;
   LoopAudit loop_audit_;
-  ScenarioTime next_radio_time_;
+  RadioSampler radio_sampler_;
   ScenarioTime next_route_time_;
   std::vector<RadioSample> radio_samples_;
   std::vector<UsageSample> usage_samples_;  // At time 0, then at Scenario::duration.

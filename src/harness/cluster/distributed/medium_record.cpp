@@ -6,7 +6,7 @@
 namespace fieldmesh::cluster {
 namespace {
 
-constexpr DocumentFormat kMediumRecordFormat{"fieldmesh medium record", 1};
+constexpr DocumentFormat kMediumRecordFormat{"fieldmesh medium record", 2};
 
 Json encode_sample(const harness::RadioSample& sample) {
   const radio::MediumCounters& counters = sample.counters;
@@ -18,7 +18,9 @@ Json encode_sample(const harness::RadioSample& sample) {
           {"frame_count", counters.frame_count},
           {"collision_count", counters.collision_count},
           {"max_frame_bytes", counters.max_frame_bytes},
-          {"counts_by_type", counts_by_type}};
+          {"counts_by_type", counts_by_type},
+          {"transmit_time_us", sample.honest_consumption.transmit_time.count()},
+          {"charge_millicoulombs", sample.honest_consumption.charge_millicoulombs}};
 }
 
 harness::RadioSample decode_sample(const Json& json) {
@@ -27,7 +29,9 @@ harness::RadioSample decode_sample(const Json& json) {
   for (const Json& entry : json.at("counts_by_type")) {
     counters.frame_count_by_type.at(entry.at(0)) = entry.at(1);
   }
-  return {decode_time(json.at("time_us")), counters};
+  return {decode_time(json.at("time_us")),
+          counters,
+          {decode_time(json.at("transmit_time_us")), json.at("charge_millicoulombs")}};
 }
 
 MediumRecord decode_record(Json& json) {
