@@ -10,58 +10,16 @@ namespace fs = std::filesystem;
 constexpr int kApplicationId = 0x464D5348;  // "FMSH"
 constexpr std::uintmax_t kPageBytes = 4096;
 
-constexpr const char* kSchema = R"sql(
-CREATE TABLE inbox (
-  cursor         INTEGER PRIMARY KEY,
-  source         INTEGER NOT NULL,
-  stream         INTEGER NOT NULL,
-  sequence       INTEGER NOT NULL,
-  kind           INTEGER NOT NULL,
-  received_at_ms INTEGER NOT NULL,
-  payload        BLOB NOT NULL
-) STRICT;
-CREATE INDEX inbox_by_source ON inbox (source);
-
--- A sparse time index: one row for each run of messages received in the same minute.
-CREATE TABLE inbox_minutes (
-  first_cursor INTEGER PRIMARY KEY,
-  minute_ms    INTEGER NOT NULL
-) STRICT;
-CREATE INDEX inbox_minutes_by_time ON inbox_minutes (minute_ms);
-
--- One row. Cursors continue from here if every message has been pruned.
-CREATE TABLE inbox_pruning (last_pruned_cursor INTEGER NOT NULL) STRICT;
-INSERT INTO inbox_pruning VALUES (0);
-
--- These two tables hold the duplicate marks, which therefore outlive pruned messages.
-CREATE TABLE controllers (id INTEGER PRIMARY KEY, state BLOB NOT NULL) STRICT;
-CREATE TABLE closed_streams (
-  source         INTEGER NOT NULL,
-  stream         INTEGER NOT NULL,
-  begin_sequence INTEGER NOT NULL,
-  ordered_end    INTEGER NOT NULL,
-  end_sequence   INTEGER NOT NULL,
-  PRIMARY KEY (source, stream)
-) STRICT, WITHOUT ROWID;
-
-CREATE TABLE commands (
-  position      INTEGER PRIMARY KEY,
-  destination   INTEGER NOT NULL,
-  stream        INTEGER NOT NULL,
-  sequence      INTEGER NOT NULL,
-  kind          INTEGER NOT NULL,
-  payload       BLOB NOT NULL,
-  created_at_ms INTEGER NOT NULL,
-  state         INTEGER NOT NULL,
-  valve_outcome INTEGER NOT NULL,
-  updated_at_ms INTEGER NOT NULL,
-  request_id    BLOB,
-  UNIQUE (destination, stream, sequence)
-) STRICT;
-CREATE INDEX commands_by_state ON commands (state);
-CREATE INDEX commands_by_kind ON commands (destination, kind);
-CREATE INDEX commands_by_request ON commands (request_id) WHERE request_id IS NOT NULL;
-)sql";
+/// One transaction, so that a crash or a full disk leaves the database at `version`.
+void migrate_schema(Database& database, int version) {
+  if (version == kSchemaVersion) return;
+  database.run_transaction([&] {
+    for (const char* script : std::span(kMigrations).subspan(version)) {
+      database.execute_script(script);
+    }
+    database.execute_script(fmt::format("PRAGMA user_version = {}", kSchemaVersion));
+  });
+}
 
 /// The file appears atomically with its schema, so an existing file without one is damaged.
 Result<> create_database(const fs::path& path) {
@@ -71,8 +29,8 @@ Result<> create_database(const fs::path& path) {
   }
   Database memory(":memory:", Database::Access::kReadWrite);
   memory.execute_script(
-      fmt::format("PRAGMA page_size = {}; PRAGMA application_id = {}; PRAGMA user_version = {}; {}",
-                  kPageBytes, kApplicationId, kSchemaVersion, kSchema));
+      fmt::format("PRAGMA page_size = {}; PRAGMA application_id = {}", kPageBytes, kApplicationId));
+  migrate_schema(memory, 0);
   sqlite3_int64 size = 0;
   const std::unique_ptr<void, void (*)(void*)> image(
       sqlite3_serialize(memory.get_handle(), "main", &size, 0), sqlite3_free);
@@ -96,9 +54,9 @@ Result<Database> open_existing_database(const fs::path& path) {
   if (database.query_integer<int>("PRAGMA application_id") != kApplicationId) {
     throw CorruptDatabaseError(path.native() + ": the file is not a fieldmesh station database");
   }
-  if (const int version = database.query_integer<int>("PRAGMA user_version");
-      version != kSchemaVersion) {
-    return make_failure("{} has schema version {}, but this program supports version {}",
+  const int version = database.query_integer<int>("PRAGMA user_version");
+  if (version < 1 || version > kSchemaVersion) {
+    return make_failure("{} has schema version {}, but this program supports versions 1 to {}",
                         path.native(), version, kSchemaVersion);
   }
   // Reads the pages that the next commit extends. A full check would take minutes on a large file.
@@ -109,6 +67,7 @@ Result<Database> open_existing_database(const fs::path& path) {
   // Keeping the -shm file keeps its disk space, without which a full disk would prevent a restart.
   int is_persistent = 1;
   sqlite3_file_control(database.get_handle(), "main", SQLITE_FCNTL_PERSIST_WAL, &is_persistent);
+  migrate_schema(database, version);
   set_checkpoint_on_close(database, true);
   return database;
 }

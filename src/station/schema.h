@@ -3,13 +3,14 @@
 
 #include "host/result.h"
 #include "station/database.h"
+#include "station/migrations.h"
 
 namespace fieldmesh::station {
 
-inline constexpr int kSchemaVersion = 1;
+inline constexpr int kSchemaVersion = kMigrations.size();
 
-/// Opens the one writing connection, and creates the database if `path` does not exist. A file
-/// that is damaged, foreign or of another schema version is an error and stays unchanged.
+/// Opens the one writing connection. Creates the database if `path` does not exist, and migrates an
+/// older schema. A file that is damaged, foreign or newer is an error and stays unchanged.
 [[nodiscard]] Result<Database> open_station_database(const std::filesystem::path& path);
 
 }  // namespace fieldmesh::station

@@ -80,9 +80,9 @@ void SqlitePumpStore::insert_messages(const std::vector<InboxMessage>& messages)
       "WHERE ?2 IS NOT (SELECT minute_ms FROM inbox_minutes ORDER BY first_cursor DESC LIMIT 1)",
       messages.front().cursor, WallTime{std::chrono::floor<std::chrono::minutes>(now)});
   for (const InboxMessage& message : messages) {
-    database_.execute_statement("INSERT INTO inbox VALUES (?, ?, ?, ?, ?, ?, ?)", message.cursor,
-                                message.source, message.id.stream, message.id.sequence,
-                                message.kind, now, message.payload);
+    database_.execute_statement("INSERT INTO inbox VALUES (?, ?, ?, ?, ?, ?, ?, NULL)",
+                                message.cursor, message.source, message.id.stream,
+                                message.id.sequence, message.kind, now, message.payload);
   }
 }
 

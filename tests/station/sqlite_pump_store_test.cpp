@@ -38,7 +38,7 @@ TEST_F(SqlitePumpStoreTest, FullDatabaseAppliesNothingAndRecovers) {
   store.reset();
   Database database = open_station_database(path).value();
   sqlite3* connection = database.get_handle();
-  database.execute_script("PRAGMA max_page_count = 16");
+  database.execute_script("PRAGMA max_page_count = 1");  // SQLite raises it to the current size.
   store.emplace(std::move(database), clock, 0);
 
   std::uint32_t stored_count = 0;

@@ -9,8 +9,10 @@ Database PumpDirectory::open_database() const {
   Database database(get_database_path(), Database::Access::kReadOnly);
   if (const int version = database.query_integer<int>("PRAGMA user_version");
       version != kSchemaVersion) {
-    throw DatabaseError(fmt::format("{} has schema version {}, expected {}",
-                                    get_database_path().native(), version, kSchemaVersion));
+    throw DatabaseError(
+        fmt::format("{} has schema version {}, expected {}; fieldmeshd migrates an older database "
+                    "when it starts",
+                    get_database_path().native(), version, kSchemaVersion));
   }
   return database;
 }

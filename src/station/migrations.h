@@ -1,0 +1,71 @@
+// The station database's schema, as one script for each version. A new database runs all of them,
+// so a released script must never change.
+#pragma once
+
+#include <array>
+
+namespace fieldmesh::station {
+
+inline constexpr const char* kMigrationToVersion1 = R"sql(
+CREATE TABLE inbox (
+  cursor         INTEGER PRIMARY KEY,
+  source         INTEGER NOT NULL,
+  stream         INTEGER NOT NULL,
+  sequence       INTEGER NOT NULL,
+  kind           INTEGER NOT NULL,
+  received_at_ms INTEGER NOT NULL,
+  payload        BLOB NOT NULL
+) STRICT;
+CREATE INDEX inbox_by_source ON inbox (source);
+
+-- A sparse time index: one row for each run of messages received in the same minute.
+CREATE TABLE inbox_minutes (
+  first_cursor INTEGER PRIMARY KEY,
+  minute_ms    INTEGER NOT NULL
+) STRICT;
+CREATE INDEX inbox_minutes_by_time ON inbox_minutes (minute_ms);
+
+-- One row. Cursors continue from here if every message has been pruned.
+CREATE TABLE inbox_pruning (last_pruned_cursor INTEGER NOT NULL) STRICT;
+INSERT INTO inbox_pruning VALUES (0);
+
+-- These two tables hold the duplicate marks, which therefore outlive pruned messages.
+CREATE TABLE controllers (id INTEGER PRIMARY KEY, state BLOB NOT NULL) STRICT;
+CREATE TABLE closed_streams (
+  source         INTEGER NOT NULL,
+  stream         INTEGER NOT NULL,
+  begin_sequence INTEGER NOT NULL,
+  ordered_end    INTEGER NOT NULL,
+  end_sequence   INTEGER NOT NULL,
+  PRIMARY KEY (source, stream)
+) STRICT, WITHOUT ROWID;
+
+CREATE TABLE commands (
+  position      INTEGER PRIMARY KEY,
+  destination   INTEGER NOT NULL,
+  stream        INTEGER NOT NULL,
+  sequence      INTEGER NOT NULL,
+  kind          INTEGER NOT NULL,
+  payload       BLOB NOT NULL,
+  created_at_ms INTEGER NOT NULL,
+  state         INTEGER NOT NULL,
+  valve_outcome INTEGER NOT NULL,
+  updated_at_ms INTEGER NOT NULL,
+  request_id    BLOB,
+  UNIQUE (destination, stream, sequence)
+) STRICT;
+CREATE INDEX commands_by_state ON commands (state);
+CREATE INDEX commands_by_kind ON commands (destination, kind);
+CREATE INDEX commands_by_request ON commands (request_id) WHERE request_id IS NOT NULL;
+)sql";
+
+/// Rewrites no inbox row, so that its duration does not depend on the size of the database.
+inline constexpr const char* kMigrationToVersion2 = R"sql(
+-- NULL if the send time is unknown.
+ALTER TABLE inbox ADD COLUMN sent_at_ms INTEGER;
+)sql";
+
+/// The script at index N migrates version N to version N + 1.
+inline constexpr std::array kMigrations{kMigrationToVersion1, kMigrationToVersion2};
+
+}  // namespace fieldmesh::station

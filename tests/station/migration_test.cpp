@@ -1,0 +1,42 @@
+#include <gtest/gtest.h>
+
+#include "host/file.h"
+#include "station/station_fixture.h"
+
+namespace fieldmesh::station {
+namespace {
+
+struct MigrationTest : testing::Test, SqliteFixture {
+  /// Replaces the fixture's database with one of version 1 that holds one reading.
+  MigrationTest() {
+    store.reset();
+    EXPECT_TRUE(write_file_atomically(path, ""));
+    Database database(path, Database::Access::kReadWrite);
+    database.execute_script(kMigrationToVersion1);
+    database.execute_script(
+        "PRAGMA application_id = 0x464D5348; PRAGMA user_version = 1;"
+        "INSERT INTO inbox VALUES (1, 7, 9, 0, 0, 1000, x'2A')");
+  }
+
+  int read_integer(std::string_view sql) const {
+    return Database(path, Database::Access::kReadOnly).query_integer<int>(sql);
+  }
+};
+
+TEST_F(MigrationTest, KeepsTheRowsOfVersion1) {
+  reopen_store();
+  EXPECT_EQ(read_integer("PRAGMA user_version"), kSchemaVersion);
+  EXPECT_EQ(store->read_inbox(InboxCursor{0}).value().payload[0], 0x2A);
+  EXPECT_TRUE(store->commit_batch({.messages = {make_message(2)}}));
+}
+
+TEST_F(MigrationTest, FailedMigrationLeavesVersion1) {
+  Database(path, Database::Access::kReadWrite)
+      .execute_script("ALTER TABLE inbox ADD COLUMN sent_at_ms INTEGER");
+  EXPECT_FALSE(open_station_database(path));
+  EXPECT_EQ(read_integer("PRAGMA user_version"), 1);
+  EXPECT_EQ(read_integer("SELECT count(*) FROM inbox"), 1);
+}
+
+}  // namespace
+}  // namespace fieldmesh::station
