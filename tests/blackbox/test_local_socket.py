@@ -94,7 +94,7 @@ def test_long_inbox_pauses_for_a_slow_reader_and_arrives_complete(local_mesh):
     payloads = [b"%0200d" % index for index in range(5000)]
     with closing(sqlite3.connect(local_mesh.get_data_directory(PUMP) / "station.db")) as database:
         rows = enumerate(payloads, start=1)
-        database.executemany("INSERT INTO inbox VALUES (?, 2, 0, 0, 0, 0, ?)", rows)
+        database.executemany("INSERT INTO inbox VALUES (?, 2, 0, 0, 0, 0, ?, NULL)", rows)
         database.commit()
     local_mesh.start_nodes(PUMP)
 
