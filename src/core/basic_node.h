@@ -53,13 +53,14 @@ class BasicNode : public Node, private NetworkClient {
   void prefetch_link(NodeId neighbor_id) { mesh_.prefetch_link(neighbor_id); }
 
  protected:
-  /// `make_transport` takes a TransportContext and the logical Flash.
+  /// `make_transport` takes a TransportContext and the logical Flash. `floor` is the highest
+  /// state that the node's stores outside its flash record.
   template <typename Factory>
   BasicNode(const Platform& platform, const Identity& identity, const MeshSettings& settings,
-            Observer& observer, Factory make_transport)
+            Observer& observer, Factory make_transport, const StateFloor& floor = {})
       : identity_(identity),
         pages_(platform.flash),
-        revocations_(pages_, platform.crypto, identity_.root_key, observer),
+        revocations_(pages_, platform.crypto, identity_.root_key, observer, floor),
         mesh_({platform.clock, platform.entropy, platform.crypto, pages_, platform.radio},
               identity_, settings, mesh_memory_.get_tables(), revocations_, *this, observer),
         transport_(make_transport({platform.clock, platform.entropy, platform.crypto, identity_,

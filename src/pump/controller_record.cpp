@@ -54,4 +54,14 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
   return record;
 }
 
+StateFloor find_highest_state(const PumpStore& store) {
+  StateFloor floor;
+  for (const ControllerRow& row : store.load_controllers()) {
+    const ControllerRecord record = parse_controller_row(row);
+    // A record without an authenticated contact has no digest.
+    if (record.epoch != Epoch{0}) floor.raise_to({record.epoch, record.state_digest});
+  }
+  return floor;
+}
+
 }  // namespace fieldmesh

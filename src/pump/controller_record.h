@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "core/epoch/state_floor.h"
 #include "core/transport/segment.h"
 #include "pump/pump_store.h"
 
@@ -30,5 +31,7 @@ struct ControllerRecord {
 ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record);
 /// Throws std::runtime_error if `row` is malformed: without the position, messages would repeat.
 ControllerRecord parse_controller_row(const ControllerRow& row);
+/// Returns the highest state under which the pump has accepted a segment. Throws as above.
+StateFloor find_highest_state(const PumpStore& store);
 
 }  // namespace fieldmesh

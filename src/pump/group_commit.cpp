@@ -84,6 +84,11 @@ void GroupCommit::schedule_commit() {
 }
 
 bool GroupCommit::commit_with_commands(std::vector<Command> new_commands) {
+  // An order that is verified but not stored may revoke the source of a staged message.
+  if (context_.revocations.has_lost_orders() && !batch_.messages.empty()) {
+    deadline_ = context_.clock.get_time() + kCommitRetryInterval;
+    return false;
+  }
   batch_.commands = std::move(new_commands);
   for (const auto& [key, update] : command_updates_) batch_.commands.push_back(update.command);
   batch_.controllers.clear();

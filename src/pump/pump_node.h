@@ -11,10 +11,12 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
   /// Copies `identity`. Throws std::runtime_error if `store` has a malformed controller row.
   PumpNode(const Platform& platform, const Identity& identity, const MeshSettings& settings,
            PumpStore& store, WallClock& wall_clock, Observer& observer)
-      : BasicNode(platform, identity, settings, observer,
-                  [&](const TransportContext& context, Flash& /*flash*/) {
-                    return PumpTransport(context, store, wall_clock);
-                  }) {}
+      : BasicNode(
+            platform, identity, settings, observer,
+            [&](const TransportContext& context, Flash& /*flash*/) {
+              return PumpTransport(context, store, wall_clock);
+            },
+            find_highest_state(store)) {}
 
   using BasicNode::send_message;
   /// Stores `request_id` with the message, in one transaction.

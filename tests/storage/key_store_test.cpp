@@ -30,7 +30,7 @@ TEST(KeyStoreTest, SaveWipesPredecessorWithoutErasing) {
     const FlashCounters before = flash.get_counters();
     ASSERT_TRUE(store.save_key(make_key(epoch)));
     ASSERT_LE(flash.get_counters().written_word_count - before.written_word_count,
-              16 + kPageHeaderBytes / kFlashWordBytes);
+              24 + kPageHeaderBytes / kFlashWordBytes);
     ASSERT_EQ(flash.get_counters().erase_step_count, before.erase_step_count);
     ASSERT_TRUE(contains_key_fragment(flash, epoch));
     ASSERT_FALSE(contains_key_fragment(flash, epoch - 1));
@@ -42,7 +42,7 @@ TEST(KeyStoreTest, SaveWipesPredecessorWithoutErasing) {
 }
 
 TEST(KeyStoreTest, PowerLossLeavesExactlyOneKey) {
-  constexpr std::uint32_t kInitialEpoch = 367;  // The second save after it needs an erase.
+  constexpr std::uint32_t kInitialEpoch = 211;  // The second save after it needs an erase.
   MemoryFlash initial;
   KeyStore initial_store(initial);
   for (std::uint32_t epoch = 1; epoch <= kInitialEpoch; ++epoch) {
@@ -86,7 +86,7 @@ TEST(KeyStoreTest, CorruptKeyDoesNotRestorePredecessor) {
   MemoryFlash flash;
   KeyStore store(flash);
   ASSERT_TRUE(store.save_key(make_key(1)) && store.save_key(make_key(2)));
-  constexpr std::size_t kKeyRecordBytes = 44;
+  constexpr std::size_t kKeyRecordBytes = 76;
   flash.corrupt_byte(kPageHeaderBytes + kKeyRecordBytes + kRecordHeaderBytes, 0x01);
   EXPECT_FALSE(store.load_key());
   EXPECT_FALSE(KeyStore(flash).load_key());

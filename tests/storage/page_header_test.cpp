@@ -416,6 +416,49 @@ TEST(CorruptHeaderTest, CurrentKeySurvivesAHeaderThatLooksDiscarded) {
   }
 }
 
+TEST(CorruptHeaderTest, KeySurvivesAPowerLossAndThenAHeaderThatLooksDiscarded) {
+  const auto save_key = [](MemoryFlash& flash, std::uint32_t epoch) {
+    PageMap pages(flash);
+    return KeyStore(pages).save_key(StoredKey{Epoch{epoch}});
+  };
+  MemoryFlash initial;
+  for (std::uint32_t epoch = 1; epoch < 300; ++epoch) {
+    ASSERT_TRUE(save_key(initial, epoch));
+    if (list_positions(initial, kKeyRegion).back() % kFlashPageBytes < kFlashPageBytes - 160)
+      continue;
+    const auto expect_key = [&](MemoryFlash& restarted) {
+      for (const std::size_t page : list_pages(restarted, true)) {
+        for (const HeaderMask& mask : list_misleading_masks(restarted, page)) {
+          MemoryFlash flash = restarted;
+          corrupt_header(flash, page, mask);
+          PageMap pages(flash);
+          ASSERT_GE(KeyStore(pages).load_key().value_or(StoredKey{}).epoch, Epoch{epoch})
+              << "page " << page << ", mask " << testing::PrintToString(mask);
+        }
+      }
+    };
+    interrupt_each_operation(
+        initial, 2, [&](MemoryFlash& flash) { save_key(flash, epoch + 1); }, expect_key);
+  }
+}
+
+TEST(CorruptHeaderTest, DiscardedPagesDoNotReturnAfterTheirEraseFailedAtBoot) {
+  MemoryFlash flash;
+  MessageStoreModel lost_model;
+  exchange_messages(flash, lost_model, 80);
+  for (const std::size_t page : list_pages(flash, true)) {
+    ASSERT_TRUE(flash.write_bytes(page * kFlashPageBytes, Bytes<kFlashWordBytes>{}));
+  }
+  flash.inject_io_errors(0, kFlashPageCount);
+  PageMap pages(flash);
+  flash.inject_io_errors(0, 0);
+  FlashMessageStore store(pages);
+  MessageStoreModel model;
+  ASSERT_TRUE(model.apply_action(store, Action::kSend, kMaxPayloadBytes));
+  PageMap restarted_pages(flash);
+  EXPECT_EQ(model.find_difference(FlashMessageStore(restarted_pages)), "");
+}
+
 TEST(CorruptHeaderTest, PagesOfTheFirstLapDoNotFollowALogThatRestartedItsNumbers) {
   MemoryFlash flash;
   MessageStoreModel model;

@@ -152,7 +152,10 @@ RC_GTEST_PROP(RevocationLogFaultTest, MatchesModelUnderFaults, ()) {
       for (int step = *rc::gen::inRange(0, 80); step > 0; --step) node.log.step_maintenance();
       RC_ASSERT(model.matches_state(node.log.get_state()));
       const NodeId id{*rc::gen::inRange(1U, 1000U)};
-      RC_ASSERT(node.log.is_revoked(id) == model.ids.contains(id));
+      if (node.log.is_revoked(id) == model.ids.contains(id)) continue;
+      RC_ASSERT(node.log.is_revoked(id) && node.log.has_lost_orders());
+      RC_ASSERT(std::ranges::any_of(
+          possible_states, [id](const Revocations& state) { return state.ids.contains(id); }));
     }
     flash.cycle_power(*rc::gen::arbitrary<std::uint64_t>());
     const RevocationState loaded = ObservedLog(flash).log.get_state();

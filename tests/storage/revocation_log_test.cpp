@@ -7,7 +7,7 @@ namespace {
 
 using testing::ElementsAre;
 
-static_assert(sizeof(RevocationLog) <= 2560);
+static_assert(sizeof(RevocationLog) <= 2700);
 
 class RevocationLogTest : public testing::Test {
  protected:

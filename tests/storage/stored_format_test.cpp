@@ -20,13 +20,27 @@ std::string dump_region(MemoryFlash& flash, FlashRegion region) {
 
 TEST(StoredFormatTest, EpochKey) {
   MemoryFlash flash;
-  StoredKey stored{Epoch{7}, StateDigest{0xBB}};
+  StoredKey stored{
+      .epoch = Epoch{7}, .state_digest = {0xBB}, .rotation_count = 6, .id_counts = {1}};
   stored.key[0] = 0xAA;
   ASSERT_TRUE(KeyStore(flash).save_key(stored));
-  EXPECT_EQ(
-      dump_region(flash, kKeyRegion),
+  EXPECT_EQ(dump_region(flash, kKeyRegion),
+            "0105010000000000a05d025b"
+            "0246aa000000000000000000000000000000000007bb000000000000000000000000000000"
+            "00000601000000000000000000000000000000000000000000000000000000000000001aca27e5");
+}
+
+TEST(StoredFormatTest, EpochKeyWithoutCountsIsLoadedAndKept) {
+  const std::string image =
       "0105010000000000a05d025b"
-      "0223aa000000000000000000000000000000000007bb000000000000000000000000000000000000f1cfc137");
+      "0223aa000000000000000000000000000000000007bb000000000000000000000000000000000000f1cfc137";
+  MemoryFlash flash;
+  ASSERT_TRUE(flash.write_bytes(0, decode_hex(image).value()));
+  const StoredKey stored = KeyStore(flash).load_key().value();
+  EXPECT_EQ(stored.key[0], 0xAA);
+  EXPECT_EQ(stored.epoch, Epoch{7});
+  EXPECT_EQ(stored.state_digest, StateDigest{0xBB});
+  EXPECT_EQ(dump_region(flash, kKeyRegion), image);
 }
 
 TEST(StoredFormatTest, OrderChunks) {

@@ -8,6 +8,7 @@ namespace {
 /// Leaves the CPU free for frames between the 2 ms steps of a flash erase.
 constexpr Duration kMaintenanceStepInterval = 10ms;
 constexpr Duration kInitialReplacementDelay = 100ms;
+constexpr Duration kStoreRetryInterval = 1s;
 constexpr Duration kShutdownDelay = 15s;
 constexpr Duration kPartialOrderTimeout = 7s;
 
@@ -19,29 +20,29 @@ EpochKeeper::EpochKeeper(Environment& environment, Flash& flash, RevocationLog& 
       revocations_(revocations),
       links_(links),
       listener_(listener),
-      entered_digest_(get_state().digest),
       key_store_(flash) {
   load_key();
+  entered_revision_ = revocations_.get_revision();
 }
 
 void EpochKeeper::load_key() {
   const RevocationState& state = get_state();
   std::optional<StoredKey> stored = key_store_.load_key();
+  if (stored) revocations_.raise_floor(stored->get_floor());
+  if (revocations_.has_lost_orders()) return;
   // The provisioned key is not in the store, but it is the last one that the node had.
   if (state.epoch == Epoch{0} || !stored) {
     stored = StoredKey{Epoch{0}, revocations_.compute_empty_digest(),
                        environment_.identity.initial_epoch_key};
   }
-  if (stored && stored->epoch <= state.epoch) {
-    const EpochKey key =
-        bind_key(environment_.crypto, stored->epoch, stored->state_digest, stored->key);
-    environment_.observer.on_epoch_adopted(key.epoch, key.commitment);
-    if (stored->state_digest == state.digest) {
-      links_.keys.current.push_back(key);
-      return;
-    }
-    environment_.observer.on_epoch_retired(key.epoch);
+  const EpochKey key =
+      bind_key(environment_.crypto, stored->epoch, stored->state_digest, stored->key);
+  environment_.observer.on_epoch_adopted(key.epoch, key.commitment);
+  if (stored->state_digest == state.digest) {
+    links_.keys.current.push_back(key);
+    return;
   }
+  environment_.observer.on_epoch_retired(key.epoch);
   // Power was lost between storing an order and storing its key.
   schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
 }
@@ -64,7 +65,7 @@ bool EpochKeeper::should_reject_source(NodeId id) {
   // Either a false positive or corruption. A revocation would have ended the session.
   if (links_.neighbors.find_session(id) != nullptr) return false;
   check_stored_orders();
-  return revocations_.has_lost_orders();
+  return revocations_.may_have_lost_id(id);
 }
 
 void EpochKeeper::check_stored_orders() {
@@ -76,6 +77,12 @@ void EpochKeeper::check_stored_orders() {
 RevocationLog::Result EpochKeeper::submit_order(ByteView order) {
   links_.transmitter.cancel_transmit();
   const RevocationLog::Result result = revocations_.add_order(order);
+  // No neighbour has this order, so none would offer it again.
+  if (!result && result.error() == OrderError::kStorageFailure &&
+      order.size() <= kMaxOrderChunkBytes) {
+    unstored_order_ = OrderChunk(order);
+    store_at_ = environment_.get_time() + kStoreRetryInterval;
+  }
   if (!enter_state()) return result;
   generation_origin_ = KeyOrigin::kHandOver;
   generate_own_key();
@@ -152,7 +159,8 @@ RevocationLog::Result EpochKeeper::finish_merge(RevocationLog::Result result, Ep
 }
 
 bool EpochKeeper::enter_state() {
-  if (std::exchange(entered_digest_, get_state().digest) == get_state().digest) return false;
+  const std::uint32_t revision = revocations_.get_revision();
+  if (std::exchange(entered_revision_, revision) == revision) return false;
   KeyRing& keys = links_.keys;
   const Instant overlap_end = environment_.get_time() + kKeyOverlap;
   if (keys.has_key()) {
@@ -211,6 +219,10 @@ KeyWrap EpochKeeper::wrap_key_for(const Neighbor& neighbor, const RevocationStat
 
 Instant EpochKeeper::run_timers(Instant now) {
   if (now >= retire_at_) retire_previous_keys();
+  if (now >= store_at_) {
+    store_at_ = kNever;
+    submit_order(OrderChunk(unstored_order_));
+  }
   if (now >= generate_at_) generate_own_key();
   if (now >= replace_at_) {
     replace_at_ = kNever;
@@ -221,7 +233,7 @@ Instant EpochKeeper::run_timers(Instant now) {
     maintain_at_ = has_worked ? now + kMaintenanceStepInterval : kNever;
     enter_state();  // Compaction may have found a corrupt order.
   }
-  return std::min({retire_at_, generate_at_, replace_at_, maintain_at_});
+  return std::min({retire_at_, generate_at_, replace_at_, maintain_at_, store_at_});
 }
 
 void EpochKeeper::schedule_generation(KeyOrigin origin, Duration delay) {
@@ -243,7 +255,9 @@ void EpochKeeper::adopt_key(const EpochKey& key) {
     return;
   }
   EpochKeys& keys = links_.keys.current;
-  if (!key_store_.save_key({key.epoch, get_state().digest, key.key})) {
+  const StateFloor& floor = revocations_.get_floor();
+  if (!key_store_.save_key(
+          {key.epoch, get_state().digest, key.key, floor.rotation_count, floor.id_counts})) {
     // A key is never used before it is durable, so the adoption is retried later.
     if (keys.empty()) return schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
     replace_at_ = environment_.get_time() + kKeyTimeout;

@@ -88,6 +88,7 @@ class EpochKeeper {
   Instant replace_at_ = kNever;
   Instant retire_at_ = kNever;
   Instant maintain_at_{};
+  Instant store_at_ = kNever;
   Instant shutdown_at_ = kNever;
   Instant partial_order_stalls_at_{};
   Environment& environment_;
@@ -97,10 +98,12 @@ class EpochKeeper {
   KeyOrigin generation_origin_ = KeyOrigin::kTimeout;
   unsigned replacement_count_ = 0;
   bool is_catching_up_ = false;
-  StateDigest entered_digest_;
+  std::uint32_t entered_revision_ = 0;
   RateLimiter<kOrderCheckRate> check_budget_;
   RateLimiter<kOrderReplayRate> old_head_budget_;
   KeyStore key_store_;
+  /// A submitted order whose write failed, and is retried at store_at_.
+  OrderChunk unstored_order_;
   PerNeighbor<Instant> penalized_until_{};
 };
 

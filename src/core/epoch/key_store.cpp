@@ -8,7 +8,8 @@ namespace fieldmesh {
 namespace {
 
 constexpr std::size_t kSparePageCount = 1;
-constexpr std::size_t kKeyPayloadBytes = sizeof(SymmetricKey) + 3 + sizeof(StateDigest);
+constexpr std::size_t kKeyPayloadBytes =
+    sizeof(SymmetricKey) + 3 + sizeof(StateDigest) + 3 + sizeof(StoredKey::id_counts);
 /// The key comes first in its record, so that wiping it takes as few words as possible.
 constexpr std::size_t kSecretPrefixBytes =
     round_up_to_word(kRecordHeaderBytes + sizeof(SymmetricKey));
@@ -17,7 +18,10 @@ constexpr std::size_t kSecretPrefixBytes =
 
 KeyStore::KeyStore(Flash& flash) : log_(flash, kKeyRegion, kSparePageCount) {
   for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
-    if (record->type == RecordType::kEpochKey) key_position_ = record->position;
+    if (record->type == RecordType::kEpochKey) {
+      key_position_ = record->position;
+      key_end_ = record->get_end();
+    }
     wipe_bytes(record->payload);
   }
   has_unwiped_keys_ = !wipe_other_keys();
@@ -31,6 +35,10 @@ std::optional<StoredKey> KeyStore::load_key() const {
   stored.key = reader.read_array<SymmetricKey>();
   stored.epoch = Epoch{reader.read_u24()};
   stored.state_digest = reader.read_array<StateDigest>();
+  if (reader.get_remaining_size() != 0) {
+    stored.rotation_count = reader.read_u24();
+    stored.id_counts = reader.read_array<decltype(stored.id_counts)>();
+  }
   wipe_bytes(record->payload);
   return stored;
 }
@@ -39,11 +47,13 @@ bool KeyStore::save_key(const StoredKey& key) {
   ByteBuffer<kKeyPayloadBytes> payload;
   Writer writer(payload);
   writer.write_bytes(key.key).write_u24(to_underlying(key.epoch)).write_bytes(key.state_digest);
+  writer.write_u24(key.rotation_count).write_bytes(key.id_counts);
   const auto position = log_.append_record(RecordType::kEpochKey, payload);
   wipe_bytes(payload);
   if (!position) return false;
 
   const std::optional<LogPosition> previous = std::exchange(key_position_, *position);
+  key_end_ = log_.get_end();
   if (has_unwiped_keys_) {
     has_unwiped_keys_ = !wipe_other_keys();
   } else if (previous) {
@@ -60,7 +70,7 @@ bool KeyStore::step_maintenance() { return log_.step_maintenance(); }
 bool KeyStore::wipe_other_keys() {
   const LogPosition key_begin = key_position_.value_or(log_.get_end());
   if (!log_.wipe_range(log_.get_begin(), key_begin) ||
-      !log_.wipe_range(key_begin + get_record_bytes(kKeyPayloadBytes), log_.get_end())) {
+      (key_position_ && !log_.wipe_range(key_end_, log_.get_end()))) {
     return false;
   }
   log_.release_pages_before(key_begin);

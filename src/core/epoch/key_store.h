@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "core/base/types.h"
+#include "core/epoch/state_floor.h"
 #include "core/storage/record_log.h"
 
 namespace fieldmesh {
@@ -12,6 +12,11 @@ struct StoredKey {
   Epoch epoch{};
   StateDigest state_digest{};
   SymmetricKey key;
+  // As in StateFloor. Both are zero in a record without them.
+  std::uint32_t rotation_count = 0;
+  decltype(StateFloor::id_counts) id_counts{};
+
+  StateFloor get_floor() const { return {epoch, state_digest, rotation_count, id_counts}; }
 };
 
 class KeyStore {
@@ -31,6 +36,7 @@ class KeyStore {
 
   RecordLog log_;
   std::optional<LogPosition> key_position_;
+  LogPosition key_end_ = 0;
   bool has_unwiped_keys_ = false;
 };
 

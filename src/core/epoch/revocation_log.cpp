@@ -1,5 +1,7 @@
 #include "core/epoch/revocation_log.h"
 
+#include <utility>
+
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
@@ -58,12 +60,20 @@ void visit_id_blocks(const OrderStore& store, const StoredOrder* new_order, Visi
 }  // namespace
 
 RevocationLog::RevocationLog(Flash& flash, Crypto& crypto, const RootPublicKey& root_key,
-                             Observer& observer)
-    : crypto_(crypto), root_key_(root_key), observer_(observer), store_(flash) {
+                             Observer& observer, const StateFloor& floor)
+    : crypto_(crypto), root_key_(root_key), observer_(observer), store_(flash), floor_(floor) {
   refresh_state();
 }
 
-bool RevocationLog::is_revoked(NodeId id) const {
+void RevocationLog::raise_floor(const StateFloor& floor) {
+  floor_.raise_to(floor);
+  const bool is_below = has_lost_ids_ || !unstored_ids_.empty() || !floor_.is_reached_by(summary_);
+  if (std::exchange(has_lost_orders_, is_below) != is_below) ++revision_;
+}
+
+bool RevocationLog::is_revoked(NodeId id) const { return is_stored_id(id) || is_unstored_id(id); }
+
+bool RevocationLog::is_stored_id(NodeId id) const {
   if (!filter_.may_contain_id(id)) return false;
   for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
     if (store_.get_order(order_index).contains_id(encode_node_id(id))) return true;
@@ -107,10 +117,16 @@ RevocationLog::Result RevocationLog::add_head(const OrderHead& head) {
   if (head.chunk_count == 1) return add_verified_order(head, head.bytes);
   store_.abandon_order();
   const bool is_written = should_write_order(head);
-  if (is_written && (!begin_order(head) || !store_.append_chunk(head.bytes))) {
+  const bool has_failed = is_written && (!begin_order(head) || !store_.append_chunk(head.bytes));
+  if (has_failed && proves_new_state(head)) {
+    const auto id_count = std::max(static_cast<std::uint32_t>(head.id_count), state_.revoked_count);
+    raise_floor({.epoch = Epoch{id_count + std::max(head.rotation_count, state_.rotation_count)},
+                 .rotation_count = head.rotation_count});
+    exclude_unstored_ids(head.ids);
     return tl::unexpected(OrderError::kStorageFailure);
   }
-  partial_order_ = PartialOrder{head.id, ChunkVerifier(head), head.chunk_count, is_written};
+  partial_order_ = PartialOrder{head.id, ChunkVerifier(head), head.chunk_count,
+                                is_written && !has_failed, has_failed};
   return OrderOutcome::kIncomplete;
 }
 
@@ -183,24 +199,53 @@ void RevocationLog::refresh_state() {
   if (load_count_ == store_.get_load_count()) return;
   load_count_ = store_.get_load_count();
   last_redundant_order_.reset();
-  visit_id_blocks(store_, nullptr, [this](const IdBlock& block) { insert_ids(block, filter_); });
-  has_lost_orders_ = true;  // Until set_state() finds otherwise.
+  summary_.id_counts = {};
+  visit_id_blocks(store_, nullptr, [this](const IdBlock& block) {
+    insert_ids(block, filter_);
+    for (const EncodedId& id : block) summary_.count_id(decode_id(id));
+  });
+  has_lost_ids_ = true;  // Until set_state() finds otherwise.
   set_state(compute_state(nullptr));
 }
 
 void RevocationLog::set_state(const RevocationState& state) {
+  if (state.digest != state_.digest) ++revision_;
   state_ = state;
+  summary_ = {state.epoch, state.digest, state.rotation_count, summary_.id_counts};
   speculative_write_count_ = 0;
-  highest_revoked_count_ = std::max(highest_revoked_count_, state.revoked_count);
-  highest_rotation_count_ = std::max(highest_rotation_count_, state.rotation_count);
-  if (!has_lost_orders_ || state.revoked_count < highest_revoked_count_ ||
-      state.rotation_count < highest_rotation_count_) {
-    return;
+  if (has_lost_ids_) {
+    BloomFilter stored_ids;
+    visit_id_blocks(store_, nullptr, [&](const IdBlock& block) { insert_ids(block, stored_ids); });
+    has_lost_ids_ = stored_ids != filter_;
   }
-  // A newer order can restore the count without the lost ids.
-  BloomFilter stored_ids;
-  visit_id_blocks(store_, nullptr, [&](const IdBlock& block) { insert_ids(block, stored_ids); });
-  has_lost_orders_ = stored_ids != filter_;
+  for (NodeId* id = unstored_ids_.begin(); id != unstored_ids_.end();) {
+    id = is_stored_id(*id) ? unstored_ids_.erase(id) : id + 1;
+  }
+  raise_floor(summary_);
+}
+
+void RevocationLog::exclude_unstored_order(const StoredOrder& order, const RevocationState& next) {
+  StateFloor floor{next.epoch, next.digest, next.rotation_count, summary_.id_counts};
+  for (std::size_t id_index = 0; id_index < order.get_id_count(); ++id_index) {
+    exclude_unstored_id(decode_id(order.read_id(id_index)), floor);
+  }
+  raise_floor(floor);
+}
+
+void RevocationLog::exclude_unstored_ids(ByteView ids) {
+  StateFloor floor{.id_counts = summary_.id_counts};
+  for (Reader reader(ids); reader.get_remaining_size() != 0;) {
+    exclude_unstored_id(reader.read_node_id(), floor);
+  }
+  raise_floor(floor);
+}
+
+void RevocationLog::exclude_unstored_id(NodeId id, StateFloor& floor) {
+  if (is_stored_id(id)) return;
+  floor.count_id(id);
+  if (unstored_ids_.full() || is_unstored_id(id)) return;
+  unstored_ids_.push_back(id);
+  ++revision_;
 }
 
 RevocationState RevocationLog::compute_state(const StoredOrder* new_order) const {
@@ -224,7 +269,7 @@ RevocationState RevocationLog::compute_state(const StoredOrder* new_order) const
 
 bool RevocationLog::has_new_id(ByteView ids) const {
   for (Reader reader(ids); reader.get_remaining_size() != 0;) {
-    if (!is_revoked(reader.read_node_id())) return true;
+    if (!is_stored_id(reader.read_node_id())) return true;
   }
   return false;
 }
@@ -267,6 +312,8 @@ tl::expected<RevocationState, OrderError> RevocationLog::evaluate_order(const St
   if (next.epoch != state_.epoch &&
       (next.revoked_count > kMaxRevokedCount || !store_.has_capacity_for(order))) {
     speculative_write_count_ = 0;  // The order that compacts the log may add nothing.
+    // No node can ever reach a state with too many ids.
+    if (next.revoked_count <= kMaxRevokedCount) exclude_unstored_order(order, next);
     return tl::unexpected(OrderError::kLimitExceeded);
   }
   return next;
@@ -281,14 +328,18 @@ RevocationLog::Result RevocationLog::add_verified_order(const OrderHead& head, B
   for (std::size_t chunk_index = 0; is_stored && chunk_index < head.chunk_count; ++chunk_index) {
     is_stored = store_.append_chunk(head.get_layout().get_chunk(bytes, chunk_index));
   }
-  if (!is_stored) return tl::unexpected(OrderError::kStorageFailure);
-  return apply_order(order, *next);
+  if (is_stored) return apply_order(order, *next);
+  exclude_unstored_order(order, *next);
+  return tl::unexpected(OrderError::kStorageFailure);
 }
 
 RevocationLog::Result RevocationLog::search_verified_chunk(ByteView chunk) {
   const bool is_last = partial_order_->verifier.is_complete();
-  if (!has_new_id(is_last ? chunk : chunk.first(chunk.size() - sizeof(ChunkHash)))) {
-    return is_last ? OrderOutcome::kRedundant : OrderOutcome::kIncomplete;
+  const ByteView ids = is_last ? chunk : chunk.first(chunk.size() - sizeof(ChunkHash));
+  if (!has_new_id(ids)) return is_last ? OrderOutcome::kRedundant : OrderOutcome::kIncomplete;
+  if (partial_order_->has_write_failed) {
+    exclude_unstored_ids(ids);
+    return tl::unexpected(OrderError::kStorageFailure);
   }
   last_useful_order_ = partial_order_->id;
   partial_order_.reset();
@@ -305,8 +356,9 @@ RevocationLog::Result RevocationLog::store_verified_chunk(ByteView chunk) {
   const auto next = evaluate_order(order);
   if (!next) return tl::unexpected(next.error());
   if (!is_worth_storing(order, *next)) return OrderOutcome::kRedundant;
-  if (!store_.append_chunk(chunk)) return tl::unexpected(OrderError::kStorageFailure);
-  return apply_order(order, *next);
+  if (store_.append_chunk(chunk)) return apply_order(order, *next);
+  exclude_unstored_order(order, *next);
+  return tl::unexpected(OrderError::kStorageFailure);
 }
 
 /// `order` is durable but not indexed yet, so its new ids are those that the store lacks.
@@ -318,6 +370,7 @@ OrderOutcome RevocationLog::apply_order(const StoredOrder& order, const Revocati
       if (known_ids.full() && id > known_ids[known_ids.size() - 1]) return;
       if (std::binary_search(known_ids.begin(), known_ids.end(), id)) continue;
       filter_.insert_id(decode_id(id));
+      summary_.count_id(decode_id(id));
       observer_.on_revocation(decode_id(id));
     }
   });

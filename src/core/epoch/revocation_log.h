@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/epoch/order.h"
+#include "core/epoch/state_floor.h"
 #include "core/observer.h"
 #include "core/platform/platform.h"
 #include "core/storage/bloom_filter.h"
@@ -35,17 +36,29 @@ class RevocationLog {
   using Result = tl::expected<OrderOutcome, OrderError>;
 
   /// Loads the stored orders. `observer` gets on_revocation() for each id that a later order adds.
-  RevocationLog(Flash& flash, Crypto& crypto, const RootPublicKey& root_key, Observer& observer);
+  RevocationLog(Flash& flash, Crypto& crypto, const RootPublicKey& root_key, Observer& observer,
+                const StateFloor& floor = {});
 
   /// Any non-const call may find corrupt orders. The state then falls to that of the intact ones.
   const RevocationState& get_state() const { return state_; }
-  /// True from then until the state again includes all that it has included since construction.
+  /// True while the state lacks an order that the node has verified: one that is corrupt, or that
+  /// could not be stored. The node must then hold no key, and only fetch orders.
   bool has_lost_orders() const { return has_lost_orders_; }
+  /// True if such an order may revoke `id`. Ids that were lost before construction are unknown.
+  bool may_have_lost_id(NodeId id) const { return has_lost_ids_ && filter_.may_contain_id(id); }
+  /// Increases whenever get_state(), has_lost_orders() or is_revoked() changes.
+  std::uint32_t get_revision() const { return revision_; }
+  /// Bounds every state that the node has known. It describes get_state() unless orders are lost.
+  const StateFloor& get_floor() const { return floor_; }
+  /// Reports a state that another store proves the node to have had.
+  void raise_floor(const StateFloor& floor);
+
+  /// Includes the first ids of verified orders that could not be stored.
   bool is_revoked(NodeId id) const;
   /// True for every id that has been revoked since construction, even if its order is corrupt, and
   /// for the false positives of BloomFilter. Does not read flash.
-  bool may_be_revoked(NodeId id) const { return filter_.may_contain_id(id); }
-  /// Returns the smallest revoked id above `after`. Start an enumeration with kNoNode.
+  bool may_be_revoked(NodeId id) const { return filter_.may_contain_id(id) || is_unstored_id(id); }
+  /// Returns the smallest stored id above `after`. Start an enumeration with kNoNode.
   std::optional<NodeId> find_next_revoked(NodeId after) const;
 
   /// Returns the state that a single-chunk order would produce. It verifies and stores nothing.
@@ -91,16 +104,25 @@ class RevocationLog {
     std::size_t chunk_count;
     /// If false, the chunks are only searched for a new id, which causes no flash wear.
     bool is_written;
+    bool has_write_failed = false;
   };
 
   void refresh_state();
   RevocationState compute_state(const StoredOrder* new_order) const;
+  bool is_stored_id(NodeId id) const;
+  bool is_unstored_id(NodeId id) const {
+    return has_lost_orders_ && std::ranges::count(unstored_ids_, id) != 0;
+  }
   bool has_new_id(ByteView ids) const;
   bool is_known_redundant(const OrderHead& head) const;
   bool should_write_order(const OrderHead& head);
   bool is_worth_storing(const StoredOrder& order, const RevocationState& next) const;
   Result search_verified_chunk(ByteView chunk);
   void set_state(const RevocationState& state);
+  /// These raise the floor by what a verified order, or a part of one, would have added.
+  void exclude_unstored_order(const StoredOrder& order, const RevocationState& next);
+  void exclude_unstored_ids(ByteView ids);
+  void exclude_unstored_id(NodeId id, StateFloor& floor);
   bool begin_order(const OrderHead& head);
   tl::expected<RevocationState, OrderError> evaluate_order(const StoredOrder& order);
   Result add_verified_order(const OrderHead& head, ByteView bytes);
@@ -113,10 +135,14 @@ class RevocationLog {
   OrderStore store_;
   std::uint32_t load_count_ = 0;  // The store's load count that state_ and filter_ reflect.
   RevocationState state_;
-  BloomFilter filter_;  // Never cleared.
-  std::uint32_t highest_revoked_count_ = 0;
-  std::uint32_t highest_rotation_count_ = 0;
+  std::uint32_t revision_ = 0;
   bool has_lost_orders_ = false;
+  bool has_lost_ids_ = false;  // filter_ has ids that the store lacks.
+  BloomFilter filter_;         // Never cleared.
+  StateFloor summary_;         // Describes state_ exactly.
+  StateFloor floor_;
+  /// Further ids are excluded only by the node's lack of a key.
+  StaticVector<NodeId, OrderLayout::kMaxSingleChunkIdCount> unstored_ids_;
   /// Orders written since the last change of state although their heads added nothing.
   unsigned speculative_write_count_ = 0;
   /// An order that was searched and has a new id. It is written when it arrives again.

@@ -14,6 +14,7 @@ PageMap::PageMap(Flash& flash) : flash_(flash) {
   load_pages(kFlashWordBytes);
   load_pages(kFlashPageBytes);  // Any record identifies a page whose header is corrupt.
   load_newer_pages();
+  std::ignore = erase_stale_pages();  // The next write retries it.
 }
 
 void PageMap::read_bytes(std::size_t address, MutableByteView output) {
@@ -27,7 +28,8 @@ void PageMap::read_bytes(std::size_t address, MutableByteView output) {
 bool PageMap::write_bytes(std::size_t address, ByteView bytes) {
   const std::size_t page_index = address / kFlashPageBytes;
   is_erased_[page_index] = false;
-  return is_mapped_[page_index] && flash_.write_bytes(get_physical_address(address), bytes);
+  return is_mapped_[page_index] && erase_stale_pages() &&
+         flash_.write_bytes(get_physical_address(address), bytes);
 }
 
 EraseProgress PageMap::step_erase(std::size_t page_index) {
@@ -83,12 +85,21 @@ void PageMap::load_newer_pages() {
         if (!is_mapped_[*page_index]) map_page(*page_index, physical_page);
       } else if (!lowest_numbers[index] && first_page != kKeyRegion.first_page) {
         // The log may restart its numbers, and a later boot would take this page for a newer one.
-        while (flash_.step_erase(physical_page) == EraseProgress::kInProgress) {
-        }
-        std::ignore = flash_.sync_writes();
+        is_stale_[physical_page] = true;
       }
     }
   }
+}
+
+bool PageMap::erase_stale_pages() {
+  for (std::size_t physical_page = 0; is_stale_.any(); ++physical_page) {
+    if (!is_stale_[physical_page]) continue;
+    EraseProgress progress = EraseProgress::kInProgress;
+    while (progress == EraseProgress::kInProgress) progress = flash_.step_erase(physical_page);
+    if (progress == EraseProgress::kFailed || !flash_.sync_writes()) return false;
+    is_stale_[physical_page] = false;
+  }
+  return true;
 }
 
 void PageMap::map_page(std::size_t page_index, std::size_t physical_page) {

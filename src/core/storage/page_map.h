@@ -19,7 +19,7 @@ inline constexpr std::size_t kLevelledPageCount = 115;
 /// A Flash with logical addresses. A page without a physical one reads as zeros until it is erased.
 class PageMap final : public Flash {
  public:
-  /// Finds the pages of the logs in `flash` without writing.
+  /// Finds the pages of the logs in `flash`. It erases only pages that no log can use.
   explicit PageMap(Flash& flash);
 
   void read_bytes(std::size_t address, MutableByteView output) override;
@@ -32,6 +32,7 @@ class PageMap final : public Flash {
   std::size_t get_physical_address(std::size_t address) const;
   void load_pages(std::size_t end_offset);
   void load_newer_pages();
+  [[nodiscard]] bool erase_stale_pages();
   void map_page(std::size_t page_index, std::size_t physical_page);
   void allocate_page(std::size_t page_index);
   void rotate_erased_pages(std::size_t page_index);
@@ -43,6 +44,8 @@ class PageMap final : public Flash {
   std::array<std::uint8_t, kFlashPageCount> physical_pages_{};
   /// By physical page.
   std::bitset<kFlashPageCount> is_allocated_;
+  /// Discarded pages of a log that may restart its numbers. Nothing is written while one remains.
+  std::bitset<kFlashPageCount> is_stale_;
 };
 
 }  // namespace fieldmesh

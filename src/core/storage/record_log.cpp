@@ -283,6 +283,11 @@ void RecordLog::recover_damaged_pages() {
   while (get_free_page_count() != 0 && is_damaged_page(next_page_) && has_opened_next_page()) {
     ++next_page_;
   }
+  // A power loss after opening a page leaves the key in the one before it.
+  if (get_free_page_count() != 0 && first_page_ != 0 && !find_lowest_number(flash_, region_) &&
+      is_newer_page(first_page_ - 1)) {
+    --first_page_;
+  }
   while (get_free_page_count() != 0 && first_page_ != 0 && is_damaged_page(first_page_ - 1)) {
     // Records out of order would hide more than one page.
     const bool may_be_last = get_free_page_count() == 1 && is_full_page(next_page_ - 1) &&

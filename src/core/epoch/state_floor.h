@@ -1,0 +1,28 @@
+// A fixed-size lower bound on a revocation state. It outlives the orders that prove the state, so a
+// node can tell that it lacks one that was corrupted or could not be written.
+#pragma once
+
+#include <optional>
+
+#include "core/base/types.h"
+
+namespace fieldmesh {
+
+struct StateFloor {
+  Epoch epoch{};
+  /// Of the only state at `epoch` that reaches the floor, if that is known.
+  std::optional<StateDigest> digest;
+  std::uint32_t rotation_count = 0;
+  /// Saturating counts of the revoked ids by id modulo 32. Newer orders restore the epoch number,
+  /// but they hide a missing id only if they add another with its remainder.
+  Bytes<32> id_counts{};
+
+  /// `id` must not have been counted before.
+  void count_id(NodeId id);
+  /// Makes this a lower bound of every state that includes both states.
+  void raise_to(const StateFloor& other);
+  /// False if the state that `summary` describes exactly cannot include the one bounded here.
+  bool is_reached_by(const StateFloor& summary) const;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,142 @@
+// A node whose flash has lost an order, or refuses one, does not serve the ids in it.
+#include <gmock/gmock.h>
+
+#include "mesh/node_device.h"
+#include "storage/flash_faults.h"
+
+namespace fieldmesh::test {
+namespace {
+
+/// The pump, the relay and the thief all hear each other.
+class StateFloorTest : public testing::Test {
+ protected:
+  StateFloorTest() { mesh.run_for(30s); }
+
+  /// The thief never hears the order, so it keeps its key.
+  void isolate_thief() {
+    mesh.disconnect_devices(thief.id, pump.id);
+    mesh.disconnect_devices(thief.id, relay.id);
+  }
+  void submit_at_pump(ByteView order) {
+    ASSERT_EQ(pump.get_node().submit_order(order), OrderOutcome::kApplied);
+    mesh.run_for(10s);
+  }
+  /// Leaves the relay restarted, with one flipped bit in the second of two orders, beside the
+  /// thief.
+  void corrupt_revocation_of_thief() {
+    submit_at_pump(mesh.sign_revocation(NodeId{99}));
+    isolate_thief();
+    const ByteVector order = mesh.sign_revocation(thief.id);
+    submit_at_pump(order);
+    const ByteVector image = read_region(relay.flash, {0, kFlashPageCount});
+    const auto stored = std::search(image.begin(), image.end(), order.begin(), order.end());
+    ASSERT_NE(stored, image.end());
+    relay.flash.corrupt_byte(stored - image.begin() + 40, 1);
+    mesh.disconnect_devices(pump.id, relay.id);
+    mesh.connect_devices(thief.id, relay.id);
+    relay.restart_node();
+  }
+  void expect_recovery(NodeDevice& device) {
+    mesh.connect_devices(pump.id, relay.id);
+    mesh.run_for(60s);
+    EXPECT_TRUE(device.get_revocation_log().is_revoked(thief.id));
+    EXPECT_TRUE(device.get_status().key_commitment);
+    EXPECT_EQ(relay.get_status().key_commitment, pump.get_status().key_commitment);
+  }
+  void set_pump_writes_failing(bool is_failing) {
+    pump.flash.inject_io_errors(0, is_failing ? UINT32_MAX : 0);
+    pump.get_pump_store().set_disk_full(is_failing);
+  }
+  void send_reading(NodeDevice& device) {
+    ASSERT_TRUE(device.get_node().send_message(pump.id, to_bytes("reading")));
+    mesh.run_for(2s);
+  }
+  std::vector<NodeId> list_reading_sources() {
+    std::vector<NodeId> sources;
+    for (auto message = pump.get_node().read_inbox({}); message;
+         message = pump.get_node().read_inbox(message->cursor)) {
+      sources.push_back(message->source);
+    }
+    return sources;
+  }
+
+  TestMesh mesh;
+  NodeDevice& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
+  NodeDevice& relay = mesh.add_device<NodeDevice>(NodeId{2}, {pump.id});
+  NodeDevice& thief = mesh.add_device<NodeDevice>(NodeId{5000}, {pump.id, relay.id});
+};
+
+TEST_F(StateFloorTest, NodeWithACorruptOrderTakesNoKeyAfterARestart) {
+  corrupt_revocation_of_thief();
+  mesh.run_for(60s);
+  EXPECT_FALSE(relay.get_status().key_commitment);
+  expect_recovery(relay);
+}
+
+TEST_F(StateFloorTest, NewerOrdersDoNotHideTheCorruptOne) {
+  corrupt_revocation_of_thief();
+  for (const std::uint32_t id : {100, 101, 102}) {
+    ASSERT_TRUE(relay.get_node().submit_order(mesh.sign_revocation(NodeId{id})));
+    relay.restart_node();
+    mesh.run_for(20s);
+    EXPECT_FALSE(relay.get_status().key_commitment);
+  }
+  expect_recovery(relay);
+}
+
+TEST_F(StateFloorTest, PumpWithAnEmptyFlashTakesItsFloorFromItsDatabase) {
+  isolate_thief();
+  submit_at_pump(mesh.sign_revocation(thief.id));
+  send_reading(relay);
+  mesh.disconnect_devices(pump.id, relay.id);
+  mesh.connect_devices(pump.id, thief.id);
+  pump.flash = {};
+  pump.restart_node();
+  send_reading(thief);
+  mesh.run_for(60s);
+  EXPECT_FALSE(pump.get_status().key_commitment);
+  expect_recovery(pump);
+  EXPECT_THAT(list_reading_sources(), testing::ElementsAre(relay.id));
+}
+
+TEST_F(StateFloorTest, SubmittedOrderExcludesWhileWritesFailAndIsStoredLater) {
+  send_reading(thief);
+  set_pump_writes_failing(true);
+  send_reading(thief);
+  EXPECT_EQ(pump.get_node().submit_order(mesh.sign_revocation(thief.id)),
+            tl::unexpected(OrderError::kStorageFailure));
+  EXPECT_EQ(pump.get_node().send_message(thief.id, to_bytes("command")),
+            tl::unexpected(SendError::kDestinationRevoked));
+  send_reading(thief);
+  send_reading(relay);
+  set_pump_writes_failing(false);
+  expect_recovery(pump);
+  EXPECT_THAT(list_reading_sources(), testing::ElementsAre(thief.id, relay.id));
+}
+
+/// The parameter is the number of ids in the order. The thief's is the last.
+class UnstoredOrderTest : public StateFloorTest,
+                          public testing::WithParamInterface<std::uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(IdCounts, UnstoredOrderTest, testing::Values(1, 200));
+
+TEST_P(UnstoredOrderTest, OrderFromANeighborExcludesWhileWritesFail) {
+  send_reading(thief);
+  send_reading(relay);
+  mesh.disconnect_devices(thief.id, relay.id);
+  set_pump_writes_failing(true);
+  send_reading(thief);
+  send_reading(relay);
+  std::vector ids{thief.id};
+  while (ids.size() < GetParam()) ids.push_back(static_cast<NodeId>(100 + ids.size()));
+  ASSERT_TRUE(relay.get_node().submit_order(mesh.authority.sign_revocation(ids)->bytes));
+  mesh.run_for(10s);
+  EXPECT_FALSE(pump.get_status().key_commitment);
+  pump.get_pump_store().set_disk_full(false);  // The flash recovers later than the database.
+  send_reading(thief);
+  set_pump_writes_failing(false);
+  expect_recovery(pump);
+  EXPECT_THAT(list_reading_sources(), testing::ElementsAre(thief.id, relay.id, relay.id));
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
