@@ -60,8 +60,9 @@ ByteView Query::get_blob(int column, std::size_t max_size) const {
 
 Database::Database(const std::filesystem::path& path, Access access) {
   sqlite3* connection = nullptr;
-  const int status = sqlite3_open_v2(path.c_str(), &connection,
-                                     static_cast<int>(access) | SQLITE_OPEN_NOMUTEX, nullptr);
+  const int status =
+      sqlite3_open_v2(path.c_str(), &connection,
+                      static_cast<int>(access) | SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_URI, nullptr);
   connection_.reset(connection);
   if (status != SQLITE_OK) {
     throw DatabaseError(fmt::format("{}: {}", path.native(), sqlite3_errstr(status)));
@@ -71,6 +72,13 @@ Database::Database(const std::filesystem::path& path, Access access) {
 
 void Database::execute_script(const std::string& sql) {
   check_status(get_handle(), sqlite3_exec(get_handle(), sql.c_str(), nullptr, nullptr, nullptr));
+}
+
+std::uintmax_t Database::measure_log_bytes() const {
+  std::error_code error;
+  const std::uintmax_t size = std::filesystem::file_size(
+      sqlite3_filename_wal(sqlite3_db_filename(get_handle(), "main")), error);
+  return error ? 0 : size;
 }
 
 sqlite3_stmt* Database::prepare_statement(std::string_view sql) const {

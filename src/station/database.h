@@ -104,6 +104,9 @@ class Database {
     }
   }
 
+  /// The size of the write-ahead log, or 0 if there is none.
+  std::uintmax_t measure_log_bytes() const;
+
   sqlite3* get_handle() const { return connection_.get(); }
 
  private:

@@ -61,9 +61,10 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
   return true;
 }
 
-void SqlitePumpStore::check_available_space() const {
+void SqlitePumpStore::check_available_space() {
   const char* path = sqlite3_db_filename(database_.get_handle(), "main");
   std::uintmax_t available_bytes = std::filesystem::space(path).available;
+  check_log_size(available_bytes);
   if (available_bytes >= reserved_bytes_) return;
   available_bytes += database_.query_integer<std::uintmax_t>(
       "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size");
@@ -71,6 +72,18 @@ void SqlitePumpStore::check_available_space() const {
   throw DatabaseError(
       fmt::format("{}: the disk is full, with less than the reserve of {} bytes available", path,
                   reserved_bytes_));
+}
+
+void SqlitePumpStore::check_log_size(std::uintmax_t available_bytes) {
+  const std::uintmax_t log_bytes = database_.measure_log_bytes();
+  if (log_bytes <= std::clamp(available_bytes, kMaxNormalLogBytes, kMaxLogBytes)) return;
+  // After a complete checkpoint, the next commit truncates the log.
+  Query checkpoint = database_.start_query("PRAGMA wal_checkpoint(PASSIVE)");
+  if (checkpoint.fetch_row() && checkpoint.get_integer<int>(1) == checkpoint.get_integer<int>(2))
+    return;
+  throw DatabaseError(fmt::format(
+      "the write-ahead log has reached {} MB; end the program that holds a read transaction",
+      log_bytes / 1'000'000));
 }
 
 void SqlitePumpStore::insert_messages(const std::vector<InboxMessage>& messages) {

@@ -12,6 +12,12 @@ class SqlitePumpStore final : public PumpStore {
   /// Pruning needs space for its write-ahead log, so it could not run on a completely full disk.
   static constexpr std::uintmax_t kDefaultReservedBytes = std::uintmax_t{32} << 20U;
 
+  /// Nothing can evict another program's read transaction, during which the write-ahead log grows.
+  /// It may take half of the free space, up to this size: 3.7 hours of a pump's readings.
+  static constexpr std::uintmax_t kMaxLogBytes = std::uintmax_t{8} << 30U;
+  /// Four times the size to which SQLite truncates a log that no reader holds.
+  static constexpr std::uintmax_t kMaxNormalLogBytes = std::uintmax_t{64} << 20U;
+
   /// `database` comes from open_station_database(), and `clock` gives the receive times. Batches
   /// with messages are refused while less than `reserved_bytes` of space is available.
   SqlitePumpStore(Database database, WallClock& clock,
@@ -38,7 +44,8 @@ class SqlitePumpStore final : public PumpStore {
   std::optional<Command> find_request(std::string_view request_id) const;
 
  private:
-  void check_available_space() const;
+  void check_available_space();
+  void check_log_size(std::uintmax_t available_bytes);
   void insert_messages(const std::vector<InboxMessage>& messages);
   void upsert_command(const Command& command);
 

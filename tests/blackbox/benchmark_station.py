@@ -26,8 +26,8 @@ FILL_SCRIPT = f"""
 PRAGMA cache_size = -500000; PRAGMA journal_mode = OFF;
 WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < {READING_COUNT})
 INSERT INTO inbox SELECT n, {FIRST_ID} + n * 1009 % {CONTROLLER_COUNT}, random(),
-                         n / {CONTROLLER_COUNT}, 0, 1577836800000 + (n - 1) * 9, randomblob(200)
-                  FROM series;
+                         n / {CONTROLLER_COUNT}, 0, 1577836800000 + (n - 1) * 9, randomblob(200),
+                         NULL FROM series;
 INSERT INTO inbox_minutes SELECT min(cursor), received_at_ms / 60000 * 60000 FROM inbox GROUP BY 2;
 INSERT INTO controllers SELECT source, (SELECT state FROM controllers WHERE id = {RELAY})
                         FROM inbox WHERE cursor <= {CONTROLLER_COUNT};

@@ -3,9 +3,13 @@
 import csv
 import http.client
 import io
+import os
 import shutil
+import signal
 import sqlite3
+import stat
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 from local_mesh import PUMP, RELAY, wait_until
@@ -104,6 +108,49 @@ def test_backup_under_load_can_be_restored(local_mesh, station, tmp_path):
     station.deliver_readings(b"restored")
     assert station.get_reading_texts("after=40000&limit=10000") == [*texts, "after", "restored"]
     assert station.get_json("rotation")["epoch"] == 1
+
+
+@pytest.mark.parametrize("damage", ["page", "row"])
+def test_backup_of_a_damaged_database_fails(local_mesh, station, tmp_path, damage):
+    station.insert_old_readings(5000)
+    local_mesh.stop_node(PUMP, signal.SIGTERM)
+    path = station.directory / "station.db"
+    if damage == "page":
+        contents = bytearray(path.read_bytes())
+        offset = contents.index(b"%0200d" % 2500) // 4096 * 4096
+        contents[offset:offset + 4096] = bytes(4096)
+        path.write_bytes(contents)
+    else:
+        station.execute_sql("station.db", "DELETE FROM inbox WHERE cursor = 2500")
+    result = station.run_command("backup", tmp_path / "backup", expected_status=1)
+    assert "no backup" in result.stderr
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_pruning_process_opens_the_database_read_only(local_mesh, station):
+    station.insert_old_readings(100_000)
+    process = local_mesh.start_process(*station.get_command("prune", "--before=2021-01-01", "-y"))
+
+    def find_database_descriptor():
+        links = Path(f"/proc/{process.pid}/fd").iterdir()
+        return next((link for link in links if link.resolve().name == "station.db"), None)
+
+    assert not wait_until(find_database_descriptor).lstat().st_mode & stat.S_IWUSR
+
+
+def test_held_reader_raises_an_alarm_and_cannot_fill_the_disk(local_mesh, station):
+    station.start_server()
+    uri = f"file:{station.directory}/station.db?mode=ro"
+    with closing(sqlite3.connect(uri, uri=True)) as reader:
+        reader.executescript("BEGIN; SELECT count(*) FROM inbox")
+        station.deliver_readings(b"first")
+        os.truncate(station.directory / "station.db-wal", 9 << 30)  # Sparse; four hours' growth.
+        assert "database_reader_stalled" in station.get_alarms()
+        local_mesh.connect_client(RELAY).send_message(b"held")
+        wait_until(lambda: "read transaction" in station.get_alarms().get("storage_failure", ""))
+    station.deliver_readings(b"last")
+    assert station.get_reading_texts() == ["first", "held", "last"]
+    assert "database_reader_stalled" not in station.get_alarms()
 
 
 def test_prune_deletes_only_when_confirmed(station):

@@ -4,6 +4,7 @@ import json
 import resource
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 from local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
 from prometheus_client.parser import text_string_to_metric_families
@@ -176,6 +177,18 @@ def test_token_host_and_origin_are_checked(station):
     for headers in ({"Host": "pump1.example:80"}, {"Host": "[::1]:80"}, {"Origin": station.url}):
         assert station.send_request("/leaflet/leaflet.js", headers=headers)[0] == 200
     assert (station.directory / "http.token").stat().st_mode & 0o077 == 0
+
+
+def test_oversized_header_is_refused_before_it_ends(station):
+    station.start_server()
+    request_line = b"GET /api/v1/status HTTP/1.1\r\n"
+    for prefix in (b"GET /" + b"a" * 40_000, request_line + b"X: " + b"a" * 40_000,
+                   request_line + b"X: a\r\n" * 7000):
+        with closing(station.create_connection()) as connection:
+            connection.send(prefix)
+            assert connection.sock.recv(12) == b"HTTP/1.1 431"
+    headers = {f"X-{index}": "a" * 7000 for index in range(4)}
+    assert station.send_request("/api/v1/status", headers=headers)[0] == 200
 
 
 def test_unsafe_configuration_is_refused(station):

@@ -16,15 +16,12 @@ void run_backup(const BackupOptions& options, const PumpDirectory& directory, Ou
   for (const int signal_number : {SIGINT, SIGTERM}) {
     std::signal(signal_number, [](int) { is_interrupted = 1; });
   }
-  ProgressBar report_progress("Copying pages");
-  create_backup(directory, options.output_directory,
-                [&](std::size_t copied_page_count, std::size_t page_count) {
-                  if (is_interrupted) throw std::runtime_error("interrupted; no backup was made");
-                  report_progress(copied_page_count, page_count);
-                });
-  output.print_result({{"backup", options.output_directory}},
-                      fmt::format("Created {}. It holds session keys, so keep it private.",
-                                  options.output_directory));
+  create_backup(directory, options.output_directory, ProgressBar("Copying, then verifying"),
+                [] { return is_interrupted != 0; });
+  output.print_result(
+      {{"backup", options.output_directory}},
+      fmt::format("Created and verified {}. It holds session keys, so keep it private.",
+                  options.output_directory));
 }
 
 }  // namespace

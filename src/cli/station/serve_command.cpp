@@ -100,10 +100,17 @@ void add_mqtt_options(CLI::App& command, ServeOptions& options) {
       ->type_name("PORT")
       ->check(CLI::Range(1, 65535).description(""))
       ->needs(host);
-  command.add_option("--mqtt-ca-file", broker.ca_file, "Use TLS, and trust these certificates")
-      ->type_name("FILE")
-      ->check(CLI::ExistingFile.description(""))
-      ->needs(host);
+  CLI::Option* ca_file = command
+                             .add_option("--mqtt-ca-file", broker.ca_file,
+                                         "Use TLS, and trust only these certificates")
+                             ->type_name("FILE")
+                             ->check(CLI::ExistingFile.description(""))
+                             ->needs(host);
+  command
+      .add_flag("--mqtt-no-tls", broker.allows_clear_text,
+                "Send passwords and tokens to another host in clear text, as inside a VPN")
+      ->needs(host)
+      ->excludes(ca_file);
   CLI::Option* username =
       command.add_option("--mqtt-username", broker.username, "User name at the broker")
           ->type_name("NAME")

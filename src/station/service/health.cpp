@@ -15,6 +15,7 @@ void measure_storage(const PumpDirectory& directory, Health& health) {
   const Database database = directory.open_database();
   const auto page_bytes = database.query_integer<std::uintmax_t>("PRAGMA page_size");
   health.database_bytes = page_bytes * database.query_integer<std::uintmax_t>("PRAGMA page_count");
+  health.write_ahead_log_bytes = database.measure_log_bytes();
   health.available_bytes =
       std::filesystem::space(directory.get_root()).available +
       page_bytes * database.query_integer<std::uintmax_t>("PRAGMA freelist_count");
@@ -45,6 +46,13 @@ Message check_available_space(const Health& health) {
   if (!health.available_bytes || *health.available_bytes >= kLowDiskBytes) return std::nullopt;
   return fmt::format("{} MB of disk space remain; free some, or run `fieldmesh-station prune`",
                      *health.available_bytes / 1'000'000);
+}
+
+Message check_write_ahead_log(const Health& health) {
+  if (health.write_ahead_log_bytes <= SqlitePumpStore::kMaxNormalLogBytes) return std::nullopt;
+  return fmt::format(
+      "station.db-wal has grown to {} MB; end the program that holds a read transaction",
+      health.write_ahead_log_bytes / 1'000'000);
 }
 
 Message check_site_list(const Health& health) {
@@ -98,6 +106,7 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
           {"pump_revoked", "critical", check_pump_revocation(health)},
           {"no_neighbors", "critical", check_neighbors(health)},
           {"disk_low", "warning", check_available_space(health)},
+          {"database_reader_stalled", "warning", check_write_ahead_log(health)},
           {"site_list_unusable", "warning", check_site_list(health)},
           {"replaced_not_revoked", "warning", check_replaced_devices(health)},
           {"mqtt_down", "warning", check_bridge(health)},

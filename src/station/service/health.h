@@ -15,6 +15,7 @@ struct Health {
   std::optional<std::string> storage_error;
   SiteListCache::Snapshot sites;
   std::uintmax_t database_bytes = 0;
+  std::uintmax_t write_ahead_log_bytes = 0;
   /// Includes the pages that pruning has freed inside the database.
   std::optional<std::uintmax_t> available_bytes;
   std::optional<BridgeStatus> bridge;

@@ -70,9 +70,6 @@ void disable_compression_and_ranges(const Request& request) {
 HttpServer::HttpServer(StationContext& station, const AccessToken& token,
                        const HttpOptions& options) {
   server_.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-  // An idle connection would occupy a thread, and the unread body of a refused request would be
-  // parsed as the next request.
-  server_.set_keep_alive_max_count(1);
   server_.set_payload_max_length(kMaxBodyBytes);
   server_.set_write_timeout(kWriteTimeout);
   server_.set_tcp_nodelay(true);

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <httplib.h>
-
 #include "station/service/access_token.h"
+#include "station/service/header_limited_server.h"
 #include "station/service/station_context.h"
 
 namespace fieldmesh::station {
@@ -25,7 +24,7 @@ class HttpServer {
  private:
   void bind_socket(const std::string& address);
 
-  httplib::Server server_;
+  HeaderLimitedServer server_;
   std::string url_;
 };
 

@@ -4,14 +4,15 @@
 #include <mosquitto.h>
 #include <mqtt_protocol.h>
 
+#include <asio/ip/address.hpp>
 #include <mutex>
 #include <utility>
 
 namespace fieldmesh::station {
 namespace {
 
+constexpr const char* kSystemCertificateDirectory = "/etc/ssl/certs";
 constexpr int kQos = 1;
-constexpr int kKeepaliveSeconds = 15;
 
 mosquitto* create_handle(const std::string& client_id, MqttClient* owner) {
   static std::once_flag initialization;
@@ -21,13 +22,21 @@ mosquitto* create_handle(const std::string& client_id, MqttClient* owner) {
   return handle;
 }
 
+bool is_tls_enabled(const BrokerOptions& broker) {
+  std::error_code ignored_error;
+  const bool is_loopback = broker.host == "localhost" ||
+                           asio::ip::make_address(broker.host, ignored_error).is_loopback();
+  return broker.ca_file || !(is_loopback || broker.allows_clear_text);
+}
+
 }  // namespace
 
 MqttClient::MqttClient(const BrokerOptions& broker, const std::string& client_id,
                        const MqttMessage& will)
     : handle_(create_handle(client_id, this), mosquitto_destroy) {
-  const int port = broker.port.value_or(broker.ca_file ? 8883 : 1883);
-  address_ = fmt::format("{}:{}", broker.host, port);
+  const bool uses_tls = is_tls_enabled(broker);
+  const int port = broker.port.value_or(uses_tls ? 8883 : 1883);
+  address_ = fmt::format("{}:{}{}", broker.host, port, uses_tls ? " (TLS)" : "");
   mosquitto* handle = handle_.get();
   set_callbacks();
   // Version 3.1.1 acknowledges a publication that it denies, and hides the publisher's retain flag.
@@ -42,8 +51,11 @@ MqttClient::MqttClient(const BrokerOptions& broker, const std::string& client_id
   if (broker.ca_file) {
     check_status(
         mosquitto_tls_set(handle, broker.ca_file->c_str(), nullptr, nullptr, nullptr, nullptr));
+  } else if (uses_tls) {
+    check_status(
+        mosquitto_tls_set(handle, nullptr, kSystemCertificateDirectory, nullptr, nullptr, nullptr));
   }
-  check_status(mosquitto_connect(handle, broker.host.c_str(), port, kKeepaliveSeconds));
+  check_status(mosquitto_connect(handle, broker.host.c_str(), port, kKeepaliveInterval.count()));
   while (!is_idle()) check_status(mosquitto_loop(handle, /*timeout=*/-1, /*max_packets=*/1));
 }
 

@@ -16,8 +16,10 @@ struct BrokerOptions {
   std::optional<std::uint16_t> port;
   std::optional<std::string> username;
   std::optional<std::string> password;
-  /// Enables TLS.
+  /// Replaces the system's trusted certificates, and enables TLS to this host too.
   std::optional<std::string> ca_file;
+  /// Disables TLS to another host.
+  bool allows_clear_text = false;
 };
 
 struct MqttMessage {
@@ -30,6 +32,8 @@ struct MqttMessage {
 /// Methods throw if the connection fails or the broker refuses a packet.
 class MqttClient {
  public:
+  static constexpr std::chrono::duration<int> kKeepaliveInterval{15};
+
   /// Returns once the broker has accepted the connection. The broker publishes `will` when the
   /// connection ends for any reason.
   MqttClient(const BrokerOptions& broker, const std::string& client_id, const MqttMessage& will);

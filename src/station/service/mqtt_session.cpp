@@ -13,8 +13,11 @@ namespace {
 constexpr std::size_t kBatchMessageCount = 200;
 constexpr std::size_t kMaxCommandBytes = 4096;
 constexpr std::chrono::milliseconds kPollInterval{100};
-/// Bounds both the rate of fsync calls and the messages that repeat after a failure.
+/// Bounds the rate of fsync calls.
 constexpr std::chrono::seconds kSaveInterval{1};
+/// Mosquitto acknowledges a message before writing it, so a new connection repeats the messages of
+/// this last interval: twice the autosave_interval in packaging/config/mosquitto.conf.
+constexpr std::chrono::seconds kBrokerWriteDelay{60};
 
 MessageKind parse_command_kind(const std::string& name) {
   if (name == "down") return MessageKind::kApplication;
@@ -48,14 +51,26 @@ void MqttSession::exchange_messages() {
     acknowledged_cursor_ = sent_cursor_;
     publish_next_batch();
   }
-  if (std::chrono::steady_clock::now() >= next_save_time_) save_position();
+  save_durable_position();
 }
 
-void MqttSession::save_position() {
-  if (saved_cursor_ == acknowledged_cursor_) return;
-  state_.save_publish_position({pump_.get_greeting().boot, acknowledged_cursor_});
-  saved_cursor_ = acknowledged_cursor_;
-  next_save_time_ = std::chrono::steady_clock::now() + kSaveInterval;
+void MqttSession::save_durable_position() {
+  const auto now = std::chrono::steady_clock::now();
+  if (!acknowledgements_.empty() && now < acknowledgements_.back().time + kSaveInterval) return;
+  acknowledgements_.push_back({now, acknowledged_cursor_});
+  InboxCursor cursor = saved_cursor_;
+  // The connection can outlive the broker by two keepalive intervals.
+  const auto durable_time = now - kBrokerWriteDelay - 2 * MqttClient::kKeepaliveInterval;
+  for (; acknowledgements_.front().time < durable_time; acknowledgements_.pop_front()) {
+    cursor = acknowledgements_.front().cursor;
+  }
+  save_cursor(cursor);
+}
+
+void MqttSession::save_cursor(InboxCursor cursor) {
+  if (cursor == saved_cursor_) return;
+  state_.save_publish_position({pump_.get_greeting().boot, cursor});
+  saved_cursor_ = cursor;
 }
 
 InboxCursor MqttSession::find_resume_cursor() {

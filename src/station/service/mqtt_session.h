@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "station/inbox_query.h"
 #include "station/service/access_token.h"
 #include "station/service/mqtt_client.h"
@@ -21,9 +23,18 @@ class MqttSession {
   InboxCursor get_published_cursor() const { return acknowledged_cursor_; }
   /// False until the broker has accepted the subscription and a publication.
   bool is_established() const { return is_established_; }
-  void save_position();
+  /// For a clean stop, after which no message is repeated.
+  void save_position() { save_cursor(acknowledged_cursor_); }
 
  private:
+  struct Acknowledgement {
+    std::chrono::steady_clock::time_point time;
+    InboxCursor cursor;
+  };
+
+  /// Saves the cursor that the broker has had time to write to its disk.
+  void save_durable_position();
+  void save_cursor(InboxCursor cursor);
   InboxCursor find_resume_cursor();
   void publish_next_batch();
   void publish_stored_message(const StoredMessage& stored, const SiteIndex& sites);
@@ -40,7 +51,8 @@ class MqttSession {
   InboxCursor saved_cursor_;
   InboxCursor acknowledged_cursor_ = saved_cursor_;
   InboxCursor sent_cursor_ = saved_cursor_;
-  std::chrono::steady_clock::time_point next_save_time_{};
+  /// Recent values of `acknowledged_cursor_`, oldest first.
+  std::deque<Acknowledgement> acknowledgements_;
   bool is_established_ = false;
   MqttClient client_;
 };

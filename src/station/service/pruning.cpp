@@ -8,10 +8,7 @@
 namespace fieldmesh::station {
 
 Pruning::Pruning(const PumpDirectory& directory, WallTime cutoff, bool keeps_unpublished)
-    : pump_(directory), database_(directory.get_database_path(), Database::Access::kReadWrite) {
-  // The node relies on its -wal and -shm files keeping their disk space.
-  sqlite3_db_config(database_.get_handle(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
-  database_.execute_script("PRAGMA synchronous = FULL");
+    : pump_(directory), database_(directory.open_database()) {
   // Read first, so that a message that arrives after the query below is never selected.
   last_cursor_ = to_underlying(pump_.get_status().last_inbox_cursor);
   const auto kept = query_inbox(database_, {.received = TimeRange{cutoff}, .max_count = 1});
@@ -41,9 +38,6 @@ void Pruning::delete_next_batch() {
   // Another client has deleted the rest.
   if (count == 0) selected_count_ = deleted_count_;
   const auto end_time = std::chrono::steady_clock::now();
-  // A passive checkpoint never blocks the node. After a failure the log is intact, and the node's
-  // own checkpoint copies it.
-  sqlite3_wal_checkpoint(database_.get_handle(), "main");
   std::this_thread::sleep_until(end_time + (end_time - start_time));
 }
 

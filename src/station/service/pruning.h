@@ -17,8 +17,7 @@ class Pruning {
   std::uint64_t get_deleted_count() const { return deleted_count_; }
   bool is_complete() const { return deleted_count_ >= selected_count_; }
 
-  /// Then checkpoints the write-ahead log, which would otherwise stall the node's radio thread. The
-  /// node is left at least half of its time.
+  /// Then sleeps, so that the node is left at least half of its time.
   void delete_next_batch();
 
  private:
