@@ -17,7 +17,7 @@ bool passes_filter(const ReceiverState& state, const AirFrame& frame) {
   if (state.is_sampling || state.is_promiscuous) return true;
   switch (frame.kind) {
     case FrameKind::kUnicast:
-    case FrameKind::kCall:
+    case FrameKind::kStrobe:
       return frame.destination == state.address;
     case FrameKind::kAnswer:
       return frame.token == state.expected_token;

@@ -1,23 +1,27 @@
 #include "radio/coprocessor.h"
 
+#include <cmath>
+
 namespace fieldmesh::radio {
 
 void Coprocessor::power_on(LocalClock clock) {
   power_off();
-  powered_since_ = transceiver_.get_time();
-  transceiver_.get_receiver().set_clock(transceiver_.get_time(), clock);
+  powered_since_ = transceiver_.get_medium_time();
+  transceiver_.get_receiver().set_clock(transceiver_.get_medium_time(), clock);
 }
 
 void Coprocessor::power_off() {
   earlier_powered_time_ = get_powered_time();
   powered_since_.reset();
   transceiver_.reset_state();
-  responder_ = Responder(transceiver_);
-  initiator_ = Initiator(transceiver_, responder_);
+  mac_.emplace(transceiver_, *this, transceiver_.get_profile());
+  request_.reset();
+  queue_.clear();
 }
 
 RadioUsage Coprocessor::compute_usage() {
-  const AwakeTotals totals = transceiver_.get_receiver().compute_totals(transceiver_.get_time());
+  const AwakeTotals totals =
+      transceiver_.get_receiver().compute_totals(transceiver_.get_medium_time());
   const Duration transmit_time = transceiver_.get_transmit_time();
   return {.listen_time = totals.awake_time - transmit_time,
           .transmit_time = transmit_time,
@@ -25,61 +29,55 @@ RadioUsage Coprocessor::compute_usage() {
           .wake_up_count = totals.wake_up_count};
 }
 
+void Coprocessor::start_transmit(const TransmitRequest& request) {
+  request_ = std::make_unique<const TransmitRequest>(request);
+  mac_->start_transmit(*request_);
+}
+
+void Coprocessor::queue_result(const TransmitResult& result) {
+  request_.reset();
+  transceiver_.notify_host(result);
+}
+
+void Coprocessor::queue_frame(const ReceivedFrame& frame) {
+  queue_.push_back({FrameBuffer(frame.bytes), frame.snr_db, frame.received_at});
+  transceiver_.notify_host(std::nullopt);
+}
+
+std::optional<QueuedFrame> Coprocessor::pop_frame() {
+  if (queue_.empty()) return std::nullopt;
+  std::optional<QueuedFrame> frame = queue_.front();
+  queue_.erase(queue_.begin());
+  if (queue_.empty()) queue_.shrink_to_fit();
+  return frame;
+}
+
 void Coprocessor::handle_timer(EventKind kind) {
-  switch (kind) {
-    case EventKind::kFrameEnd:
-      break;
-    case EventKind::kFrameStart:
-      if (is_powered()) transceiver_.record_signal();  // Otherwise the signal is imported.
-      break;
-    case EventKind::kVisitTimeout:
-      responder_.handle_visit_timeout();
-      if (!responder_.is_visiting()) initiator_.resume_request();
-      break;
-    case EventKind::kAppointment:
-      responder_.handle_appointment_timer(!initiator_.is_committed());
-      break;
-    case EventKind::kRequest:
-      initiator_.handle_timer();
-      break;
+  if (kind >= EventKind::kFirstTimer) {
+    mac_->handle_timer(to_phy_timer(kind));
+  } else if (kind == EventKind::kFrameStart && is_powered()) {  // Otherwise it is imported.
+    transceiver_.record_signal();
   }
 }
 
 void Coprocessor::handle_signal_end(const Signal& signal, const PowerLink& link) {
   Receiver& receiver = transceiver_.get_receiver();
-  const bool is_redundant =
-      signal.frame.kind == FrameKind::kAnnouncement && responder_.has_appointment(signal.frame);
-  // Another node's frame may have delayed a call for this one.
+  // Another node's frame may have delayed a strobe for this one.
   receiver.extend_sample(signal.end_time);
-  if (!is_redundant && transceiver_.decode_signal(signal, link))
-    dispatch_signal(signal, link.power);
-}
-
-void Coprocessor::dispatch_signal(const Signal& signal, float power) {
-  const ReceiverState& state = transceiver_.get_receiver().get_state();
-  const bool is_addressed = signal.frame.destination == state.address || state.is_promiscuous;
-  const bool can_answer = is_addressed && !initiator_.is_committed();
-  switch (signal.frame.kind) {
-    case FrameKind::kBroadcast:
-      responder_.handle_broadcast(signal, power);
-      break;
-    case FrameKind::kUnicast:
-      if (can_answer) responder_.handle_unicast(signal, power);
-      break;
-    case FrameKind::kAnswer:
-      initiator_.handle_answer(signal.frame);
-      break;
-    case FrameKind::kCall:
-      if (can_answer) responder_.handle_call(signal);
-      break;
-    case FrameKind::kAnnouncement:
-      responder_.handle_announcement(signal);
-      break;
+  if (mac_->is_redundant(signal.frame) || !transceiver_.decode_signal(signal, link)) return;
+  const auto snr_db =
+      static_cast<std::int8_t>(std::lround(std::min<float>(to_snr_db(link.power), INT8_MAX)));
+  const mac::Reception reception{signal.frame, transceiver_.to_radio_time(signal.start_time),
+                                 signal.channel, snr_db};
+  if (receiver.get_state().is_promiscuous) {
+    mac_->dispatch_frame(reception, /*is_addressed=*/true);
+  } else {
+    mac_->handle_frame(reception);
   }
 }
 
 Duration Coprocessor::get_powered_time() const {
-  const MediumTime now = transceiver_.get_time();
+  const MediumTime now = transceiver_.get_medium_time();
   return earlier_powered_time_ + now - powered_since_.value_or(now);
 }
 

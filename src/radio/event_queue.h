@@ -4,6 +4,7 @@
 #include <queue>
 #include <vector>
 
+#include "core/platform/phy.h"
 #include "radio/link_table.h"
 #include "radio/local_clock.h"
 
@@ -11,14 +12,16 @@ namespace fieldmesh::radio {
 
 /// Simultaneous events run in this order, so a frame that ends does not overlap one that starts,
 /// and a timeout sees both.
-enum class EventKind : std::uint8_t {
-  kFrameEnd,
-  kFrameStart,
-  kVisitTimeout,
-  kAppointment,
-  kRequest
-};
-inline constexpr std::size_t kEventKindCount = 5;
+enum class EventKind : std::uint8_t { kFrameEnd, kFrameStart, kFirstTimer };
+inline constexpr std::size_t kEventKindCount =
+    to_underlying(EventKind::kFirstTimer) + kPhyTimerCount;
+
+constexpr EventKind to_event_kind(PhyTimer timer) {
+  return static_cast<EventKind>(to_underlying(EventKind::kFirstTimer) + to_underlying(timer));
+}
+constexpr PhyTimer to_phy_timer(EventKind kind) {
+  return static_cast<PhyTimer>(to_underlying(kind) - to_underlying(EventKind::kFirstTimer));
+}
 
 struct Event {
   MediumTime time;

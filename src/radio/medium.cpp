@@ -102,7 +102,7 @@ struct Medium::State {
     if (event.kind == EventKind::kFrameStart) {
       // Most calls and announcements reach only sleeping radios, and then need no second event.
       if (environment.channel.start_signal(signal).empty()) return;
-      radio.get_transceiver().set_timer(EventKind::kFrameEnd, signal.end_time);
+      radio.get_transceiver().schedule_event(EventKind::kFrameEnd, signal.end_time);
     } else if (event.kind == EventKind::kFrameEnd) {
       for (const PowerLink& link : environment.channel.end_signal(signal)) {
         radios[link.receiver]->handle_signal_end(signal, link);
@@ -164,25 +164,23 @@ void Medium::set_clock(NodeIndex node, LocalClock clock) {
 }
 
 void Medium::configure_listening(NodeIndex node, const ListenSettings& settings) {
-  state_->get_powered_receiver(node).configure_listening(get_time(), settings);
+  state_->get_powered_radio(node).get_mac().configure_listening(settings);
 }
 
 void Medium::start_transmit(NodeIndex node, const TransmitRequest& request) {
-  Initiator& initiator = state_->get_powered_radio(node).get_initiator();
-  check_request(request, initiator.has_request());
-  initiator.start_request(request);
+  Coprocessor& radio = state_->get_powered_radio(node);
+  check_request(request, radio.has_request());
+  radio.start_transmit(request);
 }
 
-void Medium::cancel_transmit(NodeIndex node) {
-  state_->radios[node]->get_initiator().cancel_request();
-}
+void Medium::cancel_transmit(NodeIndex node) { state_->radios[node]->get_mac().cancel_transmit(); }
 
 std::span<const QueuedFrame> Medium::get_queued_frames(NodeIndex node) const {
-  return state_->radios[node]->get_responder().get_queued_frames();
+  return state_->radios[node]->get_queued_frames();
 }
 
 std::optional<QueuedFrame> Medium::pop_frame(NodeIndex node) {
-  return state_->radios[node]->get_responder().pop_frame();
+  return state_->radios[node]->pop_frame();
 }
 
 void Medium::set_promiscuous(NodeIndex node, bool is_promiscuous) {

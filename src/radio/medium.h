@@ -5,11 +5,11 @@
 #include <optional>
 #include <span>
 
+#include "core/mac/receive_queue.h"
 #include "core/platform/radio.h"
 #include "radio/link_table.h"
 #include "radio/local_clock.h"
 #include "radio/observation.h"
-#include "radio/receive_queue.h"
 #include "radio/signal.h"
 
 namespace fieldmesh::radio {

@@ -57,11 +57,6 @@ void Receiver::extend_sample(MediumTime energy_end) {
       std::max(state_.listen_until, std::min(energy_end + settings_.sample_window, limit));
 }
 
-bool Receiver::is_in_sample_window(MediumTime time) const {
-  const Instant instant = clock_.to_local_time(time);
-  return has_samples() && settings_.samples.get_next(instant - settings_.sample_window) <= instant;
-}
-
 AwakeTotals Receiver::compute_totals(MediumTime now) {
   advance_to(now);
   if (now < awake_since_) return totals_;
@@ -69,20 +64,17 @@ AwakeTotals Receiver::compute_totals(MediumTime now) {
           totals_.wake_up_count + (awake_since_ > asleep_since_ ? 1 : 0)};
 }
 
-bool Receiver::has_samples() const {
-  return settings_.samples.interval > 0us && settings_.sample_window > 0us;
-}
-
 void Receiver::apply_schedule(MediumTime now) {
   const bool has_no_time_to_sleep =
-      has_samples() && settings_.samples.interval <= settings_.sample_window + kWakeUpTime;
+      settings_.has_samples() &&
+      settings_.samples.interval <= settings_.sample_window + kWakeUpTime;
   continuous_until_ =
       has_no_time_to_sleep ? kMaxTime : clock_.to_medium_time(settings_.continuous_until);
   if (is_held_) return;
   if (now >= awake_since_ || now < continuous_until_) {
     wake_up(now);
     shorten_period(now);
-  } else if (has_samples()) {
+  } else if (settings_.has_samples()) {
     open_sample(find_sample_after(now + kWakeUpTime - 1us));
   } else {
     awake_since_ = state_.listen_from = state_.listen_until = kMaxTime;
@@ -119,7 +111,7 @@ void Receiver::open_sample(Instant start) {
 
 void Receiver::start_next_period(MediumTime now) {
   close_period(state_.listen_until);
-  if (!has_samples()) {
+  if (!settings_.has_samples()) {
     awake_since_ = state_.listen_from = state_.listen_until = kMaxTime;
     return;
   }

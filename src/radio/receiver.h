@@ -4,14 +4,10 @@
 // needs it at a later time first calls advance_to(), which accounts for the skipped samples.
 #pragma once
 
-#include "core/platform/radio.h"
+#include "core/platform/phy.h"
 #include "radio/local_clock.h"
 
 namespace fieldmesh::radio {
-
-inline constexpr Duration kWakeUpTime = 200us;
-/// Energy and undecodable frames extend a sample by at most this many windows.
-inline constexpr int kMaxSampleExtensionCount = 3;
 
 /// The part of a receiver that every transmission in range reads, kept in one dense array.
 struct alignas(32) ReceiverState {
@@ -59,12 +55,10 @@ class Receiver {
 
   /// In a sample: listens for one more window after `energy_end`, up to the extension limit.
   void extend_sample(MediumTime energy_end);
-  bool is_in_sample_window(MediumTime time) const;
 
   AwakeTotals compute_totals(MediumTime now);
 
  private:
-  bool has_samples() const;
   void apply_schedule(MediumTime now);
   void wake_up(MediumTime now);
   void shorten_period(MediumTime now);

@@ -2,11 +2,14 @@
 
 #include <functional>
 
-#include "radio/air_frame.h"
+#include "core/mac/air_frame.h"
 #include "radio/link_table.h"
 #include "radio/local_clock.h"
 
 namespace fieldmesh::radio {
+
+using mac::AirFrame;
+using mac::FrameKind;
 
 /// One frame in the air.
 struct Signal {

@@ -11,11 +11,11 @@ Transceiver::Transceiver(Environment& environment, NodeIndex node)
 }
 
 Duration Transceiver::get_transmit_time() const {
-  return is_on_air() ? transmit_time_ - (signal_.end_time - get_time()) : transmit_time_;
+  return is_on_air() ? transmit_time_ - (signal_.end_time - environment_.now) : transmit_time_;
 }
 
-void Transceiver::set_timer(EventKind kind, MediumTime deadline) {
-  assert(deadline >= get_time());
+void Transceiver::schedule_event(EventKind kind, MediumTime deadline) {
+  assert(deadline >= environment_.now);
   if (std::exchange(deadlines_[to_underlying(kind)], deadline) != deadline &&
       deadline != kMaxTime) {
     environment_.events.push_event({deadline, kind, original_index_, node_});
@@ -24,7 +24,7 @@ void Transceiver::set_timer(EventKind kind, MediumTime deadline) {
 
 bool Transceiver::take_due_timer(EventKind kind) {
   MediumTime& deadline = deadlines_[to_underlying(kind)];
-  if (deadline != get_time()) return false;
+  if (deadline != environment_.now) return false;
   deadline = kMaxTime;
   return true;
 }
@@ -33,14 +33,46 @@ void Transceiver::notify_host(const std::optional<TransmitResult>& result) {
   environment_.notifications.push_back({node_, result});
 }
 
-void Transceiver::set_held(Holder holder, bool is_held) {
-  holders_[to_underlying(holder)] = is_held;
-  get_receiver().set_held(get_time(), holders_[0] || holders_[1]);
+Instant Transceiver::to_node_time(RadioInstant time) const {
+  return get_receiver().get_clock().to_local_time(to_medium_time(time));
+}
+
+RadioInstant Transceiver::to_radio_time(Instant time) const {
+  return to_radio_time(get_receiver().get_clock().to_medium_time(time));
+}
+
+MediumTime Transceiver::to_medium_time(RadioInstant time) const {
+  return time == kRadioNever ? kMaxTime : reset_time_ + time.time_since_epoch();
+}
+
+void Transceiver::set_timer(PhyTimer timer, RadioInstant deadline) {
+  schedule_event(to_event_kind(timer), to_medium_time(deadline));
+}
+
+void Transceiver::configure_listening(const ListenSettings& settings) {
+  get_receiver().configure_listening(environment_.now, settings);
+}
+
+void Transceiver::keep_awake(RadioInstant until) {
+  get_receiver().keep_awake(environment_.now, to_medium_time(until));
+}
+
+RadioInstant Transceiver::get_ready_time() const {
+  return to_radio_time(get_receiver().get_state().listen_from);
+}
+
+RadioInstant Transceiver::get_lock_end() const {
+  const MediumTime lock_end = get_receiver().get_state().locked_until;
+  return lock_end == MediumTime::min() ? RadioInstant::min() : to_radio_time(lock_end);
+}
+
+bool Transceiver::is_carrier_busy() const {
+  return environment_.channel.is_carrier_busy(node_, environment_.now);
 }
 
 void Transceiver::tune_channel(std::uint8_t channel) {
   if (get_receiver().get_state().channel == channel) return;
-  get_receiver().tune_channel(channel, get_time() + get_profile().turnaround);
+  get_receiver().tune_channel(channel, environment_.now + get_profile().turnaround);
 }
 
 bool Transceiver::decode_signal(const Signal& signal, const PowerLink& link) {
@@ -49,27 +81,22 @@ bool Transceiver::decode_signal(const Signal& signal, const PowerLink& link) {
   return outcome == DecodeOutcome::kDelivered;
 }
 
-MediumTime Transceiver::send_frame(ByteView bytes, std::uint8_t channel) {
-  assert(get_time() >= signal_.end_time);
+RadioInstant Transceiver::send_frame(ByteView bytes, std::uint8_t channel) {
+  assert(environment_.now >= signal_.end_time);
   const RadioProfile& profile = get_profile();
-  const MediumTime start_time = get_time() + profile.turnaround;
+  const MediumTime start_time = environment_.now + profile.turnaround;
   const MediumTime end_time = start_time + profile.get_airtime(bytes.size() + kChecksumBytes);
-  signal_ = {parse_air_frame(bytes), start_time, end_time, node_, channel};
+  signal_ = {mac::parse_air_frame(bytes), start_time, end_time, node_, channel};
   get_receiver().tune_channel(channel, end_time + profile.turnaround);
   get_receiver().get_state().expected_token = signal_.frame.token;
-  set_timer(EventKind::kFrameStart, start_time);
+  schedule_event(EventKind::kFrameStart, start_time);
   if (environment_.export_signal) environment_.export_signal(signal_);
-  return end_time;
+  return to_radio_time(end_time);
 }
 
 void Transceiver::schedule_signal(const Signal& signal) {
   signal_ = signal;
-  set_timer(EventKind::kFrameStart, signal.start_time);
-}
-
-MediumTime Transceiver::send_short_frame(const ShortFrame& frame, std::uint8_t channel) {
-  short_frame_ = frame;
-  return send_frame(short_frame_, channel);
+  schedule_event(EventKind::kFrameStart, signal.start_time);
 }
 
 void Transceiver::record_signal() {
@@ -85,18 +112,18 @@ void Transceiver::record_signal() {
 
 void Transceiver::reset_state() {
   transmit_time_ = get_transmit_time();
-  if (is_on_air()) environment_.channel.truncate_signal(signal_, get_time());
+  if (is_on_air()) environment_.channel.truncate_signal(signal_, environment_.now);
   signal_ = {};
   deadlines_.fill(kMaxTime);
-  holders_ = {};
-  get_receiver().reset_state(get_time());
+  reset_time_ = environment_.now;
+  get_receiver().reset_state(environment_.now);
   std::erase_if(environment_.notifications,
                 [this](const Notification& notification) { return notification.node == node_; });
 }
 
 bool Transceiver::is_on_air() const {
   return deadlines_[to_underlying(EventKind::kFrameStart)] == kMaxTime &&
-         get_time() < signal_.end_time;
+         environment_.now < signal_.end_time;
 }
 
 }  // namespace fieldmesh::radio

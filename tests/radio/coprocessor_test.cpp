@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "radio/air_frame.h"
+#include "core/mac/air_frame.h"
 #include "radio/test_field.h"
 
 namespace fieldmesh::radio {
@@ -279,7 +279,7 @@ TEST(CoprocessorTest, ContinuousReceiverStaysCallableDuringACountdown) {
 TEST(CoprocessorTest, AnnouncementOnADataChannelIsIgnored) {
   TestField field(TestField::make_clique(2));
   TransmitRequest request = make_broadcast(0, kDataChannel);
-  request.frames[0].assign(encode_announcement(kDataChannel, 1s));
+  request.frames[0].assign(mac::encode_broadcast_strobe(kDataChannel, 1s));
   field.run_request(0, request);
   EXPECT_EQ(field.medium.get_next_event_time(), kMaxTime);
 }
@@ -325,10 +325,11 @@ TransmitRequest draw_request(Random& random, NodeIndex node) {
   // A node may also send the radio's own frames.
   const auto named_channel = static_cast<std::uint8_t>(random.draw_below(3));
   if (const std::uint32_t choice = random.draw_below(12); choice == 0) {
-    request.frames[0].assign(encode_announcement(named_channel, Duration{random.draw_below(400)}));
+    request.frames[0].assign(
+        mac::encode_broadcast_strobe(named_channel, Duration{random.draw_below(400)}));
   } else if (choice == 1) {
     request.frames[0].assign(
-        encode_call(make_unicast(node, 0, named_channel), random.draw_below(8), 0));
+        mac::encode_strobe(make_unicast(node, 0, named_channel), random.draw_below(8), 0));
   }
   return request;
 }

@@ -11,7 +11,7 @@ TEST(EventQueueTest, OrdersSimultaneousEventsByOriginalIndex) {
   constexpr NodeIndex kEventCount = 100;
   EventQueue queue;
   for (NodeIndex index = 0; index < kEventCount; ++index) {
-    queue.push_event({5us, EventKind::kRequest, index * 37 % kEventCount, index});
+    queue.push_event({5us, to_event_kind(PhyTimer::kRequest), index * 37 % kEventCount, index});
   }
   for (NodeIndex index = 0; index < kEventCount; ++index) {
     ASSERT_EQ(queue.pop_event().original_index, index);

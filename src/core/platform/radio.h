@@ -1,4 +1,4 @@
-// The interface to the radio co-processor, which does the microsecond work with parameters that
+// The interface to medium access (core/mac), which does the microsecond work with parameters that
 // the node chooses.
 //
 // An idle radio listens on kControlChannel, continuously or in short periodic samples. There are
@@ -83,6 +83,10 @@ struct ListenSettings {
   /// Backpressure: calls for these flows are answered with kLinkBusy.
   FlowMask refused_flows = 0;
 
+  bool has_samples() const { return samples.interval > 0us && sample_window > 0us; }
+  bool is_in_sample_window(Instant time) const {
+    return has_samples() && samples.get_next(time - sample_window) <= time;
+  }
   bool operator==(const ListenSettings&) const = default;
 };
 

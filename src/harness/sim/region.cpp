@@ -7,7 +7,7 @@ namespace {
 
 /// False for calls, announcements and link acknowledgements, which are most of all frames.
 bool needs_audit(ByteView bytes) {
-  return bytes.size() > radio::ShortFrame::capacity() || parse_frame(bytes);
+  return bytes.size() > mac::ShortFrame::capacity() || parse_frame(bytes);
 }
 
 }  // namespace

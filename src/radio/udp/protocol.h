@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "radio/receive_queue.h"
+#include "core/mac/receive_queue.h"
 
 namespace fieldmesh::radio {
 

@@ -3,7 +3,7 @@
 
 #include "core/platform/radio.h"
 
-namespace fieldmesh::radio {
+namespace fieldmesh {
 
 inline constexpr std::size_t kReceiveQueueCapacity = 8;
 
@@ -16,4 +16,4 @@ struct QueuedFrame {
   ReceivedFrame get_view() const { return {bytes, snr_db, received_at}; }
 };
 
-}  // namespace fieldmesh::radio
+}  // namespace fieldmesh

@@ -1,11 +1,11 @@
-#include "radio/air_frame.h"
+#include "core/mac/air_frame.h"
 
 #include "core/wire/codec.h"
 
-namespace fieldmesh::radio {
+namespace fieldmesh::mac {
 namespace {
 
-// The last 2 bytes of a call hold, from the top: frame count - 1, channel, flow and nonce.
+// The last 2 bytes of a strobe hold, from the top: frame count - 1, channel, flow and nonce.
 constexpr unsigned kFrameCountShift = 14;
 constexpr unsigned kChannelShift = 10;
 constexpr unsigned kFlowShift = 5;
@@ -25,7 +25,7 @@ FrameKind read_fields(AirFrame& frame) {
       frame.frame_count = static_cast<std::uint8_t>((fields >> kFrameCountShift) + 1);
       frame.data_channel = (fields >> kChannelShift) % kChannelCount;
       frame.flow = static_cast<Flow>((fields >> kFlowShift) % kFlowCount);
-      return reader.is_complete() ? FrameKind::kCall : FrameKind::kBroadcast;
+      return reader.is_complete() ? FrameKind::kStrobe : FrameKind::kBroadcast;
     }
     case FrameType::kAnnouncement: {
       const unsigned fields = reader.read_u8();
@@ -33,7 +33,7 @@ FrameKind read_fields(AirFrame& frame) {
           static_cast<std::uint8_t>(fields / kChannelCount % kMaxBurstFrameCount + 1);
       frame.data_channel = fields % kChannelCount;
       frame.countdown = Duration{reader.read_u24()};
-      return reader.is_complete() ? FrameKind::kAnnouncement : FrameKind::kBroadcast;
+      return reader.is_complete() ? FrameKind::kBroadcastStrobe : FrameKind::kBroadcast;
     }
     default:
       if (const auto parsed = parse_frame(frame.bytes)) {
@@ -45,11 +45,14 @@ FrameKind read_fields(AirFrame& frame) {
 
 }  // namespace
 
+std::uint16_t read_token(ByteView bytes) {
+  return bytes.size() < sizeof(std::uint16_t)
+             ? 0
+             : Reader(bytes.last(sizeof(std::uint16_t))).read_u16();
+}
+
 AirFrame parse_air_frame(ByteView bytes) {
-  AirFrame frame{.bytes = bytes};
-  if (bytes.size() >= sizeof frame.token) {
-    frame.token = Reader(bytes.last(sizeof frame.token)).read_u16();
-  }
+  AirFrame frame{.bytes = bytes, .token = read_token(bytes)};
   frame.kind = read_fields(frame);
   return frame;
 }
@@ -60,8 +63,8 @@ ShortFrame encode_answer(FrameType type, std::uint16_t token) {
   return frame;
 }
 
-ShortFrame encode_call(const TransmitRequest& request, std::size_t frame_count,
-                       std::uint8_t nonce) {
+ShortFrame encode_strobe(const TransmitRequest& request, std::size_t frame_count,
+                         std::uint8_t nonce) {
   const auto fields = static_cast<std::uint16_t>(
       (frame_count - 1) << kFrameCountShift | unsigned{request.channel} << kChannelShift |
       unsigned{to_underlying(request.flow)} % kFlowCount << kFlowShift |
@@ -74,8 +77,8 @@ ShortFrame encode_call(const TransmitRequest& request, std::size_t frame_count,
   return frame;
 }
 
-ShortFrame encode_announcement(std::uint8_t data_channel, Duration countdown,
-                               std::size_t frame_count) {
+ShortFrame encode_broadcast_strobe(std::uint8_t data_channel, Duration countdown,
+                                   std::size_t frame_count) {
   ShortFrame frame;
   Writer(frame)
       .write_u8(to_underlying(FrameType::kAnnouncement))
@@ -84,4 +87,4 @@ ShortFrame encode_announcement(std::uint8_t data_channel, Duration countdown,
   return frame;
 }
 
-}  // namespace fieldmesh::radio
+}  // namespace fieldmesh::mac

@@ -1,29 +1,27 @@
 #pragma once
 
-#include <memory>
+#include "core/mac/mac_context.h"
+#include "core/mac/responder.h"
 
-#include "radio/responder.h"
-#include "radio/transceiver.h"
-
-namespace fieldmesh::radio {
+namespace fieldmesh::mac {
 
 /// An attempt fails after this many busy carrier senses in a row.
 inline constexpr int kMaxBusyCount = 16;
 
-/// The sending half of a co-processor: it runs one TransmitRequest at a time, and yields the radio
+/// The sending half of the MAC: it runs one TransmitRequest at a time, and yields the radio
 /// to the responder whenever it is not committed.
 class Initiator {
  public:
-  Initiator(Transceiver& transceiver, const Responder& responder)
-      : transceiver_(&transceiver), responder_(&responder) {}
+  Initiator(MacContext& context, const Responder& responder)
+      : context_(context), responder_(responder) {}
 
   bool has_request() const { return phase_ != Phase::kIdle; }
-  /// While it is committed, the radio neither answers calls nor leaves for an announced frame.
-  bool is_committed() const { return phase_ >= Phase::kAnnouncing; }
+  /// While it is committed, the radio neither answers strobes nor leaves for a scheduled reception.
+  bool is_committed() const { return phase_ >= Phase::kCountingDown; }
 
   void start_request(const TransmitRequest& request);
   void cancel_request();
-  /// Continues a request that a visit of the responder has interrupted.
+  /// Continues a request that a dwell of the responder has interrupted.
   void resume_request();
 
   /// Ignores an answer that is for another radio.
@@ -36,8 +34,8 @@ class Initiator {
     kIdle,
     kScheduled,     // Wakes the radio for the attempt.
     kBackoff,       // Senses the carrier and sends the attempt's first frame.
-    kCalling,       // Senses the carrier and repeats the call.
-    kAnnouncing,    // Senses the carrier and repeats the announcement, or sends the frame.
+    kStrobing,      // Senses the carrier and repeats the strobe.
+    kCountingDown,  // Senses the carrier and repeats the broadcast strobe, or sends the frame.
     kAwaitingAck,   // Retries the frame or fails the attempt.
     kBroadcasting,  // Sends the next frame or reports the result.
   };
@@ -48,26 +46,26 @@ class Initiator {
   void sample_channel();
   void access_channel();
   void start_sending();
-  void repeat_call();
-  void send_call();
-  void repeat_announcement();
-  void send_announcement();
+  void repeat_strobe();
+  void send_strobe();
+  void repeat_broadcast_strobe();
+  void send_broadcast_strobe();
   void send_next_frame();
   void retry_frame();
   void fail_attempt(TransmitStatus status);
   void finish_request(TransmitStatus status);
   void end_commitment();
 
-  std::optional<MediumTime> find_deferral() const;
-  std::optional<MediumTime> find_repeat_deferral() const;
+  std::optional<RadioInstant> find_deferral() const;
+  std::optional<RadioInstant> find_repeat_deferral() const;
   Duration get_countdown() const;
-  MediumTime draw_repeat_time(MediumTime earliest) const;
+  RadioInstant draw_repeat_time(RadioInstant earliest) const;
   Duration draw_backoff() const;
   Duration draw_slots(unsigned min_count, unsigned max_count) const;
-  void set_timer(MediumTime deadline) { transceiver_->set_timer(EventKind::kRequest, deadline); }
+  void set_timer(RadioInstant deadline) { context_.phy.set_timer(PhyTimer::kRequest, deadline); }
 
-  Transceiver* transceiver_;
-  const Responder* responder_;
+  MacContext& context_;
+  const Responder& responder_;
   Phase phase_ = Phase::kIdle;
   bool is_cancelled_ = false;
   bool is_suspended_ = false;
@@ -76,14 +74,13 @@ class Initiator {
   std::uint8_t busy_count_ = 0;
   /// Transmissions of the current frame in this attempt.
   std::uint8_t try_count_ = 0;
-  /// kScheduled: the start of the attempt. kCalling: the last carrier sense. kAnnouncing: the
+  /// kScheduled: the start of the attempt. kStrobing: the last carrier sense. kCountingDown: the
   /// start of the turnaround before the frame.
-  MediumTime phase_end_{};
-  /// The callee of the last exchange cannot hear a call whose carrier sense is earlier.
-  MediumTime callee_return_time_{};
+  RadioInstant phase_end_{};
+  /// The receiver of the last exchange cannot hear a strobe whose carrier sense is earlier.
+  RadioInstant receiver_return_time_{};
   TransmitResult result_;
-  /// Allocated per request: the allocator then reuses cached memory, and idle radios stay small.
-  std::unique_ptr<const TransmitRequest> request_;
+  const TransmitRequest* request_ = nullptr;
 };
 
-}  // namespace fieldmesh::radio
+}  // namespace fieldmesh::mac

@@ -1,0 +1,280 @@
+#include "core/mac/initiator.h"
+
+#include <utility>
+
+namespace fieldmesh::mac {
+
+void Initiator::start_request(const TransmitRequest& request) {
+  request_ = &request;
+  result_ = {};
+  is_cancelled_ = has_sampled_channel_ = false;
+  attempt_count_ = 0;
+  schedule_attempt();
+}
+
+void Initiator::cancel_request() {
+  is_cancelled_ = true;
+  // In the other phases a frame may be in the air, and the timer is due soon.
+  if (phase_ == Phase::kScheduled || phase_ == Phase::kBackoff) set_timer(context_.phy.get_time());
+}
+
+void Initiator::resume_request() {
+  if (!std::exchange(is_suspended_, false)) return;
+  const RadioInstant ready_time = context_.phy.get_time() + context_.profile.turnaround;
+  // All receivers of a broadcast return at the same instant, so each needs a new random delay.
+  set_timer(phase_ == Phase::kBackoff ? ready_time + draw_backoff() : draw_repeat_time(ready_time));
+}
+
+void Initiator::handle_answer(const AirFrame& answer) {
+  const RadioProfile& profile = context_.profile;
+  const MacContext::Transmission& sent = context_.get_last_transmission();
+  const bool is_expected = phase_ == Phase::kAwaitingAck ||
+                           (phase_ == Phase::kStrobing && sent.type == FrameType::kCall);
+  const RadioInstant answer_end =
+      sent.end_time + profile.turnaround + profile.get_airtime(kLinkAckBytes);
+  if (!is_expected || answer.token != sent.token || context_.phy.get_time() != answer_end ||
+      responder_.is_dwelling()) {
+    return;
+  }
+
+  if (phase_ == Phase::kStrobing) {
+    result_.answered_at = context_.phy.to_node_time(sent.start_time);
+    result_.was_sampled = answer.get_type() == FrameType::kLinkAckSampled;
+  }
+  if (answer.get_type() == FrameType::kLinkBusy) {
+    finish_request(TransmitStatus::kReceiverBusy);
+  } else if (phase_ == Phase::kAwaitingAck &&
+             ++result_.acknowledged_count == request_->frames.size()) {
+    finish_request(TransmitStatus::kSent);
+  } else if (is_cancelled_) {
+    finish_request(TransmitStatus::kCancelled);
+  } else {
+    try_count_ = 0;
+    send_next_frame();
+  }
+}
+
+void Initiator::handle_timer() {
+  if (phase_ == Phase::kBroadcasting && result_.transmission_count == request_->frames.size()) {
+    return finish_request(TransmitStatus::kSent);
+  }
+  if (is_cancelled_) return finish_request(TransmitStatus::kCancelled);
+  if (phase_ == Phase::kBroadcasting) return send_next_frame();
+  if (phase_ == Phase::kScheduled) return start_backoff();
+  is_suspended_ = responder_.is_dwelling();
+  if (is_suspended_) return;
+  if (phase_ == Phase::kBackoff) return access_channel();
+  if (phase_ == Phase::kStrobing) return repeat_strobe();
+  if (phase_ == Phase::kCountingDown) return repeat_broadcast_strobe();
+  retry_frame();
+}
+
+void Initiator::schedule_attempt() {
+  const RadioInstant now = context_.phy.get_time();
+  phase_ = Phase::kScheduled;
+  phase_end_ = now;
+  if (request_->start) {
+    const Instant start = request_->start->get_next(context_.phy.to_node_time(now));
+    phase_end_ = std::max(now, context_.phy.to_radio_time(start));
+  }
+  if (phase_end_ - kWakeUpTime <= now) return start_backoff();
+  context_.set_held(MacContext::Holder::kInitiator, false);
+  set_timer(phase_end_ - kWakeUpTime);
+}
+
+void Initiator::start_backoff() {
+  phase_ = Phase::kBackoff;
+  busy_count_ = try_count_ = 0;
+  context_.set_held(MacContext::Holder::kInitiator, true);
+  const RadioInstant ready_time = context_.phy.get_ready_time();
+  set_timer(std::max(phase_end_, ready_time) + draw_backoff());
+}
+
+void Initiator::sample_channel() {
+  const RadioInstant now = context_.phy.get_time();
+  if (has_sampled_channel_ || now < std::max(context_.phy.get_ready_time(), receiver_return_time_))
+    return;
+  has_sampled_channel_ = true;
+  result_.was_channel_busy = now < context_.phy.get_lock_end() + context_.profile.turnaround ||
+                             context_.phy.is_carrier_busy();
+}
+
+void Initiator::access_channel() {
+  sample_channel();
+  if (const std::optional<RadioInstant> deferral = find_deferral()) {
+    set_timer(draw_repeat_time(*deferral));
+  } else if (!context_.phy.is_carrier_busy()) {
+    start_sending();
+  } else if (++busy_count_ == kMaxBusyCount) {
+    fail_attempt(TransmitStatus::kChannelBusy);
+  } else {
+    // The backoff starts after the slot that was found busy.
+    set_timer(context_.phy.get_time() + context_.profile.backoff_slot + draw_backoff());
+  }
+}
+
+void Initiator::start_sending() {
+  if (request_->channel == kControlChannel) return send_next_frame();
+  const RadioInstant now = context_.phy.get_time();
+  // A scheduled broadcast shows its sender's phase, so a busy carrier must not delay its frame.
+  const bool has_fixed_end = request_->start && request_->destination == kNoNode;
+  phase_end_ = std::max(now, (has_fixed_end ? phase_end_ : now) + request_->call_duration);
+  if (request_->destination != kNoNode) {
+    phase_ = Phase::kStrobing;
+    send_strobe();
+  } else {
+    phase_ = Phase::kCountingDown;
+    const RadioProfile& profile = context_.profile;
+    phase_end_ += profile.turnaround + profile.get_airtime(kBroadcastStrobeBytes);
+    send_broadcast_strobe();
+  }
+}
+
+void Initiator::repeat_strobe() {
+  if (context_.phy.get_time() > phase_end_) {
+    fail_attempt(TransmitStatus::kNoAcknowledgement);
+  } else if (const std::optional<RadioInstant> deferral = find_repeat_deferral()) {
+    set_timer(draw_repeat_time(*deferral + draw_slots(0, 1)));
+  } else {
+    send_strobe();
+  }
+}
+
+void Initiator::send_strobe() {
+  const auto nonce = static_cast<std::uint8_t>(context_.phy.draw_random_bits());
+  const std::size_t frame_count = request_->frames.size() - result_.acknowledged_count;
+  context_.send_short_frame(encode_strobe(*request_, frame_count, nonce), kControlChannel);
+  set_timer(draw_repeat_time(context_.phy.get_time() + context_.profile.get_call_period()));
+}
+
+void Initiator::repeat_broadcast_strobe() {
+  const RadioInstant now = context_.phy.get_time();
+  if (now == phase_end_) {
+    send_next_frame();
+  } else if (get_countdown() < context_.profile.turnaround) {
+    set_timer(phase_end_);
+  } else if (const std::optional<RadioInstant> deferral = find_repeat_deferral()) {
+    // Unicast strobes go first. The frames on the air extend the receivers' samples meanwhile.
+    set_timer(std::min(draw_repeat_time(*deferral + draw_slots(1, 3)), phase_end_));
+  } else {
+    send_broadcast_strobe();
+  }
+}
+
+void Initiator::send_broadcast_strobe() {
+  context_.send_short_frame(
+      encode_broadcast_strobe(request_->channel, get_countdown(), request_->frames.size()),
+      kControlChannel);
+  const RadioInstant earliest = context_.phy.get_time() + context_.profile.get_call_period();
+  set_timer(std::min(draw_repeat_time(earliest), phase_end_));
+}
+
+void Initiator::send_next_frame() {
+  const RadioProfile& profile = context_.profile;
+  const std::size_t index =
+      request_->destination == kNoNode ? result_.transmission_count : result_.acknowledged_count;
+  const RadioInstant end_time = context_.send_frame(request_->frames[index], request_->channel);
+  ++try_count_;
+  if (result_.transmission_count < UINT8_MAX) ++result_.transmission_count;
+  if (request_->destination == kNoNode) {
+    phase_ = Phase::kBroadcasting;
+    set_timer(end_time);
+  } else {
+    phase_ = Phase::kAwaitingAck;
+    set_timer(end_time + profile.turnaround + profile.get_airtime(kLinkAckBytes));
+  }
+}
+
+void Initiator::retry_frame() {
+  // The radio has been listening for the acknowledgement, so this carrier sense costs no time.
+  if (request_->channel != kControlChannel && try_count_ < kMaxTransmissionsPerDwell &&
+      !context_.phy.is_carrier_busy()) {
+    send_next_frame();
+  } else {
+    fail_attempt(TransmitStatus::kNoAcknowledgement);
+  }
+}
+
+void Initiator::fail_attempt(TransmitStatus status) {
+  if (++attempt_count_ >= request_->max_attempt_count) return finish_request(status);
+  end_commitment();
+  schedule_attempt();
+}
+
+void Initiator::finish_request(TransmitStatus status) {
+  end_commitment();
+  phase_ = Phase::kIdle;
+  request_ = nullptr;
+  is_suspended_ = false;
+  set_timer(kRadioNever);
+  context_.set_held(MacContext::Holder::kInitiator, false);
+  result_.status = status;
+  context_.listener.queue_result(result_);
+}
+
+void Initiator::end_commitment() {
+  if (!is_committed()) return;
+  context_.phy.tune_channel(kControlChannel);
+  if (phase_ == Phase::kAwaitingAck) {
+    const RadioInstant now = context_.phy.get_time();
+    context_.phy.keep_awake(now + context_.settings.linger);
+    if (request_->channel != kControlChannel) {
+      receiver_return_time_ = now + context_.profile.turnaround + kGuardTime;
+    }
+  }
+}
+
+/// Returns the time until which the radio must not sense the carrier, if that is after now.
+std::optional<RadioInstant> Initiator::find_deferral() const {
+  const RadioInstant now = context_.phy.get_time();
+  const RadioProfile& profile = context_.profile;
+  const RadioInstant ready_time = context_.phy.get_ready_time();
+  const RadioInstant lock_end = context_.phy.get_lock_end();
+  if (now < ready_time) return ready_time;
+  if (now < receiver_return_time_) return receiver_return_time_;
+  // The channel is silent between a frame and its answer, but it is not free.
+  if (now >= lock_end && now < lock_end + profile.turnaround) {
+    return lock_end + profile.turnaround;
+  }
+  const RadioInstant departure_time = responder_.get_departure_time();
+  if (!is_committed() && now + profile.get_call_period() > departure_time) {
+    return std::max(now, departure_time);
+  }
+  return std::nullopt;
+}
+
+/// As find_deferral(), but a repetition also waits for a busy carrier instead of backing off.
+std::optional<RadioInstant> Initiator::find_repeat_deferral() const {
+  if (const std::optional<RadioInstant> deferral = find_deferral()) return deferral;
+  if (!context_.phy.is_carrier_busy()) return std::nullopt;
+  const RadioInstant locked_until = context_.phy.get_lock_end();
+  return std::max(context_.phy.get_time(), locked_until) + context_.profile.turnaround;
+}
+
+/// Returns the countdown of a broadcast strobe whose turnaround starts now.
+Duration Initiator::get_countdown() const {
+  return phase_end_ - context_.phy.get_time() - context_.profile.get_airtime(kBroadcastStrobeBytes);
+}
+
+RadioInstant Initiator::draw_repeat_time(RadioInstant earliest) const {
+  const auto slot_us = static_cast<std::uint32_t>(context_.profile.backoff_slot.count());
+  return earliest + Duration{context_.draw_below(slot_us + 1)};
+}
+
+Duration Initiator::draw_backoff() const {
+  // A scheduled attempt has to meet a sample, so only the others back off exponentially.
+  const unsigned exponent = request_->start ? 0 : busy_count_;
+  const unsigned slot_count = request_->backoff_slot_count;
+  return draw_slots(0,
+                    std::clamp(slot_count << exponent, 1U,
+                               std::max<unsigned>(slot_count, request_->max_backoff_slot_count)) -
+                        1);
+}
+
+/// Returns a whole number of backoff slots, uniform in [min_count, max_count].
+Duration Initiator::draw_slots(unsigned min_count, unsigned max_count) const {
+  return (min_count + context_.draw_below(max_count - min_count + 1)) *
+         context_.profile.backoff_slot;
+}
+
+}  // namespace fieldmesh::mac

@@ -1,0 +1,46 @@
+#include "core/mac/mac.h"
+
+namespace fieldmesh::mac {
+
+void Mac::configure_listening(const ListenSettings& settings) {
+  context_.settings = settings;
+  context_.phy.configure_listening(settings);
+}
+
+void Mac::handle_timer(PhyTimer timer) {
+  switch (timer) {
+    case PhyTimer::kDwell:
+      responder_.handle_dwell_timeout();
+      if (!responder_.is_dwelling()) initiator_.resume_request();
+      break;
+    case PhyTimer::kScheduledReception:
+      responder_.handle_reception_timer(!initiator_.is_committed());
+      break;
+    case PhyTimer::kRequest:
+      initiator_.handle_timer();
+      break;
+  }
+}
+
+void Mac::dispatch_frame(const Reception& reception, bool is_addressed) {
+  const bool can_answer = is_addressed && !initiator_.is_committed();
+  switch (reception.frame.kind) {
+    case FrameKind::kBroadcast:
+      responder_.handle_broadcast(reception);
+      break;
+    case FrameKind::kUnicast:
+      if (can_answer) responder_.handle_unicast(reception);
+      break;
+    case FrameKind::kAnswer:
+      initiator_.handle_answer(reception.frame);
+      break;
+    case FrameKind::kStrobe:
+      if (can_answer) responder_.handle_strobe(reception);
+      break;
+    case FrameKind::kBroadcastStrobe:
+      responder_.handle_broadcast_strobe(reception.frame);
+      break;
+  }
+}
+
+}  // namespace fieldmesh::mac

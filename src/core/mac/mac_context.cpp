@@ -1,0 +1,24 @@
+#include "core/mac/mac_context.h"
+
+namespace fieldmesh::mac {
+
+void MacContext::set_held(Holder holder, bool is_held) {
+  const std::uint8_t bit = to_underlying(holder);
+  holder_mask_ = static_cast<std::uint8_t>(is_held ? holder_mask_ | bit : holder_mask_ & ~bit);
+  phy.set_held(holder_mask_ != 0);
+}
+
+RadioInstant MacContext::send_frame(ByteView bytes, std::uint8_t channel) {
+  last_transmission_ = {.start_time = phy.get_time() + profile.turnaround,
+                        .end_time = phy.send_frame(bytes, channel),
+                        .token = read_token(bytes),
+                        .type = FrameType{bytes[0]}};
+  return last_transmission_.end_time;
+}
+
+RadioInstant MacContext::send_short_frame(const ShortFrame& frame, std::uint8_t channel) {
+  short_frame_ = frame;
+  return send_frame(short_frame_, channel);
+}
+
+}  // namespace fieldmesh::mac

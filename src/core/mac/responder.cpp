@@ -1,0 +1,157 @@
+#include "core/mac/responder.h"
+
+#include <string_view>
+
+namespace fieldmesh::mac {
+namespace {
+
+std::size_t hash_bytes(ByteView bytes) {
+  return std::hash<std::string_view>()({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+}  // namespace
+
+RadioInstant Responder::get_departure_time() const {
+  if (schedule_.empty()) return kRadioNever;
+  return schedule_[0].start_time - kGuardTime - context_.profile.turnaround;
+}
+
+bool Responder::is_reception_scheduled(const AirFrame& strobe) const {
+  const ScheduledReception scheduled{context_.phy.get_time() + strobe.countdown,
+                                     strobe.data_channel, strobe.frame_count};
+  return std::ranges::find(schedule_, scheduled) != schedule_.end();
+}
+
+void Responder::handle_strobe(const Reception& reception) {
+  if (is_dwelling() || context_.listener.is_queue_full()) return;
+  if ((context_.settings.refused_flows & to_mask(reception.frame.flow)) != 0) {
+    send_answer(FrameType::kLinkBusy, reception);
+    return;
+  }
+  const bool is_sampled =
+      context_.settings.is_in_sample_window(context_.phy.to_node_time(reception.start_time));
+  const RadioInstant ready_time =
+      send_answer(is_sampled ? FrameType::kLinkAckSampled : FrameType::kLinkAck, reception);
+  remaining_lock_count_ = reception.frame.frame_count * kMaxTransmissionsPerDwell;
+  start_dwell(Dwell::kExchange, reception.frame.data_channel, ready_time);
+}
+
+void Responder::handle_unicast(const Reception& reception) {
+  if (dwell_ == Dwell::kBroadcast) return;
+  const std::size_t hash = hash_bytes(reception.frame.bytes);
+  if (hash != last_frame_hash_) {
+    if (!queue_frame(reception)) return;
+    if (is_dwelling()) last_frame_hash_ = hash;
+  }
+  send_answer(FrameType::kLinkAck, reception);
+}
+
+void Responder::handle_broadcast(const Reception& reception) { queue_frame(reception); }
+
+void Responder::handle_broadcast_strobe(const AirFrame& strobe) {
+  // Otherwise a scheduled frame that is itself a broadcast strobe could chain dwells without end.
+  if (is_dwelling()) return;
+  const ScheduledReception scheduled{context_.phy.get_time() + strobe.countdown,
+                                     strobe.data_channel, strobe.frame_count};
+  if (!schedule_.full()) {
+    schedule_.push_back(scheduled);
+  } else if (ScheduledReception& latest = schedule_[kScheduleCapacity - 1];
+             scheduled.start_time < latest.start_time) {
+    latest = scheduled;
+  }
+  ScheduledReception* const last = schedule_.end() - 1;
+  std::rotate(std::ranges::upper_bound(schedule_.begin(), last, last->start_time, {},
+                                       &ScheduledReception::start_time),
+              last, schedule_.end());
+  set_reception_timer();
+}
+
+void Responder::handle_dwell_timeout() {
+  const RadioInstant locked_until = context_.phy.get_lock_end();
+  if (locked_until <= context_.phy.get_time() || remaining_lock_count_-- == 0) {
+    end_dwell();
+  } else if (dwell_ == Dwell::kBroadcast && remaining_lock_count_ > 0) {
+    expect_frame(locked_until + context_.profile.turnaround);
+  } else if (dwell_ == Dwell::kBroadcast) {
+    context_.phy.set_timer(PhyTimer::kDwell, locked_until);
+  } else {
+    // The next frame and a retry of this one start at the same time.
+    const RadioProfile& profile = context_.profile;
+    expect_frame(locked_until + 2 * profile.turnaround + profile.get_airtime(kLinkAckBytes));
+  }
+}
+
+void Responder::handle_reception_timer(bool can_leave) {
+  const RadioInstant now = context_.phy.get_time();
+  const RadioInstant departure_time = get_departure_time();
+  if (now < departure_time) {
+    context_.phy.keep_awake(departure_time);
+    context_.phy.set_timer(PhyTimer::kScheduledReception, departure_time);
+    return;
+  }
+  const ScheduledReception scheduled = schedule_[0];
+  schedule_.erase(schedule_.begin());
+  if (can_leave && !is_dwelling() && now < scheduled.start_time) {
+    remaining_lock_count_ = scheduled.frame_count;
+    start_dwell(Dwell::kBroadcast, scheduled.channel, scheduled.start_time);
+  }
+  set_reception_timer();
+}
+
+bool Responder::queue_frame(const Reception& reception) {
+  if (context_.listener.is_queue_full()) return false;
+  context_.listener.queue_frame(
+      {reception.frame.bytes, reception.snr_db, context_.phy.to_node_time(reception.start_time)});
+  return true;
+}
+
+/// Returns the time from which the radio listens again.
+RadioInstant Responder::send_answer(FrameType type, const Reception& reception) {
+  const RadioInstant ready_time =
+      context_.send_short_frame(encode_answer(type, reception.frame.token), reception.channel) +
+      context_.profile.turnaround;
+  start_linger(ready_time);
+  return ready_time;
+}
+
+void Responder::start_dwell(Dwell dwell, std::uint8_t channel, RadioInstant frame_time) {
+  dwell_ = dwell;
+  context_.set_held(MacContext::Holder::kResponder, true);
+  context_.phy.tune_channel(channel);
+  expect_frame(frame_time);
+}
+
+void Responder::expect_frame(RadioInstant frame_time) {
+  context_.phy.set_timer(PhyTimer::kDwell, frame_time + kGuardTime);
+}
+
+void Responder::end_dwell() {
+  const RadioInstant now = context_.phy.get_time();
+  const RadioProfile& profile = context_.profile;
+  context_.phy.tune_channel(kControlChannel);
+  if (dwell_ == Dwell::kExchange) {
+    start_linger(now + profile.turnaround);
+    if (!last_frame_hash_) {
+      // The sender probably missed the answer and is still strobing.
+      context_.phy.keep_awake(now + profile.turnaround + profile.get_call_period() +
+                              profile.backoff_slot);
+    }
+  }
+  dwell_ = Dwell::kNone;
+  last_frame_hash_.reset();
+  context_.set_held(MacContext::Holder::kResponder, false);
+}
+
+void Responder::start_linger(RadioInstant ready_time) {
+  context_.phy.keep_awake(ready_time + std::max(context_.settings.linger, kGuardTime));
+}
+
+void Responder::set_reception_timer() {
+  if (schedule_.empty()) return;
+  const RadioInstant wake_up_time =
+      std::min(schedule_[0].start_time - kGuardTime - kWakeUpTime, get_departure_time());
+  context_.phy.set_timer(PhyTimer::kScheduledReception,
+                         std::max(wake_up_time, context_.phy.get_time()));
+}
+
+}  // namespace fieldmesh::mac

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "core/mac/mac_context.h"
+
+namespace fieldmesh::mac {
+
+/// The receiving half of the MAC: it answers strobes, acknowledges and queues frames, and
+/// follows broadcast strobes. A dwell is the time that it spends on a data channel for either
+/// purpose.
+class Responder {
+ public:
+  explicit Responder(MacContext& context) : context_(context) {}
+
+  bool is_dwelling() const { return dwell_ != Dwell::kNone; }
+  /// The time at which it leaves for the next scheduled reception, or kRadioNever.
+  RadioInstant get_departure_time() const;
+  /// True if it has already noted the frame that the broadcast strobe, ending now, counts down to.
+  bool is_reception_scheduled(const AirFrame& strobe) const;
+
+  void handle_strobe(const Reception& reception);
+  void handle_unicast(const Reception& reception);
+  void handle_broadcast(const Reception& reception);
+  void handle_broadcast_strobe(const AirFrame& strobe);
+
+  void handle_dwell_timeout();
+  /// The reception is missed unless `can_leave` is true at its departure time.
+  void handle_reception_timer(bool can_leave);
+
+ private:
+  enum class Dwell : std::uint8_t { kNone, kExchange, kBroadcast };
+
+  /// The frames that a broadcast strobe counts down to.
+  struct ScheduledReception {
+    RadioInstant start_time{};
+    std::uint8_t channel = 0;
+    std::uint8_t frame_count = 0;
+
+    bool operator==(const ScheduledReception&) const = default;
+  };
+  /// A full table keeps the earliest receptions.
+  static constexpr std::size_t kScheduleCapacity = 4;
+  bool queue_frame(const Reception& reception);
+  RadioInstant send_answer(FrameType type, const Reception& reception);
+  void start_dwell(Dwell dwell, std::uint8_t channel, RadioInstant frame_time);
+  void expect_frame(RadioInstant frame_time);
+  void end_dwell();
+  void start_linger(RadioInstant ready_time);
+  void set_reception_timer();
+
+  MacContext& context_;
+  Dwell dwell_ = Dwell::kNone;
+  /// Bounds a dwell: the number of further frames that it may lock on to.
+  int remaining_lock_count_ = 0;
+  /// The hash of the frame that this exchange queued last, to recognize its retries.
+  std::optional<std::size_t> last_frame_hash_;
+  StaticVector<ScheduledReception, kScheduleCapacity> schedule_;  // Earliest first.
+};
+
+}  // namespace fieldmesh::mac

@@ -1,0 +1,59 @@
+// The radio hardware, as medium access (core/mac) drives it. A port implements this interface, and
+// calls Mac::handle_timer() and Mac::handle_frame() from the radio's interrupts.
+#pragma once
+
+#include "core/platform/radio.h"
+
+namespace fieldmesh {
+
+/// Tag of the radio's microsecond timer. Its origin is arbitrary, and it times only the steps of
+/// one exchange. Schedules that span a sleep are on the node's BootClock.
+struct RadioClock {};
+using RadioInstant = std::chrono::time_point<RadioClock, Duration>;
+inline constexpr RadioInstant kRadioNever = RadioInstant::max();
+
+/// A sleeping radio hears nothing for this long after it is woken.
+inline constexpr Duration kWakeUpTime = 200us;
+/// Energy and frames extend a sample by at most this many windows.
+inline constexpr int kMaxSampleExtensionCount = 3;
+
+/// Simultaneous timers expire in this order, after any frame that ends or starts at that instant.
+enum class PhyTimer : std::uint8_t { kDwell, kScheduledReception, kRequest };
+inline constexpr std::size_t kPhyTimerCount = 3;
+
+class Phy {
+ public:
+  virtual RadioInstant get_time() const = 0;
+  virtual Instant to_node_time(RadioInstant time) const = 0;
+  virtual RadioInstant to_radio_time(Instant time) const = 0;
+  /// Replaces the deadline of `timer`, which is not in the past. kRadioNever stops it.
+  virtual void set_timer(PhyTimer timer, RadioInstant deadline) = 0;
+  /// For backoff and jitter, not for secrets.
+  virtual std::uint64_t draw_random_bits() = 0;
+
+  /// Sets when the receiver is on without being asked to. A sample that receives a frame or senses
+  /// energy lasts for one more window after it, up to kMaxSampleExtensionCount.
+  virtual void configure_listening(const ListenSettings& settings) = 0;
+  /// Wakes the radio if it sleeps, and keeps it awake at least until `until`.
+  virtual void keep_awake(RadioInstant until) = 0;
+  /// A held radio stays awake whatever its settings are.
+  virtual void set_held(bool is_held) = 0;
+  /// Takes one turnaround and drops a lock, unless the radio is already on `channel`.
+  virtual void tune_channel(std::uint8_t channel) = 0;
+
+  /// When the latest wake-up, retuning or transmission lets the radio listen again.
+  virtual RadioInstant get_ready_time() const = 0;
+  /// The end of the latest frame that the receiver locked on to since then, or a time long past.
+  virtual RadioInstant get_lock_end() const = 0;
+  /// True while the receiver is locked on or the channel's total power is 8 dB or more.
+  virtual bool is_carrier_busy() const = 0;
+
+  /// Sends `bytes` one turnaround from now, without carrier sense, and returns their end. The radio
+  /// listens on `channel` from one turnaround after that. `bytes` must stay valid until their end.
+  virtual RadioInstant send_frame(ByteView bytes, std::uint8_t channel) = 0;
+
+ protected:
+  ~Phy() = default;
+};
+
+}  // namespace fieldmesh
