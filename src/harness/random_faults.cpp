@@ -154,7 +154,8 @@ class FaultGenerator {
     const IdSet thieves = draw_stolen_nodes(sampler_.draw_choice({1, 1, 3}));
     const double attack_share = sampler_.draw_choice({0.2, 0.5, 1.0});
     std::vector<std::string> attacks;
-    for (const std::string_view name : kAttackNames) {
+    for (const std::string_view name :
+         std::span(kAttackNames).first(to_underlying(Attack::kReplayOrder))) {
       if (sampler_.draw_boolean(attack_share)) attacks.push_back(fmt::format("\"{}\"", name));
     }
     std::string keys = fmt::format("attacks = [{}]\n", fmt::join(attacks, ", "));

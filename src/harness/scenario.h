@@ -46,10 +46,15 @@ enum class Attack : std::uint8_t {
   kForgeEpoch,
   kRequestKey,
   kHandshakeFlood,
+  kReplayOrder,
+  kGrindKey,
+  kStallFetch,
+  kRaceOrder,
+  kFalseWake,
 };
-inline constexpr std::array<std::string_view, 7> kAttackNames{
-    "replay",      "impersonate", "sinkhole",       "forge_ack",
-    "forge_epoch", "request_key", "handshake_flood"};
+inline constexpr std::array<std::string_view, 12> kAttackNames{
+    "replay",          "impersonate",  "sinkhole",  "forge_ack",   "forge_epoch", "request_key",
+    "handshake_flood", "replay_order", "grind_key", "stall_fetch", "race_order",  "false_wake"};
 
 /// kCorrupt keeps the stored state but overwrites some of its bytes at random.
 enum class DiskMode : std::uint8_t { kKeep, kSnapshot, kEmpty, kCorrupt };

@@ -11,12 +11,14 @@ using testing::IsEmpty;
 
 constexpr NodeId kThief{3};
 
-/// The theft is at 5 s and the revocation at 25 s.
+/// The theft is at 5 s and the revocation at 25 s. An attack that needs an order gets one earlier.
 std::string build_theft_scenario(Attack attack) {
+  const bool needs_order = attack == Attack::kReplayOrder || attack == Attack::kRaceOrder;
   return build_small_scenario(fmt::format(
       R"(event = [{{ at_s = 5, action = "steal", nodes = [3], attacks = ["{}"] }},
-                  {{ at_s = 25, action = "revoke", nodes = [3], via = [2] }}])",
-      kAttackNames[to_underlying(attack)]));
+                  {{ at_s = 25, action = "revoke", nodes = [3], via = [2] }}, {}])",
+      kAttackNames[to_underlying(attack)],
+      needs_order ? "{ at_s = 0, action = 'rotate', via = [2] }" : ""));
 }
 
 std::uint64_t count_drops_before_revocation(Attack attack, DropReason reason) {

@@ -14,6 +14,13 @@ AttackContext::AttackContext(Knowledge& shared_knowledge, const Field& run_field
       own_id(field.get_id(node)),
       entropy(radio::Random(knowledge.random.draw_bits())) {}
 
+void AttackContext::find_overheard_order(ByteView bytes) {
+  for (std::size_t count = knowledge.signed_orders.size(); count > overheard_order_count; --count) {
+    const OrderHead head = parse_order(knowledge.signed_orders[count - 1]).value();
+    if (!std::ranges::search(bytes, head.id).empty()) overheard_order_count = count;
+  }
+}
+
 void AttackContext::observe_frame(const Frame& frame) {
   const NodeId source = frame.header.source;
   if (!field.find_index(source) || knowledge.secrets.get_identities().contains(source)) return;
@@ -21,6 +28,9 @@ void AttackContext::observe_frame(const Frame& frame) {
   std::erase(neighbors_, source);
   if (neighbors_.size() == kNeighborCapacity) neighbors_.erase(neighbors_.begin());
   neighbors_.push_back(source);
+  if (is_broadcast(frame.header.type)) find_overheard_order(frame.body);
+  if (frame.header.type == FrameType::kOrderRequest && frame.header.destination == own_id)
+    last_requester = source;
 
   const auto opened = knowledge.secrets.open_frame(frame);
   if (!opened) return;

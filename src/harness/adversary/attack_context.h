@@ -14,6 +14,20 @@ struct RecordedBeacon {
   Beacon beacon;
 };
 
+/// The keys that grind_key has generated for one state.
+struct GroundKeys {
+  struct HasBetterRank {
+    bool operator()(const EpochKey& left, const EpochKey& right) const {
+      return has_better_rank(left.commitment, right.commitment);
+    }
+  };
+
+  RevocationState state;
+  std::set<EpochKey, HasBetterRank> candidates;
+  std::optional<EpochKey> current;
+  Instant next_step_at{};
+};
+
 class AttackContext {
  public:
   AttackContext(Knowledge& shared_knowledge, const Field& run_field, NodeIndex node);
@@ -32,7 +46,13 @@ class AttackContext {
   }
   /// Returns an honest node that the thief has recently heard.
   std::optional<NodeId> draw_neighbor();
+  bool is_neighbor(NodeId id) const { return std::ranges::count(neighbors_, id) > 0; }
+  NodeId draw_field_id() { return draw_item(field.get_nodes()).id; }
 
+  /// The handshakes and wraps that `source` has sent, newest first.
+  std::vector<ByteView> list_key_frames(NodeId source) const {
+    return knowledge.recording.list_key_frames(field.find_index(source).value());
+  }
   std::optional<RecordedBeacon> find_latest_beacon(NodeId source);
   /// Returns the available key with `key_id` if there is one, and otherwise the newest.
   const StolenEpochKey& select_epoch_key(KeyId key_id) const;
@@ -56,8 +76,19 @@ class AttackContext {
   std::optional<ReceiptBatch> captured_receipts;
   /// The boot id and counter that the thief's neighbours expect of its beacons.
   Beacon own_beacon;
+  /// The thief's time at the start of the current attack.
+  Instant now{};
+  /// The number of Knowledge::signed_orders up to the newest that the thief's own radio has heard.
+  std::size_t overheard_order_count = 0;
+  /// That order is still spreading among the neighbours.
+  bool is_order_nearby = false;
+  /// The last node that asked the thief for orders.
+  std::optional<NodeId> last_requester;
+  GroundKeys ground_keys;
 
  private:
+  void find_overheard_order(ByteView bytes);
+
   std::vector<NodeId> neighbors_;  // The most recently heard last.
 };
 

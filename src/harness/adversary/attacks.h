@@ -6,8 +6,21 @@
 
 namespace fieldmesh::harness {
 
-/// Returns a frame of a random tactic of `attack` against a random neighbour, or nullopt if the
-/// thief lacks the neighbour, session or recording that the tactic needs.
-std::optional<FrameBuffer> build_attack_frame(AttackContext& context, Attack attack);
+/// The frames of one transmit request. They have one destination.
+struct AttackBurst {
+  AttackBurst() = default;
+  // NOLINTNEXTLINE(google-explicit-constructor): most tactics return at most one frame.
+  AttackBurst(const std::optional<FrameBuffer>& frame) { add_frame(frame); }
+
+  void add_frame(const std::optional<FrameBuffer>& frame) {
+    if (frame) frames.push_back(*frame);
+  }
+
+  StaticVector<FrameBuffer, kMaxBurstFrameCount> frames;
+};
+
+/// Returns the frames of a random tactic of `attack` against a random neighbour. There are none if
+/// the thief lacks the neighbour, session or recording that the tactic needs.
+AttackBurst build_attack_burst(AttackContext& context, Attack attack);
 
 }  // namespace fieldmesh::harness

@@ -16,6 +16,10 @@ constexpr int kMinIdleRatio = 4;
 /// plain jamming too. The thief forges them in the first window of each period.
 constexpr Duration kAckForgeryWindow = 1s;
 constexpr Duration kAckForgeryPeriod = 4s;
+/// For this long after an order is signed, race_order sends its bursts without idling.
+constexpr Duration kRaceDuration = 2s;
+/// forge_epoch does the same after it overhears an order, while the order spreads nearby.
+constexpr Duration kForgeryDuration = 250ms;
 
 }  // namespace
 
@@ -25,7 +29,11 @@ Thief::Thief(Adversary& adversary, NodeIndex node, ThiefHardware hardware)
       hardware_(std::move(hardware)),
       context_(
           std::make_unique<AttackContext>(*adversary.knowledge_, adversary.run_.get_field(), node)),
-      radio_user_(hardware_.has_outstanding_request ? RadioUser::kFirmware : RadioUser::kNone) {}
+      radio_user_(hardware_.has_outstanding_request ? RadioUser::kFirmware : RadioUser::kNone),
+      signed_order_count_(context_->knowledge.signed_orders.size()) {
+  // The adversary has recorded the orders from before this boot.
+  overheard_order_count_ = context_->overheard_order_count = signed_order_count_;
+}
 
 Thief::~Thief() = default;
 
@@ -39,7 +47,9 @@ void Thief::handle_transmit_result(Node& firmware, const TransmitResult& result)
     return firmware.handle_transmit_result(result);
   }
   const Instant now = hardware_.clock.get_time();
-  next_attack_at_ = std::max(next_attack_at_, now + kMinIdleRatio * (now - last_attack_at_));
+  const Instant idle_until =
+      std::max(next_attack_at_, now + kMinIdleRatio * (now - last_attack_at_));
+  next_attack_at_ = now < std::max(racing_until_, forging_until_) ? now : idle_until;
 }
 
 Instant Thief::run_timers(Node& firmware) {
@@ -50,6 +60,7 @@ Instant Thief::run_timers(Node& firmware) {
   const Instant now = hardware_.clock.get_time();
   if (synthetic_result_) deadline = now;
 
+  observe_orders(now);
   const bool is_attacking = !attacks_.empty();
   if (radio_user_ == RadioUser::kNone && is_attacking && now >= next_attack_at_) start_attack(now);
   if (radio_user_ == RadioUser::kNone && firmware_request_) start_firmware_request();
@@ -94,16 +105,39 @@ void Thief::learn_own_beacon(const Frame& frame) {
   if (beacon.boot_id != context_->own_beacon.boot_id) context_->own_beacon = beacon;
 }
 
+void Thief::observe_orders(Instant now) {
+  const std::size_t signed_count = context_->knowledge.signed_orders.size();
+  if (std::exchange(signed_order_count_, signed_count) < signed_count &&
+      has_attack(Attack::kRaceOrder)) {
+    racing_until_ = now + kRaceDuration;
+    next_attack_at_ = now;
+  }
+  const std::size_t overheard_count = context_->overheard_order_count;
+  if (std::exchange(overheard_order_count_, overheard_count) < overheard_count &&
+      has_attack(Attack::kForgeEpoch)) {
+    forging_until_ = now + kForgeryDuration;
+    next_attack_at_ = now;
+  }
+}
+
+Attack Thief::select_attack(Instant now) {
+  if (now < racing_until_) return Attack::kRaceOrder;
+  return now < forging_until_ ? Attack::kForgeEpoch : context_->draw_item(attacks_);
+}
+
 void Thief::start_attack(Instant now) {
   last_attack_at_ = now;
   next_attack_at_ = now + kAttackInterval;
-  const Attack attack = context_->draw_item(attacks_);
-  const std::optional<FrameBuffer> frame = build_attack_frame(*context_, attack);
-  if (!frame) return;
-  TransmitRequest request{.destination = parse_frame(*frame).value().header.destination,
+  context_->now = now;
+  context_->is_order_nearby = now < forging_until_;
+  const Attack attack = select_attack(now);
+  const AttackBurst burst = build_attack_burst(*context_, attack);
+  if (burst.frames.empty()) return;
+  TransmitRequest request{.destination = parse_frame(burst.frames[0]).value().header.destination,
+                          .frames = burst.frames,
                           .channel = channel_,
                           .call_duration = call_duration_};
-  request.frames.push_back(*frame);
+  if (request.destination == kNoNode && channel_ == kControlChannel) request.frames.resize(1);
   ++adversary_.attempt_counts_[to_underlying(attack)];
   radio_user_ = RadioUser::kAttack;
   hardware_.radio.start_transmit(request);

@@ -41,6 +41,8 @@ class Thief final : public Radio {
 
   bool has_attack(Attack attack) const;
   void learn_own_beacon(const Frame& frame);
+  void observe_orders(Instant now);
+  Attack select_attack(Instant now);
   void start_attack(Instant now);
   void start_firmware_request();
   /// Returns when the mode changes next.
@@ -57,6 +59,11 @@ class Thief final : public Radio {
   std::optional<TransmitResult> synthetic_result_;
   Instant last_attack_at_{};
   Instant next_attack_at_{};
+  /// The orders that the thief has reacted to, and until when it does.
+  std::size_t signed_order_count_;
+  std::size_t overheard_order_count_ = 0;
+  Instant racing_until_{};
+  Instant forging_until_{};
   bool is_promiscuous_ = false;
   /// Those of the firmware's longest call, so that attack frames reach sleeping receivers.
   std::uint8_t channel_ = kControlChannel;
