@@ -6,6 +6,16 @@
 #include "host/text.h"
 
 namespace fieldmesh {
+namespace {
+
+/// A new name alone is a renaming, and a new position alone is a correction.
+bool is_move(const Site& site, const RosterEntry& entry) {
+  if (entry.name.empty() || entry.name == site.name) return false;
+  if (site.geo_position && entry.geo_position) return site.geo_position != entry.geo_position;
+  return site.position && entry.position && site.position != entry.position;
+}
+
+}  // namespace
 
 SiteRegistry::SiteRegistry(std::vector<Site> sites, NodeIdSet revoked_ids)
     : sites_(std::move(sites)), revoked_ids_(std::move(revoked_ids)) {
@@ -68,6 +78,7 @@ Result<> SiteRegistry::merge_entry(const RosterEntry& entry) {
     return make_input_error(
         "id {} is already provisioned with another key; a new key needs a new id", entry.id);
   }
+  if (is_move(site, entry)) record_move(site);
   if (!entry.name.empty()) site.name = entry.name;
   if (entry.position) site.position = entry.position;
   if (entry.geo_position) site.geo_position = entry.geo_position;
@@ -150,7 +161,7 @@ Result<> SiteRegistry::install_replacement(const Replacement& replacement) {
 
 /// Removes the spare's own site and returns its public key.
 Result<std::optional<PublicKey>> SiteRegistry::release_spare(const Replacement& replacement) {
-  const Site spare = *find_site(replacement.new_id);
+  Site spare = *find_site(replacement.new_id);
   if (!replacement.is_spare) {
     return make_input_error("id {} is already provisioned at site {:?}; pass --spare to move it",
                             spare.id, spare.name);
@@ -165,6 +176,9 @@ Result<std::optional<PublicKey>> SiteRegistry::release_spare(const Replacement& 
   }
   std::erase(sites_, spare);
   rebuild_indices();
+  record_move(spare);
+  std::ranges::copy(spare.former_sites,
+                    std::back_inserter(sites_[site_indices_.at(replacement.old_id)].former_sites));
   return spare.public_key;
 }
 

@@ -33,6 +33,13 @@ void project_geo_positions(std::vector<Site*> sites) {
   }
 }
 
+void record_move(Site& site) {
+  if (site.name.empty() || site.role == Role::kPump) return;
+  const auto now = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
+  for (const NodeId id : site.replaced_ids) site.former_sites.push_back({id, site.name, now});
+  site.former_sites.push_back({site.id, site.name, now});
+}
+
 bool is_site_name(std::string_view text) {
   return text.find_first_not_of("0123456789") != std::string_view::npos;
 }

@@ -1,6 +1,7 @@
 // A site: the location of one device, which keeps its history when the device is replaced.
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <string>
 #include <vector>
@@ -26,6 +27,15 @@ struct GeoPosition {
   bool operator==(const GeoPosition&) const = default;
 };
 
+/// The readings that `device` sent before `moved_at` belong to the site `name`.
+struct FormerSite {
+  NodeId device{};
+  std::string name;
+  std::chrono::sys_time<std::chrono::milliseconds> moved_at;
+
+  bool operator==(const FormerSite&) const = default;
+};
+
 struct Site {
   /// The device that is installed now.
   NodeId id{};
@@ -45,9 +55,14 @@ struct Site {
   std::string block;
   /// The device has a solar panel, so its battery does not limit its duty cycle.
   bool is_solar = false;
+  /// Where the devices in `id` and `replaced_ids` were before they were moved, oldest first.
+  std::vector<FormerSite> former_sites;
 
   bool operator==(const Site&) const = default;
 };
+
+/// Records in `site.former_sites` that its devices leave `site.name` now.
+void record_move(Site& site);
 
 /// Sets the position of each site that has a geo_position, by an equirectangular projection whose
 /// origin is the south-west corner of those sites.

@@ -40,6 +40,10 @@ void to_json(Json& json, const Site& site) {
   if (site.public_key) json["public_key"] = encode_hex(*site.public_key);
   if (!site.block.empty()) json["block"] = site.block;
   if (site.is_solar) json["solar"] = true;
+  for (const auto& [device, name, moved_at] : site.former_sites) {
+    json["former_sites"].push_back(
+        {{"id", device}, {"site", name}, {"moved_ms", moved_at.time_since_epoch().count()}});
+  }
 }
 
 void from_json(const Json& json, Site& site) {
@@ -53,6 +57,11 @@ void from_json(const Json& json, Site& site) {
   if (json.contains("pump_id")) site.pump_id = convert_node_id(json.at("pump_id"));
   for (const Json& id : json.value("replaced_ids", Json::array())) {
     site.replaced_ids.push_back(convert_node_id(id));
+  }
+  for (const Json& former : json.value("former_sites", Json::array())) {
+    const std::chrono::milliseconds moved_at{former.at("moved_ms").get<std::int64_t>()};
+    site.former_sites.push_back(
+        {convert_node_id(former.at("id")), former.at("site"), std::chrono::sys_days{} + moved_at});
   }
   if (json.contains("public_key")) site.public_key = parse_hex_field<PublicKey>(json, "public_key");
 }

@@ -1,8 +1,10 @@
 """The station's HTTP API, against running nodes."""
 
 import json
+import os
 import resource
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -82,6 +84,23 @@ def test_site_keeps_its_history_across_a_replacement(local_mesh, station):
     station.site_list_path.write_text("{")
     assert "site_list_unusable" in station.get_alarms()
     assert get_controllers(station)[LEAF]["replaced_ids"] == [THIEF]
+
+
+def test_moved_controller_leaves_its_history_with_the_old_site(station, run_fieldmesh, tmp_path):
+    options = {"cwd": tmp_path, "env": os.environ | {"FIELDMESH_PASSPHRASE": "a test passphrase"}}
+    run_fieldmesh("authority", "init", "--authority=own", **options)
+    station.site_list_path = tmp_path / "identities/sites.json"
+    for name, x_m in (("Frod", 100), ("Ford", 100), ("Ford", 105), ("Orchard", 180)):
+        roster = f"id,role,site,x_m,y_m\n{PUMP},pump,Weir,0,0\n{RELAY},controller,{name},{x_m},0\n"
+        (tmp_path / "roster.csv").write_text(roster)
+        run_fieldmesh("provision", "roster.csv", "--authority=own", **options)
+        time.sleep(2 if name == "Orchard" else 0)  # Send times are accurate to a second.
+        station.deliver_readings(f"{name} {x_m}".encode())
+    station.start_server()
+    assert station.get_reading_texts("site=ford") == ["Frod 100", "Ford 100", "Ford 105"]
+    assert station.get_reading_texts(f"site={RELAY}") == ["Orchard 180"]
+    readings = station.get_json("readings")["readings"]
+    assert [reading["site"] for reading in readings] == ["Ford", "Ford", "Ford", "Orchard"]
 
 
 def test_map_is_geojson(station):

@@ -12,11 +12,11 @@ constexpr const char* kHeader =
     "\uFEFFcursor,received_at,site,controller,message_id,payload,text,unordered\r\n";
 constexpr std::size_t kChunkRowCount = 1000;
 
-std::optional<InboxCursor> find_first_cursor(const Database& database, ReadingQuery query,
-                                             bool is_newest_first) {
+std::optional<InboxCursor> find_first_cursor(const Database& database, const SiteIndex& sites,
+                                             ReadingQuery query, bool is_newest_first) {
   query.filter.is_newest_first = is_newest_first;
   query.filter.max_count = 1;
-  const std::vector<StoredMessage> readings = query_readings(database, std::move(query));
+  const std::vector<StoredMessage> readings = query_readings(database, sites, std::move(query));
   if (readings.empty()) return std::nullopt;
   return readings.front().message.cursor;
 }
@@ -42,8 +42,8 @@ std::string quote_csv_text(std::string_view text) {
 
 CsvExport::CsvExport(Database database, std::shared_ptr<const SiteIndex> sites, ReadingQuery query)
     : database_(std::move(database)), sites_(std::move(sites)), query_(std::move(query)) {
-  const auto oldest = find_first_cursor(database_, query_, /*is_newest_first=*/false);
-  const auto newest = find_first_cursor(database_, query_, /*is_newest_first=*/true);
+  const auto oldest = find_first_cursor(database_, *sites_, query_, /*is_newest_first=*/false);
+  const auto newest = find_first_cursor(database_, *sites_, query_, /*is_newest_first=*/true);
   const bool has_match = oldest && newest;
   query_.filter.after = InboxCursor{has_match ? to_underlying(*oldest) - 1 : 0};
   query_.filter.before = InboxCursor{has_match ? to_underlying(*newest) + 1 : 1};
@@ -54,7 +54,7 @@ std::string CsvExport::read_chunk() {
   if (std::exchange(is_header_due_, false)) return kHeader;
   if (get_remaining_cursor_count() == 0) return {};
 
-  const std::vector<StoredMessage> readings = query_readings(database_, query_);
+  const std::vector<StoredMessage> readings = query_readings(database_, *sites_, query_);
   if (database_.query_integer<InboxCursor>("SELECT last_pruned_cursor FROM inbox_pruning") >
       query_.filter.after) {
     throw ServiceError(kInternalError,
@@ -78,10 +78,9 @@ void CsvExport::append_row(const StoredMessage& reading, std::string& chunk) con
   const auto text = get_payload_text(message.payload);
   fmt::format_to(std::back_inserter(chunk), FMT_COMPILE("{},{},{},{},{},0x{},{},{:d}\r\n"),
                  to_underlying(message.cursor), format_time(reading.received_at),
-                 quote_csv_text(sites_->get_site_name(message.source)),
-                 to_underlying(message.source), client::format_message_id(message.id),
-                 encode_hex(message.payload), text ? quote_csv_text(*text) : "",
-                 message.kind == MessageKind::kUnordered);
+                 quote_csv_text(get_site_name(reading, *sites_)), to_underlying(message.source),
+                 client::format_message_id(message.id), encode_hex(message.payload),
+                 text ? quote_csv_text(*text) : "", message.kind == MessageKind::kUnordered);
 }
 
 }  // namespace fieldmesh::station

@@ -86,7 +86,7 @@ void serve_readings(StationContext& station, const Request& request, Response& r
   ReadingQuery query = parse_reading_query(request.params, *sites);
   const std::size_t page_size = query.filter.max_count;
   query.filter.max_count = page_size + 1;
-  const auto readings = query_readings(station.directory.open_database(), query);
+  const auto readings = query_readings(station.directory.open_database(), *sites, query);
   Json page = Json::array();
   for (const StoredMessage& reading : readings) {
     if (page.size() < page_size) page.push_back(encode_reading(reading, *sites));

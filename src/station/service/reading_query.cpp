@@ -20,18 +20,18 @@ std::uint64_t parse_integer(std::string_view name, std::string_view text, std::u
   return value;
 }
 
-NodeId resolve_site(std::string_view text, const SiteIndex& sites) {
-  const Result<NodeId> id = resolve_device(text, sites.get_sites());
-  if (!id) throw ServiceError(kBadRequest, "site: {}", id.error().message);
-  return *id;
+SiteSelection resolve_site(std::string_view text, const SiteIndex& sites) {
+  Result<SiteSelection> site = sites.select_site(text);
+  if (!site) throw ServiceError(kBadRequest, "site: {}", site.error().message);
+  return *std::move(site);
 }
 
 /// Returns the first `max_count` messages of any kind.
 std::vector<StoredMessage> query_messages(const Database& database, const ReadingQuery& query) {
-  if (query.devices.empty()) return query_inbox(database, query.filter);
+  if (!query.site) return query_inbox(database, query.filter);
   std::vector<StoredMessage> messages;
   InboxFilter filter = query.filter;
-  for (const NodeId device : query.devices) {
+  for (const NodeId device : query.site->devices) {
     filter.source = device;
     const std::vector<StoredMessage> device_messages = query_inbox(database, filter);
     messages.insert(messages.end(), device_messages.begin(), device_messages.end());
@@ -52,7 +52,7 @@ ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIn
   for (const auto& [name, text] : parameters) {
     if (parameters.count(name) > 1) throw ServiceError(kBadRequest, "{} is repeated", name);
     if (name == "site") {
-      query.devices = sites.list_site_devices(resolve_site(text, sites));
+      query.site = resolve_site(text, sites);
     } else if (name == "from" || name == "to") {
       (name == "from" ? times.begin : times.end) = parse_time(name, text);
       query.filter.received = times;
@@ -74,17 +74,23 @@ ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIn
   return query;
 }
 
-std::vector<StoredMessage> query_readings(const Database& database, ReadingQuery query) {
+std::vector<StoredMessage> query_readings(const Database& database, const SiteIndex& sites,
+                                          ReadingQuery query) {
   std::vector<StoredMessage> readings;
   while (true) {
     const std::vector<StoredMessage> messages = query_messages(database, query);
     for (const StoredMessage& stored : messages) {
+      if (query.site && get_site_name(stored, sites) != query.site->name) continue;
       if (stored.message.kind != MessageKind::kValve) readings.push_back(stored);
       if (readings.size() == query.filter.max_count) return readings;
     }
     if (messages.size() < query.filter.max_count) return readings;
     query.advance_past(messages.back().message.cursor);
   }
+}
+
+std::string_view get_site_name(const StoredMessage& reading, const SiteIndex& sites) {
+  return sites.get_site_name(reading.message.source, reading.received_at);
 }
 
 std::optional<std::string_view> get_payload_text(const Payload& payload) {
@@ -98,7 +104,7 @@ Json encode_reading(const StoredMessage& reading, const SiteIndex& sites) {
   const auto text = get_payload_text(message.payload);
   return {{"cursor", message.cursor},
           {"received_us", client::to_microseconds(reading.received_at)},
-          {"site", sites.get_site_name(message.source)},
+          {"site", get_site_name(reading, sites)},
           {"controller", message.source},
           {"message_id", client::format_message_id(message.id)},
           {"payload", encode_hex(message.payload)},

@@ -12,8 +12,7 @@ namespace fieldmesh::station {
 struct ReadingQuery {
   /// Its `source` is unused.
   InboxFilter filter{.max_count = 100};
-  /// Empty selects every device.
-  std::vector<NodeId> devices;
+  std::optional<SiteSelection> site;
 
   /// Excludes `cursor` and everything before it in the query's order.
   void advance_past(InboxCursor cursor) {
@@ -27,7 +26,11 @@ using QueryParameters = std::multimap<std::string, std::string>;
 ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIndex& sites);
 
 /// Skips valve reports. Returns fewer than `max_count` readings only if no more match.
-std::vector<StoredMessage> query_readings(const Database& database, ReadingQuery query);
+std::vector<StoredMessage> query_readings(const Database& database, const SiteIndex& sites,
+                                          ReadingQuery query);
+
+/// The site at which `reading` was taken.
+std::string_view get_site_name(const StoredMessage& reading, const SiteIndex& sites);
 
 /// Returns nullopt unless `payload` is printable ASCII.
 std::optional<std::string_view> get_payload_text(const Payload& payload);

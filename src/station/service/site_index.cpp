@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "host/site_list.h"
+#include "host/text.h"
 
 namespace fieldmesh::station {
 
@@ -25,12 +26,34 @@ std::string_view SiteIndex::get_site_name(NodeId device) const {
   return site ? site->name : std::string_view();
 }
 
-std::vector<NodeId> SiteIndex::list_site_devices(NodeId device) const {
+std::string_view SiteIndex::get_site_name(NodeId device, WallTime time) const {
   const Site* site = find_site(device);
-  if (!site) return {device};
-  std::vector<NodeId> devices = site->replaced_ids;
-  devices.push_back(site->id);
-  return devices;
+  if (!site) return {};
+  for (const FormerSite& former : site->former_sites) {
+    if (former.device == device && time < former.moved_at) return former.name;
+  }
+  return site->name;
+}
+
+Result<SiteSelection> SiteIndex::select_site(std::string_view text) const {
+  SiteSelection selection;
+  const Result<NodeId> id = resolve_device(text, sites_);
+  if (id) {
+    const Site* site = find_site(*id);
+    if (!site) return SiteSelection{.devices = {*id}};
+    selection = {site->name, {site->replaced_ids.begin(), site->replaced_ids.end()}};
+    selection.devices.insert(site->id);
+  }
+  const std::wstring key = fold_name(id ? selection.name : text);
+  for (const Site& site : sites_) {
+    for (const FormerSite& former : site.former_sites) {
+      if (fold_name(former.name) != key) continue;
+      if (!id) selection.name = former.name;
+      selection.devices.insert(former.device);
+    }
+  }
+  if (selection.devices.empty()) return tl::unexpected(id.error());
+  return selection;
 }
 
 SiteListCache::Snapshot SiteListCache::get_snapshot() {

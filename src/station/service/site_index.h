@@ -3,11 +3,19 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <unordered_map>
 
 #include "host/site.h"
+#include "pump/wall_clock.h"
 
 namespace fieldmesh::station {
+
+struct SiteSelection {
+  std::string name;
+  /// Every device that is or was installed there.
+  std::set<NodeId> devices;
+};
 
 /// Finds a site by the id of any device that is or was installed there.
 class SiteIndex {
@@ -18,8 +26,10 @@ class SiteIndex {
   const Site* find_site(NodeId device) const;
   /// Empty if `device` has no site.
   std::string_view get_site_name(NodeId device) const;
-  /// Returns `device` and every other device of its site.
-  std::vector<NodeId> list_site_devices(NodeId device) const;
+  /// The site at which `device` was installed at `time`.
+  std::string_view get_site_name(NodeId device, WallTime time) const;
+  /// `text` is a device id, or the name of one present or former site.
+  [[nodiscard]] Result<SiteSelection> select_site(std::string_view text) const;
 
  private:
   std::vector<Site> sites_;
