@@ -6,8 +6,12 @@ namespace fieldmesh {
 
 using WallTime = std::chrono::sys_time<std::chrono::milliseconds>;
 
-/// The pump host's calendar time. Valve expiries and last-seen times use it, because they must
-/// outlast a restart. No retransmission timer depends on it.
+/// A clock that was never set starts in 1970, 2000 or the year of its firmware.
+inline constexpr WallTime kEarliestValidWallTime =
+    std::chrono::sys_days{std::chrono::year{2020} / 1 / 1};
+
+/// The pump host's calendar time. It may be wrong and may step in either direction, so no timer,
+/// expiry or ordering depends on it.
 class WallClock {
  public:
   virtual WallTime get_wall_time() = 0;

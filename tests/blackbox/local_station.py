@@ -102,14 +102,15 @@ class LocalStation:
         with closing(sqlite3.connect(self.directory / file_name)) as database:
             database.executescript(script)
 
-    def insert_old_readings(self, count: int) -> None:
-        """Fills the empty inbox with one reading a second from 2020-01-01T00:00:01Z."""
+    def insert_old_readings(self, count: int, interval_s: int = 1) -> None:
+        """Fills the empty inbox with one reading each `interval_s` after 2020-01-01T00:00Z."""
         self.mesh.stop_node(PUMP)
         self.execute_sql(
             "station.db",
             f"""WITH RECURSIVE series(n) AS
                   (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < {count})
-                INSERT INTO inbox SELECT n, {RELAY}, 1, n, 0, (1577836800 + n) * 1000,
+                INSERT INTO inbox SELECT n, {RELAY}, 1, n, 0,
+                                         (1577836800 + n * {interval_s}) * 1000,
                                          CAST(printf('%0200d', n) AS BLOB), NULL FROM series;
                 INSERT INTO inbox_minutes SELECT min(cursor), received_at_ms / 60000 * 60000
                                           FROM inbox GROUP BY 2;""",

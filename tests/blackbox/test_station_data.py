@@ -166,9 +166,9 @@ def test_prune_deletes_only_when_confirmed(station):
         assert export_cursors(station) == list(range(601, 1001))
 
 
-def test_retention_keeps_recent_readings(station):
-    station.insert_old_readings(1000)
-    station.deliver_readings(b"recent")
+def test_retention_keeps_a_day_and_an_hour_of_readings(station):
+    station.insert_old_readings(1000, interval_s=600)
     station.start_server("--retain-days=1")
-    wait_until(lambda: station.get_reading_texts() == ["recent"])
+    wait_until(lambda: station.get_json("readings")["readings"][0]["cursor"] == 850)
+    assert export_cursors(station) == list(range(850, 1001))
     assert "retention_failed" not in station.get_alarms()

@@ -6,7 +6,6 @@
 
 #include "station/service/mqtt_session.h"
 #include "station/service/pruning.h"
-#include "station/system_wall_clock.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -25,7 +24,7 @@ void sleep_unless_stopped(seconds duration, const std::stop_token& stop_token) {
 
 void apply_retention(StationContext& station, std::chrono::days max_age,
                      const std::stop_token& stop_token) {
-  Pruning pruning(station.directory, get_system_time() - max_age,
+  Pruning pruning(station.directory, max_age,
                   /*keeps_unpublished=*/station.bridge_status.get_value().has_value());
   while (!pruning.is_complete() && !stop_token.stop_requested()) pruning.delete_next_batch();
 }

@@ -11,7 +11,8 @@ using Message = std::optional<std::string>;
 constexpr std::uintmax_t kLowDiskBytes = 5'000'000'000;
 constexpr std::size_t kMaxListedIdCount = 10;
 
-void measure_storage(const PumpDirectory& directory, Health& health) {
+void inspect_database(StationContext& station, Health& health) {
+  const PumpDirectory& directory = station.directory;
   const Database database = directory.open_database();
   const auto page_bytes = database.query_integer<std::uintmax_t>("PRAGMA page_size");
   health.database_bytes = page_bytes * database.query_integer<std::uintmax_t>("PRAGMA page_count");
@@ -19,9 +20,11 @@ void measure_storage(const PumpDirectory& directory, Health& health) {
   health.available_bytes =
       std::filesystem::space(directory.get_root()).available +
       page_bytes * database.query_integer<std::uintmax_t>("PRAGMA freelist_count");
+  health.clock_fault = station.clock.find_fault(database);
 }
 
-void query_node(const PumpDirectory& directory, Health& health) {
+void query_node(StationContext& station, Health& health) {
+  const PumpDirectory& directory = station.directory;
   PumpClient pump(directory);
   health.node = pump.get_status();
   if (health.node->storage_error) {
@@ -88,9 +91,9 @@ Health collect_health(StationContext& station) {
                 .sites = station.sites.get_snapshot(),
                 .bridge = station.bridge_status.get_value(),
                 .retention_error = station.retention_error.get_value()};
-  for (const auto collect_part : {measure_storage, query_node}) {
+  for (const auto collect_part : {inspect_database, query_node}) {
     try {
-      collect_part(station.directory, health);
+      collect_part(station, health);
     } catch (const ServiceError& error) {
       health.node_error = error.what();
     } catch (const std::runtime_error& error) {
@@ -105,6 +108,7 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
           {"storage_failure", "critical", health.storage_error},
           {"pump_revoked", "critical", check_pump_revocation(health)},
           {"no_neighbors", "critical", check_neighbors(health)},
+          {"clock_wrong", "warning", health.clock_fault},
           {"disk_low", "warning", check_available_space(health)},
           {"database_reader_stalled", "warning", check_write_ahead_log(health)},
           {"site_list_unusable", "warning", check_site_list(health)},

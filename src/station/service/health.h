@@ -20,6 +20,7 @@ struct Health {
   std::optional<std::uintmax_t> available_bytes;
   std::optional<BridgeStatus> bridge;
   std::optional<std::string> retention_error;
+  std::optional<std::string> clock_fault;
 };
 
 struct Alarm {

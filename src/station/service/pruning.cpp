@@ -2,19 +2,13 @@
 
 #include <thread>
 
-#include "station/inbox_query.h"
 #include "station/service/service_state.h"
 
 namespace fieldmesh::station {
 
-Pruning::Pruning(const PumpDirectory& directory, WallTime cutoff, bool keeps_unpublished)
+Pruning::Pruning(const PumpDirectory& directory, const PruneCutoff& cutoff, bool keeps_unpublished)
     : pump_(directory), database_(directory.open_database()) {
-  // Read first, so that a message that arrives after the query below is never selected.
-  last_cursor_ = to_underlying(pump_.get_status().last_inbox_cursor);
-  const auto kept = query_inbox(database_, {.received = TimeRange{cutoff}, .max_count = 1});
-  if (!kept.empty()) {
-    last_cursor_ = std::min(last_cursor_, to_underlying(kept.front().message.cursor) - 1);
-  }
+  last_cursor_ = to_underlying(find_last_prunable_cursor(database_, cutoff));
   const auto pruned_cursor =
       database_.query_integer<std::uint64_t>("SELECT last_pruned_cursor FROM inbox_pruning");
   const auto count_selected = [&] { return last_cursor_ - std::min(last_cursor_, pruned_cursor); };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "station/service/prune_selection.h"
 #include "station/service/pump_client.h"
 
 namespace fieldmesh::station {
@@ -7,9 +8,9 @@ namespace fieldmesh::station {
 /// Deletes the oldest messages through the node, which is the database's only writer.
 class Pruning {
  public:
-  /// Selects the messages that precede the first one received at or after `cutoff`. With
+  /// Selects the messages up to find_last_prunable_cursor(). With
   /// `keeps_unpublished`, it also stops at the saved position of the MQTT bridge, if there is one.
-  Pruning(const PumpDirectory& directory, WallTime cutoff, bool keeps_unpublished);
+  Pruning(const PumpDirectory& directory, const PruneCutoff& cutoff, bool keeps_unpublished);
 
   std::uint64_t get_selected_count() const { return selected_count_; }
   /// Messages that are old enough, but are kept for the MQTT bridge.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "station/service/clock_monitor.h"
 #include "station/service/command_executor.h"
 
 namespace fieldmesh::station {
@@ -36,6 +37,7 @@ struct StationContext {
   const PumpDirectory directory;
   SiteListCache sites;
   CommandExecutor commands{directory, sites};
+  ClockMonitor clock;
   /// Empty without a broker.
   Synchronized<std::optional<BridgeStatus>> bridge_status;
   Synchronized<std::optional<std::string>> retention_error;

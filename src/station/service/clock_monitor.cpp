@@ -1,0 +1,61 @@
+#include "station/service/clock_monitor.h"
+
+#include <fmt/format.h>
+
+#include "core/base/time.h"
+#include "station/service/time_text.h"
+
+namespace fieldmesh::station {
+namespace {
+
+constexpr auto kMaxCorrection = 2min;
+/// Up to this length, an interval without messages is more likely an outage than a step.
+constexpr std::chrono::days kMaxOutage{30};
+constexpr std::chrono::minutes kAlarmDuration = 24h;
+
+std::string describe_step(WallTime before, WallTime after) {
+  return fmt::format(
+      "the clock went from {} to {}; check it, because times on one side may be wrong",
+      format_time(before), format_time(after));
+}
+
+/// Also finds a step that occurred while the pump or the station was off.
+std::optional<std::string> find_stored_step(const Database& database) {
+  Query minutes =
+      database.start_query("SELECT minute_ms FROM inbox_minutes ORDER BY first_cursor DESC LIMIT ?",
+                           kAlarmDuration.count());
+  for (WallTime after = get_system_time(); minutes.fetch_row(); after = minutes.get_time(0)) {
+    const WallTime before = minutes.get_time(0);
+    if (after < before - kMaxCorrection || after > before + kMaxOutage) {
+      return describe_step(before, after);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::string> ClockMonitor::find_fault(const Database& database) {
+  if (const WallTime now = get_system_time(); now < kEarliestValidWallTime) {
+    return fmt::format("the clock reads {}; set it", format_time(now));
+  }
+  if (auto step = find_observed_step()) return step;
+  return find_stored_step(database);
+}
+
+std::optional<std::string> ClockMonitor::find_observed_step() {
+  const std::scoped_lock lock(mutex_);
+  const SteadyTime now = std::chrono::steady_clock::now();
+  const WallTime expected_time =
+      last_wall_time_ + std::chrono::floor<WallTime::duration>(now - last_steady_time_);
+  last_steady_time_ = now;
+  last_wall_time_ = get_system_time();
+  if (std::chrono::abs(last_wall_time_ - expected_time) > kMaxCorrection) {
+    observed_step_ = describe_step(expected_time, last_wall_time_);
+    observed_at_ = now;
+  }
+  if (now > observed_at_ + kAlarmDuration) observed_step_.reset();
+  return observed_step_;
+}
+
+}  // namespace fieldmesh::station

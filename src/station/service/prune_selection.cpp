@@ -1,0 +1,46 @@
+#include "station/service/prune_selection.h"
+
+#include "station/inbox_query.h"
+
+namespace fieldmesh::station {
+namespace {
+
+/// A longer interval between two messages may be a step of the clock, so it adds nothing to an age.
+/// An age must also exceed its limit by this much, which covers a shorter step.
+constexpr auto kMaxCountedInterval = 1h;
+
+InboxCursor find_last_cursor(const Database& database, WallTime cutoff) {
+  // Read first, so that a message that arrives after the query below is never selected.
+  auto end = database.query_integer<InboxCursor>("SELECT max(cursor) + 1 FROM inbox");
+  const auto kept = query_inbox(database, {.received = TimeRange{cutoff}, .max_count = 1});
+  if (!kept.empty()) end = std::min(end, kept.front().message.cursor);
+  // A message from an unset clock is old only if a later message is.
+  const auto last = query_inbox(database, {.before = end,
+                                           .received = TimeRange{kEarliestValidWallTime, cutoff},
+                                           .is_newest_first = true,
+                                           .max_count = 1});
+  return last.empty() ? InboxCursor{} : last.front().message.cursor;
+}
+
+InboxCursor find_last_cursor(const Database& database, std::chrono::days max_age) {
+  Query minutes = database.start_query(
+      "SELECT minute_ms, first_cursor - 1 FROM inbox_minutes ORDER BY first_cursor DESC");
+  WallTime::duration age{};
+  for (bool has_row = minutes.fetch_row(); has_row;) {
+    const WallTime later_minute = minutes.get_time(0);
+    const auto cursor = minutes.get_integer<InboxCursor>(1);
+    has_row = minutes.fetch_row();
+    const auto interval = has_row ? later_minute - minutes.get_time(0) : 0ms;
+    if (std::chrono::abs(interval) <= kMaxCountedInterval) age += interval;
+    if (age > max_age + kMaxCountedInterval) return cursor;
+  }
+  return {};
+}
+
+}  // namespace
+
+InboxCursor find_last_prunable_cursor(const Database& database, const PruneCutoff& cutoff) {
+  return std::visit([&](auto limit) { return find_last_cursor(database, limit); }, cutoff);
+}
+
+}  // namespace fieldmesh::station
