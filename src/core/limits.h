@@ -109,6 +109,9 @@ inline constexpr std::chrono::seconds kMaxValveDuration = 24h;
 inline constexpr std::chrono::seconds kMaxValveExpiry = 24h;
 /// How soon a report is retried that the outbox refused.
 inline constexpr Duration kValveReportRetryInterval = 5s;
+/// An unrevoked controller follows its neighbours to a later epoch within seconds.
+inline constexpr Duration kExclusionTimeout = 30s;
+inline constexpr Duration kExclusionProbeInterval = 5s;
 
 // ---- Links ----
 

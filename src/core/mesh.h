@@ -38,6 +38,9 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   Duration get_segment_interval() const override { return environment_.get_contention_time(); }
   Duration get_receipt_delay() const override { return receipt_relay_.get_delay(); }
   Duration get_channel_delay() const override { return environment_.channel.get_delay(); }
+  std::optional<Instant> get_later_epoch_time() const override {
+    return beacon_receiver_.get_later_epoch_time();
+  }
   void set_controller_count(std::size_t count) override;
   void report_delay() override { router_.report_delay(); }
   std::optional<Duration> find_overload_share(Duration offer_interval) const override;

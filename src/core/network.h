@@ -44,6 +44,8 @@ class Network {
   virtual Duration get_segment_interval() const = 0;
   /// Zero on a quiet control channel, and seconds on a saturated one.
   virtual Duration get_channel_delay() const = 0;
+  /// When a beacon last claimed an epoch above this node's. The claim is not authenticated.
+  virtual std::optional<Instant> get_later_epoch_time() const = 0;
   /// Pumps only: sets the count that the pump's route adverts carry.
   virtual void set_controller_count(std::size_t count) = 0;
   /// Pumps only: a controller's readings are late. The pump's adverts say so for a while.

@@ -40,13 +40,25 @@ Json mark_duplicate(Json result) {
   return result;
 }
 
-seconds convert_absolute_expiry(std::uint64_t expires_us) {
-  const std::uint64_t now_us = client::to_microseconds(get_timestamp());
-  const seconds expiry{(std::max(expires_us, now_us) - now_us) / std::micro::den};
-  if (expiry > 0s) return expiry;
-  throw RequestFailure(
-      "expired", fmt::format("expires_us is {}, and the pump's time is {}", expires_us, now_us));
-}
+/// Converts an absolute expiry. Of two readings of a clock that was set back, the later one counts.
+class ExpiryConverter {
+ public:
+  seconds convert_expiry(std::uint64_t expires_us) {
+    const client::Timestamp now =
+        std::max(get_timestamp(), started_at_ + uptime_.get_time().time_since_epoch());
+    const std::uint64_t now_us = client::to_microseconds(now);
+    const seconds expiry{(std::max(expires_us, now_us) - now_us) / std::micro::den};
+    if (expiry > 0s) return expiry;
+    throw RequestFailure(
+        "expired", fmt::format("expires_us is {}, and the pump's time is {}; if its clock was "
+                               "ahead, correct it and restart fieldmeshd",
+                               expires_us, now_us));
+  }
+
+ private:
+  client::Timestamp started_at_ = get_timestamp();
+  HostClock uptime_;
+};
 
 class PumpRole final : public NodeRole {
  public:
@@ -65,9 +77,7 @@ class PumpRole final : public NodeRole {
     if (method == "send") return send_message(request);
     if (method == "valve_open") return open_valve(request);
     // Commands keep their order, so a late close cannot cancel a newer open.
-    if (method == "valve_close") {
-      return send_valve_command(request, {ValveAction::kClose, 0s, kMaxValveExpiry});
-    }
+    if (method == "valve_close") return send_valve_command(request, kCloseCommand);
     if (method == "valve_status") return get_valve_status(request);
     if (method == "prune") return prune_inbox(request);
     return std::nullopt;
@@ -114,7 +124,7 @@ class PumpRole final : public NodeRole {
                   stored.action == command.action && stored.duration == command.duration);
       return mark_duplicate(encode_new_command(*first));
     }
-    if (expires_us) command.expiry = convert_absolute_expiry(*expires_us);
+    if (expires_us) command.expiry = expiry_converter_.convert_expiry(*expires_us);
     const auto id = node_.send_valve_command(controller, command, request_id);
     if (!id) throw RequestFailure(id.error());
     return encode_new_command(store_.find_command(controller, *id).value());
@@ -165,6 +175,7 @@ class PumpRole final : public NodeRole {
     return {{"deleted_count", *deleted_count}};
   }
 
+  ExpiryConverter expiry_converter_;
   station::SystemWallClock wall_clock_;
   station::SqlitePumpStore store_;
   PumpNode node_;

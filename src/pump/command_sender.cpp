@@ -7,9 +7,41 @@
 
 namespace fieldmesh {
 
+void CommandSender::restore_command(const Command& command) {
+  QueuedCommand& queued = queue_.emplace_back(QueuedCommand{command});
+  if (command.kind == MessageKind::kValve)
+    queued.action = make_valve_status(command).command.action;
+  if (queued.action == ValveAction::kClose) unconfirmed_close_ = command.id;
+}
+
 void CommandSender::enqueue_command(const Command& command) {
-  queue_.push_back(command);
+  restore_command(command);
   if (command.id.stream == context_.stream) next_sequence_ = command.id.sequence + 1;
+  QueuedCommand& queued = queue_.back();
+  queued.may_have_arrived = false;
+  const Instant now = context_.clock.get_time();
+  if (queued.action == ValveAction::kOpen) {
+    queued.expires_at = command.accepted_at + make_valve_status(command).command.expiry;
+  } else if (queued.action == ValveAction::kClose) {
+    withdraw_opens();
+    if (window_.get_in_flight_count() > 0) probe_at_ = now;
+  }
+}
+
+bool CommandSender::cancel_valve_commands() {
+  if (withdraw_opens()) return !ends_with_close();
+  cancel_unsent_commands(ValveAction::kClose);
+  unconfirmed_close_.reset();
+  for (const QueuedCommand& command : queue_) {
+    if (command.action == ValveAction::kClose) unconfirmed_close_ = command.id;
+  }
+  return false;
+}
+
+bool CommandSender::ends_with_close() const {
+  const auto last = std::find_if(queue_.rbegin(), queue_.rend(),
+                                 [](const QueuedCommand& command) { return command.action; });
+  return last != queue_.rend() && last->action == ValveAction::kClose;
 }
 
 void CommandSender::fail_queued_commands() {
@@ -58,11 +90,18 @@ void CommandSender::handle_status(const StreamStatus& status, std::uint16_t coun
   if (was_requesting || is_probe_answered) window_.clear_in_flight();
 }
 
+void CommandSender::confirm_close(MessageId id) {
+  if (unconfirmed_close_ != id) return;
+  unconfirmed_close_.reset();
+  writes_.stage_valve_outcome(controller_, id, ValveOutcome::kApplied);
+}
+
 void CommandSender::reset_backoff() {
   window_.reset_backoff();
   // The round trips of an outage leave a timeout of minutes, until an answer measures a new one.
-  probe_at_ =
-      window_.get_in_flight_count() > 0 ? last_sent_at_ + 2 * kMaxRetransmitTimeout : kNever;
+  probe_at_ = window_.get_in_flight_count() > 0
+                  ? std::min(probe_at_, last_sent_at_ + 2 * kMaxRetransmitTimeout)
+                  : kNever;
 }
 
 Instant CommandSender::get_deadline() const {
@@ -73,7 +112,8 @@ Instant CommandSender::get_deadline() const {
 void CommandSender::send_next_segment(const ControllerRecord& record) {
   last_sent_at_ = context_.clock.get_time();
   probe_timestamp_ = 0;
-  if (std::exchange(probe_at_, kNever) <= last_sent_at_ && !has_unsent_segment()) {
+  const bool is_probe_due = std::exchange(probe_at_, kNever) <= last_sent_at_;
+  if (is_probe_due && !has_unsent_segment()) {
     const Segment probe = seal_request(record);
     probe_timestamp_ = parse_down_header(probe).value_or(DownHeader{}).timestamp;
     return send_segment(probe);
@@ -85,18 +125,26 @@ void CommandSender::send_next_segment(const ControllerRecord& record) {
     // A request is shorter than a command, and corrects a position taken from a replayed status.
     if (++unanswered_count_ > kMaxCommandRepeatCount) position_.reset();
   }
-  const Command& command = get_command(window_.get_in_flight_count());
+  const std::size_t index = window_.get_in_flight_count();
+  QueuedCommand& command = *std::next(queue_.begin(), static_cast<std::ptrdiff_t>(index));
   const bool needs_request = !is_sendable(command);
-  if (needs_request) send_segment(seal_request(record));
+  if (needs_request || (has_blocked_close() && (index == 0 || is_probe_due)))
+    send_segment(seal_request(record));
   // A controller that has answered will probably open the stream. Without waiting for that, each
   // queued stream of a pump that restarted several times takes one round trip instead of two.
-  if (!needs_request || (position_ && can_seal(command)))
+  if (!needs_request || (position_ && can_seal(command))) {
+    command.may_have_arrived = true;
     send_segment(seal_command(record.keys, command));
+  }
   window_.record_send();
 }
 
-Segment CommandSender::seal_request(const ControllerRecord& record) const {
-  return context_.seal_control(record.keys, {.request = make_request(record)});
+Segment CommandSender::seal_request(const ControllerRecord& record) {
+  if (unconfirmed_close_) {
+    std::ranges::find(queue_, *unconfirmed_close_, &Command::id)->may_have_arrived = true;
+  }
+  return context_.seal_control(record.keys,
+                               {.request = make_request(record), .close_id = unconfirmed_close_});
 }
 
 void CommandSender::send_segment(const Segment& segment) const {
@@ -104,32 +152,56 @@ void CommandSender::send_segment(const Segment& segment) const {
   std::ignore = context_.network.send_segment(controller_, segment, SegmentPriority::kNormal);
 }
 
-const Command& CommandSender::get_command(std::size_t index) const {
+const CommandSender::QueuedCommand& CommandSender::get_command(std::size_t index) const {
   return *std::next(queue_.begin(), static_cast<std::ptrdiff_t>(index));
 }
 
-bool CommandSender::is_sendable(const Command& command) const {
+void CommandSender::cancel_unsent_commands(ValveAction action) {
+  const std::size_t cancelled_count = queue_.remove_if([&](const QueuedCommand& command) {
+    if (command.action != action || command.may_have_arrived) return false;
+    writes_.stage_command_state(controller_, command.id, MessageState::kFailed);
+    writes_.stage_valve_outcome(controller_, command.id, ValveOutcome::kCancelled);
+    return true;
+  });
+  if (cancelled_count > 0) window_.clear_in_flight();
+}
+
+bool CommandSender::withdraw_opens() {
+  cancel_unsent_commands(ValveAction::kOpen);
+  for (QueuedCommand& command : queue_) command.expires_at = Instant{};
+  return std::ranges::count(queue_, ValveAction::kOpen, &QueuedCommand::action) > 0;
+}
+
+bool CommandSender::is_sendable(const QueuedCommand& command) const {
   return position_ == get_head() && command.id.stream == get_head().stream && can_seal(command);
 }
 
-bool CommandSender::can_seal(const Command& command) const {
-  return command.kind != MessageKind::kValve ||
+bool CommandSender::can_seal(const QueuedCommand& command) const {
+  return command.action != ValveAction::kOpen ||
          controller_clock_.is_fresh(context_.clock.get_time());
 }
 
 bool CommandSender::has_unsent_segment() const {
   const std::size_t in_flight_count = window_.get_in_flight_count();
   if (in_flight_count >= queue_.size()) return false;
-  return in_flight_count == 0 || (window_.has_room() && is_sendable(queue_.front()) &&
-                                  is_sendable(get_command(in_flight_count)));
+  if (in_flight_count == 0) return true;
+  const QueuedCommand& next = get_command(in_flight_count);
+  // After a cancelled command, the controller needs a request.
+  return window_.has_room() && is_sendable(queue_.front()) && is_sendable(next) &&
+         next.id.sequence == get_head().sequence + in_flight_count;
 }
 
 void CommandSender::settle_head(MessageState state) {
-  writes_.stage_command_state(controller_, queue_.front().id, state);
+  const QueuedCommand& head = queue_.front();
+  writes_.stage_command_state(controller_, head.id, state);
+  if (state == MessageState::kFailed && !head.may_have_arrived) {
+    writes_.stage_valve_outcome(controller_, head.id, ValveOutcome::kRefused);
+  }
+  if (unconfirmed_close_ == head.id) unconfirmed_close_.reset();
   queue_.pop_front();
 }
 
-Segment CommandSender::seal_command(const SessionKeys& keys, const Command& command) const {
+Segment CommandSender::seal_command(const SessionKeys& keys, const QueuedCommand& command) const {
   DownHeader header{SegmentType::kDownApplication, truncate_sequence(command.id.sequence),
                     context_.get_timestamp()};
   if (command.kind == MessageKind::kValve) {
@@ -139,13 +211,9 @@ Segment CommandSender::seal_command(const SessionKeys& keys, const Command& comm
   return seal_down_segment(context_.crypto, keys, header, command.id, command.payload);
 }
 
-Instant CommandSender::compute_valve_deadline(const Command& command) const {
-  // Read in this order, a pause between the two clocks makes the deadline earlier.
-  const Instant now = context_.clock.get_time();
-  const Duration remaining =
-      make_valve_status(command).expires_at - context_.wall_clock.get_wall_time();
-  if (remaining <= Duration::zero()) return Instant{};
-  return controller_clock_.get_lower_bound(now + remaining);
+Instant CommandSender::compute_valve_deadline(const QueuedCommand& command) const {
+  if (command.expires_at <= context_.clock.get_time()) return Instant{};
+  return controller_clock_.get_lower_bound(command.expires_at);
 }
 
 }  // namespace fieldmesh

@@ -10,14 +10,25 @@
 namespace fieldmesh {
 
 /// Delivers a pump's queued commands to one controller, one stream at a time.
+///
+/// An open is valid only in the boot that accepted it. A later boot cannot tell how long it was
+/// off, whether the client was told of a failure, or whether a restored backup lacks a later close.
+/// A close does not wait for its turn: every request names it until the controller confirms it.
 class CommandSender {
  public:
   CommandSender(const PumpContext& context, GroupCommit& writes, NodeId controller)
       : context_(context), writes_(writes), controller_(controller), window_(context) {}
 
   MessageId get_next_id() const { return {context_.stream, next_sequence_}; }
-  /// Takes a command that is already durable.
+  /// Takes a command from an earlier boot.
+  void restore_command(const Command& command);
+  /// Takes a new command that is durable, or is a close.
   void enqueue_command(const Command& command);
+  /// Cancels the valve commands that were never transmitted, and revokes the deadline of other
+  /// opens. Returns true if one of those may have opened the valve and no close follows it.
+  [[nodiscard]] bool cancel_valve_commands();
+  /// True if the last queued valve command is a close.
+  bool ends_with_close() const;
   std::size_t get_queued_count() const { return queue_.size(); }
   void fail_queued_commands();
 
@@ -26,6 +37,8 @@ class CommandSender {
   void start_session(Duration handshake_round_trip);
   /// `counter` is that of the segment that carried `status`.
   void handle_status(const StreamStatus& status, std::uint16_t counter, ControllerRecord& record);
+  /// Takes StreamControl::close_id.
+  void confirm_close(MessageId id);
   void reset_backoff();
 
   /// When send_next_segment() is due.
@@ -33,23 +46,39 @@ class CommandSender {
   void send_next_segment(const ControllerRecord& record);
 
  private:
+  struct QueuedCommand : Command {
+    /// Empty for an application message.
+    std::optional<ValveAction> action;
+    /// An open's deadline on the pump's boot clock.
+    Instant expires_at{};
+    bool may_have_arrived = true;
+  };
+
   MessageId get_head() const { return queue_.empty() ? get_next_id() : queue_.front().id; }
-  const Command& get_command(std::size_t index) const;
+  const QueuedCommand& get_command(std::size_t index) const;
+  /// Removes the commands with `action` that cannot have arrived. A request skips their ids.
+  void cancel_unsent_commands(ValveAction action);
+  /// Returns true if an open that may have arrived remains queued.
+  bool withdraw_opens();
+  /// True if a close waits behind other commands.
+  bool has_blocked_close() const { return unconfirmed_close_ && unconfirmed_close_ != get_head(); }
   /// True if `command` can be sent without a request and its answer first.
-  bool is_sendable(const Command& command) const;
-  /// False for a valve command whose deadline needs a new sample of the controller's clock.
-  bool can_seal(const Command& command) const;
+  bool is_sendable(const QueuedCommand& command) const;
+  /// False for an open whose deadline needs a new sample of the controller's clock.
+  bool can_seal(const QueuedCommand& command) const;
   bool has_unsent_segment() const;
   void settle_head(MessageState state);
-  Segment seal_request(const ControllerRecord& record) const;
+  Segment seal_request(const ControllerRecord& record);
   void send_segment(const Segment& segment) const;
-  Segment seal_command(const SessionKeys& keys, const Command& command) const;
-  Instant compute_valve_deadline(const Command& command) const;
+  Segment seal_command(const SessionKeys& keys, const QueuedCommand& command) const;
+  Instant compute_valve_deadline(const QueuedCommand& command) const;
 
   const PumpContext& context_;
   GroupCommit& writes_;
   NodeId controller_;
-  std::list<Command> queue_;  // Unlike a deque, it allocates nothing while empty.
+  std::list<QueuedCommand> queue_;  // Unlike a deque, it allocates nothing while empty.
+  /// The last queued close, unless the controller has applied it.
+  std::optional<MessageId> unconfirmed_close_;
   SequenceNumber next_sequence_{};
   SendWindow window_;
   Instant last_sent_at_{};

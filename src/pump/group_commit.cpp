@@ -72,9 +72,13 @@ GroupCommit::CommandUpdate* GroupCommit::stage_command(NodeId destination, Messa
 
 void GroupCommit::stage_valve_report(NodeId source, ByteView payload) {
   const auto report = parse_valve_report(payload);
-  CommandUpdate* update = report ? stage_command(source, report->command_id) : nullptr;
+  if (report) stage_valve_outcome(source, report->command_id, report->outcome);
+}
+
+void GroupCommit::stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome) {
+  CommandUpdate* update = stage_command(destination, id);
   if (!update || update->command.kind != MessageKind::kValve) return;
-  update->command.valve_outcome = report->outcome;
+  update->command.valve_outcome = outcome;
   update->command.updated_at = wall_clock_.get_wall_time();
   update->is_reported = true;
 }

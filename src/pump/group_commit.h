@@ -21,6 +21,8 @@ class GroupCommit {
   void stage_controller(NodeId id, const ControllerRecord& record);
   void stage_closed_stream(const ClosedStream& closed);
   void stage_command_state(NodeId destination, MessageId id, MessageState state);
+  /// Does nothing unless the command is of kind kValve.
+  void stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome);
   /// Discards the staged messages of revoked controllers. None of them has been acknowledged.
   void discard_revoked_messages();
 

@@ -12,9 +12,7 @@ constexpr auto kStreamTick = 16ms;
 PumpContext::PumpContext(const TransportContext& context, WallClock& host_wall_clock)
     : TransportContext(context),
       wall_clock(host_wall_clock),
-      timestamp_origin_(static_cast<std::uint32_t>(generate_u64())) {
-  start_stream();
-}
+      timestamp_origin_(static_cast<std::uint32_t>(generate_u64())) {}
 
 void PumpContext::start_stream() {
   const auto tick_count =

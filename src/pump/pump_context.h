@@ -18,8 +18,9 @@ struct PumpContext : TransportContext {
   Segment seal_control(const SessionKeys& keys, const StreamControl& control) const;
 
   WallClock& wall_clock;
-  /// The stream that new commands are appended to. It starts with the wall time, so that a
-  /// controller that has lost its disk can still tell which of two streams is the later one.
+  /// The stream that new commands are appended to. It exceeds every id on the pump's disk, so that
+  /// a controller that has lost its disk can still tell which of two streams is the later one. The
+  /// wall time in its top bits extends that order across the pump's disks.
   StreamId stream{};
 
  private:

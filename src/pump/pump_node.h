@@ -30,6 +30,11 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
       NodeId destination, const ValveCommand& command, std::string_view request_id = {}) {
     return get_transport().send_valve_command(destination, command, request_id);
   }
+  /// Cancels the queued valve commands for `destination`. An open that may have arrived is followed
+  /// by a close, and a close that may have arrived stays queued.
+  [[nodiscard]] tl::expected<void, SendError> cancel_valve_commands(NodeId destination) {
+    return get_transport().cancel_valve_commands(destination);
+  }
   /// Returns the controllers that have ever completed a handshake with this disk, ordered by id.
   std::vector<ControllerStatus> list_controllers() const {
     return get_transport().list_controllers();

@@ -138,6 +138,7 @@ void PumpSession::record_contact(const UpHeader& header, const RevocationState& 
 void PumpSession::handle_control(const UpHeader& header, ByteView payload) {
   const auto control = parse_stream_control(payload);
   if (!control) return;
+  if (control->close_id) sender_.confirm_close(*control->close_id);
   if (control->status) {
     sender_.handle_status(*control->status, header.counter, *record_);
     writes_.stage_controller(controller_, *record_);

@@ -40,6 +40,8 @@ struct Command {
   MessageState state = MessageState::kQueued;
   ValveOutcome valve_outcome = ValveOutcome::kNone;
   WallTime updated_at{};
+  /// `created_at` on the boot clock. It is not stored.
+  Instant accepted_at{};
 };
 
 /// The writes of one transaction.

@@ -12,12 +12,16 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
       writes_(context_, store, wall_clock),
       replies_(context_) {
   for (const ControllerRow& row : store.load_controllers()) {
-    get_or_create_session(row.id).restore_record(parse_controller_row(row));
+    const ControllerRecord record = parse_controller_row(row);
+    get_or_create_session(row.id).restore_record(record);
+    context_.stream = std::max(context_.stream, record.command_position.stream);
   }
   for (const Command& command : store.load_queued_commands()) {
-    get_or_create_session(command.destination).get_sender().enqueue_command(command);
+    get_or_create_session(command.destination).get_sender().restore_command(command);
     schedule_sender(command.destination, Instant{});
+    context_.stream = std::max(context_.stream, command.id.stream);
   }
+  context_.start_stream();
   handle_state_change();
 }
 
@@ -71,7 +75,23 @@ tl::expected<MessageId, SendError> PumpTransport::send_valve_command(NodeId dest
                                                                      const ValveCommand& command,
                                                                      std::string_view request_id) {
   if (!command.is_valid()) return tl::unexpected(SendError::kInvalidValveCommand);
-  return send_command(destination, MessageKind::kValve, encode_valve_command(command), request_id);
+  ValveCommand tagged = command;
+  if (!request_id.empty()) {
+    const Digest hash =
+        context_.crypto.compute_hash({to_bytes("fieldmesh/1/request-tag"), to_bytes(request_id)});
+    tagged.request_tag = RequestTag{Reader(hash).read_u64()};
+  }
+  return send_command(destination, MessageKind::kValve, encode_valve_command(tagged), request_id);
+}
+
+tl::expected<void, SendError> PumpTransport::cancel_valve_commands(NodeId destination) {
+  const auto session = sessions_.find(destination);
+  if (session == sessions_.end()) return {};
+  const bool needs_close = session->second.get_sender().cancel_valve_commands();
+  schedule_sender(destination, context_.clock.get_time());
+  if (needs_close) return send_valve_command(destination, kCloseCommand).map([](MessageId) {});
+  if (!writes_.commit_writes()) return tl::unexpected(SendError::kStorageFailure);
+  return {};
 }
 
 MessageState PumpTransport::get_message_state(NodeId destination, MessageId id) const {
@@ -113,9 +133,17 @@ tl::expected<MessageId, SendError> PumpTransport::send_command(NodeId destinatio
   if (const auto checked = context_.check_message(destination, payload); !checked) {
     return tl::unexpected(checked.error());
   }
-  if (get_queued_count() >= kMaxQueuedCommandCount) return tl::unexpected(SendError::kOutboxFull);
+  const auto valve = kind == MessageKind::kValve ? parse_valve_command(payload) : std::nullopt;
+  const bool is_close = valve && valve->action == ValveAction::kClose;
+  // A full queue still takes one close for each controller that may have an open valve.
+  const auto session = sessions_.find(destination);
+  const bool is_exempt =
+      is_close && session != sessions_.end() && !session->second.get_sender().ends_with_close();
+  if (!is_exempt && get_queued_count() >= kMaxQueuedCommandCount) {
+    return tl::unexpected(SendError::kOutboxFull);
+  }
   CommandSender& sender = get_or_create_session(destination).get_sender();
-  if (sender.get_queued_count() >= kMaxQueuedCommandsPerController) {
+  if (!is_exempt && sender.get_queued_count() >= kMaxQueuedCommandsPerController) {
     return tl::unexpected(SendError::kOutboxFull);
   }
   const WallTime now = context_.wall_clock.get_wall_time();
@@ -125,15 +153,17 @@ tl::expected<MessageId, SendError> PumpTransport::send_command(NodeId destinatio
                         .payload = Payload(payload),
                         .created_at = now,
                         .request_id = std::string(request_id),
-                        .updated_at = now};
-  if (!writes_.commit_new_command(command)) {
-    // The write may have reached the disk, or a backup of it, so its id must not be used again.
-    context_.start_stream();
-    return tl::unexpected(SendError::kStorageFailure);
+                        .updated_at = now,
+                        .accepted_at = context_.clock.get_time()};
+  const bool is_stored = writes_.commit_new_command(command);
+  if (is_stored || is_close) {
+    sender.enqueue_command(command);
+    schedule_sender(destination, context_.clock.get_time());
   }
-  sender.enqueue_command(command);
-  schedule_sender(destination, context_.clock.get_time());
-  return command.id;
+  if (is_stored) return command.id;
+  // The write may have reached the disk, or a backup of it, so its id must not be used again.
+  context_.start_stream();
+  return tl::unexpected(SendError::kStorageFailure);
 }
 
 void PumpTransport::handle_hello(NodeId origin, const SessionHello& hello) {

@@ -50,6 +50,7 @@ class PumpTransport {
   }
   [[nodiscard]] tl::expected<MessageId, SendError> send_valve_command(
       NodeId destination, const ValveCommand& command, std::string_view request_id = {});
+  [[nodiscard]] tl::expected<void, SendError> cancel_valve_commands(NodeId destination);
   MessageState get_message_state(NodeId destination, MessageId id) const;
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const {
     return store_.read_inbox(cursor);

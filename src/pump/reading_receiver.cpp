@@ -39,7 +39,7 @@ std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest&
     if (request.is_unordered) {
       bounds.ordered_end = std::min(bounds.ordered_end, first.sequence);
     } else {
-      record.opened_at = std::max(record.opened_at, context_.get_pump_time());
+      record.opened_at = std::max(get_successor(record.opened_at), context_.get_pump_time());
     }
   }
   if (is_open || !closed || first != closed->end) bounds.begin = first.sequence;

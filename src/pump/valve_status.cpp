@@ -8,8 +8,10 @@ namespace {
 ValveCommandState get_command_state(const Command& command) {
   if (command.valve_outcome == ValveOutcome::kExpired) return ValveCommandState::kExpired;
   if (command.valve_outcome == ValveOutcome::kRefused) return ValveCommandState::kRefused;
+  if (command.valve_outcome == ValveOutcome::kCancelled) return ValveCommandState::kCancelled;
+  if (command.valve_outcome == ValveOutcome::kDuplicate) return ValveCommandState::kDuplicate;
   if (command.valve_outcome != ValveOutcome::kNone) return ValveCommandState::kApplied;
-  if (command.state == MessageState::kFailed) return ValveCommandState::kRefused;
+  if (command.state == MessageState::kFailed) return ValveCommandState::kUnknown;
   if (command.state == MessageState::kAcknowledged) return ValveCommandState::kStored;
   return ValveCommandState::kQueued;
 }
@@ -17,8 +19,8 @@ ValveCommandState get_command_state(const Command& command) {
 }  // namespace
 
 std::string_view get_valve_command_state_name(ValveCommandState state) {
-  constexpr std::array<std::string_view, 5> kNames{"queued", "stored", "applied", "expired",
-                                                   "refused"};
+  constexpr std::array<std::string_view, 8> kNames{"queued",  "stored",    "applied",   "expired",
+                                                   "refused", "cancelled", "duplicate", "unknown"};
   return kNames.at(to_underlying(state));
 }
 

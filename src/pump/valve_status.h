@@ -8,12 +8,18 @@
 namespace fieldmesh {
 
 enum class ValveCommandState : std::uint8_t {
-  kQueued,   // In the pump's outbox. It may have arrived if only the acknowledgement is missing.
-  kStored,   // In the controller's inbox; its report has not arrived.
-  kApplied,  // The controller opened or closed the valve.
-  kExpired,  // It reached the controller too late and had no effect.
-  kRefused,  // The controller rejected it, or it can no longer be delivered.
+  kQueued,     // In the pump's outbox. It may have arrived if only the acknowledgement is missing.
+  kStored,     // In the controller's inbox; its report has not arrived.
+  kApplied,    // The controller opened or closed the valve.
+  kExpired,    // It reached the controller too late and had no effect.
+  kRefused,    // The controller rejected it, or it was never sent and no longer can be.
+  kCancelled,  // A client or a later close withdrew it, and it had no effect.
+  kDuplicate,  // Its request id had been handled under an earlier disk of the pump.
+  kUnknown,    // It may have arrived, but the controller can no longer say so.
 };
+
+/// A close never expires. It is overdue after this time.
+inline constexpr ValveCommand kCloseCommand{.action = ValveAction::kClose, .expiry = 2min};
 
 std::string_view get_valve_command_state_name(ValveCommandState state);
 

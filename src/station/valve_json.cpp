@@ -9,6 +9,7 @@ namespace {
 client::Json get_close_reason(ValveOutcome outcome) {
   if (outcome == ValveOutcome::kElapsed) return "duration";
   if (outcome == ValveOutcome::kInterrupted) return "restart";
+  if (outcome == ValveOutcome::kAbandoned) return "failsafe";
   return nullptr;
 }
 

@@ -64,12 +64,13 @@ def test_retry_after_a_lost_reply_finds_the_stored_command(local_mesh, run_on_no
     client.write_request("valve_open", controller=RELAY, duration_s=3600, request_id="a")
     observer = local_mesh.connect_client(PUMP)
     wait_until(lambda: observer.call_method("valve_status", controller=RELAY)["commands"])
+    local_mesh.start_nodes(RELAY)
+    controller = local_mesh.connect_client(RELAY)
+    wait_until(lambda: controller.call_method("valve_state")["open"])
     local_mesh.stop_node(PUMP)
     assert client.lines.read() == b""
 
-    local_mesh.start_nodes(PUMP, RELAY)
-    controller = local_mesh.connect_client(RELAY)
-    wait_until(lambda: controller.call_method("valve_state")["open"])
+    local_mesh.start_nodes(PUMP)
     retry = run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", "--request-id=a", "--json")
     assert json.loads(retry.stdout)["duplicate"]
     pump = local_mesh.connect_client(PUMP)
@@ -117,6 +118,36 @@ def test_expired_open_has_no_effect_and_blocks_nothing(device, local_mesh, run_o
     wait_until(lambda: get_last_command(run_on_node)["state"] == "expired")
     assert run_on_node(RELAY, "valve", "status").stdout == "closed\n"
     open_valve(run_on_node, device, "1h")
+
+
+def test_queued_open_expires_when_the_pump_restarts(device, local_mesh, run_on_node):
+    local_mesh.stop_node(RELAY)
+    run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", "--expiry=1h")
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP, RELAY)
+    wait_until(lambda: get_last_command(run_on_node)["state"] == "expired")
+    assert run_on_node(RELAY, "valve", "status").stdout == "closed\n"
+
+
+def test_close_overtakes_an_unread_inbox(local_mesh, run_on_node):
+    local_mesh.start_nodes(PUMP, RELAY)
+    pump, controller = local_mesh.connect_client(PUMP), local_mesh.connect_client(RELAY)
+    pump.call_method("valve_open", controller=RELAY, duration_s=3600)
+    for _ in range(200):
+        pump.send_message(bytes(200), RELAY)
+    wait_until(lambda: controller.call_method("valve_state")["open"])
+    run_on_node(PUMP, "valve", "close", RELAY, "--wait")
+    assert not controller.call_method("valve_state")["open"]
+    assert pump.call_method("status")["queued_message_count"] > 0
+
+
+def test_revoked_controller_closes_its_valve(local_mesh, run_on_node):
+    local_mesh.start_nodes(PUMP, RELAY, THIEF)
+    controller = local_mesh.connect_client(THIEF)
+    local_mesh.connect_client(PUMP).call_method("valve_open", controller=THIEF, duration_s=3600)
+    wait_until(lambda: controller.call_method("valve_state")["open"])
+    run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")
+    wait_until(lambda: not controller.call_method("valve_state")["open"])
 
 
 def test_actuator_turns_off_when_the_daemon_hangs_or_dies(device, local_mesh, run_on_node):

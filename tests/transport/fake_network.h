@@ -32,6 +32,7 @@ struct PathSettings {
   Duration channel_delay{};
   /// The result of find_overload_share().
   std::optional<Duration> overload_share;
+  std::optional<Instant> later_epoch_time;
   double loss_probability = 0;
   double duplicate_probability = 0;
   /// Drops the datagrams for which it returns true.
@@ -91,6 +92,9 @@ class FakeNetwork final : public Network {
   Duration get_segment_interval() const override { return 4ms; }
   Duration get_receipt_delay() const override { return path_.settings.receipt_delay; }
   Duration get_channel_delay() const override { return path_.settings.channel_delay; }
+  std::optional<Instant> get_later_epoch_time() const override {
+    return path_.settings.later_epoch_time;
+  }
   void set_controller_count(std::size_t count) override { path_.controller_count = count; }
   void report_delay() override { ++path_.delay_report_count; }
   std::optional<Duration> find_overload_share(Duration /*offer_interval*/) const override {

@@ -160,7 +160,9 @@ class TestNode final : public Clock, private Observer {
   /// Returns the next deadline on the environment's clock. Restarts after a scheduled power loss.
   Instant run_timers() {
     if (disk.flash.has_lost_power()) restart_node();
-    if constexpr (!kIsPump) transport->release_inbox(recorded_cursor_);
+    if constexpr (!kIsPump) {
+      if (reads_inbox) transport->release_inbox(recorded_cursor_);
+    }
     transport->run_timers();
     if (disk.flash.has_lost_power()) return environment_.now;
     const Instant deadline = transport->get_deadline();
@@ -182,6 +184,7 @@ class TestNode final : public Clock, private Observer {
   std::function<void(MessageNumber, MessageKind)> acknowledgement_check;
   /// The number of the first message of this boot.
   MessageNumber first_boot_number = 0;
+  bool reads_inbox = true;
   bool is_valve_open = false;
   std::size_t valve_open_count = 0;
 

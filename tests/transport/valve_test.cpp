@@ -4,8 +4,10 @@ namespace fieldmesh::test {
 namespace {
 
 struct ValveTest : SessionTest {
-  MessageId open_valve(std::chrono::seconds duration, std::chrono::seconds expiry = 60s) {
-    return pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, duration, expiry})
+  MessageId open_valve(std::chrono::seconds duration, std::chrono::seconds expiry = 60s,
+                       std::string_view request_id = {}) {
+    return pump.transport
+        ->send_valve_command(kControllerId, {ValveAction::kOpen, duration, expiry}, request_id)
         .value();
   }
   MessageId close_valve() {
@@ -78,8 +80,9 @@ TEST_F(ValveTest, ExpiredCommandBlocksNothing) {
   const MessageId expired_id = open_valve(1h, 30s);
   pump.send_messages(1);
   run_for(40s);
-  const MessageId close_id = close_valve();
   path.settings.is_reachable = true;
+  while (path.count_segments(SegmentType::kDownValve) == 0) run_for(10ms);
+  const MessageId close_id = close_valve();
   run_for(10s);
   EXPECT_EQ(controller.valve_open_count, 0);
   EXPECT_EQ(get_status(expired_id).state, ValveCommandState::kExpired);
@@ -112,17 +115,218 @@ TEST_F(ValveTest, DelayedClockSampleCannotExtendTheExpiry) {
   EXPECT_EQ(get_status(id).state, ValveCommandState::kExpired);
 }
 
-TEST_F(ValveTest, ExpiryCountsAcrossRestartsOfBothNodes) {
+TEST_F(ValveTest, ExpiryCountsAcrossARestartOfTheController) {
   path.settings.is_reachable = false;
   const MessageId expired_id = open_valve(1h, 30s);
   const MessageId valid_id = open_valve(1h, 60s);
   run_for(40s);
-  pump.restart_node();
   controller.restart_node();
   path.settings.is_reachable = true;
   run_for(10s);
   EXPECT_EQ(get_status(expired_id).state, ValveCommandState::kExpired);
   EXPECT_EQ(get_status(valid_id).state, ValveCommandState::kApplied);
+}
+
+TEST_F(ValveTest, WallClockStepsChangeNoExpiry) {
+  for (const std::chrono::hours step : {-500'000h, 500'000h, 87'600h, -87'600h}) {
+    path.settings.is_reachable = false;
+    const MessageId close_id = close_valve();
+    const MessageId expired_id = open_valve(1h, 30s);
+    const MessageId valid_id = open_valve(1h, 3min);
+    environment.wall_origin += step;
+    run_for(2min);
+    path.settings.is_reachable = true;
+    run_for(20s);
+    EXPECT_EQ(get_status(close_id).state, ValveCommandState::kApplied);
+    EXPECT_EQ(get_status(expired_id).state, ValveCommandState::kExpired);
+    EXPECT_EQ(get_status(valid_id).state, ValveCommandState::kApplied);
+  }
+}
+
+TEST_F(ValveTest, StreamIdsGrowWhenThePumpBootsIn1970) {
+  const MessageId open_id = open_valve(1h);
+  run_for(1s);
+  environment.wall_origin = {};
+  pump.restart_node();
+  EXPECT_GT(close_valve(), open_id);
+}
+
+TEST_F(ValveTest, OpenInARestoredBackupDoesNotRun) {
+  path.settings.is_reachable = false;
+  const MessageId id = open_valve(1h, 1h);
+  const Disk backup = pump.disk;
+  close_valve();
+  pump.restart_node(backup);
+  path.settings.is_reachable = true;
+  run_for(20s);
+  EXPECT_EQ(controller.valve_open_count, 0);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kExpired);
+}
+
+TEST_F(ValveTest, ValveClosesWhenThePumpLosesTheDiskThatHeldTheClose) {
+  const Disk backup = pump.disk;
+  for (const Disk& replacement : {backup, Disk{}}) {
+    open_valve(1h, 5min);
+    run_for(2min);
+    ASSERT_TRUE(controller.is_valve_open);
+    close_valve();
+    pump.restart_node(replacement);
+    run_for(2min);
+    EXPECT_FALSE(controller.is_valve_open);
+  }
+}
+
+TEST_F(ValveTest, OpenFromARestoredDiskOutlastsTheRefill) {
+  const Disk backup = pump.disk;
+  controller.send_messages(50);
+  run_for(1min);
+  pump.restart_node(backup);
+  open_valve(1h);
+  run_for(5min);
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 50));
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
+TEST_F(ValveTest, RetriedRequestRunsOnceAcrossPumpDisks) {
+  open_valve(10s, 5min, "monday");
+  run_for(1min);
+  controller.restart_node();
+  pump.restart_node(Disk{});
+  const MessageId retry_id = open_valve(10s, 5min, "monday");
+  run_for(2min);
+  EXPECT_EQ(controller.valve_open_count, 1);
+  EXPECT_EQ(get_status(retry_id).state, ValveCommandState::kDuplicate);
+  open_valve(10s, 5min, "tuesday");
+  run_for(5s);
+  EXPECT_EQ(controller.valve_open_count, 2);
+}
+
+TEST_F(ValveTest, ControllerRemembersTheLast16Requests) {
+  for (std::size_t count = 0; count < kInboxMarkCount; ++count) {
+    pump.restart_node();  // Each stream lengthens the checkpoints that share the log.
+    close_valve();
+    run_for(5s);
+  }
+  constexpr int kRememberedCount = 16;
+  for (int index = 0; index < 4 * kRememberedCount; ++index) {
+    pump.restart_node(Disk{});
+    open_valve(1s, 5min, std::to_string(index));
+    run_for(100s);
+    if (index < kRememberedCount) continue;
+    const Disk controller_disk = controller.disk;
+    const MessageId id = open_valve(1s, 5min, std::to_string(index + 1 - kRememberedCount));
+    run_for(10s);
+    ASSERT_EQ(get_status(id).state, ValveCommandState::kDuplicate) << index;
+    controller.restart_node(controller_disk);
+  }
+}
+
+TEST_F(ValveTest, CloseOvertakesAFullInboxAndAFullQueue) {
+  controller.reads_inbox = false;
+  open_valve(1h);
+  for (int round = 0; round < 2; ++round) {
+    while (pump.send_message()) {
+    }
+    run_for(2min);
+  }
+  ASSERT_TRUE(controller.is_valve_open);
+  const MessageId id = close_valve();
+  run_for(1s);
+  EXPECT_FALSE(controller.is_valve_open);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
+
+  controller.reads_inbox = true;
+  run_for(5min);
+  EXPECT_EQ(pump.acknowledged.size(), pump.accepted.size());
+  const std::vector<Datagram> recording = path.history;
+  open_valve(1h);
+  run_for(1s);
+  for (const Datagram& datagram : recording) deliver_datagram(datagram);
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
+TEST_F(ValveTest, CloseNeedsNoWriteOnTheController) {
+  for (const bool restarts_pump : {false, true}) {
+    controller.disk.flash.inject_io_errors(0, 0);
+    open_valve(1h);
+    run_for(30s);
+    ASSERT_TRUE(controller.is_valve_open);
+    controller.disk.flash.inject_io_errors(0, UINT32_MAX);
+    if (restarts_pump) pump.restart_node();
+    const MessageId id = close_valve();
+    run_for(1s);
+    EXPECT_FALSE(controller.is_valve_open);
+    EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
+  }
+}
+
+TEST_F(ValveTest, CloseNeedsNoWriteOnThePump) {
+  open_valve(1h);
+  run_for(5s);
+  pump.disk.pump_store.set_disk_full(true);
+  std::ignore = pump.transport->send_valve_command(kControllerId, kCloseCommand);
+  run_for(1s);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(ValveTest, CloseSupersedesQueuedOpens) {
+  path.settings.drop_filter = drop_all;
+  const MessageId sent_id = open_valve(1h);
+  run_for(1s);
+  path.settings = {.is_reachable = false};
+  pump.send_messages(1);
+  const MessageId unsent_id = open_valve(1h);
+  pump.send_messages(1);
+  const MessageId close_id = close_valve();
+  path.settings.is_reachable = true;
+  run_for(5s);
+  EXPECT_EQ(controller.valve_open_count, 0);
+  EXPECT_EQ(get_status(sent_id).state, ValveCommandState::kCancelled);
+  EXPECT_EQ(get_status(unsent_id).state, ValveCommandState::kCancelled);
+  EXPECT_EQ(get_status(close_id).state, ValveCommandState::kApplied);
+  EXPECT_EQ(controller.read_numbers(), make_numbers(0, 2));
+}
+
+TEST_F(ValveTest, CancelRemovesUnsentCommandsAndClosesAfterASentOpen) {
+  const MessageId close_id = close_valve();
+  const MessageId open_id = open_valve(1h);
+  ASSERT_TRUE(pump.transport->cancel_valve_commands(kControllerId));
+  EXPECT_EQ(pump.transport->get_queued_count(), 0);
+  EXPECT_EQ(get_status(close_id).state, ValveCommandState::kCancelled);
+  EXPECT_EQ(get_status(open_id).state, ValveCommandState::kCancelled);
+
+  open_valve(1s);
+  run_for(5s);
+  path.settings.drop_filter = drop_upward;
+  open_valve(1h);
+  run_for(1s);
+  ASSERT_TRUE(controller.is_valve_open);
+  ASSERT_TRUE(pump.transport->cancel_valve_commands(kControllerId));
+  path.settings.drop_filter = nullptr;
+  run_for(1s);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(ValveTest, OutcomeOfASentOpenIsUnknownAfterARevocation) {
+  path.settings.drop_filter = drop_upward;
+  const MessageId id = open_valve(1h);
+  run_for(1s);
+  revoke_node(kControllerId);
+  run_for(1s);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
+}
+
+TEST_F(ValveTest, LaterEpochClosesTheValveOnlyIfThePumpIsSilent) {
+  const MessageId id = open_valve(1h);
+  for (const bool is_reachable : {true, false}) {
+    run_for(5s);
+    path.settings = {.is_reachable = is_reachable, .later_epoch_time = controller.get_time()};
+    run_for(kExclusionTimeout + 1s);
+    EXPECT_EQ(controller.is_valve_open, is_reachable);
+  }
+  path.settings.is_reachable = true;
+  run_for(20s);
+  EXPECT_EQ(get_status(id).outcome, ValveOutcome::kAbandoned);
 }
 
 TEST_F(ValveTest, ShortExpiryWorksInAnOldSession) {

@@ -17,6 +17,7 @@ constexpr unsigned kResponseWeight = 200;
 void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& received) {
   const auto beacon = parse_beacon(frame);
   if (!beacon) return environment_.count_drop(DropReason::kMalformed);
+  if (links_.keys.has_key() && compare_epoch(*beacon) > 0) later_epoch_at_ = received.received_at;
   // The previous state's keys do not count, because the thief holds them.
   const bool is_authentic = std::ranges::any_of(links_.keys.current, [&](const EpochKey& key) {
     return verify_beacon(environment_.crypto, key, frame);

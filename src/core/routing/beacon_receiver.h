@@ -23,6 +23,8 @@ class BeaconReceiver {
 
   /// The caller has checked that the source is not revoked.
   void handle_beacon(const Frame& frame, const ReceivedFrame& received);
+  /// As in Network.
+  std::optional<Instant> get_later_epoch_time() const { return later_epoch_at_; }
 
  private:
   /// Returns what `beacon` shows that this node lacks. `sender` is null without a session.
@@ -46,6 +48,7 @@ class BeaconReceiver {
   LinkProber& prober_;
   Router& router_;
   const RouteTable& routes_;
+  std::optional<Instant> later_epoch_at_;
 };
 
 }  // namespace fieldmesh

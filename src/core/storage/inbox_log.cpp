@@ -194,6 +194,18 @@ std::optional<InboxMessage> InboxLog::read_message_after(InboxCursor cursor) con
                   find_message_after(application_log_, cursor), is_earlier);
 }
 
+bool InboxLog::has_valve_message(ByteView suffix) const {
+  LogPosition position = 0;
+  while (const auto message = scan_messages(control_log_, position, InboxCursor{0})) {
+    const ByteView payload = message->payload;
+    if (payload.size() >= suffix.size() &&
+        std::ranges::equal(payload.last(suffix.size()), suffix)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void InboxLog::release_messages(InboxCursor cursor) {
   released_cursor_ = std::clamp(cursor, released_cursor_, checkpoint_.last_cursor);
   evict_oldest_pages();

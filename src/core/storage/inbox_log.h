@@ -38,6 +38,7 @@ class InboxLog {
   [[nodiscard]] bool append_message(NodeId source, MessageId id, MessageKind kind,
                                     ByteView payload);
   std::optional<InboxMessage> read_message_after(InboxCursor cursor) const;
+  bool has_valve_message(ByteView suffix) const;
   void release_messages(InboxCursor cursor);
   [[nodiscard]] bool wipe_failed_appends() {
     return control_log_.wipe_failed_append() && application_log_.wipe_failed_append();

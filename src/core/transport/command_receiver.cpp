@@ -28,18 +28,30 @@ void CommandReceiver::handle_request(const StreamRequest& request, std::uint32_t
   is_status_due_ = true;
 }
 
+void CommandReceiver::handle_close(MessageId id, const StreamRequest& request) {
+  // Any open moves the position, so a delayed or replayed request cannot end a later opening.
+  if (request.expected_position != get_position()) return;
+  valve_.apply_close(id);
+  is_status_due_ = true;
+}
+
 void CommandReceiver::handle_message(const DownHeader& header, MessageId id,
                                      const Payload& payload) {
   const MessageId position = get_position();
-  if (id > position || (id == position && !store_message(header, id, payload))) return;
+  const std::optional<MessageId> unstored_close = valve_.get_unstored_close();
+  if (id > position || (id == position && !store_message(header, id, payload))) {
+    is_status_due_ |= valve_.get_unstored_close() != unstored_close;
+    return;
+  }
   echo_ = header.timestamp;
   is_status_due_ = true;
 }
 
-StreamStatus CommandReceiver::take_status() {
+StreamControl CommandReceiver::take_status() {
   is_status_due_ = false;
-  return {get_position(), std::exchange(echo_, 0), context_.clock.get_time(),
-          std::exchange(closed_end_, std::nullopt)};
+  const StreamStatus status{get_position(), std::exchange(echo_, 0), context_.clock.get_time(),
+                            std::exchange(closed_end_, std::nullopt)};
+  return {.status = status, .close_id = valve_.get_unstored_close()};
 }
 
 std::optional<MessageId> CommandReceiver::find_closed_end(const StreamRequest& request) const {

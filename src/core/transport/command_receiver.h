@@ -17,12 +17,14 @@ class CommandReceiver {
   MessageId get_position() const;
   /// `timestamp` is echoed in the next status.
   void handle_request(const StreamRequest& request, std::uint32_t timestamp);
+  /// Takes StreamControl::close_id, before the `request` that it came with is handled.
+  void handle_close(MessageId id, const StreamRequest& request);
   /// Takes an authenticated message of the open stream.
   void handle_message(const DownHeader& header, MessageId id, const Payload& payload);
 
   bool is_status_due() const { return is_status_due_; }
-  /// Returns the status for the caller to send.
-  StreamStatus take_status();
+  /// Returns the status, and any close that it does not acknowledge, for the caller to send.
+  StreamControl take_status();
 
  private:
   /// Returns the end of the requested stream if it is closed, or may have been.

@@ -43,12 +43,15 @@ void ControllerTransport::handle_receipt(NodeId origin, const Receipt& receipt) 
   if (!session_.is_open() || origin != context_.identity.pump_id) return;
   const auto content =
       open_receipt(context_.crypto, session_.get_keys(), outbox_.get_head(), receipt);
-  if (content) sender_.handle_receipt(*content);
+  if (!content) return;
+  exclusion_.clear_suspicion(context_.clock.get_time());
+  sender_.handle_receipt(*content);
 }
 
 void ControllerTransport::handle_state_change() {
   session_.record_state();
   const Instant now = context_.clock.get_time();
+  exclusion_.clear_suspicion(now);
   // The pump may have skipped a state that lasted briefly, and then cannot open its segments.
   if (now - std::exchange(state_changed_at_, now) < kMaxTransientStateTime) sender_.suspect_loss();
   const Epoch epoch = context_.revocations.get_state().epoch;
@@ -66,6 +69,7 @@ void ControllerTransport::apply_revocations() {
 }
 
 void ControllerTransport::run_timers() {
+  check_exclusion();
   valve_.run_timers();
   track_reachability();
   if (outbox_.get_backlog_count() > 0) session_.expedite_hello();
@@ -75,8 +79,8 @@ void ControllerTransport::run_timers() {
 
 Instant ControllerTransport::get_deadline() const {
   if (is_pump_reachable() == unreachable_since_.has_value()) return Instant{};
-  return std::min(
-      {valve_.get_deadline(), get_send_deadline(), next_maintenance_at_.value_or(kNever)});
+  return std::min({valve_.get_deadline(), exclusion_.get_deadline(), get_send_deadline(),
+                   next_maintenance_at_.value_or(kNever)});
 }
 
 tl::expected<MessageId, SendError> ControllerTransport::send_message(NodeId destination,
@@ -120,6 +124,16 @@ void ControllerTransport::track_reachability() {
   sender_.handle_route_restored();
 }
 
+void ControllerTransport::check_exclusion() {
+  const Instant now = context_.clock.get_time();
+  if (exclusion_.is_excluded(now)) valve_.abandon_opening();
+  if (!valve_.get_close_time()) return exclusion_.clear_suspicion(now);
+  exclusion_.record_later_epoch(context_.network.get_later_epoch_time());
+  if (exclusion_.take_probe(now) && session_.is_open()) {
+    session_.send_segment(SegmentType::kProbe, outbox_.get_head(), {});
+  }
+}
+
 void ControllerTransport::maintain_store() {
   if (next_maintenance_at_ > context_.clock.get_time()) return;
   next_maintenance_at_.reset();
@@ -139,7 +153,7 @@ void ControllerTransport::send_next_segment() {
     session_.send_hello();
   } else if (receiver_.is_status_due() && !sender_.is_request_due()) {
     session_.send_segment(SegmentType::kUpControl, {},
-                          encode_stream_control({.status = receiver_.take_status()}));
+                          encode_stream_control(receiver_.take_status()));
   } else {
     sender_.send_next_segment();
   }
@@ -163,10 +177,14 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
   }
   const auto payload = open_down_segment(context_.crypto, session_.get_keys(), id, segment);
   if (!payload) return;
+  exclusion_.clear_suspicion(context_.clock.get_time());
   if (!is_control) return receiver_.handle_message(header, id, *payload);
 
   const auto control = parse_stream_control(*payload);
   if (!control) return;
+  if (control->request && control->close_id) {
+    receiver_.handle_close(*control->close_id, *control->request);
+  }
   if (control->request) receiver_.handle_request(*control->request, header.timestamp);
   if (control->status) sender_.handle_status(*control->status);
 }

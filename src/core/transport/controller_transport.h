@@ -5,6 +5,7 @@
 #include "core/transport/controller_session.h"
 #include "core/transport/outbox.h"
 #include "core/transport/outbox_sender.h"
+#include "core/valve/exclusion_detector.h"
 #include "core/valve/valve.h"
 
 namespace fieldmesh {
@@ -47,6 +48,7 @@ class ControllerTransport {
   void apply_revocations();
   bool is_pump_reachable() const;
   void track_reachability();
+  void check_exclusion();
   void maintain_store();
   Instant get_send_deadline() const;
   void send_next_segment();
@@ -58,6 +60,7 @@ class ControllerTransport {
   ControllerSession session_;
   Outbox outbox_;
   Valve valve_;
+  ExclusionDetector exclusion_;
   CommandReceiver receiver_;
   OutboxSender sender_;
   /// This controller or its pump is revoked.

@@ -34,6 +34,8 @@ struct MessageId {
 enum class PumpTime : std::uint64_t {};
 inline constexpr Duration kPumpTimeTick = 4ms;
 
+constexpr PumpTime get_successor(PumpTime time) { return PumpTime{to_underlying(time) + 1}; }
+
 /// Selects the consumer at the destination. All kinds share one stream.
 enum class MessageKind : std::uint8_t {
   kApplication = 0,

@@ -76,6 +76,8 @@ class MessageStore {
   /// Does not read flash.
   virtual InboxCursor get_last_inbox_cursor() const = 0;
 
+  /// True if the inbox still holds a valve message whose payload ends with `suffix`.
+  virtual bool has_valve_message(ByteView suffix) const = 0;
   virtual const ValveRecord& get_valve_record() const = 0;
   [[nodiscard]] virtual bool save_valve_record(const ValveRecord& record) = 0;
 

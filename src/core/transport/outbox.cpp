@@ -45,13 +45,12 @@ bool Outbox::is_head_ordered() const {
   if (head_.sequence >= ordered_begin_) return true;
   // Boots do not overlap, so one that ran after the pump opened a stream is later than that stream.
   const auto message = store_.read_outbox(head_.sequence);
-  return message && message->boot_time > pump_opened_at_;
+  return message && message->boot_time == session_time_;
 }
 
 void Outbox::start_session(const SessionOffer& offer) {
   const MessageId last_stored = offer.last_stored;
-  session_time_ = offer.time;
-  pump_opened_at_ = offer.opened_at;
+  session_time_ = get_successor(offer.opened_at);
   ordered_begin_ = last_stored == MessageId{}
                        ? SequenceNumber{}
                        : std::min(find_in_stream(last_stored).value_or(end_at_boot_), end_at_boot_);

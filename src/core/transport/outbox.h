@@ -54,9 +54,8 @@ class Outbox {
   MessageId head_;
   /// The messages from here on are known to follow the pump's last ordered message.
   SequenceNumber ordered_begin_{};
-  /// SessionOffer::time and SessionOffer::opened_at.
+  /// Just after SessionOffer::opened_at. Only equality is tested, so the pump's clock may be wrong.
   PumpTime session_time_{};
-  PumpTime pump_opened_at_{};
 };
 
 }  // namespace fieldmesh

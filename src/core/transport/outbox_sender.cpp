@@ -159,7 +159,9 @@ void OutboxSender::send_request(SegmentPriority priority) {
                               .expected_position = pump_position_,
                               .is_unordered = !outbox_.is_head_ordered()};
   request_accepts_receipt_ = outbox_.get_backlog_count() == 0;
-  const StreamControl control{receiver_.take_status(), request, request_accepts_receipt_};
+  StreamControl control = receiver_.take_status();
+  control.request = request;
+  control.accepts_receipt = request_accepts_receipt_;
   session_.send_segment(SegmentType::kUpControl, {}, encode_stream_control(control), priority);
 }
 

@@ -11,6 +11,7 @@ constexpr std::uint8_t kHasRequest = 0x04;
 constexpr std::uint8_t kHasAnchor = 0x08;
 constexpr std::uint8_t kAcceptsReceipt = 0x10;
 constexpr std::uint8_t kIsUnordered = 0x20;
+constexpr std::uint8_t kHasCloseId = 0x40;
 
 }  // namespace
 
@@ -63,6 +64,10 @@ Payload encode_stream_control(const StreamControl& control) {
       writer.write_u64(to_underlying(*request->anchor));
     }
   }
+  if (control.close_id) {
+    flags |= kHasCloseId;
+    writer.write_bytes(encode_message_id(*control.close_id));
+  }
   return bytes;
 }
 
@@ -83,6 +88,7 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
     control.request->is_unordered = (flags & kIsUnordered) != 0;
     if (flags & kHasAnchor) control.request->anchor = StreamId{reader.read_u64()};
   }
+  if (flags & kHasCloseId) control.close_id = read_message_id(reader);
   if (!reader.is_complete()) return std::nullopt;
   return control;
 }

@@ -67,6 +67,10 @@ struct StreamControl {
   std::optional<StreamRequest> request;
   /// No message waits for the request, so a pump may confirm it with a receipt, which is cheaper.
   bool accepts_receipt = false;
+  /// With a pump's request: a queued close, which the controller applies ahead of the stream if it
+  /// is at the expected position. With a controller's status: a close that it has applied but not
+  /// stored.
+  std::optional<MessageId> close_id;
 };
 
 Payload encode_stream_control(const StreamControl& control);

@@ -16,26 +16,40 @@ Valve::Valve(const TransportContext& context, MessageStore& store, Outbox& outbo
       progress_(parse_progress(store.get_valve_record())) {}
 
 bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
-  const Instant now = context_.clock.get_time();
   const auto command = parse_valve_command(payload);
   ValveReport report{.command_id = id, .outcome = ValveOutcome::kRefused};
-  if (command) {
-    report.action = command->action;
-    report.outcome = now < deadline ? ValveOutcome::kApplied : ValveOutcome::kExpired;
+  if (command && command->action == ValveAction::kClose) {
+    apply_close(id);
+    report.outcome = ValveOutcome::kApplied;
+  } else if (command) {
+    report = {id, ValveAction::kOpen, judge_open(id, *command, deadline), command->request_tag};
   }
+  const Instant now = context_.clock.get_time();
   if (!store_.append_inbox(context_.identity.pump_id, id, MessageKind::kValve,
                            encode_valve_report(report))) {
     return false;
   }
   report_deadline_ = now;
-  if (report.outcome != ValveOutcome::kApplied) return true;
-  if (command->action == ValveAction::kOpen) {
+  if (unstored_close_ == id) unstored_close_.reset();
+  if (command && report.action == ValveAction::kOpen && report.outcome == ValveOutcome::kApplied) {
     opened_by_ = id;
+    first_queued_at_open_ = store_.get_outbox_range().first_queued;
+    opening_end_ = ValveOutcome::kNone;
     set_close_time(now + command->duration);
-  } else {
-    set_close_time(std::nullopt);
   }
   return true;
+}
+
+void Valve::apply_close(MessageId id) {
+  unstored_close_ = id;
+  set_close_time(std::nullopt);
+}
+
+void Valve::end_opening(ValveOutcome outcome) {
+  if (!close_at_) return;
+  opening_end_ = outcome;
+  set_close_time(std::nullopt);
+  report_deadline_ = context_.clock.get_time();
 }
 
 void Valve::disable_valve() {
@@ -44,9 +58,10 @@ void Valve::disable_valve() {
 }
 
 void Valve::run_timers() {
+  if (close_at_ && has_pump_lost_disk()) abandon_opening();
   const Instant now = context_.clock.get_time();
   if (now < get_deadline()) return;
-  if (close_at_ && now >= *close_at_) set_close_time(std::nullopt);
+  if (close_at_ && now >= *close_at_) end_opening(ValveOutcome::kElapsed);
   report_deadline_ = queue_reports() ? kNever : now + kValveReportRetryInterval;
 }
 
@@ -56,6 +71,23 @@ Valve::ReportProgress Valve::parse_progress(ByteView record) {
   ReportProgress progress{InboxCursor{reader.read_u64()}};
   if (reader.get_remaining_size() > 0) progress.open_command = read_message_id(reader);
   return progress;
+}
+
+ValveOutcome Valve::judge_open(MessageId id, const ValveCommand& command, Instant deadline) const {
+  // The pump deduplicates requests too, but only on one disk.
+  if (command.request_tag != RequestTag{} &&
+      store_.has_valve_message(encode_request_tag(command.request_tag))) {
+    return ValveOutcome::kDuplicate;
+  }
+  if (unstored_close_ && unstored_close_->stream == id.stream && id < *unstored_close_) {
+    return ValveOutcome::kCancelled;
+  }
+  return context_.clock.get_time() < deadline ? ValveOutcome::kApplied : ValveOutcome::kExpired;
+}
+
+bool Valve::has_pump_lost_disk() const {
+  return outbox_.get_backlog_count() > outbox_.get_queued_count() &&
+         store_.get_outbox_range().first_queued > first_queued_at_open_;
 }
 
 void Valve::set_close_time(std::optional<Instant> close_at) {
@@ -80,7 +112,8 @@ bool Valve::queue_reports() {
   }
   if (close_at_ || !progress_.open_command) return true;
   const ValveOutcome outcome =
-      progress_.open_command == opened_by_ ? ValveOutcome::kElapsed : ValveOutcome::kInterrupted;
+      progress_.open_command == opened_by_ ? opening_end_ : ValveOutcome::kInterrupted;
+  if (outcome == ValveOutcome::kNone) return true;
   return queue_report({*progress_.open_command, ValveAction::kOpen, outcome}, {progress_.cursor});
 }
 

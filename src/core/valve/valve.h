@@ -1,5 +1,6 @@
 // A controller's valve. It opens only for a limited time and only in the boot that received the
-// command: without a wall clock, a controller cannot tell how long a restart took.
+// command: without a wall clock, a controller cannot tell how long a restart took. Opening needs a
+// successful write. Closing needs none, and has no deadline.
 #pragma once
 
 #include <optional>
@@ -16,9 +17,15 @@ class Valve {
   /// Returns when the valve closes, or nullopt if it is closed.
   std::optional<Instant> get_close_time() const { return close_at_; }
 
-  /// Appends the outcome of the command `payload` to the inbox, then acts on it. Returns false,
-  /// having done nothing, if the write fails.
+  /// Appends the outcome of the command `payload` to the inbox, and acts on it. Returns false
+  /// if the write fails, in which case only a close has taken effect.
   [[nodiscard]] bool store_command(MessageId id, ByteView payload, Instant deadline);
+  /// Closes the valve for the command `id`, and cancels the opens before it in its stream.
+  void apply_close(MessageId id);
+  /// The argument of the last apply_close(), until that command is in the inbox.
+  std::optional<MessageId> get_unstored_close() const { return unstored_close_; }
+  /// Closes the valve because a close may have been lost, or can no longer arrive.
+  void abandon_opening() { end_opening(ValveOutcome::kAbandoned); }
   /// The controller or its pump is revoked: closes the valve and stops reporting.
   void disable_valve();
 
@@ -35,6 +42,10 @@ class Valve {
   };
 
   static ReportProgress parse_progress(ByteView record);
+  ValveOutcome judge_open(MessageId id, const ValveCommand& command, Instant deadline) const;
+  /// True if the pump has lost messages that it acknowledged while the valve was open.
+  bool has_pump_lost_disk() const;
+  void end_opening(ValveOutcome outcome);
   void set_close_time(std::optional<Instant> close_at);
   /// Returns false if a write failed and reports remain.
   [[nodiscard]] bool queue_reports();
@@ -46,6 +57,11 @@ class Valve {
   std::optional<Instant> close_at_;
   /// The last command that opened the valve in this boot.
   std::optional<MessageId> opened_by_;
+  /// OutboxRange::first_queued at that command.
+  SequenceNumber first_queued_at_open_{};
+  /// How that opening has ended; kNone if it has not, or if a close command has ended it.
+  ValveOutcome opening_end_ = ValveOutcome::kNone;
+  std::optional<MessageId> unstored_close_;
   ReportProgress progress_;
   Instant report_deadline_{};
 };

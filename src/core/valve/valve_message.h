@@ -14,18 +14,28 @@ enum class ValveAction : std::uint8_t { kClose = 0, kOpen = 1 };
 enum class ValveOutcome : std::uint8_t {
   kNone = 0,
   kApplied = 1,
-  kExpired = 2,      // It arrived after its expiry.
+  kExpired = 2,      // An open that arrived after its deadline.
   kRefused = 3,      // It was malformed, or its duration was out of range.
   kElapsed = 4,      // An applied open, after which the valve closed at the end of the duration.
   kInterrupted = 5,  // An applied open, after which the valve closed because of a restart.
+  kAbandoned = 6,    // An applied open, which Valve::abandon_opening() ended.
+  kCancelled = 7,    // Withdrawn by a client, or an open that a later close has overtaken.
+  kDuplicate = 8,    // An open whose request id the controller had already handled.
 };
+
+/// A hash of the client's request id, or 0 if there is none.
+enum class RequestTag : std::uint64_t {};
+
+/// The last field of a command and of a report.
+ByteBuffer<8> encode_request_tag(RequestTag tag);
 
 struct ValveCommand {
   ValveAction action = ValveAction::kClose;
   /// How long the valve stays open after the command is applied; zero for kClose.
   std::chrono::seconds duration{};
-  /// The command expires this long after the pump accepted it.
+  /// An open expires this long after the pump accepted it. A close is then only overdue.
   std::chrono::seconds expiry{};
+  RequestTag request_tag{};
 
   /// True if `expiry`, and for kOpen `duration`, are between 1 s and their limits.
   bool is_valid() const;
@@ -41,6 +51,7 @@ struct ValveReport {
   MessageId command_id;
   ValveAction action = ValveAction::kClose;
   ValveOutcome outcome = ValveOutcome::kNone;
+  RequestTag request_tag{};
 };
 
 Payload encode_valve_report(const ValveReport& report);

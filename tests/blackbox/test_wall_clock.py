@@ -1,0 +1,105 @@
+"""A pump whose wall clock is wrong, by libfaketime. Its monotonic clock stays correct."""
+
+import os
+import time
+from pathlib import Path
+from unittest.mock import patch
+
+import pytest
+from local_mesh import PUMP, RELAY, wait_until
+
+DAY_S = 86_400
+
+
+class FakeClock:
+    """The wall clock of the processes that start_pump() and start_server() start."""
+
+    def __init__(self, station):
+        self.station = station
+        self.path = station.mesh.directory / "faketime"
+        self.set_offset(0)
+        self.environment = {
+            "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+            "FAKETIME_TIMESTAMP_FILE": str(self.path),
+            "FAKETIME_NO_CACHE": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "NO_FAKE_STAT": "1",
+        }
+
+    def set_offset(self, offset_s):
+        self.path.with_suffix(".new").write_text(f"{round(offset_s):+}\n")
+        self.path.with_suffix(".new").replace(self.path)
+
+    def reset_to_1970(self):
+        self.set_offset(DAY_S - time.time())
+
+    def start_pump(self):
+        self.station.mesh.stop_node(PUMP)
+        with patch.dict(os.environ, self.environment):
+            self.station.mesh.start_nodes(PUMP)
+
+    def start_server(self, *options):
+        with patch.dict(os.environ, self.environment):
+            self.station.start_server(*options)
+
+
+@pytest.fixture
+def clock(station):
+    return FakeClock(station)
+
+
+def test_close_queued_in_1970_is_applied_after_the_correction(
+    clock, station, local_mesh, run_on_node
+):
+    clock.reset_to_1970()
+    clock.start_pump()
+    clock.start_server()
+    assert "1970" in station.get_alarms()["clock_wrong"]
+    run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", "--wait")
+    local_mesh.medium.kill()
+    local_mesh.medium.wait()
+    run_on_node(PUMP, "valve", "close", RELAY)
+    clock.set_offset(0)
+    local_mesh.start_medium()
+    wait_until(lambda: station.get_valve_commands()[0]["state"] == "applied")
+    assert run_on_node(RELAY, "valve", "status").stdout == "closed\n"
+
+
+def test_clock_that_is_set_back_extends_no_expiry(clock, station, local_mesh, run_on_node):
+    clock.start_pump()
+    clock.start_server()
+    assert "clock_wrong" not in station.get_alarms()
+    local_mesh.stop_node(RELAY)
+    path = f"controllers/{RELAY}/valve"
+    station.post_json(path, action="open", duration_s=3600, expiry_s=1)
+    clock.set_offset(-3600)
+    assert "clock_wrong" in station.get_alarms()
+    station.post_json(path, 400, action="open", duration_s=60, expires_us=time.time_ns() // 1000)
+    time.sleep(1)
+    local_mesh.start_nodes(RELAY)
+    wait_until(lambda: station.get_valve_commands()[0]["state"] == "expired")
+    assert run_on_node(RELAY, "valve", "status").stdout == "closed\n"
+
+
+def test_clock_ten_years_ahead_deletes_nothing_early(clock, station):
+    station.insert_old_readings(1000, interval_s=600)
+    clock.set_offset(3650 * DAY_S)
+    clock.start_pump()
+    station.deliver_readings(b"future")
+    clock.start_server("--retain-days=6")
+    wait_until(lambda: not station.get_reading_texts("before=130"))
+    assert "clock_wrong" in station.get_alarms()
+    station.stop_server()
+    assert station.run_command("export").stdout.count("\n") == 1 + 872
+
+
+def test_readings_dated_1970_are_not_taken_for_old(clock, station):
+    clock.reset_to_1970()
+    clock.start_pump()
+    station.deliver_readings(b"undated")
+    clock.set_offset(0)
+    station.deliver_readings(b"dated")
+    station.start_server("--retain-days=90")
+    station.run_command("prune", "--before=2021-01-01", "--yes")
+    assert station.get_reading_texts() == ["undated", "dated"]
+    assert "1970" in station.get_alarms()["clock_wrong"]
