@@ -13,19 +13,19 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       client_(client),
       links_(environment_, platform.radio, *this),
       confirmer_(links_),
-      handshake_(environment_, links_.neighbors, links_.transmitter),
+      handshake_(environment_, links_.neighbors, links_.duty_cycle, links_.transmitter),
       keeper_(environment_, platform.flash, revocations, links_, *this),
       order_fetcher_(environment_, links_, keeper_),
-      reconciler_(environment_, links_, handshake_, keeper_, order_fetcher_),
-      link_prober_(environment_, links_, handshake_, reconciler_, order_fetcher_),
-      order_server_(environment_, links_, keeper_, reconciler_),
+      reconciler_(environment_, links_, monitor_, keeper_, order_fetcher_),
+      monitor_(environment_, links_, handshake_, reconciler_),
+      link_prober_(environment_, links_, handshake_, monitor_, order_fetcher_),
+      order_server_(environment_, links_, keeper_, monitor_),
       order_notifier_(environment_, links_),
       order_broadcaster_(environment_, links_, keeper_, order_fetcher_),
-      key_spreader_(environment_, links_, keeper_, reconciler_, link_prober_, order_broadcaster_),
+      key_spreader_(environment_, links_, keeper_, monitor_, link_prober_, order_broadcaster_),
       advertiser_(environment_, links_, revocations, routes_),
       router_(environment_, links_, revocations, routes_, advertiser_),
-      beacon_receiver_(environment_, links_, handshake_, reconciler_, link_prober_, router_,
-                       routes_),
+      beacon_receiver_(environment_, links_, handshake_, monitor_, link_prober_, router_, routes_),
       reverse_paths_(links_.neighbors, tables.reverse_paths),
       path_search_(environment_, links_, revocations),
       path_repair_(environment_, tables.orphans, tables.sent_packets),
@@ -40,8 +40,8 @@ Instant Mesh::run_timers() {
   order_broadcaster_.run_timers(now);
   Instant deadline = keeper_.run_timers(now);
   if (std::exchange(may_have_new_key_, false)) retry_deferred_frames();
-  deadline = std::min({deadline, reconciler_.run_timers(now), router_.run_timers(now),
-                       reverse_paths_.run_timers(now)});
+  deadline = std::min({deadline, monitor_.run_timers(now), reconciler_.run_timers(now),
+                       router_.run_timers(now), reverse_paths_.run_timers(now)});
   link_prober_.set_has_route(routes_.get_routes()[0].is_reachable());
   if (link_prober_.take_beacon_request()) advertiser_.send_probe_beacon();
   if (reconciler_.is_reconciled()) advertiser_.enable_adverts();
@@ -62,9 +62,9 @@ Instant Mesh::start_next_transmission() {
   // Confirmations take only every second turn, or retries of unanswered packets would sustain them.
   const bool is_confirmers_turn = transmitting_source_ != &confirmer_;
   // Catch-up and link maintenance alternate too, so that neither starves the other in a crowd.
-  std::array<FrameSource*, 5> control{&handshake_, &reconciler_, &order_notifier_, &order_server_,
+  std::array<FrameSource*, 5> control{&handshake_, &monitor_, &order_notifier_, &order_server_,
                                       &order_fetcher_};
-  if (transmitting_source_ == &handshake_ || transmitting_source_ == &reconciler_) {
+  if (transmitting_source_ == &handshake_ || transmitting_source_ == &monitor_) {
     std::rotate(control.begin(), control.begin() + 2, control.end());
   }
   using GatedSource = std::pair<FrameSource*, bool>;
@@ -107,6 +107,7 @@ void Mesh::handle_transmit_result(const TransmitResult& result) {
 void Mesh::handle_link_change(Neighbor& neighbor, LinkState previous_state) {
   if (!neighbor.is_alive()) order_fetcher_.remove_source(neighbor.index);
   reconciler_.handle_link_change(neighbor, previous_state);
+  monitor_.handle_link_change(neighbor, previous_state);
   reverse_paths_.handle_link_change(neighbor);
   router_.handle_link_change(neighbor, previous_state);
   forwarder_.handle_link_change(neighbor);
@@ -116,7 +117,7 @@ void Mesh::handle_suspicion(const Neighbor& neighbor) {
   // Routes avoid a suspect link, so only queries can show whether it has recovered. On a
   // congested channel they wait for a beacon that arrives after the congestion.
   if (environment_.channel.is_congested()) return;
-  reconciler_.schedule_query(neighbor.index, environment_.get_reply_timeout());
+  monitor_.schedule_query(neighbor.index, environment_.get_reply_timeout());
   forwarder_.report_lost_relay(neighbor);
 }
 
@@ -128,6 +129,7 @@ void Mesh::handle_eviction(const Neighbor& neighbor) {
 }
 
 void Mesh::handle_state_change() {
+  monitor_.handle_state_change();
   reconciler_.handle_state_change();
   link_prober_.handle_state_change();
   key_spreader_.handle_state_change();
@@ -141,7 +143,7 @@ void Mesh::handle_state_change() {
 
 void Mesh::handle_key_adoption() {
   may_have_new_key_ = true;
-  reconciler_.handle_key_adoption();
+  monitor_.handle_key_adoption();
   link_prober_.handle_key_adoption();
   key_spreader_.handle_key_adoption();
   order_broadcaster_.handle_key_adoption();
@@ -216,7 +218,7 @@ void Mesh::prefetch_state() const {
   prefetch_object(routes_, 2 * kCacheLineBytes);
   prefetch_object(forwarder_, 2 * kCacheLineBytes);
   prefetch_leading_members(handshake_, keeper_, order_server_, order_fetcher_, order_notifier_,
-                           order_broadcaster_, reconciler_, key_spreader_, advertiser_, router_,
+                           order_broadcaster_, monitor_, key_spreader_, advertiser_, router_,
                            beacon_receiver_, reverse_paths_, path_search_, confirmer_,
                            receipt_relay_);
 }

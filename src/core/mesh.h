@@ -5,6 +5,7 @@
 #include "core/epoch/key_spreader.h"
 #include "core/epoch/order_notifier.h"
 #include "core/epoch/order_server.h"
+#include "core/epoch/reconciler.h"
 #include "core/mesh_memory.h"
 #include "core/routing/beacon_receiver.h"
 
@@ -73,6 +74,7 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   EpochKeeper keeper_;
   OrderFetcher order_fetcher_;
   Reconciler reconciler_;
+  NeighborMonitor monitor_;
   LinkProber link_prober_;
   OrderServer order_server_;
   OrderNotifier order_notifier_;

@@ -52,14 +52,14 @@ void Mesh::handle_sealed_frame(const Frame& frame, std::int8_t snr_db) {
   }
   const auto opened = links_.cipher.open_frame(*sender, frame);
   if (opened) {
-    links_.transmitter.record_reception(environment_.get_time());
+    links_.duty_cycle.record_reception(environment_.get_time());
     confirmer_.record_frame(*sender, environment_.get_time());
     return dispatch_frame(*opened, snr_db);
   }
 
   environment_.count_drop(opened.error());
-  if (opened.error() != DropReason::kReplay && reconciler_.admit_replayable_hint(*sender)) {
-    reconciler_.handle_hint(*sender);
+  if (opened.error() != DropReason::kReplay && monitor_.admit_replayable_hint(*sender)) {
+    monitor_.handle_hint(*sender);
   }
   if (opened.error() == DropReason::kUnknownKey) {
     confirmer_.record_deferred_frame(*sender);
@@ -109,7 +109,7 @@ void Mesh::handle_order_broadcast(const Frame& frame) {
 }
 
 void Mesh::handle_catch_up_frame(const AuthenticatedFrame& frame) {
-  links_.transmitter.record_exchange(frame.sender);
+  links_.duty_cycle.record_exchange(frame.sender);
   order_notifier_.cancel_notice(frame.sender.index);
   if (frame.type == FrameType::kOrderNotice) return order_fetcher_.handle_notice(frame);
   if (frame.type == FrameType::kOrderRequest) return order_server_.handle_request(frame);

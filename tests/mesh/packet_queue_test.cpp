@@ -36,7 +36,7 @@ class PacketQueueTest : public testing::Test {
   TestMesh mesh;
   ScriptedDevice& device = mesh.add_device<ScriptedDevice>(NodeId{5});
   std::array<QueuedPacket, kCapacity> storage{};
-  PacketQueue queue{device.get_environment(), device.get_transmitter(), storage};
+  PacketQueue queue{device.get_environment(), device.get_duty_cycle(), storage};
   const FlowMask upward_flow = to_mask(get_pump_flow(kMeshPumpId, /*is_downward=*/false));
   std::uint8_t push_count = 0;
 };

@@ -8,7 +8,7 @@ ScriptedDevice::ScriptedDevice(TestMesh& test_mesh, NodeId node_id)
     : TestDevice(test_mesh, node_id),
       environment_(get_platform(), identity, mesh.settings, *this),
       links_(environment_, *this, *this),
-      handshake_(environment_, links_.neighbors, links_.transmitter),
+      handshake_(environment_, links_.neighbors, links_.duty_cycle, links_.transmitter),
       initial_state_(RevocationLog(flash, mesh.crypto, identity.root_key, *this).get_state()) {
   links_.keys.current.push_back(
       bind_key(mesh.crypto, Epoch{0}, initial_state_.digest, identity.initial_epoch_key));

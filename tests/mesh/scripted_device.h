@@ -19,6 +19,7 @@ class ScriptedDevice final : public TestDevice, private Observer, private LinkLi
   Neighbor* find_session(NodeId peer_id) { return links_.neighbors.find_session(peer_id); }
   Environment& get_environment() { return environment_; }
   Transmitter& get_transmitter() { return links_.transmitter; }
+  DutyCycle& get_duty_cycle() { return links_.duty_cycle; }
   const EpochKey& get_initial_key() const { return links_.keys.get_adopted_key(); }
 
   // Each requires a session with the receiver.

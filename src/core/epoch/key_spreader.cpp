@@ -21,11 +21,12 @@ constexpr std::uint32_t kMaxCheapPreviewIdCount = 256;
 }  // namespace
 
 KeySpreader::KeySpreader(Environment& environment, Links& links, EpochKeeper& keeper,
-                         Reconciler& reconciler, LinkProber& prober, OrderBroadcaster& broadcaster)
+                         NeighborMonitor& monitor, LinkProber& prober,
+                         OrderBroadcaster& broadcaster)
     : environment_(environment),
       links_(links),
       keeper_(keeper),
-      reconciler_(reconciler),
+      monitor_(monitor),
       prober_(prober),
       broadcaster_(broadcaster) {}
 
@@ -38,14 +39,14 @@ void KeySpreader::handle_offer(const Frame& frame) {
     verify_order();
     if (!sender->has_session()) return;
     if (!accept_offer(*sender, *offer) &&
-        (is_preferable(*offer) || reconciler_.admit_replayable_hint(*sender))) {
+        (is_preferable(*offer) || monitor_.admit_replayable_hint(*sender))) {
       broadcaster_.handle_unusable_offer(*sender);
-      reconciler_.handle_hint(*sender);
+      monitor_.handle_hint(*sender);
       if (is_preferable(*offer)) prober_.add_key_holder(*sender, offer->epoch);
       await_own_wrap();
     }
   }
-  if (sender == nullptr && !unverified_) reconciler_.handle_epoch_hint(offer->epoch);
+  if (sender == nullptr && !unverified_) monitor_.handle_epoch_hint(offer->epoch);
   if (offer->wakes_neighbors) record_announcement();
   // Tracking another key would reset round_count, and the node would offer its own without end.
   const bool is_spreading = unverified_ || offer_at_ != kNever || repair_at_ != kNever;
@@ -58,7 +59,7 @@ void KeySpreader::await_own_wrap() {
   if (now < hinted_awake_until_ || !wake_budget_.try_consume_token(now)) return;
   const Duration duration = 2 * environment_.get_reply_timeout();
   hinted_awake_until_ = now + duration;
-  links_.transmitter.keep_awake(duration);
+  links_.duty_cycle.keep_awake(duration);
 }
 
 void KeySpreader::record_announcement() {
@@ -167,7 +168,7 @@ void KeySpreader::handle_state_change() {
   if (const auto unverified = std::exchange(unverified_, std::nullopt)) {
     const Neighbor* sender = links_.neighbors.find_session(unverified->sender);
     if (sender != nullptr && unverified->state.digest != keeper_.get_state().digest) {
-      reconciler_.schedule_query(sender->index);
+      monitor_.schedule_query(sender->index);
     }
   }
   radio_content_ = RadioContent::kUnknown;
@@ -182,7 +183,7 @@ void KeySpreader::handle_key_adoption() {
   repair_at_ = offer_at_ + (environment_.is_low_power() ? 2 * environment_.get_hop_time()
                                                         : environment_.get_reply_timeout());
   wake_budget_ = {};
-  links_.transmitter.keep_awake(2 * environment_.get_reply_timeout());
+  links_.duty_cycle.keep_awake(2 * environment_.get_reply_timeout());
 }
 
 void KeySpreader::schedule_offer() {
@@ -306,7 +307,7 @@ void KeySpreader::repair_coverage(Instant now) {
         chance_count < kSufficientChanceCount ||
         neighbor.live_neighbors.estimate_size() < kSufficientLinkCount;
     if (now - neighbor.used_at < kActivityTimeout && may_have_missed_offers) {
-      reconciler_.schedule_status(index);
+      monitor_.schedule_status(index);
     }
   }
   if (environment_.is_low_power() && !environment_.crowd.is_crowded()) schedule_late_offer(now);

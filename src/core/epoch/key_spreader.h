@@ -16,7 +16,7 @@ namespace fieldmesh {
 
 class KeySpreader final : public FrameSource {
  public:
-  KeySpreader(Environment& environment, Links& links, EpochKeeper& keeper, Reconciler& reconciler,
+  KeySpreader(Environment& environment, Links& links, EpochKeeper& keeper, NeighborMonitor& monitor,
               LinkProber& prober, OrderBroadcaster& broadcaster);
 
   /// The caller has checked that the source is not revoked.
@@ -76,7 +76,7 @@ class KeySpreader final : public FrameSource {
   Environment& environment_;
   Links& links_;
   EpochKeeper& keeper_;
-  Reconciler& reconciler_;
+  NeighborMonitor& monitor_;
   LinkProber& prober_;
   OrderBroadcaster& broadcaster_;
   RateLimiter<kWakeRate> wake_budget_;

@@ -143,7 +143,7 @@ bool LinkProber::should_send_beacon() {
 
 void LinkProber::send_probe(Neighbor& neighbor) {
   if (neighbor.has_session() && !unanswered_.contains(neighbor.index)) {
-    reconciler_.send_query(neighbor);
+    monitor_.send_query(neighbor);
   } else {
     handshake_.send_required_hello(neighbor);
   }
@@ -151,7 +151,7 @@ void LinkProber::send_probe(Neighbor& neighbor) {
 
 void LinkProber::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
   if (neighbor == nullptr || result.status != TransmitStatus::kSent) return;
-  links_.transmitter.stay_awake_for_exchange();
+  links_.duty_cycle.stay_awake_for_exchange();
   if (is_answering_) return;
   const Instant now = environment_.get_time();
   callers_.insert(neighbor->index);

@@ -5,7 +5,8 @@
 
 #include <utility>
 
-#include "core/epoch/reconciler.h"
+#include "core/epoch/order_fetcher.h"
+#include "core/link/neighbor_monitor.h"
 
 namespace fieldmesh {
 
@@ -13,12 +14,12 @@ class LinkProber final : public FrameSource {
  public:
   enum class Need : std::uint8_t { kKey, kRoute };
 
-  LinkProber(Environment& environment, Links& links, Handshake& handshake, Reconciler& reconciler,
+  LinkProber(Environment& environment, Links& links, Handshake& handshake, NeighborMonitor& monitor,
              const OrderFetcher& fetcher)
       : environment_(environment),
         links_(links),
         handshake_(handshake),
-        reconciler_(reconciler),
+        monitor_(monitor),
         fetcher_(fetcher) {}
 
   /// `need` is what the beacon of `epoch`, which may be forged, shows and this node lacks.
@@ -64,7 +65,7 @@ class LinkProber final : public FrameSource {
   Environment& environment_;
   Links& links_;
   Handshake& handshake_;
-  Reconciler& reconciler_;
+  NeighborMonitor& monitor_;
   const OrderFetcher& fetcher_;
   NeighborSet key_holders_;
   NeighborSet route_holders_;

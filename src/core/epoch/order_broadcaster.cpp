@@ -107,7 +107,7 @@ void OrderBroadcaster::announce_unverified_head(const OrderBroadcast& broadcast)
 void OrderBroadcaster::record_progress(const Neighbor* sender, const OrderBroadcast& broadcast) {
   const Instant now = environment_.get_time();
   const Duration stall_timeout = kStallReplyTimeouts * environment_.get_reply_timeout();
-  links_.transmitter.keep_awake(stall_timeout + environment_.get_reply_timeout());
+  links_.duty_cycle.keep_awake(stall_timeout + environment_.get_reply_timeout());
   awake_until_ = now + stall_timeout;
   fetcher_.handle_broadcast_progress();
 
@@ -160,7 +160,7 @@ void OrderBroadcaster::schedule_repair(const Neighbor& sender, const OrderId& or
   }
   repair_order_id_ = order_id;
   repair_at_ = std::min(repair_at_, now + environment_.draw_delay(max_delay / 2, max_delay));
-  links_.transmitter.stay_awake_for_exchange();
+  links_.duty_cycle.stay_awake_for_exchange();
 }
 
 void OrderBroadcaster::run_timers(Instant now) {
@@ -171,7 +171,7 @@ void OrderBroadcaster::run_timers(Instant now) {
                                keeper_.get_revocations().find_order(repair_order_id_);
   Neighbor* source = links_.neighbors.find_session(repair_source_);
   if (source == nullptr || !source->is_alive()) return;
-  links_.transmitter.record_exchange(*source);
+  links_.duty_cycle.record_exchange(*source);
   if (needs_inventory) return fetcher_.fetch_inventory(*source);
   fetcher_.fetch_order(*source, repair_order_id_);
 }
@@ -280,7 +280,7 @@ Burst OrderBroadcaster::build_burst() {
 
 void OrderBroadcaster::send_burst(const Burst& frames) {
   sending_count_ = static_cast<std::uint8_t>(frames.size());
-  links_.transmitter.stay_awake_for_exchange();
+  links_.duty_cycle.stay_awake_for_exchange();
   links_.transmitter.send_broadcast(
       frames, is_first_burst_ && environment_.is_low_power() ? Audience::kAll : Audience::kAwake);
 }

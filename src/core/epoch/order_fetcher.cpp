@@ -167,7 +167,7 @@ void OrderFetcher::record_merge(const OrderId& order_id, RevocationLog::Result r
   if (result == OrderOutcome::kIncomplete) {
     progress_at_ = now;
     request_at_ += environment_.get_reply_timeout() / 2;  // The source sends what it has.
-    links_.transmitter.stay_awake_for_exchange();
+    links_.duty_cycle.stay_awake_for_exchange();
     return;
   }
   if (result == OrderOutcome::kApplied) {
@@ -207,7 +207,7 @@ void OrderFetcher::transmit_next(Instant now) {
   }
   // Requests slow down while they bring nothing.
   request_at_ = now + std::min(reply_timeout + (now - progress_at_) / 8, kKeyTimeout);
-  links_.transmitter.stay_awake_for_exchange();
+  links_.duty_cycle.stay_awake_for_exchange();
   links_.send_frame(links_.neighbors[source_], FrameType::kOrderRequest,
                     encode_order_request({fetch_.inventory_offset, find_next_position()}));
 }

@@ -49,13 +49,13 @@ void OrderNotifier::transmit_next(Instant now) {
     return;
   }
   const auto get_call_time = [this](NeighborIndex index) {
-    return links_.transmitter.get_call_time(links_.neighbors[index]);
+    return links_.duty_cycle.get_call_time(links_.neighbors[index]);
   };
   const auto index = receivers_.find_minimum(get_call_time);
   notice_at_ = get_call_time(*index) - kLeadTime;
   if (notice_at_ > now) return;
   ++attempt_counts_[*index];
-  links_.transmitter.stay_awake_for_exchange();
+  links_.duty_cycle.stay_awake_for_exchange();
   links_.send_frame(links_.neighbors[*index], FrameType::kOrderNotice, order_id_);
 }
 

@@ -57,7 +57,7 @@ void OrderServer::answer_request(Neighbor& requester, const OrderRequest& reques
   if (*order_index == order_count) {
     if (!links_.keys.has_key()) return;
     pending_.erase(requester.index);
-    reconciler_.schedule_status(requester.index);
+    monitor_.schedule_status(requester.index);
   } else if (!send_chunks(requester, *order_index, chunk_index) &&
              *order_index < revocations.get_order_count()) {
     keeper_.check_stored_orders();
@@ -79,7 +79,7 @@ bool OrderServer::send_chunks(Neighbor& requester, std::size_t order_index,
   if (frames.empty()) return false;
   pending_.erase(requester.index);
   is_last_burst_ = !revocations.read_chunk(order_index, position.chunk_index);
-  links_.transmitter.stay_awake_for_exchange();
+  links_.duty_cycle.stay_awake_for_exchange();
   links_.transmitter.send_unicast(requester, frames);
   return true;
 }
@@ -93,7 +93,7 @@ void OrderServer::send_inventory(Neighbor& requester, std::uint16_t offset) {
   }
   pending_.erase(requester.index);
   is_last_burst_ = true;
-  links_.transmitter.stay_awake_for_exchange();
+  links_.duty_cycle.stay_awake_for_exchange();
   links_.send_frame(requester, FrameType::kOrderInventory, encode_order_inventory(inventory));
 }
 

@@ -1,14 +1,16 @@
 // Answers neighbours' requests for orders, including the one that is still being received.
 #pragma once
 
-#include "core/epoch/reconciler.h"
+#include "core/epoch/epoch_keeper.h"
+#include "core/epoch/order_messages.h"
+#include "core/link/neighbor_monitor.h"
 
 namespace fieldmesh {
 
 class OrderServer final : public FrameSource {
  public:
-  OrderServer(Environment& environment, Links& links, EpochKeeper& keeper, Reconciler& reconciler)
-      : environment_(environment), links_(links), keeper_(keeper), reconciler_(reconciler) {}
+  OrderServer(Environment& environment, Links& links, EpochKeeper& keeper, NeighborMonitor& monitor)
+      : environment_(environment), links_(links), keeper_(keeper), monitor_(monitor) {}
 
   void handle_request(const AuthenticatedFrame& frame);
   /// Call when the node has gained a chunk or a key, for which a request may be waiting.
@@ -32,7 +34,7 @@ class OrderServer final : public FrameSource {
   Environment& environment_;
   Links& links_;
   EpochKeeper& keeper_;
-  Reconciler& reconciler_;
+  NeighborMonitor& monitor_;
   PerNeighbor<OrderRequest> requests_{};
 };
 

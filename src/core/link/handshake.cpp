@@ -33,10 +33,12 @@ bool is_pump(ByteView certificate_bytes) {
 
 }  // namespace
 
-Handshake::Handshake(Environment& environment, NeighborTable& neighbors, Transmitter& transmitter)
+Handshake::Handshake(Environment& environment, NeighborTable& neighbors, DutyCycle& duty_cycle,
+                     Transmitter& transmitter)
     : schedule_(environment),
       environment_(environment),
       neighbors_(neighbors),
+      duty_cycle_(duty_cycle),
       transmitter_(transmitter) {}
 
 void Handshake::request_session(NodeId id, std::int8_t snr_db, LinkDemand demand,
@@ -139,7 +141,7 @@ void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db, Instant rec
   peers_[neighbor.index].static_secret = static_secret;
   peers_[neighbor.index].pending_nonce = peer_nonce;
   peers_[neighbor.index].needs_weak_link = demand != LinkDemand::kOptional && snr_db < kRobustSnrDb;
-  peers_[neighbor.index].sampled_at = transmitter_.decode_phase(phase_offset, received_at);
+  peers_[neighbor.index].sampled_at = duty_cycle_.decode_phase(phase_offset, received_at);
   peers_[neighbor.index].reserved_until = received_at + 4 * environment_.get_reply_timeout();
   schedule_frame(neighbor, FrameType::kHelloReply);
 }
@@ -181,8 +183,8 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   if (is_reply) schedule_frame(*neighbor, FrameType::kHelloConfirm);
   if (peer.sampled_at) neighbor->sampled_at = peer.sampled_at;
   if (environment_.channel.is_congested()) {
-    transmitter_.stay_awake_for_exchange();
-    transmitter_.record_exchange(*neighbor);
+    duty_cycle_.stay_awake_for_exchange();
+    duty_cycle_.record_exchange(*neighbor);
   }
   neighbors_.start_session(*neighbor, session, snr_db, environment_.get_time());
 }
@@ -230,7 +232,7 @@ void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> call
       .write_bytes(peer.own_nonce)
       .write_bytes(encode_certificate(environment_.identity.certificate))
       .write_u8(to_underlying(peer.demand))
-      .write_u16(transmitter_.encode_own_phase(peer.sampled_at))
+      .write_u16(duty_cycle_.encode_own_phase(peer.sampled_at))
       .write_bytes(compute_session_name(neighbor));
   send_frame(neighbor, frame, call_at, series);
 }
@@ -238,7 +240,7 @@ void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> call
 void Handshake::send_frame(const Neighbor& neighbor, const FrameBuffer& frame,
                            std::optional<Instant> sampled_at, CallSeries series) {
   // A busy carrier delays a hello, which falsifies the phase in it. So both ends stay awake.
-  if (environment_.channel.is_congested()) transmitter_.stay_awake_for_exchange();
+  if (environment_.channel.is_congested()) duty_cycle_.stay_awake_for_exchange();
   transmitter_.send_handshake(neighbor, frame, sampled_at, series);
 }
 

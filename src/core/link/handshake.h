@@ -23,7 +23,8 @@ enum class LinkDemand : std::uint8_t {
 
 class Handshake final : public FrameSource {
  public:
-  Handshake(Environment& environment, NeighborTable& neighbors, Transmitter& transmitter);
+  Handshake(Environment& environment, NeighborTable& neighbors, DutyCycle& duty_cycle,
+            Transmitter& transmitter);
 
   /// Starts a handshake with a node that was heard without a session, if the link is worth it.
   void request_session(NodeId id, std::int8_t snr_db, LinkDemand demand,
@@ -93,6 +94,7 @@ class Handshake final : public FrameSource {
   NeighborSchedule schedule_;
   Environment& environment_;
   NeighborTable& neighbors_;
+  DutyCycle& duty_cycle_;
   Transmitter& transmitter_;
   /// A first contact cannot be authenticated cheaply. Budgets are separate per signal strength,
   /// so a flood from one transmitter does not use up those of most honest nodes.

@@ -9,7 +9,8 @@ struct Links {
   Links(Environment& environment, Radio& radio, LinkListener& listener)
       : boot_id(Reader(environment.entropy.generate_array<Bytes<4>>()).read_u32()),
         cipher(environment, keys),
-        transmitter(environment, radio, neighbors),
+        duty_cycle(environment, radio),
+        transmitter(environment, radio, duty_cycle, neighbors),
         neighbors(listener) {}
 
   /// Seals and sends one control frame.
@@ -23,6 +24,7 @@ struct Links {
   LoadMeter load;
   KeyRing keys;
   LinkCipher cipher;
+  DutyCycle duty_cycle;
   Transmitter transmitter;
   NeighborTable neighbors;
 };

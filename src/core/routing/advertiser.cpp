@@ -69,7 +69,7 @@ void Advertiser::transmit_beacon(Instant now) {
                                                    : environment_.crowd.get_measured_level(),
       .live_neighbors = links_.neighbors.build_filter(),
       .adverts = collect_adverts(next_page_index_)};
-  links_.transmitter.set_advertised_load(beacon.load);
+  links_.duty_cycle.set_advertised_load(beacon.load);
   for (Route& route : get_page(next_page_index_)) {
     route.advertised_cost = route.cost;
     // A selected next hop may be the only link to a part of the mesh, so it is kept from eviction.

@@ -38,7 +38,7 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
     return;
   }
   if (sender == nullptr) {
-    reconciler_.handle_epoch_hint(beacon->epoch);
+    monitor_.handle_epoch_hint(beacon->epoch);
     return consider_link(frame.header.source, *beacon, is_authentic, received);
   }
 
@@ -63,12 +63,12 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
     links_.neighbors.set_state(*sender, LinkState::kSilent);
   }
   const bool is_news = shows_restart || compare_epoch(*beacon) > 0;
-  if (!is_news && !reconciler_.admit_replayable_hint(*sender)) return;
+  if (!is_news && !monitor_.admit_replayable_hint(*sender)) return;
   if (!is_same_boot) {
     handshake_.request_session(sender->id, received.snr_db, LinkDemand::kUseful,
                                received.received_at);
   }
-  reconciler_.handle_hint(*sender);
+  monitor_.handle_hint(*sender);
 }
 
 std::optional<LinkProber::Need> BeaconReceiver::find_need(const Neighbor* sender,
@@ -148,25 +148,25 @@ void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
   sender.session.beacon_counter = beacon.counter;
   sender.load = beacon.load;
   sender.live_neighbors = beacon.live_neighbors;
-  Transmitter::record_phase(sender, received.received_at);
+  DutyCycle::record_phase(sender, received.received_at);
   if (!sender.is_alive()) {
     // The link may work in one direction only, so it takes a status exchange to restore it.
     if (router_.is_improved_by(beacon.adverts, received.snr_db) ||
         (sender.quality.is_probe_due(received.received_at) &&
          !environment_.channel.is_congested())) {
-      reconciler_.handle_hint(sender);
+      monitor_.handle_hint(sender);
     }
     return;
   }
   if (!sender.live_neighbors.contains(environment_.own_id)) {
     // It has lost this link, and its radio may acknowledge packets that it cannot open.
     links_.neighbors.set_state(sender, LinkState::kMismatched);
-    return reconciler_.handle_hint(sender);
+    return monitor_.handle_hint(sender);
   }
 
-  if (sender.state == LinkState::kMismatched) reconciler_.handle_hint(sender);  // It has caught up.
+  if (sender.state == LinkState::kMismatched) monitor_.handle_hint(sender);  // It has caught up.
   if (sender.quality.is_suspect() && !environment_.channel.is_congested()) {
-    reconciler_.handle_hint(sender);
+    monitor_.handle_hint(sender);
   }
   sender.heard_at = environment_.get_time();
   sender.quality.record_reception();

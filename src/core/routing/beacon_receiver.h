@@ -11,12 +11,12 @@ namespace fieldmesh {
 class BeaconReceiver {
  public:
   BeaconReceiver(Environment& environment, Links& links, Handshake& handshake,
-                 Reconciler& reconciler, LinkProber& prober, Router& router,
+                 NeighborMonitor& monitor, LinkProber& prober, Router& router,
                  const RouteTable& routes)
       : environment_(environment),
         links_(links),
         handshake_(handshake),
-        reconciler_(reconciler),
+        monitor_(monitor),
         prober_(prober),
         router_(router),
         routes_(routes) {}
@@ -44,7 +44,7 @@ class BeaconReceiver {
   Environment& environment_;
   Links& links_;
   Handshake& handshake_;
-  Reconciler& reconciler_;
+  NeighborMonitor& monitor_;
   LinkProber& prober_;
   Router& router_;
   const RouteTable& routes_;

@@ -23,7 +23,7 @@ Forwarder::Forwarder(Environment& environment, Links& links, Confirmer& confirme
                      const RevocationLog& revocations, Router& router, ReversePaths& reverse_paths,
                      PathSearch& path_search, PathRepair& path_repair, const NextHops& next_hops,
                      NetworkClient& client, std::span<QueuedPacket> storage)
-    : queue_(environment, links.transmitter, storage),
+    : queue_(environment, links.duty_cycle, storage),
       environment_(environment),
       links_(links),
       confirmer_(confirmer),
@@ -57,7 +57,7 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
   }
   if (is_revoked(*packet)) return environment_.count_drop(DropReason::kRevoked);
   frame.sender.used_at = now;
-  if (packet->has_backlog) links_.transmitter.stay_awake_for_exchange();
+  if (packet->has_backlog) links_.duty_cycle.stay_awake_for_exchange();
   if (++packet->hop_count >= kMaxHopCount) return environment_.count_drop(DropReason::kHopLimit);
   const bool has_arrived = packet->destination == environment_.own_id;
   if (!has_arrived && packet->detour_source == get_short_id(environment_.own_id))
@@ -297,7 +297,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
   for (QueuedPacket* queued = &first; queued != queue_.end() && !frames.full(); ++queued) {
     if (queued->state != State::kReady || queued->packet.get_flow() != flow) continue;
     queued->packet.is_confirmable = confirmer_.is_confirmation_needed(now);
-    queued->packet.has_backlog = queue_.has_backlog() || links_.transmitter.is_trunk_link(neighbor);
+    queued->packet.has_backlog = queue_.has_backlog() || links_.duty_cycle.is_trunk_link(neighbor);
     Packet packet = queued->packet;
     const NextHop hop = next_hops_.choose_next_hop(packet, now);
     const bool is_same_route = packet.destination == first.packet.destination &&
@@ -355,7 +355,7 @@ void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
     if (queued.state != State::kInFlight) return false;
     const bool is_acknowledged = burst_index++ < result.acknowledged_count;
     if (is_acknowledged && queued.packet.has_backlog && neighbor != nullptr)
-      links_.transmitter.record_exchange(*neighbor);
+      links_.duty_cycle.record_exchange(*neighbor);
     if (is_acknowledged && !queued.packet.is_downward()) upward_relays_.insert(queued.next_hop);
     is_detour_end |=
         neighbor != nullptr && queued.packet.detour_target == get_short_id(neighbor->id);

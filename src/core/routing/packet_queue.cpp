@@ -151,7 +151,7 @@ void PacketQueue::update_backpressure() {
     // Beside both directions of a pump, detours would fill the queue, and it would drop packets.
     if (custody_count >= kBacklogCount) refused |= to_mask(kDetourFlow);
   }
-  transmitter_.set_refused_flows(kPacketFlows, refused);
+  duty_cycle_.set_refused_flows(kPacketFlows, refused);
 }
 
 }  // namespace fieldmesh

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "core/base/span_vector.h"
-#include "core/link/transmitter.h"
+#include "core/link/duty_cycle.h"
 #include "core/routing/packet.h"
 
 namespace fieldmesh {
@@ -30,8 +30,8 @@ struct QueuedPacket {
 
 class PacketQueue {
  public:
-  PacketQueue(Environment& environment, Transmitter& transmitter, std::span<QueuedPacket> storage)
-      : packets_(storage), environment_(environment), transmitter_(transmitter) {}
+  PacketQueue(Environment& environment, DutyCycle& duty_cycle, std::span<QueuedPacket> storage)
+      : packets_(storage), environment_(environment), duty_cycle_(duty_cycle) {}
 
   QueuedPacket* begin() const { return packets_.begin(); }
   QueuedPacket* end() const { return packets_.end(); }
@@ -78,7 +78,7 @@ class PacketQueue {
 
   SpanVector<QueuedPacket> packets_;
   Environment& environment_;
-  Transmitter& transmitter_;
+  DutyCycle& duty_cycle_;
   /// When a packet last left the queue.
   Instant progress_at_{};
   Instant congested_until_{};

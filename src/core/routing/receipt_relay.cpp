@@ -106,7 +106,7 @@ void ReceiptRelay::release_receipts(Instant now) {
 void ReceiptRelay::update_backpressure() {
   const bool has_room =
       queue_.size() + kMaxReceiptBurstCount * kMaxReceiptsPerFrame <= queue_.capacity();
-  links_.transmitter.set_refused_flows(to_mask(kReceiptFlow), has_room ? 0 : to_mask(kReceiptFlow));
+  links_.duty_cycle.set_refused_flows(to_mask(kReceiptFlow), has_room ? 0 : to_mask(kReceiptFlow));
 }
 
 void ReceiptRelay::transmit_next(Instant now) {

@@ -1,0 +1,74 @@
+// Sampled listening: the node's own sample schedule, the phases of its neighbours, and the timing
+// of the wake-up strobes that reach them.
+#pragma once
+
+#include "core/environment.h"
+#include "core/link/neighbor_table.h"
+
+namespace fieldmesh {
+
+enum class Audience : std::uint8_t {
+  kAwake,       // Announced briefly, so that concurrent broadcasts use different channels.
+  kAll,         // In low power, the frame is announced for a whole sample interval.
+  kAllInPhase,  // The same, timed so that the frame's arrival reveals the sender's sample phase.
+  kCongested,   // As kAllInPhase, and announced even if receivers are always on.
+};
+
+class DutyCycle {
+ public:
+  DutyCycle(Environment& environment, Radio& radio);
+
+  /// Set the start and the duration of the strobe in `request`.
+  void aim_unicast(const Neighbor& neighbor, TransmitRequest& request);
+  void aim_handshake(const Neighbor& neighbor, std::optional<Instant> sampled_at,
+                     TransmitRequest& request);
+  void aim_broadcast(Audience audience, TransmitRequest& request) const;
+  void extend_strobe(TransmitRequest& request) const;
+  /// Updates the neighbour's phase. Returns false if `result` says nothing about the link, because
+  /// the neighbour was wrongly assumed to be awake.
+  [[nodiscard]] bool record_result(Neighbor& neighbor, const TransmitResult& result);
+  Duration get_sample_interval(std::uint8_t load) const;
+
+  /// Refuses the flows in `refused`, and accepts the others in `scope`.
+  void set_refused_flows(FlowMask scope, FlowMask refused);
+  /// A busy relay samples more often, which its neighbours derive from the load in its beacon.
+  void set_advertised_load(std::uint8_t load);
+  /// True if both ends already sample at the highest rate, and so need solar panels.
+  bool is_trunk_link(const Neighbor& neighbor) const;
+  void keep_awake(Duration duration);
+  /// Counts an authenticated unicast frame. A full burst means a backlog, so both ends assume that
+  /// the receiver stays on for one more sample interval.
+  void record_reception(Instant received_at);
+
+  /// Returns the microseconds from a frame that is aimed at `peer_sampled_at` to an own sample.
+  std::uint16_t encode_own_phase(std::optional<Instant> peer_sampled_at) const;
+  std::optional<Instant> decode_phase(std::uint16_t offset_us, Instant received_at) const;
+  /// Both ends of a catch-up stay awake, so that no frame waits for a sample. The sender of each
+  /// frame calls the first method, and its receiver the second.
+  void stay_awake_for_exchange() { keep_awake(3 * environment_.get_reply_timeout()); }
+  void record_exchange(Neighbor& sender) const {
+    sender.awake_until = environment_.get_time() + 2 * environment_.get_reply_timeout();
+  }
+  /// Returns when a unicast that is requested now would start.
+  Instant get_call_time(const Neighbor& neighbor) const;
+  /// `received_at` is that of an authentic broadcast to Audience::kAllInPhase.
+  static void record_phase(Neighbor& neighbor, Instant received_at);
+
+ private:
+  /// Calls around the neighbour's next sample if its phase is known.
+  void aim_at_sample(std::optional<Instant> sampled_at, Duration interval, unsigned failure_count,
+                     TransmitRequest& request) const;
+  int get_sample_multiplier(std::uint8_t load) const;
+  PeriodicSchedule get_base_schedule() const;
+  void record_answer(Neighbor& neighbor, Instant answered_at) const;
+
+  Environment& environment_;
+  Radio& radio_;
+  ListenSettings listen_settings_;
+  bool is_callee_assumed_awake_ = false;
+  std::uint8_t advertised_load_ = 0;
+  std::size_t burst_frame_count_ = 0;
+  Instant burst_started_at_{};
+};
+
+}  // namespace fieldmesh
