@@ -7,6 +7,7 @@ target_link_libraries(fieldmesh PRIVATE
   fieldmesh::client
   fieldmesh::cluster
   fieldmesh::harness
+  fieldmesh::lifetime
   fieldmesh::sim
   mimalloc
 )

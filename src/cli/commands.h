@@ -11,6 +11,7 @@ void add_order_commands(CLI::App& parent);
 void add_device_commands(CLI::App& parent);
 void add_inspect_command(CLI::App& parent);
 void add_sim_command(CLI::App& parent);
+void add_lifetime_command(CLI::App& parent);
 void add_medium_command(CLI::App& parent);
 void add_cluster_commands(CLI::App& parent);
 void add_demo_command(CLI::App& parent);

@@ -11,6 +11,7 @@ void add_commands(CLI::App& app) {
   add_device_commands(app);
   add_inspect_command(app);
   add_sim_command(app);
+  add_lifetime_command(app);
   add_medium_command(app);
   add_cluster_commands(app);
   add_demo_command(app);

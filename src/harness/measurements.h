@@ -32,6 +32,8 @@ struct NodeUsage {
   double charge_millicoulombs = 0;
   /// Erases per page of the flash. Empty if not measured.
   std::optional<double> erases_per_page;
+  /// The charge of each whole segment. See get_segment_duration().
+  std::vector<double> segment_charges;
 };
 
 struct Measurements {

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "harness/check/checks.h"
+#include "harness/report/energy_report.h"
 #include "harness/report/field_report.h"
 #include "harness/report/history_file.h"
 #include "harness/report/html_report.h"

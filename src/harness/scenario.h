@@ -120,6 +120,8 @@ struct FieldNode {
   double remaining_charge_fraction = 1;
 
   bool is_pump() const { return role == Role::kPump; }
+  /// True if the node can run out of charge.
+  bool has_battery() const { return !is_pump() && !is_solar; }
 };
 
 enum class Layout : std::uint8_t { kUniform, kValley, kClusters };
@@ -160,6 +162,8 @@ struct TrafficSettings {
 struct Scenario {
   std::string name;
   std::uint64_t seed = 1;
+  /// If set, it determines the signal levels instead of `seed`. No file sets it.
+  std::optional<std::uint64_t> signal_seed;
   Duration warmup = 120s;
   Duration duration = 180s;
   Duration drain = 120s;

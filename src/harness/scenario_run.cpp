@@ -39,7 +39,7 @@ Result<std::unique_ptr<ScenarioRun>> ScenarioRun::create(Scenario scenario) {
 
 ScenarioRun::ScenarioRun(Scenario scenario, std::vector<FieldNode> nodes)
     : scenario_(std::move(scenario)),
-      field_(std::move(nodes), scenario_.range_m, scenario_.seed),
+      field_(std::move(nodes), scenario_.range_m, scenario_.signal_seed.value_or(scenario_.seed)),
       workload_(scenario_, field_),
       history_(field_),
       authority_(create_authority(scenario_.seed)),

@@ -238,7 +238,8 @@ TEST(Report, ListsFormationUnreachableSitesAndShortLivedControllers) {
   ScriptedRun run(R"(duration_s = 100
     field.nodes = [[1, "pump", 0, 0], [2, "controller", 0, 0], [3, "controller", 9000, 0]])");
   run.get_history().record_route(-113s, 1, true);
-  run.get_measurements().usage = {{500}, {50, 0.01}, {20, 0.001}};
+  run.get_measurements().usage = {
+      {500, {}, {150, 150, 150}}, {50, 0.01, {15, 15, 15}}, {20, 0.001, {6, 6, 6}}};
   const json report = run.finish_run().report;
   EXPECT_EQ(report["formation_s"], 7);
   EXPECT_EQ(report["connected_node_count"], 2);
@@ -247,6 +248,37 @@ TEST(Report, ListsFormationUnreachableSitesAndShortLivedControllers) {
   ASSERT_EQ(report["energy"]["under_five_years"].size(), 1);
   EXPECT_EQ(report["energy"]["under_five_years"][0]["battery_life_years"], 4.33);
   EXPECT_EQ(report["flash"]["min_life_years"], 3.2);
+}
+
+/// Every node draws 3 mA in the second of six segments. Node 2 draws over 0.43 mA in three others.
+json describe_line_energy(const std::string& events) {
+  ScriptedRun run(make_line_scenario(format_event(31, "rotate", "via = [1]") + events));
+  run.adopt_key(32, {1, 2, 3, 4, 5}, 1);
+  run.get_measurements().usage.assign(5, {105, {}, {3, 90, 3, 3, 3, 3}});
+  run.get_measurements().usage[1].segment_charges = {9, 90, 12, 18, 18, 18};
+  return run.finish_run().report["energy"];
+}
+
+TEST(Report, BatteryLifeExcludesRotationsAndHasBounds) {
+  const json energy = describe_line_energy("");
+  EXPECT_EQ(energy["steady_duration_s"], 150);
+  EXPECT_EQ(energy["under_five_years"], json::parse(R"([{
+    "id": 2, "x_m": 180, "y_m": 0, "pump_id": 1, "mean_current_ma": 0.5, "battery_life_years": 4.33,
+    "min_battery_life_years": 3.61, "max_battery_life_years": 7.22, "under_five_years_share": 0.6}])"));
+}
+
+TEST(Report, BatteryLifeIsUnknownWithoutASteadyState) {
+  const json energy = describe_line_energy(format_event(70, "kill", "nodes = [5]"));
+  EXPECT_TRUE(energy["under_five_years_count"].is_null());
+  EXPECT_TRUE(energy["under_five_years"].empty());
+}
+
+TEST(Report, NamesAPumpWhoseNeighborsCannotShareItsLoad) {
+  // Three controllers send 30 readings per second through node 2, which takes 0.72 mA.
+  ScriptedRun run(make_line_scenario("[traffic]\nreading_interval_s = 0.1"));
+  run.get_measurements().usage.assign(5, {20});
+  EXPECT_THAT(run.finish_run().summary,
+              HasSubstr("pump 1 has 1 neighbours; to last five years it needs 3"));
 }
 
 TEST(Report, GroupsCurrentsByHopCountFromThief) {

@@ -11,12 +11,20 @@ std::vector<NodeId> list_ids(const harness::Field& field) {
   return ids;
 }
 
+harness::ConsumptionProbe create_probe(const radio::Medium& medium) {
+  return [&medium](NodeIndex node) {
+    const radio::RadioUsage usage = medium.get_usage(node);
+    return harness::Consumption{usage.transmit_time, usage.get_charge_millicoulombs()};
+  };
+}
+
 }  // namespace
 
 ScenarioMedium::ScenarioMedium(const harness::ScenarioRun& run,
                                const asio::ip::udp::endpoint& listen_endpoint)
     : run_(run),
-      sampler_(run),
+      radio_sampler_(run),
+      charge_sampler_(run),
       medium_(io_context_, listen_endpoint, list_ids(run.get_field()), run.get_field().get_links(),
               get_medium_options(run.get_scenario())),
       address_(radio::format_endpoint(medium_.get_endpoint())) {
@@ -68,14 +76,12 @@ void ScenarioMedium::detach_nodes(std::span<const NodeIndex> nodes) {
 }
 
 void ScenarioMedium::update_measurements(ScenarioTime now, harness::Measurements& measurements) {
-  if (now >= sampler_.get_next_time()) measurements.radio_samples.push_back(take_sample(now));
-  if (now >= 0s && initial_charges_.empty()) initial_charges_ = measure_charges();
-  if (now >= run_.get_scenario().duration && measurements.usage.empty()) {
-    const std::vector<double> charges = measure_charges();
-    for (NodeIndex node = 0; node < charges.size(); ++node) {
-      measurements.usage.push_back({charges[node] - initial_charges_[node]});
-    }
-  }
+  if (now >= radio_sampler_.get_next_time()) measurements.radio_samples.push_back(take_sample(now));
+  if (now < charge_sampler_.get_next_time()) return;
+  call_medium(
+      [&](radio::Medium& medium) { charge_sampler_.take_sample(now, create_probe(medium)); });
+  if (charge_sampler_.get_next_time() == harness::kMaxTime)
+    measurements.usage = charge_sampler_.get_usage();
 }
 
 Result<> ScenarioMedium::finish_measurements(ScenarioTime now,
@@ -93,21 +99,8 @@ Result<> ScenarioMedium::finish_measurements(ScenarioTime now,
 
 harness::RadioSample ScenarioMedium::take_sample(ScenarioTime now) {
   return call_medium([&](radio::Medium& medium) {
-    return sampler_.take_sample(now, medium.get_counters(), [&](NodeIndex node) {
-      const radio::RadioUsage usage = medium.get_usage(node);
-      return harness::Consumption{usage.transmit_time, usage.get_charge_millicoulombs()};
-    });
+    return radio_sampler_.take_sample(now, medium.get_counters(), create_probe(medium));
   });
-}
-
-std::vector<double> ScenarioMedium::measure_charges() {
-  std::vector<double> charges(run_.get_field().get_node_count());
-  call_medium([&](radio::Medium& medium) {
-    for (NodeIndex node = 0; node < charges.size(); ++node) {
-      charges[node] = medium.get_usage(node).get_charge_millicoulombs();
-    }
-  });
-  return charges;
 }
 
 }  // namespace fieldmesh::cluster

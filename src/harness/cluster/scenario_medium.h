@@ -7,8 +7,8 @@
 #include <mutex>
 #include <thread>
 
+#include "harness/charge_sampler.h"
 #include "harness/cluster/scenario_clock.h"
-#include "harness/radio_sampler.h"
 #include "radio/pcap_writer.h"
 #include "radio/udp/real_time_medium.h"
 
@@ -55,10 +55,10 @@ class ScenarioMedium {
   }
 
   harness::RadioSample take_sample(ScenarioTime now);
-  std::vector<double> measure_charges();
 
   const harness::ScenarioRun& run_;
-  harness::RadioSampler sampler_;
+  harness::RadioSampler radio_sampler_;
+  harness::ChargeSampler charge_sampler_;
   asio::io_context io_context_;
   radio::RealTimeMedium medium_;
   std::string address_;
@@ -66,7 +66,6 @@ class ScenarioMedium {
   std::vector<TappedFrame> tapped_frames_;  // Guarded by mutex_.
   std::vector<radio::Tap> taps_;
   std::ofstream pcap_file_;
-  std::vector<double> initial_charges_;  // At time 0.
   std::thread thread_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "harness/report/field_report.h"
+#include "harness/report/energy_report.h"
 
 namespace fieldmesh::harness {
 namespace {
@@ -40,7 +40,7 @@ Json list_epoch_changes(const KeyTimeline& keys, NodeIndex node,
 
 Json describe_nodes(const Evidence& evidence, const TrafficReport& traffic,
                     std::span<const NodeUsage> usage) {
-  const std::vector<double> currents = get_mean_currents(evidence, usage);
+  const std::vector<CurrentRange> currents = get_steady_currents(evidence, usage);
   const std::vector<double> latencies = traffic.get_max_latencies();
   const auto power_steps = list_power_steps(evidence);
   Json rows = Json::array();
@@ -48,12 +48,12 @@ Json describe_nodes(const Evidence& evidence, const TrafficReport& traffic,
     const FieldNode& node = evidence.field.get_node(index);
     const ScenarioTime steal_time = evidence.truth.get_steal_time(index);
     // NaN is serialized as null.
-    rows.push_back({node.id, node.site_name, std::lround(node.position.x_m),
-                    std::lround(node.position.y_m), node.pump_id,
-                    evidence.field.is_connected(index), get_battery_life_years(currents[index]),
-                    round_to_digits(latencies[index], 3),
-                    steal_time == kMaxTime ? Json() : Json(round_to_milliseconds(steal_time)),
-                    list_epoch_changes(evidence.keys, index, power_steps[index])});
+    rows.push_back(
+        {node.id, node.site_name, std::lround(node.position.x_m), std::lround(node.position.y_m),
+         node.pump_id, evidence.field.is_connected(index),
+         get_battery_life_years(currents[index].get_mean()), round_to_digits(latencies[index], 3),
+         steal_time == kMaxTime ? Json() : Json(round_to_milliseconds(steal_time)),
+         list_epoch_changes(evidence.keys, index, power_steps[index])});
   }
   return {{"node_columns",
            {"id", "site", "x_m", "y_m", "pump_id", "is_connected", "battery_life_years",

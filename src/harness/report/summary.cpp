@@ -36,6 +36,20 @@ std::string format_traffic(const Json& report, const char* kind) {
       get_number(traffic, "/latency_s/max"));
 }
 
+std::string format_batteries(const Json& energy) {
+  if (energy.at("under_five_years_count").is_null()) {
+    return "battery life: unknown, because the steady state was too short; run `fieldmesh "
+           "lifetime`";
+  }
+  const Json& sites = energy.at("under_five_years");
+  const auto is_certain = [](const Json& site) { return site.at("under_five_years_share") == 1; };
+  return fmt::format(
+      "battery life: under five years at {} sites in {} s of steady state, at {} of them "
+      "throughout",
+      sites.size(), get_number(energy, "/steady_duration_s"),
+      std::ranges::count_if(sites, is_certain));
+}
+
 void append_violations(const Json& report, std::vector<std::string>& lines) {
   const char* const verdict = report.at("inconclusive") == true ? "INCONCLUSIVE" : "VIOLATED";
   for (const auto& [check, count] : report.at("violation_counts").items()) {
@@ -50,6 +64,13 @@ void append_violations(const Json& report, std::vector<std::string>& lines) {
 }
 
 }  // namespace
+
+std::string format_pump_with_few_neighbors(const Json& pump) {
+  return fmt::format(
+      "pump {} has {} neighbours; to last five years it needs {}, or one with a solar panel",
+      get_number(pump, "/id"), get_number(pump, "/neighbor_count"),
+      get_number(pump, "/required_neighbor_count"));
+}
 
 std::string format_verdict(const Json& report) {
   const Json& exemptions = report.at("exemptions");
@@ -93,6 +114,10 @@ std::string format_summary(const Json& report) {
       get_number(report, "/radio/frame_count"), get_number(report, "/radio/collision_count"),
       get_number(report, "/energy/mean_current_ma/p50"),
       get_number(report, "/energy/mean_current_ma/p99")));
+  lines.push_back(format_batteries(report.at("energy")));
+  for (const Json& pump : report.at("energy").at("pumps_with_few_neighbors")) {
+    lines.push_back(format_pump_with_few_neighbors(pump));
+  }
   lines.push_back(fmt::format("ended at {:.1f} s; wall time {:.1f} s, peak RSS {} MiB",
                               get_number(report, "/end_s"), get_number(report, "/wall_time_s"),
                               get_number(report, "/peak_rss_mib")));

@@ -6,6 +6,9 @@
 
 namespace fieldmesh::harness {
 
+/// Returns one line for an element of describe_pumps_with_few_neighbors().
+std::string format_pump_with_few_neighbors(const Json& pump);
+
 /// Returns one line: whether the promises held, and how many nodes and cases they did not cover.
 std::string format_verdict(const Json& report);
 

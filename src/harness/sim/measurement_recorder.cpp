@@ -23,15 +23,12 @@ MeasurementRecorder::MeasurementRecorder(World& world, const Regions& regions,
       nodes_(nodes),
       loop_audit_(world.run.get_field(), world.violations),
       radio_sampler_(world.run),
+      charge_sampler_(world.run),
       next_route_time_(world.start_time) {}
 
 ScenarioTime MeasurementRecorder::get_next_time() const {
-  return std::min({radio_sampler_.get_next_time(), next_route_time_, get_next_usage_time()});
-}
-
-ScenarioTime MeasurementRecorder::get_next_usage_time() const {
-  const std::array times{ScenarioTime{0}, world_.run.get_scenario().duration, kMaxTime};
-  return times[usage_samples_.size()];
+  return std::min(
+      {radio_sampler_.get_next_time(), next_route_time_, charge_sampler_.get_next_time()});
 }
 
 void MeasurementRecorder::take_samples(ScenarioTime now) {
@@ -40,7 +37,11 @@ void MeasurementRecorder::take_samples(ScenarioTime now) {
     next_route_time_ += LoopAudit::kSampleInterval;
     sample_routes(now);
   }
-  if (now >= get_next_usage_time()) usage_samples_.push_back(sample_usage());
+  if (now >= charge_sampler_.get_next_time()) {
+    charge_sampler_.take_sample(now, probe_);
+    if (now == 0s || now == world_.run.get_scenario().duration)
+      wear_samples_.push_back(sample_wear());
+  }
 }
 
 Consumption MeasurementRecorder::get_consumption(NodeIndex node) const {
@@ -52,8 +53,7 @@ Consumption MeasurementRecorder::get_consumption(NodeIndex node) const {
 RadioSample MeasurementRecorder::sample_radios(ScenarioTime now) {
   radio::MediumCounters counters;
   for (const auto& region : regions_) counters += region->get_medium().get_counters();
-  return radio_sampler_.take_sample(now, counters,
-                                    std::bind_front(&MeasurementRecorder::get_consumption, this));
+  return radio_sampler_.take_sample(now, counters, probe_);
 }
 
 void MeasurementRecorder::sample_routes(ScenarioTime now) {
@@ -66,31 +66,30 @@ void MeasurementRecorder::sample_routes(ScenarioTime now) {
   loop_audit_.check_sample(now);
 }
 
-MeasurementRecorder::UsageSample MeasurementRecorder::sample_usage() const {
-  UsageSample sample;
-  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
-    sample.push_back(
-        {get_consumption(index).charge_millicoulombs, nodes_[index]->get_disk().get_wear()});
-  }
+std::vector<FlashWear> MeasurementRecorder::sample_wear() const {
+  std::vector<FlashWear> sample;
+  for (const SimulatedNode* node : nodes_) sample.push_back(node->get_disk().get_wear());
   return sample;
 }
 
-std::vector<NodeUsage> MeasurementRecorder::compute_usage() const {
-  std::vector<UsageSample> samples = usage_samples_;
-  samples.resize(2, sample_usage());  // A test may stop before Scenario::duration.
-  std::vector<NodeUsage> usage;
-  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
-    const UsageTotals& start = samples[0][index];
-    const UsageTotals& end = samples[1][index];
-    usage.push_back({end.charge_millicoulombs - start.charge_millicoulombs,
-                     compute_erases_per_page(start.wear, end.wear)});
+std::vector<NodeUsage> MeasurementRecorder::compute_usage(ScenarioTime now) const {
+  // A test may call this before Scenario::duration and then continue, so it ends copies.
+  ChargeSampler charge_sampler = charge_sampler_;
+  charge_sampler.take_sample(now, probe_);
+  std::vector<std::vector<FlashWear>> wear = wear_samples_;
+  wear.resize(2, sample_wear());
+  std::vector<NodeUsage> usage = charge_sampler.get_usage();
+  for (NodeIndex node = 0; node < usage.size(); ++node) {
+    usage[node].erases_per_page = compute_erases_per_page(wear[0][node], wear[1][node]);
   }
   return usage;
 }
 
 Measurements MeasurementRecorder::collect_measurements(ScenarioTime now) {
-  Measurements measurements{
-      .backend = "sim", .end_time = now, .radio_samples = radio_samples_, .usage = compute_usage()};
+  Measurements measurements{.backend = "sim",
+                            .end_time = now,
+                            .radio_samples = radio_samples_,
+                            .usage = compute_usage(now)};
   measurements.radio_samples.push_back(sample_radios(now));
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     if (world_.adversary.is_stolen(index)) continue;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "harness/audit/loop_audit.h"
-#include "harness/radio_sampler.h"
+#include "harness/charge_sampler.h"
 #include "harness/sim/simulated_node.h"
 
 namespace fieldmesh::harness {
@@ -18,27 +18,22 @@ class MeasurementRecorder {
   Measurements collect_measurements(ScenarioTime now);
 
  private:
-  struct UsageTotals {
-    double charge_millicoulombs;
-    FlashWear wear;
-  };
-  using UsageSample = std::vector<UsageTotals>;
-
-  ScenarioTime get_next_usage_time() const;
   Consumption get_consumption(NodeIndex node) const;
   RadioSample sample_radios(ScenarioTime now);
   void sample_routes(ScenarioTime now);
-  UsageSample sample_usage() const;
-  std::vector<NodeUsage> compute_usage() const;
+  std::vector<FlashWear> sample_wear() const;
+  std::vector<NodeUsage> compute_usage(ScenarioTime now) const;
 
   World& world_;
   const Regions& regions_;
   const SimulatedNodes& nodes_;
+  const ConsumptionProbe probe_ = std::bind_front(&MeasurementRecorder::get_consumption, this);
   LoopAudit loop_audit_;
   RadioSampler radio_sampler_;
+  ChargeSampler charge_sampler_;
   ScenarioTime next_route_time_;
   std::vector<RadioSample> radio_samples_;
-  std::vector<UsageSample> usage_samples_;  // At time 0, then at Scenario::duration.
+  std::vector<std::vector<FlashWear>> wear_samples_;  // At time 0, then at Scenario::duration.
 };
 
 }  // namespace fieldmesh::harness

@@ -40,8 +40,10 @@ MediumRecord decode_record(Json& json) {
   for (const Json& sample : json.at("samples")) {
     measurements.end_time = measurements.radio_samples.emplace_back(decode_sample(sample)).time;
   }
-  for (const double charge : json.at("charges_millicoulombs"))
-    measurements.usage.push_back({charge});
+  for (const Json& charges : json.at("charges_millicoulombs")) {
+    measurements.usage.push_back(
+        {.charge_millicoulombs = charges.at("total"), .segment_charges = charges.at("segments")});
+  }
   measurements.extra = json.at("extra");
   return record;
 }
@@ -58,7 +60,8 @@ Result<> save_medium_record(const std::filesystem::path& path, const MediumRecor
     json["samples"].push_back(encode_sample(sample));
   }
   for (const harness::NodeUsage& usage : record.measurements.usage) {
-    json["charges_millicoulombs"].push_back(usage.charge_millicoulombs);
+    json["charges_millicoulombs"].push_back(
+        {{"total", usage.charge_millicoulombs}, {"segments", usage.segment_charges}});
   }
   return write_file_atomically(path, json.dump() + '\n');
 }

@@ -1,0 +1,1 @@
+fieldmesh_add_library(lifetime LINK fieldmesh::sim)

@@ -1,0 +1,1 @@
+fieldmesh_add_test(lifetime LINK fieldmesh::lifetime)
