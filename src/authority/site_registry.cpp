@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/limits.h"
+#include "host/field_center.h"
 #include "host/text.h"
 
 namespace fieldmesh {
@@ -45,11 +46,17 @@ Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
     changes.active_ids.push_back(entry.id);
   }
   FIELDMESH_TRY(check_pump_count());
+  // The roster may list only part of the field, and all sites must share one origin.
+  std::vector<Site*> sites;
+  sites.reserve(sites_.size());
+  for (Site& site : sites_) sites.push_back(&site);
+  const FieldCenter center(sites);
+  for (const RosterEntry& entry : roster) {
+    FIELDMESH_TRY(
+        add_context(fmt::format("row {}", entry.row_number),
+                    center.check_distance({.id = entry.id, .geo_position = entry.geo_position})));
+  }
   if (std::ranges::any_of(roster, &RosterEntry::is_position_projected)) {
-    // The roster may list only part of the field, and all sites must share one origin.
-    std::vector<Site*> sites;
-    sites.reserve(sites_.size());
-    for (Site& site : sites_) sites.push_back(&site);
     project_geo_positions(std::move(sites));
   }
   rebuild_indices();

@@ -5,7 +5,9 @@
 #include <unordered_map>
 
 #include "core/limits.h"
+#include "host/coordinate.h"
 #include "host/credential.h"
+#include "host/field_center.h"
 #include "host/file.h"
 #include "host/number.h"
 #include "host/table.h"
@@ -32,22 +34,47 @@ enum Column : std::size_t {
   kPump,
   kPublicKey,
   kBlock,
-  kSolar
+  kSolar,
+  kGeoPosition
 };
 
+/// Returns `names`, also with the words that survey tools put around them.
+std::vector<std::string> qualify_headers(std::initializer_list<std::string_view> names,
+                                         const char* hemisphere) {
+  std::vector<std::string> headers;
+  for (const char* prefix : {"", "gps ", "gnss ", "wgs84 ", "decimal ", "site "}) {
+    for (const char* suffix : {"", " deg", " degrees", " dd", " decimal", " decimal degrees",
+                               " dms", " ddm", " wgs84", hemisphere}) {
+      for (const std::string_view name : names) {
+        headers.push_back(fmt::format("{}{}{}", prefix, name, suffix));
+      }
+    }
+  }
+  return headers;
+}
+
 std::span<const TableColumn> get_columns() {
+  static const auto latitude = qualify_headers({"latitude", "lat"}, " n");
+  static const auto longitude = qualify_headers({"longitude", "lon", "long", "lng"}, " e");
+  static const auto pair =
+      qualify_headers({"coordinates", "coords", "lat lon", "lat long", "lat lng",
+                       "latitude longitude", "gps", "gps position", "gps location", "wkt"},
+                      "");
   static const TableColumn columns[] = {
       {get_id_headers(), true},
       {{"role", "type", "device type"}, true},
       {get_site_headers()},
-      {{"x_m", "x", "x metres", "x meters", "easting", "easting m"}},
-      {{"y_m", "y", "y metres", "y meters", "northing", "northing m"}},
-      {{"latitude", "lat", "latitude deg"}},
-      {{"longitude", "lon", "long", "lng", "longitude deg"}},
+      {{"x_m", "x", "x metres", "x meters", "easting", "easting m", "eastings", "utm easting",
+        "utm x", "point x", "x coord", "x coordinate"}},
+      {{"y_m", "y", "y metres", "y meters", "northing", "northing m", "northings", "utm northing",
+        "utm y", "point y", "y coord", "y coordinate"}},
+      {{latitude.begin(), latitude.end()}},
+      {{longitude.begin(), longitude.end()}},
       {{"pump_id", "pump", "pump station", "pump name"}},
       {{"public_key"}},
       {{"block", "block name", "irrigation block", "irrigation zone"}},
       {{"solar", "solar panel", "solar powered"}},
+      {{pair.begin(), pair.end()}},
   };
   return columns;
 }
@@ -94,13 +121,14 @@ Result<std::string> parse_name(const TableRow& row, Column column) {
   return name;
 }
 
-Result<double> parse_degrees(const TableRow& row, Column column, double limit) {
-  const std::string& cell = row.cells[column];
-  // Degrees are below 1,000, so a comma can only be the decimal separator.
-  const auto value = parse_decimal(cell, cell.find(',') == cell.npos ? '.' : ',');
-  if (value && std::abs(*value) <= limit) return *value;
+Result<double> parse_degrees(const TableRow& row, Axis axis) {
+  const Column column = axis == Axis::kLatitude ? kLatitude : kLongitude;
+  if (const auto value = parse_coordinate(row.cells[column], axis)) return *value;
   return make_cell_error(row, column,
-                         fmt::format("must be decimal degrees from -{0} to {0}", limit));
+                         axis == Axis::kLatitude
+                             ? "must be from -90 to 90 degrees, such as 52.6301 or 52°37'48\"N; "
+                               "are the columns swapped?"
+                             : "must be from -180 to 180 degrees, such as -2.1802 or 2°10'49\"W");
 }
 
 class RosterParser {
@@ -113,13 +141,16 @@ class RosterParser {
 
   Result<Roster> parse_rows() {
     FIELDMESH_TRY(apply_to_rows(&RosterParser::parse_row));
+    std::vector<Site*> sites;
+    sites.reserve(roster_.size());
+    for (RosterEntry& entry : roster_) sites.push_back(&entry);
+    center_.emplace(sites);
+    FIELDMESH_TRY(check_metre_units());
+    FIELDMESH_TRY(apply_to_rows(&RosterParser::check_distance));
     // Metres and projected degrees have different origins, so a roster never mixes them.
     if (std::ranges::none_of(roster_, [](const Site& site) { return site.position.has_value(); })) {
-      std::vector<Site*> sites;
-      for (RosterEntry& entry : roster_) {
+      for (RosterEntry& entry : roster_)
         entry.is_position_projected = entry.geo_position.has_value();
-        sites.push_back(&entry);
-      }
       project_geo_positions(std::move(sites));
     }
     if (require_positions_) FIELDMESH_TRY(apply_to_rows(&RosterParser::check_position));
@@ -131,6 +162,7 @@ class RosterParser {
       return make_input_error("the roster lists {} pumps, but must list 1 to {}", pumps_.size(),
                               kMaxPumpCount);
     }
+    for (const Site* pump : pumps_) pump_names_[pump->id] = fold_name(pump->name);
     FIELDMESH_TRY(apply_to_rows(&RosterParser::assign_pump));
     return std::move(roster_);
   }
@@ -186,8 +218,20 @@ class RosterParser {
     }
     if (!row.cells[kLatitude].empty() || !row.cells[kLongitude].empty()) {
       GeoPosition& position = site.geo_position.emplace();
-      FIELDMESH_TRY_ASSIGN(position.latitude, parse_degrees(row, kLatitude, 90));
-      FIELDMESH_TRY_ASSIGN(position.longitude, parse_degrees(row, kLongitude, 180));
+      FIELDMESH_TRY_ASSIGN(position.latitude, parse_degrees(row, Axis::kLatitude));
+      FIELDMESH_TRY_ASSIGN(position.longitude, parse_degrees(row, Axis::kLongitude));
+    } else if (!site.position && !row.cells[kGeoPosition].empty()) {
+      site.geo_position = parse_geo_position(row.cells[kGeoPosition]);
+      if (!site.geo_position) {
+        return make_cell_error(row, kGeoPosition,
+                               "must be a latitude and a longitude, such as 52.6301, -2.1802");
+      }
+    }
+    if (site.geo_position == GeoPosition{}) {
+      return make_input_error(
+          "id {} is at latitude 0, longitude 0, which a GPS receiver writes when it has no fix; "
+          "correct it or leave it empty",
+          site.id);
     }
     return {};
   }
@@ -219,6 +263,29 @@ class RosterParser {
     return *value;
   }
 
+  /// GIS tools also name longitude and latitude X and Y. As metres, most sites would then coincide.
+  Result<> check_metre_units() const {
+    std::size_t position_count = 0;
+    std::size_t degree_count = 0;
+    for (const RosterEntry& entry : roster_) {
+      if (!entry.position) continue;
+      ++position_count;
+      const auto [x, y] = *entry.position;
+      degree_count += std::max(std::abs(x), std::abs(y)) <= 180 &&
+                      (x != std::round(x) || y != std::round(y)) &&
+                      std::hypot(x - center_->position.x_m, y - center_->position.y_m) < 1;
+    }
+    if (degree_count < 2 || 2 * degree_count <= position_count) return {};
+    return make_input_error(
+        "columns {:?} and {:?} are read as metres, but hold degrees; name them longitude and "
+        "latitude",
+        table_.headers[kX], table_.headers[kY]);
+  }
+
+  Result<> check_distance(const TableRow& /*row*/, RosterEntry& entry) {
+    return center_->check_distance(entry);
+  }
+
   Result<> check_position(const TableRow& /*row*/, RosterEntry& entry) {
     if (entry.position) return {};
     return make_input_error(
@@ -239,7 +306,7 @@ class RosterParser {
     const std::wstring name = fold_name(row.cells[kPump]);
     std::vector<NodeId> matches;
     for (const Site* pump : pumps_) {
-      if (pump->id == id || fold_name(pump->name) == name) matches.push_back(pump->id);
+      if (pump->id == id || pump_names_.at(pump->id) == name) matches.push_back(pump->id);
     }
     if (matches.size() == 1) return matches.front();
     if (matches.empty()) return make_cell_error(row, kPump, "is not the id or site name of a pump");
@@ -264,8 +331,10 @@ class RosterParser {
   bool require_positions_;
   std::optional<char> decimal_separator_;
   Roster roster_;
+  std::optional<FieldCenter> center_;
   std::unordered_map<NodeId, std::size_t> row_numbers_;
   std::vector<const Site*> pumps_;
+  std::unordered_map<NodeId, decltype(fold_name(""))> pump_names_;
 };
 
 }  // namespace

@@ -1,35 +1,22 @@
 #include "host/site.h"
 
 #include <algorithm>
-#include <cmath>
-#include <numbers>
 
+#include "host/field_center.h"
 #include "host/text.h"
 
 namespace fieldmesh {
-namespace {
-
-constexpr double kEarthRadiusMetres = 6371008.8;
-constexpr double kRadiansPerDegree = std::numbers::pi / 180;
-
-}  // namespace
 
 void project_geo_positions(std::vector<Site*> sites) {
   std::erase_if(sites, [](const Site* site) { return !site->geo_position; });
-  if (sites.empty()) return;
-  const auto get_latitude = [](const Site* site) { return site->geo_position->latitude; };
-  // Relative to the first site, so that a field may span the antimeridian.
-  const auto get_longitude = [&](const Site* site) {
-    return std::remainder(site->geo_position->longitude - sites[0]->geo_position->longitude, 360);
-  };
-  const double south = get_latitude(std::ranges::min(sites, {}, get_latitude));
-  const double north = get_latitude(std::ranges::max(sites, {}, get_latitude));
-  const double west = get_longitude(std::ranges::min(sites, {}, get_longitude));
-  const double y_scale = kEarthRadiusMetres * kRadiansPerDegree;
-  const double x_scale = y_scale * std::cos((south + north) / 2 * kRadiansPerDegree);
+  const FieldCenter center(sites);
+  SitePosition corner;
   for (Site* site : sites) {
-    site->position = {(get_longitude(site) - west) * x_scale,
-                      (get_latitude(site) - south) * y_scale};
+    site->position = center.project_position(*site->geo_position);
+    corner = {std::min(corner.x_m, site->position->x_m), std::min(corner.y_m, site->position->y_m)};
+  }
+  for (Site* site : sites) {
+    site->position = {site->position->x_m - corner.x_m, site->position->y_m - corner.y_m};
   }
 }
 

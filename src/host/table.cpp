@@ -15,46 +15,90 @@ namespace {
 constexpr std::string_view kByteOrderMark = "\uFEFF";
 /// The header is searched for in this many leading bytes.
 constexpr std::size_t kHeaderSearchBytes = 65536;
+constexpr std::size_t kMaxColumnCount = 256;
+/// Twice the largest network.
+constexpr std::size_t kMaxRowCount = 200'000;
 
 using Record = std::vector<std::string>;
 /// For each requested column, the index of its field in a record.
 using FieldIndices = std::vector<std::optional<std::size_t>>;
 
-/// Collects libcsv's output, with one record per spreadsheet row, empty rows included.
-struct RecordList {
-  std::vector<Record> records;
-  Record current_record;
+/// Takes a row that is not empty, and its number. An error ends the parsing.
+using RecordHandler = std::function<Result<>(const Record&, std::size_t)>;
+
+/// Passes libcsv's output on one spreadsheet row at a time, so that memory use stays bounded.
+struct RecordSplitter {
+  const RecordHandler& handle_record;
+  Record record;
+  std::size_t field_count = 0;
+  std::size_t row_number = 1;
   int previous_terminator = 0;
-  bool has_quote_error = false;
+  Result<> result;
 
   static void append_field(void* data, std::size_t size, void* context) {
-    static_cast<RecordList*>(context)->current_record.emplace_back(
-        trim_whitespace({static_cast<const char*>(data), size}));
+    RecordSplitter& splitter = *static_cast<RecordSplitter*>(context);
+    ++splitter.field_count;
+    const std::string_view field = trim_whitespace({static_cast<const char*>(data), size});
+    if (field.empty() || !splitter.result) return;
+    if (splitter.field_count > kMaxColumnCount) {
+      splitter.result =
+          make_input_error("row {} has more than {} columns", splitter.row_number, kMaxColumnCount);
+      return;
+    }
+    splitter.record.resize(splitter.field_count);
+    splitter.record.back() = field;
   }
 
   static void finish_record(int terminator, void* context) {
-    RecordList& list = *static_cast<RecordList*>(context);
-    Record record = std::exchange(list.current_record, {});
-    const bool follows_cr = std::exchange(list.previous_terminator, terminator) == '\r';
-    if (follows_cr && terminator == '\n' && record.empty()) return;  // The LF of a CRLF.
-    while (!record.empty() && record.back().empty()) record.pop_back();
-    list.records.push_back(std::move(record));
+    RecordSplitter& splitter = *static_cast<RecordSplitter*>(context);
+    const bool follows_cr = std::exchange(splitter.previous_terminator, terminator) == '\r';
+    const bool is_blank = std::exchange(splitter.field_count, 0) == 0;
+    if (follows_cr && terminator == '\n' && is_blank) return;  // The LF of a CRLF.
+    if (splitter.result && !splitter.record.empty()) {
+      splitter.result = splitter.handle_record(splitter.record, splitter.row_number);
+    }
+    splitter.record.clear();
+    ++splitter.row_number;
   }
 };
 
+/// Replaces the double quote in an unquoted 52°37'48"N, which is not valid CSV, with two
+/// apostrophes.
+std::string replace_second_marks(std::string_view text) {
+  std::string result;
+  result.reserve(text.size());
+  bool is_quoted = false;
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    if (text[index] == '"') {
+      const std::size_t mark = text.substr(0, index).find_last_not_of("0123456789. ");
+      if (!is_quoted && mark != text.npos && text[mark] == '\'') {
+        result += "''";
+        continue;
+      }
+      is_quoted = !is_quoted;
+    }
+    result += text[index];
+  }
+  return result;
+}
+
 /// Stops at the first misplaced quote, because lenient parsing could merge rows silently.
-RecordList split_records(std::string_view text, char delimiter) {
-  RecordList list;
+Result<> split_records(std::string_view text, char delimiter, const RecordHandler& handle_record) {
+  RecordSplitter splitter{handle_record};
   csv_parser parser;
   csv_init(&parser, CSV_REPALL_NL | CSV_STRICT | CSV_STRICT_FINI);
   csv_set_delim(&parser, static_cast<unsigned char>(delimiter));
   csv_set_space_func(&parser, [](unsigned char character) { return character == ' ' ? 1 : 0; });
-  list.has_quote_error =
-      csv_parse(&parser, text.data(), text.size(), RecordList::append_field,
-                RecordList::finish_record, &list) != text.size() ||
-      csv_fini(&parser, RecordList::append_field, RecordList::finish_record, &list) != 0;
+  const bool has_quote_error =
+      csv_parse(&parser, text.data(), text.size(), RecordSplitter::append_field,
+                RecordSplitter::finish_record, &splitter) != text.size() ||
+      csv_fini(&parser, RecordSplitter::append_field, RecordSplitter::finish_record, &splitter) !=
+          0;
   csv_free(&parser);
-  return list;
+  if (!has_quote_error || !splitter.result) return splitter.result;
+  return make_input_error(
+      "row {}: unbalanced double quote; quote the whole cell and double each quote inside it",
+      splitter.row_number);
 }
 
 std::string normalize_header(std::string_view header) {
@@ -72,23 +116,27 @@ std::optional<std::size_t> find_field_index(const Record& header, const TableCol
   return std::nullopt;
 }
 
-struct HeaderLocation {
+struct HeaderRow {
   char delimiter;
-  std::size_t record_index;
+  std::size_t row_number;
+  Record fields;
 };
 
-std::optional<HeaderLocation> find_header(std::string_view text,
-                                          std::span<const TableColumn> columns) {
+std::optional<HeaderRow> find_header(std::string_view text, std::span<const TableColumn> columns) {
+  std::optional<HeaderRow> header;
   for (const char delimiter : {',', ';', '\t'}) {
-    const auto records = split_records(text.substr(0, kHeaderSearchBytes), delimiter).records;
-    for (std::size_t index = 0; index < records.size(); ++index) {
+    const auto check_record = [&](const Record& record, std::size_t row_number) -> Result<> {
       const auto is_satisfied = [&](const TableColumn& column) {
-        return !column.is_required || find_field_index(records[index], column);
+        return !column.is_required || find_field_index(record, column);
       };
-      if (std::ranges::all_of(columns, is_satisfied)) return HeaderLocation{delimiter, index};
-    }
+      if (!header && std::ranges::all_of(columns, is_satisfied))
+        header = {delimiter, row_number, record};
+      return {};
+    };
+    // An error may be due to the wrong delimiter. Otherwise build_table() reports it.
+    std::ignore = split_records(text.substr(0, kHeaderSearchBytes), delimiter, check_record);
   }
-  return std::nullopt;
+  return header;
 }
 
 Result<FieldIndices> map_columns(const Record& header, std::span<const TableColumn> columns) {
@@ -103,15 +151,10 @@ Result<FieldIndices> map_columns(const Record& header, std::span<const TableColu
   return indices;
 }
 
-Result<Table> build_table(std::string_view text, char delimiter, std::size_t header_index,
+Result<Table> build_table(std::string_view text, const HeaderRow& header_row,
                           std::span<const TableColumn> columns) {
-  const RecordList list = split_records(text, delimiter);
-  if (list.has_quote_error) {
-    return make_input_error(
-        "row {}: unbalanced double quote; quote the whole cell and double each quote inside it",
-        list.records.size() + 1);
-  }
-  const Record& header = list.records[header_index];
+  const Record& header = header_row.fields;
+  const char delimiter = header_row.delimiter;
   FIELDMESH_TRY_ASSIGN(const FieldIndices field_indices, map_columns(header, columns));
 
   Table table{.delimiter = delimiter};
@@ -122,19 +165,24 @@ Result<Table> build_table(std::string_view text, char delimiter, std::size_t hea
       table.ignored_headers.push_back(header[index]);
     }
   }
-  for (std::size_t index = header_index + 1; index < list.records.size(); ++index) {
-    const Record& record = list.records[index];
-    if (record.empty() || record == header) continue;
+  const auto append_row = [&](const Record& record, std::size_t row_number) -> Result<> {
+    if (row_number < header_row.row_number || record == header) return {};
+    if (table.rows.size() == kMaxRowCount) {
+      return make_input_error("the table has more than {} rows", kMaxRowCount);
+    }
     if (record.size() > header.size()) {
       return make_input_error(
           "row {}: cell {:?} has no header; name its column, or quote the cell that contains {:?}",
-          index + 1, record.back(), delimiter);
+          row_number, record.back(), delimiter);
     }
-    TableRow& row = table.rows.emplace_back(TableRow{.row_number = index + 1});
+    TableRow& row = table.rows.emplace_back(TableRow{.row_number = row_number});
+    row.cells.reserve(field_indices.size());
     for (const std::optional<std::size_t> field_index : field_indices) {
       row.cells.push_back(field_index && *field_index < record.size() ? record[*field_index] : "");
     }
-  }
+    return {};
+  };
+  FIELDMESH_TRY(split_records(text, delimiter, append_row));
   return table;
 }
 
@@ -190,8 +238,8 @@ bool has_table_header(std::string_view text, std::span<const TableColumn> column
 }
 
 Result<Table> parse_table(std::string_view text, std::span<const TableColumn> columns) {
-  if (const std::optional<HeaderLocation> header = find_header(text, columns)) {
-    return build_table(text, header->delimiter, header->record_index, columns);
+  if (const std::optional<HeaderRow> header = find_header(text, columns)) {
+    return build_table(replace_second_marks(text), *header, columns);
   }
   std::vector<std::string_view> required_names;
   for (const TableColumn& column : columns) {
