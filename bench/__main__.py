@@ -8,7 +8,8 @@ import sys
 from pathlib import Path
 
 from bench import runner
-from bench.cases import CASES, REPOSITORY_ROOT, Case
+from bench.case import REPOSITORY_ROOT, Case
+from bench.cases import CASES, TABLES
 from bench.results import read_results
 from bench.tables import format_summary
 
@@ -38,7 +39,9 @@ def parse_shard(text: str) -> tuple[int, int]:
 def match_case_names(patterns: list[str]) -> set[str]:
     names: set[str] = set()
     for pattern in patterns:
-        if not (matches := fnmatch.filter([case.name for case in CASES], pattern)):
+        matches = fnmatch.filter([case.name for case in CASES], pattern)
+        matches += [case.name for case in TABLES.get(pattern, [])]
+        if not matches:
             raise ValueError(f"no case matches {pattern!r}; `run --dry-run` lists the cases")
         names.update(matches)
     return names
@@ -46,6 +49,7 @@ def match_case_names(patterns: list[str]) -> set[str]:
 
 def select_cases(patterns: list[str], excluded_patterns: list[str]) -> list[Case]:
     names = match_case_names(patterns) - match_case_names(excluded_patterns)
+    names |= {case.control_name for case in CASES if case.name in names and case.control_name}
     return [case for case in CASES if case.name in names]
 
 
@@ -66,7 +70,7 @@ def summarize_results(options: argparse.Namespace) -> int:
     from bench.plots import write_plots  # The run step must work without matplotlib.
 
     results = read_results(options.directories)
-    summary = format_summary(results)
+    summary = format_summary(results, read_results(options.baseline))
     options.output.mkdir(parents=True, exist_ok=True)
     (options.output / "summary.md").write_text(summary, encoding="utf-8")
     write_plots(results, options.output)
@@ -75,7 +79,9 @@ def summarize_results(options: argparse.Namespace) -> int:
 
 
 def add_run_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("cases", nargs="*", default=["*"], help="names or globs (default: all)")
+    parser.add_argument(
+        "cases", nargs="*", default=["*"], help="names, globs or table titles (default: all)"
+    )
     parser.add_argument("--exclude", action="append", default=[], help="cases to omit; repeatable")
     parser.add_argument("--seeds", type=parse_seeds, default="101-110", help="default: 101-110")
     parser.add_argument(
@@ -111,6 +117,9 @@ def main() -> int:
     summary_parser = commands.add_parser("summarize", help="merge results into tables and plots")
     summary_parser.set_defaults(execute_command=summarize_results)
     summary_parser.add_argument("directories", nargs="*", type=Path, default=[DEFAULT_DIRECTORY])
+    summary_parser.add_argument(
+        "--baseline", type=Path, action="append", default=[], help="results to compare with"
+    )
     for command_parser in (run_parser, summary_parser):
         command_parser.add_argument(
             "--output", type=Path, default=DEFAULT_DIRECTORY, help="default: build/bench"

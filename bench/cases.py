@@ -1,39 +1,18 @@
 """The benchmark cases and their targets."""
 
 import dataclasses
-import json
-import re
-from pathlib import Path
 
 from bench import figures
+from bench.case import Case, Command
 from bench.figures import Figure
 
-REPOSITORY_ROOT = Path(__file__).resolve().parents[1]
-SCENARIO_DIRECTORY = REPOSITORY_ROOT / "scenarios"
 SWEEP_CONTROLLER_COUNT = 3332
-
-
-@dataclasses.dataclass(frozen=True)
-class Case:
-    name: str
-    figures: tuple[Figure, ...]
-    # A file in scenarios/, without its extension. The default is `name`.
-    scenario_name: str | None = None
-    # New values for keys that occur once in that file.
-    overrides: tuple[tuple[str, object], ...] = ()
-    uses_real_processes: bool = False
-    max_seed_count: int | None = None
-    # For figures that depend on the host's speed.
-    runs_alone: bool = False
-
-    def render_scenario(self) -> str:
-        path = SCENARIO_DIRECTORY / f"{self.scenario_name or self.name}.toml"
-        text = path.read_text()
-        for key, value in self.overrides:
-            text, match_count = re.subn(f"(?m)^{key} = .*", f"{key} = {json.dumps(value)}", text)
-            if match_count != 1:
-                raise ValueError(f"{path} sets {key} {match_count} times; expected once")
-        return text
+ALL_ATTACKS = (
+    "replay", "impersonate", "sinkhole", "forge_ack", "forge_epoch", "request_key",
+    "handshake_flood", "replay_order", "grind_key", "stall_fetch", "race_order", "false_wake",
+)
+DISTANCE_FIGURES = (figures.FLOOR, figures.HOP_COUNT, figures.TIME_PER_HOP)
+COST_FIGURES = (figures.FRAMES_PER_NODE, figures.AIRTIME_PER_NODE, figures.CHARGE_PER_NODE)
 
 
 def list_traffic_figures(max_latency_s: float) -> tuple[Figure, ...]:
@@ -69,7 +48,34 @@ def define_sweep(
     }
 
 
-DISTANCE_FIGURES = (figures.FLOOR, figures.HOP_COUNT, figures.TIME_PER_HOP)
+def list_rotation_figures(max_adoption_s: float) -> tuple[Figure, ...]:
+    return (
+        figures.ADOPTION.with_target(max_adoption_s),
+        figures.HOP_COUNT,
+        *COST_FIGURES,
+        figures.ROTATION_LATENCY,
+    )
+
+
+def define_thief_cases(name: str, overrides: tuple[tuple[str, object], ...] = ()) -> list[Case]:
+    """An attacking thief, and its control: the same thief with no attacks."""
+    currents = (*figures.THIEF_CURRENTS, figures.DISTANT_CURRENT)
+    control = Case(f"{name}_passive", currents, name, (*overrides, ("attacks", ())))
+    increase = figures.DISTANT_CURRENT_INCREASE.with_target(0.01)
+    return [Case(name, (*currents, increase), name, overrides, control_name=control.name), control]
+
+
+def convert_to_low_power(case: Case) -> Case:
+    """The targets of `case` are for receivers that are always on, so the result has none."""
+    return dataclasses.replace(
+        case,
+        name=f"{case.name}_low_power",
+        figures=tuple(dataclasses.replace(figure, target=None) for figure in case.figures),
+        scenario_name=case.scenario_name or case.name,
+        overrides=(*case.overrides, ("power", "low")),
+    )
+
+
 LAYOUT_FIGURES = (
     figures.ADOPTION.with_target(60),
     *DISTANCE_FIGURES,
@@ -85,8 +91,186 @@ STANDIN_FIGURES = (
     figures.FRAME_COUNT,
 )
 
+ROTATION_CASES = [
+    Case(
+        "full_40000",
+        (
+            figures.ADOPTION.with_target(2, median_target=1.5),
+            *DISTANCE_FIGURES,
+            *COST_FIGURES,
+            *list_traffic_figures(1),
+            figures.ROTATION_LATENCY.with_target(0.86),
+            figures.SLOWEST_ROTATION_READING.with_target(4),
+            figures.MEDIAN_CURRENT.with_target(0.2),
+            figures.P99_CURRENT.with_target(0.43),
+            figures.FLASH_LIFE.with_target(10),
+            figures.FORMATION,
+            figures.WALL_TIME,
+        ),
+    ),
+    Case(
+        "rotation_active_thief", (*list_rotation_figures(3), figures.FLOW_RESTORED.with_target(10))
+    ),
+    Case(
+        "rotation_racing_thief",
+        (*list_rotation_figures(6), figures.FLOW_RESTORED),
+        scenario_name="rotation_active_thief",
+        overrides=(("attacks", ALL_ATTACKS),),
+    ),
+    Case("rotation_50_ids", list_rotation_figures(4)),
+    Case("rotation_1000_ids", list_rotation_figures(7)),
+    Case("rotation_lossy", list_rotation_figures(3)),
+    Case("rotation_mass_crash", (*list_rotation_figures(3), figures.FLOW_RESTORED.with_target(4))),
+    Case("split_40000", (figures.HEAL_ADOPTION.with_target(4),)),
+    Case("rotation_100000", list_rotation_figures(3), max_seed_count=3),
+    Case("standin_1000", list_rotation_figures(0.7)),
+    Case(
+        "standin_1000_processes",
+        list_rotation_figures(0.7),
+        scenario_name="standin_1000",
+        command=Command.CLUSTER,
+        max_seed_count=3,
+        runs_alone=True,
+    ),
+    *(
+        Case(
+            f"{scenario_name}_{profile}",
+            (figure, figures.HOP_COUNT),
+            scenario_name,
+            overrides=(("profile", profile),),
+        )
+        for scenario_name, figure in (
+            ("canal", figures.ADOPTION.with_target(18)),
+            ("canal_lossy_heal", figures.HEAL_ADOPTION.with_target(60)),
+        )
+        for profile in ("gfsk-2m", "gfsk-1m", "oqpsk-250k")
+    ),
+]
+
+TRAFFIC_CASES = [
+    Case(
+        "lossy_chain_full_load", (figures.READING_LATENCY.with_target(10), figures.COMMAND_LATENCY)
+    ),
+    Case("single_crossing_5000", list_traffic_figures(5)),
+    Case("thieves_at_pump", (figures.FLOW_RESTORED.with_target(20), figures.ADOPTION)),
+    Case(
+        "command_burst",
+        (figures.READING_LATENCY.with_target(5), figures.COMMAND_LATENCY.with_target(10)),
+    ),
+    Case("command_flood", (figures.ADOPTION,)),
+    Case(
+        "long_pump_outage",
+        (
+            figures.BACKLOG_CLEARED.with_target(150),
+            figures.PEAK_THROUGHPUT,
+            figures.COMMAND_LATENCY.with_target(10),
+        ),
+    ),
+    Case(
+        "long_pump_outage_empty_disk",
+        (figures.BACKLOG_CLEARED, figures.PEAK_THROUGHPUT, figures.COMMAND_LATENCY.with_target(10)),
+        scenario_name="long_pump_outage",
+        overrides=(("disk", "empty"),),
+    ),
+    Case("depot", (figures.ADOPTION.with_target(15), figures.READING_LATENCY)),
+]
+
+ENERGY_CASES = [
+    Case(
+        "steady_40000",
+        (
+            figures.MEDIAN_CURRENT.with_target(0.1),
+            figures.P99_CURRENT.with_target(0.3),
+            figures.MAX_CURRENT.with_target(1.5),
+            figures.SHORT_LIVED_COUNT,
+            *list_traffic_figures(1),
+        ),
+    ),
+    Case(
+        "steady_100000",
+        (figures.MEDIAN_CURRENT, figures.MEDIAN_CURRENT_INCREASE.with_target(5)),
+        control_name="steady_40000",
+        max_seed_count=3,
+    ),
+    *(
+        Case(
+            name,
+            (
+                figures.MEDIAN_CURRENT,
+                figures.P99_CURRENT.with_target(0.43),
+                figures.READING_LATENCY,
+            ),
+        )
+        for name in ("steady_synchronized", "steady_lossy")
+    ),
+    Case(
+        "lifetime",
+        (
+            figures.define_years("First battery empty", "without_new_panels", "first_depletion"),
+            figures.define_years("1% lost", "without_new_panels", "one_percent_lost"),
+            figures.PANELS_PER_PUMP.with_target(4),
+            figures.define_years(
+                "With them, first battery empty", "with_recommended_panels", "first_depletion"
+            ),
+            figures.define_years(
+                "With them, 1% lost", "with_recommended_panels", "one_percent_lost"
+            ).with_target(5),
+        ),
+        command=Command.LIFETIME,
+    ),
+    *define_thief_cases("thief_for_an_hour"),
+    *define_thief_cases("revoked_thief", (("duration_s", 3600),)),
+]
+
+# Each runs in both power modes.
+ALWAYS_ON_CASES = [
+    Case(
+        "simulator_cost",
+        (figures.WALL_TIME.with_target(300), figures.PEAK_MEMORY.with_target(8192)),
+        scenario_name="full_40000_always_on",
+        max_seed_count=3,
+        runs_alone=True,
+    ),
+    Case("relay_killed", (figures.FLOW_RESTORED.with_target(2),)),
+    Case("relay_revoked", (figures.FLOW_RESTORED.with_target(2),)),
+    Case("pump_outage", (figures.BACKLOG_CLEARED.with_target(120),)),
+    Case("double_load", list_rotation_traffic_figures(5)),
+    Case("full_load_gfsk_1m", list_rotation_traffic_figures(5)),
+    Case(
+        "overload",
+        (
+            figures.ADOPTION.with_target(15),
+            figures.THROUGHPUT,
+            figures.RETAINED_THROUGHPUT.with_target(90),
+        ),
+    ),
+    Case("headroom_100000", LAYOUT_FIGURES),
+    Case("standin_full_load", STANDIN_FIGURES),
+    Case(
+        "standin_full_load_processes",
+        STANDIN_FIGURES,
+        scenario_name="standin_full_load",
+        command=Command.CLUSTER,
+        max_seed_count=3,
+        runs_alone=True,
+    ),
+    *(
+        Case(name, LAYOUT_FIGURES)
+        for name in ("long_valley", "holes", "uneven_pumps", "synchronized")
+    ),
+]
+
 TABLES = {
-    "Receivers always on": [
+    "Rotation": ROTATION_CASES,
+    "Traffic": TRAFFIC_CASES,
+    "Energy": ENERGY_CASES,
+    "Long runs": [
+        Case("one_day", (figures.ADOPTION, figures.PEAK_MEMORY)),
+        Case("sixty_days", (figures.ADOPTION, figures.PEAK_MEMORY), max_seed_count=3),
+    ],
+    "Campaign": [Case("random_campaign", figures.CAMPAIGN_FIGURES, command=Command.CAMPAIGN)],
+    "Other layouts and faults": [convert_to_low_power(case) for case in ALWAYS_ON_CASES],
+    "Always on": [
         Case(
             "full_40000_always_on",
             (
@@ -98,78 +282,8 @@ TABLES = {
                 figures.FORMATION.with_target(60),
             ),
         ),
-        Case(
-            "simulator_cost",
-            (figures.WALL_TIME.with_target(300), figures.PEAK_MEMORY.with_target(8192)),
-            scenario_name="full_40000_always_on",
-            max_seed_count=3,
-            runs_alone=True,
-        ),
         Case("split_40000_always_on", (figures.HEAL_ADOPTION.with_target(15),)),
-        Case("relay_killed", (figures.FLOW_RESTORED.with_target(2),)),
-        Case("relay_revoked", (figures.FLOW_RESTORED.with_target(2),)),
-        Case("pump_outage", (figures.BACKLOG_CLEARED.with_target(120),)),
-        Case("double_load", list_rotation_traffic_figures(5)),
-        Case("full_load_gfsk_1m", list_rotation_traffic_figures(5)),
-        Case(
-            "overload",
-            (
-                figures.ADOPTION.with_target(15),
-                figures.THROUGHPUT,
-                figures.RETAINED_THROUGHPUT.with_target(90),
-            ),
-        ),
-        Case("headroom_100000", LAYOUT_FIGURES),
-        Case("standin_full_load", STANDIN_FIGURES),
-        Case(
-            "standin_full_load_processes",
-            STANDIN_FIGURES,
-            scenario_name="standin_full_load",
-            uses_real_processes=True,
-            max_seed_count=3,
-            runs_alone=True,
-        ),
-    ],
-    "Irregular layouts and traffic": [
-        Case(name, LAYOUT_FIGURES)
-        for name in ("long_valley", "holes", "uneven_pumps", "synchronized")
-    ],
-    "Low power": [
-        Case(
-            "full_40000",
-            (
-                figures.MEDIAN_CURRENT.with_target(0.2),
-                figures.P99_CURRENT.with_target(0.43),
-                figures.ADOPTION.with_target(10),
-                *DISTANCE_FIGURES,
-                figures.FRAMES_PER_NODE,
-                *list_rotation_traffic_figures(5),
-                figures.FLASH_LIFE.with_target(10),
-                figures.FORMATION,
-                figures.WALL_TIME,
-            ),
-        ),
-        Case("split_40000", (figures.HEAL_ADOPTION.with_target(30),)),
-        *(
-            Case(
-                f"{scenario_name}_{profile}",
-                (figure.with_target(60), figures.HOP_COUNT),
-                scenario_name,
-                overrides=(("profile", profile),),
-            )
-            for scenario_name, figure in (
-                ("canal", figures.ADOPTION),
-                ("canal_lossy_heal", figures.HEAL_ADOPTION),
-            )
-            for profile in ("gfsk-2m", "gfsk-1m", "oqpsk-250k")
-        ),
-        Case("revoked_thief", (figures.MEDIAN_CURRENT, *figures.THIEF_CURRENTS)),
-        Case(
-            "revoked_thief_passive",
-            (figures.MEDIAN_CURRENT, *figures.THIEF_CURRENTS),
-            scenario_name="revoked_thief",
-            overrides=(("attacks", ()),),
-        ),
+        *ALWAYS_ON_CASES,
     ],
 }
 

@@ -1,6 +1,7 @@
 """The figures that a table can show, each computed from one run's report.json."""
 
 import dataclasses
+import math
 import statistics
 from collections.abc import Callable
 from typing import Any
@@ -8,6 +9,8 @@ from typing import Any
 Report = dict[str, Any]
 
 THROUGHPUT_WINDOW_S = 30
+ADOPTION_CHECKS = {"adoption_deadline", "key_agreement"}
+DELIVERY_CHECKS = {"traffic_flows", "eventual_delivery"}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -15,20 +18,39 @@ class Figure:
     label: str
     extract_value: Callable[[Report], Any]
     is_higher_better: bool = False
+    # For the worst run, and for the median run.
     target: float | None = None
+    median_target: float | None = None
+    # The sum over the runs takes the place of the worst.
+    is_total: bool = False
 
-    def with_target(self, target: float) -> "Figure":
-        return dataclasses.replace(self, target=target)
+    def with_target(self, target: float, median_target: float | None = None) -> "Figure":
+        return dataclasses.replace(self, target=target, median_target=median_target)
+
+    def list_values(self, reports: list[Report]) -> list[float]:
+        """Returns [nan] if a report lacks the figure, as that of an older program may."""
+        try:
+            return [self.extract_value(report) for report in reports] or [math.nan]
+        except (KeyError, ValueError):
+            return [math.nan]
+
+    def find_median(self, reports: list[Report]) -> float:
+        return math.nan if self.is_total else statistics.median(self.list_values(reports))
 
     def find_worst(self, reports: list[Report]) -> float:
-        values: list[float] = [self.extract_value(report) for report in reports]
+        values = self.list_values(reports)
+        if self.is_total:
+            return sum(values)
         return min(values) if self.is_higher_better else max(values)
 
     def meets_target(self, reports: list[Report]) -> bool:
-        if self.target is None:
-            return True
-        worst = self.find_worst(reports)
-        return worst >= self.target if self.is_higher_better else worst <= self.target
+        return all(
+            target is None or (value >= target if self.is_higher_better else value <= target)
+            for value, target in (
+                (self.find_worst(reports), self.target),
+                (self.find_median(reports), self.median_target),
+            )
+        )
 
 
 def collect_values(document: Any, keys: list[str]) -> list[float]:
@@ -73,6 +95,27 @@ def compute_ms_per_hop(report: Report) -> float:
     return float(1000 * rotation["adoption_s"]["max"] / rotation["max_hop_count"])
 
 
+def define_years(label: str, projection: str, event: str) -> Figure:
+    """A time of lifetime.json. One beyond the horizon counts as the horizon."""
+
+    def get_years(report: Report) -> Any:
+        years = report[projection][f"{event}_years"]
+        return report["horizon_years"] if years is None else years
+
+    return Figure(f"{label} (years)", get_years, is_higher_better=True)
+
+
+def define_failure_count(label: str, select_checks: Callable[[set[str]], set[str]]) -> Figure:
+    """Counts the random scenarios for whose failed checks `select_checks` returns any."""
+    return Figure(
+        label,
+        lambda report: sum(
+            bool(select_checks(set(checks))) for checks in report["failed_checks_by_seed"].values()
+        ),
+        is_total=True,
+    )
+
+
 VIOLATIONS = Figure("Violations", lambda report: sum(report["violation_counts"].values()), target=0)
 ADOPTION = define_maximum("Last adoption (s)", "rotations.adoption_s.max")
 HEAL_ADOPTION = Figure("One key after the heal (s)", get_heal_adoption_s)
@@ -80,6 +123,8 @@ FLOOR = define_maximum("Store-and-forward floor (s)", "rotations.floor_s")
 HOP_COUNT = define_maximum("Hops", "rotations.max_hop_count")
 TIME_PER_HOP = Figure("Last adoption per hop (ms)", compute_ms_per_hop)
 FRAMES_PER_NODE = define_maximum("Rotation frames per node", "rotations.frames_per_node")
+AIRTIME_PER_NODE = define_maximum("Rotation airtime per node (ms)", "rotations.airtime_ms_per_node")
+CHARGE_PER_NODE = define_maximum("Rotation charge per node (mC)", "rotations.charge_mc_per_node")
 RETIREMENT = Figure(
     "Old key retired after the last adoption (s)",
     lambda report: max(
@@ -95,6 +140,9 @@ ROTATION_LATENCY = define_maximum(
     "rotations.reading_latency_s.p99",
     "rotations.command_latency_s.p99",
 )
+SLOWEST_ROTATION_READING = define_maximum(
+    "Slowest reading during the rotation (s)", "rotations.reading_latency_s.max"
+)
 REFUSALS = Figure(
     "Messages refused",
     lambda report: report["readings"]["refused"] + report["commands"]["refused"],
@@ -104,6 +152,11 @@ THROUGHPUT = Figure(
     lambda report: list_throughputs(report)[-1],
     is_higher_better=True,
 )
+PEAK_THROUGHPUT = Figure(
+    f"Delivered per second in the best {THROUGHPUT_WINDOW_S} s",
+    lambda report: max(list_throughputs(report)),
+    is_higher_better=True,
+)
 RETAINED_THROUGHPUT = Figure(
     "The same, as a share of the run's peak (%)", compute_retained_percent, is_higher_better=True
 )
@@ -111,6 +164,25 @@ FLOW_RESTORED = define_maximum("Traffic flows again (s)", "recoveries.flow_resto
 BACKLOG_CLEARED = define_maximum("Backlog cleared (s)", "recoveries.backlog_cleared_s")
 MEDIAN_CURRENT = define_maximum("Current, median controller (mA)", "energy.mean_current_ma.p50")
 P99_CURRENT = define_maximum("Current, p99 controller (mA)", "energy.mean_current_ma.p99")
+MAX_CURRENT = define_maximum("Current, busiest relay (mA)", "energy.mean_current_ma.max")
+SHORT_LIVED_COUNT = Figure(
+    "Controllers that last under five years",
+    lambda report: report["energy"]["under_five_years_count"],
+)
+MEDIAN_CURRENT_INCREASE = Figure(
+    "Median current above the control's (%)",
+    lambda report: 100
+    * (MEDIAN_CURRENT.extract_value(report) / MEDIAN_CURRENT.extract_value(report["control"]) - 1),
+)
+DISTANT_CURRENT = define_maximum(
+    "Current beyond three hops from the thief, p50 (mA)",
+    "energy.near_thief_current_ma.beyond_three_hops.p50",
+)
+DISTANT_CURRENT_INCREASE = Figure(
+    "The same, above that with a passive thief (mA)",
+    lambda report: DISTANT_CURRENT.extract_value(report)
+    - DISTANT_CURRENT.extract_value(report["control"]),
+)
 THIEF_CURRENTS = tuple(
     define_maximum(
         f"Current {distance.replace('_', ' ')} from the thief, {statistic} (mA)",
@@ -125,3 +197,20 @@ FLASH_LIFE = Figure(
 FRAME_COUNT = define_maximum("Frames in the run", "radio.frame_count")
 WALL_TIME = define_maximum("Simulator wall time (s)", "wall_time_s")
 PEAK_MEMORY = define_maximum("Simulator memory (MiB)", "peak_rss_mib")
+PANELS_PER_PUMP = Figure(
+    "Recommended panels per pump",
+    lambda report: report["recommended_panel_count"] / report["pump_count"],
+)
+CAMPAIGN_FIGURES = (
+    Figure("Scenarios (total)", lambda report: report["scenario_count"], is_total=True),
+    define_failure_count(
+        "With a safety violation, a routing loop or a crash (total)",
+        lambda checks: checks - ADOPTION_CHECKS - DELIVERY_CHECKS,
+    ).with_target(0),
+    define_failure_count(
+        "With a missed adoption (total)", ADOPTION_CHECKS.intersection
+    ).with_target(0),
+    define_failure_count(
+        "With a late message (total; the target is for 20,000)", DELIVERY_CHECKS.intersection
+    ).with_target(2),
+)

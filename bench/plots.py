@@ -14,8 +14,8 @@ Series = dict[str, list[tuple[float, float]]]
 ADOPTION_LABELS = {
     "full_40000_always_on": "40,000 nodes, always on",
     "full_40000": "40,000 nodes, low power",
-    "headroom_100000": "100,000 nodes, always on",
-    "long_valley": "Long valley, always on",
+    "rotation_active_thief": "The same, with an active thief",
+    "rotation_100000": "100,000 nodes, low power",
     "standin_full_load": "1,000 nodes, always on",
 }
 

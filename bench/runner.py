@@ -9,10 +9,11 @@ import re
 import shutil
 import subprocess
 import tempfile
+import time
 import tomllib
 from pathlib import Path
 
-from bench.cases import SCENARIO_DIRECTORY, Case
+from bench.case import SCENARIO_DIRECTORY, Case, Command
 from bench.figures import Report
 from bench.results import Result, read_result, write_result
 
@@ -20,8 +21,15 @@ SIMULATED_NODE_MIB = 0.15
 NODE_PROCESS_MIB = 10
 # Low power takes about this many times longer to simulate.
 LOW_POWER_COST_FACTOR = 4
+LIFETIME_SIMULATION_COUNT = 50
 # The limit of `fieldmesh sim --threads`.
 MAX_THREAD_COUNT = 32
+MAX_STORED_VIOLATION_COUNT = 100
+# Seed N of the random campaign runs this many scenarios, from N times this number on.
+CAMPAIGN_SCENARIO_COUNT = 100
+# In simulated seconds of one always-on node.
+CAMPAIGN_COST = 4e7
+CAMPAIGN_MEMORY_MIB = 500
 
 
 @dataclasses.dataclass(frozen=True)
@@ -39,17 +47,28 @@ class Job:
     def __init__(self, case: Case, seed: int) -> None:
         self.case = case
         self.seed = seed
-        self.scenario_text = case.render_scenario()
+        self.scenario_text = ""
+        self.roster_path: Path | None = None
+        self.memory_mib: float = CAMPAIGN_MEMORY_MIB
+        self.relative_cost = CAMPAIGN_COST
+        if case.command != Command.CAMPAIGN:
+            self.load_scenario()
+
+    def load_scenario(self) -> None:
+        self.scenario_text = self.case.render_scenario()
         scenario = tomllib.loads(self.scenario_text)
         field = scenario["field"]
         self.roster_path = SCENARIO_DIRECTORY / field["roster"] if "roster" in field else None
-        node_count: int = (
-            self.roster_path.read_text().count("\n") if self.roster_path else field["node_count"]
-        )
-        node_mib = NODE_PROCESS_MIB if case.uses_real_processes else SIMULATED_NODE_MIB
+        node_count: int = field.get("node_count", len(field.get("nodes", [])))
+        if self.roster_path:
+            node_count = self.roster_path.read_text().count("\n")
+        node_mib = NODE_PROCESS_MIB if self.case.command == Command.CLUSTER else SIMULATED_NODE_MIB
         self.memory_mib = node_count * node_mib
-        is_always_on = scenario.get("radio", {}).get("power") == "always_on"
-        self.relative_cost = node_count * (1 if is_always_on else LOW_POWER_COST_FACTOR)
+        self.relative_cost = node_count * (scenario["warmup_s"] + scenario["duration_s"])
+        if scenario.get("radio", {}).get("power") != "always_on":
+            self.relative_cost *= LOW_POWER_COST_FACTOR
+        if self.case.command == Command.LIFETIME:
+            self.relative_cost *= LIFETIME_SIMULATION_COUNT
 
 
 def plan_jobs(cases: list[Case], seeds: range, shard_index: int, shard_count: int) -> list[Job]:
@@ -72,29 +91,52 @@ def choose_thread_count(job: Job, job_count: int, settings: RunSettings) -> int:
     return min(max(spare_count, 1), MAX_THREAD_COUNT)
 
 
+def run_program(arguments: list[str], settings: RunSettings) -> Report:
+    process = subprocess.run(
+        [settings.program, *arguments], capture_output=True, text=True, timeout=settings.timeout_s
+    )
+    # Exit code 1 with a report is a violation, which the summary shows.
+    report: Report = json.loads(process.stdout or "{}") if process.returncode in (0, 1) else {}
+    if "wall_time_s" not in report:
+        output = (process.stdout + process.stderr).strip()
+        raise subprocess.SubprocessError(f"exit code {process.returncode}: {output[-500:]}")
+    return report
+
+
+def run_campaign(job: Job, settings: RunSettings) -> Report:
+    start_time = time.monotonic()
+    failed_checks_by_seed = {}
+    for seed in range(job.seed * CAMPAIGN_SCENARIO_COUNT, (job.seed + 1) * CAMPAIGN_SCENARIO_COUNT):
+        try:
+            report = run_program([*job.case.command.value, str(seed), "--json"], settings)
+            failed_checks = list(report["violation_counts"])
+        except subprocess.SubprocessError:
+            failed_checks = ["crash or timeout"]
+        if failed_checks:
+            failed_checks_by_seed[str(seed)] = failed_checks
+    return {
+        "scenario_count": CAMPAIGN_SCENARIO_COUNT,
+        "failed_checks_by_seed": failed_checks_by_seed,
+        "wall_time_s": time.monotonic() - start_time,
+    }
+
+
 def run_scenario(job: Job, thread_count: int, settings: RunSettings) -> Report:
     """Returns the report without its lists of sites."""
+    if job.case.command == Command.CAMPAIGN:
+        return run_campaign(job, settings)
     with tempfile.TemporaryDirectory() as directory:
         scenario_path = Path(directory) / f"{job.case.name}.toml"
         scenario_path.write_text(job.scenario_text)
         if job.roster_path:
             shutil.copy(job.roster_path, directory)
-        subcommand = ["cluster", "run"] if job.case.uses_real_processes else ["sim"]
-        arguments = [*subcommand, str(scenario_path), "--seed", str(job.seed), "--json"]
+        arguments = [*job.case.command.value, str(scenario_path), "--seed", str(job.seed), "--json"]
         if not job.case.runs_alone:
             arguments += ["--threads", str(thread_count)]
-        process = subprocess.run(
-            [settings.program, *arguments],
-            capture_output=True,
-            text=True,
-            timeout=settings.timeout_s,
-        )
-    # Exit code 1 with a report is a violation, which the summary shows.
-    report: Report = json.loads(process.stdout or "{}") if process.returncode in (0, 1) else {}
-    if "violation_counts" not in report:
-        output = (process.stdout + process.stderr).strip()
-        raise subprocess.SubprocessError(f"exit code {process.returncode}: {output[-500:]}")
-    del report["unreachable_sites"], report["energy"]["under_five_years"]
+        report = run_program(arguments, settings)
+    del report["unreachable_sites"]
+    del report.get("violations", [])[MAX_STORED_VIOLATION_COUNT:]
+    report.get("energy", {}).pop("under_five_years", None)
     return report
 
 
@@ -134,8 +176,8 @@ def can_start(job: Job, running_jobs: list[Job], settings: RunSettings) -> bool:
 def describe_outcome(result: Result) -> str:
     if result.report is None:
         return f"FAILED, {result.error}"
-    violation_counts = result.report["violation_counts"]
-    return f"{result.report['wall_time_s']:.0f} s, violations: {violation_counts or 'none'}"
+    violations = result.report.get("violation_counts") or result.report.get("failed_checks_by_seed")
+    return f"{result.report['wall_time_s']:.0f} s, violations: {violations or 'none'}"
 
 
 def run_jobs(jobs: list[Job], settings: RunSettings) -> list[Result]:

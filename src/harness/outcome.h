@@ -14,7 +14,7 @@ struct Outcome {
   nlohmann::ordered_json report;
   /// A few lines for a terminal.
   std::string summary;
-  /// The first few of each check. Empty if every promise held.
+  /// The first 10,000 of each check. Empty if every promise held.
   std::vector<Violation> violations;
 };
 

@@ -145,7 +145,7 @@ TEST_F(FrameAuditTest, ExemptsStolenNode) {
 }
 
 TEST_F(FrameAuditTest, LimitsViolationsPerCheck) {
-  for (int count = 0; count < 100; ++count) audit.check_wrap(11s, kRelayIndex, kThief);
+  for (int count = 0; count < 10'100; ++count) audit.check_wrap(11s, kRelayIndex, kThief);
   EXPECT_EQ(log.get_violations().size(), ViolationList::kMaxKeptPerCheck);
 }
 

@@ -70,6 +70,39 @@ def test_summary_compares_the_worst_seed_with_the_target(result_path, tmp_path):
     assert ElementTree.parse(tmp_path / "adoption.svg").getroot().tag.endswith("svg")
 
 
+def test_summary_shows_the_baseline_beside_each_figure(result_path, tmp_path):
+    write_variant(result_path, tmp_path / "new", "double_load", 1, 2)
+    write_variant(result_path, tmp_path / "old", "double_load", 1, 9)
+    options = ["--baseline", tmp_path / "old", "--output", tmp_path]
+    summary = run_bench("summarize", tmp_path / "new", *options)
+    assert "| Reading p99 (s) | 2 | 2 | 9 | 9 | ≤ 5 | yes |" in summary
+
+
+def test_increase_is_relative_to_the_control_of_the_same_seed(result_path, tmp_path):
+    def summarize_with_result(case, seed, current_ma):
+        result = json.loads(result_path.read_text()) | {"case": case, "seed": seed}
+        result["report"]["energy"]["near_thief_current_ma"]["beyond_three_hops"]["p50"] = current_ma
+        (tmp_path / f"{case}.{seed}.result.json").write_text(json.dumps(result))
+        return run_bench("summarize", tmp_path, "--output", tmp_path)
+
+    summarize_with_result("revoked_thief", 1, 0.125)
+    assert "|  |  | ≤ 0.01 | **no** |" in summarize_with_result("revoked_thief_passive", 2, 0.125)
+    assert "| 0.005 | ≤ 0.01 | yes |" in summarize_with_result("revoked_thief_passive", 1, 0.12)
+
+
+def test_campaign_counts_failed_scenarios_by_kind(tmp_path):
+    program = tmp_path / "fieldmesh"
+    program.write_text("""#!/bin/sh
+        case $3 in 150) exit 3;; *07) counts='"traffic_flows": 4';; esac
+        echo '{"wall_time_s": 0, "violation_counts": {'$counts'}}'""")
+    program.chmod(0o755)
+    run_bench("run", "Campaign", "--seeds", "1-2", "--program", program, "--output", tmp_path)
+    summary = run_bench("summarize", tmp_path, "--output", tmp_path)
+    assert "or a crash (total) |  | 1 | ≤ 0 | **no** |" in summary
+    assert "20,000) |  | 2 | ≤ 2 | yes |" in summary
+    assert "| `--random 207` | traffic_flows |" in summary
+
+
 def test_sustainable_load_ends_at_the_first_missed_target(result_path, tmp_path):
     for load, latency_s in {111: 1, 167: 4, 222: 9, 250: 1}.items():
         write_variant(result_path, tmp_path, f"load_gfsk-2m_always_on_{load}", 1, latency_s)

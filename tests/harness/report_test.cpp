@@ -293,12 +293,12 @@ TEST(Report, GroupsCurrentsByHopCountFromThief) {
   EXPECT_EQ(currents["two_hops"]["max"], 0.25);
 }
 
-TEST(Report, CountsEveryBackEndViolationAndKeepsTheFirstTwenty) {
+TEST(Report, CountsEveryBackEndViolationAndKeepsTheFirstTenThousand) {
   ScriptedRun run(make_line_scenario());
-  run.get_measurements().violations.assign(50, {"nonce_unique", 1s, NodeId{2}, "reused {0}"});
+  run.get_measurements().violations.assign(10'050, {"nonce_unique", 1s, NodeId{2}, "reused {0}"});
   const Outcome outcome = run.finish_run();
-  EXPECT_EQ(outcome.report["violations"].size(), 20);
-  EXPECT_EQ(outcome.report["violation_counts"]["nonce_unique"], 50);
+  EXPECT_EQ(outcome.report["violations"].size(), 10'000);
+  EXPECT_EQ(outcome.report["violation_counts"]["nonce_unique"], 10'050);
   EXPECT_THAT(outcome.summary, HasSubstr("node 2: reused {0}"));
 }
 

@@ -8,11 +8,11 @@
 
 namespace fieldmesh::harness {
 
-/// Counts every violation and keeps the first few of each check. Also counts the cases that failed
+/// Counts every violation and keeps the first ones of each check. Also counts the cases that failed
 /// a check but that its promise does not cover.
 class ViolationList {
  public:
-  static constexpr std::size_t kMaxKeptPerCheck = 20;
+  static constexpr std::size_t kMaxKeptPerCheck = 10'000;
 
   template <typename... Arguments>
   void add_violation(const std::string& check, ScenarioTime time, NodeId node,
