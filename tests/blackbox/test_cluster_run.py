@@ -81,6 +81,21 @@ def test_thief_attacks_across_a_restart_and_stays_locked_out(run_fieldmesh, tmp_
     assert not find_events(tmp_path, "epoch", node=8, epoch=1)
 
 
+def test_rotation_succeeds_under_the_attacks_on_it(run_fieldmesh, tmp_path):
+    attacks = ["replay_order", "grind_key", "stall_fetch", "race_order", "false_wake"]
+    scenario = write_scenario(
+        tmp_path,
+        'at_s = 0, action = "rotate", via = [2]',
+        f'at_s = 1, action = "steal", nodes = [8], attacks = {attacks}',
+        'at_s = 12, action = "revoke", nodes = [8], via = [2]',
+        duration_s=16,
+    )
+    run_fieldmesh("cluster", "run", scenario, "--output", tmp_path, timeout=180)
+    attempt_counts = read_report(tmp_path)["attack_attempts"]
+    assert all(attempt_counts[attack] > 0 for attack in attacks), attempt_counts
+    assert not find_events(tmp_path, "epoch", node=8, epoch=2)
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
 def test_no_node_outlives_the_harness(bin_directory, tmp_path, signal_number):
     scenario = write_scenario(tmp_path, duration_s=600)
