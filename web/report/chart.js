@@ -5,7 +5,16 @@ import { resetCanvas } from "./dom.js";
 
 const SERIES_COLORS = ["#0072b2", "#e69f00", "#009e73", "#cc79a7", "#56b4e9", "#d55e00"];
 const CHART_MARGIN = { left: 58, right: 20, top: 10, bottom: 22 };
-export const MAX_SERIES_COUNT = SERIES_COLORS.length;
+const GOLDEN_ANGLE_DEGREES = 137.5;
+
+/**
+ * Returns a different colour for each `index`. The first six suit colour-blind readers.
+ * @param {number} index
+ */
+export function getSeriesColor(index) {
+  const lightness = 30 + 12 * (index % 3);
+  return SERIES_COLORS[index] || `hsl(${index * GOLDEN_ANGLE_DEGREES} 55% ${lightness}%)`;
+}
 
 /**
  * Returns the lowest of 1, 2 and 5 times a power of ten that is at least `value`.
@@ -59,7 +68,7 @@ function drawChart(canvas, seriesList) {
   seriesList.forEach((series, index) => {
     context.beginPath();
     for (const [x, y] of series.points) context.lineTo(projectX(x), projectY(y));
-    context.strokeStyle = SERIES_COLORS[index];
+    context.strokeStyle = getSeriesColor(index);
     context.stroke();
   });
 }
@@ -72,7 +81,7 @@ function drawChart(canvas, seriesList) {
 export function createChart(title, seriesList) {
   const canvas = createElement("canvas");
   new ResizeObserver(() => drawChart(canvas, seriesList)).observe(canvas);
-  const items = seriesList.map(({ label }, index) => ({ label, color: SERIES_COLORS[index] }));
+  const items = seriesList.map(({ label }, index) => ({ label, color: getSeriesColor(index) }));
   const legend = createElement("ul", ...items.map(createLegendItem));
   legend.className = "legend";
   return createElement("section", createElement("h2", title), canvas, legend);

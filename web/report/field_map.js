@@ -1,40 +1,40 @@
 import { roundUpToStep } from "./chart.js";
 import { resetCanvas } from "./dom.js";
+import { bindGestures } from "./gestures.js";
 
 /** @typedef {[import("./layers.js").Category, ReportNode[]][]} NodeGroups */
 
 const MAP_PADDING_PX = 28;
-const HIT_RADIUS_PX = 12;
+const HIT_RADIUS_PX = 22;
+/** In pixels per metre. */
+const MAX_SCALE = 20;
+const NODE_VIEW_SCALE = 0.1;
 
 /** Draws nodes on a canvas, with pan and zoom. North is up. */
 export class FieldMap {
   /**
    * @param {HTMLCanvasElement} canvas
    * @param {ReportNode[]} nodes
-   * @param {(node: ReportNode) => void} onHover
+   * @param {(node: ReportNode) => void} onSelect
    */
-  constructor(canvas, nodes, onHover) {
+  constructor(canvas, nodes, onSelect) {
     this.canvas = canvas;
     this.nodes = nodes;
+    this.pumps = nodes.filter((node) => node.pump_id === 0);
+    this.onSelect = onSelect;
+    /** @type {ReportNode | null} */
+    this.selectedNode = null;
     /** @type {NodeGroups} */
     this.groups = [];
     // A position (x, y) in metres is at pixel (originX + x * scale, originY - y * scale).
     this.scale = 1;
+    this.fittedScale = 1;
     this.originX = 0;
     this.originY = 0;
     this.spacingM = 1;
 
     new ResizeObserver(() => this.resetView()).observe(canvas);
-    canvas.addEventListener("dblclick", () => this.resetView());
-    canvas.addEventListener("wheel", (event) => {
-      event.preventDefault();
-      this.zoomView(event.offsetX, event.offsetY, event.deltaY < 0 ? 1.2 : 1 / 1.2);
-    });
-    canvas.addEventListener("pointermove", (event) => {
-      if (event.buttons !== 0) return this.panView(event.movementX, event.movementY);
-      const node = this.findNode(event.offsetX, event.offsetY);
-      if (node) onHover(node);
-    });
+    bindGestures(canvas, this);
   }
 
   /** @param {NodeGroups} groups In drawing order. */
@@ -51,7 +51,8 @@ export class FieldMap {
     const widthM = Math.max(maxX - minX, 100);
     const heightM = Math.max(maxY - minY, 100);
     const { clientWidth, clientHeight } = this.canvas;
-    this.scale = Math.min(
+    this.canvas.style.aspectRatio = `${widthM} / ${heightM}`;
+    this.scale = this.fittedScale = Math.min(
       (clientWidth - 2 * MAP_PADDING_PX) / widthM, (clientHeight - 2 * MAP_PADDING_PX) / heightM);
     this.originX = (clientWidth - (minX + maxX) * this.scale) / 2;
     this.originY = (clientHeight + (minY + maxY) * this.scale) / 2;
@@ -61,21 +62,59 @@ export class FieldMap {
 
   /** @type {(x: number, y: number, factor: number) => void} */
   zoomView(x, y, factor) {
-    this.scale *= factor;
-    this.panView((this.originX - x) * (factor - 1), (this.originY - y) * (factor - 1));
+    const scale = Math.min(this.scale * factor, MAX_SCALE);
+    const ratio = scale / this.scale;
+    this.setView(scale, x + (this.originX - x) * ratio, y + (this.originY - y) * ratio);
+  }
+
+  /**
+   * Zooms around the node that is nearest to the middle of the view, which may itself be empty.
+   * @param {number} factor
+   */
+  zoomCenter(factor) {
+    const node = this.findNode(this.canvas.clientWidth / 2, this.canvas.clientHeight / 2, Infinity);
+    if (node) this.zoomView(this.projectX(node), this.projectY(node), factor);
   }
 
   /** @type {(deltaX: number, deltaY: number) => void} */
   panView(deltaX, deltaY) {
-    this.originX += deltaX;
-    this.originY += deltaY;
+    this.setView(this.scale, this.originX + deltaX, this.originY + deltaY);
+  }
+
+  /** @param {ReportNode} node */
+  centerNode({ x_m, y_m }) {
+    const scale = Math.max(this.scale, NODE_VIEW_SCALE);
+    const { clientWidth, clientHeight } = this.canvas;
+    this.setView(scale, clientWidth / 2 - x_m * scale, clientHeight / 2 + y_m * scale);
+  }
+
+  /**
+   * Ignores a view that would show no node.
+   * @type {(scale: number, originX: number, originY: number) => void}
+   */
+  setView(scale, originX, originY) {
+    if (scale <= this.fittedScale) return this.resetView();
+    /** @type {(position: number, length: number) => boolean} */
+    const isInside = (position, length) =>
+      Math.abs(position - length / 2) < (length - MAP_PADDING_PX) / 2;
+    const { clientWidth, clientHeight } = this.canvas;
+    const showsNode = this.nodes.some(({ x_m, y_m }) => isInside(originX + x_m * scale, clientWidth)
+      && isInside(originY - y_m * scale, clientHeight));
+    if (!showsNode) return;
+    Object.assign(this, { scale, originX, originY });
     this.drawNodes();
   }
 
-  /** @type {(x: number, y: number) => ReportNode | null} */
-  findNode(x, y) {
+  /** @type {(x: number, y: number) => void} */
+  selectNodeAt(x, y) {
+    const node = this.findNode(x, y, HIT_RADIUS_PX);
+    if (node && node !== this.selectedNode) this.onSelect(node);
+  }
+
+  /** @type {(x: number, y: number, radius: number) => ReportNode | null} */
+  findNode(x, y, radius) {
     let nearest = null;
-    let minSquaredDistance = HIT_RADIUS_PX ** 2;
+    let minSquaredDistance = radius ** 2;
     for (const node of this.nodes) {
       const squaredDistance = (this.projectX(node) - x) ** 2 + (this.projectY(node) - y) ** 2;
       if (squaredDistance >= minSquaredDistance) continue;
@@ -112,16 +151,32 @@ export class FieldMap {
     }
   }
 
+  /** @type {(context: CanvasRenderingContext2D, node: ReportNode, radius: number,
+    color: string) => void} */
+  drawRing(context, node, radius, color) {
+    context.beginPath();
+    context.arc(this.projectX(node), this.projectY(node), radius, 0, 2 * Math.PI);
+    Object.assign(context, { lineWidth: 2, strokeStyle: color }).stroke();
+  }
+
   drawNodes() {
+    // While the whole field is in view, a swipe scrolls the page.
+    this.canvas.classList.toggle("zoomed", this.scale > this.fittedScale);
     const context = resetCanvas(this.canvas);
     if (this.canvas.width === 0 || this.canvas.height === 0) return;
     // Writing pixels directly is several times faster than one fillRect() per node.
     const image = context.createImageData(this.canvas.width, this.canvas.height);
-    const size = Math.min(Math.max(this.spacingM * this.scale * 0.4, 2), 10);
+    // The nodes of a small or narrow field may overlap rather than become too thin to see.
+    const cellPx = this.canvas.clientWidth / Math.sqrt(this.nodes.length);
+    const minSize = Math.min(Math.max(cellPx / 5, 2), 8);
+    const size = Math.min(Math.max(this.spacingM * this.scale * 0.4, minSize), 10);
     for (const [{ color, isEmphasized }, nodes] of this.groups) {
-      this.drawSquares(image, nodes, color, isEmphasized ? size + 4 : size);
+      context.fillStyle = color; // Reading it back gives the form #rrggbb.
+      this.drawSquares(image, nodes, context.fillStyle, isEmphasized ? size + 4 : size);
     }
     context.putImageData(image, 0, 0);
+    for (const pump of this.pumps) this.drawRing(context, pump, size / 2 + 5, "#1b2530");
+    if (this.selectedNode) this.drawRing(context, this.selectedNode, size / 2 + 10, "#e0007a");
 
     const scaleBarM = roundUpToStep(60 / this.scale);
     context.fillStyle = "#1b2530";

@@ -6,9 +6,27 @@ interface Distribution {
   max: number;
 }
 
+interface IdSummary {
+  count: number;
+  first: number[];
+}
+
+interface ReportKeyClass {
+  epoch: number;
+  /** Equal for equal sets of revoked ids. */
+  state: number;
+  revoked: IdSummary;
+  /** The node later replaces this key with another of the same epoch. */
+  is_provisional: boolean;
+}
+
 interface ReportRotation {
+  revoked: IdSummary;
+  via: IdSummary;
   trigger: string;
   at_s: number;
+  /** With real processes, slightly after at_s. */
+  start_s: number;
   max_hop_count: number;
   floor_s: number;
   eligible_count: number;
@@ -34,10 +52,18 @@ interface RunReport {
   formed: boolean;
   violations: { check: string; t: number; node: number; message: string }[];
   violation_counts: Record<string, number>;
+  verdict: string;
+  exemptions: { check: string; count: number; description: string }[];
   inconclusive: boolean;
   rotations: ReportRotation[];
   readings: { sent: number; delivered: number; latency_s: Distribution };
-  energy: { mean_current_ma: Distribution };
+  energy: {
+    mean_current_ma: Distribution;
+    /** Null if the run has too little steady state to tell. */
+    under_five_years_count: number | null;
+    pumps_with_few_neighbors:
+      { id: number; site?: string; neighbor_count: number; required_neighbor_count: number }[];
+  };
   timeline: {
     interval_s: number;
     sent_per_s: number[];
@@ -60,12 +86,14 @@ interface ReportNode {
   battery_life_years: number | null;
   max_latency_s: number | null;
   stolen_at_s: number | null;
-  /** Pairs of time and epoch, in time order. The epoch is null while the node is stopped. */
-  epochs: [number, number | null][];
+  /** Pairs of time and index into key_classes, in time order. Null means that the node stops. */
+  keys: [number, number | null][];
 }
 
 interface ReportPageData {
   report: RunReport;
+  /** The first is the provisioned key. */
+  key_classes: ReportKeyClass[];
   /** The members of ReportNode, in the order of each row. */
   node_columns: string[];
   node_rows: unknown[][];
