@@ -1,27 +1,14 @@
-// The core's cryptographic primitives and entropy, on libsodium and Mbed TLS.
+// The core's cryptographic primitives and entropy on an operating system.
 #pragma once
 
 #include "core/platform/platform.h"
+#include "crypto/library_crypto.h"
 
 namespace fieldmesh {
 
-/// Stateless, so threads may share one instance.
-class HostCrypto final : public Crypto {
+class HostCrypto final : public LibraryCrypto {
  public:
   HostCrypto();
-
-  Digest compute_hash(ByteParts parts) override;
-  Secret<32> compute_prf(ByteView key, ByteParts parts) override;
-  void seal_aead(const SymmetricKey& key, const AeadNonce& nonce, ByteView associated_data,
-                 ByteView plaintext, MutableByteView output) override;
-  [[nodiscard]] bool open_aead(const SymmetricKey& key, const AeadNonce& nonce,
-                               ByteView associated_data, ByteView sealed,
-                               MutableByteView output) override;
-  PublicKey derive_public_key(const PrivateKey& private_key) override;
-  std::optional<Secret<32>> compute_shared_secret(const PrivateKey& private_key,
-                                                  const PublicKey& public_key) override;
-  [[nodiscard]] bool verify_signature(const RootPublicKey& root_key, ByteView message,
-                                      const Signature& signature) override;
 };
 
 /// The operating system's random number generator.

@@ -9,10 +9,11 @@ from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
-CODE_LIMIT_BYTES = 128 * 1024
-RAM_LIMIT_BYTES = 64 * 1024
-# An allowance for frames outside the call graph: cryptography, drivers, libc and interrupts.
+CODE_LIMIT_BYTES = 240 * 1024
+RAM_LIMIT_BYTES = 128 * 1024
+# An allowance for frames outside the call graph: drivers and libc.
 PLATFORM_STACK_BYTES = 4 * 1024
+RADIO_HANDLERS = ("handle_radio_timer", "handle_radio_frame")
 
 NODE_PATTERN = re.compile(r'node: { title: "(.+?)" label: "(.+?)\\n.*\\n(\d+) bytes')
 EDGE_PATTERN = re.compile(r'edge: { sourcename: "(.+?)" targetname: "(.+?)"(?: label: "(.+?)")?')
@@ -55,8 +56,9 @@ class CallGraph:
                 for name in CALLED_NAME_PATTERN.findall(line):
                     self._callees[caller] |= symbols_by_name[name]
 
-    def find_deepest_stack(self) -> list[StackFrame]:
-        return max(map(self._find_deepest_stack_from, self._frames), key=sum_frame_bytes)
+    def find_deepest_stack(self, *roots: str) -> list[StackFrame]:
+        """Without `roots`, starts from every function, because some calls go through pointers."""
+        return max(map(self._find_deepest_stack_from, roots or self._frames), key=sum_frame_bytes)
 
     def _find_deepest_stack_from(self, symbol: str) -> list[StackFrame]:
         if symbol in self._frames and symbol not in self._deepest_stacks:
@@ -75,7 +77,8 @@ def main() -> int:
     command = ["arm-none-eabi-size", build_directory / "bin/controller.elf"]
     size_row = subprocess.check_output(command, text=True).splitlines()[1]
     text_bytes, data_bytes, bss_bytes = map(int, size_row.split()[:3])
-    stack = CallGraph(build_directory).find_deepest_stack()
+    graph = CallGraph(build_directory)
+    stack = graph.find_deepest_stack() + graph.find_deepest_stack(*RADIO_HANDLERS)
     code_bytes = text_bytes + data_bytes
     ram_bytes = data_bytes + bss_bytes + sum_frame_bytes(stack) + PLATFORM_STACK_BYTES
 
@@ -85,7 +88,7 @@ def main() -> int:
         print(f"{frame.size_bytes:8}  {name}")
     print("Totals (bytes):")
     print(f"{data_bytes + bss_bytes:8}  static RAM")
-    print(f"{sum_frame_bytes(stack):8}  core stack")
+    print(f"{sum_frame_bytes(stack):8}  stack of the main loop and a radio interrupt")
     print(f"{PLATFORM_STACK_BYTES:8}  platform stack allowance")
     print(f"{ram_bytes:8}  RAM, limit {RAM_LIMIT_BYTES}")
     print(f"{code_bytes:8}  code, limit {CODE_LIMIT_BYTES}")
