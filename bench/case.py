@@ -28,6 +28,7 @@ class Case:
     # New values for keys that occur once in that file.
     overrides: tuple[tuple[str, object], ...] = ()
     command: Command = Command.SIM
+    arguments: tuple[str, ...] = ()
     # The case whose report of the same seed the figures get as report["control"].
     control_name: str | None = None
     max_seed_count: int | None = None

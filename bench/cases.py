@@ -91,6 +91,16 @@ STANDIN_FIGURES = (
     figures.FRAME_COUNT,
 )
 
+LIFETIME_FIGURES = (
+    figures.define_years("First battery empty", "without_new_panels", "first_depletion"),
+    figures.define_years("1% lost", "without_new_panels", "one_percent_lost"),
+    figures.PANELS_PER_PUMP.with_target(4),
+    figures.define_years("With them, first empty", "with_recommended_panels", "first_depletion"),
+    figures.define_years(
+        "With them, 1% lost", "with_recommended_panels", "one_percent_lost"
+    ).with_target(5),
+)
+
 ROTATION_CASES = [
     Case(
         "full_40000",
@@ -203,20 +213,13 @@ ENERGY_CASES = [
         )
         for name in ("steady_synchronized", "steady_lossy")
     ),
+    Case("lifetime", LIFETIME_FIGURES, command=Command.LIFETIME),
     Case(
-        "lifetime",
-        (
-            figures.define_years("First battery empty", "without_new_panels", "first_depletion"),
-            figures.define_years("1% lost", "without_new_panels", "one_percent_lost"),
-            figures.PANELS_PER_PUMP.with_target(4),
-            figures.define_years(
-                "With them, first battery empty", "with_recommended_panels", "first_depletion"
-            ),
-            figures.define_years(
-                "With them, 1% lost", "with_recommended_panels", "one_percent_lost"
-            ).with_target(5),
-        ),
+        "lifetime_known_signals",
+        LIFETIME_FIGURES,
+        scenario_name="lifetime",
         command=Command.LIFETIME,
+        arguments=("--known-signals", "--trials=2"),
     ),
     *define_thief_cases("thief_for_an_hour"),
     *define_thief_cases("revoked_thief", (("duration_s", 3600),)),

@@ -131,6 +131,7 @@ def run_scenario(job: Job, thread_count: int, settings: RunSettings) -> Report:
         if job.roster_path:
             shutil.copy(job.roster_path, directory)
         arguments = [*job.case.command.value, str(scenario_path), "--seed", str(job.seed), "--json"]
+        arguments += job.case.arguments
         if not job.case.runs_alone:
             arguments += ["--threads", str(thread_count)]
         report = run_program(arguments, settings)

@@ -50,9 +50,12 @@ void add_lifetime_command(CLI::App& parent) {
       ->capture_default_str();
   command
       .add_option("--trials", study.trial_count,
-                  "Draws of the signal levels over which sites are ranked")
+                  "Runs over which sites are ranked, each with other signal levels")
       ->check(CLI::Range(1, 100))
       ->capture_default_str();
+  command.add_flag("--known-signals", study.are_signals_known,
+                   "Keep the seed's signal levels in every trial, as if panels were placed after "
+                   "the installation");
   command
       .add_option("--threads", study.simulation.max_thread_count,
                   "The most threads (default: one per core); the result does not depend on it")

@@ -39,6 +39,13 @@ def test_recommended_panel_extends_the_lifetime(run_lifetime, tmp_path):
     assert run_lifetime("no", "--threads", 1) == report
 
 
+def test_known_signals_change_the_trials_but_not_the_farm(run_lifetime):
+    unknown, known = run_lifetime("no"), run_lifetime("no", "--known-signals")
+    assert known["sites_at_risk"] != unknown["sites_at_risk"]
+    assert known["without_new_panels"] == unknown["without_new_panels"]
+    assert len(known["under_five_years_counts"]) == 2
+
+
 def test_existing_panel_is_never_depleted_and_counts_towards_the_limit(run_lifetime):
     report = run_lifetime("yes")
     assert report["recommended_panel_count"] == 0

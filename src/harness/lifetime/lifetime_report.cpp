@@ -71,6 +71,8 @@ Json describe_lifetime(const ScenarioRun& run, const LifetimeOptions& options,
           {"pump_count", field.get_pumps().size()},
           {"horizon_years", options.horizon_years},
           {"trial_count", options.trial_count},
+          {"known_signals", options.are_signals_known},
+          {"under_five_years_counts", study.short_lived_counts},
           {"mean_current_ma", currents},
           {"recommended_panel_count", study.recommended_panels.size()},
           {"without_new_panels", describe_projection(field, study.without_new_panels)},
@@ -83,6 +85,7 @@ Json describe_lifetime(const ScenarioRun& run, const LifetimeOptions& options,
 
 std::string format_lifetime_summary(const Json& report) {
   const Json& sites = report.at("sites_at_risk");
+  const std::vector<std::size_t> counts = report.at("under_five_years_counts");
   std::size_t certain_count = 0;
   std::vector<std::string> recommended_ids;
   for (const Json& site : sites) {
@@ -93,9 +96,10 @@ std::string format_lifetime_summary(const Json& report) {
       fmt::format("{} (seed {}): {} nodes, {} unreachable",
                   report.at("scenario").get<std::string>(), report.at("seed").dump(),
                   report.at("node_count").dump(), report.at("unreachable_sites").size()),
-      fmt::format("battery life: under five years at {} sites in any of {} trials, at {} of them "
-                  "in every trial",
-                  sites.size(), report.at("trial_count").dump(), certain_count),
+      fmt::format("battery life: under five years at {} to {} sites per trial; {} sites in any of "
+                  "the {} trials, {} in all",
+                  std::ranges::min(counts), std::ranges::max(counts), sites.size(), counts.size(),
+                  certain_count),
       "without new panels: " + format_projection(report, "without_new_panels")};
   if (!recommended_ids.empty()) {
     lines.push_back(fmt::format("recommended panels: {}", fmt::join(recommended_ids, ", ")));

@@ -78,16 +78,20 @@ LifetimeStudy study_lifetime(const ScenarioRun& run, const LifetimeOptions& opti
 
   std::vector<std::vector<double>> trials(options.trial_count);
   run_tasks(trials.size(), thread_count, [&](std::size_t index) {
-    trials[index] = simulate_currents(
-        build_steady_scenario(run.get_scenario(), field.get_nodes(), index, index),
-        options.simulation);
+    trials[index] =
+        simulate_currents(build_steady_scenario(run.get_scenario(), field.get_nodes(), index,
+                                                options.are_signals_known ? 0 : index),
+                          options.simulation);
     report_progress(fmt::format("trial {} of {}", index + 1, trials.size()));
   });
-  LifetimeStudy study{.currents = std::vector<CurrentRange>(field.get_node_count())};
+  LifetimeStudy study{.currents = std::vector<CurrentRange>(field.get_node_count()),
+                      .short_lived_counts = std::vector<std::size_t>(trials.size())};
   for (NodeIndex node = 0; node < field.get_node_count(); ++node) {
     if (!field.get_node(node).has_battery()) continue;
-    for (const std::vector<double>& currents : trials)
-      study.currents[node].add_current(currents[node]);
+    for (std::size_t index = 0; index < trials.size(); ++index) {
+      study.currents[node].add_current(trials[index][node]);
+      study.short_lived_counts[index] += trials[index][node] > kTargetCurrentMa;
+    }
   }
   study.sites_at_risk = rank_by_current(
       study.currents, [](const CurrentRange& range) { return range.get_max() > kTargetCurrentMa; });

@@ -11,8 +11,10 @@ struct LifetimeOptions {
   double horizon_years = 10;
   /// Including the panels that the roster already has.
   std::size_t max_panels_per_pump = 4;
-  /// The real signal levels are unknown, so the sites are ranked over this many draws of them.
+  /// Sites are ranked over this many runs, each with other routes.
   std::size_t trial_count = 5;
+  /// If false, as before the installation, each trial also draws other signal levels.
+  bool are_signals_known = false;
   SimulationOptions simulation;
 };
 
@@ -21,6 +23,8 @@ struct LifetimeStudy {
   std::vector<CurrentRange> currents;
   /// The nodes that last under five years in any trial, the highest mean current first.
   std::vector<NodeIndex> sites_at_risk;
+  /// How many nodes last under five years in each trial.
+  std::vector<std::size_t> short_lived_counts;
   std::vector<NodeIndex> recommended_panels;
   /// Both have the signal levels of the scenario's seed.
   Projection without_new_panels;
