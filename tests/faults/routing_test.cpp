@@ -58,12 +58,12 @@ TEST_P(RoutingHeavyTest, OpposingBacklogsForTwoPumpsDoNotDeadlock) {
 
 TEST_P(RoutingTest, FlowsOfTwoPumpsDoNotBlockEachOther) {
   // Only kSender reports to kEastPump, through relays that hold a backlog for kPump.
-  constexpr NodeId kSender{3};
-  constexpr NodeId kRelay{4};
+  constexpr NodeId kSender{2};
+  constexpr NodeId kRelay{3};
   constexpr NodeId kEastPump{10};
-  constexpr std::size_t kRefusedCount = 8;  // A relay refuses a flow with this many packets.
-  FaultScenario scenario(GetParam(), 10, 1);
-  scenario.field.nodes.back().role = Role::kPump;
+  constexpr std::size_t kRefusedCount = 64;  // A relay refuses a flow with this many packets.
+  FaultScenario scenario(GetParam(), 60, 1);
+  scenario.field.nodes[to_underlying(kEastPump) - 1].role = Role::kPump;
   for (auto& node : scenario.field.nodes) {
     if (node.role != Role::kPump) node.pump_id = node.id == kSender ? kEastPump : kPump;
   }

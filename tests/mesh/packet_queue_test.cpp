@@ -9,12 +9,10 @@ namespace {
 
 using State = QueuedPacket::State;
 
-constexpr FlowMask kDetourMask = to_mask(kDetourFlow);
-
 class PacketQueueTest : public testing::Test {
  protected:
   static constexpr NodeId kOtherPumpId{2};
-  static constexpr std::size_t kCapacity = 20;
+  static constexpr std::size_t kCapacity = 88;
 
   /// Returns the packet's serial, which counts the calls.
   std::uint8_t push_packet(State state = State::kReady, PacketKind kind = PacketKind::kUpward,
@@ -27,6 +25,20 @@ class PacketQueueTest : public testing::Test {
   void fill_queue(std::size_t size, State state = State::kReady) {
     for (std::size_t count = queue.size(); count < size; ++count) push_packet(state);
   }
+  /// Offers packets until the radio refuses their flow, and returns their count.
+  std::size_t fill_flow(NodeId pump_id) {
+    const FlowMask flow = to_mask(get_pump_flow(pump_id, /*is_downward=*/false));
+    std::size_t count = 0;
+    for (; (get_refused_flows() & flow) == 0 && count < kCapacity; ++count)
+      push_packet(State::kReady, PacketKind::kUpward, pump_id);
+    return count;
+  }
+  /// Ends as a failed transmission does.
+  void wait_for(Duration duration) {
+    mesh.run_for(duration);
+    queue.erase_if([](const QueuedPacket& /*queued*/) { return false; });
+  }
+  void push_own_packet() { queue.push_packet({.origin = device.id, .destination = kMeshPumpId}); }
   bool has_packet(std::uint8_t serial) const {
     return std::ranges::any_of(
         queue, [serial](const QueuedPacket& queued) { return queued.packet.serial == serial; });
@@ -37,7 +49,7 @@ class PacketQueueTest : public testing::Test {
   ScriptedDevice& device = mesh.add_device<ScriptedDevice>(NodeId{5});
   std::array<QueuedPacket, kCapacity> storage{};
   PacketQueue queue{device.get_environment(), device.get_duty_cycle(), storage};
-  const FlowMask upward_flow = to_mask(get_pump_flow(kMeshPumpId, /*is_downward=*/false));
+  const Flow upward_flow = get_pump_flow(kMeshPumpId, /*is_downward=*/false);
   std::uint8_t push_count = 0;
 };
 
@@ -57,16 +69,12 @@ TEST_F(PacketQueueTest, EvictsUnroutableThenDiscardableThenUnconfirmedPackets) {
   EXPECT_TRUE(has_packet(ready));
 }
 
-TEST_F(PacketQueueTest, BacklogRefusesDetours) {
-  fill_queue(5);
-  EXPECT_EQ(get_refused_flows(), 0U);
-  fill_queue(6);
-  EXPECT_EQ(get_refused_flows(), kDetourMask);
-}
-
-TEST_F(PacketQueueTest, OwnPacketsDoNotEvictUnconfirmedOnes) {
-  fill_queue(kCapacity, State::kUnconfirmed);
-  EXPECT_FALSE(queue.has_own_capacity());
+TEST_F(PacketQueueTest, PumpsOwnPacketsDoNotEvictUnconfirmedOnes) {
+  auto& pump = mesh.add_device<ScriptedDevice>(kMeshPumpId);
+  PacketQueue pump_queue(pump.get_environment(), pump.get_duty_cycle(), storage);
+  for (std::size_t count = 0; count < kCapacity && pump_queue.has_own_capacity(); ++count)
+    pump_queue.push_packet({.kind = PacketKind::kDownward, .origin = pump.id}, State::kUnconfirmed);
+  EXPECT_LT(pump_queue.size(), kCapacity);
 }
 
 TEST_F(PacketQueueTest, ReadingEvictsAPathNotice) {
@@ -76,51 +84,34 @@ TEST_F(PacketQueueTest, ReadingEvictsAPathNotice) {
   EXPECT_FALSE(has_packet(notice));
 }
 
-TEST_F(PacketQueueTest, NewFlowEvictsTheOldestPacketThatIsNotInFlight) {
-  const std::uint8_t in_flight = push_packet(State::kInFlight);
-  const std::uint8_t oldest_ready = push_packet();
-  fill_queue(kCapacity);
-  EXPECT_TRUE(has_packet(push_packet(State::kReady, PacketKind::kUpward, kOtherPumpId)));
-  EXPECT_TRUE(has_packet(in_flight));
-  EXPECT_FALSE(has_packet(oldest_ready));
-}
-
 TEST_F(PacketQueueTest, EarlySegmentEvictsNoReadyPacket) {
   fill_queue(kCapacity);
   EXPECT_FALSE(has_packet(push_packet(State::kEarly, PacketKind::kDownward)));
 }
 
-TEST_F(PacketQueueTest, BackpressureRefusesOnlyFlowsThatHaveTheirShare) {
-  const FlowMask downward_flow = to_mask(get_pump_flow(kMeshPumpId, /*is_downward=*/true));
-  fill_queue(7);
-  EXPECT_EQ(get_refused_flows(), kDetourMask);
-  push_packet();
-  EXPECT_EQ(get_refused_flows(), kDetourMask | upward_flow);
-  for (int count = 0; count < 6; ++count) push_packet(State::kReady, PacketKind::kDownward);
-  EXPECT_EQ(get_refused_flows(), kDetourMask | upward_flow);
-  push_packet(State::kReady, PacketKind::kDownward);
-  EXPECT_EQ(get_refused_flows(), kDetourMask | upward_flow | downward_flow);
-  queue.erase_if([](const QueuedPacket& queued) { return queued.packet.serial == 0; });
-  EXPECT_EQ(get_refused_flows(), kDetourMask | upward_flow | downward_flow);
-  queue.erase_if([](const QueuedPacket& queued) { return queued.packet.serial == 1; });
-  EXPECT_EQ(get_refused_flows(), kDetourMask | downward_flow);
+TEST_F(PacketQueueTest, FlowBuffersALossBurstAtTheFullLoad) {
+  EXPECT_EQ(fill_flow(kMeshPumpId), 64U);
+  EXPECT_EQ(get_refused_flows(), to_mask(upward_flow));
 }
 
-TEST_F(PacketQueueTest, OnlyDelayedPacketsForTheOwnPumpLimitOwnPackets) {
-  push_packet(State::kReady, PacketKind::kUpward, kOtherPumpId);
-  mesh.run_for(5s);
-  queue.push_packet({.kind = PacketKind::kUpward, .origin = device.id, .destination = kMeshPumpId});
-  EXPECT_TRUE(queue.has_own_capacity());
-  mesh.run_for(5s);
-  EXPECT_FALSE(queue.has_own_capacity());
+TEST_F(PacketQueueTest, FullFlowsLeaveRoomForEveryOtherFlow) {
+  std::size_t offered_count = 0;
+  for (std::uint32_t pump_id = 1; pump_id <= 10; ++pump_id) {
+    const std::size_t count = fill_flow(NodeId{pump_id});
+    EXPECT_GT(count, 0U);
+    offered_count += count;
+  }
+  EXPECT_EQ(queue.size(), offered_count);
 }
 
-TEST_F(PacketQueueTest, PacketsForAnotherPumpLeaveRoomForOneOwnPacket) {
-  while (queue.size() < kCapacity - 2)
-    push_packet(State::kReady, PacketKind::kUpward, kOtherPumpId);
-  EXPECT_TRUE(queue.has_own_capacity());
-  queue.push_packet({.kind = PacketKind::kUpward, .origin = device.id, .destination = kMeshPumpId});
+TEST_F(PacketQueueTest, RefusedFlowTakesOneBurstOfOwnPackets) {
+  fill_flow(kMeshPumpId);
+  for (std::size_t count = 0; count < kMaxBurstFrameCount; ++count) {
+    ASSERT_TRUE(queue.has_own_capacity());
+    push_own_packet();
+  }
   EXPECT_FALSE(queue.has_own_capacity());
+  EXPECT_TRUE(queue.has_own_capacity(/*is_expedited=*/true));
 }
 
 TEST_F(PacketQueueTest, SmallBacklogCountsOnlyAfterACongestion) {
@@ -137,31 +128,24 @@ TEST_F(PacketQueueTest, SmallBacklogCountsOnlyAfterACongestion) {
 }
 
 TEST_F(PacketQueueTest, UnconfirmedPacketsCauseBackpressureAndUnroutableOnesDoNot) {
-  fill_queue(kCapacity - kMaxBurstFrameCount, State::kUnconfirmed);
+  fill_queue(63, State::kUnconfirmed);
   fill_queue(kCapacity, State::kUnroutable);
-  EXPECT_EQ(get_refused_flows(), kDetourMask);
+  EXPECT_EQ(get_refused_flows(), 0U);
   push_packet(State::kUnconfirmed);
-  EXPECT_EQ(get_refused_flows(), ~(to_mask(kControlFlow) | to_mask(kReceiptFlow)));
-}
-
-TEST_F(PacketQueueTest, StalledFullQueueRefusesOnlyHeldFlows) {
-  fill_queue(kCapacity);
-  mesh.run_for(5s);
-  queue.erase_if([](const QueuedPacket& /*queued*/) { return false; });
-  EXPECT_EQ(get_refused_flows(), upward_flow);
+  EXPECT_EQ(get_refused_flows(), to_mask(upward_flow));
 }
 
 TEST_F(PacketQueueTest, OnlyAnOldBacklogDropsDiscardablePackets) {
   fill_queue(kCapacity / 2);
   EXPECT_TRUE(has_packet(push_packet(State::kReady, PacketKind::kDiscardable)));
-  mesh.run_for(5s);
+  wait_for(5s);
   EXPECT_FALSE(has_packet(push_packet(State::kReady, PacketKind::kDiscardable)));
   EXPECT_TRUE(has_packet(push_packet()));
 }
 
 TEST_F(PacketQueueTest, CongestedQueueTakesOnlyItsOwnPathNotices) {
   fill_queue(8);
-  mesh.run_for(1s);
+  wait_for(1s);
   EXPECT_FALSE(has_packet(push_packet(State::kReady, PacketKind::kPathNotice)));
   queue.push_packet(
       {.kind = PacketKind::kPathNotice, .origin = device.id, .destination = kMeshPumpId});
@@ -170,8 +154,9 @@ TEST_F(PacketQueueTest, CongestedQueueTakesOnlyItsOwnPathNotices) {
 
 TEST_F(PacketQueueTest, PathNoticesLeaveRoomForTheNodesOwnPackets) {
   const Packet notice{
-      .kind = PacketKind::kPathNotice, .origin = device.id, .destination = kOtherPumpId};
-  for (int count = 0; count < 2; ++count) queue.push_packet(notice, State::kUnroutable);
+      .kind = PacketKind::kPathNotice, .origin = device.id, .destination = kMeshPumpId};
+  for (std::size_t count = 0; count < kMaxBurstFrameCount; ++count)
+    queue.push_packet(notice, State::kUnroutable);
   EXPECT_TRUE(queue.has_own_capacity());
 }
 

@@ -216,40 +216,31 @@ TEST(Relay, RetractsARouteThatOnlyAWeakLinkStillAdvertises) {
   EXPECT_FALSE(keeps_route(kGoodSnrDb - 1));
 }
 
-TEST(Relay, TakesOnlyNarrowAlternatesOnACongestedChannel) {
-  const auto takes_alternate = [](bool is_congested, Cost extra_cost) {
+TEST(Relay, TakesAlternatesWithinThreeTransmissions) {
+  const auto takes_alternate = [](Cost extra_cost) {
     RelayMesh test;
     const ScriptedDevice& selected = test.add_parent(test.relay, kParentRank);
     const ScriptedDevice& alternate = test.add_parent(test.relay, kParentRank, extra_cost);
-    test.mesh.is_channel_busy = is_congested;
     test.mesh.run_for(60s);
     test.mesh.disconnect_devices(test.relay.id, selected.id);
     test.send_upward_packet();
     test.mesh.run_for(100ms);  // The failing link is not suspect yet.
     return !list_forwarded_destinations(alternate).empty();
   };
-  EXPECT_TRUE(takes_alternate(false, 3 * kUnitCost));
-  EXPECT_FALSE(takes_alternate(false, 3 * kUnitCost + 1));
-  EXPECT_TRUE(takes_alternate(true, kUnitCost / 2));
-  EXPECT_FALSE(takes_alternate(true, kUnitCost / 2 + 1));
+  EXPECT_TRUE(takes_alternate(3 * kUnitCost));
+  EXPECT_FALSE(takes_alternate(3 * kUnitCost + 1));
 }
 
-TEST(Relay, StaysAwakeForABusyRelayWithoutABacklog) {
-  const auto is_next_relay_awake = [](Duration packet_interval) {
-    RelayMesh test(PowerMode::kLow);
-    auto& next_relay = test.mesh.add_device<NodeDevice>(NodeId{3}, {test.relay.id});
-    test.add_parent(next_relay, kParentRank);
-    test.mesh.run_for(2 * kBootAwakeTime);
-    for (Duration elapsed{}; elapsed < 60s; elapsed += packet_interval) {
-      test.send_upward_packet();
-      test.mesh.run_for(packet_interval);
-    }
-    // The child advertises no load, so nothing keeps the first relay awake.
-    EXPECT_LT(test.relay.listen_settings.continuous_until, test.relay.get_time());
-    return next_relay.listen_settings.continuous_until > next_relay.get_time();
-  };
-  EXPECT_FALSE(is_next_relay_awake(50ms));  // A load of at most 80.
-  EXPECT_TRUE(is_next_relay_awake(25ms));
+TEST(Relay, BusyRelaysSleepBetweenPacketsWithoutABacklog) {
+  RelayMesh test(PowerMode::kLow);
+  auto& next_relay = test.mesh.add_device<NodeDevice>(NodeId{3}, {test.relay.id});
+  test.add_parent(next_relay, kParentRank);
+  test.mesh.run_for(2 * kBootAwakeTime);
+  for (Duration elapsed{}; elapsed < 60s; elapsed += 25ms) {
+    test.send_upward_packet();
+    test.mesh.run_for(25ms);
+  }
+  EXPECT_LT(next_relay.listen_settings.continuous_until, next_relay.get_time());
 }
 
 TEST(Relay, SendsNoPathNoticeBeyondRank24) {

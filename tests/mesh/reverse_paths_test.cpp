@@ -49,19 +49,11 @@ std::vector<NodeId> find_colliding_ids(std::size_t count) {
   return ids;
 }
 
-TEST(ReversePaths, EntryOutlivesThreeKeepalivesAndThenExpires) {
+TEST(ReversePaths, EntryOutlivesAnOutageOfThePump) {
   TestPaths<2> table;
-  Instant now = table.paths.run_timers({});
-  const Instant learned_at = now;
   table.learn_path(kId, 0, 27);
-  for (; now < learned_at + 3 * kKeepaliveInterval; now += 1s) table.paths.run_timers(now);
+  for (Instant now{}; now < Instant{1h}; now += 1s) table.paths.run_timers(now);
   EXPECT_EQ(table.find_index(kId), 27);
-  for (unsigned serial = 0; now < learned_at + 10 * kKeepaliveInterval; now += 1s) {
-    table.learn_path(NodeId{6}, serial++, 2);
-    table.paths.run_timers(now);
-  }
-  EXPECT_EQ(table.find_index(kId), -1);
-  EXPECT_EQ(table.find_index(NodeId{6}), 2);
 }
 
 TEST(ReversePaths, OvertakenOrReturningPacketChangesNoPath) {

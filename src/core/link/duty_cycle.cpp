@@ -146,11 +146,6 @@ int DutyCycle::get_sample_multiplier(std::uint8_t load) const {
   return scaled_load >= kBusyRelayLoad ? 2 : 1;
 }
 
-bool DutyCycle::is_trunk_link(const Neighbor& neighbor) const {
-  return environment_.is_low_power() &&
-         get_sample_multiplier(std::min(neighbor.load, advertised_load_)) == kMaxSampleMultiplier;
-}
-
 Duration DutyCycle::get_sample_interval(std::uint8_t load) const {
   return environment_.get_sample_interval() / get_sample_multiplier(load);
 }

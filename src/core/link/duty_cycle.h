@@ -33,8 +33,6 @@ class DutyCycle {
   void set_refused_flows(FlowMask scope, FlowMask refused);
   /// A busy relay samples more often, which its neighbours derive from the load in its beacon.
   void set_advertised_load(std::uint8_t load);
-  /// True if both ends already sample at the highest rate, and so need solar panels.
-  bool is_trunk_link(const Neighbor& neighbor) const;
   void keep_awake(Duration duration);
   /// Counts an authenticated unicast frame. A full burst means a backlog, so both ends assume that
   /// the receiver stays on for one more sample interval.

@@ -297,7 +297,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
   for (QueuedPacket* queued = &first; queued != queue_.end() && !frames.full(); ++queued) {
     if (queued->state != State::kReady || queued->packet.get_flow() != flow) continue;
     queued->packet.is_confirmable = confirmer_.is_confirmation_needed(now);
-    queued->packet.has_backlog = queue_.has_backlog() || links_.duty_cycle.is_trunk_link(neighbor);
+    queued->packet.has_backlog = queue_.has_backlog();
     Packet packet = queued->packet;
     const NextHop hop = next_hops_.choose_next_hop(packet, now);
     const bool is_same_route = packet.destination == first.packet.destination &&

@@ -42,10 +42,8 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now) const {
   const Flow flow = packet.get_flow();
   Instant retry_at = kNever;
   NeighborSet available;
-  // On a congested channel, a longer path takes its airtime from the selected one.
-  const Cost alternate_cost = environment_.channel.is_congested() ? kSpreadCost : kMaxAlternateCost;
   for (const NeighborIndex index : routes_.find_feasible(*route, route->distance)) {
-    if (routes_.get_cost_via(*route, index) > route->cost + alternate_cost) continue;
+    if (routes_.get_cost_via(*route, index) > route->cost + kMaxAlternateCost) continue;
     const NextHop hop = choose_direct(&neighbors_[index], flow, now);
     if (hop.neighbor != nullptr) available.insert(index);
     retry_at = std::min(retry_at, hop.retry_at);
@@ -83,7 +81,6 @@ NextHop NextHops::choose_direct(Neighbor* neighbor, Flow flow, Instant now) cons
 NextHop NextHops::choose_direct_or_detour(Neighbor* neighbor, Flow flow, Instant now) const {
   const NextHop direct = choose_direct(neighbor, flow, now);
   if (direct.neighbor != nullptr || direct.retry_at == kNever ||
-      environment_.channel.is_congested() ||
       neighbor->quality.get_failure_count() < kDetourFailureCount) {
     return direct;
   }
@@ -112,6 +109,7 @@ Cost NextHops::get_own_rank(NodeId pump_id) const {
 
 bool NextHops::can_wait_form_cycle(const Packet& packet, const Neighbor& neighbor) const {
   const Route* route = routes_.find_route(packet.get_pump_id());
+  if (packet.kind == PacketKind::kExpedited) return true;  // All pumps share its flow.
   if (route == nullptr) return packet.is_downward();
   // Reverse paths from before and after a route change can cross one link in opposite directions.
   if (packet.is_downward() &&

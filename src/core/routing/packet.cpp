@@ -6,6 +6,8 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kKindShift = 14;
+/// From this kind on, a further byte holds the value.
+constexpr PacketKind kFirstExtendedKind = PacketKind::kPathNotice;
 constexpr unsigned kOptionShift = 12;
 /// The fields of option types 1 to 3. Type 0 has none.
 constexpr std::array kOptions{&Packet::detour_source, &Packet::detour_target,
@@ -19,7 +21,7 @@ constexpr unsigned kBacklogFlag = kSerialCount;
 constexpr unsigned kFirstPumpFlow = to_underlying(kDetourFlow) + 1;
 /// A prime, so that 13 pump ids of almost any stride do not collide.
 constexpr unsigned kFlowsPerDirection = 13;
-static_assert(kFirstPumpFlow + 2 * kFlowsPerDirection <= kFlowCount);
+static_assert(kFirstPumpFlow + 2 * kFlowsPerDirection <= to_underlying(kExpeditedFlow));
 
 }  // namespace
 
@@ -35,13 +37,15 @@ LinkPayload encode_packet(const Packet& packet) {
                                       ? (packet.is_tunneled() ? kWaypointFlag : 0)
                                       : (packet.is_sequence_odd ? kOddSequenceFlag : 0);
   const unsigned control =
-      unsigned{to_underlying(packet.kind)} << kKindShift | option_type << kOptionShift |
-      (packet.is_confirmable ? kConfirmableFlag : 0) | direction_flag | packet.hop_count;
+      unsigned{to_underlying(std::min(packet.kind, kFirstExtendedKind))} << kKindShift |
+      option_type << kOptionShift | (packet.is_confirmable ? kConfirmableFlag : 0) |
+      direction_flag | packet.hop_count;
   LinkPayload payload;
   Writer writer(payload);
   writer.write_u16(static_cast<std::uint16_t>(control))
       .write_node_id(packet.origin)
       .write_node_id(packet.destination);
+  if (packet.kind >= kFirstExtendedKind) writer.write_u8(to_underlying(packet.kind));
   if (packet.is_tunneled()) {
     writer.write_node_id(packet.waypoint);
   } else {
@@ -62,6 +66,11 @@ std::optional<Packet> parse_packet(ByteView payload) {
                 .origin = reader.read_node_id(),
                 .destination = reader.read_node_id(),
                 .is_confirmable = (control & kConfirmableFlag) != 0};
+  if (packet.kind == kFirstExtendedKind) {
+    packet.kind = PacketKind{reader.read_u8()};
+    if (packet.kind != PacketKind::kPathNotice && packet.kind != PacketKind::kExpedited)
+      return std::nullopt;
+  }
   const unsigned option_type = control >> kOptionShift & 3U;
   if (packet.is_downward() && (control & kWaypointFlag) != 0) {
     packet.waypoint = reader.read_node_id();
@@ -75,7 +84,9 @@ std::optional<Packet> parse_packet(ByteView payload) {
   packet.serial = serial_byte % kSerialCount;
   if (option_type > 0) packet.*kOptions[option_type - 1] = reader.read_u16();
   const ByteView body = reader.read_remaining();
-  if (!reader.is_valid() || packet.origin == kNoNode || body.size() > kMaxSegmentBytes) {
+  const std::size_t max_size =
+      packet.kind >= kFirstExtendedKind ? kMaxExtendedBodyBytes : kMaxSegmentBytes;
+  if (!reader.is_valid() || packet.origin == kNoNode || body.size() > max_size) {
     return std::nullopt;
   }
   packet.body.assign(body);

@@ -11,11 +11,16 @@ enum class PacketKind : std::uint8_t {
   kDownward = 1,     // A segment for a controller, forwarded along reverse paths.
   kDiscardable = 2,  // As kUpward, but a congested relay may drop it.
   kPathNotice = 3,   // As kDiscardable, but the body is a PathNotice.
+  kExpedited = 4,    // As kUpward, but it does not queue behind those packets.
 };
+
+/// The header of a kPathNotice or kExpedited packet has one more byte.
+inline constexpr std::size_t kMaxExtendedBodyBytes = kMaxSegmentBytes - 1;
 
 inline constexpr Flow kReceiptFlow{1};
 /// Packets on their way to, or held by, the middle node of a detour.
 inline constexpr Flow kDetourFlow{2};
+inline constexpr Flow kExpeditedFlow{kFlowCount - 1};
 /// Each direction of each pump is a flow of its own, unless two pump ids collide.
 Flow get_pump_flow(NodeId pump_id, bool is_downward);
 
@@ -54,7 +59,10 @@ struct Packet {
   bool is_downward() const { return kind == PacketKind::kDownward; }
   bool is_tunneled() const { return waypoint != kNoNode; }
   NodeId get_pump_id() const { return is_downward() ? origin : destination; }
-  Flow get_flow() const { return get_pump_flow(get_pump_id(), is_downward()); }
+  Flow get_flow() const {
+    return kind == PacketKind::kExpedited ? kExpeditedFlow
+                                          : get_pump_flow(get_pump_id(), is_downward());
+  }
 };
 
 /// Tells a pump that the origin cannot reach a neighbour; see PathRepair.

@@ -1,4 +1,8 @@
-// The packets that a node holds, and the rules for taking more: backpressure and discarding.
+// The packets that a node holds, and the hop-by-hop half of the congestion control.
+//
+// Backpressure: the radio refuses a flow that has its share of the queue. The share holds a whole
+// loss burst at the full load, or each burst on a chain of links would stop all of them.
+// Congestion: a flow whose packets wait for long takes no discardable ones.
 #pragma once
 
 #include "core/base/span_vector.h"
@@ -39,7 +43,7 @@ class PacketQueue {
   bool empty() const { return packets_.empty(); }
 
   /// True if the node may add one of its own packets.
-  bool has_own_capacity() const;
+  bool has_own_capacity(bool is_expedited = false) const;
   /// True if packets arrive faster than they leave.
   bool has_backlog() const;
 
@@ -59,29 +63,23 @@ class PacketQueue {
   /// Calls `predicate` once for each packet, in order. It may change the packet's state.
   template <typename Predicate>
   void erase_if(Predicate predicate) {
-    const std::size_t previous_size = size();
     packets_.erase_if(predicate);
-    if (size() < previous_size) progress_at_ = environment_.get_time();
     update_backpressure();
   }
 
  private:
-  std::size_t count_packets(bool (*predicate)(const QueuedPacket&)) const;
-  /// True if an upward packet, for `pump_id` if given, has waited for longer than `delay`.
-  bool has_upward_delay(Duration delay, std::optional<NodeId> pump_id = std::nullopt) const;
-  bool is_congested() const;
-  FlowMask get_held_flows() const;
-  FlowMask find_excess_flows() const;
-  /// Returns false if every queued packet is worth as much as `new_packet`.
-  bool evict_packet(const Packet& new_packet, QueuedPacket::State new_state);
+  /// Drops the oldest packet of the least value. Returns false if none may be dropped.
+  bool evict_packet();
   void update_backpressure();
 
   SpanVector<QueuedPacket> packets_;
   Environment& environment_;
   DutyCycle& duty_cycle_;
-  /// When a packet last left the queue.
-  Instant progress_at_{};
-  Instant congested_until_{};
+  Instant backlog_until_{};
+  // As of the last change to the queue, which includes each attempt to transmit.
+  std::size_t custody_count_ = 0;
+  FlowMask congested_flows_ = 0;
+  FlowMask full_flows_ = 0;
 };
 
 }  // namespace fieldmesh

@@ -84,7 +84,7 @@ void ReversePaths::handle_state_change() {
 Instant ReversePaths::run_timers(Instant now) {
   if (now < age_at_) return age_at_;
   for (Entry& entry : entries_) {
-    if (entry.lifetime > 0) --entry.lifetime;
+    if (entry.lifetime > 1) --entry.lifetime;
   }
   return age_at_ = now + kAgeInterval;
 }

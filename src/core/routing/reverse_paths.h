@@ -24,7 +24,7 @@ class ReversePaths {
     std::uint32_t tag : 17 = 0;
     std::uint32_t neighbor : 5 = 0;
     std::uint32_t serial : 7 = 0;
-    /// Counts down. 0 in a free entry.
+    /// Counts down to 1. 0 in a free entry.
     std::uint32_t lifetime : 3 = 0;
   };
 
@@ -43,7 +43,7 @@ class ReversePaths {
   void handle_link_change(const Neighbor& neighbor);
   /// Lets any serial replace each entry, because a revoked node may have forged the stored one.
   void handle_state_change();
-  /// Drops the entries that have not been learned again for a few keepalive intervals.
+  /// Ages the entries. None expires, so a pump reaches its controllers after any outage.
   Instant run_timers(Instant now);
 
  private:
