@@ -16,6 +16,8 @@ void add_medium_command(CLI::App& parent);
 void add_cluster_commands(CLI::App& parent);
 void add_demo_command(CLI::App& parent);
 void add_submit_command(CLI::App& parent);
+void add_lockout_command(CLI::App& parent);
+void add_confirm_restore_command(CLI::App& parent);
 void add_status_command(CLI::App& parent);
 void add_send_command(CLI::App& parent);
 void add_inbox_command(CLI::App& parent);

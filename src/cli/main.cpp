@@ -16,6 +16,8 @@ void add_commands(CLI::App& app) {
   add_cluster_commands(app);
   add_demo_command(app);
   add_submit_command(app);
+  add_lockout_command(app);
+  add_confirm_restore_command(app);
   add_status_command(app);
   add_send_command(app);
   add_inbox_command(app);

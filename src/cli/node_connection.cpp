@@ -59,11 +59,14 @@ Result<client::Greeting> NodeConnection::connect_socket() {
   }
 }
 
+std::filesystem::path NodeConnection::get_site_list_path() const {
+  return socket_path_.parent_path() / kSiteListFileName;
+}
+
 Result<std::optional<NodeId>> NodeConnection::find_device(const SelectorOptions& options) const {
   if (!options.selector) return std::nullopt;
   if (!is_site_name(*options.selector)) return resolve_device(*options.selector, {});
-  const auto sites = load_site_list(
-      options.site_list_path.value_or(socket_path_.parent_path() / kSiteListFileName));
+  const auto sites = load_site_list(options.site_list_path.value_or(get_site_list_path()));
   if (!sites) {
     return make_input_error("cannot resolve site name {:?}: {}; pass --sites or give an id",
                             *options.selector, sites.error().message);

@@ -33,6 +33,8 @@ class NodeConnection {
 
   [[nodiscard]] Result<client::Greeting> connect_socket();
 
+  /// Returns the path of the site list beside the socket.
+  std::filesystem::path get_site_list_path() const;
   /// Returns nullopt without a selector. Reads the site list only for a site name, by default from
   /// the directory of the socket.
   [[nodiscard]] Result<std::optional<NodeId>> find_device(const SelectorOptions& options) const;

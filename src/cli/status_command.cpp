@@ -30,6 +30,8 @@ std::string describe_status(const client::Status& status) {
     if (count > 0) add_line("Dropped", fmt::format("{} {}", count, reason));
   }
   if (status.storage_error) add_line("Storage error", *status.storage_error);
+  if (status.is_missing_orders) add_line("Warning", client::kMissingOrdersNotice);
+  if (status.is_quarantined) add_line("Warning", client::kQuarantineNotice);
   return fmt::format("{}", fmt::join(lines, "\n"));
 }
 

@@ -7,23 +7,36 @@ namespace {
 
 /// More than any valid order, and small enough for one request line.
 constexpr std::size_t kMaxSubmittedBytes = client::kMaxLineBytes / 3;
+constexpr std::size_t kMaxListedIdCount = 20;
 
 struct SubmitOptions {
   ConnectionOptions connection;
   std::string order;
 };
 
+std::string describe_revocations(std::span<const NodeId> ids) {
+  if (ids.empty()) return "";
+  const auto listed = ids.first(std::min(ids.size(), kMaxListedIdCount));
+  return fmt::format(
+      "Newly revoked: {}{}.\n", fmt::join(listed, ", "),
+      listed.size() < ids.size() ? fmt::format(" and {} more", ids.size() - listed.size()) : "");
+}
+
 std::string describe_result(NodeId node, const client::SubmitResult& result) {
   const std::string state =
       fmt::format("epoch {} (revoked ids: {}, rotations: {})", to_underlying(result.epoch),
                   result.revoked_count, result.rotation_count);
-  if (result.is_applied)
-    return fmt::format("Node {} applied the order and is now at {}.", node, state);
+  const std::string replicas =
+      fmt::format("It is also stored by node {}.", fmt::join(result.stored_by, " and node "));
+  if (result.is_applied) {
+    return fmt::format("Node {} applied the order and is now at {}.\n{}{}", node, state,
+                       describe_revocations(result.newly_revoked), replicas);
+  }
   return fmt::format(
-      "The order changed nothing: node {} already covers it at {}.\n"
+      "The order changed nothing: node {} already covers it at {}.\n{}\n"
       "Any ids in it are already revoked. To force a new key, as after restoring the authority\n"
       "from a backup, run `fieldmesh rotate --count {}` and submit that order.",
-      node, state, result.rotation_count + 1);
+      node, state, replicas, result.rotation_count + 1);
 }
 
 Result<> run_submit(const SubmitOptions& options, Output& output) {
@@ -34,12 +47,16 @@ Result<> run_submit(const SubmitOptions& options, Output& output) {
   }
   NodeConnection connection(options.connection);
   FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
-  auto result =
-      connection.call_method<client::SubmitResult>(&client::NodeClient::submit_order, order);
+  // The node's answer must arrive before this program's own timeout.
+  const std::chrono::seconds timeout =
+      std::clamp(std::chrono::seconds{static_cast<int>(options.connection.timeout_s) - 1}, 1s,
+                 client::kDefaultSubmitTimeout);
+  auto result = connection.call_method<client::SubmitResult>(&client::NodeClient::submit_order,
+                                                             order, timeout);
   if (!result) {
     result.error().message += result.error().kind == ErrorKind::kBadInput
-                                  ? "; the node refused it and changed nothing"
-                                  : "; it is safe to submit the order again";
+                                  ? "; the node refused it and stored nothing"
+                                  : "; submitting an order twice is safe";
     return tl::unexpected(result.error());
   }
   output.print_result(*result, describe_result(greeting.node, *result));

@@ -70,9 +70,11 @@ void NodeClient::read_inbox(const InboxQuery& query, ItemHandler<InboxItem> on_i
   connection_->start_request(std::move(request), std::move(handlers));
 }
 
-void NodeClient::submit_order(ByteView order, ReplyHandler<SubmitResult> on_reply) {
-  connection_->start_request({{"method", "submit"}, {"order", encode_hex(order)}},
-                             make_handlers(std::move(on_reply)));
+void NodeClient::submit_order(ByteView order, std::chrono::seconds timeout,
+                              ReplyHandler<SubmitResult> on_reply) {
+  connection_->start_request(
+      {{"method", "submit"}, {"order", encode_hex(order)}, {"timeout_s", timeout.count()}},
+      make_handlers(std::move(on_reply)));
 }
 
 void NodeClient::get_status(ReplyHandler<Status> on_reply) {

@@ -41,7 +41,10 @@ class NodeClient {
   void await_message(NodeId destination, MessageId id, ReplyHandler<MessageState> on_reply);
   void read_inbox(const InboxQuery& query, ItemHandler<InboxItem> on_item,
                   ReplyHandler<InboxResult> on_reply);
-  void submit_order(ByteView order, ReplyHandler<SubmitResult> on_reply);
+  /// Replies once other nodes have stored the order, or with kNotReplicated after `timeout`. With a
+  /// `timeout` of zero it replies once this node has.
+  void submit_order(ByteView order, std::chrono::seconds timeout,
+                    ReplyHandler<SubmitResult> on_reply);
   void get_status(ReplyHandler<Status> on_reply);
   /// Streams the events after `after` until the connection ends, which `on_end` reports.
   void subscribe_events(const EventPosition& after, ItemHandler<Event> on_event,

@@ -19,6 +19,8 @@ inline constexpr std::string_view kSocketFileName = "node.sock";
 /// Fits the largest order in hex.
 inline constexpr std::size_t kMaxLineBytes = std::size_t{128} * 1024;
 inline constexpr std::chrono::seconds kDefaultValveExpiry{300};
+/// How long `submit` waits for other nodes. A node that has just started finds them in this time.
+inline constexpr std::chrono::seconds kDefaultSubmitTimeout{15};
 
 using Timestamp = std::chrono::sys_time<std::chrono::microseconds>;
 
@@ -37,6 +39,8 @@ struct RequestError {
 inline constexpr const char* kNotConnected = "not_connected";
 /// The connection ended before the reply, so the request may or may not have taken effect.
 inline constexpr const char* kConnectionLost = "connection_lost";
+/// The node has stored the submitted order, but no other node is known to have.
+inline constexpr const char* kNotReplicated = "not_replicated";
 
 template <typename T>
 using Reply = tl::expected<T, RequestError>;
@@ -79,6 +83,9 @@ struct SubmitResult {
   std::uint32_t revoked_count = 0;
   std::uint32_t rotation_count = 0;
   Timestamp time;  // Just before the order was handed to the node.
+  std::vector<NodeId> newly_revoked;
+  /// Unrevoked neighbours that have the order on flash.
+  std::vector<NodeId> stored_by;
 };
 
 struct Route {
@@ -105,7 +112,18 @@ struct Status {
   std::map<std::string, std::uint32_t> drop_counts;
   /// Set from a failed write to the data directory until that store next succeeds.
   std::optional<std::string> storage_error;
+  /// An order is corrupt or could not be stored. The node holds no key until it has that order.
+  bool is_missing_orders = false;
+  bool is_quarantined = false;
 };
+
+inline constexpr std::string_view kMissingOrdersNotice =
+    "the node lacks an order that it has had, and carries no traffic until it gets that order from "
+    "a neighbour or from `fieldmesh submit`";
+inline constexpr std::string_view kQuarantineNotice =
+    "the pump started from a backup, and exchanges no readings or commands until two other nodes "
+    "confirm its revocation state. If it cannot hear two, submit every order signed since the "
+    "backup, then run `fieldmesh confirm-restore`";
 
 struct EpochEvent {
   Epoch epoch{};

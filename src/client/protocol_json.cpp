@@ -174,6 +174,8 @@ void to_json(Json& json, const SubmitResult& result) {
           {"epoch", result.epoch},
           {"revoked_count", result.revoked_count},
           {"rotation_count", result.rotation_count},
+          {"newly_revoked", result.newly_revoked},
+          {"stored_by", result.stored_by},
           {"time_us", to_microseconds(result.time)}};
 }
 
@@ -182,7 +184,9 @@ void from_json(const Json& json, SubmitResult& result) {
             .epoch = json.at("epoch"),
             .revoked_count = json.at("revoked_count"),
             .rotation_count = json.at("rotation_count"),
-            .time = parse_time(json)};
+            .time = parse_time(json),
+            .newly_revoked = json.at("newly_revoked"),
+            .stored_by = json.at("stored_by")};
 }
 
 void to_json(Json& json, const Route& route) {
@@ -205,6 +209,8 @@ void to_json(Json& json, const Status& status) {
           {"revoked_count", status.revoked_count},
           {"rotation_count", status.rotation_count},
           {"reconciled", status.is_reconciled},
+          {"missing_orders", status.is_missing_orders},
+          {"quarantined", status.is_quarantined},
           {"neighbor_count", status.neighbor_count},
           {"routes", status.routes},
           {"queued_packet_count", status.queued_packet_count},
@@ -227,7 +233,9 @@ void from_json(const Json& json, Status& status) {
             .queued_packet_count = json.at("queued_packet_count"),
             .queued_message_count = json.at("queued_message_count"),
             .last_inbox_cursor = json.at("last_inbox_cursor"),
-            .drop_counts = json.at("drop_counts")};
+            .drop_counts = json.at("drop_counts"),
+            .is_missing_orders = json.value("missing_orders", false),
+            .is_quarantined = json.value("quarantined", false)};
   if (const Json& pump = json.at("pump"); !pump.is_null()) status.pump = pump.get<NodeId>();
   if (const Json& key = json.at("key_id"); !key.is_null()) status.key_id = parse_key_id(key);
   if (const Json& error = json.at("storage_error"); !error.is_null()) {

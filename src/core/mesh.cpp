@@ -138,6 +138,7 @@ void Mesh::handle_state_change() {
   router_.handle_state_change();
   reverse_paths_.handle_state_change();
   forwarder_.drop_revoked_packets();
+  replica_tracker_.handle_state_change();
   client_.handle_state_change();
 }
 
@@ -208,6 +209,21 @@ bool Mesh::send_segment(NodeId destination, ByteView segment, SegmentPriority pr
   return true;
 }
 
+StaticVector<NodeId, kMaxPumpCount> Mesh::list_reachable_pumps() const {
+  StaticVector<NodeId, kMaxPumpCount> pump_ids;
+  for (const Route& route : routes_.get_routes()) {
+    if (route.is_reachable() && route.pump_id != environment_.own_id)
+      pump_ids.push_back(route.pump_id);
+  }
+  return pump_ids;
+}
+
+bool Mesh::send_to_pump(NodeId pump, ByteView segment) {
+  if (!can_send_traffic() || get_route_cost(pump) == 0 || !has_segment_capacity()) return false;
+  forwarder_.send_packet(PacketKind::kUpward, pump, segment);
+  return true;
+}
+
 bool Mesh::send_receipt(NodeId destination, const Receipt& receipt) {
   return is_reachable(destination) && receipt_relay_.send_receipt({destination, receipt});
 }
@@ -233,6 +249,7 @@ void Mesh::prefetch_link(NodeId neighbor_id) {
 
 MeshStatus Mesh::get_status() const {
   MeshStatus status{.state = revocations_.get_state(),
+                    .is_missing_orders = revocations_.has_lost_orders(),
                     .is_reconciled = reconciler_.is_reconciled(),
                     .queued_packet_count = forwarder_.get_queue().size(),
                     .drop_counts = environment_.get_drop_counts()};

@@ -6,6 +6,7 @@
 #include "core/epoch/order_notifier.h"
 #include "core/epoch/order_server.h"
 #include "core/epoch/reconciler.h"
+#include "core/epoch/replica_tracker.h"
 #include "core/mesh_memory.h"
 #include "core/routing/beacon_receiver.h"
 
@@ -35,6 +36,9 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   Duration estimate_round_trip(NodeId pump) const override;
   bool has_segment_capacity() const override { return forwarder_.get_queue().has_own_capacity(); }
   bool send_segment(NodeId destination, ByteView segment, SegmentPriority priority) override;
+  Replicas poll_replicas() override { return replica_tracker_.poll_replicas(); }
+  StaticVector<NodeId, kMaxPumpCount> list_reachable_pumps() const override;
+  bool send_to_pump(NodeId pump, ByteView segment) override;
   bool send_receipt(NodeId destination, const Receipt& receipt) override;
   Duration get_segment_interval() const override { return environment_.get_contention_time(); }
   Duration get_receipt_delay() const override { return receipt_relay_.get_delay(); }
@@ -90,6 +94,7 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   NextHops next_hops_;
   Forwarder forwarder_;
   ReceiptRelay receipt_relay_;
+  ReplicaTracker replica_tracker_{environment_, links_.neighbors, revocations_, monitor_};
   /// Acknowledged frames under a key that has not arrived yet. The oldest is dropped.
   StaticVector<FrameBuffer, kMaxBurstFrameCount> deferred_frames_;
 };

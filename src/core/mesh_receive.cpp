@@ -79,6 +79,7 @@ void Mesh::dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db) {
     case FrameType::kStatus:
       may_have_new_key_ = true;
       reconciler_.handle_status(frame, snr_db);
+      replica_tracker_.handle_status(frame);
       return link_prober_.handle_status(frame.sender);
     case FrameType::kOrderNotice:
     case FrameType::kOrderRequest:

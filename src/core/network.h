@@ -1,6 +1,6 @@
 // The boundary between the mesh (links, epochs, routing) and the end-to-end transport.
 //
-// The mesh carries segments between a controller and a pump. It retries each hop and applies
+// The mesh carries segments between a pump and any other node. It retries each hop and applies
 // backpressure, so loss is rare, but it may lose, duplicate, reorder and delay, and a relay may
 // forge `origin`.
 // A pump reaches a controller over the path of that controller's last segments.
@@ -8,6 +8,7 @@
 
 #include <optional>
 
+#include "core/base/static_vector.h"
 #include "core/base/types.h"
 #include "core/limits.h"
 
@@ -15,6 +16,11 @@ namespace fieldmesh {
 
 /// A pump's end-to-end acknowledgement, opaque to the mesh.
 using Receipt = Bytes<kReceiptBytes>;
+
+/// Two, because any one node may be a stolen device that is not reported yet.
+inline constexpr std::size_t kReplicaCount = 2;
+/// Unrevoked neighbours that have stored the node's revocation state.
+using Replicas = StaticVector<NodeId, kReplicaCount>;
 
 enum class SegmentPriority : std::uint8_t {
   kNormal,
@@ -35,6 +41,12 @@ class Network {
   /// Queues at most kMaxSegmentBytes. Returns false unless both conditions above hold.
   [[nodiscard]] virtual bool send_segment(NodeId destination, ByteView segment,
                                           SegmentPriority priority) = 0;
+  /// As in Node.
+  virtual Replicas poll_replicas() = 0;
+  /// Returns the other pumps to which the node has a route.
+  virtual StaticVector<NodeId, kMaxPumpCount> list_reachable_pumps() const = 0;
+  /// Pumps only: as send_segment(), but to another pump.
+  [[nodiscard]] virtual bool send_to_pump(NodeId pump, ByteView segment) = 0;
   /// Pumps only. The mesh holds a receipt for up to get_receipt_delay() to aggregate it with
   /// others, and replaces a queued one for the same destination. Returns false if `destination`
   /// is unreachable or the queue is full.

@@ -10,6 +10,7 @@
 
 #include "core/identity/identity.h"
 #include "core/mesh_status.h"
+#include "core/network.h"
 #include "core/observer.h"
 #include "core/platform/platform.h"
 #include "core/transport/message.h"
@@ -44,6 +45,8 @@ class Node {
 
   /// Hands over a whole encoded order. The outcome is kApplied or kRedundant.
   [[nodiscard]] virtual RevocationLog::Result submit_order(ByteView order) = 0;
+  /// Returns the replicas that are known so far. Polling makes the node ask its neighbours.
+  virtual Replicas poll_replicas() { return {}; }
   virtual NodeStatus get_status() const = 0;
 
  protected:

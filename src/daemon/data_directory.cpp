@@ -1,5 +1,8 @@
 #include "daemon/data_directory.h"
 
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
 #include "client/protocol_json.h"
 #include "host/json_document.h"
 
@@ -20,7 +23,15 @@ Manifest parse_manifest(Json& document) {
     manifest.boots.push_back({client::parse_boot_id(boot.at("id").get<std::string>()).value(),
                               boot.at("initial_cursor")});
   }
+  if (document.contains("anchor_time_ns"))
+    manifest.anchor_time_ns = document.at("anchor_time_ns").get<std::int64_t>();
   return manifest;
+}
+
+std::optional<std::int64_t> read_change_time_ns(const fs::path& path) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) return std::nullopt;
+  return status.st_ctim.tv_sec * std::nano::den + status.st_ctim.tv_nsec;
 }
 
 }  // namespace
@@ -35,7 +46,31 @@ Result<DataDirectory> DataDirectory::open_directory(const fs::path& path,
   // A killed process may have left unsynced writes, which the stores are about to treat as durable.
   for (const fs::path& file : directory.list_store_files()) FIELDMESH_TRY(sync_file(file));
   FIELDMESH_TRY(sync_directory(path));
+  // A controller needs no such check: it sends no payload until its pump has confirmed its state.
+  if (identity.is_pump()) FIELDMESH_TRY(directory.detect_restore());
   return directory;
+}
+
+Result<> DataDirectory::detect_restore() {
+  if (fs::exists(get_database_path()) && !fs::exists(get_flash_path())) {
+    // Recorded before the flash image is created, which would hide the loss from the next start.
+    manifest_.anchor_time_ns = 0;
+    FIELDMESH_TRY(save_manifest());
+  }
+  if (manifest_.anchor_time_ns) {
+    is_restored_ = manifest_.anchor_time_ns != read_change_time_ns(get_anchor_path());
+  } else if (const Result<> result = mark_current(); !result) {
+    spdlog::warn("{}", result.error().message);  // A full disk must not stop the node.
+  }
+  return {};
+}
+
+Result<> DataDirectory::mark_current() {
+  FIELDMESH_TRY(write_file_atomically(get_anchor_path(), ""));
+  manifest_.anchor_time_ns = read_change_time_ns(get_anchor_path());
+  FIELDMESH_TRY(save_manifest());
+  is_restored_ = false;
+  return {};
 }
 
 Result<> DataDirectory::record_boot(const BootRecord& boot) {
@@ -81,6 +116,7 @@ Result<> DataDirectory::save_manifest() const {
   document["node"] = manifest_.node;
   document["public_key"] = encode_hex(manifest_.public_key);
   document["root_key"] = encode_hex(manifest_.root_key);
+  if (manifest_.anchor_time_ns) document["anchor_time_ns"] = *manifest_.anchor_time_ns;
   Json& boots = document["boots"] = Json::array();
   for (const auto& [id, initial_cursor] : manifest_.boots) {
     boots.push_back({{"id", client::format_boot_id(id)}, {"initial_cursor", initial_cursor}});

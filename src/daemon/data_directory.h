@@ -12,6 +12,8 @@ struct Manifest {
   PublicKey public_key{};
   RootPublicKey root_key{};
   BootHistory boots;
+  /// The status change time of the file `anchor`, which no copy of the directory preserves.
+  std::optional<std::int64_t> anchor_time_ns;
 };
 
 /// A node's data directory, locked for the lifetime of the object.
@@ -24,6 +26,11 @@ class DataDirectory {
   std::filesystem::path get_flash_path() const { return path_ / "flash.bin"; }
   std::filesystem::path get_database_path() const { return path_ / "station.db"; }
 
+  /// True if the directory is a backup or another copy, until mark_current() succeeds.
+  bool is_restored() const { return is_restored_; }
+  /// Records that the stored revocation state is not older than the mesh's.
+  [[nodiscard]] Result<> mark_current();
+
   const BootHistory& get_boots() const { return manifest_.boots; }
   /// get_boots() includes `boot` even if saving it fails.
   [[nodiscard]] Result<> record_boot(const BootRecord& boot);
@@ -33,6 +40,8 @@ class DataDirectory {
       : path_(std::move(path)), lock_(std::move(lock)) {}
 
   std::filesystem::path get_manifest_path() const { return path_ / "node.json"; }
+  std::filesystem::path get_anchor_path() const { return path_ / "anchor"; }
+  Result<> detect_restore();
   std::vector<std::filesystem::path> list_store_files() const;
   Result<> create_manifest(const Identity& identity);
   Result<> load_manifest(const Identity& identity);
@@ -41,6 +50,7 @@ class DataDirectory {
   std::filesystem::path path_;
   FileDescriptor lock_;
   Manifest manifest_;
+  bool is_restored_ = false;
 };
 
 }  // namespace fieldmesh::daemon

@@ -3,42 +3,6 @@
 namespace fieldmesh::daemon {
 namespace {
 
-const char* get_error_code(OrderError error) {
-  switch (error) {
-    case OrderError::kTruncated:
-      return "order_truncated";
-    case OrderError::kMalformed:
-      return "order_malformed";
-    case OrderError::kUnsupportedVersion:
-      return "order_unsupported_version";
-    case OrderError::kBadSignature:
-    case OrderError::kUnexpectedChunk:
-      return "order_bad_signature";
-    case OrderError::kLimitExceeded:
-      return "order_limit_exceeded";
-    case OrderError::kStorageFailure:
-      break;
-  }
-  return kStorageFailure;
-}
-
-client::SubmitResult submit_order(NodeHost& host, Request& request) {
-  const auto order = request.take_required<ByteVector>("order");
-  request.reject_unknown_fields();
-
-  const client::Timestamp time = get_timestamp();
-  const auto outcome = host.get_node().submit_order(order);
-  if (!outcome) {
-    throw RequestFailure(get_error_code(outcome.error()), describe_order_error(outcome.error()));
-  }
-  const RevocationState state = host.get_node().get_status().mesh.state;
-  return {.is_applied = *outcome == OrderOutcome::kApplied,
-          .epoch = state.epoch,
-          .revoked_count = state.revoked_count,
-          .rotation_count = state.rotation_count,
-          .time = time};
-}
-
 client::Status get_status(NodeHost& host, const Request& request) {
   request.reject_unknown_fields();
 
@@ -56,7 +20,9 @@ client::Status get_status(NodeHost& host, const Request& request) {
                         .queued_packet_count = mesh.queued_packet_count,
                         .queued_message_count = node.queued_message_count,
                         .last_inbox_cursor = node.last_inbox_cursor,
-                        .storage_error = host.get_storage_error()};
+                        .storage_error = host.get_storage_error(),
+                        .is_missing_orders = mesh.is_missing_orders,
+                        .is_quarantined = host.get_role().is_quarantined()};
   if (!identity.is_pump()) status.pump = identity.pump_id;
   if (mesh.key_commitment) status.key_id = take_prefix<client::KeyId>(*mesh.key_commitment);
   for (const RouteStatus& route : mesh.routes) {
@@ -81,7 +47,6 @@ Json list_revocations(NodeHost& host, const Request& request) {
 }  // namespace
 
 Json execute_method(NodeHost& host, const std::string& method, Request& request) {
-  if (method == "submit") return submit_order(host, request);
   if (method == "status") return get_status(host, request);
   if (method == "revocations") return list_revocations(host, request);
   if (auto result = host.get_role().execute_method(method, request)) return *std::move(result);

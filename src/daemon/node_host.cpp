@@ -2,10 +2,29 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "core/storage/page_map.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh::daemon {
+namespace {
+
+constexpr auto kPollInterval = 20ms;
+
+std::vector<NodeId> read_order_ids(const RevocationLog& log, std::size_t order_index) {
+  ByteVector order;
+  for (std::size_t index = 0; const auto chunk = log.read_chunk(order_index, index); ++index) {
+    order.insert(order.end(), chunk->begin(), chunk->end());
+  }
+  const OrderHead head = parse_order(order).value();
+  std::vector<NodeId> ids(head.id_count);
+  for (std::size_t index = 0; index < ids.size(); ++index)
+    ids[index] = read_revoked_id(order, head.get_layout(), index);
+  return ids;
+}
+
+}  // namespace
 
 NodeHost::NodeHost(asio::io_context& io_context, const Identity& identity, DataDirectory& directory,
                    FileFlash& flash, const asio::ip::udp::endpoint& medium)
@@ -23,7 +42,8 @@ NodeHost::NodeHost(asio::io_context& io_context, const Identity& identity, DataD
                 get_node().handle_transmit_result(result);
                 run_timers();
               }}),
-      timer_(io_context) {}
+      timer_(io_context),
+      poll_timer_(io_context) {}
 
 Result<> NodeHost::start_node(const MeshSettings& settings, const RoleFactory& create_role) {
   restate_revocations();
@@ -44,16 +64,31 @@ Result<> NodeHost::start_node(const MeshSettings& settings, const RoleFactory& c
 void NodeHost::restate_revocations() {
   PageMap pages(flash_);
   const RevocationLog log(pages, crypto_, identity_.root_key, recorder_);
-  for (auto id = log.find_next_revoked(kNoNode); id; id = log.find_next_revoked(*id)) {
-    recorder_.on_revocation(*id);
+  std::set<NodeId> restated_ids;
+  for (std::size_t order_index = 0; order_index < log.get_order_count(); ++order_index) {
+    for (const NodeId id : read_order_ids(log, order_index)) {
+      if (restated_ids.insert(id).second) recorder_.on_revocation(id);
+    }
   }
 }
 
 void NodeHost::run_timers() {
   schedule_timer(get_node().run_timers());
   update_storage_error();
+  update_quarantine();
   const std::optional<Changes> changes = recorder_.take_changes();
   if (changes && change_handler_) change_handler_(*changes);
+}
+
+void NodeHost::schedule_poll() {
+  if (std::exchange(is_poll_scheduled_, true)) return;
+  poll_timer_.expires_after(kPollInterval);
+  poll_timer_.async_wait([this](std::error_code error) {
+    if (error) return;
+    is_poll_scheduled_ = false;
+    if (change_handler_) change_handler_({});
+    run_timers();
+  });
 }
 
 // A deadline in the past also goes through the timer, which lets waiting frames and requests run.
@@ -65,6 +100,14 @@ void NodeHost::schedule_timer(Instant deadline) {
     timer_deadline_ = kNever;
     run_timers();
   });
+}
+
+void NodeHost::update_quarantine() {
+  if (std::exchange(is_quarantined_, role_->is_quarantined()) == role_->is_quarantined()) return;
+  if (is_quarantined_) return spdlog::warn("{}", client::kQuarantineNotice);
+  spdlog::info("the restored revocation state is confirmed");
+  // After a failure, the next start asks for a confirmation again.
+  if (auto result = directory_.mark_current(); !result) spdlog::warn("{}", result.error().message);
 }
 
 void NodeHost::update_storage_error() {

@@ -25,6 +25,8 @@ class NodeHost {
   void run_timers();
   /// `handler` runs outside the node, so it may read from it.
   void set_change_handler(ChangeHandler handler) { change_handler_ = std::move(handler); }
+  /// Calls the change handler shortly, for a client that waits for something other than an event.
+  void schedule_poll();
 
   NodeRole& get_role() { return *role_; }
   Node& get_node() { return role_->get_node(); }
@@ -39,6 +41,7 @@ class NodeHost {
   void restate_revocations();
   void schedule_timer(Instant deadline);
   void update_storage_error();
+  void update_quarantine();
 
   const Identity& identity_;
   DataDirectory& directory_;
@@ -52,8 +55,11 @@ class NodeHost {
   std::unique_ptr<NodeRole> role_;
   asio::steady_timer timer_;
   Instant timer_deadline_ = kNever;
+  asio::steady_timer poll_timer_;
+  bool is_poll_scheduled_ = false;
   ChangeHandler change_handler_;
   std::optional<std::string> storage_error_;
+  bool is_quarantined_ = false;
 };
 
 }  // namespace fieldmesh::daemon

@@ -3,11 +3,18 @@
 #include <functional>
 #include <memory>
 
+#include "client/request.h"
 #include "core/node.h"
 #include "daemon/data_directory.h"
-#include "daemon/request.h"
 
 namespace fieldmesh::daemon {
+
+using client::Json;
+using client::kBadRequest;
+using client::kLimitExceeded;
+using client::kStorageFailure;
+using client::Request;
+using client::RequestFailure;
 
 /// What differs between a controller's daemon and a pump's.
 class NodeRole {
@@ -19,6 +26,8 @@ class NodeRole {
   virtual std::optional<Json> execute_method(const std::string& method, Request& request) = 0;
   /// The current failure of any store that the role has besides the flash.
   virtual std::optional<std::string> get_storage_error() const { return std::nullopt; }
+  /// True while a node that started from a restored directory exchanges no payload.
+  virtual bool is_quarantined() { return false; }
 };
 
 /// Everything referenced here outlives the role.
@@ -27,7 +36,7 @@ struct RoleContext {
   const Identity& identity;
   const MeshSettings& settings;
   Observer& observer;
-  const DataDirectory& directory;
+  DataDirectory& directory;
 };
 
 using RoleFactory = std::function<Result<std::unique_ptr<NodeRole>>(const RoleContext&)>;

@@ -1,7 +1,7 @@
 #include "daemon/pump_role.h"
 
 #include "daemon/host_clock.h"
-#include "pump/pump_node.h"
+#include "daemon/summary_methods.h"
 #include "station/schema.h"
 #include "station/sqlite_pump_store.h"
 #include "station/system_wall_clock.h"
@@ -65,13 +65,16 @@ class PumpRole final : public NodeRole {
   PumpRole(const RoleContext& context, station::Database database)
       : store_(std::move(database), wall_clock_),
         node_(context.platform, context.identity, context.settings, store_, wall_clock_,
-              context.observer) {}
+              context.observer) {
+    node_.get_quarantine().set_active(context.directory.is_restored());
+  }
 
   Node& get_node() override { return node_; }
   std::optional<std::string> get_storage_error() const override {
     if (!node_.has_storage_failure()) return std::nullopt;
     return store_.get_commit_error();
   }
+  bool is_quarantined() override { return node_.get_quarantine().is_active(); }
 
   std::optional<Json> execute_method(const std::string& method, Request& request) override {
     if (method == "send") return send_message(request);
@@ -79,6 +82,9 @@ class PumpRole final : public NodeRole {
     // Commands keep their order, so a late close cannot cancel a newer open.
     if (method == "valve_close") return send_valve_command(request, kCloseCommand);
     if (method == "valve_status") return get_valve_status(request);
+    if (method == "summaries") return list_summaries(node_, request);
+    if (method == "summary") return read_summary_page(node_, request);
+    if (method == "confirm_restore") return confirm_restore(request);
     if (method == "prune") return prune_inbox(request);
     return std::nullopt;
   }
@@ -165,6 +171,15 @@ class PumpRole final : public NodeRole {
     } catch (const station::DatabaseError& error) {
       throw RequestFailure(kStorageFailure, error.what());
     }
+  }
+
+  Json confirm_restore(const Request& request) {
+    request.reject_unknown_fields();
+    const RevocationLog& revocations = node_.get_revocation_log();
+    if (revocations.has_lost_orders())
+      throw RequestFailure("orders_missing", client::kMissingOrdersNotice);
+    node_.get_quarantine().set_active(false);
+    return {{"epoch", revocations.get_state().epoch}};
   }
 
   Json prune_inbox(Request& request) {

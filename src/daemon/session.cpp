@@ -1,6 +1,7 @@
 #include "daemon/session.h"
 
 #include "daemon/methods.h"
+#include "daemon/submission.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -66,8 +67,9 @@ void Session::handle_output_drained() {
 void Session::dispatch_request(std::uint64_t request_id, Request& request) {
   const auto method = request.take_required<std::string>("method");
   if (method == "await") return await_message(request_id, request);
-  if (method == "inbox") return add_stream(request_id, open_inbox_stream(host_, request));
-  if (method == "subscribe") return add_stream(request_id, open_event_stream(host_, request));
+  if (method == "inbox") return add_stream(request_id, open_inbox_stream, request);
+  if (method == "subscribe") return add_stream(request_id, open_event_stream, request);
+  if (method == "submit") return add_stream(request_id, submit_order, request);
   write_result(request_id, execute_method(host_, method, request));
 }
 
@@ -82,9 +84,9 @@ void Session::await_message(std::uint64_t request_id, Request& request) {
   await_request_ids_.emplace(std::pair(destination, message_id), request_id);
 }
 
-void Session::add_stream(std::uint64_t request_id, std::unique_ptr<Stream> stream) {
-  check_open_count(streams_.size(), kMaxStreamCount, "inbox and subscribe requests");
-  streams_.push_back({request_id, std::move(stream)});
+void Session::add_stream(std::uint64_t request_id, StreamFactory open_stream, Request& request) {
+  check_open_count(streams_.size(), kMaxStreamCount, "inbox, subscribe and submit requests");
+  streams_.push_back({request_id, open_stream(host_, request)});
   resume_streams();
 }
 

@@ -18,6 +18,8 @@ class Session final : public client::LineSocket {
   void handle_changes(const Changes& changes);
 
  private:
+  using StreamFactory = std::unique_ptr<Stream> (*)(NodeHost&, Request&);
+
   struct OpenStream {
     std::uint64_t request_id;
     std::unique_ptr<Stream> stream;
@@ -29,7 +31,7 @@ class Session final : public client::LineSocket {
 
   void dispatch_request(std::uint64_t request_id, Request& request);
   void await_message(std::uint64_t request_id, Request& request);
-  void add_stream(std::uint64_t request_id, std::unique_ptr<Stream> stream);
+  void add_stream(std::uint64_t request_id, StreamFactory open_stream, Request& request);
   void resume_streams();
   /// Returns true if the stream has ended.
   bool write_items(const OpenStream& entry);

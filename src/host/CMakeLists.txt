@@ -1,1 +1,2 @@
-fieldmesh_add_library(host LINK fieldmesh::crypto fmt::fmt nlohmann_json::nlohmann_json ${CSV_LIBRARY})
+fieldmesh_add_library(host
+  LINK fieldmesh::crypto ICU::uc fmt::fmt nlohmann_json::nlohmann_json ${CSV_LIBRARY})

@@ -106,7 +106,7 @@ std::optional<double> parse_coordinate(std::string_view text, Axis axis) {
 
   std::string angle(text);
   if (has_name && angle.find_first_not_of(kDigits) == syntax.degree_digit_count + 2) {
-    angle.insert(syntax.degree_digit_count, " ");
+    angle.insert(syntax.degree_digit_count, 1, ' ');
   }
   const bool has_exponent = angle.find("e+") != angle.npos || angle.find("e-") != angle.npos;
   const auto degrees = has_exponent ? parse_angle_number(angle) : parse_sexagesimal(angle);

@@ -55,6 +55,8 @@ struct Site {
   std::string block;
   /// The device has a solar panel, so its battery does not limit its duty cycle.
   bool is_solar = false;
+  /// The device is in storage, so nothing waits for it until a pump has heard it.
+  bool is_spare = false;
   /// Where the devices in `id` and `replaced_ids` were before they were moved, oldest first.
   std::vector<FormerSite> former_sites;
 

@@ -40,6 +40,7 @@ void to_json(Json& json, const Site& site) {
   if (site.public_key) json["public_key"] = encode_hex(*site.public_key);
   if (!site.block.empty()) json["block"] = site.block;
   if (site.is_solar) json["solar"] = true;
+  if (site.is_spare) json["spare"] = true;
   for (const auto& [device, name, moved_at] : site.former_sites) {
     json["former_sites"].push_back(
         {{"id", device}, {"site", name}, {"moved_ms", moved_at.time_since_epoch().count()}});
@@ -51,7 +52,8 @@ void from_json(const Json& json, Site& site) {
           .role = convert_role(json.at("role")),
           .name = json.at("site"),
           .block = json.value("block", ""),
-          .is_solar = json.value("solar", false)};
+          .is_solar = json.value("solar", false),
+          .is_spare = json.value("spare", false)};
   if (json.contains("x_m")) site.position = {json.at("x_m"), json.at("y_m")};
   if (json.contains("latitude")) site.geo_position = {json.at("latitude"), json.at("longitude")};
   if (json.contains("pump_id")) site.pump_id = convert_node_id(json.at("pump_id"));

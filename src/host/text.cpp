@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cctype>
 #include <charconv>
-#include <locale>
 
 namespace fieldmesh {
 
@@ -74,24 +73,6 @@ std::string to_lower_case(std::string_view text) {
     character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
   }
   return result;
-}
-
-std::wstring fold_name(std::string_view name) {
-  static const std::locale kLocale("C.UTF-8");
-  std::wstring key(name.size(), L'\0');
-  std::mbstate_t state{};
-  const char* input_end = nullptr;
-  wchar_t* key_end = nullptr;
-  std::use_facet<std::codecvt<wchar_t, char, std::mbstate_t>>(kLocale).in(
-      state, name.data(), name.data() + name.size(), input_end, key.data(), key.data() + key.size(),
-      key_end);
-  std::use_facet<std::ctype<wchar_t>>(kLocale).tolower(key.data(), key_end);
-  // After an invalid byte the key keeps its NUL characters, which no site name has.
-  if (input_end == name.data() + name.size() && std::mbsinit(&state) != 0) {
-    key.resize(key_end - key.data());
-  }
-  std::ranges::replace(key, L'\u2019', L'\'');
-  return key;
 }
 
 }  // namespace fieldmesh

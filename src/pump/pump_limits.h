@@ -30,4 +30,16 @@ inline constexpr int kMaxClockDriftPpm = 200;
 /// An older clock sample would shorten an expiry by more than 0.72 s.
 inline constexpr Duration kMaxClockSampleAge = 1h;
 
+/// How often a pump compares its summary with the copies of the other pumps.
+inline constexpr Duration kSummaryInterval = 1s;
+/// A summary without a change for this long names only controllers that are off or cut off.
+inline constexpr Duration kSummaryStableTime = 2s;
+/// Even an unstable summary is sent after one reading interval.
+inline constexpr Duration kMaxSummaryDelay = 31s;
+/// The bounds of a summary's retransmission timeout, which the route's round trip is added to.
+inline constexpr Duration kMinSummaryTimeout = 1s;
+inline constexpr Duration kMaxSummaryTimeout = 30s;
+/// Bounds the memory that a stolen pump can take: twice the largest network.
+inline constexpr std::size_t kMaxSummaryEntryCount = 200'000;
+
 }  // namespace fieldmesh

@@ -28,9 +28,12 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
 void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
   if (context_.is_either_revoked(origin)) return;
   if (const auto header = parse_up_header(segment)) {
-    handle_session_segment(origin, *header, segment);
+    if (quarantine_.is_active()) handle_quarantined_segment(origin, segment);
+    if (!quarantine_.is_active()) handle_session_segment(origin, *header, segment);
   } else if (const auto hello = parse_session_hello(segment)) {
     handle_hello(origin, *hello);
+  } else if (SummaryExchange::is_summary_segment(segment)) {
+    summaries_.handle_segment(origin, segment);
   }
 }
 
@@ -57,12 +60,15 @@ void PumpTransport::run_timers() {
     for (const NodeId controller : unanswered_) sessions_.at(controller).queue_replies(replies_);
     unanswered_.clear();
   }
+  quarantine_.run_timers();
+  summaries_.run_timers();
   send_due_commands();
   replies_.send_replies();
 }
 
 Instant PumpTransport::get_deadline() const {
-  Instant deadline = writes_.get_deadline();
+  Instant deadline =
+      std::min({writes_.get_deadline(), quarantine_.get_deadline(), summaries_.get_deadline()});
   if (replies_.has_receipts()) {
     deadline = std::min(deadline, context_.clock.get_time() + kGroupCommitDelay);
   }
@@ -194,12 +200,33 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
   if (is_state_known) replies_.push_segment(origin, encode_reject(make_reject(segment)));
 }
 
+void PumpTransport::handle_quarantined_segment(NodeId origin, ByteView segment) {
+  const auto session = sessions_.find(origin);
+  if (session == sessions_.end() || !session->second.has_pending_handshake()) {
+    // A segment under a restored session may be a replay. The reject causes a handshake.
+    replies_.push_segment(origin, encode_reject(make_reject(segment)));
+  } else if (session->second.is_handshake_answer(segment, context_.revocations.get_state())) {
+    quarantine_.add_witness(origin);
+  }
+}
+
+ConfirmationTable PumpTransport::build_confirmation_table() const {
+  ConfirmationTable table;
+  for (const ControllerStatus& controller : list_controllers()) {
+    if (controller.is_revoked) continue;
+    table.emplace_hint(
+        table.end(), controller.id,
+        controller.has_current_key ? std::nullopt : std::optional(controller.last_seen_at));
+  }
+  return table;
+}
+
 void PumpTransport::send_due_commands() {
   const Instant now = context_.clock.get_time();
   while (!schedule_.empty() && schedule_.begin()->first <= now &&
          context_.network.has_segment_capacity()) {
     const NodeId controller = schedule_.begin()->second;
-    if (context_.network.is_reachable(controller)) {
+    if (!quarantine_.is_active() && context_.network.is_reachable(controller)) {
       PumpSession& session = sessions_.at(controller);
       session.get_sender().send_next_segment(*session.get_record());
       schedule_sender(controller, now);

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "pump/pump_session.h"
+#include "pump/quarantine.h"
+#include "pump/summary_exchange.h"
 #include "pump/valve_status.h"
 
 namespace fieldmesh {
@@ -59,6 +61,8 @@ class PumpTransport {
   std::size_t get_queued_count() const;
   std::vector<ControllerStatus> list_controllers() const;
   bool has_storage_failure() const { return writes_.has_failed(); }
+  Quarantine& get_quarantine() { return quarantine_; }
+  SummaryExchange& get_summary_exchange() { return summaries_; }
 
  private:
   PumpSession& get_or_create_session(NodeId controller);
@@ -67,6 +71,9 @@ class PumpTransport {
                                                                 std::string_view request_id);
   void handle_hello(NodeId origin, const SessionHello& hello);
   void handle_session_segment(NodeId origin, const UpHeader& header, ByteView segment);
+  /// Uses `segment` only as evidence of its origin's state.
+  void handle_quarantined_segment(NodeId origin, ByteView segment);
+  ConfirmationTable build_confirmation_table() const;
   void send_due_commands();
   /// Puts `controller` in the schedule, no earlier than `earliest`, if it has a segment to send.
   void schedule_sender(NodeId controller, Instant earliest);
@@ -75,6 +82,8 @@ class PumpTransport {
   PumpStore& store_;
   GroupCommit writes_;
   ReplyQueue replies_;
+  Quarantine quarantine_{context_};
+  SummaryExchange summaries_{context_, [this] { return build_confirmation_table(); }};
   std::map<NodeId, PumpSession> sessions_;
   /// Of `sessions_`.
   std::size_t revoked_count_ = 0;

@@ -42,7 +42,8 @@ def test_subscriber_learns_the_durable_state_after_sigkill(local_mesh, run_on_no
     (first,) = client.read_events_until("epoch")
     assert (first["epoch"], first["sequence"]) == (0, 1)
 
-    run_on_node(RELAY, "submit", local_mesh.network / "revoke.order")
+    order_path = local_mesh.network / "revoke.order"
+    run_on_node(RELAY, "submit", order_path, "--timeout=2", expected_status=1)  # It is alone.
     expected_key = client.read_events_until("epoch")[-1]["key_id"]
     local_mesh.stop_node(RELAY)
     local_mesh.start_nodes(RELAY)

@@ -66,7 +66,7 @@ def test_invalid_orders_are_refused_and_change_nothing(local_mesh, run_on_node):
 
 
 def test_redundant_order_says_what_to_do(local_mesh, run_on_node):
-    local_mesh.start_nodes(RELAY)
+    local_mesh.start_nodes(PUMP, RELAY)
     order = (local_mesh.network / "rotate.order").read_text()
     for expected_outcome in ("applied", "redundant"):
         result = json.loads(run_on_node(RELAY, "submit", order, "--json").stdout)

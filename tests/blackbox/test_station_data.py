@@ -12,7 +12,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from local_mesh import PUMP, RELAY, wait_until
+from local_mesh import LEAF, PUMP, RELAY, wait_until
 
 
 def parse_csv(text, **options):
@@ -104,7 +104,7 @@ def test_backup_under_load_can_be_restored(local_mesh, station, tmp_path):
     local_mesh.stop_node(PUMP)
     shutil.rmtree(station.directory)
     shutil.copytree(backup_directory, station.directory)
-    local_mesh.start_nodes(PUMP)
+    local_mesh.start_nodes(PUMP, LEAF)  # A restored pump needs two witnesses.
     station.deliver_readings(b"restored")
     assert station.get_reading_texts("after=40000&limit=10000") == [*texts, "after", "restored"]
     assert station.get_json("rotation")["epoch"] == 1

@@ -38,8 +38,7 @@ def test_rotation_names_stragglers_until_every_site_has_confirmed(local_mesh, st
     local_mesh.stop_node(RELAY)
 
     order = (local_mesh.network / "revoke.order").read_text()
-    assert station.post_json("orders", order=order)["outcome"] == "applied"
-    assert station.post_json("orders", order=order)["outcome"] == "redundant"
+    assert station.post_json("orders", 504, order=order)["error"]["code"] == "not_replicated"
     rotation = station.get_json("rotation")
     assert (rotation["epoch"], rotation["complete"], rotation["total_count"]) == (1, False, 2)
     assert rotation["revoked"] == [{"id": THIEF, "site": "Ford"}]
@@ -50,6 +49,10 @@ def test_rotation_names_stragglers_until_every_site_has_confirmed(local_mesh, st
         assert not station.get_json("rotation")["complete"]
         local_mesh.start_nodes(node_id)
         station.deliver_readings(b"epoch 1", source=node_id)
+    result = station.post_json("orders", order=order)
+    assert (result["outcome"], result["stored_by"]) == ("redundant", [RELAY])
+    assert not station.get_json("rotation")["complete"]  # No pump has heard controller 50.
+    station.update_site(50, spare=True)
     rotation = station.get_json("rotation")
     assert (rotation["complete"], rotation["current_count"]) == (True, 2)
     assert get_controllers(station)[THIEF]["state"] == "revoked"

@@ -1,5 +1,5 @@
 // One line of the local socket, as the daemon and as a client parse it.
-#include "daemon/request.h"
+#include "client/request.h"
 #include "fuzz/fuzz_target.h"
 
 namespace fieldmesh::fuzz {
@@ -14,10 +14,10 @@ using Replies =
 template <typename Field>
 void parse_request(std::string_view line, const char* field_name) {
   try {
-    daemon::Request request(line);
+    client::Request request(line);
     request.take_optional<Field>(field_name);
     request.reject_unknown_fields();
-  } catch (const daemon::RequestFailure& failure) {
+  } catch (const client::RequestFailure& failure) {
     Json(client::RequestError{failure.get_code(), failure.what()}).dump();
   }
 }

@@ -86,6 +86,13 @@ class FakeNetwork final : public Network {
     if (path_.settings.is_congested && priority == SegmentPriority::kDiscardable) return true;
     return send_datagram({own_id_, destination, false, Segment(segment)});
   }
+  Replicas poll_replicas() override { return {}; }
+  StaticVector<NodeId, kMaxPumpCount> list_reachable_pumps() const override {
+    return other_pump_ids;
+  }
+  bool send_to_pump(NodeId pump, ByteView segment) override {
+    return send_segment(pump, segment, SegmentPriority::kNormal);
+  }
   bool send_receipt(NodeId destination, const Receipt& receipt) override {
     return send_datagram({own_id_, destination, true, Segment(receipt)});
   }
@@ -100,6 +107,8 @@ class FakeNetwork final : public Network {
   std::optional<Duration> find_overload_share(Duration /*offer_interval*/) const override {
     return path_.settings.overload_share;
   }
+
+  StaticVector<NodeId, kMaxPumpCount> other_pump_ids;
 
  private:
   bool send_datagram(const Datagram& datagram) {

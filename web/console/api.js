@@ -3,7 +3,7 @@
 import { loadToken, promptForToken } from "./token.js";
 
 const READ_TIMEOUT_MS = 8000;
-const WRITE_TIMEOUT_MS = 20000;
+const WRITE_TIMEOUT_MS = 25000;
 const UNKNOWN_OUTCOME_CODES = ["unreachable", "timed_out", "connection_lost", "internal_error"];
 
 class ApiError extends Error {
@@ -20,6 +20,14 @@ class ApiError extends Error {
  */
 export function isRefusal(error) {
   return error instanceof ApiError && !UNKNOWN_OUTCOME_CODES.includes(error.code);
+}
+
+/**
+ * @param {unknown} error
+ * @param {string} code
+ */
+export function hasErrorCode(error, code) {
+  return error instanceof ApiError && error.code === code;
 }
 
 /**
@@ -54,7 +62,7 @@ async function postJson(path, parameters) {
     try {
       return await fetchJson(path, { method: "POST", headers, body }, WRITE_TIMEOUT_MS);
     } catch (error) {
-      if (!(error instanceof ApiError && error.code === "unauthorized")) throw error;
+      if (!hasErrorCode(error, "unauthorized")) throw error;
     }
     token = await promptForToken("The station refused that token.");
   }
@@ -66,9 +74,9 @@ export function fetchStatus() {
   return fetchJson("status");
 }
 
-/** @returns {Promise<import("./types").Rotation>} */
-export function fetchRotation() {
-  return fetchJson("rotation");
+/** @returns {Promise<import("./types").Lockout>} */
+export function fetchLockout() {
+  return fetchJson("lockout");
 }
 
 /** @returns {Promise<import("./types").ControllerTable>} */

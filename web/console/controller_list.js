@@ -95,13 +95,6 @@ export class ControllerList {
     this.renderPage();
   }
 
-  showStragglers() {
-    this.search.value = "";
-    this.filter.value = "stragglers";
-    this.showPage(0);
-    this.filter.focus();
-  }
-
   focusSelectedRow() {
     const buttons = [...this.body.querySelectorAll("button")];
     (buttons.find((button) => button.tabIndex === 0) || this.search).focus();

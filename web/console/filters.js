@@ -1,3 +1,5 @@
+import { createTextMatcher } from "../shared/search.js";
+
 /** @typedef {import("./types").Controller} Controller */
 
 const LOW_BATTERY_PERCENT = 20;
@@ -31,19 +33,13 @@ export const FILTERS = {
   revoked: { label: "Revoked", test: ({ state }) => state === "revoked" },
 };
 
-/** @param {string} text */
-function normalizeText(text) {
-  return text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
-}
-
 /**
- * Returns a predicate that is true if each word of `query` is in the site name, ignoring case and
- * accents, or is the whole id of the device or of one that it replaced.
+ * Returns a predicate that is true if each word of `query` is in the site name, or is the whole id
+ * of the device or of one that it replaced.
  * @param {string} query
  * @returns {(device: import("./types").Device & {replaced_ids?: number[]}) => boolean}
  */
 export function createMatcher(query) {
-  const words = normalizeText(query).split(/\s+/).filter(Boolean);
-  return ({ id, site, replaced_ids = [] }) => words.every((word) =>
-    normalizeText(site).includes(word) || [id, ...replaced_ids].map(String).includes(word));
+  const matchesQuery = createTextMatcher(query);
+  return ({ id, site, replaced_ids = [] }) => matchesQuery(site, [id, ...replaced_ids]);
 }

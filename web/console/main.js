@@ -1,14 +1,14 @@
 // Connects the panels and polls the station. No poll causes a radio transmission.
 
 import { getElement } from "../shared/elements.js";
-import { fetchControllers, fetchRotation, fetchStatus } from "./api.js";
+import { fetchControllers, fetchLockout, fetchStatus } from "./api.js";
 import { ControllerList } from "./controller_list.js";
 import { ControllerMap } from "./controller_map.js";
 import { DetailPanel } from "./detail_panel.js";
 import { renderItems, setText, setTextById } from "./dom.js";
 import { formatCount, formatError, formatTime } from "./format.js";
+import { LockoutPanel } from "./lockout_panel.js";
 import { initializeOrderDialog } from "./order_dialog.js";
-import { RotationPanel } from "./rotation_panel.js";
 import { initializeToken } from "./token.js";
 
 const POLL_INTERVAL_MS = 1500;
@@ -16,7 +16,7 @@ const POLL_INTERVAL_MS = 1500;
 const map = new ControllerMap(selectController);
 const list = new ControllerList(selectController, (matches) => map.highlightControllers(matches));
 const detailPanel = new DetailPanel(() => list.focusSelectedRow());
-const rotationPanel = new RotationPanel(selectController, () => list.showStragglers());
+const lockoutPanel = new LockoutPanel(selectController);
 
 let lastUpdateUs = 0;
 let pollTimer = 0;
@@ -50,7 +50,7 @@ function renderConnectionError(reason) {
   const age = lastUpdateUs ? ` The page shows the state at ${formatTime(lastUpdateUs)}.` : "";
   setTextById("connection-error", reason && `No live data: ${reason}.${age} Retrying…`);
   getElement("main", HTMLElement).classList.toggle("stale", Boolean(reason));
-  if (reason) rotationPanel.clearVerdict();
+  if (reason) lockoutPanel.clearVerdict();
 }
 
 function schedulePoll() {
@@ -63,11 +63,11 @@ async function pollStation() {
   const sequence = ++pollSequence;
   try {
     // The station reports alarms even while its node is down and the other requests fail.
-    const [table, rotation] =
-      await Promise.all([fetchControllers(), fetchRotation(), fetchStatus().then(renderAlarms)]);
+    const [table, lockout] =
+      await Promise.all([fetchControllers(), fetchLockout(), fetchStatus().then(renderAlarms)]);
     if (sequence !== pollSequence) return;
     renderConnectionError("");
-    rotationPanel.setRotation(rotation);
+    lockoutPanel.setLockout(lockout, table);
     renderTable(table);
   } catch (error) {
     if (sequence !== pollSequence) return;

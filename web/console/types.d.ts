@@ -13,13 +13,10 @@ export interface Site extends Device {
   y_m: number | null;
 }
 
-export interface Straggler extends Device {
+export interface Controller extends Site {
   state: KeyState;
   last_seen_us: number | null;
   epoch: number | null;
-}
-
-export interface Controller extends Site, Straggler {
   battery_percent: number | null;
   replaced_ids: number[];
 }
@@ -31,15 +28,26 @@ export interface ControllerTable {
   controllers: Controller[];
 }
 
-export interface Rotation {
+export interface UnconfirmedDevice extends Device {
+  reason: "never_seen" | "other_state" | "counting" | "unreachable" | "restored";
+  last_seen_us: number | null;
+  pump?: number;
+}
+
+export interface Lockout {
   time_us: number;
   epoch: number;
-  has_site_list: boolean;
   complete: boolean;
-  total_count: number;
-  current_count: number;
+  answer: string;
+  reason: string;
+  pump_count: number;
+  controller_count: number;
+  confirmed_count: number;
+  spare_count: number;
   revoked: Device[];
-  stragglers: Straggler[];
+  replaced_not_revoked: Device[];
+  unconfirmed_pumps: UnconfirmedDevice[];
+  unconfirmed_controllers: UnconfirmedDevice[];
 }
 
 export interface Status {
@@ -50,6 +58,8 @@ export interface OrderResult {
   outcome: "applied" | "redundant";
   epoch: number;
   rotation_count: number;
+  newly_revoked: number[];
+  stored_by: number[];
 }
 
 export type ValveRequest = { action: "open"; duration_s: number } | { action: "close" };

@@ -30,6 +30,10 @@ enum class SegmentType : std::uint8_t {
   kDownApplication = 0x1A,
   kDownValve = 0x1B,
   kReject = 0x1C,
+  // Between two pumps.
+  kPumpIntroduction = 0x1D,
+  kSummaryUpdate = 0x1E,
+  kSummaryAcknowledgement = 0x1F,
 };
 
 inline SegmentType get_segment_type(ByteView segment) {

@@ -69,7 +69,7 @@ void NodeSession::send_message(const harness::Offer& offer, NodeId destination) 
 void NodeSession::submit_order(const SignedOrder& order) {
   ++open_submit_count_;
   run_when_connected([this, order] {
-    client_.submit_order(order.bytes,
+    client_.submit_order(order.bytes, /*timeout=*/0s,
                          [this, ids = order.ids, time = clock_.get_time()](const auto& reply) {
                            if (open_submit_count_ > 0) --open_submit_count_;
                            report_observation(time, SubmitReply{ids, get_error_code(reply)});

@@ -5,13 +5,13 @@
 namespace fieldmesh::station {
 namespace {
 
-Json parse_message_body(NodeId controller, daemon::Request& body) {
+Json parse_message_body(NodeId controller, client::Request& body) {
   const auto payload = body.take_required<ByteVector>("payload");
-  if (payload.size() > kMaxPayloadBytes) throw daemon::RequestFailure(SendError::kPayloadTooLarge);
+  if (payload.size() > kMaxPayloadBytes) throw client::RequestFailure(SendError::kPayloadTooLarge);
   return {{"method", "send"}, {"destination", controller}, {"payload", encode_hex(payload)}};
 }
 
-Json parse_valve_body(NodeId controller, daemon::Request& body) {
+Json parse_valve_body(NodeId controller, client::Request& body) {
   const auto action = body.take_required<std::string>("action");
   if (action == "close") return {{"method", "valve_close"}, {"controller", controller}};
   if (action != "open") throw ServiceError(kBadRequest, "action must be open or close");
@@ -27,7 +27,7 @@ Json parse_valve_body(NodeId controller, daemon::Request& body) {
 }  // namespace
 
 Json CommandExecutor::execute_command(MessageKind kind, NodeId controller,
-                                      const std::optional<std::string>& id, daemon::Request& body) {
+                                      const std::optional<std::string>& id, client::Request& body) {
   Json request = kind == MessageKind::kValve ? parse_valve_body(controller, body)
                                              : parse_message_body(controller, body);
   body.reject_unknown_fields();

@@ -15,7 +15,7 @@ class CommandExecutor {
 
   /// `body` has the parameters other than `id`. Returns the node's response.
   Json execute_command(MessageKind kind, NodeId controller, const std::optional<std::string>& id,
-                       daemon::Request& body);
+                       client::Request& body);
 
  private:
   void check_controller(NodeId controller, NodeId pump_id);

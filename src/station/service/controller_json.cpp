@@ -100,7 +100,7 @@ Json encode_geojson(const ControllerTable& table, const SiteIndex& sites, const 
   return {{"type", "FeatureCollection"}, {"features", std::move(features)}};
 }
 
-Json encode_rotation(const ControllerTable& table, const SiteIndex& sites) {
+Json encode_rotation(const ControllerTable& table, const SiteIndex& sites, bool is_farm_complete) {
   Json revoked = Json::array();
   for (const NodeId id : table.revoked_ids) {
     revoked.push_back({{"id", id}, {"site", sites.get_site_name(id)}});
@@ -119,7 +119,7 @@ Json encode_rotation(const ControllerTable& table, const SiteIndex& sites) {
   return {{"time_us", client::to_microseconds(get_system_time())},
           {"epoch", table.epoch},
           {"has_site_list", sites.find_site(table.pump_id) != nullptr},
-          {"complete", current_count > 0 && stragglers.empty()},
+          {"complete", is_farm_complete},
           {"total_count", current_count + stragglers.size()},
           {"current_count", current_count},
           {"behind_count", table.count_entries(ControllerState::kBehind)},

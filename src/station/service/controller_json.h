@@ -9,6 +9,6 @@ namespace fieldmesh::station {
 Json encode_controllers(const ControllerTable& table, const SiteIndex& sites,
                         const PumpStore& store);
 Json encode_geojson(const ControllerTable& table, const SiteIndex& sites, const PumpStore& store);
-Json encode_rotation(const ControllerTable& table, const SiteIndex& sites);
+Json encode_rotation(const ControllerTable& table, const SiteIndex& sites, bool is_farm_complete);
 
 }  // namespace fieldmesh::station

@@ -40,6 +40,16 @@ Message check_pump_revocation(const Health& health) {
   return fmt::format("pump {} is revoked", table->pump_id);
 }
 
+Message check_orders(const Health& health) {
+  if (!health.node || !health.node->is_missing_orders) return std::nullopt;
+  return std::string(client::kMissingOrdersNotice);
+}
+
+Message check_quarantine(const Health& health) {
+  if (!health.node || !health.node->is_quarantined) return std::nullopt;
+  return std::string(client::kQuarantineNotice);
+}
+
 Message check_neighbors(const Health& health) {
   if (!health.node || health.node->neighbor_count > 0) return std::nullopt;
   return "the pump has no radio neighbour";
@@ -107,6 +117,8 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
   return {{"node_down", "critical", health.node_error},
           {"storage_failure", "critical", health.storage_error},
           {"pump_revoked", "critical", check_pump_revocation(health)},
+          {"orders_missing", "critical", check_orders(health)},
+          {"restore_unconfirmed", "critical", check_quarantine(health)},
           {"no_neighbors", "critical", check_neighbors(health)},
           {"clock_wrong", "warning", health.clock_fault},
           {"disk_low", "warning", check_available_space(health)},

@@ -19,6 +19,8 @@ using Semaphore = std::counting_semaphore<>;
 
 /// An export occupies a thread for as long as its client takes.
 constexpr int kMaxExportCount = 4;
+/// Early in a rotation, the whole list of unconfirmed controllers takes megabytes.
+constexpr std::size_t kListedControllerCount = 1000;
 
 void set_json_content(Response& response, const Json& json,
                       const char* content_type = "application/json") {
@@ -69,9 +71,25 @@ void serve_map(StationContext& station, const Request& /*request*/, Response& re
                    "application/geo+json");
 }
 
+client::Lockout query_lockout(StationContext& station) {
+  const auto [sites, error] = station.sites.get_snapshot();
+  client::Lockout lockout = PumpClient(station.directory).query_lockout(sites->get_sites());
+  // An unreadable newer list may have further devices.
+  if (error) lockout.has_site_list = false;
+  return lockout;
+}
+
 void serve_rotation(StationContext& station, const Request& /*request*/, Response& response) {
   const ControllerSnapshot snapshot(station);
-  set_json_content(response, encode_rotation(snapshot.table, *snapshot.sites));
+  const client::Lockout lockout = query_lockout(station);
+  set_json_content(response,
+                   encode_rotation(snapshot.table, *snapshot.sites, lockout.is_complete()));
+}
+
+void serve_lockout(StationContext& station, const Request& request, Response& response) {
+  set_json_content(response, client::encode_lockout(
+                                 query_lockout(station),
+                                 request.has_param("all") ? SIZE_MAX : kListedControllerCount));
 }
 
 void serve_valve_status(StationContext& station, const Request& request, Response& response) {
@@ -136,7 +154,7 @@ void serve_asset(const Request& request, Response& response) {
 }
 
 Json submit_order(StationContext& station, const Request& request) {
-  daemon::Request body(request.body);
+  client::Request body(request.body);
   const auto text = body.take_required<std::string>("order");
   body.reject_unknown_fields();
   const std::string order =
@@ -144,12 +162,13 @@ Json submit_order(StationContext& station, const Request& request) {
   if (order.size() > client::kMaxLineBytes * 2 / 3) {
     throw ServiceError(kBadRequest, "the order is longer than any valid order");
   }
-  return PumpClient(station.directory).call_method({{"method", "submit"}, {"order", order}});
+  return PumpClient(station.directory)
+      .call_method({{"method", "submit"}, {"order", order}}, client::kDefaultSubmitTimeout);
 }
 
 template <MessageKind kKind>
 Json submit_command(StationContext& station, const Request& request) {
-  daemon::Request body(request.body);
+  client::Request body(request.body);
   const auto id = body.take_optional<std::string>("id");
   return station.commands.execute_command(kKind, get_path_controller(request), id, body);
 }
@@ -174,6 +193,7 @@ void add_http_routes(httplib::Server& server, StationContext& station, const Acc
   add_query("/api/v1/status", serve_status);
   add_query("/api/v1/controllers", serve_controllers);
   add_query(R"(/api/v1/map\.geojson)", serve_map);
+  add_query("/api/v1/lockout", serve_lockout);
   add_query("/api/v1/rotation", serve_rotation);
   add_query(controller_pattern + "/valve", serve_valve_status);
   add_query("/api/v1/readings", serve_readings);

@@ -125,7 +125,7 @@ void MqttSession::handle_command(const MqttMessage& message) {
     if (message.payload.size() > kMaxCommandBytes) {
       throw ServiceError("body_too_large", "a command may have at most {} bytes", kMaxCommandBytes);
     }
-    daemon::Request body(message.payload);
+    client::Request body(message.payload);
     const auto id = body.take_optional<std::string>("id");
     if (id) response["id"] = *id;
     if (message.is_retained) {

@@ -18,10 +18,16 @@ PumpClient::PumpClient(const PumpDirectory& directory) {
   greeting_ = *greeting;
 }
 
-Json PumpClient::call_method(const Json& request) {
-  auto reply = client_.call_method<Json>(kReplyTimeout, &client::NodeClient::send_request, request);
+Json PumpClient::call_method(const Json& request, std::chrono::seconds wait_time) {
+  auto reply = client_.call_method<Json>(kReplyTimeout + wait_time,
+                                         &client::NodeClient::send_request, request);
   if (!reply) throw ServiceError(reply.error().code, "{}", reply.error().message);
   return *std::move(reply);
+}
+
+client::Lockout PumpClient::query_lockout(const std::vector<Site>& sites) {
+  return unwrap_result(
+      client::query_lockout([this](const Json& request) { return call_method(request); }, sites));
 }
 
 InboxCursor PumpClient::translate_cursor(client::BootId boot, InboxCursor cursor) {

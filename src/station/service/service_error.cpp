@@ -6,7 +6,7 @@ client::RequestError describe_exception(const std::exception& exception) {
   if (const auto* error = dynamic_cast<const ServiceError*>(&exception)) {
     return {error->get_code(), error->what()};
   }
-  if (const auto* error = dynamic_cast<const daemon::RequestFailure*>(&exception)) {
+  if (const auto* error = dynamic_cast<const client::RequestFailure*>(&exception)) {
     return {error->get_code(), error->what()};
   }
   return {kInternalError, exception.what()};

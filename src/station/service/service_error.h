@@ -1,14 +1,14 @@
 // The station's services throw on failure. Each request and background task has one handler.
 #pragma once
 
-#include "daemon/request.h"
+#include "client/request.h"
 #include "host/result.h"
 
 namespace fieldmesh::station {
 
 using client::Json;
-using daemon::kBadRequest;
-using daemon::kLimitExceeded;
+using client::kBadRequest;
+using client::kLimitExceeded;
 inline constexpr const char* kInternalError = "internal_error";
 
 class ServiceError : public std::runtime_error {

@@ -1,4 +1,4 @@
-// Validation of the requests that arrive on the local socket.
+// Validation of the requests that arrive on the local socket, over HTTP or over MQTT.
 #pragma once
 
 #include <stdexcept>
@@ -6,9 +6,7 @@
 #include "client/protocol_json.h"
 #include "host/text.h"
 
-namespace fieldmesh::daemon {
-
-using client::Json;
+namespace fieldmesh::client {
 
 /// Thrown to answer the current request with an error.
 class RequestFailure : public std::runtime_error {
@@ -28,7 +26,7 @@ inline constexpr const char* kLimitExceeded = "limit_exceeded";
 inline constexpr const char* kStorageFailure = "storage_failure";
 
 /// The fields of one request. Every method throws RequestFailure on bad input. T is bool,
-/// std::uint64_t, seconds, std::string, ByteVector, NodeId, MessageId or client::BootId.
+/// std::uint64_t, seconds, std::string, ByteVector, NodeId, MessageId or BootId.
 class Request {
  public:
   explicit Request(std::string_view line);
@@ -61,9 +59,9 @@ class Request {
   static void convert_field(const char* name, const Json& field, ByteVector& value);
   static void convert_field(const char* name, const Json& field, NodeId& value);
   static void convert_field(const char* name, const Json& field, MessageId& value);
-  static void convert_field(const char* name, const Json& field, client::BootId& value);
+  static void convert_field(const char* name, const Json& field, BootId& value);
 
   Json fields_;
 };
 
-}  // namespace fieldmesh::daemon
+}  // namespace fieldmesh::client

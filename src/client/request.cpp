@@ -1,6 +1,6 @@
-#include "daemon/request.h"
+#include "client/request.h"
 
-namespace fieldmesh::daemon {
+namespace fieldmesh::client {
 namespace {
 
 constexpr std::size_t kMaxFieldCount = 16;
@@ -94,11 +94,11 @@ void Request::convert_field(const char* name, const Json& field, NodeId& value) 
 }
 
 void Request::convert_field(const char* name, const Json& field, MessageId& value) {
-  value = parse_string_field(name, field, client::parse_message_id, "an id that send returned");
+  value = parse_string_field(name, field, parse_message_id, "an id that send returned");
 }
 
-void Request::convert_field(const char* name, const Json& field, client::BootId& value) {
-  value = parse_string_field(name, field, client::parse_boot_id, "16 hexadecimal digits");
+void Request::convert_field(const char* name, const Json& field, BootId& value) {
+  value = parse_string_field(name, field, parse_boot_id, "16 hexadecimal digits");
 }
 
-}  // namespace fieldmesh::daemon
+}  // namespace fieldmesh::client

@@ -1,0 +1,102 @@
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/node_connection.h"
+#include "client/lockout.h"
+#include "host/site_list.h"
+#include "host/text.h"
+
+namespace fieldmesh {
+namespace {
+
+using client::Lockout;
+using client::UnconfirmedDevice;
+
+constexpr std::size_t kMaxListedControllerCount = 20;
+constexpr auto kPollInterval = 500ms;
+/// Indexed by UnconfirmedDevice::Reason.
+constexpr std::array kReasonTexts{"never seen", "other key", "counting its controllers",
+                                  "unreachable", "may lack an order"};
+
+struct LockoutOptions {
+  ConnectionOptions connection;
+  std::optional<std::string> site_list_path;
+  bool wait = false;
+};
+
+std::string format_age(Duration age) {
+  if (age < 2min) return fmt::format("{} s", std::max(age, Duration{}) / 1s);
+  if (age < 2h) return fmt::format("{} min", age / 1min);
+  return age < 48h ? fmt::format("{} h", age / 1h) : fmt::format("{} days", age / 24h);
+}
+
+std::string describe_device(Role role, const UnconfirmedDevice& device, client::Timestamp now) {
+  std::string text = fmt::format("\n  {} {}", get_role_name(role), device.id);
+  if (!device.site.empty()) text += fmt::format(" ({})", device.site);
+  if (device.pump_id != kNoNode) text += fmt::format(" of pump {}", device.pump_id);
+  text += fmt::format(": {}", kReasonTexts.at(to_underlying(device.reason)));
+  if (device.last_seen_at)
+    text += fmt::format(", last seen {} ago", format_age(now - *device.last_seen_at));
+  return text;
+}
+
+std::string describe_lockout(const Lockout& lockout) {
+  const auto [answer, reason] = client::make_verdict(lockout);
+  const std::span controllers(lockout.unconfirmed_controllers);
+  std::string text = fmt::format(
+      "{}. {}\nEpoch {} is confirmed by {} of {} pumps and {} of {} controllers.", answer, reason,
+      to_underlying(lockout.epoch), lockout.pump_count - lockout.unconfirmed_pumps.size(),
+      lockout.pump_count, lockout.controller_count - controllers.size(), lockout.controller_count);
+  if (lockout.spare_count > 0)
+    text += fmt::format(" Unused spares, which are not counted: {}.", lockout.spare_count);
+  for (const UnconfirmedDevice& pump : lockout.unconfirmed_pumps)
+    text += describe_device(Role::kPump, pump, lockout.time);
+  const std::size_t listed_count = std::min(controllers.size(), kMaxListedControllerCount);
+  for (const UnconfirmedDevice& controller : controllers.first(listed_count)) {
+    text += describe_device(Role::kController, controller, lockout.time);
+  }
+  if (listed_count < controllers.size()) {
+    text += fmt::format("\n  and {} more, which --json lists", controllers.size() - listed_count);
+  }
+  return text;
+}
+
+Result<> run_lockout(const LockoutOptions& options, Output& output) {
+  NodeConnection connection(options.connection);
+  FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
+  if (greeting.role != Role::kPump)
+    return make_input_error("node {} is a controller; ask any pump", greeting.node);
+  const auto sites =
+      load_site_list(options.site_list_path.value_or(connection.get_site_list_path()));
+  if (!sites)
+    return make_input_error("{}; pass the farm's site list with --sites", sites.error().message);
+  const auto send_request = [&connection](const client::Json& request) {
+    return connection.call_method<client::Json>(&client::NodeClient::send_request, request);
+  };
+  const auto deadline =
+      std::chrono::steady_clock::now() +
+      std::chrono::duration<double>(options.wait ? options.connection.timeout_s : 0);
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    FIELDMESH_TRY_ASSIGN(const Lockout lockout, client::query_lockout(send_request, *sites));
+    if (!lockout.is_complete() && std::chrono::steady_clock::now() < deadline) continue;
+    output.print_result(client::encode_lockout(lockout), describe_lockout(lockout));
+    if (lockout.is_complete()) return {};
+    return make_failure("the farm has not confirmed epoch {}", to_underlying(lockout.epoch));
+  }
+}
+
+}  // namespace
+
+void add_lockout_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand(
+      "lockout", "Ask a pump whether the whole farm has locked out the revoked devices");
+  auto& options = bind_action(command, run_lockout);
+  add_connection_options(command, options.connection);
+  command
+      .add_option("--sites", options.site_list_path,
+                  "The farm's site list (default: sites.json beside the socket)")
+      ->type_name("FILE");
+  command.add_flag("--wait", options.wait, "Wait for every device, for up to --timeout");
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,228 @@
+#include "client/lockout.h"
+
+#include <set>
+
+#include "host/text.h"
+
+namespace fieldmesh::client {
+namespace {
+
+using Reason = UnconfirmedDevice::Reason;
+
+constexpr std::array kReasonNames{"never_seen", "other_state", "counting", "unreachable",
+                                  "restored"};
+/// A route repair takes less, and does not make the answer flicker.
+constexpr std::chrono::seconds kMinOutage{10};
+
+Timestamp parse_timestamp(const Json& json) {
+  return Timestamp{Timestamp::duration{json.get<std::int64_t>()}};
+}
+
+/// The unrevoked devices of one role, each of which is confirmed or not.
+class Tally {
+ public:
+  explicit Tally(const std::set<NodeId>& revoked_ids) : revoked_ids_(revoked_ids) {}
+
+  bool contains(NodeId id) const { return devices_.contains(id); }
+  std::size_t size() const { return devices_.size(); }
+  void add_confirmed(NodeId id) {
+    if (!revoked_ids_.contains(id)) devices_[id].reset();
+  }
+  /// A confirmation, or a later contact, takes precedence.
+  void add_unconfirmed(const UnconfirmedDevice& device) {
+    if (revoked_ids_.contains(device.id)) return;
+    auto& entry = devices_.try_emplace(device.id, device).first->second;
+    if (entry && entry->last_seen_at < device.last_seen_at) entry = device;
+  }
+  std::vector<UnconfirmedDevice> list_unconfirmed() const {
+    std::vector<UnconfirmedDevice> devices;
+    for (const auto& [id, device] : devices_) {
+      if (device) devices.push_back(*device);
+    }
+    std::ranges::stable_sort(devices, {}, [](const UnconfirmedDevice& device) {
+      return std::pair(device.reason, device.last_seen_at.value_or(Timestamp::max()));
+    });
+    return devices;
+  }
+
+ private:
+  const std::set<NodeId>& revoked_ids_;
+  std::map<NodeId, std::optional<UnconfirmedDevice>> devices_;
+};
+
+/// `state` is the result of `summaries`, and `pump` is one of its pumps.
+void count_pump(const Json& state, const Json& pump, Tally& pumps) {
+  const NodeId id = pump.at("pump");
+  const Json& lost_at = pump.at("unreachable_since_us");
+  const Json& digest = state.at("state_digest");
+  if (!lost_at.is_null() &&
+      parse_timestamp(state.at("time_us")) - parse_timestamp(lost_at) >= kMinOutage) {
+    pumps.add_unconfirmed({{id}, Reason::kUnreachable, parse_timestamp(lost_at)});
+  } else if (pump.at("pump") == state.at("pump") && state.at("may_be_behind").get<bool>()) {
+    pumps.add_unconfirmed({{id}, Reason::kRestored});
+  } else if (pump.at("state_digest") != digest) {
+    pumps.add_unconfirmed({{id}, Reason::kOtherState});
+  } else if (pump.at("summary_digest") != digest) {
+    pumps.add_unconfirmed({{id}, Reason::kCounting});
+  } else {
+    pumps.add_confirmed(id);
+  }
+}
+
+Result<> count_controllers(const RequestSender& send_request, NodeId pump_id, const Json& digest,
+                           Tally& controllers) {
+  for (Json first_id = 1; !first_id.is_null();) {
+    const Json request{{"method", "summary"}, {"pump", pump_id}, {"first", first_id}};
+    FIELDMESH_TRY_ASSIGN(const Json page, send_request(request));
+    const bool is_current = page.at("summary_digest") == digest;
+    for (const Json& range : page.at("confirmed")) {
+      for (std::uint32_t id = range.at(0), last = range.at(1); id <= last; ++id) {
+        if (is_current) {
+          controllers.add_confirmed(NodeId{id});
+        } else {
+          controllers.add_unconfirmed({{NodeId{id}}, Reason::kOtherState, std::nullopt, pump_id});
+        }
+      }
+    }
+    for (const Json& entry : page.at("unconfirmed")) {
+      controllers.add_unconfirmed({{entry.at(0).get<NodeId>()},
+                                   Reason::kOtherState,
+                                   parse_timestamp(entry.at(1)),
+                                   pump_id});
+    }
+    first_id = page.at("next");
+  }
+  return {};
+}
+
+/// Names the first device.
+std::string describe_devices(const std::vector<NamedDevice>& devices) {
+  const auto& [id, site] = devices.front();
+  return fmt::format("device {}{}{}", id, site.empty() ? "" : fmt::format(" ({})", site),
+                     devices.size() > 1 ? fmt::format(" and {} more", devices.size() - 1) : "");
+}
+
+Json encode_device(const NamedDevice& device) { return {{"id", device.id}, {"site", device.site}}; }
+
+Json encode_device(const UnconfirmedDevice& device) {
+  Json json = encode_device(static_cast<const NamedDevice&>(device));
+  json["reason"] = kReasonNames.at(to_underlying(device.reason));
+  json["last_seen_us"] = device.last_seen_at ? Json(to_microseconds(*device.last_seen_at)) : Json();
+  if (device.pump_id != kNoNode) json["pump"] = device.pump_id;
+  return json;
+}
+
+template <typename Device>
+Json encode_devices(const std::vector<Device>& devices, std::size_t max_count = SIZE_MAX) {
+  Json json = Json::array();
+  for (const Device& device : std::span(devices).first(std::min(devices.size(), max_count))) {
+    json.push_back(encode_device(device));
+  }
+  return json;
+}
+
+}  // namespace
+
+bool Lockout::is_complete() const {
+  return has_site_list && !is_pump_revoked && controller_count > 0 &&
+         replaced_not_revoked.empty() && unconfirmed_pumps.empty() &&
+         unconfirmed_controllers.empty();
+}
+
+Verdict make_verdict(const Lockout& lockout) {
+  const std::vector<NamedDevice>& revoked = lockout.revoked;
+  if (lockout.is_complete()) {
+    if (revoked.empty())
+      return {"Up to date", "Every device has the current key. None is revoked."};
+    return {"Yes", fmt::format("Every pump and controller of the farm has locked out {}.",
+                               describe_devices(revoked))};
+  }
+  if (lockout.is_pump_revoked) return {"Unknown", "This pump is revoked. Ask another pump."};
+  if (!lockout.replaced_not_revoked.empty()) {
+    return {
+        "No",
+        fmt::format(
+            "The site list has replaced {}, but this pump lacks the revocation. Submit its order.",
+            describe_devices(lockout.replaced_not_revoked))};
+  }
+  std::vector<std::string> counts;
+  for (const auto& [count, noun] :
+       {std::pair(lockout.unconfirmed_pumps.size(), "pump"),
+        std::pair(lockout.unconfirmed_controllers.size(), "controller")}) {
+    if (count > 0) counts.push_back(fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s"));
+  }
+  if (!counts.empty()) {
+    return {revoked.empty() ? "In progress" : "Not yet",
+            fmt::format("Waiting for {} to confirm the current key.", fmt::join(counts, " and "))};
+  }
+  if (lockout.controller_count == 0) return {"Unknown", "The farm has no active controller."};
+  return {"Unconfirmed",
+          "Every device seen so far has the current key, but without this farm's site list there "
+          "may be others."};
+}
+
+Result<Lockout> query_lockout(const RequestSender& send_request, const std::vector<Site>& sites) {
+  FIELDMESH_TRY_ASSIGN(const Json revocations, send_request({{"method", "revocations"}}));
+  // In this order, the state of the summaries includes every listed revocation.
+  FIELDMESH_TRY_ASSIGN(const Json state, send_request({{"method", "summaries"}}));
+  const std::set<NodeId> revoked_ids = revocations.at("revoked");
+  Tally pumps(revoked_ids);
+  Tally controllers(revoked_ids);
+  for (const Json& pump : state.at("pumps")) {
+    count_pump(state, pump, pumps);
+    FIELDMESH_TRY(
+        count_controllers(send_request, pump.at("pump"), state.at("state_digest"), controllers));
+  }
+
+  const NodeId own_id = state.at("pump");
+  Lockout lockout{.time = parse_timestamp(state.at("time_us")),
+                  .epoch = revocations.at("epoch"),
+                  .is_pump_revoked = revoked_ids.contains(own_id)};
+  std::map<NodeId, std::string> names;
+  for (const Site& site : sites) {
+    names[site.id] = site.name;
+    for (const NodeId id : site.replaced_ids) {
+      names.emplace(id, site.name);
+      if (!revoked_ids.contains(id)) lockout.replaced_not_revoked.push_back({id, site.name});
+    }
+    Tally& tally = site.role == Role::kPump ? pumps : controllers;
+    if (site.is_spare && !tally.contains(site.id) && !revoked_ids.contains(site.id)) {
+      ++lockout.spare_count;
+    } else {
+      tally.add_unconfirmed({{site.id}, Reason::kNeverSeen, std::nullopt, site.pump_id});
+    }
+  }
+  lockout.has_site_list = names.contains(own_id);
+  lockout.pump_count = pumps.size();
+  lockout.controller_count = controllers.size();
+  lockout.unconfirmed_pumps = pumps.list_unconfirmed();
+  lockout.unconfirmed_controllers = controllers.list_unconfirmed();
+  for (auto* devices : {&lockout.unconfirmed_pumps, &lockout.unconfirmed_controllers}) {
+    for (UnconfirmedDevice& device : *devices) device.site = names[device.id];
+  }
+  for (const NodeId id : revocations.at("revoked").get<std::vector<NodeId>>())
+    lockout.revoked.push_back({id, names[id]});
+  std::ranges::reverse(lockout.revoked);
+  return lockout;
+}
+
+Json encode_lockout(const Lockout& lockout, std::size_t max_controller_count) {
+  const Verdict verdict = make_verdict(lockout);
+  return {{"time_us", to_microseconds(lockout.time)},
+          {"epoch", lockout.epoch},
+          {"complete", lockout.is_complete()},
+          {"answer", verdict.answer},
+          {"reason", verdict.reason},
+          {"has_site_list", lockout.has_site_list},
+          {"pump_count", lockout.pump_count},
+          {"controller_count", lockout.controller_count},
+          {"confirmed_count", lockout.controller_count - lockout.unconfirmed_controllers.size()},
+          {"spare_count", lockout.spare_count},
+          {"revoked", encode_devices(lockout.revoked)},
+          {"replaced_not_revoked", encode_devices(lockout.replaced_not_revoked)},
+          {"unconfirmed_pumps", encode_devices(lockout.unconfirmed_pumps)},
+          {"unconfirmed_controllers",
+           encode_devices(lockout.unconfirmed_controllers, max_controller_count)}};
+}
+
+}  // namespace fieldmesh::client

@@ -1,0 +1,55 @@
+#include "core/epoch/replica_tracker.h"
+
+#include <utility>
+
+#include "core/epoch/status_message.h"
+
+namespace fieldmesh {
+
+ReplicaTracker::ReplicaTracker(Environment& environment, const NeighborTable& neighbors,
+                               const RevocationLog& revocations, NeighborMonitor& monitor)
+    : environment_(environment),
+      neighbors_(neighbors),
+      revocations_(revocations),
+      monitor_(monitor) {}
+
+Replicas ReplicaTracker::poll_replicas() {
+  if (revocations_.has_lost_orders()) return {};
+  if (!replicas_.full() && environment_.get_time() >= query_at_) query_neighbors();
+  return replicas_;
+}
+
+void ReplicaTracker::handle_status(const AuthenticatedFrame& frame) {
+  const Neighbor& sender = frame.sender;
+  if (replicas_.full() || !sender.has_session() || std::ranges::count(replicas_, sender.id) != 0) {
+    return;
+  }
+  const auto status = parse_status(frame.payload);
+  if (status && status->digest == revocations_.get_state().digest) replicas_.push_back(sender.id);
+}
+
+void ReplicaTracker::handle_state_change() {
+  replicas_.clear();
+  queried_.clear();
+  // By then the key has left the neighbourhood, so the queries do not compete with it.
+  query_at_ = environment_.get_time() + environment_.get_reply_timeout();
+}
+
+void ReplicaTracker::query_neighbors() {
+  query_at_ = environment_.get_time() + environment_.get_reply_timeout();
+  NeighborSet candidates;
+  for (const NeighborIndex index : neighbors_.get_sessions()) {
+    if (std::ranges::count(replicas_, neighbors_[index].id) == 0) candidates.insert(index);
+  }
+  if ((candidates - queried_).empty()) queried_.clear();
+  for (std::size_t count = replicas_.size(); count < kReplicaCount; ++count) {
+    const auto index = (candidates - queried_).find_minimum([this](NeighborIndex candidate) {
+      return std::pair(!neighbors_[candidate].is_alive(), neighbors_[candidate].quality.get_cost());
+    });
+    if (!index) return;
+    queried_.insert(*index);
+    monitor_.schedule_query(*index);
+  }
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,38 @@
+// Finds out which neighbours have stored the node's revocation state.
+//
+// A status is sealed under a pairwise key and states only what its sender has on flash, and a
+// revoked node has no session. So a status with the node's own digest proves a durable copy of
+// every order at an unrevoked node. Nothing is transmitted unless the host polls.
+#pragma once
+
+#include "core/link/neighbor_monitor.h"
+#include "core/network.h"
+
+namespace fieldmesh {
+
+class ReplicaTracker {
+ public:
+  ReplicaTracker(Environment& environment, const NeighborTable& neighbors,
+                 const RevocationLog& revocations, NeighborMonitor& monitor);
+
+  /// Returns the replicas that are known. While there are too few, a call queries further
+  /// neighbours, at most once per reply timeout.
+  Replicas poll_replicas();
+
+  /// Call it after any order in the status has been merged.
+  void handle_status(const AuthenticatedFrame& frame);
+  void handle_state_change();
+
+ private:
+  void query_neighbors();
+
+  Environment& environment_;
+  const NeighborTable& neighbors_;
+  const RevocationLog& revocations_;
+  NeighborMonitor& monitor_;
+  Replicas replicas_;
+  NeighborSet queried_;
+  Instant query_at_{};
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,118 @@
+#include "daemon/submission.h"
+
+namespace fieldmesh::daemon {
+namespace {
+
+constexpr std::chrono::seconds kMaxTimeout = 1h;
+/// One replica may be a stolen device that is not reported yet, so a second one gets this long.
+constexpr Duration kSecondReplicaTimeout = 3s;
+
+const char* get_error_code(OrderError error) {
+  switch (error) {
+    case OrderError::kTruncated:
+      return "order_truncated";
+    case OrderError::kMalformed:
+      return "order_malformed";
+    case OrderError::kUnsupportedVersion:
+      return "order_unsupported_version";
+    case OrderError::kBadSignature:
+    case OrderError::kUnexpectedChunk:
+      return "order_bad_signature";
+    case OrderError::kLimitExceeded:
+      return "order_limit_exceeded";
+    case OrderError::kStorageFailure:
+      break;
+  }
+  return kStorageFailure;
+}
+
+class Submission final : public Stream {
+ public:
+  Submission(NodeHost& host, client::SubmitResult result, Duration timeout)
+      : host_(host),
+        result_(std::move(result)),
+        started_at_(host.get_uptime()),
+        timeout_(timeout) {}
+
+  std::optional<Json> read_item() override {
+    const Replicas replicas = host_.get_node().poll_replicas();
+    result_.stored_by.assign(replicas.begin(), replicas.end());
+    const Duration elapsed = host_.get_uptime() - started_at_;
+    const bool expects_more = elapsed < std::min(timeout_, kSecondReplicaTimeout) &&
+                              host_.get_node().get_status().mesh.neighbor_count > replicas.size();
+    is_complete_ = timeout_ == 0s || replicas.full() || (!replicas.empty() && !expects_more);
+    if (is_complete_) return std::nullopt;
+    if (elapsed >= timeout_) {
+      throw RequestFailure(
+          client::kNotReplicated,
+          fmt::format(
+              "only node {} holds the order: no other node has confirmed storing it. Submit "
+              "it to another node, or restore this node's radio contact and submit it again",
+              host_.get_identity().get_id()));
+    }
+    host_.schedule_poll();
+    return std::nullopt;
+  }
+
+  std::optional<Json> get_result() const override {
+    if (!is_complete_) return std::nullopt;
+    return Json(result_);
+  }
+
+ private:
+  NodeHost& host_;
+  client::SubmitResult result_;
+  Duration started_at_;
+  Duration timeout_;
+  bool is_complete_ = false;
+};
+
+client::SubmitResult apply_order(NodeHost& host, ByteView order) {
+  const client::Timestamp time = get_timestamp();
+  const auto known_count = std::ssize(host.get_event_log().list_revoked_ids());
+  const auto outcome = host.get_node().submit_order(order);
+  if (!outcome) {
+    const bool is_unstored = outcome.error() == OrderError::kStorageFailure;
+    throw RequestFailure(
+        get_error_code(outcome.error()),
+        fmt::format(
+            "{}{}", describe_order_error(outcome.error()),
+            is_unstored ? ", so this node cannot pass it on. Submit it to another node" : ""));
+  }
+  host.run_timers();
+  const RevocationState state = host.get_node().get_status().mesh.state;
+  const std::vector<NodeId> revoked_ids = host.get_event_log().list_revoked_ids();
+  return {.is_applied = *outcome == OrderOutcome::kApplied,
+          .epoch = state.epoch,
+          .revoked_count = state.revoked_count,
+          .rotation_count = state.rotation_count,
+          .time = time,
+          .newly_revoked = {revoked_ids.begin() + known_count, revoked_ids.end()}};
+}
+
+}  // namespace
+
+std::unique_ptr<Stream> submit_order(NodeHost& host, Request& request) {
+  const auto order = request.take_required<ByteVector>("order");
+  const auto timeout = request.take_optional<std::chrono::seconds>("timeout_s")
+                           .value_or(client::kDefaultSubmitTimeout);
+  request.reject_unknown_fields();
+  if (timeout > kMaxTimeout) {
+    throw RequestFailure(kBadRequest,
+                         fmt::format("timeout_s must be at most {}", kMaxTimeout.count()));
+  }
+
+  client::SubmitResult result = apply_order(host, order);
+  const NodeId own_id = host.get_identity().get_id();
+  if (timeout > 0s && std::ranges::count(host.get_event_log().list_revoked_ids(), own_id) != 0) {
+    throw RequestFailure(
+        client::kNotReplicated,
+        fmt::format(
+            "only node {0} is known to hold the order: node {0} is revoked, so no other node "
+            "answers it. Submit the order to another node",
+            own_id));
+  }
+  return std::make_unique<Submission>(host, std::move(result), timeout);
+}
+
+}  // namespace fieldmesh::daemon

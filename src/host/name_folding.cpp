@@ -1,0 +1,59 @@
+// fold_name() of text.h. It is apart from the rest so that only its callers load ICU.
+#include <unicode/normalizer2.h>
+#include <unicode/uchar.h>
+
+#include <map>
+
+#include "host/text.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr std::u16string_view kApostrophes = u"'`´ʻʼ‘’′";
+constexpr std::wstring_view kQuotationMarks = L"\"“”„";
+
+icu::UnicodeString decompose_name(std::string_view name) {
+  auto text = icu::UnicodeString::fromUTF8(name);
+  for (const char16_t apostrophe : kApostrophes)
+    text.findAndReplace(icu::UnicodeString(apostrophe), {});
+  UErrorCode error = U_ZERO_ERROR;
+  return icu::Normalizer2::getNFKDInstance(error)->normalize(text, error);
+}
+
+bool is_ignored(UChar32 character) {
+  return ublock_getCode(character) == UBLOCK_COMBINING_DIACRITICAL_MARKS ||
+         u_charType(character) == U_FORMAT_CHAR;
+}
+
+bool is_separator(UChar32 character) {
+  return u_isUWhiteSpace(character) != 0 || u_charType(character) == U_DASH_PUNCTUATION ||
+         kQuotationMarks.find(character) != std::wstring_view::npos;
+}
+
+/// Spells out the letters that Unicode does not decompose.
+std::wstring transliterate_letter(wchar_t letter) {
+  static const std::map<wchar_t, std::wstring> kSpellings{
+      {L'æ', L"ae"}, {L'ð', L"d"},  {L'đ', L"d"},  {L'ħ', L"h"},  {L'ı', L"i"}, {L'ł', L"l"},
+      {L'ø', L"o"},  {L'œ', L"oe"}, {L'ß', L"ss"}, {L'þ', L"th"}, {L'ς', L"σ"}};
+  const auto spelling = kSpellings.find(letter);
+  return spelling == kSpellings.end() ? std::wstring(1, letter) : spelling->second;
+}
+
+}  // namespace
+
+std::wstring fold_name(std::string_view name) {
+  const icu::UnicodeString text = decompose_name(name);
+  std::wstring key;
+  for (std::int32_t index = 0; index < text.length(); index = text.moveIndex32(index, 1)) {
+    const UChar32 character = text.char32At(index);
+    if (is_separator(character)) {
+      if (!key.empty() && !key.ends_with(L' ')) key += L' ';
+    } else if (!is_ignored(character)) {
+      key += transliterate_letter(u_tolower(character));
+    }
+  }
+  if (key.ends_with(L' ')) key.pop_back();
+  return key;
+}
+
+}  // namespace fieldmesh

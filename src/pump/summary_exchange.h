@@ -1,0 +1,38 @@
+// Gives every pump a copy of every other pump's summary, so that each can tell whether the whole
+// farm has confirmed its revocation state. Nothing is transmitted while no summary changes.
+#pragma once
+
+#include <functional>
+
+#include "pump/summary_peer.h"
+
+namespace fieldmesh {
+
+class SummaryExchange {
+ public:
+  using TableBuilder = std::function<ConfirmationTable()>;
+
+  /// `build_table` returns the pump's own table for its current state.
+  SummaryExchange(const PumpContext& context, TableBuilder build_table);
+
+  static bool is_summary_segment(ByteView segment);
+  void handle_segment(NodeId origin, ByteView segment);
+  void run_timers();
+  Instant get_deadline() const { return peers_.empty() ? kNever : publish_at_; }
+
+  /// Returns the pump's own report, followed by those of the unrevoked pumps that it has
+  /// authenticated. They are valid until the next non-const call.
+  std::vector<const PumpReport*> list_reports() const;
+  /// Brings the own report up to date.
+  void refresh_own_summary();
+
+ private:
+  const PumpContext& context_;
+  TableBuilder build_table_;
+  PumpReport own_report_;
+  Instant changed_at_{};
+  Instant publish_at_{};
+  std::map<NodeId, SummaryPeer> peers_;
+};
+
+}  // namespace fieldmesh
