@@ -4,8 +4,6 @@
 #include <random>
 
 #include "core/identity/identity.h"
-#include "core/link/channel_meter.h"
-#include "core/link/crowd_meter.h"
 #include "core/mesh_status.h"
 #include "core/observer.h"
 #include "core/platform/platform.h"
@@ -51,9 +49,11 @@ class Environment {
   }
   /// The time that one frame needs to cross a contended link to a listening neighbour.
   Duration get_contention_time() const {
-    return (4 + crowd.get_excess() / 2) * settings.profile.get_airtime(kMaxAirFrameBytes);
+    return (4 + contender_count_ / 2) * settings.profile.get_airtime(kMaxAirFrameBytes);
   }
-  /// The same to any neighbour. Short timers are multiples of it.
+  /// From the TransmitScheduler.
+  void set_contender_count(int count) { contender_count_ = count; }
+  /// The contention time to any neighbour. Short timers are multiples of it.
   Duration get_hop_time() const { return get_contention_time() + get_sample_interval(); }
   /// Allows for a neighbour whose CPU is busy with two public-key operations.
   Duration get_reply_timeout() const { return 100ms + 4 * get_hop_time(); }
@@ -67,12 +67,11 @@ class Environment {
   const Identity& identity;
   const NodeId own_id;
   const MeshSettings settings;
-  CrowdMeter crowd;
-  ChannelMeter channel;
 
  private:
   Clock& clock_;
   std::minstd_rand generator_;
+  int contender_count_ = 0;
   DropCounts drop_counts_{};
 };
 

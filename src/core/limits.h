@@ -145,13 +145,17 @@ inline constexpr RateLimit kReplayableHintRate{8, 20s};
 /// Those of them that nodes without a session cause, per state. A revoked node hears these for
 /// ever.
 inline constexpr RateLimit kEpochHintRate{4, 30s};
-/// Unanswered probes for a key or route, per state. The burst lasts a minute.
-inline constexpr RateLimit kProbeRate{240, 4s};
 /// Probes that answer a weak beacon of a lower epoch, per state. Anyone can replay such a beacon.
 inline constexpr RateLimit kOutdatedBeaconRate{16, 30s};
-/// A link in use is queried after half of this time without an authenticated frame, and in a crowd,
-/// where beacons are rarer, after all of it.
-inline constexpr Duration kSilenceTimeout = 40s;
+/// Unanswered probes for a key or route, per state. The burst lasts a minute.
+inline constexpr RateLimit kProbeRate{240, 4s};
+/// A link is queried if no authenticated frame follows a packet within this time. It exceeds the
+/// round trip of a reading and its receipt.
+inline constexpr Duration kReachabilityTimeout = 12s;
+/// The least time that a neighbour has to answer a series of queries.
+inline constexpr Duration kAnswerTimeout = 4s;
+/// A link that carries nothing is never queried, and falls silent after this time.
+inline constexpr Duration kSilenceTimeout = 120s;
 /// Five mean loss bursts: 1 burst in 150 makes routes avoid the link.
 inline constexpr Duration kLinkSuspicionTimeout = 1s;
 /// In a saturated neighbourhood, calls on a sound link can go unanswered for several seconds.

@@ -11,28 +11,43 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
     : environment_(platform, identity, settings, observer),
       revocations_(revocations),
       client_(client),
-      links_(environment_, platform.radio, *this),
+      links_(environment_, platform.radio),
       confirmer_(links_),
-      handshake_(environment_, links_.neighbors, links_.duty_cycle, links_.transmitter),
+      handshake_(environment_, links_),
       keeper_(environment_, platform.flash, revocations, links_, *this),
       order_fetcher_(environment_, links_, keeper_),
       reconciler_(environment_, links_, monitor_, keeper_, order_fetcher_),
       monitor_(environment_, links_, handshake_, reconciler_),
-      link_prober_(environment_, links_, handshake_, monitor_, order_fetcher_),
       order_server_(environment_, links_, keeper_, monitor_),
       order_notifier_(environment_, links_),
       order_broadcaster_(environment_, links_, keeper_, order_fetcher_),
-      key_spreader_(environment_, links_, keeper_, monitor_, link_prober_, order_broadcaster_),
+      key_spreader_(environment_, links_, keeper_, monitor_, order_broadcaster_),
       advertiser_(environment_, links_, revocations, routes_),
-      router_(environment_, links_, revocations, routes_, advertiser_),
-      beacon_receiver_(environment_, links_, handshake_, monitor_, link_prober_, router_, routes_),
+      router_(environment_, links_, monitor_, revocations, routes_, advertiser_),
+      beacon_receiver_(environment_, links_, handshake_, monitor_, router_, routes_),
       reverse_paths_(links_.neighbors, tables.reverse_paths),
       path_search_(environment_, links_, revocations),
       path_repair_(environment_, tables.orphans, tables.sent_packets),
       next_hops_(environment_, links_.neighbors, routes_, reverse_paths_),
       forwarder_(environment_, links_, confirmer_, revocations, router_, reverse_paths_,
                  path_search_, path_repair_, next_hops_, client, tables.packets),
-      receipt_relay_(environment_, links_, revocations, next_hops_, client, tables.receipts) {}
+      receipt_relay_(environment_, links_, revocations, next_hops_, client, tables.receipts) {
+  using enum TrafficClass;
+  TransmitScheduler& scheduler = links_.scheduler;
+  scheduler.add_source(order_broadcaster_, kKey);
+  scheduler.add_source(key_spreader_, kKey);
+  scheduler.add_source(handshake_, kControl);
+  scheduler.add_source(monitor_, kControl);
+  scheduler.add_source(order_notifier_, kControl);
+  scheduler.add_source(order_server_, kControl);
+  scheduler.add_source(order_fetcher_, kControl);
+  scheduler.add_source(router_, kControl, Readiness::kReconciled);
+  scheduler.add_source(advertiser_, kControl, Readiness::kHasKey);
+  scheduler.add_source(confirmer_, kData);
+  scheduler.add_source(path_search_, kData, Readiness::kReconciled);
+  scheduler.add_source(receipt_relay_, kData, Readiness::kReconciled);
+  scheduler.add_source(forwarder_, kData, Readiness::kReconciled);
+}
 
 Instant Mesh::run_timers() {
   const Instant now = environment_.get_time();
@@ -40,98 +55,70 @@ Instant Mesh::run_timers() {
   order_broadcaster_.run_timers(now);
   Instant deadline = keeper_.run_timers(now);
   if (std::exchange(may_have_new_key_, false)) retry_deferred_frames();
-  deadline = std::min({deadline, monitor_.run_timers(now), reconciler_.run_timers(now),
-                       router_.run_timers(now), reverse_paths_.run_timers(now)});
-  link_prober_.set_has_route(routes_.get_routes()[0].is_reachable());
-  if (link_prober_.take_beacon_request()) advertiser_.send_probe_beacon();
+  monitor_.set_has_route(routes_.get_routes()[0].is_reachable());
+  deadline = std::min(deadline, monitor_.run_timers(now));
+  dispatch_link_events();
+  deadline = std::min({deadline, reconciler_.run_timers(now), router_.run_timers(now),
+                       reverse_paths_.run_timers(now)});
   if (reconciler_.is_reconciled()) advertiser_.enable_adverts();
-  deadline = std::min(deadline, start_next_transmission());
+  if (now < keeper_.get_shutdown_time())
+    deadline = std::min(deadline, links_.scheduler.start_next_transmission(get_readiness()));
   return std::min(
       {deadline, key_spreader_.get_timer_deadline(), order_broadcaster_.get_timer_deadline()});
 }
 
-Instant Mesh::start_next_transmission() {
-  if (!links_.transmitter.is_idle() || environment_.get_time() >= keeper_.get_shutdown_time()) {
-    return kNever;
-  }
-  // In order of priority, each with the condition under which it may send.
-  const bool can_send = can_send_traffic();
-  // Receipts and packets alternate, so that a group of receipts does not fill the packet queue.
-  std::array<FrameSource*, 2> traffic{&receipt_relay_, &forwarder_};
-  if (last_traffic_source_ == traffic[0]) std::swap(traffic[0], traffic[1]);
-  // Confirmations take only every second turn, or retries of unanswered packets would sustain them.
-  const bool is_confirmers_turn = transmitting_source_ != &confirmer_;
-  // Catch-up and link maintenance alternate too, so that neither starves the other in a crowd.
-  std::array<FrameSource*, 5> control{&handshake_, &monitor_, &order_notifier_, &order_server_,
-                                      &order_fetcher_};
-  if (transmitting_source_ == &handshake_ || transmitting_source_ == &monitor_) {
-    std::rotate(control.begin(), control.begin() + 2, control.end());
-  }
-  using GatedSource = std::pair<FrameSource*, bool>;
-  const std::initializer_list<GatedSource> sources{{&order_broadcaster_, true},
-                                                   {&key_spreader_, true},
-                                                   {control[0], true},
-                                                   {control[1], true},
-                                                   {control[2], true},
-                                                   {control[3], true},
-                                                   {control[4], true},
-                                                   {&link_prober_, true},
-                                                   {&router_, can_send},
-                                                   {&advertiser_, links_.keys.has_key()},
-                                                   {&confirmer_, is_confirmers_turn},
-                                                   {&path_search_, can_send},
-                                                   {traffic[0], can_send},
-                                                   {traffic[1], can_send},
-                                                   {&confirmer_, true}};
-  const Instant now = environment_.get_time();
-  Instant earliest = kNever;
-  for (const auto& [source, is_enabled] : sources) {
-    if (!is_enabled) continue;
-    earliest = std::min(earliest, source->get_transmit_deadline());
-    if (earliest > now) continue;
-    transmitting_source_ = source;
-    if (source == traffic[0] || source == traffic[1]) last_traffic_source_ = source;
-    source->transmit_next(now);
-    return links_.transmitter.is_idle() ? now : kNever;
-  }
-  return earliest;
+Readiness Mesh::get_readiness() const {
+  if (!links_.keys.has_key()) return Readiness::kBooted;
+  return reconciler_.is_reconciled() ? Readiness::kReconciled : Readiness::kHasKey;
 }
 
 void Mesh::handle_transmit_result(const TransmitResult& result) {
   if (links_.transmitter.is_idle()) return;
   Neighbor* neighbor = links_.transmitter.complete_transmit(result);
-  if (neighbor != nullptr && neighbor->is_alive()) router_.update_link_cost(*neighbor);
-  transmitting_source_->handle_transmit_result(neighbor, result);
-}
-
-void Mesh::handle_link_change(Neighbor& neighbor, LinkState previous_state) {
-  if (!neighbor.is_alive()) order_fetcher_.remove_source(neighbor.index);
-  reconciler_.handle_link_change(neighbor, previous_state);
-  monitor_.handle_link_change(neighbor, previous_state);
-  reverse_paths_.handle_link_change(neighbor);
-  router_.handle_link_change(neighbor, previous_state);
-  forwarder_.handle_link_change(neighbor);
-}
-
-void Mesh::handle_suspicion(const Neighbor& neighbor) {
-  // Routes avoid a suspect link, so only queries can show whether it has recovered. On a
-  // congested channel they wait for a beacon that arrives after the congestion.
-  if (environment_.channel.is_congested()) return;
-  monitor_.schedule_query(neighbor.index, environment_.get_reply_timeout());
-  forwarder_.report_lost_relay(neighbor);
-}
-
-void Mesh::handle_eviction(const Neighbor& neighbor) {
-  // The radio still acknowledges the neighbour's packets, and only a beacon stops them.
-  if (environment_.get_time() - neighbor.used_at < kActivityTimeout) {
-    advertiser_.trigger_beacon(environment_.get_reply_timeout());
+  if (neighbor != nullptr) {
+    monitor_.record_transmission(*neighbor, links_.transmitter.get_frame_type());
+    router_.update_link_cost(*neighbor);
   }
+  links_.scheduler.get_active_source().handle_transmit_result(neighbor, result);
+  dispatch_link_events();
+}
+
+void Mesh::dispatch_link_events() {
+  while (const auto event = monitor_.take_event()) {
+    const Neighbor& neighbor = links_.neighbors[event->index];
+    switch (event->type) {
+      case LinkEvent::Type::kStateChange:
+        dispatch_link_change(*event);
+        break;
+      case LinkEvent::Type::kSuspicion:
+        forwarder_.report_lost_relay(*event);
+        break;
+      case LinkEvent::Type::kStall:
+        router_.update_link_cost(neighbor);
+        break;
+      case LinkEvent::Type::kEviction:
+        // The radio still acknowledges the neighbour's packets, and only a beacon stops them.
+        if (environment_.get_time() - neighbor.used_at < kActivityTimeout)
+          advertiser_.trigger_beacon(environment_.get_reply_timeout());
+        break;
+      case LinkEvent::Type::kSolicitation:
+        advertiser_.send_probe_beacon();
+        break;
+    }
+  }
+}
+
+void Mesh::dispatch_link_change(const LinkEvent& event) {
+  if (!event.is_alive()) order_fetcher_.remove_source(event.index);
+  reconciler_.handle_link_change(event);
+  reverse_paths_.handle_link_change(event);
+  router_.handle_link_change(event);
+  forwarder_.handle_link_change(event);
 }
 
 void Mesh::handle_state_change() {
   monitor_.handle_state_change();
   reconciler_.handle_state_change();
-  link_prober_.handle_state_change();
   key_spreader_.handle_state_change();
   order_broadcaster_.handle_state_change();
   order_server_.retry_pending_requests();
@@ -145,7 +132,6 @@ void Mesh::handle_state_change() {
 void Mesh::handle_key_adoption() {
   may_have_new_key_ = true;
   monitor_.handle_key_adoption();
-  link_prober_.handle_key_adoption();
   key_spreader_.handle_key_adoption();
   order_broadcaster_.handle_key_adoption();
   order_server_.retry_pending_requests();
@@ -157,7 +143,7 @@ void Mesh::handle_catch_up_start(const OrderId& first_order_id) {
 }
 
 bool Mesh::is_reachable(NodeId destination) const {
-  if (!can_send_traffic()) return false;
+  if (get_readiness() != Readiness::kReconciled) return false;
   if (!environment_.identity.is_pump()) return get_route_cost(destination) > 0;
   // A search finds the rest of a path whose first hop is gone, or was forgotten in a restart.
   return !revocations_.is_revoked(destination) &&
@@ -174,7 +160,7 @@ std::uint32_t Mesh::get_route_cost(NodeId pump) const {
 Duration Mesh::estimate_round_trip(NodeId pump) const {
   return get_route_cost(pump) *
              (kLossDelayPerHop + kRoundTripHopTimes * environment_.get_hop_time()) +
-         kRoundTripChannelDelays * environment_.channel.get_delay();
+         kRoundTripChannelDelays * links_.scheduler.get_queueing_delay();
 }
 
 void Mesh::set_controller_count(std::size_t count) {
@@ -219,7 +205,9 @@ StaticVector<NodeId, kMaxPumpCount> Mesh::list_reachable_pumps() const {
 }
 
 bool Mesh::send_to_pump(NodeId pump, ByteView segment) {
-  if (!can_send_traffic() || get_route_cost(pump) == 0 || !has_segment_capacity()) return false;
+  if (get_readiness() != Readiness::kReconciled || get_route_cost(pump) == 0 ||
+      !has_segment_capacity())
+    return false;
   forwarder_.send_packet(PacketKind::kUpward, pump, segment);
   return true;
 }

@@ -12,7 +12,7 @@
 
 namespace fieldmesh {
 
-class Mesh final : public Network, private LinkListener, private EpochListener {
+class Mesh final : public Network, private EpochListener {
  public:
   /// `identity`, `tables`, `revocations`, `client` and `observer` must outlive the Mesh.
   Mesh(const Platform& platform, const Identity& identity, const MeshSettings& settings,
@@ -42,7 +42,7 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   bool send_receipt(NodeId destination, const Receipt& receipt) override;
   Duration get_segment_interval() const override { return environment_.get_contention_time(); }
   Duration get_receipt_delay() const override { return receipt_relay_.get_delay(); }
-  Duration get_channel_delay() const override { return environment_.channel.get_delay(); }
+  Duration get_channel_delay() const override { return links_.scheduler.get_queueing_delay(); }
   std::optional<Instant> get_later_epoch_time() const override {
     return beacon_receiver_.get_later_epoch_time();
   }
@@ -51,26 +51,22 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   std::optional<Duration> find_overload_share(Duration offer_interval) const override;
 
  private:
-  void handle_link_change(Neighbor& neighbor, LinkState previous_state) override;
-  void handle_suspicion(const Neighbor& neighbor) override;
-  void handle_eviction(const Neighbor& neighbor) override;
   void handle_state_change() override;
   void handle_key_adoption() override;
   void handle_catch_up_start(const OrderId& first_order_id) override;
 
-  bool can_send_traffic() const { return links_.keys.has_key() && reconciler_.is_reconciled(); }
+  Readiness get_readiness() const;
   void handle_sealed_frame(const Frame& frame, std::int8_t snr_db);
   void dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db);
   void handle_order_broadcast(const Frame& frame);
   void handle_catch_up_frame(const AuthenticatedFrame& frame);
   void retry_deferred_frames();
-  Instant start_next_transmission();
+  void dispatch_link_events();
+  void dispatch_link_change(const LinkEvent& event);
 
   Environment environment_;
   RevocationLog& revocations_;
   NetworkClient& client_;
-  FrameSource* last_traffic_source_ = nullptr;
-  FrameSource* transmitting_source_ = nullptr;
   bool may_have_new_key_ = false;
   Links links_;
   Confirmer confirmer_;
@@ -79,7 +75,6 @@ class Mesh final : public Network, private LinkListener, private EpochListener {
   OrderFetcher order_fetcher_;
   Reconciler reconciler_;
   NeighborMonitor monitor_;
-  LinkProber link_prober_;
   OrderServer order_server_;
   OrderNotifier order_notifier_;
   OrderBroadcaster order_broadcaster_;

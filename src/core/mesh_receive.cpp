@@ -22,30 +22,28 @@ void Mesh::handle_frame(const ReceivedFrame& received) {
     forwarder_.handle_route_change();
   } else if (header.type == FrameType::kKeyOffer) {
     may_have_new_key_ = true;
-    link_prober_.record_offer(header.source, received.snr_db);
+    // An offer may be the only frame that an isolated node hears from a congested neighbour.
+    if (monitor_.is_isolated()) monitor_.require_link({header.source, received.snr_db}, Epoch{});
     key_spreader_.handle_offer(*frame);
   } else if (header.type == FrameType::kOrderBroadcast) {
     handle_order_broadcast(*frame);
   } else if (is_handshake(header.type)) {
     handshake_.handle_frame(*frame, received.snr_db, received.received_at);
-    const Neighbor* sender = links_.neighbors.find_neighbor(header.source);
-    if (sender != nullptr && !sender->has_session())
-      link_prober_.record_caller(sender->id, received.snr_db);
   } else {
     handle_sealed_frame(*frame, received.snr_db);
   }
+  dispatch_link_events();
 }
 
 void Mesh::handle_sealed_frame(const Frame& frame, std::int8_t snr_db) {
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   if (sender == nullptr) {
     environment_.count_drop(DropReason::kUnknownNeighbor);
-    link_prober_.record_caller(frame.header.source, snr_db);
+    monitor_.record_candidate({frame.header.source, snr_db});
     // Beacons never tell a false positive of the neighbour filter that its session has ended.
     const bool is_false_positive = links_.neighbors.build_filter().contains(frame.header.source);
     // The radio acknowledges the frames of a route from before a restart, so it stays selected.
-    const bool is_next_hop =
-        uses_traffic_key(frame.header.type) && !environment_.crowd.is_crowded();
+    const bool is_next_hop = uses_traffic_key(frame.header.type) && !links_.scheduler.is_dense();
     const LinkDemand demand =
         is_false_positive || is_next_hop ? LinkDemand::kRequired : LinkDemand::kUseful;
     return handshake_.request_session(frame.header.source, snr_db, demand, std::nullopt);
@@ -58,9 +56,8 @@ void Mesh::handle_sealed_frame(const Frame& frame, std::int8_t snr_db) {
   }
 
   environment_.count_drop(opened.error());
-  if (opened.error() != DropReason::kReplay && monitor_.admit_replayable_hint(*sender)) {
-    monitor_.handle_hint(*sender);
-  }
+  if (opened.error() != DropReason::kReplay)
+    monitor_.report_evidence(*sender, Evidence::kInconsistency);
   if (opened.error() == DropReason::kUnknownKey) {
     confirmer_.record_deferred_frame(*sender);
     if (deferred_frames_.full()) deferred_frames_.erase(deferred_frames_.begin());
@@ -69,18 +66,12 @@ void Mesh::handle_sealed_frame(const Frame& frame, std::int8_t snr_db) {
 }
 
 void Mesh::dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db) {
-  if (uses_traffic_key(frame.type) && frame.sender.state != LinkState::kReady) {
-    const bool is_current = frame.sender.session.highest_epoch == revocations_.get_state().epoch;
-    if (is_current || !frame.sender.is_alive()) {
-      links_.neighbors.set_state(frame.sender, LinkState::kReady);
-    }
-  }
+  if (uses_traffic_key(frame.type)) monitor_.report_evidence(frame.sender, Evidence::kTraffic);
   switch (frame.type) {
     case FrameType::kStatus:
       may_have_new_key_ = true;
       reconciler_.handle_status(frame, snr_db);
-      replica_tracker_.handle_status(frame);
-      return link_prober_.handle_status(frame.sender);
+      return replica_tracker_.handle_status(frame);
     case FrameType::kOrderNotice:
     case FrameType::kOrderRequest:
     case FrameType::kOrderInventory:
@@ -103,7 +94,7 @@ void Mesh::dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db) {
 void Mesh::handle_order_broadcast(const Frame& frame) {
   const bool was_idle = links_.transmitter.is_idle();
   order_broadcaster_.handle_broadcast(frame);
-  if (was_idle && !links_.transmitter.is_idle()) transmitting_source_ = &order_broadcaster_;
+  if (was_idle && !links_.transmitter.is_idle()) links_.scheduler.select_source(order_broadcaster_);
   order_server_.retry_pending_requests();
   const Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   if (sender != nullptr) order_notifier_.cancel_notice(sender->index);

@@ -96,7 +96,7 @@ TEST(Codec, Beacon) {
   const EpochKey key{Epoch{7}, repeat_byte(0xCC), repeat_byte<SymmetricKey>(0x22)};
   Beacon beacon{
       .boot_id = 5, .counter = 6, .epoch = Epoch{0x01020304}, .session_count = 9, .load = 10};
-  beacon.crowd_level = 11;
+  beacon.density = 11;
   beacon.live_neighbors.fill(0xEE);
   beacon.adverts.push_back(kAdvert);
   const std::string fields =

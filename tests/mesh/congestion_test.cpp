@@ -7,10 +7,9 @@
 namespace fieldmesh::test {
 namespace {
 
-void congest_channel(Environment& environment) {
-  for (int index = 0; index < 100; ++index) {
-    environment.channel.record_access(true, environment.settings.profile);
-  }
+void congest_channel(ScriptedDevice& device) {
+  for (int index = 0; index < 100; ++index)
+    device.get_links().scheduler.record_result({.was_channel_busy = true});
 }
 
 /// A pump and a controller with a ready link.
@@ -91,8 +90,8 @@ TEST(Congestion, BothEndsOfAHandshakeStayAwake) {
   auto& first = mesh.add_device<ScriptedDevice>(NodeId{2});
   auto& second = mesh.add_device<ScriptedDevice>(NodeId{3}, {first.id});
   mesh.run_for(2 * kBootAwakeTime);
-  congest_channel(first.get_environment());
-  congest_channel(second.get_environment());
+  congest_channel(first);
+  congest_channel(second);
   first.request_session(second.id);
   mesh.run_for(200ms);
   ASSERT_NE(second.find_session(first.id), nullptr);
@@ -138,7 +137,7 @@ TEST(Congestion, OrderRequestInACrowdHasAsManyAttemptsAsTraffic) {
   mesh.run_for(1s);
   first.find_session(second.id)->state = LinkState::kReady;
   for (std::uint32_t id = 100; id < 220; ++id) {
-    first.get_environment().crowd.record_node(NodeId{id}, first.get_time());
+    first.get_links().scheduler.record_beacon(NodeId{id}, 0, {.received_at = first.get_time()});
   }
   const auto get_attempt_count = [&](FrameType type) {
     Burst frames;
@@ -168,22 +167,21 @@ TEST(Congestion, SeriesOfCallsToASleepingNodeIsShorter) {
     return call_duration;
   };
   const Duration quiet_duration = get_call_duration();
-  congest_channel(device.get_environment());
+  congest_channel(device);
   EXPECT_LT(get_call_duration(), quiet_duration / 2);
 }
 
 TEST(Congestion, RequestOnAWorkingLinkGoesAheadOfThoseOnFailingLinks) {
   TestMesh mesh;
   Environment& environment = mesh.add_device<ScriptedDevice>(NodeId{2}).get_environment();
-  congest_channel(environment);
   NeighborSchedule schedule(environment);
-  std::array<Neighbor, 2> neighbors{{{.index = 0}, {.index = 1}}};
+  NeighborTable neighbors;
   const Instant now = environment.get_time();
   neighbors[0].quality.record_result({.status = TransmitStatus::kNoAcknowledgement}, kControlFlow,
                                      now, {});
-  ASSERT_TRUE(schedule.admit_request(neighbors[0], now));
-  for (const Neighbor& neighbor : neighbors) ASSERT_FALSE(schedule.admit_request(neighbor, now));
-  EXPECT_EQ(schedule.pop_earliest(), 1);
+  schedule.defer_attempt(0);
+  schedule.defer_attempt(1);
+  EXPECT_EQ(schedule.pop_deferred(neighbors), 1);
 }
 
 TEST(LinkQuality, FailureAfterRefusalsKeepsTheirBackoff) {
@@ -211,7 +209,7 @@ TEST(Congestion, PumpAndDownwardTrafficBackOffLessThanUpwardTraffic) {
   TestMesh mesh;
   const auto build_request = [&](NodeId sender_id, Direction direction) {
     auto& sender = mesh.add_device<ScriptedDevice>(sender_id);
-    congest_channel(sender.get_environment());
+    congest_channel(sender);
     Burst frames;
     frames.push_back(FrameBuffer(Bytes<1>{to_underlying(FrameType::kPacket)}));
     sender.get_transmitter().send_unicast({.id = NodeId{9}}, frames, Flow{3}, direction);

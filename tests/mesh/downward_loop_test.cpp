@@ -64,13 +64,10 @@ TEST_F(DownwardLoopTest, PacketFromItsOwnNextHopStartsASearch) {
 }
 
 TEST_F(DownwardLoopTest, OnlyADownwardHopThatLeadsNoFurtherFromThePumpCanFormAWaitCycle) {
-  struct Listener final : LinkListener {
-    void handle_link_change(Neighbor& /*neighbor*/, LinkState /*previous_state*/) override {}
-  } listener;
-  NeighborTable neighbors(listener);
+  Links& links = first.get_links();
   RouteTable routes;
-  const ReversePaths paths(neighbors, {});
-  const NextHops next_hops(first.get_environment(), neighbors, routes, paths);
+  const ReversePaths paths(links.neighbors, {});
+  const NextHops next_hops(first.get_environment(), links.neighbors, routes, paths);
   Route& route = *routes.add_route(kMeshPumpId);
   const auto add_advertiser = [&](NeighborIndex index, Cost cost) {
     routes.set_link_cost(index, kUnitCost);

@@ -96,20 +96,24 @@ TEST(NeighborSet, SuccessorWrapsAround) {
 }
 
 /// Holds kMaxSessionCount sessions. Id n was last used at n ms.
-class FullNeighborTableTest : public testing::Test, private LinkListener {
+class FullNeighborTableTest : public testing::Test {
  protected:
   FullNeighborTableTest() {
     for (std::uint32_t id = 1; id <= kMaxSessionCount; ++id) add_session(id, Instant{id * 1ms});
   }
   void add_session(std::uint32_t id, Instant now) {
     table.start_session(table.add_neighbor(NodeId{id}, now), {.send_counter = 7}, 20, now);
+    collect_closed_ids();
   }
-  void handle_link_change(Neighbor& neighbor, LinkState /*previous_state*/) override {
-    if (!neighbor.has_session()) closed_ids.push_back(to_underlying(neighbor.id));
+  void collect_closed_ids() {
+    while (const auto event = table.pop_event()) {
+      if (event->type == LinkEvent::Type::kStateChange && !event->has_session())
+        closed_ids.push_back(to_underlying(event->id));
+    }
   }
 
   std::vector<std::uint32_t> closed_ids;
-  NeighborTable table{*this};
+  NeighborTable table;
 };
 
 TEST_F(FullNeighborTableTest, UnauthenticatedNeighborsEvictNoSession) {
@@ -146,6 +150,7 @@ TEST_F(FullNeighborTableTest, CanEvictOnlyAnIdleOrSilentSession) {
 
 TEST_F(FullNeighborTableTest, ReplacedSessionClosesOnlyItself) {
   table.start_session(*table.find_session(NodeId{9}), {}, 20, Instant{1h});
+  collect_closed_ids();
   EXPECT_THAT(closed_ids, testing::ElementsAre(9));
   EXPECT_EQ(table.get_sessions().size(), kMaxSessionCount);
 }
@@ -153,6 +158,7 @@ TEST_F(FullNeighborTableTest, ReplacedSessionClosesOnlyItself) {
 TEST_F(FullNeighborTableTest, RemovalClearsTheSession) {
   Neighbor& neighbor = *table.find_session(NodeId{9});
   table.remove_neighbor(neighbor);
+  collect_closed_ids();
   EXPECT_THAT(closed_ids, testing::ElementsAre(9));
   EXPECT_EQ(neighbor.session.send_counter, 0U);
   EXPECT_EQ(table.find_neighbor(NodeId{9}), nullptr);

@@ -12,15 +12,16 @@ constexpr NodeId kId{5};
 
 /// A table of `SetSize` entries per set, beside a session with every neighbour.
 template <std::size_t SetSize>
-struct TestPaths final : LinkListener {
+struct TestPaths {
   TestPaths() {
     for (std::uint32_t index = 0; index < kMaxSessionCount; ++index) add_neighbor();
   }
   void add_neighbor() {
     neighbors.start_session(neighbors.add_neighbor(NodeId{++last_id}, {}), {}, 20, {});
+    dispatch_events();
   }
-  void handle_link_change(Neighbor& neighbor, LinkState /*previous_state*/) override {
-    paths.handle_link_change(neighbor);
+  void dispatch_events() {
+    while (const auto event = neighbors.pop_event()) paths.handle_link_change(*event);
   }
   void learn_path(NodeId id, unsigned serial, NeighborIndex index) {
     paths.learn_path(id, static_cast<std::uint8_t>(serial), neighbors[index]);
@@ -32,7 +33,7 @@ struct TestPaths final : LinkListener {
   }
 
   std::uint32_t last_id = 0;
-  NeighborTable neighbors{*this};
+  NeighborTable neighbors;
   std::array<ReversePaths::Entry, SetSize * ReversePaths::kSetCount> entries{};
   ReversePaths paths{neighbors, entries};
 };
@@ -117,6 +118,7 @@ RC_GTEST_PROP(ReversePaths, SetMatchesALeastRecentlyUsedList, (std::uint64_t see
     if (model.size() > kSetSize) model.erase(model.begin());
     if (random.draw_below(20) == 0) {
       table.neighbors.remove_neighbor(table.neighbors[neighbor]);
+      table.dispatch_events();
       table.add_neighbor();  // Takes the same index.
       std::erase_if(model, [&](const Path& path) { return path.second == neighbor; });
     }

@@ -7,11 +7,12 @@ namespace fieldmesh::test {
 ScriptedDevice::ScriptedDevice(TestMesh& test_mesh, NodeId node_id)
     : TestDevice(test_mesh, node_id),
       environment_(get_platform(), identity, mesh.settings, *this),
-      links_(environment_, *this, *this),
-      handshake_(environment_, links_.neighbors, links_.duty_cycle, links_.transmitter),
+      links_(environment_, *this),
+      handshake_(environment_, links_),
       initial_state_(RevocationLog(flash, mesh.crypto, identity.root_key, *this).get_state()) {
   links_.keys.current.push_back(
       bind_key(mesh.crypto, Epoch{0}, initial_state_.digest, identity.initial_epoch_key));
+  links_.scheduler.add_source(handshake_, TrafficClass::kControl);
 }
 
 void ScriptedDevice::request_session(NodeId peer_id) {
@@ -39,8 +40,10 @@ void ScriptedDevice::send_offer(NodeDevice& receiver, ByteView order) {
 void ScriptedDevice::handle_frame(const ReceivedFrame& received) {
   const auto frame = parse_frame(received.bytes);
   if (!frame) return;
-  if (is_handshake(frame->header.type))
-    return handshake_.handle_frame(*frame, received.snr_db, received.received_at);
+  if (is_handshake(frame->header.type)) {
+    handshake_.handle_frame(*frame, received.snr_db, received.received_at);
+    return handle_link_events();
+  }
   Neighbor* sender = find_session(frame->header.source);
   const bool is_packet = frame->header.type == FrameType::kPacket;
   if (sender == nullptr || (!is_packet && frame->header.type != FrameType::kStatus)) return;
@@ -57,19 +60,19 @@ void ScriptedDevice::handle_transmit_result(const TransmitResult& result) {
 }
 
 Instant ScriptedDevice::run_timers() {
-  if (!links_.transmitter.is_idle()) return kNever;
-  is_sending_handshake_ = handshake_.get_transmit_deadline() <= get_time();
-  if (is_sending_handshake_) {
-    handshake_.transmit_next(get_time());
-  } else if (!querying_neighbors_.empty()) {
+  if (!links_.scheduler.is_idle()) return kNever;
+  const Instant deadline = links_.scheduler.start_next_transmission(Readiness::kReconciled);
+  is_sending_handshake_ = !links_.scheduler.is_idle();
+  if (!is_sending_handshake_ && !querying_neighbors_.empty())
     transmit_status(links_.neighbors[*querying_neighbors_.begin()]);
-  }
-  return handshake_.get_transmit_deadline();
+  return deadline;
 }
 
-void ScriptedDevice::handle_link_change(Neighbor& neighbor, LinkState previous_state) {
-  if (previous_state == LinkState::kUnauthenticated) ++started_session_count;
-  querying_neighbors_.erase(neighbor.index);
+void ScriptedDevice::handle_link_events() {
+  while (const auto event = links_.neighbors.pop_event()) {
+    if (event->has_session()) ++started_session_count;
+    querying_neighbors_.erase(event->index);
+  }
 }
 
 void ScriptedDevice::transmit_status(Neighbor& neighbor) {

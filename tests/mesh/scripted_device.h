@@ -10,7 +10,7 @@ namespace fieldmesh::test {
 
 /// A neighbour with real keys. It runs the handshake and answers status queries at epoch 0; the
 /// test builds every other frame.
-class ScriptedDevice final : public TestDevice, private Observer, private LinkListener {
+class ScriptedDevice final : public TestDevice, private Observer {
  public:
   ScriptedDevice(TestMesh& test_mesh, NodeId node_id);
 
@@ -18,6 +18,7 @@ class ScriptedDevice final : public TestDevice, private Observer, private LinkLi
   Neighbor* find_neighbor(NodeId peer_id) { return links_.neighbors.find_neighbor(peer_id); }
   Neighbor* find_session(NodeId peer_id) { return links_.neighbors.find_session(peer_id); }
   Environment& get_environment() { return environment_; }
+  Links& get_links() { return links_; }
   Transmitter& get_transmitter() { return links_.transmitter; }
   DutyCycle& get_duty_cycle() { return links_.duty_cycle; }
   const EpochKey& get_initial_key() const { return links_.keys.get_adopted_key(); }
@@ -38,7 +39,7 @@ class ScriptedDevice final : public TestDevice, private Observer, private LinkLi
   void handle_frame(const ReceivedFrame& received) override;
   void handle_transmit_result(const TransmitResult& result) override;
   Instant run_timers() override;
-  void handle_link_change(Neighbor& neighbor, LinkState previous_state) override;
+  void handle_link_events();
   void transmit_status(Neighbor& neighbor);
 
   Environment environment_;

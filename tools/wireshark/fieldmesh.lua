@@ -89,7 +89,7 @@ local function read_beacon(reader)
   reader:read_field("epoch", 4)
   reader:read_field("session_count", 1)
   reader:read_field("load", 1)
-  reader:read_field("crowd_level", 1)
+  reader:read_field("density", 1)
   reader:read_field("neighbor_filter", 24)
   local adverts = {}
   while reader:get_remaining_size() > TAG_BYTES do
@@ -249,7 +249,7 @@ define_field("bytes", "certificate.public_key", "Public key")
 define_field("uint8", "demand", "Demand")
 define_field("uint16", "phase", "Phase")
 define_field("bytes", "session_name", "Session name")
-define_field("uint8", "crowd_level", "Crowd level")
+define_field("uint8", "density", "Crowd level")
 define_field("uint8", "session_count", "Session count")
 protocol.fields = fields
 

@@ -21,32 +21,32 @@ constexpr std::uint32_t kMaxCheapPreviewIdCount = 256;
 }  // namespace
 
 KeySpreader::KeySpreader(Environment& environment, Links& links, EpochKeeper& keeper,
-                         NeighborMonitor& monitor, LinkProber& prober,
-                         OrderBroadcaster& broadcaster)
+                         NeighborMonitor& monitor, OrderBroadcaster& broadcaster)
     : environment_(environment),
       links_(links),
       keeper_(keeper),
       monitor_(monitor),
-      prober_(prober),
       broadcaster_(broadcaster) {}
 
 void KeySpreader::handle_offer(const Frame& frame) {
   const auto offer = parse_key_offer(frame);
   if (!offer) return environment_.count_drop(DropReason::kMalformed);
-  const Neighbor* sender = links_.neighbors.find_session(frame.header.source);
+  Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   if (sender != nullptr && !has_key(offer->commitment)) {
     // Checking the order at hand may remove `sender`.
     verify_order();
     if (!sender->has_session()) return;
-    if (!accept_offer(*sender, *offer) &&
-        (is_preferable(*offer) || monitor_.admit_replayable_hint(*sender))) {
-      broadcaster_.handle_unusable_offer(*sender);
-      monitor_.handle_hint(*sender);
-      if (is_preferable(*offer)) prober_.add_key_holder(*sender, offer->epoch);
-      await_own_wrap();
+    if (!accept_offer(*sender, *offer)) {
+      monitor_.report_evidence(
+          *sender, is_preferable(*offer) ? Evidence::kNewerState : Evidence::kInconsistency);
+      if (is_preferable(*offer)) {
+        broadcaster_.handle_unusable_offer(*sender);
+        monitor_.require_link({sender->id, sender->quality.get_signal()}, offer->epoch);
+        await_own_wrap();
+      }
     }
   }
-  if (sender == nullptr && !unverified_) monitor_.handle_epoch_hint(offer->epoch);
+  if (sender == nullptr && !unverified_) monitor_.report_epoch(offer->epoch);
   if (offer->wakes_neighbors) record_announcement();
   // Tracking another key would reset round_count, and the node would offer its own without end.
   const bool is_spreading = unverified_ || offer_at_ != kNever || repair_at_ != kNever;
@@ -63,7 +63,7 @@ void KeySpreader::await_own_wrap() {
 }
 
 void KeySpreader::record_announcement() {
-  if (!environment_.crowd.is_crowded()) return;
+  if (!links_.scheduler.is_dense()) return;
   const Instant now = environment_.get_time();
   if (now >= crowd_awake_until_) crowd_awake_until_ = now + 2 * environment_.get_reply_timeout();
   await_own_wrap();
@@ -193,7 +193,7 @@ void KeySpreader::schedule_offer() {
     // A later round waits until the neighbours' own offers have been overheard.
     offer_at_ =
         now + 4 * contention_time + environment_.draw_delay({}, environment_.get_hop_time());
-  } else if (environment_.crowd.is_crowded()) {
+  } else if (links_.scheduler.is_dense()) {
     offer_at_ = now + environment_.draw_delay({}, contention_time);
   } else {
     // The nodes at the front go first.
@@ -240,12 +240,12 @@ NeighborSet KeySpreader::find_unserved(unsigned wrap_count_limit) const {
 bool KeySpreader::should_wake_neighbors() {
   if (!environment_.is_low_power()) return false;
   const std::size_t asleep_count = (find_unserved(1) - coverage_.awake).size();
-  if (asleep_count > 1 && !environment_.crowd.is_crowded()) return true;
+  if (asleep_count > 1 && !links_.scheduler.is_dense()) return true;
   // Concurrent announcements jam each other, so only a few of the other nodes send one: mostly
   // those with many sleeping neighbours, and more of them in each round.
   return asleep_count > 0 &&
          environment_.draw_index(links_.neighbors.get_sessions().size() +
-                                 std::size_t{2} * environment_.crowd.get_excess()) <
+                                 std::size_t{2} * (links_.scheduler.is_dense() ? 48 : 0)) <
              2 * asleep_count << (2 * coverage_.round_count);
 }
 
@@ -310,7 +310,7 @@ void KeySpreader::repair_coverage(Instant now) {
       monitor_.schedule_status(index);
     }
   }
-  if (environment_.is_low_power() && !environment_.crowd.is_crowded()) schedule_late_offer(now);
+  if (environment_.is_low_power() && !links_.scheduler.is_dense()) schedule_late_offer(now);
 }
 
 void KeySpreader::schedule_late_offer(Instant now) {

@@ -9,15 +9,15 @@
 #pragma once
 
 #include "core/epoch/key_offer.h"
-#include "core/epoch/link_prober.h"
 #include "core/epoch/order_broadcaster.h"
+#include "core/link/neighbor_monitor.h"
 
 namespace fieldmesh {
 
 class KeySpreader final : public FrameSource {
  public:
   KeySpreader(Environment& environment, Links& links, EpochKeeper& keeper, NeighborMonitor& monitor,
-              LinkProber& prober, OrderBroadcaster& broadcaster);
+              OrderBroadcaster& broadcaster);
 
   /// The caller has checked that the source is not revoked.
   void handle_offer(const Frame& frame);
@@ -77,7 +77,6 @@ class KeySpreader final : public FrameSource {
   Links& links_;
   EpochKeeper& keeper_;
   NeighborMonitor& monitor_;
-  LinkProber& prober_;
   OrderBroadcaster& broadcaster_;
   RateLimiter<kWakeRate> wake_budget_;
   RateLimiter<kHintRate> preview_budget_;

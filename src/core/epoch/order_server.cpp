@@ -5,11 +5,7 @@ namespace fieldmesh {
 void OrderServer::handle_request(const AuthenticatedFrame& frame) {
   const auto request = parse_order_request(frame.payload);
   if (!request) return environment_.count_drop(DropReason::kMalformed);
-  if (!frame.sender.is_alive()) {
-    // The request follows a status that this node sent on a silent link, so the link works again.
-    frame.sender.quality.clear_failures();
-    links_.neighbors.set_state(frame.sender, LinkState::kMismatched);
-  }
+  monitor_.report_evidence(frame.sender, Evidence::kRequest);
   requests_[frame.sender.index] = *request;
   pending_.insert(frame.sender.index);
   due_.insert(frame.sender.index);

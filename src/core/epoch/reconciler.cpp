@@ -75,19 +75,19 @@ bool Reconciler::receive_key(Neighbor& sender, const StatusMessage& status) {
   return true;
 }
 
-void Reconciler::handle_link_change(const Neighbor& neighbor, LinkState previous_state) {
-  const NeighborIndex index = neighbor.index;
-  if (!neighbor.is_alive()) ahead_.erase(index);
+void Reconciler::handle_link_change(const LinkEvent& event) {
+  const NeighborIndex index = event.index;
+  if (!event.is_alive()) ahead_.erase(index);
   // A neighbour that has caught up with this node may show it by traffic instead of a status.
-  if (neighbor.state == LinkState::kReady &&
-      neighbor.session.highest_epoch == keeper_.get_state().epoch) {
+  if (event.state == LinkState::kReady &&
+      links_.neighbors[index].session.highest_epoch == keeper_.get_state().epoch) {
     same_state_.insert(index);
   }
-  if (!neighbor.has_session()) {
+  if (!event.has_session()) {
     same_state_.erase(index);
     behind_.erase(index);
-  } else if (previous_state == LinkState::kUnauthenticated) {
-    received_snr_db_[index] = neighbor.quality.get_signal();
+  } else if (event.previous_state == LinkState::kUnauthenticated) {
+    received_snr_db_[index] = links_.neighbors[index].quality.get_signal();
   }
 }
 

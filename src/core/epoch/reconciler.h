@@ -16,7 +16,7 @@ class Reconciler final : public StatusExchange {
   bool is_reconciled() const { return is_reconciled_; }
 
   void handle_status(const AuthenticatedFrame& frame, std::int8_t snr_db);
-  void handle_link_change(const Neighbor& neighbor, LinkState previous_state);
+  void handle_link_change(const LinkEvent& event);
   void handle_state_change();
 
   Instant run_timers(Instant now);

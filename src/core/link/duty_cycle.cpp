@@ -20,8 +20,11 @@ constexpr unsigned kMaxAwakeFailureCount = 3;
 
 }  // namespace
 
-DutyCycle::DutyCycle(Environment& environment, Radio& radio)
-    : environment_(environment), radio_(radio), listen_settings_{.address = environment.own_id} {
+DutyCycle::DutyCycle(Environment& environment, Radio& radio, const TransmitScheduler& scheduler)
+    : environment_(environment),
+      radio_(radio),
+      scheduler_(scheduler),
+      listen_settings_{.address = environment.own_id} {
   if (environment.is_low_power() && !environment.identity.is_pump()) {
     const Duration interval = environment.get_sample_interval();
     listen_settings_.continuous_until = environment.get_time() + kBootAwakeTime;
@@ -110,7 +113,7 @@ void DutyCycle::aim_at_sample(std::optional<Instant> sampled_at, Duration interv
 
   const RadioProfile& profile = environment_.settings.profile;
   Duration guard = (environment_.get_time() + interval - *sampled_at) / kDriftDivisor;
-  if (environment_.channel.is_congested() && failure_count % 4 != 2) {
+  if (scheduler_.is_congested() && failure_count % 4 != 2) {
     // Long series of calls collide with each other, so most attempts allow only for typical drift.
     guard /= 3;
   } else {

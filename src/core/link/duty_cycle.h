@@ -2,8 +2,7 @@
 // of the wake-up strobes that reach them.
 #pragma once
 
-#include "core/environment.h"
-#include "core/link/neighbor_table.h"
+#include "core/link/transmit_scheduler.h"
 
 namespace fieldmesh {
 
@@ -16,7 +15,7 @@ enum class Audience : std::uint8_t {
 
 class DutyCycle {
  public:
-  DutyCycle(Environment& environment, Radio& radio);
+  DutyCycle(Environment& environment, Radio& radio, const TransmitScheduler& scheduler);
 
   /// Set the start and the duration of the strobe in `request`.
   void aim_unicast(const Neighbor& neighbor, TransmitRequest& request);
@@ -62,6 +61,7 @@ class DutyCycle {
 
   Environment& environment_;
   Radio& radio_;
+  const TransmitScheduler& scheduler_;
   ListenSettings listen_settings_;
   bool is_callee_assumed_awake_ = false;
   std::uint8_t advertised_load_ = 0;

@@ -33,17 +33,9 @@ bool is_pump(ByteView certificate_bytes) {
 
 }  // namespace
 
-Handshake::Handshake(Environment& environment, NeighborTable& neighbors, DutyCycle& duty_cycle,
-                     Transmitter& transmitter)
-    : schedule_(environment),
-      environment_(environment),
-      neighbors_(neighbors),
-      duty_cycle_(duty_cycle),
-      transmitter_(transmitter) {}
-
 void Handshake::request_session(NodeId id, std::int8_t snr_db, LinkDemand demand,
                                 std::optional<Instant> sampled_at) {
-  if (!is_worthwhile(snr_db, demand) || !has_capacity(id, demand)) return;
+  if (!meets_snr_threshold(snr_db, demand) || !has_capacity(id, demand)) return;
   const Neighbor* existing = neighbors_.find_neighbor(id);
   if (existing != nullptr && (schedule_.is_scheduled(existing->index) ||
                               (demand == LinkDemand::kOptional &&
@@ -53,18 +45,19 @@ void Handshake::request_session(NodeId id, std::int8_t snr_db, LinkDemand demand
   // Hellos are spaced, because the link that one brings often makes the next unnecessary.
   const Instant now = environment_.get_time();
   Instant& next_hello_at = get_budget(snr_db).next_hello_at;
-  const std::size_t max_pending_count = environment_.crowd.is_crowded() ? 1 : kMaxPendingHelloCount;
+  const std::size_t max_pending_count = links_.scheduler.is_dense() ? 1 : kMaxPendingHelloCount;
   if (schedule_.get_scheduled_count() >= max_pending_count || now < next_hello_at ||
       now - last_hello_at_ < throttle_.get_interval()) {
     return;
   }
   last_hello_at_ = now;
-  std::uint8_t& futile_count = futile_hello_counts_[get_signal_class(snr_db)];
-  const bool is_probable_replay = snr_db >= kGoodSnrDb && futile_count >= kMaxTrustedHelloCount;
-  next_hello_at = now + compute_backoff(environment_.get_contention_time(),
-                                        std::max<unsigned>(futile_count, unanswered_hello_count_++),
-                                        kMaxHelloInterval);
-  if (snr_db >= kGoodSnrDb && futile_count < UINT8_MAX) ++futile_count;
+  std::uint8_t& unanswered_count = unanswered_hello_counts_[get_signal_class(snr_db)];
+  const bool is_probable_replay = snr_db >= kGoodSnrDb && unanswered_count >= kMaxTrustedHelloCount;
+  next_hello_at =
+      now + compute_backoff(environment_.get_contention_time(),
+                            std::max<unsigned>(unanswered_count, unanswered_hello_count_++),
+                            kMaxHelloInterval);
+  if (snr_db >= kGoodSnrDb && unanswered_count < UINT8_MAX) ++unanswered_count;
   const Neighbor& neighbor = find_or_add_neighbor(id);
   peers_[neighbor.index].demand = demand;
   peers_[neighbor.index].is_probable_replay = is_probable_replay;
@@ -141,7 +134,7 @@ void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db, Instant rec
   peers_[neighbor.index].static_secret = static_secret;
   peers_[neighbor.index].pending_nonce = peer_nonce;
   peers_[neighbor.index].needs_weak_link = demand != LinkDemand::kOptional && snr_db < kRobustSnrDb;
-  peers_[neighbor.index].sampled_at = duty_cycle_.decode_phase(phase_offset, received_at);
+  peers_[neighbor.index].sampled_at = links_.duty_cycle.decode_phase(phase_offset, received_at);
   peers_[neighbor.index].reserved_until = received_at + 4 * environment_.get_reply_timeout();
   schedule_frame(neighbor, FrameType::kHelloReply);
 }
@@ -176,15 +169,15 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   peer.needs_weak_link = peer.demand != LinkDemand::kOptional && snr_db < kRobustSnrDb;
   environment_.entropy.fill_random(peer.own_nonce);
   get_budget(snr_db).steps.refund_tokens(1);
-  unanswered_hello_count_ = futile_hello_counts_[get_signal_class(snr_db)] = 0;
+  unanswered_hello_count_ = unanswered_hello_counts_[get_signal_class(snr_db)] = 0;
   throttle_.record_session();
   weak_reply_budget_ = {};
   schedule_.cancel_timer(neighbor->index);
   if (is_reply) schedule_frame(*neighbor, FrameType::kHelloConfirm);
   if (peer.sampled_at) neighbor->sampled_at = peer.sampled_at;
-  if (environment_.channel.is_congested()) {
-    duty_cycle_.stay_awake_for_exchange();
-    duty_cycle_.record_exchange(*neighbor);
+  if (links_.scheduler.is_congested()) {
+    links_.duty_cycle.stay_awake_for_exchange();
+    links_.duty_cycle.record_exchange(*neighbor);
   }
   neighbors_.start_session(*neighbor, session, snr_db, environment_.get_time());
 }
@@ -193,10 +186,7 @@ void Handshake::transmit_next(Instant now) {
   const Neighbor& neighbor = neighbors_[schedule_.pop_earliest()];
   Peer& peer = peers_[neighbor.index];
   if (neighbor.id == kNoNode) return;
-  if (peer.pending_type == FrameType::kHello) {
-    if (!has_capacity(neighbor.id, peer.demand) || !schedule_.admit_request(neighbor, now)) return;
-    return send_hello(neighbor, peer.sampled_at, CallSeries::kShort);
-  }
+  if (peer.pending_type == FrameType::kHello) return schedule_.defer_attempt(neighbor.index);
 
   Crypto& crypto = environment_.crypto;
   FrameBuffer frame =
@@ -222,6 +212,13 @@ void Handshake::transmit_next(Instant now) {
              peer.is_weak_answer() ? CallSeries::kLong : CallSeries::kShort);
 }
 
+void Handshake::transmit_background_frame(Instant /*now*/) {
+  const Neighbor& neighbor = neighbors_[schedule_.pop_deferred(neighbors_)];
+  const Peer& peer = peers_[neighbor.index];
+  if (neighbor.id != kNoNode && has_capacity(neighbor.id, peer.demand))
+    send_hello(neighbor, peer.sampled_at, CallSeries::kShort);
+}
+
 void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> call_at,
                            CallSeries series) {
   Peer& peer = peers_[neighbor.index];
@@ -232,7 +229,7 @@ void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> call
       .write_bytes(peer.own_nonce)
       .write_bytes(encode_certificate(environment_.identity.certificate))
       .write_u8(to_underlying(peer.demand))
-      .write_u16(duty_cycle_.encode_own_phase(peer.sampled_at))
+      .write_u16(links_.duty_cycle.encode_own_phase(peer.sampled_at))
       .write_bytes(compute_session_name(neighbor));
   send_frame(neighbor, frame, call_at, series);
 }
@@ -240,8 +237,8 @@ void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> call
 void Handshake::send_frame(const Neighbor& neighbor, const FrameBuffer& frame,
                            std::optional<Instant> sampled_at, CallSeries series) {
   // A busy carrier delays a hello, which falsifies the phase in it. So both ends stay awake.
-  if (environment_.channel.is_congested()) duty_cycle_.stay_awake_for_exchange();
-  transmitter_.send_handshake(neighbor, frame, sampled_at, series);
+  if (links_.scheduler.is_congested()) links_.duty_cycle.stay_awake_for_exchange();
+  links_.transmitter.send_handshake(neighbor, frame, sampled_at, series);
 }
 
 void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
@@ -267,7 +264,7 @@ void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
 }
 
 bool Handshake::is_contended_answer(const Peer& peer) const {
-  return peer.pending_type != FrameType::kHello && environment_.channel.is_congested();
+  return peer.pending_type != FrameType::kHello && links_.scheduler.is_congested();
 }
 
 unsigned Handshake::get_attempt_limit(const Peer& peer) const {
@@ -279,11 +276,11 @@ unsigned Handshake::get_attempt_limit(const Peer& peer) const {
   if (peer.pending_type == FrameType::kHelloConfirm) return factor * kMaxAttemptCount;
   if (peer.pending_type == FrameType::kHelloReply) return factor * kMaxUnprovenAttemptCount;
   // In a crowd, the next beacon comes sooner than a retry, and from a link that may be better.
-  if (environment_.crowd.is_crowded() || peer.is_probable_replay) return 1;
+  if (links_.scheduler.is_dense() || peer.is_probable_replay) return 1;
   return peer.demand == LinkDemand::kRequired ? kMaxAttemptCount : kMaxUnprovenAttemptCount;
 }
 
-bool Handshake::is_worthwhile(std::int8_t snr_db, LinkDemand demand) const {
+bool Handshake::meets_snr_threshold(std::int8_t snr_db, LinkDemand demand) const {
   if (snr_db >= kGoodSnrDb) return true;
   if (snr_db < kMinSnrDb || environment_.get_time() < Instant{kWeakLinkDelay}) return false;
   return demand != LinkDemand::kOptional ||

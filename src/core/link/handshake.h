@@ -10,8 +10,8 @@
 
 #include "core/link/hello_throttle.h"
 #include "core/link/link_keys.h"
+#include "core/link/links.h"
 #include "core/link/neighbor_schedule.h"
-#include "core/link/transmitter.h"
 
 namespace fieldmesh {
 
@@ -23,8 +23,11 @@ enum class LinkDemand : std::uint8_t {
 
 class Handshake final : public FrameSource {
  public:
-  Handshake(Environment& environment, NeighborTable& neighbors, DutyCycle& duty_cycle,
-            Transmitter& transmitter);
+  Handshake(Environment& environment, Links& links)
+      : schedule_(environment),
+        environment_(environment),
+        links_(links),
+        neighbors_(links.neighbors) {}
 
   /// Starts a handshake with a node that was heard without a session, if the link is worth it.
   void request_session(NodeId id, std::int8_t snr_db, LinkDemand demand,
@@ -42,6 +45,8 @@ class Handshake final : public FrameSource {
 
   Instant get_transmit_deadline() const override { return schedule_.get_deadline(); }
   void transmit_next(Instant now) override;
+  bool has_background_frame() const override { return schedule_.has_deferred(); }
+  void transmit_background_frame(Instant now) override;
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
@@ -79,7 +84,7 @@ class Handshake final : public FrameSource {
   /// Such a frame is retried sooner and more often, because a new handshake would cost more.
   bool is_contended_answer(const Peer& peer) const;
   unsigned get_attempt_limit(const Peer& peer) const;
-  bool is_worthwhile(std::int8_t snr_db, LinkDemand demand) const;
+  bool meets_snr_threshold(std::int8_t snr_db, LinkDemand demand) const;
   bool has_capacity(NodeId id, LinkDemand demand) const;
   Tag compute_session_name(const Neighbor& neighbor) const;
   bool consume_budget(const Neighbor* sender, std::int8_t snr_db);
@@ -93,14 +98,13 @@ class Handshake final : public FrameSource {
 
   NeighborSchedule schedule_;
   Environment& environment_;
+  Links& links_;
   NeighborTable& neighbors_;
-  DutyCycle& duty_cycle_;
-  Transmitter& transmitter_;
   /// A first contact cannot be authenticated cheaply. Budgets are separate per signal strength,
   /// so a flood from one transmitter does not use up those of most honest nodes.
   std::array<Budget, kSignalClassCount> budgets_{};
   /// Hellos since the last session at that strength. Weak links, which lose most, are not counted.
-  std::array<std::uint8_t, kSignalClassCount> futile_hello_counts_{};
+  std::array<std::uint8_t, kSignalClassCount> unanswered_hello_counts_{};
   RateLimiter<kWeakReplyRate> weak_reply_budget_;
   Instant last_hello_at_{};
   HelloThrottle throttle_;

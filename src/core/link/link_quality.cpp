@@ -4,7 +4,7 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kSuspectFailureCount = 8;
-/// By Corroboration. Loss bursts cover two links for 0.4 s as rarely as one link for 1 s.
+/// By FailureEvidence. Loss bursts cover two links for 0.4 s as rarely as one link for 1 s.
 constexpr std::array<Duration, 3> kSuspicionTimeouts{kLinkSuspicionTimeout, 400ms, 0ms};
 /// Bounds of the backoff, in fractions of Backoff::unit.
 constexpr int kMinRefusalEighths = 16;
@@ -44,7 +44,7 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
   if (result.acknowledged_count > 0 || is_busy) {
     failure_count_ = 0;
     is_suspect_ = false;
-    corroboration_ = Corroboration::kNone;
+    failure_evidence_ = FailureEvidence::kNone;
   }
   if (result.acknowledged_count > 0) {
     refusal_count_ -= std::min(refusal_count_, kRefusalsPerBurst);
@@ -71,15 +71,15 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
   }
 }
 
-void LinkQuality::corroborate_failures(Corroboration corroboration, Instant now) {
+void LinkQuality::record_failure_evidence(FailureEvidence evidence, Instant now) {
   if (failure_count_ == 0) return;
-  corroboration_ = std::max(corroboration_, corroboration);
+  failure_evidence_ = std::max(failure_evidence_, evidence);
   update_suspicion(now);
 }
 
 void LinkQuality::update_suspicion(Instant now) {
   is_suspect_ = failure_count_ >= kSuspectFailureCount &&
-                now - first_failure_at_ >= kSuspicionTimeouts[to_underlying(corroboration_)];
+                now - first_failure_at_ >= kSuspicionTimeouts[to_underlying(failure_evidence_)];
 }
 
 void LinkQuality::record_reception() {

@@ -19,7 +19,7 @@ struct Backoff {
 
 /// Evidence that another node cannot reach a neighbour either. It shortens the time for which the
 /// link's current failures must last before it is suspect.
-enum class Corroboration : std::uint8_t {
+enum class FailureEvidence : std::uint8_t {
   kNone,
   kDetour,        // A detour to the neighbour has failed on a second link.
   kRouteRequest,  // Another node has lost its route, after a timeout of its own.
@@ -48,7 +48,7 @@ class LinkQuality {
   /// link but keep it as their last resort, because a retraction disturbs every node behind it.
   bool is_suspect() const { return is_suspect_; }
   /// Has no effect unless the last transmission has failed.
-  void corroborate_failures(Corroboration corroboration, Instant now);
+  void record_failure_evidence(FailureEvidence evidence, Instant now);
   /// A stalled neighbour answers but does not adopt the key, as with a full disk.
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   /// True if get_cost() includes the penalty of a suspect or stalled link.
@@ -79,7 +79,7 @@ class LinkQuality {
   std::uint8_t refusal_count_ = 0;
   std::int8_t snr_db_ = 0;
   bool is_suspect_ = false;
-  Corroboration corroboration_ = Corroboration::kNone;
+  FailureEvidence failure_evidence_ = FailureEvidence::kNone;
   bool is_stalled_ = false;
 };
 

@@ -6,12 +6,12 @@ namespace fieldmesh {
 
 /// The link layer, as the epoch and routing layers use it.
 struct Links {
-  Links(Environment& environment, Radio& radio, LinkListener& listener)
+  Links(Environment& environment, Radio& radio)
       : boot_id(Reader(environment.entropy.generate_array<Bytes<4>>()).read_u32()),
         cipher(environment, keys),
-        duty_cycle(environment, radio),
-        transmitter(environment, radio, duty_cycle, neighbors),
-        neighbors(listener) {}
+        scheduler(environment),
+        duty_cycle(environment, radio, scheduler),
+        transmitter(environment, radio, scheduler, duty_cycle, neighbors) {}
 
   /// Seals and sends one control frame.
   void send_frame(Neighbor& neighbor, FrameType type, ByteView payload) {
@@ -24,6 +24,7 @@ struct Links {
   LoadMeter load;
   KeyRing keys;
   LinkCipher cipher;
+  TransmitScheduler scheduler;
   DutyCycle duty_cycle;
   Transmitter transmitter;
   NeighborTable neighbors;

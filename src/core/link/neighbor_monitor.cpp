@@ -1,87 +1,88 @@
 #include "core/link/neighbor_monitor.h"
 
+#include <utility>
+
 namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxAttemptCount = 6;
 /// Up to this many consecutive link failures, a status is repeated with the link's own backoff.
 constexpr unsigned kPromptRetryCount = 16;
-constexpr int kHintRequestIntervals = 4;
-constexpr Duration kLivenessCheckInterval = kBeaconInterval / 2;
-/// A link that carries nothing is not worth a query.
-constexpr Duration kUnusedSilenceTimeout = 3 * kSilenceTimeout;
-/// Bounds the charge that probes of a dead neighbour cost after each rotation: at most 15 mAh.
-constexpr Duration kBridgeProbePeriod = 24h;
+constexpr Duration kSweepInterval = 4s;
+/// A mismatched neighbour may be busy with a catch-up, so it has this much longer to answer.
+constexpr int kMismatchedTimeoutFactor = 4;
 /// A session is closed long before its frame counter can wrap.
 constexpr std::uint32_t kMaxSendCounter = 0xF0000000;
 
+/// A receipt or a route update comes back over the same link.
+bool expects_answer(FrameType type) {
+  return type == FrameType::kPacket || type == FrameType::kConfirmingPacket ||
+         type == FrameType::kRouteRequest;
+}
+
 }  // namespace
 
-void NeighborMonitor::handle_status(Neighbor& sender, const StatusOutcome& outcome) {
-  const NeighborIndex index = sender.index;
-  // Otherwise one lost answer would end the link, or put it behind all others on a busy channel.
-  if (!outcome.is_ready || !sender.is_alive()) sender.quality.clear_failures();
-  hinted_.erase(index);
-  // During a catch-up, queries would only compete with it. The end that is behind reports its key.
-  if (outcome.is_ready || outcome.is_catching_up) {
-    queried_.erase(index);
-    schedule_.cancel_timer(index);
+void NeighborMonitor::report_evidence(Neighbor& neighbor, Evidence evidence) {
+  if (!neighbor.has_session()) return;
+  switch (evidence) {
+    case Evidence::kTraffic:
+      if (!neighbor.is_alive() || neighbor.session.highest_epoch == statuses_.get_epoch())
+        links_.neighbors.set_state(neighbor, LinkState::kReady);
+      return;
+    case Evidence::kRequest:
+      if (neighbor.is_alive()) return;
+      neighbor.quality.clear_failures();
+      return links_.neighbors.set_state(neighbor, LinkState::kMismatched);
+    case Evidence::kBeacon:
+    case Evidence::kOmission:
+      return record_beacon(neighbor, evidence == Evidence::kBeacon);
+    case Evidence::kUnconfirmed:
+      return links_.neighbors.set_state(neighbor, LinkState::kSilent);
+    case Evidence::kDetourFailure:
+      return record_failure_evidence(neighbor, FailureEvidence::kDetour);
+    case Evidence::kRouteRequest:
+      return record_failure_evidence(neighbor, FailureEvidence::kRouteRequest);
+    case Evidence::kRestart:
+      // Until the new handshake, the adverts from before a restart could close a loop.
+      if (environment_.get_time() - neighbor.heard_at > 2 * kBeaconInterval)
+        links_.neighbors.set_state(neighbor, LinkState::kSilent);
+      return record_hint(neighbor);
+    case Evidence::kNewerState:
+      return record_hint(neighbor);
+    case Evidence::kInconsistency:
+      if (admit_replayable_hint(neighbor)) record_hint(neighbor);
+      return;
+  }
+}
+
+void NeighborMonitor::record_beacon(Neighbor& neighbor, bool is_listed) {
+  const Instant now = environment_.get_time();
+  const bool is_quiet = !links_.scheduler.is_congested();
+  if (!neighbor.is_alive()) {
+    // The link may work in one direction only, so it takes a status exchange to restore it.
+    if (is_quiet && neighbor.quality.is_probe_due(now)) record_hint(neighbor);
+    return;
+  }
+  if (is_listed) {
+    neighbor.heard_at = now;
+    neighbor.quality.record_reception();
   } else {
-    queried_.insert(index);
-    schedule_.schedule_retry(index, environment_.get_reply_timeout());
+    // It has lost this link, and its radio may acknowledge packets that it cannot open.
+    links_.neighbors.set_state(neighbor, LinkState::kMismatched);
   }
-  if (outcome.needs_status) schedule_status(index);
-  if (outcome.is_query) {
-    answering_.insert(index);
-    if (!queried_.contains(index)) schedule_status(index);
-    schedule_.lower_deadline(index, environment_.get_time());
-  }
-  links_.neighbors.set_state(sender, outcome.is_ready ? LinkState::kReady : LinkState::kMismatched);
+  if (neighbor.state == LinkState::kMismatched || (is_quiet && neighbor.quality.is_suspect()))
+    record_hint(neighbor);
 }
 
-void NeighborMonitor::handle_link_change(const Neighbor& neighbor, LinkState previous_state) {
-  const NeighborIndex index = neighbor.index;
-  if (!neighbor.has_session()) {
-    for (NeighborSet* set : {&queried_, &answering_, &hinted_}) set->erase(index);
-    schedule_.cancel_timer(index);
-  } else if (previous_state == LinkState::kUnauthenticated) {
-    // One query and its answer serve both ends, so the end with the higher id waits.
-    schedule_query(
-        index, environment_.own_id < neighbor.id ? Duration{} : environment_.get_reply_timeout());
-  } else if (!neighbor.is_alive() && previous_state == LinkState::kReady &&
-             neighbor.quality.get_failure_count() > 0 && !queried_.contains(index)) {
-    schedule_query(index, environment_.get_reply_timeout());  // It may be a long loss burst.
-  }
-}
-
-void NeighborMonitor::handle_state_change() {
-  replayable_hint_budget_ = {};
-  state_changed_at_ = environment_.get_time();
-  hint_budget_ = {};
-  epoch_hint_budget_ = {};
-}
-
-Instant NeighborMonitor::run_timers(Instant now) {
-  if (now >= hint_at_) query_hinted_neighbor(now);
-  if (now >= liveness_check_at_) {
-    check_liveness(now);
-    probe_lost_bridge(now);
-  }
-  return std::min(hint_at_, liveness_check_at_);
-}
-
-Burst NeighborMonitor::seal_statuses(Neighbor& neighbor, bool is_query) {
-  answering_.erase(neighbor.index);
-  return statuses_.seal_statuses(neighbor, is_query);
-}
-
-void NeighborMonitor::handle_hint(const Neighbor& neighbor) {
+void NeighborMonitor::record_hint(const Neighbor& neighbor) {
   if (statuses_.is_receiving_orders()) return;  // Keys differ meanwhile.
-  if (schedule_.is_scheduled(neighbor.index) && neighbor.is_alive()) return;
-  hinted_.insert(neighbor.index);
+  if (!neighbor.is_alive() && phases_[neighbor.index] == Phase::kQuery &&
+      schedule_.get_attempt_count(neighbor.index) > 1) {
+    reset_phase(neighbor.index);  // The link may have recovered during a long backoff.
+  }
   // During a rotation the key usually arrives unasked within this delay.
-  const Instant earliest = environment_.get_time() + environment_.get_reply_timeout() / 2;
-  hint_at_ = std::min(hint_at_, std::max(earliest, hint_budget_.get_available_time()));
+  raise_phase(neighbor.index, Phase::kHinted,
+              environment_.get_time() + environment_.get_reply_timeout() / 2);
 }
 
 bool NeighborMonitor::admit_replayable_hint(const Neighbor& neighbor) {
@@ -89,141 +90,258 @@ bool NeighborMonitor::admit_replayable_hint(const Neighbor& neighbor) {
   if (!links_.keys.has_key()) return true;
   if (!neighbor.is_alive()) return neighbor.quality.is_probe_due(now);
   // A neighbour that really has another key or session soon stops being heard.
-  const Duration beacon_interval = kBeaconInterval + environment_.crowd.get_beacon_delay();
-  if (neighbor.state != LinkState::kReady || now - neighbor.heard_at > beacon_interval * 3 / 2) {
+  const Duration beacon_interval = kBeaconInterval + links_.scheduler.get_beacon_delay();
+  if (neighbor.state != LinkState::kReady || now - neighbor.heard_at > beacon_interval * 3 / 2)
     return true;
-  }
-  return !environment_.channel.is_congested() && replayable_hint_budget_.try_consume_token(now);
+  return !links_.scheduler.is_congested() && replayable_hint_budget_.try_consume_token(now);
 }
 
-void NeighborMonitor::handle_epoch_hint(Epoch epoch) {
-  if (epoch <= statuses_.get_epoch() || !hinted_.empty() || statuses_.is_fetching_orders()) return;
-  // Random, with a bias to good links, so that one neighbour cannot absorb every hint.
-  const auto index =
-      (links_.neighbors.get_sessions() - queried_).find_minimum([this](NeighborIndex candidate) {
-        const Neighbor& neighbor = links_.neighbors[candidate];
-        return std::pair(!neighbor.is_alive(),
-                         environment_.draw_index(neighbor.quality.get_cost()));
-      });
-  if (index && epoch_hint_budget_.try_consume_token(environment_.get_time())) {
-    handle_hint(links_.neighbors[*index]);
+void NeighborMonitor::report_epoch(Epoch epoch) {
+  if (epoch <= statuses_.get_epoch() || statuses_.is_fetching_orders() ||
+      std::ranges::count(phases_, Phase::kHinted) > 0) {
+    return;
   }
+  // Random, with a bias to good links, so that one neighbour cannot absorb every hint.
+  const auto index = links_.neighbors.get_sessions().find_minimum([this](NeighborIndex candidate) {
+    const Neighbor& neighbor = links_.neighbors[candidate];
+    return std::tuple(phases_[candidate] == Phase::kQuery, !neighbor.is_alive(),
+                      environment_.draw_index(neighbor.quality.get_cost()));
+  });
+  if (index && epoch_hint_budget_.try_consume_token(environment_.get_time()))
+    record_hint(links_.neighbors[*index]);
+}
+
+void NeighborMonitor::handle_status(Neighbor& sender, const StatusOutcome& outcome) {
+  const NeighborIndex index = sender.index;
+  // Otherwise one lost answer would end the link, or put it behind all others on a busy channel.
+  if (!outcome.is_ready || !sender.is_alive()) sender.quality.clear_failures();
+  unanswered_.erase(index);
+  if (!outcome.is_catching_up) required_.erase(index);
+  // During a catch-up, queries would only compete with it. The end that is behind reports its key.
+  if (outcome.is_ready || outcome.is_catching_up) {
+    reset_phase(index);
+  } else {
+    raise_phase(index, Phase::kQuery, environment_.get_time() + environment_.get_reply_timeout());
+  }
+  if (outcome.is_query) answering_.insert(index);
+  if (outcome.is_query || outcome.needs_status) schedule_status(index);
+  links_.neighbors.set_state(sender, outcome.is_ready ? LinkState::kReady : LinkState::kMismatched);
+}
+
+void NeighborMonitor::record_transmission(Neighbor& neighbor, FrameType type) {
+  if (!neighbor.is_alive()) return;
+  const Instant now = environment_.get_time();
+  if (neighbor.quality.has_failed(now, neighbor.heard_at))
+    return links_.neighbors.set_state(neighbor, LinkState::kSilent);
+  check_suspicion(neighbor);
+  if (expects_answer(type)) {
+    raise_phase(neighbor.index, Phase::kDelay,
+                now + kReachabilityTimeout + links_.scheduler.get_beacon_delay() / 4);
+  }
+}
+
+void NeighborMonitor::record_failure_evidence(Neighbor& neighbor, FailureEvidence evidence) {
+  if (!neighbor.is_alive() || neighbor.quality.is_suspect() || links_.scheduler.is_congested())
+    return;
+  neighbor.quality.record_failure_evidence(evidence, environment_.get_time());
+  check_suspicion(neighbor);
+}
+
+void NeighborMonitor::check_suspicion(const Neighbor& neighbor) {
+  if (!neighbor.quality.is_suspect()) return suspects_.erase(neighbor.index);
+  if (suspects_.contains(neighbor.index)) return;
+  suspects_.insert(neighbor.index);
+  // Routes avoid a suspect link, so only queries can show whether it has recovered. On a
+  // congested channel they wait for a beacon that arrives after the congestion.
+  if (links_.scheduler.is_congested()) return;
+  schedule_query(neighbor.index, environment_.get_reply_timeout());
+  links_.neighbors.queue_event(neighbor, LinkEvent::Type::kSuspicion);
 }
 
 void NeighborMonitor::schedule_query(NeighborIndex index, Duration delay) {
-  queried_.insert(index);
-  schedule_.schedule_first(index, environment_.get_time() + delay);
+  const Instant deadline = environment_.get_time() + delay;
+  raise_phase(index, Phase::kQuery, deadline);
+  schedule_.schedule_first(index, deadline);
 }
 
-void NeighborMonitor::query_hinted_neighbor(Instant now) {
-  hint_at_ = kNever;
-  if (hinted_.empty()) return;
-  // Round robin, so that forged hints about some neighbours cannot starve a true one.
-  last_hinted_ = hinted_.get_successor(last_hinted_);
-  hinted_.erase(last_hinted_);
-  // One forged frame is a hint for many nodes of a crowd, so each query takes more tokens there.
-  const Duration crowd_interval = kHintRequestIntervals * environment_.crowd.get_request_interval(
-                                                              environment_.settings.profile);
-  for (auto count = 1 + crowd_interval / kHintRate.interval; count > 0; --count) {
-    hint_budget_.consume_token(now);
+void NeighborMonitor::schedule_status(NeighborIndex index) {
+  raise_phase(index, Phase::kNotify, environment_.get_time());
+  schedule_.lower_deadline(index, environment_.get_time());
+}
+
+void NeighborMonitor::raise_phase(NeighborIndex index, Phase phase, Instant deadline) {
+  if (phases_[index] >= phase) return;
+  phases_[index] = phase;
+  phase_started_at_[index] = environment_.get_time();
+  schedule_.schedule_first(index, deadline);
+}
+
+void NeighborMonitor::reset_phase(NeighborIndex index) {
+  phases_[index] = Phase::kIdle;
+  schedule_.cancel_timer(index);
+}
+
+std::optional<LinkEvent> NeighborMonitor::take_event() {
+  const auto event = links_.neighbors.pop_event();
+  if (event && event->type == LinkEvent::Type::kStateChange) handle_link_change(*event);
+  return event;
+}
+
+void NeighborMonitor::handle_link_change(const LinkEvent& event) {
+  const NeighborIndex index = event.index;
+  LinkQuality& quality = links_.neighbors[index].quality;
+  const Duration reply_timeout = environment_.get_reply_timeout();
+  mismatched_.erase(index);
+  quality.set_stalled(false);
+  if (!event.has_session()) {
+    for (NeighborSet* set : {&answering_, &suspects_, &unanswered_}) set->erase(index);
+    reset_phase(index);
+  } else if (event.previous_state == LinkState::kUnauthenticated) {
+    // One query and its answer serve both ends, so the end with the higher id waits.
+    schedule_query(index, environment_.own_id < event.id ? Duration{} : reply_timeout);
+  } else if (!event.is_alive() && event.previous_state == LinkState::kReady &&
+             quality.get_failure_count() > 0) {
+    // It may be a long loss burst.
+    raise_phase(index, Phase::kQuery, environment_.get_time() + reply_timeout);
   }
-  schedule_query(last_hinted_);
-  if (hinted_.empty()) return;
-  hint_at_ =
-      std::max(now + environment_.get_reply_timeout() / 2, hint_budget_.get_available_time());
 }
 
-void NeighborMonitor::check_liveness(Instant now) {
-  liveness_check_at_ = now + kLivenessCheckInterval;
-  const Duration timeout = environment_.crowd.is_crowded() ? kSilenceTimeout : kSilenceTimeout / 2;
+void NeighborMonitor::handle_state_change() {
+  state_changed_at_ = environment_.get_time();
+  hint_budget_ = {};
+  replayable_hint_budget_ = {};
+  epoch_hint_budget_ = {};
+  offer_budget_ = {};
+  probe_budget_ = {};
+}
+
+void NeighborMonitor::handle_key_adoption() {
+  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
+    if (links_.neighbors[index].state == LinkState::kMismatched) {
+      schedule_query(index);
+    } else if (phases_[index] == Phase::kHinted) {
+      reset_phase(index);
+    }
+  }
+}
+
+Instant NeighborMonitor::run_timers(Instant now) {
+  if (now >= sweep_at_) {
+    sweep_at_ = now + kSweepInterval;
+    sweep_links(now);
+    probe_lost_bridge(now);
+  }
+  if (now >= probe_at_) run_probe_timer(now);
+  return std::min(sweep_at_, probe_at_);
+}
+
+void NeighborMonitor::sweep_links(Instant now) {
   for (const NeighborIndex index : links_.neighbors.get_sessions()) {
     Neighbor& neighbor = links_.neighbors[index];
     if (neighbor.session.send_counter > kMaxSendCounter) {
       links_.neighbors.set_state(neighbor, LinkState::kUnauthenticated);
-    }
-    if (!neighbor.is_alive() || now - neighbor.heard_at < timeout) continue;
-    // A restarted neighbour's radio acknowledges queries, and its old adverts can close a loop.
-    const bool is_unanswered =
-        queried_.contains(index) && now - neighbor.heard_at >= timeout + kLivenessCheckInterval;
-    if (is_unanswered || now - neighbor.heard_at > kUnusedSilenceTimeout) {
+    } else if (now - neighbor.heard_at > kSilenceTimeout) {
       links_.neighbors.set_state(neighbor, LinkState::kSilent);
-    } else if (now - neighbor.used_at < kSilenceTimeout && !queried_.contains(index)) {
-      schedule_query(index);
+    } else if (mismatched_.contains(index)) {
+      neighbor.quality.set_stalled(true);
+      links_.neighbors.queue_event(neighbor, LinkEvent::Type::kStall);
+    } else if (neighbor.state == LinkState::kMismatched) {
+      mismatched_.insert(index);
     }
   }
-}
-
-void NeighborMonitor::probe_lost_bridge(Instant now) {
-  if (!state_changed_at_ || now - *state_changed_at_ > kBridgeProbePeriod) return;
-  // The links in a crowd have few common neighbours, and none of them is a bridge.
-  if (environment_.crowd.is_crowded()) return;
-  NeighborSet lost;
-  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
-    const Instant heard_at = links_.neighbors[index].heard_at;
-    if (heard_at < *state_changed_at_ && now - heard_at > 2 * kBeaconInterval) lost.insert(index);
-  }
-  NeighborSet bridges;
-  for (const NeighborIndex index : lost) {
-    const Neighbor& neighbor = links_.neighbors[index];
-    if (neighbor.quality.get_signal() >= kMinSnrDb &&
-        (links_.neighbors.find_matching(neighbor.live_neighbors) - lost).empty()) {
-      bridges.insert(index);
-    }
-  }
-  const auto index = bridges.find_minimum([this](NeighborIndex candidate) {
-    return environment_.draw_index(links_.neighbors[candidate].quality.get_cost());
-  });
-  if (index) schedule_status(*index);
 }
 
 void NeighborMonitor::transmit_next(Instant now) {
+  if (now >= offer_at_) {
+    offer_at_ = kNever;
+    return transmit_probe(links_.neighbors[offered_index_]);
+  }
   const NeighborIndex index = schedule_.pop_earliest();
   Neighbor& neighbor = links_.neighbors[index];
+  if (!neighbor.has_session()) return reset_phase(index);
+  if (phases_[index] < Phase::kNotify && !end_wait(neighbor, now)) return;
   const bool is_urgent = neighbor.state == LinkState::kMismatched &&
                          neighbor.quality.get_failure_count() < kPromptRetryCount / 2 &&
                          schedule_.get_attempt_count(index) < kMaxAttemptCount / 2;
-  if (!answering_.contains(index) && !is_urgent && !schedule_.admit_request(neighbor, now)) return;
-  if (queried_.contains(index)) {
-    const bool is_acknowledged = neighbor.quality.get_failure_count() == 0;
-    const bool is_unanswered =
-        schedule_.get_attempt_count(index) > kMaxAttemptCount &&
-        now - neighbor.heard_at >
-            (neighbor.state == LinkState::kMismatched ? 2 * kBeaconInterval : kBeaconInterval / 2);
-    if (is_unanswered) {
-      // A neighbour that acknowledges queries and never answers them has no session.
-      links_.neighbors.set_state(
-          neighbor, is_acknowledged ? LinkState::kUnauthenticated : LinkState::kSilent);
-      return queried_.erase(index);
-    }
-    if (is_acknowledged && schedule_.get_attempt_count(index) == kMaxAttemptCount / 2 &&
-        now - neighbor.heard_at > 2 * environment_.get_reply_timeout()) {
-      handshake_.check_session(neighbor);
-    }
+  if (!is_urgent && !answering_.contains(index)) return schedule_.defer_attempt(index);
+  transmit_status(neighbor, now);
+}
+
+bool NeighborMonitor::end_wait(const Neighbor& neighbor, Instant now) {
+  const NeighborIndex index = neighbor.index;
+  if (phases_[index] == Phase::kDelay && neighbor.heard_at >= phase_started_at_[index]) {
+    reset_phase(index);
+    return false;
+  }
+  if (phases_[index] == Phase::kHinted && !hint_budget_.try_consume_token(now)) {
+    // The jitter keeps forged hints about some neighbours from starving a true one.
+    schedule_.schedule_first(index, hint_budget_.get_available_time() +
+                                        environment_.draw_delay({}, environment_.get_hop_time()));
+    return false;
+  }
+  phases_[index] = Phase::kQuery;
+  phase_started_at_[index] = now;
+  return true;
+}
+
+void NeighborMonitor::transmit_background_frame(Instant now) {
+  // Probes and statuses alternate.
+  if (is_probe_due_ && (!is_sending_probe_ || !schedule_.has_deferred()))
+    return transmit_next_probe();
+  transmit_status(links_.neighbors[schedule_.pop_deferred(links_.neighbors)], now);
+}
+
+void NeighborMonitor::transmit_status(Neighbor& neighbor, Instant now) {
+  const NeighborIndex index = neighbor.index;
+  if (phases_[index] == Phase::kNotify) {
+    reset_phase(index);
+  } else if (check_answers(neighbor, now)) {
     schedule_.schedule_retry(index, environment_.get_reply_timeout());
+  } else {
+    return reset_phase(index);
   }
   // An answer is never a query, or two mismatched nodes would exchange them without a pause.
-  links_.transmitter.send_unicast(
-      neighbor, seal_statuses(neighbor, queried_.contains(index) && !answering_.contains(index)));
+  const bool is_query = phases_[index] == Phase::kQuery && !answering_.contains(index);
+  answering_.erase(index);
+  is_sending_probe_ = false;
+  links_.transmitter.send_unicast(neighbor, statuses_.seal_statuses(neighbor, is_query));
+}
+
+bool NeighborMonitor::check_answers(Neighbor& neighbor, Instant now) {
+  const unsigned attempt_count = schedule_.get_attempt_count(neighbor.index);
+  const bool is_acknowledged = neighbor.quality.get_failure_count() == 0;
+  const Duration silence = now - std::max(neighbor.heard_at, phase_started_at_[neighbor.index]);
+  const bool is_overdue =
+      silence >
+      kAnswerTimeout * (neighbor.state == LinkState::kMismatched ? kMismatchedTimeoutFactor : 1);
+  if (is_overdue && attempt_count > kMaxAttemptCount) {
+    links_.neighbors.set_state(neighbor,
+                               is_acknowledged ? LinkState::kUnauthenticated : LinkState::kSilent);
+    return false;
+  }
+  // A neighbour that acknowledges queries and never answers them has lost the session.
+  if (!is_acknowledged || attempt_count < kMaxAttemptCount / 2) return true;
+  if (attempt_count == kMaxAttemptCount / 2 && silence > 2 * environment_.get_reply_timeout())
+    handshake_.check_session(neighbor);
+  if (is_overdue) links_.neighbors.set_state(neighbor, LinkState::kSilent);
+  return true;
 }
 
 void NeighborMonitor::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
-  if (neighbor == nullptr || !neighbor->has_session() || result.status == TransmitStatus::kSent) {
-    return;
-  }
+  if (neighbor == nullptr) return;
+  if (is_sending_probe_) return record_probe_result(*neighbor, result);
+  if (!neighbor->has_session() || result.status == TransmitStatus::kSent) return;
+  const NeighborIndex index = neighbor->index;
   // A weak link needs many attempts, and an exponential backoff would spread them over seconds.
   if (neighbor->is_alive() && result.status == TransmitStatus::kNoAcknowledgement &&
       neighbor->quality.get_failure_count() < kPromptRetryCount) {
-    schedule_.repeat_attempt(neighbor->index, neighbor->quality.get_retry_time());
-  } else if (schedule_.get_attempt_count(neighbor->index) < kMaxAttemptCount) {
-    schedule_.schedule_retry(neighbor->index, environment_.get_reply_timeout() / 2);
+    schedule_.repeat_attempt(index, neighbor->quality.get_retry_time());
+  } else if (schedule_.get_attempt_count(index) < kMaxAttemptCount) {
+    schedule_.schedule_retry(index, environment_.get_reply_timeout() / 2);
+  } else {
+    return;
   }
-}
-
-void NeighborMonitor::handle_key_adoption() {
-  hinted_.clear();
-  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
-    if (links_.neighbors[index].state == LinkState::kMismatched) schedule_query(index);
-  }
+  phases_[index] = std::max(phases_[index], Phase::kNotify);
 }
 
 }  // namespace fieldmesh

@@ -1,8 +1,20 @@
-// Decides whether each link is alive and ready for traffic, and when to exchange statuses on it.
+// Decides whether each link is alive and ready for traffic. Other layers report evidence and learn
+// of changes from the LinkEvents that the NeighborTable queues.
+//
+// As in IPv6 neighbour unreachability detection, each neighbour has one phase and one timer, and a
+// link that carries nothing costs nothing:
+//
+//   kIdle     No timer runs.
+//   kDelay    A frame that needs an answer was sent. Any authenticated frame confirms the link.
+//   kHinted   Evidence that anyone can forge waits for a token.
+//   kNotify   One status is due.
+//   kQuery    Queries repeat with backoff until the link is ready or has failed.
+//
+// Evidence only raises the phase. Beside these timers, one probe timer serves the links that the
+// node requires and does not have.
 #pragma once
 
 #include "core/link/handshake.h"
-#include "core/link/links.h"
 
 namespace fieldmesh {
 
@@ -28,68 +40,139 @@ struct StatusOutcome {
   bool needs_status = false;    // The sender lacks an order or a key that a status would bring.
 };
 
+/// About a neighbour that has a session.
+enum class Evidence : std::uint8_t {
+  // Authenticated, or observed by this node:
+  kTraffic,        // It has sent a frame under a traffic key.
+  kRequest,        // It has sent a request, so it hears this node.
+  kBeacon,         // Its fresh beacon lists this node.
+  kOmission,       // Its fresh beacon does not.
+  kUnconfirmed,    // Its radio acknowledges packets that it never confirms.
+  kDetourFailure,  // A detour to it has failed on a second link.
+  kRouteRequest,   // Another node has lost its route, after a timeout of its own.
+  // Anyone can forge these, so they only cause a rate-limited query:
+  kRestart,        // A beacon shows another boot id.
+  kNewerState,     // A frame shows a key or a route that this node lacks.
+  kInconsistency,  // A frame has an unknown key or a wrong tag, as any replayed one has.
+};
+
+/// A node that was heard, with or without a session.
+struct Candidate {
+  NodeId id{};
+  std::int8_t snr_db = 0;
+  std::optional<Instant> sampled_at;
+};
+
 class NeighborMonitor final : public FrameSource {
  public:
   NeighborMonitor(Environment& environment, Links& links, Handshake& handshake,
                   StatusExchange& statuses)
-      : environment_(environment),
+      : schedule_(environment),
+        environment_(environment),
         links_(links),
         handshake_(handshake),
-        statuses_(statuses),
-        schedule_(environment) {}
+        statuses_(statuses) {}
 
+  void report_evidence(Neighbor& neighbor, Evidence evidence);
+  /// A node without a session shows `epoch`. If that is higher than the node's own, the neighbours
+  /// probably have its key too, and one of them is asked.
+  void report_epoch(Epoch epoch);
   void handle_status(Neighbor& sender, const StatusOutcome& outcome);
-  /// Reports unauthenticated evidence that `neighbor` has another key or session. Anyone can forge
-  /// it, so it only causes a rate-limited query.
-  void handle_hint(const Neighbor& neighbor);
-  /// The same for a node without a session that shows `epoch`. If that is higher than the node's
-  /// own, the neighbours probably have its key too, and one of them is asked.
-  void handle_epoch_hint(Epoch epoch);
-  /// Returns false if evidence that any old frame of `neighbor` could give is not worth a hint.
-  [[nodiscard]] bool admit_replayable_hint(const Neighbor& neighbor);
+  /// Called after each unicast of any layer, once LinkQuality has its result.
+  void record_transmission(Neighbor& neighbor, FrameType type);
+
   /// Sends statuses to the neighbour until it answers or is declared silent.
   void schedule_query(NeighborIndex index, Duration delay = {});
   /// Sends one status, with link-level retries only.
-  void schedule_status(NeighborIndex index) {
-    schedule_.schedule_first(index, environment_.get_time());
-  }
-  /// Sends one query now, without retries. The Transmitter must be idle.
-  void send_query(Neighbor& neighbor) {
-    links_.transmitter.send_probe(neighbor, seal_statuses(neighbor, true));
-  }
-  void handle_link_change(const Neighbor& neighbor, LinkState previous_state);
+  void schedule_status(NeighborIndex index);
+
+  /// Probes `candidate`, among others, until it answers, or the node has a route to its pump and a
+  /// key of at least `epoch`. Its beacons are too rare for that on a weak link.
+  void require_link(const Candidate& candidate, Epoch epoch);
+  /// Sends one probe to a node that is behind. At the edge of a busy neighbourhood, it may never
+  /// hear this node's beacons.
+  void offer_link(const Candidate& candidate);
+  /// A node with few links keeps `candidate` for later probes.
+  void record_candidate(const Candidate& candidate);
+  bool is_isolated() const { return !has_route_ && has_few_links(); }
+  /// A boot, and the loss of the route to the node's own pump, start probes.
+  void set_has_route(bool has_route);
+
+  /// Returns the oldest queued event, after the monitor itself has reacted to it.
+  std::optional<LinkEvent> take_event();
   void handle_state_change();
   void handle_key_adoption();
 
   Instant run_timers(Instant now);
-  Instant get_transmit_deadline() const override { return schedule_.get_deadline(); }
+  Instant get_transmit_deadline() const override {
+    return std::min(offer_at_, schedule_.get_deadline());
+  }
   void transmit_next(Instant now) override;
+  bool has_background_frame() const override { return is_probe_due_ || schedule_.has_deferred(); }
+  void transmit_background_frame(Instant now) override;
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
-  Burst seal_statuses(Neighbor& neighbor, bool is_query);
+  enum class Phase : std::uint8_t { kIdle, kDelay, kHinted, kNotify, kQuery };
 
-  void query_hinted_neighbor(Instant now);
-  void check_liveness(Instant now);
+  /// Has no effect on a neighbour in that phase or a higher one.
+  void raise_phase(NeighborIndex index, Phase phase, Instant deadline);
+  void reset_phase(NeighborIndex index);
+  void record_hint(const Neighbor& neighbor);
+  bool admit_replayable_hint(const Neighbor& neighbor);
+  void record_beacon(Neighbor& neighbor, bool is_listed);
+  void record_failure_evidence(Neighbor& neighbor, FailureEvidence evidence);
+  void check_suspicion(const Neighbor& neighbor);
+  void handle_link_change(const LinkEvent& event);
+  /// Ends kDelay or kHinted. Returns true if a query follows.
+  bool end_wait(const Neighbor& neighbor, Instant now);
+  /// Returns false if the link has failed, so that no further query follows.
+  bool check_answers(Neighbor& neighbor, Instant now);
+  void transmit_status(Neighbor& neighbor, Instant now);
+  /// Finds the links that have long been silent or mismatched.
+  void sweep_links(Instant now);
+
+  // In neighbor_monitor_probes.cpp.
+  bool has_few_links() const;
+  const Neighbor* find_or_add_candidate(const Candidate& candidate);
+  bool lacks_required_key() const;
+  void start_probes();
+  void run_probe_timer(Instant now);
+  std::optional<NeighborIndex> choose_probe_target();
+  void transmit_next_probe();
+  void transmit_probe(Neighbor& neighbor);
+  void record_probe_result(Neighbor& neighbor, const TransmitResult& result);
   /// Sends a status to a neighbour that has not been heard since the state changed, and that no
-  /// other neighbour reaches. Beacons alone can take 30 s to find a lossy link that has healed.
+  /// other neighbour reaches. Beacons alone are too slow to find a lossy link that has healed.
   void probe_lost_bridge(Instant now);
 
+  bool is_probe_due_ = false;
+  bool is_sending_probe_ = false;
+  bool has_route_ = true;  // So that the first set_has_route() after a boot starts probes.
+  Instant sweep_at_{};
+  Instant probe_at_ = kNever;
+  Instant offer_at_ = kNever;
+  NeighborSchedule schedule_;
   Environment& environment_;
   Links& links_;
   Handshake& handshake_;
   StatusExchange& statuses_;
-  Instant hint_at_ = kNever;
-  Instant liveness_check_at_{};
-  NeighborSchedule schedule_;
+  Instant probes_end_at_{};
+  NeighborIndex offered_index_ = 0;
   std::optional<Instant> state_changed_at_;
-  NeighborSet queried_;    // An answer is outstanding.
-  NeighborSet answering_;  // A query has not been answered yet.
-  NeighborSet hinted_;
-  NeighborIndex last_hinted_ = 0;
+  NeighborSet answering_;   // Its query has not been answered yet.
+  NeighborSet suspects_;    // Its suspicion has been reported.
+  NeighborSet mismatched_;  // Since the last sweep.
+  NeighborSet required_;
+  NeighborSet unanswered_;  // Acknowledged a probe without answering it.
   RateLimiter<kHintRate> hint_budget_;
   RateLimiter<kReplayableHintRate> replayable_hint_budget_;
   RateLimiter<kEpochHintRate> epoch_hint_budget_;
+  RateLimiter<kOutdatedBeaconRate> offer_budget_;
+  RateLimiter<kProbeRate> probe_budget_;
+  PerNeighbor<Phase> phases_{};
+  PerNeighbor<Instant> phase_started_at_{};
+  PerNeighbor<Epoch> required_epochs_{};
 };
 
 }  // namespace fieldmesh

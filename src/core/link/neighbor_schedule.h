@@ -13,9 +13,11 @@ class NeighborSchedule {
   }
 
   Instant get_deadline() const { return earliest_; }
-  bool is_scheduled(NeighborIndex index) const { return deadlines_[index] != kNever; }
+  bool is_scheduled(NeighborIndex index) const {
+    return deadlines_[index] != kNever || deferred_.contains(index);
+  }
   std::size_t get_scheduled_count() const {
-    return deadlines_.size() - std::ranges::count(deadlines_, kNever);
+    return deadlines_.size() - std::ranges::count(deadlines_, kNever) + deferred_.size();
   }
   unsigned get_attempt_count(NeighborIndex index) const { return attempt_counts_[index]; }
 
@@ -28,12 +30,13 @@ class NeighborSchedule {
   /// Schedules the next attempt after `initial_delay`, doubled for each earlier retry.
   void schedule_retry(NeighborIndex index, Duration initial_delay) {
     const unsigned retry_count = std::max(get_attempt_count(index), 1U) - 1;
-    const Duration delay = compute_backoff(initial_delay, retry_count, kBeaconInterval / 2);
+    const Duration delay = compute_backoff(initial_delay, retry_count, kMaxRetryInterval);
     lower_deadline(index, environment_.get_time() + environment_.draw_delay(delay, delay * 3 / 2));
   }
 
   void cancel_timer(NeighborIndex index) {
-    if (!is_scheduled(index)) return;
+    deferred_.erase(index);
+    if (deadlines_[index] == kNever) return;
     deadlines_[index] = kNever;
     earliest_ = std::ranges::min(deadlines_);
   }
@@ -47,21 +50,17 @@ class NeighborSchedule {
     return index;
   }
 
-  /// Spaces requests in a crowd and on a congested channel. Returns false, and reschedules the
-  /// attempt that pop_earliest() has just counted, if it is too early for another.
-  [[nodiscard]] bool admit_request(const Neighbor& neighbor, Instant now) {
-    if (now >= next_request_at_) {
-      const Duration interval =
-          std::max(environment_.crowd.get_request_interval(environment_.settings.profile),
-                   environment_.channel.get_delay());
-      next_request_at_ = now + environment_.draw_delay(interval / 2, interval * 3 / 2);
-      return true;
-    }
-    // First attempts on working links go ahead, or the retries on dead ones would starve them.
-    repeat_attempt(neighbor.index,
-                   next_request_at_ + Duration{attempt_counts_[neighbor.index] +
-                                               neighbor.quality.get_failure_count()});
-    return false;
+  /// Makes the attempt that pop_earliest() has counted wait for TrafficClass::kBackground.
+  void defer_attempt(NeighborIndex index) { deferred_.insert(index); }
+  bool has_deferred() const { return !deferred_.empty(); }
+  /// First attempts on working links go ahead, or the retries on dead ones would starve them.
+  NeighborIndex pop_deferred(const NeighborTable& neighbors) {
+    const auto count_attempts = [&](NeighborIndex index) {
+      return attempt_counts_[index] + neighbors[index].quality.get_failure_count();
+    };
+    const NeighborIndex index = deferred_.find_minimum(count_attempts).value_or(0);
+    deferred_.erase(index);
+    return index;
   }
 
   /// Schedules the attempt that pop_earliest() has counted again, without increasing the backoff.
@@ -72,13 +71,16 @@ class NeighborSchedule {
 
   /// Moves the next attempt forward without resetting the backoff.
   void lower_deadline(NeighborIndex index, Instant deadline) {
+    deferred_.erase(index);
     deadlines_[index] = std::min(deadlines_[index], deadline);
     earliest_ = std::min(earliest_, deadline);
   }
 
  private:
+  static constexpr Duration kMaxRetryInterval = 4s;
+
   Instant earliest_ = kNever;
-  Instant next_request_at_{};
+  NeighborSet deferred_;
   Environment& environment_;
   PerNeighbor<std::uint8_t> attempt_counts_{};
   PerNeighbor<Instant> deadlines_;

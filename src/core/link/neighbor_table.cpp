@@ -108,7 +108,14 @@ void NeighborTable::set_state(Neighbor& neighbor, LinkState state) {
     sessions_.erase(neighbor.index);
     neighbor.session = {};
   }
-  listener_.handle_link_change(neighbor, previous_state);
+  queue_event({LinkEvent::Type::kStateChange, neighbor.index, previous_state, state, neighbor.id});
+}
+
+std::optional<LinkEvent> NeighborTable::pop_event() {
+  if (events_.empty()) return std::nullopt;
+  const LinkEvent event = events_[0];
+  events_.erase(events_.begin());
+  return event;
 }
 
 void NeighborTable::evict_session(NodeId new_id) {
@@ -125,7 +132,7 @@ void NeighborTable::evict_session(NodeId new_id) {
     evicted = find_eviction_candidate(candidates);
   }
   set_state(neighbors_[evicted], LinkState::kUnauthenticated);
-  listener_.handle_eviction(neighbors_[evicted]);
+  queue_event(neighbors_[evicted], LinkEvent::Type::kEviction);
 }
 
 NeighborIndex NeighborTable::find_eviction_candidate(NeighborSet candidates) const {

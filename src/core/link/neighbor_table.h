@@ -66,22 +66,30 @@ struct Neighbor {
   }
 };
 
-class LinkListener {
- public:
-  virtual void handle_link_change(Neighbor& neighbor, LinkState previous_state) = 0;
-  /// LinkQuality::is_suspect() has become true on a live link.
-  virtual void handle_suspicion(const Neighbor& /*neighbor*/) {}
-  /// The session with `neighbor`, which does not know it, has made room for another.
-  virtual void handle_eviction(const Neighbor& /*neighbor*/) {}
+/// A change that the layers above learn of after the step that caused it, so that none of them is
+/// re-entered.
+struct LinkEvent {
+  enum class Type : std::uint8_t {
+    kStateChange,
+    kSuspicion,     // LinkQuality::is_suspect() has become true on a live link.
+    kStall,         // The neighbour answers but does not adopt the key, as with a full disk.
+    kEviction,      // The session has made room for another, which the neighbour does not know.
+    kSolicitation,  // The node requires a link to any neighbour. Has no `index` or `id`.
+  };
 
- protected:
-  ~LinkListener() = default;
+  Type type{};
+  NeighborIndex index = 0;
+  LinkState previous_state{};
+  LinkState state{};
+  /// The table entry no longer has it if the neighbour was revoked.
+  NodeId id{};
+
+  bool has_session() const { return state != LinkState::kUnauthenticated; }
+  bool is_alive() const { return state >= LinkState::kMismatched; }
 };
 
 class NeighborTable {
  public:
-  explicit NeighborTable(LinkListener& listener) : listener_(listener) {}
-
   Neighbor& operator[](NeighborIndex index) { return neighbors_[index]; }
   const Neighbor& operator[](NeighborIndex index) const { return neighbors_[index]; }
   Neighbor* find_neighbor(NodeId id);
@@ -107,18 +115,24 @@ class NeighborTable {
   /// Replaces the neighbour's session, if any. Beyond kMaxSessionCount it evicts another's.
   void start_session(Neighbor& neighbor, const LinkSession& session, std::int8_t snr_db,
                      Instant now);
+  /// Outside this class, only the NeighborMonitor changes states and queues events.
   void set_state(Neighbor& neighbor, LinkState state);
-  void report_suspicion(const Neighbor& neighbor) { listener_.handle_suspicion(neighbor); }
+  void queue_event(const LinkEvent& event) { events_.push_back(event); }
+  void queue_event(const Neighbor& neighbor, LinkEvent::Type type) {
+    queue_event({type, neighbor.index, neighbor.state, neighbor.state, neighbor.id});
+  }
+  std::optional<LinkEvent> pop_event();
 
  private:
   NeighborFilter build_filter(NeighborSet members) const;
   NeighborIndex find_eviction_candidate(NeighborSet candidates) const;
   void evict_session(NodeId new_id);
 
-  LinkListener& listener_;
   NeighborSet sessions_;
   Instant evicted_at_{};
   PerNeighbor<NodeId> ids_{};  // A dense copy of the ids, for the lookup that every frame needs.
+  /// Drained after each frame, result and round of timers, none of which changes every link thrice.
+  StaticVector<LinkEvent, 3 * kNeighborCapacity> events_;
   PerNeighbor<Neighbor> neighbors_{};
 };
 

@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kMinBeaconInterval = 2s;
 constexpr int kFirstBeaconReplyTimeouts = 8;
-constexpr int kBeaconChannelDelays = 4;
 
 }  // namespace
 
@@ -35,7 +34,7 @@ void Advertiser::trigger_beacon(Duration max_delay) {
   if (!is_enabled_) return;
   beacon_interval_ = kMinBeaconInterval;
   const Instant earliest = std::max(environment_.get_time(), trigger_budget_.get_available_time());
-  max_delay += get_crowd_delay() / 2;
+  max_delay += links_.scheduler.get_beacon_delay() / 2;
   if (beacon_at_ > earliest + max_delay) {
     beacon_at_ = earliest + environment_.draw_delay(max_delay / 4, max_delay);
   }
@@ -51,11 +50,15 @@ void Advertiser::send_update(NeighborIndex neighbor) {
 }
 
 void Advertiser::transmit_next(Instant now) {
-  if (beacon_at_ <= updates_.get_deadline()) {
-    transmit_beacon(now);
-  } else {
-    transmit_update();
-  }
+  if (beacon_at_ <= updates_.get_deadline()) return transmit_beacon(now);
+  const NeighborIndex index = updates_.pop_earliest();
+  if (links_.scheduler.is_congested() && !environment_.identity.is_pump())
+    return updates_.defer_attempt(index);
+  transmit_update(links_.neighbors[index]);
+}
+
+void Advertiser::transmit_background_frame(Instant /*now*/) {
+  transmit_update(links_.neighbors[updates_.pop_deferred(links_.neighbors)]);
 }
 
 void Advertiser::transmit_beacon(Instant now) {
@@ -65,8 +68,7 @@ void Advertiser::transmit_beacon(Instant now) {
       .epoch = revocations_.get_state().epoch,
       .session_count = static_cast<std::uint8_t>(links_.neighbors.get_sessions().size()),
       .load = links_.load.get_level(now),
-      .crowd_level = now < Instant{kWeakLinkDelay} ? std::uint8_t{UINT8_MAX}
-                                                   : environment_.crowd.get_measured_level(),
+      .density = links_.scheduler.get_reported_density(),
       .live_neighbors = links_.neighbors.build_filter(),
       .adverts = collect_adverts(next_page_index_)};
   links_.duty_cycle.set_advertised_load(beacon.load);
@@ -81,7 +83,7 @@ void Advertiser::transmit_beacon(Instant now) {
   if (next_page_index_ >= get_page_count()) {
     next_page_index_ = 0;
     trigger_budget_.consume_token(now);
-    const Duration interval = beacon_interval_ + get_crowd_delay();
+    const Duration interval = beacon_interval_ + links_.scheduler.get_beacon_delay();
     beacon_at_ = now + environment_.draw_delay(interval * 3 / 4, interval * 5 / 4);
     beacon_interval_ = std::min(2 * beacon_interval_, kBeaconInterval);
   }
@@ -90,20 +92,8 @@ void Advertiser::transmit_beacon(Instant now) {
                                     std::exchange(next_audience_, Audience::kAllInPhase));
 }
 
-Duration Advertiser::get_crowd_delay() const {
-  return environment_.identity.is_pump()
-             ? Duration{}
-             : environment_.crowd.get_beacon_delay() +
-                   kBeaconChannelDelays * environment_.channel.get_delay();
-}
-
-void Advertiser::transmit_update() {
-  Neighbor& neighbor = links_.neighbors[updates_.pop_earliest()];
+void Advertiser::transmit_update(Neighbor& neighbor) {
   if (neighbor.state != LinkState::kReady) return;
-  if (environment_.channel.is_congested() && !environment_.identity.is_pump() &&
-      !updates_.admit_request(neighbor, environment_.get_time())) {
-    return;
-  }
   Burst frames;
   for (std::size_t page_index = 0; page_index < get_page_count(); ++page_index) {
     const RouteAdverts adverts = collect_adverts(page_index);

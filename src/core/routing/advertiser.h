@@ -25,6 +25,8 @@ class Advertiser final : public FrameSource {
     return std::min(beacon_at_, updates_.get_deadline());
   }
   void transmit_next(Instant now) override;
+  bool has_background_frame() const override { return updates_.has_deferred(); }
+  void transmit_background_frame(Instant now) override;
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
@@ -32,8 +34,7 @@ class Advertiser final : public FrameSource {
   static constexpr RateLimit kTriggerRate{4, 2s};
 
   void transmit_beacon(Instant now);
-  void transmit_update();
-  Duration get_crowd_delay() const;
+  void transmit_update(Neighbor& neighbor);
   std::size_t get_page_count() const;
   std::span<Route> get_page(std::size_t page_index);
   RouteAdverts collect_adverts(std::size_t page_index);

@@ -19,7 +19,7 @@ FrameBuffer encode_beacon(Crypto& crypto, NodeId source, const EpochKey& key,
       .write_u32(to_underlying(beacon.epoch))
       .write_u8(beacon.session_count)
       .write_u8(beacon.load)
-      .write_u8(beacon.crowd_level)
+      .write_u8(beacon.density)
       .write_bytes(beacon.live_neighbors)
       .write_bytes(encode_route_adverts(beacon.adverts));
   writer.write_bytes(compute_tag(crypto, key, frame));
@@ -34,7 +34,7 @@ std::optional<Beacon> parse_beacon(const Frame& frame) {
                 .epoch = Epoch{reader.read_u32()},
                 .session_count = reader.read_u8(),
                 .load = reader.read_u8(),
-                .crowd_level = reader.read_u8(),
+                .density = reader.read_u8(),
                 .live_neighbors = reader.read_array<NeighborFilter>()};
   const auto adverts = parse_route_adverts(reader.read_remaining());
   if (!reader.is_valid() || !adverts) return std::nullopt;

@@ -12,8 +12,8 @@ struct Beacon {
   Epoch epoch{};
   std::uint8_t session_count = 0;
   std::uint8_t load = 0;
-  /// CrowdMeter::get_level(), or UINT8_MAX while the sender has not listened for long enough.
-  std::uint8_t crowd_level = 0;
+  /// DensityMeter::get_level(), or UINT8_MAX while the sender has not listened for long enough.
+  std::uint8_t density = 0;
   NeighborFilter live_neighbors;
   RouteAdverts adverts;
 };

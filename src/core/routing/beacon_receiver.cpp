@@ -8,9 +8,7 @@ constexpr std::uint32_t kMaxCounterJump = 256;
 /// Neighbour filters have false positives, so one beacon in this many overrides them.
 constexpr std::size_t kFilterOverrideOdds = 32;
 /// Random links of this number per node connect a crowd.
-constexpr std::size_t kMinCrowdLinkCount = 3;
-/// Divided by the squared crowd level, the probability of answering a beacon: 4 of 120 nodes do.
-constexpr unsigned kResponseWeight = 200;
+constexpr std::size_t kMinDenseLinkCount = 3;
 
 }  // namespace
 
@@ -22,23 +20,18 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   const bool is_authentic = std::ranges::any_of(links_.keys.current, [&](const EpochKey& key) {
     return verify_beacon(environment_.crypto, key, frame);
   });
-  environment_.crowd.record_node(frame.header.source, received.received_at);
-  environment_.crowd.record_reported_level(beacon->crowd_level, received.snr_db,
-                                           received.received_at);
+  links_.scheduler.record_beacon(frame.header.source, beacon->density, received);
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
-  prober_.record_beacon(frame.header.source, beacon->epoch, received,
-                        find_need(sender, *beacon, is_authentic));
-  if (!is_authentic && compare_epoch(*beacon) < 0) {
-    prober_.record_outdated_beacon(frame.header.source, received);
-  }
+  report_candidate({frame.header.source, received.snr_db, received.received_at}, sender, *beacon,
+                   is_authentic);
   const bool is_same_boot = sender == nullptr || beacon->boot_id == sender->session.boot_id;
   // In a crowd, a sender that is behind hears enough newer beacons to catch up by itself.
-  if (!is_authentic && is_same_boot && environment_.crowd.is_crowded() &&
-      beacon->crowd_level >= CrowdMeter::kCrowdLevel && compare_epoch(*beacon) < 0) {
+  if (!is_authentic && is_same_boot && links_.scheduler.is_dense() &&
+      beacon->density >= DensityMeter::kDenseLevel && compare_epoch(*beacon) < 0) {
     return;
   }
   if (sender == nullptr) {
-    monitor_.handle_epoch_hint(beacon->epoch);
+    monitor_.report_epoch(beacon->epoch);
     return consider_link(frame.header.source, *beacon, is_authentic, received);
   }
 
@@ -57,38 +50,36 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
 
   environment_.count_drop(is_authentic ? DropReason::kReplay : DropReason::kUnknownKey);
   const bool shows_restart = is_authentic && !is_same_boot;
-  // Until the new handshake, the adverts from before a restart could close a loop.
-  if (shows_restart && sender->is_alive() &&
-      received.received_at - sender->heard_at > 2 * kBeaconInterval) {
-    links_.neighbors.set_state(*sender, LinkState::kSilent);
-  }
-  const bool is_news = shows_restart || compare_epoch(*beacon) > 0;
-  if (!is_news && !monitor_.admit_replayable_hint(*sender)) return;
-  if (!is_same_boot) {
+  const bool has_newer_state = compare_epoch(*beacon) > 0;
+  if (!is_same_boot && (is_authentic || has_newer_state || !sender->is_alive())) {
     handshake_.request_session(sender->id, received.snr_db, LinkDemand::kUseful,
                                received.received_at);
   }
-  monitor_.handle_hint(*sender);
+  if (shows_restart) return monitor_.report_evidence(*sender, Evidence::kRestart);
+  monitor_.report_evidence(*sender,
+                           has_newer_state ? Evidence::kNewerState : Evidence::kInconsistency);
 }
 
-std::optional<LinkProber::Need> BeaconReceiver::find_need(const Neighbor* sender,
-                                                          const Beacon& beacon,
-                                                          bool is_authentic) const {
-  if (!is_authentic) {
-    // An equal epoch may be that of another state, but is more often forged.
-    const bool is_plausible = sender != nullptr ? sender->quality.get_failure_count() > 0
-                                                : links_.neighbors.count_working() == 0;
-    const std::partial_ordering order = compare_epoch(beacon);
-    if (order > 0 || (order == 0 && is_plausible)) return LinkProber::Need::kKey;
-    return std::nullopt;
+void BeaconReceiver::report_candidate(const Candidate& candidate, const Neighbor* sender,
+                                      const Beacon& beacon, bool is_authentic) {
+  const std::partial_ordering order = compare_epoch(beacon);
+  if (is_authentic) {
+    const Route& home = routes_.get_routes()[0];
+    const auto* advert = std::ranges::find(beacon.adverts, home.pump_id, &RouteAdvert::pump_id);
+    if (!home.is_reachable() && advert != beacon.adverts.end() && advert->cost != kInfiniteCost &&
+        (sender == nullptr || !sender->is_alive())) {
+      return monitor_.require_link(candidate, beacon.epoch);
+    }
+  } else if (order > 0) {
+    return monitor_.require_link(candidate, beacon.epoch);
+  } else if (order < 0) {
+    monitor_.offer_link(candidate);
+  } else if (order == 0 && (sender != nullptr ? sender->quality.get_failure_count() > 0
+                                              : links_.neighbors.count_working() == 0)) {
+    // An equal epoch is usually forged. If it is that of another state, the merged one is higher.
+    return monitor_.require_link(candidate, Epoch{to_underlying(beacon.epoch) + 1});
   }
-  const Route& home = routes_.get_routes()[0];
-  const auto* advert = std::ranges::find(beacon.adverts, home.pump_id, &RouteAdvert::pump_id);
-  if (home.is_reachable() || advert == beacon.adverts.end() || advert->cost == kInfiniteCost ||
-      (sender != nullptr && sender->is_alive())) {
-    return std::nullopt;
-  }
-  return LinkProber::Need::kRoute;
+  monitor_.record_candidate(candidate);
 }
 
 void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_authentic,
@@ -98,11 +89,12 @@ void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_auth
   if (!is_authentic || router_.is_improved_by(beacon.adverts, received.snr_db) ||
       needs_own_route(id, beacon)) {
     // In a crowd, a common neighbour will bring the key or route without an eviction.
-    const bool is_crowded =
+    const bool has_many_sessions =
         std::max<std::size_t>(session_count, beacon.session_count) >= kOptionalSessionCount;
     const bool has_other_path = received.received_at < Instant{kWeakLinkDelay} ||
                                 links_.neighbors.find_matching(beacon.live_neighbors).size() >= 2;
-    if (!is_crowded || !has_other_path || environment_.draw_index(kFilterOverrideOdds) == 0) {
+    if (!has_many_sessions || !has_other_path ||
+        environment_.draw_index(kFilterOverrideOdds) == 0) {
       demand = LinkDemand::kRequired;
     }
   }
@@ -125,17 +117,14 @@ bool BeaconReceiver::needs_own_route(NodeId id, const Beacon& beacon) const {
 
 bool BeaconReceiver::is_selected_responder(const Beacon& beacon, LinkDemand demand,
                                            std::int8_t snr_db) {
-  const CrowdMeter& crowd = environment_.crowd;
   const std::size_t min_link_count =
-      environment_.identity.is_pump() ? kSufficientSessionCount : kMinCrowdLinkCount;
-  if (!crowd.is_crowded() || links_.neighbors.count_working() < min_link_count) return true;
+      environment_.identity.is_pump() ? kSufficientSessionCount : kMinDenseLinkCount;
+  if (!links_.scheduler.is_dense() || links_.neighbors.count_working() < min_link_count)
+    return true;
   if (demand == LinkDemand::kOptional && !router_.is_shortened_by(beacon.adverts, snr_db)) {
     return false;
   }
-  // A sender that hears few nodes is heard by few, each of which may be its only link.
-  const unsigned level = std::min(crowd.get_level(), beacon.crowd_level);
-  return environment_.draw_index(level * level + 1) <
-         (compare_epoch(beacon) > 0 ? 4 * kResponseWeight : kResponseWeight);
+  return links_.scheduler.draw_response(beacon.density, compare_epoch(beacon) > 0 ? 4 : 1);
 }
 
 std::partial_ordering BeaconReceiver::compare_epoch(const Beacon& beacon) const {
@@ -149,27 +138,12 @@ void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
   sender.load = beacon.load;
   sender.live_neighbors = beacon.live_neighbors;
   DutyCycle::record_phase(sender, received.received_at);
-  if (!sender.is_alive()) {
-    // The link may work in one direction only, so it takes a status exchange to restore it.
-    if (router_.is_improved_by(beacon.adverts, received.snr_db) ||
-        (sender.quality.is_probe_due(received.received_at) &&
-         !environment_.channel.is_congested())) {
-      monitor_.handle_hint(sender);
-    }
-    return;
-  }
-  if (!sender.live_neighbors.contains(environment_.own_id)) {
-    // It has lost this link, and its radio may acknowledge packets that it cannot open.
-    links_.neighbors.set_state(sender, LinkState::kMismatched);
-    return monitor_.handle_hint(sender);
-  }
+  const bool is_listed = sender.live_neighbors.contains(environment_.own_id);
+  monitor_.report_evidence(sender, is_listed ? Evidence::kBeacon : Evidence::kOmission);
+  if (!sender.is_alive() && router_.is_improved_by(beacon.adverts, received.snr_db))
+    monitor_.report_evidence(sender, Evidence::kNewerState);
+  if (!sender.is_alive() || !is_listed) return;
 
-  if (sender.state == LinkState::kMismatched) monitor_.handle_hint(sender);  // It has caught up.
-  if (sender.quality.is_suspect() && !environment_.channel.is_congested()) {
-    monitor_.handle_hint(sender);
-  }
-  sender.heard_at = environment_.get_time();
-  sender.quality.record_reception();
   environment_.observer.on_frame_accepted(sender.id, links_.keys.get_adopted_key().epoch);
   const Route& home = routes_.get_routes()[0];
   const bool had_route = home.is_reachable();

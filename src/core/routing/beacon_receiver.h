@@ -3,7 +3,6 @@
 
 #include <compare>
 
-#include "core/epoch/link_prober.h"
 #include "core/routing/router.h"
 
 namespace fieldmesh {
@@ -11,13 +10,11 @@ namespace fieldmesh {
 class BeaconReceiver {
  public:
   BeaconReceiver(Environment& environment, Links& links, Handshake& handshake,
-                 NeighborMonitor& monitor, LinkProber& prober, Router& router,
-                 const RouteTable& routes)
+                 NeighborMonitor& monitor, Router& router, const RouteTable& routes)
       : environment_(environment),
         links_(links),
         handshake_(handshake),
         monitor_(monitor),
-        prober_(prober),
         router_(router),
         routes_(routes) {}
 
@@ -27,9 +24,10 @@ class BeaconReceiver {
   std::optional<Instant> get_later_epoch_time() const { return later_epoch_at_; }
 
  private:
-  /// Returns what `beacon` shows that this node lacks. `sender` is null without a session.
-  std::optional<LinkProber::Need> find_need(const Neighbor* sender, const Beacon& beacon,
-                                            bool is_authentic) const;
+  /// Requires the link if `beacon` shows a key or a route that this node lacks. `sender` is null
+  /// without a session.
+  void report_candidate(const Candidate& candidate, const Neighbor* sender, const Beacon& beacon,
+                        bool is_authentic);
   /// True if the sender has few links and has lost the route to this node's pump, which this node
   /// has. On a weak link, the sender may not hear this node's beacons for half a minute.
   bool needs_own_route(NodeId id, const Beacon& beacon) const;
@@ -45,7 +43,6 @@ class BeaconReceiver {
   Links& links_;
   Handshake& handshake_;
   NeighborMonitor& monitor_;
-  LinkProber& prober_;
   Router& router_;
   const RouteTable& routes_;
   std::optional<Instant> later_epoch_at_;

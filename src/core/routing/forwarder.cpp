@@ -84,7 +84,7 @@ void Forwarder::handle_returned_packet(Packet& packet, Neighbor& sender) {
   // The detour's link to the target has failed too, or never existed.
   sender.live_neighbors = {};
   if (!packet.is_downward())
-    router_.corroborate_next_hops(packet.destination, Corroboration::kDetour);
+    router_.report_next_hop_failures(packet.destination, Evidence::kDetourFailure);
   packet.detour_source.reset();
   enqueue_packet(packet);
 }
@@ -191,15 +191,15 @@ void Forwarder::handle_route_change() {
   if (!queue_.empty()) transmit_at_ = {};
 }
 
-void Forwarder::handle_link_change(const Neighbor& neighbor) {
+void Forwarder::handle_link_change(const LinkEvent& event) {
   for (QueuedPacket& queued : queue_) {
-    if (!neighbor.is_alive() && queued.next_hop == neighbor.index) queued.frame_counter.reset();
+    if (!event.is_alive() && queued.next_hop == event.index) queued.frame_counter.reset();
   }
   // A neighbour that has merely restarted finds its children with a search.
-  if (neighbor.state == LinkState::kSilent ||
-      (!neighbor.has_session() && revocations_.is_revoked(neighbor.id)))
-    report_lost_relay(neighbor);
-  if (!neighbor.is_alive()) upward_relays_.erase(neighbor.index);
+  if (event.state == LinkState::kSilent ||
+      (!event.has_session() && revocations_.is_revoked(event.id)))
+    report_lost_relay(event);
+  if (!event.is_alive()) upward_relays_.erase(event.index);
   handle_route_change();
 }
 
@@ -241,15 +241,11 @@ int Forwarder::get_priority(const Packet& packet) const {
 }
 
 void Forwarder::end_unconfirmed_links(Instant now) {
-  NeighborSet failed;
   for (const QueuedPacket& queued : queue_) {
     if (queued.state == State::kUnconfirmed && queued.frame_counter && now >= queued.query_at &&
         queued.query_count == kMaxQueryCount)
-      failed.insert(queued.next_hop);
+      router_.report_failure(links_.neighbors[queued.next_hop], Evidence::kUnconfirmed);
   }
-  // A link change may add a packet to the queue.
-  for (const NeighborIndex index : failed)
-    links_.neighbors.set_state(links_.neighbors[index], LinkState::kSilent);
 }
 
 bool Forwarder::schedule_packet(QueuedPacket& queued, Instant now) {
@@ -364,7 +360,7 @@ void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
         environment_.get_time() + kConfirmationReplyTimeouts * environment_.get_reply_timeout();
     return (is_acknowledged && !queued.packet.is_confirmable) || is_revoked(queued.packet);
   });
-  if (is_detour_end) router_.corroborate_failures(*neighbor, Corroboration::kDetour);
+  if (is_detour_end) router_.report_failure(*neighbor, Evidence::kDetourFailure);
   transmit_at_ = path_repair_.get_deadline();
   handle_route_change();
 }

@@ -28,9 +28,9 @@ class Forwarder final : public FrameSource {
   /// A waiting packet may have a next hop now.
   void handle_route_change();
   /// Packets that a lost link or an ended session left unconfirmed are sent again.
-  void handle_link_change(const Neighbor& neighbor);
-  /// Sends an orphan's PathNotice, if `neighbor` has taken an upward packet since the last call.
-  void report_lost_relay(const Neighbor& neighbor);
+  void handle_link_change(const LinkEvent& event);
+  /// Sends an orphan's PathNotice, if the neighbour has taken an upward packet since the last call.
+  void report_lost_relay(const LinkEvent& event);
   void drop_revoked_packets();
 
   Instant get_transmit_deadline() const override { return transmit_at_; }

@@ -14,14 +14,15 @@ constexpr Cost kMaxNoticeRank = 24 * kUnitCost;
 
 }  // namespace
 
-void Forwarder::report_lost_relay(const Neighbor& neighbor) {
+void Forwarder::report_lost_relay(const LinkEvent& event) {
+  const Neighbor& neighbor = links_.neighbors[event.index];
   if (!upward_relays_.contains(neighbor.index)) return;
   upward_relays_.erase(neighbor.index);
   const Instant now = environment_.get_time();
   if (neighbor.is_pump || now - neighbor.used_at > kActivityTimeout) return;
   for (const Route& route : next_hops_.get_routes()) {
     if (route.pump_id != environment_.own_id && now < route.active_until)
-      send_notice(route.pump_id, {.relay_id = neighbor.id});
+      send_notice(route.pump_id, {.relay_id = event.id});
   }
 }
 

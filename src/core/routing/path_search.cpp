@@ -11,7 +11,7 @@ constexpr unsigned kMaxFailureCount = 4;
 }  // namespace
 
 bool PathSearch::start_search(const Packet& packet, Instant now) {
-  if (is_busy() || environment_.channel.is_congested() ||
+  if (is_busy() || links_.scheduler.is_congested() ||
       packet.hop_count + kSearchHopWeight >= kMaxHopCount ||
       !start_budget_.try_consume_token(now)) {
     return false;
@@ -22,7 +22,7 @@ bool PathSearch::start_search(const Packet& packet, Instant now) {
 }
 
 void PathSearch::continue_search(const Packet& packet, const Neighbor& sender) {
-  if (is_busy() || environment_.channel.is_congested()) return;
+  if (is_busy() || links_.scheduler.is_congested()) return;
   NeighborSet candidates =
       links_.neighbors.get_sessions() - links_.neighbors.find_matching(sender.live_neighbors);
   candidates.erase(sender.index);

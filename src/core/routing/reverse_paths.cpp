@@ -64,10 +64,10 @@ NodeId ReversePaths::find_neighbor_id(NodeId id) const {
   return is_entry_of(entry, id) ? neighbor_ids_[entry.neighbor] : kNoNode;
 }
 
-void ReversePaths::handle_link_change(const Neighbor& neighbor) {
-  const NodeId previous_id = std::exchange(neighbor_ids_[neighbor.index], neighbor.id);
-  if (previous_id == neighbor.id || previous_id == kNoNode) return;
-  const auto is_removed = [&](Entry entry) { return entry.neighbor == neighbor.index; };
+void ReversePaths::handle_link_change(const LinkEvent& event) {
+  const NodeId previous_id = std::exchange(neighbor_ids_[event.index], event.id);
+  if (previous_id == event.id || previous_id == kNoNode) return;
+  const auto is_removed = [&](Entry entry) { return entry.neighbor == event.index; };
   for (std::size_t set_index = 0; set_index < kSetCount; ++set_index) {
     const std::span<Entry> set = get_set(set_index);
     if (set.front().lifetime == 0) continue;

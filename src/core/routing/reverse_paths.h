@@ -40,7 +40,7 @@ class ReversePaths {
   /// Returns the id of the path's neighbour, even if it has failed or been revoked, or kNoNode.
   NodeId find_neighbor_id(NodeId id) const;
   bool has_entry(NodeId id) const { return find_neighbor_id(id) != kNoNode; }
-  void handle_link_change(const Neighbor& neighbor);
+  void handle_link_change(const LinkEvent& event);
   /// Lets any serial replace each entry, because a revoked node may have forged the stored one.
   void handle_state_change();
   /// Ages the entries. None expires, so a pump reaches its controllers after any outage.

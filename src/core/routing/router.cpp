@@ -12,17 +12,16 @@ constexpr Cost kMarginalCost = 64 * kUnitCost;
 /// A link of 9 dB or less, or one that needs two transmissions per frame.
 constexpr Cost kWeakLinkCost = 2 * kUnitCost;
 constexpr Duration kBusyLinkTime = 5s;
-/// A link is stalled once it has been mismatched for one to two of these intervals.
-constexpr Duration kStallCheckInterval = 4s;
 
 bool is_sequence_odd(Distance distance) { return to_underlying(distance.get_sequence()) % 2 == 1; }
 
 }  // namespace
 
-Router::Router(Environment& environment, Links& links, const RevocationLog& revocations,
-               RouteTable& table, Advertiser& advertiser)
+Router::Router(Environment& environment, Links& links, NeighborMonitor& monitor,
+               const RevocationLog& revocations, RouteTable& table, Advertiser& advertiser)
     : environment_(environment),
       links_(links),
+      monitor_(monitor),
       revocations_(revocations),
       table_(table),
       advertiser_(advertiser) {
@@ -131,7 +130,7 @@ bool Router::is_improved_by(const RouteAdverts& adverts, std::int8_t snr_db) con
     if (advert.cost == kInfiniteCost || !is_acceptable(advert, route)) return false;
     if (route == nullptr || !route->is_reachable()) return true;
     return route->active_until == kNever &&
-           advert.cost + quality.get_cost() + kConsiderableCost < route->cost;
+           advert.cost + quality.get_cost() + kSwitchThreshold < route->cost;
   });
 }
 
@@ -165,6 +164,7 @@ void Router::validate_hop(const Neighbor& sender, const Packet& packet) {
 }
 
 void Router::update_link_cost(const Neighbor& neighbor) {
+  if (!neighbor.is_alive()) return;
   const Cost cost = neighbor.quality.get_cost();
   if (std::abs(cost - table_.get_link_cost(neighbor.index)) < cost / 4) return;
   table_.set_link_cost(neighbor.index, cost);
@@ -176,42 +176,32 @@ void Router::update_link_cost(const Neighbor& neighbor) {
   }
 }
 
-void Router::corroborate_failures(Neighbor& neighbor, Corroboration corroboration) {
-  if (!neighbor.is_alive() || neighbor.quality.is_suspect() || environment_.channel.is_congested())
-    return;
-  neighbor.quality.corroborate_failures(corroboration, environment_.get_time());
-  if (!neighbor.quality.is_suspect()) return;
+void Router::report_failure(Neighbor& neighbor, Evidence evidence) {
+  monitor_.report_evidence(neighbor, evidence);
   update_link_cost(neighbor);
-  links_.neighbors.report_suspicion(neighbor);
 }
 
-void Router::corroborate_next_hops(NodeId pump_id, Corroboration corroboration) {
+void Router::report_next_hop_failures(NodeId pump_id, Evidence evidence) {
   const Route* route = table_.find_route(pump_id);
   if (route == nullptr) return;
   for (const NeighborIndex index : table_.find_feasible(*route, route->distance))
-    corroborate_failures(links_.neighbors[index], corroboration);
+    report_failure(links_.neighbors[index], evidence);
 }
 
-void Router::handle_link_change(const Neighbor& neighbor, LinkState previous_state) {
-  mismatched_.erase(neighbor.index);
-  if (neighbor.state == LinkState::kMismatched) {
-    stall_check_at_ = std::min(stall_check_at_, environment_.get_time() + kStallCheckInterval);
-  } else if (neighbor.quality.is_avoided()) {
-    links_.neighbors[neighbor.index].quality.set_stalled(false);
-    if (neighbor.is_alive()) update_link_cost(neighbor);
-  }
-  if (!neighbor.is_alive()) {
-    table_.clear_adverts(neighbor.index);
+void Router::handle_link_change(const LinkEvent& event) {
+  if (!event.is_alive()) {
+    table_.clear_adverts(event.index);
     for (Route& route : table_.get_routes()) {
-      route.requesters.erase(neighbor.index);
-      if (route.next_hop == neighbor.index) update_route(route);
+      route.requesters.erase(event.index);
+      if (route.next_hop == event.index) update_route(route);
     }
     return;
   }
-  if (previous_state < LinkState::kMismatched) awaiting_first_update_.insert(neighbor.index);
-  if (neighbor.state == LinkState::kReady && awaiting_first_update_.contains(neighbor.index)) {
-    awaiting_first_update_.erase(neighbor.index);
-    advertiser_.send_update(neighbor.index);
+  update_link_cost(links_.neighbors[event.index]);
+  if (event.previous_state < LinkState::kMismatched) awaiting_first_update_.insert(event.index);
+  if (event.state == LinkState::kReady && awaiting_first_update_.contains(event.index)) {
+    awaiting_first_update_.erase(event.index);
+    advertiser_.send_update(event.index);
   }
 }
 
@@ -274,7 +264,7 @@ void Router::announce_change(const Route& route) {
   const int change = std::abs(route.cost - route.advertised_cost);
   if ((route.advertised_cost == kInfiniteCost) == route.is_reachable()) {
     advertiser_.trigger_beacon(is_active ? environment_.get_reply_timeout() : kInactiveDelay);
-  } else if (is_active && change > kConsiderableCost + route.cost / 8) {
+  } else if (is_active && change > kSwitchThreshold + route.cost / 8) {
     const bool is_urgent =
         route.request_count > 0 || links_.neighbors[route.next_hop].quality.is_suspect();
     advertiser_.trigger_beacon((is_urgent ? 1 : 4) * environment_.get_reply_timeout());
@@ -290,21 +280,7 @@ void Router::schedule_sequence(RouteSequence sequence) {
 Instant Router::run_timers(Instant now) {
   if (now >= advance_at_) advance_sequence(now);
   if (now >= expire_at_) expire_unused_routes(now);
-  if (now >= stall_check_at_) find_stalled_links(now);
-  return std::min({advance_at_, expire_at_, stall_check_at_});
-}
-
-void Router::find_stalled_links(Instant now) {
-  stall_check_at_ = kNever;
-  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
-    if (mismatched_.contains(index)) {
-      links_.neighbors[index].quality.set_stalled(true);
-      update_link_cost(links_.neighbors[index]);
-    } else if (links_.neighbors[index].state == LinkState::kMismatched) {
-      mismatched_.insert(index);
-      stall_check_at_ = now + kStallCheckInterval;
-    }
-  }
+  return std::min(advance_at_, expire_at_);
 }
 
 void Router::expire_unused_routes(Instant now) {

@@ -2,6 +2,7 @@
 // changes are announced at once, and recovers from starvation with sequence requests.
 #pragma once
 
+#include "core/link/neighbor_monitor.h"
 #include "core/routing/advertiser.h"
 #include "core/routing/packet.h"
 
@@ -9,8 +10,8 @@ namespace fieldmesh {
 
 class Router final : public FrameSource {
  public:
-  Router(Environment& environment, Links& links, const RevocationLog& revocations,
-         RouteTable& table, Advertiser& advertiser);
+  Router(Environment& environment, Links& links, NeighborMonitor& monitor,
+         const RevocationLog& revocations, RouteTable& table, Advertiser& advertiser);
 
   void handle_adverts(const Neighbor& sender, const RouteAdverts& adverts);
   /// Returns the retraction to `sender`, which answers with a route update if it has the route.
@@ -30,11 +31,11 @@ class Router final : public FrameSource {
   void report_delay();
 
   void update_link_cost(const Neighbor& neighbor);
-  /// Applies `corroboration` to the link, unless failures are mostly collisions.
-  void corroborate_failures(Neighbor& neighbor, Corroboration corroboration);
+  /// Reports `evidence` to the NeighborMonitor, and applies the link's new cost at once.
+  void report_failure(Neighbor& neighbor, Evidence evidence);
   /// The same for every neighbour that can be the next hop towards `pump_id`.
-  void corroborate_next_hops(NodeId pump_id, Corroboration corroboration);
-  void handle_link_change(const Neighbor& neighbor, LinkState previous_state);
+  void report_next_hop_failures(NodeId pump_id, Evidence evidence);
+  void handle_link_change(const LinkEvent& event);
   void handle_state_change();
 
   Instant run_timers(Instant now);
@@ -45,7 +46,7 @@ class Router final : public FrameSource {
  private:
   /// How long a change waits if no traffic uses the route.
   static constexpr Duration kInactiveDelay = 4s;
-  static constexpr Cost kConsiderableCost = 4 * kUnitCost;
+  static constexpr Cost kSwitchThreshold = 4 * kUnitCost;
 
   /// The first route: a controller's to its pump, or a pump's to itself.
   Route& get_home_route() { return table_.get_routes()[0]; }
@@ -73,21 +74,18 @@ class Router final : public FrameSource {
   void advance_sequence(Instant now);
   /// Keeps the pump ids that an insider invented from outliving it.
   void expire_unused_routes(Instant now);
-  /// Makes routes avoid a neighbour that answers but does not adopt the key, as with a full disk.
-  void find_stalled_links(Instant now);
 
   Instant earliest_request_at_ = kNever;
   Instant advance_at_ = kNever;  // Of a pump's own sequence number.
   Instant advanced_at_{};
   Instant expire_at_{kRouteExpiryInterval};
-  Instant stall_check_at_ = kNever;
   Environment& environment_;
   Links& links_;
+  NeighborMonitor& monitor_;
   const RevocationLog& revocations_;
   RouteTable& table_;
   Advertiser& advertiser_;
   NeighborSet awaiting_first_update_;
-  NeighborSet mismatched_;  // Since the last stall check.
   std::size_t requesting_route_index_ = 0;
   std::array<Instant, kMaxPumpCount> request_deadlines_;
 };

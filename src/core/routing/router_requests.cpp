@@ -12,7 +12,7 @@ void Router::handle_request(const Neighbor& sender, const RouteRequest& request)
   route->requesters.insert(sender.index);
   if (is_own(*route)) return schedule_sequence(request.sequence);
   // The children of a dead relay ask each other, and each would otherwise wait its own timeout.
-  corroborate_next_hops(route->pump_id, Corroboration::kRouteRequest);
+  report_next_hop_failures(route->pump_id, Evidence::kRouteRequest);
 
   const Instant now = environment_.get_time();
   const bool is_forwarded = request.sequence <= route->requested_sequence &&
@@ -51,12 +51,12 @@ bool Router::is_starved(const Route& route) const {
   if (!route.is_reachable()) return true;
   if (environment_.get_time() >= route.active_until) return false;
   const auto cheapest = table_.find_cheapest(route, table_.find_advertisers(route));
-  return cheapest && table_.get_cost_via(route, *cheapest) + kConsiderableCost < route.cost;
+  return cheapest && table_.get_cost_via(route, *cheapest) + kSwitchThreshold < route.cost;
 }
 
 bool Router::has_new_request_target(const Route& route) const {
   // A neighbour that is starved too answers with its new cost, and the next one is asked at once.
-  return route.is_reachable() && !environment_.channel.is_congested() &&
+  return route.is_reachable() && !links_.scheduler.is_congested() &&
          table_.find_cheapest(route, table_.find_advertisers(route)) != route.request_target;
 }
 
@@ -92,7 +92,7 @@ void Router::transmit_next(Instant now) {
     const Duration reply_timeout = environment_.get_reply_timeout();
     const Duration delay =
         compute_backoff(4 * reply_timeout, route.request_count, kBeaconInterval) +
-        kRoundTripChannelDelays * environment_.channel.get_delay();
+        kRoundTripChannelDelays * links_.scheduler.get_queueing_delay();
     route.request_count =
         static_cast<std::uint8_t>(target ? std::min(route.request_count + 1, 16) : 0);
     if (target) schedule_request(route, now + delay);
@@ -110,7 +110,7 @@ void Router::handle_transmit_result(Neighbor* neighbor, const TransmitResult& re
   if (result.status == TransmitStatus::kSent) return;
   Route& route = table_.get_routes()[requesting_route_index_];
   if (neighbor != nullptr && !route.requesters.empty())
-    corroborate_failures(*neighbor, Corroboration::kRouteRequest);
+    report_failure(*neighbor, Evidence::kRouteRequest);
   if (route.request_count > 0) --route.request_count;
   schedule_request(route, neighbor != nullptr ? neighbor->quality.get_retry_time() : Instant{});
 }

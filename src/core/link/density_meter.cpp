@@ -1,4 +1,4 @@
-#include "core/link/crowd_meter.h"
+#include "core/link/density_meter.h"
 
 #include "core/base/mix_bits.h"
 
@@ -7,9 +7,6 @@ namespace {
 
 /// Per bucket. Congestion destroys beacons, so a faster expiry would lower the level just then.
 constexpr Duration kExpiryInterval = 4s;
-/// Per unit of get_excess().
-constexpr int kRequestIntervalCallPeriods = 16;
-constexpr Duration kBeaconDelayStep = 320ms;
 /// A third of the range: two such nodes hear mostly the same others.
 constexpr int kNearbySnrDb = 24;
 /// From a boot: three beacon intervals of a crowd. Later, a forged level has no effect.
@@ -17,7 +14,7 @@ constexpr Duration kMeasurementTime = 72s;
 
 }  // namespace
 
-void CrowdMeter::record_node(NodeId id, Instant now) {
+void DensityMeter::record_node(NodeId id, Instant now) {
   if (now >= expire_at_) {
     expire_at_ = now + kExpiryInterval;
     heard_[next_expired_index_++ % kBitCount] = false;
@@ -28,20 +25,12 @@ void CrowdMeter::record_node(NodeId id, Instant now) {
   heard_[index] = true;
 }
 
-void CrowdMeter::record_reported_level(std::uint8_t level, std::int8_t snr_db, Instant now) {
+void DensityMeter::record_reported_level(std::uint8_t level, std::int8_t snr_db, Instant now) {
   if (now >= Instant{kMeasurementTime}) {
     reported_level_ = 0;
   } else if (snr_db >= kNearbySnrDb && level <= kBitCount) {
     reported_level_ = std::max(reported_level_, level);
   }
-}
-
-Duration CrowdMeter::get_beacon_delay() const {
-  return is_crowded() ? get_excess() * kBeaconDelayStep : Duration{};
-}
-
-Duration CrowdMeter::get_request_interval(const RadioProfile& profile) const {
-  return get_excess() * kRequestIntervalCallPeriods * profile.get_call_period();
 }
 
 }  // namespace fieldmesh

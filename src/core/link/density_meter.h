@@ -9,10 +9,10 @@ namespace fieldmesh {
 
 /// Estimates how many nodes share the control channel, which may be far more than the neighbour
 /// table holds.
-class CrowdMeter {
+class DensityMeter {
  public:
   /// The level from which a neighbourhood is a crowd: about 48 nodes.
-  static constexpr unsigned kCrowdLevel = 40;
+  static constexpr unsigned kDenseLevel = 40;
 
   /// Also expires old records, so that departed nodes stop counting.
   void record_node(NodeId id, Instant now);
@@ -24,16 +24,10 @@ class CrowdMeter {
   /// The number of occupied hash buckets: 15 for 16 nodes, 78 for 120, at most 128.
   std::uint8_t get_measured_level() const { return level_; }
   std::uint8_t get_level() const { return std::max(level_, reported_level_); }
-  bool is_crowded() const { return get_level() >= kCrowdLevel; }
-  /// 0 up to about 32 nodes, rising to 64 at about 160.
-  int get_excess() const { return std::clamp(get_level() - 28, 0, 64); }
-
-  /// The time between a node's hellos, and between its queries, that keeps the calls of the whole
-  /// crowd within the control channel's capacity. Zero in an ordinary neighbourhood.
-  Duration get_request_interval(const RadioProfile& profile) const;
-  /// What a controller adds to its beacon interval. The announcements of 100 nodes at the normal
-  /// rate would leave no room for calls.
-  Duration get_beacon_delay() const;
+  bool is_dense() const { return get_level() >= kDenseLevel; }
+  /// The contenders beyond those of an ordinary neighbourhood: 0 up to about 32 nodes, rising to 64
+  /// at about 160.
+  int get_contender_count() const { return std::clamp(get_level() - 28, 0, 64); }
 
  private:
   static constexpr std::size_t kBitCount = 128;

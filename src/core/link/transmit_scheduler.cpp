@@ -1,0 +1,167 @@
+#include "core/link/transmit_scheduler.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr std::uint16_t kBackoffSlotCount = 8;
+constexpr std::uint8_t kAttemptCount = 4;
+/// In a dense layout, a failed strobe is usually a collision, and a prompt retry causes another.
+constexpr std::uint16_t kDenseBackoffSlotCount = 64;
+constexpr std::uint8_t kDenseAttemptCount = 2;
+/// Each dwell on a data channel restarts a backoff, so a busy relay rarely finishes a longer one.
+constexpr std::uint16_t kMaxDataBackoffSlotCount = 64;
+/// Windows on a congested channel. A saturated pump is on the control channel only for the few
+/// slots between two dwells, so it must strobe before its neighbours do.
+constexpr std::uint16_t kPumpBackoffSlotCount = 2;
+constexpr std::uint16_t kMaxPriorityBackoffSlotCount = 16;
+/// Enough strobes to outlast one dwell of the receiver on a data channel.
+constexpr std::uint8_t kPriorityAttemptCount = 12;
+constexpr Duration kRecentUseTime = 2s;
+/// Per unit of DensityMeter::get_contender_count().
+constexpr int kBackgroundStrobePeriods = 16;
+constexpr Duration kBeaconDelayStep = 320ms;
+constexpr int kBeaconChannelDelays = 4;
+/// Divided by the squared density level, the probability of a response: 4 of 120 nodes respond.
+constexpr unsigned kResponseWeight = 200;
+
+}  // namespace
+
+void TransmitScheduler::add_source(FrameSource& source, TrafficClass traffic_class,
+                                   Readiness required) {
+  entries_.push_back({&source, traffic_class, required});
+}
+
+Instant TransmitScheduler::start_next_transmission(Readiness readiness) {
+  using enum TrafficClass;
+  if (!is_idle()) return kNever;
+  const Instant now = environment_.get_time();
+  Instant earliest = kNever;
+  for (const TrafficClass traffic_class : {kKey, kControl, kBackground, kData}) {
+    FrameSource* source = choose_source(traffic_class, readiness, now, earliest);
+    if (source == nullptr) continue;
+    select_source(*source);
+    if (traffic_class == kBackground) {
+      source->transmit_background_frame(now);
+      if (!is_idle()) background_at_ = now + draw_background_interval();
+    } else {
+      source->transmit_next(now);
+    }
+    return is_idle() ? now : kNever;
+  }
+  return earliest;
+}
+
+Instant TransmitScheduler::get_deadline(const Entry& entry, TrafficClass traffic_class) const {
+  if (entry.traffic_class == traffic_class) return entry.source->get_transmit_deadline();
+  const bool has_frame = traffic_class == TrafficClass::kBackground &&
+                         entry.traffic_class == TrafficClass::kControl &&
+                         entry.source->has_background_frame();
+  return has_frame ? background_at_ : kNever;
+}
+
+FrameSource* TransmitScheduler::choose_source(TrafficClass traffic_class, Readiness readiness,
+                                              Instant now, Instant& earliest) {
+  std::uint8_t& next_index = next_indexes_[to_underlying(traffic_class)];
+  std::uint8_t index = next_index;
+  for (std::size_t count = entries_.size(); count > 0; --count) {
+    if (index == entries_.size()) index = 0;
+    const Entry& entry = entries_[index++];
+    if (readiness < entry.required) continue;
+    earliest = std::min(earliest, get_deadline(entry, traffic_class));
+    if (earliest > now) continue;
+    if (traffic_class != TrafficClass::kKey) next_index = index;
+    return entry.source;
+  }
+  return nullptr;
+}
+
+Duration TransmitScheduler::draw_background_interval() const {
+  const Duration step = kBackgroundStrobePeriods * environment_.settings.profile.get_call_period();
+  const Duration interval = std::max(density_.get_contender_count() * step, channel_.get_delay());
+  return environment_.draw_delay(interval / 2, interval * 3 / 2);
+}
+
+void TransmitScheduler::record_result(const TransmitResult& result) {
+  is_transmitting_ = false;
+  if (result.status != TransmitStatus::kCancelled)
+    channel_.record_access(result.was_channel_busy, environment_.settings.profile);
+}
+
+void TransmitScheduler::set_contention(const Neighbor& neighbor, TrafficClass traffic_class,
+                                       Direction direction, TransmitRequest& request) const {
+  const bool is_pump = environment_.identity.is_pump();
+  const bool is_data = traffic_class == TrafficClass::kData;
+  const bool is_key = traffic_class == TrafficClass::kKey;
+  // A few nodes carry the traffic of a whole dense layout, so they need more than an equal share.
+  const bool should_yield = is_dense() && !is_pump && !is_data;
+  request.backoff_slot_count =
+      static_cast<std::uint16_t>((should_yield ? kDenseBackoffSlotCount : kBackoffSlotCount)
+                                 << std::min(neighbor.quality.get_failure_count(), 2U));
+  request.max_attempt_count = should_yield && !is_key ? kDenseAttemptCount : kAttemptCount;
+  if (is_dense()) return;  // There are too many contenders for a narrow window.
+  if (is_data) request.max_backoff_slot_count = kMaxDataBackoffSlotCount;
+  if (!is_congested()) return;
+
+  // The frames that take load off the channel go first.
+  if (is_pump) {
+    request.backoff_slot_count = kPumpBackoffSlotCount;
+  } else if (direction == Direction::kDownward || is_key) {
+    request.max_backoff_slot_count = kMaxPriorityBackoffSlotCount;
+  } else if (neighbor.is_pump) {
+    request.max_backoff_slot_count = kMaxDataBackoffSlotCount;
+  } else {
+    return;
+  }
+  request.max_attempt_count = kPriorityAttemptCount;
+}
+
+void TransmitScheduler::limit_backoff(TransmitRequest& request) const {
+  // Each dwell restarts a backoff, so a saturated pump would never finish a long one. Its channel
+  // meter cannot show that, because the channel is usually clear when a dwell ends.
+  if (environment_.identity.is_pump() && !is_dense())
+    request.max_backoff_slot_count = request.backoff_slot_count;
+}
+
+Backoff TransmitScheduler::draw_backoff(const Neighbor& neighbor, TrafficClass traffic_class,
+                                        TransmitStatus status, Duration wake_interval) const {
+  const bool is_refusal = status == TransmitStatus::kReceiverBusy;
+  Duration unit = environment_.get_contention_time() + wake_interval;
+  // A relay's strobe usually fails only because its receiver is sending to the next relay.
+  if (traffic_class == TrafficClass::kData && !is_refusal) unit /= 2;
+  Duration offset{};
+  // Keys and data end a congestion, so only other frames yield to it. A backoff blocks the whole
+  // link, so every frame on a link in use counts as data.
+  if (traffic_class == TrafficClass::kControl &&
+      environment_.get_time() - neighbor.used_at > kRecentUseTime) {
+    offset = environment_.draw_delay({}, channel_.get_delay() / 2);
+  } else if (!is_refusal) {
+    unit /= 1 + density_.get_contender_count() / 8;  // As in an ordinary neighbourhood.
+  }
+  return {environment_.draw_delay(unit / 2, unit * 3 / 2), offset};
+}
+
+void TransmitScheduler::record_beacon(NodeId source, std::uint8_t reported_density,
+                                      const ReceivedFrame& received) {
+  density_.record_node(source, received.received_at);
+  density_.record_reported_level(reported_density, received.snr_db, received.received_at);
+  environment_.set_contender_count(density_.get_contender_count());
+}
+
+std::uint8_t TransmitScheduler::get_reported_density() const {
+  return environment_.get_time() < Instant{kWeakLinkDelay} ? std::uint8_t{UINT8_MAX}
+                                                           : density_.get_measured_level();
+}
+
+Duration TransmitScheduler::get_beacon_delay() const {
+  if (environment_.identity.is_pump()) return {};
+  return (is_dense() ? density_.get_contender_count() : 0) * kBeaconDelayStep +
+         kBeaconChannelDelays * channel_.get_delay();
+}
+
+bool TransmitScheduler::draw_response(std::uint8_t sender_density, unsigned weight) const {
+  // A sender that hears few nodes is heard by few, each of which may be its only link.
+  const unsigned level = std::min(density_.get_level(), sender_density);
+  return !is_dense() || environment_.draw_index(level * level + 1) < weight * kResponseWeight;
+}
+
+}  // namespace fieldmesh
