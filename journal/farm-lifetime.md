@@ -1,0 +1,37 @@
+# Farm lifetime and the list of solar panels
+
+## Problem
+
+The report extrapolated the whole run, rotation included, to five years. `canal.toml` listed 137
+sites from 65 s, in which a controller sends a tenth of one reading.
+
+## The list
+
+| Method, on `canal.toml` with the routing of ea10695 | Seed 1 | Seed 2 |
+| --- | --- | --- |
+| The whole 65 s | 137 sites | |
+| Steady segments of the 65 s | Unknown | |
+| Steady segments of 1,800 s: listed; in both segments | 21; 16 | 26; 20 |
+| Five draws of the signal levels: in any; in all | 117; 0 | 109; 0 |
+
+The guess was that averaging a few draws would give a stable list. It does not: the 8 and 9
+recommended sites of the two seeds had one in common. With 3 dB of shadowing, which of several
+parallel relays carries the load is a property of the site that no map shows. The number of sites is
+stable, so the output gives that number per trial and each site's share of the trials.
+
+Fixing the trials' seeds would have made the list look stable across `--seed` without making it right.
+
+On `lifetime.toml`, seed 1, before routing used the charge, the first battery was empty after 1.49
+years with or without the four panels chosen from five draws. They moved the loss of 1% of the
+controllers from 4.08 to 4.84 years. So the farm's own busiest relay was not among them, and
+`--known-signals` was added for panels that are placed once the installed mesh shows its relays.
+
+## The projection
+
+One simulation per depletion would take hundreds of runs at 40,000 nodes. A step instead lasts until
+the busiest battery has lost a fifth of its capacity, whatever the number of pumps: 15 to 20 steps
+for the run above. Removing nodes only once they are empty would let each relay for half a step on
+average without charge, so a node stops at the nearest step boundary.
+
+Each step draws new routes and traffic on the same signal levels. One seed for all steps would pin a
+tie between two relays for years.
