@@ -106,6 +106,7 @@ void NodeHost::update_quarantine() {
   if (std::exchange(is_quarantined_, role_->is_quarantined()) == role_->is_quarantined()) return;
   if (is_quarantined_) return spdlog::warn("{}", client::kQuarantineNotice);
   spdlog::info("the restored revocation state is confirmed");
+  if (!directory_.is_restored()) return;
   // After a failure, the next start asks for a confirmation again.
   if (auto result = directory_.mark_current(); !result) spdlog::warn("{}", result.error().message);
 }

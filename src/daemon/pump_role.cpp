@@ -63,7 +63,8 @@ class ExpiryConverter {
 class PumpRole final : public NodeRole {
  public:
   PumpRole(const RoleContext& context, station::Database database)
-      : store_(std::move(database), wall_clock_),
+      : directory_(context.directory),
+        store_(std::move(database), wall_clock_),
         node_(context.platform, context.identity, context.settings, store_, wall_clock_,
               context.observer) {
     node_.get_quarantine().set_active(context.directory.is_restored());
@@ -178,6 +179,8 @@ class PumpRole final : public NodeRole {
     const RevocationLog& revocations = node_.get_revocation_log();
     if (revocations.has_lost_orders())
       throw RequestFailure("orders_missing", client::kMissingOrdersNotice);
+    if (const Result<> result = directory_.mark_current(); !result)
+      throw RequestFailure(kStorageFailure, result.error().message);
     node_.get_quarantine().set_active(false);
     return {{"epoch", revocations.get_state().epoch}};
   }
@@ -190,6 +193,7 @@ class PumpRole final : public NodeRole {
     return {{"deleted_count", *deleted_count}};
   }
 
+  DataDirectory& directory_;
   ExpiryConverter expiry_converter_;
   station::SystemWallClock wall_clock_;
   station::SqlitePumpStore store_;

@@ -5,8 +5,9 @@
 namespace fieldmesh {
 
 void Quarantine::add_witness(NodeId id) {
-  witnesses_.insert(id);
-  if (witnesses_.size() >= kReplicaCount) is_active_ = false;
+  std::set<NodeId>& ids = witnesses_[context_.revocations.get_state().digest];
+  ids.insert(id);
+  if (ids.size() >= kReplicaCount) is_active_ = false;
 }
 
 void Quarantine::run_timers() {

@@ -3,6 +3,7 @@
 // have shown, since this start, that they hold the same state.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "core/transport/transport_context.h"
@@ -19,14 +20,13 @@ class Quarantine {
 
   /// `id` has authenticated the pump's current state under a key of this boot.
   void add_witness(NodeId id);
-  void handle_state_change() { witnesses_.clear(); }
   void run_timers();
   Instant get_deadline() const { return is_active_ ? poll_at_ : kNever; }
 
  private:
   const TransportContext& context_;
   bool is_active_ = false;
-  std::set<NodeId> witnesses_;
+  std::map<StateDigest, std::set<NodeId>> witnesses_;
   Instant poll_at_{};
 };
 
