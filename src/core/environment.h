@@ -39,7 +39,7 @@ class Environment {
   bool is_low_power() const { return settings.power_mode == PowerMode::kLow; }
   /// Long enough to contain the start of one of a series of calls.
   Duration get_sample_window() const {
-    return settings.profile.get_call_period() + settings.profile.backoff_slot;
+    return settings.profile.get_strobe_period() + settings.profile.backoff_slot;
   }
   /// How often a controller's receiver wakes; zero if receivers are always on.
   Duration get_sample_interval() const {

@@ -27,8 +27,8 @@ std::optional<std::string_view> find_request_error(const TransmitRequest& reques
   }
   if (request.channel >= kChannelCount) return "channel is not in [0, 15]";
   if (request.start && request.start->interval <= 0us) return "start.interval is not positive";
-  if (request.call_duration < 0us || request.call_duration > kMaxCallDuration) {
-    return "call_duration is not in [0 s, 16 s]";
+  if (request.strobe_duration < 0us || request.strobe_duration > kMaxStrobeDuration) {
+    return "strobe_duration is not in [0 s, 16 s]";
   }
   return std::nullopt;
 }

@@ -22,7 +22,7 @@ struct MediumOptions {
 };
 
 /// An announcement counts down in 24 bits of microseconds.
-inline constexpr Duration kMaxCallDuration = 16s;
+inline constexpr Duration kMaxStrobeDuration = 16s;
 
 /// Returns the reason why a radio refuses `request`, if any. The type of its frames already limits
 /// them to kMaxAirFrameBytes.

@@ -38,17 +38,17 @@ TEST(Codec, FrameHeader) {
     return frame ? std::optional(frame->header) : std::nullopt;
   };
   check_codec(FrameHeader{FrameType::kStatus, kLowerId, kHigherId, KeyId{0xABCD}},
-              encode_frame_header, parse_header, "30 010203 040506 abcd", 9);
+              encode_frame_header, parse_header, "50 010203 040506 abcd", 9);
   check_codec(FrameHeader{FrameType::kBeacon, kLowerId, kNoNode, KeyId{0xABCD}},
-              encode_frame_header, parse_header, "28 010203 abcd", 6);
+              encode_frame_header, parse_header, "48 010203 abcd", 6);
 }
 
 TEST(Codec, InvalidFramesAreRejected) {
-  EXPECT_FALSE(parse_frame(parse_hex_fields("50 010203 040506 abcd"))) << "version 2";
-  EXPECT_FALSE(parse_frame(parse_hex_fields("23 010203 040506 abcd"))) << "the radio's own type";
-  EXPECT_FALSE(parse_frame(parse_hex_fields("30 000000 040506 abcd"))) << "source 0";
-  EXPECT_TRUE(parse_frame(ByteVector(248, 0x30)));
-  EXPECT_FALSE(parse_frame(ByteVector(249, 0x30)));
+  EXPECT_FALSE(parse_frame(parse_hex_fields("30 010203 040506 abcd"))) << "version 1";
+  EXPECT_FALSE(parse_frame(parse_hex_fields("43 010203 040506 abcd"))) << "the radio's own type";
+  EXPECT_FALSE(parse_frame(parse_hex_fields("50 000000 040506 abcd"))) << "source 0";
+  EXPECT_TRUE(parse_frame(ByteVector(248, 0x50)));
+  EXPECT_FALSE(parse_frame(ByteVector(249, 0x50)));
 }
 
 TEST(Codec, KeyOffer) {
@@ -63,7 +63,7 @@ TEST(Codec, KeyOffer) {
   };
   check_codec(
       offer, std::bind_front(encode_key_offer, kLowerId), parse_offer,
-      "29 010203 cccc 01 000007" + repeat_digit('c', 16) + "02 6162 0506" + repeat_digit('d', 16),
+      "49 010203 cccc 01 000007" + repeat_digit('c', 16) + "02 6162 0506" + repeat_digit('d', 16),
       29);
 
   const ByteVector one_id_order(OrderLayout(1).get_total_size());
@@ -100,7 +100,7 @@ TEST(Codec, Beacon) {
   beacon.live_neighbors.fill(0xEE);
   beacon.adverts.push_back(kAdvert);
   const std::string fields =
-      "28 010203 cccc 00000005 00000006 01020304 09 0a 0b" + repeat_digit('e', 24) + kAdvertFields;
+      "48 010203 cccc 00000005 00000006 01020304 09 0a 0b" + repeat_digit('e', 24) + kAdvertFields;
   const auto tag = take_prefix<Tag>(
       crypto.compute_prf(key.key, {to_bytes("fieldmesh1 beacon"), parse_hex_fields(fields)}));
   const auto encode = [&](const Beacon& value) {

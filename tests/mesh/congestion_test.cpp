@@ -162,9 +162,9 @@ TEST(Congestion, SeriesOfCallsToASleepingNodeIsShorter) {
     device.get_transmitter().send_handshake(
         neighbor, encode_frame_header({FrameType::kStatus, device.id, neighbor.id, kNoKeyId}),
         Instant{});
-    const Duration call_duration = device.get_last_request().call_duration;
+    const Duration strobe_duration = device.get_last_request().strobe_duration;
     mesh.run_for(10ms);
-    return call_duration;
+    return strobe_duration;
   };
   const Duration quiet_duration = get_call_duration();
   congest_channel(device);

@@ -115,7 +115,7 @@ TEST_F(LinkRecoveryTest, CongestedNodeAnswersABoundedNumberOfOutdatedBeaconsWith
     bool has_answered = false;
     for (const Instant end = mesh.get_time() + 500ms; mesh.get_time() < end; mesh.run_for(1ms)) {
       const TransmitRequest& request = relay.get_last_request();
-      has_answered |= request.destination == leaf.id && request.call_duration > Duration{} &&
+      has_answered |= request.destination == leaf.id && request.strobe_duration > Duration{} &&
                       !mesh.find_sent_frames(FrameType::kHello, relay.id).empty();
       mesh.sent_frames.clear();
     }

@@ -71,7 +71,8 @@ TEST(ChannelTest, CountsFramesByTypeAndSizeWithTheChecksum) {
   TestField field(TestField::make_clique(2));
   field.run_request(1, make_unicast(1, 0, kDataChannel));
   const MediumCounters& counters = field.medium.get_counters();
-  const std::map<std::string, std::uint64_t> expected{{"call", 1}, {"link_ack", 2}, {"packet", 1}};
+  const std::map<std::string, std::uint64_t> expected{
+      {"strobe", 1}, {"link_ack", 2}, {"packet", 1}};
   EXPECT_EQ(counters.get_counts_by_type_name(), expected);
   EXPECT_EQ(counters.frame_count, 4U);
   EXPECT_EQ(counters.max_frame_bytes, 250U);

@@ -25,7 +25,7 @@ TEST_P(UnicastTest, BurstArrivesInOrderAtItsDestinationOnly) {
   }
   EXPECT_TRUE(field.frames[2].empty());
   EXPECT_EQ(field.records.back().channel, GetParam());
-  const Duration call_time = GetParam() == kControlChannel ? 0us : kGfsk2m.get_call_period();
+  const Duration call_time = GetParam() == kControlChannel ? 0us : kGfsk2m.get_strobe_period();
   EXPECT_EQ(field.medium.get_time(), TestField::kStartTime + call_time + 4 * 1204us);
 }
 
@@ -107,7 +107,7 @@ TEST(CoprocessorTest, NodesThatCallEachOtherBothSucceed) {
   for (int trial = 0; trial < 100; ++trial) {
     for (const NodeIndex node : {0U, 1U}) {
       TransmitRequest request = make_unicast(node, 1 - node, kDataChannel);
-      request.call_duration = 30ms;
+      request.strobe_duration = 30ms;
       field.medium.start_transmit(node, request);
     }
     field.run_for(50ms);
@@ -119,7 +119,7 @@ TEST(CoprocessorTest, NodesThatCallEachOtherBothSucceed) {
 TEST(CoprocessorTest, CallsRepeatWithAtMostOneSlotOfJitter) {
   TestField field(TestField::make_clique(1));
   TransmitRequest request = make_unicast(0, 99, kDataChannel);
-  request.call_duration = 100ms;
+  request.strobe_duration = 100ms;
   field.run_request(0, request);
   for (std::size_t index = 1; index < field.records.size(); ++index) {
     const Duration gap = field.records[index].start_time - field.records[index - 1].start_time;
@@ -142,14 +142,14 @@ TEST(CoprocessorTest, LostAcknowledgementIsRetriedInTheSameVisitWithoutADuplicat
   const TransmitResult result = field.wait_for_result(0);
   EXPECT_EQ(result.status, TransmitStatus::kSent);
   EXPECT_EQ(result.transmission_count, 2);
-  EXPECT_EQ(field.find_records(FrameType::kCall).size(), 1U);
+  EXPECT_EQ(field.find_records(FrameType::kStrobe).size(), 1U);
   EXPECT_EQ(field.frames[1].size(), 1U);
 }
 
 TEST(CoprocessorTest, BothEndsReturnToTheControlChannelWhenTheLinkFails) {
   TestField field(TestField::make_clique(3));
   field.medium.start_transmit(0, make_unicast(0, 1, kDataChannel));
-  field.run_for(kGfsk2m.get_call_period());
+  field.run_for(kGfsk2m.get_strobe_period());
   field.medium.set_link_blocked(0, 1, true);
   field.run_for(100us);
   EXPECT_EQ(field.run_request(2, make_unicast(2, 1)).status, TransmitStatus::kSent);
@@ -207,7 +207,7 @@ TEST(CoprocessorTest, BusyCarrierDoesNotDelayTheFrameOfAScheduledBroadcast) {
     field.run_for(200us);
     TransmitRequest request = make_broadcast(1, kDataChannel);
     request.start = {{}, 1us};
-    request.call_duration = 20ms;
+    request.strobe_duration = 20ms;
     EXPECT_EQ(field.run_request(1, request).status, TransmitStatus::kSent);
     return field.records.back().start_time;
   };
@@ -265,11 +265,11 @@ TEST(CoprocessorTest, OneAnnouncementCoversABurst) {
 TEST(CoprocessorTest, ContinuousReceiverStaysCallableDuringACountdown) {
   TestField field(TestField::make_clique(3));
   TransmitRequest broadcast = make_broadcast(0, kDataChannel);
-  broadcast.call_duration = 30ms;
+  broadcast.strobe_duration = 30ms;
   field.medium.start_transmit(0, broadcast);
   field.run_for(2ms);
   TransmitRequest unicast = make_unicast(1, 2, 3);
-  unicast.call_duration = 10ms;
+  unicast.strobe_duration = 10ms;
   EXPECT_EQ(field.run_request(1, unicast).status, TransmitStatus::kSent);
   field.wait_for_result(0);
   EXPECT_EQ(field.frames[1].size(), 1U);
@@ -292,7 +292,7 @@ TEST(CoprocessorTest, RefusesInvalidRequests) {
   requests[2].frames.push_back(requests[2].frames[0]);
   requests[3].channel = kChannelCount;
   requests[4].start.emplace();
-  requests[5].call_duration = 17s;
+  requests[5].strobe_duration = 17s;
   for (const TransmitRequest& request : requests) {
     EXPECT_THROW(field.medium.start_transmit(0, request), std::invalid_argument);
   }
@@ -320,7 +320,7 @@ TransmitRequest draw_request(Random& random, NodeIndex node) {
   request.flow = static_cast<Flow>(random.draw_below(2));
   request.backoff_slot_count = static_cast<std::uint16_t>(random.draw_below(10));
   request.max_attempt_count = static_cast<std::uint8_t>(random.draw_below(3));
-  request.call_duration = random.draw_below(4) * 1ms;
+  request.strobe_duration = random.draw_below(4) * 1ms;
   if (random.draw_below(3) == 0) request.start = {Instant{}, Duration{1 + random.draw_below(5000)}};
   // A node may also send the radio's own frames.
   const auto named_channel = static_cast<std::uint8_t>(random.draw_below(3));

@@ -213,11 +213,11 @@ TEST_F(RealTimeTest, LearnedPhaseReachesASampleWithOneCall) {
   receiver.radio.configure_listening(make_sampling_settings(1));
   run_until([&] { return medium->get_medium().get_usage(1).wake_up_count > 1; });
   TransmitRequest request = make_unicast(0, 1, kDataChannel);
-  request.call_duration = kSampleInterval;
+  request.strobe_duration = kSampleInterval;
   const TransmitResult result = run_request(request);
   ASSERT_TRUE(result.was_sampled);
 
-  request.call_duration = 0us;
+  request.strobe_duration = 0us;
   request.start = {result.answered_at.value() - kGfsk2m.turnaround, kSampleInterval};
   const Instant answered_at = run_request(request).answered_at.value();
   EXPECT_EQ((answered_at - *result.answered_at) % kSampleInterval, 0us);
@@ -226,7 +226,7 @@ TEST_F(RealTimeTest, LearnedPhaseReachesASampleWithOneCall) {
 TEST_F(RealTimeTest, ReportsThatItFellBehind) {
   start_medium();
   TransmitRequest request = make_unicast(0, 99, kDataChannel);
-  request.call_duration = kMaxCallDuration;
+  request.strobe_duration = kMaxStrobeDuration;
   sender->radio.start_transmit(request);
   run_until([&] { return medium->get_medium().get_counters().frame_count > 0; });
   std::this_thread::sleep_for(2 * kLagThreshold);

@@ -71,7 +71,7 @@ TEST_F(SamplingTest, WindowsFollowTheDriftingClock) {
 TEST_F(SamplingTest, RepetitionForOneIntervalReachesEveryPhase) {
   for (TransmitRequest request :
        {make_unicast(1, 0, kDataChannel), make_broadcast(1, kDataChannel)}) {
-    request.call_duration = kSampleInterval;
+    request.strobe_duration = kSampleInterval;
     const MediumTime start_time = field.medium.get_time();
     field.frames[0].clear();
     for (int trial = 1; trial <= 1000; ++trial) {
@@ -88,13 +88,13 @@ TEST_F(SamplingTest, ListensForOneMoreWindowAfterACallForAnotherNode) {
 
 TEST_F(SamplingTest, SleepsBetweenAnAnnouncementAndItsFrame) {
   TransmitRequest request = make_broadcast(1, kDataChannel);
-  request.call_duration = 20ms;
+  request.strobe_duration = 20ms;
   send_at(kPhase, request);
   EXPECT_EQ(field.frames[0].size(), 1U);
   // The sample lasts four windows, and until the end of an announcement that starts within them.
   constexpr MediumTime kSampleLimit = kPhase + 4 * kSampleWindow;
   MediumTime sample_end = kSampleLimit;
-  for (const auto& record : field.find_records(FrameType::kAnnouncement)) {
+  for (const auto& record : field.find_records(FrameType::kBroadcastStrobe)) {
     if (record.start_time > kSampleLimit) break;
     sample_end = std::max(sample_end, record.start_time + 60us);
   }
@@ -111,7 +111,7 @@ TEST_F(SamplingTest, EnergyAtTheStartExtendsTheWindow) {
 TEST_F(SamplingTest, UndecodableFramesExtendTheWindowByABoundedTime) {
   field.medium.set_loss(1);
   TransmitRequest request = make_unicast(1, 0, kDataChannel);
-  request.call_duration = 20ms;
+  request.strobe_duration = 20ms;
   field.run_request(1, request);
   const Duration extension = measure_listen_time(30ms) - kSampleCost;
   EXPECT_GE(extension, 3 * kSampleWindow);

@@ -107,7 +107,7 @@ void TreeTraffic::start_next_request(NodeIndex node) {
                               static_cast<std::uint8_t>(1 + random_.draw_below(kChannelCount - 1))};
   if (std::exchange(relay.has_broadcast, false)) {
     request.frames.push_back(make_frame(node, kNoNode, kBeaconBytes));
-    if (options_.is_low_power) request.call_duration = kSampleInterval;
+    if (options_.is_low_power) request.strobe_duration = kSampleInterval;
     ++totals_.broadcast_count;
   } else {
     request.destination = get_address(*relay.parent);
@@ -118,7 +118,7 @@ void TreeTraffic::start_next_request(NodeIndex node) {
     if (is_sampling(*relay.parent)) {
       request.start = get_samples(*relay.parent);
       request.backoff_slot_count = 3;
-      request.call_duration = kSampleWindow;
+      request.strobe_duration = kSampleWindow;
     } else {
       request.backoff_slot_count = 64;
     }

@@ -57,7 +57,7 @@ local function read_answer(reader)
   reader:read_field("token", 2)
 end
 
-local function read_call(reader, packet)
+local function read_strobe(reader, packet)
   packet.cols.dst = reader:read_field("destination", 3):uint()
   local range = reader:read_range(2)
   reader.tree:add(fields.frame_count, range, range:bitfield(0, 2) + 1)
@@ -65,7 +65,7 @@ local function read_call(reader, packet)
   reader.tree:add(fields.flow, range, range:bitfield(6, 5))
 end
 
-local function read_announcement(reader)
+local function read_broadcast_strobe(reader)
   local range = reader:read_range(1)
   reader.tree:add(fields.frame_count, range, range:bitfield(2, 2) + 1)
   reader.tree:add(fields.data_channel, range, range:bitfield(4, 4))
@@ -170,28 +170,28 @@ end
 
 -- The radio's own frames have no header.
 local FRAME_TYPES = {
-  [0x20] = { name = "link_ack", read_body = read_answer },
-  [0x21] = { name = "link_ack_sampled", read_body = read_answer },
-  [0x22] = { name = "link_busy", read_body = read_answer },
-  [0x23] = { name = "call", read_body = read_call },
-  [0x24] = { name = "announcement", read_body = read_announcement },
-  [0x28] = { name = "beacon", header = "broadcast", read_body = read_beacon },
-  [0x29] = { name = "key_offer", header = "broadcast", read_body = read_key_offer },
-  [0x2A] = { name = "order_broadcast", header = "broadcast", read_body = read_order_broadcast },
-  [0x2C] = { name = "hello", header = "unicast", read_body = read_hello },
-  [0x2D] = { name = "hello_reply", header = "unicast", read_body = read_hello_reply },
-  [0x2E] = { name = "hello_confirm", header = "unicast", read_body = read_hello_confirm },
-  [0x30] = { name = "status", header = "unicast", read_body = read_sealed_body },
-  [0x31] = { name = "order_request", header = "unicast", read_body = read_sealed_body },
-  [0x32] = { name = "order_inventory", header = "unicast", read_body = read_sealed_body },
-  [0x33] = { name = "order_chunk", header = "unicast", read_body = read_sealed_body },
-  [0x34] = { name = "order_notice", header = "unicast", read_body = read_sealed_body },
-  [0x35] = { name = "confirmation", header = "unicast", read_body = read_sealed_body },
-  [0x38] = { name = "packet", header = "unicast", read_body = read_sealed_body },
-  [0x39] = { name = "receipts", header = "unicast", read_body = read_sealed_body },
-  [0x3A] = { name = "route_update", header = "unicast", read_body = read_sealed_body },
-  [0x3B] = { name = "route_request", header = "unicast", read_body = read_sealed_body },
-  [0x3C] = { name = "confirming_packet", header = "unicast", read_body = read_sealed_body },
+  [0x40] = { name = "link_ack", read_body = read_answer },
+  [0x41] = { name = "link_ack_sampled", read_body = read_answer },
+  [0x42] = { name = "link_busy", read_body = read_answer },
+  [0x43] = { name = "strobe", read_body = read_strobe },
+  [0x44] = { name = "broadcast_strobe", read_body = read_broadcast_strobe },
+  [0x48] = { name = "beacon", header = "broadcast", read_body = read_beacon },
+  [0x49] = { name = "key_offer", header = "broadcast", read_body = read_key_offer },
+  [0x4A] = { name = "order_broadcast", header = "broadcast", read_body = read_order_broadcast },
+  [0x4C] = { name = "hello", header = "unicast", read_body = read_hello },
+  [0x4D] = { name = "hello_reply", header = "unicast", read_body = read_hello_reply },
+  [0x4E] = { name = "hello_confirm", header = "unicast", read_body = read_hello_confirm },
+  [0x50] = { name = "status", header = "unicast", read_body = read_sealed_body },
+  [0x51] = { name = "order_request", header = "unicast", read_body = read_sealed_body },
+  [0x52] = { name = "order_inventory", header = "unicast", read_body = read_sealed_body },
+  [0x53] = { name = "order_chunk", header = "unicast", read_body = read_sealed_body },
+  [0x54] = { name = "order_notice", header = "unicast", read_body = read_sealed_body },
+  [0x55] = { name = "confirmation", header = "unicast", read_body = read_sealed_body },
+  [0x58] = { name = "packet", header = "unicast", read_body = read_sealed_body },
+  [0x59] = { name = "receipts", header = "unicast", read_body = read_sealed_body },
+  [0x5A] = { name = "route_update", header = "unicast", read_body = read_sealed_body },
+  [0x5B] = { name = "route_request", header = "unicast", read_body = read_sealed_body },
+  [0x5C] = { name = "confirming_packet", header = "unicast", read_body = read_sealed_body },
 }
 
 local type_names = {}

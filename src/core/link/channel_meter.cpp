@@ -16,7 +16,7 @@ constexpr Duration kMaxDelay = 3s;
 
 void ChannelMeter::record_access(bool was_busy, const RadioProfile& profile) {
   busy_permille_ += ((was_busy ? 1000 : 0) - busy_permille_) / kAveragedAccessCount;
-  const Duration step = kDelayStepCallPeriods * profile.get_call_period();
+  const Duration step = kDelayStepCallPeriods * profile.get_strobe_period();
   delay_ = is_congested() ? std::min(delay_ * 5 / 4 + step, kMaxDelay) : delay_ * 3 / 4;
 }
 

@@ -46,7 +46,7 @@ void DutyCycle::aim_unicast(const Neighbor& neighbor, TransmitRequest& request) 
     // A call that the neighbour hears but cannot decode keeps its receiver on for the next one.
     const int repeat_count =
         std::min(neighbor.quality.get_cost() / kUnitCost - 1, kMaxWeakCallCount);
-    request.call_duration += repeat_count * environment_.get_sample_window();
+    request.strobe_duration += repeat_count * environment_.get_sample_window();
   }
 }
 
@@ -58,10 +58,10 @@ void DutyCycle::aim_handshake(const Neighbor& neighbor, std::optional<Instant> s
 }
 
 void DutyCycle::aim_broadcast(Audience audience, TransmitRequest& request) const {
-  request.call_duration = audience == Audience::kAwake ? 2 * environment_.get_sample_window()
-                                                       : environment_.get_sample_interval();
+  request.strobe_duration = audience == Audience::kAwake ? 2 * environment_.get_sample_window()
+                                                         : environment_.get_sample_interval();
   if (audience == Audience::kCongested && !environment_.is_low_power()) {
-    request.call_duration = kLongSeriesWindows * environment_.get_sample_window();
+    request.strobe_duration = kLongSeriesWindows * environment_.get_sample_window();
   }
   if (audience >= Audience::kAllInPhase && listen_settings_.continuous_until != kNever) {
     // The frame starts one interval after the first announcement ends: early in a sample window.
@@ -72,7 +72,7 @@ void DutyCycle::aim_broadcast(Audience audience, TransmitRequest& request) const
 }
 
 void DutyCycle::extend_strobe(TransmitRequest& request) const {
-  request.call_duration += kLongSeriesWindows * environment_.get_sample_window();
+  request.strobe_duration += kLongSeriesWindows * environment_.get_sample_window();
 }
 
 bool DutyCycle::record_result(Neighbor& neighbor, const TransmitResult& result) {
@@ -109,7 +109,7 @@ void DutyCycle::aim_at_sample(std::optional<Instant> sampled_at, Duration interv
   if (!environment_.is_low_power() || !sampled_at) return;
   const Duration window = environment_.get_sample_window();
   request.max_attempt_count = 1;
-  request.call_duration = interval;
+  request.strobe_duration = interval;
 
   const RadioProfile& profile = environment_.settings.profile;
   Duration guard = (environment_.get_time() + interval - *sampled_at) / kDriftDivisor;
@@ -124,7 +124,7 @@ void DutyCycle::aim_at_sample(std::optional<Instant> sampled_at, Duration interv
   if (2 * lead >= interval) return;
   request.start = {*sampled_at - lead, interval};
   request.backoff_slot_count = 1;
-  request.call_duration = lead + guard + window;
+  request.strobe_duration = lead + guard + window;
 }
 
 void DutyCycle::record_answer(Neighbor& neighbor, Instant answered_at) const {
@@ -188,7 +188,7 @@ void DutyCycle::keep_awake(Duration duration) {
 std::uint16_t DutyCycle::encode_own_phase(std::optional<Instant> peer_sampled_at) const {
   if (!peer_sampled_at || listen_settings_.continuous_until == kNever) return kUnknownPhase;
   // The frame starts one call period after the call; the result is the middle of a window.
-  const Instant arrival = *peer_sampled_at + environment_.settings.profile.get_call_period() -
+  const Instant arrival = *peer_sampled_at + environment_.settings.profile.get_strobe_period() -
                           listen_settings_.sample_window / 2;
   return static_cast<std::uint16_t>((get_base_schedule().get_next(arrival) - arrival).count());
 }

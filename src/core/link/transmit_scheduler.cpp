@@ -76,7 +76,8 @@ FrameSource* TransmitScheduler::choose_source(TrafficClass traffic_class, Readin
 }
 
 Duration TransmitScheduler::draw_background_interval() const {
-  const Duration step = kBackgroundStrobePeriods * environment_.settings.profile.get_call_period();
+  const Duration step =
+      kBackgroundStrobePeriods * environment_.settings.profile.get_strobe_period();
   const Duration interval = std::max(density_.get_contender_count() * step, channel_.get_delay());
   return environment_.draw_delay(interval / 2, interval * 3 / 2);
 }

@@ -94,7 +94,7 @@ void Transmitter::send_broadcast(const Burst& frames, Audience audience) {
                           .backoff_slot_count = kBroadcastBackoffSlotCount,
                           .max_attempt_count = kBroadcastAttemptCount};
   duty_cycle_.aim_broadcast(audience, request);
-  if (request.call_duration > Duration{}) request.channel = draw_data_channel();
+  if (request.strobe_duration > Duration{}) request.channel = draw_data_channel();
   start_transmit(request);
 }
 

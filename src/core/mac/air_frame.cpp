@@ -19,7 +19,7 @@ FrameKind read_fields(AirFrame& frame) {
     case FrameType::kLinkBusy:
       reader.read_u16();
       return reader.is_complete() ? FrameKind::kAnswer : FrameKind::kBroadcast;
-    case FrameType::kCall: {
+    case FrameType::kStrobe: {
       frame.destination = reader.read_node_id();
       const unsigned fields = reader.read_u16();
       frame.frame_count = static_cast<std::uint8_t>((fields >> kFrameCountShift) + 1);
@@ -27,7 +27,7 @@ FrameKind read_fields(AirFrame& frame) {
       frame.flow = static_cast<Flow>((fields >> kFlowShift) % kFlowCount);
       return reader.is_complete() ? FrameKind::kStrobe : FrameKind::kBroadcast;
     }
-    case FrameType::kAnnouncement: {
+    case FrameType::kBroadcastStrobe: {
       const unsigned fields = reader.read_u8();
       frame.frame_count =
           static_cast<std::uint8_t>(fields / kChannelCount % kMaxBurstFrameCount + 1);
@@ -71,7 +71,7 @@ ShortFrame encode_strobe(const TransmitRequest& request, std::size_t frame_count
       nonce % (1U << kFlowShift));
   ShortFrame frame;
   Writer(frame)
-      .write_u8(to_underlying(FrameType::kCall))
+      .write_u8(to_underlying(FrameType::kStrobe))
       .write_node_id(request.destination)
       .write_u16(fields);
   return frame;
@@ -81,7 +81,7 @@ ShortFrame encode_broadcast_strobe(std::uint8_t data_channel, Duration countdown
                                    std::size_t frame_count) {
   ShortFrame frame;
   Writer(frame)
-      .write_u8(to_underlying(FrameType::kAnnouncement))
+      .write_u8(to_underlying(FrameType::kBroadcastStrobe))
       .write_u8(static_cast<std::uint8_t>((frame_count - 1) * kChannelCount + data_channel))
       .write_u24(static_cast<std::uint32_t>(countdown.count()));
   return frame;

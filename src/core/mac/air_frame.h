@@ -8,7 +8,7 @@ namespace fieldmesh::mac {
 /// Size on the air, with the checksum.
 inline constexpr std::size_t kBroadcastStrobeBytes = 7;
 
-using ShortFrame = ByteBuffer<kCallBytes - kChecksumBytes>;
+using ShortFrame = ByteBuffer<kStrobeBytes - kChecksumBytes>;
 
 enum class FrameKind : std::uint8_t { kBroadcast, kUnicast, kAnswer, kStrobe, kBroadcastStrobe };
 

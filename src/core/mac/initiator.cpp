@@ -29,7 +29,7 @@ void Initiator::handle_answer(const AirFrame& answer) {
   const RadioProfile& profile = context_.profile;
   const MacContext::Transmission& sent = context_.get_last_transmission();
   const bool is_expected = phase_ == Phase::kAwaitingAck ||
-                           (phase_ == Phase::kStrobing && sent.type == FrameType::kCall);
+                           (phase_ == Phase::kStrobing && sent.type == FrameType::kStrobe);
   const RadioInstant answer_end =
       sent.end_time + profile.turnaround + profile.get_airtime(kLinkAckBytes);
   if (!is_expected || answer.token != sent.token || context_.phy.get_time() != answer_end ||
@@ -118,7 +118,7 @@ void Initiator::start_sending() {
   const RadioInstant now = context_.phy.get_time();
   // A scheduled broadcast shows its sender's phase, so a busy carrier must not delay its frame.
   const bool has_fixed_end = request_->start && request_->destination == kNoNode;
-  phase_end_ = std::max(now, (has_fixed_end ? phase_end_ : now) + request_->call_duration);
+  phase_end_ = std::max(now, (has_fixed_end ? phase_end_ : now) + request_->strobe_duration);
   if (request_->destination != kNoNode) {
     phase_ = Phase::kStrobing;
     send_strobe();
@@ -144,7 +144,7 @@ void Initiator::send_strobe() {
   const auto nonce = static_cast<std::uint8_t>(context_.phy.draw_random_bits());
   const std::size_t frame_count = request_->frames.size() - result_.acknowledged_count;
   context_.send_short_frame(encode_strobe(*request_, frame_count, nonce), kControlChannel);
-  set_timer(draw_repeat_time(context_.phy.get_time() + context_.profile.get_call_period()));
+  set_timer(draw_repeat_time(context_.phy.get_time() + context_.profile.get_strobe_period()));
 }
 
 void Initiator::repeat_broadcast_strobe() {
@@ -165,7 +165,7 @@ void Initiator::send_broadcast_strobe() {
   context_.send_short_frame(
       encode_broadcast_strobe(request_->channel, get_countdown(), request_->frames.size()),
       kControlChannel);
-  const RadioInstant earliest = context_.phy.get_time() + context_.profile.get_call_period();
+  const RadioInstant earliest = context_.phy.get_time() + context_.profile.get_strobe_period();
   set_timer(std::min(draw_repeat_time(earliest), phase_end_));
 }
 
@@ -237,7 +237,7 @@ std::optional<RadioInstant> Initiator::find_deferral() const {
     return lock_end + profile.turnaround;
   }
   const RadioInstant departure_time = responder_.get_departure_time();
-  if (!is_committed() && now + profile.get_call_period() > departure_time) {
+  if (!is_committed() && now + profile.get_strobe_period() > departure_time) {
     return std::max(now, departure_time);
   }
   return std::nullopt;

@@ -133,7 +133,7 @@ void Responder::end_dwell() {
     start_linger(now + profile.turnaround);
     if (!last_frame_hash_) {
       // The sender probably missed the answer and is still strobing.
-      context_.phy.keep_awake(now + profile.turnaround + profile.get_call_period() +
+      context_.phy.keep_awake(now + profile.turnaround + profile.get_strobe_period() +
                               profile.backoff_slot);
     }
   }

@@ -10,7 +10,7 @@
 //                               exchange the frames and acknowledgements, and return.
 //   broadcast, control channel  Carrier sense, then the frame.
 //   broadcast, data channel     Short announcements that name the channel and count down to the
-//                               frame, repeated for `call_duration`; then the frames, once each.
+//                               frame, repeated for `strobe_duration`; then the frames, once each.
 #pragma once
 
 #include <optional>
@@ -26,7 +26,7 @@ inline constexpr std::uint8_t kControlChannel = 0;
 inline constexpr std::size_t kMaxBurstFrameCount = 4;
 /// Sizes on the air, with the checksum.
 inline constexpr std::size_t kLinkAckBytes = 5;
-inline constexpr std::size_t kCallBytes = 8;
+inline constexpr std::size_t kStrobeBytes = 8;
 inline constexpr std::size_t kPreambleBytes = 8;
 
 struct RadioProfile {
@@ -40,8 +40,8 @@ struct RadioProfile {
                     bits_per_second};
   }
   /// The shortest time between two repeated calls. The radio adds up to one backoff slot.
-  constexpr Duration get_call_period() const {
-    return get_airtime(kCallBytes) + get_airtime(kLinkAckBytes) + 2 * turnaround;
+  constexpr Duration get_strobe_period() const {
+    return get_airtime(kStrobeBytes) + get_airtime(kLinkAckBytes) + 2 * turnaround;
   }
   bool operator==(const RadioProfile&) const = default;
 };
@@ -107,7 +107,7 @@ struct TransmitRequest {
   /// busy 16 times in a row.
   std::uint8_t max_attempt_count = 1;
   /// How long one attempt repeats its call or announcement. Zero sends one.
-  Duration call_duration{};
+  Duration strobe_duration{};
 };
 
 enum class TransmitStatus : std::uint8_t {

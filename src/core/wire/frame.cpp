@@ -11,10 +11,10 @@ std::string_view get_frame_type_name(FrameType type) {
       return "link_ack";
     case FrameType::kLinkBusy:
       return "link_busy";
-    case FrameType::kCall:
-      return "call";
-    case FrameType::kAnnouncement:
-      return "announcement";
+    case FrameType::kStrobe:
+      return "strobe";
+    case FrameType::kBroadcastStrobe:
+      return "broadcast_strobe";
     case FrameType::kBeacon:
       return "beacon";
     case FrameType::kKeyOffer:

@@ -10,35 +10,35 @@
 
 namespace fieldmesh {
 
-/// The first byte of a frame: the wire version (1) in the top 3 bits, then the type.
+/// The first byte of a frame: the wire version (2) in the top 3 bits, then the type.
 enum class FrameType : std::uint8_t {
   // Built and consumed by the radio; see platform/radio.h.
-  kLinkAck = 0x20,
-  kLinkAckSampled = 0x21,
-  kLinkBusy = 0x22,
-  kCall = 0x23,
-  kAnnouncement = 0x24,
+  kLinkAck = 0x40,
+  kLinkAckSampled = 0x41,
+  kLinkBusy = 0x42,
+  kStrobe = 0x43,
+  kBroadcastStrobe = 0x44,
   // Broadcast.
-  kBeacon = 0x28,          // State summary and route advert, MACed under the epoch key.
-  kKeyOffer = 0x29,        // An order and key wraps for several neighbours.
-  kOrderBroadcast = 0x2A,  // One chunk of an order.
+  kBeacon = 0x48,          // State summary and route advert, MACed under the epoch key.
+  kKeyOffer = 0x49,        // An order and key wraps for several neighbours.
+  kOrderBroadcast = 0x4A,  // One chunk of an order.
   // Neighbour handshake.
-  kHello = 0x2C,
-  kHelloReply = 0x2D,
-  kHelloConfirm = 0x2E,
+  kHello = 0x4C,
+  kHelloReply = 0x4D,
+  kHelloConfirm = 0x4E,
   // Encrypted under the pairwise key alone, so they work across any number of epochs.
-  kStatus = 0x30,
-  kOrderRequest = 0x31,
-  kOrderInventory = 0x32,
-  kOrderChunk = 0x33,
-  kOrderNotice = 0x34,
-  kConfirmation = 0x35,
+  kStatus = 0x50,
+  kOrderRequest = 0x51,
+  kOrderInventory = 0x52,
+  kOrderChunk = 0x53,
+  kOrderNotice = 0x54,
+  kConfirmation = 0x55,
   // Encrypted under the pairwise key mixed with the epoch key.
-  kPacket = 0x38,
-  kReceipts = 0x39,
-  kRouteUpdate = 0x3A,
-  kRouteRequest = 0x3B,
-  kConfirmingPacket = 0x3C,  // The payload of kConfirmation, then that of kPacket.
+  kPacket = 0x58,
+  kReceipts = 0x59,
+  kRouteUpdate = 0x5A,
+  kRouteRequest = 0x5B,
+  kConfirmingPacket = 0x5C,  // The payload of kConfirmation, then that of kPacket.
 };
 
 /// Returns the name used in reports, or "unknown".

@@ -76,8 +76,8 @@ void Thief::configure_listening(const ListenSettings& settings) {
 void Thief::start_transmit(const TransmitRequest& request) {
   const Frame frame = parse_frame(request.frames[0]).value();
   learn_own_beacon(frame);
-  if (request.call_duration > call_duration_) {
-    call_duration_ = request.call_duration;
+  if (request.strobe_duration > strobe_duration_) {
+    strobe_duration_ = request.strobe_duration;
     channel_ = request.channel;
   }
   // A sinkhole relays nothing, and its true adverts would contradict the false ones.
@@ -136,7 +136,7 @@ void Thief::start_attack(Instant now) {
   TransmitRequest request{.destination = parse_frame(burst.frames[0]).value().header.destination,
                           .frames = burst.frames,
                           .channel = channel_,
-                          .call_duration = call_duration_};
+                          .strobe_duration = strobe_duration_};
   if (request.destination == kNoNode && channel_ == kControlChannel) request.frames.resize(1);
   ++adversary_.attempt_counts_[to_underlying(attack)];
   radio_user_ = RadioUser::kAttack;

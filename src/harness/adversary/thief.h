@@ -67,7 +67,7 @@ class Thief final : public Radio {
   bool is_promiscuous_ = false;
   /// Those of the firmware's longest call, so that attack frames reach sleeping receivers.
   std::uint8_t channel_ = kControlChannel;
-  Duration call_duration_{};
+  Duration strobe_duration_{};
 };
 
 }  // namespace fieldmesh::harness
