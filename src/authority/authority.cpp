@@ -10,6 +10,21 @@ namespace {
 constexpr std::string_view kSigningSeedLabel = "fieldmesh root signing seed:";
 constexpr std::string_view kInitialEpochKeyLabel = "fieldmesh initial epoch key:";
 constexpr std::string_view kDeviceKeyLabel = "fieldmesh device key:";
+constexpr std::string_view kTokenChainLabel = "fieldmesh token chain end:";
+
+Secret<64> derive_signing_key(Crypto& crypto, const RootSecret& root_secret) {
+  const Secret<32> seed = crypto.compute_prf(root_secret, {to_bytes(kSigningSeedLabel)});
+  RootPublicKey root_key;
+  Secret<64> signing_key;
+  crypto_sign_seed_keypair(root_key.data(), signing_key.data(), seed.data());
+  return signing_key;
+}
+
+RootPublicKey extract_root_key(const Secret<64>& signing_key) {
+  RootPublicKey root_key;
+  crypto_sign_ed25519_sk_to_pk(root_key.data(), signing_key.data());
+  return root_key;
+}
 
 }  // namespace
 
@@ -17,12 +32,13 @@ Authority::Authority(Entropy& entropy) : Authority(entropy.generate_array<RootSe
 
 Authority::Authority(const RootSecret& root_secret, OrderLedger ledger)
     : root_secret_(root_secret),
+      signing_key_(derive_signing_key(crypto_, root_secret)),
+      root_key_(extract_root_key(signing_key_)),
       initial_epoch_key_(take_prefix<SymmetricKey>(
           crypto_.compute_prf(root_secret, {to_bytes(kInitialEpochKeyLabel)}))),
-      ledger_(std::move(ledger)) {
-  const Secret<32> seed = crypto_.compute_prf(root_secret, {to_bytes(kSigningSeedLabel)});
-  crypto_sign_seed_keypair(root_key_.data(), signing_key_.data(), seed.data());
-}
+      token_chain_(root_key_, take_prefix<TokenChain::SecretValue>(
+                                  crypto_.compute_prf(root_secret, {to_bytes(kTokenChainLabel)}))),
+      ledger_(std::move(ledger)) {}
 
 Identity Authority::issue_identity(Entropy& entropy, NodeId id, Role role, NodeId pump_id) const {
   return certify_private_key(entropy.generate_array<PrivateKey>(),
@@ -67,7 +83,8 @@ Identity Authority::certify_public_key(const PublicKey& public_key, const Site& 
   return {.certificate = certificate,
           .root_key = root_key_,
           .initial_epoch_key = initial_epoch_key_,
-          .pump_id = site.pump_id};
+          .pump_id = site.pump_id,
+          .token_anchor = token_chain_.compute_token(0)};
 }
 
 Identity Authority::certify_private_key(const PrivateKey& private_key, const Site& site) const {
@@ -76,11 +93,15 @@ Identity Authority::certify_private_key(const PrivateKey& private_key, const Sit
   return identity;
 }
 
-SignedOrder Authority::sign_order(const NodeIdSet& ids) const {
+SignedOrder Authority::sign_order(const NodeIdSet& ids) {
   SignedOrder order{.bytes = ByteVector(OrderLayout(ids.size()).get_total_size()),
                     .ids = {ids.begin(), ids.end()},
                     .rotation_count = ledger_.get_rotation_count()};
-  encode_order(crypto_, *this, order.rotation_count, order.ids, order.bytes);
+  OrderContents contents{.rotation_count = order.rotation_count, .ids = order.ids};
+  if (const auto token_index = ledger_.allocate_token_index()) {
+    contents.token = token_chain_.compute_token(*token_index);
+  }
+  encode_order(crypto_, *this, contents, order.bytes);
   return order;
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "authority/order_ledger.h"
+#include "authority/token_chain.h"
 #include "core/epoch/order.h"
 #include "core/identity/identity.h"
 #include "crypto/host_crypto.h"
@@ -52,13 +53,14 @@ class Authority final : private RootSigner {
   Signature sign_message(ByteView message) const override;
   Identity certify_public_key(const PublicKey& public_key, const Site& site) const;
   Identity certify_private_key(const PrivateKey& private_key, const Site& site) const;
-  SignedOrder sign_order(const NodeIdSet& ids) const;
+  SignedOrder sign_order(const NodeIdSet& ids);
 
   mutable HostCrypto crypto_;
   RootSecret root_secret_;
   Secret<64> signing_key_;
-  RootPublicKey root_key_{};
+  RootPublicKey root_key_;
   SymmetricKey initial_epoch_key_;
+  TokenChain token_chain_;
   OrderLedger ledger_;
 };
 

@@ -9,7 +9,7 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
 
-constexpr DocumentFormat kAuthorityFormat{"fieldmesh-authority", 1};
+constexpr DocumentFormat kAuthorityFormat{"fieldmesh-authority", 2};
 constexpr std::string_view kChecksumLabel = "fieldmesh authority checksum:";
 constexpr std::size_t kMinPassphraseBytes = 8;
 
@@ -23,6 +23,7 @@ std::string format_state(const AuthorityState& state) {
   document["root_key"] = encode_hex(state.root_key);
   document["sealed_secret"] = encode_hex(state.sealed_secret);
   document["rotation_count"] = state.ledger.get_rotation_count();
+  document["token_index"] = state.ledger.get_token_index();
   document["live_orders"] = state.ledger.get_live_orders();
   document["sites"] = state.sites;
   document.emplace("checksum", compute_checksum(document));
@@ -37,7 +38,8 @@ AuthorityState convert_state(Json& document) {
   }
   return {.root_key = parse_hex_field<RootPublicKey>(document, "root_key"),
           .sealed_secret = parse_hex_field<SealedSecret>(document, "sealed_secret"),
-          .ledger = OrderLedger(document.at("rotation_count"), document.at("live_orders")),
+          .ledger = OrderLedger(document.at("rotation_count"), document.at("live_orders"),
+                                document.value("token_index", std::uint16_t{0})),
           .sites = document.at("sites")};
 }
 

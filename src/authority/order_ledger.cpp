@@ -13,6 +13,8 @@ static_assert(OrderLedger::kMaxLiveOrderCount < kMaxStoredOrderCount);
 constexpr std::size_t kOverflowMergeCount = 16;
 /// Prevents one mistyped count from exhausting the range, which cannot be undone.
 constexpr std::uint32_t kMaxRotationStep = 10000;
+/// The orders that a restore assumes to be missing. A reused token only slows its order down.
+constexpr int kRestoreSkipCount = 4;
 
 bool has_common_id(const NodeIdSet& left, const NodeIdSet& right) {
   if (left.size() > right.size()) return has_common_id(right, left);
@@ -21,8 +23,11 @@ bool has_common_id(const NodeIdSet& left, const NodeIdSet& right) {
 
 }  // namespace
 
-OrderLedger::OrderLedger(std::uint32_t rotation_count, std::vector<NodeIdSet> live_orders)
-    : rotation_count_(rotation_count), live_orders_(std::move(live_orders)) {
+OrderLedger::OrderLedger(std::uint32_t rotation_count, std::vector<NodeIdSet> live_orders,
+                         std::uint16_t token_index)
+    : rotation_count_(rotation_count),
+      token_index_(token_index),
+      live_orders_(std::move(live_orders)) {
   std::ranges::stable_sort(live_orders_, {}, std::ranges::size);
   for (const NodeIdSet& order : live_orders_) revoked_ids_.insert(order.begin(), order.end());
 }
@@ -74,6 +79,16 @@ Result<> OrderLedger::record_rotation(std::uint32_t rotation_count) {
 
 void OrderLedger::record_cumulative_order() {
   if (!revoked_ids_.empty()) live_orders_ = {revoked_ids_};
+}
+
+std::optional<std::uint16_t> OrderLedger::allocate_token_index() {
+  if (token_index_ > kMaxTokenIndex - kTokenIndexStep) return std::nullopt;
+  token_index_ += kTokenIndexStep;
+  return token_index_;
+}
+
+void OrderLedger::record_restore() {
+  for (int count = 0; count < kRestoreSkipCount; ++count) allocate_token_index();
 }
 
 /// Returns how many of the smallest live orders an order of `new_id_count` ids should absorb.

@@ -5,6 +5,7 @@
 // fastest, so it does that rarely, and within one chunk whenever it can.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -22,9 +23,12 @@ class OrderLedger {
   static constexpr std::size_t kMaxLiveOrderCount = 320;
 
   OrderLedger() = default;
-  OrderLedger(std::uint32_t rotation_count, std::vector<NodeIdSet> live_orders);
+  OrderLedger(std::uint32_t rotation_count, std::vector<NodeIdSet> live_orders,
+              std::uint16_t token_index = 0);
 
   std::uint32_t get_rotation_count() const { return rotation_count_; }
+  /// The highest index of the token chain that may have been revealed.
+  std::uint16_t get_token_index() const { return token_index_; }
   const NodeIdSet& get_revoked_ids() const { return revoked_ids_; }
   /// The epoch of a node that has received every order.
   Epoch get_epoch() const;
@@ -38,11 +42,16 @@ class OrderLedger {
   [[nodiscard]] Result<> record_rotation(std::uint32_t rotation_count);
   /// Records an order that lists every revoked id.
   void record_cumulative_order();
+  /// Returns the token index of the next order, or nullopt past the end of the chain.
+  std::optional<std::uint16_t> allocate_token_index();
+  /// Skips the token indexes that orders signed after the backup have probably used.
+  void record_restore();
 
  private:
   std::size_t count_orders_to_merge(std::size_t new_id_count) const;
 
   std::uint32_t rotation_count_ = 0;
+  std::uint16_t token_index_ = 0;
   std::vector<NodeIdSet> live_orders_;  // Smallest first.
   NodeIdSet revoked_ids_;
 };

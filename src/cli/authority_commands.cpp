@@ -63,8 +63,9 @@ Result<> run_backup(const BackupOptions& options, Output& output) {
 Result<> run_restore(const BackupOptions& options, Output& output) {
   const std::string& directory = options.authority.directory;
   FIELDMESH_TRY(AuthorityStore::check_unused(directory));
-  FIELDMESH_TRY_ASSIGN(const AuthorityState state, load_authority_file(options.backup_file));
+  FIELDMESH_TRY_ASSIGN(AuthorityState state, load_authority_file(options.backup_file));
   FIELDMESH_TRY(options.authority.unlock_state(state));
+  state.ledger.record_restore();
   FIELDMESH_TRY(AuthorityStore::create_directory(directory, state));
   print_state(output, fmt::format("Restored the authority to {}", directory), state);
   std::cerr

@@ -8,8 +8,12 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::size_t kIdentityBytes =
+/// Version 2 starts with this byte and the token anchor. Version 1 has neither: it starts with the
+/// certificate, whose first byte is 1.
+constexpr std::uint8_t kIdentityVersion = 2;
+constexpr std::size_t kCommonFieldBytes =
     kCertificateBytes + sizeof(PrivateKey) + sizeof(RootPublicKey) + sizeof(SymmetricKey) + 3;
+constexpr std::size_t kIdentityBytes = 1 + sizeof(OrderToken::Value) + kCommonFieldBytes;
 
 }  // namespace
 
@@ -19,6 +23,9 @@ bool has_private_key(const Identity& identity) {
 
 std::string format_identity(const Identity& identity) {
   ByteBuffer<kIdentityBytes> payload;
+  if (identity.token_anchor) {
+    Writer(payload).write_u8(kIdentityVersion).write_bytes(identity.token_anchor->value);
+  }
   Writer(payload)
       .write_bytes(encode_certificate(identity.certificate))
       .write_bytes(identity.private_key)
@@ -32,15 +39,21 @@ std::string format_identity(const Identity& identity) {
 
 Result<Identity> parse_identity(ByteView payload) {
   Reader reader(payload);
+  std::optional<OrderToken> token_anchor;
+  if (payload.size() == kIdentityBytes && reader.read_u8() == kIdentityVersion) {
+    token_anchor = OrderToken{.value = reader.read_array<OrderToken::Value>()};
+  }
+  const bool has_expected_size = reader.get_remaining_size() == kCommonFieldBytes;
   const auto certificate = parse_certificate(reader.read_view(kCertificateBytes));
-  if (!certificate || payload.size() != kIdentityBytes) {
+  if (!certificate || !has_expected_size) {
     return make_input_error("the identity is malformed");
   }
   Identity identity{.certificate = *certificate,
                     .private_key = reader.read_array<PrivateKey>(),
                     .root_key = reader.read_array<RootPublicKey>(),
                     .initial_epoch_key = reader.read_array<SymmetricKey>(),
-                    .pump_id = reader.read_node_id()};
+                    .pump_id = reader.read_node_id(),
+                    .token_anchor = token_anchor};
   HostCrypto crypto;
   if (!verify_certificate(crypto, identity.root_key, *certificate)) {
     return make_input_error("the certificate of id {} has an invalid signature", certificate->id);

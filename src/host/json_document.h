@@ -12,7 +12,7 @@ namespace fieldmesh {
 
 struct DocumentFormat {
   std::string_view name;
-  int version;
+  int version;  // The one that is written. Every version from 1 to this one is read.
 };
 
 inline nlohmann::ordered_json create_document(DocumentFormat format) {
@@ -30,8 +30,8 @@ template <typename T>
     if (document.value("format", "") != format.name) {
       return make_input_error("{} is not a {} file", path.native(), format.name);
     }
-    if (const int version = document.at("version"); version != format.version) {
-      return make_input_error("{} has format version {}, but this program reads version {}",
+    if (const int version = document.at("version"); version < 1 || version > format.version) {
+      return make_input_error("{} has format version {}, but this program reads up to version {}",
                               path.native(), version, format.version);
     }
     return convert(document);

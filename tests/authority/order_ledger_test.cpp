@@ -65,7 +65,7 @@ INSTANTIATE_TEST_SUITE_P(Batches, CompactionTest,
 TEST(OrderLedgerTest, MergesSingleRevocationsOnlyWhenTheyFillAHead) {
   OrderLedger ledger;
   for (std::uint32_t id = 1; id <= 200; ++id) {
-    EXPECT_EQ(ledger.record_revocation({NodeId{id}}).value().size(), id % 34 == 0 ? 34U : 1U);
+    EXPECT_EQ(ledger.record_revocation({NodeId{id}}).value().size(), id % 30 == 0 ? 30U : 1U);
   }
 }
 

@@ -24,16 +24,45 @@ class OrderTest : public testing::Test {
   Authority authority{{}, {}};
 };
 
-TEST_F(OrderTest, EncodesOneIdIn73Bytes) {
+TEST_F(OrderTest, EncodesOneIdIn85Bytes) {
   ASSERT_TRUE(authority.sign_rotation(258));
   const ByteVector order = authority.sign_revocation(std::array{NodeId{17}}).value().bytes;
-  EXPECT_EQ(order.size(), 73U);
-  EXPECT_EQ(encode_hex(ByteView(order).first(9)), "010001020001000011");
+  EXPECT_EQ(order.size(), 85U);
+  EXPECT_EQ(encode_hex(ByteView(order).first(8)), "0200010200010002");
+  EXPECT_EQ(encode_hex(ByteView(order).subspan(18, 3)), "000011");
+}
+
+TEST_F(OrderTest, EachOrderRevealsTheSuccessorOfThePreviousToken) {
+  OrderToken previous = authority.derive_identity({.id = NodeId{5}}).token_anchor.value();
+  EXPECT_EQ(previous.index, 0);
+  for (int count = 0; count < 600; ++count) {
+    const OrderToken revealed = parse_order(authority.sign_rotation()->bytes)->token.value();
+    const OrderToken token = compute_previous_token(crypto, authority.get_root_key(), revealed);
+    ASSERT_EQ(compute_previous_token(crypto, authority.get_root_key(), token), previous);
+    ASSERT_NE(compute_previous_token(crypto, RootPublicKey{}, token), previous);
+    previous = revealed;
+  }
+}
+
+TEST_F(OrderTest, RestoredAuthoritySkipsFourOrdersOfTheSameChain) {
+  OrderLedger ledger;
+  ledger.record_restore();
+  for (int count = 0; count < 4; ++count) ASSERT_TRUE(authority.sign_rotation());
+  EXPECT_EQ(parse_order(Authority({}, ledger).sign_rotation()->bytes)->token.value(),
+            parse_order(authority.sign_rotation()->bytes)->token.value());
+}
+
+TEST_F(OrderTest, OrdersPastTheEndOfTheChainAreValidWithoutAToken) {
+  Authority signer({}, OrderLedger(0, {}, kMaxTokenIndex - 3));
+  EXPECT_EQ(parse_order(signer.sign_rotation()->bytes)->token.value().index, kMaxTokenIndex - 1);
+  const ByteVector order = signer.sign_rotation()->bytes;
+  EXPECT_EQ(find_error(order), std::nullopt);
+  EXPECT_EQ(parse_order(order)->token, std::nullopt);
 }
 
 TEST_F(OrderTest, VerifiesAndLocatesIdsAtEveryChunkBoundary) {
   const std::pair<std::uint32_t, std::size_t> cases[] = {
-      {0, 1}, {1, 1}, {28, 1}, {34, 1}, {35, 2}, {94, 2}, {95, 3}, {1000, 16}, {8192, 125}};
+      {0, 1}, {1, 1}, {24, 1}, {30, 1}, {31, 2}, {90, 2}, {91, 3}, {1000, 16}, {8192, 125}};
   for (const auto& [id_count, chunk_count] : cases) {
     const SignedOrder order = sign_order(id_count);
     const OrderHead head = verify_order(crypto, authority.get_root_key(), order.bytes).value();

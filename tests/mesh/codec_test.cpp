@@ -67,7 +67,7 @@ TEST(Codec, KeyOffer) {
       29);
 
   const ByteVector one_id_order(OrderLayout(1).get_total_size());
-  EXPECT_EQ(KeyOffer{.order = one_id_order}.get_wrap_capacity(), 8U);
+  EXPECT_EQ(KeyOffer{.order = one_id_order}.get_wrap_capacity(), 7U);
 }
 
 TEST(Codec, Status) {

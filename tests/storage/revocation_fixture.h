@@ -46,7 +46,8 @@ struct Revocations {
 
   std::vector<std::uint8_t> sign_order(const TestRoot& root = kTestRoot) const {
     std::vector<std::uint8_t> order(OrderLayout(ids.size()).get_total_size());
-    encode_order(test_crypto, root, rotation_count, std::vector(ids.begin(), ids.end()), order);
+    const std::vector id_list(ids.begin(), ids.end());
+    encode_order(test_crypto, root, {.rotation_count = rotation_count, .ids = id_list}, order);
     return order;
   }
 

@@ -120,7 +120,7 @@ TEST_F(RevocationLogTest, OverlappingOrdersBeyondByteLimitAreRefused) {
   expect_model_state();
 }
 
-TEST_F(RevocationLogTest, OneIdOrderWritesTwentyWordsAndNeverErasesAfterMaintenance) {
+TEST_F(RevocationLogTest, OneIdOrderWrites23WordsAndNeverErasesAfterMaintenance) {
   apply_order(make_id_range(100'000, 500));
   for (std::uint32_t round = 1; round <= 100; ++round) {
     Revocations large = make_id_range(1000, 1000);
@@ -130,7 +130,7 @@ TEST_F(RevocationLogTest, OneIdOrderWritesTwentyWordsAndNeverErasesAfterMaintena
     const FlashCounters before = flash.get_counters();
     apply_order(make_id_range(round, 1));
     EXPECT_THAT(flash.get_counters().written_word_count - before.written_word_count,
-                testing::AnyOf(20, 20 + kPageHeaderBytes / kFlashWordBytes));
+                testing::AnyOf(23, 23 + kPageHeaderBytes / kFlashWordBytes));
     EXPECT_EQ(flash.get_counters().erase_step_count, before.erase_step_count);
   }
   EXPECT_GE(flash.get_erase_count(kOrderRegion.first_page), 2U);

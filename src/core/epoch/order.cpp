@@ -5,7 +5,8 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint8_t kOrderVersion = 1;
+constexpr std::uint8_t kOrderVersion = 2;
+constexpr std::uint8_t kTokenlessOrderVersion = 1;
 constexpr std::string_view kSignatureLabel = "fieldmesh order:";
 constexpr std::string_view kChunkLabel = "fieldmesh order chunk:";
 
@@ -25,8 +26,7 @@ bool has_next_hash(OrderLayout layout, std::size_t chunk_index) {
 }
 
 std::size_t count_id_bytes(OrderLayout layout, std::size_t chunk_index) {
-  return layout.get_chunk_size(chunk_index) -
-         (chunk_index == 0 ? OrderLayout::kHeadOverheadBytes : 0) -
+  return layout.get_chunk_size(chunk_index) - (chunk_index == 0 ? layout.get_head_overhead() : 0) -
          (has_next_hash(layout, chunk_index) ? sizeof(ChunkHash) : 0);
 }
 
@@ -43,18 +43,22 @@ NodeId read_last_id(ByteView ids) {
   return ids.empty() ? kNoNode : Reader(ids.last(kRevokedIdBytes)).read_node_id();
 }
 
+void write_header(OrderChunk& chunk, const OrderContents& contents) {
+  const OrderToken token = contents.token.value_or(OrderToken{});
+  Writer(chunk)
+      .write_u8(kOrderVersion)
+      .write_u24(contents.rotation_count)
+      .write_u16(static_cast<std::uint16_t>(contents.ids.size()))
+      .write_u16(token.index)
+      .write_bytes(token.value);
+}
+
 /// Parses the head at the start of `bytes` and ignores what follows it.
 tl::expected<OrderHead, OrderError> parse_leading_head(ByteView bytes) {
-  if (bytes.empty()) return tl::unexpected(OrderError::kTruncated);
-  Reader reader(bytes);
-  if (reader.read_u8() != kOrderVersion) return tl::unexpected(OrderError::kUnsupportedVersion);
-
-  OrderHead head;
-  head.rotation_count = reader.read_u24();
-  head.id_count = reader.read_u16();
-  if (head.id_count > kMaxRevokedCount || head.rotation_count > kMaxRotationCount) {
-    return tl::unexpected(OrderError::kLimitExceeded);
-  }
+  const auto header = parse_order_header(bytes);
+  if (!header) return tl::unexpected(header.error());
+  OrderHead head{*header};
+  Reader reader(bytes.subspan(head.header_size));
   const OrderLayout layout = head.get_layout();
   head.chunk_count = layout.get_chunk_count();
   head.ids = reader.read_view(count_id_bytes(layout, 0));
@@ -86,6 +90,26 @@ std::string_view describe_order_error(OrderError error) {
       return "the order could not be written to storage";
   }
   return "unknown order error";
+}
+
+tl::expected<OrderHeader, OrderError> parse_order_header(ByteView bytes) {
+  if (bytes.empty()) return tl::unexpected(OrderError::kTruncated);
+  Reader reader(bytes);
+  const std::uint8_t version = reader.read_u8();
+  if (version != kOrderVersion && version != kTokenlessOrderVersion) {
+    return tl::unexpected(OrderError::kUnsupportedVersion);
+  }
+  OrderHeader header{.rotation_count = reader.read_u24(), .id_count = reader.read_u16()};
+  if (version == kOrderVersion) {
+    const OrderToken token{reader.read_u16(), reader.read_array<OrderToken::Value>()};
+    if (token.index != 0) header.token = token;
+  }
+  if (!reader.is_valid()) return tl::unexpected(OrderError::kTruncated);
+  if (header.id_count > kMaxRevokedCount || header.rotation_count > kMaxRotationCount) {
+    return tl::unexpected(OrderError::kLimitExceeded);
+  }
+  header.header_size = bytes.size() - reader.get_remaining_size();
+  return header;
 }
 
 bool OrderHead::contains_id(NodeId node_id) const {
@@ -151,10 +175,10 @@ tl::expected<void, OrderError> ChunkVerifier::verify_chunk(Crypto& crypto, ByteV
   return {};
 }
 
-void encode_order(Crypto& crypto, const RootSigner& signer, std::uint32_t rotation_count,
-                  std::span<const NodeId> ids, MutableByteView output) {
-  const auto id_count = static_cast<std::uint16_t>(ids.size());
-  const OrderLayout layout(id_count);
+void encode_order(Crypto& crypto, const RootSigner& signer, const OrderContents& contents,
+                  MutableByteView output) {
+  std::span<const NodeId> ids = contents.ids;
+  const OrderLayout layout = contents.get_layout();
   assert(output.size() == layout.get_total_size());
 
   // Each chunk contains the hash of its successor, so encoding starts with the last one.
@@ -164,7 +188,7 @@ void encode_order(Crypto& crypto, const RootSigner& signer, std::uint32_t rotati
     const std::size_t chunk_id_count = count_id_bytes(layout, chunk_index) / kRevokedIdBytes;
     OrderChunk chunk;
     Writer writer(chunk);
-    if (is_head) writer.write_u8(kOrderVersion).write_u24(rotation_count).write_u16(id_count);
+    if (is_head) write_header(chunk, contents);
     for (const NodeId id : ids.last(chunk_id_count)) writer.write_node_id(id);
     if (has_next_hash(layout, chunk_index)) writer.write_bytes(next_hash);
     if (is_head) writer.write_bytes(signer.sign_message(build_signed_message(chunk)));

@@ -3,12 +3,14 @@
 //
 // An encoded order is a concatenation of chunks. The first, the head, carries the signature, and
 // each chunk carries the hash of the next. A node therefore verifies every chunk on arrival and
-// never holds a whole order in RAM. An order for one id has 73 bytes.
+// never holds a whole order in RAM. An order for one id has 85 bytes.
 //
-//   head:         version 1, rotation count 3, id count 2, ids, [next hash 16], signature 64
+//   header:       version 1, rotation count 3, id count 2, token index 2, token value 10
+//   head:         header, ids, [next hash 16], signature 64
 //   later chunks: ids, [next hash 16]
 //
 // Ids have 3 bytes each and ascend strictly through the order. The last chunk has no next hash.
+// The header of version 1 ends after the id count.
 #pragma once
 
 #include <algorithm>
@@ -18,6 +20,7 @@
 
 #include "core/base/static_vector.h"
 #include "core/base/types.h"
+#include "core/epoch/order_token.h"
 #include "core/limits.h"
 #include "core/platform/crypto.h"
 
@@ -32,29 +35,33 @@ inline constexpr std::size_t kRevokedIdBytes = 3;
 /// Keeps the epoch within kMaxEpoch for any number of revoked ids.
 inline constexpr std::uint32_t kMaxRotationCount = kMaxEpoch - kMaxRevokedCount;
 
-/// The sizes and offsets within an encoded order, all of which follow from its id count.
+/// The sizes and offsets within an encoded order, all of which follow from its header.
 class OrderLayout {
  public:
-  static constexpr std::size_t kHeaderBytes = 6;
-  static constexpr std::size_t kHeadOverheadBytes = kHeaderBytes + sizeof(Signature);
+  static constexpr std::size_t kHeaderBytes = 18;
   /// The largest order that consists of its head alone.
   static constexpr std::size_t kMaxSingleChunkIdCount =
-      (kMaxOrderHeadBytes - kHeadOverheadBytes) / kRevokedIdBytes;
+      (kMaxOrderHeadBytes - kHeaderBytes - sizeof(Signature)) / kRevokedIdBytes;
 
-  constexpr explicit OrderLayout(std::size_t id_count) : id_count_(id_count) {}
+  constexpr explicit OrderLayout(std::size_t id_count, std::size_t header_size = kHeaderBytes)
+      : id_count_(id_count), header_size_(header_size) {}
+
+  /// The size of the header and the signature.
+  constexpr std::size_t get_head_overhead() const { return header_size_ + sizeof(Signature); }
 
   /// Includes the head.
   constexpr std::size_t get_chunk_count() const {
     return id_count_ == 0 ? 1 : find_chunk_index(id_count_ - 1) + 1;
   }
   constexpr std::size_t get_total_size() const {
-    return kHeadOverheadBytes + id_count_ * kRevokedIdBytes +
+    return get_head_overhead() + id_count_ * kRevokedIdBytes +
            (get_chunk_count() - 1) * sizeof(ChunkHash);
   }
   constexpr std::size_t get_chunk_offset(std::size_t chunk_index) const {
     if (chunk_index == 0) return 0;
     if (chunk_index >= get_chunk_count()) return get_total_size();
-    return kChainedHeadBytes + (chunk_index - 1) * kChainedChunkBytes;
+    return get_head_overhead() + count_chained_head_ids() * kRevokedIdBytes + sizeof(ChunkHash) +
+           (chunk_index - 1) * kChainedChunkBytes;
   }
   constexpr std::size_t get_chunk_size(std::size_t chunk_index) const {
     return get_chunk_offset(chunk_index + 1) - get_chunk_offset(chunk_index);
@@ -62,7 +69,7 @@ class OrderLayout {
   /// Returns the offset from the start of the order of the id with rank `id_index`.
   constexpr std::size_t get_id_offset(std::size_t id_index) const {
     const std::size_t chunk_index = find_chunk_index(id_index);
-    return (chunk_index == 0 ? kHeaderBytes : kHeadOverheadBytes) + id_index * kRevokedIdBytes +
+    return (chunk_index == 0 ? header_size_ : get_head_overhead()) + id_index * kRevokedIdBytes +
            chunk_index * sizeof(ChunkHash);
   }
   /// `order` has get_total_size() bytes.
@@ -71,21 +78,23 @@ class OrderLayout {
   }
 
  private:
-  static constexpr std::size_t kChainedHeadIdCount =
-      (kMaxOrderHeadBytes - kHeadOverheadBytes - sizeof(ChunkHash)) / kRevokedIdBytes;
   static constexpr std::size_t kChunkIdCount =
       (kMaxOrderChunkBytes - sizeof(ChunkHash)) / kRevokedIdBytes;
-  static constexpr std::size_t kChainedHeadBytes =
-      kHeadOverheadBytes + kChainedHeadIdCount * kRevokedIdBytes + sizeof(ChunkHash);
   static constexpr std::size_t kChainedChunkBytes =
       kChunkIdCount * kRevokedIdBytes + sizeof(ChunkHash);
 
+  constexpr std::size_t count_chained_head_ids() const {
+    return (kMaxOrderHeadBytes - get_head_overhead() - sizeof(ChunkHash)) / kRevokedIdBytes;
+  }
   constexpr std::size_t find_chunk_index(std::size_t id_index) const {
-    if (id_count_ <= kMaxSingleChunkIdCount || id_index < kChainedHeadIdCount) return 0;
-    return 1 + (id_index - kChainedHeadIdCount) / kChunkIdCount;
+    const bool is_single_chunk =
+        get_head_overhead() + id_count_ * kRevokedIdBytes <= kMaxOrderHeadBytes;
+    if (is_single_chunk || id_index < count_chained_head_ids()) return 0;
+    return 1 + (id_index - count_chained_head_ids()) / kChunkIdCount;
   }
 
   std::size_t id_count_;
+  std::size_t header_size_;
 };
 
 inline constexpr std::size_t kMaxOrderBytes = OrderLayout(kMaxRevokedCount).get_total_size();
@@ -102,17 +111,28 @@ enum class OrderError : std::uint8_t {
 
 std::string_view describe_order_error(OrderError error);
 
-/// A parsed, unverified head. It refers to the bytes that it was parsed from.
-struct OrderHead {
-  OrderId id{};
+/// The fields that precede the ids.
+struct OrderHeader {
   std::uint32_t rotation_count = 0;
   std::size_t id_count = 0;
+  /// Empty in version 1, and once the authority has revealed its whole chain.
+  std::optional<OrderToken> token;
+  std::size_t header_size = OrderLayout::kHeaderBytes;
+
+  OrderLayout get_layout() const { return OrderLayout(id_count, header_size); }
+};
+
+/// Parses the header at the start of `bytes` and ignores what follows it.
+[[nodiscard]] tl::expected<OrderHeader, OrderError> parse_order_header(ByteView bytes);
+
+/// A parsed, unverified head. It refers to the bytes that it was parsed from.
+struct OrderHead : OrderHeader {
+  OrderId id{};
   std::size_t chunk_count = 0;  // Including the head.
   ByteView ids;                 // The head's share of the ids: 3 bytes each, ascending.
   ByteView bytes;
   ChunkHash next_hash{};  // All zero if chunk_count is 1.
 
-  OrderLayout get_layout() const { return OrderLayout(id_count); }
   /// Searches `ids`, which is complete only if chunk_count is 1.
   bool contains_id(NodeId node_id) const;
 };
@@ -162,8 +182,16 @@ class RootSigner {
   ~RootSigner() = default;
 };
 
-/// `ids` ascend strictly, and `output` has OrderLayout(ids.size()).get_total_size() bytes.
-void encode_order(Crypto& crypto, const RootSigner& signer, std::uint32_t rotation_count,
-                  std::span<const NodeId> ids, MutableByteView output);
+struct OrderContents {
+  std::uint32_t rotation_count = 0;
+  std::span<const NodeId> ids;  // Strictly ascending.
+  std::optional<OrderToken> token;
+
+  OrderLayout get_layout() const { return OrderLayout(ids.size()); }
+};
+
+/// `output` has contents.get_layout().get_total_size() bytes.
+void encode_order(Crypto& crypto, const RootSigner& signer, const OrderContents& contents,
+                  MutableByteView output);
 
 }  // namespace fieldmesh

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/epoch/order_token.h"
 #include "core/identity/certificate.h"
 
 namespace fieldmesh {
@@ -12,6 +13,8 @@ struct Identity {
   SymmetricKey initial_epoch_key;
   /// The pump that a controller exchanges messages with; kNoNode on a pump.
   NodeId pump_id{};
+  /// Element 0 of the authority's token chain. Empty in an identity of version 1.
+  std::optional<OrderToken> token_anchor;
 
   NodeId get_id() const { return certificate.id; }
   bool is_pump() const { return certificate.role == Role::kPump; }

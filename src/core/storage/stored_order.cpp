@@ -20,16 +20,13 @@ tl::expected<LogPosition, LogError> append_order_chunk(RecordLog& log,
 
 StoredOrder::StoredOrder(const RecordLog& log, LogPosition head_position, ByteView unwritten_chunk)
     : log_(&log), head_position_(head_position), unwritten_suffix_(unwritten_chunk) {
-  Bytes<OrderLayout::kHeaderBytes> header;
-  log.read_payload(head_position, 0, header);
-  Reader reader(header);
-  reader.read_u8();  // The version.
-  rotation_count_ = reader.read_u24();
-  id_count_ = reader.read_u16();
+  Bytes<OrderLayout::kHeaderBytes> bytes;
+  log.read_payload(head_position, 0, bytes);
+  header_ = parse_order_header(bytes).value_or(OrderHeader{});  // is_intact() reports corruption.
 }
 
 StoredOrder::StoredOrder(const OrderHead& head, ByteView order)
-    : unwritten_suffix_(order), rotation_count_(head.rotation_count), id_count_(head.id_count) {}
+    : unwritten_suffix_(order), header_(static_cast<const OrderHeader&>(head)) {}
 
 OrderId StoredOrder::read_order_id() const {
   OrderId id;
@@ -55,7 +52,7 @@ EncodedId StoredOrder::read_id(std::size_t id_index) const {
 
 std::size_t StoredOrder::find_upper_bound(const EncodedId& id) const {
   std::size_t low = 0;
-  for (std::size_t high = id_count_; low < high;) {
+  for (std::size_t high = header_.id_count; low < high;) {
     const std::size_t middle = (low + high) / 2;
     if (read_id(middle) <= id) {
       low = middle + 1;
@@ -72,8 +69,10 @@ bool StoredOrder::contains_id(const EncodedId& id) const {
 }
 
 bool StoredOrder::covers_order(const StoredOrder& other) const {
-  if (other.rotation_count_ > rotation_count_ || other.id_count_ > id_count_) return false;
-  for (std::size_t id_index = 0; id_index < other.id_count_; ++id_index) {
+  if (other.header_.rotation_count > header_.rotation_count ||
+      other.header_.id_count > header_.id_count)
+    return false;
+  for (std::size_t id_index = 0; id_index < other.header_.id_count; ++id_index) {
     if (!contains_id(other.read_id(id_index))) return false;
   }
   return true;

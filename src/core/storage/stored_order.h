@@ -29,8 +29,8 @@ class StoredOrder {
   /// Views a whole encoded order that is not in a log yet.
   StoredOrder(const OrderHead& head, ByteView order);
 
-  std::uint32_t get_rotation_count() const { return rotation_count_; }
-  std::size_t get_id_count() const { return id_count_; }
+  std::uint32_t get_rotation_count() const { return header_.rotation_count; }
+  std::size_t get_id_count() const { return header_.id_count; }
   OrderId read_order_id() const;
   EncodedId read_id(std::size_t id_index) const;
   /// Returns the index of the first id above `id`, or get_id_count().
@@ -47,15 +47,14 @@ class StoredOrder {
   std::size_t get_chunk_count() const { return get_layout().get_chunk_count(); }
 
  private:
-  OrderLayout get_layout() const { return OrderLayout(id_count_); }
+  OrderLayout get_layout() const { return header_.get_layout(); }
   std::size_t get_payload_bytes(std::size_t chunk_index) const;
   LogPosition get_chunk_position(std::size_t chunk_index) const;
 
   const RecordLog* log_ = nullptr;
   LogPosition head_position_ = 0;
   ByteView unwritten_suffix_;
-  std::uint32_t rotation_count_ = 0;
-  std::size_t id_count_ = 0;
+  OrderHeader header_;
 };
 
 }  // namespace fieldmesh

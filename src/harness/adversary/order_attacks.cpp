@@ -120,8 +120,8 @@ ByteVector forge_order(AttackContext& context, std::uint32_t id_count) {
   std::vector<NodeId> ids;
   for (std::uint32_t index = 0; index < id_count; ++index) ids.push_back(NodeId{first_id + index});
   ByteVector order(OrderLayout(id_count).get_total_size());
-  encode_order(context.knowledge.crypto, signer, context.draw_index(2) * kMaxRotationCount, ids,
-               order);
+  encode_order(context.knowledge.crypto, signer,
+               {.rotation_count = context.draw_index(2) * kMaxRotationCount, .ids = ids}, order);
   return order;
 }
 
