@@ -98,7 +98,7 @@ SignedOrder Authority::sign_order(const NodeIdSet& ids) {
                     .ids = {ids.begin(), ids.end()},
                     .rotation_count = ledger_.get_rotation_count()};
   OrderContents contents{.rotation_count = order.rotation_count, .ids = order.ids};
-  if (const auto token_index = ledger_.allocate_token_index()) {
+  if (const auto token_index = ledger_.get_order_token_index()) {
     contents.token = token_chain_.compute_token(*token_index);
   }
   encode_order(crypto_, *this, contents, order.bytes);

@@ -64,6 +64,7 @@ Result<NodeIdSet> OrderLedger::record_revocation(const NodeIdSet& ids) {
   live_orders_.insert(
       std::ranges::upper_bound(live_orders_, listed_ids.size(), {}, std::ranges::size), listed_ids);
   revoked_ids_.insert(ids.begin(), ids.end());
+  advance_token_index();
   return listed_ids;
 }
 
@@ -74,6 +75,7 @@ Result<> OrderLedger::record_rotation(std::uint32_t rotation_count) {
                             rotation_count, rotation_count_, max_count);
   }
   rotation_count_ = rotation_count;
+  advance_token_index();
   return {};
 }
 
@@ -81,14 +83,18 @@ void OrderLedger::record_cumulative_order() {
   if (!revoked_ids_.empty()) live_orders_ = {revoked_ids_};
 }
 
-std::optional<std::uint16_t> OrderLedger::allocate_token_index() {
-  if (token_index_ > kMaxTokenIndex - kTokenIndexStep) return std::nullopt;
-  token_index_ += kTokenIndexStep;
+std::optional<std::uint16_t> OrderLedger::get_order_token_index() const {
+  if (token_index_ == 0 || token_index_ == kMaxTokenIndex) return std::nullopt;
   return token_index_;
 }
 
+void OrderLedger::advance_token_index() {
+  token_index_ =
+      static_cast<std::uint16_t>(std::min<int>(token_index_ + kTokenIndexStep, kMaxTokenIndex));
+}
+
 void OrderLedger::record_restore() {
-  for (int count = 0; count < kRestoreSkipCount; ++count) allocate_token_index();
+  for (int count = 0; count < kRestoreSkipCount; ++count) advance_token_index();
 }
 
 /// Returns how many of the smallest live orders an order of `new_id_count` ids should absorb.

@@ -29,6 +29,8 @@ class OrderLedger {
   std::uint32_t get_rotation_count() const { return rotation_count_; }
   /// The highest index of the token chain that may have been revealed.
   std::uint16_t get_token_index() const { return token_index_; }
+  /// The token index of an order for the current state, or nullopt if there is none.
+  std::optional<std::uint16_t> get_order_token_index() const;
   const NodeIdSet& get_revoked_ids() const { return revoked_ids_; }
   /// The epoch of a node that has received every order.
   Epoch get_epoch() const;
@@ -42,12 +44,11 @@ class OrderLedger {
   [[nodiscard]] Result<> record_rotation(std::uint32_t rotation_count);
   /// Records an order that lists every revoked id.
   void record_cumulative_order();
-  /// Returns the token index of the next order, or nullopt past the end of the chain.
-  std::optional<std::uint16_t> allocate_token_index();
   /// Skips the token indexes that orders signed after the backup have probably used.
   void record_restore();
 
  private:
+  void advance_token_index();
   std::size_t count_orders_to_merge(std::size_t new_id_count) const;
 
   std::uint32_t rotation_count_ = 0;

@@ -28,7 +28,7 @@ TEST_F(OrderTest, EncodesOneIdIn85Bytes) {
   ASSERT_TRUE(authority.sign_rotation(258));
   const ByteVector order = authority.sign_revocation(std::array{NodeId{17}}).value().bytes;
   EXPECT_EQ(order.size(), 85U);
-  EXPECT_EQ(encode_hex(ByteView(order).first(8)), "0200010200010002");
+  EXPECT_EQ(encode_hex(ByteView(order).first(8)), "0200010200010004");
   EXPECT_EQ(encode_hex(ByteView(order).subspan(18, 3)), "000011");
 }
 

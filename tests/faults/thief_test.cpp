@@ -112,7 +112,11 @@ TEST_P(ThiefTest, ForgedOrderInKeyOfferHasBoundedCostAndNoEffect) {
     SCOPED_TRACE(to_underlying(id));
     const std::uint32_t repeat_count =
         std::ranges::count(victims, id) > 0 ? kAttackDuration / kForgeryPenalty : 0;
-    EXPECT_LE(offer_counts[id], 1);
+    // One relay takes as many frames as the wraps for all neighbours need.
+    const ByteVector order(OrderLayout(0).get_total_size());
+    const std::size_t wrap_capacity = KeyOffer{.order = order}.get_wrap_capacity();
+    EXPECT_LE(offer_counts[id],
+              (mesh.get_status(id).neighbor_count + wrap_capacity - 1) / wrap_capacity);
     // Each neighbour may relay a different forgery.
     EXPECT_LE(mesh.get_drop_count(id, DropReason::kBadOrder),
               mesh.get_status(id).neighbor_count + repeat_count);
