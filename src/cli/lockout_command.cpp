@@ -15,8 +15,9 @@ using client::UnconfirmedDevice;
 constexpr std::size_t kMaxListedControllerCount = 20;
 constexpr auto kPollInterval = 500ms;
 /// Indexed by UnconfirmedDevice::Reason.
-constexpr std::array kReasonTexts{"never seen", "other key", "counting its controllers",
-                                  "unreachable", "may lack an order"};
+constexpr std::array kReasonTexts{
+    "never seen",  "other key",        "no summary from its pump", "counting its controllers",
+    "unreachable", "may lack an order"};
 
 struct LockoutOptions {
   ConnectionOptions connection;

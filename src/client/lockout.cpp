@@ -1,6 +1,7 @@
 #include "client/lockout.h"
 
 #include <set>
+#include <thread>
 
 #include "host/text.h"
 
@@ -9,10 +10,12 @@ namespace {
 
 using Reason = UnconfirmedDevice::Reason;
 
-constexpr std::array kReasonNames{"never_seen", "other_state", "counting", "unreachable",
-                                  "restored"};
-/// A route repair takes less, and does not make the answer flicker.
-constexpr std::chrono::seconds kMinOutage{10};
+constexpr std::array kReasonNames{"never_seen", "other_state", "unreported",
+                                  "counting",   "unreachable", "restored"};
+/// Two probe intervals, so that one lost probe does not make the answer flicker.
+constexpr int kMaxSilenceSeconds = 60;
+/// A round trip across the largest farm.
+constexpr int kProbeTimeoutSeconds = 7;
 
 Timestamp parse_timestamp(const Json& json) {
   return Timestamp{Timestamp::duration{json.get<std::int64_t>()}};
@@ -50,18 +53,37 @@ class Tally {
   std::map<NodeId, std::optional<UnconfirmedDevice>> devices_;
 };
 
+bool is_silent(const Json& pump) {
+  return pump.at("silent_s").is_null() || pump.at("silent_s") >= kMaxSilenceSeconds;
+}
+
+/// The first request after a pause starts the probes, so it waits for their answers.
+Result<Json> fetch_summaries(const RequestSender& send_request) {
+  const auto is_answer_due = [](const Json& pump) {
+    return is_silent(pump) && pump.at("unanswered_s") < kProbeTimeoutSeconds;
+  };
+  for (;; std::this_thread::sleep_for(200ms)) {
+    FIELDMESH_TRY_ASSIGN(Json state, send_request({{"method", "summaries"}}));
+    if (std::ranges::none_of(state.at("pumps"), is_answer_due)) return state;
+  }
+}
+
+std::optional<Timestamp> find_contact_time(const Json& state, const Json& pump) {
+  if (pump.at("silent_s").is_null()) return std::nullopt;
+  return parse_timestamp(state.at("time_us")) - pump.at("silent_s").get<std::int64_t>() * 1s;
+}
+
 /// `state` is the result of `summaries`, and `pump` is one of its pumps.
 void count_pump(const Json& state, const Json& pump, Tally& pumps) {
   const NodeId id = pump.at("pump");
-  const Json& lost_at = pump.at("unreachable_since_us");
   const Json& digest = state.at("state_digest");
-  if (!lost_at.is_null() &&
-      parse_timestamp(state.at("time_us")) - parse_timestamp(lost_at) >= kMinOutage) {
-    pumps.add_unconfirmed({{id}, Reason::kUnreachable, parse_timestamp(lost_at)});
+  const std::optional<Timestamp> heard_at = find_contact_time(state, pump);
+  if (is_silent(pump)) {
+    pumps.add_unconfirmed({{id}, Reason::kUnreachable, heard_at});
   } else if (pump.at("pump") == state.at("pump") && state.at("may_be_behind").get<bool>()) {
     pumps.add_unconfirmed({{id}, Reason::kRestored});
   } else if (pump.at("state_digest") != digest) {
-    pumps.add_unconfirmed({{id}, Reason::kOtherState});
+    pumps.add_unconfirmed({{id}, Reason::kOtherState, heard_at});
   } else if (pump.at("summary_digest") != digest) {
     pumps.add_unconfirmed({{id}, Reason::kCounting});
   } else {
@@ -69,18 +91,20 @@ void count_pump(const Json& state, const Json& pump, Tally& pumps) {
   }
 }
 
-Result<> count_controllers(const RequestSender& send_request, NodeId pump_id, const Json& digest,
+Result<> count_controllers(const RequestSender& send_request, const Json& state, const Json& pump,
                            Tally& controllers) {
+  const NodeId pump_id = pump.at("pump");
+  const std::optional<Timestamp> heard_at = find_contact_time(state, pump);
   for (Json first_id = 1; !first_id.is_null();) {
     const Json request{{"method", "summary"}, {"pump", pump_id}, {"first", first_id}};
     FIELDMESH_TRY_ASSIGN(const Json page, send_request(request));
-    const bool is_current = page.at("summary_digest") == digest;
+    const bool is_current = page.at("summary_digest") == state.at("state_digest");
     for (const Json& range : page.at("confirmed")) {
       for (std::uint32_t id = range.at(0), last = range.at(1); id <= last; ++id) {
         if (is_current) {
           controllers.add_confirmed(NodeId{id});
         } else {
-          controllers.add_unconfirmed({{NodeId{id}}, Reason::kOtherState, std::nullopt, pump_id});
+          controllers.add_unconfirmed({{NodeId{id}}, Reason::kUnreported, heard_at, pump_id});
         }
       }
     }
@@ -164,14 +188,13 @@ Verdict make_verdict(const Lockout& lockout) {
 Result<Lockout> query_lockout(const RequestSender& send_request, const std::vector<Site>& sites) {
   FIELDMESH_TRY_ASSIGN(const Json revocations, send_request({{"method", "revocations"}}));
   // In this order, the state of the summaries includes every listed revocation.
-  FIELDMESH_TRY_ASSIGN(const Json state, send_request({{"method", "summaries"}}));
+  FIELDMESH_TRY_ASSIGN(const Json state, fetch_summaries(send_request));
   const std::set<NodeId> revoked_ids = revocations.at("revoked");
   Tally pumps(revoked_ids);
   Tally controllers(revoked_ids);
   for (const Json& pump : state.at("pumps")) {
     count_pump(state, pump, pumps);
-    FIELDMESH_TRY(
-        count_controllers(send_request, pump.at("pump"), state.at("state_digest"), controllers));
+    FIELDMESH_TRY(count_controllers(send_request, state, pump, controllers));
   }
 
   const NodeId own_id = state.at("pump");

@@ -21,6 +21,7 @@ struct UnconfirmedDevice : NamedDevice {
   enum class Reason : std::uint8_t {
     kNeverSeen,
     kOtherState,
+    kUnreported,  // A controller whose pump has sent no summary for this state.
     // Pumps only.
     kCounting,     // It has the state, but its summary is not complete yet.
     kUnreachable,  // It may hold an order that this pump lacks.
@@ -28,7 +29,7 @@ struct UnconfirmedDevice : NamedDevice {
   };
 
   Reason reason{};
-  /// The last time that a controller was heard, or that there was a route to a pump.
+  /// The last time that the device was heard, or with kUnreported its pump.
   std::optional<Timestamp> last_seen_at;
   /// Of a controller: the pump that heard it last, or else the one in the site list.
   NodeId pump_id{};

@@ -8,16 +8,15 @@ namespace {
 /// Keeps a page within one line of the protocol, and within 2 ms of the node's time.
 constexpr std::size_t kPageEntryCount = 4000;
 
-Json encode_report(const PumpReport& report, client::Timestamp now) {
-  Json unreachable_since;
-  if (report.unreachable_for) {
-    unreachable_since = client::to_microseconds(
-        now - std::chrono::floor<std::chrono::seconds>(*report.unreachable_for));
-  }
+Json encode_report(const PumpReport& report, Instant now) {
+  const auto encode_age = [now](std::optional<Instant> time) {
+    return time ? Json((now - *time) / 1s) : Json();
+  };
   return {{"pump", report.pump_id},
           {"state_digest", report.digest ? Json(encode_hex(*report.digest)) : Json()},
           {"summary_digest", encode_hex(report.summary.digest)},
-          {"unreachable_since_us", unreachable_since}};
+          {"silent_s", encode_age(report.heard_at)},
+          {"unanswered_s", encode_age(report.probed_at)}};
 }
 
 }  // namespace
@@ -25,14 +24,13 @@ Json encode_report(const PumpReport& report, client::Timestamp now) {
 Json list_summaries(PumpNode& node, const Request& request) {
   request.reject_unknown_fields();
 
-  const client::Timestamp now = get_timestamp();
   SummaryExchange& exchange = node.get_summary_exchange();
-  exchange.refresh_own_summary();
+  exchange.refresh_reports();
   Json pumps = Json::array();
   for (const PumpReport* report : exchange.list_reports())
-    pumps.push_back(encode_report(*report, now));
+    pumps.push_back(encode_report(*report, exchange.get_time()));
   const RevocationLog& revocations = node.get_revocation_log();
-  return {{"time_us", client::to_microseconds(now)},
+  return {{"time_us", client::to_microseconds(get_timestamp())},
           {"pump", pumps.front().at("pump")},
           {"state_digest", encode_hex(revocations.get_state().digest)},
           {"may_be_behind", revocations.has_lost_orders() || node.get_quarantine().is_active()},

@@ -1,5 +1,7 @@
 #include "pump/summary_exchange.h"
 
+#include <utility>
+
 #include "pump/pump_limits.h"
 
 namespace fieldmesh {
@@ -39,7 +41,7 @@ void SummaryExchange::run_timers() {
     if (is_reachable(id)) {
       peer.send_summary(own_report_.summary, now - changed_at_ >= kSummaryStableTime);
     } else {
-      peer.record_outage();
+      peer.expedite_retry();  // For when the route returns.
     }
   }
 }
@@ -53,13 +55,22 @@ std::vector<const PumpReport*> SummaryExchange::list_reports() const {
   return reports;
 }
 
+void SummaryExchange::refresh_reports() {
+  refresh_own_summary();
+  own_report_.heard_at = get_time();
+  for (auto& [id, peer] : peers_) peer.request_probe();
+}
+
 void SummaryExchange::refresh_own_summary() {
   Summary summary{context_.revocations.get_state().digest, build_table_()};
   if (summary == own_report_.summary) return;
-  own_report_.digest = summary.digest;
+  const bool is_new_state = std::exchange(own_report_.digest, summary.digest) != summary.digest;
   own_report_.summary = std::move(summary);
   changed_at_ = context_.clock.get_time();
-  for (auto& [id, peer] : peers_) peer.mark_outdated();
+  for (auto& [id, peer] : peers_) {
+    peer.mark_outdated();
+    if (is_new_state) peer.expedite_retry();
+  }
 }
 
 }  // namespace fieldmesh

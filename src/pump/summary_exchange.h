@@ -1,5 +1,6 @@
 // Gives every pump a copy of every other pump's summary, so that each can tell whether the whole
-// farm has confirmed its revocation state. Nothing is transmitted while no summary changes.
+// farm has confirmed its revocation state. Nothing is transmitted while no summary changes
+// and no client asks.
 #pragma once
 
 #include <functional>
@@ -23,10 +24,13 @@ class SummaryExchange {
   /// Returns the pump's own report, followed by those of the unrevoked pumps that it has
   /// authenticated. They are valid until the next non-const call.
   std::vector<const PumpReport*> list_reports() const;
-  /// Brings the own report up to date.
-  void refresh_own_summary();
+  /// Brings the own report up to date, and probes the pumps that have not been heard recently.
+  void refresh_reports();
+  Instant get_time() const { return context_.clock.get_time(); }
 
  private:
+  void refresh_own_summary();
+
   const PumpContext& context_;
   TableBuilder build_table_;
   PumpReport own_report_;

@@ -16,6 +16,8 @@ constexpr unsigned kCompleteFlag = 0x02;
 constexpr std::size_t kUpdateHeaderBytes = 1 + 12 + 1 + sizeof(StateDigest);
 constexpr std::size_t kMaxChangeBytes = kMaxSegmentBytes - kUpdateHeaderBytes - kTagBytes;
 constexpr std::uint32_t kKindModulus = 4;
+/// Kind::kConfirmed for one id. Most take one byte, even if the pumps' ids are interleaved.
+constexpr std::uint32_t kSingleConfirmedKind = 3;
 
 /// LEB128.
 void write_varint(Writer<kMaxSegmentBytes>& writer, std::uint32_t value) {
@@ -37,6 +39,8 @@ std::uint32_t read_varint(Reader& reader) {
 void write_change(Writer<kMaxSegmentBytes>& writer, const SummaryChange& change,
                   std::uint32_t previous_end, WallTime now) {
   const std::uint32_t gap = to_underlying(change.first_id) - previous_end;
+  if (change.kind == Kind::kConfirmed && change.id_count == 1)
+    return write_varint(writer, gap * kKindModulus + kSingleConfirmedKind);
   write_varint(writer, gap * kKindModulus + to_underlying(change.kind));
   if (change.kind != Kind::kUnconfirmed) return write_varint(writer, change.id_count);
   const std::int64_t age_s = (now - change.last_seen_at) / 1s;
@@ -47,7 +51,9 @@ SummaryChange read_change(Reader& reader, std::uint32_t previous_end, WallTime n
   const std::uint32_t prefix = read_varint(reader);
   SummaryChange change{static_cast<Kind>(prefix % kKindModulus),
                        NodeId{previous_end + prefix / kKindModulus}};
-  if (change.kind == Kind::kUnconfirmed) {
+  if (prefix % kKindModulus == kSingleConfirmedKind) {
+    change.kind = Kind::kConfirmed;
+  } else if (change.kind == Kind::kUnconfirmed) {
     change.last_seen_at = std::max<WallTime>(now - seconds{reader.read_u32()}, WallTime{});
   } else {
     change.id_count = read_varint(reader);
@@ -131,7 +137,7 @@ std::optional<SummaryUpdate> SummaryCodec::open_update(ByteView segment, WallTim
   for (std::uint32_t end = 0; reader.is_valid() && !reader.is_complete();) {
     const SummaryChange& change = update.changes.emplace_back(read_change(reader, end, now));
     end = change.get_end();
-    if (change.kind > Kind::kRemoved || end > kMaxNodeId + 1) return std::nullopt;
+    if (end > kMaxNodeId + 1) return std::nullopt;
   }
   if (!reader.is_valid()) return std::nullopt;
   return update;

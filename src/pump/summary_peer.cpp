@@ -1,15 +1,22 @@
 #include "pump/summary_peer.h"
 
+#include <utility>
+
 #include "pump/pump_limits.h"
 
 namespace fieldmesh {
+namespace {
+
+/// While a client keeps asking, each relay on the path carries as much as for two more controllers.
+constexpr Duration kProbeInterval = 30s;
+
+}  // namespace
 
 SummaryPeer::SummaryPeer(const PumpContext& context, NodeId pump_id)
     : context_(context),
-      reachable_at_(context.clock.get_time()),
       report_{pump_id},
       sent_id_{context.generate_u64()},
-      outdated_since_(reachable_at_) {}
+      outdated_since_(context.clock.get_time()) {}
 
 void SummaryPeer::handle_segment(ByteView segment) {
   const SegmentType type = get_segment_type(segment);
@@ -30,8 +37,6 @@ void SummaryPeer::mark_outdated() {
 
 void SummaryPeer::send_summary(const Summary& summary, bool is_stable) {
   const Instant now = context_.clock.get_time();
-  reachable_at_ = now;
-  report_.unreachable_for.reset();
   if (codec_ && !unacknowledged_ && outdated_since_)
     unacknowledged_ = prepare_update(summary, is_stable);
   if (now < retry_at_ || (codec_ && !unacknowledged_)) return;
@@ -44,9 +49,11 @@ void SummaryPeer::send_summary(const Summary& summary, bool is_stable) {
               compute_backoff(kMinSummaryTimeout, attempt_count_++, kMaxSummaryTimeout);
 }
 
-void SummaryPeer::record_outage() {
-  report_.unreachable_for = context_.clock.get_time() - reachable_at_;
-  retry_at_ = {};
+void SummaryPeer::request_probe() {
+  const Instant now = context_.clock.get_time();
+  if (report_.probed_at || report_.heard_at > now - kProbeInterval) return;
+  report_.probed_at = now;
+  mark_outdated();
 }
 
 void SummaryPeer::handle_introduction(const PumpIntroduction& introduction) {
@@ -83,7 +90,8 @@ bool SummaryPeer::apply_update(const SummaryUpdate& update) {
   if (update.is_reset) received_table_.clear();
   apply_changes(update.changes, received_table_);
   received_id_ = update.id;
-  report_.digest = update.digest;
+  // A new state at the peer often means that a partition has healed.
+  if (std::exchange(report_.digest, update.digest) != update.digest) retry_at_ = {};
   if (update.is_complete) report_.summary = {update.digest, received_table_};
   return true;
 }
@@ -99,6 +107,8 @@ void SummaryPeer::handle_acknowledgement(const SummaryAcknowledgement& acknowled
     mark_outdated();
   }
   unacknowledged_.reset();
+  report_.heard_at = context_.clock.get_time();
+  report_.probed_at.reset();
   retry_at_ = {};
   attempt_count_ = 0;
 }
@@ -111,7 +121,8 @@ std::optional<SummaryUpdate> SummaryPeer::prepare_update(const Summary& summary,
   update.is_complete = fitting_count == update.changes.size();
   const bool is_deferred = !update.is_complete && !is_stable &&
                            context_.clock.get_time() < *outdated_since_ + kMaxSummaryDelay;
-  if (is_deferred && acknowledged_ && acknowledged_->digest == summary.digest) return std::nullopt;
+  if (is_deferred && !report_.probed_at && acknowledged_ && acknowledged_->digest == summary.digest)
+    return std::nullopt;
 
   update.changes.resize(is_deferred ? 0 : fitting_count);
   if (update.is_complete) outdated_since_.reset();

@@ -16,8 +16,10 @@ struct PumpReport {
   std::optional<StateDigest> digest;
   /// Its last complete summary, which may be for an earlier state.
   Summary summary;
-  /// Set while there is no route to the pump.
-  std::optional<Duration> unreachable_for;
+  /// Its last acknowledgement, which cannot be a replay.
+  std::optional<Instant> heard_at;
+  /// Set from a request for an acknowledgement until it arrives.
+  std::optional<Instant> probed_at;
 };
 
 class SummaryPeer {
@@ -33,8 +35,10 @@ class SummaryPeer {
   /// Sends the next segment, if one is due. Changes that take several segments wait until `summary`
   /// is stable, because most of them are about to be reversed.
   void send_summary(const Summary& summary, bool is_stable);
-  /// Replaces send_summary() while there is no route.
-  void record_outage();
+  /// Skips the rest of the retransmission timeout.
+  void expedite_retry() { retry_at_ = {}; }
+  /// Makes the peer prove that it is still connected, unless it has just done so.
+  void request_probe();
 
  private:
   void handle_introduction(const PumpIntroduction& introduction);
@@ -46,7 +50,6 @@ class SummaryPeer {
 
   const PumpContext& context_;
   std::optional<SummaryCodec> codec_;
-  Instant reachable_at_;
 
   // Receiving.
   PumpReport report_;

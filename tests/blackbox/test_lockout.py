@@ -176,7 +176,8 @@ def test_every_pump_says_yes_only_after_a_cut_off_region_has_returned(farm):
     farm.revoke_device(12)
     farm.deliver_readings(11, 21, 31, 32)
     for pump_id in (1, 2):
-        farm.wait_for_unconfirmed(pump_id, {3, 31, 32})
+        devices = farm.wait_for_unconfirmed(pump_id, {3, 31, 32})
+        assert all(device["last_seen_us"] for device in devices)
     text = farm.query_lockout(1, expected_status=1)
     assert "pump 3 (East)" in text and "controller 32 (Summit) of pump 3" in text
 

@@ -121,6 +121,23 @@ TEST_P(SummaryExchangeTest, RotationTakesTwoUpdatesAndASteadyStateNone) {
   EXPECT_EQ(environment.path.count_segments(SegmentType::kSummaryUpdate), 2U);
 }
 
+TEST_P(SummaryExchangeTest, OnlyAFreshAcknowledgementProvesContact) {
+  run_for(100s);
+  const PumpReport& report = *receiver.exchange->list_reports().back();
+  receiver.exchange->refresh_reports();
+  run_for(2s);
+  const std::optional<Instant> heard_at = report.heard_at;
+  EXPECT_GE(heard_at, environment.now - 2s);
+
+  const std::vector<Datagram> history = environment.path.history;
+  environment.path.settings.loss_probability = 1;  // The route remains.
+  run_for(100s);
+  receiver.exchange->refresh_reports();
+  run_for(2s);
+  for (const Datagram& datagram : history) deliver_datagram(datagram);
+  EXPECT_EQ(report.heard_at, heard_at);
+}
+
 TEST_P(SummaryExchangeTest, EverySilentControllerIsNamedWithItsLastContact) {
   run_for(100s);
   run_rotation(200);
