@@ -47,15 +47,24 @@ Identity Authority::issue_identity(Entropy& entropy, NodeId id, Role role, NodeI
 
 Identity Authority::derive_identity(const Site& site) const {
   if (site.public_key) return certify_public_key(*site.public_key, site);
-  return certify_private_key(
-      crypto_.compute_prf(root_secret_, {to_bytes(kDeviceKeyLabel), encode_node_id(site.id)}),
-      site);
+  return certify_private_key(derive_private_key(site.id), site);
+}
+
+PublicKey Authority::derive_public_key(NodeId id) const {
+  return crypto_.derive_public_key(derive_private_key(id));
 }
 
 Result<SignedOrder> Authority::sign_revocation(std::span<const NodeId> ids) {
   FIELDMESH_TRY_ASSIGN(const NodeIdSet listed_ids,
                        ledger_.record_revocation(NodeIdSet(ids.begin(), ids.end())));
   return sign_order(listed_ids);
+}
+
+Result<SignedOrder> Authority::sign_assignments(const AssignmentMap& table,
+                                                std::span<const NodeId> revoked_ids) {
+  const NodeIdSet ids(revoked_ids.begin(), revoked_ids.end());
+  FIELDMESH_TRY_ASSIGN(const NodeIdSet listed_ids, ledger_.record_assignments(table, ids));
+  return sign_order(listed_ids, ledger_.get_assignments());
 }
 
 Result<SignedOrder> Authority::sign_rotation(std::optional<std::uint32_t> rotation_count) {
@@ -66,8 +75,9 @@ Result<SignedOrder> Authority::sign_rotation(std::optional<std::uint32_t> rotati
 Result<SignedOrder> Authority::sign_cumulative_rotation(
     std::optional<std::uint32_t> rotation_count) {
   FIELDMESH_TRY(ledger_.record_rotation(rotation_count.value_or(ledger_.get_rotation_count() + 1)));
-  ledger_.record_cumulative_order();
-  return sign_order(ledger_.get_revoked_ids());
+  const bool has_table = ledger_.record_cumulative_order();
+  return sign_order(ledger_.get_revoked_ids(),
+                    has_table ? ledger_.get_assignments() : AssignmentRecord{});
 }
 
 Signature Authority::sign_message(ByteView message) const {
@@ -93,14 +103,22 @@ Identity Authority::certify_private_key(const PrivateKey& private_key, const Sit
   return identity;
 }
 
-SignedOrder Authority::sign_order(const NodeIdSet& ids) {
-  SignedOrder order{.bytes = ByteVector(OrderLayout(ids.size()).get_total_size()),
-                    .ids = {ids.begin(), ids.end()},
+PrivateKey Authority::derive_private_key(NodeId id) const {
+  return crypto_.compute_prf(root_secret_, {to_bytes(kDeviceKeyLabel), encode_node_id(id)});
+}
+
+SignedOrder Authority::sign_order(const NodeIdSet& ids, const AssignmentRecord& assignments) const {
+  SignedOrder order{.ids = {ids.begin(), ids.end()},
                     .rotation_count = ledger_.get_rotation_count()};
-  OrderContents contents{.rotation_count = order.rotation_count, .ids = order.ids};
+  const std::vector<std::uint32_t> table_words = encode_table_words(assignments.table);
+  OrderContents contents{.rotation_count = order.rotation_count,
+                         .ids = order.ids,
+                         .table_version = assignments.version,
+                         .table_words = table_words};
   if (const auto token_index = ledger_.get_order_token_index()) {
     contents.token = token_chain_.compute_token(*token_index);
   }
+  order.bytes.resize(contents.get_layout().get_total_size());
   encode_order(crypto_, *this, contents, order.bytes);
   return order;
 }

@@ -41,11 +41,18 @@ class Authority final : private RootSigner {
   /// same identity. If the site has a public key, certifies it and leaves the private key zero.
   Identity derive_identity(const Site& site) const;
 
+  /// Returns the public key that derive_identity() gives `id` if its site has none.
+  PublicKey derive_public_key(NodeId id) const;
+
   /// `ids` may be unsorted, repeated or already revoked. Refuses to exceed kMaxRevokedCount.
   [[nodiscard]] Result<SignedOrder> sign_revocation(std::span<const NodeId> ids);
+  /// Replaces the assignment table, and revokes `revoked_ids` in the same order.
+  [[nodiscard]] Result<SignedOrder> sign_assignments(const AssignmentMap& table,
+                                                     std::span<const NodeId> revoked_ids = {});
   /// Raises the rotation count to `rotation_count`, by default by one.
   [[nodiscard]] Result<SignedOrder> sign_rotation(std::optional<std::uint32_t> rotation_count = {});
-  /// As sign_rotation(), but also lists every revoked id, and so replaces all earlier orders.
+  /// As sign_rotation(), but also lists every revoked id and assignment, and so replaces all
+  /// earlier orders.
   [[nodiscard]] Result<SignedOrder> sign_cumulative_rotation(
       std::optional<std::uint32_t> rotation_count = {});
 
@@ -53,7 +60,8 @@ class Authority final : private RootSigner {
   Signature sign_message(ByteView message) const override;
   Identity certify_public_key(const PublicKey& public_key, const Site& site) const;
   Identity certify_private_key(const PrivateKey& private_key, const Site& site) const;
-  SignedOrder sign_order(const NodeIdSet& ids);
+  PrivateKey derive_private_key(NodeId id) const;
+  SignedOrder sign_order(const NodeIdSet& ids, const AssignmentRecord& assignments = {}) const;
 
   mutable HostCrypto crypto_;
   RootSecret root_secret_;

@@ -11,11 +11,37 @@ using Json = nlohmann::ordered_json;
 
 constexpr DocumentFormat kAuthorityFormat{"fieldmesh-authority", 2};
 constexpr std::string_view kChecksumLabel = "fieldmesh authority checksum:";
+constexpr std::string_view kFileKeyLabel = "fieldmesh authority file key:";
 constexpr std::size_t kMinPassphraseBytes = 8;
 
-std::string compute_checksum(const Json& document) {
-  return encode_hex(
-      HostCrypto().compute_hash({to_bytes(kChecksumLabel), to_bytes(document.dump())}));
+Digest compute_checksum(const Json& document) {
+  return HostCrypto().compute_hash({to_bytes(kChecksumLabel), to_bytes(document.dump())});
+}
+
+Secret<32> derive_file_key(const RootSecret& secret) {
+  return HostCrypto().compute_prf(secret, {to_bytes(kFileKeyLabel)});
+}
+
+Secret<32> compute_mac(const Secret<32>& file_key, const Digest& checksum) {
+  return HostCrypto().compute_prf(file_key, {to_bytes(kChecksumLabel), checksum});
+}
+
+/// Version 1 seals with the bare passphrase, so a file that is relabelled as version 1 to evade the
+/// MAC does not open.
+std::string label_passphrase(std::string_view passphrase) {
+  return fmt::format("fieldmesh authority 2:{}", passphrase);
+}
+
+Json encode_record(const AssignmentRecord& record) {
+  return {{"table", encode_assignments(record.table)},
+          {"version", record.version},
+          {"skipped_version_count", record.skipped_version_count},
+          {"order_ids", record.order_ids}};
+}
+
+AssignmentRecord convert_record(const Json& json) {
+  return {parse_assignments(json.at("table")), json.at("version"), json.at("skipped_version_count"),
+          json.at("order_ids")};
 }
 
 std::string format_state(const AuthorityState& state) {
@@ -25,22 +51,42 @@ std::string format_state(const AuthorityState& state) {
   document["rotation_count"] = state.ledger.get_rotation_count();
   document["token_index"] = state.ledger.get_token_index();
   document["live_orders"] = state.ledger.get_live_orders();
+  document["assignments"] = encode_record(state.ledger.get_assignments());
   document["sites"] = state.sites;
-  document.emplace("checksum", compute_checksum(document));
+  for (const auto& [id, key] : state.retired_keys) {
+    document["retired_keys"].push_back({{"id", id}, {"public_key", encode_hex(key)}});
+  }
+  const Digest checksum = compute_checksum(document);
+  document["checksum"] = encode_hex(checksum);
+  document["mac"] = encode_hex(compute_mac(state.file_key.value(), checksum));
   return document.dump() + '\n';
 }
 
 AuthorityState convert_state(Json& document) {
-  const std::string checksum = document.at("checksum");
+  const bool is_authenticated = document.at("version") != 1;
+  FileAuthenticator authenticator{parse_hex_field<Digest>(document, "checksum")};
+  if (is_authenticated) authenticator.mac = parse_hex_field<Digest>(document, "mac");
   document.erase("checksum");
-  if (checksum != compute_checksum(document)) {
+  document.erase("mac");
+  if (authenticator.checksum != compute_checksum(document)) {
     throw std::invalid_argument("checksum mismatch; restore a backup into a new directory");
   }
-  return {.root_key = parse_hex_field<RootPublicKey>(document, "root_key"),
-          .sealed_secret = parse_hex_field<SealedSecret>(document, "sealed_secret"),
-          .ledger = OrderLedger(document.at("rotation_count"), document.at("live_orders"),
-                                document.value("token_index", std::uint16_t{0})),
-          .sites = document.at("sites")};
+  AuthorityState state{.root_key = parse_hex_field<RootPublicKey>(document, "root_key"),
+                       .sealed_secret = parse_hex_field<SealedSecret>(document, "sealed_secret"),
+                       .sites = document.at("sites"),
+                       .unverified = authenticator};
+  if (!is_authenticated) {
+    state.ledger = OrderLedger(document.at("rotation_count"), document.at("live_orders"));
+    return state;
+  }
+  state.ledger =
+      OrderLedger(document.at("rotation_count"), document.at("live_orders"),
+                  document.at("token_index"), convert_record(document.at("assignments")));
+  for (const Json& entry : document.value("retired_keys", Json::array())) {
+    state.retired_keys[entry.at("id").get<NodeId>()] =
+        parse_hex_field<PublicKey>(entry, "public_key");
+  }
+  return state;
 }
 
 }  // namespace
@@ -50,13 +96,37 @@ Result<AuthorityState> create_authority_state(std::string_view passphrase, Entro
     return make_input_error("the passphrase must have at least {} characters", kMinPassphraseBytes);
   }
   const auto secret = entropy.generate_array<RootSecret>();
-  FIELDMESH_TRY_ASSIGN(const SealedSecret sealed, seal_secret(secret, passphrase, entropy));
-  return AuthorityState{.root_key = Authority(secret, {}).get_root_key(), .sealed_secret = sealed};
+  AuthorityState state{.root_key = Authority(secret, {}).get_root_key(),
+                       .file_key = derive_file_key(secret)};
+  FIELDMESH_TRY_ASSIGN(state.sealed_secret,
+                       seal_secret(secret, label_passphrase(passphrase), entropy));
+  return state;
 }
 
-Result<Authority> unlock_authority(const AuthorityState& state, std::string_view passphrase) {
-  FIELDMESH_TRY_ASSIGN(const RootSecret secret, open_secret(state.sealed_secret, passphrase));
-  return Authority(secret, state.ledger);
+Result<Authority> unlock_authority(AuthorityState& state, std::string_view passphrase) {
+  const std::optional<FileAuthenticator>& file = state.unverified;
+  const bool is_version_1 = file && !file->mac;
+  const std::string labelled = label_passphrase(passphrase);
+  FIELDMESH_TRY_ASSIGN(
+      const RootSecret secret,
+      open_secret(state.sealed_secret, is_version_1 ? passphrase : std::string_view(labelled)));
+  Authority authority(secret, state.ledger);
+  const Secret<32> file_key = derive_file_key(secret);
+  const bool has_wrong_mac =
+      file && file->mac &&
+      !is_equal_constant_time(*file->mac, compute_mac(file_key, file->checksum));
+  if (has_wrong_mac || authority.get_root_key() != state.root_key) {
+    return make_input_error(
+        "the authority file was modified without the passphrase; restore an intact backup into a "
+        "new directory");
+  }
+  if (is_version_1) {
+    SystemEntropy entropy;
+    FIELDMESH_TRY_ASSIGN(state.sealed_secret, seal_secret(secret, labelled, entropy));
+  }
+  state.unverified.reset();
+  state.file_key = file_key;
+  return authority;
 }
 
 fs::path get_authority_file_path(const fs::path& directory) { return directory / "authority.json"; }

@@ -1,5 +1,5 @@
 // The durable state of an authority. It is one file, so every change is atomic and a backup is a
-// copy of that file.
+// copy of that file. A key derived from the root secret authenticates it.
 #pragma once
 
 #include "authority/sealed_secret.h"
@@ -7,17 +7,31 @@
 
 namespace fieldmesh {
 
+/// What a loaded file claims about its contents.
+struct FileAuthenticator {
+  Digest checksum{};
+  /// Empty in version 1, which is not authenticated.
+  std::optional<Digest> mac;
+};
+
 struct AuthorityState {
   RootPublicKey root_key{};
   SealedSecret sealed_secret{};
   OrderLedger ledger;
   std::vector<Site> sites;
+  /// The keys that replaced devices had generated themselves.
+  std::map<NodeId, PublicKey> retired_keys;
+  /// Set from loading until unlock_authority() has verified it.
+  std::optional<FileAuthenticator> unverified;
+  /// Set by creating or unlocking the state. Saving requires it.
+  std::optional<Secret<32>> file_key;
 };
 
 /// Creates the state of a new network.
 [[nodiscard]] Result<AuthorityState> create_authority_state(std::string_view passphrase,
                                                             Entropy& entropy);
-[[nodiscard]] Result<Authority> unlock_authority(const AuthorityState& state,
+/// Verifies that the file of `state` was not edited, and converts a state of version 1.
+[[nodiscard]] Result<Authority> unlock_authority(AuthorityState& state,
                                                  std::string_view passphrase);
 
 std::filesystem::path get_authority_file_path(const std::filesystem::path& directory);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/epoch/order.h"
+#include "host/text.h"
 
 namespace fieldmesh {
 namespace {
@@ -16,6 +17,12 @@ constexpr std::uint32_t kMaxRotationStep = 10000;
 /// The orders that a restore assumes to be missing. A reused token only slows its order down.
 constexpr int kRestoreSkipCount = 4;
 
+/// Rotations and assignment tables share the range of epochs.
+std::uint32_t get_max_rotation_count(std::uint32_t table_version) {
+  return kMaxRotationCount -
+         static_cast<std::uint32_t>(table_version * AssignmentState::kMaxTableCount);
+}
+
 bool has_common_id(const NodeIdSet& left, const NodeIdSet& right) {
   if (left.size() > right.size()) return has_common_id(right, left);
   return std::ranges::any_of(left, [&](NodeId id) { return right.contains(id); });
@@ -24,16 +31,20 @@ bool has_common_id(const NodeIdSet& left, const NodeIdSet& right) {
 }  // namespace
 
 OrderLedger::OrderLedger(std::uint32_t rotation_count, std::vector<NodeIdSet> live_orders,
-                         std::uint16_t token_index)
+                         std::uint16_t token_index, AssignmentRecord assignments)
     : rotation_count_(rotation_count),
       token_index_(token_index),
-      live_orders_(std::move(live_orders)) {
+      live_orders_(std::move(live_orders)),
+      assignments_(std::move(assignments)) {
   std::ranges::stable_sort(live_orders_, {}, std::ranges::size);
   for (const NodeIdSet& order : live_orders_) revoked_ids_.insert(order.begin(), order.end());
 }
 
 Epoch OrderLedger::get_epoch() const {
-  return Epoch{rotation_count_ + static_cast<std::uint32_t>(revoked_ids_.size())};
+  AssignmentState assignments;
+  assignments.add_table({.version = assignments_.version});
+  return Epoch{rotation_count_ + static_cast<std::uint32_t>(revoked_ids_.size()) +
+               assignments.get_epoch_increment()};
 }
 
 Result<NodeIdSet> OrderLedger::record_revocation(const NodeIdSet& ids) {
@@ -68,8 +79,46 @@ Result<NodeIdSet> OrderLedger::record_revocation(const NodeIdSet& ids) {
   return listed_ids;
 }
 
+Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table,
+                                                  const NodeIdSet& ids) {
+  OrderLedger next = *this;
+  NodeIdSet listed_ids;
+  if (!ids.empty()) {
+    FIELDMESH_TRY_ASSIGN(listed_ids, next.record_revocation(ids));
+  }
+  listed_ids.insert(assignments_.order_ids.begin(), assignments_.order_ids.end());
+  const std::size_t word_count = listed_ids.size() + encode_table_words(table).size();
+  if (word_count > OrderLayout::kMaxWordCount) {
+    return make_input_error(
+        "an order with {} moves and {} revoked ids exceeds the size limit by {} ids; move whole "
+        "pumps, or move some controllers back",
+        table.size(), listed_ids.size(), word_count - OrderLayout::kMaxWordCount);
+  }
+  if (table != assignments_.table || assignments_.skipped_version_count != 0) {
+    const std::uint32_t version = assignments_.version + assignments_.skipped_version_count + 1;
+    if (version > UINT16_MAX || rotation_count_ > get_max_rotation_count(version)) {
+      return make_input_error("assignment version {} exceeds the range of epochs", version);
+    }
+    next.assignments_ = {.table = table, .version = static_cast<std::uint16_t>(version)};
+    if (next.token_index_ == token_index_) next.advance_token_index();
+  }
+  next.assignments_.order_ids = listed_ids;
+  *this = std::move(next);
+  return listed_ids;
+}
+
+Result<> OrderLedger::withdraw_revocation(NodeId id) {
+  if (revoked_ids_.erase(id) == 0) return make_input_error("id {} is not revoked", id);
+  assignments_.order_ids.erase(id);
+  for (NodeIdSet& order : live_orders_) order.erase(id);
+  std::erase_if(live_orders_, std::ranges::empty);
+  std::ranges::stable_sort(live_orders_, {}, std::ranges::size);
+  return {};
+}
+
 Result<> OrderLedger::record_rotation(std::uint32_t rotation_count) {
-  const std::uint32_t max_count = std::min(rotation_count_ + kMaxRotationStep, kMaxRotationCount);
+  const std::uint32_t max_count =
+      std::min(rotation_count_ + kMaxRotationStep, get_max_rotation_count(assignments_.version));
   if (rotation_count <= rotation_count_ || rotation_count > max_count) {
     return make_input_error("rotation count {} must be above the current count {} and at most {}",
                             rotation_count, rotation_count_, max_count);
@@ -79,8 +128,13 @@ Result<> OrderLedger::record_rotation(std::uint32_t rotation_count) {
   return {};
 }
 
-void OrderLedger::record_cumulative_order() {
+bool OrderLedger::record_cumulative_order() {
   if (!revoked_ids_.empty()) live_orders_ = {revoked_ids_};
+  const std::size_t word_count =
+      revoked_ids_.size() + encode_table_words(assignments_.table).size();
+  if (assignments_.version == 0 || word_count > OrderLayout::kMaxWordCount) return false;
+  assignments_.order_ids = revoked_ids_;
+  return true;
 }
 
 std::optional<std::uint16_t> OrderLedger::get_order_token_index() const {
@@ -95,6 +149,7 @@ void OrderLedger::advance_token_index() {
 
 void OrderLedger::record_restore() {
   for (int count = 0; count < kRestoreSkipCount; ++count) advance_token_index();
+  assignments_.skipped_version_count += kRestoreSkipCount;
 }
 
 /// Returns how many of the smallest live orders an order of `new_id_count` ids should absorb.

@@ -10,11 +10,23 @@
 #include <vector>
 
 #include "core/base/types.h"
+#include "host/assignment_map.h"
 #include "host/result.h"
 
 namespace fieldmesh {
 
 using NodeIdSet = std::set<NodeId>;
+
+/// The last assignment table that was signed.
+struct AssignmentRecord {
+  AssignmentMap table;
+  std::uint16_t version = 0;
+  /// Versions after `version` that orders missing from a restored backup may have used.
+  std::uint32_t skipped_version_count = 0;
+  /// The ids that its order lists. The next table's order repeats them, so that nodes drop this
+  /// one.
+  NodeIdSet order_ids;
+};
 
 class OrderLedger {
  public:
@@ -24,7 +36,7 @@ class OrderLedger {
 
   OrderLedger() = default;
   OrderLedger(std::uint32_t rotation_count, std::vector<NodeIdSet> live_orders,
-              std::uint16_t token_index = 0);
+              std::uint16_t token_index = 0, AssignmentRecord assignments = {});
 
   std::uint32_t get_rotation_count() const { return rotation_count_; }
   /// The highest index of the token chain that may have been revealed.
@@ -32,6 +44,7 @@ class OrderLedger {
   /// The token index of an order for the current state, or nullopt if there is none.
   std::optional<std::uint16_t> get_order_token_index() const;
   const NodeIdSet& get_revoked_ids() const { return revoked_ids_; }
+  const AssignmentRecord& get_assignments() const { return assignments_; }
   /// The epoch of a node that has received every order.
   Epoch get_epoch() const;
   /// The ids of each revocation that no later order covers. The sets are disjoint.
@@ -40,11 +53,18 @@ class OrderLedger {
   /// Returns the ids that the order must list: `ids`, and those of the orders that it replaces.
   /// Changes nothing on an error, or if all of `ids` are already revoked.
   [[nodiscard]] Result<NodeIdSet> record_revocation(const NodeIdSet& ids);
+  /// As record_revocation(), for an order that also carries `table`. `ids` may be empty.
+  [[nodiscard]] Result<NodeIdSet> record_assignments(const AssignmentMap& table,
+                                                     const NodeIdSet& ids);
+  /// Forgets the revocation of `id`, so that no later order repeats it.
+  [[nodiscard]] Result<> withdraw_revocation(NodeId id);
   /// `rotation_count` must exceed the current count.
   [[nodiscard]] Result<> record_rotation(std::uint32_t rotation_count);
-  /// Records an order that lists every revoked id.
-  void record_cumulative_order();
-  /// Skips the token indexes that orders signed after the backup have probably used.
+  /// Records an order that lists every revoked id. Returns true if it also carries the assignment
+  /// table, which it does if there is one and it fits.
+  bool record_cumulative_order();
+  /// Skips the token indexes and table versions that orders signed after the backup have probably
+  /// used.
   void record_restore();
 
  private:
@@ -55,6 +75,7 @@ class OrderLedger {
   std::uint16_t token_index_ = 0;
   std::vector<NodeIdSet> live_orders_;  // Smallest first.
   NodeIdSet revoked_ids_;
+  AssignmentRecord assignments_;
 };
 
 }  // namespace fieldmesh

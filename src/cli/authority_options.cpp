@@ -1,5 +1,7 @@
 #include "cli/authority_options.h"
 
+#include <iostream>
+
 #include "cli/terminal.h"
 
 namespace fieldmesh {
@@ -48,8 +50,14 @@ Result<std::string> AuthorityOptions::read_passphrase(PassphraseUse use) const {
   return passphrase;
 }
 
-Result<Authority> AuthorityOptions::unlock_state(const AuthorityState& state) const {
+Result<Authority> AuthorityOptions::unlock_state(AuthorityState& state) const {
   FIELDMESH_TRY_ASSIGN(const std::string passphrase, read_passphrase(PassphraseUse::kUnlock));
+  if (state.unverified && !state.unverified->mac) {
+    std::cerr << fmt::format(
+        "Note: an authority file of version 1 is not authenticated. Check that its revoked ids are "
+        "yours: [{}]. `fieldmesh authority withdraw` removes one.\n",
+        fmt::join(state.ledger.get_revoked_ids(), ", "));
+  }
   return unlock_authority(state, passphrase);
 }
 

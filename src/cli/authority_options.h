@@ -19,7 +19,7 @@ struct AuthorityOptions {
   [[nodiscard]] Result<AuthorityStore> open_store() const;
   /// Uses the first of --passphrase-file, FIELDMESH_PASSPHRASE and the terminal.
   [[nodiscard]] Result<std::string> read_passphrase(PassphraseUse use) const;
-  [[nodiscard]] Result<Authority> unlock_state(const AuthorityState& state) const;
+  [[nodiscard]] Result<Authority> unlock_state(AuthorityState& state) const;
 };
 
 }  // namespace fieldmesh

@@ -56,6 +56,11 @@ Result<> describe_order(ByteView order, const TrustAnchor& anchor, Json& json) {
   json["size_bytes"] = order.size();
   json["chunk_count"] = head->chunk_count;
   json["rotation_count"] = head->rotation_count;
+  if (head->token) json["token_index"] = head->token->index;
+  if (head->table_id.version != 0) {
+    json["assignment_version"] = head->table_id.version;
+    json["assignments"] = encode_assignments(read_assignments(StoredOrder(*head, order)));
+  }
   json["revoked_ids"] = Json::array();
   for (std::size_t index = 0; index < head->id_count; ++index) {
     const NodeId id = read_revoked_id(order, head->get_layout(), index);

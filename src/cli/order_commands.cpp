@@ -1,6 +1,10 @@
-// fieldmesh revoke and rotate.
+// fieldmesh revoke, move and rotate.
 
+#include <iostream>
+
+#include "authority/assignment_rules.h"
 #include "authority/device_selector.h"
+#include "authority/key_reuse.h"
 #include "cli/authority_options.h"
 #include "cli/commands.h"
 #include "cli/order_report.h"
@@ -9,7 +13,7 @@
 namespace fieldmesh {
 namespace {
 
-struct RevokeOptions {
+struct SelectionOptions {
   AuthorityOptions authority;
   std::vector<std::string> devices;
   std::vector<std::string> ids;
@@ -21,14 +25,20 @@ struct RevokeOptions {
   bool is_confirmed = false;
 };
 
+struct MoveOptions : SelectionOptions {
+  std::string pump;
+  bool is_return = false;
+};
+
 struct RotateOptions {
   AuthorityOptions authority;
   std::optional<std::uint32_t> rotation_count;
   std::string order_file;
   bool is_cumulative = false;
+  bool is_confirmed = false;
 };
 
-Result<std::vector<DeviceSelector>> collect_selectors(const RevokeOptions& options) {
+Result<std::vector<DeviceSelector>> collect_selectors(const SelectionOptions& options) {
   using Kind = DeviceSelector::Kind;
   std::vector<DeviceSelector> selectors;
   if (!options.list_file.empty()) {
@@ -44,7 +54,7 @@ Result<std::vector<DeviceSelector>> collect_selectors(const RevokeOptions& optio
   return selectors;
 }
 
-Result<NodeIdSet> resolve_ids(const RevokeOptions& options, const SiteRegistry& registry) {
+Result<NodeIdSet> resolve_ids(const SelectionOptions& options, const SiteRegistry& registry) {
   FIELDMESH_TRY_ASSIGN(const std::vector<DeviceSelector> selectors, collect_selectors(options));
   NodeIdSet ids;
   for (const DeviceSelector& selector : selectors) {
@@ -54,31 +64,66 @@ Result<NodeIdSet> resolve_ids(const RevokeOptions& options, const SiteRegistry& 
   return ids;
 }
 
-Result<> run_revoke(const RevokeOptions& options, Output& output) {
+/// Previews, confirms, signs and prints the order for `intent`.
+Result<> issue_order(const SelectionOptions& options, AuthorityStore& store,
+                     const SiteRegistry& registry, const OrderIntent& intent, Output& output) {
   FIELDMESH_TRY(check_order_file(options.order_file));
-  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
   AuthorityState& state = store.get_state();
-  const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
-  FIELDMESH_TRY_ASSIGN(const NodeIdSet ids, resolve_ids(options, registry));
-  FIELDMESH_TRY(OrderLedger(state.ledger).record_revocation(ids));  // Checks the limits on a copy.
-
-  const std::string preview = format_revocation_preview(registry, state.ledger, ids);
-  const nlohmann::ordered_json json{{"dry_run", options.is_dry_run}, {"revoked_ids", ids}};
-  if (options.is_dry_run) return report_dry_run(output, preview, json);
-  FIELDMESH_TRY(confirm_revocation(preview, options.is_confirmed));
+  FIELDMESH_TRY_ASSIGN(const OrderPreview preview, preview_order(registry, state.ledger, intent));
+  nlohmann::ordered_json json{{"dry_run", options.is_dry_run},
+                              {"revoked_ids", intent.revoked_ids},
+                              {"listed_ids", preview.listed_ids}};
+  if (intent.table) json["assignments"] = encode_assignments(*intent.table);
+  if (options.is_dry_run) return report_dry_run(output, preview.text, json);
+  FIELDMESH_TRY(confirm_order(preview.text, options.is_confirmed));
 
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
-  const std::vector<NodeId> id_list(ids.begin(), ids.end());
-  FIELDMESH_TRY_ASSIGN(const SignedOrder order, authority.sign_revocation(id_list));
+  FIELDMESH_TRY_ASSIGN(const SignedOrder order, sign_intent(authority, intent));
   state.ledger = authority.get_ledger();
   FIELDMESH_TRY(store.save_state());
-  return emit_order(output, order, state.ledger, options.order_file, json);
+  FIELDMESH_TRY(emit_order(output, order, state.ledger, options.order_file, json));
+  // An authority of version 1 may have certified a key twice. That must not delay a revocation.
+  if (const Result<> checked = check_key_reuse(authority, state); !checked) {
+    std::cerr << "WARNING: " << checked.error().message << ".\n";
+  }
+  return {};
+}
+
+Result<> run_revoke(const SelectionOptions& options, Output& output) {
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
+  const AuthorityState& state = store.get_state();
+  const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
+  FIELDMESH_TRY_ASSIGN(const NodeIdSet ids, resolve_ids(options, registry));
+  return issue_order(options, store, registry, {.revoked_ids = ids}, output);
+}
+
+Result<> run_move(const MoveOptions& options, Output& output) {
+  if (options.pump.empty() && !options.is_return) {
+    return make_input_error("no destination is given; pass --to PUMP or --back");
+  }
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
+  const AuthorityState& state = store.get_state();
+  const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
+  FIELDMESH_TRY_ASSIGN(const NodeIdSet ids, resolve_ids(options, registry));
+  OrderIntent intent;
+  if (options.is_return) {
+    FIELDMESH_TRY_ASSIGN(intent.table, plan_return(state.ledger, ids));
+  } else {
+    FIELDMESH_TRY_ASSIGN(const NodeId pump_id, resolve_selector(registry, {options.pump}));
+    FIELDMESH_TRY_ASSIGN(intent.table, plan_move(registry, state.ledger, ids, pump_id));
+  }
+  return issue_order(options, store, registry, intent, output);
 }
 
 Result<> run_rotate(const RotateOptions& options, Output& output) {
   FIELDMESH_TRY(check_order_file(options.order_file));
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
   AuthorityState& state = store.get_state();
+  if (options.is_cumulative) {
+    const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
+    const std::string preview = preview_cumulative_order(registry, state.ledger);
+    if (!preview.empty()) FIELDMESH_TRY(confirm_order(preview, options.is_confirmed));
+  }
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
   FIELDMESH_TRY_ASSIGN(const SignedOrder order,
                        options.is_cumulative
@@ -94,10 +139,7 @@ void add_order_file_option(CLI::App& command, std::string& order_file) {
       ->type_name("FILE");
 }
 
-void add_revoke_command(CLI::App& parent) {
-  CLI::App& command =
-      *parent.add_subcommand("revoke", "Sign an order that revokes devices (offline)");
-  RevokeOptions& options = bind_action(command, run_revoke);
+void add_selection_options(CLI::App& command, SelectionOptions& options) {
   command.add_option("devices", options.devices, "Ids or site names");
   command.add_option("--id", options.ids, "Ids, never read as site names");
   command.add_option("--site", options.site_names, "Site names, never read as ids");
@@ -105,12 +147,30 @@ void add_revoke_command(CLI::App& parent) {
       .add_option("--file", options.list_file,
                   "One id or site name per line, or a CSV file with an id or site column")
       ->type_name("FILE");
-  command.add_flag("--allow-unknown", options.allow_unknown,
-                   "Accept ids that the authority has no record of, as after a restore");
   command.add_flag("-n,--dry-run", options.is_dry_run, "Show the devices and sign nothing");
   command.add_flag("-y,--yes", options.is_confirmed, "Do not ask for confirmation");
   add_order_file_option(command, options.order_file);
   options.authority.add_options(command);
+}
+
+void add_revoke_command(CLI::App& parent) {
+  CLI::App& command =
+      *parent.add_subcommand("revoke", "Sign an order that revokes devices (offline)");
+  SelectionOptions& options = bind_action(command, run_revoke);
+  add_selection_options(command, options);
+  command.add_flag("--allow-unknown", options.allow_unknown,
+                   "Accept ids that the authority has no record of, as after a restore");
+}
+
+void add_move_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand(
+      "move", "Sign an order that moves controllers, or all of a pump's, to a pump (offline)");
+  MoveOptions& options = bind_action(command, run_move);
+  CLI::Option* pump =
+      command.add_option("--to", options.pump, "The new pump's id or site name")->type_name("PUMP");
+  command.add_flag("--back", options.is_return, "End the earlier move of these devices")
+      ->excludes(pump);
+  add_selection_options(command, options);
 }
 
 void add_rotate_command(CLI::App& parent) {
@@ -119,8 +179,10 @@ void add_rotate_command(CLI::App& parent) {
   RotateOptions& options = bind_action(command, run_rotate);
   command.add_option("--count", options.rotation_count,
                      "The new rotation count; by default the current count plus 1");
-  command.add_flag("--cumulative", options.is_cumulative,
-                   "Also list every revoked id, so that the order replaces all earlier ones");
+  command.add_flag(
+      "--cumulative", options.is_cumulative,
+      "Also list every revocation and move, so that the order replaces all earlier ones");
+  command.add_flag("-y,--yes", options.is_confirmed, "Do not ask to confirm a cumulative order");
   add_order_file_option(command, options.order_file);
   options.authority.add_options(command);
 }
@@ -129,6 +191,7 @@ void add_rotate_command(CLI::App& parent) {
 
 void add_order_commands(CLI::App& parent) {
   add_revoke_command(parent);
+  add_move_command(parent);
   add_rotate_command(parent);
 }
 

@@ -9,26 +9,93 @@
 namespace fieldmesh {
 namespace {
 
-std::string describe_device(const SiteRegistry& registry, NodeId id) {
+std::string name_device(const SiteRegistry& registry, NodeId id) {
   const Site* const site = registry.find_site(id);
   if (site == nullptr) return fmt::format("id {}, not provisioned by this authority", id);
-  std::string text = fmt::format("{} {}", get_role_name(site->role), id);
-  if (!site->name.empty()) text += fmt::format(" at site {:?}", site->name);
-  if (site->role == Role::kController) return text + fmt::format(", pump {}", site->pump_id);
-  return text + fmt::format(", WARNING: {} controller(s) depend on this pump",
-                            std::ranges::count(registry.get_sites(), id, &Site::pump_id));
+  const std::string text = fmt::format("{} {}", get_role_name(site->role), id);
+  return site->name.empty() ? text : fmt::format("{} at site {:?}", text, site->name);
+}
+
+std::string describe_device(const SiteRegistry& registry, const AssignmentMap& table, NodeId id) {
+  const auto find_pump = [&](const Site& site) {
+    return site.role == Role::kPump ? kNoNode : resolve_pump(table, site.id, site.pump_id);
+  };
+  std::string text = name_device(registry, id);
+  const Site* const site = registry.find_site(id);
+  if (site == nullptr) return text;
+  if (site->role == Role::kController) return text + fmt::format(", pump {}", find_pump(*site));
+  const auto controller_count = std::ranges::count(registry.get_sites(), id, find_pump);
+  if (controller_count == 0) return text;
+  return text + fmt::format(", WARNING: {} controller(s) depend on this pump", controller_count);
+}
+
+/// `previous` is the table that `table` replaces.
+void list_assignments(const SiteRegistry& registry, const AssignmentMap& previous,
+                      const AssignmentMap& table, std::vector<std::string>& lines) {
+  const auto name_subject = [&](NodeId id) {
+    const Site* const site = registry.find_site(id);
+    const bool is_pump = site != nullptr && site->role == Role::kPump;
+    return (is_pump ? "the controllers of " : "") + name_device(registry, id);
+  };
+  lines.push_back(fmt::format("The order holds {} move(s), and ends all others:", table.size()));
+  for (const auto& [id, pump] : table) {
+    const bool is_repeated = previous.contains(id) && previous.at(id) == pump;
+    lines.push_back(fmt::format("  {}: to {}{}", name_subject(id), name_device(registry, pump),
+                                is_repeated ? " (signed before)" : ""));
+  }
+  for (const auto& [id, pump] : previous) {
+    if (table.contains(id)) continue;
+    lines.push_back(fmt::format("  {}: back from pump {}", name_subject(id), pump));
+  }
+}
+
+std::string format_preview(const SiteRegistry& registry, const OrderLedger& ledger,
+                           const OrderIntent& intent, const NodeIdSet& listed_ids) {
+  const AssignmentMap& table = ledger.get_assignments().table;
+  const NodeIdSet& ids = intent.revoked_ids;
+  std::vector<std::string> lines;
+  if (!listed_ids.empty()) {
+    lines.push_back(fmt::format("The order permanently revokes {} device(s):", listed_ids.size()));
+  }
+  for (const NodeId id : ids) {
+    lines.push_back(fmt::format("  {}{}", describe_device(registry, table, id),
+                                ledger.get_revoked_ids().contains(id) ? " (already revoked)" : ""));
+  }
+  for (const NodeId id : listed_ids) {
+    if (ids.contains(id)) continue;
+    lines.push_back(
+        fmt::format("  {} (repeated from an earlier order)", describe_device(registry, table, id)));
+  }
+  if (listed_ids.size() > ids.size()) {
+    lines.emplace_back(
+        "If an earlier order was a mistake and was never submitted, first run `fieldmesh authority "
+        "withdraw ID`.");
+  }
+  if (intent.table) list_assignments(registry, table, *intent.table, lines);
+  return fmt::to_string(fmt::join(lines, "\n"));
 }
 
 }  // namespace
 
-std::string format_revocation_preview(const SiteRegistry& registry, const OrderLedger& ledger,
-                                      const NodeIdSet& ids) {
-  std::string text = fmt::format("The order permanently revokes {} device(s):", ids.size());
-  for (const NodeId id : ids) {
-    text += fmt::format("\n  {}{}", describe_device(registry, id),
-                        ledger.get_revoked_ids().contains(id) ? " (already revoked)" : "");
-  }
-  return text;
+Result<OrderPreview> preview_order(const SiteRegistry& registry, const OrderLedger& ledger,
+                                   const OrderIntent& intent) {
+  OrderLedger copy = ledger;
+  FIELDMESH_TRY_ASSIGN(const NodeIdSet listed_ids,
+                       intent.table ? copy.record_assignments(*intent.table, intent.revoked_ids)
+                                    : copy.record_revocation(intent.revoked_ids));
+  return OrderPreview{format_preview(registry, ledger, intent, listed_ids), listed_ids};
+}
+
+std::string preview_cumulative_order(const SiteRegistry& registry, const OrderLedger& ledger) {
+  OrderIntent intent;
+  if (OrderLedger(ledger).record_cumulative_order()) intent.table = ledger.get_assignments().table;
+  return format_preview(registry, ledger, intent, ledger.get_revoked_ids());
+}
+
+Result<SignedOrder> sign_intent(Authority& authority, const OrderIntent& intent) {
+  const std::vector<NodeId> ids(intent.revoked_ids.begin(), intent.revoked_ids.end());
+  return intent.table ? authority.sign_assignments(*intent.table, ids)
+                      : authority.sign_revocation(ids);
 }
 
 Result<> report_dry_run(Output& output, const std::string& preview,
@@ -37,10 +104,10 @@ Result<> report_dry_run(Output& output, const std::string& preview,
   return {};
 }
 
-Result<> confirm_revocation(const std::string& preview, bool is_confirmed) {
+Result<> confirm_order(const std::string& preview, bool is_confirmed) {
   std::cerr << preview << '\n';
   if (is_confirmed) return {};
-  return request_confirmation("This cannot be undone.");
+  return request_confirmation("A submitted order cannot be withdrawn.");
 }
 
 Result<> check_order_file(const std::filesystem::path& order_file) {

@@ -7,15 +7,32 @@
 
 namespace fieldmesh {
 
-/// Lists the devices that revoking `ids` locks out, and warns about the controllers of a pump.
-std::string format_revocation_preview(const SiteRegistry& registry, const OrderLedger& ledger,
-                                      const NodeIdSet& ids);
+/// What the operator asks an order to do.
+struct OrderIntent {
+  NodeIdSet revoked_ids;
+  std::optional<AssignmentMap> table;
+};
+
+struct OrderPreview {
+  /// Names every id and every assignment that the order will hold.
+  std::string text;
+  /// Includes the ids that compaction repeats.
+  NodeIdSet listed_ids;
+};
+
+/// Fails if the order would exceed a limit.
+[[nodiscard]] Result<OrderPreview> preview_order(const SiteRegistry& registry,
+                                                 const OrderLedger& ledger,
+                                                 const OrderIntent& intent);
+/// Returns an empty text if the order only rotates the key.
+std::string preview_cumulative_order(const SiteRegistry& registry, const OrderLedger& ledger);
+[[nodiscard]] Result<SignedOrder> sign_intent(Authority& authority, const OrderIntent& intent);
 
 [[nodiscard]] Result<> report_dry_run(Output& output, const std::string& preview,
                                       const nlohmann::ordered_json& json);
 
 /// Prints `preview` to stderr, and asks the operator to confirm unless `is_confirmed` is set.
-[[nodiscard]] Result<> confirm_revocation(const std::string& preview, bool is_confirmed);
+[[nodiscard]] Result<> confirm_order(const std::string& preview, bool is_confirmed);
 
 /// Refuses an existing file, which may hold an order that was not yet submitted, and a missing
 /// directory. An empty `order_file` is valid.

@@ -2,8 +2,10 @@
 
 #include <iostream>
 
+#include "authority/assignment_rules.h"
 #include "authority/device_selector.h"
 #include "authority/identity_export.h"
+#include "authority/key_reuse.h"
 #include "cli/authority_options.h"
 #include "cli/commands.h"
 #include "cli/order_report.h"
@@ -39,12 +41,20 @@ struct ReplaceOptions : ExportOptions {
 Result<std::size_t> commit_and_export(AuthorityStore& store, const Authority& authority,
                                       const SiteRegistry& registry, std::span<const NodeId> ids,
                                       const std::filesystem::path& directory) {
+  AuthorityState& state = store.get_state();
+  for (const Site& site : state.sites) {
+    if (site.public_key && registry.find_site(site.id)->id != site.id) {
+      state.retired_keys[site.id] = *site.public_key;
+    }
+  }
+  state.sites = registry.get_sites();
+  state.ledger = authority.get_ledger();
+  recover_retired_keys(directory, state);
+  FIELDMESH_TRY(check_key_reuse(authority, state));
   FIELDMESH_TRY_ASSIGN(
       const std::vector<Identity> identities,
       prepare_identities(directory, authority, registry, ids, ProgressBar("Signing")));
   FIELDMESH_TRY(ensure_directory(directory, kSecretDirectoryMode));
-  store.get_state().sites = registry.get_sites();
-  store.get_state().ledger = authority.get_ledger();
   FIELDMESH_TRY(store.save_state());
   FIELDMESH_TRY(
       export_identities(directory, identities, registry.get_sites(), ProgressBar("Writing")));
@@ -67,8 +77,9 @@ std::string format_changes(const RosterChanges& changes) {
     text += fmt::format("Skipped because revoked: {}\n", format_id_summary(changes.skipped_ids));
   }
   if (!changes.reassigned_ids.empty()) {
-    text += fmt::format("Pump changed; install the new identity file on: {}\n",
-                        format_id_summary(changes.reassigned_ids));
+    text += fmt::format(
+        "Pump changed; run `fieldmesh move` for, or install the new identity file on: {}\n",
+        format_id_summary(changes.reassigned_ids));
   }
   return text;
 }
@@ -80,7 +91,7 @@ Result<> run_provision(const ProvisionOptions& options, Output& output) {
       .require_positions = false, .encoding = options.encoding, .on_note = print_note};
   FIELDMESH_TRY_ASSIGN(const Roster roster, read_roster(options.roster_file, roster_options));
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
-  const AuthorityState& state = store.get_state();
+  AuthorityState& state = store.get_state();
   SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
   FIELDMESH_TRY_ASSIGN(const RosterChanges changes,
                        add_context(options.roster_file, registry.apply_roster(roster)));
@@ -137,28 +148,28 @@ Result<Replacement> resolve_replacement(const ReplaceOptions& options,
 
 Result<> run_replace(const ReplaceOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
-  const AuthorityState& state = store.get_state();
+  AuthorityState& state = store.get_state();
   SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
   FIELDMESH_TRY_ASSIGN(const Replacement replacement, resolve_replacement(options, registry));
-  std::string preview = format_revocation_preview(registry, state.ledger, {replacement.old_id});
   FIELDMESH_TRY_ASSIGN(const std::vector<NodeId> changed_ids, registry.replace_device(replacement));
-  preview +=
-      fmt::format("\nId {} replaces it. Install the identity files from {} on: {}",
-                  replacement.new_id, options.output_directory, format_id_summary(changed_ids));
-  if (state.ledger.get_revoked_ids().contains(replacement.old_id)) {
-    preview += "\nIf the earlier revocation was submitted, this order changes nothing.";
+  const Role role = registry.find_site(replacement.new_id)->role;
+  const OrderIntent intent{{replacement.old_id}, plan_succession(state.ledger, replacement, role)};
+  FIELDMESH_TRY_ASSIGN(OrderPreview preview, preview_order(registry, state.ledger, intent));
+  preview.text += fmt::format("\nId {} replaces id {}. Install its identity file from {}.",
+                              replacement.new_id, replacement.old_id, options.output_directory);
+  if (!intent.table && state.ledger.get_revoked_ids().contains(replacement.old_id)) {
+    preview.text += "\nIf the earlier revocation was submitted, this order changes nothing.";
   }
 
-  const nlohmann::ordered_json json{{"dry_run", options.is_dry_run},
-                                    {"old_id", replacement.old_id},
-                                    {"new_id", replacement.new_id},
-                                    {"changed_ids", changed_ids},
-                                    {"output_directory", options.output_directory}};
-  if (options.is_dry_run) return report_dry_run(output, preview, json);
-  FIELDMESH_TRY(confirm_revocation(preview, options.is_confirmed));
+  const nlohmann::ordered_json json{
+      {"dry_run", options.is_dry_run},    {"old_id", replacement.old_id},
+      {"new_id", replacement.new_id},     {"changed_ids", changed_ids},
+      {"listed_ids", preview.listed_ids}, {"output_directory", options.output_directory}};
+  if (options.is_dry_run) return report_dry_run(output, preview.text, json);
+  FIELDMESH_TRY(confirm_order(preview.text, options.is_confirmed));
 
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
-  FIELDMESH_TRY_ASSIGN(const auto order, authority.sign_revocation({&replacement.old_id, 1}));
+  FIELDMESH_TRY_ASSIGN(const auto order, sign_intent(authority, intent));
   FIELDMESH_TRY(
       commit_and_export(store, authority, registry, changed_ids, options.output_directory));
   return emit_order(output, order, state.ledger, {}, json);

@@ -1,6 +1,8 @@
 """The offline commands: authority, provision, revoke, rotate, replace, device and inspect."""
 
+import base64
 import fcntl
+import hashlib
 import json
 import os
 import pty
@@ -135,6 +137,11 @@ def test_dry_run_needs_no_passphrase_and_changes_nothing(run_json: RunJson, comm
         ("rotate --count 0", "must be above"),
         ("rotate --count 16000000", "at most 10000"),
         ("replace 2 --with 3 --yes", "already provisioned"),
+        ("move 2 --yes", "pass --to PUMP or --back"),
+        ("move 2 --to 3 --yes", "id 3 is not a pump"),
+        ("move 1 --to 1 --yes", "cannot be moved to itself"),
+        ("move 2 --back --yes", "no move names id 2"),
+        ("authority withdraw 2", "id 2 is not revoked"),
         ("device keygen --key roster.csv", "already exists"),
         ("inspect roster.csv", "expected text that starts with"),
     ],
@@ -201,6 +208,89 @@ def test_key_generated_on_the_device_is_certified(run_json: RunJson) -> None:
     assert run_json("inspect", "identities/6.enrollment")["public_key"] == other_key
 
 
+def compute_hash(data: bytes) -> bytes:
+    return hashlib.blake2b(data, digest_size=32).digest()
+
+
+def set_ignored_bit(public_key: str) -> str:
+    """Returns another encoding of the same X25519 key."""
+    prefix, text = public_key.split(":")
+    key = bytearray(base64.b64decode(text)[1:33])
+    key[31] |= 0x80
+    checksum = compute_hash(b"fieldmesh credential checksum:" + key)[:4]
+    return f"{prefix}:{base64.b64encode(bytes([1]) + key + checksum).decode()}"
+
+
+@pytest.mark.parametrize("is_derived", [True, False])
+@pytest.mark.parametrize("command", ["revoke 5 --yes", "replace 5 --with 6 --yes", "rotate"])
+def test_key_of_another_id_is_never_certified(
+    run_json: RunJson, is_derived: bool, command: str
+) -> None:
+    key = "" if is_derived else run_json("device", "keygen")["public_key"]
+    Path("new.csv").write_text(f"id,role,public_key\n1,pump\n5,controller,{key}\n")
+    run_json("provision", "new.csv")
+    key = key or run_json("inspect", "identities/5.identity")["public_key"]
+    run_json(*command.split())
+
+    Path("new.csv").write_text(f"id,role,public_key\n1,pump\n7,controller,{key}\n")
+    expected = read_all_files()
+    replace = f"replace 2 --with 7 --yes --public-key {set_ignored_bit(key)}"
+    for attempt in ("provision new.csv", replace):
+        error = run_json(*attempt.split(), expected_status=2)["error"]
+        assert "ids 5 and 7 have the same key" in error
+    assert read_all_files() == expected
+
+
+@pytest.mark.parametrize(("version", "message"), [(2, "was modified"), (1, "passphrase")])
+def test_edited_authority_file_is_refused(run_json: RunJson, version: int, message: str) -> None:
+    document = json.loads(STATE_FILE.read_bytes()) | {"live_orders": [[1, 2]], "version": version}
+    trailer = {"checksum": document.pop("checksum"), "mac": document.pop("mac", None)}
+    text = json.dumps(document, separators=(",", ":"), ensure_ascii=False)
+    trailer["checksum"] = compute_hash(f"fieldmesh authority checksum:{text}".encode()).hex()
+    if version == 1:
+        del trailer["mac"]
+    STATE_FILE.write_text(json.dumps(document | trailer))
+    for command in (f"authority restore {STATE_FILE} --authority new", "revoke 2 --yes"):
+        assert message in run_json(*command.split(), expected_status=2)["error"]
+
+
+@pytest.mark.parametrize(
+    "command", ["revoke 2", "replace 2 --with 9", "rotate --cumulative", "replace 1 --with 9"]
+)
+def test_confirmation_names_every_id_of_the_order(
+    run_fieldmesh: RunFieldmesh, run_json: RunJson, command: str
+) -> None:
+    run_json("revoke", 1, 2, 3, "--yes")
+    prompt = run_fieldmesh(*command.split(), input="", expected_status=2).stderr
+    assert "revokes 3 device(s)" in prompt
+    assert 'controller 3 at site "Bühl"' in prompt
+    assert run_json(*command.split(), "--yes")["listed_ids"] == [1, 2, 3]
+
+
+def test_withdrawn_revocation_does_not_return_in_a_compacting_order(run_json: RunJson) -> None:
+    run_json("revoke", 1, "--yes")
+    compacting = ["revoke", *range(100, 120), "--allow-unknown"]
+    assert 1 in run_json(*compacting, "--dry-run")["listed_ids"]
+    assert run_json("authority", "withdraw", 1)["epoch"] == 0
+    assert run_json(*compacting, "--yes")["listed_ids"] == list(range(100, 120))
+
+
+def test_moves_follow_replacements(run_json: RunJson) -> None:
+    def sign_table(command: str) -> dict[int, int]:
+        order = run_json("inspect", run_json(*command.split(), "--yes")["order"])
+        return {entry["id"]: entry["pump"] for entry in order["assignments"]}
+
+    Path("new.csv").write_text("id,role\n8,pump\n")
+    run_json("provision", "new.csv")
+    assert sign_table("move Bühl --to 8") == {3: 8}
+    assert sign_table("replace 3 --with 30") == {30: 8}
+    assert sign_table("move 8 --to 1") == {30: 8, 8: 1}
+    assert "--back" in run_json("move", 1, "--to", 8, "--yes", expected_status=2)["error"]
+    assert sign_table("replace 8 --with 9") == {30: 9, 8: 9}
+    assert sign_table("move 30 --back") == {8: 9}
+    assert sign_table("rotate --cumulative") == {8: 9}
+
+
 def test_backup_recovers_a_corrupted_authority(run_json: RunJson) -> None:
     run_json("revoke", 2, "--yes")
     expected = run_json("authority", "backup", "backup.json")
@@ -208,7 +298,7 @@ def test_backup_recovers_a_corrupted_authority(run_json: RunJson) -> None:
     assert "checksum mismatch" in run_json("rotate", expected_status=2)["error"]
 
     assert run_json("authority", "restore", "backup.json", "--authority", "restored") == expected
-    line = run_json("rotate", "--count", 7, "--cumulative", "--authority", "restored")["order"]
+    line = run_json(*"rotate --count 7 --cumulative --yes --authority restored".split())["order"]
     order = run_json("inspect", line, "--identity", "identities/1.identity")
     assert (order["signature"], order["rotation_count"], order["revoked_ids"]) == ("valid", 7, [2])
 

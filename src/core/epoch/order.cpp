@@ -9,6 +9,8 @@ constexpr std::uint8_t kOrderVersion = 2;
 constexpr std::uint8_t kTokenlessOrderVersion = 1;
 constexpr std::string_view kSignatureLabel = "fieldmesh order:";
 constexpr std::string_view kChunkLabel = "fieldmesh order chunk:";
+constexpr std::string_view kTableLabel = "fieldmesh assignment table:";
+constexpr std::size_t kTableFlag = 0x8000;
 
 ByteBuffer<kMaxOrderHeadBytes> build_signed_message(ByteView unsigned_head) {
   ByteBuffer<kMaxOrderHeadBytes> message;
@@ -25,7 +27,7 @@ bool has_next_hash(OrderLayout layout, std::size_t chunk_index) {
   return chunk_index + 1 < layout.get_chunk_count();
 }
 
-std::size_t count_id_bytes(OrderLayout layout, std::size_t chunk_index) {
+std::size_t count_word_bytes(OrderLayout layout, std::size_t chunk_index) {
   return layout.get_chunk_size(chunk_index) - (chunk_index == 0 ? layout.get_head_overhead() : 0) -
          (has_next_hash(layout, chunk_index) ? sizeof(ChunkHash) : 0);
 }
@@ -43,14 +45,38 @@ NodeId read_last_id(ByteView ids) {
   return ids.empty() ? kNoNode : Reader(ids.last(kRevokedIdBytes)).read_node_id();
 }
 
-void write_header(OrderChunk& chunk, const OrderContents& contents) {
+ByteView limit_size(ByteView bytes, std::size_t max_size) {
+  return bytes.first(std::min(bytes.size(), max_size));
+}
+
+Bytes<4> compute_table_hash(Crypto& crypto, std::span<const std::uint32_t> words) {
+  Digest chain{};
+  for (const std::uint32_t word : words) {
+    chain = crypto.compute_hash({to_bytes(kTableLabel), chain, encode_integer<3>(word)});
+  }
+  return take_prefix<Bytes<4>>(chain);
+}
+
+std::uint32_t get_word(const OrderContents& contents, std::size_t index) {
+  const std::size_t id_count = contents.ids.size();
+  return index < id_count ? to_underlying(contents.ids[index])
+                          : contents.table_words[index - id_count];
+}
+
+void write_header(Crypto& crypto, OrderChunk& chunk, const OrderContents& contents) {
+  const bool has_table = contents.table_version != 0;
   const OrderToken token = contents.token.value_or(OrderToken{});
   Writer(chunk)
       .write_u8(kOrderVersion)
       .write_u24(contents.rotation_count)
-      .write_u16(static_cast<std::uint16_t>(contents.ids.size()))
+      .write_u16(static_cast<std::uint16_t>(contents.ids.size() | (has_table ? kTableFlag : 0)))
       .write_u16(token.index)
       .write_bytes(token.value);
+  if (!has_table) return;
+  Writer(chunk)
+      .write_u16(contents.table_version)
+      .write_bytes(compute_table_hash(crypto, contents.table_words))
+      .write_u16(static_cast<std::uint16_t>(contents.table_words.size()));
 }
 
 /// Parses the head at the start of `bytes` and ignores what follows it.
@@ -61,7 +87,8 @@ tl::expected<OrderHead, OrderError> parse_leading_head(ByteView bytes) {
   Reader reader(bytes.subspan(head.header_size));
   const OrderLayout layout = head.get_layout();
   head.chunk_count = layout.get_chunk_count();
-  head.ids = reader.read_view(count_id_bytes(layout, 0));
+  head.ids =
+      limit_size(reader.read_view(count_word_bytes(layout, 0)), head.id_count * kRevokedIdBytes);
   if (has_next_hash(layout, 0)) head.next_hash = reader.read_array<ChunkHash>();
   head.id = take_prefix<OrderId>(reader.read_array<Signature>());
   if (!reader.is_valid()) return tl::unexpected(OrderError::kTruncated);
@@ -103,9 +130,15 @@ tl::expected<OrderHeader, OrderError> parse_order_header(ByteView bytes) {
   if (version == kOrderVersion) {
     const OrderToken token{reader.read_u16(), reader.read_array<OrderToken::Value>()};
     if (token.index != 0) header.token = token;
+    if ((header.id_count & kTableFlag) != 0) {
+      header.id_count -= kTableFlag;
+      header.table_id = {reader.read_u16(), reader.read_u32()};
+      header.table_word_count = reader.read_u16();
+    }
   }
   if (!reader.is_valid()) return tl::unexpected(OrderError::kTruncated);
-  if (header.id_count > kMaxRevokedCount || header.rotation_count > kMaxRotationCount) {
+  if (header.id_count + header.table_word_count > OrderLayout::kMaxWordCount ||
+      header.rotation_count > kMaxRotationCount) {
     return tl::unexpected(OrderError::kLimitExceeded);
   }
   header.header_size = bytes.size() - reader.get_remaining_size();
@@ -135,7 +168,7 @@ tl::expected<OrderHead, OrderError> parse_order(ByteView order) {
 }
 
 NodeId read_revoked_id(ByteView order, OrderLayout layout, std::size_t id_index) {
-  return Reader(order.subspan(layout.get_id_offset(id_index))).read_node_id();
+  return Reader(order.subspan(layout.get_word_offset(id_index))).read_node_id();
 }
 
 bool verify_order_head(Crypto& crypto, const RootPublicKey& root_key, const OrderHead& head) {
@@ -159,25 +192,30 @@ tl::expected<OrderHead, OrderError> verify_order(Crypto& crypto, const RootPubli
 }
 
 ChunkVerifier::ChunkVerifier(const OrderHead& head)
-    : layout_(head.get_layout()), next_hash_(head.next_hash), last_id_(read_last_id(head.ids)) {}
+    : layout_(head.get_layout()),
+      next_hash_(head.next_hash),
+      last_id_(read_last_id(head.ids)),
+      remaining_id_bytes_(head.id_count * kRevokedIdBytes - head.ids.size()) {}
 
-tl::expected<void, OrderError> ChunkVerifier::verify_chunk(Crypto& crypto, ByteView chunk) {
+tl::expected<ByteView, OrderError> ChunkVerifier::verify_chunk(Crypto& crypto, ByteView chunk) {
   if (is_complete() || chunk.size() != layout_.get_chunk_size(next_index_) ||
       compute_chunk_hash(crypto, next_index_, chunk) != next_hash_) {
     return tl::unexpected(OrderError::kUnexpectedChunk);
   }
   Reader reader(chunk);
-  const ByteView ids = reader.read_view(count_id_bytes(layout_, next_index_));
+  const ByteView ids =
+      limit_size(reader.read_view(count_word_bytes(layout_, next_index_)), remaining_id_bytes_);
   if (!are_ids_ascending(last_id_, ids)) return tl::unexpected(OrderError::kMalformed);
   if (has_next_hash(layout_, next_index_)) next_hash_ = reader.read_array<ChunkHash>();
   last_id_ = read_last_id(ids);
+  remaining_id_bytes_ -= ids.size();
   ++next_index_;
-  return {};
+  return ids;
 }
 
 void encode_order(Crypto& crypto, const RootSigner& signer, const OrderContents& contents,
                   MutableByteView output) {
-  std::span<const NodeId> ids = contents.ids;
+  std::size_t end_index = contents.ids.size() + contents.table_words.size();
   const OrderLayout layout = contents.get_layout();
   assert(output.size() == layout.get_total_size());
 
@@ -185,17 +223,20 @@ void encode_order(Crypto& crypto, const RootSigner& signer, const OrderContents&
   ChunkHash next_hash{};
   for (std::size_t chunk_index = layout.get_chunk_count(); chunk_index-- > 0;) {
     const bool is_head = chunk_index == 0;
-    const std::size_t chunk_id_count = count_id_bytes(layout, chunk_index) / kRevokedIdBytes;
+    const std::size_t begin_index =
+        end_index - count_word_bytes(layout, chunk_index) / kRevokedIdBytes;
     OrderChunk chunk;
     Writer writer(chunk);
-    if (is_head) write_header(chunk, contents);
-    for (const NodeId id : ids.last(chunk_id_count)) writer.write_node_id(id);
+    if (is_head) write_header(crypto, chunk, contents);
+    for (std::size_t index = begin_index; index < end_index; ++index) {
+      writer.write_u24(get_word(contents, index));
+    }
     if (has_next_hash(layout, chunk_index)) writer.write_bytes(next_hash);
     if (is_head) writer.write_bytes(signer.sign_message(build_signed_message(chunk)));
 
     std::copy(chunk.begin(), chunk.end(), output.data() + layout.get_chunk_offset(chunk_index));
     next_hash = compute_chunk_hash(crypto, chunk_index, chunk);
-    ids = ids.first(ids.size() - chunk_id_count);
+    end_index = begin_index;
   }
 }
 

@@ -1,15 +1,17 @@
 // An order: the root's signed statement that a set of ids is revoked and that the rotation count
-// is at least some value.
+// is at least some value. It may also carry an assignment table (assignment.h).
 //
 // An encoded order is a concatenation of chunks. The first, the head, carries the signature, and
 // each chunk carries the hash of the next. A node therefore verifies every chunk on arrival and
 // never holds a whole order in RAM. An order for one id has 85 bytes.
 //
-//   header:       version 1, rotation count 3, id count 2, token index 2, token value 10
-//   head:         header, ids, [next hash 16], signature 64
-//   later chunks: ids, [next hash 16]
+//   header:       version 1, rotation count 3, id count 2, token index 2, token value 10,
+//                 [table version 2, table hash 4, table word count 2]
+//   head:         header, words, [next hash 16], signature 64
+//   later chunks: words, [next hash 16]
 //
-// Ids have 3 bytes each and ascend strictly through the order. The last chunk has no next hash.
+// Words have 3 bytes each: first the ids, strictly ascending, then the table. The top bit of the id
+// count announces the table. The last chunk has no next hash.
 // The header of version 1 ends after the id count.
 #pragma once
 
@@ -20,6 +22,7 @@
 
 #include "core/base/static_vector.h"
 #include "core/base/types.h"
+#include "core/epoch/assignment.h"
 #include "core/epoch/order_token.h"
 #include "core/limits.h"
 #include "core/platform/crypto.h"
@@ -39,37 +42,40 @@ inline constexpr std::uint32_t kMaxRotationCount = kMaxEpoch - kMaxRevokedCount;
 class OrderLayout {
  public:
   static constexpr std::size_t kHeaderBytes = 18;
+  /// With an assignment table.
+  static constexpr std::size_t kMaxHeaderBytes = kHeaderBytes + 8;
+  static constexpr std::size_t kMaxWordCount = kMaxRevokedCount;
   /// The largest order that consists of its head alone.
   static constexpr std::size_t kMaxSingleChunkIdCount =
       (kMaxOrderHeadBytes - kHeaderBytes - sizeof(Signature)) / kRevokedIdBytes;
 
-  constexpr explicit OrderLayout(std::size_t id_count, std::size_t header_size = kHeaderBytes)
-      : id_count_(id_count), header_size_(header_size) {}
+  constexpr explicit OrderLayout(std::size_t word_count, std::size_t header_size = kHeaderBytes)
+      : word_count_(word_count), header_size_(header_size) {}
 
   /// The size of the header and the signature.
   constexpr std::size_t get_head_overhead() const { return header_size_ + sizeof(Signature); }
 
   /// Includes the head.
   constexpr std::size_t get_chunk_count() const {
-    return id_count_ == 0 ? 1 : find_chunk_index(id_count_ - 1) + 1;
+    return word_count_ == 0 ? 1 : find_chunk_index(word_count_ - 1) + 1;
   }
   constexpr std::size_t get_total_size() const {
-    return get_head_overhead() + id_count_ * kRevokedIdBytes +
+    return get_head_overhead() + word_count_ * kRevokedIdBytes +
            (get_chunk_count() - 1) * sizeof(ChunkHash);
   }
   constexpr std::size_t get_chunk_offset(std::size_t chunk_index) const {
     if (chunk_index == 0) return 0;
     if (chunk_index >= get_chunk_count()) return get_total_size();
-    return get_head_overhead() + count_chained_head_ids() * kRevokedIdBytes + sizeof(ChunkHash) +
+    return get_head_overhead() + count_chained_head_words() * kRevokedIdBytes + sizeof(ChunkHash) +
            (chunk_index - 1) * kChainedChunkBytes;
   }
   constexpr std::size_t get_chunk_size(std::size_t chunk_index) const {
     return get_chunk_offset(chunk_index + 1) - get_chunk_offset(chunk_index);
   }
-  /// Returns the offset from the start of the order of the id with rank `id_index`.
-  constexpr std::size_t get_id_offset(std::size_t id_index) const {
-    const std::size_t chunk_index = find_chunk_index(id_index);
-    return (chunk_index == 0 ? header_size_ : get_head_overhead()) + id_index * kRevokedIdBytes +
+  /// Returns the offset from the start of the order of the word with index `word_index`.
+  constexpr std::size_t get_word_offset(std::size_t word_index) const {
+    const std::size_t chunk_index = find_chunk_index(word_index);
+    return (chunk_index == 0 ? header_size_ : get_head_overhead()) + word_index * kRevokedIdBytes +
            chunk_index * sizeof(ChunkHash);
   }
   /// `order` has get_total_size() bytes.
@@ -78,26 +84,27 @@ class OrderLayout {
   }
 
  private:
-  static constexpr std::size_t kChunkIdCount =
+  static constexpr std::size_t kChunkWordCount =
       (kMaxOrderChunkBytes - sizeof(ChunkHash)) / kRevokedIdBytes;
   static constexpr std::size_t kChainedChunkBytes =
-      kChunkIdCount * kRevokedIdBytes + sizeof(ChunkHash);
+      kChunkWordCount * kRevokedIdBytes + sizeof(ChunkHash);
 
-  constexpr std::size_t count_chained_head_ids() const {
+  constexpr std::size_t count_chained_head_words() const {
     return (kMaxOrderHeadBytes - get_head_overhead() - sizeof(ChunkHash)) / kRevokedIdBytes;
   }
-  constexpr std::size_t find_chunk_index(std::size_t id_index) const {
+  constexpr std::size_t find_chunk_index(std::size_t word_index) const {
     const bool is_single_chunk =
-        get_head_overhead() + id_count_ * kRevokedIdBytes <= kMaxOrderHeadBytes;
-    if (is_single_chunk || id_index < count_chained_head_ids()) return 0;
-    return 1 + (id_index - count_chained_head_ids()) / kChunkIdCount;
+        get_head_overhead() + word_count_ * kRevokedIdBytes <= kMaxOrderHeadBytes;
+    if (is_single_chunk || word_index < count_chained_head_words()) return 0;
+    return 1 + (word_index - count_chained_head_words()) / kChunkWordCount;
   }
 
-  std::size_t id_count_;
+  std::size_t word_count_;
   std::size_t header_size_;
 };
 
-inline constexpr std::size_t kMaxOrderBytes = OrderLayout(kMaxRevokedCount).get_total_size();
+inline constexpr std::size_t kMaxOrderBytes =
+    OrderLayout(OrderLayout::kMaxWordCount, OrderLayout::kMaxHeaderBytes).get_total_size();
 
 enum class OrderError : std::uint8_t {
   kTruncated,
@@ -117,9 +124,11 @@ struct OrderHeader {
   std::size_t id_count = 0;
   /// Empty in version 1, and once the authority has revealed its whole chain.
   std::optional<OrderToken> token;
+  AssignmentTableId table_id;
+  std::size_t table_word_count = 0;
   std::size_t header_size = OrderLayout::kHeaderBytes;
 
-  OrderLayout get_layout() const { return OrderLayout(id_count, header_size); }
+  OrderLayout get_layout() const { return OrderLayout(id_count + table_word_count, header_size); }
 };
 
 /// Parses the header at the start of `bytes` and ignores what follows it.
@@ -162,15 +171,17 @@ class ChunkVerifier {
   bool is_complete() const { return next_index_ == layout_.get_chunk_count(); }
   std::size_t get_next_index() const { return next_index_; }
 
-  /// Advances if `chunk` is the next chunk. On an error nothing changes: kUnexpectedChunk if the
-  /// hash differs, kMalformed if the root signed ids that do not ascend.
-  [[nodiscard]] tl::expected<void, OrderError> verify_chunk(Crypto& crypto, ByteView chunk);
+  /// Advances if `chunk` is the next chunk, and returns its revoked ids. On an error nothing
+  /// changes: kUnexpectedChunk if the hash differs, kMalformed if the root signed ids that do not
+  /// ascend.
+  [[nodiscard]] tl::expected<ByteView, OrderError> verify_chunk(Crypto& crypto, ByteView chunk);
 
  private:
   OrderLayout layout_;
   std::size_t next_index_ = 1;
   ChunkHash next_hash_;
   NodeId last_id_;
+  std::size_t remaining_id_bytes_;
 };
 
 /// The holder of the root private key.
@@ -186,8 +197,14 @@ struct OrderContents {
   std::uint32_t rotation_count = 0;
   std::span<const NodeId> ids;  // Strictly ascending.
   std::optional<OrderToken> token;
+  std::uint16_t table_version = 0;  // 0 if there is no assignment table.
+  std::span<const std::uint32_t> table_words;
 
-  OrderLayout get_layout() const { return OrderLayout(ids.size()); }
+  OrderLayout get_layout() const {
+    return OrderLayout(ids.size() + table_words.size(), table_version == 0
+                                                            ? OrderLayout::kHeaderBytes
+                                                            : OrderLayout::kMaxHeaderBytes);
+  }
 };
 
 /// `output` has contents.get_layout().get_total_size() bytes.

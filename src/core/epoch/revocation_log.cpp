@@ -8,6 +8,7 @@ namespace fieldmesh {
 namespace {
 
 constexpr std::string_view kStateLabel = "fieldmesh revocation state:";
+constexpr std::string_view kAssignmentLabel = "fieldmesh assignment state:";
 
 /// Part of the protocol: the state digest takes one hash call for each block of this many ids.
 constexpr std::size_t kDigestBlockIdCount = 340;
@@ -15,8 +16,6 @@ using IdBlock = StaticVector<EncodedId, kDigestBlockIdCount>;
 
 /// Bounds the flash wear from replays of old multi-chunk orders, per state and boot.
 constexpr unsigned kMaxSpeculativeWriteCount = 2;
-
-NodeId decode_id(const EncodedId& id) { return Reader(id).read_node_id(); }
 
 Digest extend_digest(Crypto& crypto, const Digest& chain, std::uint32_t rotation_count,
                      ByteView ids) {
@@ -93,6 +92,23 @@ std::optional<NodeId> RevocationLog::find_next_revoked(NodeId after) const {
   return next;
 }
 
+std::optional<StoredOrder> RevocationLog::find_assignment_order() const {
+  const AssignmentTableId table_id = state_.assignments.get_table_in_force();
+  if (table_id.version == 0) return std::nullopt;
+  for (std::size_t order_index = get_order_count(); order_index-- > 0;) {
+    const StoredOrder order = store_.get_order(order_index);
+    if (order.get_table_id() == table_id) return order;
+  }
+  return std::nullopt;
+}
+
+NodeId RevocationLog::resolve_pump(NodeId controller, NodeId provisioned_pump) const {
+  const std::optional<StoredOrder> order = find_assignment_order();
+  if (!order) return provisioned_pump;
+  return follow_assignments(controller, provisioned_pump,
+                            [&](NodeId id) { return order->find_assignment(id); });
+}
+
 RevocationState RevocationLog::preview_state(const OrderHead& head) const {
   assert(head.chunk_count == 1);
   const StoredOrder order(head, head.bytes);
@@ -120,7 +136,10 @@ RevocationLog::Result RevocationLog::add_head(const OrderHead& head) {
   const bool has_failed = is_written && (!begin_order(head) || !store_.append_chunk(head.bytes));
   if (has_failed && proves_new_state(head)) {
     const auto id_count = std::max(static_cast<std::uint32_t>(head.id_count), state_.revoked_count);
-    raise_floor({.epoch = Epoch{id_count + std::max(head.rotation_count, state_.rotation_count)},
+    AssignmentState assignments = state_.assignments;
+    assignments.add_table(head.table_id);
+    raise_floor({.epoch = Epoch{id_count + std::max(head.rotation_count, state_.rotation_count) +
+                                assignments.get_epoch_increment()},
                  .rotation_count = head.rotation_count});
     exclude_unstored_ids(head.ids);
     return tl::unexpected(OrderError::kStorageFailure);
@@ -135,7 +154,7 @@ RevocationLog::Result RevocationLog::add_chunk(ByteView chunk) {
   const auto verified = partial_order_->verifier.verify_chunk(crypto_, chunk);
   if (!verified) return tl::unexpected(verified.error());
   const Result result =
-      partial_order_->is_written ? store_verified_chunk(chunk) : search_verified_chunk(chunk);
+      partial_order_->is_written ? store_verified_chunk(chunk) : search_verified_ids(*verified);
   if (result != OrderOutcome::kIncomplete) {
     if (result == OrderOutcome::kRedundant) last_redundant_order_ = partial_order_->id;
     partial_order_.reset();
@@ -250,11 +269,14 @@ void RevocationLog::exclude_unstored_id(NodeId id, StateFloor& floor) {
 
 RevocationState RevocationLog::compute_state(const StoredOrder* new_order) const {
   RevocationState state;
-  state.rotation_count = new_order != nullptr ? new_order->get_rotation_count() : 0;
+  const auto merge_header = [&state](const StoredOrder& order) {
+    state.rotation_count = std::max(state.rotation_count, order.get_rotation_count());
+    state.assignments.add_table(order.get_table_id());
+  };
   for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
-    state.rotation_count =
-        std::max(state.rotation_count, store_.get_order(order_index).get_rotation_count());
+    merge_header(store_.get_order(order_index));
   }
+  if (new_order != nullptr) merge_header(*new_order);
   Digest chain{};
   visit_id_blocks(store_, new_order, [&](const IdBlock& block) {
     const ByteView ids(reinterpret_cast<const std::uint8_t*>(block.data()),
@@ -262,8 +284,13 @@ RevocationState RevocationLog::compute_state(const StoredOrder* new_order) const
     chain = extend_digest(crypto_, chain, state.rotation_count, ids);
     state.revoked_count += static_cast<std::uint32_t>(block.size());
   });
+  const std::uint32_t increment = state.assignments.get_epoch_increment();
+  if (increment != 0) {
+    chain =
+        crypto_.compute_hash({to_bytes(kAssignmentLabel), chain, state.assignments.encode_state()});
+  }
   state.digest = take_prefix<StateDigest>(chain);
-  state.epoch = Epoch{state.revoked_count + state.rotation_count};
+  state.epoch = Epoch{state.revoked_count + state.rotation_count + increment};
   return state;
 }
 
@@ -276,12 +303,12 @@ bool RevocationLog::has_new_id(ByteView ids) const {
 
 bool RevocationLog::proves_new_state(const OrderHead& head) const {
   return head.rotation_count > state_.rotation_count || head.id_count > state_.revoked_count ||
-         has_new_id(head.ids);
+         AssignmentState(state_.assignments).add_table(head.table_id) || has_new_id(head.ids);
 }
 
 bool RevocationLog::is_known_redundant(const OrderHead& head) const {
   if (head.chunk_count > 1) return head.id == last_redundant_order_ || find_order(head.id);
-  return head.rotation_count <= state_.rotation_count && !has_new_id(head.ids);
+  return !proves_new_state(head);
 }
 
 /// Searching first means receiving a useful order twice, so a few are written without evidence.
@@ -333,9 +360,8 @@ RevocationLog::Result RevocationLog::add_verified_order(const OrderHead& head, B
   return tl::unexpected(OrderError::kStorageFailure);
 }
 
-RevocationLog::Result RevocationLog::search_verified_chunk(ByteView chunk) {
+RevocationLog::Result RevocationLog::search_verified_ids(ByteView ids) {
   const bool is_last = partial_order_->verifier.is_complete();
-  const ByteView ids = is_last ? chunk : chunk.first(chunk.size() - sizeof(ChunkHash));
   if (!has_new_id(ids)) return is_last ? OrderOutcome::kRedundant : OrderOutcome::kIncomplete;
   if (partial_order_->has_write_failed) {
     exclude_unstored_ids(ids);

@@ -15,6 +15,7 @@ struct RevocationState {
   StateDigest digest{};
   std::uint32_t revoked_count = 0;
   std::uint32_t rotation_count = 0;
+  AssignmentState assignments;
 };
 
 enum class OrderOutcome : std::uint8_t {
@@ -60,6 +61,11 @@ class RevocationLog {
   bool may_be_revoked(NodeId id) const { return filter_.may_contain_id(id) || is_unstored_id(id); }
   /// Returns the smallest stored id above `after`. Start an enumeration with kNoNode.
   std::optional<NodeId> find_next_revoked(NodeId after) const;
+
+  /// Returns the order whose assignment table is in force. Any non-const call invalidates it.
+  std::optional<StoredOrder> find_assignment_order() const;
+  /// Returns the pump of `controller`, whose identity names `provisioned_pump`.
+  NodeId resolve_pump(NodeId controller, NodeId provisioned_pump) const;
 
   /// Returns the state that a single-chunk order would produce. It verifies and stores nothing.
   RevocationState preview_state(const OrderHead& head) const;
@@ -117,7 +123,7 @@ class RevocationLog {
   bool is_known_redundant(const OrderHead& head) const;
   bool should_write_order(const OrderHead& head);
   bool is_worth_storing(const StoredOrder& order, const RevocationState& next) const;
-  Result search_verified_chunk(ByteView chunk);
+  Result search_verified_ids(ByteView ids);
   void set_state(const RevocationState& state);
   /// These raise the floor by what a verified order, or a part of one, would have added.
   void exclude_unstored_order(const StoredOrder& order, const RevocationState& next);

@@ -7,6 +7,8 @@ namespace fieldmesh {
 static_assert(OrderLayout(kMaxRevokedCount).get_chunk_size(1) == kMaxOrderChunkBytes,
               "all chunks between the head and the last one must have the maximum size");
 
+NodeId decode_id(const EncodedId& id) { return Reader(id).read_node_id(); }
+
 tl::expected<LogPosition, LogError> append_order_chunk(RecordLog& log,
                                                        std::optional<LogPosition> head_position,
                                                        ByteView chunk) {
@@ -20,7 +22,7 @@ tl::expected<LogPosition, LogError> append_order_chunk(RecordLog& log,
 
 StoredOrder::StoredOrder(const RecordLog& log, LogPosition head_position, ByteView unwritten_chunk)
     : log_(&log), head_position_(head_position), unwritten_suffix_(unwritten_chunk) {
-  Bytes<OrderLayout::kHeaderBytes> bytes;
+  Bytes<OrderLayout::kMaxHeaderBytes> bytes;
   log.read_payload(head_position, 0, bytes);
   header_ = parse_order_header(bytes).value_or(OrderHeader{});  // is_intact() reports corruption.
 }
@@ -34,9 +36,9 @@ OrderId StoredOrder::read_order_id() const {
   return id;
 }
 
-EncodedId StoredOrder::read_id(std::size_t id_index) const {
+EncodedId StoredOrder::read_id(std::size_t word_index) const {
   const OrderLayout layout = get_layout();
-  const std::size_t offset = layout.get_id_offset(id_index);
+  const std::size_t offset = layout.get_word_offset(word_index);
   const std::size_t offset_from_end = layout.get_total_size() - offset;
   if (offset_from_end <= unwritten_suffix_.size()) {
     return Reader(unwritten_suffix_.last(offset_from_end)).read_array<EncodedId>();
@@ -50,9 +52,9 @@ EncodedId StoredOrder::read_id(std::size_t id_index) const {
   return id;
 }
 
-std::size_t StoredOrder::find_upper_bound(const EncodedId& id) const {
-  std::size_t low = 0;
-  for (std::size_t high = header_.id_count; low < high;) {
+std::size_t StoredOrder::find_upper_bound(const EncodedId& id, std::size_t low,
+                                          std::size_t high) const {
+  while (low < high) {
     const std::size_t middle = (low + high) / 2;
     if (read_id(middle) <= id) {
       low = middle + 1;
@@ -68,7 +70,28 @@ bool StoredOrder::contains_id(const EncodedId& id) const {
   return upper_bound != 0 && read_id(upper_bound - 1) == id;
 }
 
+std::optional<AssignmentGroup> StoredOrder::read_group(std::size_t word_index) const {
+  const std::size_t word_count = header_.id_count + header_.table_word_count;
+  const std::size_t begin_index = word_index + 2;
+  if (begin_index > word_count) return std::nullopt;
+  const std::size_t id_count = Reader(read_id(word_index + 1)).read_u24();
+  return AssignmentGroup{decode_id(read_id(word_index)), begin_index,
+                         std::min(begin_index + id_count, word_count)};
+}
+
+std::optional<NodeId> StoredOrder::find_assignment(NodeId id) const {
+  const EncodedId encoded_id = encode_node_id(id);
+  for (auto group = read_group(get_id_count()); group; group = read_group(group->end_index)) {
+    const std::size_t index = find_upper_bound(encoded_id, group->begin_index, group->end_index);
+    if (index != group->begin_index && read_id(index - 1) == encoded_id) return group->pump_id;
+  }
+  return std::nullopt;
+}
+
 bool StoredOrder::covers_order(const StoredOrder& other) const {
+  AssignmentState assignments;
+  assignments.add_table(get_table_id());
+  if (assignments.add_table(other.get_table_id())) return false;
   if (other.header_.rotation_count > header_.rotation_count ||
       other.header_.id_count > header_.id_count)
     return false;

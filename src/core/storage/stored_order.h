@@ -8,6 +8,14 @@ namespace fieldmesh {
 
 /// A node id as orders hold it. It is big-endian, so it sorts like the id.
 using EncodedId = Bytes<kRevokedIdBytes>;
+NodeId decode_id(const EncodedId& id);
+
+/// The word indexes of the ids that an assignment table maps to one pump.
+struct AssignmentGroup {
+  NodeId pump_id{};
+  std::size_t begin_index = 0;
+  std::size_t end_index = 0;
+};
 
 /// A chunk's record ends with the low bytes of its head's position. Otherwise an abandoned order
 /// could be completed by the chunks of the one after it.
@@ -32,10 +40,18 @@ class StoredOrder {
   std::uint32_t get_rotation_count() const { return header_.rotation_count; }
   std::size_t get_id_count() const { return header_.id_count; }
   OrderId read_order_id() const;
-  EncodedId read_id(std::size_t id_index) const;
+  /// The revoked ids are the first get_id_count() words.
+  EncodedId read_id(std::size_t word_index) const;
   /// Returns the index of the first id above `id`, or get_id_count().
-  std::size_t find_upper_bound(const EncodedId& id) const;
+  std::size_t find_upper_bound(const EncodedId& id) const {
+    return find_upper_bound(id, 0, get_id_count());
+  }
   bool contains_id(const EncodedId& id) const;
+  AssignmentTableId get_table_id() const { return header_.table_id; }
+  /// The first group starts at get_id_count(), and each further one at the end of the previous.
+  std::optional<AssignmentGroup> read_group(std::size_t word_index) const;
+  /// Returns the table's entry for `id`.
+  std::optional<NodeId> find_assignment(NodeId id) const;
   /// True if `other` adds nothing to this order.
   bool covers_order(const StoredOrder& other) const;
 
@@ -48,6 +64,7 @@ class StoredOrder {
 
  private:
   OrderLayout get_layout() const { return header_.get_layout(); }
+  std::size_t find_upper_bound(const EncodedId& id, std::size_t low, std::size_t high) const;
   std::size_t get_payload_bytes(std::size_t chunk_index) const;
   LogPosition get_chunk_position(std::size_t chunk_index) const;
 

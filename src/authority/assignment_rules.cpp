@@ -1,0 +1,75 @@
+#include "authority/assignment_rules.h"
+
+#include "host/text.h"
+
+namespace fieldmesh {
+namespace {
+
+Result<> check_destination(const SiteRegistry& registry, const OrderLedger& ledger, NodeId id) {
+  const Site* const site = registry.find_site(id);
+  if (site == nullptr || site->role != Role::kPump) {
+    return make_input_error("id {} is not a pump", id);
+  }
+  if (ledger.get_revoked_ids().contains(id)) return make_input_error("pump {} is revoked", id);
+  const AssignmentMap& table = ledger.get_assignments().table;
+  if (!table.contains(id)) return {};
+  return make_input_error(
+      "the controllers of pump {0} are moved to pump {1}; run `fieldmesh move {0} --back` first",
+      id, table.at(id));
+}
+
+}  // namespace
+
+Result<AssignmentMap> plan_move(const SiteRegistry& registry, const OrderLedger& ledger,
+                                const NodeIdSet& ids, NodeId pump_id) {
+  FIELDMESH_TRY(check_destination(registry, ledger, pump_id));
+  const auto is_revoked_controller = [&](NodeId id) {
+    const Site* const site = registry.find_site(id);
+    return ledger.get_revoked_ids().contains(id) && site != nullptr && site->role != Role::kPump;
+  };
+  AssignmentMap table = ledger.get_assignments().table;
+  std::erase_if(table, [&](const auto& entry) { return is_revoked_controller(entry.first); });
+  for (const NodeId id : ids) {
+    if (id == pump_id) return make_input_error("pump {} cannot be moved to itself", id);
+    if (const Site* const site = registry.find_site(id); site != nullptr && site->id != id) {
+      return make_input_error("id {} was replaced by id {}", id, site->id);
+    }
+    if (is_revoked_controller(id)) return make_input_error("controller {} is revoked", id);
+    table[id] = pump_id;
+  }
+  return table;
+}
+
+Result<AssignmentMap> plan_return(const OrderLedger& ledger, const NodeIdSet& ids) {
+  AssignmentMap table = ledger.get_assignments().table;
+  for (const NodeId id : ids) {
+    if (ledger.get_revoked_ids().contains(id)) return make_input_error("id {} is revoked", id);
+    if (table.erase(id) == 0) {
+      return make_input_error(
+          "no move names id {}; `fieldmesh authority status` lists the moves, and `fieldmesh "
+          "rotate --cumulative` signs them again",
+          id);
+    }
+  }
+  return table;
+}
+
+std::optional<AssignmentMap> plan_succession(const OrderLedger& ledger,
+                                             const Replacement& replacement, Role role) {
+  const NodeId old_id = replacement.old_id;
+  const NodeId new_id = replacement.new_id;
+  AssignmentMap table = ledger.get_assignments().table;
+  if (role == Role::kController) {
+    if (const auto entry = table.extract(old_id)) table[new_id] = entry.mapped();
+    return table.contains(new_id) ? std::optional(table) : std::nullopt;
+  }
+  const bool is_repeated = ledger.get_revoked_ids().contains(old_id) && table[old_id] == new_id;
+  if (!is_repeated) table.erase(new_id);
+  for (auto& [id, pump] : table) {
+    if (pump == old_id) pump = new_id;
+  }
+  table[old_id] = new_id;
+  return table;
+}
+
+}  // namespace fieldmesh

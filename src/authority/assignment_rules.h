@@ -1,0 +1,23 @@
+// The changes that an operator can make to the assignment table. None of them creates a cycle,
+// because a destination never has an entry of its own.
+#pragma once
+
+#include "authority/site_registry.h"
+
+namespace fieldmesh {
+
+/// Returns the ledger's table with `ids` moved to `pump_id`. A pump in `ids` stands for all of its
+/// controllers.
+[[nodiscard]] Result<AssignmentMap> plan_move(const SiteRegistry& registry,
+                                              const OrderLedger& ledger, const NodeIdSet& ids,
+                                              NodeId pump_id);
+
+/// Returns the ledger's table without the moves of `ids`.
+[[nodiscard]] Result<AssignmentMap> plan_return(const OrderLedger& ledger, const NodeIdSet& ids);
+
+/// Returns the table in which the new device takes over from the old one, or nullopt if the
+/// replacement concerns no assignment. `role` is that of both devices.
+std::optional<AssignmentMap> plan_succession(const OrderLedger& ledger,
+                                             const Replacement& replacement, Role role);
+
+}  // namespace fieldmesh
