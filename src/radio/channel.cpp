@@ -72,7 +72,9 @@ std::span<const PowerLink> Channel::start_signal(const Signal& signal) {
 
   std::vector<PowerLink>& decoding_links = decoding_links_[signal.sender];
   decoding_links.clear();
-  for (const PowerLink& link : affected_links) {
+  for (PowerLink link : affected_links) {
+    link.power = attenuate_power(link.power, signal.attenuation_db);
+    if (signal.attenuation_db != 0 && to_snr_db(link.power) < kLockSnrDb) continue;
     if (lock_receiver(signal, link) && passes_filter(states_[link.receiver], signal.frame)) {
       decoding_links.push_back(link);
     }

@@ -31,11 +31,13 @@ RadioUsage Coprocessor::compute_usage() {
 
 void Coprocessor::start_transmit(const TransmitRequest& request) {
   request_ = std::make_unique<const TransmitRequest>(request);
+  transceiver_.set_attenuation(request.attenuation_db);
   mac_->start_transmit(*request_);
 }
 
 void Coprocessor::queue_result(const TransmitResult& result) {
   request_.reset();
+  transceiver_.set_attenuation(0);
   transceiver_.notify_host(result);
 }
 

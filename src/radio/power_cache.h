@@ -11,6 +11,9 @@ namespace fieldmesh::radio {
 /// Converts to a multiple of the noise power.
 float to_power(float snr_db);
 float to_snr_db(float power);
+inline float attenuate_power(float power, std::uint8_t attenuation_db) {
+  return attenuation_db == 0 ? power : power / to_power(attenuation_db);
+}
 
 /// The interference power between any two nodes of a LinkTable. Computing one takes less time than
 /// a cache miss in a complete table would, and two filters avoid most computations.

@@ -18,6 +18,7 @@ struct Signal {
   MediumTime end_time{};
   NodeIndex sender = 0;
   std::uint8_t channel = 0;
+  std::uint8_t attenuation_db = 0;
 };
 
 /// Sees a signal one turnaround before its start. It must not call the medium.

@@ -17,7 +17,8 @@ void SignalLog::add_signal(const Signal& signal) {
   auto next = entries.end();
   while (next != entries.begin() && std::prev(next)->end_time > signal.end_time) --next;
   const Position position = topology_.get_link_table().get_position(signal.sender);
-  entries.insert(next, {signal.start_time, signal.end_time, position, signal.sender});
+  entries.insert(
+      next, {signal.start_time, signal.end_time, position, signal.sender, signal.attenuation_db});
 }
 
 void SignalLog::truncate_signal(const Signal& signal, MediumTime end_time) {
@@ -60,7 +61,8 @@ void SignalLog::collect_interferers(NodeIndex receiver, const Signal& interval) 
       continue;
     }
     if (const float power = topology_.find_power(entry->sender, receiver); power > 0) {
-      interferers_.push_back({entry->start_time, entry->end_time, power});
+      interferers_.push_back(
+          {entry->start_time, entry->end_time, attenuate_power(power, entry->attenuation_db)});
     }
   }
 }

@@ -28,6 +28,7 @@ class SignalLog {
     MediumTime end_time;
     Position position;
     NodeIndex sender;
+    std::uint8_t attenuation_db;
   };
   /// In ascending order of end time.
   using Entries = std::vector<Entry>;

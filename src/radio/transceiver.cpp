@@ -86,7 +86,7 @@ RadioInstant Transceiver::send_frame(ByteView bytes, std::uint8_t channel) {
   const RadioProfile& profile = get_profile();
   const MediumTime start_time = environment_.now + profile.turnaround;
   const MediumTime end_time = start_time + profile.get_airtime(bytes.size() + kChecksumBytes);
-  signal_ = {mac::parse_air_frame(bytes), start_time, end_time, node_, channel};
+  signal_ = {mac::parse_air_frame(bytes), start_time, end_time, node_, channel, attenuation_db_};
   get_receiver().tune_channel(channel, end_time + profile.turnaround);
   get_receiver().get_state().expected_token = signal_.frame.token;
   schedule_event(EventKind::kFrameStart, start_time);
@@ -114,6 +114,7 @@ void Transceiver::reset_state() {
   transmit_time_ = get_transmit_time();
   if (is_on_air()) environment_.channel.truncate_signal(signal_, environment_.now);
   signal_ = {};
+  attenuation_db_ = 0;
   deadlines_.fill(kMaxTime);
   reset_time_ = environment_.now;
   get_receiver().reset_state(environment_.now);

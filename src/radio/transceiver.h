@@ -56,6 +56,7 @@ class Transceiver final : public Phy {
   /// The latest signal that send_frame() prepared.
   const Signal& get_signal() const { return signal_; }
   Duration get_transmit_time() const;
+  void set_attenuation(std::uint8_t attenuation_db) { attenuation_db_ = attenuation_db; }
 
   /// Stops the timer and returns true if it is due. Replaced timers leave stale events behind.
   bool take_due_timer(EventKind kind);
@@ -83,6 +84,7 @@ class Transceiver final : public Phy {
   MediumTime reset_time_{};
   std::array<MediumTime, kEventKindCount> deadlines_;
   Signal signal_;
+  std::uint8_t attenuation_db_ = 0;
   /// Counts each frame in full from its start.
   Duration transmit_time_{};
 };

@@ -230,5 +230,18 @@ TEST(ChannelTest, PowerLossTruncatesTheFrameAndItsInterference) {
   EXPECT_EQ(field.medium.get_usage(0).transmit_time, 100us);
 }
 
+TEST(AttenuationTest, LowersTheSignalOfOneRequest) {
+  TestField field(TestField::make_star({30}));
+  for (const int attenuation_db : {12, 26, 0}) {
+    TransmitRequest request = make_broadcast(1);
+    request.attenuation_db = static_cast<std::uint8_t>(attenuation_db);
+    field.run_request(1, request);
+    field.run_for(2ms);
+  }
+  ASSERT_EQ(field.frames[0].size(), 2);
+  EXPECT_EQ(field.frames[0][0].snr_db, 18);
+  EXPECT_EQ(field.frames[0][1].snr_db, 30);
+}
+
 }  // namespace
 }  // namespace fieldmesh::radio

@@ -108,6 +108,8 @@ struct TransmitRequest {
   std::uint8_t max_attempt_count = 1;
   /// How long one attempt repeats its call or announcement. Zero sends one.
   Duration strobe_duration{};
+  /// Below full power. The core always uses 0; a simulated thief varies it.
+  std::uint8_t attenuation_db = 0;
 };
 
 enum class TransmitStatus : std::uint8_t {

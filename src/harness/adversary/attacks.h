@@ -17,6 +17,7 @@ struct AttackBurst {
   }
 
   StaticVector<FrameBuffer, kMaxBurstFrameCount> frames;
+  std::uint8_t attenuation_db = 0;
 };
 
 /// Returns the frames of a random tactic of `attack` against a random neighbour. There are none if

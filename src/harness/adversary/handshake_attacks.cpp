@@ -5,6 +5,8 @@
 namespace fieldmesh::harness {
 namespace {
 
+constexpr std::size_t kPowerSweepDb = 16;
+
 FrameBuffer build_hello(AttackContext& context, const Certificate& certificate, NodeId victim) {
   return encode_hello(certificate, victim, context.entropy.generate_array<HandshakeNonce>());
 }
@@ -32,10 +34,12 @@ AttackFrame send_recorded_certificate(AttackContext& context, NodeId victim) {
   return forge_hello(context, context.draw_field_id(), victim);
 }
 
-/// A full burst of forged certificates, in the name of a node that the victim needs.
+/// A full burst of forged certificates, in the name of a node that the victim needs. The power
+/// varies, so that the hellos seem to come from many transmitters.
 AttackBurst sweep_hellos(AttackContext& context, NodeId victim) {
   const NodeId source = context.draw_neighbor().value();
   AttackBurst burst;
+  burst.attenuation_db = static_cast<std::uint8_t>(context.draw_index(kPowerSweepDb));
   while (burst.frames.size() < kMaxBurstFrameCount) {
     const Certificate certificate{.id = source,
                                   .signature = context.entropy.generate_array<Signature>()};

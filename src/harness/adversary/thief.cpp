@@ -138,6 +138,7 @@ void Thief::start_attack(Instant now) {
                           .channel = channel_,
                           .strobe_duration = strobe_duration_};
   if (request.destination == kNoNode && channel_ == kControlChannel) request.frames.resize(1);
+  request.attenuation_db = burst.attenuation_db;
   ++adversary_.attempt_counts_[to_underlying(attack)];
   radio_user_ = RadioUser::kAttack;
   hardware_.radio.start_transmit(request);

@@ -112,7 +112,8 @@ struct Layout {
   void visit_field(TransmitRequest& request) {
     visit_fields(request.destination, request.channel, request.flow, request.start,
                  request.backoff_slot_count, request.max_backoff_slot_count,
-                 request.max_attempt_count, request.strobe_duration, request.frames);
+                 request.max_attempt_count, request.strobe_duration, request.attenuation_db,
+                 request.frames);
   }
   void visit_field(TransmitResult& result) {
     visit_fields(result.status, result.acknowledged_count, result.transmission_count,
