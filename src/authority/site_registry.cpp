@@ -86,11 +86,14 @@ Result<> SiteRegistry::merge_entry(const RosterEntry& entry) {
         "id {} is already provisioned with another key; a new key needs a new id", entry.id);
   }
   if (is_move(site, entry)) record_move(site);
+  if (entry.position && !site.position) site.is_spare = false;
   if (!entry.name.empty()) site.name = entry.name;
   if (entry.position) site.position = entry.position;
   if (entry.geo_position) site.geo_position = entry.geo_position;
   if (entry.has_block_column) site.block = entry.block;
   if (entry.has_solar_column) site.is_solar = entry.is_solar;
+  // A lockout does not wait for a spare, so the flag must not outlast an installation.
+  if (entry.has_spare_column) site.is_spare = entry.is_spare && site.replaced_ids.empty();
 
   // Adding a nearer pump must not silently reassign a controller that is already installed.
   if (site.role == Role::kPump || (!is_new && !entry.has_explicit_pump)) return {};

@@ -60,7 +60,8 @@ Result<SandboxConfig> create_sandbox(const UpOptions& options, const MeshDirecto
     scenario.mesh.power_mode = options.power_mode == "low" ? PowerMode::kLow : PowerMode::kAlwaysOn;
   }
   if (options.identity_directory.empty()) return cluster::generate_sandbox(directory, scenario);
-  FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites, load_sites(options));
+  FIELDMESH_TRY_ASSIGN(std::vector<Site> sites, load_sites(options));
+  std::erase_if(sites, [](const Site& site) { return site.is_spare; });
   return cluster::import_sandbox(directory, scenario, sites, options.identity_directory);
 }
 

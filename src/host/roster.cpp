@@ -35,6 +35,7 @@ enum Column : std::size_t {
   kPublicKey,
   kBlock,
   kSolar,
+  kSpare,
   kGeoPosition
 };
 
@@ -74,6 +75,7 @@ std::span<const TableColumn> get_columns() {
       {{"public_key"}},
       {{"block", "block name", "irrigation block", "irrigation zone"}},
       {{"solar", "solar panel", "solar powered"}},
+      {{"spare", "is spare", "in storage"}},
       {{pair.begin(), pair.end()}},
   };
   return columns;
@@ -156,7 +158,7 @@ class RosterParser {
     if (require_positions_) FIELDMESH_TRY(apply_to_rows(&RosterParser::check_position));
 
     for (const RosterEntry& entry : roster_) {
-      if (entry.role == Role::kPump) pumps_.push_back(&entry);
+      if (entry.role == Role::kPump && !entry.is_spare) pumps_.push_back(&entry);
     }
     if (pumps_.empty() || pumps_.size() > kMaxPumpCount) {
       return make_input_error("the roster lists {} pumps, but must list 1 to {}", pumps_.size(),
@@ -164,6 +166,7 @@ class RosterParser {
     }
     for (const Site* pump : pumps_) pump_names_[pump->id] = fold_name(pump->name);
     FIELDMESH_TRY(apply_to_rows(&RosterParser::assign_pump));
+    if (require_positions_) std::erase_if(roster_, [](const Site& site) { return site.is_spare; });
     return std::move(roster_);
   }
 
@@ -202,6 +205,8 @@ class RosterParser {
     FIELDMESH_TRY_ASSIGN(entry.name, parse_name(row, kSite));
     FIELDMESH_TRY_ASSIGN(entry.block, parse_name(row, kBlock));
     FIELDMESH_TRY_ASSIGN(entry.is_solar, parse_flag(row, kSolar));
+    FIELDMESH_TRY_ASSIGN(entry.is_spare, parse_flag(row, kSpare));
+    entry.has_spare_column = !table_.headers[kSpare].empty();
     entry.has_block_column = !table_.headers[kBlock].empty();
     entry.has_solar_column = !table_.headers[kSolar].empty();
     if (!row.cells[kPublicKey].empty()) {
@@ -287,7 +292,7 @@ class RosterParser {
   }
 
   Result<> check_position(const TableRow& /*row*/, RosterEntry& entry) {
-    if (entry.position) return {};
+    if (entry.position || entry.is_spare) return {};
     return make_input_error(
         "id {} has no position; give x_m and y_m, or latitude and longitude, in every row",
         entry.id);
@@ -314,7 +319,8 @@ class RosterParser {
   }
 
   Result<NodeId> find_nearest_pump(const Site& site) const {
-    if (pumps_.size() == 1) return pumps_.front()->id;
+    // A spare gets the pump of the site at which it is installed.
+    if (pumps_.size() == 1 || (site.is_spare && !site.position)) return pumps_.front()->id;
     const auto has_position = [](const Site* pump) { return pump->position.has_value(); };
     if (!site.position || !std::ranges::all_of(pumps_, has_position)) {
       return make_input_error("id {} has no pump; name one, or give positions for it and all pumps",

@@ -18,13 +18,14 @@ struct RosterEntry : Site {
   /// If the roster has such a column, an empty cell means "none" and not "unchanged".
   bool has_block_column = false;
   bool has_solar_column = false;
+  bool has_spare_column = false;
 };
 
 /// In file order. Ids are unique, and each controller's pump_id names a pump of the roster.
 using Roster = std::vector<RosterEntry>;
 
 struct RosterOptions {
-  /// If true, every entry of the result has a position.
+  /// If true, the result is the field: it omits the spares, and every entry has a position.
   bool require_positions = true;
   /// An iconv name. If it is empty, decode_text() selects the encoding.
   std::string encoding;

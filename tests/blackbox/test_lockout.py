@@ -1,7 +1,9 @@
 """What the operator is told about an order is true: its hand-over, a restore, and the lockout."""
 
+import base64
 import json
 import os
+import resource
 import shutil
 import tempfile
 from pathlib import Path
@@ -9,8 +11,8 @@ from pathlib import Path
 import pytest
 from local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
 
-# A chain in which only adjacent rows hear each other, apart from the thief and the spare.
-FARM_ROSTER = """id,role,site,x_m,y_m,pump_id
+# A chain in which only adjacent rows hear each other, apart from the thief.
+FARM_ROSTER = """id,role,site,x_m,y_m,pump_id,spare
 1,pump,West,0,0,
 11,controller,Orchard,180,0,1
 2,pump,Middle,360,0,
@@ -19,6 +21,7 @@ FARM_ROSTER = """id,role,site,x_m,y_m,pump_id
 31,controller,Hill,900,0,3
 32,controller,Summit,1080,0,3
 12,controller,Ford,180,30,1
+40,controller,Cupboard,,,,yes
 """
 
 
@@ -49,6 +52,43 @@ def test_submit_fails_if_the_only_link_is_to_the_revoked_node(local_mesh, run_on
 
     assert result.stdout == ""
     assert f"only node {node_id}" in result.stderr and "another node" in result.stderr
+
+
+def test_node_with_a_corrupt_order_takes_no_key_until_it_is_repaired(local_mesh, run_on_node):
+    local_mesh.start_nodes(PUMP, RELAY)
+    order = (local_mesh.network / "revoke.order").read_text()
+    run_on_node(RELAY, "submit", order)
+    for node_id in (PUMP, RELAY):
+        local_mesh.stop_node(node_id)
+    flash_path = local_mesh.get_data_directory(RELAY) / "flash.bin"
+    image = bytearray(flash_path.read_bytes())
+    image[image.index(base64.b64decode(order.partition(":")[2])) + 40] ^= 1
+    flash_path.write_bytes(image)
+
+    local_mesh.start_nodes(RELAY, THIEF)
+    wait_until(lambda: local_mesh.get_status(RELAY)["reconciled"])
+    assert local_mesh.get_status(RELAY)["key_id"] is None
+    assert "lacks an order" in run_on_node(RELAY, "status").stdout
+
+    local_mesh.start_nodes(PUMP)
+    wait_until(lambda: local_mesh.get_status(RELAY)["key_id"])
+    assert local_mesh.get_status(RELAY)["revoked_count"] == 1
+
+
+def test_order_excludes_while_the_pump_cannot_store_it(station, local_mesh, run_on_node):
+    local_mesh.start_nodes(THIEF)
+    station.deliver_readings(b"before the theft", source=THIEF)
+    station.start_server()
+    process_id = local_mesh.nodes[PUMP].pid
+    limits = resource.prlimit(process_id, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+
+    result = run_on_node(PUMP, "submit", local_mesh.network / "revoke.order", expected_status=1)
+    run_on_node(THIEF, "send", "stolen", "--wait", "--timeout=2", expected_status=1)
+    resource.prlimit(process_id, resource.RLIMIT_FSIZE, limits)
+
+    station.deliver_readings(b"honest")
+    assert station.get_reading_texts() == ["before the theft", "honest"]
+    assert "another node" in result.stderr
 
 
 def restore_pump(station, backup_directory):
@@ -190,6 +230,17 @@ def test_every_pump_says_yes_only_after_a_cut_off_region_has_returned(farm):
     farm.run_command("cluster stop 1")
     farm.run_command("cluster start 1")
     assert farm.query_lockout(1, "--wait").startswith("Yes")
+
+
+def test_spare_is_counted_from_its_installation(farm):
+    assert json.loads(farm.query_lockout(1, "--json"))["spare_count"] == 1
+
+    order = farm.run_command("replace 12 --with 40 --spare --yes").strip()
+    assert farm.query_lockout(1, expected_status=1).startswith("No. ")
+    farm.run_command(f"submit {order} -s mesh/nodes/11")
+    farm.deliver_readings(11, 21, 31, 32)
+
+    farm.wait_for_unconfirmed(1, {40})
 
 
 def test_controllers_of_a_revoked_pump_are_still_counted(farm):

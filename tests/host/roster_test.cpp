@@ -114,6 +114,16 @@ TEST(RosterTest, ReadsBlockAndSolarColumns) {
   EXPECT_THAT(get_error_message(parse_roster(text + "soon")), HasSubstr("row 3: solar \"soon\""));
 }
 
+TEST(RosterTest, SparesNeedNoPositionAndAreNotInTheField) {
+  const std::string text =
+      "id,role,x,y,Spare\n1,pump,0,0\n2,pump,2000,0\n3,pump,900,0,yes\n4,controller,900,0\n5,"
+      "controller,,,x";
+  const Roster roster = parse_roster(text, {.require_positions = false}).value();
+  EXPECT_EQ(roster[3].pump_id, NodeId{1});
+  EXPECT_TRUE(roster[4].is_spare);
+  EXPECT_EQ(parse_roster(text).value().size(), 3U);
+}
+
 TEST(RosterTest, ProjectsDegreesAcrossTheAntimeridian) {
   const Roster roster =
       parse_roster("id;role;lat;lon\n1;pump;59,995;179,995\n2;controller;60.005;-179.995\n")
