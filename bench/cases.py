@@ -182,6 +182,10 @@ TRAFFIC_CASES = [
         scenario_name="long_pump_outage",
         overrides=(("disk", "empty"),),
     ),
+    *(
+        Case(name, (figures.LAST_ARRIVAL, figures.FLOW_RESTORED, figures.COMMAND_LATENCY))
+        for name in ("pump_replaced", "pump_lent")
+    ),
     Case("depot", (figures.ADOPTION.with_target(15), figures.READING_LATENCY)),
 ]
 

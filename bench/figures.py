@@ -161,6 +161,9 @@ RETAINED_THROUGHPUT = Figure(
     "The same, as a share of the run's peak (%)", compute_retained_percent, is_higher_better=True
 )
 FLOW_RESTORED = define_maximum("Traffic flows again (s)", "recoveries.flow_restored_s")
+LAST_ARRIVAL = define_maximum(
+    "Last controller's first reading at its new pump (s)", "recoveries.first_reading_s.max"
+)
 BACKLOG_CLEARED = define_maximum("Backlog cleared (s)", "recoveries.backlog_cleared_s")
 MEDIAN_CURRENT = define_maximum("Current, median controller (mA)", "energy.mean_current_ma.p50")
 P99_CURRENT = define_maximum("Current, p99 controller (mA)", "energy.mean_current_ma.p99")

@@ -18,7 +18,7 @@ std::uint64_t compute_digest(ByteView payload) {
 
 void History::record_send(ScenarioTime time, const Offer& offer, MessageId id) {
   append_event(make_send_event(time, offer));
-  track_message({offer.node, field_.get_id(offer.destination), id}, offer.number);
+  track_message(make_key(offer.node, field_.get_id(offer.destination), id), offer.number);
 }
 
 void History::record_refusal(ScenarioTime time, const Offer& offer, std::string_view reason) {
@@ -46,14 +46,14 @@ void History::record_delivery(ScenarioTime time, NodeIndex node, const InboxMess
                 .value = number,
                 .detail = compute_digest(message.payload)});
   if (const auto entry = unconfirmed_.extract(number)) {
-    track_message({entry.mapped(), field_.get_id(node), message.id}, number);
+    track_message(make_key(entry.mapped(), field_.get_id(node), message.id), number);
   }
 }
 
 void History::record_settlement(ScenarioTime time, NodeIndex node, NodeId destination, MessageId id,
                                 MessageState state) {
   if (state == MessageState::kUnknown || state == MessageState::kQueued) return;
-  const MessageKey key{node, destination, id};
+  const MessageKey key = make_key(node, destination, id);
   if (const auto entry = unsettled_.extract(key)) {
     const EventType type = state == MessageState::kFailed ? EventType::kFail : EventType::kAck;
     append_event({.time = time,

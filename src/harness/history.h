@@ -87,6 +87,10 @@ class History {
  private:
   using MessageKey = std::tuple<NodeIndex, NodeId, MessageId>;  // Sender, destination, id.
 
+  /// A controller sends to the pump of its identity, whichever pump it has been assigned to.
+  MessageKey make_key(NodeIndex sender, NodeId destination, MessageId id) const {
+    return {sender, field_.is_pump(sender) ? destination : field_.get_node(sender).pump_id, id};
+  }
   HistoryEvent make_send_event(ScenarioTime time, const Offer& offer) const;
   void track_message(const MessageKey& key, MessageNumber number);
   void append_event(const HistoryEvent& event);

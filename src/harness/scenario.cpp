@@ -213,7 +213,8 @@ std::vector<std::string_view> list_event_keys(Action action) {
     case Action::kSteal:
       return {"at_s", "action", "nodes", "attacks", "move_to"};
     case Action::kRevoke:
-      return {"at_s", "action", "nodes", "via"};
+    case Action::kAssign:
+      return {"at_s", "action", "nodes", "via", "pump_id"};
     case Action::kRotate:
       return {"at_s", "action", "via"};
     case Action::kHeal:
@@ -230,7 +231,8 @@ std::vector<std::string_view> list_event_keys(Action action) {
 }
 
 ScenarioEvent read_event(const TomlValue& table, const Scenario& scenario) {
-  table.check_keys({"at_s", "action", "nodes", "via", "to", "attacks", "move_to", "disk", "loss"});
+  table.check_keys(
+      {"at_s", "action", "nodes", "via", "to", "attacks", "move_to", "disk", "loss", "pump_id"});
   const auto action = static_cast<Action>(table.get_member("action").read_choice(kActionNames));
   table.check_keys(list_event_keys(action));
 
@@ -246,6 +248,8 @@ ScenarioEvent read_event(const TomlValue& table, const Scenario& scenario) {
   }
   if (event.has_order()) event.via = read_selector(table.get_member("via"));
   if (action == Action::kSetLoss) event.loss = table.get_member("loss").read_number(0, 1);
+  if (action == Action::kAssign || table.find_member("pump_id"))
+    event.pump_id = read_node_id(table.get_member("pump_id"));
   if (const auto value = table.find_member("to")) event.to = read_selector(*value);
   if (const auto value = table.find_member("move_to")) event.move_to = read_position(*value);
   if (const auto value = table.find_member("disk")) {

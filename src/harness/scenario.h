@@ -33,10 +33,11 @@ enum class Action : std::uint8_t {
   kBlockLinks,  // Blocks one direction of links until the next heal.
   kFillDisk,    // Every write of the node fails, across restarts, until kFreeDisk.
   kFreeDisk,
+  kAssign,  // Moves controllers to another pump.
 };
-inline constexpr std::array<std::string_view, 14> kActionNames{
-    "steal",   "revoke", "rotate", "partition", "heal",        "kill",      "snapshot",
-    "restart", "pause",  "resume", "set_loss",  "block_links", "fill_disk", "free_disk"};
+inline constexpr std::array<std::string_view, 15> kActionNames{
+    "steal", "revoke", "rotate",   "partition",   "heal",      "kill",      "snapshot", "restart",
+    "pause", "resume", "set_loss", "block_links", "fill_disk", "free_disk", "assign"};
 
 enum class Attack : std::uint8_t {
   kReplay,
@@ -91,8 +92,11 @@ struct ActionSettings {
   std::optional<Position> move_to;  // kSteal
   DiskMode disk = DiskMode::kKeep;  // kRestart
   double loss = 0;                  // kSetLoss
+  NodeId pump_id{};                 // kAssign, and a kRevoke that names a successor.
 
-  bool has_order() const { return action == Action::kRevoke || action == Action::kRotate; }
+  bool has_order() const {
+    return action == Action::kRevoke || action == Action::kRotate || action == Action::kAssign;
+  }
   bool ends_outage() const {
     return action == Action::kRestart || action == Action::kResume || action == Action::kHeal ||
            action == Action::kFreeDisk;

@@ -91,6 +91,7 @@ const Step& ScenarioRun::take_step(ScenarioTime now, const TransmitTimeProbe& pr
 }
 
 const Step& ScenarioRun::add_step(Step step) {
+  if (!step.pumps.empty()) workload_.assign_pumps(step.pumps);
   history_.record_fault(step.time, steps_.size());
   return steps_.emplace_back(std::move(step));
 }

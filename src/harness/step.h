@@ -18,9 +18,12 @@ using DirectedLink = std::pair<NodeIndex, NodeIndex>;
 struct Step : ActionSettings {
   /// Ascending. A kSetLoss without a selector lists every node.
   std::vector<NodeIndex> nodes;
-  /// kRevoke and kRotate: the running nodes that are handed `order`.
+  /// The running nodes that are handed `order`.
   std::vector<NodeIndex> via;
   SignedOrder order;
+  /// If `order` has an assignment table: each node's pump under it, and what it adds to the epoch.
+  std::vector<NodeIndex> pumps;
+  std::uint32_t table_increment = 0;
   /// The links that kBlockLinks blocks, or that kHeal unblocks.
   std::vector<DirectedLink> links;
   /// The steal that precedes the revocation of nodes that no event stole.

@@ -138,9 +138,32 @@ Result<> StepResolver::attach_order(Step& step, const Selector& via,
                                     const TransmitTimeProbe& probe) {
   FIELDMESH_TRY_ASSIGN(step.via, select_nodes(via, probe, /*is_via=*/true));
   std::erase_if(step.via, [&](NodeIndex node) { return !conditions_[node].is_running(); });
+  if (step.pump_id != kNoNode) return sign_assignments(step);
   FIELDMESH_TRY_ASSIGN(step.order, step.action == Action::kRotate
                                        ? authority_.sign_rotation()
                                        : authority_.sign_revocation(field_.get_ids(step.nodes)));
+  return {};
+}
+
+Result<> StepResolver::sign_assignments(Step& step) {
+  const std::optional<NodeIndex> pump = field_.find_index(step.pump_id);
+  if (!pump || !field_.is_pump(*pump) || std::ranges::binary_search(step.nodes, *pump)) {
+    return make_input_error("pump_id is {}, which is not a pump outside nodes", step.pump_id);
+  }
+  const std::vector<NodeId> ids = field_.get_ids(step.nodes);
+  AssignmentMap table = authority_.get_ledger().get_assignments().table;
+  table.erase(step.pump_id);  // It takes back the controllers that it had passed on.
+  for (const NodeId id : ids) table[id] = step.pump_id;
+  FIELDMESH_TRY_ASSIGN(step.order,
+                       authority_.sign_assignments(
+                           table, step.action == Action::kRevoke ? ids : std::vector<NodeId>{}));
+  const OrderLedger& ledger = authority_.get_ledger();
+  step.table_increment = to_underlying(ledger.get_epoch()) - ledger.get_rotation_count() -
+                         static_cast<std::uint32_t>(ledger.get_revoked_ids().size());
+  for (const FieldNode& node : field_.get_nodes()) {
+    const NodeId pump_id = node.is_pump() ? node.id : resolve_pump(table, node.id, node.pump_id);
+    step.pumps.push_back(field_.find_index(pump_id).value());
+  }
   return {};
 }
 

@@ -31,6 +31,7 @@ class StepResolver {
 
   Step steal_revoked_nodes(const Step& revocation);
   Result<> attach_order(Step& step, const Selector& via, const TransmitTimeProbe& probe);
+  Result<> sign_assignments(Step& step);
   void block_links(Step& step, const std::optional<NodeList>& receivers);
   Result<> update_conditions(const Step& step);
 

@@ -56,6 +56,7 @@ Offer Workload::take_offer() {
               .destination = is_command ? draw_command_target(node) : field_.get_pump(node),
               .number = ++last_number_,
               .kind = is_command ? TrafficKind::kCommand : TrafficKind::kReading};
+  if (is_command && !assigned_pumps_.empty()) offer.node = assigned_pumps_[offer.destination];
   Writer(offer.payload).write_u32(offer.number);
   offer.payload.resize(is_command ? kCommandBytes : traffic.reading_bytes);
   SeededEntropy(random_.derive_stream(offer.number))

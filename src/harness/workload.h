@@ -35,6 +35,8 @@ class Workload {
   ScenarioTime get_next_time() const;
   /// A back end discards, without a record, an offer whose node is stopped or paused.
   Offer take_offer();
+  /// From now on, the commands for each node come from its element of `pumps`.
+  void assign_pumps(std::vector<NodeIndex> pumps) { assigned_pumps_ = std::move(pumps); }
 
  private:
   /// One pump's controllers, most often commanded first.
@@ -50,6 +52,7 @@ class Workload {
 
   const Scenario& scenario_;
   const Field& field_;
+  std::vector<NodeIndex> assigned_pumps_;
   radio::Random random_;
   std::map<NodeIndex, CommandTargets> targets_;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue_;

@@ -37,7 +37,7 @@ void Adversary::handle_step(const Step& step) {
   if (step.action == Action::kSteal) steal_nodes(step);
   if (step.action == Action::kPartition) knowledge_->is_field_partitioned = true;
   if (step.action == Action::kHeal) knowledge_->is_field_partitioned = false;
-  if (step.action == Action::kRevoke || step.action == Action::kRotate) {
+  if (step.has_order()) {
     // An order that this log refuses is refused by every node too.
     std::ignore = knowledge_->public_orders.add_order(step.order.bytes);
     knowledge_->signed_orders.push_back(step.order.bytes);

@@ -21,8 +21,8 @@ class Adversary {
 
   /// The medium's tap.
   void record_transmission(const radio::Transmission& transmission);
-  /// A kSteal takes the identities of the step's nodes and sets their attacks. A kRevoke or
-  /// kRotate discloses its order before any node has it. Other steps change nothing.
+  /// A kSteal takes the identities of the step's nodes and sets their attacks. Any step with an
+  /// order discloses it before any node has it. Other steps change nothing.
   void handle_step(const Step& step);
   /// Takes the epoch key from the flash of a stolen node.
   void read_flash(NodeIndex node, Flash& flash);

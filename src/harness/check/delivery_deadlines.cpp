@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kLatencyLimit = 30s;
 /// After a fault that leaves the two ends connected, for routes to be repaired.
 constexpr Duration kRepairLimit = 60s;
-/// After a cold start, a heal or an outage, for streams to reopen and backlogs to clear.
+/// After a cold start, a heal, an outage or a move, for streams to reopen and backlogs to clear.
 constexpr Duration kRecoveryLimit = 120s;
 
 /// The share of a channel that the last hop to a pump can take, given the relaying around it.
@@ -33,6 +33,7 @@ double compute_capacity_per_s(const Scenario& scenario) {
 /// Returns how long the start of `phase` may delay any message.
 Duration get_allowance(const Phase& phase) {
   if (phase.step == nullptr || phase.step->action == Action::kHeal) return kRecoveryLimit;
+  if (!phase.step->pumps.empty()) return kRecoveryLimit;
   return phase.step->is_implicit ? kLatencyLimit : kRepairLimit;
 }
 
@@ -47,11 +48,14 @@ Duration get_backlog_time(Duration outage, double load) {
 DeliveryDeadlines::DeliveryDeadlines(const Evidence& evidence)
     : evidence_(evidence), capacity_per_s_(compute_capacity_per_s(evidence.run.get_scenario())) {
   const Scenario& scenario = evidence.run.get_scenario();
+  std::map<NodeIndex, double> final_loads;
   for (NodeIndex node = 0; node < evidence.field.get_node_count(); ++node) {
     const double rate = evidence.field.is_pump(node) ? scenario.traffic.commands_per_s
                                                      : scenario.traffic.get_readings_per_s();
     loads_[evidence.field.get_pump(node)] += rate / capacity_per_s_;
+    final_loads[evidence.truth.get_final_pump(node)] += rate / capacity_per_s_;
   }
+  for (auto& [pump, load] : loads_) load = std::max(load, final_loads[pump]);
   for (const Phase& phase : evidence.truth.get_phases()) {
     insider_end_times_.push_back(evidence.find_insider_end_times(phase));
   }

@@ -10,7 +10,7 @@ Evidence::Evidence(const ScenarioRun& scenario_run, ScenarioTime end, Duration r
       max_read_lag(read_lag),
       truth(run),
       keys(run),
-      messages(build_message_table(field, run.get_history())) {}
+      messages(build_message_table(field, run.get_history(), truth)) {}
 
 ScenarioTime Evidence::find_hold_time(const Phase& phase, const SignedOrder& order,
                                       NodeIndex node) const {

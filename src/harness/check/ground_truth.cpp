@@ -31,13 +31,15 @@ bool Phase::restarts_node(NodeIndex node) const {
 }
 
 GroundTruth::GroundTruth(const ScenarioRun& run)
-    : steal_times_(run.get_field().get_node_count(), kMaxTime),
+    : field_(run.get_field()),
+      steal_times_(run.get_field().get_node_count(), kMaxTime),
       disk_loss_times_(run.get_field().get_node_count()) {
   const Field& field = run.get_field();
   Topology topology(field, run.get_scenario().loss);
   phases_.push_back(make_phase(field, topology, run.get_scenario().get_start_time(), nullptr));
   for (const Step& step : run.get_steps()) {
-    if (step.has_order() || step.action == Action::kSnapshot) continue;
+    if (!step.pumps.empty()) assignments_.push_back(&step);
+    if ((step.has_order() && step.pumps.empty()) || step.action == Action::kSnapshot) continue;
     for (const NodeIndex node : step.nodes) {
       if (step.action == Action::kSteal && !is_ever_stolen(node)) steal_times_[node] = step.time;
       if (step.loses_disk()) disk_loss_times_[node].push_back(step.time);
@@ -60,6 +62,33 @@ bool GroundTruth::is_active_throughout(NodeIndex node, ScenarioTime from,
     if (!phase.is_active(node) || (phase.start >= from && phase.restarts_node(node))) return false;
   }
   return true;
+}
+
+NodeIndex GroundTruth::get_pump(NodeIndex controller, ScenarioTime time) const {
+  const auto next = std::ranges::upper_bound(assignments_, time, {}, &Step::time);
+  return next == assignments_.begin() ? field_.get_pump(controller)
+                                      : (*std::prev(next))->pumps[controller];
+}
+
+bool GroundTruth::has_had_pump(NodeIndex controller, NodeIndex pump, ScenarioTime time) const {
+  return field_.get_pump(controller) == pump ||
+         std::ranges::any_of(assignments_, [&](const Step* step) {
+           return step->time <= time && step->pumps[controller] == pump;
+         });
+}
+
+bool GroundTruth::is_moved_after(NodeIndex controller, ScenarioTime time) const {
+  NodeIndex pump = field_.get_pump(controller);
+  return std::ranges::any_of(assignments_, [&](const Step* step) {
+    return std::exchange(pump, step->pumps[controller]) != step->pumps[controller] &&
+           step->time >= time;
+  });
+}
+
+bool GroundTruth::has_successor(NodeIndex pump) const {
+  return std::ranges::any_of(assignments_, [&](const Step* step) {
+    return step->action == Action::kRevoke && std::ranges::binary_search(step->nodes, pump);
+  });
 }
 
 std::size_t GroundTruth::count_disk_losses(NodeIndex node, ScenarioTime from,

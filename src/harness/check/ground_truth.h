@@ -54,7 +54,19 @@ class GroundTruth {
     return count_disk_losses(node, time, kMaxTime) > 0;
   }
 
+  /// The pump of `controller` under the last assignment that was signed by `time`.
+  NodeIndex get_pump(NodeIndex controller, ScenarioTime time) const;
+  NodeIndex get_final_pump(NodeIndex controller) const { return get_pump(controller, kMaxTime); }
+  /// True if the identity of `controller`, or an order signed by `time`, gives it `pump`.
+  bool has_had_pump(NodeIndex controller, NodeIndex pump, ScenarioTime time) const;
+  /// True if an order that was signed at or after `time` changes the pump of `controller`.
+  bool is_moved_after(NodeIndex controller, ScenarioTime time) const;
+  /// True if the order that revokes `pump` names a successor.
+  bool has_successor(NodeIndex pump) const;
+
  private:
+  const Field& field_;
+  std::vector<const Step*> assignments_;
   std::vector<Phase> phases_;
   std::vector<ScenarioTime> steal_times_;
   std::vector<std::vector<ScenarioTime>> disk_loss_times_;

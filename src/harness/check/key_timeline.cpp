@@ -9,17 +9,45 @@
 namespace fieldmesh::harness {
 namespace {
 
-/// Returns the rotation count of the order that a `submit` event refers to.
-std::uint32_t find_rotation_count(const ScenarioRun& run, const HistoryEvent& submit) {
-  std::uint32_t rotation_count = 0;
+/// Returns the rotation count and the table of the order that a `submit` event refers to.
+ObservedState find_submitted_counts(const ScenarioRun& run, const HistoryEvent& submit) {
+  ObservedState state;
   for (const Step& step : run.get_steps()) {
     if (step.time > submit.time) break;
     if (std::ranges::binary_search(step.via, submit.node) &&
         step.order.ids == run.get_history().get_revoked_ids(submit)) {
-      rotation_count = step.order.rotation_count;
+      state = {{}, step.order.rotation_count, step.table_increment};
     }
   }
-  return rotation_count;
+  return state;
+}
+
+void raise_counts(ObservedState& state, const ObservedState& other) {
+  state.rotation_count = std::max(state.rotation_count, other.rotation_count);
+  state.table_increment = std::max(state.table_increment, other.table_increment);
+}
+
+/// Splits the part of an epoch that revoked ids do not explain between rotations and the tables
+/// signed by `time`. If concurrent orders allow several splits, the result includes them all.
+ObservedState split_epoch_surplus(const ScenarioRun& run, std::uint32_t surplus,
+                                  ScenarioTime time) {
+  const auto& all_steps = run.get_steps();
+  const auto end = std::ranges::upper_bound(all_steps, time, {}, &Step::time);
+  ObservedState signed_counts;
+  for (auto step = all_steps.begin(); step != end; ++step) {
+    raise_counts(signed_counts, {{}, step->order.rotation_count, step->table_increment});
+  }
+  ObservedState state;
+  if (signed_counts.table_increment == 0 || surplus <= signed_counts.rotation_count)
+    state.rotation_count = surplus;
+  for (auto step = all_steps.begin(); step != end; ++step) {
+    if (step->pumps.empty() || surplus < step->table_increment + step->order.rotation_count)
+      continue;
+    const std::uint32_t rotation_count = surplus - step->table_increment;
+    if (rotation_count <= signed_counts.rotation_count)
+      raise_counts(state, {{}, rotation_count, step->table_increment});
+  }
+  return state;
 }
 
 bool is_key_event(EventType type) {
@@ -33,12 +61,15 @@ KeyTimeline::KeyTimeline(const ScenarioRun& run)
     : entries_(run.get_field().get_node_count(), {KeyEntry{}}) {
   id_sets_.intern_value({});
   replay_history(run);
-  infer_key_states();
+  infer_key_states(run);
+  for (const Step& step : run.get_steps()) {
+    if (!step.pumps.empty()) table_increments_[&step.order] = step.table_increment;
+  }
   for (std::vector<KeyEntry>& entries : entries_) {
     for (KeyEntry& entry : entries) {
       const ObservedState key_state = get_key_state(entry.key_id);
-      entry.held = {merge_ids(entry.held.revoked, get_ids(key_state.revoked)),
-                    std::max(entry.held.rotation_count, key_state.rotation_count)};
+      entry.held.revoked = merge_ids(entry.held.revoked, get_ids(key_state.revoked));
+      raise_counts(entry.held, key_state);
     }
   }
 }
@@ -67,6 +98,8 @@ bool KeyTimeline::contains_id(IdSetIndex set, NodeId id) const {
 
 bool KeyTimeline::includes_order(ObservedState state, const SignedOrder& order) const {
   if (state.rotation_count < order.rotation_count) return false;
+  const auto table = table_increments_.find(&order);
+  if (table != table_increments_.end() && state.table_increment < table->second) return false;
   const auto [cached, is_new] = inclusion_cache_.try_emplace({state.revoked, &order});
   if (is_new) cached->second = std::ranges::includes(get_ids(state.revoked), order.ids);
   return cached->second;
@@ -121,26 +154,30 @@ void KeyTimeline::apply_event(const ScenarioRun& run, const HistoryEvent& event,
     if (event.type == EventType::kRevocation) {
       entry.known_revoked = merge_ids(entry.known_revoked, ids);
     } else {
-      held.rotation_count = std::max(held.rotation_count, find_rotation_count(run, event));
+      raise_counts(held, find_submitted_counts(run, event));
     }
   }
 }
 
 // A vote is needed because a node that loses power may store a revocation without reporting it.
-void KeyTimeline::infer_key_states() {
+void KeyTimeline::infer_key_states(const ScenarioRun& run) {
   using Key = std::pair<std::uint64_t, std::uint32_t>;  // Key id and epoch.
   using SizedSet = std::pair<std::uint32_t, IdSetIndex>;
   std::map<Key, Tally<SizedSet>> votes;
+  std::map<std::uint64_t, ScenarioTime> creation_times;
   for (const std::vector<KeyEntry>& entries : entries_) {
     for (const KeyEntry& entry : entries) {
       const auto size = static_cast<std::uint32_t>(get_ids(entry.known_revoked).size());
       if (!entry.is_adoption || size > entry.epoch) continue;
       votes[{entry.key_id, entry.epoch}].add_value({size, entry.known_revoked});
+      ScenarioTime& time = creation_times.try_emplace(entry.key_id, entry.time).first->second;
+      time = std::min(time, entry.time);
     }
   }
   for (const auto& [key, tally] : votes) {
     const auto [size, revoked] = tally.get_mode();
-    key_states_[key.first] = {revoked, key.second - size};
+    key_states_[key.first] = split_epoch_surplus(run, key.second - size, creation_times[key.first]);
+    key_states_[key.first].revoked = revoked;
   }
 }
 

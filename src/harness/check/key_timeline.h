@@ -13,6 +13,8 @@ enum class IdSetIndex : std::uint32_t {};
 struct ObservedState {
   IdSetIndex revoked{};
   std::uint32_t rotation_count = 0;
+  /// As Step::table_increment.
+  std::uint32_t table_increment = 0;
 };
 
 /// What a node has durably stored from `time` until its next entry.
@@ -59,7 +61,7 @@ class KeyTimeline {
  private:
   void replay_history(const ScenarioRun& run);
   void apply_event(const ScenarioRun& run, const HistoryEvent& event, KeyEntry& entry);
-  void infer_key_states();
+  void infer_key_states(const ScenarioRun& run);
   /// `ids` must outlive the constructor, because results are cached by its address.
   IdSetIndex merge_ids(IdSetIndex set, const std::vector<NodeId>& ids);
 
@@ -68,6 +70,7 @@ class KeyTimeline {
   std::map<std::pair<IdSetIndex, const NodeId*>, IdSetIndex> merge_cache_;
   mutable std::map<std::pair<IdSetIndex, const SignedOrder*>, bool> inclusion_cache_;
   std::unordered_map<std::uint64_t, ObservedState> key_states_;
+  std::map<const SignedOrder*, std::uint32_t> table_increments_;
 };
 
 }  // namespace fieldmesh::harness

@@ -37,7 +37,12 @@ std::string_view find_delivery_defect(const Evidence& evidence, const HistoryEve
   if (message.send_time > delivery.time) return "was never sent";
   if (message.outcome == SendOutcome::kRefused) return "had been refused";
   if (message.digest != delivery.detail) return "has a modified payload";
-  if (message.destination != delivery.node) return "was sent to another node";
+  const bool is_destination =
+      message.kind == TrafficKind::kReading &&
+              evidence.truth.is_moved_after(message.source, ScenarioTime::min())
+          ? evidence.truth.has_had_pump(message.source, delivery.node, delivery.time)
+          : message.destination == delivery.node;
+  if (!is_destination) return "was sent to another node";
   if (evidence.field.get_id(message.source) != delivery.peer) return "was sent by another node";
   return {};
 }
@@ -95,11 +100,22 @@ std::vector<bool> find_finally_stored(const Evidence& evidence) {
   }
   std::vector<bool> is_stored(evidence.messages.size());
   for (NodeIndex node = 0; node < evidence.field.get_node_count(); ++node) {
+    if (evidence.truth.has_successor(node)) continue;
     for (const MessageNumber number : inboxes[node]) {
       if (number < is_stored.size()) is_stored[number] = true;
     }
   }
   return is_stored;
+}
+
+/// True if the controller's final pump must get `reading` again, should no disk have it. A pump
+/// that only lost the controller to another is not refilled.
+bool needs_refill(const Evidence& evidence, const MessageRecord& reading) {
+  const GroundTruth& truth = evidence.truth;
+  const NodeIndex final_pump = truth.get_final_pump(reading.source);
+  if (truth.is_ever_stolen(reading.source) || truth.is_ever_stolen(final_pump)) return false;
+  return truth.has_successor(reading.destination) ||
+         (reading.is_delivered() && reading.destination == final_pump);
 }
 
 }  // namespace
@@ -180,6 +196,10 @@ void check_no_loss(const Evidence& evidence, ViolationList& violations) {
         evidence.truth.loses_disk_after(message.destination, message.send_time)) {
       continue;
     }
+    // A pump fails its commands for a controller when it learns that the controller has moved.
+    if (message.kind == TrafficKind::kCommand &&
+        evidence.truth.is_moved_after(message.destination, message.send_time - kAdoptionLimit))
+      continue;
     const bool was_skipped =
         !message.is_delivered() && message.number < get_last_delivered(message);
     if (!message.has_failed && !was_skipped) continue;
@@ -203,8 +223,7 @@ void check_pump_refill(const Evidence& evidence, ViolationList& violations) {
     }
     if (is_stored[message->number]) {
       has_later_reading_stored[controller] = true;
-    } else if (message->is_delivered() && has_later_reading_stored[controller] &&
-               are_ends_honest(evidence, *message, evidence.end_time) &&
+    } else if (has_later_reading_stored[controller] && needs_refill(evidence, *message) &&
                !evidence.truth.loses_disk_after(controller, message->send_time)) {
       violations.add_violation(
           "pump_refill", evidence.end_time, evidence.field.get_id(message->destination),

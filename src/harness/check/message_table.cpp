@@ -30,20 +30,36 @@ void update_record(MessageRecord& message, const HistoryEvent& event) {
   }
 }
 
+/// Maintains MessageRecord::destination for a reading that is not yet delivered.
+void follow_move(const Field& field, const GroundTruth& truth, MessageRecord& reading,
+                 const HistoryEvent& event) {
+  if (event.type == EventType::kSend) {
+    reading.destination = truth.get_final_pump(reading.source);
+  } else if (event.type == EventType::kAck) {
+    reading.destination = field.find_index(event.peer).value();
+  } else if (event.type == EventType::kDeliver && truth.is_honest(event.node, event.time) &&
+             truth.has_had_pump(reading.source, event.node, event.time)) {
+    reading.destination = event.node;
+  }
+}
+
 }  // namespace
 
-std::vector<MessageRecord> build_message_table(const Field& field, const History& history) {
+std::vector<MessageRecord> build_message_table(const Field& field, const History& history,
+                                               const GroundTruth& truth) {
   std::size_t last_number = 0;
   for (const HistoryEvent& event : history.get_events()) {
     if (is_offer(event)) last_number = std::max<std::size_t>(last_number, event.value);
   }
   std::vector<MessageRecord> messages(last_number + 1);
   for (const HistoryEvent& event : history.get_events()) {
-    if (is_offer(event)) {
-      messages[event.value] = make_record(field, event);
-    } else if (event.value < messages.size()) {
-      update_record(messages[event.value], event);
+    if (event.value >= messages.size()) continue;
+    MessageRecord& message = messages[event.value];
+    if (is_offer(event)) message = make_record(field, event);
+    if (!message.is_delivered() && truth.is_moved_after(message.source, ScenarioTime::min())) {
+      follow_move(field, truth, message, event);
     }
+    update_record(message, event);
   }
   return messages;
 }

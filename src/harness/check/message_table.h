@@ -1,7 +1,7 @@
 // The history's events about each message, joined into one record.
 #pragma once
 
-#include "harness/history.h"
+#include "harness/check/ground_truth.h"
 
 namespace fieldmesh::harness {
 
@@ -15,6 +15,8 @@ struct MessageRecord {
   std::uint64_t digest = 0;
   MessageNumber number = 0;
   NodeIndex source = 0;
+  /// For a reading of a controller that changes pumps: the first honest pump that stored it, or
+  /// else the one that acknowledged it, or else the controller's final pump.
   NodeIndex destination = 0;
   /// An unconfirmed message that was delivered is kAccepted.
   SendOutcome outcome = SendOutcome::kNotOffered;
@@ -31,6 +33,7 @@ struct MessageRecord {
 };
 
 /// The result is indexed by MessageNumber.
-std::vector<MessageRecord> build_message_table(const Field& field, const History& history);
+std::vector<MessageRecord> build_message_table(const Field& field, const History& history,
+                                               const GroundTruth& truth);
 
 }  // namespace fieldmesh::harness

@@ -63,15 +63,18 @@ void check_epoch_monotonic(const Evidence& evidence, ViolationList& violations) 
 void check_orders_authentic(const Evidence& evidence, ViolationList& violations) {
   std::set<NodeId> signed_ids;
   std::uint32_t rotation_count = 0;
+  std::uint32_t table_increment = 0;
   std::set<std::uint32_t> verified_lists;
   for (const HistoryEvent& event : evidence.events) {
     if (event.type == EventType::kFault) {
       const SignedOrder& order = evidence.run.get_steps()[event.value].order;
       signed_ids.insert(order.ids.begin(), order.ids.end());
       rotation_count = std::max(rotation_count, order.rotation_count);
+      table_increment =
+          std::max(table_increment, evidence.run.get_steps()[event.value].table_increment);
     }
     if (!evidence.truth.is_honest(event.node, event.time)) continue;
-    const std::size_t signed_epoch = signed_ids.size() + rotation_count;
+    const std::size_t signed_epoch = signed_ids.size() + rotation_count + table_increment;
     if (event.type == EventType::kEpoch && event.value > signed_epoch) {
       violations.add_violation("orders_authentic", event.time, evidence.field.get_id(event.node),
                                "adopted epoch {}, but the signed orders reach only epoch {}",

@@ -59,6 +59,7 @@ Result<> NodeGroup::execute_step(const harness::Step& step) {
       return {};
     case Action::kRevoke:
     case Action::kRotate:
+    case Action::kAssign:
       return submit_order(step);
     case Action::kKill:
       return kill_nodes(nodes, step.time);

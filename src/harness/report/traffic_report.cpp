@@ -13,7 +13,7 @@ constexpr Duration kBacklogAge = 5s;
 
 bool interrupts_traffic(Action action) {
   return action == Action::kKill || action == Action::kRevoke || action == Action::kPause ||
-         action == Action::kPartition;
+         action == Action::kPartition || action == Action::kAssign;
 }
 
 }  // namespace
@@ -105,6 +105,7 @@ Json TrafficReport::describe_recoveries() const {
     } else {
       continue;
     }
+    if (!step.pumps.empty()) recovery.update(describe_move(step));
     recoveries.push_back(std::move(recovery));
   }
   return recoveries;
@@ -137,6 +138,30 @@ double TrafficReport::measure_interruption_s(ScenarioTime time) const {
     longest_s = std::max(longest_s, evidence_.get_elapsed_s(start, message->delivery_time));
   }
   return longest_s;
+}
+
+Json TrafficReport::describe_move(const Step& step) const {
+  const GroundTruth& truth = evidence_.truth;
+  std::map<NodeId, ScenarioTime> arrival_times;
+  for (NodeIndex node = 0; node < step.pumps.size(); ++node) {
+    if (step.pumps[node] != truth.get_pump(node, step.time - 1us) &&
+        truth.get_phase(step.time).are_connected(node, step.pumps[node])) {
+      arrival_times[evidence_.field.get_id(node)] = kMaxTime;
+    }
+  }
+  for (const HistoryEvent& event : evidence_.events) {
+    if (event.type != EventType::kDeliver || event.time < step.time) continue;
+    const auto entry = arrival_times.find(event.peer);
+    if (entry == arrival_times.end()) continue;
+    if (event.node == step.pumps[evidence_.field.find_index(event.peer).value()])
+      entry->second = std::min(entry->second, event.time);
+  }
+  std::vector<double> delays;
+  delays.reserve(arrival_times.size());
+  for (const auto& [id, time] : arrival_times)
+    delays.push_back(evidence_.get_elapsed_s(step.time, time));
+  return {{"moved_count", arrival_times.size()},
+          {"first_reading_s", summarize_distribution(std::move(delays))}};
 }
 
 double TrafficReport::measure_backlog_s(ScenarioTime time) const {

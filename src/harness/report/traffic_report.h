@@ -31,6 +31,7 @@ class TrafficReport {
  private:
   bool is_deliverable(const MessageRecord& message, const Phase& phase) const;
   double measure_interruption_s(ScenarioTime time) const;
+  Json describe_move(const Step& step) const;
   double measure_backlog_s(ScenarioTime time) const;
 
   const Evidence& evidence_;

@@ -24,6 +24,7 @@ void apply_step_to_node(const Step& step, SimulatedNode& node) {
       return node.get_disk().set_full(step.action == Action::kFillDisk);
     case Action::kRevoke:
     case Action::kRotate:
+    case Action::kAssign:
     case Action::kPartition:
     case Action::kHeal:
     case Action::kSetLoss:

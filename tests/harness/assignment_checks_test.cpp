@@ -1,0 +1,65 @@
+#include <gmock/gmock.h>
+
+#include "harness/scripted_run.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// At 10 s, `action` moves controller 3 from pump 1 to pump 2.
+std::string make_move_scenario(std::string_view action, const std::string& later_events = "") {
+  return R"(field.nodes = [[1, "pump", 0, 0], [2, "pump", 50, 0], [3, "controller", 10, 0]]
+  )" + format_event(10, action, "nodes = [1]\npump_id = 2\nvia = [2]") +
+         later_events;
+}
+
+void deliver_at_new_pump(ScriptedRun& run, double time_s, Offer offer) {
+  offer.destination = run.get_index(2);
+  run.deliver_message(time_s, offer);
+  run.settle_message(time_s, offer);
+}
+
+TEST(Assignment, NewPumpMayStoreAReadingOnlyAfterTheOrder) {
+  ScriptedRun run(make_move_scenario("assign"));
+  const Offer offer = run.send_message(9, 3);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("eventual_delivery"));
+  run.deliver_message(9.5, offer);
+  deliver_at_new_pump(run, 12, offer);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+  EXPECT_EQ(run.finish_run().report["recoveries"][0]["first_reading_s"]["max"], 2);
+
+  ScriptedRun early(make_move_scenario("assign"));
+  deliver_at_new_pump(early, 9.5, early.send_message(9, 3));
+  EXPECT_THAT(early.list_failed_checks(), ElementsAre("message_integrity"));
+}
+
+TEST(Assignment, OnlyASuccessorMustGetTheOldPumpsReadings) {
+  const auto list_failed_checks = [](std::string_view action, bool is_refilled) {
+    ScriptedRun run(make_move_scenario(action));
+    const Offer old_reading = run.exchange_message(1, 3);
+    if (is_refilled) deliver_at_new_pump(run, 11, old_reading);
+    deliver_at_new_pump(run, 21, run.send_message(20, 3));
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks("assign", false), IsEmpty());
+  EXPECT_THAT(list_failed_checks("revoke", false), ElementsAre("pump_refill"));
+  EXPECT_THAT(list_failed_checks("revoke", true), IsEmpty());
+}
+
+TEST(Assignment, ItsKeyDoesNotCountAsThatOfALaterRotation) {
+  ScriptedRun run(make_move_scenario("assign", format_event(20, "rotate", "via = [2]")));
+  const std::uint32_t epoch = run.get_run().get_steps().front().table_increment;
+  run.submit_order(10, 2, {});
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("adoption_deadline"));
+  run.adopt_key(11, {1, 2, 3}, epoch);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+  run.submit_order(20, 2, {});
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("adoption_deadline"));
+  run.adopt_key(21, {1, 2, 3}, epoch + 1);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace fieldmesh::harness
