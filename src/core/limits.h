@@ -87,6 +87,9 @@ inline constexpr Duration kMaxSessionInterval = 35s;
 inline constexpr Duration kMinOutage = 2s;
 /// Concurrent orders merge within this time, so a state that ends sooner may be a local one.
 inline constexpr Duration kMaxTransientStateTime = 30s;
+/// A rotation loses the packets that a revoked relay holds, and ends an insider's attacks. For this
+/// long after it, receipts are hardly held and controllers repeat an unanswered segment early.
+inline constexpr Duration kRotationRecoveryTime = 10s;
 /// An order that revokes more nodes may break a reverse path more often than searches can bridge.
 /// Idle controllers then send a keepalive, spread over at least this time.
 inline constexpr std::uint32_t kMaxSearchedBreakCount = 3;
@@ -135,6 +138,10 @@ inline constexpr int kMinSnrDb = 7;
 inline constexpr Duration kWeakLinkDelay = 6s;
 /// Handshake steps that lead to no session, per signal strength: burst and sustained interval.
 inline constexpr RateLimit kHandshakeRate{6, 2s};
+/// Of those at all strengths, the ones that check a certificate: at most 0.15 mA.
+inline constexpr RateLimit kFirstContactRate{48, 1s};
+/// And the replies to one node whose certificate is known.
+inline constexpr RateLimit kKnownPeerReplyRate{12, 1s};
 /// Long attempts of replies to weak hellos, since the last new session. Anyone can replay a hello,
 /// and these attempts would otherwise keep the transmitter from all other frames.
 inline constexpr RateLimit kWeakReplyRate{64, 1s};
@@ -215,7 +222,7 @@ inline constexpr Duration kActivityTimeout = 90s;
 inline constexpr Duration kRouteExpiryInterval = 4min;
 /// A pump advances its sequence number on request at most this often.
 inline constexpr Duration kMinSequenceInterval = 250ms;
-/// A counter further ahead than this is ignored while the node has a route.
+/// While a node has a route, only its next hop and the pump may move the counter further than this.
 inline constexpr std::uint32_t kMaxSequenceJump = 1U << 16U;
 /// Four times the longest supported path of 250 hops; the field has 10 bits.
 inline constexpr std::uint16_t kMaxHopCount = 1023;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "harness/adversary/handshake_frames.h"
 #include "mesh/scripted_device.h"
 
 namespace fieldmesh::test {
@@ -122,6 +123,41 @@ TEST_F(HandshakeTest, RoleIsNotTakenFromAForgedCertificate) {
   reply[kCertificateOffset + 4] = to_underlying(Role::kPump);
   first.receive_frame(reply);
   EXPECT_FALSE(first.find_neighbor(second.id)->is_pump);
+}
+
+TEST_F(HandshakeTest, ForgedHellosDoNotReplaceASharedSession) {
+  run_handshake();
+  second.receive_frame(harness::encode_hello(first.identity.certificate, second.id, {1}));
+  mesh.run_for(1s);
+  const FrameBuffer reply = mesh.find_sent_frames(FrameType::kHelloReply, second.id).back();
+  const HandshakeNonce nonce =
+      harness::parse_handshake_fields(parse_frame(reply).value()).value().nonce;
+  first.receive_frame(harness::encode_hello(second.identity.certificate, first.id, nonce));
+  mesh.run_for(1s);
+  ASSERT_FALSE(mesh.find_sent_frames(FrameType::kHelloReply, first.id).empty());
+  EXPECT_TRUE(has_shared_session());
+  EXPECT_EQ(first.started_session_count, 1U);
+  EXPECT_EQ(second.started_session_count, 1U);
+}
+
+TEST_F(HandshakeTest, FloodThatSweepsItsPowerCausesOneSignatureCheckASecond) {
+  for (int step = 0; step < 5000; ++step) {
+    second.receive_frame(harness::encode_hello({.id = NodeId{9}}, second.id, {1}),
+                         static_cast<std::int8_t>(kTestSnrDb + step % 16));
+    mesh.run_for(20ms);
+  }
+  EXPECT_LE(mesh.crypto.get_public_key_operation_count(), kFirstContactRate.burst_count + 100U);
+}
+
+TEST_F(HandshakeTest, ForgedCertificatesInAKnownNameUseNoBudget) {
+  run_handshake();
+  const std::size_t operation_count = mesh.crypto.get_public_key_operation_count();
+  for (int step = 0; step < 100; ++step)
+    second.receive_frame(harness::encode_hello({.id = first.id}, second.id, {1}));
+  EXPECT_EQ(mesh.crypto.get_public_key_operation_count(), operation_count);
+  first.get_links().neighbors.remove_neighbor(*first.find_session(second.id));
+  run_handshake();
+  EXPECT_TRUE(has_shared_session());
 }
 
 // Frame counters restart with each session, so a repeated session key would repeat nonces.

@@ -198,7 +198,7 @@ TEST_F(LinkRecoveryTest, PacketsWaitOnceABeaconLacksTheLink) {
   EXPECT_TRUE(pump.get_node().read_inbox({}));
 }
 
-TEST_F(LinkRecoveryTest, RouteReturnsAtOnceAfterAForgedRetraction) {
+TEST_F(LinkRecoveryTest, ForgedRetractionCausesOnlyARequest) {
   const auto& key_holder = mesh.add_device<ScriptedDevice>(NodeId{9});
   const FrameBuffer bytes = get_relay_beacon();
   Beacon beacon = parse_beacon(parse_frame(bytes).value()).value();
@@ -206,8 +206,22 @@ TEST_F(LinkRecoveryTest, RouteReturnsAtOnceAfterAForgedRetraction) {
   beacon.adverts[0].cost = kInfiniteCost;
   drop_beacons();
   leaf.receive_frame(encode_beacon(mesh.crypto, relay.id, key_holder.get_initial_key(), beacon));
-  ASSERT_TRUE(leaf.get_status().routes.empty());
+  EXPECT_EQ(leaf.get_status().routes.size(), 1U);
+  mesh.sent_frames.clear();
   mesh.run_for(100ms);
+  EXPECT_EQ(count_leaf_frames(FrameType::kRouteRequest), 1U);
+  EXPECT_EQ(leaf.get_status().routes.size(), 1U);
+}
+
+TEST_F(LinkRecoveryTest, NodeFollowsItsNextHopPastTheLargestPermittedJump) {
+  const auto& key_holder = mesh.add_device<ScriptedDevice>(NodeId{9});
+  const FrameBuffer bytes = get_relay_beacon();
+  Beacon beacon = parse_beacon(parse_frame(bytes).value()).value();
+  ++beacon.counter;
+  Distance& distance = beacon.adverts[0].distance;
+  distance = {RouteSequence{to_underlying(distance.get_sequence()) + kMaxSequenceJump + 1},
+              distance.get_rank()};
+  leaf.receive_frame(encode_beacon(mesh.crypto, relay.id, key_holder.get_initial_key(), beacon));
   EXPECT_EQ(leaf.get_status().routes.size(), 1U);
 }
 

@@ -152,6 +152,7 @@ end
 local function read_hello_reply(reader)
   reader:read_field("nonce", 16)
   read_certificate(reader:read_subtree("Certificate", CERTIFICATE_BYTES))
+  reader:read_field("session_name", 8)
   reader:read_field("tag", TAG_BYTES)
 end
 

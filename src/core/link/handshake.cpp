@@ -26,9 +26,8 @@ constexpr std::size_t kMaxPendingHelloCount = 3;
 /// Per signal strength, once a node's hellos have long gone unanswered.
 constexpr Duration kMaxHelloInterval = 12s;
 
-bool is_pump(ByteView certificate_bytes) {
-  const auto certificate = parse_certificate(certificate_bytes);
-  return certificate && certificate->role == Role::kPump;
+Tag get_suffix(ByteView certificate_bytes) {
+  return Reader(certificate_bytes.last(kTagBytes)).read_array<Tag>();
 }
 
 }  // namespace
@@ -124,14 +123,17 @@ void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db, Instant rec
   if (session_holder != nullptr && session_name == compute_session_name(*session_holder)) return;
   if (!has_capacity(id, demand)) return;
   const Neighbor* existing = neighbors_.find_neighbor(id);
+  const bool is_known = existing != nullptr && peers_[existing->index].static_secret;
+  if (is_known && get_suffix(certificate) != peers_[existing->index].certificate_suffix)
+    return environment_.count_drop(DropReason::kBadCertificate);
   if (!consume_budget(existing, snr_db)) return;
-  auto static_secret = existing != nullptr ? peers_[existing->index].static_secret : std::nullopt;
-  if (!static_secret) static_secret = authenticate_certificate(id, certificate);
-  if (!static_secret) return;
+  if (!is_known) {
+    const auto static_secret = authenticate_certificate(id, certificate);
+    if (!static_secret) return;
+    record_certificate(find_or_add_neighbor(id), certificate, *static_secret);
+  }
 
-  Neighbor& neighbor = find_or_add_neighbor(id);
-  if (!peers_[neighbor.index].static_secret) neighbor.is_pump = is_pump(certificate);
-  peers_[neighbor.index].static_secret = static_secret;
+  const Neighbor& neighbor = find_or_add_neighbor(id);
   peers_[neighbor.index].pending_nonce = peer_nonce;
   peers_[neighbor.index].needs_weak_link = demand != LinkDemand::kOptional && snr_db < kRobustSnrDb;
   peers_[neighbor.index].sampled_at = links_.duty_cycle.decode_phase(phase_offset, received_at);
@@ -144,15 +146,18 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   Reader reader(frame.body);
   const auto peer_nonce = reader.read_array<HandshakeNonce>();
   const ByteView certificate = reader.read_view(is_reply ? kCertificateBytes : 0);
+  const Tag session_name = is_reply ? reader.read_array<Tag>() : Tag{};
   const ByteView tag = reader.read_view(kTagBytes);
   if (!reader.is_complete()) return environment_.count_drop(DropReason::kMalformed);
 
   Neighbor* neighbor = neighbors_.find_neighbor(frame.header.source);
   if (neighbor == nullptr) return environment_.count_drop(DropReason::kUnknownNeighbor);
+  if (is_reply && neighbor->has_session() && session_name == compute_session_name(*neighbor))
+    return;
   Peer& peer = peers_[neighbor->index];
   if (!peer.static_secret && is_reply && consume_budget(neighbor, snr_db)) {
-    peer.static_secret = authenticate_certificate(neighbor->id, certificate);
-    neighbor->is_pump = peer.static_secret && is_pump(certificate);
+    if (const auto static_secret = authenticate_certificate(neighbor->id, certificate))
+      record_certificate(*neighbor, certificate, *static_secret);
   }
   if (!peer.static_secret) return;
 
@@ -169,6 +174,8 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   peer.needs_weak_link = peer.demand != LinkDemand::kOptional && snr_db < kRobustSnrDb;
   environment_.entropy.fill_random(peer.own_nonce);
   get_budget(snr_db).steps.refund_tokens(1);
+  first_contact_budget_.refund_tokens(1);
+  peer.reply_budget = {};
   unanswered_hello_count_ = unanswered_hello_counts_[get_signal_class(snr_db)] = 0;
   throttle_.record_session();
   weak_reply_budget_ = {};
@@ -198,7 +205,8 @@ void Handshake::transmit_next(Instant now) {
         derive_link_session(crypto, *peer.static_secret, {environment_.own_id, peer.own_nonce},
                             {neighbor.id, peer.pending_nonce});
     writer.write_bytes(peer.own_nonce)
-        .write_bytes(encode_certificate(environment_.identity.certificate));
+        .write_bytes(encode_certificate(environment_.identity.certificate))
+        .write_bytes(compute_session_name(neighbor));
     writer.write_bytes(compute_handshake_tag(crypto, session, frame));
   } else if (peer.pending_type == FrameType::kHelloConfirm) {
     if (!neighbor.has_session()) return;
@@ -309,7 +317,13 @@ Tag Handshake::compute_session_name(const Neighbor& neighbor) const {
 
 bool Handshake::consume_budget(const Neighbor* sender, std::int8_t snr_db) {
   if (sender != nullptr && std::exchange(peers_[sender->index].is_solicited, false)) return true;
-  if (get_budget(snr_db).steps.try_consume_token(environment_.get_time())) return true;
+  const Instant now = environment_.get_time();
+  const bool is_known = sender != nullptr && peers_[sender->index].static_secret;
+  if (get_budget(snr_db).steps.try_consume_token(now) &&
+      (is_known ? peers_[sender->index].reply_budget.try_consume_token(now)
+                : first_contact_budget_.try_consume_token(now))) {
+    return true;
+  }
   environment_.count_drop(DropReason::kRateLimited);
   return false;
 }
@@ -339,6 +353,14 @@ std::optional<SymmetricKey> Handshake::authenticate_certificate(NodeId id,
     return std::nullopt;
   }
   return derive_static_secret(environment_.crypto, environment_.identity, certificate->public_key);
+}
+
+void Handshake::record_certificate(Neighbor& neighbor, ByteView certificate_bytes,
+                                   const SymmetricKey& static_secret) {
+  const auto certificate = parse_certificate(certificate_bytes);
+  neighbor.is_pump = certificate && certificate->role == Role::kPump;
+  peers_[neighbor.index].static_secret = static_secret;
+  peers_[neighbor.index].certificate_suffix = get_suffix(certificate_bytes);
 }
 
 void Handshake::schedule_frame(const Neighbor& neighbor, FrameType type, Duration delay) {

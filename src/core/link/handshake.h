@@ -1,11 +1,13 @@
 // The neighbour handshake: static-static X25519 with a nonce and a key confirmation from each side.
 //
-//   A -> B  kHello         nonce A, certificate A, whether A needs the link, A's sample phase,
-//   session B -> A  kHelloReply    nonce B, certificate B, tag A -> B  kHelloConfirm  nonce A, tag
+//   A -> B  kHello         nonce A, certificate A, demand, A's sample phase, A's session name
+//   B -> A  kHelloReply    nonce B, certificate B, B's session name, tag
+//   A -> B  kHelloConfirm  nonce A, tag
 //
 // A node keeps its nonce for a neighbour until a session uses it. A replayed hello therefore
-// changes no state, and a replayed reply or confirmation fails its tag. A hello names the sender's
-// session and is ignored by a node that shares it, so one can be sent on any suspicion.
+// changes no state, and a replayed reply or confirmation fails its tag. A node ignores a hello or
+// reply that names its own session. So a hello can be sent on any suspicion, and a forged one
+// cannot make two nodes replace a session that they share.
 #pragma once
 
 #include "core/link/hello_throttle.h"
@@ -61,7 +63,11 @@ class Handshake final : public FrameSource {
     /// Unauthenticated, so it replaces Neighbor::sampled_at only with a new session.
     std::optional<Instant> sampled_at;
     Instant reserved_until{};
+    /// Replies once the certificate is verified. They cost no public-key operation.
+    RateLimiter<kKnownPeerReplyRate> reply_budget;
     std::optional<SymmetricKey> static_secret;  // Set once the certificate is verified.
+    /// The last bytes of that certificate. A hello with others is dropped at no cost.
+    Tag certificate_suffix{};
     HandshakeNonce own_nonce{};
     /// What the pending frame needs: the peer's nonce for a reply, ours as used for a confirmation.
     HandshakeNonce pending_nonce{};
@@ -94,6 +100,8 @@ class Handshake final : public FrameSource {
   Budget& get_budget(std::int8_t snr_db);
   Neighbor& find_or_add_neighbor(NodeId id);
   std::optional<SymmetricKey> authenticate_certificate(NodeId id, ByteView certificate_bytes);
+  void record_certificate(Neighbor& neighbor, ByteView certificate_bytes,
+                          const SymmetricKey& static_secret);
   void schedule_frame(const Neighbor& neighbor, FrameType type, Duration delay = {});
 
   NeighborSchedule schedule_;
@@ -105,6 +113,8 @@ class Handshake final : public FrameSource {
   std::array<Budget, kSignalClassCount> budgets_{};
   /// Hellos since the last session at that strength. Weak links, which lose most, are not counted.
   std::array<std::uint8_t, kSignalClassCount> unanswered_hello_counts_{};
+  /// Bounds the sum over all strengths, for a transmitter that sweeps its power.
+  RateLimiter<kFirstContactRate> first_contact_budget_;
   RateLimiter<kWeakReplyRate> weak_reply_budget_;
   Instant last_hello_at_{};
   HelloThrottle throttle_;

@@ -145,11 +145,7 @@ void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
   if (!sender.is_alive() || !is_listed) return;
 
   environment_.observer.on_frame_accepted(sender.id, links_.keys.get_adopted_key().epoch);
-  const Route& home = routes_.get_routes()[0];
-  const bool had_route = home.is_reachable();
-  router_.handle_adverts(sender, beacon.adverts);
-  // Any holder of the epoch key can forge a retraction, with a counter that hides later beacons.
-  if (had_route && !home.is_reachable()) router_.verify_retraction(sender);
+  router_.handle_beacon_adverts(sender, beacon.adverts);
 }
 
 }  // namespace fieldmesh

@@ -14,6 +14,8 @@ struct Route {
   Distance distance;
   Cost advertised_cost = kInfiniteCost;
   std::uint8_t request_count = 0;
+  /// A beacon in the name of `next_hop` has retracted the route.
+  bool is_retraction_unverified = false;
   /// Since the last RouteTable::expire_adverts(): whether the route has had a next hop, and the
   /// neighbours that have advertised it.
   bool was_reachable = false;

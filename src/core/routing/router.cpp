@@ -53,11 +53,31 @@ void Router::handle_frame(const AuthenticatedFrame& frame) {
   environment_.count_drop(DropReason::kMalformed);
 }
 
+void Router::handle_beacon_adverts(const Neighbor& sender, const RouteAdverts& adverts) {
+  const Instant now = environment_.get_time();
+  const auto defer_retraction = [&](const RouteAdvert& advert) {
+    if (advert.cost != kInfiniteCost) return false;
+    Route* route = table_.find_route(advert.pump_id);
+    if (route == nullptr || is_own(*route) || !route->is_reachable() ||
+        route->next_hop != sender.index || now >= route->active_until) {
+      return false;
+    }
+    route->is_retraction_unverified = true;
+    schedule_request(*route, now);
+    return true;
+  };
+  RouteAdverts accepted;
+  for (const RouteAdvert& advert : adverts) {
+    if (!defer_retraction(advert)) accepted.push_back(advert);
+  }
+  handle_adverts(sender, accepted);
+}
+
 void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts) {
   update_link_cost(sender);
   for (RouteAdvert advert : adverts) {
     Route* route = table_.find_route(advert.pump_id);
-    if (!is_acceptable(advert, route)) {
+    if (!is_acceptable(advert, route) || is_excessive_jump(sender, advert, route)) {
       advert = {.pump_id = advert.pump_id};  // It still replaces the sender's earlier advert.
     } else if (route == nullptr) {
       route = table_.add_route(advert.pump_id);
@@ -112,14 +132,21 @@ bool Router::is_acceptable(const RouteAdvert& advert, const Route* route) const 
   const RouteSequence sequence = advert.distance.get_sequence();
   if (get_epoch(sequence) > revocations_.get_state().epoch) return false;
   if (advert.cost < advert.distance.get_rank()) return false;
-  if (route == nullptr) {
-    return advert.cost != kInfiniteCost && advert.pump_id != environment_.own_id &&
-           !revocations_.is_revoked(advert.pump_id);
-  }
+  return route != nullptr ||
+         (advert.cost != kInfiniteCost && advert.pump_id != environment_.own_id &&
+          !revocations_.is_revoked(advert.pump_id));
+}
+
+bool Router::is_excessive_jump(const Neighbor& sender, const RouteAdvert& advert,
+                               const Route* route) const {
+  if (route == nullptr || is_own(*route) || !route->is_reachable()) return false;
+  // A pump moves past an insider's largest permitted jump. To reject that would leave only the
+  // insider's route.
+  if (sender.id == route->pump_id || sender.index == route->next_hop) return false;
+  const RouteSequence sequence = advert.distance.get_sequence();
   const RouteSequence base =
       std::max(route->distance.get_sequence(), get_first_sequence(get_epoch(sequence)));
-  return is_own(*route) || !route->is_reachable() ||
-         to_underlying(sequence) <= to_underlying(base) + kMaxSequenceJump;
+  return to_underlying(sequence) > to_underlying(base) + kMaxSequenceJump;
 }
 
 bool Router::is_improved_by(const RouteAdverts& adverts, std::int8_t snr_db) const {

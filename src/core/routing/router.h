@@ -13,9 +13,9 @@ class Router final : public FrameSource {
   Router(Environment& environment, Links& links, NeighborMonitor& monitor,
          const RevocationLog& revocations, RouteTable& table, Advertiser& advertiser);
 
-  void handle_adverts(const Neighbor& sender, const RouteAdverts& adverts);
-  /// Returns the retraction to `sender`, which answers with a route update if it has the route.
-  void verify_retraction(const Neighbor& sender) { advertiser_.send_update(sender.index); }
+  /// Any holder of the epoch key can forge a beacon, so the next hop's retraction of a route in use
+  /// only causes a request. The answer is a route update, which nobody else can forge.
+  void handle_beacon_adverts(const Neighbor& sender, const RouteAdverts& adverts);
   /// Handles kRouteUpdate and kRouteRequest.
   void handle_frame(const AuthenticatedFrame& frame);
   /// True if a link to the sender of `adverts` would add a route or shorten one considerably.
@@ -52,6 +52,9 @@ class Router final : public FrameSource {
   Route& get_home_route() { return table_.get_routes()[0]; }
   bool is_own(const Route& route) const { return route.pump_id == environment_.own_id; }
   bool is_acceptable(const RouteAdvert& advert, const Route* route) const;
+  bool is_excessive_jump(const Neighbor& sender, const RouteAdvert& advert,
+                         const Route* route) const;
+  void handle_adverts(const Neighbor& sender, const RouteAdverts& adverts);
   void handle_request(const Neighbor& sender, const RouteRequest& request);
   void record_load(Route& route, const Neighbor& sender, const RouteAdvert& advert);
   void extend_delay(Route& route, Duration duration);

@@ -1,4 +1,6 @@
 // The part of Router that recovers from starvation with sequence requests.
+#include <utility>
+
 #include "core/routing/router.h"
 
 namespace fieldmesh {
@@ -6,7 +8,8 @@ namespace fieldmesh {
 void Router::handle_request(const Neighbor& sender, const RouteRequest& request) {
   Route* route = table_.find_route(request.pump_id);
   if (route == nullptr || get_epoch(request.sequence) > revocations_.get_state().epoch) return;
-  if (route->is_reachable() && route->distance.get_sequence() >= request.sequence) {
+  if (request.sequence == RouteSequence{} ||
+      (route->is_reachable() && route->distance.get_sequence() >= request.sequence)) {
     return advertiser_.send_update(sender.index);
   }
   route->requesters.insert(sender.index);
@@ -79,7 +82,13 @@ void Router::transmit_next(Instant now) {
 
   Route& route = table_.get_routes()[requesting_route_index_];
   const bool is_own_request = is_starved(route);
-  if (!is_own_request && route.requesters.empty()) return;
+  const bool is_verification = std::exchange(route.is_retraction_unverified, false);
+  if (!is_own_request && route.requesters.empty()) {
+    Neighbor& next_hop = links_.neighbors[route.next_hop];
+    if (is_verification && next_hop.state == LinkState::kReady)
+      links_.send_frame(next_hop, FrameType::kRouteRequest, encode_route_request({route.pump_id}));
+    return;
+  }
   const NeighborSet candidates =
       is_own_request ? table_.find_advertisers(route) : table_.find_feasible(route, route.distance);
   const auto target = candidates.find_minimum([&](NeighborIndex index) {
