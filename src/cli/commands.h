@@ -19,6 +19,7 @@ void add_submit_command(CLI::App& parent);
 void add_lockout_command(CLI::App& parent);
 void add_confirm_restore_command(CLI::App& parent);
 void add_status_command(CLI::App& parent);
+void add_ping_command(CLI::App& parent);
 void add_send_command(CLI::App& parent);
 void add_inbox_command(CLI::App& parent);
 void add_valve_command(CLI::App& parent);

@@ -19,6 +19,7 @@ void add_commands(CLI::App& app) {
   add_lockout_command(app);
   add_confirm_restore_command(app);
   add_status_command(app);
+  add_ping_command(app);
   add_send_command(app);
   add_inbox_command(app);
   add_valve_command(app);

@@ -68,6 +68,8 @@ struct InboxQuery {
   bool peek = false;
 };
 
+inline constexpr std::chrono::seconds kDefaultPingTimeout{10};
+
 struct InboxItem {
   InboxMessage message;
   Timestamp time;  // When the node read the message for this client.

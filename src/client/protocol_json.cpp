@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "core/transport/stream_clock.h"
 #include "host/text.h"
 
 namespace fieldmesh::client {
@@ -145,12 +146,17 @@ void from_json(const Json& json, SendResult& result) {
             parse_time(json)};
 }
 
+Json encode_time(PumpTime time) {
+  return time == PumpTime{} ? Json() : Json(to_unix_time(time).count());
+}
+
 void to_json(Json& json, const InboxItem& item) {
   json = {{"cursor", item.message.cursor},
           {"source", item.message.source},
           {"message_id", format_message_id(item.message.id)},
           {"kind", kKindNames.at(to_underlying(item.message.kind))},
           {"payload", encode_hex(item.message.payload)},
+          {"sent_us", encode_time(item.message.sent_at)},
           {"time_us", to_microseconds(item.time)}};
 }
 
@@ -162,6 +168,9 @@ void from_json(const Json& json, InboxItem& item) {
                   .id = parse_string(json.at("message_id"), parse_message_id),
                   .kind = parse_name<MessageKind>(json.at("kind"), kKindNames),
                   .payload = Payload(payload)};
+  if (const Json sent_us = json.value("sent_us", Json()); !sent_us.is_null()) {
+    item.message.sent_at = to_pump_time(Duration{sent_us.get<std::int64_t>()});
+  }
   item.time = parse_time(json);
 }
 

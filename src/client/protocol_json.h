@@ -17,6 +17,8 @@ std::string format_boot_id(BootId id);
 [[nodiscard]] std::optional<BootId> parse_boot_id(std::string_view text);
 
 inline std::int64_t to_microseconds(Timestamp time) { return time.time_since_epoch().count(); }
+/// Returns microseconds, or null if `time` is unknown.
+Json encode_time(PumpTime time);
 
 std::string_view get_state_name(MessageState state);
 MessageState parse_message_state(const Json& name);

@@ -71,6 +71,16 @@ inline constexpr int kRoundTripChannelDelays = 4;
 inline constexpr Duration kMaxCongestedTimeout = 10min;
 /// An idle controller refreshes the pump's reverse path, and finds out if the pump lost its disk.
 inline constexpr Duration kKeepaliveInterval = 48s;
+/// A controller checks for a change to report at a mean interval of this times its squared route
+/// cost, within the bounds below. Far controllers are many, and their reports take more hops.
+inline constexpr Duration kReportIntervalPerSquaredCost = 20s;
+inline constexpr Duration kMinReportInterval = 30s;
+inline constexpr Duration kMaxReportInterval = 20min;
+/// An unchanged report is repeated after this long, in case it was lost. Clocks that differ by
+/// 80 ppm drift apart by 0.6 s meanwhile.
+inline constexpr Duration kReportRefreshInterval = 2h;
+/// Reports of a new battery level, which a noisy measurement changes all the time.
+inline constexpr RateLimit kBatteryReportRate{8, 1h};
 /// The number of controllers nearer to the pump grows with the square of the route cost. Spreading
 /// the first handshakes over that square bounds their rate at the pump, whatever the mesh's size.
 inline constexpr std::int64_t kControllersPerSquaredCost = 12;

@@ -33,6 +33,8 @@ class Mesh final : public Network, private EpochListener {
 
   bool is_reachable(NodeId destination) const override;
   std::uint32_t get_route_cost(NodeId pump) const override;
+  LinkReport get_uplink(NodeId pump) const override;
+  LinkReports list_links() const override;
   Duration estimate_round_trip(NodeId pump) const override;
   bool has_segment_capacity() const override { return forwarder_.get_queue().has_own_capacity(); }
   bool send_segment(NodeId destination, ByteView segment, SegmentPriority priority) override;

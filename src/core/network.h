@@ -11,6 +11,7 @@
 #include "core/base/static_vector.h"
 #include "core/base/types.h"
 #include "core/limits.h"
+#include "core/link_report.h"
 
 namespace fieldmesh {
 
@@ -34,6 +35,10 @@ class Network {
   virtual bool is_reachable(NodeId destination) const = 0;
   /// Returns the expected transmissions to `pump`, or 0 if there is no route.
   virtual std::uint32_t get_route_cost(NodeId pump) const = 0;
+  /// Returns the next hop to `pump` with the cost of the whole route; kNoNode if there is none.
+  virtual LinkReport get_uplink(NodeId pump) const = 0;
+  /// Returns the links to the live neighbours.
+  virtual LinkReports list_links() const = 0;
   /// Returns the round trip to `pump` over a busy and lossy route, or 0 if there is none.
   virtual Duration estimate_round_trip(NodeId pump) const = 0;
   /// True if the queue has room for one more of this node's own segments.

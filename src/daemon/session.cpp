@@ -1,6 +1,7 @@
 #include "daemon/session.h"
 
 #include "daemon/methods.h"
+#include "daemon/ping.h"
 #include "daemon/submission.h"
 
 namespace fieldmesh::daemon {
@@ -70,6 +71,7 @@ void Session::dispatch_request(std::uint64_t request_id, Request& request) {
   if (method == "inbox") return add_stream(request_id, open_inbox_stream, request);
   if (method == "subscribe") return add_stream(request_id, open_event_stream, request);
   if (method == "submit") return add_stream(request_id, submit_order, request);
+  if (method == "ping") return add_stream(request_id, start_ping, request);
   write_result(request_id, execute_method(host_, method, request));
 }
 
@@ -85,7 +87,7 @@ void Session::await_message(std::uint64_t request_id, Request& request) {
 }
 
 void Session::add_stream(std::uint64_t request_id, StreamFactory open_stream, Request& request) {
-  check_open_count(streams_.size(), kMaxStreamCount, "inbox, subscribe and submit requests");
+  check_open_count(streams_.size(), kMaxStreamCount, "inbox, ping, subscribe and submit requests");
   streams_.push_back({request_id, open_stream(host_, request)});
   resume_streams();
 }

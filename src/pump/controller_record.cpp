@@ -8,12 +8,12 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint8_t kVersion = 1;
+constexpr std::uint8_t kVersion = 2;
 
 }  // namespace
 
 ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
-  ByteBuffer<128> bytes;
+  ByteBuffer<192> bytes;
   Writer(bytes)
       .write_u8(kVersion)
       .write_bytes(record.keys.up)
@@ -27,7 +27,12 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
       .write_u64(record.last_seen_at.time_since_epoch().count())
       .write_u8(record.battery_percent)
       .write_u24(to_underlying(record.epoch))
-      .write_bytes(record.state_digest);
+      .write_bytes(record.state_digest)
+      .write_u32(record.position_time.count())
+      .write_bytes(encode_pump_time(record.clock_origin))
+      .write_bytes(encode_device_report(record.report))
+      .write_bytes(encode_pump_time(record.reported_at))
+      .write_bytes(encode_pump_time(record.cloned_at));
   return {id, {bytes.begin(), bytes.end()}};
 }
 
@@ -46,7 +51,14 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
       .battery_percent = reader.read_u8(),
       .epoch = Epoch{reader.read_u24()},
       .state_digest = reader.read_array<StateDigest>()};
-  if (version != kVersion || !reader.is_complete()) {
+  if (version >= 2) {
+    record.position_time = Uptime{reader.read_u32()};
+    record.clock_origin = read_pump_time(reader);
+    record.report = read_device_report(reader);
+    record.reported_at = read_pump_time(reader);
+    record.cloned_at = read_pump_time(reader);
+  }
+  if (version == 0 || version > kVersion || !reader.is_complete()) {
     throw std::runtime_error("the stored record of controller " +
                              std::to_string(to_underlying(row.id)) +
                              " is malformed or has an unsupported version");

@@ -26,6 +26,15 @@ struct ControllerRecord {
   std::uint8_t battery_percent = kUnknownBatteryPercent;
   Epoch epoch{};
   StateDigest state_digest{};
+
+  /// The time from which that of the message at `position` is expanded, and its clock's origin.
+  Uptime position_time{};
+  PumpTime clock_origin{};
+  /// The latest one. Its `boot_id` is 0 if there is none.
+  DeviceReport report;
+  PumpTime reported_at{};
+  /// When the CloneDetector last saw two devices.
+  PumpTime cloned_at{};
 };
 
 ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record);

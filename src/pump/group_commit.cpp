@@ -14,11 +14,15 @@ bool GroupCommit::has_message_capacity() const {
   return batch_.messages.size() < kMaxUncommittedMessageCount;
 }
 
-void GroupCommit::stage_message(NodeId source, MessageId id, MessageKind kind,
-                                const Payload& payload) {
-  last_cursor_ = InboxCursor{to_underlying(last_cursor_) + 1};
-  batch_.messages.push_back({last_cursor_, source, id, kind, payload});
-  if (kind == MessageKind::kValve) stage_valve_report(source, payload);
+void GroupCommit::stage_message(InboxMessage message) {
+  message.cursor = last_cursor_ = InboxCursor{to_underlying(last_cursor_) + 1};
+  batch_.messages.push_back(message);
+  if (message.kind == MessageKind::kValve) stage_valve_report(message.source, message.payload);
+  schedule_commit();
+}
+
+void GroupCommit::stage_gap(const MessageGap& gap) {
+  batch_.gaps.push_back(gap);
   schedule_commit();
 }
 

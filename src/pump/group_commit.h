@@ -16,7 +16,9 @@ class GroupCommit {
   GroupCommit(const TransportContext& context, PumpStore& store, WallClock& wall_clock);
 
   bool has_message_capacity() const;
-  void stage_message(NodeId source, MessageId id, MessageKind kind, const Payload& payload);
+  /// Assigns the cursor.
+  void stage_message(InboxMessage message);
+  void stage_gap(const MessageGap& gap);
   /// `record` is read at the commit, so it must outlive it.
   void stage_controller(NodeId id, const ControllerRecord& record);
   void stage_closed_stream(const ClosedStream& closed);

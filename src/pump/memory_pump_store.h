@@ -16,6 +16,7 @@ class MemoryPumpStore : public PumpStore {
 
   /// While set, commit_batch() fails.
   void set_disk_full(bool is_disk_full) { is_disk_full_ = is_disk_full; }
+  const std::vector<MessageGap>& get_gaps() const { return gaps_; }
 
   bool commit_batch(const PumpBatch& batch) override;
   std::vector<ControllerRow> load_controllers() const override;
@@ -32,6 +33,7 @@ class MemoryPumpStore : public PumpStore {
   std::deque<InboxMessage> messages_;  // The message at index i has cursor i + 1.
   std::map<NodeId, ControllerRow> controllers_;
   std::map<std::pair<NodeId, StreamId>, ClosedStream> closed_streams_;
+  std::vector<MessageGap> gaps_;
   std::deque<Command> commands_;  // In insertion order.
   std::map<std::pair<NodeId, MessageId>, std::size_t> command_indexes_;
 };

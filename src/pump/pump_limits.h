@@ -41,5 +41,11 @@ inline constexpr Duration kMinSummaryTimeout = 1s;
 inline constexpr Duration kMaxSummaryTimeout = 30s;
 /// Bounds the memory that a stolen pump can take: twice the largest network.
 inline constexpr std::size_t kMaxSummaryEntryCount = 200'000;
+/// Until a controller's clock has this many samples, an origin that is up to kMaxTransitTime later
+/// than the stored one is put down to queueing, and not to a change of the wall clock.
+inline constexpr unsigned kSettledClockSampleCount = 8;
+inline constexpr Duration kMaxTransitTime = 10min;
+/// A pump corrects a controller's copy of the origin if it differs by more.
+inline constexpr Duration kMaxOriginError = 1s;
 
 }  // namespace fieldmesh

@@ -39,6 +39,13 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
   std::vector<ControllerStatus> list_controllers() const {
     return get_transport().list_controllers();
   }
+  /// Sends one ping, and does not repeat it. Returns false without a session, a path or queue
+  /// space.
+  [[nodiscard]] bool send_ping(NodeId controller) { return get_transport().send_ping(controller); }
+  /// Returns the latest answer to a ping since this node's boot.
+  std::optional<PingResult> find_ping_result(NodeId controller) const {
+    return get_transport().find_ping_result(controller);
+  }
   /// True while commits fail, for example on a full disk. Nothing is acknowledged meanwhile.
   bool has_storage_failure() const { return get_transport().has_storage_failure(); }
   Quarantine& get_quarantine() { return get_transport().get_quarantine(); }

@@ -3,13 +3,6 @@
 #include <utility>
 
 namespace fieldmesh {
-namespace {
-
-bool is_message(const UpHeader& header) {
-  return header.type == SegmentType::kUpApplication || header.type == SegmentType::kUpValve;
-}
-
-}  // namespace
 
 PumpSession::PumpSession(const PumpContext& context, GroupCommit& writes, NodeId controller)
     : context_(context),
@@ -43,7 +36,7 @@ bool PumpSession::handle_segment(const UpHeader& header, ByteView segment,
     std::erase_if(early_messages_, [this](const EarlyMessage& early) {
       return process_segment(early.header, early.segment, early.state);
     });
-  } else if (!is_opened && is_message(header)) {
+  } else if (!is_opened && header.is_message()) {
     if (early_messages_.size() == kMaxEarlyMessageCount)
       early_messages_.erase(early_messages_.begin());
     early_messages_.push_back({header, Segment(segment), state});
@@ -67,22 +60,17 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
 
   // A probe or a retry of a stored message suggests lost receipts. A control segment is routed
   // with more care.
-  const bool is_retry = is_message(header) && id < record_->position;
+  const bool is_retry = header.is_message() && id < record_->position;
   if (is_newest && (is_retry || header.type == SegmentType::kProbe))
     is_receipt_loss_suspected_ = true;
-  switch (header.type) {
-    case SegmentType::kUpControl:
-      handle_control(header, *payload);
-      return true;
-    case SegmentType::kUpApplication:
-      receiver_.handle_message(id.sequence, MessageKind::kApplication, *payload, *record_);
-      break;
-    case SegmentType::kUpValve:
-      receiver_.handle_message(id.sequence, MessageKind::kValve, *payload, *record_);
-      break;
-    default:
-      break;
+  if (header.is_message()) {
+    receiver_.handle_message(header, id.sequence, *payload, *record_);
+  } else if (header.type == SegmentType::kPingReply) {
+    handle_ping_reply(header, *payload);
+  } else {
+    handle_control(header, *payload);
   }
+  if (!header.has_message_id()) return true;
   if (header.type != SegmentType::kKeepalive || id != record_->position) is_receipt_due_ = true;
   return true;
 }
@@ -100,7 +88,9 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
       status.closed_end = closed_stream_->end;
       status.closed_bounds = closed_stream_->bounds;
     }
-    replies.push_segment(controller_, context_.seal_control(record_->keys, {.status = status}));
+    StreamControl control{.status = status};
+    if (std::exchange(is_origin_due_, false)) control.clock = {.origin = record_->clock_origin};
+    replies.push_segment(controller_, context_.seal_control(record_->keys, control));
   } else if (is_receipt_due_) {
     replies.push_receipt(controller_, seal_receipt(context_.crypto, record_->keys,
                                                    {record_->position, record_->highest_counter}));
@@ -109,7 +99,7 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
 }
 
 MessageId PumpSession::get_expected_id(const UpHeader& header) const {
-  if (header.type == SegmentType::kUpControl || !record_) return {};
+  if (!header.has_message_id() || !record_) return {};
   const MessageId position = record_->position;
   return {position.stream, expand_sequence(header.sequence_bits, position.sequence)};
 }
@@ -123,7 +113,7 @@ std::optional<Payload> PumpSession::open_segment(const UpBinding& binding, ByteV
 
   if (!record_) record_.emplace();
   record_->keys = handshake_->response.keys;
-  record_->highest_counter = 0;
+  record_->highest_counter = report_counter_ = 0;
   sender_.start_session(context_.clock.get_time() - handshake_->replied_at);
   handshake_.reset();
   return payload;
@@ -132,7 +122,7 @@ std::optional<Payload> PumpSession::open_segment(const UpBinding& binding, ByteV
 void PumpSession::record_contact(const UpHeader& header, const RevocationState& state) {
   record_->highest_counter = header.counter;
   record_->last_seen_at = context_.wall_clock.get_wall_time();
-  record_->battery_percent = header.battery_percent;
+  if (!header.is_message()) record_->battery_percent = header.battery_percent;
   record_->epoch = state.epoch;
   record_->state_digest = state.digest;
   writes_.stage_controller(controller_, *record_);
@@ -148,13 +138,42 @@ void PumpSession::handle_control(const UpHeader& header, ByteView payload) {
     sender_.handle_status(*control->status, header.counter, *record_);
     writes_.stage_controller(controller_, *record_);
   }
-  if (!control->request) return;
-  closed_stream_ = receiver_.handle_request(*control->request, *record_);
+  if (control->report) record_report(*control->report, header.counter);
+  const StreamClock clock = control->clock.value_or(StreamClock{});
+  if (!control->request) {
+    if (receiver_.handle_clock(clock, *record_)) is_status_due_ = is_origin_due_ = true;
+    return;
+  }
+  closed_stream_ = receiver_.handle_request(*control->request, clock, *record_);
+  // Many controllers send requests at once, so a poor origin waits for the next report.
+  if (record_->position.stream == control->request->first.stream)
+    receiver_.handle_clock(clock, *record_);
   if (control->accepts_receipt && record_->position == control->request->first) {
     is_receipt_due_ = true;
   } else {
     is_status_due_ = true;
   }
+}
+
+void PumpSession::handle_ping_reply(const UpHeader& header, ByteView payload) {
+  const auto reply = parse_ping_reply(payload);
+  if (!reply || header.counter <= report_counter_) return;
+  record_report(reply->report, header.counter);
+  const std::chrono::milliseconds round_trip{context_.get_timestamp() - reply->echo};
+  // An echo from an earlier boot gives an arbitrary round trip, almost always of days.
+  ping_result_ = std::make_unique<PingResult>(
+      PingResult{context_.clock.get_time() - round_trip, round_trip, *reply});
+}
+
+void PumpSession::record_report(const DeviceReport& report, std::uint16_t counter) {
+  if (counter <= report_counter_) return;
+  report_counter_ = counter;
+  record_->reported_at = context_.get_pump_time();
+  if (clones_.record_boot(report.boot_id, record_->report.boot_id)) {
+    record_->cloned_at = record_->reported_at;
+  }
+  record_->report = report;
+  writes_.stage_controller(controller_, *record_);
 }
 
 }  // namespace fieldmesh

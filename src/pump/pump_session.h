@@ -4,11 +4,19 @@
 #include <vector>
 
 #include "core/transport/session_handshake.h"
+#include "pump/clone_detector.h"
 #include "pump/command_sender.h"
 #include "pump/reading_receiver.h"
 #include "pump/reply_queue.h"
 
 namespace fieldmesh {
+
+struct PingResult {
+  /// To a millisecond.
+  Instant sent_at{};
+  Duration round_trip{};
+  PingReply reply;
+};
 
 /// A pump's side of the exchange with one controller.
 class PumpSession {
@@ -20,6 +28,8 @@ class PumpSession {
   const std::optional<ControllerRecord>& get_record() const { return record_; }
   CommandSender& get_sender() { return sender_; }
   const CommandSender& get_sender() const { return sender_; }
+  /// The latest one, or nullptr.
+  const PingResult* get_ping_result() const { return ping_result_.get(); }
   /// True if the session holds nothing that was authenticated or accepted from a client.
   bool is_unused() const { return !record_ && !handshake_ && sender_.get_queued_count() == 0; }
 
@@ -56,6 +66,8 @@ class PumpSession {
   std::optional<Payload> open_segment(const UpBinding& binding, ByteView segment);
   void record_contact(const UpHeader& header, const RevocationState& state);
   void handle_control(const UpHeader& header, ByteView payload);
+  void handle_ping_reply(const UpHeader& header, ByteView payload);
+  void record_report(const DeviceReport& report, std::uint16_t counter);
 
   const PumpContext& context_;
   GroupCommit& writes_;
@@ -66,8 +78,13 @@ class PumpSession {
   std::vector<EarlyMessage> early_messages_;
   ReadingReceiver receiver_;
   CommandSender sender_;
+  CloneDetector clones_;
+  std::unique_ptr<PingResult> ping_result_;
+  /// UpHeader::counter of the latest report.
+  std::uint16_t report_counter_ = 0;
   bool is_receipt_due_ = false;
   bool is_status_due_ = false;
+  bool is_origin_due_ = false;
   bool is_receipt_loss_suspected_ = false;
   std::optional<ClosedStream> closed_stream_;
 };

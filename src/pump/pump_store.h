@@ -27,6 +27,15 @@ struct ClosedStream {
   bool operator==(const ClosedStream&) const = default;
 };
 
+/// Messages before `next` that this disk lacks and `source` no longer holds.
+struct MessageGap {
+  NodeId source{};
+  MessageId next;
+  std::size_t message_count = 0;
+
+  bool operator==(const MessageGap&) const = default;
+};
+
 /// A message from the pump to a controller.
 struct Command {
   NodeId destination{};
@@ -54,6 +63,8 @@ struct PumpBatch {
   std::vector<ClosedStream> closed_streams;
   /// Inserted, or updated by (destination, id) without changing the insertion order.
   std::vector<Command> commands;
+  /// Appended.
+  std::vector<MessageGap> gaps;
 };
 
 /// PumpNode groups its writes in memory, so a store holds only committed state. A read that fails

@@ -129,6 +129,22 @@ std::vector<ControllerStatus> PumpTransport::list_controllers() const {
   return controllers;
 }
 
+bool PumpTransport::send_ping(NodeId controller) {
+  const auto session = sessions_.find(controller);
+  if (session == sessions_.end() || context_.is_either_revoked(controller)) return false;
+  const auto& record = session->second.get_record();
+  return record && context_.network.send_segment(
+                       controller, context_.seal_control(record->keys, {.is_ping = true}),
+                       SegmentPriority::kNormal);
+}
+
+std::optional<PingResult> PumpTransport::find_ping_result(NodeId controller) const {
+  const auto session = sessions_.find(controller);
+  const PingResult* result =
+      session == sessions_.end() ? nullptr : session->second.get_ping_result();
+  return result ? std::optional(*result) : std::nullopt;
+}
+
 PumpSession& PumpTransport::get_or_create_session(NodeId controller) {
   return sessions_.try_emplace(controller, context_, writes_, controller).first->second;
 }

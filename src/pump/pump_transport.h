@@ -60,6 +60,8 @@ class PumpTransport {
   InboxCursor get_last_inbox_cursor() const { return store_.get_last_inbox_cursor(); }
   std::size_t get_queued_count() const;
   std::vector<ControllerStatus> list_controllers() const;
+  [[nodiscard]] bool send_ping(NodeId controller);
+  std::optional<PingResult> find_ping_result(NodeId controller) const;
   bool has_storage_failure() const { return writes_.has_failed(); }
   Quarantine& get_quarantine() { return quarantine_; }
   SummaryExchange& get_summary_exchange() { return summaries_; }

@@ -1,27 +1,35 @@
 #include "pump/reading_receiver.h"
 
-namespace fieldmesh {
+#include "pump/pump_limits.h"
 
-void ReadingReceiver::handle_message(SequenceNumber sequence, MessageKind kind,
+namespace fieldmesh {
+namespace {
+
+/// A disk numbers its messages consecutively across streams, and a new disk starts at 0.
+std::size_t count_skipped_messages(MessageId first, MessageId position,
+                                   const std::optional<ClosedStream>& closed) {
+  if (closed && first.stream != position.stream) return first.sequence - closed->end.sequence;
+  return first.sequence -
+         (first.sequence < position.sequence ? SequenceNumber{} : position.sequence);
+}
+
+}  // namespace
+
+void ReadingReceiver::handle_message(const UpHeader& header, SequenceNumber sequence,
                                      const Payload& payload, ControllerRecord& record) {
-  MessageId& position = record.position;
+  const MessageId& position = record.position;
   if (sequence < position.sequence || sequence - position.sequence >= kMaxWindowSize ||
       !writes_.has_message_capacity()) {
     return;
   }
-  const SequenceNumber ordered_end = record.open_bounds.ordered_end;
-  // A valve report names its command, so its order does not matter.
-  if (kind == MessageKind::kApplication && sequence >= ordered_end) kind = MessageKind::kUnordered;
-  reorder_buffer_[sequence] = {kind, payload};
+  reorder_buffer_[sequence] = {header, payload};
   while (const auto entry = reorder_buffer_.extract(position.sequence)) {
-    writes_.stage_message(controller_, position, entry.mapped().kind, entry.mapped().payload);
-    if (position.sequence < ordered_end) record.last_stored = position;
-    position.sequence = position.sequence + 1;
-    writes_.stage_controller(controller_, record);
+    store_message(entry.mapped(), record);
   }
 }
 
 std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest& request,
+                                                            const StreamClock& clock,
                                                             ControllerRecord& record) {
   const MessageId first = request.first;
   auto closed = writes_.find_closed_stream(controller_, first.stream);
@@ -30,11 +38,17 @@ std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest&
   if (!is_open && closed && first < closed->end) return closed;
   if (!request.is_applicable(record.position)) return std::nullopt;
 
+  if (const std::size_t count = count_skipped_messages(first, record.position, closed);
+      count > 0 && request.follows_gap) {
+    writes_.stage_gap({controller_, first, count});
+  }
   StreamBounds& bounds = record.open_bounds;
   if (!is_open) {
     if (record.position != MessageId{}) {
       writes_.stage_closed_stream({controller_, record.position, bounds});
     }
+    origin_ = {};
+    record.clock_origin = clock.origin;
     bounds = closed ? closed->bounds : StreamBounds{};
     if (request.is_unordered) {
       bounds.ordered_end = std::min(bounds.ordered_end, first.sequence);
@@ -44,9 +58,50 @@ std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest&
   }
   if (is_open || !closed || first != closed->end) bounds.begin = first.sequence;
   record.position = first;
+  record.position_time = clock.head_time;
   reorder_buffer_.clear();
   writes_.stage_controller(controller_, record);
   return std::nullopt;
+}
+
+bool ReadingReceiver::handle_clock(const StreamClock& clock, ControllerRecord& record) {
+  if (clock.now == Instant{}) return false;
+  origin_.add_sample(clock.now, context_.clock.get_time());
+  update_origin(record);
+  return std::chrono::abs(to_unix_time(record.clock_origin) - to_unix_time(clock.origin)) >
+         kMaxOriginError;
+}
+
+void ReadingReceiver::store_message(const BufferedMessage& message, ControllerRecord& record) {
+  const bool is_ordered = record.position.sequence < record.open_bounds.ordered_end;
+  MessageKind kind = is_ordered ? MessageKind::kApplication : MessageKind::kUnordered;
+  // A valve report names its command, so its order does not matter.
+  if (message.header.type == SegmentType::kUpValve) kind = MessageKind::kValve;
+  writes_.stage_message({.source = controller_,
+                         .id = record.position,
+                         .kind = kind,
+                         .payload = message.payload,
+                         .sent_at = compute_send_time(message.header, record)});
+  if (is_ordered) record.last_stored = record.position;
+  record.position.sequence = record.position.sequence + 1;
+  writes_.stage_controller(controller_, record);
+}
+
+PumpTime ReadingReceiver::compute_send_time(const UpHeader& header, ControllerRecord& record) {
+  record.position_time = expand_send_time(header.send_time_bits, record.position_time);
+  if (header.is_fresh) origin_.add_sample(Instant{record.position_time}, context_.clock.get_time());
+  update_origin(record);
+  // The uptime is rounded down.
+  const Duration sent_at = to_unix_time(record.clock_origin) + record.position_time + 500ms;
+  const Duration now = context_.wall_clock.get_wall_time().time_since_epoch();
+  // A time in the future shows that the wall clock was wrong then, or is wrong now.
+  if (record.clock_origin == PumpTime{} || sent_at > now + 2 * kMaxOriginError) return {};
+  return to_pump_time(std::min(sent_at, now));
+}
+
+void ReadingReceiver::update_origin(ControllerRecord& record) const {
+  record.clock_origin = origin_.estimate_origin(record.clock_origin, context_.clock.get_time(),
+                                                context_.wall_clock.get_wall_time());
 }
 
 }  // namespace fieldmesh

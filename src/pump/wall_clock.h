@@ -1,10 +1,19 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
+
+#include "core/transport/stream_clock.h"
 
 namespace fieldmesh {
 
 using WallTime = std::chrono::sys_time<std::chrono::milliseconds>;
+
+/// Returns nullopt if `time` is unknown.
+constexpr std::optional<WallTime> to_wall_time(PumpTime time) {
+  if (time == PumpTime{}) return std::nullopt;
+  return WallTime{std::chrono::floor<WallTime::duration>(to_unix_time(time))};
+}
 
 /// A clock that was never set starts in 1970, 2000 or the year of its firmware.
 inline constexpr WallTime kEarliestValidWallTime =

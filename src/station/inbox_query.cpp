@@ -31,7 +31,8 @@ StoredMessage read_message(const Query& row) {
                       .source = row.get_integer<NodeId>(1),
                       .id = {row.get_integer<StreamId>(2), row.get_integer<SequenceNumber>(3)},
                       .kind = row.get_integer<MessageKind>(4),
-                      .payload = Payload(row.get_blob(5, kMaxPayloadBytes))},
+                      .payload = Payload(row.get_blob(5, kMaxPayloadBytes)),
+                      .sent_at = to_pump_time(row.get_time(7).time_since_epoch())},
           .received_at = row.get_time(6)};
 }
 
@@ -41,11 +42,12 @@ std::vector<StoredMessage> query_inbox(const Database& database, const InboxFilt
   const CursorRange range =
       filter.received ? find_cursor_range(database, *filter.received) : CursorRange{};
   Query query = database.start_query(
-      fmt::format("SELECT cursor, source, stream, sequence, kind, payload, received_at_ms "
-                  "FROM inbox WHERE cursor > ? AND cursor < ? {} {} ORDER BY cursor {}",
-                  filter.source ? "AND source = ?" : "",
-                  filter.received ? "AND received_at_ms >= ? AND received_at_ms < ?" : "",
-                  filter.is_newest_first ? "DESC" : "ASC"),
+      fmt::format(
+          "SELECT cursor, source, stream, sequence, kind, payload, received_at_ms, sent_at_ms "
+          "FROM inbox WHERE cursor > ? AND cursor < ? {} {} ORDER BY cursor {}",
+          filter.source ? "AND source = ?" : "",
+          filter.received ? "AND received_at_ms >= ? AND received_at_ms < ?" : "",
+          filter.is_newest_first ? "DESC" : "ASC"),
       std::clamp(filter.after, range.after, kCursorLimit), std::min(filter.before, range.before));
   if (filter.source) query.bind_value(*filter.source);
   if (filter.received) {

@@ -63,6 +63,16 @@ CREATE INDEX commands_by_request ON commands (request_id) WHERE request_id IS NO
 inline constexpr const char* kMigrationToVersion2 = R"sql(
 -- NULL if the send time is unknown.
 ALTER TABLE inbox ADD COLUMN sent_at_ms INTEGER;
+CREATE INDEX interrupted_commands ON commands (updated_at_ms) WHERE valve_outcome = 5;
+
+-- `message_count` messages before (stream, sequence) are missing and cannot be refilled.
+CREATE TABLE gaps (
+  source         INTEGER NOT NULL,
+  stream         INTEGER NOT NULL,
+  sequence       INTEGER NOT NULL,
+  message_count  INTEGER NOT NULL,
+  detected_at_ms INTEGER NOT NULL
+) STRICT;
 )sql";
 
 /// The script at index N migrates version N to version N + 1.

@@ -51,6 +51,10 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
         database_.execute_statement("REPLACE INTO closed_streams VALUES (?, ?, ?, ?, ?)", source,
                                     end.stream, bounds.begin, bounds.ordered_end, end.sequence);
       }
+      for (const auto& [source, next, message_count] : batch.gaps) {
+        database_.execute_statement("INSERT INTO gaps VALUES (?, ?, ?, ?, ?)", source, next.stream,
+                                    next.sequence, message_count, clock_.get_wall_time());
+      }
       for (const Command& command : batch.commands) upsert_command(command);
     });
   } catch (const std::runtime_error& error) {
@@ -93,9 +97,10 @@ void SqlitePumpStore::insert_messages(const std::vector<InboxMessage>& messages)
       "WHERE ?2 IS NOT (SELECT minute_ms FROM inbox_minutes ORDER BY first_cursor DESC LIMIT 1)",
       messages.front().cursor, WallTime{std::chrono::floor<std::chrono::minutes>(now)});
   for (const InboxMessage& message : messages) {
-    database_.execute_statement("INSERT INTO inbox VALUES (?, ?, ?, ?, ?, ?, ?, NULL)",
+    database_.execute_statement("INSERT INTO inbox VALUES (?, ?, ?, ?, ?, ?, ?, nullif(?, 0))",
                                 message.cursor, message.source, message.id.stream,
-                                message.id.sequence, message.kind, now, message.payload);
+                                message.id.sequence, message.kind, now, message.payload,
+                                to_wall_time(message.sent_at).value_or(WallTime{}));
   }
 }
 

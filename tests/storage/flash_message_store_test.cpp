@@ -130,7 +130,7 @@ TEST(FlashMessageStoreTest, RefusedReadingDoesNotReappearAfterAnInboxWrite) {
   FlashMessageStore store(flash);
   finish_maintenance(store);
   flash.inject_io_errors(1, 2);  // The sync and the first wipe fail.
-  ASSERT_FALSE(store.append_outbox(kModelStream, {}, {}));
+  ASSERT_FALSE(store.append_outbox(kModelStream, {}, {}, {}));
   ASSERT_TRUE(store.save_valve_record({}));
   EXPECT_EQ(FlashMessageStore(flash).get_outbox_range().end, SequenceNumber{0});
 }
@@ -143,7 +143,7 @@ TEST_P(FullOutboxTest, RefusesMessagesButReceivesAndSettles) {
   while (model.apply_action(store, Action::kSend, GetParam())) continue;
   model.outbox.pop_back();
   EXPECT_GE(model.outbox.size() - model.first_queued, 1240U);
-  EXPECT_EQ(store.append_outbox(kModelStream, {}, make_payload(0, GetParam())),
+  EXPECT_EQ(store.append_outbox(kModelStream, {}, make_payload(0, GetParam()), {}),
             tl::unexpected(SendError::kOutboxFull));
   for (int index = 0; index < 300; ++index) {
     ASSERT_TRUE(model.apply_action(store, Action::kReceive, kMaxPayloadBytes));
@@ -250,7 +250,7 @@ TEST(FlashMessageStoreTest, CorruptPageLosesOnlyItsOwnRecords) {
     EXPECT_LE(lost_count, 18U);
     EXPECT_TRUE(std::ranges::equal(store.get_valve_record(), initial.model.valve_record));
     EXPECT_GE(store.get_last_inbox_cursor(), InboxCursor{initial.model.inbox.size() - 18});
-    const MessageId id = store.append_outbox(StreamId{9}, {}, {}).value();
+    const MessageId id = store.append_outbox(StreamId{9}, {}, {}, {}).value();
     EXPECT_EQ(FlashMessageStore(flash).read_outbox(id.sequence).value().id, id);
   }
 }

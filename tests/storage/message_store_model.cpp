@@ -7,7 +7,7 @@ bool MessageStoreModel::apply_action(MessageStore& store, Action action, std::si
     case Action::kSend: {
       const auto payload = make_payload(outbox.size(), size);
       outbox.push_back({size, MessageState::kQueued});
-      return store.append_outbox(kModelStream, MessageKind::kValve, payload).has_value();
+      return store.append_outbox(kModelStream, MessageKind::kValve, payload, {}).has_value();
     }
     case Action::kAcknowledge:
     case Action::kFail: {

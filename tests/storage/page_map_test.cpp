@@ -22,7 +22,10 @@ struct Stores {
     return messages.step_maintenance() || keys.step_maintenance() || orders.step_maintenance();
   }
   void send_message(std::size_t size) {
-    ASSERT_TRUE(messages.append_outbox(kModelStream, {}, make_payload(1, size)));
+    SendTime time;
+    if (to_underlying(messages.get_outbox_range().end) % kTimeAnchorInterval == 0)
+      time.anchor.emplace();
+    ASSERT_TRUE(messages.append_outbox(kModelStream, {}, make_payload(1, size), time));
     ASSERT_TRUE(messages.settle_outbox(MessageState::kAcknowledged, {}));
   }
   void receive_message(MessageKind kind, std::size_t size) {
@@ -137,7 +140,7 @@ TEST(PageMapTest, PowerLossWhilePagesMoveKeepsEveryLog) {
     Stores stores(flash);
     confirmed_count = 2500;
     while (confirmed_count < 2540 &&
-           stores.messages.append_outbox(kModelStream, {}, make_payload(1, kMaxPayloadBytes))) {
+           stores.messages.append_outbox(kModelStream, {}, make_payload(1, kMaxPayloadBytes), {})) {
       ++confirmed_count;
       while (stores.keys.step_maintenance()) continue;
     }

@@ -25,7 +25,7 @@ TEST(StoredFormatTest, EpochKey) {
   stored.key[0] = 0xAA;
   ASSERT_TRUE(KeyStore(flash).save_key(stored));
   EXPECT_EQ(dump_region(flash, kKeyRegion),
-            "0105010000000000a05d025b"
+            "0105020000000000e7fd788b"
             "0246aa000000000000000000000000000000000007bb000000000000000000000000000000"
             "00000601000000000000000000000000000000000000000000000000000000000000001aca27e5");
 }
@@ -49,7 +49,7 @@ TEST(StoredFormatTest, OrderChunks) {
   const LogPosition head = append_order_chunk(log, std::nullopt, to_bytes("head")).value();
   ASSERT_TRUE(append_order_chunk(log, head, to_bytes("next")));
   EXPECT_EQ(dump_region(flash, kOrderRegion),
-            "01050100000000007ecf015c"
+            "0105020000000000396f7b8c"
             "0304686561640000f8143d01"
             "04086e6578740000000c0000b9a4bd98");
 }
@@ -58,24 +58,48 @@ TEST(StoredFormatTest, Messages) {
   constexpr MessageId kId{StreamId{0x0102030405060708}, SequenceNumber{5}};
   MemoryFlash flash;
   FlashMessageStore store(flash);
-  ASSERT_TRUE(store.append_outbox(kId.stream, MessageKind::kApplication, to_bytes("hi")));
+  ASSERT_TRUE(store.append_outbox(kId.stream, MessageKind::kApplication, to_bytes("hi"),
+                                  {0xABC, TimeAnchor{Uptime{0x1ABC}, PumpTime{0x0102030405}}}));
   ASSERT_TRUE(store.settle_outbox(MessageState::kAcknowledged, PumpTime{0x0A0B0C0D0E}));
   ASSERT_TRUE(store.save_inbox_marks(InboxMarks(std::array{kId})));
   ASSERT_TRUE(store.append_inbox(NodeId{3}, kId, MessageKind::kValve, to_bytes("hi")));
   ASSERT_TRUE(store.save_valve_record(ValveRecord(to_bytes("v"))));
   EXPECT_EQ(dump_region(flash, kOutboxRegion),
-            "01050100000000001c6fd12e"
-            "050f0102030405060708000000000068690000008eb0af1d"
-            "060a00000000020a0b0c0d0e73d7aa55");
+            "01050200000000005bcfabfe"
+            "0519010203040506070800000000e8bc00001abc01020304056869001566d25f"
+            "060a00000000020a0b0c0d0e29d47938");
   EXPECT_EQ(dump_region(flash, kInboxRegion),
-            "01050100000000009c131a25"
-            "081500000000000000000101020304050607080000000500fef39ca6"
-            "071a0000000000000001000003010203040506070800000005016869684f2c45"
-            "081600000000000000010101020304050607080000000676f08caed1");
+            "0105020000000000dbb360f5"
+            "08170000000000000000810000010203040506070800000005000000447a7da5"
+            "071a00000000000000010000030102030405060708000000050168693f214e94"
+            "0818000000000000000181000001020304050607080000000676000021ef4a14");
+}
+
+TEST(StoredFormatTest, MessagesOfVersion1) {
+  MemoryFlash flash;
+  const auto write_region = [&flash](FlashRegion region, std::string_view hex) {
+    ASSERT_TRUE(flash.write_bytes(region.first_page * kFlashPageBytes, decode_hex(hex).value()));
+  };
+  write_region(kOutboxRegion,
+               "01050100000000001c6fd12e"
+               "050f0102030405060708000000000068690000008eb0af1d"
+               "060a00000000020a0b0c0d0e73d7aa55");
+  write_region(kInboxRegion,
+               "01050100000000009c131a25"
+               "081500000000000000000101020304050607080000000500fef39ca6"
+               "071a0000000000000001000003010203040506070800000005016869684f2c45"
+               "081600000000000000010101020304050607080000000676f08caed1");
+  const FlashMessageStore store(flash);
+  const OutboxMessage message = store.read_outbox(SequenceNumber{0}).value();
+  EXPECT_EQ(to_string_view(message.payload), "hi");
+  EXPECT_EQ(message.state, MessageState::kAcknowledged);
+  EXPECT_FALSE(message.send_time);
+  EXPECT_EQ(store.get_inbox_marks()[0].sequence, SequenceNumber{6});
+  EXPECT_EQ(to_string_view(store.get_valve_record()), "v");
 }
 
 TEST(StoredFormatTest, RegionWithUnknownVersionIsNeverChanged) {
-  constexpr Bytes<11> kAddressAndHeader{0, 0, 0, 0, 1, 5, /*version=*/2, 0, 0, 0, 0};
+  constexpr Bytes<11> kAddressAndHeader{0, 0, 0, 0, 1, 5, /*version=*/3, 0, 0, 0, 0};
   ByteBuffer<kPageHeaderBytes> header(ByteView(kAddressAndHeader).subspan(4));
   Writer(header).write_u8(0).write_u32(compute_crc32(kAddressAndHeader));
   MemoryFlash flash;

@@ -25,6 +25,7 @@ struct PathSettings {
   /// Discardable segments are then dropped.
   bool is_congested = false;
   std::uint32_t route_cost = 3;
+  LinkReport uplink{NodeId{7}, 12, 3 * LinkReport::kUnitCost};
   Duration latency = 50ms;
   /// A random extra delay of up to this much, which reorders datagrams.
   Duration jitter{};
@@ -80,6 +81,8 @@ class FakeNetwork final : public Network {
 
   bool is_reachable(NodeId /*destination*/) const override { return path_.settings.is_reachable; }
   std::uint32_t get_route_cost(NodeId /*pump*/) const override { return path_.settings.route_cost; }
+  LinkReport get_uplink(NodeId /*pump*/) const override { return path_.settings.uplink; }
+  LinkReports list_links() const override { return LinkReports({&path_.settings.uplink, 1}); }
   bool has_segment_capacity() const override { return path_.settings.has_capacity; }
   Duration estimate_round_trip(NodeId pump) const override { return get_route_cost(pump) * 100ms; }
   bool send_segment(NodeId destination, ByteView segment, SegmentPriority priority) override {

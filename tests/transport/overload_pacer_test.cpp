@@ -82,7 +82,11 @@ TEST_F(OverloadPacerTest, NoPauseExceedsTheKeepaliveInterval) {
   path.settings.channel_delay = 3s;
   count_deliveries(30s);
   EXPECT_EQ(count_deliveries(480s), 10U);
-  EXPECT_EQ(path.count_segments(SegmentType::kKeepalive), 0U);
+  // A keepalive with a payload reports the growing outbox.
+  EXPECT_TRUE(std::ranges::none_of(path.history, [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kKeepalive) &&
+           datagram.bytes.size() == kSegmentOverheadBytes;
+  }));
 }
 
 TEST_F(OverloadPacerTest, PumpCountsItsUnrevokedControllersAcrossARestart) {

@@ -20,6 +20,10 @@ target_link_libraries(controller.elf PRIVATE crypto_libraries)
 target_include_directories(controller.elf PRIVATE ${source_root})
 target_include_directories(controller.elf SYSTEM PRIVATE ${PROJECT_BINARY_DIR}/include)
 target_compile_options(controller.elf PRIVATE -Werror -Wno-psabi -fno-exceptions -fno-rtti)
+file(STRINGS ${source_root}/../CMakeLists.txt project_line REGEX "^project")
+string(REGEX MATCHALL "[0-9]+" version_parts "${project_line}")
+list(JOIN version_parts "," version_parts)
+target_compile_definitions(controller.elf PRIVATE FIELDMESH_VERSION_PARTS=${version_parts})
 target_link_options(controller.elf PRIVATE -nostartfiles
                     LINKER:--gc-sections,--entry=run_controller
                     LINKER:--require-defined=handle_radio_timer,--require-defined=handle_radio_frame)

@@ -17,10 +17,11 @@ class FlashMessageStore final : public MessageStore {
   bool step_maintenance() { return inbox_.step_maintenance() || outbox_.step_maintenance(); }
 
   OutboxRange get_outbox_range() const override { return outbox_.get_range(); }
+  std::uint8_t get_outbox_percent() const override { return outbox_.get_queued_percent(); }
   tl::expected<MessageId, SendError> append_outbox(StreamId stream, MessageKind kind,
-                                                   ByteView payload) override {
+                                                   ByteView payload, SendTime send_time) override {
     if (!wipe_failed_appends()) return tl::unexpected(SendError::kStorageFailure);
-    return outbox_.append_message(stream, kind, payload);
+    return outbox_.append_message(stream, kind, payload, send_time);
   }
   std::optional<OutboxMessage> read_outbox(SequenceNumber sequence) const override {
     return outbox_.read_message(sequence);
@@ -51,6 +52,11 @@ class FlashMessageStore final : public MessageStore {
   bool save_valve_record(const ValveRecord& record) override {
     return wipe_failed_appends() && inbox_.save_checkpoint(get_inbox_marks(), record);
   }
+
+  /// Increments the boot count. If the write fails, the next checkpoint stores it.
+  void record_boot() { inbox_.record_boot(); }
+  std::uint16_t get_boot_count() const override { return inbox_.get_checkpoint().boot_count; }
+
   void prefetch_state() const {
     prefetch_object(outbox_, sizeof(RecordLog) + sizeof(OutboxRange));
     prefetch_object(inbox_, 2 * sizeof(RecordLog));

@@ -1,5 +1,7 @@
 #include "core/storage/inbox_log.h"
 
+#include <tuple>
+
 #include "core/transport/field_codec.h"
 
 namespace fieldmesh {
@@ -10,12 +12,15 @@ constexpr std::size_t kSparePageCount = 1;
 constexpr std::size_t kCheckpointIntervalBytes = kFlashPageBytes;
 /// With two bases in a page, one corrupt record loses no other message.
 constexpr std::size_t kBaseMessageCount = 2;
+/// Set in a checkpoint's mark count, except by version 0.1.0.
+constexpr std::uint8_t kHasBootCount = 0x80;
 
 Record encode_checkpoint(const InboxCheckpoint& checkpoint) {
   Record record{.type = RecordType::kInboxCheckpoint};
   Writer writer(record.payload);
   writer.write_u64(to_underlying(checkpoint.last_cursor));
-  writer.write_u8(static_cast<std::uint8_t>(checkpoint.marks.size()));
+  writer.write_u8(static_cast<std::uint8_t>(checkpoint.marks.size()) | kHasBootCount);
+  writer.write_u16(checkpoint.boot_count);
   for (const MessageId mark : checkpoint.marks) writer.write_bytes(encode_message_id(mark));
   writer.write_bytes(checkpoint.valve_record);
   return record;
@@ -25,7 +30,9 @@ Record encode_checkpoint(const InboxCheckpoint& checkpoint) {
 std::optional<InboxCheckpoint> decode_checkpoint(const Record& record) {
   Reader reader(record.payload);
   InboxCheckpoint checkpoint{InboxCursor{reader.read_u64()}};
-  const std::size_t mark_count = reader.read_u8();
+  const std::uint8_t count_byte = reader.read_u8();
+  const std::size_t mark_count = count_byte % kHasBootCount;
+  if (count_byte & kHasBootCount) checkpoint.boot_count = reader.read_u16();
   if (record.type != RecordType::kInboxCheckpoint || mark_count > kInboxMarkCount) {
     return std::nullopt;
   }
@@ -147,6 +154,8 @@ InboxLog::InboxLog(Flash& flash)
       application_log_(flash, kInboxApplicationRegion, kSparePageCount) {
   for (auto record = control_log_.find_record(0); record;
        record = control_log_.find_record(record->get_end())) {
+    if (record->type == RecordType::kBootCount)
+      checkpoint_.boot_count = Reader(record->payload).read_u16();
     const auto checkpoint = decode_checkpoint(*record);
     if (!checkpoint) continue;
     checkpoint_ = *checkpoint;
@@ -157,7 +166,8 @@ InboxLog::InboxLog(Flash& flash)
 }
 
 bool InboxLog::save_checkpoint(const InboxMarks& marks, const ValveRecord& valve_record) {
-  const InboxCheckpoint checkpoint{checkpoint_.last_cursor, marks, valve_record};
+  const InboxCheckpoint checkpoint{checkpoint_.last_cursor, marks, valve_record,
+                                   checkpoint_.boot_count};
   const auto position = append_record(control_log_, encode_checkpoint(checkpoint));
   evict_oldest_pages();
   if (!position) return false;
@@ -165,6 +175,20 @@ bool InboxLog::save_checkpoint(const InboxMarks& marks, const ValveRecord& valve
   checkpoint_position_ = *position;
   checkpointed_application_end_ = application_log_.get_end();
   return true;
+}
+
+void InboxLog::record_boot() {
+  // At its maximum the count is not written, so a restart loop cannot wear out the flash.
+  if (checkpoint_.boot_count == UINT16_MAX) return;
+  ++checkpoint_.boot_count;
+  if (control_log_.get_end() - checkpoint_position_ > kCheckpointIntervalBytes) {
+    std::ignore = save_checkpoint(checkpoint_.marks, checkpoint_.valve_record);
+    return;
+  }
+  // A checkpoint would evict up to 17 times as much of the log.
+  std::ignore =
+      control_log_.append_record(RecordType::kBootCount, encode_integer<2>(checkpoint_.boot_count));
+  evict_oldest_pages();
 }
 
 bool InboxLog::append_message(NodeId source, MessageId id, MessageKind kind, ByteView payload) {

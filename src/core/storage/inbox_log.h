@@ -24,6 +24,7 @@ struct InboxCheckpoint {
   InboxCursor last_cursor{};
   InboxMarks marks;
   ValveRecord valve_record;
+  std::uint16_t boot_count = 0;
 };
 
 /// The methods behave as their counterparts in MessageStore. A write requires that
@@ -35,6 +36,7 @@ class InboxLog {
   /// Includes the effect of the messages that were appended after it was saved.
   const InboxCheckpoint& get_checkpoint() const { return checkpoint_; }
   [[nodiscard]] bool save_checkpoint(const InboxMarks& marks, const ValveRecord& valve_record);
+  void record_boot();
   [[nodiscard]] bool append_message(NodeId source, MessageId id, MessageKind kind,
                                     ByteView payload);
   std::optional<InboxMessage> read_message_after(InboxCursor cursor) const;

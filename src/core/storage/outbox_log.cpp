@@ -12,6 +12,10 @@ constexpr std::size_t kReservedPageCount = 2;
 /// Above any real count. It bounds the work that records with implausible numbers can cause.
 constexpr std::uint32_t kMaxMessageCount =
     kOutboxRegion.page_count * kPageCapacityBytes / get_record_bytes(sizeof(StreamId));
+/// A message's kind byte has these flags, then the top 4 bits of its send time, then the kind.
+constexpr std::uint8_t kHasSendTime = 0x80;
+constexpr std::uint8_t kHasTimeAnchor = 0x40;
+constexpr std::uint8_t kKindCount = 4;
 
 struct Settlement {
   SequenceNumber sequence;
@@ -35,19 +39,34 @@ Settlement decode_settlement(const Record& record) {
   return {sequence, is_final ? state : MessageState::kUnknown, read_pump_time(reader)};
 }
 
-Record encode_message(MessageId id, MessageKind kind, ByteView payload) {
+Record encode_message(MessageId id, MessageKind kind, ByteView payload, SendTime send_time) {
   Record record{.type = RecordType::kOutboxMessage};
   Writer writer(record.payload);
+  const auto [high_bits, low_bits] = encode_integer<2>(send_time.low_bits);
+  const unsigned flags = kHasSendTime | (send_time.anchor ? kHasTimeAnchor : 0);
   writer.write_bytes(encode_message_id(id));
-  writer.write_u8(to_underlying(kind)).write_bytes(payload);
+  writer.write_u8(static_cast<std::uint8_t>(flags | high_bits * kKindCount | to_underlying(kind)));
+  writer.write_u8(low_bits);
+  if (const auto& anchor = send_time.anchor) {
+    writer.write_u32(anchor->uptime.count()).write_bytes(encode_pump_time(anchor->origin));
+  }
+  writer.write_bytes(payload);
   return record;
 }
 
 /// Returns nullopt for a record of another type or of an invalid size.
 std::optional<OutboxMessage> decode_message(const Record& record) {
   Reader reader(record.payload);
-  const OutboxMessage message{read_message_id(reader), MessageKind{reader.read_u8()},
-                              MessageState::kQueued, reader.read_buffer<Payload>()};
+  OutboxMessage message{read_message_id(reader)};
+  const std::uint8_t kind_byte = reader.read_u8();
+  message.kind = static_cast<MessageKind>(kind_byte % kKindCount);
+  if (kind_byte & kHasSendTime) {
+    const unsigned high_bits = kind_byte % kHasTimeAnchor / kKindCount;
+    message.send_time = SendTime{static_cast<std::uint16_t>(high_bits << 8U | reader.read_u8())};
+    if (kind_byte & kHasTimeAnchor)
+      message.send_time->anchor = TimeAnchor{Uptime{reader.read_u32()}, read_pump_time(reader)};
+  }
+  message.payload = reader.read_buffer<Payload>();
   if (record.type != RecordType::kOutboxMessage || !reader.is_complete()) return std::nullopt;
   return message;
 }
@@ -70,10 +89,22 @@ OutboxLog::OutboxLog(Flash& flash)
   evict_settled_pages();
 }
 
+std::uint8_t OutboxLog::get_queued_percent() const {
+  constexpr std::size_t kUsablePageCount = kOutboxRegion.page_count - kReservedPageCount - 1;
+  // The last page is still being filled.
+  std::uint32_t page = last_indexed_page_;
+  while (page > get_page(log_.get_begin()) &&
+         summaries_[(page - 1) % summaries_.size()].end > range_.first_queued) {
+    --page;
+  }
+  return static_cast<std::uint8_t>(
+      100 * std::min<std::size_t>(last_indexed_page_ - page, kUsablePageCount) / kUsablePageCount);
+}
+
 tl::expected<MessageId, SendError> OutboxLog::append_message(StreamId stream, MessageKind kind,
-                                                             ByteView payload) {
+                                                             ByteView payload, SendTime send_time) {
   const MessageId id{stream, range_.end};
-  Record record = encode_message(id, kind, payload);
+  Record record = encode_message(id, kind, payload, send_time);
   const bool opens_page =
       get_append_position(log_.get_end(), record.payload.size()) != log_.get_end();
   if (log_.get_free_page_count() < kReservedPageCount + (opens_page ? 1 : 0)) {

@@ -15,8 +15,10 @@ class OutboxLog {
   explicit OutboxLog(Flash& flash);
 
   OutboxRange get_range() const { return range_; }
+  std::uint8_t get_queued_percent() const;
   [[nodiscard]] tl::expected<MessageId, SendError> append_message(StreamId stream, MessageKind kind,
-                                                                  ByteView payload);
+                                                                  ByteView payload,
+                                                                  SendTime send_time);
   /// The state is kUnknown if the message's settlement record is corrupt.
   std::optional<OutboxMessage> read_message(SequenceNumber sequence) const;
   [[nodiscard]] bool settle_message(MessageState state, PumpTime boot_time);

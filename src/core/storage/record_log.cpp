@@ -11,10 +11,9 @@ namespace {
 
 using Word = Bytes<kFlashWordBytes>;
 
-constexpr std::uint8_t kFormatVersion = 1;
+/// Each version can read the records of the earlier ones.
+constexpr std::uint8_t kFormatVersion = 2;
 constexpr std::size_t kPageHeaderPayloadBytes = 5;
-constexpr Bytes<3> kHeaderPrefix{to_underlying(RecordType::kPageHeader), kPageHeaderPayloadBytes,
-                                 kFormatVersion};
 static_assert(get_record_bytes(kPageHeaderPayloadBytes) == kPageHeaderBytes);
 
 /// After this many failures, a wipe is retried only when something else wakes the node.
@@ -56,9 +55,10 @@ std::optional<Record> load_record(Flash& flash, std::size_t address, std::size_t
   return record;
 }
 
-ByteBuffer<kPageHeaderPayloadBytes> encode_page_header(std::uint32_t page) {
+ByteBuffer<kPageHeaderPayloadBytes> encode_page_header(std::uint32_t page,
+                                                       std::uint8_t version = kFormatVersion) {
   ByteBuffer<kPageHeaderPayloadBytes> payload;
-  Writer(payload).write_u8(kFormatVersion).write_u32(page);
+  Writer(payload).write_u8(version).write_u32(page);
   return payload;
 }
 
@@ -258,7 +258,7 @@ void RecordLog::load_page_headers() {
     const std::optional<Record> header = load_record(flash_, address, address);
     if (!header || header->type != RecordType::kPageHeader) continue;
     Reader reader(header->payload);
-    if (reader.read_u8() != kFormatVersion) {
+    if (reader.read_u8() > kFormatVersion) {
       has_unsupported_version_ = true;
       first_page_ = next_page_ = 0;
       return;
@@ -324,9 +324,13 @@ bool RecordLog::has_opened_next_page() const {
       next_page_ < page_count ? 0 : score_page_header(next_page_ - page_count);
   if (score != previous_score) return score > previous_score;
   // An undiscarded page of the previous lap is followed by the log's first page, without a gap.
-  Bytes<kHeaderPrefix.size()> prefix;
+  Bytes<3> prefix;
   flash_.read_bytes(get_address(get_page_begin(next_page_)), prefix);
-  if (prefix == kHeaderPrefix && !is_damaged_page(next_page_ + 1) && get_free_page_count() > 1)
+  const auto [type, size, version] = prefix;
+  const bool is_prefix_intact = RecordType{type} == RecordType::kPageHeader &&
+                                size == kPageHeaderPayloadBytes && version >= 1 &&
+                                version <= kFormatVersion;
+  if (is_prefix_intact && !is_damaged_page(next_page_ + 1) && get_free_page_count() > 1)
     return true;
   // Only the last page of a log has room for a record.
   return is_full_page(next_page_ - 1) && (next_page_ < page_count || !is_full_page(next_page_));
@@ -360,9 +364,11 @@ int RecordLog::score_page_header(std::uint32_t page) const {
   const std::size_t address = get_address(get_page_begin(page));
   Bytes<kPageHeaderBytes> header;
   flash_.read_bytes(address, header);
-  const auto payload = encode_page_header(page);
-  const Word checksum = compute_checksum(address, RecordType::kPageHeader, payload);
-  if (std::ranges::equal(ByteView(header).last(checksum.size()), checksum)) return 2;
+  for (std::uint8_t version = 1; version <= kFormatVersion; ++version) {
+    const auto payload = encode_page_header(page, version);
+    const Word checksum = compute_checksum(address, RecordType::kPageHeader, payload);
+    if (std::ranges::equal(ByteView(header).last(checksum.size()), checksum)) return 2;
+  }
   return Reader(ByteView(header).subspan(kRecordHeaderBytes + 1)).read_u32() == page ? 1 : 0;
 }
 

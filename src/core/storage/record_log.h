@@ -52,7 +52,8 @@ enum class RecordType : std::uint8_t {
   kInboxMessage = 7,
   kInboxCheckpoint = 8,
   kInboxRelativeMessage = 9,
-  kLast = kInboxRelativeMessage,
+  kBootCount = 10,
+  kLast = kBootCount,
 };
 
 struct Record {

@@ -2,12 +2,16 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "core/transport/send_window.h"
+#include "core/transport/stream_clock.h"
 
 namespace fieldmesh {
 namespace {
 
+/// Half of it bounds the error of an origin.
+constexpr Duration kMaxClockRoundTrip = 3s;
 constexpr unsigned kRepliesPerHello = 3;
 constexpr int kFirstPromotionFactor = 2;
 
@@ -57,7 +61,10 @@ void ControllerSession::expedite_hello() {
 
 void ControllerSession::send_hello() {
   const auto priority = initiator_ ? choose_retry_priority(std::nullopt) : SegmentPriority::kNormal;
-  if (!initiator_) initiator_.emplace(context_.crypto, context_.entropy, context_.identity);
+  if (!initiator_) {
+    initiator_.emplace(context_.crypto, context_.entropy, context_.identity);
+    first_hello_at_ = context_.clock.get_time();
+  }
   transmit_segment(initiator_->encode_hello(), priority);
   reply_budget_ = kRepliesPerHello;
   hello_deadline_ = compute_hello_deadline();
@@ -86,6 +93,14 @@ std::optional<SessionOffer> ControllerSession::handle_reply(ByteView segment) {
   return result->offer;
 }
 
+std::optional<PumpTime> ControllerSession::estimate_clock_origin(const SessionOffer& offer) const {
+  // The pump read its clock between the first hello and now.
+  const Duration round_trip = context_.clock.get_time() - first_hello_at_;
+  if (round_trip > kMaxClockRoundTrip) return std::nullopt;
+  return to_pump_time(to_unix_time(offer.time) - first_hello_at_.time_since_epoch() -
+                      round_trip / 2);
+}
+
 void ControllerSession::handle_reject(ByteView segment) {
   const auto reject = parse_reject(segment);
   if (!is_open() || !reject) return;
@@ -103,13 +118,26 @@ void ControllerSession::ignore_last_reject() {
 
 void ControllerSession::send_segment(SegmentType type, MessageId id, ByteView payload,
                                      SegmentPriority priority) {
+  seal_and_send({.type = type}, id, payload, priority);
+}
+
+void ControllerSession::send_message(const OutboxMessage& message, bool is_fresh,
+                                     SegmentPriority priority) {
+  const bool is_valve = message.kind == MessageKind::kValve;
+  const UpHeader header{.type = is_valve ? SegmentType::kUpValve : SegmentType::kUpApplication,
+                        .send_time_bits = message.send_time.value_or(SendTime{}).low_bits,
+                        .is_fresh = is_fresh};
+  seal_and_send(header, message.id, message.payload, priority);
+}
+
+void ControllerSession::seal_and_send(UpHeader header, MessageId id, ByteView payload,
+                                      SegmentPriority priority) {
   const StateDigest& digest = context_.revocations.get_state().digest;
-  const UpHeader header{type,
-                        static_cast<std::uint16_t>(next_counter_++),
-                        truncate_sequence(id.sequence),
-                        battery_percent_,
-                        digest[0],
-                        is_delayed_};
+  header.counter = static_cast<std::uint16_t>(next_counter_++);
+  header.sequence_bits = truncate_sequence(id.sequence);
+  header.battery_percent = battery_percent_;
+  header.state_hint = digest[0];
+  header.is_delayed = is_delayed_;
   const Segment segment = seal_up_segment(context_.crypto, *keys_, header, {digest, id}, payload);
   transmit_segment(segment, priority);
   sent_segments_[header.counter % sent_segments_.size()] = {last_sent_at_, make_reject(segment),
@@ -123,8 +151,10 @@ std::optional<Duration> ControllerSession::get_segment_age(std::uint32_t counter
   return context_.clock.get_time() - sent.sent_at;
 }
 
-void ControllerSession::set_battery_percent(std::optional<std::uint8_t> percent) {
-  battery_percent_ = percent ? std::min<std::uint8_t>(*percent, 100) : kUnknownBatteryPercent;
+bool ControllerSession::set_battery_percent(std::optional<std::uint8_t> percent) {
+  const std::uint8_t level =
+      percent ? std::min<std::uint8_t>(*percent, 100) : kUnknownBatteryPercent;
+  return std::exchange(battery_percent_, level) != level;
 }
 
 SegmentPriority ControllerSession::choose_retry_priority(std::optional<Duration> round_trip) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 
+#include "core/transport/message_store.h"
 #include "core/transport/session_handshake.h"
 #include "core/transport/transport_context.h"
 
@@ -50,6 +51,9 @@ class ControllerSession {
   void reset_retry_priority() { promotion_count_ = 0; }
   /// Returns the pump's offer if `segment` opened the session.
   std::optional<SessionOffer> handle_reply(ByteView segment);
+  /// Returns StreamClock::origin from the offer that has just opened the session, unless the
+  /// handshake was too slow to tell.
+  std::optional<PumpTime> estimate_clock_origin(const SessionOffer& offer) const;
   /// Closes the session if `segment` quotes a recent segment of it.
   void handle_reject(ByteView segment);
   /// The pump is about to leave the stream of the segments sent so far, and will reject copies.
@@ -58,13 +62,16 @@ class ControllerSession {
   /// Requires is_open(). Closes the session when its counter is exhausted.
   void send_segment(SegmentType type, MessageId id, ByteView payload,
                     SegmentPriority priority = SegmentPriority::kNormal);
+  /// As send_segment(), with the type and the send time of `message`.
+  void send_message(const OutboxMessage& message, bool is_fresh, SegmentPriority priority);
   std::uint32_t get_next_counter() const { return next_counter_; }
   Instant get_last_send_time() const { return last_sent_at_; }
   /// Returns the time since the segment with `counter` was sent, if it is among the latest.
   std::optional<Duration> get_segment_age(std::uint32_t counter) const;
 
   void set_delayed(bool is_delayed) { is_delayed_ = is_delayed; }
-  void set_battery_percent(std::optional<std::uint8_t> percent);
+  /// Returns true if the level has changed.
+  bool set_battery_percent(std::optional<std::uint8_t> percent);
 
  private:
   struct SentSegment {
@@ -74,12 +81,15 @@ class ControllerSession {
   };
 
   Instant compute_hello_deadline() const;
+  /// Fills in the fields of `header` that every segment has.
+  void seal_and_send(UpHeader header, MessageId id, ByteView payload, SegmentPriority priority);
   void transmit_segment(ByteView segment, SegmentPriority priority);
 
   const TransportContext& context_;
   std::optional<SessionInitiator> initiator_;
   Instant hello_deadline_ = kNever;
   Instant earliest_hello_{};
+  Instant first_hello_at_{};
   /// Consecutive sessions that ended soon after they opened.
   unsigned short_session_count_ = 0;
   unsigned hello_timeout_count_ = 0;

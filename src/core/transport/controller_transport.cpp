@@ -14,9 +14,11 @@ ControllerTransport::ControllerTransport(const TransportContext& context, Flash&
       outbox_(context_, store_),
       valve_(context_, store_, outbox_),
       receiver_(context_, store_, valve_),
-      sender_(context_, session_, outbox_, receiver_),
+      reporter_(context_, store_, outbox_.get_stream()),
+      sender_(context_, session_, outbox_, receiver_, reporter_),
       unreachable_since_(context.clock.get_time() - kMinOutage),
       epoch_(context.revocations.get_state().epoch) {
+  store_.record_boot();
   apply_revocations();
 }
 
@@ -71,6 +73,7 @@ void ControllerTransport::apply_revocations() {
 void ControllerTransport::run_timers() {
   check_exclusion();
   valve_.run_timers();
+  reporter_.run_timers();
   track_reachability();
   if (outbox_.get_backlog_count() > 0) session_.expedite_hello();
   while (get_send_deadline() <= context_.clock.get_time()) send_next_segment();
@@ -100,6 +103,7 @@ void ControllerTransport::prefetch_state() const {
   store_.prefetch_state();
   prefetch_object(session_);
   prefetch_object(valve_);
+  prefetch_object(reporter_);
   prefetch_object(sender_);
   prefetch_leading_members(context_, outbox_, receiver_, next_maintenance_at_);
 }
@@ -145,15 +149,19 @@ void ControllerTransport::maintain_store() {
 Instant ControllerTransport::get_send_deadline() const {
   if (unreachable_since_ || !context_.network.has_segment_capacity()) return kNever;
   if (!session_.is_open()) return std::max(session_.get_hello_deadline(), resume_at_);
-  return receiver_.is_status_due() ? Instant{} : std::max(sender_.get_deadline(), resume_at_);
+  return is_keepalive_due() || ping_timestamp_ ? Instant{}
+                                               : std::max(sender_.get_deadline(), resume_at_);
 }
 
 void ControllerTransport::send_next_segment() {
   if (!session_.is_open()) {
     session_.send_hello();
-  } else if (receiver_.is_status_due() && !sender_.is_request_due()) {
-    session_.send_segment(SegmentType::kUpControl, {},
-                          encode_stream_control(receiver_.take_status()));
+  } else if (const auto echo = std::exchange(ping_timestamp_, std::nullopt)) {
+    session_.send_segment(
+        SegmentType::kPingReply, {},
+        encode_ping_reply({*echo, reporter_.take_report(), context_.network.list_links()}));
+  } else if (is_keepalive_due() && !sender_.is_request_due()) {
+    sender_.send_keepalive(SegmentPriority::kNormal);
   } else {
     sender_.send_next_segment();
   }
@@ -165,6 +173,7 @@ void ControllerTransport::handle_reply(ByteView segment) {
   // The reply is newer than the position, which cannot change without a session.
   receiver_.handle_request({offer->first_command, receiver_.get_position(), offer->command_anchor},
                            0);
+  if (const auto origin = session_.estimate_clock_origin(*offer)) outbox_.set_clock_origin(*origin);
   sender_.start_session(*offer);
 }
 
@@ -186,7 +195,13 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
     receiver_.handle_close(*control->close_id, *control->request);
   }
   if (control->request) receiver_.handle_request(*control->request, header.timestamp);
-  if (control->status) sender_.handle_status(*control->status);
+  if (control->is_ping) ping_timestamp_ = header.timestamp;
+  if (!control->status) return;
+  if (control->clock && outbox_.is_head_of_this_boot() &&
+      control->status->position.stream == outbox_.get_head().stream) {
+    outbox_.set_clock_origin(control->clock->origin);
+  }
+  sender_.handle_status(*control->status);
 }
 
 }  // namespace fieldmesh

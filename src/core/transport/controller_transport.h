@@ -39,7 +39,7 @@ class ControllerTransport {
   std::size_t get_queued_count() const { return outbox_.get_queued_count(); }
 
   void set_battery_percent(std::optional<std::uint8_t> percent) {
-    session_.set_battery_percent(percent);
+    if (session_.set_battery_percent(percent)) reporter_.handle_battery_change();
   }
   const Valve& get_valve() const { return valve_; }
   void prefetch_state() const;
@@ -51,6 +51,7 @@ class ControllerTransport {
   void check_exclusion();
   void maintain_store();
   Instant get_send_deadline() const;
+  bool is_keepalive_due() const { return receiver_.is_status_due() || reporter_.is_report_due(); }
   void send_next_segment();
   void handle_reply(ByteView segment);
   void handle_session_segment(const DownHeader& header, ByteView segment);
@@ -62,7 +63,10 @@ class ControllerTransport {
   Valve valve_;
   ExclusionDetector exclusion_;
   CommandReceiver receiver_;
+  DeviceReporter reporter_;
   OutboxSender sender_;
+  /// DownHeader::timestamp of a ping that has not been answered.
+  std::optional<std::uint32_t> ping_timestamp_;
   /// This controller or its pump is revoked.
   bool is_revoked_ = false;
   /// Empty while the pump is reachable.

@@ -36,6 +36,9 @@ inline constexpr Duration kPumpTimeTick = 4ms;
 
 constexpr PumpTime get_successor(PumpTime time) { return PumpTime{to_underlying(time) + 1}; }
 
+/// A controller's boot clock, rounded down.
+using Uptime = std::chrono::duration<std::uint32_t>;
+
 /// Selects the consumer at the destination. All kinds share one stream.
 enum class MessageKind : std::uint8_t {
   kApplication = 0,
@@ -56,6 +59,8 @@ struct InboxMessage {
   MessageId id;
   MessageKind kind{};
   Payload payload;
+  /// Only in a pump's inbox: when the source accepted the message, to about a second.
+  PumpTime sent_at{};
 };
 
 enum class SendError : std::uint8_t {

@@ -17,6 +17,22 @@ struct OutboxRange {
   SequenceNumber end{};           // The sequence number of the next appended message.
 };
 
+/// One message in this many has a TimeAnchor, so each flash page has one.
+inline constexpr std::uint32_t kTimeAnchorInterval = 16;
+
+/// A message's whole send time, from which those of its neighbours in the stream are expanded.
+struct TimeAnchor {
+  Uptime uptime{};
+  /// See StreamClock::origin.
+  PumpTime origin{};
+};
+
+struct SendTime {
+  /// See truncate_send_time().
+  std::uint16_t low_bits = 0;
+  std::optional<TimeAnchor> anchor;
+};
+
 struct OutboxMessage {
   MessageId id;
   MessageKind kind{};
@@ -24,6 +40,8 @@ struct OutboxMessage {
   Payload payload;
   /// A time at which the boot that appended the message was running. It is set by the settlement.
   PumpTime boot_time{};
+  /// Empty in a message that version 0.1.0 appended.
+  std::optional<SendTime> send_time;
 };
 
 /// The next expected message of each recent stream from the pump, oldest stream first. The last
@@ -51,11 +69,14 @@ class MessageStore {
  public:
   /// Does not read flash.
   virtual OutboxRange get_outbox_range() const = 0;
+  /// The share of the outbox that queued messages take. Does not read flash.
+  virtual std::uint8_t get_outbox_percent() const = 0;
   /// Appends the message {stream, get_outbox_range().end}. It may evict the oldest settled
   /// messages, never a queued one or its predecessor. The error is kOutboxFull or kStorageFailure.
   [[nodiscard]] virtual tl::expected<MessageId, SendError> append_outbox(StreamId stream,
                                                                          MessageKind kind,
-                                                                         ByteView payload) = 0;
+                                                                         ByteView payload,
+                                                                         SendTime send_time) = 0;
   /// Returns nullopt if `sequence` is out of range or its record is corrupt.
   virtual std::optional<OutboxMessage> read_outbox(SequenceNumber sequence) const = 0;
   /// Gives the first queued message its final `state`, even when the outbox is full.
@@ -80,6 +101,8 @@ class MessageStore {
   virtual bool has_valve_message(ByteView suffix) const = 0;
   virtual const ValveRecord& get_valve_record() const = 0;
   [[nodiscard]] virtual bool save_valve_record(const ValveRecord& record) = 0;
+
+  virtual std::uint16_t get_boot_count() const = 0;
 
  protected:
   ~MessageStore() = default;

@@ -1,6 +1,7 @@
 #include "core/transport/outbox.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fieldmesh {
 
@@ -13,12 +14,21 @@ Outbox::Outbox(const TransportContext& context, MessageStore& store)
 }
 
 tl::expected<MessageId, SendError> Outbox::append_message(MessageKind kind, ByteView payload) {
-  const auto id = store_.append_outbox(stream_, kind, payload);
+  const Uptime now = to_uptime(context_.clock.get_time());
+  if (now - last_append_time_ >= kSendTimePeriod) start_stream();
+  SendTime time{truncate_send_time(now)};
+  if (clock_origin_ != stored_origin_ ||
+      to_underlying(store_.get_outbox_range().end) % kTimeAnchorInterval == 0) {
+    time.anchor = {now, clock_origin_};
+  }
+  const auto id = store_.append_outbox(stream_, kind, payload, time);
   if (id) {
+    if (std::exchange(last_append_time_, now) != now) fresh_begin_ = id->sequence;
+    stored_origin_ = clock_origin_;
     if (id->sequence == head_.sequence) head_ = *id;
   } else if (id.error() == SendError::kStorageFailure) {
     // The write may have reached the flash, or a backup of it, so its id must not be used again.
-    stream_ = StreamId{context_.generate_u64()};
+    start_stream();
   }
   return id;
 }
@@ -46,6 +56,20 @@ bool Outbox::is_head_ordered() const {
   // Boots do not overlap, so one that ran after the pump opened a stream is later than that stream.
   const auto message = store_.read_outbox(head_.sequence);
   return message && message->boot_time == session_time_;
+}
+
+bool Outbox::has_gap_before_head() const {
+  if (head_.sequence == SequenceNumber{}) return false;
+  const auto previous = store_.read_outbox(SequenceNumber{to_underlying(head_.sequence) - 1});
+  return !previous || previous->state == MessageState::kFailed;
+}
+
+StreamClock Outbox::get_head_clock() const {
+  const Instant now = context_.clock.get_time();
+  const auto anchor = get_backlog_count() == 0 ? TimeAnchor{to_uptime(now)} : expand_head_time();
+  if (!anchor) return {};
+  if (!is_head_of_this_boot()) return {anchor->uptime, anchor->origin};
+  return {anchor->uptime, clock_origin_, now};
 }
 
 void Outbox::start_session(const SessionOffer& offer) {
@@ -94,6 +118,36 @@ void Outbox::fail_queued_messages() {
     settle_message(sequence, MessageState::kFailed);
   }
   seek_to(range.end);
+}
+
+void Outbox::start_stream() {
+  stream_ = StreamId{context_.generate_u64()};
+  stored_origin_.reset();
+}
+
+std::optional<TimeAnchor> Outbox::expand_head_time() const {
+  const SequenceNumber end = store_.get_outbox_range().end;
+  SequenceNumber sequence{to_underlying(head_.sequence) / kTimeAnchorInterval *
+                          kTimeAnchorInterval};
+  // These times are short by a multiple of kSendTimePeriod, which `offset->uptime` is.
+  Uptime time{};
+  Uptime head_time{};
+  std::optional<TimeAnchor> offset;
+  for (; sequence < end; sequence = sequence + 1) {
+    const auto message = store_.read_outbox(sequence);
+    if (!message) continue;
+    const bool is_in_stream = message->id.stream == head_.stream && message->send_time;
+    const bool has_origin = offset && offset->origin != PumpTime{};
+    if (sequence > head_.sequence && (!is_in_stream || has_origin)) break;
+    if (!is_in_stream) continue;
+    const auto& [low_bits, anchor] = *message->send_time;
+    time = expand_send_time(low_bits, time);
+    if (sequence == head_.sequence) head_time = time;
+    if (anchor) offset = {anchor->uptime - time, anchor->origin};
+  }
+  if (!offset && head_.stream == stream_) offset = {last_append_time_ - time};
+  if (!offset) return std::nullopt;
+  return TimeAnchor{head_time + offset->uptime, offset->origin};
 }
 
 std::optional<SequenceNumber> Outbox::find_in_stream(MessageId id) const {

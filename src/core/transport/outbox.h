@@ -17,6 +17,8 @@ class Outbox {
                                                                   ByteView payload);
   MessageState get_message_state(MessageId id) const;
   std::size_t get_queued_count() const;
+  /// The stream that messages are appended to.
+  StreamId get_stream() const { return stream_; }
 
   /// The id of the message at the head, or of the next appended one if the backlog is empty.
   MessageId get_head() const { return head_; }
@@ -27,6 +29,16 @@ class Outbox {
 
   /// True if the head was certainly sent after every ordered message on the pump's disk.
   bool is_head_ordered() const;
+  /// See StreamRequest::follows_gap.
+  bool has_gap_before_head() const;
+  /// See UpHeader::is_fresh.
+  bool is_fresh(SequenceNumber sequence) const {
+    return sequence >= fresh_begin_ && last_append_time_ == to_uptime(context_.clock.get_time());
+  }
+  StreamClock get_head_clock() const;
+  /// Sets StreamClock::origin of this boot.
+  void set_clock_origin(PumpTime origin) { clock_origin_ = origin; }
+  bool is_head_of_this_boot() const { return head_.sequence >= end_at_boot_; }
 
   /// Moves the head to just after `offer.last_stored`, or to the oldest message if the log does not
   /// have that one. It never skips a queued message.
@@ -42,8 +54,11 @@ class Outbox {
   void fail_queued_messages();
 
  private:
+  void start_stream();
   /// Returns the message of the stream of `id` that is nearest to `id`. May read every record.
   std::optional<SequenceNumber> find_in_stream(MessageId id) const;
+  /// Expands the send time of the head from an anchor in its stream. May read every record.
+  std::optional<TimeAnchor> expand_head_time() const;
   /// Does nothing unless `sequence` is the first queued message.
   void settle_message(SequenceNumber sequence, MessageState state);
 
@@ -52,6 +67,12 @@ class Outbox {
   StreamId stream_;
   SequenceNumber end_at_boot_;
   MessageId head_;
+  Uptime last_append_time_{};
+  /// The first message that was appended at `last_append_time_`.
+  SequenceNumber fresh_begin_ = end_at_boot_;
+  PumpTime clock_origin_{};
+  /// That of the last TimeAnchor in `stream_`.
+  std::optional<PumpTime> stored_origin_;
   /// The messages from here on are known to follow the pump's last ordered message.
   SequenceNumber ordered_begin_{};
   /// Just after SessionOffer::opened_at. Only equality is tested, so the pump's clock may be wrong.

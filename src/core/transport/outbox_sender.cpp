@@ -9,11 +9,12 @@ constexpr int kCongestedLossRoundTrips = 4;
 }  // namespace
 
 OutboxSender::OutboxSender(const TransportContext& context, ControllerSession& session,
-                           Outbox& outbox, CommandReceiver& receiver)
+                           Outbox& outbox, CommandReceiver& receiver, DeviceReporter& reporter)
     : context_(context),
       session_(session),
       outbox_(outbox),
       receiver_(receiver),
+      reporter_(reporter),
       window_(context),
       pacer_(context),
       keepalive_interval_(context.add_jitter(kKeepaliveInterval)) {}
@@ -124,8 +125,7 @@ void OutboxSender::send_next_segment() {
   const std::size_t in_flight_count = window_.get_in_flight_count();
   if (get_send_time() > context_.clock.get_time()) {
     if (in_flight_count > 0) return handle_timeout();
-    return session_.send_segment(SegmentType::kKeepalive, outbox_.get_head(), {},
-                                 session_.choose_keepalive_priority());
+    return send_keepalive(session_.choose_keepalive_priority());
   }
   if (is_request_due()) {
     send_request(SegmentPriority::kNormal);
@@ -138,6 +138,21 @@ void OutboxSender::send_next_segment() {
   }
   ++early_count_;
   session_.ignore_last_reject();  // The pump cannot open it before the request.
+}
+
+void OutboxSender::send_keepalive(SegmentPriority priority) {
+  StreamControl control = receiver_.is_status_due() ? receiver_.take_status() : StreamControl{};
+  if (reporter_.is_report_due() || reporter_.is_report_outdated()) {
+    control.report = reporter_.take_report();
+    if (is_stream_open()) control.clock = outbox_.get_head_clock();
+  }
+  const Payload payload =
+      control.status || control.report ? encode_stream_control(control) : Payload{};
+  // The head's id shows a pump with an old disk what it lacks. While a request is in flight, the
+  // pump may not know that id yet, and the request's answer shows the same.
+  if (!is_stream_open())
+    return session_.send_segment(SegmentType::kUpControl, {}, payload, priority);
+  session_.send_segment(SegmentType::kKeepalive, outbox_.get_head(), payload, priority);
 }
 
 Instant OutboxSender::get_send_time() const {
@@ -157,11 +172,14 @@ bool OutboxSender::has_unsent_segment() const {
 void OutboxSender::send_request(SegmentPriority priority) {
   const StreamRequest request{.first = outbox_.get_head(),
                               .expected_position = pump_position_,
-                              .is_unordered = !outbox_.is_head_ordered()};
+                              .is_unordered = !outbox_.is_head_ordered(),
+                              .follows_gap = outbox_.has_gap_before_head()};
   request_accepts_receipt_ = outbox_.get_backlog_count() == 0;
   StreamControl control = receiver_.take_status();
   control.request = request;
   control.accepts_receipt = request_accepts_receipt_;
+  control.clock = outbox_.get_head_clock();
+  control.report = reporter_.take_report();
   session_.send_segment(SegmentType::kUpControl, {}, encode_stream_control(control), priority);
 }
 
@@ -169,9 +187,7 @@ bool OutboxSender::send_message(std::size_t offset, SegmentPriority priority) {
   const auto message = outbox_.read_message(offset);
   is_stream_exhausted_ = !message;
   if (message) {
-    const bool is_valve = message->kind == MessageKind::kValve;
-    session_.send_segment(is_valve ? SegmentType::kUpValve : SegmentType::kUpApplication,
-                          message->id, message->payload, priority);
+    session_.send_message(*message, outbox_.is_fresh(message->id.sequence), priority);
   } else if (offset == 0) {
     // The head was evicted during a refill, or has become corrupt. A request will skip it.
     outbox_.seek_to(outbox_.get_head().sequence);

@@ -2,6 +2,7 @@
 
 #include "core/transport/command_receiver.h"
 #include "core/transport/controller_session.h"
+#include "core/transport/device_reporter.h"
 #include "core/transport/outbox.h"
 #include "core/transport/overload_pacer.h"
 #include "core/transport/send_window.h"
@@ -12,7 +13,7 @@ namespace fieldmesh {
 class OutboxSender {
  public:
   OutboxSender(const TransportContext& context, ControllerSession& session, Outbox& outbox,
-               CommandReceiver& receiver);
+               CommandReceiver& receiver, DeviceReporter& reporter);
 
   void start_session(const SessionOffer& offer);
   void record_offer() { pacer_.record_offer(); }
@@ -32,6 +33,8 @@ class OutboxSender {
   Instant get_deadline() const;
   /// Sends at most one segment: a stream request, a message, a probe or a keepalive.
   void send_next_segment();
+  /// Sends a keepalive with the receiver's status if that is due, and with any new report.
+  void send_keepalive(SegmentPriority priority);
 
  private:
   enum class LossSuspicion : std::uint8_t {
@@ -69,6 +72,7 @@ class OutboxSender {
   ControllerSession& session_;
   Outbox& outbox_;
   CommandReceiver& receiver_;
+  DeviceReporter& reporter_;
   SendWindow window_;
   OverloadPacer pacer_;
   Duration keepalive_interval_;

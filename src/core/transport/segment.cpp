@@ -7,6 +7,11 @@ namespace {
 
 /// The top bit of the battery level.
 constexpr std::uint8_t kDelayedFlag = 0x80;
+/// The first byte of an upward message has these flags, then the top 4 bits of its send time.
+constexpr std::uint8_t kMessageFlag = 0x80;
+constexpr std::uint8_t kValveMessageFlag = 0x40;
+constexpr std::uint8_t kDelayedMessageFlag = 0x20;
+constexpr std::uint8_t kFreshMessageFlag = 0x10;
 constexpr std::size_t kHeaderBytes = 6;
 static_assert(kHeaderBytes + kTagBytes == kSegmentOverheadBytes);
 
@@ -79,18 +84,34 @@ SequenceNumber expand_bits(std::uint32_t low_bits, SequenceNumber reference) {
 
 }  // namespace
 
+SegmentType get_segment_type(ByteView segment) {
+  if (segment.empty()) return {};
+  if ((segment[0] & kMessageFlag) == 0) return SegmentType{segment[0]};
+  return segment[0] & kValveMessageFlag ? SegmentType::kUpValve : SegmentType::kUpApplication;
+}
+
 SequenceNumber expand_sequence(std::uint8_t low_bits, SequenceNumber reference) {
   return expand_bits<std::int8_t>(low_bits, reference);
 }
 
 Segment seal_up_segment(Crypto& crypto, const SessionKeys& keys, const UpHeader& header,
                         const UpBinding& binding, ByteView payload) {
+  std::uint8_t type_byte = to_underlying(header.type);
+  std::uint8_t detail_byte = header.battery_percent | (header.is_delayed ? kDelayedFlag : 0);
+  if (header.is_message()) {
+    const auto [high_bits, low_bits] = encode_integer<2>(header.send_time_bits);
+    type_byte = kMessageFlag | high_bits;
+    if (header.type == SegmentType::kUpValve) type_byte |= kValveMessageFlag;
+    if (header.is_delayed) type_byte |= kDelayedMessageFlag;
+    if (header.is_fresh) type_byte |= kFreshMessageFlag;
+    detail_byte = low_bits;
+  }
   Segment segment;
   Writer(segment)
-      .write_u8(to_underlying(header.type))
+      .write_u8(type_byte)
       .write_u16(header.counter)
       .write_u8(header.sequence_bits)
-      .write_u8(header.battery_percent | (header.is_delayed ? kDelayedFlag : 0))
+      .write_u8(detail_byte)
       .write_u8(header.state_hint);
   append_sealed(crypto, keys.up, encode_binding(binding), payload, segment);
   return segment;
@@ -98,11 +119,20 @@ Segment seal_up_segment(Crypto& crypto, const SessionKeys& keys, const UpHeader&
 
 std::optional<UpHeader> parse_up_header(ByteView segment) {
   Reader reader(segment);
-  UpHeader header{SegmentType{reader.read_u8()}, reader.read_u16(), reader.read_u8(),
-                  reader.read_u8(), reader.read_u8()};
-  header.is_delayed = (header.battery_percent & kDelayedFlag) != 0;
-  header.battery_percent %= kDelayedFlag;
-  if (header.type < SegmentType::kUpControl || header.type > SegmentType::kProbe ||
+  const std::uint8_t type_byte = reader.read_u8();
+  UpHeader header{get_segment_type(segment), reader.read_u16(), reader.read_u8()};
+  const std::uint8_t detail_byte = reader.read_u8();
+  header.state_hint = reader.read_u8();
+  if (header.is_message()) {
+    header.is_delayed = (type_byte & kDelayedMessageFlag) != 0;
+    header.is_fresh = (type_byte & kFreshMessageFlag) != 0;
+    header.send_time_bits =
+        static_cast<std::uint16_t>(type_byte % kFreshMessageFlag << 8U | detail_byte);
+  } else {
+    header.is_delayed = (detail_byte & kDelayedFlag) != 0;
+    header.battery_percent = detail_byte % kDelayedFlag;
+  }
+  if (header.type < SegmentType::kUpControl || header.type > SegmentType::kPingReply ||
       !has_valid_size(segment, kHeaderBytes)) {
     return std::nullopt;
   }

@@ -15,7 +15,8 @@ namespace fieldmesh {
 
 using Segment = ByteBuffer<kMaxSegmentBytes>;
 
-/// The first byte of a segment: the version (1) in the top 4 bits, then the type.
+/// The first byte of a segment, except that kUpApplication and kUpValve share theirs with other
+/// fields. The frame's version covers the format.
 enum class SegmentType : std::uint8_t {
   // From a controller to its pump.
   kHello = 0x10,
@@ -24,6 +25,7 @@ enum class SegmentType : std::uint8_t {
   kUpValve = 0x13,
   kKeepalive = 0x14,  // Answered only if the pump's position differs.
   kProbe = 0x15,      // A keepalive that is always answered.
+  kPingReply = 0x16,
   // From a pump to a controller.
   kHelloReply = 0x18,
   kDownControl = 0x19,
@@ -36,9 +38,7 @@ enum class SegmentType : std::uint8_t {
   kSummaryAcknowledgement = 0x1F,
 };
 
-inline SegmentType get_segment_type(ByteView segment) {
-  return segment.empty() ? SegmentType{} : SegmentType{segment[0]};
-}
+SegmentType get_segment_type(ByteView segment);
 
 struct SessionKeys {
   SymmetricKey up;
@@ -61,16 +61,27 @@ struct UpHeader {
   /// The nonce. A controller keeps its session only in RAM, so no disk can bring a value back.
   std::uint16_t counter = 0;
   std::uint8_t sequence_bits = 0;
+  /// Not in a message.
   std::uint8_t battery_percent = kUnknownBatteryPercent;
   std::uint8_t state_hint = 0;  // The first byte of UpBinding::state_digest.
   /// OverloadPacer::is_delayed().
   bool is_delayed = false;
+  /// Only in a message: truncate_send_time() of its send time, and whether that is the present.
+  std::uint16_t send_time_bits = 0;
+  bool is_fresh = false;
+
+  bool is_message() const {
+    return type == SegmentType::kUpApplication || type == SegmentType::kUpValve;
+  }
+  bool has_message_id() const {
+    return type != SegmentType::kUpControl && type != SegmentType::kPingReply;
+  }
 };
 
 /// Authenticated, but not sent.
 struct UpBinding {
   StateDigest state_digest{};
-  MessageId id;  // Zero in kUpControl.
+  MessageId id;  // Zero unless UpHeader::has_message_id().
 };
 
 Segment seal_up_segment(Crypto& crypto, const SessionKeys& keys, const UpHeader& header,

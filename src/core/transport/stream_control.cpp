@@ -5,13 +5,17 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint8_t kHasStatus = 0x01;
-constexpr std::uint8_t kHasClosedEnd = 0x02;
-constexpr std::uint8_t kHasRequest = 0x04;
-constexpr std::uint8_t kHasAnchor = 0x08;
-constexpr std::uint8_t kAcceptsReceipt = 0x10;
-constexpr std::uint8_t kIsUnordered = 0x20;
-constexpr std::uint8_t kHasCloseId = 0x40;
+constexpr std::uint16_t kHasStatus = 0x01;
+constexpr std::uint16_t kHasClosedEnd = 0x02;
+constexpr std::uint16_t kHasRequest = 0x04;
+constexpr std::uint16_t kHasAnchor = 0x08;
+constexpr std::uint16_t kAcceptsReceipt = 0x10;
+constexpr std::uint16_t kIsUnordered = 0x20;
+constexpr std::uint16_t kHasCloseId = 0x40;
+constexpr std::uint16_t kFollowsGap = 0x100;
+constexpr std::uint16_t kHasClock = 0x200;
+constexpr std::uint16_t kHasReport = 0x400;
+constexpr std::uint16_t kIsPing = 0x800;
 
 }  // namespace
 
@@ -40,8 +44,9 @@ MessageState StreamStatus::get_message_state(MessageId id) const {
 Payload encode_stream_control(const StreamControl& control) {
   Payload bytes;
   Writer writer(bytes);
-  writer.write_u8(control.accepts_receipt ? kAcceptsReceipt : 0);
-  std::uint8_t& flags = bytes[0];
+  std::uint16_t flags = control.accepts_receipt ? kAcceptsReceipt : 0;
+  if (control.is_ping) flags |= kIsPing;
+  writer.write_u16(0);
   if (const auto& status = control.status) {
     flags |= kHasStatus;
     writer.write_bytes(encode_message_id(status->position))
@@ -57,6 +62,7 @@ Payload encode_stream_control(const StreamControl& control) {
   if (const auto& request = control.request) {
     flags |= kHasRequest;
     if (request->is_unordered) flags |= kIsUnordered;
+    if (request->follows_gap) flags |= kFollowsGap;
     writer.write_bytes(encode_message_id(request->first))
         .write_bytes(encode_message_id(request->expected_position));
     if (request->anchor) {
@@ -68,13 +74,25 @@ Payload encode_stream_control(const StreamControl& control) {
     flags |= kHasCloseId;
     writer.write_bytes(encode_message_id(*control.close_id));
   }
+  if (const auto& clock = control.clock) {
+    flags |= kHasClock;
+    writer.write_u32(clock->head_time.count())
+        .write_bytes(encode_pump_time(clock->origin))
+        .write_bytes(encode_instant(clock->now));
+  }
+  if (control.report) {
+    flags |= kHasReport;
+    writer.write_bytes(encode_device_report(*control.report));
+  }
+  std::ranges::copy(encode_integer<2>(flags), bytes.begin());
   return bytes;
 }
 
 std::optional<StreamControl> parse_stream_control(ByteView bytes) {
   Reader reader(bytes);
-  const std::uint8_t flags = reader.read_u8();
-  StreamControl control{.accepts_receipt = (flags & kAcceptsReceipt) != 0};
+  const std::uint16_t flags = reader.read_u16();
+  StreamControl control{.accepts_receipt = (flags & kAcceptsReceipt) != 0,
+                        .is_ping = (flags & kIsPing) != 0};
   if (flags & kHasStatus) {
     control.status = StreamStatus{read_message_id(reader), reader.read_u32(), read_instant(reader)};
     control.status->open_bounds = read_stream_bounds(reader);
@@ -86,9 +104,15 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
   if (flags & kHasRequest) {
     control.request = StreamRequest{read_message_id(reader), read_message_id(reader)};
     control.request->is_unordered = (flags & kIsUnordered) != 0;
+    control.request->follows_gap = (flags & kFollowsGap) != 0;
     if (flags & kHasAnchor) control.request->anchor = StreamId{reader.read_u64()};
   }
   if (flags & kHasCloseId) control.close_id = read_message_id(reader);
+  if (flags & kHasClock) {
+    control.clock =
+        StreamClock{Uptime{reader.read_u32()}, read_pump_time(reader), read_instant(reader)};
+  }
+  if (flags & kHasReport) control.report = read_device_report(reader);
   if (!reader.is_complete()) return std::nullopt;
   return control;
 }

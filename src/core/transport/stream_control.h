@@ -8,7 +8,8 @@
 #include <optional>
 
 #include "core/base/time.h"
-#include "core/transport/message.h"
+#include "core/transport/device_report.h"
+#include "core/transport/stream_clock.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
@@ -23,6 +24,8 @@ struct StreamRequest {
   /// Set by a controller if the stream may be older than a message that the pump has stored. The
   /// pump then stores the rest of the stream as MessageKind::kUnordered.
   bool is_unordered = false;
+  /// Set by a controller that can no longer send the message before `first`.
+  bool follows_gap = false;
 
   /// True if a receiver at `position` must move to `first`, unless that is in a closed stream.
   bool is_applicable(MessageId position) const {
@@ -71,6 +74,12 @@ struct StreamControl {
   /// is at the expected position. With a controller's status: a close that it has applied but not
   /// stored.
   std::optional<MessageId> close_id;
+  /// From a controller: that of the stream of its outbox's head. From a pump: the origin of the
+  /// stream of its position.
+  std::optional<StreamClock> clock;
+  std::optional<DeviceReport> report;
+  /// From a pump: asks for a PingReply.
+  bool is_ping = false;
 };
 
 Payload encode_stream_control(const StreamControl& control);

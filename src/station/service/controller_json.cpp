@@ -6,10 +6,11 @@
 namespace fieldmesh::station {
 namespace {
 
-constexpr std::array kColumnNames{"id",    "site",         "x_m",
-                                  "y_m",   "latitude",     "longitude",
-                                  "state", "last_seen_us", "battery_percent",
-                                  "epoch", "replaced_ids", "valve"};
+constexpr std::array kColumnNames{"id",         "site",         "x_m",
+                                  "y_m",        "latitude",     "longitude",
+                                  "state",      "last_seen_us", "battery_percent",
+                                  "epoch",      "replaced_ids", "valve",
+                                  "diagnostics"};
 
 template <typename T>
 Json encode_optional(const std::optional<T>& value) {
@@ -55,6 +56,7 @@ Json encode_controller_rows(const ControllerTable& table, const SiteIndex& sites
     row.push_back(encode_optional(entry.epoch));
     row.push_back(site && site->id == id ? Json(site->replaced_ids) : Json::array());
     row.push_back(encode_last_valve_command(id, store));
+    row.push_back(entry.diagnostics ? encode_diagnostics(*entry.diagnostics) : Json());
   }
   return rows;
 }

@@ -18,6 +18,7 @@ ControllerEntry make_entry(const ControllerRecord& record, const StateDigest& pu
                         .last_seen_at = record.last_seen_at,
                         .epoch = record.epoch};
   if (record.battery_percent <= 100) entry.battery_percent = record.battery_percent;
+  entry.diagnostics = make_diagnostics(record);
   return entry;
 }
 

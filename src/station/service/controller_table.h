@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "station/diagnostics.h"
 #include "station/service/pump_client.h"
 #include "station/service/site_index.h"
 
@@ -18,6 +19,7 @@ struct ControllerEntry {
   std::optional<WallTime> last_seen_at;
   std::optional<std::uint8_t> battery_percent;
   std::optional<Epoch> epoch;
+  std::optional<Diagnostics> diagnostics;
 };
 
 struct ControllerTable {

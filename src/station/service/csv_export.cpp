@@ -9,7 +9,7 @@ namespace {
 
 /// Excel needs the byte order mark to recognize UTF-8.
 constexpr const char* kHeader =
-    "\uFEFFcursor,received_at,site,controller,message_id,payload,text,unordered\r\n";
+    "\uFEFFcursor,received_at,site,controller,message_id,payload,text,unordered,sent_at\r\n";
 constexpr std::size_t kChunkRowCount = 1000;
 
 std::optional<InboxCursor> find_first_cursor(const Database& database, const SiteIndex& sites,
@@ -76,11 +76,13 @@ std::uint64_t CsvExport::get_remaining_cursor_count() const {
 void CsvExport::append_row(const StoredMessage& reading, std::string& chunk) const {
   const InboxMessage& message = reading.message;
   const auto text = get_payload_text(message.payload);
-  fmt::format_to(std::back_inserter(chunk), FMT_COMPILE("{},{},{},{},{},0x{},{},{:d}\r\n"),
+  const std::optional<WallTime> sent_at = to_wall_time(message.sent_at);
+  fmt::format_to(std::back_inserter(chunk), FMT_COMPILE("{},{},{},{},{},0x{},{},{:d},{}\r\n"),
                  to_underlying(message.cursor), format_time(reading.received_at),
                  quote_csv_text(get_site_name(reading, *sites_)), to_underlying(message.source),
                  client::format_message_id(message.id), encode_hex(message.payload),
-                 text ? quote_csv_text(*text) : "", message.kind == MessageKind::kUnordered);
+                 text ? quote_csv_text(*text) : "", message.kind == MessageKind::kUnordered,
+                 sent_at ? format_time(*sent_at) : "");
 }
 
 }  // namespace fieldmesh::station

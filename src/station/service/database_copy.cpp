@@ -100,7 +100,8 @@ void verify_station_database(const std::filesystem::path& path,
       database.get_handle(), 100'000,
       [](void* function) { return (*static_cast<std::function<bool()>*>(function))() ? 1 : 0; },
       &is_cancelled);
-  if (const std::string result = query_texts(database, "PRAGMA integrity_check(1)").at(0);
+  // The copy has built its own indexes, so they need no comparison with their tables.
+  if (const std::string result = query_texts(database, "PRAGMA quick_check(1)").at(0);
       result != "ok") {
     throw CorruptDatabaseError(fmt::format("{}: {}", path.native(), result));
   }

@@ -9,7 +9,6 @@ using Message = std::optional<std::string>;
 
 /// Two days of readings from 3,333 controllers.
 constexpr std::uintmax_t kLowDiskBytes = 5'000'000'000;
-constexpr std::size_t kMaxListedIdCount = 10;
 
 void inspect_database(StationContext& station, Health& health) {
   const PumpDirectory& directory = station.directory;
@@ -20,6 +19,7 @@ void inspect_database(StationContext& station, Health& health) {
   health.available_bytes =
       std::filesystem::space(directory.get_root()).available +
       page_bytes * database.query_integer<std::uintmax_t>("PRAGMA freelist_count");
+  health.incidents = load_incidents(database, health.time);
   health.clock_fault = station.clock.find_fault(database);
 }
 
@@ -83,10 +83,8 @@ Message check_replaced_devices(const Health& health) {
     }
   }
   if (ids.empty()) return std::nullopt;
-  const char* ellipsis = ids.size() > kMaxListedIdCount ? ", ..." : "";
-  ids.resize(std::min(ids.size(), kMaxListedIdCount));
-  return fmt::format("replaced devices are not revoked yet ({}{}); submit their orders",
-                     fmt::join(ids, ", "), ellipsis);
+  return fmt::format("replaced devices are not revoked yet ({}); submit their orders",
+                     format_id_list(ids));
 }
 
 Message check_bridge(const Health& health) {
@@ -114,12 +112,19 @@ Health collect_health(StationContext& station) {
 }
 
 std::vector<Alarm> evaluate_alarms(const Health& health) {
+  static const ControllerTable no_controllers;
+  const ControllerTable& controllers = health.controllers ? *health.controllers : no_controllers;
   return {{"node_down", "critical", health.node_error},
           {"storage_failure", "critical", health.storage_error},
           {"pump_revoked", "critical", check_pump_revocation(health)},
           {"orders_missing", "critical", check_orders(health)},
           {"restore_unconfirmed", "critical", check_quarantine(health)},
           {"no_neighbors", "critical", check_neighbors(health)},
+          {"identity_cloned", "critical", check_clones(controllers, health.time)},
+          {"readings_lost", "warning", check_lost_readings(health.incidents)},
+          {"refill_in_progress", "warning", check_refill(controllers)},
+          {"outbox_filling", "warning", check_outboxes(controllers, health.time)},
+          {"irrigation_interrupted", "warning", check_interruptions(health.incidents)},
           {"clock_wrong", "warning", health.clock_fault},
           {"disk_low", "warning", check_available_space(health)},
           {"database_reader_stalled", "warning", check_write_ahead_log(health)},

@@ -1,7 +1,7 @@
 // The condition of a pump station, and the alarms that follow from it.
 #pragma once
 
-#include "station/service/controller_table.h"
+#include "station/service/controller_alarms.h"
 #include "station/service/station_context.h"
 
 namespace fieldmesh::station {
@@ -14,6 +14,7 @@ struct Health {
   std::optional<std::string> node_error;
   std::optional<std::string> storage_error;
   SiteListCache::Snapshot sites;
+  Incidents incidents;
   std::uintmax_t database_bytes = 0;
   std::uintmax_t write_ahead_log_bytes = 0;
   /// Includes the pages that pruning has freed inside the database.

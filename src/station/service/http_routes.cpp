@@ -113,6 +113,11 @@ void serve_readings(StationContext& station, const Request& request, Response& r
                    {{"readings", std::move(page)}, {"has_more", readings.size() > page_size}});
 }
 
+void serve_gaps(StationContext& station, const Request& /*request*/, Response& response) {
+  set_json_content(response, encode_gaps(station.directory.open_database(),
+                                         *station.sites.get_snapshot().index));
+}
+
 /// After a failure the response lacks its final chunk, so the client sees that it is incomplete.
 bool write_csv_chunk(CsvExport& csv, httplib::DataSink& sink) {
   try {
@@ -166,6 +171,13 @@ Json submit_order(StationContext& station, const Request& request) {
       .call_method({{"method", "submit"}, {"order", order}}, client::kDefaultSubmitTimeout);
 }
 
+Json ping_controller(StationContext& station, const Request& request) {
+  if (!request.body.empty()) client::Request(request.body).reject_unknown_fields();
+  return PumpClient(station.directory)
+      .call_method({{"method", "ping"}, {"controller", get_path_controller(request)}},
+                   client::kDefaultPingTimeout);
+}
+
 template <MessageKind kKind>
 Json submit_command(StationContext& station, const Request& request) {
   client::Request body(request.body);
@@ -198,10 +210,12 @@ void add_http_routes(httplib::Server& server, StationContext& station, const Acc
   add_query(controller_pattern + "/valve", serve_valve_status);
   add_query("/api/v1/readings", serve_readings);
   add_query(R"(/api/v1/readings\.csv)", serve_csv, std::make_shared<Semaphore>(kMaxExportCount));
+  add_query("/api/v1/gaps", serve_gaps);
   add_query("/metrics", serve_metrics);
   add_mutation("/api/v1/orders", submit_order);
   add_mutation(controller_pattern + "/valve", submit_command<MessageKind::kValve>);
   add_mutation(controller_pattern + "/messages", submit_command<MessageKind::kApplication>);
+  add_mutation(controller_pattern + "/ping", ping_controller);
   server.Get("/.{0,100}", serve_asset);
 }
 

@@ -90,7 +90,8 @@ std::vector<StoredMessage> query_readings(const Database& database, const SiteIn
 }
 
 std::string_view get_site_name(const StoredMessage& reading, const SiteIndex& sites) {
-  return sites.get_site_name(reading.message.source, reading.received_at);
+  return sites.get_site_name(reading.message.source,
+                             to_wall_time(reading.message.sent_at).value_or(reading.received_at));
 }
 
 std::optional<std::string_view> get_payload_text(const Payload& payload) {
@@ -104,6 +105,7 @@ Json encode_reading(const StoredMessage& reading, const SiteIndex& sites) {
   const auto text = get_payload_text(message.payload);
   return {{"cursor", message.cursor},
           {"received_us", client::to_microseconds(reading.received_at)},
+          {"sent_us", client::encode_time(message.sent_at)},
           {"site", get_site_name(reading, sites)},
           {"controller", message.source},
           {"message_id", client::format_message_id(message.id)},

@@ -1,0 +1,66 @@
+#include "core/transport/device_reporter.h"
+
+#include <cstdlib>
+
+#include "core/base/mix_bits.h"
+
+namespace fieldmesh {
+namespace {
+
+/// Half an hour of readings.
+constexpr int kReportedOutboxChangePercent = 5;
+
+}  // namespace
+
+DeviceReporter::DeviceReporter(const TransportContext& context, const MessageStore& store,
+                               StreamId first_stream)
+    : context_(context),
+      store_(store),
+      report_{.boot_id = static_cast<std::uint32_t>(first_stream) | 1U,
+              .software_version = {FIELDMESH_VERSION_PARTS}} {}
+
+DeviceReport DeviceReporter::take_report() {
+  is_report_due_ = has_battery_changed_ = false;
+  reported_at_ = context_.clock.get_time();
+  const OutboxRange range = store_.get_outbox_range();
+  report_.boot_count = store_.get_boot_count();
+  report_.uplink = context_.network.get_uplink(context_.identity.pump_id);
+  report_.first_queued = range.first_queued;
+  report_.queued_count = static_cast<std::uint16_t>(range.end - range.first_queued);
+  report_.outbox_percent = store_.get_outbox_percent();
+  schedule_check();
+  return report_;
+}
+
+bool DeviceReporter::is_report_outdated() const {
+  return has_battery_changed_ ||
+         context_.clock.get_time() - reported_at_ > kReportRefreshInterval ||
+         context_.network.get_uplink(context_.identity.pump_id).neighbor !=
+             report_.uplink.neighbor ||
+         std::abs(store_.get_outbox_percent() - report_.outbox_percent) >=
+             kReportedOutboxChangePercent;
+}
+
+void DeviceReporter::run_timers() {
+  const Instant now = context_.clock.get_time();
+  if (is_report_due_) return;
+  if (has_battery_changed_ && battery_reports_.try_consume_token(now)) {
+    is_report_due_ = true;
+  } else if (now >= next_check_at_) {
+    // Reports that waited for a route would all be sent when an outage ends.
+    is_report_due_ =
+        context_.network.is_reachable(context_.identity.pump_id) && is_report_outdated();
+    schedule_check();
+  }
+}
+
+void DeviceReporter::schedule_check() {
+  const std::int64_t cost = report_.uplink.cost / LinkReport::kUnitCost;
+  const Duration interval = std::clamp(cost * cost * kReportIntervalPerSquaredCost,
+                                       kMinReportInterval, kMaxReportInterval);
+  const Duration jitter{mix_bits(report_.boot_id + next_check_at_.time_since_epoch().count()) %
+                        interval.count()};
+  next_check_at_ = context_.clock.get_time() + interval / 2 + jitter;
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "core/transport/device_report.h"
+#include "core/transport/message_store.h"
+#include "core/transport/transport_context.h"
+
+namespace fieldmesh {
+
+/// Builds a controller's DeviceReport, and decides when one is worth a segment of its own. Stream
+/// requests and keepalives carry one for a few bytes more.
+class DeviceReporter {
+ public:
+  /// `first_stream` is random for each boot.
+  DeviceReporter(const TransportContext& context, const MessageStore& store, StreamId first_stream);
+
+  /// Returns the report for the caller to send.
+  DeviceReport take_report();
+  /// True if the last report is old, or has another next hop or outbox level.
+  bool is_report_outdated() const;
+  bool is_report_due() const { return is_report_due_; }
+
+  void handle_battery_change() { has_battery_changed_ = true; }
+  /// It has no deadline, because a keepalive or a reading wakes the node once a minute.
+  void run_timers();
+
+ private:
+  void schedule_check();
+
+  const TransportContext& context_;
+  const MessageStore& store_;
+  Instant next_check_at_{};
+  bool is_report_due_ = false;
+  bool has_battery_changed_ = false;
+  RateLimiter<kBatteryReportRate> battery_reports_;
+  Instant reported_at_{};
+  DeviceReport report_;
+};
+
+}  // namespace fieldmesh

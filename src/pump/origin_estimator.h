@@ -1,0 +1,25 @@
+#pragma once
+
+#include "core/transport/stream_clock.h"
+#include "pump/wall_clock.h"
+
+namespace fieldmesh {
+
+/// Estimates StreamClock::origin from the readings of a controller's clock that arrive at the pump.
+/// Transit only makes a reading older, so the least delayed one is kept. Samples use the pump's
+/// monotonic clock, so the estimate follows a correction of the wall clock.
+class OriginEstimator {
+ public:
+  void add_sample(Instant controller_time, Instant now);
+  /// True once it is unlikely that every sample has waited in a queue.
+  bool is_settled() const;
+  /// `stored_origin` is an earlier estimate, or unknown.
+  PumpTime estimate_origin(PumpTime stored_origin, Instant now, WallTime wall_time) const;
+
+ private:
+  Instant origin_{};
+  Instant sampled_at_{};
+  unsigned sample_count_ = 0;
+};
+
+}  // namespace fieldmesh

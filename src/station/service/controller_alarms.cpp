@@ -1,0 +1,127 @@
+#include "station/service/controller_alarms.h"
+
+namespace fieldmesh::station {
+namespace {
+
+constexpr std::size_t kMaxListedIdCount = 10;
+/// Long enough for an operator to look for a later backup.
+constexpr std::chrono::days kLossAlarmDuration{7};
+constexpr std::chrono::days kIncidentAlarmDuration{1};
+/// Either leaves 8 of an outbox's 10 hours, at a reading every 30 s.
+constexpr std::chrono::hours kAlarmSilence{2};
+constexpr int kAlarmOutboxPercent = 20;
+
+template <typename Predicate>
+std::vector<NodeId> find_unrevoked_ids(const ControllerTable& table, Predicate is_match) {
+  std::vector<NodeId> ids;
+  for (const auto& [id, entry] : table.entries) {
+    if (entry.state != ControllerState::kRevoked && is_match(entry)) ids.push_back(id);
+  }
+  return ids;
+}
+
+std::size_t get_refill_count(const ControllerEntry& entry) {
+  return entry.diagnostics && entry.state != ControllerState::kRevoked
+             ? entry.diagnostics->refill_count
+             : 0;
+}
+
+}  // namespace
+
+Incidents load_incidents(const Database& database, WallTime now) {
+  Incidents incidents{database.query_integer<std::size_t>("SELECT sum(message_count) FROM gaps")};
+  for (Query row = database.start_query(
+           "SELECT source, sum(message_count) FROM gaps WHERE detected_at_ms > ? GROUP BY source",
+           now - kLossAlarmDuration);
+       row.fetch_row();) {
+    incidents.ids_with_recent_loss.push_back(row.get_integer<NodeId>(0));
+    incidents.recently_lost_count += row.get_integer<std::size_t>(1);
+  }
+  static_assert(to_underlying(ValveOutcome::kInterrupted) == 5,
+                "see the index interrupted_commands");
+  for (Query row = database.start_query(
+           "SELECT destination FROM commands AS last WHERE valve_outcome = 5 AND updated_at_ms > ? "
+           "AND position = (SELECT max(position) FROM commands "
+           "                WHERE destination = last.destination AND kind = last.kind)",
+           now - kIncidentAlarmDuration);
+       row.fetch_row();) {
+    incidents.interrupted_ids.push_back(row.get_integer<NodeId>(0));
+  }
+  return incidents;
+}
+
+Json encode_gaps(const Database& database, const SiteIndex& sites) {
+  Json gaps = Json::array();
+  for (Query row = database.start_query("SELECT * FROM gaps ORDER BY rowid"); row.fetch_row();) {
+    const auto controller = row.get_integer<NodeId>(0);
+    const MessageId next{row.get_integer<StreamId>(1), row.get_integer<SequenceNumber>(2)};
+    gaps.push_back({{"controller", controller},
+                    {"site", sites.get_site_name(controller, row.get_time(4))},
+                    {"message_count", row.get_integer<std::size_t>(3)},
+                    {"next_message_id", client::format_message_id(next)},
+                    {"detected_us", client::to_microseconds(row.get_time(4))}});
+  }
+  return {{"gaps", std::move(gaps)}};
+}
+
+std::size_t count_refill_backlog(const ControllerTable& table) {
+  std::size_t count = 0;
+  for (const auto& [id, entry] : table.entries) count += get_refill_count(entry);
+  return count;
+}
+
+std::string format_id_list(std::vector<NodeId> ids) {
+  const char* ellipsis = ids.size() > kMaxListedIdCount ? ", ..." : "";
+  ids.resize(std::min(ids.size(), kMaxListedIdCount));
+  return fmt::format("{}{}", fmt::join(ids, ", "), ellipsis);
+}
+
+std::optional<std::string> check_lost_readings(const Incidents& incidents) {
+  const std::vector<NodeId>& ids = incidents.ids_with_recent_loss;
+  if (ids.empty()) return std::nullopt;
+  return fmt::format(
+      "the database lacks {} messages that {} controller(s) no longer hold ({}); see /api/v1/gaps",
+      incidents.recently_lost_count, ids.size(), format_id_list(ids));
+}
+
+std::optional<std::string> check_interruptions(const Incidents& incidents) {
+  const std::vector<NodeId>& ids = incidents.interrupted_ids;
+  if (ids.empty()) return std::nullopt;
+  return fmt::format(
+      "a restart has closed the valve of {} controller(s) early ({}); open or close it to clear "
+      "this",
+      ids.size(), format_id_list(ids));
+}
+
+std::optional<std::string> check_clones(const ControllerTable& table, WallTime now) {
+  const auto ids = find_unrevoked_ids(table, [now](const ControllerEntry& entry) {
+    return entry.diagnostics &&
+           to_wall_time(entry.diagnostics->cloned_at) > now - kIncidentAlarmDuration;
+  });
+  if (ids.empty()) return std::nullopt;
+  return fmt::format(
+      "several devices run one identity ({}), and a valve command reaches only one of them; run "
+      "`fieldmesh replace`",
+      format_id_list(ids));
+}
+
+std::optional<std::string> check_outboxes(const ControllerTable& table, WallTime now) {
+  const auto ids = find_unrevoked_ids(table, [now](const ControllerEntry& entry) {
+    return now - entry.last_seen_at.value_or(now) > kAlarmSilence ||
+           (entry.diagnostics && entry.diagnostics->report.outbox_percent >= kAlarmOutboxPercent);
+  });
+  if (ids.empty()) return std::nullopt;
+  return fmt::format(
+      "{} controller(s) have been silent for {} hours or have filled {}% of their outbox ({}); a "
+      "full outbox refuses new readings",
+      ids.size(), kAlarmSilence.count(), kAlarmOutboxPercent, format_id_list(ids));
+}
+
+std::optional<std::string> check_refill(const ControllerTable& table) {
+  const auto ids = find_unrevoked_ids(table, get_refill_count);
+  if (ids.empty()) return std::nullopt;
+  return fmt::format("{} messages remain to be refilled from {} controller(s) ({})",
+                     count_refill_backlog(table), ids.size(), format_id_list(ids));
+}
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,104 @@
+#include "transport/testbed.h"
+
+namespace fieldmesh::test {
+namespace {
+
+struct SendTimeTest : SessionTest {
+  void send_readings(std::size_t count, Duration interval = 30'300ms) {
+    while (count-- > 0) {
+      expected_times.emplace_back(environment.get_wall_time());
+      controller.send_messages(1);
+      run_for(interval);
+    }
+  }
+
+  void expect_send_times() {
+    path.settings = {};
+    run_for(5min);
+    const std::vector<InboxMessage> messages = pump.read_messages();
+    ASSERT_EQ(messages.size(), expected_times.size());
+    for (std::size_t index = 0; index < messages.size(); ++index) {
+      const std::optional<WallTime> time = to_wall_time(messages[index].sent_at);
+      ASSERT_EQ(time.has_value(), expected_times[index].has_value()) << "reading " << index;
+      const auto error = time.value_or(WallTime{}) - expected_times[index].value_or(WallTime{});
+      ASSERT_LE(std::abs(error / 1ms), 1000) << "reading " << index;
+    }
+  }
+
+  std::vector<std::optional<WallTime>> expected_times;
+};
+
+TEST_F(SendTimeTest, SurvivesTenHourOutageAndRestartOfThePump) {
+  send_readings(3);
+  path.settings.is_reachable = false;
+  send_readings(1200);
+  pump.restart_node();
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, SurvivesRestartOfTheController) {
+  send_readings(3);
+  path.settings.is_reachable = false;
+  send_readings(20);
+  controller.restart_node();
+  send_readings(20);
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, RefillRestoresTheTimesOfEarlierBoots) {
+  for (int boot = 0; boot < 3; ++boot) {
+    send_readings(25);
+    controller.restart_node();
+  }
+  pump.restart_node(Disk{});
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, IntervalsMayExceedThePeriodOfTheHeaderField) {
+  for (const Duration interval : {4095s, 4096s, 4097s, 300'000s}) send_readings(2, interval);
+  path.settings.is_reachable = false;
+  for (const Duration interval : {4095s, 4096s, 300'000s}) send_readings(2, interval);
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, IsUnknownForBootThatNeverReachedThePump) {
+  path.settings.is_reachable = false;
+  controller.restart_node();
+  send_readings(2);
+  expected_times = {std::nullopt, std::nullopt};
+  controller.restart_node();
+  send_readings(2);
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, IgnoresQueueingAfterRestartOfThePump) {
+  send_readings(3);
+  pump.restart_node();
+  path.settings.latency = 20s;
+  send_readings(4);
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, FollowsCorrectionOfTheWallClock) {
+  for (const auto step : {-1000h, 2000h}) {
+    send_readings(2);
+    environment.wall_origin += step;
+    send_readings(2);
+    environment.wall_origin += step;
+    pump.restart_node();
+    send_readings(2);
+  }
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, ControllerLearnsTheCorrectedClockForLaterRefills) {
+  environment.wall_origin += 1000h;
+  run_for(3h);
+  send_readings(3);
+  controller.restart_node();
+  pump.restart_node(Disk{});
+  expect_send_times();
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
