@@ -57,7 +57,8 @@ def test_provisioned_mesh_is_cut_healed_extended_and_resumed(run_command, tmp_pa
     run_command("cluster cut Orchard")
     run_command("cluster stop 3")
     run_command("revoke 3 --yes --output revoke.order")
-    run_command("submit -s mesh/nodes/1 revoke.order")
+    result = run_command("submit -s mesh/nodes/1 --timeout 2 revoke.order", expected_status=1)
+    assert "only node 1 holds the order" in result.stderr
     run_command("replace Meadow --with 4 --yes --output identities")
     run_command("cluster add identities/4.identity")
     run_command("send -s mesh/nodes/4 --wait second")
