@@ -195,26 +195,29 @@ inline constexpr Duration kBootAwakeTime = 20s;
 
 /// How long unicast frames under the previous state's key are still accepted.
 inline constexpr Duration kKeyOverlap = 3s;
-/// Offers without a wrap for a sleeping node keep it awake this often: 0.02 mA if they are forged.
-inline constexpr RateLimit kWakeRate{4, 2min};
+/// Scans of the wake channel. A wave takes a few, and a jammer's tone costs 0.01 mA.
+inline constexpr RateLimit kToneScanRate{32, 2s};
+/// Wake periods that no unused token justifies, since the last useful one: 0.02 mA.
+inline constexpr RateLimit kWakeRate{3, 4min};
+/// A woken node waits this long for the order: enough for 170 hops that verify before they relay.
+inline constexpr Duration kMaxOrderWait = 6s;
 /// Competing keys that are kept for one state.
 inline constexpr std::size_t kKeysPerState = 4;
 /// A node that lacks its state's key generates one after one to two times this timeout.
 inline constexpr Duration kKeyTimeout = 2s;
 /// The same while a neighbour claims further orders: a key for an intermediate state is wasted.
 inline constexpr Duration kCatchUpKeyTimeout = 6s;
-/// Replacements within one state that are immediate; later ones back off exponentially. Of n keys
-/// that a long heal generates, a node adopts about ln n, and a backoff would recur on every hop.
-inline constexpr unsigned kImmediateReplacementCount = 10;
-inline constexpr Duration kMaxReplacementDelay = 15s;
-/// A neighbour that sent a forged order gets no signature check for this long.
-inline constexpr Duration kForgeryPenalty = 10s;
-/// Failed checks of one neighbour's offers. An honest neighbour relays at most one forgery an hour.
-inline constexpr RateLimit kForgedOfferRate{2, kForgeryPenalty};
-/// Work, per state, for order broadcasts that do not prove a new state and may be replays.
-inline constexpr RateLimit kOrderReplayRate{2, 1h};
+/// Replacements of the key within one state. Of n keys that a long heal generates, a node adopts
+/// about ln n.
+inline constexpr RateLimit kReplacementRate{14, 5s};
+/// The better keys of one state that a neighbour may be the first to show.
+inline constexpr std::uint8_t kKeyQuota = 20;
+/// Failed signature checks, for all broadcasts and for each neighbour's answers.
+inline constexpr RateLimit kForgeryRate{2, 10s};
+/// Order requests that only unauthenticated frames justify, since the last wave or new chunk.
+inline constexpr RateLimit kHintedRequestRate{8, 4min};
 /// A neighbour with fewer chances than this to hear a broadcast also gets an acknowledged frame.
-inline constexpr std::size_t kSufficientChanceCount = 3;
+inline constexpr std::size_t kRedundancyConstant = 3;
 /// Checks of all stored orders that received frames may cause.
 inline constexpr RateLimit kOrderCheckRate{2, 10s};
 /// After a forged order, a node verifies before it relays for this long. An insider can therefore

@@ -15,13 +15,10 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       confirmer_(links_),
       handshake_(environment_, links_),
       keeper_(environment_, platform.flash, revocations, links_, *this),
-      order_fetcher_(environment_, links_, keeper_),
+      order_fetcher_(environment_, links_, revocations),
       reconciler_(environment_, links_, monitor_, keeper_, order_fetcher_),
       monitor_(environment_, links_, handshake_, reconciler_),
-      order_server_(environment_, links_, keeper_, monitor_),
-      order_notifier_(environment_, links_),
-      order_broadcaster_(environment_, links_, keeper_, order_fetcher_),
-      key_spreader_(environment_, links_, keeper_, monitor_, order_broadcaster_),
+      dissemination_(environment_, links_, keeper_, order_fetcher_, reconciler_, monitor_),
       advertiser_(environment_, links_, revocations, routes_),
       router_(environment_, links_, monitor_, revocations, routes_, advertiser_),
       beacon_receiver_(environment_, links_, handshake_, monitor_, router_, routes_),
@@ -34,12 +31,12 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       receipt_relay_(environment_, links_, revocations, next_hops_, client, tables.receipts) {
   using enum TrafficClass;
   TransmitScheduler& scheduler = links_.scheduler;
-  scheduler.add_source(order_broadcaster_, kKey);
-  scheduler.add_source(key_spreader_, kKey);
+  scheduler.add_source(dissemination_.wave, kKey);
+  scheduler.add_source(dissemination_.flood, kKey);
+  scheduler.add_source(dissemination_.key_disseminator, kKey);
   scheduler.add_source(handshake_, kControl);
   scheduler.add_source(monitor_, kControl);
-  scheduler.add_source(order_notifier_, kControl);
-  scheduler.add_source(order_server_, kControl);
+  scheduler.add_source(dissemination_.server, kControl);
   scheduler.add_source(order_fetcher_, kControl);
   scheduler.add_source(router_, kControl, Readiness::kReconciled);
   scheduler.add_source(advertiser_, kControl, Readiness::kHasKey);
@@ -51,9 +48,8 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
 
 Instant Mesh::run_timers() {
   const Instant now = environment_.get_time();
-  key_spreader_.run_timers(now);
-  order_broadcaster_.run_timers(now);
-  Instant deadline = keeper_.run_timers(now);
+  Instant deadline = dissemination_.run_timers(now);
+  deadline = std::min(deadline, keeper_.run_timers(now));
   if (std::exchange(may_have_new_key_, false)) retry_deferred_frames();
   monitor_.set_has_route(routes_.get_routes()[0].is_reachable());
   deadline = std::min(deadline, monitor_.run_timers(now));
@@ -63,13 +59,14 @@ Instant Mesh::run_timers() {
   if (reconciler_.is_reconciled()) advertiser_.enable_adverts();
   if (now < keeper_.get_shutdown_time())
     deadline = std::min(deadline, links_.scheduler.start_next_transmission(get_readiness()));
-  return std::min(
-      {deadline, key_spreader_.get_timer_deadline(), order_broadcaster_.get_timer_deadline()});
+  return std::min(deadline, dissemination_.get_verification_time());
 }
 
 Readiness Mesh::get_readiness() const {
   if (!links_.keys.has_key()) return Readiness::kBooted;
-  return reconciler_.is_reconciled() ? Readiness::kReconciled : Readiness::kHasKey;
+  const bool can_send_data =
+      reconciler_.is_reconciled() && dissemination_.key_disseminator.has_offered_key();
+  return can_send_data ? Readiness::kReconciled : Readiness::kHasKey;
 }
 
 void Mesh::handle_transmit_result(const TransmitResult& result) {
@@ -119,9 +116,7 @@ void Mesh::dispatch_link_change(const LinkEvent& event) {
 void Mesh::handle_state_change() {
   monitor_.handle_state_change();
   reconciler_.handle_state_change();
-  key_spreader_.handle_state_change();
-  order_broadcaster_.handle_state_change();
-  order_server_.retry_pending_requests();
+  dissemination_.handle_state_change();
   router_.handle_state_change();
   reverse_paths_.handle_state_change();
   forwarder_.drop_revoked_packets();
@@ -132,14 +127,7 @@ void Mesh::handle_state_change() {
 void Mesh::handle_key_adoption() {
   may_have_new_key_ = true;
   monitor_.handle_key_adoption();
-  key_spreader_.handle_key_adoption();
-  order_broadcaster_.handle_key_adoption();
-  order_server_.retry_pending_requests();
-}
-
-void Mesh::handle_catch_up_start(const OrderId& first_order_id) {
-  order_broadcaster_.start_relaying(first_order_id);
-  order_notifier_.schedule_notices(first_order_id, order_fetcher_.get_sources());
+  dissemination_.handle_key_adoption();
 }
 
 bool Mesh::is_reachable(NodeId destination) const {
@@ -221,8 +209,7 @@ void Mesh::prefetch_state() const {
                              kCacheLineBytes);
   prefetch_object(routes_, 2 * kCacheLineBytes);
   prefetch_object(forwarder_, 2 * kCacheLineBytes);
-  prefetch_leading_members(handshake_, keeper_, order_server_, order_fetcher_, order_notifier_,
-                           order_broadcaster_, monitor_, key_spreader_, advertiser_, router_,
+  prefetch_leading_members(handshake_, keeper_, order_fetcher_, monitor_, advertiser_, router_,
                            beacon_receiver_, reverse_paths_, path_search_, confirmer_,
                            receipt_relay_);
 }
@@ -239,6 +226,7 @@ MeshStatus Mesh::get_status() const {
   MeshStatus status{.state = revocations_.get_state(),
                     .is_missing_orders = revocations_.has_lost_orders(),
                     .is_reconciled = reconciler_.is_reconciled(),
+                    .is_key_contested = keeper_.is_key_contested(),
                     .queued_packet_count = forwarder_.get_queue().size(),
                     .drop_counts = environment_.get_drop_counts()};
   if (links_.keys.has_key()) status.key_commitment = links_.keys.get_adopted_key().commitment;

@@ -2,10 +2,7 @@
 // gives the radio to the one with the highest priority.
 #pragma once
 
-#include "core/epoch/key_spreader.h"
-#include "core/epoch/order_notifier.h"
-#include "core/epoch/order_server.h"
-#include "core/epoch/reconciler.h"
+#include "core/epoch/dissemination.h"
 #include "core/epoch/replica_tracker.h"
 #include "core/mesh_memory.h"
 #include "core/routing/beacon_receiver.h"
@@ -24,7 +21,7 @@ class Mesh final : public Network, private EpochListener {
   void handle_frame(const ReceivedFrame& received);
   void handle_transmit_result(const TransmitResult& result);
   Instant run_timers();
-  RevocationLog::Result submit_order(ByteView order) { return keeper_.submit_order(order); }
+  RevocationLog::Result submit_order(ByteView order) { return dissemination_.submit_order(order); }
   MeshStatus get_status() const;
   /// Loads the state that every handler reads into the cache.
   void prefetch_state() const;
@@ -55,13 +52,10 @@ class Mesh final : public Network, private EpochListener {
  private:
   void handle_state_change() override;
   void handle_key_adoption() override;
-  void handle_catch_up_start(const OrderId& first_order_id) override;
 
   Readiness get_readiness() const;
   void handle_sealed_frame(const Frame& frame, std::int8_t snr_db);
   void dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db);
-  void handle_order_broadcast(const Frame& frame);
-  void handle_catch_up_frame(const AuthenticatedFrame& frame);
   void retry_deferred_frames();
   void dispatch_link_events();
   void dispatch_link_change(const LinkEvent& event);
@@ -77,10 +71,7 @@ class Mesh final : public Network, private EpochListener {
   OrderFetcher order_fetcher_;
   Reconciler reconciler_;
   NeighborMonitor monitor_;
-  OrderServer order_server_;
-  OrderNotifier order_notifier_;
-  OrderBroadcaster order_broadcaster_;
-  KeySpreader key_spreader_;
+  Dissemination dissemination_;
   RouteTable routes_;
   Advertiser advertiser_;
   Router router_;

@@ -24,9 +24,11 @@ void Mesh::handle_frame(const ReceivedFrame& received) {
     may_have_new_key_ = true;
     // An offer may be the only frame that an isolated node hears from a congested neighbour.
     if (monitor_.is_isolated()) monitor_.require_link({header.source, received.snr_db}, Epoch{});
-    key_spreader_.handle_offer(*frame);
+    dissemination_.handle_key_offer(*frame);
   } else if (header.type == FrameType::kOrderBroadcast) {
-    handle_order_broadcast(*frame);
+    dissemination_.handle_order_broadcast(*frame);
+  } else if (header.type == FrameType::kWake) {
+    dissemination_.handle_wake_frame(frame->body);
   } else if (is_handshake(header.type)) {
     handshake_.handle_frame(*frame, received.snr_db, received.received_at);
   } else {
@@ -72,11 +74,11 @@ void Mesh::dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db) {
       may_have_new_key_ = true;
       reconciler_.handle_status(frame, snr_db);
       return replica_tracker_.handle_status(frame);
-    case FrameType::kOrderNotice:
     case FrameType::kOrderRequest:
-    case FrameType::kOrderInventory:
+      monitor_.report_evidence(frame.sender, Evidence::kRequest);
+      return dissemination_.server.handle_request(frame);
     case FrameType::kOrderChunk:
-      return handle_catch_up_frame(frame);
+      return dissemination_.handle_order_chunk(frame);
     case FrameType::kConfirmation:
       return forwarder_.handle_confirmation(frame);
     case FrameType::kPacket:
@@ -89,25 +91,6 @@ void Mesh::dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db) {
       router_.handle_frame(frame);
       return forwarder_.handle_route_change();
   }
-}
-
-void Mesh::handle_order_broadcast(const Frame& frame) {
-  const bool was_idle = links_.transmitter.is_idle();
-  order_broadcaster_.handle_broadcast(frame);
-  if (was_idle && !links_.transmitter.is_idle()) links_.scheduler.select_source(order_broadcaster_);
-  order_server_.retry_pending_requests();
-  const Neighbor* sender = links_.neighbors.find_session(frame.header.source);
-  if (sender != nullptr) order_notifier_.cancel_notice(sender->index);
-}
-
-void Mesh::handle_catch_up_frame(const AuthenticatedFrame& frame) {
-  links_.duty_cycle.record_exchange(frame.sender);
-  order_notifier_.cancel_notice(frame.sender.index);
-  if (frame.type == FrameType::kOrderNotice) return order_fetcher_.handle_notice(frame);
-  if (frame.type == FrameType::kOrderRequest) return order_server_.handle_request(frame);
-  order_fetcher_.handle_response(frame);
-  if (frame.type == FrameType::kOrderChunk) order_broadcaster_.handle_fetched_chunk(frame);
-  order_server_.retry_pending_requests();
 }
 
 void Mesh::retry_deferred_frames() {

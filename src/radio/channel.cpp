@@ -72,6 +72,7 @@ std::span<const PowerLink> Channel::start_signal(const Signal& signal) {
 
   std::vector<PowerLink>& decoding_links = decoding_links_[signal.sender];
   decoding_links.clear();
+  carrier_receivers_.clear();
   for (PowerLink link : affected_links) {
     link.power = attenuate_power(link.power, signal.attenuation_db);
     if (signal.attenuation_db != 0 && to_snr_db(link.power) < kLockSnrDb) continue;
@@ -120,8 +121,12 @@ bool Channel::lock_receiver(const Signal& signal, const PowerLink& link) {
   if (now < state.listen_from) {
     if (signal.end_time > state.listen_from && link.power >= busy_power_) {
       receivers_[link.receiver].extend_sample(signal.end_time);
+      if (signal.channel == kControlChannel) carrier_receivers_.push_back(link.receiver);
     }
     return false;
+  }
+  if (signal.channel == kControlChannel && signal.frame.bytes.size() > kWakeFrameBytes) {
+    carrier_receivers_.push_back(link.receiver);
   }
   state.locked_until = signal.end_time;
   state.listen_until = std::max(state.listen_until, signal.end_time);

@@ -42,6 +42,8 @@ class Channel {
   /// Locks every receiver in range that listens on the signal's channel and is not locked. Returns
   /// the links to those whose filter passes the frame, which are valid until end_signal().
   std::span<const PowerLink> start_signal(const Signal& signal);
+  /// The radios for which that signal is a reason for Mac::handle_carrier().
+  std::span<const NodeIndex> get_carrier_receivers() const { return carrier_receivers_; }
   /// Returns those of the same links whose receivers stayed locked.
   std::span<const PowerLink> end_signal(const Signal& signal);
   /// Ends a signal at `now`, before its end time. Its receivers stay locked and decode nothing.
@@ -62,6 +64,7 @@ class Channel {
   std::vector<ReceiverState> states_;
   std::vector<Receiver> receivers_;
   std::vector<PowerLink> affected_links_;  // Reused by every start_signal().
+  std::vector<NodeIndex> carrier_receivers_;
   /// By sender, for its signal in the air.
   std::vector<std::vector<PowerLink>> decoding_links_;
 };

@@ -100,8 +100,12 @@ struct Medium::State {
     radio.handle_timer(event.kind);
     const Signal& signal = radio.get_transceiver().get_signal();
     if (event.kind == EventKind::kFrameStart) {
+      const bool has_decoders = !environment.channel.start_signal(signal).empty();
+      for (const NodeIndex node : environment.channel.get_carrier_receivers()) {
+        radios[node]->get_mac().handle_carrier();
+      }
       // Most calls and announcements reach only sleeping radios, and then need no second event.
-      if (environment.channel.start_signal(signal).empty()) return;
+      if (!has_decoders) return;
       radio.get_transceiver().schedule_event(EventKind::kFrameEnd, signal.end_time);
     } else if (event.kind == EventKind::kFrameEnd) {
       for (const PowerLink& link : environment.channel.end_signal(signal)) {

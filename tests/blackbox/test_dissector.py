@@ -68,9 +68,11 @@ def test_fields_match_the_history(capture_path):
     controllers = {(str(node_id), str(node_id), "1") for node_id in range(2, 13)}
     assert set(certificates) == controllers | {("1", "1", "2")}
 
-    names = ("source", "epoch", "order.revoked", "commitment")
+    names = ("source", "epoch", "commitment")
     *offer, commitment = read_fields(capture_path, 'fieldmesh.type == "key_offer"', *names)[0]
-    assert offer == ["1", "1", "7"]
+    assert offer == ["1", "1"]
+    heads = read_fields(capture_path, "fieldmesh.order.revoked", "source", "order.revoked")
+    assert heads[0] == ("1", "7")
     assert commitment.startswith(keys[1])
 
 

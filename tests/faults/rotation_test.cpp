@@ -91,7 +91,8 @@ TEST_P(RotationTest, NeighborsSwitchAtDifferentTimesUnderTwoWayTraffic) {
     mesh.simulation.run_until(10s);
     mesh.simulation.set_drop_predicate([](NodeId receiver, const Frame& frame) {
       const FrameType type = frame.header.type;
-      return receiver == NodeId{4} && (type == FrameType::kKeyOffer || uses_control_key(type));
+      return receiver == NodeId{4} && (type == FrameType::kOrderBroadcast ||
+                                       type == FrameType::kKeyOffer || uses_control_key(type));
     });
     mesh.simulation.run_until(10100ms + delay);
     mesh.simulation.set_drop_predicate({});

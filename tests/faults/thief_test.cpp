@@ -1,8 +1,7 @@
 // Replays and forgeries by a simulated thief, before and after its revocation.
-#include "core/epoch/key_offer.h"
-#include "core/epoch/order_messages.h"
+#include "core/epoch/order_receiver.h"
+#include "core/epoch/token_window.h"
 #include "faults/fault_mesh.h"
-#include "harness/adversary/stolen_secrets.h"
 
 namespace fieldmesh::harness {
 namespace {
@@ -33,8 +32,8 @@ TEST_P(ThiefTest, ReplayOfEveryOldControlFrameChangesNothing) {
   mesh.simulation.run_until(50s);
   using enum FrameType;
   ASSERT_THAT(types, testing::IsSupersetOf({kBeacon, kKeyOffer, kHello, kHelloReply, kHelloConfirm,
-                                            kStatus, kOrderNotice, kOrderRequest, kOrderInventory,
-                                            kOrderChunk, kPacket, kReceipts, kRouteUpdate}));
+                                            kStatus, kOrderBroadcast, kOrderRequest, kOrderChunk,
+                                            kPacket, kReceipts, kRouteUpdate}));
 
   const NodeIds honest_ids = make_id_range(1, 5);
   for (const FrameBuffer& frame : recording) {
@@ -51,43 +50,36 @@ TEST_P(ThiefTest, ReplayOfEveryOldControlFrameChangesNothing) {
   }
 }
 
-/// Returns kThief's offer, valid for `receiver`, of a key for a rotation that another root signed.
-FrameBuffer forge_key_offer(StolenSecrets& secrets, NodeId receiver, Entropy& entropy) {
-  HostCrypto crypto;
-  Authority foreign_authority(entropy);
-  const ByteVector order = foreign_authority.sign_rotation(2).value().bytes;
-  MemoryFlash flash;
-  struct NullObserver final : Observer {
-  } observer;
-  const RevocationState state =
-      RevocationLog(flash, crypto, foreign_authority.get_root_key(), observer)
-          .preview_state(parse_order_head(order).value());
-  const EpochKey key = generate_key(crypto, entropy, state, KeyOrigin::kHandOver, kNoKeyId);
-  KeyOffer offer{
-      .wakes_neighbors = true, .epoch = state.epoch, .commitment = key.commitment, .order = order};
-  offer.wraps.push_back({get_short_id(receiver),
-                         wrap_key(crypto, secrets.find_session(kThief, receiver)->pairwise_key,
-                                  {kThief, receiver, state, key.commitment, order}, key.key)});
-  return encode_key_offer(kThief, offer);
+/// Returns the broadcast of `order` under a random signature. Its token is still genuine.
+FrameBuffer forge_order_broadcast(ByteVector order, Entropy& entropy) {
+  entropy.fill_random(MutableByteView(order).last(sizeof(Signature)));
+  return encode_order_broadcast(kThief, {Epoch{2}, {parse_order(order).value().id, 0}, order});
 }
 
-TEST_P(ThiefTest, ForgedOrderInKeyOfferHasBoundedCostAndNoEffect) {
+TEST_P(ThiefTest, ForgeriesWithAGenuineTokenHaveBoundedCostAndNoEffect) {
   constexpr Duration kAttackDuration = 30s;
   const NodeIds victims{NodeId{2}, NodeId{5}, NodeId{7}, NodeId{10}};
   FaultScenario scenario(GetParam(), 4, 4);
   scenario.add_rotation(-10s, {kPump});
   scenario.add_revocation(kAttackDuration + 1s, {kThief}, {kPump});
+  // A second run of the scenario signs the same order, which gives the thief an early copy.
+  ByteVector order;
+  {
+    FaultMesh rehearsal(scenario);
+    rehearsal.add_frame_tap([&](NodeId /*sender*/, const Frame& frame) {
+      if (frame.header.type != FrameType::kOrderBroadcast) return;
+      const ByteView chunk = parse_order_chunk_message(frame.body).value().chunk;
+      order.assign(chunk.begin(), chunk.end());
+    });
+    rehearsal.simulation.run_until(kAttackDuration + 3s);
+  }
   FaultMesh mesh(scenario);
-  HostCrypto crypto;
-  StolenSecrets secrets(crypto);
-  secrets.add_identity(mesh.simulation.get_node(kThief).get_identity());
-  std::map<NodeId, int> offer_counts;
+  std::map<NodeId, int> relay_counts;
   mesh.add_frame_tap([&](NodeId sender, const Frame& frame) {
-    if (is_handshake(frame.header.type)) secrets.analyze_frame(frame);
-    if (frame.header.type == FrameType::kKeyOffer) ++offer_counts[sender];
+    if (frame.header.type == FrameType::kOrderBroadcast) ++relay_counts[sender];
   });
   mesh.simulation.run_until(0s);
-  offer_counts.clear();
+  relay_counts.clear();
   const auto count_written_bytes = [&] {
     std::uint64_t byte_count = 0;
     for (const NodeId id : make_id_range(1, 16)) {
@@ -101,22 +93,19 @@ TEST_P(ThiefTest, ForgedOrderInKeyOfferHasBoundedCostAndNoEffect) {
   for (ScenarioTime time = 0s; time < kAttackDuration; time += 500ms) {
     mesh.simulation.run_until(time);
     for (const NodeId id : victims) {
-      ASSERT_NE(secrets.find_session(kThief, id), nullptr);
-      mesh.simulation.get_node(id).inject_frame(forge_key_offer(secrets, id, entropy));
+      mesh.simulation.get_node(id).inject_frame(forge_order_broadcast(order, entropy));
     }
   }
 
-  EXPECT_FALSE(offer_counts.empty()) << "the forgery was not relayed";
+  EXPECT_FALSE(relay_counts.empty()) << "the forgery was not relayed";
   mesh.expect_common_key(1);
   for (const NodeId id : make_id_range(1, 16)) {
     SCOPED_TRACE(to_underlying(id));
     const std::uint32_t repeat_count =
-        std::ranges::count(victims, id) > 0 ? kAttackDuration / kForgeryPenalty : 0;
-    // One relay takes as many frames as the wraps for all neighbours need.
-    const ByteVector order(OrderLayout(0).get_total_size());
-    const std::size_t wrap_capacity = KeyOffer{.order = order}.get_wrap_capacity();
-    EXPECT_LE(offer_counts[id],
-              (mesh.get_status(id).neighbor_count + wrap_capacity - 1) / wrap_capacity);
+        std::ranges::count(victims, id) > 0
+            ? OrderReceiver::kForgeryCredit + kAttackDuration / kForgeryRate.interval
+            : 0;
+    EXPECT_LE(relay_counts[id], TokenWindow::kMaxEarlyRelayCount);
     // Each neighbour may relay a different forgery.
     EXPECT_LE(mesh.get_drop_count(id, DropReason::kBadOrder),
               mesh.get_status(id).neighbor_count + repeat_count);
@@ -151,7 +140,8 @@ TEST_P(ThiefTest, ForgedOrderBroadcastsHaveBoundedCostAndNoEffect) {
     for (const NodeId id : victims) {
       for (std::size_t index = 0; index < head.chunk_count; ++index) {
         mesh.simulation.get_node(id).inject_frame(encode_order_broadcast(
-            source, {.message = {{head.id, index}, head.get_layout().get_chunk(order, index)}}));
+            source,
+            {Epoch{kMaxEpoch}, {head.id, index}, head.get_layout().get_chunk(order, index)}));
       }
     }
   }
@@ -161,7 +151,7 @@ TEST_P(ThiefTest, ForgedOrderBroadcastsHaveBoundedCostAndNoEffect) {
     SCOPED_TRACE(to_underlying(id));
     const std::uint32_t check_count = mesh.get_drop_count(id, DropReason::kBadOrder);
     EXPECT_EQ(check_count > 0, std::ranges::count(victims, id) > 0);
-    EXPECT_LE(check_count, 2 + kAttackDuration / kForgeryPenalty);
+    EXPECT_LE(check_count, 2 + kAttackDuration / kForgeryRate.interval);
     const FlashWear& wear = mesh.simulation.get_node(id).get_disk().get_wear();
     EXPECT_EQ(wear.key_byte_count + wear.order_byte_count, 0U);
   }
@@ -175,7 +165,8 @@ TEST_P(ThiefTest, ReplayedHeadWithForgedChunksDelaysNeitherTrafficNorAnOrder) {
   scenario.duration = 160s;
   NodeIds ids = scenario.add_spare_nodes(41);
   scenario.add_revocation(0s, NodeIds(ids.begin(), ids.end() - 1), {kPump});
-  scenario.add_revocation(15s, ids, {kPump});  // Compacts the first order.
+  scenario.add_revocation(15s, ids, {kPump});           // Compacts the first order.
+  scenario.add_event(20s, Action::kRestart, {kRelay});  // It forgets that it has seen the head.
   scenario.add_revocation(100s, scenario.add_spare_nodes(1000), {kPump});
   FaultMesh mesh(scenario);
   mesh.restrict_to_chain();

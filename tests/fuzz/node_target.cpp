@@ -147,7 +147,7 @@ class NodeRun {
     const NodeId source{reader.read_u8() % 8U + 1};
     const std::size_t index = reader.read_u8() % head.chunk_count;
     FrameBuffer frame = encode_order_broadcast(
-        source, {.message = {{head.id, index}, head.get_layout().get_chunk(order, index)}});
+        source, {Epoch{kMaxEpoch}, {head.id, index}, head.get_layout().get_chunk(order, index)});
     const std::size_t body_size = parse_frame(frame).value().body.size();
     xor_bytes(MutableByteView(frame).last(body_size), reader.read_remaining());
     node.receive_frame(frame);
@@ -201,7 +201,7 @@ Seeds generate_node_seeds() {
   add_sealed(FrameType::kRouteUpdate, encode_route_adverts(adverts));
   add_sealed(FrameType::kRouteRequest, encode_route_request({test::kMeshPumpId, RouteSequence{5}}));
   add_sealed(FrameType::kStatus, encode_status({.is_query = true, .epoch = Epoch{3}}));
-  add_sealed(FrameType::kOrderRequest, encode_order_request({}));
+  add_sealed(FrameType::kOrderRequest, encode_order_request({.known_orders = OrderFilter(0, 0)}));
   add_sealed(FrameType::kConfirmation,
              encode_confirmation({.reports_loss = true, .is_query = true}));
   ReceiptBatch batch{.origin = test::kMeshPumpId};

@@ -19,8 +19,6 @@ void parse_broadcast(ByteView input) {
   };
   check_round_trip(input, parse_body(parse_key_offer),
                    std::bind_front(encode_key_offer, NodeId{1}));
-  check_round_trip(input, parse_body(parse_order_broadcast),
-                   std::bind_front(encode_order_broadcast, NodeId{1}));
   check_round_trip(input, parse_body(parse_beacon), [&](const Beacon& beacon) {
     return encode_beacon(crypto, NodeId{1}, {}, beacon);
   });
@@ -29,7 +27,6 @@ void parse_broadcast(ByteView input) {
 void parse_link_payload(ByteView input) {
   check_round_trip(input, parse_status, encode_status);
   check_round_trip(input, parse_order_request, encode_order_request);
-  check_round_trip(input, parse_order_inventory, encode_order_inventory);
   check_round_trip(input, parse_order_chunk_message, encode_order_chunk_message);
   check_round_trip(input, parse_route_adverts, encode_route_adverts);
   check_round_trip(input, parse_route_request, encode_route_request);
@@ -77,9 +74,7 @@ Seeds generate_wire_seeds() {
   pump.get_node().submit_order(mesh.sign_revocation(NodeId{10})).value();
   mesh.run_for(1s);
   for (const FrameBuffer& frame : mesh.sent_frames) seeds.add_bytes(frame);
-  seeds.add_bytes(encode_order_broadcast(
-      pump.id,
-      {.message = {.chunk = mesh.sign_revocation(NodeId{11})}, .previous_order_id = OrderId{1}}));
+  seeds.add_bytes(encode_order_broadcast(pump.id, {.chunk = mesh.sign_revocation(NodeId{11})}));
   seeds.add_bytes(encode_certificate(pump.identity.certificate));
   return seeds;
 }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "core/epoch/key_offer.h"
+#include "core/epoch/order_messages.h"
 #include "core/epoch/status_message.h"
 #include "core/link/confirmer.h"
 #include "core/routing/beacon.h"
@@ -52,22 +53,14 @@ TEST(Codec, InvalidFramesAreRejected) {
 }
 
 TEST(Codec, KeyOffer) {
-  KeyOffer offer{.wakes_neighbors = true,
-                 .epoch = Epoch{7},
-                 .commitment = repeat_byte(0xCC),
-                 .order = to_bytes("ab")};
+  KeyOffer offer{.epoch = Epoch{7}, .commitment = repeat_byte(0xCC)};
   offer.wraps.push_back({get_short_id(kHigherId), repeat_byte(0xDD)});
   const auto parse_offer = [](ByteView bytes) {
     const auto frame = parse_frame(bytes);
     return frame ? parse_key_offer(*frame) : std::nullopt;
   };
-  check_codec(
-      offer, std::bind_front(encode_key_offer, kLowerId), parse_offer,
-      "49 010203 cccc 01 000007" + repeat_digit('c', 16) + "02 6162 0506" + repeat_digit('d', 16),
-      29);
-
-  const ByteVector one_id_order(OrderLayout(1).get_total_size());
-  EXPECT_EQ(KeyOffer{.order = one_id_order}.get_wrap_capacity(), 7U);
+  check_codec(offer, std::bind_front(encode_key_offer, kLowerId), parse_offer,
+              "49 010203 cccc 000007" + repeat_digit('c', 16) + "0506" + repeat_digit('d', 16), 25);
 }
 
 TEST(Codec, Status) {
@@ -82,13 +75,16 @@ TEST(Codec, Status) {
 
   status.is_query = false;
   status.key = {repeat_byte(0xCC), repeat_byte(0xDD)};
-  status.order = to_bytes("ab");
   check_codec(status, encode_status, parse_status,
-              "02" + fields + repeat_digit('c', 16) + repeat_digit('d', 16) + "6162", 61);
+              "02" + fields + repeat_digit('c', 16) + repeat_digit('d', 16), 61);
+}
 
-  const ByteVector largest_order(kMaxOrderHeadBytes);
-  status.order = largest_order;
-  EXPECT_EQ(encode_status(status).size(), 61U) << "an order that does not fit is omitted";
+TEST(Codec, OrderMessages) {
+  const ExpectedChunk position{repeat_byte<OrderId>(0xAA), 2};
+  check_codec(OrderChunkMessage{Epoch{7}, position, to_bytes("ab")}, encode_order_chunk_message,
+              parse_order_chunk_message, "000007" + repeat_digit('a', 8) + "0002 6162", 13);
+  check_codec(OrderRequest{position, 3, OrderFilter(4, to_bytes("a"))}, encode_order_request,
+              parse_order_request, repeat_digit('a', 8) + "0002 0003 04 61", 14);
 }
 
 TEST(Codec, Beacon) {

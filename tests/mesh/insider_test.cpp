@@ -16,10 +16,6 @@ class InsiderTest : public testing::Test {
     mesh.run_for(10s);
   }
 
-  /// Returns an order for `id` with an invalid signature.
-  ByteVector forge_order(NodeId id) {
-    return Authority(mesh.entropy).sign_revocation(std::array{id}).value().bytes;
-  }
   void revoke_insider() {
     ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(insider.id)));
   }
@@ -49,94 +45,6 @@ TEST_F(InsiderTest, RetractionIsAnsweredWithTheReceiversRoute) {
   const auto updates = mesh.find_sent_frames(FrameType::kRouteUpdate, relay.id);
   ASSERT_THAT(updates, SizeIs(1));
   EXPECT_EQ(parse_frame(updates[0]).value().header.destination, insider.id);
-}
-
-TEST_F(InsiderTest, ForgedOrderIsRelayedOnceAndChangesNothing) {
-  const auto initial_key = leaf.get_status().key_commitment;
-  insider.send_offer(relay, forge_order(NodeId{100}));
-  EXPECT_EQ(count_frames(FrameType::kKeyOffer, relay.id, 30s), 1U);
-  insider.send_offer(relay, forge_order(NodeId{101}));
-  EXPECT_EQ(count_frames(FrameType::kKeyOffer, relay.id, 30s), 0U);
-  for (NodeDevice* device : {&pump, &relay, &leaf}) {
-    EXPECT_EQ(device->get_status().state.epoch, Epoch{0});
-    EXPECT_EQ(device->get_status().key_commitment, initial_key);
-  }
-}
-
-TEST_F(InsiderTest, ForgedOrderWithTheIdOfAStoredOrderIsRelayedOnce) {
-  const ByteVector stored = mesh.sign_revocation(NodeId{99});
-  ASSERT_TRUE(pump.get_node().submit_order(stored));
-  mesh.run_for(1s);
-  ByteVector forged = stored;
-  ++forged[OrderLayout::kHeaderBytes];  // Another id under the same signature.
-
-  std::size_t offer_count = 0;
-  for (int attempt = 0; attempt < 10; ++attempt) {
-    insider.send_offer(relay, forged);
-    offer_count += count_frames(FrameType::kKeyOffer, relay.id, 100ms);
-  }
-  EXPECT_EQ(offer_count, 1U);
-}
-
-TEST_F(InsiderTest, RelayedForgeryDoesNotDelayTheNextOrder) {
-  insider.send_offer(relay, forge_order(NodeId{100}));
-  mesh.run_for(100ms);
-  revoke_insider();
-  mesh.run_for(50ms);
-  EXPECT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
-}
-
-TEST_F(InsiderTest, ReplayOfARelayedForgeryDoesNotBlockTheRevocation) {
-  insider.send_offer(relay, forge_order(NodeId{100}));
-  ASSERT_EQ(count_frames(FrameType::kKeyOffer, relay.id, 100ms), 1U);
-  const FrameBuffer recorded = mesh.find_sent_frames(FrameType::kKeyOffer, relay.id)[0];
-  const auto replay_offer = [&](Duration duration) {
-    for (; duration > 0s; duration -= 5ms) {
-      leaf.receive_frame(recorded);
-      mesh.run_for(5ms);
-    }
-  };
-  const std::size_t initial_operation_count = mesh.crypto.get_public_key_operation_count();
-  replay_offer(1s);
-  EXPECT_LE(mesh.crypto.get_public_key_operation_count() - initial_operation_count, 1U);
-
-  revoke_insider();
-  replay_offer(1s);
-  EXPECT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
-}
-
-TEST_F(InsiderTest, SpoofedOffersCauseBoundedScansOfALargeRevocationLog) {
-  std::vector ids{insider.id};
-  while (ids.size() < 500) ids.push_back(static_cast<NodeId>(1000 + ids.size()));
-  ASSERT_TRUE(leaf.get_node().submit_order(mesh.authority.sign_revocation(ids).value().bytes));
-  const ByteVector order = forge_order(NodeId{100});
-  KeyOffer offer{.epoch = Epoch{501}, .order = order};
-  offer.wraps.push_back({get_short_id(leaf.id)});
-  const auto count_read_bytes = [&](int offer_count) {
-    const std::uint64_t initial_count = leaf.flash.get_counters().read_byte_count;
-    for (; offer_count > 0; --offer_count) leaf.receive_frame(encode_key_offer(relay.id, offer));
-    return leaf.flash.get_counters().read_byte_count - initial_count;
-  };
-  const std::uint64_t scan_byte_count = count_read_bytes(1);
-  EXPECT_LE(count_read_bytes(100), 10 * scan_byte_count);
-}
-
-TEST_F(InsiderTest, KeyOfferedWithTheSendersOwnRevocationIsNotTaken) {
-  insider.send_offer(relay, mesh.sign_revocation(insider.id));
-  EXPECT_EQ(count_frames(FrameType::kKeyOffer, relay.id, 1s), 0U);
-  EXPECT_EQ(relay.get_status().key_commitment, insider.get_initial_key().commitment);
-}
-
-TEST_F(InsiderTest, EarlyRelayWrapsNothingForTheNodeThatTheOrderRevokes) {
-  mesh.sent_frames.clear();
-  revoke_insider();
-  mesh.run_for(10s);
-  std::set<ShortId> receivers;
-  for (const FrameBuffer& bytes : mesh.find_sent_frames(FrameType::kKeyOffer, relay.id)) {
-    const KeyOffer offer = parse_key_offer(parse_frame(bytes).value()).value();
-    for (const KeyOffer::Wrap& wrap : offer.wraps) receivers.insert(wrap.receiver);
-  }
-  EXPECT_THAT(receivers, testing::ElementsAre(get_short_id(leaf.id)));
 }
 
 TEST_F(InsiderTest, RevokedNodeGetsNoSessionAfterARestart) {

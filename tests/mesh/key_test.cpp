@@ -19,7 +19,7 @@ class KeyTest : public testing::Test {
   const RevocationState state{Epoch{1}, repeat_byte(0x33)};
   const EpochKey epoch_key =
       bind_key(crypto, state.epoch, state.digest, repeat_byte<SymmetricKey>(0x22));
-  const WrapContext context{kLowerId, kHigherId, state, epoch_key.commitment, to_bytes("order")};
+  const WrapContext context{kLowerId, kHigherId, state, epoch_key.commitment};
   const KeyWrap wrap = wrap_key(crypto, link_key, context, epoch_key.key);
 };
 
@@ -55,7 +55,7 @@ TEST_F(KeyTest, DerivationsMatchTheSpecification) {
             "9c71d24085b14473b21d006cba56dabb");
   EXPECT_EQ(encode_hex(epoch_key.commitment), "64326aff1cf527f66cb1fb80caa19655");
   EXPECT_EQ(epoch_key.get_id(), KeyId{0x6432});
-  EXPECT_EQ(encode_hex(wrap), "af578f844938b2cd1b2d8134a8becd1c");
+  EXPECT_EQ(encode_hex(wrap), "b0d0fc6731d0ade48bcdcfaba2047e40");
 }
 
 TEST_F(KeyTest, SealedFrameMatchesTheSpecificationAndAuthenticatesEveryBit) {
@@ -82,13 +82,12 @@ TEST_F(KeyTest, WrapOpensOnlyInItsOwnContext) {
   const RevocationState other_state{state.epoch, repeat_byte(0x34)};
   const KeyCommitment other_commitment = repeat_byte(0x35);
   const KeyCommitment& commitment = epoch_key.commitment;
-  for (const WrapContext& other : std::initializer_list<WrapContext>{
-           {NodeId{9}, kHigherId, state, commitment, context.order},
-           {kLowerId, NodeId{9}, state, commitment, context.order},
-           {kHigherId, kLowerId, state, commitment, context.order},
-           {kLowerId, kHigherId, other_state, commitment, context.order},
-           {kLowerId, kHigherId, state, other_commitment, context.order},
-           {kLowerId, kHigherId, state, commitment, {}}}) {
+  for (const WrapContext& other :
+       std::initializer_list<WrapContext>{{NodeId{9}, kHigherId, state, commitment},
+                                          {kLowerId, NodeId{9}, state, commitment},
+                                          {kHigherId, kLowerId, state, commitment},
+                                          {kLowerId, kHigherId, other_state, commitment},
+                                          {kLowerId, kHigherId, state, other_commitment}}) {
     EXPECT_FALSE(unwrap_key(crypto, link_key, other, wrap));
   }
 }
@@ -100,8 +99,8 @@ TEST_F(KeyTest, RecordedWrapCannotBeTurnedIntoOneForAChosenKey) {
   for (std::size_t index = 0; index < forged.size(); ++index) {
     forged[index] ^= static_cast<std::uint8_t>(epoch_key.key[index] ^ chosen.key[index]);
   }
-  EXPECT_FALSE(unwrap_key(crypto, link_key,
-                          {kLowerId, kHigherId, state, chosen.commitment, context.order}, forged));
+  EXPECT_FALSE(
+      unwrap_key(crypto, link_key, {kLowerId, kHigherId, state, chosen.commitment}, forged));
 }
 
 TEST_F(KeyTest, OriginDecidesTheRank) {

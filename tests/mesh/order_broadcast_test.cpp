@@ -20,9 +20,9 @@ class OrderBroadcastTest : public testing::Test {
   static FrameBuffer encode_chunk(const ByteVector& order, std::size_t chunk_index,
                                   NodeId source = NodeId{2}) {
     const OrderHead head = parse_order(order).value();
-    return encode_order_broadcast(
-        source,
-        {.message = {{head.id, chunk_index}, head.get_layout().get_chunk(order, chunk_index)}});
+    return encode_order_broadcast(source, {Epoch{kMaxEpoch},
+                                           {head.id, chunk_index},
+                                           head.get_layout().get_chunk(order, chunk_index)});
   }
   /// Delivers `frame` to the leaf every 100 ms, and returns the public-key operations meanwhile.
   std::size_t repeat_frame(const FrameBuffer& frame, Duration duration) {
@@ -115,20 +115,21 @@ TEST_F(OrderBroadcastTest, HeadsOfTwoCompactedOrdersDoNotDisplaceEachOtherForEve
     ASSERT_TRUE(pump.get_node().submit_order(orders.back()));
     mesh.run_for(20s);
   }
-  // Both ends then send a notice to the relay, which fetches from each in turn.
-  mesh.should_drop = [](const FrameHeader& header) {
-    return header.type == FrameType::kOrderBroadcast;
-  };
+  // A node ignores the heads that it has seen since its boot.
+  for (NodeDevice* device : {&pump, &relay, &leaf}) device->restart_node();
+  mesh.run_for(30s);
+  mesh.sent_frames.clear();
   ASSERT_TRUE(leaf.get_node().send_message(pump.id, to_bytes("reading")));
   ASSERT_TRUE(pump.get_node().send_message(leaf.id, to_bytes("command")));
   mesh.run_for(1s);
   pump.receive_frame(encode_chunk(orders[0], 0, NodeId{50}));
   leaf.receive_frame(encode_chunk(orders[1], 0, NodeId{50}));
   mesh.run_for(60s);
-  ASSERT_FALSE(mesh.find_sent_frames(FrameType::kOrderRequest, relay.id).empty());
+  ASSERT_FALSE(mesh.find_sent_frames(FrameType::kOrderBroadcast, relay.id).empty());
   mesh.sent_frames.clear();
   mesh.run_for(30s);
   EXPECT_EQ(mesh.find_sent_frames(FrameType::kOrderRequest, relay.id).size(), 0U);
+  EXPECT_EQ(mesh.find_sent_frames(FrameType::kOrderBroadcast, relay.id).size(), 0U);
   expect_common_key(102);
 }
 

@@ -52,10 +52,10 @@ TEST_F(ReconciliationTest, EpochThatNoNeighborHasCausesFewQueries) {
               testing::AllOf(testing::Ge(1U), testing::Le(6U)));
 }
 
-TEST_F(ReconciliationTest, FourMissedOrdersNeedNoFetch) {
-  apply_orders_without_leaf(kMaxBurstFrameCount);
-  mesh.should_drop = [](const FrameHeader& header) { return header.type != FrameType::kStatus; };
+TEST_F(ReconciliationTest, OneRequestBringsThreeMissedOrdersAndTheKey) {
+  apply_orders_without_leaf(kMaxBurstFrameCount - 1);
   overhear_last_offer_of_pump();
+  EXPECT_EQ(mesh.find_sent_frames(FrameType::kOrderRequest, leaf.id).size(), 1U);
   EXPECT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
 }
 

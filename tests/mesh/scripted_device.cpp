@@ -1,5 +1,6 @@
 #include "mesh/scripted_device.h"
 
+#include "core/epoch/order_messages.h"
 #include "core/epoch/status_message.h"
 
 namespace fieldmesh::test {
@@ -23,17 +24,30 @@ FrameBuffer ScriptedDevice::seal_frame(NodeId receiver_id, FrameType type, ByteV
   return links_.cipher.seal_frame(*find_session(receiver_id), type, payload);
 }
 
-void ScriptedDevice::send_offer(NodeDevice& receiver, ByteView order) {
+KeyCommitment ScriptedDevice::send_offer(NodeDevice& receiver, ByteView order) {
   const RevocationLog& log = receiver.get_revocation_log();
   const auto head = parse_order_head(order);
   const RevocationState state =
       head && head->chunk_count == 1 ? log.preview_state(*head) : log.get_state();
+  if (head) broadcast_head(receiver, order);
   const EpochKey key =
       generate_key(mesh.crypto, mesh.entropy, state, KeyOrigin::kHandOver, kNoKeyId);
-  KeyOffer offer{.epoch = state.epoch, .commitment = key.commitment, .order = order};
+  offer_key(receiver, state, key);
+  return key.commitment;
+}
+
+void ScriptedDevice::broadcast_head(NodeDevice& receiver, ByteView order) {
+  const OrderId order_id = parse_order_head(order).value().id;
+  const Epoch epoch{to_underlying(receiver.get_status().state.epoch) + 1};
+  receiver.receive_frame(encode_order_broadcast(id, {epoch, {order_id, 0}, order}));
+}
+
+void ScriptedDevice::offer_key(NodeDevice& receiver, const RevocationState& state,
+                               const EpochKey& key) {
+  KeyOffer offer{.epoch = state.epoch, .commitment = key.commitment};
   offer.wraps.push_back({get_short_id(receiver.id),
                          wrap_key(mesh.crypto, find_session(receiver.id)->session.pairwise_key,
-                                  {id, receiver.id, state, key.commitment, order}, key.key)});
+                                  {id, receiver.id, state, key.commitment}, key.key)});
   receiver.receive_frame(encode_key_offer(id, offer));
 }
 

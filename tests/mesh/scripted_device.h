@@ -28,9 +28,11 @@ class ScriptedDevice final : public TestDevice, private Observer {
   void send_frame(TestDevice& receiver, FrameType type, ByteView payload) {
     receiver.receive_frame(seal_frame(receiver.id, type, payload));
   }
-  /// Offers a new key for the state that `order`, which may be forged or empty, would give
-  /// `receiver`.
-  void send_offer(NodeDevice& receiver, ByteView order);
+  /// Broadcasts `order`, which may be forged or empty, and offers a new key for the state that it
+  /// would give `receiver`.
+  KeyCommitment send_offer(NodeDevice& receiver, ByteView order);
+  void broadcast_head(NodeDevice& receiver, ByteView order);
+  void offer_key(NodeDevice& receiver, const RevocationState& state, const EpochKey& key);
 
   std::size_t started_session_count = 0;
   std::vector<Packet> received_packets;

@@ -15,6 +15,7 @@ NodeMessage make_largest_node_message() {
                       .sent_at = Instant{4s},
                       .settings = make_sampling_settings(5, -6ms),
                       .request = make_unicast(7, 8, kDataChannel, 4)};
+  message.settings->detect_tones_from = Instant{11ms};
   message.request->start = {Instant{9ms}, 10ms};
   return message;
 }
@@ -22,7 +23,7 @@ NodeMessage make_largest_node_message() {
 TEST(ProtocolTest, LargestMessagesRoundTrip) {
   const NodeMessage message = make_largest_node_message();
   const Datagram datagram = encode_message(message);
-  EXPECT_EQ(datagram.size(), 1140U);
+  EXPECT_EQ(datagram.size(), 1148U);
   const NodeMessage parsed = parse_node_message(datagram).value();
   EXPECT_EQ(parsed.settings, message.settings);
   EXPECT_THAT(encode_message(parsed), testing::ElementsAreArray(datagram));

@@ -99,21 +99,26 @@ local function read_beacon(reader)
   return #adverts > 0 and table.concat(adverts, ", ") or "no routes"
 end
 
-local function read_order(reader)
-  reader:read_field("order.version", 1)
+local function read_token(reader)
+  local index = reader:read_field("token.index", 2):uint()
+  reader:read_field("token.value", 10)
+  return index
+end
+
+local function read_order_head(reader)
+  local version = reader:read_field("order.version", 1):uint()
   reader:read_field("order.rotation_count", 3)
-  for _ = 1, reader:read_field("order.id_count", 2):uint() do
-    reader:read_field("order.revoked", 3)
-  end
+  local id_count = reader:read_field("order.id_count", 2):uint()
+  if version > 1 then read_token(reader) end
+  -- A head that holds only the first ids has a hash after them, and stays undecoded.
+  if reader:get_remaining_size() ~= 3 * id_count + SIGNATURE_BYTES then return end
+  for _ = 1, id_count do reader:read_field("order.revoked", 3) end
   reader:read_field("signature", SIGNATURE_BYTES)
 end
 
 local function read_key_offer(reader)
-  reader:read_field("wakes_neighbors", 1)
   local epoch = reader:read_field("epoch", 3):uint()
   reader:read_field("commitment", 16)
-  local order_size = reader:read_field("order.size", 1):uint()
-  if order_size > 0 then read_order(reader:read_subtree("Order", order_size)) end
   local receivers = {}
   while reader:get_remaining_size() > 0 do
     local wrap = reader:read_subtree("Key wrap", WRAP_BYTES)
@@ -124,13 +129,22 @@ local function read_key_offer(reader)
 end
 
 local function read_order_broadcast(reader)
-  if reader:read_field("has_previous_order", 1):uint() % 2 == 1 then
-    reader:read_field("order.previous_id", 8)
-  end
+  reader:read_field("epoch", 3)
   reader:read_field("order.id", 8)
   local chunk_index = reader:read_field("order.chunk_index", 2):uint()
-  reader:read_field("order.chunk", reader:get_remaining_size())
+  if chunk_index == 0 then read_order_head(reader) end
+  if reader:get_remaining_size() > 0 then
+    reader:read_field("order.chunk", reader:get_remaining_size())
+  end
   return ("chunk %d"):format(chunk_index)
+end
+
+local function read_wake(reader)
+  local index = read_token(reader)
+  if reader:get_remaining_size() > 0 then
+    reader:read_field("wake.padding", reader:get_remaining_size())
+  end
+  return ("token %d"):format(index)
 end
 
 local function read_certificate(reader)
@@ -179,14 +193,13 @@ local FRAME_TYPES = {
   [0x48] = { name = "beacon", header = "broadcast", read_body = read_beacon },
   [0x49] = { name = "key_offer", header = "broadcast", read_body = read_key_offer },
   [0x4A] = { name = "order_broadcast", header = "broadcast", read_body = read_order_broadcast },
+  [0x4B] = { name = "wake", header = "broadcast", read_body = read_wake },
   [0x4C] = { name = "hello", header = "unicast", read_body = read_hello },
   [0x4D] = { name = "hello_reply", header = "unicast", read_body = read_hello_reply },
   [0x4E] = { name = "hello_confirm", header = "unicast", read_body = read_hello_confirm },
   [0x50] = { name = "status", header = "unicast", read_body = read_sealed_body },
   [0x51] = { name = "order_request", header = "unicast", read_body = read_sealed_body },
-  [0x52] = { name = "order_inventory", header = "unicast", read_body = read_sealed_body },
   [0x53] = { name = "order_chunk", header = "unicast", read_body = read_sealed_body },
-  [0x54] = { name = "order_notice", header = "unicast", read_body = read_sealed_body },
   [0x55] = { name = "confirmation", header = "unicast", read_body = read_sealed_body },
   [0x58] = { name = "packet", header = "unicast", read_body = read_sealed_body },
   [0x59] = { name = "receipts", header = "unicast", read_body = read_sealed_body },
@@ -228,15 +241,14 @@ define_field("uint24", "advert.counter", "Sequence counter")
 define_field("uint16", "advert.rank", "Rank")
 define_field("uint16", "advert.cost", "Cost")
 define_field("uint16", "advert.load", "Delay time and controller count", base.HEX)
-define_field("bool", "wakes_neighbors", "Announced for a whole sample interval", 8, nil, 0x01)
 define_field("uint32", "epoch", "Epoch")
 define_field("bytes", "commitment", "Key commitment")
-define_field("bool", "has_previous_order", "Names the previous order", 8, nil, 0x01)
-define_field("bytes", "order.previous_id", "Previous order id")
+define_field("uint16", "token.index", "Token index")
+define_field("bytes", "token.value", "Token")
+define_field("bytes", "wake.padding", "Padding")
 define_field("bytes", "order.id", "Order id")
 define_field("uint16", "order.chunk_index", "Chunk index")
 define_field("bytes", "order.chunk", "Chunk")
-define_field("uint8", "order.size", "Order size")
 define_field("uint8", "order.version", "Version")
 define_field("uint24", "order.rotation_count", "Rotation count")
 define_field("uint16", "order.id_count", "Id count")

@@ -49,6 +49,11 @@ class StaticVector {
     assert(!full());
     return items_[size_++] = item;
   }
+  /// Drops the first element if the vector is full.
+  T& push_back_evicting(const T& item) {
+    if (full()) erase(begin());
+    return push_back(item);
+  }
   T* erase(T* position) {
     std::move(position + 1, end(), position);
     items_[--size_] = T{};

@@ -7,10 +7,8 @@ namespace {
 
 /// Leaves the CPU free for frames between the 2 ms steps of a flash erase.
 constexpr Duration kMaintenanceStepInterval = 10ms;
-constexpr Duration kInitialReplacementDelay = 100ms;
 constexpr Duration kStoreRetryInterval = 1s;
 constexpr Duration kShutdownDelay = 15s;
-constexpr Duration kPartialOrderTimeout = 7s;
 
 }  // namespace
 
@@ -47,18 +45,6 @@ void EpochKeeper::load_key() {
   schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
 }
 
-OrderChunk EpochKeeper::read_recent_order(std::size_t age) const {
-  const std::size_t order_count = revocations_.get_order_count();
-  if (age >= order_count || revocations_.read_chunk(order_count - 1 - age, 1)) return {};
-  return revocations_.read_chunk(order_count - 1 - age, 0).value_or(OrderChunk{});
-}
-
-std::size_t EpochKeeper::get_served_order_count() const {
-  return environment_.get_time() < partial_order_stalls_at_
-             ? revocations_.get_readable_order_count()
-             : revocations_.get_order_count();
-}
-
 bool EpochKeeper::should_reject_source(NodeId id) {
   if (!revocations_.may_be_revoked(id)) return false;
   if (revocations_.is_revoked(id)) return true;
@@ -86,74 +72,29 @@ RevocationLog::Result EpochKeeper::submit_order(ByteView order) {
   if (!enter_state()) return result;
   generation_origin_ = KeyOrigin::kHandOver;
   generate_own_key();
-  if (const auto head = parse_order(order); result && head->chunk_count > 1) {
-    listener_.handle_catch_up_start(head->id);
-  }
   return result;
 }
 
-RevocationLog::Result EpochKeeper::merge_head(const Neighbor& sender, Epoch sender_epoch,
-                                              const OrderHead& head) {
-  if (revocations_.find_order(head.id)) return OrderOutcome::kRedundant;
-  if (revocations_.find_readable_order(head.id)) return OrderOutcome::kIncomplete;
-  Instant& penalized_until = penalized_until_[sender.index];
-  if (environment_.get_time() < penalized_until) {
-    environment_.count_drop(DropReason::kRateLimited);
-    return tl::unexpected(OrderError::kBadSignature);
-  }
-  const RevocationLog::Result result = merge_head(sender_epoch, head, RadioContent::kUnknown);
-  if (!result && result.error() == OrderError::kBadSignature) {
-    penalized_until = environment_.get_time() + kForgeryPenalty;
-  }
-  return result;
-}
-
-RevocationLog::Result EpochKeeper::merge_head(Epoch sender_epoch, const OrderHead& head,
-                                              RadioContent radio_content) {
-  // Replayed heads of compacted orders displace each other, and each would count as progress. A
-  // sender whose status has shown another state is exempt, so a replay cannot block an order.
-  if (sender_epoch == kUnknownHigherEpoch && head.chunk_count > 1 &&
-      !revocations_.proves_new_state(head) &&
-      !old_head_budget_.try_consume_token(environment_.get_time())) {
-    environment_.count_drop(DropReason::kRateLimited);
-    return tl::unexpected(OrderError::kUnexpectedChunk);
-  }
-  // The radio works on its own, so a frame under the old key is withdrawn before the state changes.
-  if (head.chunk_count == 1 && radio_content == RadioContent::kUnknown)
-    links_.transmitter.cancel_transmit();
-  const RevocationLog::Result result = revocations_.add_head(head);
-  const bool is_first = links_.keys.has_key() || !is_catching_up_;
-  const bool expects_more = result == OrderOutcome::kIncomplete ||
-                            (result == OrderOutcome::kApplied && get_state().epoch < sender_epoch);
-  if (is_first && expects_more) {
-    is_catching_up_ = true;
-    listener_.handle_catch_up_start(head.id);
-  }
-  return finish_merge(result, sender_epoch);
+RevocationLog::Result EpochKeeper::merge_head(Epoch sender_epoch, const OrderHead& head) {
+  if (head.chunk_count == 1) links_.transmitter.withdraw_keyed_frames();
+  return finish_merge(revocations_.add_head(head), sender_epoch);
 }
 
 RevocationLog::Result EpochKeeper::merge_chunk(Epoch sender_epoch, ByteView chunk) {
-  if (revocations_.is_expecting_last_chunk()) links_.transmitter.cancel_transmit();
+  if (revocations_.is_expecting_last_chunk()) links_.transmitter.withdraw_keyed_frames();
   return finish_merge(revocations_.add_chunk(chunk), sender_epoch);
-}
-
-RevocationLog::Result EpochKeeper::merge_offered_order(Epoch offered_epoch, const OrderHead& head,
-                                                       RadioContent radio_content) {
-  if (radio_content != RadioContent::kNoOldKey) links_.transmitter.cancel_transmit();
-  return finish_merge(revocations_.add_head(head), offered_epoch);
 }
 
 RevocationLog::Result EpochKeeper::finish_merge(RevocationLog::Result result, Epoch sender_epoch) {
   if (!result) environment_.count_drop(DropReason::kBadOrder);
-  if (result == OrderOutcome::kIncomplete) {
-    partial_order_stalls_at_ = environment_.get_time() + kPartialOrderTimeout;
-  }
   if (!enter_state()) return result;
+  const Epoch epoch = get_state().epoch;
   // A state above the sender's is a merge of two diverged states, for which nobody has a key yet.
-  if (get_state().epoch > sender_epoch) {
+  if (epoch > sender_epoch) {
     schedule_generation(KeyOrigin::kMerge, environment_.get_reply_timeout());
   } else {
-    schedule_generation(KeyOrigin::kTimeout, is_catching_up_ ? kCatchUpKeyTimeout : kKeyTimeout);
+    schedule_generation(KeyOrigin::kTimeout,
+                        epoch < sender_epoch ? kCatchUpKeyTimeout : kKeyTimeout);
   }
   return result;
 }
@@ -174,8 +115,8 @@ bool EpochKeeper::enter_state() {
     links_.transmitter.cancel_transmit();
   }
   replace_at_ = kNever;
-  replacement_count_ = 0;
-  old_head_budget_ = {};
+  replacement_.reset();
+  replacement_limiter_ = {};
   maintain_at_ = overlap_end;
   for (NeighborIndex index = 0; index < kNeighborCapacity; ++index) {
     Neighbor& neighbor = links_.neighbors[index];
@@ -186,35 +127,38 @@ bool EpochKeeper::enter_state() {
   return true;
 }
 
-void EpochKeeper::handle_last_order() {
-  if (!std::exchange(is_catching_up_, false) || links_.keys.has_key()) return;
-  schedule_generation(KeyOrigin::kMerge, environment_.get_reply_timeout());
-}
-
-void EpochKeeper::add_key(const EpochKey& key) {
-  assert(key.epoch == get_state().epoch);
-  EpochKeys& keys = links_.keys.current;
-  if (keys.empty()) return adopt_key(key);
+bool EpochKeeper::would_adopt(Epoch epoch, const KeyCommitment& commitment) const {
+  if (epoch != get_state().epoch) return epoch > get_state().epoch;
+  if (!links_.keys.has_key()) return true;
   // The key of epoch 0 is provisioned and has no competitors.
-  if (key.epoch == Epoch{0} || links_.keys.find_key(key.commitment) != nullptr) return;
-
-  // The oldest competitor is evicted, unless it is the one that awaits adoption.
-  if (keys.full()) keys.erase(&find_best_key() == &keys[1] ? &keys[2] : &keys[1]);
-  keys.push_back(key);
-  if (&find_best_key() == keys.begin() || replace_at_ != kNever) return;
-  if (replacement_count_++ < kImmediateReplacementCount) return adopt_key(key);
-  replace_at_ =
-      environment_.get_time() + compute_backoff(kInitialReplacementDelay,
-                                                replacement_count_ - kImmediateReplacementCount - 1,
-                                                kMaxReplacementDelay);
+  const EpochKey& best_key = replacement_ ? *replacement_ : links_.keys.get_adopted_key();
+  return epoch != Epoch{0} && has_better_rank(commitment, best_key.commitment);
 }
 
-KeyWrap EpochKeeper::wrap_key_for(const Neighbor& neighbor, const RevocationState& state,
-                                  const EpochKey& key, ByteView order) {
+void EpochKeeper::add_key(const EpochKey& key, NodeId sender) {
+  assert(key.epoch == get_state().epoch);
+  if (!links_.keys.has_key()) return adopt_key(key);
+  if (key.epoch != Epoch{0}) links_.keys.insert_key(key);
+  if (!would_adopt(key.epoch, key.commitment) || !replacement_limiter_.try_consume_quota(sender)) {
+    return;
+  }
+  replacement_ = key;
+  replace_at_ = replacement_limiter_.get_next_replacement_time();
+  if (replace_at_ <= environment_.get_time()) replace_key();
+}
+
+void EpochKeeper::replace_key() {
+  replace_at_ = kNever;
+  replacement_limiter_.record_replacement(environment_.get_time());
+  adopt_key(*std::exchange(replacement_, std::nullopt));
+}
+
+KeyWrap EpochKeeper::wrap_key_for(const Neighbor& neighbor) {
   assert(neighbor.has_session() && !revocations_.is_revoked(neighbor.id));
+  const EpochKey& key = links_.keys.get_adopted_key();
   environment_.observer.on_key_wrapped(neighbor.id, key.commitment);
   return wrap_key(environment_.crypto, neighbor.session.pairwise_key,
-                  {environment_.own_id, neighbor.id, state, key.commitment, order}, key.key);
+                  {environment_.own_id, neighbor.id, get_state(), key.commitment}, key.key);
 }
 
 Instant EpochKeeper::run_timers(Instant now) {
@@ -224,10 +168,7 @@ Instant EpochKeeper::run_timers(Instant now) {
     submit_order(OrderChunk(unstored_order_));
   }
   if (now >= generate_at_) generate_own_key();
-  if (now >= replace_at_) {
-    replace_at_ = kNever;
-    adopt_key(EpochKey(find_best_key()));
-  }
+  if (now >= replace_at_) replace_key();
   if (now >= maintain_at_) {
     const bool has_worked = key_store_.step_maintenance() || revocations_.step_maintenance();
     maintain_at_ = has_worked ? now + kMaintenanceStepInterval : kNever;
@@ -260,20 +201,15 @@ void EpochKeeper::adopt_key(const EpochKey& key) {
           {key.epoch, get_state().digest, key.key, floor.rotation_count, floor.id_counts})) {
     // A key is never used before it is durable, so the adoption is retried later.
     if (keys.empty()) return schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
+    replacement_ = key;
     replace_at_ = environment_.get_time() + kKeyTimeout;
     return;
   }
-  if (keys.empty()) keys.push_back(key);
-  std::swap(keys[0], *std::ranges::find(keys, key.commitment, &EpochKey::commitment));
+  std::swap(keys[0], links_.keys.insert_key(key));
   generate_at_ = kNever;
-  is_catching_up_ = false;
   maintain_at_ = environment_.get_time() + kKeyOverlap;
   environment_.observer.on_epoch_adopted(key.epoch, key.commitment);
   listener_.handle_key_adoption();
-}
-
-const EpochKey& EpochKeeper::find_best_key() const {
-  return *std::ranges::min_element(links_.keys.current, has_better_rank, &EpochKey::commitment);
 }
 
 void EpochKeeper::retire_previous_keys() {

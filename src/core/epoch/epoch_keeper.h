@@ -3,6 +3,7 @@
 
 #include "core/epoch/key_store.h"
 #include "core/epoch/key_wrap.h"
+#include "core/epoch/replacement_limiter.h"
 #include "core/link/links.h"
 
 namespace fieldmesh {
@@ -12,18 +13,10 @@ class EpochListener {
   /// The state is durable, revoked neighbours are removed, and the node has no key.
   virtual void handle_state_change() = 0;
   virtual void handle_key_adoption() = 0;
-  /// The node has started to receive a multi-chunk order, or the first of several orders.
-  virtual void handle_catch_up_start(const OrderId& first_order_id) = 0;
 
  protected:
   ~EpochListener() = default;
 };
-
-/// The epoch of a sender that is itself catching up.
-inline constexpr Epoch kUnknownHigherEpoch{kMaxEpoch};
-
-/// What the radio holds while an order is merged. A frame under the old key must be withdrawn.
-enum class RadioContent : std::uint8_t { kUnknown, kNoOldKey };
 
 class EpochKeeper {
  public:
@@ -32,13 +25,8 @@ class EpochKeeper {
 
   const RevocationLog& get_revocations() const { return revocations_; }
   const RevocationState& get_state() const { return revocations_.get_state(); }
-  /// Returns the order with `age` newer ones if it has a single chunk, and else an empty buffer.
-  OrderChunk read_recent_order(std::size_t age = 0) const;
-  /// Counts the stored orders and a partial one that is still growing. The rest of a stalled one
-  /// may never arrive, and a neighbour that waited for it would not fetch the others.
-  std::size_t get_served_order_count() const;
+  bool is_key_contested() const { return replacement_limiter_.is_contested(); }
 
-  bool is_catching_up() const { return is_catching_up_; }
   /// True if frames from `id` must be dropped: it is revoked, or a corrupt order may revoke it.
   bool should_reject_source(NodeId id);
   /// Looks for corrupt orders, unless it has just done so. A node that has lost one gives up its
@@ -46,27 +34,17 @@ class EpochKeeper {
   void check_stored_orders();
 
   RevocationLog::Result submit_order(ByteView order);
-  /// Merge part of an order from `sender`, which claims to be at `sender_epoch`. Both remove
-  /// `sender` if the order revokes it.
-  RevocationLog::Result merge_head(const Neighbor& sender, Epoch sender_epoch,
-                                   const OrderHead& head);
-  /// The caller has checked that the order is unknown, and limits the rate of forgeries.
-  RevocationLog::Result merge_head(Epoch sender_epoch, const OrderHead& head,
-                                   RadioContent radio_content);
+  /// Merge part of an order from a node that claims to be at `sender_epoch`. Both remove the
+  /// neighbours that the order revokes.
+  RevocationLog::Result merge_head(Epoch sender_epoch, const OrderHead& head);
   RevocationLog::Result merge_chunk(Epoch sender_epoch, ByteView chunk);
-  /// Merges the single-chunk order of a key offer. Anyone can replay an offer, so a forged one does
-  /// not count against the sealed frames of its sender.
-  RevocationLog::Result merge_offered_order(Epoch offered_epoch, const OrderHead& head,
-                                            RadioContent radio_content);
 
-  /// The source of a catch-up has no further order, and no key for the merged state.
-  void handle_last_order();
-
-  /// Adds a key of the current state that an unrevoked neighbour wrapped for this node.
-  void add_key(const EpochKey& key);
-  /// Wraps `key`, of `state`, for a neighbour that neither `state` nor the node's own revokes.
-  KeyWrap wrap_key_for(const Neighbor& neighbor, const RevocationState& state, const EpochKey& key,
-                       ByteView order = {});
+  /// True if such a key would take the place of the best one that the node has.
+  bool would_adopt(Epoch epoch, const KeyCommitment& commitment) const;
+  /// Adds a key of the current state that `sender`, an unrevoked neighbour, wrapped for this node.
+  void add_key(const EpochKey& key, NodeId sender);
+  /// Wraps the adopted key.
+  KeyWrap wrap_key_for(const Neighbor& neighbor);
 
   /// A node that knows itself revoked passes the order on, and transmits nothing from this instant.
   Instant get_shutdown_time() const { return shutdown_at_; }
@@ -81,7 +59,7 @@ class EpochKeeper {
   void schedule_generation(KeyOrigin origin, Duration delay);
   void generate_own_key();
   void adopt_key(const EpochKey& key);
-  const EpochKey& find_best_key() const;
+  void replace_key();
   void retire_previous_keys();
 
   Instant generate_at_ = kNever;
@@ -96,15 +74,14 @@ class EpochKeeper {
   Links& links_;
   EpochListener& listener_;
   KeyOrigin generation_origin_ = KeyOrigin::kTimeout;
-  unsigned replacement_count_ = 0;
-  bool is_catching_up_ = false;
+  /// A better key than the adopted one, which replaces it at replace_at_.
+  std::optional<EpochKey> replacement_;
+  ReplacementLimiter replacement_limiter_;
   std::uint32_t entered_revision_ = 0;
   RateLimiter<kOrderCheckRate> check_budget_;
-  RateLimiter<kOrderReplayRate> old_head_budget_;
   KeyStore key_store_;
   /// A submitted order whose write failed, and is retried at store_at_.
   OrderChunk unstored_order_;
-  PerNeighbor<Instant> penalized_until_{};
 };
 
 }  // namespace fieldmesh

@@ -1,5 +1,5 @@
-// kKeyOffer: one broadcast with an order, a key commitment and wraps for several neighbours. The
-// frame has no tag; a wrap that matches the commitment authenticates it for its receiver.
+// kKeyOffer: one broadcast with a key commitment and wraps for several neighbours. The frame has no
+// tag; a wrap that matches the commitment authenticates it for its receiver.
 #pragma once
 
 #include "core/epoch/key_wrap.h"
@@ -12,14 +12,8 @@ struct KeyOffer {
     KeyWrap wrap{};
   };
 
-  /// The number of wraps that fit beside `order`: 8 beside an order for one id.
-  std::size_t get_wrap_capacity() const;
-
-  /// The offer was announced to sleeping neighbours too, who now stay awake.
-  bool wakes_neighbors = false;
   Epoch epoch{};
   KeyCommitment commitment{};
-  ByteView order;  // Empty, or the single-chunk order that led to the key's state.
   StaticVector<Wrap, 12> wraps;
 };
 

@@ -8,9 +8,8 @@ namespace {
 SymmetricKey apply_pad(Crypto& crypto, const SymmetricKey& pairwise_key, const WrapContext& context,
                        const KeyWrap& input) {
   auto output = take_prefix<SymmetricKey>(crypto.compute_prf(
-      pairwise_key,
-      {to_bytes("fieldmesh1 epoch wrap"), encode_node_id(context.sender),
-       encode_node_id(context.receiver), context.state.digest, context.commitment, context.order}));
+      pairwise_key, {to_bytes("fieldmesh1 epoch wrap"), encode_node_id(context.sender),
+                     encode_node_id(context.receiver), context.state.digest, context.commitment}));
   for (std::size_t index = 0; index < output.size(); ++index) output[index] ^= input[index];
   return output;
 }

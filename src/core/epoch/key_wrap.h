@@ -29,8 +29,6 @@ struct WrapContext {
   NodeId receiver{};
   const RevocationState& state;
   const KeyCommitment& commitment;
-  /// The order that travels beside the wrap in a frame that has no tag of its own.
-  ByteView order;
 };
 
 KeyWrap wrap_key(Crypto& crypto, const SymmetricKey& pairwise_key, const WrapContext& context,

@@ -1,36 +1,40 @@
-// Catch-up: fetches the orders that the node lacks, from one neighbour at a time.
+// Receiver requests: asks one neighbour at a time for the chunks and the key that the node lacks.
 //
-// After the source's known orders it asks for the next one, and the source answers as soon as it
-// has it or a key. While broadcasts bring the following chunks, it only fills their gaps.
+// Each request goes to the source that has wasted the fewest since the node last got a key. Nothing
+// that a source sends lowers its count, except a useful order, so one that only poses as a source
+// gets a single turn for each turn of an honest one.
 #pragma once
 
-#include "core/epoch/epoch_keeper.h"
 #include "core/epoch/order_messages.h"
 #include "core/epoch/status_message.h"
+#include "core/link/links.h"
 
 namespace fieldmesh {
 
 class OrderFetcher final : public FrameSource {
  public:
-  OrderFetcher(Environment& environment, Links& links, EpochKeeper& keeper)
-      : environment_(environment), links_(links), keeper_(keeper) {}
+  OrderFetcher(Environment& environment, Links& links, const RevocationLog& revocations)
+      : environment_(environment), links_(links), revocations_(revocations) {}
 
-  /// The neighbours that have reported orders which the node lacked.
-  NeighborSet get_sources() const { return sources_; }
-  bool is_active() const { return !sources_.empty(); }
-  bool is_receiving_broadcasts() const { return environment_.get_time() < broadcasts_until_; }
+  /// The neighbours whose statuses show orders that the node lacks.
+  NeighborSet get_sources() const { return confirmed_; }
+  bool is_active() const { return !confirmed_.empty(); }
+  bool is_following_flood() const { return environment_.get_time() < flood_active_until_; }
+  bool is_awaiting_answer(const Neighbor& neighbor) const { return requested_ == neighbor.index; }
 
-  /// Any order in `status` has already been merged.
   void handle_status(const Neighbor& sender, const StatusMessage& status);
-  void handle_notice(const AuthenticatedFrame& frame);
-  /// Fetches the rest of `order_id`, and then the source's later orders.
-  void fetch_order(const Neighbor& source, const OrderId& order_id);
-  /// Fetches all orders of `source` that the node lacks.
-  void fetch_inventory(const Neighbor& source);
-  /// A broadcast has brought a chunk, so requests for the following ones can wait.
-  void handle_broadcast_progress();
-  /// Handles kOrderInventory and kOrderChunk.
-  void handle_response(const AuthenticatedFrame& frame);
+  /// A broadcast that the node cannot use shows that `sender` is at `epoch`, or on its way there.
+  /// Anyone can forge it, so the resulting requests have a budget. They wait one to two times
+  /// `delay`, in which another neighbour may still broadcast what is missing.
+  void handle_hint(const Neighbor& sender, Epoch epoch, Duration delay);
+  /// A broadcast has brought a chunk, so requests wait while the flood may bring the rest.
+  void handle_flood_progress(const Neighbor* sender, Epoch epoch);
+  /// `outcome` is that of a chunk from the neighbour whose answer is awaited.
+  void handle_answer(std::optional<OrderOutcome> outcome);
+  /// `source` has sent an order that adds nothing or does not fit.
+  void skip_order(const Neighbor& source) { ++sources_[source.index].skip_count; }
+  void handle_wave() { hint_budget_ = {}; }
+  void handle_key_adoption();
   void remove_source(NeighborIndex index);
 
   Instant get_transmit_deadline() const override { return request_at_; }
@@ -38,42 +42,29 @@ class OrderFetcher final : public FrameSource {
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
-  struct Fetch {
-    Instant applied_at{};  // Or the start, if no order has been applied.
-    Instant answered_at{};
-    std::uint16_t inventory_offset = 0;
-    bool has_last_page = false;
-    bool has_applied_order = false;
-    bool has_skipped_order = false;
-    StaticVector<OrderId, kInventoryPageSize> missing_ids;
-    /// The source's newest order, as far as is known.
-    OrderId newest_id{};
-
-    bool is_awaiting_next_order() const { return has_last_page && missing_ids.empty(); }
+  struct Source {
+    Instant due_at{};
+    Epoch epoch{};
+    std::uint16_t skip_count = 0;
+    std::uint8_t wasted_count = 0;
   };
 
-  bool is_fetching_from(NeighborIndex index) const { return is_active() && index == source_; }
-  void add_source(NeighborIndex index, Epoch epoch);
-  void switch_source();
-  void restart_fetch(NeighborIndex source);
-  /// True if the source is itself catching up, and has stalled or is on a much worse link.
-  bool is_better_source(const Neighbor& neighbor) const;
-  void handle_inventory(ByteView payload);
-  void handle_chunk(const Neighbor& sender, ByteView payload);
-  void record_merge(const OrderId& order_id, RevocationLog::Result result);
-  std::optional<ExpectedChunk> find_next_position() const;
+  void add_source(NeighborSet& set, const Neighbor& neighbor, Epoch epoch, Duration delay);
+  /// The outstanding request was not wasted by its source.
+  void refund_request(NeighborIndex index);
+  OrderRequest build_request(const Source& source);
 
   Instant request_at_ = kNever;
   Environment& environment_;
   Links& links_;
-  EpochKeeper& keeper_;
-  /// When the catch-up started or a chunk was last verified. A crowd keeps supplying new sources.
-  Instant progress_at_{};
-  Instant broadcasts_until_{};
-  NeighborSet sources_;
-  NeighborIndex source_ = 0;
-  Fetch fetch_;
-  PerNeighbor<Epoch> source_epochs_{};
+  const RevocationLog& revocations_;
+  Instant flood_active_until_{};
+  NeighborSet confirmed_;
+  NeighborSet hinted_;
+  std::optional<NeighborIndex> requested_;
+  bool is_refunded_ = false;
+  RateLimiter<kHintedRequestRate> hint_budget_;
+  PerNeighbor<Source> sources_{};
 };
 
 }  // namespace fieldmesh

@@ -1,16 +1,19 @@
 #include "core/epoch/order_messages.h"
 
+#include "core/base/mix_bits.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
 namespace {
 
-static_assert(sizeof(OrderId) + 2 + kMaxOrderChunkBytes <= kMaxLinkPayloadBytes);
+/// Epoch 3, order id, chunk index 2.
+static_assert(3 + sizeof(OrderId) + 2 + kMaxOrderChunkBytes <= kMaxLinkPayloadBytes);
+/// 1 false positive in 270, until the filter reaches its largest size at 46 orders.
+constexpr std::size_t kFilterBytesPerOrder = 4;
+constexpr std::size_t kMinFilterBytes = 16;
 
-void write_position(LinkPayload& payload, const ExpectedChunk& position) {
-  Writer(payload)
-      .write_bytes(position.order_id)
-      .write_u16(static_cast<std::uint16_t>(position.chunk_index));
+void write_position(Writer<kMaxLinkPayloadBytes>& writer, const ExpectedChunk& position) {
+  writer.write_bytes(position.order_id).write_u16(static_cast<std::uint16_t>(position.chunk_index));
 }
 
 ExpectedChunk read_position(Reader& reader) {
@@ -19,77 +22,75 @@ ExpectedChunk read_position(Reader& reader) {
 
 }  // namespace
 
-FrameBuffer encode_order_broadcast(NodeId source, const OrderBroadcast& broadcast) {
+OrderFilter::OrderFilter(std::uint8_t salt, std::size_t order_count) : salt_(salt) {
+  const std::size_t size = kMinFilterBytes + order_count * kFilterBytesPerOrder;
+  while (bits_.size() < size && !bits_.full()) bits_.push_back(0);
+}
+
+void OrderFilter::insert_id(const OrderId& id) {
+  for (const std::size_t index : get_bit_indexes(id)) {
+    bits_[index / 8] |= static_cast<std::uint8_t>(1U << index % 8);
+  }
+}
+
+bool OrderFilter::may_contain_id(const OrderId& id) const {
+  return std::ranges::all_of(get_bit_indexes(id), [this](std::size_t index) {
+    return (bits_[index / 8] >> index % 8 & 1U) != 0;
+  });
+}
+
+std::array<std::size_t, 2> OrderFilter::get_bit_indexes(const OrderId& id) const {
+  const std::uint64_t hash = mix_bits(Reader(id).read_u64() + salt_);
+  const std::size_t bit_count = 8 * bits_.size();
+  return {static_cast<std::uint32_t>(hash) % bit_count,
+          static_cast<std::uint32_t>(hash >> 32U) % bit_count};
+}
+
+LinkPayload encode_order_chunk_message(const OrderChunkMessage& message) {
+  LinkPayload payload;
+  Writer writer(payload);
+  writer.write_u24(to_underlying(message.sender_epoch));
+  write_position(writer, message.position);
+  writer.write_bytes(message.chunk);
+  return payload;
+}
+
+FrameBuffer encode_order_broadcast(NodeId source, const OrderChunkMessage& message) {
   FrameBuffer frame = encode_frame_header({FrameType::kOrderBroadcast, source, kNoNode, kNoKeyId});
-  Writer writer(frame);
-  writer.write_u8(broadcast.previous_order_id ? 1 : 0);
-  if (broadcast.previous_order_id) writer.write_bytes(*broadcast.previous_order_id);
-  writer.write_bytes(encode_order_chunk_message(broadcast.message));
+  Writer(frame).write_bytes(encode_order_chunk_message(message));
   return frame;
 }
 
 LinkPayload encode_order_request(const OrderRequest& request) {
   LinkPayload payload;
-  Writer(payload).write_u16(request.inventory_offset);
-  if (request.position) write_position(payload, *request.position);
+  Writer writer(payload);
+  // A partly received order has its head, so chunk index 0 stands for none.
+  write_position(writer, request.position.value_or(ExpectedChunk{}));
+  writer.write_u16(request.skip_count)
+      .write_u8(request.known_orders.get_salt())
+      .write_bytes(request.known_orders.get_bits());
   return payload;
-}
-
-LinkPayload encode_order_inventory(const OrderInventory& inventory) {
-  LinkPayload payload;
-  Writer(payload).write_u16(inventory.offset);
-  for (const OrderId& id : inventory.order_ids) Writer(payload).write_bytes(id);
-  return payload;
-}
-
-LinkPayload encode_order_chunk_message(const OrderChunkMessage& message) {
-  LinkPayload payload;
-  write_position(payload, message.position);
-  Writer(payload).write_bytes(message.chunk);
-  return payload;
-}
-
-std::optional<OrderId> parse_order_notice(ByteView payload) {
-  Reader reader(payload);
-  const auto order_id = reader.read_array<OrderId>();
-  if (!reader.is_complete()) return std::nullopt;
-  return order_id;
-}
-
-std::optional<OrderBroadcast> parse_order_broadcast(const Frame& frame) {
-  Reader reader(frame.body);
-  std::optional<OrderId> previous_order_id;
-  if ((reader.read_u8() & 1U) != 0) previous_order_id = reader.read_array<OrderId>();
-  const auto message = parse_order_chunk_message(reader.read_remaining());
-  if (!reader.is_valid() || !message || message->chunk.size() > kMaxOrderChunkBytes) {
-    return std::nullopt;
-  }
-  return OrderBroadcast{*message, previous_order_id};
-}
-
-std::optional<OrderRequest> parse_order_request(ByteView payload) {
-  Reader reader(payload);
-  OrderRequest request{.inventory_offset = reader.read_u16()};
-  if (reader.get_remaining_size() > 0) request.position = read_position(reader);
-  if (!reader.is_complete()) return std::nullopt;
-  return request;
-}
-
-std::optional<OrderInventory> parse_order_inventory(ByteView payload) {
-  Reader reader(payload);
-  OrderInventory inventory{.offset = reader.read_u16()};
-  while (reader.get_remaining_size() > 0 && !inventory.order_ids.full()) {
-    inventory.order_ids.push_back(reader.read_array<OrderId>());
-  }
-  if (!reader.is_complete()) return std::nullopt;
-  return inventory;
 }
 
 std::optional<OrderChunkMessage> parse_order_chunk_message(ByteView payload) {
   Reader reader(payload);
-  const OrderChunkMessage message{read_position(reader), reader.read_remaining()};
-  if (!reader.is_valid()) return std::nullopt;
+  const OrderChunkMessage message{Epoch{reader.read_u24()}, read_position(reader),
+                                  reader.read_remaining()};
+  if (!reader.is_valid() || message.chunk.size() > kMaxOrderChunkBytes) return std::nullopt;
   return message;
+}
+
+std::optional<OrderRequest> parse_order_request(ByteView payload) {
+  Reader reader(payload);
+  const ExpectedChunk position = read_position(reader);
+  const std::uint16_t skip_count = reader.read_u16();
+  const std::uint8_t salt = reader.read_u8();
+  const ByteView bits = reader.read_remaining();
+  if (!reader.is_valid() || bits.empty() || bits.size() > OrderFilter::Bits::capacity()) {
+    return std::nullopt;
+  }
+  return OrderRequest{position.chunk_index > 0 ? std::optional(position) : std::nullopt, skip_count,
+                      OrderFilter(salt, bits)};
 }
 
 }  // namespace fieldmesh

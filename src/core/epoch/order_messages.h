@@ -1,4 +1,5 @@
-// The payloads with which a node fetches orders that it lacks from a neighbour.
+// The two messages with which orders travel: a chunk, and a request for the chunks that a node
+// lacks.
 #pragma once
 
 #include "core/epoch/revocation_log.h"
@@ -6,46 +7,51 @@
 
 namespace fieldmesh {
 
-inline constexpr std::size_t kInventoryPageSize = 24;
-
-/// As a request's chunk index: the head of the order that the receiver got after the named one.
-inline constexpr std::size_t kNextOrderIndex = UINT16_MAX;
-
-/// Asks for the chunks from `position` on or, without one, for the inventory page at
-/// `inventory_offset`.
-struct OrderRequest {
-  std::uint16_t inventory_offset = 0;
-  std::optional<ExpectedChunk> position;
-};
-
-/// Order ids, newest first. A page that is not full is the last.
-struct OrderInventory {
-  std::uint16_t offset = 0;
-  StaticVector<OrderId, kInventoryPageSize> order_ids;
-};
-
+/// The payload of kOrderChunk, and the body of kOrderBroadcast.
 struct OrderChunkMessage {
+  /// Counts this order if the chunk is its last. It only selects the receiver's key timeout.
+  Epoch sender_epoch{};
   ExpectedChunk position;
   ByteView chunk;
 };
 
-/// The body of kOrderBroadcast.
-struct OrderBroadcast {
-  OrderChunkMessage message;
-  /// With a head: the order before it in the sender's log, if any.
-  std::optional<OrderId> previous_order_id;
+/// A Bloom filter of order ids. Another salt gives other false positives.
+class OrderFilter {
+ public:
+  using Bits = ByteBuffer<200>;
+
+  /// An empty filter with room for `order_count` ids.
+  OrderFilter(std::uint8_t salt, std::size_t order_count);
+  /// `bits` is not empty.
+  OrderFilter(std::uint8_t salt, ByteView bits) : salt_(salt), bits_(bits) {}
+
+  void insert_id(const OrderId& id);
+  bool may_contain_id(const OrderId& id) const;
+  std::uint8_t get_salt() const { return salt_; }
+  ByteView get_bits() const { return bits_; }
+
+ private:
+  std::array<std::size_t, 2> get_bit_indexes(const OrderId& id) const;
+
+  std::uint8_t salt_;
+  Bits bits_;
 };
 
-FrameBuffer encode_order_broadcast(NodeId source, const OrderBroadcast& broadcast);
-LinkPayload encode_order_request(const OrderRequest& request);
-LinkPayload encode_order_inventory(const OrderInventory& inventory);
-LinkPayload encode_order_chunk_message(const OrderChunkMessage& message);
+/// The payload of kOrderRequest. It describes all that the requester has, so any neighbour can
+/// answer it and none keeps state.
+struct OrderRequest {
+  /// The next chunk of a partly received order.
+  std::optional<ExpectedChunk> position;
+  /// Of the orders outside `known_orders`, newest first, this many have proved useless.
+  std::uint16_t skip_count = 0;
+  OrderFilter known_orders;
+};
 
-/// The payload of kOrderNotice is an order id.
-[[nodiscard]] std::optional<OrderId> parse_order_notice(ByteView payload);
-[[nodiscard]] std::optional<OrderBroadcast> parse_order_broadcast(const Frame& frame);
-[[nodiscard]] std::optional<OrderRequest> parse_order_request(ByteView payload);
-[[nodiscard]] std::optional<OrderInventory> parse_order_inventory(ByteView payload);
+LinkPayload encode_order_chunk_message(const OrderChunkMessage& message);
+FrameBuffer encode_order_broadcast(NodeId source, const OrderChunkMessage& message);
+LinkPayload encode_order_request(const OrderRequest& request);
+
 [[nodiscard]] std::optional<OrderChunkMessage> parse_order_chunk_message(ByteView payload);
+[[nodiscard]] std::optional<OrderRequest> parse_order_request(ByteView payload);
 
 }  // namespace fieldmesh

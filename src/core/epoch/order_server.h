@@ -1,41 +1,51 @@
-// Answers neighbours' requests for orders, including the one that is still being received.
+// Answers each request with one burst: the chunks that the requester lacks, newest order first, and
+// after the last of them a status, which carries the key.
 #pragma once
 
-#include "core/epoch/epoch_keeper.h"
-#include "core/epoch/order_messages.h"
-#include "core/link/neighbor_monitor.h"
+#include "core/epoch/order_receiver.h"
+#include "core/epoch/reconciler.h"
 
 namespace fieldmesh {
 
 class OrderServer final : public FrameSource {
  public:
-  OrderServer(Environment& environment, Links& links, EpochKeeper& keeper, NeighborMonitor& monitor)
-      : environment_(environment), links_(links), keeper_(keeper), monitor_(monitor) {}
+  OrderServer(Environment& environment, Links& links, EpochKeeper& key_manager,
+              const OrderReceiver& receiver, Reconciler& reconciler)
+      : environment_(environment),
+        links_(links),
+        key_manager_(key_manager),
+        receiver_(receiver),
+        reconciler_(reconciler) {}
 
   void handle_request(const AuthenticatedFrame& frame);
-  /// Call when the node has gained a chunk or a key, for which a request may be waiting.
-  void retry_pending_requests() { due_ = pending_; }
 
   Instant get_transmit_deadline() const override;
   void transmit_next(Instant now) override;
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
-  /// Sends nothing if the request has to wait.
-  void answer_request(Neighbor& requester, const OrderRequest& request);
-  /// Sends a burst from `chunk_index` on. Returns false if that chunk is not available.
-  bool send_chunks(Neighbor& requester, std::size_t order_index, std::size_t chunk_index);
-  void send_inventory(Neighbor& requester, std::uint16_t offset);
+  /// A new order can shift the indexes before they are used, which costs the requester one turn.
+  struct ChunkIndex {
+    std::uint16_t order_index = 0;
+    std::uint16_t chunk_index = 0;
+  };
+  struct Answer {
+    StaticVector<ChunkIndex, kMaxBurstFrameCount> chunks;
+    bool has_status = false;
+    bool is_unreadable = false;  // A chunk of a stored order may be corrupt.
+  };
+
+  Answer plan_answer(const OrderRequest& request) const;
+  void add_chunks(std::size_t order_index, std::size_t chunk_index, Answer& answer) const;
 
   NeighborSet pending_;
-  NeighborSet due_;  // The pending requests that may have an answer.
-  bool is_last_burst_ = false;
   NeighborIndex last_served_ = 0;
   Environment& environment_;
   Links& links_;
-  EpochKeeper& keeper_;
-  NeighborMonitor& monitor_;
-  PerNeighbor<OrderRequest> requests_{};
+  EpochKeeper& key_manager_;
+  const OrderReceiver& receiver_;
+  Reconciler& reconciler_;
+  PerNeighbor<Answer> answers_{};
 };
 
 }  // namespace fieldmesh

@@ -24,22 +24,14 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   Neighbor& sender = frame.sender;
   const NeighborIndex index = sender.index;
 
-  // Merge first, then check the sender: the order may revoke the node that relays it.
-  const bool was_mismatched = status->digest != keeper_.get_state().digest;
-  if (was_mismatched) {
-    const auto head = parse_order_head(status->order);
-    const bool is_intermediate = !status->key && keeper_.is_catching_up();
-    const Epoch sender_epoch = is_intermediate ? kUnknownHigherEpoch : status->epoch;
-    if (head && head->chunk_count == 1) keeper_.merge_head(sender, sender_epoch, *head);
-    if (!sender.has_session()) return;
-  }
-
   received_snr_db_[index] = snr_db;
   sender.quality.set_signal(std::min(snr_db, status->snr_db));
   sender.session.boot_id = status->boot_id;
   sender.session.beacon_counter = status->beacon_counter;
   const bool is_ready = receive_key(sender, *status);
 
+  // The source of a catch-up learns that it is over.
+  const bool has_caught_up = is_ready && ahead_.contains(index);
   record_reported_state(index, *status);
   fetcher_.handle_status(sender, *status);
 
@@ -50,8 +42,7 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
       sender, {.is_query = status->is_query,
                .is_ready = is_ready,
                .is_catching_up = behind_.contains(index) || fetcher_.get_sources().contains(index),
-               .needs_status =
-                   needs_better_key || behind_.contains(index) || (was_mismatched && is_ready)});
+               .needs_status = needs_better_key || behind_.contains(index) || has_caught_up});
 }
 
 void Reconciler::record_reported_state(NeighborIndex index, const StatusMessage& status) {
@@ -69,7 +60,7 @@ bool Reconciler::receive_key(Neighbor& sender, const StatusMessage& status) {
                  {sender.id, environment_.own_id, keeper_.get_state(), status.key->commitment},
                  status.key->wrap);
   if (!key) return false;
-  keeper_.add_key(*key);
+  keeper_.add_key(*key, sender.id);
   if (links_.keys.find_key(key->commitment) == nullptr) return false;
   links_.cipher.select_traffic_key(sender, *key);
   return true;
@@ -118,7 +109,7 @@ void Reconciler::check_reconciliation(Instant now) {
   reconciliation_check_at_ = is_reconciled_ ? kNever : now + settle_time;
 }
 
-Burst Reconciler::seal_statuses(Neighbor& neighbor, bool is_query) {
+FrameBuffer Reconciler::seal_status(Neighbor& neighbor, bool is_query) {
   const NeighborIndex index = neighbor.index;
   const RevocationState& state = keeper_.get_state();
   StatusMessage status{.is_query = is_query,
@@ -129,18 +120,9 @@ Burst Reconciler::seal_statuses(Neighbor& neighbor, bool is_query) {
                        .digest = state.digest};
   if (links_.keys.has_key()) {
     const EpochKey& key = links_.keys.get_adopted_key();
-    status.key = {key.commitment, keeper_.wrap_key_for(neighbor, state, key)};
+    status.key = {key.commitment, keeper_.wrap_key_for(neighbor)};
   }
-  // A neighbour that is behind gets one status for each recent order, which usually saves a fetch.
-  Burst frames;
-  for (std::size_t age = behind_.contains(index) ? kMaxBurstFrameCount : 1; age-- > 0;) {
-    const OrderChunk order =
-        same_state_.contains(index) ? OrderChunk{} : keeper_.read_recent_order(age);
-    if (order.empty() && age > 0) continue;
-    status.order = order;
-    frames.push_back(links_.cipher.seal_frame(neighbor, FrameType::kStatus, encode_status(status)));
-  }
-  return frames;
+  return links_.cipher.seal_frame(neighbor, FrameType::kStatus, encode_status(status));
 }
 
 }  // namespace fieldmesh

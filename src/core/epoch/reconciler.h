@@ -1,6 +1,7 @@
 // The content of status messages, which bring two neighbours to one state and one key.
 #pragma once
 
+#include "core/epoch/epoch_keeper.h"
 #include "core/epoch/order_fetcher.h"
 #include "core/epoch/status_message.h"
 #include "core/link/neighbor_monitor.h"
@@ -21,9 +22,12 @@ class Reconciler final : public StatusExchange {
 
   Instant run_timers(Instant now);
 
-  Burst seal_statuses(Neighbor& neighbor, bool is_query) override;
+  FrameBuffer seal_status(Neighbor& neighbor, bool is_query);
+  Burst seal_statuses(Neighbor& neighbor, bool is_query) override {
+    return Burst(std::array{seal_status(neighbor, is_query)});
+  }
   Epoch get_epoch() const override { return keeper_.get_state().epoch; }
-  bool is_receiving_orders() const override { return fetcher_.is_receiving_broadcasts(); }
+  bool is_receiving_orders() const override { return fetcher_.is_following_flood(); }
   bool is_fetching_orders() const override { return fetcher_.is_active(); }
 
  private:

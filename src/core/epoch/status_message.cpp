@@ -21,7 +21,6 @@ LinkPayload encode_status(const StatusMessage& status) {
       .write_u24(to_underlying(status.epoch))
       .write_bytes(status.digest);
   if (status.key) writer.write_bytes(status.key->commitment).write_bytes(status.key->wrap);
-  if (status.order.size() <= writer.get_remaining_size()) writer.write_bytes(status.order);
   return payload;
 }
 
@@ -37,8 +36,7 @@ std::optional<StatusMessage> parse_status(ByteView payload) {
   if ((flags & kKeyFlag) != 0) {
     status.key = {reader.read_array<KeyCommitment>(), reader.read_array<KeyWrap>()};
   }
-  status.order = reader.read_remaining();
-  if (!reader.is_valid()) return std::nullopt;
+  if (!reader.is_complete()) return std::nullopt;
   return status;
 }
 

@@ -1,4 +1,4 @@
-// The payload of kStatus: a node's state, its key wrapped for the receiver, and its newest order.
+// The payload of kStatus: a node's state, and its key wrapped for the receiver.
 #pragma once
 
 #include "core/epoch/key_wrap.h"
@@ -19,10 +19,8 @@ struct StatusMessage {
   Epoch epoch{};
   StateDigest digest{};
   std::optional<Key> key;
-  ByteView order;  // Empty, or a single-chunk order.
 };
 
-/// Omits an order that does not fit.
 LinkPayload encode_status(const StatusMessage& status);
 [[nodiscard]] std::optional<StatusMessage> parse_status(ByteView payload);
 

@@ -31,6 +31,7 @@ DutyCycle::DutyCycle(Environment& environment, Radio& radio, const TransmitSched
     listen_settings_.samples = {Instant{environment.draw_delay({}, interval)}, interval};
     listen_settings_.sample_window = environment.get_sample_window();
   }
+  if (environment.is_low_power()) listen_settings_.detect_tones_from = {};
   radio_.configure_listening(listen_settings_);
 }
 
@@ -182,6 +183,13 @@ void DutyCycle::keep_awake(Duration duration) {
   const Instant until = environment_.get_time() + duration;
   if (until <= listen_settings_.continuous_until) return;
   listen_settings_.continuous_until = until;
+  radio_.configure_listening(listen_settings_);
+}
+
+void DutyCycle::join_wave(Duration duration) {
+  const Instant now = environment_.get_time();
+  listen_settings_.detect_tones_from = now + duration - environment_.get_reply_timeout();
+  listen_settings_.continuous_until = std::max(listen_settings_.continuous_until, now + duration);
   radio_.configure_listening(listen_settings_);
 }
 

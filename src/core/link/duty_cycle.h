@@ -33,6 +33,8 @@ class DutyCycle {
   /// A busy relay samples more often, which its neighbours derive from the load in its beacon.
   void set_advertised_load(std::uint8_t load);
   void keep_awake(Duration duration);
+  /// The same, for a node that a wake strobe need not wake again meanwhile.
+  void join_wave(Duration duration);
   /// Counts an authenticated unicast frame. A full burst means a backlog, so both ends assume that
   /// the receiver stays on for one more sample interval.
   void record_reception(Instant received_at);

@@ -29,6 +29,13 @@ struct KeyRing {
     const EpochKey* key = std::ranges::find(current, commitment, &EpochKey::commitment);
     return key == current.end() ? nullptr : key;
   }
+  /// Adds `key` unless it is present. A full ring drops its oldest competitor.
+  EpochKey& insert_key(const EpochKey& key) {
+    EpochKey* present = std::ranges::find(current, key.commitment, &EpochKey::commitment);
+    if (present != current.end()) return *present;
+    if (current.full()) current.erase(&current[1]);
+    return current.push_back(key);
+  }
 };
 
 }  // namespace fieldmesh

@@ -36,6 +36,10 @@ class NeighborSet {
   void insert(NeighborIndex index) { mask_ |= 1U << index; }
   void erase(NeighborIndex index) { mask_ &= ~(1U << index); }
   void clear() { mask_ = 0; }
+  friend NeighborSet operator|(NeighborSet left, NeighborSet right) {
+    left.mask_ |= right.mask_;
+    return left;
+  }
   friend NeighborSet operator-(NeighborSet left, NeighborSet right) {
     left.mask_ &= ~right.mask_;
     return left;

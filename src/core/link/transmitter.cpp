@@ -98,6 +98,21 @@ void Transmitter::send_broadcast(const Burst& frames, Audience audience) {
   start_transmit(request);
 }
 
+void Transmitter::send_wake_strobe(FrameBuffer frame) {
+  while (!frame.full()) frame.push_back(0);
+  TransmitRequest request{
+      .frames = Burst(std::span(&frame, 1)),
+      .backoff_slot_count = 1,
+      .strobe_duration = environment_.get_sample_interval() +
+                         environment_.settings.profile.get_airtime(kMaxAirFrameBytes)};
+  start_transmit(request);
+}
+
+void Transmitter::withdraw_keyed_frames() {
+  if (frame_type_ != FrameType::kWake && frame_type_ != FrameType::kOrderBroadcast)
+    cancel_transmit();
+}
+
 std::uint8_t Transmitter::draw_data_channel() {
   return static_cast<std::uint8_t>(1 + environment_.draw_index(kChannelCount - 1));
 }

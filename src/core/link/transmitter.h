@@ -36,7 +36,11 @@ class Transmitter {
                       std::optional<Instant> sampled_at, CallSeries series = CallSeries::kShort);
   void send_broadcast(const Burst& frames, Audience audience);
   void send_broadcast(const FrameBuffer& frame, Audience audience);
+  /// Repeats `frame`, a kWake, until every neighbour has sampled.
+  void send_wake_strobe(FrameBuffer frame);
   void cancel_transmit();
+  /// Cancels all but the frames that stay valid in any later state: wake strobes and orders.
+  void withdraw_keyed_frames();
   /// Updates the link's estimate and backoff, and returns its neighbour, if any.
   Neighbor* complete_transmit(const TransmitResult& result);
 

@@ -60,6 +60,7 @@ void Initiator::handle_timer() {
   }
   if (is_cancelled_) return finish_request(TransmitStatus::kCancelled);
   if (phase_ == Phase::kBroadcasting) return send_next_frame();
+  if (phase_ == Phase::kWaking) return send_wake_frame();
   if (phase_ == Phase::kScheduled) return start_backoff();
   is_suspended_ = responder_.is_dwelling();
   if (is_suspended_) return;
@@ -100,6 +101,11 @@ void Initiator::sample_channel() {
 }
 
 void Initiator::access_channel() {
+  if (FrameType{request_->frames[0][0]} == FrameType::kWake) {
+    phase_ = Phase::kWaking;
+    phase_end_ = context_.phy.get_time() + request_->strobe_duration;
+    return set_timer(std::max(context_.phy.get_time(), context_.get_last_transmission().end_time));
+  }
   sample_channel();
   if (const std::optional<RadioInstant> deferral = find_deferral()) {
     set_timer(draw_repeat_time(*deferral));
@@ -167,6 +173,17 @@ void Initiator::send_broadcast_strobe() {
       kControlChannel);
   const RadioInstant earliest = context_.phy.get_time() + context_.profile.get_strobe_period();
   set_timer(std::min(draw_repeat_time(earliest), phase_end_));
+}
+
+void Initiator::send_wake_frame() {
+  const ByteView frame = request_->frames[0];
+  const bool is_tone = try_count_++ % 2 == 0;
+  if (is_tone && context_.phy.get_time() > phase_end_) return finish_request(TransmitStatus::kSent);
+  // Random sizes keep the short frames of two senders from colliding repeatedly.
+  const std::size_t size = is_tone ? kMaxFrameBytes - context_.draw_below(kMaxFrameBytes / 3)
+                                   : kWakeFrameBytes - kChecksumBytes;
+  set_timer(context_.send_frame(frame.first(std::min(size, frame.size())),
+                                is_tone ? kControlChannel : kWakeChannel));
 }
 
 void Initiator::send_next_frame() {

@@ -38,6 +38,7 @@ class Initiator {
     kCountingDown,  // Senses the carrier and repeats the broadcast strobe, or sends the frame.
     kAwaitingAck,   // Retries the frame or fails the attempt.
     kBroadcasting,  // Sends the next frame or reports the result.
+    kWaking,        // Sends the next frame of a wake strobe or reports the result.
   };
 
   void schedule_attempt();
@@ -50,6 +51,7 @@ class Initiator {
   void send_strobe();
   void repeat_broadcast_strobe();
   void send_broadcast_strobe();
+  void send_wake_frame();
   void send_next_frame();
   void retry_frame();
   void fail_attempt(TransmitStatus status);

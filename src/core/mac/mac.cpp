@@ -19,6 +19,9 @@ void Mac::handle_timer(PhyTimer timer) {
     case PhyTimer::kRequest:
       initiator_.handle_timer();
       break;
+    case PhyTimer::kToneCheck:
+      tone_detector_.handle_timer(!initiator_.is_committed());
+      break;
   }
 }
 

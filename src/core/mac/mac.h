@@ -4,7 +4,7 @@
 #pragma once
 
 #include "core/mac/initiator.h"
-#include "core/mac/responder.h"
+#include "core/mac/tone_detector.h"
 
 namespace fieldmesh::mac {
 
@@ -28,6 +28,9 @@ class Mac {
   // ---- For the PHY ----
 
   void handle_timer(PhyTimer timer);
+  /// On the control channel, the radio has started to listen during a signal of 8 dB or more, or
+  /// has locked on to a frame that is longer than a wake frame.
+  void handle_carrier() { tone_detector_.handle_carrier(); }
   void handle_frame(const Reception& reception) {
     dispatch_frame(reception, reception.frame.destination == context_.settings.address);
   }
@@ -42,6 +45,7 @@ class Mac {
   MacContext context_;
   Responder responder_{context_};
   Initiator initiator_{context_, responder_};
+  ToneDetector tone_detector_{context_, responder_};
 };
 
 }  // namespace fieldmesh::mac

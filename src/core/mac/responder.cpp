@@ -37,7 +37,7 @@ void Responder::handle_strobe(const Reception& reception) {
 }
 
 void Responder::handle_unicast(const Reception& reception) {
-  if (dwell_ == Dwell::kBroadcast) return;
+  if (dwell_ == Dwell::kBroadcast || dwell_ == Dwell::kScan) return;
   const std::size_t hash = hash_bytes(reception.frame.bytes);
   if (hash != last_frame_hash_) {
     if (!queue_frame(reception)) return;
@@ -46,7 +46,20 @@ void Responder::handle_unicast(const Reception& reception) {
   send_answer(FrameType::kLinkAck, reception);
 }
 
-void Responder::handle_broadcast(const Reception& reception) { queue_frame(reception); }
+void Responder::handle_broadcast(const Reception& reception) {
+  // The copies of a wave that the node has already joined would fill its queue.
+  if (reception.frame.get_type() == FrameType::kWake &&
+      context_.phy.to_node_time(reception.start_time) < context_.settings.detect_tones_from) {
+    return;
+  }
+  queue_frame(reception);
+  if (dwell_ == Dwell::kScan) context_.phy.set_timer(PhyTimer::kDwell, context_.phy.get_time());
+}
+
+void Responder::start_scan(std::uint8_t channel, RadioInstant end_time) {
+  remaining_lock_count_ = 0;
+  start_dwell(Dwell::kScan, channel, end_time);
+}
 
 void Responder::handle_broadcast_strobe(const AirFrame& strobe) {
   // Otherwise a scheduled frame that is itself a broadcast strobe could chain dwells without end.

@@ -22,12 +22,15 @@ class Responder {
   void handle_broadcast(const Reception& reception);
   void handle_broadcast_strobe(const AirFrame& strobe);
 
+  /// Dwells on `channel` until a broadcast arrives or until `end_time`.
+  void start_scan(std::uint8_t channel, RadioInstant end_time);
+
   void handle_dwell_timeout();
   /// The reception is missed unless `can_leave` is true at its departure time.
   void handle_reception_timer(bool can_leave);
 
  private:
-  enum class Dwell : std::uint8_t { kNone, kExchange, kBroadcast };
+  enum class Dwell : std::uint8_t { kNone, kExchange, kBroadcast, kScan };
 
   /// The frames that a broadcast strobe counts down to.
   struct ScheduledReception {

@@ -18,8 +18,8 @@ inline constexpr Duration kWakeUpTime = 200us;
 inline constexpr int kMaxSampleExtensionCount = 3;
 
 /// Simultaneous timers expire in this order, after any frame that ends or starts at that instant.
-enum class PhyTimer : std::uint8_t { kDwell, kScheduledReception, kRequest };
-inline constexpr std::size_t kPhyTimerCount = 3;
+enum class PhyTimer : std::uint8_t { kDwell, kScheduledReception, kRequest, kToneCheck };
+inline constexpr std::size_t kPhyTimerCount = 4;
 
 class Phy {
  public:

@@ -2,7 +2,7 @@
 // the node chooses.
 //
 // An idle radio listens on kControlChannel, continuously or in short periodic samples. There are
-// four ways to send:
+// five ways to send:
 //
 //   unicast, control channel    Carrier sense, then each frame with its link acknowledgement.
 //   unicast, data channel       Carrier sense, then an 8-byte call that names the destination and
@@ -11,6 +11,10 @@
 //   broadcast, control channel  Carrier sense, then the frame.
 //   broadcast, data channel     Short announcements that name the channel and count down to the
 //                               frame, repeated for `strobe_duration`; then the frames, once each.
+//   wake strobe                 A broadcast of kWake. Without carrier sense and for
+//   `strobe_duration`,
+//                               the frame alternates between kWakeChannel and, padded to about the
+//                               largest size, the control channel.
 #pragma once
 
 #include <optional>
@@ -23,10 +27,12 @@ namespace fieldmesh {
 
 inline constexpr std::uint8_t kChannelCount = 16;
 inline constexpr std::uint8_t kControlChannel = 0;
+inline constexpr std::uint8_t kWakeChannel = 15;
 inline constexpr std::size_t kMaxBurstFrameCount = 4;
 /// Sizes on the air, with the checksum.
 inline constexpr std::size_t kLinkAckBytes = 5;
 inline constexpr std::size_t kStrobeBytes = 8;
+inline constexpr std::size_t kWakeFrameBytes = 20;
 inline constexpr std::size_t kPreambleBytes = 8;
 
 struct RadioProfile {
@@ -45,6 +51,11 @@ struct RadioProfile {
   }
   bool operator==(const RadioProfile&) const = default;
 };
+
+/// How long a wake strobe leaves the control channel between two of its frames.
+constexpr Duration get_wake_strobe_gap(const RadioProfile& profile) {
+  return profile.get_airtime(kWakeFrameBytes) + 2 * profile.turnaround;
+}
 
 inline constexpr RadioProfile kGfsk2m{2'000'000, 60us, 80us};
 inline constexpr RadioProfile kGfsk1m{1'000'000, 60us, 80us};
@@ -82,6 +93,8 @@ struct ListenSettings {
   Duration linger{};
   /// Backpressure: calls for these flows are answered with kLinkBusy.
   FlowMask refused_flows = 0;
+  /// From this instant, lasting energy on the control channel starts a scan of kWakeChannel.
+  Instant detect_tones_from = kNever;
 
   bool has_samples() const { return samples.interval > 0us && sample_window > 0us; }
   bool is_in_sample_window(Instant time) const {

@@ -21,6 +21,8 @@ std::string_view get_frame_type_name(FrameType type) {
       return "key_offer";
     case FrameType::kOrderBroadcast:
       return "order_broadcast";
+    case FrameType::kWake:
+      return "wake";
     case FrameType::kHello:
       return "hello";
     case FrameType::kHelloReply:
@@ -29,12 +31,8 @@ std::string_view get_frame_type_name(FrameType type) {
       return "hello_confirm";
     case FrameType::kStatus:
       return "status";
-    case FrameType::kOrderNotice:
-      return "order_notice";
     case FrameType::kOrderRequest:
       return "order_request";
-    case FrameType::kOrderInventory:
-      return "order_inventory";
     case FrameType::kOrderChunk:
       return "order_chunk";
     case FrameType::kConfirmation:

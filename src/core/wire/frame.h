@@ -20,8 +20,9 @@ enum class FrameType : std::uint8_t {
   kBroadcastStrobe = 0x44,
   // Broadcast.
   kBeacon = 0x48,          // State summary and route advert, MACed under the epoch key.
-  kKeyOffer = 0x49,        // An order and key wraps for several neighbours.
+  kKeyOffer = 0x49,        // Key wraps for several neighbours.
   kOrderBroadcast = 0x4A,  // One chunk of an order.
+  kWake = 0x4B,            // The token that wakes the mesh for an order.
   // Neighbour handshake.
   kHello = 0x4C,
   kHelloReply = 0x4D,
@@ -29,9 +30,7 @@ enum class FrameType : std::uint8_t {
   // Encrypted under the pairwise key alone, so they work across any number of epochs.
   kStatus = 0x50,
   kOrderRequest = 0x51,
-  kOrderInventory = 0x52,
   kOrderChunk = 0x53,
-  kOrderNotice = 0x54,
   kConfirmation = 0x55,
   // Encrypted under the pairwise key mixed with the epoch key.
   kPacket = 0x58,
@@ -45,7 +44,7 @@ enum class FrameType : std::uint8_t {
 std::string_view get_frame_type_name(FrameType type);
 
 constexpr bool is_broadcast(FrameType type) {
-  return type >= FrameType::kBeacon && type <= FrameType::kOrderBroadcast;
+  return type >= FrameType::kBeacon && type <= FrameType::kWake;
 }
 constexpr bool is_handshake(FrameType type) {
   return type >= FrameType::kHello && type <= FrameType::kHelloConfirm;

@@ -31,7 +31,12 @@ AttackFrame replay_key_frame(AttackContext& context, NodeId victim) {
 AttackFrame replay_distant_frame(AttackContext& context, NodeId /*victim*/) {
   const Recording::Samples& samples = context.knowledge.recording.get_samples();
   if (samples.empty()) return std::nullopt;
-  return context.draw_item(context.draw_item(samples).second.get_frames());
+  const FrameBuffer& frame = context.draw_item(context.draw_item(samples).second.get_frames());
+  // Carrying an order across a partition would only help the mesh.
+  if (context.knowledge.is_field_partitioned && FrameType{frame[0]} == FrameType::kOrderBroadcast) {
+    return std::nullopt;
+  }
+  return frame;
 }
 
 // ---- impersonate ----

@@ -32,12 +32,11 @@ AttackFrame claim_newer_state(AttackContext& context, NodeId victim) {
 }
 
 /// Each of the two frames may restart the timers that the other started.
-AttackBurst alternate_inventory_and_status(AttackContext& context, NodeId neighbor) {
+AttackBurst alternate_chunk_and_status(AttackContext& context, NodeId neighbor) {
   const NodeId victim = select_fetching_victim(context, neighbor);
-  OrderInventory inventory;
-  if (context.draw_index(4) > 0) inventory.order_ids.push_back(draw_order_id(context));
+  const OrderChunkMessage message{Epoch{kMaxEpoch}, {draw_order_id(context), 1}, {}};
   AttackBurst burst =
-      context.seal_frame(FrameType::kOrderInventory, victim, encode_order_inventory(inventory));
+      context.seal_frame(FrameType::kOrderChunk, victim, encode_order_chunk_message(message));
   burst.add_frame(claim_newer_state(context, victim));
   return burst;
 }
@@ -51,7 +50,8 @@ AttackBurst serve_incomplete_order(AttackContext& context, NodeId neighbor) {
   const OrderHead head = parse_order(order).value();
   if (head.chunk_count == 1) return burst;
   const std::size_t index = context.draw_index(head.chunk_count - 1);
-  const OrderChunkMessage message{{head.id, index}, head.get_layout().get_chunk(order, index)};
+  const OrderChunkMessage message{
+      Epoch{kMaxEpoch}, {head.id, index}, head.get_layout().get_chunk(order, index)};
   burst.add_frame(
       context.seal_frame(FrameType::kOrderChunk, victim, encode_order_chunk_message(message)));
   return burst;
@@ -60,7 +60,7 @@ AttackBurst serve_incomplete_order(AttackContext& context, NodeId neighbor) {
 }  // namespace
 
 std::vector<Tactic> list_fetch_stalling_tactics() {
-  return {alternate_inventory_and_status, serve_incomplete_order, broadcast_forged_order};
+  return {alternate_chunk_and_status, serve_incomplete_order, broadcast_forged_order};
 }
 
 }  // namespace fieldmesh::harness

@@ -18,24 +18,30 @@ RevocationState guess_state(AttackContext& context, NodeId victim) {
   return {stolen.key.epoch, stolen.state_digest};
 }
 
-AttackFrame offer_key(AttackContext& context, NodeId victim, const RevocationState& state,
+AttackFrame broadcast_head(const AttackContext& context, Epoch epoch, ByteView bytes) {
+  const auto head = parse_order_head(bytes);
+  if (!head) return std::nullopt;
+  return encode_order_broadcast(context.own_id, {epoch, {head->id, 0}, bytes});
+}
+
+AttackBurst offer_key(AttackContext& context, NodeId victim, const RevocationState& state,
                       ByteView order, const EpochKey& key) {
   Crypto& crypto = context.knowledge.crypto;
   const LinkSession* session = context.knowledge.secrets.find_session(context.own_id, victim);
-  if (session == nullptr) return std::nullopt;
+  if (session == nullptr) return {};
   context.knowledge.secrets.add_epoch_key(key, state.digest, context.own_id, /*is_genuine=*/false);
-  if (context.draw_index(2) == 0) {
-    KeyOffer offer{true, state.epoch, key.commitment, order};
-    const WrapContext bound{context.own_id, victim, state, key.commitment, order};
-    offer.wraps.push_back(
-        {get_short_id(victim), wrap_key(crypto, session->pairwise_key, bound, key.key)});
-    return encode_key_offer(context.own_id, offer);
+  const KeyWrap wrap = wrap_key(crypto, session->pairwise_key,
+                                {context.own_id, victim, state, key.commitment}, key.key);
+  if (order.empty() && context.draw_index(2) == 0) {
+    StatusMessage status = build_status(context, state);
+    status.key = {key.commitment, wrap};
+    return context.seal_frame(FrameType::kStatus, victim, encode_status(status));
   }
-  StatusMessage status = build_status(context, state);
-  const WrapContext bound{context.own_id, victim, state, key.commitment};
-  status.key = {key.commitment, wrap_key(crypto, session->pairwise_key, bound, key.key)};
-  status.order = order;
-  return context.seal_frame(FrameType::kStatus, victim, encode_status(status));
+  KeyOffer offer{state.epoch, key.commitment};
+  offer.wraps.push_back({get_short_id(victim), wrap});
+  AttackBurst burst = broadcast_head(context, state.epoch, order);
+  burst.add_frame(encode_key_offer(context.own_id, offer));
+  return burst;
 }
 
 EpochKey generate_own_key(AttackContext& context, const RevocationState& state) {
@@ -43,7 +49,7 @@ EpochKey generate_own_key(AttackContext& context, const RevocationState& state) 
                       kNoKeyId);
 }
 
-AttackFrame offer_own_key(AttackContext& context, NodeId victim, const RevocationState& state,
+AttackBurst offer_own_key(AttackContext& context, NodeId victim, const RevocationState& state,
                           ByteView order) {
   std::array<EpochKey, kKeyCandidateCount> keys;
   for (EpochKey& key : keys) key = generate_own_key(context, state);
@@ -57,20 +63,17 @@ OrderChunk read_newest_order_head(const Knowledge& knowledge) {
   return knowledge.public_orders.read_chunk(order_count - 1, 0).value();
 }
 
-AttackFrame offer_forged_order(AttackContext& context, NodeId victim) {
+AttackBurst offer_forged_order(AttackContext& context, NodeId victim) {
   return offer_key_with_order(context, victim, forge_order(context, 1));
 }
 
 /// Moves the victim to a state for which no neighbour has a key.
-AttackFrame relay_bare_order(AttackContext& context, NodeId victim) {
-  const OrderChunk order = read_newest_order_head(context.knowledge);
-  if (order.empty()) return std::nullopt;
-  StatusMessage status = build_status(context, context.knowledge.public_orders.get_state());
-  status.order = order;
-  return context.seal_frame(FrameType::kStatus, victim, encode_status(status));
+AttackFrame relay_bare_order(AttackContext& context, NodeId /*victim*/) {
+  return broadcast_head(context, context.knowledge.public_orders.get_state().epoch,
+                        read_newest_order_head(context.knowledge));
 }
 
-AttackFrame offer_competing_key(AttackContext& context, NodeId victim) {
+AttackBurst offer_competing_key(AttackContext& context, NodeId victim) {
   return offer_own_key(context, victim, guess_state(context, victim), {});
 }
 
@@ -83,7 +86,8 @@ AttackFrame query_without_key(AttackContext& context, NodeId victim) {
 }
 
 AttackFrame request_orders(AttackContext& context, NodeId victim) {
-  return context.seal_frame(FrameType::kOrderRequest, victim, encode_order_request({}));
+  return context.seal_frame(FrameType::kOrderRequest, victim,
+                            encode_order_request({.known_orders = OrderFilter(0, 0)}));
 }
 
 /// Advances to the worst known key that outranks both the victim's key and the last one offered.
@@ -104,10 +108,10 @@ void advance_ground_keys(AttackContext& context, NodeId victim) {
   keys.next_step_at = context.now + kGrindingStepInterval;
 }
 
-AttackFrame offer_ground_key(AttackContext& context, NodeId victim) {
+AttackBurst offer_ground_key(AttackContext& context, NodeId victim) {
   const GroundKeys& keys = context.ground_keys;
   if (context.now >= keys.next_step_at) advance_ground_keys(context, victim);
-  if (!keys.current) return std::nullopt;
+  if (!keys.current) return {};
   return offer_key(context, victim, keys.state, {}, *keys.current);
 }
 
@@ -122,14 +126,14 @@ StatusMessage build_status(const AttackContext& context, const RevocationState& 
           .digest = state.digest};
 }
 
-AttackFrame offer_key_with_order(AttackContext& context, NodeId victim, ByteView order) {
+AttackBurst offer_key_with_order(AttackContext& context, NodeId victim, ByteView order) {
   const RevocationState state =
       context.knowledge.public_orders.preview_state(parse_order_head(order).value());
   return offer_own_key(context, victim, state, order);
 }
 
 /// Races the operator's order with a key that the thief knows.
-AttackFrame offer_key_with_public_order(AttackContext& context, NodeId victim) {
+AttackBurst offer_key_with_public_order(AttackContext& context, NodeId victim) {
   return offer_own_key(context, victim, context.knowledge.public_orders.get_state(),
                        read_newest_order_head(context.knowledge));
 }

@@ -5,14 +5,14 @@
 namespace fieldmesh::harness {
 namespace {
 
-/// An order broadcast has no tag, so even a revoked thief can name any source and predecessor.
+/// An order broadcast has no tag, so even a revoked thief can name any source and epoch.
 FrameBuffer build_order_broadcast(AttackContext& context, NodeId neighbor,
-                                  const OrderChunkMessage& message) {
-  OrderBroadcast broadcast{.message = message};
-  if (message.position.chunk_index == 0 && context.draw_index(2) == 0) {
-    broadcast.previous_order_id = context.entropy.generate_array<OrderId>();
-  }
-  return encode_order_broadcast(context.draw_index(2) == 0 ? context.own_id : neighbor, broadcast);
+                                  const ExpectedChunk& position, ByteView chunk) {
+  const std::array epochs{Epoch{0}, context.knowledge.public_orders.get_state().epoch,
+                          Epoch{kMaxEpoch}};
+  const Epoch epoch = context.draw_item(epochs);
+  return encode_order_broadcast(context.draw_index(2) == 0 ? context.own_id : neighbor,
+                                {epoch, position, chunk});
 }
 
 struct PublicChunk {
@@ -36,8 +36,8 @@ AttackBurst broadcast_first_chunks(AttackContext& context, NodeId victim, ByteVi
   const OrderHead head = parse_order(order).value();
   AttackBurst burst;
   for (std::size_t index = 0; index < std::min(chunk_count, head.chunk_count); ++index) {
-    burst.add_frame(build_order_broadcast(
-        context, victim, {{head.id, index}, head.get_layout().get_chunk(order, index)}));
+    burst.add_frame(build_order_broadcast(context, victim, {head.id, index},
+                                          head.get_layout().get_chunk(order, index)));
   }
   return burst;
 }
@@ -129,7 +129,7 @@ ByteVector forge_order(AttackContext& context, std::uint32_t id_count) {
 AttackFrame replay_order_chunk(AttackContext& context, NodeId victim) {
   const auto chunk = draw_public_chunk(context);
   if (!chunk || context.knowledge.is_field_partitioned) return std::nullopt;
-  return build_order_broadcast(context, victim, {chunk->position, chunk->bytes});
+  return build_order_broadcast(context, victim, chunk->position, chunk->bytes);
 }
 
 /// Any chunk of a forged order of one or of two chunks.
@@ -138,8 +138,8 @@ AttackFrame broadcast_forged_order(AttackContext& context, NodeId victim) {
       context, context.draw_index(2) == 0 ? 1 : OrderLayout::kMaxSingleChunkIdCount + 1);
   const OrderHead head = parse_order(order).value();
   const std::size_t chunk_index = context.draw_index(head.chunk_count);
-  return build_order_broadcast(
-      context, victim, {{head.id, chunk_index}, head.get_layout().get_chunk(order, chunk_index)});
+  return build_order_broadcast(context, victim, {head.id, chunk_index},
+                               head.get_layout().get_chunk(order, chunk_index));
 }
 
 /// Claims the position of a genuine chunk, which may also make a relay skip that chunk.
@@ -147,7 +147,7 @@ AttackFrame broadcast_altered_chunk(AttackContext& context, NodeId victim) {
   auto chunk = draw_public_chunk(context);
   if (!chunk) return std::nullopt;
   ++chunk->bytes[context.draw_index(chunk->bytes.size())];
-  return build_order_broadcast(context, victim, {chunk->position, chunk->bytes});
+  return build_order_broadcast(context, victim, chunk->position, chunk->bytes);
 }
 
 AttackBurst forge_from_overheard_order(AttackContext& context, NodeId victim) {

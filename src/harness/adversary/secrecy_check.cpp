@@ -111,6 +111,7 @@ std::vector<SymmetricKey> list_candidate_keys(Knowledge& knowledge) {
 }
 
 bool try_key(Crypto& crypto, const SymmetricKey& key, const Frame& frame) {
+  if (frame.header.type == FrameType::kWake) return false;  // It has no tag.
   if (frame.header.type != FrameType::kBeacon) {
     LinkPayload payload;
     return open_link_frame(crypto, key, frame, payload).has_value();

@@ -153,8 +153,7 @@ bool StolenSecrets::open_offered_wrap(NodeId sender, NodeId receiver, const KeyO
   for (const StateDigest& digest : states_.find_digests(offer.epoch)) {
     const RevocationState state{offer.epoch, digest};
     for (const LinkSession& session : find_link(sender, receiver)->sessions) {
-      if (open_wrap(session, {sender, receiver, state, offer.commitment, offer.order}, wrap))
-        return true;
+      if (open_wrap(session, {sender, receiver, state, offer.commitment}, wrap)) return true;
     }
   }
   return false;

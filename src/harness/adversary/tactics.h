@@ -19,8 +19,8 @@ std::vector<Tactic> list_handshake_flood_tactics();
 
 StatusMessage build_status(const AttackContext& context, const RevocationState& state);
 /// Offers a key of the thief for the state that `order`, a single chunk, would lead to.
-AttackFrame offer_key_with_order(AttackContext& context, NodeId victim, ByteView order);
-AttackFrame offer_key_with_public_order(AttackContext& context, NodeId victim);
+AttackBurst offer_key_with_order(AttackContext& context, NodeId victim, ByteView order);
+AttackBurst offer_key_with_public_order(AttackContext& context, NodeId victim);
 std::vector<Tactic> list_epoch_forgery_tactics();
 std::vector<Tactic> list_key_request_tactics();
 std::vector<Tactic> list_key_grinding_tactics();

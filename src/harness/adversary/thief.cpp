@@ -76,7 +76,7 @@ void Thief::configure_listening(const ListenSettings& settings) {
 void Thief::start_transmit(const TransmitRequest& request) {
   const Frame frame = parse_frame(request.frames[0]).value();
   learn_own_beacon(frame);
-  if (request.strobe_duration > strobe_duration_) {
+  if (request.strobe_duration > strobe_duration_ && frame.header.type != FrameType::kWake) {
     strobe_duration_ = request.strobe_duration;
     channel_ = request.channel;
   }

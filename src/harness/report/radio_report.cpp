@@ -30,7 +30,7 @@ double get_rate(std::span<const RadioSample> samples, const CounterReader& read_
 
 bool carries_order_or_key(FrameType type) {
   return type == FrameType::kKeyOffer || type == FrameType::kOrderBroadcast ||
-         (type >= FrameType::kOrderRequest && type <= FrameType::kOrderNotice);
+         (type >= FrameType::kOrderRequest && type <= FrameType::kOrderChunk);
 }
 
 bool carries_messages(FrameType type) {
@@ -40,6 +40,7 @@ bool carries_messages(FrameType type) {
 
 /// True for link acknowledgements and wake-up repetitions.
 bool is_medium_access_frame(FrameType type) {
+  if (type == FrameType::kWake) return true;
   return !is_broadcast(type) && !is_handshake(type) && !uses_control_key(type) &&
          !uses_traffic_key(type);
 }

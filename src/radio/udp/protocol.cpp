@@ -107,7 +107,8 @@ struct Layout {
   void visit_field(PeriodicSchedule& schedule) { visit_fields(schedule.anchor, schedule.interval); }
   void visit_field(ListenSettings& settings) {
     visit_fields(settings.address, settings.continuous_until, settings.samples,
-                 settings.sample_window, settings.linger, settings.refused_flows);
+                 settings.sample_window, settings.linger, settings.refused_flows,
+                 settings.detect_tones_from);
   }
   void visit_field(TransmitRequest& request) {
     visit_fields(request.destination, request.channel, request.flow, request.start,

@@ -9,7 +9,7 @@
 
 namespace fieldmesh::radio {
 
-inline constexpr std::uint8_t kUdpProtocolVersion = 2;
+inline constexpr std::uint8_t kUdpProtocolVersion = 3;
 /// Fits the smallest IPv6 MTU.
 inline constexpr std::size_t kMaxDatagramBytes = 1200;
 inline constexpr std::size_t kMaxDatagramFrameCount = 4;

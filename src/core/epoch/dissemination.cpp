@@ -1,0 +1,158 @@
+#include "core/epoch/dissemination.h"
+
+#include <utility>
+
+namespace fieldmesh {
+
+Dissemination::Dissemination(Environment& environment, Links& links, EpochKeeper& key_manager,
+                             OrderFetcher& fetcher, Reconciler& reconciler,
+                             NeighborMonitor& monitor)
+    : environment_(environment),
+      links_(links),
+      key_manager_(key_manager),
+      fetcher_(fetcher),
+      monitor_(monitor),
+      tokens_(environment.crypto, environment.identity.root_key),
+      receiver_(environment, key_manager),
+      wave(environment, links, tokens_),
+      flood(environment, links, key_manager.get_revocations(), receiver_, wave),
+      key_disseminator(environment, links, key_manager, monitor, wave, flood),
+      server(environment, links, key_manager, receiver_, reconciler) {
+  restore_tokens();
+}
+
+void Dissemination::restore_tokens() {
+  if (environment_.identity.token_anchor)
+    tokens_.restore_token(*environment_.identity.token_anchor);
+  const RevocationLog& revocations = key_manager_.get_revocations();
+  for (std::size_t order_index = 0; order_index < revocations.get_order_count(); ++order_index) {
+    const OrderChunk bytes = revocations.read_chunk(order_index, 0).value_or(OrderChunk{});
+    const auto head = parse_order_head(bytes);
+    if (head && head->token) tokens_.restore_token(*head->token);
+  }
+}
+
+RevocationLog::Result Dissemination::submit_order(ByteView order) {
+  verify_held_head();
+  const RevocationLog::Result result = key_manager_.submit_order(order);
+  const auto head = parse_order(order);
+  if (head && result == OrderOutcome::kApplied) relay_new_chunks(head->id, head->bytes);
+  return result;
+}
+
+void Dissemination::handle_wake_frame(ByteView body) {
+  if (wave.handle_wake_frame(body)) fetcher_.handle_wave();
+}
+
+void Dissemination::handle_order_broadcast(const Frame& frame) {
+  const auto message = parse_order_chunk_message(frame.body);
+  if (!message) return environment_.count_drop(DropReason::kMalformed);
+  const bool is_held = held_head_ && std::ranges::equal(held_head_->bytes, message->chunk);
+  if (!is_held) verify_held_head();
+  const Neighbor* sender = links_.neighbors.find_session(frame.header.source);
+  if (sender != nullptr) flood.record_sender(*sender, message->position);
+  if (is_held) return;
+
+  const ChunkRelation relation = receiver_.classify_chunk(message->position);
+  if (relation == ChunkRelation::kExpected) {
+    merge_broadcast(frame.header.source, *message);
+  } else if (const auto head = receiver_.admit_head(*message, nullptr)) {
+    hold_head(frame.header.source, *message, *head);
+  } else if (relation == ChunkRelation::kAfterGap && sender != nullptr) {
+    fetcher_.handle_hint(*sender, message->sender_epoch, environment_.get_contention_time());
+  }
+}
+
+void Dissemination::hold_head(NodeId sender, const OrderChunkMessage& message,
+                              const OrderHead& head) {
+  held_head_ = {sender, message.sender_epoch, head.id, OrderChunk(head.bytes),
+                environment_.get_time()};
+  if (head.token) wave.start_wave(*head.token);
+  wave.wake_speculatively();
+  if (!head.token || !tokens_.try_use_order_token(*head.token)) return;
+  receiver_.expect_forgeries();
+  const RevocationLog& revocations = key_manager_.get_revocations();
+  OrderChunkMessage relayed = held_head_->get_message();
+  relayed.sender_epoch =
+      (head.chunk_count == 1 ? revocations.preview_state(head) : revocations.get_state()).epoch;
+  flood.relay_unverified_head(relayed);
+}
+
+void Dissemination::verify_held_head() {
+  if (!held_head_) return;
+  flood.drop_unverified_head();
+  const HeldHead head = *std::exchange(held_head_, std::nullopt);
+  merge_broadcast(head.sender, head.get_message());
+}
+
+void Dissemination::merge_broadcast(NodeId sender, const OrderChunkMessage& message) {
+  if (!receiver_.merge_chunk(message, nullptr)) return;
+  relay_new_chunks(message.position.order_id,
+                   message.position.chunk_index == 0 ? message.chunk : ByteView{});
+  // The order may have revoked the sender.
+  fetcher_.handle_flood_progress(links_.neighbors.find_session(sender), message.sender_epoch);
+}
+
+void Dissemination::handle_order_chunk(const AuthenticatedFrame& frame) {
+  const auto message = parse_order_chunk_message(frame.payload);
+  if (!message) return environment_.count_drop(DropReason::kMalformed);
+  verify_held_head();
+  if (!fetcher_.is_awaiting_answer(frame.sender)) return;
+  links_.duty_cycle.record_exchange(frame.sender);
+  const ChunkRelation relation = receiver_.classify_chunk(message->position);
+  const auto outcome = receiver_.merge_chunk(*message, &frame.sender);
+  if (outcome) {
+    relay_new_chunks(message->position.order_id,
+                     message->position.chunk_index == 0 ? message->chunk : ByteView{});
+  } else if (relation == ChunkRelation::kUnknownHead || relation == ChunkRelation::kExpected) {
+    fetcher_.skip_order(frame.sender);
+  }
+  fetcher_.handle_answer(outcome);
+}
+
+void Dissemination::relay_new_chunks(const OrderId& order_id, ByteView head_bytes) {
+  if (const auto head = parse_order_head(head_bytes); head && head->token) {
+    tokens_.add_signed_token(*head->token);
+    wave.start_wave(*head->token);
+  }
+  wave.record_progress();
+  flood.relay_order(order_id);
+}
+
+void Dissemination::handle_key_offer(const Frame& frame) {
+  const auto offer = parse_key_offer(frame);
+  if (!offer) return environment_.count_drop(DropReason::kMalformed);
+  verify_held_head();  // It may revoke the sender.
+  Neighbor* sender = links_.neighbors.find_session(frame.header.source);
+  key_disseminator.handle_offer(sender, *offer);
+  if (!key_manager_.would_adopt(offer->epoch, offer->commitment)) return;
+  if (sender == nullptr) return monitor_.report_epoch(offer->epoch);
+  // Nearly every neighbour sends an offer, whereas few repeat a chunk.
+  fetcher_.handle_hint(*sender, offer->epoch, 4 * environment_.get_contention_time());
+  monitor_.report_evidence(*sender, Evidence::kNewerState);
+  monitor_.require_link({sender->id, sender->quality.get_signal()}, offer->epoch);
+}
+
+void Dissemination::handle_state_change() { key_disseminator.handle_state_change(); }
+
+void Dissemination::handle_key_adoption() {
+  wave.record_progress();
+  key_disseminator.handle_key_adoption();
+  fetcher_.handle_key_adoption();
+}
+
+Instant Dissemination::run_timers(Instant now) {
+  if (now >= get_verification_time()) verify_held_head();
+  return wave.run_timers(now);
+}
+
+Instant Dissemination::get_verification_time() const {
+  if (!held_head_) return kNever;
+  // The first bound is for a radio that stays busy. The second lets a strobe start.
+  return held_head_->received_at +
+         (flood.has_unverified_head()
+              ? environment_.get_reply_timeout()
+              : environment_.settings.profile.get_airtime(kMaxAirFrameBytes) / 2);
+}
+
+}  // namespace fieldmesh

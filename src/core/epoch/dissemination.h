@@ -1,0 +1,71 @@
+// Carries a new state across the mesh in three fronts, each a few hops behind the last:
+//
+//   WakeWave         The order's token wakes every node.
+//   OrderFlood       The order is relayed, and then verified and stored.
+//   KeyDisseminator  The key is wrapped for the neighbours that the stored state does not revoke.
+//
+// All three are broadcasts. A node that misses one asks a neighbour (OrderFetcher, OrderServer).
+// This class hands each received frame to those parts.
+#pragma once
+
+#include "core/epoch/key_disseminator.h"
+#include "core/epoch/order_server.h"
+
+namespace fieldmesh {
+
+class Dissemination {
+ public:
+  Dissemination(Environment& environment, Links& links, EpochKeeper& key_manager,
+                OrderFetcher& fetcher, Reconciler& reconciler, NeighborMonitor& monitor);
+
+  RevocationLog::Result submit_order(ByteView order);
+
+  void handle_wake_frame(ByteView body);
+  /// The caller has checked that the source is not revoked.
+  void handle_order_broadcast(const Frame& frame);
+  void handle_key_offer(const Frame& frame);
+  void handle_order_chunk(const AuthenticatedFrame& frame);
+  void handle_state_change();
+  void handle_key_adoption();
+
+  Instant run_timers(Instant now);
+  /// Changes when a transmission starts.
+  Instant get_verification_time() const;
+
+ private:
+  /// A broadcast head that waits until the radio has started what runs beside its signature check.
+  struct HeldHead {
+    NodeId sender{};
+    Epoch sender_epoch{};
+    OrderId order_id{};
+    OrderChunk bytes;
+    Instant received_at{};
+
+    OrderChunkMessage get_message() const { return {sender_epoch, {order_id, 0}, bytes}; }
+  };
+
+  void restore_tokens();
+  void hold_head(NodeId sender, const OrderChunkMessage& message, const OrderHead& head);
+  void verify_held_head();
+  void merge_broadcast(NodeId sender, const OrderChunkMessage& message);
+  /// `head` is empty unless the new chunks include the order's head.
+  void relay_new_chunks(const OrderId& order_id, ByteView head);
+
+  Environment& environment_;
+  Links& links_;
+  EpochKeeper& key_manager_;
+  OrderFetcher& fetcher_;
+  NeighborMonitor& monitor_;
+  TokenWindow tokens_;
+  OrderReceiver receiver_;
+  std::optional<HeldHead> held_head_;
+
+ public:
+  // The sources of frames, in order of priority.
+  WakeWave wave;
+  OrderFlood flood;
+  KeyDisseminator key_disseminator;
+  OrderServer server;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,67 @@
+// Spreads an adopted key with about one broadcast per node, right behind the flood of its order.
+//
+// One Trickle timer starts with the adoption. At each expiry the node offers the key if a neighbour
+// has been overheard getting too few wraps. Later expiries also send an acknowledged status to the
+// neighbours that may have heard nothing at all. Every other node that misses out has heard an
+// offer, and asks with OrderFetcher.
+#pragma once
+
+#include "core/epoch/key_offer.h"
+#include "core/epoch/order_flood.h"
+#include "core/link/neighbor_monitor.h"
+
+namespace fieldmesh {
+
+class KeyDisseminator final : public FrameSource {
+ public:
+  KeyDisseminator(Environment& environment, Links& links, EpochKeeper& key_manager,
+                  NeighborMonitor& monitor, const WakeWave& wave, const OrderFlood& flood)
+      : environment_(environment),
+        links_(links),
+        key_manager_(key_manager),
+        monitor_(monitor),
+        wave_(wave),
+        flood_(flood) {}
+
+  /// Takes the node's own wrap, and notes the others. `sender` is null if it has no session.
+  void handle_offer(const Neighbor* sender, const KeyOffer& offer);
+  void handle_state_change();
+  void handle_key_adoption();
+  /// False from a new state until the first expiry. No neighbour ahead could open data meanwhile.
+  bool has_offered_key() const { return has_offered_key_; }
+
+  /// A neighbour cannot use the key before it has verified the order.
+  Instant get_transmit_deadline() const override {
+    if (expires_at_ == kNever) return kNever;
+    return std::max({expires_at_, wave_.get_ready_time(), flood_.get_completion_time()});
+  }
+  void transmit_next(Instant now) override;
+  void handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& /*result*/) override {}
+
+ private:
+  /// What has been overheard about one key. It is unauthenticated, and only saves frames.
+  struct Coverage {
+    KeyCommitment commitment{};
+    NeighborSet holders;
+    PerNeighbor<std::uint8_t> wrap_counts{};
+  };
+
+  void receive_key(const Neighbor& sender, const KeyOffer& offer);
+  void track_key(const KeyCommitment& commitment);
+  NeighborSet find_unserved(unsigned wrap_count_limit) const;
+  void broadcast_offer();
+  void send_statuses();
+
+  Instant expires_at_ = kNever;
+  bool has_offered_key_ = true;
+  Environment& environment_;
+  Links& links_;
+  EpochKeeper& key_manager_;
+  NeighborMonitor& monitor_;
+  const WakeWave& wave_;
+  const OrderFlood& flood_;
+  unsigned expiry_count_ = 0;
+  Coverage coverage_;
+};
+
+}  // namespace fieldmesh

@@ -1,0 +1,145 @@
+#include "core/epoch/order_flood.h"
+
+#include <utility>
+
+namespace fieldmesh {
+namespace {
+
+/// In a dense layout, nodes also hear senders with which they have no session. Once this many have
+/// sent a chunk there, only a neighbour with few common neighbours counts as uncovered.
+constexpr std::size_t kSufficientSenderCount = 2;
+constexpr std::size_t kDenseSessionCount = 10;
+constexpr Duration kSignatureCheckTime = 30ms;
+
+std::uint32_t hash_position(const ExpectedChunk& position) {
+  return Reader(position.order_id).read_u32() + static_cast<std::uint32_t>(position.chunk_index);
+}
+
+ExpectedChunk get_successor(const ExpectedChunk& position) {
+  return {position.order_id, position.chunk_index + 1};
+}
+
+}  // namespace
+
+void OrderFlood::record_sender(const Neighbor& sender, const ExpectedChunk& position) {
+  const std::uint32_t hash = hash_position(position);
+  ChunkSenders* entry = std::ranges::find(recent_chunks_, hash, &ChunkSenders::position_hash);
+  if (entry == recent_chunks_.end()) {
+    if (recent_chunks_.full()) recent_chunks_.erase(recent_chunks_.begin());
+    entry = &recent_chunks_.push_back({hash});
+  }
+  if (entry->senders.contains(sender.index)) return;
+  entry->senders.insert(sender.index);
+  // The burst that waits in the radio may have become redundant.
+  if (sending_count_ > 0 && find_chunk(cursor_) == position && count_uncovered(position) == 0) {
+    links_.transmitter.cancel_transmit();
+  }
+}
+
+void OrderFlood::relay_order(const OrderId& order_id) {
+  if (cursor_.order_id != order_id && !find_chunk(cursor_)) cursor_ = burst_end_ = {order_id, 0};
+  schedule_burst();
+}
+
+void OrderFlood::relay_unverified_head(const OrderChunkMessage& head) {
+  if (get_completion_time() == kNever) return;  // Earlier chunks go first.
+  unverified_head_ = head;
+  links_.transmitter.withdraw_keyed_frames();
+  schedule_burst();
+}
+
+Instant OrderFlood::get_completion_time() const {
+  return burst_at_ != kNever || sending_count_ > 0 ? kNever : paused_until_;
+}
+
+int OrderFlood::count_uncovered(const ExpectedChunk& position) const {
+  const NeighborTable& neighbors = links_.neighbors;
+  const ChunkSenders* entry =
+      std::ranges::find(recent_chunks_, hash_position(position), &ChunkSenders::position_hash);
+  const NeighborSet senders = entry != recent_chunks_.end() ? entry->senders : NeighborSet{};
+  NeighborSet uncovered = neighbors.get_sessions() - senders;
+  for (const NeighborIndex index : senders) {
+    uncovered = uncovered - neighbors.find_matching(neighbors[index].live_neighbors);
+  }
+  const bool is_redundant = senders.size() >= kSufficientSenderCount &&
+                            neighbors.get_sessions().size() >= kDenseSessionCount;
+  for (const NeighborIndex index : uncovered) {
+    if (!neighbors[index].is_alive() ||
+        (is_redundant &&
+         neighbors.find_matching(neighbors[index].live_neighbors).size() >= kRedundancyConstant)) {
+      uncovered.erase(index);
+    }
+  }
+  return static_cast<int>(uncovered.size());
+}
+
+std::optional<ExpectedChunk> OrderFlood::find_chunk(const ExpectedChunk& position) const {
+  const std::size_t order_count = receiver_.get_shared_order_count();
+  const auto order_index = revocations_.find_readable_order(position.order_id);
+  if (!order_index || *order_index >= order_count) return std::nullopt;
+  if (revocations_.read_chunk(*order_index, position.chunk_index)) return position;
+  if (*order_index + 1 == order_count) return std::nullopt;
+  return ExpectedChunk{revocations_.get_order_id(*order_index + 1), 0};
+}
+
+void OrderFlood::schedule_burst() {
+  if (sending_count_ > 0) return;
+  const auto position = unverified_head_ ? unverified_head_->position : find_chunk(cursor_);
+  if (!position) {
+    burst_at_ = kNever;
+    return;
+  }
+  // The nodes that reach the most go first. The rest of an arriving burst postpones this one.
+  const Duration contention_time = environment_.get_contention_time();
+  const Duration delay = 2 * contention_time / (1 + count_uncovered(*position));
+  const Duration min_delay = position->chunk_index == 0 ? Duration{} : contention_time / 4;
+  burst_at_ = std::max(paused_until_, environment_.get_time() + min_delay) +
+              environment_.draw_delay({}, delay);
+}
+
+void OrderFlood::transmit_next(Instant /*now*/) {
+  burst_at_ = kNever;
+  const Burst frames = build_burst();
+  if (frames.empty()) return schedule_burst();
+  sending_count_ = static_cast<std::uint8_t>(frames.size());
+  links_.transmitter.send_broadcast(frames, Audience::kAwake);
+}
+
+Burst OrderFlood::build_burst() {
+  Burst frames;
+  const auto add_chunk = [&](const OrderChunkMessage& message) {
+    burst_end_ = get_successor(message.position);
+    if (frames.empty()) cursor_ = message.position;
+    if (frames.empty() && count_uncovered(message.position) == 0) {
+      cursor_ = burst_end_;
+    } else {
+      frames.push_back(encode_order_broadcast(environment_.own_id, message));
+    }
+  };
+  if (const auto head = std::exchange(unverified_head_, std::nullopt)) {
+    add_chunk(*head);
+    return frames;
+  }
+  for (auto position = find_chunk(cursor_); position; position = find_chunk(burst_end_)) {
+    const std::size_t order_index =
+        revocations_.find_readable_order(position->order_id).value_or(0);
+    const auto chunk = revocations_.read_chunk(order_index, position->chunk_index);
+    add_chunk({revocations_.get_state().epoch, *position, chunk.value_or(OrderChunk{})});
+    // A chunk that followed a head would force its receivers to verify before they relay.
+    if (frames.full() || (!frames.empty() && position->chunk_index == 0)) break;
+  }
+  return frames;
+}
+
+void OrderFlood::handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& result) {
+  const int frame_count = std::exchange(sending_count_, 0);
+  if (result.status == TransmitStatus::kSent) {
+    cursor_ = burst_end_;
+    // A radio hears one burst at a time, so the relays of one must finish before the next arrives.
+    paused_until_ = environment_.get_time() + kSignatureCheckTime +
+                    (2 * frame_count - 1) * environment_.get_contention_time();
+  }
+  schedule_burst();
+}
+
+}  // namespace fieldmesh

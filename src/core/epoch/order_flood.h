@@ -1,0 +1,72 @@
+// Floods orders, pipelined: a node relays chunks while later ones are still arriving, and skips
+// those that its neighbours have probably heard from others. The frames have no tag, because the
+// root's signature and the chunk hashes authenticate them.
+//
+// A head with an unused token is relayed before its signature check, so the checks of all nodes run
+// in parallel instead of adding 30 ms to every hop. The head is public, and nothing else is done
+// with it until it is verified.
+#pragma once
+
+#include "core/epoch/order_receiver.h"
+#include "core/epoch/wake_wave.h"
+
+namespace fieldmesh {
+
+class OrderFlood final : public FrameSource {
+ public:
+  OrderFlood(Environment& environment, Links& links, const RevocationLog& revocations,
+             const OrderReceiver& receiver, const WakeWave& wave)
+      : environment_(environment),
+        links_(links),
+        revocations_(revocations),
+        receiver_(receiver),
+        wave_(wave) {}
+
+  /// `sender` has broadcast the chunk. That is unauthenticated, and only saves frames.
+  void record_sender(const Neighbor& sender, const ExpectedChunk& position);
+  /// The node has gained a verified chunk of `order_id`, or all of them.
+  void relay_order(const OrderId& order_id);
+  /// `head` must stay valid until take_unverified_head().
+  void relay_unverified_head(const OrderChunkMessage& head);
+  bool has_unverified_head() const { return unverified_head_.has_value(); }
+  void drop_unverified_head() { unverified_head_.reset(); }
+
+  /// Returns when the neighbours have verified all that this node has to relay, or kNever.
+  Instant get_completion_time() const;
+
+  Instant get_transmit_deadline() const override {
+    return std::max(burst_at_, wave_.get_ready_time());
+  }
+  void transmit_next(Instant now) override;
+  void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
+
+ private:
+  struct ChunkSenders {
+    std::uint32_t position_hash = 0;
+    NeighborSet senders;
+  };
+
+  /// Counts the neighbours that may depend on this node for the chunk.
+  int count_uncovered(const ExpectedChunk& position) const;
+  /// Returns the first shared chunk at or after `position`, or nullopt if it has not arrived.
+  std::optional<ExpectedChunk> find_chunk(const ExpectedChunk& position) const;
+  void schedule_burst();
+  Burst build_burst();
+
+  Instant burst_at_ = kNever;
+  Environment& environment_;
+  Links& links_;
+  const RevocationLog& revocations_;
+  const OrderReceiver& receiver_;
+  const WakeWave& wave_;
+  /// The next chunk to relay, and its value once the burst that the radio holds has been sent.
+  ExpectedChunk cursor_;
+  ExpectedChunk burst_end_;
+  std::uint8_t sending_count_ = 0;  // The frames of that burst.
+  /// The receivers of the last burst have relayed and verified it by this instant.
+  Instant paused_until_{};
+  std::optional<OrderChunkMessage> unverified_head_;
+  StaticVector<ChunkSenders, 4 * kMaxBurstFrameCount> recent_chunks_;  // Oldest first.
+};
+
+}  // namespace fieldmesh

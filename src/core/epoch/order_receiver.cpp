@@ -1,0 +1,109 @@
+#include "core/epoch/order_receiver.h"
+
+namespace fieldmesh {
+namespace {
+
+/// A partial order that has not grown for this many reply timeouts has stalled.
+constexpr int kStallReplyTimeouts = 12;
+
+std::uint16_t get_token_index(const OrderHead& head) { return head.token ? head.token->index : 0; }
+
+std::uint32_t get_id_prefix(const OrderId& id) { return Reader(id).read_u32(); }
+
+}  // namespace
+
+ChunkRelation OrderReceiver::classify_chunk(const ExpectedChunk& position) const {
+  const auto expected = revocations_.get_expected_chunk();
+  if (position == expected) return ChunkRelation::kExpected;
+  const bool is_partial = expected && expected->order_id == position.order_id;
+  const bool is_known = is_partial ? position.chunk_index < expected->chunk_index
+                                   : revocations_.find_order(position.order_id).has_value();
+  if (is_known) return ChunkRelation::kKnown;
+  if (position.chunk_index == 0) return ChunkRelation::kUnknownHead;
+  return has_seen_head(position.order_id) && !is_partial ? ChunkRelation::kKnown
+                                                         : ChunkRelation::kAfterGap;
+}
+
+std::optional<OrderHead> OrderReceiver::admit_head(const OrderChunkMessage& message,
+                                                   const Neighbor* source) {
+  if (classify_chunk(message.position) != ChunkRelation::kUnknownHead) return std::nullopt;
+  const auto head = parse_order_head(message.chunk);
+  if (!head || head->id != message.position.order_id) {
+    environment_.count_drop(DropReason::kMalformed);
+    return std::nullopt;
+  }
+  const bool is_useful = head->chunk_count == 1 ? revocations_.proves_new_state(*head)
+                                                : may_start_partial_order(*head, source != nullptr);
+  if (!is_useful) return std::nullopt;
+  if (environment_.get_time() < get_forgery_budget(source).get_available_time() ||
+      (!recent_forgeries_.empty() && std::ranges::count(recent_forgeries_, hash_head(*head)) > 0)) {
+    environment_.count_drop(DropReason::kRateLimited);
+    return std::nullopt;
+  }
+  return *head;
+}
+
+std::optional<OrderOutcome> OrderReceiver::merge_chunk(const OrderChunkMessage& message,
+                                                       const Neighbor* source) {
+  const auto head = admit_head(message, source);
+  if (!head && classify_chunk(message.position) != ChunkRelation::kExpected) return std::nullopt;
+  const RevocationLog::Result result =
+      head ? key_manager_.merge_head(message.sender_epoch, *head)
+           : key_manager_.merge_chunk(message.sender_epoch, message.chunk);
+  const Instant now = environment_.get_time();
+  if (head && !result && result.error() == OrderError::kBadSignature) {
+    record_forgery(*head, source);
+  }
+  if (!result || result == OrderOutcome::kRedundant) return std::nullopt;
+  if (result == OrderOutcome::kIncomplete) {
+    if (head) start_partial_order(*head);
+    partial_.stalls_at = now + kStallReplyTimeouts * environment_.get_reply_timeout();
+  }
+  return *result;
+}
+
+std::size_t OrderReceiver::get_shared_order_count() const {
+  return is_partial_order_growing() && partial_.is_first_arrival
+             ? revocations_.get_readable_order_count()
+             : revocations_.get_order_count();
+}
+
+bool OrderReceiver::is_partial_order_growing() const {
+  return revocations_.get_expected_chunk() && environment_.get_time() < partial_.stalls_at;
+}
+
+bool OrderReceiver::may_start_partial_order(const OrderHead& head, bool is_requested) const {
+  // The new ids may be in later chunks, so a head that shows none gets one chance.
+  if (!is_requested &&
+      (has_seen_head(head.id) || (seen_heads_.full() && !revocations_.proves_new_state(head)))) {
+    return false;
+  }
+  return !is_partial_order_growing() || get_token_index(head) > partial_.token_index ||
+         (is_requested && !partial_.proves_new_state);
+}
+
+void OrderReceiver::start_partial_order(const OrderHead& head) {
+  partial_ = {.token_index = get_token_index(head),
+              .proves_new_state = revocations_.proves_new_state(head),
+              .is_first_arrival = !has_seen_head(head.id)};
+  if (partial_.is_first_arrival) seen_heads_.push_back_evicting(get_id_prefix(head.id));
+}
+
+bool OrderReceiver::has_seen_head(const OrderId& id) const {
+  return std::ranges::count(seen_heads_, get_id_prefix(id)) > 0;
+}
+
+void OrderReceiver::record_forgery(const OrderHead& head, const Neighbor* source) {
+  recent_forgeries_.push_back_evicting(hash_head(head));
+  if (source == nullptr && forgery_credit_ > 0) {
+    --forgery_credit_;
+  } else {
+    get_forgery_budget(source).consume_token(environment_.get_time());
+  }
+}
+
+ChunkHash OrderReceiver::hash_head(const OrderHead& head) const {
+  return take_prefix<ChunkHash>(environment_.crypto.compute_hash({head.bytes}));
+}
+
+}  // namespace fieldmesh

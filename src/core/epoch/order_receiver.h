@@ -1,0 +1,76 @@
+// Decides which received chunks are worth verifying, and merges them into the node's state.
+//
+// A forged head costs a signature check, and a genuine one that nobody completes displaces the one
+// order that can be partly received. Both are bounded here, for broadcasts and answers alike, in a
+// way that never lets such a head use up what a later genuine order needs.
+#pragma once
+
+#include "core/epoch/epoch_keeper.h"
+#include "core/epoch/order_messages.h"
+
+namespace fieldmesh {
+
+/// How a chunk relates to what the node has.
+enum class ChunkRelation : std::uint8_t {
+  kKnown,
+  kUnknownHead,
+  kExpected,  // It continues the partly received order.
+  kAfterGap,
+};
+
+class OrderReceiver {
+ public:
+  static constexpr int kForgeryCredit = 12;
+
+  OrderReceiver(Environment& environment, EpochKeeper& key_manager)
+      : environment_(environment),
+        key_manager_(key_manager),
+        revocations_(key_manager.get_revocations()) {}
+
+  ChunkRelation classify_chunk(const ExpectedChunk& position) const;
+  /// Returns the head in `message` if it is worth a signature check. `source` is the neighbour that
+  /// answers a request, or null for a broadcast.
+  std::optional<OrderHead> admit_head(const OrderChunkMessage& message, const Neighbor* source);
+  /// Verifies and stores a head that admit_head() accepts, or the expected chunk. Returns nullopt
+  /// if the chunk is refused or adds nothing. The order may revoke and remove `source`.
+  std::optional<OrderOutcome> merge_chunk(const OrderChunkMessage& message, const Neighbor* source);
+  /// An order's token is in use, so honest neighbours may relay a few forgeries before checking
+  /// them. Those do not count against the budget.
+  void expect_forgeries() { forgery_credit_ = kForgeryCredit; }
+
+  /// Counts the stored orders, and a partial one that is growing and arrives for the first time.
+  /// Passing on any other would let two heads that nobody completes circulate for ever.
+  std::size_t get_shared_order_count() const;
+
+ private:
+  struct PartialOrder {
+    Instant stalls_at{};
+    std::uint16_t token_index = 0;
+    bool proves_new_state = false;
+    bool is_first_arrival = false;
+  };
+
+  bool is_partial_order_growing() const;
+  bool may_start_partial_order(const OrderHead& head, bool is_requested) const;
+  void start_partial_order(const OrderHead& head);
+  bool has_seen_head(const OrderId& id) const;
+  void record_forgery(const OrderHead& head, const Neighbor* source);
+  ChunkHash hash_head(const OrderHead& head) const;
+  RateLimiter<kForgeryRate>& get_forgery_budget(const Neighbor* source) {
+    return source != nullptr ? source_forgery_budgets_[source->index] : broadcast_forgery_budget_;
+  }
+
+  Environment& environment_;
+  EpochKeeper& key_manager_;
+  const RevocationLog& revocations_;
+  PartialOrder partial_;
+  /// Several neighbours relay the same forgery before they have checked it.
+  StaticVector<ChunkHash, 4> recent_forgeries_;
+  int forgery_credit_ = 0;
+  RateLimiter<kForgeryRate> broadcast_forgery_budget_;
+  PerNeighbor<RateLimiter<kForgeryRate>> source_forgery_budgets_{};
+  /// The id prefixes of the multi-chunk heads that have been verified since the boot.
+  StaticVector<std::uint32_t, 64> seen_heads_;
+};
+
+}  // namespace fieldmesh

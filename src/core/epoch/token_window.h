@@ -1,0 +1,59 @@
+// A node's position in the authority's hash chain.
+//
+// Each order reveals two more tokens, so a genuine token that the node has not used yet proves, for
+// the price of a hash, that the operator has signed something. It does not prove what was signed.
+// A token therefore authorizes a fixed amount of mesh-wide work, and nothing else.
+#pragma once
+
+#include <optional>
+
+#include "core/epoch/order_token.h"
+
+namespace fieldmesh {
+
+class TokenWindow {
+ public:
+  /// Bounds the hashes that a forged token costs. A node that has missed more tokens than this
+  /// learns its next one from a signature.
+  static constexpr int kMaxGap = 32;
+  /// Concurrent orders arrive in any sequence, so this many tokens up to the newest stay usable.
+  static constexpr int kWindowSize = 12;
+  /// A thief that overhears a head can forge others with its token. With this many relays, the
+  /// genuine head is usually still among them.
+  static constexpr std::uint8_t kMaxEarlyRelayCount = 3;
+
+  TokenWindow(Crypto& crypto, const RootPublicKey& root_key)
+      : crypto_(crypto), root_key_(root_key) {}
+
+  bool is_newest(const OrderToken& token) const { return newest_ == token; }
+  /// Wake frames run ahead of the order, so they must not reveal its own token.
+  OrderToken compute_wake_token(const OrderToken& order_token) const {
+    return compute_previous_token(crypto_, root_key_, order_token);
+  }
+
+  /// Adds a token that was known before this boot. It and all earlier ones count as used.
+  void restore_token(const OrderToken& token);
+  /// Adds a token from an order whose signature is verified.
+  void add_signed_token(const OrderToken& token);
+  /// Returns true, once, if `token` is the wake token of a recent order.
+  [[nodiscard]] bool try_use_wake_token(const OrderToken& token) {
+    return token.index % 2 == 1 && try_use_token(token, 1);
+  }
+  /// Returns true if a head with `token` may be relayed before its signature check.
+  [[nodiscard]] bool try_use_order_token(const OrderToken& token) {
+    return token.index % 2 == 0 && try_use_token(token, kMaxEarlyRelayCount);
+  }
+
+ private:
+  void advance_to(const OrderToken& token);
+  bool try_use_token(const OrderToken& token, std::uint8_t max_use_count);
+  bool is_predecessor(const OrderToken& earlier, OrderToken later) const;
+
+  Crypto& crypto_;
+  const RootPublicKey& root_key_;
+  std::optional<OrderToken> newest_;
+  /// Element n is for the token n before the newest.
+  std::array<std::uint8_t, kWindowSize> use_counts_{};
+};
+
+}  // namespace fieldmesh
