@@ -41,8 +41,13 @@ bool MemoryFlash::write_bytes(std::size_t address, ByteView bytes) {
     check_access(pages_[(address + index) / kFlashPageBytes].erase_step_count == 0, address + index,
                  "writes to a page whose erase is in progress");
   }
+  std::vector<std::size_t> rewritten_words = count_rewrites(address, previous);
   store_bytes(address, bytes);
-  unsynced_.push_back({address, false, std::move(previous), {bytes.begin(), bytes.end()}});
+  unsynced_.push_back({address,
+                       false,
+                       std::move(previous),
+                       {bytes.begin(), bytes.end()},
+                       std::move(rewritten_words)});
   counters_.written_word_count += bytes.size() / kFlashWordBytes;
   return fault == Fault::kNone;
 }
@@ -82,6 +87,12 @@ void MemoryFlash::cycle_power(std::uint64_t seed) {
       replay_erase(operation.address / kFlashPageBytes, random);
     } else {
       replay_write(operation, random);
+      for (const std::size_t address : operation.rewritten_words) {
+        const ByteView previous = ByteView(operation.previous_bytes)
+                                      .subspan(address - operation.address, kFlashWordBytes);
+        if (std::ranges::equal(load_bytes(address, kFlashWordBytes), previous))
+          rewritten_words_.erase(address);
+      }
     }
   }
   for (std::size_t page_index = 0; page_index < kFlashPageCount; ++page_index) {
@@ -168,6 +179,21 @@ void MemoryFlash::store_bytes(std::size_t address, ByteView bytes) {
     address += size;
     bytes = bytes.subspan(size);
   }
+}
+
+std::vector<std::size_t> MemoryFlash::count_rewrites(std::size_t address, ByteView previous_bytes) {
+  std::vector<std::size_t> addresses;
+  for (std::size_t offset = 0; offset < previous_bytes.size(); offset += kFlashWordBytes) {
+    const ByteView word = previous_bytes.subspan(offset, kFlashWordBytes);
+    if (std::ranges::min(word) == kErasedByte) {
+      rewritten_words_.erase(address + offset);
+    } else {
+      check_access(rewritten_words_.insert(address + offset).second, address + offset,
+                   "is the third write since its erase");
+      addresses.push_back(address + offset);
+    }
+  }
+  return addresses;
 }
 
 void MemoryFlash::replay_write(const UnsyncedOperation& write, std::mt19937_64& random) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "core/platform/flash.h"
@@ -27,7 +28,8 @@ struct FlashCounters {
 /// shares pages with its source until either changes them, so snapshots are cheap.
 ///
 /// Throws std::logic_error if a caller passes an unaligned or out-of-range address, tries to set a
-/// cleared bit, or writes to a page whose erase is in progress.
+/// cleared bit, writes to a page whose erase is in progress, or writes a word for the third time
+/// since its erase. A write that a power loss interrupts counts if it changed any bit of the word.
 class MemoryFlash final : public Flash {
  public:
   void read_bytes(std::size_t address, MutableByteView output) override;
@@ -69,6 +71,8 @@ class MemoryFlash final : public Flash {
     bool is_erase;
     PageBytes previous_bytes;
     PageBytes written_bytes;
+    /// The addresses of the words that it wrote for the second time.
+    std::vector<std::size_t> rewritten_words;
   };
 
   enum class Fault : std::uint8_t { kNone, kInterrupted, kUnpowered, kIoError };
@@ -77,11 +81,14 @@ class MemoryFlash final : public Flash {
   void copy_bytes(std::size_t address, MutableByteView output) const;
   PageBytes load_bytes(std::size_t address, std::size_t size) const;
   void store_bytes(std::size_t address, ByteView bytes);
+  std::vector<std::size_t> count_rewrites(std::size_t address, ByteView previous_bytes);
   void replay_write(const UnsyncedOperation& write, std::mt19937_64& random);
   void replay_erase(std::size_t page_index, std::mt19937_64& random);
 
   std::array<Page, kFlashPageCount> pages_;
   std::vector<UnsyncedOperation> unsynced_;
+  /// The addresses of the words that have had both writes. An entry for an erased word is void.
+  std::set<std::size_t> rewritten_words_;
   FlashCounters counters_;
   std::optional<std::uint64_t> power_loss_operation_;
   bool has_lost_power_ = false;

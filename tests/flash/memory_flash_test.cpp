@@ -42,6 +42,26 @@ TEST(MemoryFlashTest, EnforcesNorRules) {
   EXPECT_THROW(flash.write_bytes(16, kData), std::logic_error);
 }
 
+TEST(MemoryFlashTest, RefusesAThirdWriteUnlessTheSecondLeftNoTrace) {
+  const ByteView word = ByteView(kData).first(kFlashWordBytes);
+  constexpr Bytes<kFlashWordBytes> kZeros{};
+  MemoryFlash flash;
+  ASSERT_TRUE(flash.write_bytes(0, word) && flash.sync_writes());
+  const Block written_once = read_block(flash, 0);
+  ASSERT_TRUE(flash.write_bytes(0, kZeros));
+  EXPECT_THROW(flash.write_bytes(0, kZeros), std::logic_error);
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    MemoryFlash restarted = flash;
+    restarted.cycle_power(seed);
+    if (read_block(restarted, 0) == written_once) {
+      EXPECT_TRUE(restarted.write_bytes(0, kZeros));
+    }
+    EXPECT_THROW(restarted.write_bytes(0, kZeros), std::logic_error);
+  }
+  for (std::size_t step = 0; step < kEraseStepCount; ++step) flash.step_erase(0);
+  EXPECT_TRUE(flash.write_bytes(0, word) && flash.write_bytes(0, kZeros));
+}
+
 TEST(MemoryFlashTest, CountsWordsAndErasesAndFreesErasedPages) {
   MemoryFlash flash;
   ASSERT_TRUE(flash.write_bytes(kFlashPageBytes, kData));

@@ -1,5 +1,6 @@
 #include "core/epoch/key_store.h"
 
+#include "core/storage/page_map.h"
 #include "storage/flash_faults.h"
 
 namespace fieldmesh {
@@ -68,6 +69,23 @@ TEST(KeyStoreTest, PowerLossLeavesExactlyOneKey) {
         EXPECT_TRUE(store.save_key(make_key(1000)));
         EXPECT_EQ(KeyStore(flash).load_key().value().epoch, Epoch{1000});
       });
+}
+
+TEST(KeyStoreTest, RepeatedPowerLossDuringRecoveryKeepsTheKeyAndWritesNoWordThrice) {
+  MemoryFlash flash;
+  std::mt19937_64 random(1);
+  std::uint32_t confirmed = 0;
+  for (int boot_index = 0; boot_index < 3000 && confirmed < 1000; ++boot_index) {
+    flash.cycle_power(random());
+    flash.schedule_power_loss(random() % 100);
+    PageMap pages(flash);
+    KeyStore store(pages);
+    const std::uint32_t epoch = to_underlying(store.load_key().value_or(make_key(0)).epoch);
+    ASSERT_TRUE(epoch == confirmed || epoch == confirmed + 1) << "boot " << boot_index;
+    confirmed = store.save_key(make_key(epoch + 1)) ? epoch + 1 : epoch;
+    finish_maintenance(store);
+  }
+  EXPECT_GT(confirmed, 100);
 }
 
 TEST(KeyStoreTest, SaveAfterIoErrorWipesEveryEarlierKey) {

@@ -66,15 +66,42 @@ bool KeyStore::save_key(const StoredKey& key) {
 
 bool KeyStore::step_maintenance() { return log_.step_maintenance(); }
 
-/// Wipes the whole log except the current key, and frees the pages before it.
+/// Leaves nothing in the log but the current key. What a power loss left of another key may have
+/// had its second write, so it is erased with its page, after the current key has moved away.
 bool KeyStore::wipe_other_keys() {
-  const LogPosition key_begin = key_position_.value_or(log_.get_end());
-  if (!log_.wipe_range(log_.get_begin(), key_begin) ||
-      (key_position_ && !log_.wipe_range(key_end_, log_.get_end()))) {
-    return false;
+  if (!log_.wipe_failed_append()) return false;
+  // An interrupted erase must find no intact key, which could return to the log.
+  for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
+    wipe_bytes(record->payload);
+    if (record->position != key_position_ && !log_.wipe_range(record->position, record->get_end()))
+      return false;
   }
-  log_.release_pages_before(key_begin);
-  return true;
+  if (log_.get_end() == 0) return true;
+  if (!log_.erase_other_pages(key_position_.value_or(log_.get_end() - 1))) return false;
+  return !has_remnants() ||
+         (log_.open_page() && move_key() && log_.erase_other_pages(log_.get_end() - 1));
+}
+
+bool KeyStore::has_remnants() const {
+  const LogPosition end = log_.get_end();
+  const LogPosition key_begin = key_position_.value_or(end);
+  return log_.find_unwiped_word(log_.get_begin(), key_begin) != key_begin ||
+         (key_position_ && log_.find_unwiped_word(key_end_, end) != end);
+}
+
+/// Copies the current key, if it is intact, to the end of the log, and wipes the original.
+bool KeyStore::move_key() {
+  std::optional<Record> record = key_position_ ? log_.read_record(*key_position_) : std::nullopt;
+  if (!record) {
+    key_position_.reset();
+    return true;
+  }
+  const auto position = log_.append_record(record->type, record->payload);
+  wipe_bytes(record->payload);
+  if (!position) return false;
+  key_position_ = *position;
+  key_end_ = log_.get_end();
+  return log_.wipe_range(record->position, record->get_end());
 }
 
 }  // namespace fieldmesh

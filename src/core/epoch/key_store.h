@@ -33,6 +33,8 @@ class KeyStore {
 
  private:
   bool wipe_other_keys();
+  bool has_remnants() const;
+  bool move_key();
 
   RecordLog log_;
   std::optional<LogPosition> key_position_;

@@ -33,10 +33,8 @@ class Flash {
   [[nodiscard]] virtual EraseProgress step_erase(std::size_t page_index) = 0;
   /// Makes all earlier writes and erases durable. Returns false on an I/O error.
   [[nodiscard]] virtual bool sync_writes() = 0;
-  /// Durably zeroes the first word of a page, whose other contents are undefined until its erase.
-  [[nodiscard]] virtual bool discard_page(std::size_t page_index) {
-    return write_bytes(page_index * kFlashPageBytes, Bytes<kFlashWordBytes>{}) && sync_writes();
-  }
+  /// The caller no longer needs the page, whose contents are undefined until its next erase.
+  virtual void release_page(std::size_t /*page_index*/) {}
 
  protected:
   ~Flash() = default;

@@ -44,15 +44,13 @@ EraseProgress PageMap::step_erase(std::size_t page_index) {
   return progress;
 }
 
-bool PageMap::discard_page(std::size_t page_index) {
-  if (!is_mapped_[page_index]) return true;
+void PageMap::release_page(std::size_t page_index) {
+  if (!is_mapped_[page_index]) return;
   std::uint8_t& physical_page = physical_pages_[page_index];
   is_erased_[page_index] = false;
-  if (!flash_.discard_page(physical_page)) return false;
   is_mapped_[page_index] = false;
   is_allocated_[physical_page] = false;
   physical_page = (physical_page + 1U) % kFlashPageCount;
-  return true;
 }
 
 std::size_t PageMap::get_physical_address(std::size_t address) const {
@@ -94,9 +92,7 @@ void PageMap::load_newer_pages() {
 bool PageMap::erase_stale_pages() {
   for (std::size_t physical_page = 0; is_stale_.any(); ++physical_page) {
     if (!is_stale_[physical_page]) continue;
-    EraseProgress progress = EraseProgress::kInProgress;
-    while (progress == EraseProgress::kInProgress) progress = flash_.step_erase(physical_page);
-    if (progress == EraseProgress::kFailed || !flash_.sync_writes()) return false;
+    if (!erase_page(flash_, physical_page)) return false;
     is_stale_[physical_page] = false;
   }
   return true;

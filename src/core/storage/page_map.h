@@ -26,7 +26,7 @@ class PageMap final : public Flash {
   bool write_bytes(std::size_t address, ByteView bytes) override;
   EraseProgress step_erase(std::size_t page_index) override;
   bool sync_writes() override { return flash_.sync_writes(); }
-  bool discard_page(std::size_t page_index) override;
+  void release_page(std::size_t page_index) override;
 
  private:
   std::size_t get_physical_address(std::size_t address) const;

@@ -138,6 +138,12 @@ bool has_intact_header(Flash& flash, std::size_t logical_page) {
   return load_record(flash, address, address).has_value();
 }
 
+bool erase_page(Flash& flash, std::size_t page_index) {
+  EraseProgress progress = EraseProgress::kInProgress;
+  while (progress == EraseProgress::kInProgress) progress = flash.step_erase(page_index);
+  return progress == EraseProgress::kComplete && flash.sync_writes();
+}
+
 RecordLog::RecordLog(Flash& flash, FlashRegion region, std::size_t spare_page_count)
     : flash_(flash), region_(region), spare_page_count_(spare_page_count) {
   load_page_headers();
@@ -190,12 +196,19 @@ tl::expected<LogPosition, LogError> RecordLog::append_record(RecordType type, By
   return position;
 }
 
-bool RecordLog::wipe_range(LogPosition begin, LogPosition end) {
+LogPosition RecordLog::find_unwiped_word(LogPosition begin, LogPosition end) const {
   for (LogPosition position = begin; position < end; position += kFlashWordBytes) {
     if (position % kFlashPageBytes < kPageHeaderBytes) continue;
     Word word;
     flash_.read_bytes(get_address(position), word);
-    if (word == kErasedWord || word == kWipedWord) continue;
+    if (word != kErasedWord && word != kWipedWord) return position;
+  }
+  return end;
+}
+
+bool RecordLog::wipe_range(LogPosition begin, LogPosition end) {
+  for (LogPosition position = find_unwiped_word(begin, end); position < end;
+       position = find_unwiped_word(position + kFlashWordBytes, end)) {
     if (!flash_.write_bytes(get_address(position), kWipedWord)) return false;
   }
   return begin >= end || flash_.sync_writes();
@@ -205,18 +218,25 @@ void RecordLog::release_pages_before(LogPosition position) {
   if (next_page_ != 0) first_page_ = std::clamp(get_page(position), first_page_, next_page_ - 1);
 }
 
-bool RecordLog::discard_pages_after(LogPosition position) {
+bool RecordLog::discard_pages_after(LogPosition position, Disposal disposal) {
   if (!wipe_failed_append()) return false;
   // Newest first, so that power loss leaves no gap in the sequence numbers.
   while (next_page_ > first_page_ + 1 && get_page_begin(next_page_ - 1) >= position) {
-    while (is_erasing_) {
-      if (!step_spare_page()) return false;
-    }
+    if (!finish_erase()) return false;
     // Closes the page: if discarding it fails, its header may be invalid nevertheless.
     end_ = get_page_begin(next_page_);
-    if (!flash_.discard_page(get_page_index(next_page_ - 1))) return false;
+    if (!discard_page(next_page_ - 1, disposal)) return false;
     end_ = get_page_begin(--next_page_);
     erased_page_count_ = 0;
+  }
+  return true;
+}
+
+bool RecordLog::erase_other_pages(LogPosition position) {
+  if (!finish_erase() || !discard_pages_after(position, Disposal::kErase)) return false;
+  release_pages_before(position);
+  while (first_undiscarded_page_ != first_page_) {
+    if (!discard_released_page(Disposal::kErase)) return false;
   }
   return true;
 }
@@ -228,7 +248,7 @@ bool RecordLog::step_maintenance() {
   if (next_page_ == 0 && erased_page_count_ != 0) return open_page();
   const bool needs_spare_page =
       erased_page_count_ < std::min(spare_page_count_, get_free_page_count());
-  return needs_spare_page ? step_spare_page() : discard_released_page();
+  return needs_spare_page ? step_spare_page() : discard_released_page(Disposal::kInvalidate);
 }
 
 std::size_t RecordLog::get_page_index(std::uint32_t page) const {
@@ -382,12 +402,34 @@ void RecordLog::recover_end() {
   }
 }
 
+/// Zeroes the first word of an intact header. That of a damaged header may have had its second
+/// write in an interrupted call, so its page is erased instead.
+bool RecordLog::discard_page(std::uint32_t page, Disposal disposal) {
+  const std::size_t page_index = get_page_index(page);
+  if (has_intact_header(flash_, page_index) &&
+      !flash_.write_bytes(page_index * kFlashPageBytes, kWipedWord)) {
+    return false;
+  }
+  if (!flash_.sync_writes()) return false;
+  const bool needs_erase = disposal == Disposal::kErase || !is_unused_page(flash_, page_index);
+  if (needs_erase && !erase_page(flash_, page_index)) return false;
+  flash_.release_page(page_index);
+  return true;
+}
+
+bool RecordLog::finish_erase() {
+  while (is_erasing_) {
+    if (!step_spare_page()) return false;
+  }
+  return true;
+}
+
 /// Lets other logs use the physical page.
-bool RecordLog::discard_released_page() {
+bool RecordLog::discard_released_page(Disposal disposal) {
   if (first_undiscarded_page_ == first_page_) return false;
   const bool is_reused =
       first_undiscarded_page_ + region_.page_count < next_page_ + erased_page_count_;
-  if (!is_reused && !flash_.discard_page(get_page_index(first_undiscarded_page_))) return false;
+  if (!is_reused && !discard_page(first_undiscarded_page_, disposal)) return false;
   ++first_undiscarded_page_;
   return true;
 }
@@ -401,7 +443,7 @@ bool RecordLog::step_spare_page() {
     is_erasing_ = false;
   } else if (measure_written_bytes(flash_, get_page_index(page)) != 0) {
     // An interrupted erase must not leave a valid header in front of undefined contents.
-    is_erasing_ = flash_.discard_page(get_page_index(page));
+    is_erasing_ = discard_page(page, Disposal::kInvalidate);
     return is_erasing_;
   }
   ++erased_page_count_;
@@ -413,11 +455,13 @@ bool RecordLog::open_page() {
     if (!step_spare_page()) return false;
   }
   const auto header = encode_page_header(next_page_);
-  // A retry after a failure writes the same bytes, so the page needs no further erase.
   const LogPosition page_begin = get_page_begin(next_page_);
-  if (!write_record(get_address(page_begin), RecordType::kPageHeader, header)) return false;
   // A record that outlived its page header would be outside the log, where nothing wipes it.
-  if (!flash_.sync_writes()) return false;
+  if (!write_record(get_address(page_begin), RecordType::kPageHeader, header) ||
+      !flash_.sync_writes()) {
+    erased_page_count_ = 0;  // Writing the header again would use the write that discards it.
+    return false;
+  }
   end_ = page_begin + kPageHeaderBytes;
   ++next_page_;
   --erased_page_count_;

@@ -80,9 +80,14 @@ std::optional<std::size_t> find_record_owner(Flash& flash, std::size_t physical_
 std::optional<Record> find_page_record(Flash& flash, std::size_t page_index,
                                        std::size_t logical_page, std::size_t& offset);
 bool has_intact_header(Flash& flash, std::size_t logical_page);
+/// Blocks for a whole durable erase. Returns false on an I/O error.
+[[nodiscard]] bool erase_page(Flash& flash, std::size_t page_index);
 
 class RecordLog {
  public:
+  /// What happens at once to a page that leaves the log.
+  enum class Disposal : std::uint8_t { kInvalidate, kErase };
+
   /// Finds the ends of the log without writing. step_maintenance() keeps `spare_page_count` pages
   /// erased. A region in another format version reads as empty and is never changed.
   RecordLog(Flash& flash, FlashRegion region, std::size_t spare_page_count);
@@ -107,13 +112,21 @@ class RecordLog {
                                                                   ByteView payload);
   /// Durably zeroes the record of a failed append, if any, as the next append would.
   bool wipe_failed_append();
-  /// Durably zeroes the written words in [begin, end), except page headers.
+  /// Durably zeroes the written words in [begin, end), except page headers. Flash allows two writes
+  /// to a word, so no earlier wipe of the range may have been interrupted.
   [[nodiscard]] bool wipe_range(LogPosition begin, LogPosition end);
+  /// Returns the first word that wipe_range() would write, or `end`.
+  LogPosition find_unwiped_word(LogPosition begin, LogPosition end) const;
+  /// Appends an empty page. A page must be free, and no failed append may await its wipe.
+  [[nodiscard]] bool open_page();
+  /// Frees every page except that of `position`, and blocks until they are erased.
+  [[nodiscard]] bool erase_other_pages(LogPosition position);
   /// Frees the pages that end at or before `position`, except the last page of the log. A freed
   /// page reappears at the next boot unless maintenance has discarded it.
   void release_pages_before(LogPosition position);
   /// Durably frees the pages that start at or after `position`, except the first page of the log.
-  [[nodiscard]] bool discard_pages_after(LogPosition position);
+  [[nodiscard]] bool discard_pages_after(LogPosition position,
+                                         Disposal disposal = Disposal::kInvalidate);
 
   /// Runs one step of preparing spare pages or discarding freed ones. Returns false if there was
   /// nothing to do or it failed.
@@ -139,9 +152,10 @@ class RecordLog {
   /// Returns 2 if the stored checksum is that of `page`, 1 if only the sequence number is, or 0.
   int score_page_header(std::uint32_t page) const;
   void recover_end();
-  bool discard_released_page();
+  bool discard_page(std::uint32_t page, Disposal disposal);
+  bool discard_released_page(Disposal disposal);
+  bool finish_erase();
   bool step_spare_page();
-  bool open_page();
 
   Flash& flash_;
   FlashRegion region_;
