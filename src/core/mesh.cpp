@@ -120,6 +120,7 @@ void Mesh::handle_state_change() {
   router_.handle_state_change();
   reverse_paths_.handle_state_change();
   forwarder_.drop_revoked_packets();
+  receipt_relay_.handle_state_change();
   replica_tracker_.handle_state_change();
   client_.handle_state_change();
 }

@@ -30,10 +30,16 @@ ReceiptRelay::ReceiptRelay(Environment& environment, Links& links, const Revocat
       queue_(storage) {}
 
 Duration ReceiptRelay::get_delay() const {
-  return environment_.is_low_power()
+  return environment_.is_low_power() && environment_.get_time() >= recovery_ends_at_
              ? kLowPowerDelay
              : std::min(kAlwaysOnContentionTimes * environment_.get_contention_time(),
                         kLowPowerDelay);
+}
+
+void ReceiptRelay::handle_state_change() {
+  release_at_ = environment_.get_time();
+  recovery_ends_at_ = release_at_ + kRotationRecoveryTime;
+  if (!queue_.empty()) transmit_at_ = release_at_;
 }
 
 bool ReceiptRelay::send_receipt(const AddressedReceipt& content) {

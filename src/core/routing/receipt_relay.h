@@ -27,6 +27,8 @@ class ReceiptRelay final : public FrameSource {
   /// Returns false if the queue is full.
   [[nodiscard]] bool send_receipt(const AddressedReceipt& content);
   void handle_batch(const AuthenticatedFrame& frame);
+  /// Releases the held receipts, and shortens the hold for kRotationRecoveryTime.
+  void handle_state_change();
 
   Instant get_transmit_deadline() const override { return transmit_at_; }
   void transmit_next(Instant now) override;
@@ -53,6 +55,7 @@ class ReceiptRelay final : public FrameSource {
   Instant progress_at_{};
   /// New receipts are held until this instant.
   Instant release_at_{};
+  Instant recovery_ends_at_{};
 };
 
 }  // namespace fieldmesh

@@ -52,6 +52,7 @@ void ControllerTransport::handle_receipt(NodeId origin, const Receipt& receipt) 
 
 void ControllerTransport::handle_state_change() {
   session_.record_state();
+  sender_.handle_state_change();
   const Instant now = context_.clock.get_time();
   exclusion_.clear_suspicion(now);
   // The pump may have skipped a state that lasted briefly, and then cannot open its segments.

@@ -208,8 +208,8 @@ void OutboxSender::handle_timeout() {
   if (!is_stream_open()) {
     send_request(priority);
   } else if (priority == SegmentPriority::kDiscardable && repeat_count_ < kMaxRepeatCount &&
-             context_.clock.get_time() - recovery_->sent_at >
-                 window_.get_latest_round_trip() * 3 / 2) {
+             (window_.is_recovering() || context_.clock.get_time() - recovery_->sent_at >
+                                             window_.get_latest_round_trip() * 3 / 2)) {
     // A copy that no relay may drop would take the place of a new message in a congested queue.
     ++repeat_count_;
     send_message(0, priority);

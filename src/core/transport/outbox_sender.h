@@ -26,6 +26,11 @@ class OutboxSender {
   /// Sends everything in flight again: at once, or if that is still unacknowledged from an earlier
   /// call, at the next timeout.
   void suspect_loss();
+  /// Repeats an unanswered segment early, for kRotationRecoveryTime.
+  void handle_state_change() {
+    window_.handle_state_change();
+    repeat_count_ = 0;
+  }
 
   /// True if the next segment is a stream request, which also carries the receiver's status.
   bool is_request_due() const { return !is_stream_open() && window_.get_in_flight_count() == 0; }

@@ -56,6 +56,13 @@ void SendWindow::reset_backoff() {
   if (in_flight_count_ > 0) deadline_ = std::min(deadline_, compute_deadline());
 }
 
+void SendWindow::handle_state_change() {
+  if (std::ranges::min(latest_round_trips_) > kMaxRetransmitTimeout) return;
+  recovery_ends_at_ = context_.clock.get_time() + kRotationRecoveryTime;
+  timeout_count_ = 0;
+  if (in_flight_count_ > 0) deadline_ = std::min(deadline_, compute_deadline());
+}
+
 Instant SendWindow::compute_deadline() const {
   Duration timeout =
       std::max(smoothed_round_trip_ + std::max(4 * round_trip_deviation_, smoothed_round_trip_ / 2),
@@ -63,6 +70,13 @@ Instant SendWindow::compute_deadline() const {
   // One segment that waited out a fault inflates the estimate for minutes; congestion delays all.
   timeout = std::min(timeout, kMinRetransmitTimeout + context_.network.get_receipt_delay() / 4 +
                                   3 * std::ranges::min(latest_round_trips_) / 2);
+  // The measured round trips include the long holds of receipts, which a rotation suspends. The
+  // pump may have changed its state some seconds earlier.
+  if (context_.clock.get_time() < recovery_ends_at_ - kRotationRecoveryTime / 2) {
+    timeout =
+        std::min(timeout, 2 * kMinRetransmitTimeout +
+                              context_.network.estimate_round_trip(context_.identity.pump_id) / 4);
+  }
   // A controller is answered by receipts, which the mesh may hold.
   if (!context_.identity.is_pump()) timeout += context_.network.get_receipt_delay();
   // The mesh needs two timeouts to route around a dead relay, and traffic should follow at once.

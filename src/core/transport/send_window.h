@@ -31,6 +31,9 @@ class SendWindow {
   void clear_in_flight();
   /// The path works again: cancels the backoff of the running timer and of later ones.
   void reset_backoff();
+  /// Shortens the next timeout within kRotationRecoveryTime, unless the path is congested.
+  void handle_state_change();
+  bool is_recovering() const { return context_.clock.get_time() < recovery_ends_at_; }
 
  private:
   Instant compute_deadline() const;
@@ -40,6 +43,7 @@ class SendWindow {
   std::array<Duration, 2> latest_round_trips_{};
   Duration round_trip_deviation_{};
   Instant deadline_ = kNever;
+  Instant recovery_ends_at_{};
   std::size_t size_ = kInitialWindowSize;
   std::size_t in_flight_count_ = 0;
   unsigned timeout_count_ = 0;
