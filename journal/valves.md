@@ -31,3 +31,55 @@ that deduplicates the command, so neither a power loss nor a full outbox can los
 
 The pump does not mark a command `expired` by its own clock: if only the acknowledgement was lost, it
 would show an open valve as closed.
+
+## Opens across a pump restart
+
+Three faults had one cause: a queued open outlived the boot that accepted it. A clock that was set back
+extended it, a restored backup lacked the close that followed it, and a commit that reported a failure
+could still be on the disk. These options were compared by reasoning; only the last was built.
+
+| Option | Result |
+| --- | --- |
+| Store a high-water mark of the wall clock | A pump that restores its last saved time at boot passes the check after a week without power. |
+| Store the kernel's boot id and boot time | Fixes the clock across a daemon restart only, and neither of the other faults. |
+| Mark backups, and commit an open in two phases | Misses a plain copy of the directory, and doubles the commits. |
+| An open is valid only in the boot that accepted it (chosen) | Fixes all three with no stored state. A restart costs the opens still queued, which are reported as `expired`. |
+
+## A close behind a blocked stream
+
+| Option | Result |
+| --- | --- |
+| A second stream for valves | Doubles the positions and marks, and still needs a write on the controller. |
+| Send the close segment out of order | Its key depends on its id, and the controller can only infer ids within 127 of its position, in its open stream. |
+| Name the close in the stream request (chosen) | 12 bytes. The request's compare-and-swap already stops replays, because any later open moves the position. |
+
+Behind a full inbox and 1,024 queued messages, the close was refused before; it now takes effect within
+1 s on a 50 ms path.
+
+## Request ids across pump disks
+
+Only the controller survives a pump's disk, so each open carries an 8-byte hash of its request id, and the
+controller looks for it among the reports in its inbox. The first guess was that the log holds 40 commands.
+With 8 stream marks and a new stream for every command, the checkpoints take most of the space, and the
+test failed at 40. It passes at 16, which is the documented figure.
+
+## A revoked controller
+
+Neighbours drop a revoked node's frames, so it never learned of its revocation, and no close could reach it.
+
+| Option | Result |
+| --- | --- |
+| Verify any overheard order that names the node | Misses long orders and a node that was out of range, and lets anyone force a signature check. |
+| Close whenever the route is lost | Every short partition would stop irrigation. |
+| Close 30 s after a beacon of a later epoch, unless the state advances or the pump answers a probe (chosen) | The test on real processes takes 32.6 s in all. A forged beacon costs one probe. |
+
+## Retention under a wrong clock
+
+| Option | Result |
+| --- | --- |
+| Pause after a step against the monotonic clock | Misses a clock that is wrong from the boot on. |
+| Store the running time with each minute | Exact, but unknown for the rows of version 1. |
+| Add up the intervals of at most an hour between stored minutes (chosen) | Needs no new state and never reads the present time. It keeps data longer after an outage, in which none accumulates. |
+
+The order of readings across lost controller disks compared two wall times. It now tests for equality with
+a stamp that changes at each stream, which no clock can reverse. The disk fault tests pass unchanged.

@@ -75,8 +75,9 @@ Result<std::optional<NodeId>> NodeConnection::find_device(const SelectorOptions&
 }
 
 Error NodeConnection::convert_error(const client::RequestError& error) {
-  const std::set<std::string_view> input_codes{"bad_request", "cursor_ahead", "payload_too_large",
-                                               "invalid_destination", "id_conflict"};
+  const std::set<std::string_view> input_codes{
+      "bad_request", "cursor_ahead",       "payload_too_large", "invalid_destination",
+      "id_conflict", "unknown_controller", "unknown_block"};
   const bool is_bad_input = input_codes.contains(error.code) || error.code.starts_with("order_");
   return {is_bad_input ? ErrorKind::kBadInput : ErrorKind::kFailure, error.message};
 }

@@ -2,8 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "client/blocking_client.h"
-#include "client/protocol_json.h"
+#include "client/valve_client.h"
 
 namespace fieldmesh {
 
@@ -48,9 +47,12 @@ class NodeConnection {
   /// For streams, whose length has no bound.
   void disable_timeout() { timeout_.reset(); }
 
- private:
+  client::ValveClient create_valve_client(NodeId pump_id, const std::vector<Site>& sites) {
+    return {client_, timeout_, pump_id, sites};
+  }
   static Error convert_error(const client::RequestError& error);
 
+ private:
   std::filesystem::path socket_path_;
   client::BlockingClient::Timeout timeout_;
   client::BlockingClient client_;

@@ -5,6 +5,9 @@
 
 #include "cli/commands.h"
 #include "cli/node_connection.h"
+#include "cli/terminal.h"
+#include "cli/valve_text.h"
+#include "host/site_list.h"
 #include "host/text.h"
 
 namespace fieldmesh {
@@ -13,10 +16,16 @@ namespace {
 using client::Json;
 
 constexpr auto kPollInterval = 100ms;
+/// Leaves the pump most of its time while a large block is polled.
+constexpr auto kPollIntervalPerValve = 1ms;
 
 struct ValveOptions {
   ConnectionOptions connection;
+  std::string method;
+  /// At most one of these three selects the valves.
   SelectorOptions controller;
+  client::ValveGroup block;
+  bool selects_all = false;
   std::optional<std::int64_t> duration_s;  // Set for `open` only.
   std::optional<std::int64_t> expiry_s;
   std::optional<std::string> request_id;
@@ -27,73 +36,74 @@ Result<Json> send_request(NodeConnection& connection, const Json& request) {
   return connection.call_method<Json>(&client::NodeClient::send_request, request);
 }
 
-bool is_pending(const Json& command) {
-  return command.at("state") == "queued" || command.at("state") == "stored";
-}
-
-std::string format_local_time(const Json& time_us) {
-  return fmt::format("{:%F %T}", fmt::localtime(time_us.get<std::int64_t>() / 1'000'000));
-}
-
-std::string describe_command(const Json& command) {
-  std::string text = format_local_time(command.at("created_us"));
-  text += command.at("action") == "open"
-              ? fmt::format("  open for {} s: ", command.at("duration_s").get<int>())
-              : "  close: ";
-  text += command.at("state").get<std::string>();
-  if (command.at("state") == "queued")
-    text += ", expires " + format_local_time(command.at("expires_us"));
-  if (command.at("closed_by") == "duration") text += ", closed at the end of its duration";
-  if (command.at("closed_by") == "restart") text += ", closed by a restart of the controller";
-  return text;
-}
-
-/// Updates `command` until it is no longer pending, the timeout passes or the connection ends.
-void wait_for_outcome(NodeConnection& connection, double timeout_s, Json& command) {
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::duration<double>(timeout_s);
-  const Json request{{"method", "valve_status"},
-                     {"controller", command.at("controller")},
-                     {"message_id", command.at("message_id")}};
-  while (is_pending(command) && std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(kPollInterval);
-    const Result<Json> status = send_request(connection, request);
-    if (!status) return;
-    command = status->at("commands").at(0);
-  }
-}
-
-Result<> run_open_or_close(const ValveOptions& options, Output& output) {
-  NodeConnection connection(options.connection);
-  FIELDMESH_TRY_ASSIGN(const auto controller, connection.find_device(options.controller));
-  FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
-  if (greeting.role != Role::kPump) {
-    return make_input_error("node {} is a controller; use its pump's socket", greeting.node);
-  }
-  Json request{{"method", options.duration_s ? "valve_open" : "valve_close"},
-               {"controller", *controller}};
+Json build_request(const ValveOptions& options) {
+  Json request{{"method", options.method}};
   if (options.duration_s) request["duration_s"] = *options.duration_s;
   if (options.expiry_s) request["expiry_s"] = *options.expiry_s;
   if (options.request_id) request["request_id"] = *options.request_id;
-  const auto add_status_hint = [&controller](Error error) {
+  return request;
+}
+
+/// A missing or damaged default site list must not prevent a close.
+Result<std::vector<Site>> load_sites(const ValveOptions& options,
+                                     const NodeConnection& connection) {
+  const auto& path = options.controller.site_list_path;
+  auto sites = load_site_list(path.value_or(connection.get_site_list_path()));
+  if (sites || path) return sites;
+  if (options.block) return make_input_error("{}; pass --sites", sites.error().message);
+  return std::vector<Site>{};
+}
+
+/// Updates `result` until no command is pending, the timeout passes or the connection ends.
+void wait_for_outcomes(client::ValveClient& valves, double timeout_s, Json& result) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::duration<double>(timeout_s);
+  const std::size_t total_count = result.at("valves").size();
+  ProgressBar report_progress("Confirmed");
+  for (std::size_t pending_count = total_count; pending_count > 0;) {
+    std::this_thread::sleep_for(kPollInterval + pending_count * kPollIntervalPerValve);
+    pending_count = valves.update_outcomes(result).value_or(0);
+    if (std::chrono::steady_clock::now() >= deadline) pending_count = 0;
+    if (total_count > 1) report_progress(total_count - pending_count, total_count);
+  }
+}
+
+Result<> run_on_group(const ValveOptions& options, client::ValveClient& valves, Output& output) {
+  FIELDMESH_TRY_ASSIGN(Json result, valves.send_to_group(options.block, build_request(options))
+                                        .map_error(NodeConnection::convert_error));
+  if (options.should_wait) wait_for_outcomes(valves, options.connection.timeout_s, result);
+  output.print_result(result, describe_valve_group(result));
+  const std::size_t total_count = result.at("valves").size();
+  const Json& counts = result.at("counts");
+  const std::size_t failed_count =
+      options.should_wait ? total_count - counts.value("applied", 0U) : counts.value("error", 0U);
+  if (failed_count == 0) return {};
+  return make_failure("{} of {} valves failed or have not confirmed; see the list", failed_count,
+                      total_count);
+}
+
+Result<> send_command(const ValveOptions& options, NodeConnection& connection,
+                      client::ValveClient& valves, const Json& request, Output& output) {
+  const NodeId controller = request.at("controller");
+  FIELDMESH_TRY(valves.check_controller(controller).map_error(NodeConnection::convert_error));
+  const auto add_status_hint = [controller](Error error) {
     if (error.kind == ErrorKind::kFailure) {
       error.message += fmt::format(
-          "; `fieldmesh valve status {}` shows whether the pump stored the command", *controller);
+          "; `fieldmesh valve status {}` shows whether the pump stored the command", controller);
     }
     return error;
   };
-  FIELDMESH_TRY_ASSIGN(Json command, send_request(connection, request).map_error(add_status_hint));
-  if (!command.at("controller_seen")) {
-    fmt::print(stderr,
-               "fieldmesh: warning: pump {} has never heard from controller {}; check the id\n",
-               greeting.node, *controller);
-  }
-
-  if (options.should_wait) wait_for_outcome(connection, options.connection.timeout_s, command);
-  output.print_result(command, describe_command(command));
+  Json result{{"valves", {{{"controller", controller}}}}};
+  FIELDMESH_TRY_ASSIGN(result["valves"][0]["command"],
+                       send_request(connection, request).map_error(add_status_hint));
+  if (options.should_wait) wait_for_outcomes(valves, options.connection.timeout_s, result);
+  const Json& command = result["valves"][0]["command"];
+  output.print_result(command, describe_valve_command(command));
   if (!options.should_wait || command.at("state") == "applied") return {};
-  if (!is_pending(command)) return make_failure("the controller did not apply the command");
+  if (command.at("state") == "unknown")
+    return make_failure("the outcome is unknown; check the valve");
+  if (!client::is_pending(command)) return make_failure("the controller did not apply the command");
   return make_failure("no outcome yet; follow the command with `fieldmesh valve status {}`",
-                      *controller);
+                      controller);
 }
 
 Result<> print_local_state(NodeConnection& connection, Output& output) {
@@ -104,26 +114,42 @@ Result<> print_local_state(NodeConnection& connection, Output& output) {
   return {};
 }
 
-Result<> run_valve_status(const ValveOptions& options, Output& output) {
-  NodeConnection connection(options.connection);
-  FIELDMESH_TRY_ASSIGN(const auto controller, connection.find_device(options.controller));
-  FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
-  if (greeting.role == Role::kController) {
-    if (controller.value_or(greeting.node) == greeting.node) {
-      return print_local_state(connection, output);
-    }
-    return make_input_error("node {} is a controller and knows only its own valve", greeting.node);
-  }
-  if (!controller)
-    return make_input_error("on a pump, the controller's id or site name is required");
-
-  const Json request{{"method", "valve_status"}, {"controller", *controller}};
+/// `request` is a valve_status or a valve_cancel.
+Result<> print_valve_status(NodeConnection& connection, const Json& request, Output& output) {
   FIELDMESH_TRY_ASSIGN(const Json status, send_request(connection, request));
-  std::string text = fmt::format("Valve commands for controller {}, newest first:", *controller);
-  for (const Json& command : status.at("commands")) text += '\n' + describe_command(command);
+  std::string text =
+      fmt::format("Valve {}: {}. Commands, newest first:", request.at("controller").dump(),
+                  describe_valve_state(status.at("valve_state")));
+  for (const Json& command : status.at("commands")) text += '\n' + describe_valve_command(command);
   if (status.at("commands").empty()) text += " none";
   output.print_result(status, text);
   return {};
+}
+
+Result<> run_valve_command(const ValveOptions& options, Output& output) {
+  NodeConnection connection(options.connection);
+  FIELDMESH_TRY_ASSIGN(const auto controller, connection.find_device(options.controller));
+  FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
+  const bool selects_group = options.block || options.selects_all;
+  if (greeting.role != Role::kPump) {
+    if (options.method == "valve_status" && !selects_group &&
+        controller.value_or(greeting.node) == greeting.node) {
+      return print_local_state(connection, output);
+    }
+    return make_input_error("node {} is a controller; use its pump's socket", greeting.node);
+  }
+  if (!controller && !selects_group) {
+    return make_input_error("on a pump, give the controller's id or site name, or --block");
+  }
+  FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites, load_sites(options, connection));
+  client::ValveClient valves = connection.create_valve_client(greeting.node, sites);
+  if (selects_group) return run_on_group(options, valves, output);
+  Json request = build_request(options);
+  request["controller"] = *controller;
+  if (options.method == "valve_status" || options.method == "valve_cancel") {
+    return print_valve_status(connection, request, output);
+  }
+  return send_command(options, connection, valves, request, output);
 }
 
 /// Returns the seconds in a sequence of numbers with units, such as "90s" or "1h30m".
@@ -157,13 +183,29 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
       ->type_name("TIME");
 }
 
-ValveOptions& add_action_options(CLI::App& command) {
-  auto& options = bind_action(command, run_open_or_close);
-  add_selector_options(command, "controller", options.controller, "The valve's controller")
-      ->required();
+ValveOptions& add_valve_options(CLI::App& command) {
+  auto& options = bind_action(command, run_valve_command);
+  options.method = "valve_" + command.get_name();
+  CLI::Option* controller =
+      add_selector_options(command, "controller", options.controller, "The valve's controller");
+  const auto store_block = [&options](const std::string& name) { options.block = name; };
+  CLI::Option* block = command
+                           .add_option_function<std::string>(
+                               "--block", store_block, "Every valve of this block of the site list")
+                           ->type_name("NAME")
+                           ->excludes(controller);
+  if (command.get_name() != "open") {
+    command.add_flag("--all", options.selects_all, "Every valve of this pump")
+        ->excludes(controller, block);
+  }
   add_connection_options(command, options.connection);
+  return options;
+}
+
+ValveOptions& add_action_options(CLI::App& command) {
+  ValveOptions& options = add_valve_options(command);
   command.add_option("--request-id", options.request_id, "A retry with the same id sends nothing");
-  command.add_flag("--wait", options.should_wait, "Wait until the controller reports the outcome");
+  command.add_flag("--wait", options.should_wait, "Wait until each controller reports the outcome");
   return options;
 }
 
@@ -173,7 +215,7 @@ void add_valve_command(CLI::App& parent) {
   CLI::App& valve = *parent.add_subcommand("valve", "Open, close and inspect valves from a pump");
   valve.require_subcommand(1);
 
-  CLI::App& open = *valve.add_subcommand("open", "Open a valve for a limited time");
+  CLI::App& open = *valve.add_subcommand("open", "Open a valve or a block for a limited time");
   ValveOptions& open_options = add_action_options(open);
   add_duration_option(open, "--duration", open_options.duration_s,
                       "Time until the valve closes by itself, such as 90s, 20m or 2h")
@@ -182,13 +224,11 @@ void add_valve_command(CLI::App& parent) {
                       "The command has no effect if it takes longer to arrive")
       ->default_str(fmt::format("{}", client::kDefaultValveExpiry));
 
-  add_action_options(*valve.add_subcommand("close", "Close a valve"));
+  add_action_options(*valve.add_subcommand("close", "Close a valve, a block or all valves"));
 
-  CLI::App& status = *valve.add_subcommand(
-      "status", "Show a valve's recent commands on a pump, or its position on a controller");
-  auto& status_options = bind_action(status, run_valve_status);
-  add_selector_options(status, "controller", status_options.controller, "Required on a pump");
-  add_connection_options(status, status_options.connection);
+  add_valve_options(*valve.add_subcommand("cancel", "Withdraw a valve's queued commands"));
+  add_valve_options(*valve.add_subcommand(
+      "status", "Show a valve's position, and on a pump its recent commands"));
 }
 
 }  // namespace fieldmesh

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <nlohmann/json.hpp>
+
 #include "client/node_client.h"
 
 namespace fieldmesh::client {
@@ -18,21 +20,44 @@ class BlockingClient {
   /// Appends the reply handler to `arguments` and waits for it, indefinitely without `timeout`.
   template <typename T, typename Method, typename... Arguments>
   Reply<T> call_method(Timeout timeout, Method method, Arguments&&... arguments) {
-    using SteadyClock = std::chrono::steady_clock;
-    const auto deadline = timeout ? SteadyClock::now() + *timeout : SteadyClock::time_point::max();
     const auto reply = std::make_shared<std::optional<Reply<T>>>();
     (client_.*method)(std::forward<Arguments>(arguments)...,
                       [reply](Reply<T> value) { reply->emplace(std::move(value)); });
+    return await_reply(timeout, *reply);
+  }
+
+  /// Pipelines calls of NodeClient::send_request(). `timeout` applies to each reply in turn.
+  std::vector<Reply<nlohmann::ordered_json>> send_requests(
+      Timeout timeout, const std::vector<nlohmann::ordered_json>& requests) {
+    using JsonReply = Reply<nlohmann::ordered_json>;
+    const auto slots = std::make_shared<std::vector<std::optional<JsonReply>>>(requests.size());
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      client_.send_request(requests[index], [slots, index](JsonReply value) {
+        (*slots)[index].emplace(std::move(value));
+      });
+    }
+    std::vector<JsonReply> replies;
+    for (std::optional<JsonReply>& slot : *slots) {
+      replies.push_back(await_reply(timeout, slot));
+      if (!slot) timeout = std::chrono::milliseconds::zero();
+    }
+    return replies;
+  }
+
+ private:
+  template <typename T>
+  Reply<T> await_reply(Timeout timeout, std::optional<Reply<T>>& reply) {
+    using SteadyClock = std::chrono::steady_clock;
+    const auto deadline = timeout ? SteadyClock::now() + *timeout : SteadyClock::time_point::max();
     io_context_.restart();
-    while (!reply->has_value()) {
+    while (!reply) {
       if (io_context_.run_one_until(deadline) == 0) {
         return tl::unexpected(RequestError{kTimedOut, "timed out waiting for the node's reply"});
       }
     }
-    return std::move(**reply);
+    return *std::move(reply);
   }
 
- private:
   asio::io_context io_context_{1};
   NodeClient client_{io_context_};
 };

@@ -14,6 +14,8 @@ using std::chrono::seconds;
 
 constexpr std::size_t kMaxRequestIdBytes = 128;
 constexpr std::size_t kListedValveCommandCount = 10;
+/// Fits in one line of the local socket.
+constexpr std::size_t kControllerPageSize = 8192;
 /// The node handles no frame while it deletes one batch (journal/station.md).
 constexpr std::uint32_t kPruneBatchSize = 50;
 
@@ -68,6 +70,7 @@ class PumpRole final : public NodeRole {
         node_(context.platform, context.identity, context.settings, store_, wall_clock_,
               context.observer) {
     node_.get_quarantine().set_active(context.directory.is_restored());
+    if (context.directory.is_restored()) close_valves_in_doubt();
   }
 
   Node& get_node() override { return node_; }
@@ -82,7 +85,9 @@ class PumpRole final : public NodeRole {
     if (method == "valve_open") return open_valve(request);
     // Commands keep their order, so a late close cannot cancel a newer open.
     if (method == "valve_close") return send_valve_command(request, kCloseCommand);
+    if (method == "valve_cancel") return cancel_valve_commands(request);
     if (method == "valve_status") return get_valve_status(request);
+    if (method == "controllers") return list_controllers(request);
     if (method == "summaries") return list_summaries(node_, request);
     if (method == "summary") return read_summary_page(node_, request);
     if (method == "confirm_restore") return confirm_restore(request);
@@ -152,23 +157,61 @@ class PumpRole final : public NodeRole {
     return result;
   }
 
+  Json list_controllers(Request& request) const {
+    const NodeId after = request.take_optional<NodeId>("after").value_or(kNoNode);
+    request.reject_unknown_fields();
+    std::vector<NodeId> ids;
+    for (const ControllerStatus& controller : node_.list_controllers()) {
+      if (controller.id > after && ids.size() < kControllerPageSize) ids.push_back(controller.id);
+    }
+    return {{"controllers", ids}};
+  }
+
+  /// The disk that a backup replaces may have held a close that was never delivered.
+  void close_valves_in_doubt() {
+    for (const ControllerStatus& controller : node_.list_controllers()) {
+      if (get_valve_state(controller.id).position == ValvePosition::kClosed) continue;
+      // A close is sent even if it cannot be stored, and a revoked controller needs none.
+      std::ignore = node_.send_valve_command(controller.id, kCloseCommand);
+    }
+  }
+
+  Json cancel_valve_commands(Request& request) {
+    const auto controller = request.take_required<NodeId>("controller");
+    request.reject_unknown_fields();
+    if (const auto result = node_.cancel_valve_commands(controller); !result) {
+      throw RequestFailure(result.error());
+    }
+    return encode_valve(controller, std::nullopt);
+  }
+
   Json get_valve_status(Request& request) const {
     const auto controller = request.take_required<NodeId>("controller");
     const auto id = request.take_optional<MessageId>("message_id");
     request.reject_unknown_fields();
-    Json commands = Json::array();
-    for (const Command& command : find_valve_commands(controller, id)) {
-      commands.push_back(station::encode_valve_status(command));
-    }
-    return {{"commands", commands}};
+    return encode_valve(controller, id);
   }
 
-  std::vector<Command> find_valve_commands(NodeId controller, std::optional<MessageId> id) const {
+  ValveState get_valve_state(NodeId controller) const {
+    return infer_valve_state(store_, controller, node_.get_revocation_log().is_revoked(controller),
+                             station::get_system_time());
+  }
+
+  /// Lists the command `id`, or else the latest commands.
+  Json encode_valve(NodeId controller, std::optional<MessageId> id) const {
     try {
-      if (!id) return store_.list_valve_commands(controller, kListedValveCommandCount);
-      const std::optional<Command> command = store_.find_command(controller, *id);
-      if (!command || command->kind != MessageKind::kValve) return {};
-      return {*command};
+      Json commands = Json::array();
+      if (!id) {
+        for (const Command& command :
+             store_.list_valve_commands(controller, kListedValveCommandCount)) {
+          commands.push_back(station::encode_valve_status(command));
+        }
+      } else if (const auto command = store_.find_command(controller, *id);
+                 command && command->kind == MessageKind::kValve) {
+        commands.push_back(station::encode_valve_status(*command));
+      }
+      return {{"valve_state", station::encode_valve_state(get_valve_state(controller))},
+              {"commands", commands}};
     } catch (const station::DatabaseError& error) {
       throw RequestFailure(kStorageFailure, error.what());
     }

@@ -28,4 +28,11 @@ nlohmann::ordered_json encode_valve_status(const Command& command) {
           {"updated_us", client::to_microseconds(status.updated_at)}};
 }
 
+nlohmann::ordered_json encode_valve_state(const ValveState& state) {
+  return {{"position", kValvePositionNames.at(to_underlying(state.position))},
+          {"closes_us",
+           state.closes_at ? client::Json(client::to_microseconds(*state.closes_at)) : nullptr},
+          {"overdue", state.is_overdue}};
+}
+
 }  // namespace fieldmesh::station

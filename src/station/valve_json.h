@@ -2,11 +2,12 @@
 
 #include <nlohmann/json.hpp>
 
-#include "pump/pump_store.h"
+#include "pump/valve_position.h"
 
 namespace fieldmesh::station {
 
 /// The operator's view of a command of kind kValve.
 nlohmann::ordered_json encode_valve_status(const Command& command);
+nlohmann::ordered_json encode_valve_state(const ValveState& state);
 
 }  // namespace fieldmesh::station

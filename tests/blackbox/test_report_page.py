@@ -98,6 +98,8 @@ def test_list_shows_and_exports_every_row_as_text(page, tmp_path):
 
     page.click_element("#unreachable .expand")
     assert page.get_texts("#unreachable td:nth-child(2)") == UNREACHABLE_NAMES
+    page.enter_text("#unreachable input", "cote")
+    assert page.get_texts("#unreachable output") == ["18 of 18 rows"]
     page.enter_text("#unreachable input", "far")
     page.click_element("#unreachable .link")
     page.wait_for_text("#node-details", UNREACHABLE_NAMES[0])

@@ -1,6 +1,7 @@
 """`fieldmesh valve`, observed at the actuator that examples/field_device.py drives."""
 
 import json
+import shutil
 import signal
 import socket
 import sys
@@ -181,9 +182,40 @@ def test_invalid_commands_are_refused(local_mesh, run_on_node):
     assert run_on_node(PUMP, "valve", "status", RELAY).stdout.endswith("none\n")
 
 
-def test_command_for_an_unknown_controller_warns(local_mesh, run_on_node):
+def test_command_for_a_foreign_controller_is_refused(station, local_mesh, run_on_node):
+    station.update_site(50, pump_id=9)
+    sites_option = f"--sites={station.site_list_path}"
+    for arguments, expected in {(99,): "never heard", (50, sites_option): "to pump 9"}.items():
+        assert expected in run_on_node(PUMP, "valve", "close", *arguments, expected_status=2).stderr
+    assert local_mesh.get_status(PUMP)["queued_message_count"] == 0
+
+
+def test_cancel_empties_the_queue(local_mesh, run_on_node):
     local_mesh.start_nodes(PUMP)
-    assert "never heard from controller 99" in run_on_node(PUMP, "valve", "close", 99).stderr
+    local_mesh.connect_client(PUMP).call_method("valve_open", controller=99, duration_s=60)
+    assert "open for 60 s: " in run_on_node(PUMP, "valve", "cancel", 99).stdout
+    assert local_mesh.get_status(PUMP)["queued_message_count"] == 0
+
+
+def test_restored_backup_closes_the_valve_whose_close_it_lacks(
+    station, local_mesh, run_on_node, tmp_path
+):
+    local_mesh.start_nodes(THIEF)
+    station.deliver_readings(b"first contact")
+    run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", "--wait")
+    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    local_mesh.medium.kill()
+    station.run_command("backup", tmp_path / "backup")
+    run_on_node(PUMP, "valve", "close", RELAY)
+    local_mesh.stop_node(PUMP)
+    shutil.rmtree(station.directory)
+    shutil.copytree(tmp_path / "backup", station.directory)
+    local_mesh.start_medium()
+    local_mesh.nodes[RELAY].send_signal(signal.SIGCONT)
+    controller = local_mesh.connect_client(RELAY)
+    assert controller.call_method("valve_state")["open"]
+    local_mesh.start_nodes(PUMP)
+    wait_until(lambda: not controller.call_method("valve_state")["open"])
 
 
 def test_site_name_selects_its_current_controller(station, local_mesh, run_on_node):

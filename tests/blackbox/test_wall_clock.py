@@ -55,6 +55,7 @@ def test_close_queued_in_1970_is_applied_after_the_correction(
     clock.start_pump()
     clock.start_server()
     assert "1970" in station.get_alarms()["clock_wrong"]
+    station.deliver_readings(b"first contact")
     run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", "--wait")
     local_mesh.medium.kill()
     local_mesh.medium.wait()

@@ -4,6 +4,7 @@ import { loadToken, promptForToken } from "./token.js";
 
 const READ_TIMEOUT_MS = 8000;
 const WRITE_TIMEOUT_MS = 25000;
+const REPEAT_INTERVAL_MS = 2000;
 const UNKNOWN_OUTCOME_CODES = ["unreachable", "timed_out", "connection_lost", "internal_error"];
 
 class ApiError extends Error {
@@ -109,14 +110,42 @@ export async function fetchLatestReadings(controllerId, limit) {
   return (await fetchJson(`readings?site=${controllerId}&order=newest&limit=${limit}`)).readings;
 }
 
+let lastCommand = { key: "", id: "", repeatsUntilMs: 0 };
+
+/**
+ * The station deduplicates by id. A command keeps its id if it is repeated at once, as by a double
+ * click or by the browser after a connection reset.
+ * @param {string} path
+ * @param {object} request
+ */
+async function postCommand(path, request) {
+  const key = JSON.stringify([path, request]);
+  if (key !== lastCommand.key || performance.now() > lastCommand.repeatsUntilMs) {
+    const id = crypto.getRandomValues(new Uint32Array(4)).join("-");
+    lastCommand = { key, id, repeatsUntilMs: Infinity };
+  }
+  const command = lastCommand;
+  try {
+    return await postJson(path, { ...request, id: command.id });
+  } finally {
+    command.repeatsUntilMs = performance.now() + REPEAT_INTERVAL_MS;
+  }
+}
+
 /**
  * @param {number} controllerId
  * @param {import("./types").ValveRequest} request
  */
 export async function sendValveCommand(controllerId, request) {
-  // A browser may repeat a POST after a connection reset. The station deduplicates by this id.
-  const id = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  await postJson(`controllers/${controllerId}/valve`, { ...request, id });
+  await postCommand(`controllers/${controllerId}/valve`, request);
+}
+
+/**
+ * @param {import("./types").GroupRequest} request
+ * @returns {Promise<import("./types").GroupMember[]>}
+ */
+export async function sendGroupCommand(request) {
+  return (await postCommand("valves", request)).valves;
 }
 
 /**

@@ -5,6 +5,7 @@ import { addClickListener, addItemClickListener, renderItems, setText, setTextBy
   from "./dom.js";
 import { FILTERS, createMatcher, hasLowBattery, isSilent } from "./filters.js";
 import { KEY_STATES, formatAge, formatName, formatNumber } from "./format.js";
+import { describeValve, getValveRank } from "./valves.js";
 
 /** @typedef {import("./types").Controller} Controller */
 
@@ -14,7 +15,7 @@ const COLLATOR = new Intl.Collator(undefined, { numeric: true });
 /** @type {[keyof Controller, string][]} */
 const COLUMNS = [
   ["site", "Site"], ["id", "Id"], ["last_seen_us", "Last seen"],
-  ["battery_percent", "Battery"], ["epoch", "Epoch"], ["state", "Key"],
+  ["battery_percent", "Battery"], ["epoch", "Epoch"], ["state", "Key"], ["valve_state", "Valve"],
 ];
 
 /**
@@ -24,6 +25,9 @@ const COLUMNS = [
  * @returns {(left: Controller, right: Controller) => number}
  */
 function createComparator(field, direction) {
+  if (field === "valve_state") {
+    return (left, right) => direction * (getValveRank(left[field]) - getValveRank(right[field]));
+  }
   return ({ [field]: left }, { [field]: right }) => {
     if (left === null || right === null) return Number(left === null) - Number(right === null);
     if (typeof left === "string") return direction * COLLATOR.compare(left, String(right));
@@ -36,7 +40,7 @@ function createComparator(field, direction) {
  * @param {Controller} controller
  * @param {number} nowUs
  */
-function renderRow([site, id, lastSeen, battery, epoch, key], controller, nowUs) {
+function renderRow([site, id, lastSeen, battery, epoch, key, valve], controller, nowUs) {
   const { last_seen_us, battery_percent, state } = controller;
   /** @param {boolean} isWarning */
   const getTone = (isWarning) => (isWarning ? "warning" : "neutral");
@@ -47,6 +51,8 @@ function renderRow([site, id, lastSeen, battery, epoch, key], controller, nowUs)
     getTone(hasLowBattery(controller)));
   setText(epoch, controller.epoch === null ? "–" : String(controller.epoch));
   setText(key, KEY_STATES[state].label, KEY_STATES[state].tone);
+  const { label, tone } = describeValve(controller.valve_state);
+  setText(valve, label, tone);
 }
 
 export class ControllerList {

@@ -4,6 +4,7 @@
 import { createElement, createLegendItem, getElement } from "../shared/elements.js";
 import { setTextById } from "./dom.js";
 import { KEY_STATES, formatCount, formatName } from "./format.js";
+import { describeValve } from "./valves.js";
 
 /** @typedef {import("./types").Controller} Controller */
 /** @typedef {import("./types").Site} Site */
@@ -11,6 +12,8 @@ import { KEY_STATES, formatCount, formatName } from "./format.js";
 
 const COLORS = { current: "#58a685", behind: "#e08a00", never_seen: "#66727d", revoked: "#c0332b" };
 const PUMP_COLOR = "#1d6a8a";
+const OPEN_RING = { label: "Valve open", color: "#0b63e5" };
+const DOUBT_RING = { label: "Valve unconfirmed", color: "#b0179b" };
 const VIEW_OPTIONS = { padding: [24, 24], maxZoom: 0, animate: false };
 
 /** @param {Site} site */
@@ -29,7 +32,7 @@ function getPosition(site) {
 function renderLegend() {
   const states = /** @type {import("./types").KeyState[]} */ (Object.keys(COLORS));
   const entries = states.map((state) => ({ label: KEY_STATES[state].label, color: COLORS[state] }));
-  entries.push({ label: "Pump", color: PUMP_COLOR });
+  entries.push({ label: "Pump", color: PUMP_COLOR }, OPEN_RING, DOUBT_RING);
   getElement("legend", HTMLElement).append(...entries.map(createLegendItem));
 }
 
@@ -88,14 +91,17 @@ export class ControllerMap {
   highlightControllers(matches) {
     const ids = new Set(matches.map(({ id }) => id));
     for (const [id, entry] of this.entries) {
-      const { state } = entry.controller;
+      const { state, valve_state: { position } } = entry.controller;
       const fillOpacity = ids.has(id) ? 1 : 0.12;
       const radius = this.markerRadius + (state === "current" ? 0 : 1.5);
-      const styleKey = `${state} ${fillOpacity} ${radius}`;
+      const styleKey = `${state} ${position} ${fillOpacity} ${radius}`;
       if (styleKey === entry.styleKey) continue;
       entry.styleKey = styleKey;
-      entry.marker.setStyle({ fillColor: COLORS[state], fillOpacity, radius });
-      if (state !== "current") entry.marker.bringToFront();
+      const stroke = position !== "closed";
+      const { color } = position === "open" ? OPEN_RING : DOUBT_RING;
+      entry.marker.setStyle(
+        { fillColor: COLORS[state], fillOpacity, radius, stroke, color, opacity: fillOpacity });
+      if (state !== "current" || stroke) entry.marker.bringToFront();
     }
   }
 
@@ -126,7 +132,8 @@ export class ControllerMap {
   createEntry(controller) {
     const marker = L.circleMarker(getPosition(controller), { stroke: false }).addTo(this.map);
     const entry = { marker, controller, styleKey: "" };
-    marker.bindTooltip(() => createElement("span", formatName(entry.controller)));
+    marker.bindTooltip(() => createElement("span",
+      `${formatName(entry.controller)}: ${describeValve(entry.controller.valve_state).label}`));
     marker.on("click", () => this.onSelect(controller.id));
     return entry;
   }

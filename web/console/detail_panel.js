@@ -4,35 +4,48 @@ import { getElement } from "../shared/elements.js";
 import { fetchLatestReadings, fetchValveCommands, isRefusal, sendValveCommand } from "./api.js";
 import { addClickListener, addSubmitListener, renderItems, setText, setTextById } from "./dom.js";
 import { formatAge, formatDuration, formatError, formatName, formatTime } from "./format.js";
+import { COMMAND_TONES, describeValve } from "./valves.js";
 
 /** @typedef {import("./types").ValveCommand} ValveCommand */
 
 const READING_COUNT = 5;
 
-/** @type {Record<ValveCommand["state"], import("./types").Tone>} */
-const COMMAND_TONES = {
-  queued: "neutral", stored: "neutral", applied: "ok", expired: "warning", refused: "critical",
-};
-
 /** @param {ValveCommand} command */
-function describeState({ state, closed_by, expires_us, updated_us }) {
+function describeState({ action, state, closed_by, expires_us, updated_us }) {
   if (closed_by === "duration") return "The valve closed when the time was up.";
   if (closed_by === "restart") return "The valve closed when the controller restarted.";
+  if (closed_by === "failsafe") return "The valve closed because a close might have been lost.";
+  if (action === "close" && state === "queued") return "No answer yet. The pump keeps trying.";
   return {
     queued: `No answer yet. It has no effect if it arrives after ${formatTime(expires_us)}.`,
     stored: "The controller has it, and has not reported the result yet.",
     applied: `Confirmed ${formatTime(updated_us)}.`,
     expired: "It arrived too late and had no effect.",
-    refused: "Invalid, or delivery was abandoned. Check the valve.",
+    refused: "It was invalid or could not be sent, and had no effect.",
+    cancelled: "It was withdrawn and had no effect.",
+    duplicate: "The controller had already handled this request.",
+    unknown: "It may have been applied. Check the valve.",
   }[state];
 }
 
-/** @param {ValveCommand[]} commands */
-function renderCommands(commands) {
+/**
+ * @param {ValveCommand[]} commands
+ * @param {number} nowUs
+ */
+function renderCommands(commands, nowUs) {
+  const latestApplied = commands.find(({ state }) => state === "applied");
+  getElement("cancel-commands", HTMLElement).hidden =
+    !commands.some(({ state }) => state === "queued");
   renderItems("commands", commands, "message_id", ([action, state, description], command) => {
     const isOpen = command.action === "open";
     setText(action, isOpen ? `Open for ${formatDuration(command.duration_s)}` : "Close");
-    setText(state, command.state, COMMAND_TONES[command.state]);
+    if (["queued", "stored"].includes(command.state) && nowUs > command.expires_us) {
+      setText(state, "overdue", "critical");
+    } else if (command.closed_by || (command.state === "applied" && command !== latestApplied)) {
+      setText(state, isOpen ? "ended" : "applied", "neutral");
+    } else {
+      setText(state, command.state, COMMAND_TONES[command.state]);
+    }
     setText(description, `Sent ${formatTime(command.created_us)}. ${describeState(command)}`);
   });
 }
@@ -73,6 +86,7 @@ export class DetailPanel {
     addSubmitListener("valve-form", () =>
       this.sendCommand({ action: "open", duration_s: duration.valueAsNumber * 60 }));
     addClickListener("close-valve", () => this.sendCommand({ action: "close" }));
+    addClickListener("cancel-commands", () => this.sendCommand({ action: "cancel" }));
     getElement("detail-panel", HTMLElement).addEventListener("keydown", ({ key }) => {
       if (key === "Escape") onEscape();
     });
@@ -89,7 +103,7 @@ export class DetailPanel {
   selectController(id) {
     this.selectedId = id;
     this.renderedSequence = this.requestSequence;
-    renderCommands([]);
+    renderCommands([], this.nowUs);
     renderReadings([]);
     setTextById("valve-error", "");
     getElement("detail", HTMLElement).hidden = false;
@@ -111,6 +125,8 @@ export class DetailPanel {
     }
     setTextById("detail-name", formatName(controller));
     setTextById("detail-summary", formatSummary(controller, this.nowUs));
+    const { label, tone } = describeValve(controller.valve_state);
+    setTextById("valve-state", label, tone);
     this.refreshHistory();
   }
 
@@ -123,7 +139,7 @@ export class DetailPanel {
       // A late response must not replace a newer one, nor appear under another controller.
       if (sequence <= this.renderedSequence) return;
       this.renderedSequence = sequence;
-      renderCommands(commands);
+      renderCommands(commands, this.nowUs);
       renderReadings(readings);
       setTextById("detail-error", "");
     } catch (error) {

@@ -30,16 +30,19 @@ export const FILTERS = {
   stragglers: { label: "Key not confirmed", test: isStraggler },
   silent: { label: "Silent for 5 min", test: isSilent },
   battery: { label: "Low battery", test: hasLowBattery },
+  open: { label: "Valve not closed", test: ({ valve_state }) => valve_state.position !== "closed" },
+  overdue: { label: "Valve overdue", test: ({ valve_state }) => valve_state.overdue },
   revoked: { label: "Revoked", test: ({ state }) => state === "revoked" },
 };
 
 /**
- * Returns a predicate that is true if each word of `query` is in the site name, or is the whole id
- * of the device or of one that it replaced.
+ * Returns a predicate that is true if each word of `query` is in the site or block name, or is the
+ * whole id of the device or of one that it replaced.
  * @param {string} query
- * @returns {(device: import("./types").Device & {replaced_ids?: number[]}) => boolean}
+ * @returns {(device: import("./types").Device & Partial<Controller>) => boolean}
  */
 export function createMatcher(query) {
   const matchesQuery = createTextMatcher(query);
-  return ({ id, site, replaced_ids = [] }) => matchesQuery(site, [id, ...replaced_ids]);
+  return ({ id, site, block = "", replaced_ids = [] }) =>
+    matchesQuery(`${site} ${block}`, [id, ...replaced_ids]);
 }

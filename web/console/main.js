@@ -2,6 +2,7 @@
 
 import { getElement } from "../shared/elements.js";
 import { fetchControllers, fetchLockout, fetchStatus } from "./api.js";
+import { BlockDialog } from "./block_dialog.js";
 import { ControllerList } from "./controller_list.js";
 import { ControllerMap } from "./controller_map.js";
 import { DetailPanel } from "./detail_panel.js";
@@ -15,6 +16,7 @@ const POLL_INTERVAL_MS = 1500;
 
 const map = new ControllerMap(selectController);
 const list = new ControllerList(selectController, (matches) => map.highlightControllers(matches));
+const blockDialog = new BlockDialog(pollStation);
 const detailPanel = new DetailPanel(() => list.focusSelectedRow());
 const lockoutPanel = new LockoutPanel(selectController);
 
@@ -42,7 +44,7 @@ function renderTable(table) {
   setTextById("pump-name", name);
   setTextById("pump-summary", `Pump ${pump.id} · ${formatCount(controllers.length, "controller")}` +
     ` · updated ${formatTime(time_us)}`);
-  for (const panel of [map, list, detailPanel]) panel.setTable(table);
+  for (const panel of [map, list, detailPanel, blockDialog]) panel.setTable(table);
 }
 
 /** @param {string} reason Empty while the data is current. */

@@ -1,7 +1,7 @@
 // The parts of the responses in docs/station-api.md that the console reads.
 
 export type KeyState = "current" | "behind" | "never_seen" | "revoked";
-export type Tone = "neutral" | "ok" | "warning" | "critical";
+export type Tone = "neutral" | "active" | "ok" | "warning" | "critical";
 
 export interface Device {
   id: number;
@@ -19,6 +19,9 @@ export interface Controller extends Site {
   epoch: number | null;
   battery_percent: number | null;
   replaced_ids: number[];
+  valve: Pick<ValveCommand, "message_id" | "state"> | null;
+  valve_state: ValveState;
+  block: string;
 }
 
 export interface ControllerTable {
@@ -62,14 +65,29 @@ export interface OrderResult {
   stored_by: number[];
 }
 
-export type ValveRequest = { action: "open"; duration_s: number } | { action: "close" };
+export type ValveRequest = { action: "open"; duration_s: number } | { action: "close" | "cancel" };
+export type GroupRequest = ValveRequest & ({ block: string } | { all: true });
+
+export interface ValveState {
+  position: "closed" | "open" | "opening" | "closing" | "unknown";
+  closes_us: number | null;
+  overdue: boolean;
+}
+
+export interface GroupMember {
+  controller: number;
+  site: string;
+  command?: ValveCommand;
+  error?: { message: string };
+}
 
 export interface ValveCommand {
   message_id: string;
   action: "open" | "close";
   duration_s: number;
-  state: "queued" | "stored" | "applied" | "expired" | "refused";
-  closed_by: "duration" | "restart" | null;
+  state: "queued" | "stored" | "applied" | "expired" | "refused" | "cancelled" | "duplicate"
+    | "unknown";
+  closed_by: "duration" | "restart" | "failsafe" | null;
   created_us: number;
   expires_us: number;
   updated_us: number;

@@ -1,4 +1,5 @@
 import { createElement } from "../shared/elements.js";
+import { createTextMatcher } from "../shared/search.js";
 import { formatCount } from "./format.js";
 
 /**
@@ -55,8 +56,8 @@ export function appendTable(section, headers, rows) {
   });
   let isExpanded = false;
   const listMatches = () => {
-    const query = filter.value.toLowerCase();
-    return rows.filter(({ cells }) => cells.join(" ").toLowerCase().includes(query));
+    const matchesQuery = createTextMatcher(filter.value);
+    return rows.filter(({ cells }) => matchesQuery(cells.join(" ")));
   };
   const renderRows = () => {
     const matches = listMatches();

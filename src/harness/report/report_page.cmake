@@ -5,8 +5,8 @@ file(GLOB report_assets ${report_directory}/* ${PROJECT_SOURCE_DIR}/web/shared/*
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${report_assets})
 
 # The modules are concatenated in dependency order, which makes their imports unnecessary.
-foreach(module ../shared/elements dom format chart table layers gestures field_map
-               map_panel lists main)
+foreach(module ../shared/elements ../shared/search dom format chart table layers gestures
+               field_map map_panel lists main)
   file(READ ${report_directory}/${module}.js source)
   string(REGEX REPLACE "import {[^\n]*\n" "" source "${source}")
   string(APPEND report_script "${source}")

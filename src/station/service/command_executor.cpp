@@ -11,43 +11,70 @@ Json parse_message_body(NodeId controller, client::Request& body) {
   return {{"method", "send"}, {"destination", controller}, {"payload", encode_hex(payload)}};
 }
 
-Json parse_valve_body(NodeId controller, client::Request& body) {
+Json parse_valve_body(client::Request& body) {
   const auto action = body.take_required<std::string>("action");
-  if (action == "close") return {{"method", "valve_close"}, {"controller", controller}};
-  if (action != "open") throw ServiceError(kBadRequest, "action must be open or close");
+  if (action == "close" || action == "cancel" || action == "status") {
+    return {{"method", "valve_" + action}};
+  }
+  if (action != "open")
+    throw ServiceError(kBadRequest, "action must be open, close, cancel or status");
 
   const auto duration_s = body.take_required<std::uint64_t>("duration_s");
-  Json request{{"method", "valve_open"}, {"controller", controller}, {"duration_s", duration_s}};
+  Json request{{"method", "valve_open"}, {"duration_s", duration_s}};
   for (const char* name : {"expiry_s", "expires_us"}) {
     if (const auto value = body.take_optional<std::uint64_t>(name)) request[name] = *value;
   }
   return request;
 }
 
+/// A cancel or a status stores no command, so its `id` only labels the response.
+void add_request_id(const std::optional<std::string>& id, Json& request) {
+  const Json& method = request.at("method");
+  if (id && method != "valve_cancel" && method != "valve_status") request["request_id"] = *id;
+}
+
+[[noreturn]] void throw_request_error(const client::RequestError& error) {
+  throw ServiceError(error.code, "{}", error.message);
+}
+
 }  // namespace
 
 Json CommandExecutor::execute_command(MessageKind kind, NodeId controller,
                                       const std::optional<std::string>& id, client::Request& body) {
-  Json request = kind == MessageKind::kValve ? parse_valve_body(controller, body)
-                                             : parse_message_body(controller, body);
+  Json request =
+      kind == MessageKind::kValve ? parse_valve_body(body) : parse_message_body(controller, body);
+  if (kind == MessageKind::kValve) request["controller"] = controller;
   body.reject_unknown_fields();
-  if (id) request["request_id"] = *id;
+  add_request_id(id, request);
   PumpClient pump(directory_);
-  check_controller(controller, pump.get_greeting().node);
+  const auto sites = sites_.get_snapshot().index;
+  pump.create_valve_client(sites->get_sites())
+      .check_controller(controller)
+      .or_else(throw_request_error);
   return pump.call_method(request);
 }
 
-// The node would queue a command for a mistyped id forever.
-void CommandExecutor::check_controller(NodeId controller, NodeId pump_id) {
-  const auto sites = sites_.get_snapshot().index;
-  const Site* site = sites->find_site(controller);
-  if (site && site->pump_id == pump_id) return;
-  if (directory_.open_database().query_integer<bool>("SELECT 1 FROM controllers WHERE id = ?",
-                                                     controller)) {
-    return;
+Json CommandExecutor::execute_group_command(const std::optional<std::string>& id,
+                                            client::Request& body) {
+  Json request = parse_valve_body(body);
+  const auto block = body.take_optional<std::string>("block");
+  const bool selects_all = body.take_optional<bool>("all").value_or(false);
+  body.reject_unknown_fields();
+  if (selects_all == block.has_value()) throw ServiceError(kBadRequest, "give either block or all");
+  if (selects_all && request.at("method") == "valve_open") {
+    throw ServiceError(kBadRequest, "an open needs a block, not all");
   }
-  throw ServiceError("unknown_controller", "node {} is not a controller of pump {}", controller,
-                     pump_id);
+  add_request_id(id, request);
+  const std::scoped_lock lock(group_mutex_);
+  return send_to_group(block, request);
+}
+
+Json CommandExecutor::send_to_group(const std::optional<std::string>& block, const Json& request) {
+  PumpClient pump(directory_);
+  const auto sites = sites_.get_snapshot().index;
+  return *pump.create_valve_client(sites->get_sites())
+              .send_to_group(block, request)
+              .or_else(throw_request_error);
 }
 
 }  // namespace fieldmesh::station

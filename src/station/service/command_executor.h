@@ -17,11 +17,16 @@ class CommandExecutor {
   Json execute_command(MessageKind kind, NodeId controller, const std::optional<std::string>& id,
                        client::Request& body);
 
- private:
-  void check_controller(NodeId controller, NodeId pump_id);
+  /// As a valve command, but `body` also has `block` or `all`.
+  Json execute_group_command(const std::optional<std::string>& id, client::Request& body);
+  /// `request` is as for ValveClient::send_to_group().
+  Json send_to_group(const std::optional<std::string>& block, const Json& request);
 
+ private:
   const PumpDirectory& directory_;
   SiteListCache& sites_;
+  /// Keeps a close of all valves from being interleaved with the opens of an earlier block.
+  std::mutex group_mutex_;
 };
 
 }  // namespace fieldmesh::station

@@ -6,11 +6,11 @@
 namespace fieldmesh::station {
 namespace {
 
-constexpr std::array kColumnNames{"id",         "site",         "x_m",
-                                  "y_m",        "latitude",     "longitude",
-                                  "state",      "last_seen_us", "battery_percent",
-                                  "epoch",      "replaced_ids", "valve",
-                                  "diagnostics"};
+constexpr std::array kColumnNames{"id",          "site",         "x_m",
+                                  "y_m",         "latitude",     "longitude",
+                                  "state",       "last_seen_us", "battery_percent",
+                                  "epoch",       "replaced_ids", "valve",
+                                  "valve_state", "block",        "diagnostics"};
 
 template <typename T>
 Json encode_optional(const std::optional<T>& value) {
@@ -29,7 +29,7 @@ Json encode_last_valve_command(NodeId id, const PumpStore& store) {
   const std::vector<Command> commands = store.list_valve_commands(id, 1);
   if (commands.empty()) return nullptr;
   Json command = encode_valve_status(commands.front());
-  for (const char* key : {"controller", "message_id", "created_us"}) command.erase(key);
+  for (const char* key : {"controller", "created_us"}) command.erase(key);
   return command;
 }
 
@@ -56,6 +56,9 @@ Json encode_controller_rows(const ControllerTable& table, const SiteIndex& sites
     row.push_back(encode_optional(entry.epoch));
     row.push_back(site && site->id == id ? Json(site->replaced_ids) : Json::array());
     row.push_back(encode_last_valve_command(id, store));
+    const bool is_revoked = entry.state == ControllerState::kRevoked;
+    row.push_back(encode_valve_state(infer_valve_state(store, id, is_revoked, get_system_time())));
+    row.push_back(site && site->id == id ? site->block : "");
     row.push_back(entry.diagnostics ? encode_diagnostics(*entry.diagnostics) : Json());
   }
   return rows;

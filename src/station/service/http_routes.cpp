@@ -99,6 +99,15 @@ void serve_valve_status(StationContext& station, const Request& request, Respons
                    pump.call_method({{"method", "valve_status"}, {"controller", controller}}));
 }
 
+void serve_valves(StationContext& station, const Request& request, Response& response) {
+  if (request.params.size() > (request.has_param("block") ? 1 : 0)) {
+    throw ServiceError(kBadRequest, "the only parameter is block");
+  }
+  const auto block =
+      request.has_param("block") ? std::optional(request.get_param_value("block")) : std::nullopt;
+  set_json_content(response, station.commands.send_to_group(block, {{"method", "valve_status"}}));
+}
+
 void serve_readings(StationContext& station, const Request& request, Response& response) {
   const auto sites = station.sites.get_snapshot().index;
   ReadingQuery query = parse_reading_query(request.params, *sites);
@@ -185,6 +194,12 @@ Json submit_command(StationContext& station, const Request& request) {
   return station.commands.execute_command(kKind, get_path_controller(request), id, body);
 }
 
+Json submit_group_command(StationContext& station, const Request& request) {
+  client::Request body(request.body);
+  const auto id = body.take_optional<std::string>("id");
+  return station.commands.execute_group_command(id, body);
+}
+
 }  // namespace
 
 void add_http_routes(httplib::Server& server, StationContext& station, const AccessToken& token) {
@@ -195,7 +210,8 @@ void add_http_routes(httplib::Server& server, StationContext& station, const Acc
     server.Post(pattern, [&station, &token, handler](const Request& request, Response& response) {
       token.check_candidate(get_bearer_token(request));
       const Json result = handler(station, request);
-      spdlog::info("POST {} from {}: {}", request.path, request.remote_addr, result.dump());
+      spdlog::info("POST {} from {}: {}", request.path, request.remote_addr,
+                   result.value("counts", result).dump());
       set_json_content(response, result);
     });
   };
@@ -208,10 +224,12 @@ void add_http_routes(httplib::Server& server, StationContext& station, const Acc
   add_query("/api/v1/lockout", serve_lockout);
   add_query("/api/v1/rotation", serve_rotation);
   add_query(controller_pattern + "/valve", serve_valve_status);
+  add_query("/api/v1/valves", serve_valves);
   add_query("/api/v1/readings", serve_readings);
   add_query(R"(/api/v1/readings\.csv)", serve_csv, std::make_shared<Semaphore>(kMaxExportCount));
   add_query("/api/v1/gaps", serve_gaps);
   add_query("/metrics", serve_metrics);
+  add_mutation("/api/v1/valves", submit_group_command);
   add_mutation("/api/v1/orders", submit_order);
   add_mutation(controller_pattern + "/valve", submit_command<MessageKind::kValve>);
   add_mutation(controller_pattern + "/messages", submit_command<MessageKind::kApplication>);

@@ -18,11 +18,12 @@ constexpr std::chrono::seconds kWriteTimeout{60};
 
 int get_http_status(std::string_view code) {
   static const std::map<std::string_view, int> statuses{
-      {"unauthorized", 401},       {"forbidden", 403},      {"not_found", 404},
-      {"unknown_controller", 404}, {"id_conflict", 409},    {"body_too_large", 413},
-      {"internal_error", 500},     {"not_connected", 503},  {"storage_failure", 503},
-      {"outbox_full", 503},        {"limit_exceeded", 503}, {"timed_out", 504},
-      {"connection_lost", 504},    {"no_answer", 504},      {"not_replicated", 504}};
+      {"unauthorized", 401},       {"forbidden", 403},       {"not_found", 404},
+      {"unknown_controller", 404}, {"unknown_block", 404},   {"id_conflict", 409},
+      {"body_too_large", 413},     {"internal_error", 500},  {"not_connected", 503},
+      {"storage_failure", 503},    {"outbox_full", 503},     {"limit_exceeded", 503},
+      {"timed_out", 504},          {"connection_lost", 504}, {"no_answer", 504},
+      {"not_replicated", 504}};
   const auto entry = statuses.find(code);
   return entry == statuses.end() ? 400 : entry->second;
 }

@@ -132,11 +132,15 @@ void MqttSession::handle_command(const MqttMessage& message) {
       throw ServiceError("retained_command", "a command must be published without the retain flag");
     }
     token_.check_candidate(body.take_optional<std::string>("token").value_or(""));
+    const MessageKind kind = parse_command_kind(levels.str(2));
     const auto controller = parse_node_id(levels.str(1));
-    if (!controller) throw ServiceError(kBadRequest, "the topic's device must be a controller id");
-    Json result =
-        station_.commands.execute_command(parse_command_kind(levels.str(2)), *controller, id, body);
-    spdlog::info("{}: {}", message.topic, result.dump());
+    if (!controller && (levels.str(1) != "group" || kind != MessageKind::kValve)) {
+      throw ServiceError(kBadRequest,
+                         "the topic's device must be a controller id, or group for valves");
+    }
+    Json result = controller ? station_.commands.execute_command(kind, *controller, id, body)
+                             : station_.commands.execute_group_command(id, body);
+    spdlog::info("{}: {}", message.topic, result.value("counts", result).dump());
     response["result"] = std::move(result);
   } catch (const std::exception& exception) {
     response["error"] = describe_exception(exception);

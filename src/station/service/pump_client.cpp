@@ -30,6 +30,10 @@ client::Lockout PumpClient::query_lockout(const std::vector<Site>& sites) {
       client::query_lockout([this](const Json& request) { return call_method(request); }, sites));
 }
 
+client::ValveClient PumpClient::create_valve_client(const std::vector<Site>& sites) {
+  return {client_, kReplyTimeout, greeting_.node, sites};
+}
+
 InboxCursor PumpClient::translate_cursor(client::BootId boot, InboxCursor cursor) {
   const Json request{
       {"method", "inbox"}, {"boot", client::format_boot_id(boot)}, {"after", cursor}, {"limit", 0}};

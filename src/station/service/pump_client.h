@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/blocking_client.h"
 #include "client/lockout.h"
+#include "client/valve_client.h"
 #include "station/service/pump_directory.h"
 #include "station/service/service_error.h"
 
@@ -16,6 +16,7 @@ class PumpClient {
   /// `request` has `method` and its parameters. The node may delay its reply by `wait_time`.
   Json call_method(const Json& request, std::chrono::seconds wait_time = {});
   client::Lockout query_lockout(const std::vector<Site>& sites);
+  client::ValveClient create_valve_client(const std::vector<Site>& sites);
   client::Status get_status() { return call_method({{"method", "status"}}); }
   /// A restored database reuses cursors. Returns the last cursor up to `cursor` that names the
   /// same message now as it did during `boot`.

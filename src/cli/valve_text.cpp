@@ -1,0 +1,57 @@
+#include "cli/valve_text.h"
+
+#include <fmt/chrono.h>
+
+namespace fieldmesh {
+namespace {
+
+using client::Json;
+
+std::string format_local_time(const Json& time_us) {
+  return fmt::format("{:%F %T}", fmt::localtime(time_us.get<std::int64_t>() / 1'000'000));
+}
+
+}  // namespace
+
+std::string describe_valve_command(const Json& command) {
+  std::string text = format_local_time(command.at("created_us"));
+  text += command.at("action") == "open"
+              ? fmt::format("  open for {} s: ", command.at("duration_s").get<int>())
+              : "  close: ";
+  text += command.at("state").get<std::string>();
+  if (command.at("state") == "queued" && command.at("action") == "open")
+    text += ", expires " + format_local_time(command.at("expires_us"));
+  if (command.at("closed_by") == "duration") text += ", closed at the end of its duration";
+  if (command.at("closed_by") == "restart") text += ", closed by a restart of the controller";
+  if (command.at("closed_by") == "failsafe") text += ", closed by the controller's fail-safe";
+  return text;
+}
+
+std::string describe_valve_state(const Json& state) {
+  std::string text = state.at("position");
+  if (!state.at("closes_us").is_null()) {
+    text += text == "open" ? " until " : ", due to close by ";
+    text += format_local_time(state.at("closes_us"));
+  }
+  if (state.at("overdue")) text += "; the controller's confirmation is overdue";
+  return text;
+}
+
+std::string describe_valve_group(const Json& result) {
+  std::string text;
+  for (const Json& valve : result.at("valves")) {
+    const std::string site = valve.at("site");
+    text += valve.at("controller").dump() + (site.empty() ? "" : " " + site) + ": ";
+    if (valve.contains("error")) text += "error: " + valve["error"].value("message", "");
+    if (valve.contains("command")) text += valve["command"].value("state", "");
+    if (valve.contains("valve_state")) text += describe_valve_state(valve["valve_state"]);
+    text += '\n';
+  }
+  text += fmt::format("Valves: {}", result.at("valves").size());
+  for (const auto& [name, count] : result.at("counts").items()) {
+    text += fmt::format(", {} {}", count.dump(), name);
+  }
+  return text;
+}
+
+}  // namespace fieldmesh

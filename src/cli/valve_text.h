@@ -1,0 +1,13 @@
+// The text form of the valve objects that a pump returns.
+#pragma once
+
+#include "client/protocol_json.h"
+
+namespace fieldmesh {
+
+std::string describe_valve_command(const client::Json& command);
+std::string describe_valve_state(const client::Json& state);
+/// One line for each valve of a ValveClient's result, and one for the counts.
+std::string describe_valve_group(const client::Json& result);
+
+}  // namespace fieldmesh

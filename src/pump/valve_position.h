@@ -1,0 +1,23 @@
+// What a pump can tell about a valve now, from its commands and the controller's reports.
+#pragma once
+
+#include "pump/valve_status.h"
+
+namespace fieldmesh {
+
+enum class ValvePosition : std::uint8_t { kClosed, kOpen, kOpening, kClosing, kUnknown };
+inline constexpr std::array kValvePositionNames{"closed", "open", "opening", "closing", "unknown"};
+
+struct ValveState {
+  ValvePosition position = ValvePosition::kClosed;
+  /// When the controller ends the last confirmed opening, at the latest.
+  std::optional<WallTime> closes_at;
+  /// The controller has not confirmed a command, or the end of an opening, in time.
+  bool is_overdue = false;
+};
+
+/// `is_revoked` means that the controller will send no more reports.
+ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_revoked,
+                             WallTime now);
+
+}  // namespace fieldmesh

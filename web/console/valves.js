@@ -1,0 +1,37 @@
+// How a valve's state is shown, in the list, on the map and in the panels.
+
+import { formatTime } from "./format.js";
+
+/** @typedef {import("./types").ValveState} ValveState */
+
+/** @type {Record<import("./types").ValveCommand["state"], import("./types").Tone>} */
+export const COMMAND_TONES = {
+  queued: "neutral", stored: "neutral", applied: "ok", expired: "warning", refused: "critical",
+  cancelled: "neutral", duplicate: "warning", unknown: "critical",
+};
+
+const POSITION_LABELS = {
+  closed: "Closed", open: "Open", opening: "Opening…", closing: "Closing…", unknown: "Unknown",
+};
+
+/**
+ * @param {ValveState} state
+ * @returns {{label: string, tone: import("./types").Tone}}
+ */
+export function describeValve({ position, closes_us, overdue }) {
+  if (overdue) {
+    return { label: position === "opening" ? "Open overdue" : "Close overdue", tone: "critical" };
+  }
+  if (position === "open") {
+    return { label: `Open until ${formatTime(Number(closes_us))}`, tone: "active" };
+  }
+  return { label: POSITION_LABELS[position], tone: position === "unknown" ? "warning" : "neutral" };
+}
+
+/**
+ * Valves that need attention come first, and closed ones last.
+ * @param {ValveState} state
+ */
+export function getValveRank({ position, overdue }) {
+  return overdue ? -1 : ["unknown", "closing", "opening", "open", "closed"].indexOf(position);
+}
