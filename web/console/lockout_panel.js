@@ -13,6 +13,7 @@ import { formatAge, formatCount, formatName, formatNumber } from "./format.js";
 const REASON_LABELS = {
   never_seen: "never seen",
   other_state: "other key",
+  unreported: "no summary",
   counting: "counting",
   unreachable: "unreachable",
   restored: "may lack an order",
@@ -52,8 +53,10 @@ function renderProgress(lockout) {
 function listStragglers({ unconfirmed_pumps, unconfirmed_controllers, time_us }, table) {
   const ownIds = new Set(table.controllers.map(({ id }) => id));
   /** @param {UnconfirmedDevice} device */
-  const describeDevice = ({ reason, last_seen_us }) =>
-    (last_seen_us === null ? REASON_LABELS[reason] : `seen ${formatAge(last_seen_us, time_us)}`);
+  const describeDevice = ({ reason, last_seen_us }) => {
+    if (last_seen_us === null) return REASON_LABELS[reason];
+    return `${reason === "unreported" ? "pump seen" : "seen"} ${formatAge(last_seen_us, time_us)}`;
+  };
   const pumps = unconfirmed_pumps.map((pump) =>
     ({ ...pump, detail: `pump, ${describeDevice(pump)}`, isSelectable: false }));
   return pumps.concat(unconfirmed_controllers.map((controller) => {

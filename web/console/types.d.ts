@@ -32,7 +32,7 @@ export interface ControllerTable {
 }
 
 export interface UnconfirmedDevice extends Device {
-  reason: "never_seen" | "other_state" | "counting" | "unreachable" | "restored";
+  reason: "never_seen" | "other_state" | "unreported" | "counting" | "unreachable" | "restored";
   last_seen_us: number | null;
   pump?: number;
 }
