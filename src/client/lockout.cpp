@@ -3,6 +3,7 @@
 #include <set>
 #include <thread>
 
+#include "host/assignment_map.h"
 #include "host/text.h"
 
 namespace fieldmesh::client {
@@ -201,6 +202,7 @@ Result<Lockout> query_lockout(const RequestSender& send_request, const std::vect
   Lockout lockout{.time = parse_timestamp(state.at("time_us")),
                   .epoch = revocations.at("epoch"),
                   .is_pump_revoked = revoked_ids.contains(own_id)};
+  const AssignmentMap assignments = parse_assignments(revocations.at("assignments"));
   std::map<NodeId, std::string> names;
   for (const Site& site : sites) {
     names[site.id] = site.name;
@@ -212,7 +214,11 @@ Result<Lockout> query_lockout(const RequestSender& send_request, const std::vect
     if (site.is_spare && !tally.contains(site.id) && !revoked_ids.contains(site.id)) {
       ++lockout.spare_count;
     } else {
-      tally.add_unconfirmed({{site.id}, Reason::kNeverSeen, std::nullopt, site.pump_id});
+      tally.add_unconfirmed(
+          {{site.id},
+           Reason::kNeverSeen,
+           std::nullopt,
+           site.role == Role::kPump ? kNoNode : resolve_pump(assignments, site.id, site.pump_id)});
     }
   }
   lockout.has_site_list = names.contains(own_id);

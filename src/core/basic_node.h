@@ -43,6 +43,9 @@ class BasicNode : public Node, private NetworkClient {
   NodeStatus get_status() const final {
     return {mesh_.get_status(), transport_.get_queued_count(), transport_.get_last_inbox_cursor()};
   }
+  std::optional<StoredOrder> find_assignment_order() const final {
+    return revocations_.find_assignment_order();
+  }
   const RevocationLog& get_revocation_log() const { return revocations_; }
   /// Loads the state that every handler reads into the cache. Only a simulator needs this.
   void prefetch_state() const {

@@ -17,6 +17,8 @@ class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTr
                   }) {}
 
   void release_inbox(InboxCursor cursor) override { get_transport().release_inbox(cursor); }
+  /// The pump in the identity, unless an order has assigned another.
+  NodeId get_pump_id() const { return get_transport().get_pump_id(); }
   /// Sets the level that each later segment reports to the pump. It is unknown at the start.
   void set_battery_percent(std::optional<std::uint8_t> percent) {
     get_transport().set_battery_percent(percent);

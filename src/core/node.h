@@ -32,7 +32,8 @@ class Node {
   /// host then delivers waiting frames first.
   [[nodiscard]] virtual Instant run_timers() = 0;
 
-  /// Returns once the message is in the durable outbox.
+  /// Returns once the message is in the durable outbox. On a controller, the pump in the identity
+  /// stands for the current pump.
   [[nodiscard]] virtual tl::expected<MessageId, SendError> send_message(NodeId destination,
                                                                         ByteView payload) = 0;
   virtual MessageState get_message_state(NodeId destination, MessageId id) const = 0;
@@ -48,6 +49,8 @@ class Node {
   /// Returns the replicas that are known so far. Polling makes the node ask its neighbours.
   virtual Replicas poll_replicas() { return {}; }
   virtual NodeStatus get_status() const = 0;
+  /// As in RevocationLog.
+  virtual std::optional<StoredOrder> find_assignment_order() const { return std::nullopt; }
 
  protected:
   ~Node() = default;

@@ -10,10 +10,10 @@ class ControllerRole final : public NodeRole {
  public:
   explicit ControllerRole(const RoleContext& context)
       : clock_(context.platform.clock),
-        pump_id_(context.identity.pump_id),
         node_(context.platform, context.identity, context.settings, context.observer) {}
 
   Node& get_node() override { return node_; }
+  std::optional<NodeId> get_pump_id() const override { return node_.get_pump_id(); }
 
   std::optional<Json> execute_method(const std::string& method, Request& request) override {
     if (method == "send") return send_message(request);
@@ -24,13 +24,14 @@ class ControllerRole final : public NodeRole {
 
  private:
   client::SendResult send_message(Request& request) {
-    const NodeId destination = request.take_optional<NodeId>("destination").value_or(pump_id_);
+    const NodeId destination =
+        request.take_optional<NodeId>("destination").value_or(node_.get_pump_id());
     const auto payload = request.take_required<ByteVector>("payload");
     request.reject_unknown_fields();
     const client::Timestamp time = get_timestamp();
     const auto id = node_.send_message(destination, payload);
     if (!id) throw RequestFailure(id.error());
-    return {destination, *id, time};
+    return {node_.get_pump_id(), *id, time};
   }
 
   Json get_valve_state(const Request& request) {
@@ -53,7 +54,6 @@ class ControllerRole final : public NodeRole {
   }
 
   Clock& clock_;
-  NodeId pump_id_;
   ControllerNode node_;
 };
 

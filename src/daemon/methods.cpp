@@ -1,5 +1,7 @@
 #include "daemon/methods.h"
 
+#include "host/assignment_map.h"
+
 namespace fieldmesh::daemon {
 namespace {
 
@@ -23,7 +25,7 @@ client::Status get_status(NodeHost& host, const Request& request) {
                         .storage_error = host.get_storage_error(),
                         .is_missing_orders = mesh.is_missing_orders,
                         .is_quarantined = host.get_role().is_quarantined()};
-  if (!identity.is_pump()) status.pump = identity.pump_id;
+  status.pump = host.get_role().get_pump_id();
   if (mesh.key_commitment) status.key_id = take_prefix<client::KeyId>(*mesh.key_commitment);
   for (const RouteStatus& route : mesh.routes) {
     status.routes.push_back({route.pump_id, route.next_hop, route.expected_transmissions});
@@ -39,9 +41,11 @@ Json list_revocations(NodeHost& host, const Request& request) {
   request.reject_unknown_fields();
 
   const RevocationState state = host.get_node().get_status().mesh.state;
+  const auto order = host.get_node().find_assignment_order();
   return {{"epoch", state.epoch},
           {"state_digest", encode_hex(state.digest)},
-          {"revoked", host.get_event_log().list_revoked_ids()}};
+          {"revoked", host.get_event_log().list_revoked_ids()},
+          {"assignments", encode_assignments(order ? read_assignments(*order) : AssignmentMap{})}};
 }
 
 }  // namespace

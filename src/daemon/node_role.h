@@ -24,6 +24,8 @@ class NodeRole {
   virtual Node& get_node() = 0;
   /// Executes a local socket method of this role, or returns nullopt if there is no such method.
   virtual std::optional<Json> execute_method(const std::string& method, Request& request) = 0;
+  /// A controller's current pump.
+  virtual std::optional<NodeId> get_pump_id() const { return std::nullopt; }
   /// The current failure of any store that the role has besides the flash.
   virtual std::optional<std::string> get_storage_error() const { return std::nullopt; }
   /// True while a node that started from a restored directory exchanges no payload.

@@ -19,6 +19,12 @@ void check_open_count(std::size_t open_count, std::size_t limit, std::string_vie
                        fmt::format("a connection may have at most {} open {}", limit, kind));
 }
 
+/// A controller's message may be settled by another pump than the one that it was sent to.
+std::pair<NodeId, MessageId> make_await_key(const Identity& identity, NodeId destination,
+                                            MessageId id) {
+  return {identity.is_pump() ? destination : kNoNode, id};
+}
+
 }  // namespace
 
 void Session::start_serving() {
@@ -29,7 +35,8 @@ void Session::start_serving() {
 
 void Session::handle_changes(const Changes& changes) {
   for (const auto& [destination, message_id, state] : changes.settled_messages) {
-    while (const auto entry = await_request_ids_.extract({destination, message_id})) {
+    while (const auto entry = await_request_ids_.extract(
+               make_await_key(host_.get_identity(), destination, message_id))) {
       write_state(entry.mapped(), state);
     }
   }
@@ -83,7 +90,8 @@ void Session::await_message(std::uint64_t request_id, Request& request) {
   const MessageState state = host_.get_node().get_message_state(destination, message_id);
   if (state != MessageState::kQueued) return write_state(request_id, state);
   check_open_count(await_request_ids_.size(), kMaxAwaitCount, "await requests");
-  await_request_ids_.emplace(std::pair(destination, message_id), request_id);
+  await_request_ids_.emplace(make_await_key(host_.get_identity(), destination, message_id),
+                             request_id);
 }
 
 void Session::add_stream(std::uint64_t request_id, StreamFactory open_stream, Request& request) {

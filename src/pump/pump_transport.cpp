@@ -38,13 +38,19 @@ void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
 }
 
 void PumpTransport::handle_state_change() {
-  recent_states_.push_front(context_.revocations.get_state());
+  const RevocationState& state = context_.revocations.get_state();
+  // A controller that returns from another pump has closed this pump's stream.
+  if (!recent_states_.empty() && recent_states_.front().assignments.get_table_in_force() !=
+                                     state.assignments.get_table_in_force()) {
+    context_.start_stream();
+  }
+  recent_states_.push_front(state);
   if (recent_states_.size() > kRecentStateCount) recent_states_.pop_back();
   writes_.discard_revoked_messages();
-  revoked_count_ = 0;
+  inactive_count_ = 0;
   for (auto& [controller, session] : sessions_) {
-    if (!context_.is_either_revoked(controller)) continue;
-    ++revoked_count_;
+    if (!context_.is_either_revoked(controller) && !context_.is_moved_away(controller)) continue;
+    ++inactive_count_;
     if (session.get_sender().get_queued_count() > 0) {
       session.get_sender().fail_queued_commands();
       schedule_sender(controller, kNever);
@@ -53,7 +59,7 @@ void PumpTransport::handle_state_change() {
 }
 
 void PumpTransport::run_timers() {
-  context_.network.set_controller_count(sessions_.size() - revoked_count_);
+  context_.network.set_controller_count(sessions_.size() - inactive_count_);
   if (writes_.get_deadline() <= context_.clock.get_time()) std::ignore = writes_.commit_writes();
   const bool is_committed = writes_.get_deadline() == kNever;
   if (is_committed) {

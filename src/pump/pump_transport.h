@@ -88,7 +88,7 @@ class PumpTransport {
   SummaryExchange summaries_{context_, [this] { return build_confirmation_table(); }};
   std::map<NodeId, PumpSession> sessions_;
   /// Of `sessions_`.
-  std::size_t revoked_count_ = 0;
+  std::size_t inactive_count_ = 0;
   /// Newest first.
   std::deque<RevocationState> recent_states_;
   /// The sessions whose replies wait for the next commit.

@@ -6,7 +6,7 @@
 namespace fieldmesh {
 namespace {
 
-static_assert(sizeof(FlashMessageStore) <= 1024);
+static_assert(sizeof(FlashMessageStore) <= 1024 + sizeof(PumpHistory));
 
 /// A flash image and the model of its contents.
 struct Image {

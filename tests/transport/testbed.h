@@ -73,11 +73,10 @@ class TestNode final : public Clock, private Observer {
   static constexpr bool kIsPump = std::is_same_v<Transport, PumpTransport>;
   static constexpr NodeId kPeerId = kIsPump ? kControllerId : kPumpId;
 
-  explicit TestNode(TestEnvironment& environment)
-      : identity(kIsPump ? environment.authority.issue_identity(environment, kPumpId, Role::kPump,
-                                                                kNoNode)
-                         : environment.authority.issue_identity(environment, kControllerId,
-                                                                Role::kController, kPumpId)),
+  explicit TestNode(TestEnvironment& environment, NodeId id = kIsPump ? kPumpId : kControllerId)
+      : identity(environment.authority.issue_identity(environment, id,
+                                                      kIsPump ? Role::kPump : Role::kController,
+                                                      kIsPump ? kNoNode : kPumpId)),
         environment_(environment),
         network_(environment.path, identity.get_id()) {
     restart_node();
@@ -235,6 +234,7 @@ struct Testbed {
   FakePath& path = environment.path;
   TestNode<PumpTransport> pump{environment};
   TestNode<ControllerTransport> controller{environment};
+  std::optional<TestNode<PumpTransport>> second_pump;
 };
 
 /// Starts with an open session and an empty history.

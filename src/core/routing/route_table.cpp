@@ -40,6 +40,14 @@ void RouteTable::remove_route(Route& route) {
   route = {};
 }
 
+void RouteTable::swap_routes(Route& left, Route& right) {
+  for (Adverts& adverts : adverts_) {
+    std::swap(adverts.costs[get_index(left)], adverts.costs[get_index(right)]);
+    std::swap(adverts.distances[get_index(left)], adverts.distances[get_index(right)]);
+  }
+  std::swap(left, right);
+}
+
 bool RouteTable::record_advert(Route& route, NeighborIndex neighbor, const RouteAdvert& advert) {
   Cost& cost = adverts_[neighbor].costs[get_index(route)];
   Distance& distance = adverts_[neighbor].distances[get_index(route)];

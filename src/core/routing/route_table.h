@@ -47,6 +47,8 @@ class RouteTable {
   /// A full table replaces an unreachable route other than the first, or else returns null.
   Route* add_route(NodeId pump_id);
   void remove_route(Route& route);
+  /// Exchanges the indexes of two routes.
+  void swap_routes(Route& left, Route& right);
 
   /// Returns true if the advert can change the selection.
   [[nodiscard]] bool record_advert(Route& route, NeighborIndex neighbor, const RouteAdvert& advert);

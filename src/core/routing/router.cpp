@@ -33,6 +33,7 @@ Router::Router(Environment& environment, Links& links, NeighborMonitor& monitor,
     home.cost = 0;
     schedule_sequence(get_first_sequence(revocations.get_state().epoch));
   }
+  follow_assignment();
 }
 
 void Router::handle_frame(const AuthenticatedFrame& frame) {
@@ -244,6 +245,29 @@ void Router::handle_state_change() {
       table_.remove_route(route);
     }
   }
+  follow_assignment();
+}
+
+void Router::follow_assignment() {
+  const Identity& identity = environment_.identity;
+  if (identity.is_pump()) return;
+  const NodeId pump_id = revocations_.resolve_pump(identity.get_id(), identity.pump_id);
+  Route& home = get_home_route();
+  if (revocations_.is_revoked(pump_id) || (home.pump_id == pump_id && home.active_until == kNever))
+    return;
+  const bool was_reachable = home.is_reachable();
+  Route* route = table_.find_route(pump_id);
+  if (route == nullptr) route = table_.add_route(pump_id);
+  if (route == nullptr) {
+    table_.remove_route(home);
+    home.pump_id = pump_id;
+  } else {
+    home.active_until = {};
+    std::swap(request_deadlines_[0], request_deadlines_[table_.get_index(*route)]);
+    table_.swap_routes(home, *route);
+  }
+  home.active_until = kNever;
+  if (home.is_reachable() != was_reachable) environment_.observer.on_route_changed(!was_reachable);
 }
 
 void Router::update_route(Route& route) {

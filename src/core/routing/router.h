@@ -50,6 +50,8 @@ class Router final : public FrameSource {
 
   /// The first route: a controller's to its pump, or a pump's to itself.
   Route& get_home_route() { return table_.get_routes()[0]; }
+  /// Makes the route to the pump that the orders assign to a controller its home route.
+  void follow_assignment();
   bool is_own(const Route& route) const { return route.pump_id == environment_.own_id; }
   bool is_acceptable(const RouteAdvert& advert, const Route* route) const;
   bool is_excessive_jump(const Neighbor& sender, const RouteAdvert& advert,

@@ -32,7 +32,8 @@ class FlashMessageStore final : public MessageStore {
 
   const InboxMarks& get_inbox_marks() const override { return inbox_.get_checkpoint().marks; }
   bool save_inbox_marks(const InboxMarks& marks) override {
-    return wipe_failed_appends() && inbox_.save_checkpoint(marks, get_valve_record());
+    return wipe_failed_appends() &&
+           inbox_.save_checkpoint(marks, get_valve_record(), get_pump_history());
   }
   bool append_inbox(NodeId source, MessageId id, MessageKind kind, ByteView payload) override {
     return wipe_failed_appends() && inbox_.append_message(source, id, kind, payload);
@@ -50,7 +51,15 @@ class FlashMessageStore final : public MessageStore {
     return inbox_.get_checkpoint().valve_record;
   }
   bool save_valve_record(const ValveRecord& record) override {
-    return wipe_failed_appends() && inbox_.save_checkpoint(get_inbox_marks(), record);
+    return wipe_failed_appends() &&
+           inbox_.save_checkpoint(get_inbox_marks(), record, get_pump_history());
+  }
+  const PumpHistory& get_pump_history() const override {
+    return inbox_.get_checkpoint().pump_history;
+  }
+  bool save_pump_history(const PumpHistory& history) override {
+    return wipe_failed_appends() &&
+           inbox_.save_checkpoint(get_inbox_marks(), get_valve_record(), history);
   }
 
   /// Increments the boot count. If the write fails, the next checkpoint stores it.

@@ -14,14 +14,22 @@ constexpr std::size_t kCheckpointIntervalBytes = kFlashPageBytes;
 constexpr std::size_t kBaseMessageCount = 2;
 /// Set in a checkpoint's mark count, except by version 0.1.0.
 constexpr std::uint8_t kHasBootCount = 0x80;
+/// Set there if a pump history follows the marks.
+constexpr std::uint8_t kHasPumpHistory = 0x40;
 
 Record encode_checkpoint(const InboxCheckpoint& checkpoint) {
   Record record{.type = RecordType::kInboxCheckpoint};
   Writer writer(record.payload);
   writer.write_u64(to_underlying(checkpoint.last_cursor));
-  writer.write_u8(static_cast<std::uint8_t>(checkpoint.marks.size()) | kHasBootCount);
+  const PumpHistory& history = checkpoint.pump_history;
+  writer.write_u8(static_cast<std::uint8_t>(checkpoint.marks.size() | kHasBootCount |
+                                            (history.empty() ? 0U : kHasPumpHistory)));
   writer.write_u16(checkpoint.boot_count);
   for (const MessageId mark : checkpoint.marks) writer.write_bytes(encode_message_id(mark));
+  if (!history.empty()) writer.write_u8(static_cast<std::uint8_t>(history.size()));
+  for (const auto& [pump_id, begin] : history) {
+    writer.write_node_id(pump_id).write_u32(to_underlying(begin));
+  }
   writer.write_bytes(checkpoint.valve_record);
   return record;
 }
@@ -31,13 +39,19 @@ std::optional<InboxCheckpoint> decode_checkpoint(const Record& record) {
   Reader reader(record.payload);
   InboxCheckpoint checkpoint{InboxCursor{reader.read_u64()}};
   const std::uint8_t count_byte = reader.read_u8();
-  const std::size_t mark_count = count_byte % kHasBootCount;
+  const std::size_t mark_count = count_byte % kHasPumpHistory;
   if (count_byte & kHasBootCount) checkpoint.boot_count = reader.read_u16();
   if (record.type != RecordType::kInboxCheckpoint || mark_count > kInboxMarkCount) {
     return std::nullopt;
   }
   checkpoint.marks.resize(mark_count);
   for (MessageId& mark : checkpoint.marks) mark = read_message_id(reader);
+  const std::size_t interval_count = count_byte & kHasPumpHistory ? reader.read_u8() : 0;
+  if (interval_count > PumpHistory::capacity()) return std::nullopt;
+  checkpoint.pump_history.resize(interval_count);
+  for (PumpInterval& interval : checkpoint.pump_history) {
+    interval = {reader.read_node_id(), SequenceNumber{reader.read_u32()}};
+  }
   checkpoint.valve_record = reader.read_buffer<ValveRecord>();
   if (!reader.is_complete()) return std::nullopt;
   return checkpoint;
@@ -165,9 +179,10 @@ InboxLog::InboxLog(Flash& flash)
   evict_oldest_pages();
 }
 
-bool InboxLog::save_checkpoint(const InboxMarks& marks, const ValveRecord& valve_record) {
+bool InboxLog::save_checkpoint(const InboxMarks& marks, const ValveRecord& valve_record,
+                               const PumpHistory& pump_history) {
   const InboxCheckpoint checkpoint{checkpoint_.last_cursor, marks, valve_record,
-                                   checkpoint_.boot_count};
+                                   checkpoint_.boot_count, pump_history};
   const auto position = append_record(control_log_, encode_checkpoint(checkpoint));
   evict_oldest_pages();
   if (!position) return false;
@@ -182,7 +197,8 @@ void InboxLog::record_boot() {
   if (checkpoint_.boot_count == UINT16_MAX) return;
   ++checkpoint_.boot_count;
   if (control_log_.get_end() - checkpoint_position_ > kCheckpointIntervalBytes) {
-    std::ignore = save_checkpoint(checkpoint_.marks, checkpoint_.valve_record);
+    std::ignore =
+        save_checkpoint(checkpoint_.marks, checkpoint_.valve_record, checkpoint_.pump_history);
     return;
   }
   // A checkpoint would evict up to 17 times as much of the log.
@@ -195,7 +211,7 @@ bool InboxLog::append_message(NodeId source, MessageId id, MessageKind kind, Byt
   const LogPosition distance = control_log_.get_end() - checkpoint_position_ +
                                application_log_.get_end() - checkpointed_application_end_;
   if (distance > kCheckpointIntervalBytes &&
-      !save_checkpoint(checkpoint_.marks, checkpoint_.valve_record)) {
+      !save_checkpoint(checkpoint_.marks, checkpoint_.valve_record, checkpoint_.pump_history)) {
     return false;
   }
   const bool is_written = write_message(source, id, kind, payload);

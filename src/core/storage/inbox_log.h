@@ -1,4 +1,4 @@
-// A controller's incoming messages, duplicate marks and valve record.
+// A controller's incoming messages, duplicate marks, valve record and pump history.
 //
 // A checkpoint record holds everything but the messages. A message record advances the last mark
 // by itself, so the message and its mark are one atomic write.
@@ -25,6 +25,7 @@ struct InboxCheckpoint {
   InboxMarks marks;
   ValveRecord valve_record;
   std::uint16_t boot_count = 0;
+  PumpHistory pump_history;
 };
 
 /// The methods behave as their counterparts in MessageStore. A write requires that
@@ -35,7 +36,8 @@ class InboxLog {
 
   /// Includes the effect of the messages that were appended after it was saved.
   const InboxCheckpoint& get_checkpoint() const { return checkpoint_; }
-  [[nodiscard]] bool save_checkpoint(const InboxMarks& marks, const ValveRecord& valve_record);
+  [[nodiscard]] bool save_checkpoint(const InboxMarks& marks, const ValveRecord& valve_record,
+                                     const PumpHistory& pump_history);
   void record_boot();
   [[nodiscard]] bool append_message(NodeId source, MessageId id, MessageKind kind,
                                     ByteView payload);

@@ -79,7 +79,7 @@ bool CommandReceiver::store_message(const DownHeader& header, MessageId id,
   const bool is_stored =
       header.type == SegmentType::kDownValve
           ? valve_.store_command(id, payload, header.deadline)
-          : store_.append_inbox(context_.identity.pump_id, id, MessageKind::kApplication, payload);
+          : store_.append_inbox(context_.pump_id, id, MessageKind::kApplication, payload);
   if (is_stored) context_.observer.on_inbox_changed();
   return is_stored;
 }

@@ -17,7 +17,7 @@ constexpr int kFirstPromotionFactor = 2;
 
 /// Assumes a field that is filled in every direction.
 std::int64_t estimate_nearer_count(const TransportContext& context) {
-  const std::int64_t cost = context.network.get_route_cost(context.identity.pump_id);
+  const std::int64_t cost = context.network.get_route_cost(context.pump_id);
   return std::min(kControllersPerSquaredCost * cost * cost, kControllersPerPump);
 }
 
@@ -30,7 +30,7 @@ Duration estimate_round_time(const TransportContext& context) {
 
 Duration get_spread_interval(const TransportContext& context) {
   // A long route spreads the arrivals by itself.
-  const Duration transit_time = context.network.estimate_round_trip(context.identity.pump_id);
+  const Duration transit_time = context.network.estimate_round_trip(context.pump_id);
   return std::max(kHelloInterval * estimate_nearer_count(context) - transit_time, Duration{});
 }
 
@@ -42,6 +42,13 @@ void ControllerSession::record_state() {
 void ControllerSession::close_session() {
   keys_.reset();
   hello_deadline_ = earliest_hello_;
+}
+
+void ControllerSession::reset_session() {
+  initiator_.reset();
+  pump_epoch_ = {};
+  earliest_hello_ = {};
+  close_session();
 }
 
 void ControllerSession::schedule_hello() {
@@ -74,7 +81,7 @@ void ControllerSession::send_hello() {
 std::optional<SessionOffer> ControllerSession::handle_reply(ByteView segment) {
   if (!initiator_ || reply_budget_ == 0) return std::nullopt;
   --reply_budget_;
-  const auto result = initiator_->open_reply(segment);
+  const auto result = initiator_->open_reply(segment, context_.pump_id);
   if (!result) return std::nullopt;
 
   initiator_.reset();
@@ -177,7 +184,7 @@ SegmentPriority ControllerSession::choose_keepalive_priority() const {
 }
 
 Instant ControllerSession::compute_hello_deadline() const {
-  const std::int64_t cost = context_.network.get_route_cost(context_.identity.pump_id);
+  const std::int64_t cost = context_.network.get_route_cost(context_.pump_id);
   const Duration timeout = kMinHelloTimeout + kHelloTimeoutPerCost * cost;
   return context_.clock.get_time() +
          context_.add_jitter(
@@ -186,7 +193,7 @@ Instant ControllerSession::compute_hello_deadline() const {
 
 void ControllerSession::transmit_segment(ByteView segment, SegmentPriority priority) {
   // A refusal is handled like a loss, by the retransmission timers.
-  std::ignore = context_.network.send_segment(context_.identity.pump_id, segment, priority);
+  std::ignore = context_.network.send_segment(context_.pump_id, segment, priority);
   last_sent_at_ = context_.clock.get_time();
   if (priority == SegmentPriority::kNormal) last_normal_at_ = last_sent_at_;
 }

@@ -30,6 +30,8 @@ class ControllerSession {
   bool is_behind_pump() const { return context_.revocations.get_state().epoch < pump_epoch_; }
   /// Discards the keys and schedules a new handshake.
   void close_session();
+  /// Also discards a handshake in progress and its backoff, which concern another pump.
+  void reset_session();
 
   Instant get_hello_deadline() const {
     return initiator_ ? limit_deadline(hello_deadline_) : hello_deadline_;

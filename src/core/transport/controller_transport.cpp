@@ -19,6 +19,8 @@ ControllerTransport::ControllerTransport(const TransportContext& context, Flash&
       unreachable_since_(context.clock.get_time() - kMinOutage),
       epoch_(context.revocations.get_state().epoch) {
   store_.record_boot();
+  context_.pump_id = outbox_.get_recorded_pump();
+  apply_assignment();
   apply_revocations();
 }
 
@@ -30,7 +32,7 @@ bool ControllerTransport::is_segment_early(ByteView segment) const {
 }
 
 void ControllerTransport::handle_segment(NodeId origin, ByteView segment) {
-  if (is_revoked_ || origin != context_.identity.pump_id) return;
+  if (is_revoked_ || origin != context_.pump_id) return;
   const SegmentType type = get_segment_type(segment);
   if (type == SegmentType::kHelloReply) return handle_reply(segment);
   if (type == SegmentType::kReject) return session_.handle_reject(segment);
@@ -42,7 +44,7 @@ void ControllerTransport::handle_segment(NodeId origin, ByteView segment) {
 }
 
 void ControllerTransport::handle_receipt(NodeId origin, const Receipt& receipt) {
-  if (!session_.is_open() || origin != context_.identity.pump_id) return;
+  if (!session_.is_open() || origin != context_.pump_id) return;
   const auto content =
       open_receipt(context_.crypto, session_.get_keys(), outbox_.get_head(), receipt);
   if (!content) return;
@@ -60,13 +62,26 @@ void ControllerTransport::handle_state_change() {
   const Epoch epoch = context_.revocations.get_state().epoch;
   if (to_underlying(epoch) > to_underlying(std::exchange(epoch_, epoch)) + kMaxSearchedBreakCount)
     sender_.schedule_path_refresh();
+  apply_assignment();
   apply_revocations();
 }
 
+void ControllerTransport::apply_assignment() {
+  if (context_.revocations.has_lost_orders()) return;  // The last move may be among them.
+  const NodeId pump_id =
+      context_.revocations.resolve_pump(context_.identity.get_id(), context_.identity.pump_id);
+  if (std::exchange(context_.pump_id, pump_id) == pump_id) return;
+  session_.reset_session();
+  valve_.abandon_opening();  // The previous pump may hold an undelivered close.
+  // Thousands of controllers move at once, so they spread their handshakes as after a long outage.
+  unreachable_since_ = context_.clock.get_time() - kMaxCongestedTimeout;
+}
+
 void ControllerTransport::apply_revocations() {
-  is_revoked_ = context_.is_either_revoked(context_.identity.pump_id);
+  is_revoked_ = context_.is_either_revoked(context_.pump_id);
   if (!is_revoked_) return;
   session_.close_session();
+  if (!context_.revocations.is_revoked(context_.identity.get_id())) return valve_.abandon_opening();
   outbox_.fail_queued_messages();
   valve_.disable_valve();
 }
@@ -95,8 +110,8 @@ tl::expected<MessageId, SendError> ControllerTransport::send_message(NodeId dest
   });
 }
 
-MessageState ControllerTransport::get_message_state(NodeId destination, MessageId id) const {
-  if (destination != context_.identity.pump_id) return MessageState::kUnknown;
+MessageState ControllerTransport::get_message_state(NodeId /*destination*/, MessageId id) const {
+  // A message follows the controller to another pump.
   return outbox_.get_message_state(id);
 }
 
@@ -111,7 +126,7 @@ void ControllerTransport::prefetch_state() const {
 
 bool ControllerTransport::is_pump_reachable() const {
   return !is_revoked_ && !session_.is_behind_pump() &&
-         context_.network.is_reachable(context_.identity.pump_id);
+         context_.network.is_reachable(context_.pump_id);
 }
 
 void ControllerTransport::track_reachability() {
@@ -171,6 +186,7 @@ void ControllerTransport::send_next_segment() {
 void ControllerTransport::handle_reply(ByteView segment) {
   const auto offer = session_.handle_reply(segment);
   if (!offer) return;
+  if (!outbox_.record_pump()) return session_.close_session();
   // The reply is newer than the position, which cannot change without a session.
   receiver_.handle_request({offer->first_command, receiver_.get_position(), offer->command_anchor},
                            0);

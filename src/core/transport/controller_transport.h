@@ -41,10 +41,12 @@ class ControllerTransport {
   void set_battery_percent(std::optional<std::uint8_t> percent) {
     if (session_.set_battery_percent(percent)) reporter_.handle_battery_change();
   }
+  NodeId get_pump_id() const { return context_.pump_id; }
   const Valve& get_valve() const { return valve_; }
   void prefetch_state() const;
 
  private:
+  void apply_assignment();
   void apply_revocations();
   bool is_pump_reachable() const;
   void track_reachability();

@@ -24,7 +24,7 @@ DeviceReport DeviceReporter::take_report() {
   reported_at_ = context_.clock.get_time();
   const OutboxRange range = store_.get_outbox_range();
   report_.boot_count = store_.get_boot_count();
-  report_.uplink = context_.network.get_uplink(context_.identity.pump_id);
+  report_.uplink = context_.network.get_uplink(context_.pump_id);
   report_.first_queued = range.first_queued;
   report_.queued_count = static_cast<std::uint16_t>(range.end - range.first_queued);
   report_.outbox_percent = store_.get_outbox_percent();
@@ -35,8 +35,7 @@ DeviceReport DeviceReporter::take_report() {
 bool DeviceReporter::is_report_outdated() const {
   return has_battery_changed_ ||
          context_.clock.get_time() - reported_at_ > kReportRefreshInterval ||
-         context_.network.get_uplink(context_.identity.pump_id).neighbor !=
-             report_.uplink.neighbor ||
+         context_.network.get_uplink(context_.pump_id).neighbor != report_.uplink.neighbor ||
          std::abs(store_.get_outbox_percent() - report_.outbox_percent) >=
              kReportedOutboxChangePercent;
 }
@@ -48,8 +47,7 @@ void DeviceReporter::run_timers() {
     is_report_due_ = true;
   } else if (now >= next_check_at_) {
     // Reports that waited for a route would all be sent when an outage ends.
-    is_report_due_ =
-        context_.network.is_reachable(context_.identity.pump_id) && is_report_outdated();
+    is_report_due_ = context_.network.is_reachable(context_.pump_id) && is_report_outdated();
     schedule_check();
   }
 }

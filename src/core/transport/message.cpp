@@ -7,7 +7,8 @@ std::string_view describe_send_error(SendError error) {
     case SendError::kPayloadTooLarge:
       return "the payload exceeds 200 bytes";
     case SendError::kInvalidDestination:
-      return "invalid destination: a controller sends to its own pump, and a pump to a controller";
+      return "invalid destination: a controller sends to its own pump, and a pump to a controller "
+             "that no order has moved away";
     case SendError::kDestinationRevoked:
       return "the destination is revoked";
     case SendError::kSenderRevoked:

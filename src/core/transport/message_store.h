@@ -5,7 +5,7 @@
 #include <optional>
 #include <tl/expected.hpp>
 
-#include "core/transport/message.h"
+#include "core/transport/pump_history.h"
 
 namespace fieldmesh {
 
@@ -103,6 +103,9 @@ class MessageStore {
   [[nodiscard]] virtual bool save_valve_record(const ValveRecord& record) = 0;
 
   virtual std::uint16_t get_boot_count() const = 0;
+
+  virtual const PumpHistory& get_pump_history() const = 0;
+  [[nodiscard]] virtual bool save_pump_history(const PumpHistory& history) = 0;
 
  protected:
   ~MessageStore() = default;

@@ -45,7 +45,7 @@ std::size_t Outbox::get_queued_count() const {
 
 std::optional<OutboxMessage> Outbox::read_message(std::size_t offset) const {
   const auto message = store_.read_outbox(head_.sequence + offset);
-  if (!message || message->id.stream != head_.stream || message->state == MessageState::kFailed) {
+  if (!message || message->id.stream != head_.stream || !is_sendable(*message)) {
     return std::nullopt;
   }
   return message;
@@ -72,6 +72,19 @@ StreamClock Outbox::get_head_clock() const {
   return {anchor->uptime, clock_origin_, now};
 }
 
+NodeId Outbox::get_recorded_pump() const {
+  const PumpHistory& history = store_.get_pump_history();
+  return history.empty() ? context_.identity.pump_id : history[history.size() - 1].pump_id;
+}
+
+bool Outbox::record_pump() {
+  if (get_recorded_pump() == context_.pump_id) return true;
+  PumpHistory history = store_.get_pump_history();
+  if (history.empty()) history.push_back({context_.identity.pump_id});
+  append_interval(history, {context_.pump_id, store_.get_outbox_range().first_queued});
+  return store_.save_pump_history(history);
+}
+
 void Outbox::start_session(const SessionOffer& offer) {
   const MessageId last_stored = offer.last_stored;
   session_time_ = get_successor(offer.opened_at);
@@ -79,6 +92,9 @@ void Outbox::start_session(const SessionOffer& offer) {
                        ? SequenceNumber{}
                        : std::min(find_in_stream(last_stored).value_or(end_at_boot_), end_at_boot_);
   const OutboxRange range = store_.get_outbox_range();
+  // While the controller had another pump, the log may have wrapped past all that this one holds.
+  if (!store_.get_pump_history().empty() && last_stored.sequence < range.oldest)
+    ordered_begin_ = {};
   const bool is_in_log = get_message_state(last_stored) != MessageState::kUnknown;
   seek_to(is_in_log ? std::min(last_stored.sequence + 1, range.first_queued) : range.oldest);
 }
@@ -89,7 +105,7 @@ void Outbox::seek_to(SequenceNumber sequence) {
     const auto message = store_.read_outbox(sequence);
     if (!message) {
       settle_message(sequence, MessageState::kFailed);
-    } else if (message->state != MessageState::kFailed) {
+    } else if (is_sendable(*message)) {
       head_ = message->id;
       return;
     }
@@ -150,6 +166,13 @@ std::optional<TimeAnchor> Outbox::expand_head_time() const {
   return TimeAnchor{head_time + offset->uptime, offset->origin};
 }
 
+bool Outbox::is_sendable(const OutboxMessage& message) const {
+  if (message.state == MessageState::kQueued) return true;
+  if (message.state == MessageState::kFailed) return false;
+  const NodeId holder = find_settling_pump(store_.get_pump_history(), message.id.sequence);
+  return holder == kNoNode || holder == context_.pump_id || context_.revocations.is_revoked(holder);
+}
+
 std::optional<SequenceNumber> Outbox::find_in_stream(MessageId id) const {
   const OutboxRange range = store_.get_outbox_range();
   const SequenceNumber end = std::min(std::max(id.sequence, range.oldest) + 1, range.end);
@@ -166,7 +189,7 @@ void Outbox::settle_message(SequenceNumber sequence, MessageState state) {
   const PumpTime boot_time = sequence >= end_at_boot_ ? session_time_ : PumpTime{};
   if (store_.settle_outbox(state, boot_time) && message &&
       message->kind == MessageKind::kApplication) {
-    context_.observer.on_message_settled(context_.identity.pump_id, message->id, state);
+    context_.observer.on_message_settled(context_.pump_id, message->id, state);
   }
 }
 

@@ -8,7 +8,8 @@
 namespace fieldmesh {
 
 /// A controller's log of sent messages, with a head: the oldest message that the pump's disk is not
-/// known to hold. The head moves back over acknowledged messages if the pump has lost them.
+/// known to hold. The head moves back over acknowledged messages if the pump has lost them,
+/// except those that another unrevoked pump has acknowledged.
 class Outbox {
  public:
   Outbox(const TransportContext& context, MessageStore& store);
@@ -40,6 +41,11 @@ class Outbox {
   void set_clock_origin(PumpTime origin) { clock_origin_ = origin; }
   bool is_head_of_this_boot() const { return head_.sequence >= end_at_boot_; }
 
+  /// The pump of the last session, in any boot.
+  NodeId get_recorded_pump() const;
+  /// Must succeed before the current pump settles a message.
+  [[nodiscard]] bool record_pump();
+
   /// Moves the head to just after `offer.last_stored`, or to the oldest message if the log does not
   /// have that one. It never skips a queued message.
   void start_session(const SessionOffer& offer);
@@ -54,6 +60,7 @@ class Outbox {
   void fail_queued_messages();
 
  private:
+  bool is_sendable(const OutboxMessage& message) const;
   void start_stream();
   /// Returns the message of the stream of `id` that is nearest to `id`. May read every record.
   std::optional<SequenceNumber> find_in_stream(MessageId id) const;

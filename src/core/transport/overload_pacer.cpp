@@ -84,7 +84,7 @@ std::optional<Duration> OverloadPacer::find_share() const {
 
 bool OverloadPacer::is_queueing(Duration round_trip) const {
   const Network& network = context_.network;
-  const Duration path_delay = network.get_route_cost(context_.identity.pump_id) * kMaxDelayPerHop;
+  const Duration path_delay = network.get_route_cost(context_.pump_id) * kMaxDelayPerHop;
   return round_trip > network.get_receipt_delay() + path_delay + kMaxQueueingDelay ||
          network.get_channel_delay() > kMaxChannelDelay;
 }

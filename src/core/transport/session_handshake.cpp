@@ -109,7 +109,8 @@ Segment SessionInitiator::encode_hello() const {
   return encode_session_hello({ephemeral_public_key_, identity_.certificate});
 }
 
-std::optional<SessionInitiator::Result> SessionInitiator::open_reply(ByteView reply) const {
+std::optional<SessionInitiator::Result> SessionInitiator::open_reply(ByteView reply,
+                                                                     NodeId pump_id) const {
   Reader reader(reply);
   const SegmentType type{reader.read_u8()};
   const auto pump_ephemeral_key = reader.read_array<PublicKey>();
@@ -125,7 +126,7 @@ std::optional<SessionInitiator::Result> SessionInitiator::open_reply(ByteView re
     return std::nullopt;
   }
   const auto certificate = parse_certificate(certificate_bytes);
-  if (!certificate || certificate->id != identity_.pump_id || certificate->role != Role::kPump ||
+  if (!certificate || certificate->id != pump_id || certificate->role != Role::kPump ||
       !verify_certificate(crypto_, identity_.root_key, *certificate)) {
     return std::nullopt;
   }

@@ -44,8 +44,8 @@ class SessionInitiator {
 
   /// Returns the same bytes on each call, without public-key work.
   Segment encode_hello() const;
-  /// Succeeds only for a reply to this hello from Identity::pump_id.
-  [[nodiscard]] std::optional<Result> open_reply(ByteView reply) const;
+  /// Succeeds only for a reply to this hello from `pump_id`.
+  [[nodiscard]] std::optional<Result> open_reply(ByteView reply, NodeId pump_id) const;
 
  private:
   Crypto& crypto_;

@@ -8,21 +8,28 @@ bool TransportContext::is_either_revoked(NodeId peer) const {
   return revocations.is_revoked(peer) || revocations.is_revoked(identity.get_id());
 }
 
+bool TransportContext::is_moved_away(NodeId controller) const {
+  return revocations.resolve_pump(controller, identity.get_id()) != identity.get_id();
+}
+
 tl::expected<void, SendError> TransportContext::check_message(NodeId destination,
                                                               ByteView payload) const {
   if (payload.size() > kMaxPayloadBytes) return tl::unexpected(SendError::kPayloadTooLarge);
-  const bool is_peer =
-      identity.is_pump() ? destination != identity.get_id() : destination == identity.pump_id;
+  const bool is_peer = identity.is_pump()
+                           ? destination != identity.get_id()
+                           : destination == pump_id || destination == identity.pump_id;
   if (!is_peer || destination == kNoNode || to_underlying(destination) > kMaxNodeId) {
     return tl::unexpected(SendError::kInvalidDestination);
   }
   if (revocations.is_revoked(identity.get_id())) return tl::unexpected(SendError::kSenderRevoked);
+  if (!identity.is_pump()) return {};  // Readings wait for a revoked pump's successor.
   if (revocations.is_revoked(destination)) return tl::unexpected(SendError::kDestinationRevoked);
+  if (is_moved_away(destination)) return tl::unexpected(SendError::kInvalidDestination);
   return {};
 }
 
 Duration TransportContext::get_max_timeout() const {
-  return kMaxRetransmitTimeout + network.estimate_round_trip(identity.pump_id) / 2;
+  return kMaxRetransmitTimeout + network.estimate_round_trip(pump_id) / 2;
 }
 
 std::uint64_t TransportContext::generate_u64() const {

@@ -25,7 +25,7 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
     report = {id, ValveAction::kOpen, judge_open(id, *command, deadline), command->request_tag};
   }
   const Instant now = context_.clock.get_time();
-  if (!store_.append_inbox(context_.identity.pump_id, id, MessageKind::kValve,
+  if (!store_.append_inbox(context_.pump_id, id, MessageKind::kValve,
                            encode_valve_report(report))) {
     return false;
   }

@@ -33,12 +33,30 @@ bool may_precede_revocation(const Evidence& evidence, const HistoryEvent& delive
           !evidence.truth.is_active_throughout(delivery.node, learned_at, learned_at + lag));
 }
 
+/// True if the source of the delivered message knew, when it sent it, that the receiver is revoked.
+bool follows_revocation_of_receiver(const Evidence& evidence, const HistoryEvent& delivery) {
+  const std::optional<NodeIndex> source = evidence.field.find_index(delivery.peer);
+  if (!source || delivery.value >= evidence.messages.size()) return false;
+  HistoryEvent send = delivery;
+  send.time = evidence.messages[delivery.value].send_time;
+  send.node = *source;
+  send.peer = evidence.field.get_id(delivery.node);
+  return knows_revocation(evidence, send) && evidence.truth.is_honest(send.node, send.time);
+}
+
 }  // namespace
 
 void check_revoked_excluded(const Evidence& evidence, ViolationList& violations) {
   for (const HistoryEvent& event : evidence.events) {
     const bool is_send = event.type == EventType::kSend && !event.is_unconfirmed;
     if (!is_send && event.type != EventType::kDeliver) continue;
+    if (!is_send && follows_revocation_of_receiver(evidence, event)) {
+      violations.add_violation("revoked_excluded", event.time, event.peer,
+                               "delivered message {} to node {}, which it knew to be revoked",
+                               event.value, evidence.field.get_id(event.node));
+    }
+    // A controller accepts readings for the successor of its revoked pump.
+    if (is_send && !evidence.field.get_node(event.node).is_pump()) continue;
     if (!knows_revocation(evidence, event)) continue;
     if (!evidence.truth.is_honest(event.node, event.time)) continue;
     if (!is_send && may_precede_revocation(evidence, event)) continue;

@@ -6,9 +6,28 @@
 namespace fieldmesh::station {
 namespace {
 
+bool is_assigned(const Site& site, const ControllerTable& table) {
+  return site.role == Role::kController &&
+         resolve_pump(table.assignments, site.id, site.pump_id) == table.pump_id;
+}
+
+std::vector<NodeId> list_pending_moves(const ControllerTable& table, const SiteIndex& sites) {
+  const Site* const own_site = sites.find_site(table.pump_id);
+  const bool is_successor = own_site != nullptr && !own_site->replaced_ids.empty();
+  std::vector<NodeId> ids;
+  for (const auto& [id, entry] : table.entries) {
+    if (entry.state != ControllerState::kNeverSeen) continue;
+    const Site& site = *sites.find_site(id);
+    if (!site.is_spare &&
+        (is_successor || site.pump_id != table.pump_id || table.assignments.contains(id)))
+      ids.push_back(id);
+  }
+  return ids;
+}
+
 /// A replaced device is listed until it is revoked, because it still receives new keys.
 bool has_left_pump(NodeId id, const Site& site, const ControllerTable& table) {
-  return id == site.id ? site.pump_id != table.pump_id : table.revoked_ids.contains(id);
+  return id == site.id ? !is_assigned(site, table) : table.revoked_ids.contains(id);
 }
 
 ControllerEntry make_entry(const ControllerRecord& record, const StateDigest& pump_digest) {
@@ -36,9 +55,10 @@ ControllerTable load_controller_table(PumpClient& pump, const PumpStore& store,
   const Json state = pump.call_method({{"method", "revocations"}});
   const auto digest = parse_hex_field<StateDigest>(state, "state_digest");
 
-  ControllerTable table{pump.get_greeting().node, state.at("epoch"), state.at("revoked")};
+  ControllerTable table{pump.get_greeting().node, state.at("epoch"), state.at("revoked"),
+                        parse_assignments(state.at("assignments"))};
   for (const Site& site : sites.get_sites()) {
-    if (site.pump_id == table.pump_id) table.entries.try_emplace(site.id);
+    if (is_assigned(site, table)) table.entries.try_emplace(site.id);
   }
   for (const ControllerRow& row : rows) {
     const Site* site = sites.find_site(row.id);
@@ -48,6 +68,7 @@ ControllerTable load_controller_table(PumpClient& pump, const PumpStore& store,
   for (auto& [id, entry] : table.entries) {
     if (table.revoked_ids.contains(id)) entry.state = ControllerState::kRevoked;
   }
+  table.pending_move_ids = list_pending_moves(table, sites);
   return table;
 }
 

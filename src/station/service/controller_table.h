@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "host/assignment_map.h"
 #include "station/diagnostics.h"
 #include "station/service/pump_client.h"
 #include "station/service/site_index.h"
@@ -27,7 +28,10 @@ struct ControllerTable {
   Epoch epoch{};
   /// In the whole network.
   std::set<NodeId> revoked_ids;
+  AssignmentMap assignments;
   std::map<NodeId, ControllerEntry> entries;
+  /// Controllers that an order has moved to this pump, and that it has never heard.
+  std::vector<NodeId> pending_move_ids;
 
   std::size_t count_entries(ControllerState state) const;
 };

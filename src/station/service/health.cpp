@@ -87,6 +87,13 @@ Message check_replaced_devices(const Health& health) {
                      format_id_list(ids));
 }
 
+Message check_pending_moves(const Health& health) {
+  if (!health.controllers || health.controllers->pending_move_ids.empty()) return std::nullopt;
+  const std::vector<NodeId>& ids = health.controllers->pending_move_ids;
+  return fmt::format("{} moved controller(s) have not reported to this pump yet ({})", ids.size(),
+                     format_id_list(ids));
+}
+
 Message check_bridge(const Health& health) {
   if (!health.bridge || !health.bridge->error) return std::nullopt;
   return "the MQTT bridge is down: " + *health.bridge->error;
@@ -130,6 +137,7 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
           {"database_reader_stalled", "warning", check_write_ahead_log(health)},
           {"site_list_unusable", "warning", check_site_list(health)},
           {"replaced_not_revoked", "warning", check_replaced_devices(health)},
+          {"moves_pending", "warning", check_pending_moves(health)},
           {"mqtt_down", "warning", check_bridge(health)},
           {"retention_failed", "warning", health.retention_error}};
 }

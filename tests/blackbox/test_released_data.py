@@ -1,0 +1,88 @@
+"""Everything that the programs of commit ea10695 stored opens whole."""
+
+import json
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+import released_data
+from local_mesh import LEAF, PUMP, RELAY, wait_until
+from local_station import LocalStation
+
+ARCHIVE_PATH = Path(__file__).with_name("released_ea10695.tar.xz")
+STORED_EPOCH = len(released_data.REVOKED_IDS) + 1
+
+
+@pytest.fixture
+def provisioned_network(tmp_path, monkeypatch):
+    with tarfile.open(ARCHIVE_PATH) as archive:
+        archive.extractall(tmp_path)
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("FIELDMESH_PASSPHRASE", released_data.PASSPHRASE)
+    monkeypatch.delenv("FIELDMESH_AUTHORITY", raising=False)
+    return tmp_path
+
+
+@pytest.fixture
+def mesh(local_mesh):
+    for node_id in (PUMP, RELAY):
+        shutil.copytree(local_mesh.network / str(node_id), local_mesh.get_data_directory(node_id))
+    return local_mesh
+
+
+def test_authority_keeps_its_ledger_sites_and_keys(provisioned_network, run_fieldmesh):
+    def run_json(command):
+        return json.loads(run_fieldmesh(*command.split(), "--json").stdout)
+
+    certificate = run_json("inspect identities/2.identity")["certificate"]
+    assert run_json("inspect revoke.order")["revoked_ids"] == released_data.REVOKED_IDS
+    assert "not authenticated" in run_fieldmesh("provision", "roster.csv").stderr
+    assert "not authenticated" not in run_fieldmesh("rotate").stderr
+    assert run_json("inspect identities/2.identity")["certificate"] == certificate
+    status = run_json("authority status")
+    assert status["revoked_ids"] == released_data.REVOKED_IDS
+    assert (status["site_count"], status["rotation_count"]) == (4, 3)
+
+
+@pytest.mark.parametrize("node_id", [PUMP, RELAY])
+def test_isolated_node_keeps_its_orders_and_key(mesh, node_id):
+    for _ in range(2):
+        mesh.start_nodes(node_id)
+        status = mesh.get_status(node_id)
+        assert (status["epoch"], status["key_id"]) == (STORED_EPOCH, Path("key_id").read_text())
+        revocations = mesh.connect_client(node_id).call_method("revocations")
+        assert revocations["revoked"] == released_data.REVOKED_IDS
+        mesh.stop_node(node_id)
+
+
+def test_station_keeps_its_readings_valves_and_controllers(mesh):
+    mesh.start_nodes(PUMP)
+    station = LocalStation(mesh)
+    station.start_server()
+    assert list(map(str.encode, station.get_reading_texts())) == released_data.DELIVERED_READINGS
+    commands = [(command["action"], command["state"]) for command in station.get_valve_commands()]
+    assert commands == [("close", "applied"), ("open", "applied")]
+    table = station.get_json("controllers")
+    (row,) = [row for row in table["rows"] if row[0] == RELAY]
+    assert row[table["columns"].index("state")] == "current"
+
+
+def test_queued_messages_arrive_once_and_in_order(mesh):
+    mesh.start_nodes(PUMP, RELAY)
+    pump, controller = mesh.connect_client(PUMP), mesh.connect_client(RELAY)
+    assert controller.await_message(controller.send_message(b"new")) == "acknowledged"
+    assert pump.await_message(pump.send_message(b"new", RELAY), RELAY) == "acknowledged"
+
+    readings = [*released_data.DELIVERED_READINGS, *released_data.QUEUED_READINGS, b"new"]
+    commands = [released_data.DELIVERED_COMMAND, released_data.QUEUED_COMMAND, b"new"]
+    for client, expected in ((pump, readings), (controller, commands)):
+        assert [payload for payload in client.read_inbox() if payload in expected] == expected
+
+
+def test_old_and_new_orders_reach_a_node_with_an_empty_disk(mesh, run_fieldmesh, run_on_node):
+    mesh.start_nodes(PUMP, RELAY, LEAF)
+    run_on_node(PUMP, "submit", "unsubmitted.order")
+    wait_until(lambda: mesh.get_status(LEAF)["epoch"] == STORED_EPOCH + 1)
+    run_on_node(PUMP, "submit", run_fieldmesh("rotate").stdout)
+    wait_until(lambda: mesh.get_status(LEAF)["epoch"] == STORED_EPOCH + 2)
