@@ -1,4 +1,4 @@
-fieldmesh_add_test(station LINK fieldmesh::station)
+fieldmesh_add_test(station LINK fieldmesh::station_service)
 
 add_executable(station_benchmark EXCLUDE_FROM_ALL benchmark/station_benchmark.cpp)
 set_target_properties(station_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)

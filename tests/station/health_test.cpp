@@ -1,0 +1,46 @@
+#include "station/service/health.h"
+
+#include <gmock/gmock.h>
+
+namespace fieldmesh::station {
+namespace {
+
+using testing::HasSubstr;
+
+struct HealthTest : testing::Test {
+  /// Returns an empty string unless the alarm is active.
+  std::string get_alarm_message(std::string_view code) const {
+    for (const Alarm& alarm : evaluate_alarms(health)) {
+      if (alarm.code == code) return alarm.message.value_or("");
+    }
+    return "no such alarm";
+  }
+
+  Health health{
+      .time = kEarliestValidWallTime, .node = client::Status{}, .controllers = ControllerTable{}};
+  ControllerEntry& controller = health.controllers->entries[NodeId{17}];
+};
+
+TEST_F(HealthTest, ContestedKeyRaisesAnAlarm) {
+  EXPECT_EQ(get_alarm_message("key_contested"), "");
+  health.node = Json(client::Status{.is_key_contested = true}).get<client::Status>();
+  EXPECT_THAT(get_alarm_message("key_contested"), HasSubstr("revoke"));
+}
+
+TEST_F(HealthTest, SilenceRaisesAnAlarmHoursBeforeTheOutboxFills) {
+  EXPECT_EQ(get_alarm_message("outbox_filling"), "") << "the controller is not installed yet";
+  controller = {.state = ControllerState::kCurrent, .last_seen_at = health.time - 119min};
+  EXPECT_EQ(get_alarm_message("outbox_filling"), "");
+  health.time += 2min;
+  EXPECT_THAT(get_alarm_message("outbox_filling"), HasSubstr("(17)"));
+}
+
+TEST_F(HealthTest, RevocationEndsTheAlarmOfAClone) {
+  controller.diagnostics = Diagnostics{.cloned_at = to_pump_time(health.time.time_since_epoch())};
+  EXPECT_THAT(get_alarm_message("identity_cloned"), HasSubstr("(17)"));
+  controller.state = ControllerState::kRevoked;
+  EXPECT_EQ(get_alarm_message("identity_cloned"), "");
+}
+
+}  // namespace
+}  // namespace fieldmesh::station
