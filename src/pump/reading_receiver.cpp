@@ -96,6 +96,9 @@ PumpTime ReadingReceiver::compute_send_time(const UpHeader& header, ControllerRe
   const Duration now = context_.wall_clock.get_wall_time().time_since_epoch();
   // A time in the future shows that the wall clock was wrong then, or is wrong now.
   if (record.clock_origin == PumpTime{} || sent_at > now + 2 * kMaxOriginError) return {};
+  // The origin was stored while the wall clock was unset.
+  const Duration earliest = kEarliestValidWallTime.time_since_epoch();
+  if (sent_at < earliest && now >= earliest) return {};
   return to_pump_time(std::min(sent_at, now));
 }
 

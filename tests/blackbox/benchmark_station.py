@@ -128,7 +128,7 @@ def test_day_of_readings(local_mesh, station, tmp_path):
     with measure_phase(local_mesh, "export"):
         subprocess.run(station.get_command("export"), stdout=subprocess.DEVNULL, check=True)
     with measure_phase(local_mesh, "backup"):
-        station.run_command("backup", local_mesh.directory / "backup")
+        subprocess.run(station.get_command("backup", local_mesh.directory / "backup"), check=True)
     shutil.rmtree(local_mesh.directory / "backup")
 
     station.stop_server()

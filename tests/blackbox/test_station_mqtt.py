@@ -131,7 +131,7 @@ def test_reading_of_unknown_order_is_published_and_marked(local_mesh, station, b
     assert broker.read_event("unordered")["text"] == "new disk"
     readings = station.get_json("readings")["readings"]
     assert [reading["unordered"] for reading in readings] == [False, True, False]
-    assert station.run_command("export").stdout.splitlines()[2].endswith('"new disk",1')
+    assert station.run_command("export").stdout.splitlines()[2].endswith('"new disk",1,')
 
 
 def test_no_reading_is_skipped_when_each_process_restarts(local_mesh, station, broker):

@@ -91,6 +91,17 @@ TEST_F(SendTimeTest, FollowsCorrectionOfTheWallClock) {
   expect_send_times();
 }
 
+TEST_F(SendTimeTest, IsUnknownIfTheWallClockWasFirstSetDuringTheOutage) {
+  environment.wall_origin = WallTime{1h};
+  send_readings(1);
+  path.settings.is_reachable = false;
+  send_readings(1);
+  expected_times.back().reset();
+  environment.wall_origin = WallTime{500'000h};
+  pump.restart_node();
+  expect_send_times();
+}
+
 TEST_F(SendTimeTest, ControllerLearnsTheCorrectedClockForLaterRefills) {
   environment.wall_origin += 1000h;
   run_for(3h);

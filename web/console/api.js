@@ -149,6 +149,14 @@ export async function sendGroupCommand(request) {
 }
 
 /**
+ * @param {number} controllerId
+ * @returns {Promise<{round_trip_ms: number, neighbors: import("./types").Neighbor[]}>}
+ */
+export function pingController(controllerId) {
+  return postJson(`controllers/${controllerId}/ping`, {});
+}
+
+/**
  * @param {string} order
  * @returns {Promise<import("./types").OrderResult>}
  */

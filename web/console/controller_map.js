@@ -4,6 +4,7 @@
 import { createElement, createLegendItem, getElement } from "../shared/elements.js";
 import { setTextById } from "./dom.js";
 import { KEY_STATES, formatCount, formatName } from "./format.js";
+import { LINK_LEGEND, LinkLayer } from "./link_layer.js";
 import { describeValve } from "./valves.js";
 
 /** @typedef {import("./types").Controller} Controller */
@@ -32,7 +33,7 @@ function getPosition(site) {
 function renderLegend() {
   const states = /** @type {import("./types").KeyState[]} */ (Object.keys(COLORS));
   const entries = states.map((state) => ({ label: KEY_STATES[state].label, color: COLORS[state] }));
-  entries.push({ label: "Pump", color: PUMP_COLOR }, OPEN_RING, DOUBT_RING);
+  entries.push({ label: "Pump", color: PUMP_COLOR }, OPEN_RING, DOUBT_RING, LINK_LEGEND);
   getElement("legend", HTMLElement).append(...entries.map(createLegendItem));
 }
 
@@ -56,6 +57,7 @@ export class ControllerMap {
     this.selectionMarker = L.circleMarker([0, 0], {
       radius: 12, color: "#1b2530", weight: 2, fill: false, interactive: false, renderer: overlay,
     });
+    this.linkLayer = new LinkLayer(this.map);
     L.control.scale({ imperial: false }).addTo(this.map);
     renderLegend();
     new ResizeObserver(() => this.map.invalidateSize()).observe(getElement("map", HTMLElement));
@@ -78,6 +80,8 @@ export class ControllerMap {
     }
     this.entries = entries;
     if (hasPosition(pump)) this.pumpMarker.setLatLng(getPosition(pump)).addTo(this.map);
+    const sites = [pump, ...positioned].filter(hasPosition);
+    this.linkLayer.setLinks(positioned, new Map(sites.map((site) => [site.id, getPosition(site)])));
 
     const missingCount = controllers.length - positioned.length;
     const note = `Not shown: ${formatCount(missingCount, "controller")} without a position.`;

@@ -56,7 +56,9 @@ function renderReadings(readings) {
     const text = reading.text === null ? `0x${reading.payload}` : reading.text;
     setText(payload, text);
     payload.setAttribute("title", text);
-    setText(time, formatTime(reading.received_us));
+    const arrival = `received ${formatTime(reading.received_us)}`;
+    setText(time, reading.sent_us === null ? arrival : `taken ${formatTime(reading.sent_us)}`);
+    time.setAttribute("title", reading.sent_us === null ? "When it was taken is unknown" : arrival);
   });
 }
 

@@ -20,10 +20,16 @@ declare namespace L {
     setStyle(style: object): this;
   }
 
+  interface Polyline {
+    addTo(map: Map): this;
+    setLatLngs(lines: LatLng[][]): this;
+  }
+
   const CRS: { Simple: object };
   const control: { scale(options: object): { addTo(map: Map): void } };
   function circleMarker(position: LatLng, options?: object): CircleMarker;
   function canvas(options: object): object;
   function map(elementId: string, options: object): Map;
+  function polyline(lines: LatLng[][], options: object): Polyline;
   function svg(options: object): object;
 }

@@ -6,6 +6,7 @@ import { BlockDialog } from "./block_dialog.js";
 import { ControllerList } from "./controller_list.js";
 import { ControllerMap } from "./controller_map.js";
 import { DetailPanel } from "./detail_panel.js";
+import { DiagnosticsPanel } from "./diagnostics_panel.js";
 import { renderItems, setText, setTextById } from "./dom.js";
 import { formatCount, formatError, formatTime } from "./format.js";
 import { LockoutPanel } from "./lockout_panel.js";
@@ -18,6 +19,7 @@ const map = new ControllerMap(selectController);
 const list = new ControllerList(selectController, (matches) => map.highlightControllers(matches));
 const blockDialog = new BlockDialog(pollStation);
 const detailPanel = new DetailPanel(() => list.focusSelectedRow());
+const diagnosticsPanel = new DiagnosticsPanel();
 const lockoutPanel = new LockoutPanel(selectController);
 
 let lastUpdateUs = 0;
@@ -26,7 +28,7 @@ let pollSequence = 0;
 
 /** @param {number} id */
 function selectController(id) {
-  for (const panel of [map, list, detailPanel]) panel.selectController(id);
+  for (const panel of [map, list, detailPanel, diagnosticsPanel]) panel.selectController(id);
 }
 
 /** @param {import("./types").Status} status */
@@ -44,7 +46,9 @@ function renderTable(table) {
   setTextById("pump-name", name);
   setTextById("pump-summary", `Pump ${pump.id} · ${formatCount(controllers.length, "controller")}` +
     ` · updated ${formatTime(time_us)}`);
-  for (const panel of [map, list, detailPanel, blockDialog]) panel.setTable(table);
+  for (const panel of [map, list, detailPanel, diagnosticsPanel, blockDialog]) {
+    panel.setTable(table);
+  }
 }
 
 /** @param {string} reason Empty while the data is current. */

@@ -13,12 +13,31 @@ export interface Site extends Device {
   y_m: number | null;
 }
 
+export interface Diagnostics {
+  next_hop: number | null;
+  route_cost: number | null;
+  snr_db: number | null;
+  outbox_count: number;
+  outbox_percent: number;
+  refill_count: number;
+  restart_count: number;
+  software_version: string;
+  reported_us: number;
+}
+
+export interface Neighbor {
+  id: number;
+  snr_db: number;
+  link_cost: number;
+}
+
 export interface Controller extends Site {
   state: KeyState;
   last_seen_us: number | null;
   epoch: number | null;
   battery_percent: number | null;
   replaced_ids: number[];
+  diagnostics: Diagnostics | null;
   valve: Pick<ValveCommand, "message_id" | "state"> | null;
   valve_state: ValveState;
   block: string;
@@ -96,6 +115,7 @@ export interface ValveCommand {
 export interface Reading {
   cursor: number;
   received_us: number;
+  sent_us: number | null;
   payload: string;
   text: string | null;
 }
