@@ -16,7 +16,7 @@ pump's. The node serializes no controller list, at the price that progress freez
 full. The first version enumerated the revocation log for each request, which at the limits is 8,192
 ids times 512 orders; we replaced it with the event log after reading the code, without measuring it.
 
-An export uses one short query per 1,000 rows, so a stalled client holds no snapshot. A backup needs
+An export uses one short query per 1,000 rows, so a stalled client holds no snapshot. A backup at first held
 one snapshot, and we expected the checkpoint after it to stall the node. With the copy synced every
 4 MiB, the node's worst latency was 39 ms in one run and 6 ms in another, so we left it. The live
 load came from one controller; 3,333 would dirty more index pages.
@@ -45,7 +45,7 @@ are ranges over three runs of a SQLite script on 2 million rows, on a loaded hos
 | 50 | 64 | 20 to 22 ms | 5,300 to 7,400 |
 | 16 | 32, 64 or 128 | 14 to 19 ms | 3,300 to 5,200 |
 
-So the pruning process now runs a passive checkpoint after each batch, on its own connection. We
+So the pruning process then ran a passive checkpoint after each batch, on its own connection. We
 alternated both versions three times against one daemon with 2 million readings and live traffic,
 deleting 60,000 each time, on a quieter host. The log stayed below 4.4 MB.
 
@@ -70,3 +70,25 @@ The node still syncs its log once per batch, as for any commit, so a slow disk l
 On a 64 MiB tmpfs filled to below the reserve, acknowledgements stopped, the alarm rose, the station
 restarted, a valve close arrived, a backup to that disk was refused, and `prune` resumed
 acknowledgements with no reading lost. The automated test uses `RLIMIT_FSIZE`, which needs no mount.
+
+## One checkpointer, and backups in steps
+
+The checkpoint from the pruning process was a mistake. SQLite 3.40.1 can lose committed pages if one connection
+checkpoints while another resets the log, and a pause of 0.5 s reproduced it. A second connection inside the node
+has the same race, so the node's only connection checkpoints again. Pruning fell from 13,000 to 6,900 readings
+a second, and the node's p99 latency meanwhile rose from 3 to 24 ms (load average 60).
+
+| Backup of 9.6 million readings | Time | Notes |
+| --- | --- | --- |
+| SQLite's page copy in one transaction | 9 s | Copies damage, and the log grows for as long as the target is slow |
+| Rows in steps of 32,768, then `integrity_check` | Stopped at 90 s | Compares each index with its table, although the copy has just built it |
+| The same, then `quick_check` from the medium and a row count | 117 s, at load average 60 | Chosen |
+
+Another program's read transaction cannot be evicted safely. Refusing readings at a small log would start the
+outboxes' ten hours early, so the limit is 8 GiB or half of the free space, with an alarm from 64 MiB.
+
+## The broker
+
+Mosquitto acknowledges a message before it writes it, so a larger queue alone still lost readings to a broker
+crash. Saving after each message rewrites its whole database. Instead the bridge's saved cursor trails by
+90 s, and a new connection starts there. A queued reading takes 1.2 kB of the broker's memory (100,000 in 121 MB).

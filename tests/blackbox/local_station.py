@@ -109,9 +109,10 @@ class LocalStation:
             "station.db",
             f"""WITH RECURSIVE series(n) AS
                   (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < {count})
-                INSERT INTO inbox SELECT n, {RELAY}, 1, n, 0,
+                INSERT INTO inbox (cursor, source, stream, sequence, kind, received_at_ms, payload)
+                                  SELECT n, {RELAY}, 1, n, 0,
                                          (1577836800 + n * {interval_s}) * 1000,
-                                         CAST(printf('%0200d', n) AS BLOB), NULL FROM series;
+                                         CAST(printf('%0200d', n) AS BLOB) FROM series;
                 INSERT INTO inbox_minutes SELECT min(cursor), received_at_ms / 60000 * 60000
                                           FROM inbox GROUP BY 2;""",
         )

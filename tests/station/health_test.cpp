@@ -21,6 +21,12 @@ struct HealthTest : testing::Test {
   ControllerEntry& controller = health.controllers->entries[NodeId{17}];
 };
 
+TEST_F(HealthTest, ContestedKeyRaisesAnAlarm) {
+  EXPECT_EQ(get_alarm_message("key_contested"), "");
+  health.node = Json(client::Status{.is_key_contested = true}).get<client::Status>();
+  EXPECT_THAT(get_alarm_message("key_contested"), HasSubstr("revoke"));
+}
+
 TEST_F(HealthTest, SilenceRaisesAnAlarmHoursBeforeTheOutboxFills) {
   EXPECT_EQ(get_alarm_message("outbox_filling"), "") << "the controller is not installed yet";
   controller = {.state = ControllerState::kCurrent, .last_seen_at = health.time - 119min};

@@ -76,11 +76,14 @@ class HeavyWearTest : public testing::TestWithParam<DailyLoad> {};
 
 // A reading every 30 s, a new key every day and a restart every 30 days.
 TEST_P(HeavyWearTest, MostErasedPageHasTheExpectedLife) {
-  constexpr int kBootCount = 3;
+  // Each page's count is a random walk, so a shorter run overstates the maximum's long-run rate.
+  constexpr int kBootCount = 12;
   constexpr int kDaysPerBoot = 30;
   MemoryFlash flash = make_flash(GetParam().order_page_count);
   for (int boot = 0; boot < kBootCount; ++boot) {
     Stores stores(flash);
+    stores.messages.record_boot();
+    ASSERT_EQ(stores.messages.get_boot_count(), boot + 1);
     for (int hour = 0; hour < kDaysPerBoot * 24 && !HasFailure(); ++hour) {
       finish_maintenance(stores);
       stores.run_hour(GetParam());

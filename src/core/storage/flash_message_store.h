@@ -62,9 +62,9 @@ class FlashMessageStore final : public MessageStore {
            inbox_.save_checkpoint(get_inbox_marks(), get_valve_record(), history);
   }
 
-  /// Increments the boot count. If the write fails, the next checkpoint stores it.
+  /// Increments the boot count. If the write fails, later boots do not count this one.
   void record_boot() { inbox_.record_boot(); }
-  std::uint16_t get_boot_count() const override { return inbox_.get_checkpoint().boot_count; }
+  std::uint16_t get_boot_count() const override { return inbox_.get_boot_count(); }
 
   void prefetch_state() const {
     prefetch_object(outbox_, sizeof(RecordLog) + sizeof(OutboxRange));

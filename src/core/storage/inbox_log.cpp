@@ -12,9 +12,7 @@ constexpr std::size_t kSparePageCount = 1;
 constexpr std::size_t kCheckpointIntervalBytes = kFlashPageBytes;
 /// With two bases in a page, one corrupt record loses no other message.
 constexpr std::size_t kBaseMessageCount = 2;
-/// Set in a checkpoint's mark count, except by version 0.1.0.
-constexpr std::uint8_t kHasBootCount = 0x80;
-/// Set there if a pump history follows the marks.
+/// Set in a checkpoint's mark count if a pump history follows the marks.
 constexpr std::uint8_t kHasPumpHistory = 0x40;
 
 Record encode_checkpoint(const InboxCheckpoint& checkpoint) {
@@ -22,9 +20,8 @@ Record encode_checkpoint(const InboxCheckpoint& checkpoint) {
   Writer writer(record.payload);
   writer.write_u64(to_underlying(checkpoint.last_cursor));
   const PumpHistory& history = checkpoint.pump_history;
-  writer.write_u8(static_cast<std::uint8_t>(checkpoint.marks.size() | kHasBootCount |
+  writer.write_u8(static_cast<std::uint8_t>(checkpoint.marks.size() |
                                             (history.empty() ? 0U : kHasPumpHistory)));
-  writer.write_u16(checkpoint.boot_count);
   for (const MessageId mark : checkpoint.marks) writer.write_bytes(encode_message_id(mark));
   if (!history.empty()) writer.write_u8(static_cast<std::uint8_t>(history.size()));
   for (const auto& [pump_id, begin] : history) {
@@ -40,7 +37,6 @@ std::optional<InboxCheckpoint> decode_checkpoint(const Record& record) {
   InboxCheckpoint checkpoint{InboxCursor{reader.read_u64()}};
   const std::uint8_t count_byte = reader.read_u8();
   const std::size_t mark_count = count_byte % kHasPumpHistory;
-  if (count_byte & kHasBootCount) checkpoint.boot_count = reader.read_u16();
   if (record.type != RecordType::kInboxCheckpoint || mark_count > kInboxMarkCount) {
     return std::nullopt;
   }
@@ -168,10 +164,12 @@ InboxLog::InboxLog(Flash& flash)
       application_log_(flash, kInboxApplicationRegion, kSparePageCount) {
   for (auto record = control_log_.find_record(0); record;
        record = control_log_.find_record(record->get_end())) {
-    if (record->type == RecordType::kBootCount)
+    if (record->type == RecordType::kBootCount) {
       checkpoint_.boot_count = Reader(record->payload).read_u16();
-    const auto checkpoint = decode_checkpoint(*record);
+    }
+    auto checkpoint = decode_checkpoint(*record);
     if (!checkpoint) continue;
+    checkpoint->boot_count = checkpoint_.boot_count;
     checkpoint_ = *checkpoint;
     checkpoint_position_ = record->position;
   }
@@ -196,14 +194,11 @@ void InboxLog::record_boot() {
   // At its maximum the count is not written, so a restart loop cannot wear out the flash.
   if (checkpoint_.boot_count == UINT16_MAX) return;
   ++checkpoint_.boot_count;
-  if (control_log_.get_end() - checkpoint_position_ > kCheckpointIntervalBytes) {
-    std::ignore =
-        save_checkpoint(checkpoint_.marks, checkpoint_.valve_record, checkpoint_.pump_history);
+  if (control_log_.get_end() - checkpoint_position_ > kCheckpointIntervalBytes &&
+      !save_checkpoint(checkpoint_.marks, checkpoint_.valve_record, checkpoint_.pump_history)) {
     return;
   }
-  // A checkpoint would evict up to 17 times as much of the log.
-  std::ignore =
-      control_log_.append_record(RecordType::kBootCount, encode_integer<2>(checkpoint_.boot_count));
+  save_boot_count();
   evict_oldest_pages();
 }
 
@@ -274,9 +269,15 @@ void InboxLog::apply_message(const InboxMessage& message) {
   move_last_mark(checkpoint_.marks, {message.id.stream, message.id.sequence + 1});
 }
 
+void InboxLog::save_boot_count() {
+  std::ignore =
+      control_log_.append_record(RecordType::kBootCount, encode_integer<2>(checkpoint_.boot_count));
+}
+
 /// Keeps one page of each log free, for step_maintenance() to erase.
 void InboxLog::evict_oldest_pages() {
   if (control_log_.get_free_page_count() == 0) {
+    if (checkpoint_.boot_count > 0) save_boot_count();  // Its record may be in the oldest page.
     control_log_.release_pages_before(
         std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
   }

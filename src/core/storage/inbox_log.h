@@ -24,6 +24,7 @@ struct InboxCheckpoint {
   InboxCursor last_cursor{};
   InboxMarks marks;
   ValveRecord valve_record;
+  /// It has records of its own, so that it lengthens no checkpoint.
   std::uint16_t boot_count = 0;
   PumpHistory pump_history;
 };
@@ -39,6 +40,7 @@ class InboxLog {
   [[nodiscard]] bool save_checkpoint(const InboxMarks& marks, const ValveRecord& valve_record,
                                      const PumpHistory& pump_history);
   void record_boot();
+  std::uint16_t get_boot_count() const { return checkpoint_.boot_count; }
   [[nodiscard]] bool append_message(NodeId source, MessageId id, MessageKind kind,
                                     ByteView payload);
   std::optional<InboxMessage> read_message_after(InboxCursor cursor) const;
@@ -56,6 +58,7 @@ class InboxLog {
   bool write_message(NodeId source, MessageId id, MessageKind kind, ByteView payload);
   void apply_messages_after_checkpoint();
   void apply_message(const InboxMessage& message);
+  void save_boot_count();
   void evict_oldest_pages();
 
   RecordLog control_log_;
