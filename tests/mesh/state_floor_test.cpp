@@ -84,6 +84,42 @@ TEST_F(StateFloorTest, NewerOrdersDoNotHideTheCorruptOne) {
   expect_recovery(relay);
 }
 
+TEST_F(StateFloorTest, ThiefWithNewerOrdersCannotVouchForTheState) {
+  corrupt_revocation_of_thief();
+  for (const std::uint32_t id : {100, 101}) {
+    ASSERT_TRUE(thief.get_node().submit_order(mesh.sign_revocation(NodeId{id})));
+  }
+  mesh.run_for(200s);
+  ASSERT_EQ(relay.get_status().state.epoch, Epoch{3});
+  EXPECT_FALSE(relay.get_status().key_commitment);
+}
+
+TEST_F(StateFloorTest, EverySubmittedOrderIsRetried) {
+  set_pump_writes_failing(true);
+  for (const std::uint32_t id : {100, 101, 102}) {
+    ASSERT_FALSE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{id})));
+    mesh.run_for(2s);
+  }
+  set_pump_writes_failing(false);
+  mesh.run_for(30s);
+  EXPECT_EQ(relay.get_status().state.revoked_count, 3U);
+  EXPECT_EQ(relay.get_status().key_commitment, pump.get_status().key_commitment);
+}
+
+TEST_F(StateFloorTest, NodeRejoinsWithoutAnOrderThatNoNodeHasStored) {
+  std::vector ids{thief.id};
+  while (ids.size() < 200) ids.push_back(static_cast<NodeId>(6000 + ids.size()));
+  set_pump_writes_failing(true);
+  ASSERT_FALSE(pump.get_node().submit_order(mesh.authority.sign_revocation(ids)->bytes));
+  set_pump_writes_failing(false);
+  mesh.run_for(50s);
+  EXPECT_EQ(pump.get_status().key_commitment, relay.get_status().key_commitment);
+  send_reading(thief);
+  send_reading(relay);
+  mesh.run_for(60s);
+  EXPECT_THAT(list_reading_sources(), testing::ElementsAre(relay.id));
+}
+
 TEST_F(StateFloorTest, PumpWithAnEmptyFlashTakesItsFloorFromItsDatabase) {
   isolate_thief();
   submit_at_pump(mesh.sign_revocation(thief.id));

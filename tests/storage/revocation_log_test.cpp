@@ -7,7 +7,7 @@ namespace {
 
 using testing::ElementsAre;
 
-static_assert(sizeof(RevocationLog) <= 2700);
+static_assert(sizeof(RevocationLog) <= 3900);
 
 class RevocationLogTest : public testing::Test {
  protected:

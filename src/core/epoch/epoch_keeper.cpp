@@ -8,6 +8,8 @@ namespace {
 /// Leaves the CPU free for frames between the 2 ms steps of a flash erase.
 constexpr Duration kMaintenanceStepInterval = 10ms;
 constexpr Duration kStoreRetryInterval = 1s;
+/// A lost order that no neighbour has supplied in this time may exist nowhere else.
+constexpr Duration kLostOrderTimeout = 15s;
 constexpr Duration kShutdownDelay = 15s;
 
 }  // namespace
@@ -21,6 +23,7 @@ EpochKeeper::EpochKeeper(Environment& environment, Flash& flash, RevocationLog& 
       key_store_(flash) {
   load_key();
   entered_revision_ = revocations_.get_revision();
+  entered_at_ = environment_.get_time();
 }
 
 void EpochKeeper::load_key() {
@@ -65,8 +68,8 @@ RevocationLog::Result EpochKeeper::submit_order(ByteView order) {
   const RevocationLog::Result result = revocations_.add_order(order);
   // No neighbour has this order, so none would offer it again.
   if (!result && result.error() == OrderError::kStorageFailure &&
-      order.size() <= kMaxOrderChunkBytes) {
-    unstored_order_ = OrderChunk(order);
+      order.size() <= kMaxOrderChunkBytes && !unstored_orders_.full()) {
+    unstored_orders_.push_back(OrderChunk(order));
     store_at_ = environment_.get_time() + kStoreRetryInterval;
   }
   if (!enter_state()) return result;
@@ -102,6 +105,7 @@ RevocationLog::Result EpochKeeper::finish_merge(RevocationLog::Result result, Ep
 bool EpochKeeper::enter_state() {
   const std::uint32_t revision = revocations_.get_revision();
   if (std::exchange(entered_revision_, revision) == revision) return false;
+  entered_at_ = environment_.get_time();
   KeyRing& keys = links_.keys;
   const Instant overlap_end = environment_.get_time() + kKeyOverlap;
   if (keys.has_key()) {
@@ -137,6 +141,11 @@ bool EpochKeeper::would_adopt(Epoch epoch, const KeyCommitment& commitment) cons
 
 void EpochKeeper::add_key(const EpochKey& key, NodeId sender) {
   assert(key.epoch == get_state().epoch);
+  if (revocations_.has_lost_orders() && unstored_orders_.empty() &&
+      environment_.get_time() >= entered_at_ + kLostOrderTimeout) {
+    revocations_.abandon_lost_orders(sender);
+    enter_state();
+  }
   if (!links_.keys.has_key()) return adopt_key(key);
   if (key.epoch != Epoch{0}) links_.keys.insert_key(key);
   if (!would_adopt(key.epoch, key.commitment) || !replacement_limiter_.try_consume_quota(sender)) {
@@ -165,7 +174,7 @@ Instant EpochKeeper::run_timers(Instant now) {
   if (now >= retire_at_) retire_previous_keys();
   if (now >= store_at_) {
     store_at_ = kNever;
-    submit_order(OrderChunk(unstored_order_));
+    for (const OrderChunk& order : std::exchange(unstored_orders_, {})) submit_order(order);
   }
   if (now >= generate_at_) generate_own_key();
   if (now >= replace_at_) replace_key();

@@ -80,8 +80,9 @@ class EpochKeeper {
   std::uint32_t entered_revision_ = 0;
   RateLimiter<kOrderCheckRate> check_budget_;
   KeyStore key_store_;
-  /// A submitted order whose write failed, and is retried at store_at_.
-  OrderChunk unstored_order_;
+  /// Submitted orders whose writes failed, and are retried at store_at_.
+  StaticVector<OrderChunk, 4> unstored_orders_;
+  Instant entered_at_{};
 };
 
 }  // namespace fieldmesh

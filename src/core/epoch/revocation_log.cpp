@@ -66,7 +66,22 @@ RevocationLog::RevocationLog(Flash& flash, Crypto& crypto, const RootPublicKey& 
 
 void RevocationLog::raise_floor(const StateFloor& floor) {
   floor_.raise_to(floor);
-  const bool is_below = has_lost_ids_ || !unstored_ids_.empty() || !floor_.is_reached_by(summary_);
+  await_state(floor_);
+}
+
+void RevocationLog::abandon_lost_orders(NodeId witness) {
+  if (state_.epoch < floor_.epoch || summary_.get_count(witness) < floor_.get_count(witness) ||
+      unstored_filter_.may_contain_id(witness))
+    return;
+  floor_ = awaited_floor_ = summary_;
+  is_loss_abandoned_ = true;
+  await_state(floor_);
+}
+
+void RevocationLog::await_state(const StateFloor& floor) {
+  awaited_floor_.raise_to(floor);
+  const bool lacks_known_id = !is_loss_abandoned_ && (has_lost_ids_ || !unstored_ids_.empty());
+  const bool is_below = lacks_known_id || !awaited_floor_.is_reached_by(summary_);
   if (std::exchange(has_lost_orders_, is_below) != is_below) ++revision_;
 }
 
@@ -138,7 +153,7 @@ RevocationLog::Result RevocationLog::add_head(const OrderHead& head) {
     const auto id_count = std::max(static_cast<std::uint32_t>(head.id_count), state_.revoked_count);
     AssignmentState assignments = state_.assignments;
     assignments.add_table(head.table_id);
-    raise_floor({.epoch = Epoch{id_count + std::max(head.rotation_count, state_.rotation_count) +
+    await_state({.epoch = Epoch{id_count + std::max(head.rotation_count, state_.rotation_count) +
                                 assignments.get_epoch_increment()},
                  .rotation_count = head.rotation_count});
     exclude_unstored_ids(head.ids);
@@ -223,6 +238,7 @@ void RevocationLog::refresh_state() {
     insert_ids(block, filter_);
     for (const EncodedId& id : block) summary_.count_id(decode_id(id));
   });
+  is_loss_abandoned_ = false;
   has_lost_ids_ = true;  // Until set_state() finds otherwise.
   set_state(compute_state(nullptr));
 }
@@ -248,7 +264,7 @@ void RevocationLog::exclude_unstored_order(const StoredOrder& order, const Revoc
   for (std::size_t id_index = 0; id_index < order.get_id_count(); ++id_index) {
     exclude_unstored_id(decode_id(order.read_id(id_index)), floor);
   }
-  raise_floor(floor);
+  await_state(floor);
 }
 
 void RevocationLog::exclude_unstored_ids(ByteView ids) {
@@ -256,12 +272,14 @@ void RevocationLog::exclude_unstored_ids(ByteView ids) {
   for (Reader reader(ids); reader.get_remaining_size() != 0;) {
     exclude_unstored_id(reader.read_node_id(), floor);
   }
-  raise_floor(floor);
+  await_state(floor);
 }
 
 void RevocationLog::exclude_unstored_id(NodeId id, StateFloor& floor) {
   if (is_stored_id(id)) return;
   floor.count_id(id);
+  unstored_filter_.insert_id(id);
+  is_loss_abandoned_ = false;
   if (unstored_ids_.full() || is_unstored_id(id)) return;
   unstored_ids_.push_back(id);
   ++revision_;

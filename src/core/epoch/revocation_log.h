@@ -49,10 +49,13 @@ class RevocationLog {
   bool may_have_lost_id(NodeId id) const { return has_lost_ids_ && filter_.may_contain_id(id); }
   /// Increases whenever get_state(), has_lost_orders() or is_revoked() changes.
   std::uint32_t get_revision() const { return revision_; }
-  /// Bounds every state that the node has known. It describes get_state() unless orders are lost.
+  /// Bounds every state that the node has stored. It describes get_state() unless orders are lost.
   const StateFloor& get_floor() const { return floor_; }
   /// Reports a state that another store proves the node to have had.
   void raise_floor(const StateFloor& floor);
+  /// Stops waiting for the lost orders, because `witness` lacks them too. Their known ids stay
+  /// excluded. Does nothing if they may revoke `witness`, or if the epoch would have fallen.
+  void abandon_lost_orders(NodeId witness);
 
   /// Includes the first ids of verified orders that could not be stored.
   bool is_revoked(NodeId id) const;
@@ -116,15 +119,14 @@ class RevocationLog {
   void refresh_state();
   RevocationState compute_state(const StoredOrder* new_order) const;
   bool is_stored_id(NodeId id) const;
-  bool is_unstored_id(NodeId id) const {
-    return has_lost_orders_ && std::ranges::count(unstored_ids_, id) != 0;
-  }
+  bool is_unstored_id(NodeId id) const { return std::ranges::count(unstored_ids_, id) != 0; }
   bool has_new_id(ByteView ids) const;
   bool is_known_redundant(const OrderHead& head) const;
   bool should_write_order(const OrderHead& head);
   bool is_worth_storing(const StoredOrder& order, const RevocationState& next) const;
   Result search_verified_ids(ByteView ids);
   void set_state(const RevocationState& state);
+  void await_state(const StateFloor& floor);
   /// These raise the floor by what a verified order, or a part of one, would have added.
   void exclude_unstored_order(const StoredOrder& order, const RevocationState& next);
   void exclude_unstored_ids(ByteView ids);
@@ -147,6 +149,9 @@ class RevocationLog {
   BloomFilter filter_;         // Never cleared.
   StateFloor summary_;         // Describes state_ exactly.
   StateFloor floor_;
+  StateFloor awaited_floor_;  // Also covers the orders that could not be stored.
+  BloomFilter unstored_filter_;
+  bool is_loss_abandoned_ = false;
   /// Further ids are excluded only by the node's lack of a key.
   StaticVector<NodeId, OrderLayout::kMaxSingleChunkIdCount> unstored_ids_;
   /// Orders written since the last change of state although their heads added nothing.

@@ -19,6 +19,10 @@ struct StateFloor {
 
   /// `id` must not have been counted before.
   void count_id(NodeId id);
+  /// Returns the count that includes `id`.
+  std::uint8_t get_count(NodeId id) const {
+    return id_counts[to_underlying(id) % id_counts.size()];
+  }
   /// Makes this a lower bound of every state that includes both states.
   void raise_to(const StateFloor& other);
   /// False if the state that `summary` describes exactly cannot include the one bounded here.
