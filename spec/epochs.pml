@@ -20,6 +20,9 @@
 #define get_unrevoked_thieves(state) (ALL_THIEVES & ~(state))
 #define get_epoch(state) (((state) & 1) + ((state) >> 1))
 
+/* The same bit names the token that the order reveals. A forgery may carry any revealed token. */
+#define NO_TOKEN 0
+
 /* A key packs its rank (1 or 2), the state that it is bound to and the thieves that know it. */
 #define NO_KEY 0
 #define make_key(rank, state, thieves) ((rank) << 4 | (state) << 2 | (thieves))
@@ -34,13 +37,13 @@ typedef Node {
   byte state;
   byte key = INITIAL_KEY;
 
-  /* Volatile: a received order, and the key wrapped with it, that await verification. */
+  /* Volatile: a received order that awaits verification, and a key offer queued behind it. */
   byte pending_order;
   byte pending_key;
   byte pending_sender;
   bool is_pending_forged;
-  bool is_relaying_early;
-  bool has_seen_forgery;
+  byte relayed_token; /* That of pending_order, if the node relays it before verification. */
+  byte used_tokens;
 }
 
 Node nodes[NODE_COUNT];
@@ -77,8 +80,10 @@ bool is_calm; /* No further order, attack or fault occurs. */
 #define outranks(offer, current) (get_rank(offer) > get_rank(current))
 #endif
 
-#ifdef MUTATE_CHECK_SENDER_BEFORE_MERGE
+#if defined(MUTATE_CHECK_SENDER_BEFORE_MERGE)
 #define is_sender_valid(node, sender) (!is_revoked(sender, node.state & ~node.pending_order))
+#elif defined(MUTATE_ADOPT_FROM_REVOKED)
+#define is_sender_valid(node, sender) true
 #else
 #define is_sender_valid(node, sender) (!is_revoked(sender, node.state))
 #endif
@@ -93,27 +98,12 @@ bool is_calm; /* No further order, attack or fault occurs. */
 #define may_generate(node) (!has_current_key(node))
 #endif
 
-#if defined(MUTATE_RELAY_FROM_REVOKED)
-#define is_relay_valid(node) is_key_for(node.pending_key, preview_state(node))
-#elif defined(MUTATE_RELAY_UNBOUND_KEY)
-#define is_relay_valid(node) \
-  (node.pending_key != NO_KEY && !is_revoked(node.pending_sender, preview_state(node)))
+#if defined(MUTATE_RELAY_WITHOUT_TOKEN)
+#define may_relay_early(node, token) (((token) & node.used_tokens) == 0)
+#elif defined(MUTATE_REUSE_TOKEN)
+#define may_relay_early(node, token) ((token) != NO_TOKEN)
 #else
-#define is_relay_valid(node) \
-  (is_key_for(node.pending_key, preview_state(node)) && \
-   !is_revoked(node.pending_sender, preview_state(node)))
-#endif
-
-#ifdef MUTATE_RELAY_AFTER_FORGERY
-#define may_relay_early(node) is_relay_valid(node)
-#else
-#define may_relay_early(node) (is_relay_valid(node) && !node.has_seen_forgery)
-#endif
-
-#ifdef MUTATE_RELAY_TO_REVOKED
-#define get_relay_receivers(node) get_unrevoked_thieves(node.state)
-#else
-#define get_relay_receivers(node) get_unrevoked_thieves(preview_state(node))
+#define may_relay_early(node, token) (((token) & ~node.used_tokens) != 0)
 #endif
 
 #ifdef MUTATE_STORE_UNVERIFIED
@@ -168,6 +158,7 @@ inline store_state(new_state) {
   check_property(monotonicity, (self.state & ~(new_state)) == 0);
   check_property(authenticity, ((new_state) & ~signed_orders) == 0);
   self.state = new_state;
+  self.used_tokens = self.used_tokens | self.state;
 #ifdef MUTATE_REUSE_KEY_AFTER_MERGE
   if
   :: self.state == ALL_THIEVES ->
@@ -178,17 +169,16 @@ inline store_state(new_state) {
   update_convergence()
 }
 
-inline receive_order(order, is_forged, wrapped_key, sender) {
+inline receive_order(order, is_forged, token, wrapped_key, sender) {
   self.pending_order = order;
   self.is_pending_forged = is_forged;
   self.pending_key = wrapped_key;
   self.pending_sender = sender;
   if
-  :: may_relay_early(self) ->
-     check_property(bounded_forgery, !(self.is_pending_forged && self.has_seen_forgery));
-     self.is_relaying_early = true;
-     self.pending_key = self.pending_key | get_relay_receivers(self);
-     check_secrecy(self.pending_key)
+  :: may_relay_early(self, token) ->
+     check_property(bounded_forgery, ((token) & signed_orders & ~self.used_tokens) != 0);
+     self.relayed_token = token;
+     self.used_tokens = self.used_tokens | self.relayed_token
   :: else
   fi
 }
@@ -198,15 +188,13 @@ inline clear_pending() {
   self.pending_key = NO_KEY;
   self.pending_sender = HONEST;
   self.is_pending_forged = false;
-  self.is_relaying_early = false
+  self.relayed_token = NO_TOKEN
 }
 
 /* Storing the order and adopting its key are two steps, so a crash can separate them. */
 inline process_pending() {
   if
-  :: !is_signature_valid(self) ->
-     self.has_seen_forgery = true;
-     clear_pending()
+  :: !is_signature_valid(self) -> clear_pending()
   :: is_signature_valid(self) && self.state != preview_state(self) ->
      store_state(preview_state(self))
   :: else ->
@@ -223,7 +211,7 @@ inline restart_node() {
 #ifdef MUTATE_VOLATILE_REVOCATION
   store_state(get_bound_state(self.key));
 #endif
-  self.has_seen_forgery = false;
+  self.used_tokens = self.state;
   clear_pending()
 }
 
@@ -240,6 +228,7 @@ end:
   :: d_step { /* A restart with an empty disk. */
        crashes_left > 0 -> restart_node();
        self.state = 0;
+       self.used_tokens = 0;
        self.key = INITIAL_KEY;
        update_convergence()
      }
@@ -263,7 +252,7 @@ end:
 
 #define transfer_order(order) \
   needs_order(self, (order) & peer.state) -> \
-  receive_order(order, false, get_current_key(peer), HONEST)
+  receive_order(order, false, order, get_current_key(peer), HONEST)
 
 /* Frames from `peer_index` to `index`. Frames that change nothing are not modelled. A lossy or
  * partitioned link is one whose process is not scheduled, for any finite number of steps. */
@@ -273,9 +262,9 @@ end:
   :: d_step { transfer_order(THIEF_A) }
   :: d_step { transfer_order(THIEF_B) }
   :: d_step {
-       peer.is_relaying_early && needs_order(self, peer.pending_order) &&
-       !(peer.is_pending_forged && self.has_seen_forgery) ->
-       receive_order(peer.pending_order, peer.is_pending_forged, peer.pending_key, HONEST)
+       may_relay_early(self, peer.relayed_token) && peer.relayed_token != NO_TOKEN &&
+       needs_order(self, peer.pending_order) ->
+       receive_order(peer.pending_order, peer.is_pending_forged, peer.relayed_token, NO_KEY, HONEST)
      }
   :: d_step {
        is_idle(self) && has_current_key(peer) && may_adopt(self, peer.key, HONEST) ->
@@ -285,9 +274,10 @@ end:
 }
 
 /* The order is a forgery unless the operator has signed it. */
+#define is_signed(order) (((order) & signed_orders) != 0)
 #define inject_order(order, injected_key) \
   attacks_left > 0 && needs_order(self, order) -> attacks_left--; \
-  receive_order(order, ((order) & signed_orders) == 0, injected_key, thief)
+  receive_order(order, !is_signed(order), (is_signed(order) -> order : signed_orders), injected_key, thief)
 #define make_thief_key(order) make_key(2, self.state | (order), thief)
 
 proctype run_thief(byte thief; byte index) {
