@@ -203,3 +203,19 @@ cases lost the key, against 72 before 48693de. None returned an earlier key or l
 
 By reading only: `load_newer_pages()` ignores a failed erase, so an I/O error at that boot leaves the
 hazard that 6560473 removes.
+
+## The wake-up wave's replacements (38a2e3a)
+
+Reviewed by someone other than their author.
+
+| Test | Finding | Action |
+| --- | --- | --- |
+| `RelayedForgeryDoesNotDelayTheNextOrder` | Dropped; its successor allowed 100 ms instead of 50. | Restored with the same tokenless forgery and 50 ms, and it passes. After a forgery with the order's own token, 50 ms is too short and 100 ms suffices; that case is new. |
+| `ForgeryWithoutAGenuineTokenIsNotRelayed` | No longer asserted that the key is unchanged. | Asserted again. |
+| `ReplayOfARelayedForgery...` | Counted drops, which need not equal signature checks. | Counts public-key operations again. |
+| `ReplayOfEveryOldControlFrameChangesNothing` | Did not require the new wake frame among the replays. | Required in low power. |
+| `ForgeriesWithAGenuineToken...` | Three relays instead of one, and `kForgeryCredit` more signature checks. | Accepted: the bound is now per signed order, and a tokenless forgery gets no relay. |
+| `FourMissedOrdersNeedNoFetch` | Tested orders inside a status, which is deleted. | Accepted: its successor bounds the requests at one. |
+| The restarts in the two replayed-head tests | Without them the heads are ignored. | Accepted: they keep the hazard, and one test asserts that it occurs. |
+| `NeighborsSwitchAtDifferentTimes...` | Also drops order broadcasts. | Accepted: the order used to be inside the dropped offer. |
+| `replay_distant_frame` | Skips orders during a partition. | Accepted: every other tactic has that rule, because the ground truth assumes it. |

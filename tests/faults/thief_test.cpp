@@ -34,6 +34,7 @@ TEST_P(ThiefTest, ReplayOfEveryOldControlFrameChangesNothing) {
   ASSERT_THAT(types, testing::IsSupersetOf({kBeacon, kKeyOffer, kHello, kHelloReply, kHelloConfirm,
                                             kStatus, kOrderBroadcast, kOrderRequest, kOrderChunk,
                                             kPacket, kReceipts, kRouteUpdate}));
+  ASSERT_EQ(types.contains(kWake), GetParam() == PowerMode::kLow);
 
   const NodeIds honest_ids = make_id_range(1, 5);
   for (const FrameBuffer& frame : recording) {

@@ -46,6 +46,8 @@ TEST_F(DisseminationAttackTest, ForgeryWithoutAGenuineTokenIsNotRelayed) {
   insider.send_offer(relay, order);
   EXPECT_EQ(count_frames(FrameType::kOrderBroadcast, relay.id, 30s), 0U);
   EXPECT_EQ(relay.get_drop_count(DropReason::kBadOrder), 1U);
+  expect_common_key();
+  EXPECT_EQ(relay.get_status().key_commitment, insider.get_initial_key().commitment);
 }
 
 TEST_F(DisseminationAttackTest, ForgeriesWithAGenuineTokenAreRelayedThriceAndChangeNothing) {
@@ -80,11 +82,21 @@ TEST_F(DisseminationAttackTest, ReplayOfARelayedForgeryCostsNothingAndDoesNotDel
       mesh.run_for(5ms);
     }
   };
+  const std::size_t initial_operation_count = mesh.crypto.get_public_key_operation_count();
   replay_forgery(1s);
+  EXPECT_LE(mesh.crypto.get_public_key_operation_count() - initial_operation_count, 1U);
   EXPECT_EQ(leaf.get_drop_count(DropReason::kBadOrder), 1U);
 
   ASSERT_TRUE(pump.get_node().submit_order(revocation));
   replay_forgery(100ms);
+  expect_common_key();
+}
+
+TEST_F(DisseminationAttackTest, ForgeryWithoutAGenuineTokenDoesNotDelayTheNextOrder) {
+  insider.send_offer(relay, Authority(mesh.entropy).sign_revocation(std::array{leaf.id})->bytes);
+  mesh.run_for(100ms);
+  ASSERT_TRUE(pump.get_node().submit_order(revocation));
+  mesh.run_for(50ms);
   expect_common_key();
 }
 
