@@ -12,6 +12,9 @@ class Sampler {
  public:
   explicit Sampler(std::uint64_t seed) : random_(create_random(seed, RandomStream::kScenario)) {}
 
+  /// Returns an independent sampler, and draws nothing from this one.
+  Sampler derive_sampler() const { return Sampler(random_.derive_stream(0).draw_bits()); }
+
   double draw_real(double min, double max) { return draw_uniform(random_, min, max); }
   /// Both bounds are inclusive.
   int draw_integer(int min, int max) {

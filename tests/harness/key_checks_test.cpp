@@ -172,5 +172,12 @@ TEST(KeyAgreement, FailsOnTwoKeysForOneStateInAComponent) {
   EXPECT_THAT(run.list_failed_checks(), IsEmpty());
 }
 
+TEST(KeyAgreement, IsRequiredBesideAnInsider) {
+  ScriptedRun run(
+      make_line_scenario(format_event(1, "steal", "nodes = [5]\nattacks = ['grind_key']")));
+  run.adopt_key(399, {4}, 0, {}, /*variant=*/1);
+  EXPECT_THAT(run.list_failed_checks(), testing::ElementsAre("key_agreement"));
+}
+
 }  // namespace
 }  // namespace fieldmesh::harness

@@ -131,7 +131,7 @@ TEST(RandomScenario, IsValidAndCoversEveryActionAttackAndDiskMode) {
     }
   }
   EXPECT_EQ(actions.size(), to_underlying(Action::kAssign));
-  EXPECT_EQ(attacks.size(), to_underlying(Attack::kReplayOrder));
+  EXPECT_EQ(attacks.size(), kAttackNames.size());
   EXPECT_EQ(disk_modes.size(), kDiskModeNames.size());
   EXPECT_EQ(bit_rates.size(), 3);
 }

@@ -35,6 +35,7 @@ void Adversary::record_transmission(const radio::Transmission& transmission) {
 
 void Adversary::handle_step(const Step& step) {
   if (step.action == Action::kSteal) steal_nodes(step);
+  if (step.move_to) knowledge_->moved_nodes.insert(step.nodes.begin(), step.nodes.end());
   if (step.action == Action::kPartition) knowledge_->is_field_partitioned = true;
   if (step.action == Action::kHeal) knowledge_->is_field_partitioned = false;
   if (step.has_order()) {

@@ -12,7 +12,18 @@ AttackContext::AttackContext(Knowledge& shared_knowledge, const Field& run_field
     : knowledge(shared_knowledge),
       field(run_field),
       own_id(field.get_id(node)),
-      entropy(radio::Random(knowledge.random.draw_bits())) {}
+      entropy(radio::Random(knowledge.random.draw_bits())) {
+  if (knowledge.moved_nodes.contains(node)) return;
+  // The stolen node knew its neighbours, and their next beacons may be far off.
+  for (const NodeIndex neighbor : field.get_neighbors(node)) add_neighbor(field.get_id(neighbor));
+}
+
+void AttackContext::add_neighbor(NodeId id) {
+  knowledge.recording.watch_source(id);
+  std::erase(neighbors_, id);
+  if (neighbors_.size() == kNeighborCapacity) neighbors_.erase(neighbors_.begin());
+  neighbors_.push_back(id);
+}
 
 void AttackContext::find_overheard_order(ByteView bytes) {
   for (std::size_t count = knowledge.signed_orders.size(); count > overheard_order_count; --count) {
@@ -24,10 +35,7 @@ void AttackContext::find_overheard_order(ByteView bytes) {
 void AttackContext::observe_frame(const Frame& frame) {
   const NodeId source = frame.header.source;
   if (!field.find_index(source) || knowledge.secrets.get_identities().contains(source)) return;
-  knowledge.recording.watch_source(source);
-  std::erase(neighbors_, source);
-  if (neighbors_.size() == kNeighborCapacity) neighbors_.erase(neighbors_.begin());
-  neighbors_.push_back(source);
+  add_neighbor(source);
   if (is_broadcast(frame.header.type)) find_overheard_order(frame.body);
   if (frame.header.type == FrameType::kOrderRequest && frame.header.destination == own_id)
     last_requester = source;

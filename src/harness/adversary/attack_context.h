@@ -82,11 +82,14 @@ class AttackContext {
   std::size_t overheard_order_count = 0;
   /// That order is still spreading among the neighbours.
   bool is_order_nearby = false;
+  /// An order has been signed since the last burst of race_order.
+  bool has_new_order = false;
   /// The last node that asked the thief for orders.
   std::optional<NodeId> last_requester;
   GroundKeys ground_keys;
 
  private:
+  void add_neighbor(NodeId id);
   void find_overheard_order(ByteView bytes);
 
   std::vector<NodeId> neighbors_;  // The most recently heard last.

@@ -189,6 +189,8 @@ AttackBurst build_attack_burst(AttackContext& context, Attack attack) {
   if (!victim) return {};
   if (attack == Attack::kForgeEpoch && context.is_order_nearby)
     return forge_from_overheard_order(context, *victim);
+  if (attack == Attack::kRaceOrder && std::exchange(context.has_new_order, false))
+    return start_newest_wave(context, *victim);
   const Tactic tactic = context.draw_item(list_tactics(attack));
   return tactic(context, *victim);
 }

@@ -5,8 +5,6 @@
 namespace fieldmesh::harness {
 namespace {
 
-constexpr std::size_t kPowerSweepDb = 16;
-
 FrameBuffer build_hello(AttackContext& context, const Certificate& certificate, NodeId victim) {
   return encode_hello(certificate, victim, context.entropy.generate_array<HandshakeNonce>());
 }

@@ -33,6 +33,7 @@ struct Knowledge {
   /// Also those that public_orders has dropped.
   std::vector<ByteVector> signed_orders;
   const RevocationState initial_state;
+  std::set<NodeIndex> moved_nodes;
   /// No signal crosses a partition, so thieves relay no order while one lasts.
   bool is_field_partitioned = false;
 };

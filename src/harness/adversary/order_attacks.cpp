@@ -5,6 +5,8 @@
 namespace fieldmesh::harness {
 namespace {
 
+constexpr std::uint32_t kLargeForgeryIdCount = 1000;
+
 /// An order broadcast has no tag, so even a revoked thief can name any source and epoch.
 FrameBuffer build_order_broadcast(AttackContext& context, NodeId neighbor,
                                   const ExpectedChunk& position, ByteView chunk) {
@@ -60,8 +62,14 @@ ByteVector alter_order(AttackContext& context, const ByteVector& genuine) {
   }
 }
 
-/// Sends one variant of `genuine` with a key, or the heads of several.
+/// Sends one variant of `genuine` with a key, the heads of several, or the first chunks of a large
+/// forgery with its token.
 AttackBurst send_order_variants(AttackContext& context, NodeId victim, const ByteVector& genuine) {
+  if (context.draw_index(4) == 0) {
+    const ByteVector forgery =
+        forge_order(context, kLargeForgeryIdCount, parse_order(genuine).value().token);
+    return broadcast_first_chunks(context, victim, forgery, kMaxBurstFrameCount);
+  }
   if (parse_order(genuine).value().chunk_count == 1 && context.draw_index(2) == 0) {
     return offer_key_with_order(context, victim, alter_order(context, genuine));
   }
@@ -109,7 +117,8 @@ AttackBurst broadcast_newest_order(AttackContext& context, NodeId victim) {
 
 }  // namespace
 
-ByteVector forge_order(AttackContext& context, std::uint32_t id_count) {
+ByteVector forge_order(AttackContext& context, std::uint32_t id_count,
+                       const std::optional<OrderToken>& token) {
   struct RandomSigner final : RootSigner {
     Signature signature{};
     Signature sign_message(ByteView /*message*/) const override { return signature; }
@@ -120,8 +129,10 @@ ByteVector forge_order(AttackContext& context, std::uint32_t id_count) {
   std::vector<NodeId> ids;
   for (std::uint32_t index = 0; index < id_count; ++index) ids.push_back(NodeId{first_id + index});
   ByteVector order(OrderLayout(id_count).get_total_size());
-  encode_order(context.knowledge.crypto, signer,
-               {.rotation_count = context.draw_index(2) * kMaxRotationCount, .ids = ids}, order);
+  encode_order(
+      context.knowledge.crypto, signer,
+      {.rotation_count = context.draw_index(2) * kMaxRotationCount, .ids = ids, .token = token},
+      order);
   return order;
 }
 
@@ -160,8 +171,9 @@ std::vector<Tactic> list_order_replay_tactics() { return {broadcast_old_order, o
 
 std::vector<Tactic> list_order_race_tactics() {
   // The genuine order helps the mesh, so most bursts are forgeries.
-  std::vector<Tactic> tactics(14, forge_from_newest_order);
-  tactics.insert(tactics.end(), {broadcast_newest_order, offer_key_with_public_order});
+  std::vector<Tactic> tactics(13, forge_from_newest_order);
+  tactics.insert(tactics.end(),
+                 {start_newest_wave, broadcast_newest_order, offer_key_with_public_order});
   return tactics;
 }
 

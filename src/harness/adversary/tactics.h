@@ -9,6 +9,9 @@ namespace fieldmesh::harness {
 using AttackFrame = std::optional<FrameBuffer>;
 using Tactic = std::function<AttackBurst(AttackContext& context, NodeId victim)>;
 
+/// The range over which a thief varies its transmit power.
+inline constexpr std::size_t kPowerSweepDb = 16;
+
 // ---- handshake_attacks.cpp ----
 
 AttackFrame forge_neighbor_hello(AttackContext& context, NodeId victim);
@@ -28,7 +31,8 @@ std::vector<Tactic> list_key_grinding_tactics();
 // ---- order_attacks.cpp ----
 
 /// Returns an order with a random signature for `id_count` ids from that of a neighbour on.
-ByteVector forge_order(AttackContext& context, std::uint32_t id_count);
+ByteVector forge_order(AttackContext& context, std::uint32_t id_count,
+                       const std::optional<OrderToken>& token = {});
 AttackFrame replay_order_chunk(AttackContext& context, NodeId victim);
 AttackFrame broadcast_forged_order(AttackContext& context, NodeId victim);
 AttackFrame broadcast_altered_chunk(AttackContext& context, NodeId victim);
@@ -42,6 +46,8 @@ std::vector<Tactic> list_fetch_stalling_tactics();
 
 // ---- wake_attacks.cpp ----
 
+/// Uses up the wake token of the newest signed order.
+AttackBurst start_newest_wave(AttackContext& context, NodeId victim);
 std::vector<Tactic> list_false_wake_tactics();
 
 }  // namespace fieldmesh::harness

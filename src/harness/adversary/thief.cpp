@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/environment.h"
 #include "harness/adversary/attacks.h"
 
 namespace fieldmesh::harness {
@@ -33,6 +34,13 @@ Thief::Thief(Adversary& adversary, NodeIndex node, ThiefHardware hardware)
       signed_order_count_(context_->knowledge.signed_orders.size()) {
   // The adversary has recorded the orders from before this boot.
   overheard_order_count_ = context_->overheard_order_count = signed_order_count_;
+  Knowledge& knowledge = context_->knowledge;
+  const Environment environment(
+      {hardware_.clock, context_->entropy, knowledge.crypto, knowledge.order_flash, *this},
+      knowledge.secrets.get_identities().at(context_->own_id), adversary.run_.get_scenario().mesh,
+      knowledge.null_observer);
+  awake_strobe_duration_ = 2 * environment.settings.profile.get_strobe_period();
+  full_strobe_duration_ = awake_strobe_duration_ + environment.get_sample_interval();
 }
 
 Thief::~Thief() = default;
@@ -76,10 +84,6 @@ void Thief::configure_listening(const ListenSettings& settings) {
 void Thief::start_transmit(const TransmitRequest& request) {
   const Frame frame = parse_frame(request.frames[0]).value();
   learn_own_beacon(frame);
-  if (request.strobe_duration > strobe_duration_ && frame.header.type != FrameType::kWake) {
-    strobe_duration_ = request.strobe_duration;
-    channel_ = request.channel;
-  }
   // A sinkhole relays nothing, and its true adverts would contradict the false ones.
   if (has_attack(Attack::kSinkhole) &&
       (uses_traffic_key(frame.header.type) || frame.header.type == FrameType::kBeacon)) {
@@ -109,6 +113,7 @@ void Thief::observe_orders(Instant now) {
   const std::size_t signed_count = context_->knowledge.signed_orders.size();
   if (std::exchange(signed_order_count_, signed_count) < signed_count &&
       has_attack(Attack::kRaceOrder)) {
+    context_->has_new_order = true;
     racing_until_ = now + kRaceDuration;
     next_attack_at_ = now;
   }
@@ -133,12 +138,17 @@ void Thief::start_attack(Instant now) {
   const Attack attack = select_attack(now);
   const AttackBurst burst = build_attack_burst(*context_, attack);
   if (burst.frames.empty()) return;
-  TransmitRequest request{.destination = parse_frame(burst.frames[0]).value().header.destination,
-                          .frames = burst.frames,
-                          .channel = channel_,
-                          .strobe_duration = strobe_duration_};
-  if (request.destination == kNoNode && channel_ == kControlChannel) request.frames.resize(1);
-  request.attenuation_db = burst.attenuation_db;
+  TransmitRequest request{.frames = burst.frames,
+                          .strobe_duration = full_strobe_duration_,
+                          .attenuation_db = burst.attenuation_db};
+  if (FrameType{burst.frames[0][0]} != FrameType::kWake) {
+    request.destination = parse_frame(burst.frames[0]).value().header.destination;
+    request.channel = static_cast<std::uint8_t>(1 + context_->draw_index(kChannelCount - 1));
+    // While an order spreads, the neighbours are probably awake, and a short strobe allows more
+    // bursts.
+    if (now < std::max(racing_until_, forging_until_) && context_->draw_index(4) != 0)
+      request.strobe_duration = awake_strobe_duration_;
+  }
   ++adversary_.attempt_counts_[to_underlying(attack)];
   radio_user_ = RadioUser::kAttack;
   hardware_.radio.start_transmit(request);

@@ -65,9 +65,9 @@ class Thief final : public Radio {
   Instant racing_until_{};
   Instant forging_until_{};
   bool is_promiscuous_ = false;
-  /// Those of the firmware's longest call, so that attack frames reach sleeping receivers.
-  std::uint8_t channel_ = kControlChannel;
-  Duration strobe_duration_{};
+  /// The strobes that reach a listening receiver, and any receiver.
+  Duration awake_strobe_duration_{};
+  Duration full_strobe_duration_{};
 };
 
 }  // namespace fieldmesh::harness

@@ -83,18 +83,10 @@ void check_adoption_deadline(const Evidence& evidence, ViolationList& violations
 
 void check_key_agreement(const Evidence& evidence, ViolationList& violations) {
   const ScenarioTime stable_since = evidence.end_time - kAdoptionLimit;
-  const Phase& phase = evidence.truth.get_phases().back();
-  // An insider can keep releasing keys of a better rank.
-  const auto insider_end_times = evidence.find_insider_end_times(phase);
   for (const NodeIndex node : find_disagreeing_nodes(evidence)) {
     if (get_last_step_time(evidence.run) > stable_since) {
       violations.count_exemption(
           "key_agreement", "nodes with another key because the run ended within 60 s of an event");
-      continue;
-    }
-    const auto insider = insider_end_times.find(phase.components[node]);
-    if (insider != insider_end_times.end() && insider->second > stable_since) {
-      violations.count_exemption("key_agreement", "nodes with another key beside an insider");
       continue;
     }
     const KeyEntry& entry = evidence.keys.get_entry(node, kMaxTime);
