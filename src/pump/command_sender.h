@@ -40,6 +40,8 @@ class CommandSender {
   /// Takes StreamControl::close_id.
   void confirm_close(MessageId id);
   void reset_backoff();
+  /// A node that the new state revokes may have caused the backoff.
+  void handle_state_change() { window_.handle_state_change(); }
 
   /// When send_next_segment() is due.
   Instant get_deadline() const;

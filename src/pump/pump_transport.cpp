@@ -49,6 +49,8 @@ void PumpTransport::handle_state_change() {
   writes_.discard_revoked_messages();
   inactive_count_ = 0;
   for (auto& [controller, session] : sessions_) {
+    session.get_sender().handle_state_change();
+    schedule_sender(controller, context_.clock.get_time());
     if (!context_.is_either_revoked(controller) && !context_.is_moved_away(controller)) continue;
     ++inactive_count_;
     if (session.get_sender().get_queued_count() > 0) {
