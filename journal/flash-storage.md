@@ -134,3 +134,21 @@ appending to it would put new messages at risk. It is closed instead.
 A wrapped order log's only page lost its multi-chunk orders with a wholly corrupt header, which the
 documentation had not listed: chunks name their head by position, and the lap was taken as 0. The lap
 now comes from that position.
+
+## Two writes per word
+
+The chip allows two writes to a word between erases, an interrupted one included. When the model began
+to refuse a third, 12 of 85 storage tests failed.
+
+| Third write | Fix |
+| --- | --- |
+| A boot zeroed a key whose wipe had been torn. | Only an intact record is zeroed, because it has had one write. Anything else is erased with its page, after the current key has moved. |
+| A page was discarded twice, or after a torn discard. | Only an intact header is zeroed; a damaged page is erased. |
+| A header was written again after an I/O error, and later discarded. | The page is erased before the retry. |
+
+Skipping the one word that may be torn does not work: after a second power loss, nothing shows which
+words those are. Telling a clean wipe from a torn one by its zeros is ambiguous too, since a key record
+has other runs of zeros. So the first boot after a key change always moves the key, for one erase. Two
+power losses in a row can leave part of an old key in a discarded page until that page is reused.
+
+An interrupted write that changed no bit cannot be detected by any design, so the model does not count it.
