@@ -44,6 +44,7 @@ class FaultGenerator {
     }
     // The only holder of an order may have lost its disk, so the operator repeats the revocations.
     add_event(end_s_ + 1, {.action = Action::kRevoke, .nodes = stolen_, .via = list_pumps()});
+    if (field_.pump_count > 1 && sampler_.draw_boolean(0.5)) add_assignment();
     return format_events();
   }
 
@@ -248,6 +249,20 @@ class FaultGenerator {
     const double loss = sampler_.draw_choice({0.3, 0.4, 0.5, 1.0});
     add_event(time_s, {Action::kSetLoss, nodes, fmt::format("loss = {}\n", loss)});
     add_event(draw_time_after(time_s, 2, 60), {Action::kSetLoss, nodes, "loss = 0.05\n"});
+  }
+
+  /// Follows the faults, because the deadlines assume that the order reaches both pumps. Backlogs
+  /// and revoked thieves are still there.
+  void add_assignment() {
+    const NodeId old_pump_id = field_.nodes[field_.pump_count - 1].id;
+    DraftEvent event{sampler_.draw_choice({Action::kAssign, Action::kAssign, Action::kRevoke}),
+                     {old_pump_id},
+                     fmt::format("pump_id = {}\n", field_.nodes[0].id),
+                     list_pumps()};
+    if (event.action == Action::kAssign && sampler_.draw_boolean(0.5)) {
+      event.nodes = {draw_controller().id, draw_controller().id, draw_controller().id};
+    }
+    add_event(end_s_ + 1 + sampler_.draw_real(0.01, 10), std::move(event));
   }
 
   // ---- Output ----

@@ -130,7 +130,7 @@ TEST(RandomScenario, IsValidAndCoversEveryActionAttackAndDiskMode) {
       disk_modes.insert(event.disk);
     }
   }
-  EXPECT_EQ(actions.size(), to_underlying(Action::kAssign));
+  EXPECT_EQ(actions.size(), kActionNames.size());
   EXPECT_EQ(attacks.size(), kAttackNames.size());
   EXPECT_EQ(disk_modes.size(), kDiskModeNames.size());
   EXPECT_EQ(bit_rates.size(), 3);
