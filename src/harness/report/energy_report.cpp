@@ -53,7 +53,7 @@ std::vector<double> get_mean_currents(const Evidence& evidence, std::span<const 
 
 /// The effect of any other step on the load may last for the rest of the run.
 bool keeps_steady_state(const Step& step) {
-  return step.has_order() || step.action == Action::kSnapshot ||
+  return (step.has_order() && step.pumps.empty()) || step.action == Action::kSnapshot ||
          (step.action == Action::kSteal && step.attacks.empty());
 }
 
