@@ -57,6 +57,7 @@ class BasicNode : public Node, private NetworkClient {
   void prefetch_link(NodeId neighbor_id) { mesh_.prefetch_link(neighbor_id); }
 
  protected:
+  PowerSupply& get_power_supply() { return mesh_.get_power_supply(); }
   /// `make_transport` takes a TransportContext and the logical Flash. `floor` is the highest
   /// state that the node's stores outside its flash record.
   template <typename Factory>

@@ -19,10 +19,14 @@ class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTr
   void release_inbox(InboxCursor cursor) override { get_transport().release_inbox(cursor); }
   /// The pump in the identity, unless an order has assigned another.
   NodeId get_pump_id() const { return get_transport().get_pump_id(); }
-  /// Sets the level that each later segment reports to the pump. It is unknown at the start.
+  /// Sets the level that segments report to the pump and beacons to the neighbours, which route
+  /// around a low battery. It is unknown at the start.
   void set_battery_percent(std::optional<std::uint8_t> percent) {
     get_transport().set_battery_percent(percent);
+    get_power_supply().battery_percent = percent.value_or(PowerSupply::kFullPercent);
   }
+  /// Neighbours prefer a relay with a solar panel to one that would drain its battery.
+  void set_solar(bool is_solar) { get_power_supply().is_solar = is_solar; }
   /// Returns when the valve closes by itself, or nullopt if it is closed.
   std::optional<Instant> get_valve_close_time() const {
     return get_transport().get_valve().get_close_time();

@@ -37,14 +37,11 @@ class Environment {
   }
 
   bool is_low_power() const { return settings.power_mode == PowerMode::kLow; }
-  /// Long enough to contain the start of one of a series of calls.
-  Duration get_sample_window() const {
-    return settings.profile.get_strobe_period() + settings.profile.backoff_slot;
-  }
   /// How often a controller's receiver wakes; zero if receivers are always on.
   Duration get_sample_interval() const {
     return is_low_power()
-               ? std::min(kSampleIntervalWindows * get_sample_window(), kMaxSampleInterval)
+               ? std::min(kSampleIntervalStrobePeriods * settings.profile.get_max_strobe_period(),
+                          kMaxSampleInterval)
                : Duration{};
   }
   /// The time that one frame needs to cross a contended link to a listening neighbour.

@@ -172,7 +172,7 @@ inline constexpr Duration kReachabilityTimeout = 12s;
 /// The least time that a neighbour has to answer a series of queries.
 inline constexpr Duration kAnswerTimeout = 4s;
 /// A link that carries nothing is never queried, and falls silent after this time.
-inline constexpr Duration kSilenceTimeout = 120s;
+inline constexpr Duration kSilenceTimeout = 320s;
 /// Five mean loss bursts: 1 burst in 150 makes routes avoid the link.
 inline constexpr Duration kLinkSuspicionTimeout = 1s;
 /// In a saturated neighbourhood, calls on a sound link can go unanswered for several seconds.
@@ -180,14 +180,16 @@ inline constexpr Duration kLinkFailureTimeout = 8s;
 /// After a forged link acknowledgement, a node asks for confirmations for this long.
 inline constexpr Duration kConfirmationPeriod = 10min;
 
-/// A sleeping controller listens for one window in this many: 0.11 mA on the reference profile.
-inline constexpr int kSampleIntervalWindows = 72;
+/// 25 ms and 0.07 mA on the reference profile. A longer interval would take commands past 1 s.
+inline constexpr int kSampleIntervalStrobePeriods = 76;
 /// Each hop of a rotation takes about two intervals, and 250 hops must fit in 60 s.
 inline constexpr Duration kMaxSampleInterval = 64ms;
-/// From this load level, 12 packets a second, a relay samples twice as often; from twice this
+/// From this load level, 12 packets a second, a relay samples twice as often; from three times this
 /// level, four times. Such a relay needs a solar panel anyway, and its callers would collide.
 /// On a slower profile, the level is that of the same airtime.
 inline constexpr int kBusyRelayLoad = 48;
+/// From this level, a relay cannot catch up on a backlog through samples alone.
+inline constexpr int kSaturatedRelayLoad = 4 * kBusyRelayLoad;
 /// The handshakes after a boot are far cheaper between nodes that are awake.
 inline constexpr Duration kBootAwakeTime = 20s;
 
@@ -226,8 +228,14 @@ inline constexpr Duration kEarlyRelaySuspension = 1h;
 
 // ---- Routing ----
 
-/// Mean steady-state interval. Beacons reveal a healed link; a single lossy one is also probed.
+/// The longest mean interval of a node that may border a partition. Beacons reveal a healed link; a
+/// single lossy one is also probed.
 inline constexpr Duration kBeaconInterval = 8s;
+/// The same for every other node. With its receptions, a beacon costs about 0.35 mC.
+inline constexpr Duration kSettledBeaconInterval = 32s;
+/// A neighbour that has been silent for this long may be behind a partition. For as long after a
+/// state change, so may any neighbour.
+inline constexpr Duration kPartitionDetectionTime = 4 * kSettledBeaconInterval;
 /// A route or link is in use for this long after a packet: longer than the keepalive interval.
 inline constexpr Duration kActivityTimeout = 90s;
 /// On an unused route, an advert expires after one to two of these without a repetition. The route

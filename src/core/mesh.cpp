@@ -118,6 +118,7 @@ void Mesh::handle_state_change() {
   reconciler_.handle_state_change();
   dissemination_.handle_state_change();
   router_.handle_state_change();
+  advertiser_.handle_state_change();
   reverse_paths_.handle_state_change();
   forwarder_.drop_revoked_packets();
   receipt_relay_.handle_state_change();

@@ -23,6 +23,7 @@ class Mesh final : public Network, private EpochListener {
   Instant run_timers();
   RevocationLog::Result submit_order(ByteView order) { return dissemination_.submit_order(order); }
   MeshStatus get_status() const;
+  PowerSupply& get_power_supply() { return links_.power_supply; }
   /// Loads the state that every handler reads into the cache.
   void prefetch_state() const;
   /// Then loads what a beacon from `neighbor_id` reads.

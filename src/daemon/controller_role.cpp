@@ -8,9 +8,11 @@ namespace {
 
 class ControllerRole final : public NodeRole {
  public:
-  explicit ControllerRole(const RoleContext& context)
+  ControllerRole(const RoleContext& context, bool is_solar)
       : clock_(context.platform.clock),
-        node_(context.platform, context.identity, context.settings, context.observer) {}
+        node_(context.platform, context.identity, context.settings, context.observer) {
+    node_.set_solar(is_solar);
+  }
 
   Node& get_node() override { return node_; }
   std::optional<NodeId> get_pump_id() const override { return node_.get_pump_id(); }
@@ -59,8 +61,9 @@ class ControllerRole final : public NodeRole {
 
 }  // namespace
 
-Result<std::unique_ptr<NodeRole>> create_controller_role(const RoleContext& context) {
-  return std::make_unique<ControllerRole>(context);
+Result<std::unique_ptr<NodeRole>> create_controller_role(const RoleContext& context,
+                                                         bool is_solar) {
+  return std::make_unique<ControllerRole>(context, is_solar);
 }
 
 }  // namespace fieldmesh::daemon

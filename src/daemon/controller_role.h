@@ -4,6 +4,7 @@
 
 namespace fieldmesh::daemon {
 
-[[nodiscard]] Result<std::unique_ptr<NodeRole>> create_controller_role(const RoleContext& context);
+[[nodiscard]] Result<std::unique_ptr<NodeRole>> create_controller_role(const RoleContext& context,
+                                                                       bool is_solar);
 
 }  // namespace fieldmesh::daemon

@@ -38,8 +38,11 @@ Result<> run_node(const DaemonOptions& options) {
                        DataDirectory::open_directory(options.data_directory, identity));
   FIELDMESH_TRY_ASSIGN(FileFlash flash, FileFlash::open_image(directory.get_flash_path()));
   NodeHost host(io_context, identity, directory, flash, medium);
-  FIELDMESH_TRY(host.start_node(options.settings,
-                                identity.is_pump() ? create_pump_role : create_controller_role));
+  const auto create_role = [&](const RoleContext& context) {
+    return identity.is_pump() ? create_pump_role(context)
+                              : create_controller_role(context, options.is_solar);
+  };
+  FIELDMESH_TRY(host.start_node(options.settings, create_role));
   LocalServer server(io_context, host);
   FIELDMESH_TRY(server.start_listening(options.socket_path));
 

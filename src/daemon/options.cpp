@@ -50,6 +50,8 @@ tl::expected<DaemonOptions, int> parse_options(int argument_count, char** argume
   app.add_option("--socket", options.socket_path, "Local socket (default: DIR/node.sock)")
       ->type_name("PATH");
   add_mesh_options(app, options.settings);
+  app.add_flag("--solar", options.is_solar,
+               "This controller has a solar panel, so neighbours prefer it as a relay");
   app.add_option("--log-level", options.log_level, "Lowest level written to standard error")
       ->check(CLI::IsMember({"debug", "info", "warning", "error", "off"}))
       ->capture_default_str();

@@ -14,6 +14,7 @@ struct DaemonOptions {
   std::filesystem::path socket_path;
   std::string medium_address;
   MeshSettings settings;
+  bool is_solar = false;
   std::string log_level = "info";
 };
 

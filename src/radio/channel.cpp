@@ -28,11 +28,12 @@ bool passes_filter(const ReceiverState& state, const AirFrame& frame) {
 
 }  // namespace
 
-Channel::Channel(LinkTable links, Duration max_airtime, double loss, Random random)
+Channel::Channel(LinkTable links, const RadioProfile& profile, double loss, Random random)
     : topology_(std::move(links)),
-      signals_(topology_, max_airtime),
+      signals_(topology_, profile.get_airtime(kMaxAirFrameBytes)),
       bursty_loss_(topology_.get_link_table(), loss, random.derive_stream(0)),
       random_(derive_local_stream(random.derive_stream(1), topology_.get_link_table())),
+      energy_time_(profile.energy_time),
       states_(topology_.get_link_table().get_node_count()),
       receivers_(states_.begin(), states_.end()),
       decoding_links_(states_.size()) {}
@@ -119,7 +120,7 @@ bool Channel::lock_receiver(const Signal& signal, const PowerLink& link) {
   const MediumTime now = signal.start_time;
   if (now > state.listen_until) receivers_[link.receiver].advance_to(now);
   if (now < state.listen_from) {
-    if (signal.end_time > state.listen_from && link.power >= busy_power_) {
+    if (signal.end_time - energy_time_ >= state.listen_from && link.power >= busy_power_) {
       receivers_[link.receiver].extend_sample(signal.end_time);
       if (signal.channel == kControlChannel) carrier_receivers_.push_back(link.receiver);
     }

@@ -21,7 +21,7 @@ inline Random derive_local_stream(Random random, const LinkTable& links) {
 
 class Channel {
  public:
-  Channel(LinkTable links, Duration max_airtime, double loss, Random random);
+  Channel(LinkTable links, const RadioProfile& profile, double loss, Random random);
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
 
@@ -60,6 +60,7 @@ class Channel {
   SignalLog signals_;
   BurstyLoss bursty_loss_;
   Random random_;
+  Duration energy_time_;
   float busy_power_ = to_power(kUsableSnrDb);
   std::vector<ReceiverState> states_;
   std::vector<Receiver> receivers_;

@@ -130,12 +130,11 @@ struct Medium::State {
 };
 
 Medium::Medium(LinkTable links, const MediumOptions& options, MediumListener& listener)
-    : state_(new State{
-          {.profile = options.profile,
-           .channel = Channel(std::move(links), options.profile.get_airtime(kMaxAirFrameBytes),
-                              options.loss, Random(options.seed).derive_stream(kChannelStreamKey)),
-           .random = Random(options.seed).derive_stream(kCoprocessorStreamKey)},
-          listener}) {
+    : state_(new State{{.profile = options.profile,
+                        .channel = Channel(std::move(links), options.profile, options.loss,
+                                           Random(options.seed).derive_stream(kChannelStreamKey)),
+                        .random = Random(options.seed).derive_stream(kCoprocessorStreamKey)},
+                       listener}) {
   state_->environment.random = derive_local_stream(state_->environment.random, get_link_table());
   for (NodeIndex node = 0; node < get_link_table().get_node_count(); ++node) {
     state_->radios[node].emplace(state_->environment, node);

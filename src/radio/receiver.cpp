@@ -52,9 +52,13 @@ void Receiver::tune_channel(std::uint8_t channel, MediumTime ready_time) {
 
 void Receiver::extend_sample(MediumTime energy_end) {
   if (!state_.is_sampling) return;
-  const MediumTime limit = sample_end_ + kMaxSampleExtensionCount * settings_.sample_window;
+  const MediumTime limit = sample_end_ + kMaxSampleExtensionCount * settings_.sample_extension;
   state_.listen_until =
-      std::max(state_.listen_until, std::min(energy_end + settings_.sample_window, limit));
+      std::max(state_.listen_until, std::min(energy_end + settings_.sample_extension, limit));
+}
+
+void Receiver::end_sample(MediumTime now) {
+  if (state_.is_sampling) state_.listen_until = std::max(now, sample_end_);
 }
 
 AwakeTotals Receiver::compute_totals(MediumTime now) {

@@ -55,6 +55,8 @@ class Receiver {
 
   /// In a sample: listens for one more window after `energy_end`, up to the extension limit.
   void extend_sample(MediumTime energy_end);
+  /// Undoes that extension.
+  void end_sample(MediumTime now);
 
   AwakeTotals compute_totals(MediumTime now);
 

@@ -41,6 +41,7 @@ class Transceiver final : public Phy {
   void set_timer(PhyTimer timer, RadioInstant deadline) override;
   std::uint64_t draw_random_bits() override { return environment_.random.draw_bits(); }
   void configure_listening(const ListenSettings& settings) override;
+  void end_sample() override { get_receiver().end_sample(environment_.now); }
   void keep_awake(RadioInstant until) override;
   void set_held(bool is_held) override { get_receiver().set_held(environment_.now, is_held); }
   void tune_channel(std::uint8_t channel) override;

@@ -244,7 +244,7 @@ TEST_P(ThiefTest, RevokedThiefForgesLinkAcknowledgementsBesidePump) {
   mesh.simulation.get_medium().add_tap([&](const radio::Transmission& transmission) {
     const FrameType type{transmission.bytes[0]};
     if (mesh.run->get_field().get_id(transmission.sender) == kThief &&
-        (type == FrameType::kLinkAck || type == FrameType::kLinkAckSampled)) {
+        (type == FrameType::kLinkAck || type == FrameType::kPhaseAck)) {
       ++forged_count;
     }
   });

@@ -250,7 +250,7 @@ TEST(SamplePhase, ForgedAnswerMovesItNoFurtherThanRetriesSearch) {
   mesh.run_for(1s);
   Neighbor& neighbor = *caller.find_session(callee.id);
   const Duration interval = caller.get_environment().get_sample_interval();
-  const Duration window = caller.get_environment().get_sample_window();
+  const Duration window = kGfsk2m.get_max_strobe_period();
   const Instant sampled_at = caller.get_time();
   neighbor.sampled_at = sampled_at;
   const auto answer_call = [&](Instant answered_at) {
@@ -258,7 +258,7 @@ TEST(SamplePhase, ForgedAnswerMovesItNoFurtherThanRetriesSearch) {
     transmitter.send_unicast(neighbor, caller.seal_frame(callee.id, FrameType::kStatus, {}));
     TransmitResult result{TransmitStatus::kSent};
     result.answered_at = answered_at;
-    result.was_sampled = true;
+    result.receiver = {answered_at};
     transmitter.complete_transmit(result);
     mesh.run_for(10ms);
   };

@@ -25,7 +25,7 @@ TEST_P(UnicastTest, BurstArrivesInOrderAtItsDestinationOnly) {
   }
   EXPECT_TRUE(field.frames[2].empty());
   EXPECT_EQ(field.records.back().channel, GetParam());
-  const Duration call_time = GetParam() == kControlChannel ? 0us : kGfsk2m.get_strobe_period();
+  const Duration call_time = GetParam() == kControlChannel ? 0us : 236us;
   EXPECT_EQ(field.medium.get_time(), TestField::kStartTime + call_time + 4 * 1204us);
 }
 
@@ -123,12 +123,12 @@ TEST(CoprocessorTest, CallsRepeatWithAtMostOneSlotOfJitter) {
   field.run_request(0, request);
   for (std::size_t index = 1; index < field.records.size(); ++index) {
     const Duration gap = field.records[index].start_time - field.records[index - 1].start_time;
-    EXPECT_GE(gap, 236us);
-    EXPECT_LE(gap, 316us);
+    EXPECT_GE(gap, 248us);
+    EXPECT_LE(gap, 328us);
     EXPECT_EQ(field.records[index].air_bytes, 8U);
   }
   const Duration span = field.records.back().start_time - field.records.front().start_time;
-  EXPECT_GT(span, 100ms - 316us);
+  EXPECT_GT(span, 100ms - 328us);
   EXPECT_LE(span, 100ms);
 }
 
@@ -339,6 +339,8 @@ ListenSettings draw_settings(Random& random, NodeIndex node) {
           .continuous_until = Instant{random.draw_below(3) * 100ms},
           .samples = {Instant{Duration{random.draw_below(9000)}}, random.draw_below(8) * 400us},
           .sample_window = random.draw_below(4) * 200us,
+          .sample_extension = kSampleWindow,
+          .base_interval = node % 2 * kSampleInterval,
           .linger = random.draw_below(2) * 500us,
           .refused_flows = random.draw_below(4) == 0 ? to_mask(Flow{1}) : 0};
 }

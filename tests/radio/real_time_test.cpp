@@ -215,12 +215,12 @@ TEST_F(RealTimeTest, LearnedPhaseReachesASampleWithOneCall) {
   TransmitRequest request = make_unicast(0, 1, kDataChannel);
   request.strobe_duration = kSampleInterval;
   const TransmitResult result = run_request(request);
-  ASSERT_TRUE(result.was_sampled);
+  ASSERT_TRUE(result.receiver);
 
   request.strobe_duration = 0us;
-  request.start = {result.answered_at.value() - kGfsk2m.turnaround, kSampleInterval};
+  request.start = {result.receiver->sampled_at - kGfsk2m.turnaround, kSampleInterval};
   const Instant answered_at = run_request(request).answered_at.value();
-  EXPECT_EQ((answered_at - *result.answered_at) % kSampleInterval, 0us);
+  EXPECT_EQ((answered_at - result.receiver->sampled_at) % kSampleInterval, 0us);
 }
 
 TEST_F(RealTimeTest, ReportsThatItFellBehind) {

@@ -54,7 +54,7 @@ TEST_F(SamplingTest, AnswersOnlyCallsThatStartInAWindow) {
   for (const auto& [offset, is_answered] :
        {std::pair{-1us, false}, {0us, true}, {350us, true}, {351us, false}}) {
     const TransmitResult result = send_at(sample_time + offset, make_unicast(1, 0, kDataChannel));
-    EXPECT_EQ(result.was_sampled, is_answered);
+    EXPECT_EQ(result.receiver.has_value(), is_answered);
     EXPECT_EQ(result.answered_at == Instant{sample_time + offset}, is_answered);
     sample_time += kSampleInterval;
   }
@@ -64,14 +64,18 @@ TEST_F(SamplingTest, AnswersOnlyCallsThatStartInAWindow) {
 TEST_F(SamplingTest, WindowsFollowTheDriftingClock) {
   field.medium.set_clock(0, {.drift_ppb = kMaxDriftPpb});
   const TransmitRequest request = make_unicast(1, 0, kDataChannel);
-  EXPECT_TRUE(send_at(320s + kPhase - 12'800us + 100us, request).was_sampled);
+  EXPECT_TRUE(send_at(320s + kPhase - 12'800us + 100us, request).answered_at);
   EXPECT_FALSE(send_at(320s + kPhase + 100us, request).answered_at);
 }
 
 TEST_F(SamplingTest, RepetitionForOneIntervalReachesEveryPhase) {
+  ListenSettings settings = make_sampling_settings(0, kPhase);
+  settings.sample_window = kGfsk2m.get_sample_window();
+  field.medium.configure_listening(0, settings);
   for (TransmitRequest request :
        {make_unicast(1, 0, kDataChannel), make_broadcast(1, kDataChannel)}) {
-    request.strobe_duration = kSampleInterval;
+    request.strobe_duration = kSampleInterval + kGfsk2m.get_max_strobe_period();
+    request.has_short_gaps = true;
     const MediumTime start_time = field.medium.get_time();
     field.frames[0].clear();
     for (int trial = 1; trial <= 1000; ++trial) {
@@ -105,7 +109,30 @@ TEST_F(SamplingTest, EnergyAtTheStartExtendsTheWindow) {
   send_at(kPhase - 500us, make_broadcast(1));
   const TransmitResult result = send_at(kPhase + 800us, make_unicast(1, 0, kDataChannel));
   EXPECT_EQ(result.status, TransmitStatus::kSent);
-  EXPECT_FALSE(result.was_sampled);
+  EXPECT_EQ(result.receiver.value().sampled_at,
+            Instant{kPhase + kSampleInterval + kSampleWindow / 2});
+}
+
+TEST_F(SamplingTest, EnergyCountsOnlyIfItLastsForOneMeasurement) {
+  const TransmitRequest request = make_unicast(1, 99, kDataChannel);
+  send_at(kPhase - 64us + 19us, request);
+  EXPECT_EQ(measure_listen_time(30ms), kSampleCost);
+  ListenSettings settings = make_sampling_settings(0, kPhase);
+  settings.sample_window = 100us;
+  field.medium.configure_listening(0, settings);
+  send_at(kPhase + kSampleInterval - 64us + 20us, request);
+  EXPECT_EQ(measure_listen_time(60ms), 2 * kSampleCost + 20us);
+}
+
+TEST_F(SamplingTest, AnswerReportsTheBaseScheduleAndTheLoad) {
+  ListenSettings settings = make_sampling_settings(0, kPhase);
+  settings.samples.interval /= 4;
+  settings.load = 200;
+  field.medium.configure_listening(0, settings);
+  const auto report =
+      send_at(kPhase + kSampleInterval / 4, make_unicast(1, 0, kDataChannel)).receiver.value();
+  EXPECT_EQ(report.sampled_at, Instant{kPhase + kSampleInterval + kSampleWindow / 2});
+  EXPECT_EQ(report.load, 200);
 }
 
 TEST_F(SamplingTest, UndecodableFramesExtendTheWindowByABoundedTime) {

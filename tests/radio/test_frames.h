@@ -50,7 +50,9 @@ inline ListenSettings make_sampling_settings(NodeIndex node, Duration phase = 0u
   return {.address = get_address(node),
           .continuous_until = Instant{},
           .samples = {Instant{phase}, kSampleInterval},
-          .sample_window = kSampleWindow};
+          .sample_window = kSampleWindow,
+          .sample_extension = kSampleWindow,
+          .base_interval = kSampleInterval};
 }
 
 }  // namespace fieldmesh::radio

@@ -57,6 +57,12 @@ local function read_answer(reader)
   reader:read_field("token", 2)
 end
 
+local function read_phase_ack(reader)
+  reader:read_field("countdown_us", 2)
+  reader:read_field("load", 1)
+  read_answer(reader)
+end
+
 local function read_strobe(reader, packet)
   packet.cols.dst = reader:read_field("destination", 3):uint()
   local range = reader:read_range(2)
@@ -86,10 +92,11 @@ end
 local function read_beacon(reader)
   reader:read_field("boot_id", 4)
   reader:read_field("counter", 4)
-  reader:read_field("epoch", 4)
+  reader:read_field("epoch", 3)
   reader:read_field("session_count", 1)
   reader:read_field("load", 1)
   reader:read_field("density", 1)
+  reader:read_field("power_supply", 1)
   reader:read_field("neighbor_filter", 24)
   local adverts = {}
   while reader:get_remaining_size() > TAG_BYTES do
@@ -186,7 +193,7 @@ end
 -- The radio's own frames have no header.
 local FRAME_TYPES = {
   [0x40] = { name = "link_ack", read_body = read_answer },
-  [0x41] = { name = "link_ack_sampled", read_body = read_answer },
+  [0x41] = { name = "link_ack_sampled", read_body = read_phase_ack },
   [0x42] = { name = "link_busy", read_body = read_answer },
   [0x43] = { name = "strobe", read_body = read_strobe },
   [0x44] = { name = "broadcast_strobe", read_body = read_broadcast_strobe },
@@ -231,8 +238,9 @@ define_field("uint16", "token", "End of the answered frame", base.HEX)
 define_field("uint8", "flow", "Flow")
 define_field("uint8", "frame_count", "Frame count")
 define_field("uint8", "data_channel", "Data channel", base.DEC, nil, 0x0F)
-define_field("uint24", "countdown_us", "Microseconds until the frame")
+define_field("uint24", "countdown_us", "Microseconds until the frame or sample")
 define_field("uint32", "boot_id", "Boot id", base.HEX)
+define_field("uint8", "power_supply", "Battery percent, plus 128 with a solar panel")
 define_field("uint8", "load", "Load")
 define_field("bytes", "neighbor_filter", "Neighbour filter")
 define_field("uint24", "advert.pump", "Pump")

@@ -5,15 +5,15 @@
 namespace fieldmesh {
 namespace {
 
-/// Two clocks drift apart by at most 80 ppm.
-constexpr int kDriftDivisor = 12'500;
-/// Beyond the drift, retries search this many sample windows on each side of a phase.
-constexpr int kMaxPhaseStepWindows = 2;
+/// Beyond the drift, retries search this many strobe periods on each side of a phase.
+constexpr int kMaxPhaseStepPeriods = 2;
 constexpr std::uint16_t kUnknownPhase = 0xFFFF;
 static_assert(kMaxSampleInterval < Duration{kUnknownPhase});
 constexpr int kMaxWeakCallCount = 6;
 /// What CallSeries::kLong adds to each attempt, and the least announcement to Audience::kCongested.
-constexpr int kLongSeriesWindows = 8;
+constexpr int kLongSeriesPeriods = 8;
+/// One attempt in this many trusts neither the estimated drift nor the reported load.
+constexpr unsigned kSearchAttemptPeriod = 4;
 constexpr int kMaxSampleMultiplier = 4;
 /// After this many failures, a neighbour that should be awake is called at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
@@ -29,7 +29,9 @@ DutyCycle::DutyCycle(Environment& environment, Radio& radio, const TransmitSched
     const Duration interval = environment.get_sample_interval();
     listen_settings_.continuous_until = environment.get_time() + kBootAwakeTime;
     listen_settings_.samples = {Instant{environment.draw_delay({}, interval)}, interval};
-    listen_settings_.sample_window = environment.get_sample_window();
+    listen_settings_.sample_window = environment.settings.profile.get_sample_window();
+    listen_settings_.sample_extension = environment.settings.profile.get_max_strobe_period();
+    listen_settings_.base_interval = interval;
   }
   if (environment.is_low_power()) listen_settings_.detect_tones_from = {};
   radio_.configure_listening(listen_settings_);
@@ -39,7 +41,7 @@ void DutyCycle::aim_unicast(const Neighbor& neighbor, TransmitRequest& request) 
   is_callee_assumed_awake_ = environment_.is_low_power() && !neighbor.is_pump &&
                              environment_.get_time() < neighbor.awake_until;
   if (!neighbor.is_pump && !is_callee_assumed_awake_) {
-    aim_at_sample(neighbor.sampled_at, get_sample_interval(neighbor.load),
+    aim_at_sample(neighbor.drift, neighbor.sampled_at, get_sample_interval(neighbor.load),
                   neighbor.quality.get_failure_count(), request);
   }
   if ((request.start || request.frames.full()) && neighbor.quality.get_signal() <= kGoodSnrDb &&
@@ -47,38 +49,47 @@ void DutyCycle::aim_unicast(const Neighbor& neighbor, TransmitRequest& request) 
     // A call that the neighbour hears but cannot decode keeps its receiver on for the next one.
     const int repeat_count =
         std::min(neighbor.quality.get_cost() / kUnitCost - 1, kMaxWeakCallCount);
-    request.strobe_duration += repeat_count * environment_.get_sample_window();
+    request.strobe_duration += repeat_count * environment_.settings.profile.get_max_strobe_period();
   }
 }
 
 void DutyCycle::aim_handshake(const Neighbor& neighbor, std::optional<Instant> sampled_at,
                               TransmitRequest& request) {
   is_callee_assumed_awake_ = false;
-  aim_at_sample(sampled_at, environment_.get_sample_interval(),
-                neighbor.quality.get_failure_count() + 3, request);
+  aim_at_sample(neighbor.drift, sampled_at, environment_.get_sample_interval(),
+                neighbor.quality.get_failure_count() + 1, request);
 }
 
 void DutyCycle::aim_broadcast(Audience audience, TransmitRequest& request) const {
-  request.strobe_duration = audience == Audience::kAwake ? 2 * environment_.get_sample_window()
-                                                         : environment_.get_sample_interval();
+  request.strobe_duration = audience == Audience::kAwake
+                                ? 2 * environment_.settings.profile.get_max_strobe_period()
+                                : environment_.get_sample_interval();
+  // A sample that senses the last strobe of an interval needs another one to decode.
+  request.has_short_gaps = audience != Audience::kAwake && environment_.is_low_power();
+  if (request.has_short_gaps)
+    request.strobe_duration += environment_.settings.profile.get_max_strobe_period();
   if (audience == Audience::kCongested && !environment_.is_low_power()) {
-    request.strobe_duration = kLongSeriesWindows * environment_.get_sample_window();
+    request.strobe_duration =
+        kLongSeriesPeriods * environment_.settings.profile.get_max_strobe_period();
   }
   if (audience >= Audience::kAllInPhase && listen_settings_.continuous_until != kNever) {
-    // The frame starts one interval after the first announcement ends: early in a sample window.
+    // The frame starts in the middle of a sample.
+    const RadioProfile& profile = environment_.settings.profile;
     request.start = get_base_schedule();
-    request.start->anchor -= environment_.settings.profile.turnaround;
+    request.start->anchor += listen_settings_.sample_window / 2 - 2 * profile.turnaround -
+                             profile.get_airtime(kBroadcastStrobeBytes) - request.strobe_duration;
     request.backoff_slot_count = 1;
   }
 }
 
 void DutyCycle::extend_strobe(TransmitRequest& request) const {
-  request.strobe_duration += kLongSeriesWindows * environment_.get_sample_window();
+  request.strobe_duration +=
+      kLongSeriesPeriods * environment_.settings.profile.get_max_strobe_period();
 }
 
 bool DutyCycle::record_result(Neighbor& neighbor, const TransmitResult& result) {
   const bool was_assumed_awake = std::exchange(is_callee_assumed_awake_, false);
-  if (result.was_sampled && result.answered_at) record_answer(neighbor, *result.answered_at);
+  if (result.receiver) record_report(neighbor, *result.receiver);
   const Instant now = environment_.get_time();
   const Instant burst_end = now + environment_.get_sample_interval();
   if (result.status == TransmitStatus::kReceiverBusy) {
@@ -98,55 +109,69 @@ Instant DutyCycle::get_call_time(const Neighbor& neighbor) const {
   const Instant now = environment_.get_time();
   if (neighbor.is_pump || now < neighbor.awake_until) return now;
   TransmitRequest request;
-  aim_at_sample(neighbor.sampled_at, get_sample_interval(neighbor.load),
+  aim_at_sample(neighbor.drift, neighbor.sampled_at, get_sample_interval(neighbor.load),
                 neighbor.quality.get_failure_count(), request);
   return request.start ? request.start->get_next(now) : now;
 }
 
-void DutyCycle::aim_at_sample(std::optional<Instant> sampled_at, Duration interval,
-                              unsigned failure_count, TransmitRequest& request) const {
+void DutyCycle::aim_at_sample(const DriftEstimator& drift, std::optional<Instant> sampled_at,
+                              Duration interval, unsigned failure_count,
+                              TransmitRequest& request) const {
   // Calls that search a whole interval would jam a dense neighbourhood. A neighbour of unknown
   // phase has usually just booted and is awake; otherwise its next beacon gives the phase.
   if (!environment_.is_low_power() || !sampled_at) return;
-  const Duration window = environment_.get_sample_window();
-  request.max_attempt_count = 1;
-  request.strobe_duration = interval;
-
   const RadioProfile& profile = environment_.settings.profile;
-  Duration guard = (environment_.get_time() + interval - *sampled_at) / kDriftDivisor;
-  if (scheduler_.is_congested() && failure_count % 4 != 2) {
-    // Long series of calls collide with each other, so most attempts allow only for typical drift.
-    guard /= 3;
-  } else {
-    // The first failures are usually a loss burst; later ones may be a wrong phase.
-    guard += (std::clamp(failure_count, 2U, 6U) - 2) * window / 2;
+  const Duration period = profile.get_max_strobe_period();
+  // Most failures are loss bursts and collisions, which a longer strobe would only make worse.
+  const bool doubts_estimates = failure_count % kSearchAttemptPeriod == kSearchAttemptPeriod - 1;
+  if (doubts_estimates) interval = environment_.get_sample_interval();
+  request.max_attempt_count = 1;
+  request.strobe_duration = interval + period;
+
+  const Instant latest_start = environment_.get_time() + interval;
+  DriftEstimator::Prediction phase{*sampled_at, get_max_drift(latest_start - *sampled_at)};
+  const auto prediction =
+      drift.is_exact(*sampled_at) ? drift.predict_phase(latest_start) : std::nullopt;
+  if (doubts_estimates) {
+    phase.max_error +=
+        failure_count < kSearchAttemptPeriod ? period / 2 : kMaxPhaseStepPeriods * period;
+  } else if (prediction) {
+    phase = *prediction;
+  } else if (scheduler_.is_congested()) {
+    phase.max_error /= 3;  // The typical drift.
   }
-  const Duration lead = guard + profile.turnaround;
-  if (2 * lead >= interval) return;
-  request.start = {*sampled_at - lead, interval};
+  if (!drift.is_exact(*sampled_at)) phase.max_error += period / 2;
+
+  // What the window does not cover of that error, the strobe searches. What the error leaves of the
+  // window separates the senders that aim at one sample.
+  const Duration slack = profile.get_sample_window() / 2 - phase.max_error;
+  const Duration search_time = 2 * std::max(-slack, Duration{});
+  request.has_short_gaps = search_time > Duration{};
+  if (search_time + period >= interval) return;
+  const Duration offset = slack > Duration{} ? environment_.draw_delay(-slack, slack) : slack;
+  request.start = {phase.anchor + offset - profile.turnaround, interval};
   request.backoff_slot_count = 1;
-  request.strobe_duration = lead + guard + window;
+  request.strobe_duration = search_time + period + profile.turnaround;
 }
 
-void DutyCycle::record_answer(Neighbor& neighbor, Instant answered_at) const {
-  // The answer may come from an additional sample, which ends when the neighbour's load falls.
-  const Duration interval = get_sample_interval(neighbor.load);
-  if (interval == Duration{}) return;
-  const Duration elapsed = answered_at - neighbor.sampled_at.value_or(answered_at);
-  // Anyone can answer a call, from its own sample window. A phase that moved further than the
-  // retries search would leave the neighbour unreachable until its next beacon.
-  const Duration offset = std::chrono::abs((elapsed + interval / 2) % interval - interval / 2);
-  if (offset > elapsed / kDriftDivisor + kMaxPhaseStepWindows * environment_.get_sample_window())
+void DutyCycle::record_report(Neighbor& neighbor, const ReceiverReport& report) const {
+  if (!environment_.is_low_power()) return;
+  // Anyone can answer a strobe. A phase that moved further than the retries search would leave the
+  // neighbour unreachable until its next beacon.
+  const Duration elapsed = report.sampled_at - neighbor.sampled_at.value_or(report.sampled_at);
+  if (std::chrono::abs(wrap_offset(elapsed, environment_.get_sample_interval())) >
+      get_max_drift(elapsed) +
+          kMaxPhaseStepPeriods * environment_.settings.profile.get_max_strobe_period()) {
     return;
-  const auto sample_index =
-      (elapsed + interval / 2) % environment_.get_sample_interval() / interval;
-  neighbor.sampled_at = answered_at - sample_index * interval;
+  }
+  record_phase(neighbor, report.sampled_at);
+  neighbor.load = report.load;
 }
 
 int DutyCycle::get_sample_multiplier(std::uint8_t load) const {
   const auto scaled_load = static_cast<int>(load * kGfsk2m.bits_per_second /
                                             environment_.settings.profile.bits_per_second);
-  if (scaled_load >= 2 * kBusyRelayLoad) return kMaxSampleMultiplier;
+  if (scaled_load >= 3 * kBusyRelayLoad) return kMaxSampleMultiplier;
   return scaled_load >= kBusyRelayLoad ? 2 : 1;
 }
 
@@ -159,15 +184,19 @@ PeriodicSchedule DutyCycle::get_base_schedule() const {
 }
 
 void DutyCycle::set_advertised_load(std::uint8_t load) {
-  // A neighbour that misses this beacon still assumes the previous load.
-  const Duration interval =
-      get_sample_interval(std::max(load, std::exchange(advertised_load_, load)));
-  if (listen_settings_.continuous_until == kNever ||
-      listen_settings_.samples.interval == interval) {
-    return;
-  }
-  listen_settings_.samples.interval = interval;
-  radio_.configure_listening(listen_settings_);
+  // A neighbour that misses this beacon still assumes an earlier load.
+  previous_peak_load_ = std::exchange(peak_load_, 0);
+  set_load(load);
+}
+
+void DutyCycle::set_load(std::uint8_t load) {
+  if (!listen_settings_.has_samples()) return;
+  peak_load_ = std::max(peak_load_, load);
+  const ListenSettings previous = listen_settings_;
+  listen_settings_.load = load;
+  listen_settings_.samples.interval =
+      get_sample_interval(std::max(peak_load_, previous_peak_load_));
+  if (listen_settings_ != previous) radio_.configure_listening(listen_settings_);
 }
 
 void DutyCycle::record_reception(Instant received_at) {
@@ -206,11 +235,10 @@ std::optional<Instant> DutyCycle::decode_phase(std::uint16_t offset_us, Instant 
   return received_at + Duration{offset_us};
 }
 
-void DutyCycle::record_phase(Neighbor& neighbor, Instant received_at) {
-  // A busy carrier can delay a broadcast, so a recently answered call is the better evidence.
-  if (!neighbor.sampled_at || neighbor.quality.get_failure_count() > 0 ||
-      received_at - *neighbor.sampled_at > kBeaconInterval / 2)
-    neighbor.sampled_at = received_at;
+void DutyCycle::record_phase(Neighbor& neighbor, Instant sampled_at) const {
+  neighbor.sampled_at = sampled_at;
+  if (environment_.is_low_power())
+    neighbor.drift.record_phase(sampled_at, environment_.get_sample_interval());
 }
 
 void DutyCycle::set_refused_flows(FlowMask scope, FlowMask refused) {

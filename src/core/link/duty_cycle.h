@@ -30,7 +30,9 @@ class DutyCycle {
 
   /// Refuses the flows in `refused`, and accepts the others in `scope`.
   void set_refused_flows(FlowMask scope, FlowMask refused);
-  /// A busy relay samples more often, which its neighbours derive from the load in its beacon.
+  /// A busy relay samples more often, which its neighbours derive from the load that it reports.
+  void set_load(std::uint8_t load);
+  /// The same for the load in a beacon, which replaces all earlier reports.
   void set_advertised_load(std::uint8_t load);
   void keep_awake(Duration duration);
   /// The same, for a node that a wake strobe need not wake again meanwhile.
@@ -50,23 +52,25 @@ class DutyCycle {
   }
   /// Returns when a unicast that is requested now would start.
   Instant get_call_time(const Neighbor& neighbor) const;
-  /// `received_at` is that of an authentic broadcast to Audience::kAllInPhase.
-  static void record_phase(Neighbor& neighbor, Instant received_at);
+  /// `sampled_at` is exact, as the start of an authentic broadcast to Audience::kAllInPhase is.
+  void record_phase(Neighbor& neighbor, Instant sampled_at) const;
 
  private:
   /// Calls around the neighbour's next sample if its phase is known.
-  void aim_at_sample(std::optional<Instant> sampled_at, Duration interval, unsigned failure_count,
-                     TransmitRequest& request) const;
+  void aim_at_sample(const DriftEstimator& drift, std::optional<Instant> sampled_at,
+                     Duration interval, unsigned failure_count, TransmitRequest& request) const;
   int get_sample_multiplier(std::uint8_t load) const;
   PeriodicSchedule get_base_schedule() const;
-  void record_answer(Neighbor& neighbor, Instant answered_at) const;
+  void record_report(Neighbor& neighbor, const ReceiverReport& report) const;
 
   Environment& environment_;
   Radio& radio_;
   const TransmitScheduler& scheduler_;
   ListenSettings listen_settings_;
   bool is_callee_assumed_awake_ = false;
-  std::uint8_t advertised_load_ = 0;
+  /// The highest loads reported since the latest beacon, and in the interval before it.
+  std::uint8_t peak_load_ = 0;
+  std::uint8_t previous_peak_load_ = 0;
   std::size_t burst_frame_count_ = 0;
   Instant burst_started_at_{};
 };

@@ -22,6 +22,7 @@ struct Links {
   const std::uint32_t boot_id;
   std::uint32_t beacon_counter = 0;
   LoadMeter load;
+  PowerSupply power_supply;
   KeyRing keys;
   LinkCipher cipher;
   TransmitScheduler scheduler;

@@ -159,7 +159,8 @@ void NeighborMonitor::probe_lost_bridge(Instant now) {
   for (const NeighborIndex index : links_.neighbors.get_sessions()) {
     const Neighbor& neighbor = links_.neighbors[index];
     if (neighbor.heard_at < *state_changed_at_ &&
-        (!neighbor.is_alive() || now - neighbor.heard_at > 2 * kBeaconInterval)) {
+        (!neighbor.is_alive() || now - *state_changed_at_ > 2 * kBeaconInterval ||
+         now - neighbor.heard_at > 2 * kSettledBeaconInterval)) {
       lost.insert(index);
     }
   }

@@ -3,9 +3,11 @@
 
 #include <optional>
 
+#include "core/link/drift_estimator.h"
 #include "core/link/link_quality.h"
 #include "core/link/neighbor_filter.h"
 #include "core/link/neighbor_set.h"
+#include "core/link/power_supply.h"
 #include "core/link/replay_window.h"
 
 namespace fieldmesh {
@@ -44,19 +46,21 @@ struct Neighbor {
   NeighborIndex index = 0;
   LinkState state = LinkState::kUnauthenticated;
   bool is_pump = false;
-  /// From its last beacon.
+  /// From its last beacon or answer to a strobe.
   std::uint8_t load = 0;
   /// The last authenticated frame.
   Instant heard_at{};
   /// When the link last carried traffic or a selected route. The oldest is evicted first.
   Instant used_at{};
   LinkQuality quality;
-  /// An instant inside one of the neighbour's sample windows.
+  /// The middle of one of the neighbour's samples, exactly or as a handshake estimated it.
   std::optional<Instant> sampled_at;
+  DriftEstimator drift;
   /// Its receiver is probably on until this instant.
   Instant awake_until{};
   /// From its last beacon.
   NeighborFilter live_neighbors;
+  PowerSupply power_supply;
   LinkSession session;
 
   bool has_session() const { return state != LinkState::kUnauthenticated; }

@@ -9,13 +9,17 @@ namespace {
 constexpr unsigned kFrameCountShift = 14;
 constexpr unsigned kChannelShift = 10;
 constexpr unsigned kFlowShift = 5;
+constexpr unsigned kShortGapFlag = 0x80;
 static_assert(kMaxBurstFrameCount == 4 && kChannelCount == 16 && kFlowCount == 32);
 
 FrameKind read_fields(AirFrame& frame) {
   Reader reader(frame.bytes);
   switch (FrameType{reader.read_u8()}) {
+    case FrameType::kPhaseAck:
+      frame.countdown = Duration{reader.read_u16()};
+      frame.load = reader.read_u8();
+      [[fallthrough]];
     case FrameType::kLinkAck:
-    case FrameType::kLinkAckSampled:
     case FrameType::kLinkBusy:
       reader.read_u16();
       return reader.is_complete() ? FrameKind::kAnswer : FrameKind::kBroadcast;
@@ -32,6 +36,7 @@ FrameKind read_fields(AirFrame& frame) {
       frame.frame_count =
           static_cast<std::uint8_t>(fields / kChannelCount % kMaxBurstFrameCount + 1);
       frame.data_channel = fields % kChannelCount;
+      frame.has_short_gap = fields >= kShortGapFlag;
       frame.countdown = Duration{reader.read_u24()};
       return reader.is_complete() ? FrameKind::kBroadcastStrobe : FrameKind::kBroadcast;
     }
@@ -63,6 +68,16 @@ ShortFrame encode_answer(FrameType type, std::uint16_t token) {
   return frame;
 }
 
+ShortFrame encode_phase_ack(Duration countdown, std::uint8_t load, std::uint16_t token) {
+  ShortFrame frame;
+  Writer(frame)
+      .write_u8(to_underlying(FrameType::kPhaseAck))
+      .write_u16(static_cast<std::uint16_t>(countdown.count()))
+      .write_u8(load)
+      .write_u16(token);
+  return frame;
+}
+
 ShortFrame encode_strobe(const TransmitRequest& request, std::size_t frame_count,
                          std::uint8_t nonce) {
   const auto fields = static_cast<std::uint16_t>(
@@ -78,11 +93,12 @@ ShortFrame encode_strobe(const TransmitRequest& request, std::size_t frame_count
 }
 
 ShortFrame encode_broadcast_strobe(std::uint8_t data_channel, Duration countdown,
-                                   std::size_t frame_count) {
+                                   std::size_t frame_count, bool has_short_gap) {
   ShortFrame frame;
   Writer(frame)
       .write_u8(to_underlying(FrameType::kBroadcastStrobe))
-      .write_u8(static_cast<std::uint8_t>((frame_count - 1) * kChannelCount + data_channel))
+      .write_u8(static_cast<std::uint8_t>((frame_count - 1) * kChannelCount + data_channel +
+                                          (has_short_gap ? kShortGapFlag : 0)))
       .write_u24(static_cast<std::uint32_t>(countdown.count()));
   return frame;
 }

@@ -5,22 +5,22 @@
 
 namespace fieldmesh::mac {
 
-/// Size on the air, with the checksum.
-inline constexpr std::size_t kBroadcastStrobeBytes = 7;
-
 using ShortFrame = ByteBuffer<kStrobeBytes - kChecksumBytes>;
 
 enum class FrameKind : std::uint8_t { kBroadcast, kUnicast, kAnswer, kStrobe, kBroadcastStrobe };
 
 struct AirFrame {
-  ByteView bytes;        // Without the checksum.
-  Duration countdown{};  // kBroadcastStrobe: from its end to the start of the announced frame.
+  ByteView bytes;  // Without the checksum.
+  /// From its end: to the frame of a kBroadcastStrobe, or to the sample of a kPhaseAck's sender.
+  Duration countdown{};
   NodeId destination{};  // kUnicast and kStrobe.
   /// The last 2 bytes. An answer repeats the token of the strobe or frame that it answers.
   std::uint16_t token = 0;
+  std::uint8_t load = 0;  // kPhaseAck.
   FrameKind kind = FrameKind::kBroadcast;
   std::uint8_t data_channel = 0;  // kStrobe and kBroadcastStrobe.
   std::uint8_t frame_count = 0;   // kStrobe and kBroadcastStrobe.
+  bool has_short_gap = false;     // kBroadcastStrobe.
   Flow flow = kControlFlow;       // kStrobe.
 
   FrameType get_type() const { return FrameType{bytes[0]}; }
@@ -31,12 +31,13 @@ std::uint16_t read_token(ByteView bytes);
 /// `bytes` is not empty. Bytes without a valid header are a kBroadcast.
 AirFrame parse_air_frame(ByteView bytes);
 
-/// `type` is kLinkAck, kLinkAckSampled or kLinkBusy.
+/// `type` is kLinkAck or kLinkBusy.
 ShortFrame encode_answer(FrameType type, std::uint16_t token);
+ShortFrame encode_phase_ack(Duration countdown, std::uint8_t load, std::uint16_t token);
 /// `nonce` makes the token differ between senders to one destination.
 ShortFrame encode_strobe(const TransmitRequest& request, std::size_t frame_count,
                          std::uint8_t nonce);
 ShortFrame encode_broadcast_strobe(std::uint8_t data_channel, Duration countdown,
-                                   std::size_t frame_count = 1);
+                                   std::size_t frame_count = 1, bool has_short_gap = false);
 
 }  // namespace fieldmesh::mac

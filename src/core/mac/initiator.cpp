@@ -30,8 +30,8 @@ void Initiator::handle_answer(const AirFrame& answer) {
   const MacContext::Transmission& sent = context_.get_last_transmission();
   const bool is_expected = phase_ == Phase::kAwaitingAck ||
                            (phase_ == Phase::kStrobing && sent.type == FrameType::kStrobe);
-  const RadioInstant answer_end =
-      sent.end_time + profile.turnaround + profile.get_airtime(kLinkAckBytes);
+  const RadioInstant answer_end = sent.end_time + profile.turnaround +
+                                  profile.get_airtime(answer.bytes.size() + kChecksumBytes);
   if (!is_expected || answer.token != sent.token || context_.phy.get_time() != answer_end ||
       responder_.is_dwelling()) {
     return;
@@ -39,7 +39,9 @@ void Initiator::handle_answer(const AirFrame& answer) {
 
   if (phase_ == Phase::kStrobing) {
     result_.answered_at = context_.phy.to_node_time(sent.start_time);
-    result_.was_sampled = answer.get_type() == FrameType::kLinkAckSampled;
+    if (answer.get_type() == FrameType::kPhaseAck) {
+      result_.receiver = {context_.phy.to_node_time(answer_end) + answer.countdown, answer.load};
+    }
   }
   if (answer.get_type() == FrameType::kLinkBusy) {
     finish_request(TransmitStatus::kReceiverBusy);
@@ -52,6 +54,20 @@ void Initiator::handle_answer(const AirFrame& answer) {
     try_count_ = 0;
     send_next_frame();
   }
+}
+
+bool Initiator::is_blocked() const {
+  const bool is_waiting =
+      phase_ == Phase::kStrobing || (phase_ == Phase::kBackoff && busy_count_ > 0);
+  return is_waiting && request_->destination != kNoNode && !responder_.is_dwelling();
+}
+
+void Initiator::handle_broadcast_strobe() {
+  // No answer follows it, and only a frame that starts at once fits into a short gap. Half of the
+  // blocked radios try, so that two of them do not always collide.
+  if (!is_blocked() || context_.draw_below(2) == 0) return;
+  unanswered_end_ = context_.phy.get_time();
+  set_timer(unanswered_end_);
 }
 
 void Initiator::handle_timer() {
@@ -86,6 +102,7 @@ void Initiator::schedule_attempt() {
 void Initiator::start_backoff() {
   phase_ = Phase::kBackoff;
   busy_count_ = try_count_ = 0;
+  wide_gap_count_ = 0;
   context_.set_held(MacContext::Holder::kInitiator, true);
   const RadioInstant ready_time = context_.phy.get_ready_time();
   set_timer(std::max(phase_end_, ready_time) + draw_backoff());
@@ -140,6 +157,7 @@ void Initiator::repeat_strobe() {
   if (context_.phy.get_time() > phase_end_) {
     fail_attempt(TransmitStatus::kNoAcknowledgement);
   } else if (const std::optional<RadioInstant> deferral = find_repeat_deferral()) {
+    wide_gap_count_ = kWideGapCount;
     set_timer(draw_repeat_time(*deferral + draw_slots(0, 1)));
   } else {
     send_strobe();
@@ -150,7 +168,7 @@ void Initiator::send_strobe() {
   const auto nonce = static_cast<std::uint8_t>(context_.phy.draw_random_bits());
   const std::size_t frame_count = request_->frames.size() - result_.acknowledged_count;
   context_.send_short_frame(encode_strobe(*request_, frame_count, nonce), kControlChannel);
-  set_timer(draw_repeat_time(context_.phy.get_time() + context_.profile.get_strobe_period()));
+  set_timer(draw_next_strobe_time());
 }
 
 void Initiator::repeat_broadcast_strobe() {
@@ -160,6 +178,7 @@ void Initiator::repeat_broadcast_strobe() {
   } else if (get_countdown() < context_.profile.turnaround) {
     set_timer(phase_end_);
   } else if (const std::optional<RadioInstant> deferral = find_repeat_deferral()) {
+    wide_gap_count_ = kWideGapCount;
     // Unicast strobes go first. The frames on the air extend the receivers' samples meanwhile.
     set_timer(std::min(draw_repeat_time(*deferral + draw_slots(1, 3)), phase_end_));
   } else {
@@ -169,10 +188,10 @@ void Initiator::repeat_broadcast_strobe() {
 
 void Initiator::send_broadcast_strobe() {
   context_.send_short_frame(
-      encode_broadcast_strobe(request_->channel, get_countdown(), request_->frames.size()),
+      encode_broadcast_strobe(request_->channel, get_countdown(), request_->frames.size(),
+                              request_->has_short_gaps && wide_gap_count_ == 0),
       kControlChannel);
-  const RadioInstant earliest = context_.phy.get_time() + context_.profile.get_strobe_period();
-  set_timer(std::min(draw_repeat_time(earliest), phase_end_));
+  set_timer(std::min(draw_next_strobe_time(), phase_end_));
 }
 
 void Initiator::send_wake_frame() {
@@ -250,7 +269,7 @@ std::optional<RadioInstant> Initiator::find_deferral() const {
   if (now < ready_time) return ready_time;
   if (now < receiver_return_time_) return receiver_return_time_;
   // The channel is silent between a frame and its answer, but it is not free.
-  if (now >= lock_end && now < lock_end + profile.turnaround) {
+  if (lock_end != unanswered_end_ && now >= lock_end && now < lock_end + profile.turnaround) {
     return lock_end + profile.turnaround;
   }
   const RadioInstant departure_time = responder_.get_departure_time();
@@ -271,6 +290,23 @@ std::optional<RadioInstant> Initiator::find_repeat_deferral() const {
 /// Returns the countdown of a broadcast strobe whose turnaround starts now.
 Duration Initiator::get_countdown() const {
   return phase_end_ - context_.phy.get_time() - context_.profile.get_airtime(kBroadcastStrobeBytes);
+}
+
+/// Returns the time of the carrier sense that follows the strobe whose turnaround starts now.
+RadioInstant Initiator::draw_next_strobe_time() {
+  const RadioProfile& profile = context_.profile;
+  const RadioInstant now = context_.phy.get_time();
+  // Wide, random gaps let contenders interleave, and their energy then keeps a sample open.
+  const bool is_contended = wide_gap_count_ > 0;
+  if (is_contended) --wide_gap_count_;
+  // An attempt must not end before the answer to its last strobe.
+  const bool is_last = now + profile.get_max_strobe_period() + profile.turnaround >= phase_end_;
+  if (!request_->has_short_gaps || is_contended || is_last)
+    return draw_repeat_time(now + profile.get_strobe_period());
+  // An answer has started by then, and makes the carrier busy.
+  const Duration jitter = profile.get_max_strobe_gap() - 2 * profile.turnaround - kGuardTime;
+  return context_.get_last_transmission().end_time + profile.turnaround + kGuardTime +
+         Duration{context_.draw_below(static_cast<std::uint32_t>(jitter.count()) + 1)};
 }
 
 RadioInstant Initiator::draw_repeat_time(RadioInstant earliest) const {

@@ -26,9 +26,15 @@ class Initiator {
 
   /// Ignores an answer that is for another radio.
   void handle_answer(const AirFrame& answer);
+  /// True if a unicast waits for the channel or for an answer.
+  bool is_blocked() const;
+  /// Another radio's broadcast strobe with short gaps has just ended.
+  void handle_broadcast_strobe();
   void handle_timer();
 
  private:
+  static constexpr int kWideGapCount = 4;
+
   /// Each comment says what the phase's timer does.
   enum class Phase : std::uint8_t {
     kIdle,
@@ -61,6 +67,7 @@ class Initiator {
   std::optional<RadioInstant> find_deferral() const;
   std::optional<RadioInstant> find_repeat_deferral() const;
   Duration get_countdown() const;
+  RadioInstant draw_next_strobe_time();
   RadioInstant draw_repeat_time(RadioInstant earliest) const;
   Duration draw_backoff() const;
   Duration draw_slots(unsigned min_count, unsigned max_count) const;
@@ -72,6 +79,8 @@ class Initiator {
   bool is_cancelled_ = false;
   bool is_suspended_ = false;
   bool has_sampled_channel_ = false;
+  /// The strobes that will still leave room for a radio that has delayed one.
+  int wide_gap_count_ = 0;
   std::uint8_t attempt_count_ = 0;
   std::uint8_t busy_count_ = 0;
   /// Transmissions of the current frame in this attempt.
@@ -81,6 +90,8 @@ class Initiator {
   RadioInstant phase_end_{};
   /// The receiver of the last exchange cannot hear a strobe whose carrier sense is earlier.
   RadioInstant receiver_return_time_{};
+  /// The end of the latest received frame that needs no answer.
+  RadioInstant unanswered_end_{};
   TransmitResult result_;
   const TransmitRequest* request_ = nullptr;
 };

@@ -42,6 +42,7 @@ void Mac::dispatch_frame(const Reception& reception, bool is_addressed) {
       break;
     case FrameKind::kBroadcastStrobe:
       responder_.handle_broadcast_strobe(reception.frame);
+      if (reception.frame.has_short_gap) initiator_.handle_broadcast_strobe();
       break;
   }
 }

@@ -38,7 +38,8 @@ class Mac {
   void dispatch_frame(const Reception& reception, bool is_addressed);
   /// True if handle_frame() would learn nothing from `frame`, which ends now.
   bool is_redundant(const AirFrame& frame) const {
-    return frame.kind == FrameKind::kBroadcastStrobe && responder_.is_reception_scheduled(frame);
+    return frame.kind == FrameKind::kBroadcastStrobe && !initiator_.is_blocked() &&
+           responder_.is_reception_scheduled(frame);
   }
 
  private:

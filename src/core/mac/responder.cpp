@@ -25,13 +25,10 @@ bool Responder::is_reception_scheduled(const AirFrame& strobe) const {
 void Responder::handle_strobe(const Reception& reception) {
   if (is_dwelling() || context_.listener.is_queue_full()) return;
   if ((context_.settings.refused_flows & to_mask(reception.frame.flow)) != 0) {
-    send_answer(FrameType::kLinkBusy, reception);
+    send_answer(encode_answer(FrameType::kLinkBusy, reception.frame.token), reception);
     return;
   }
-  const bool is_sampled =
-      context_.settings.is_in_sample_window(context_.phy.to_node_time(reception.start_time));
-  const RadioInstant ready_time =
-      send_answer(is_sampled ? FrameType::kLinkAckSampled : FrameType::kLinkAck, reception);
+  const RadioInstant ready_time = send_answer(encode_strobe_ack(reception.frame.token), reception);
   remaining_lock_count_ = reception.frame.frame_count * kMaxTransmissionsPerDwell;
   start_dwell(Dwell::kExchange, reception.frame.data_channel, ready_time);
 }
@@ -43,7 +40,7 @@ void Responder::handle_unicast(const Reception& reception) {
     if (!queue_frame(reception)) return;
     if (is_dwelling()) last_frame_hash_ = hash;
   }
-  send_answer(FrameType::kLinkAck, reception);
+  send_answer(encode_answer(FrameType::kLinkAck, reception.frame.token), reception);
 }
 
 void Responder::handle_broadcast(const Reception& reception) {
@@ -64,6 +61,8 @@ void Responder::start_scan(std::uint8_t channel, RadioInstant end_time) {
 void Responder::handle_broadcast_strobe(const AirFrame& strobe) {
   // Otherwise a scheduled frame that is itself a broadcast strobe could chain dwells without end.
   if (is_dwelling()) return;
+  // Without a contender, only more of the same strobes will follow.
+  if (strobe.has_short_gap) context_.phy.end_sample();
   const ScheduledReception scheduled{context_.phy.get_time() + strobe.countdown,
                                      strobe.data_channel, strobe.frame_count};
   if (!schedule_.full()) {
@@ -118,11 +117,21 @@ bool Responder::queue_frame(const Reception& reception) {
   return true;
 }
 
+ShortFrame Responder::encode_strobe_ack(std::uint16_t token) const {
+  const ListenSettings& settings = context_.settings;
+  if (settings.base_interval == Duration{}) return encode_answer(FrameType::kLinkAck, token);
+  const Instant end_time =
+      context_.phy.to_node_time(context_.phy.get_time() + context_.profile.turnaround +
+                                context_.profile.get_airtime(kPhaseAckBytes));
+  const PeriodicSchedule middles{settings.samples.anchor + settings.sample_window / 2,
+                                 settings.base_interval};
+  return encode_phase_ack(middles.get_next(end_time) - end_time, settings.load, token);
+}
+
 /// Returns the time from which the radio listens again.
-RadioInstant Responder::send_answer(FrameType type, const Reception& reception) {
+RadioInstant Responder::send_answer(const ShortFrame& answer, const Reception& reception) {
   const RadioInstant ready_time =
-      context_.send_short_frame(encode_answer(type, reception.frame.token), reception.channel) +
-      context_.profile.turnaround;
+      context_.send_short_frame(answer, reception.channel) + context_.profile.turnaround;
   start_linger(ready_time);
   return ready_time;
 }

@@ -43,7 +43,8 @@ class Responder {
   /// A full table keeps the earliest receptions.
   static constexpr std::size_t kScheduleCapacity = 4;
   bool queue_frame(const Reception& reception);
-  RadioInstant send_answer(FrameType type, const Reception& reception);
+  ShortFrame encode_strobe_ack(std::uint16_t token) const;
+  RadioInstant send_answer(const ShortFrame& answer, const Reception& reception);
   void start_dwell(Dwell dwell, std::uint8_t channel, RadioInstant frame_time);
   void expect_frame(RadioInstant frame_time);
   void end_dwell();

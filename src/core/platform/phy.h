@@ -14,7 +14,7 @@ inline constexpr RadioInstant kRadioNever = RadioInstant::max();
 
 /// A sleeping radio hears nothing for this long after it is woken.
 inline constexpr Duration kWakeUpTime = 200us;
-/// Energy and frames extend a sample by at most this many windows.
+/// Energy and frames extend a sample by at most this many times ListenSettings::sample_extension.
 inline constexpr int kMaxSampleExtensionCount = 3;
 
 /// Simultaneous timers expire in this order, after any frame that ends or starts at that instant.
@@ -31,9 +31,10 @@ class Phy {
   /// For backoff and jitter, not for secrets.
   virtual std::uint64_t draw_random_bits() = 0;
 
-  /// Sets when the receiver is on without being asked to. A sample that receives a frame or senses
-  /// energy lasts for one more window after it, up to kMaxSampleExtensionCount.
+  /// Sets when the receiver is on without being asked to.
   virtual void configure_listening(const ListenSettings& settings) = 0;
+  /// Ends a sample that has lasted for its window, although it has just received a frame.
+  virtual void end_sample() = 0;
   /// Wakes the radio if it sleeps, and keeps it awake at least until `until`.
   virtual void keep_awake(RadioInstant until) = 0;
   /// A held radio stays awake whatever its settings are.

@@ -31,14 +31,18 @@ inline constexpr std::uint8_t kWakeChannel = 15;
 inline constexpr std::size_t kMaxBurstFrameCount = 4;
 /// Sizes on the air, with the checksum.
 inline constexpr std::size_t kLinkAckBytes = 5;
+inline constexpr std::size_t kPhaseAckBytes = 8;
 inline constexpr std::size_t kStrobeBytes = 8;
 inline constexpr std::size_t kWakeFrameBytes = 20;
+inline constexpr std::size_t kBroadcastStrobeBytes = 7;
 inline constexpr std::size_t kPreambleBytes = 8;
 
 struct RadioProfile {
   std::uint32_t bits_per_second;
   Duration turnaround;
   Duration backoff_slot;
+  /// The shortest measurement of energy.
+  Duration energy_time;
 
   /// `air_bytes` counts the checksum.
   constexpr Duration get_airtime(std::size_t air_bytes) const {
@@ -47,8 +51,13 @@ struct RadioProfile {
   }
   /// The shortest time between two repeated calls. The radio adds up to one backoff slot.
   constexpr Duration get_strobe_period() const {
-    return get_airtime(kStrobeBytes) + get_airtime(kLinkAckBytes) + 2 * turnaround;
+    return get_airtime(kStrobeBytes) + get_airtime(kPhaseAckBytes) + 2 * turnaround;
   }
+  constexpr Duration get_max_strobe_period() const { return get_strobe_period() + backoff_slot; }
+  /// The longest silence between strobes with TransmitRequest::has_short_gaps.
+  constexpr Duration get_max_strobe_gap() const { return 2 * turnaround + turnaround / 3; }
+  /// The shortest sample that cannot miss them.
+  constexpr Duration get_sample_window() const { return get_max_strobe_gap() + energy_time; }
   bool operator==(const RadioProfile&) const = default;
 };
 
@@ -57,9 +66,9 @@ constexpr Duration get_wake_strobe_gap(const RadioProfile& profile) {
   return profile.get_airtime(kWakeFrameBytes) + 2 * profile.turnaround;
 }
 
-inline constexpr RadioProfile kGfsk2m{2'000'000, 60us, 80us};
-inline constexpr RadioProfile kGfsk1m{1'000'000, 60us, 80us};
-inline constexpr RadioProfile kOqpsk250k{250'000, 192us, 320us};
+inline constexpr RadioProfile kGfsk2m{2'000'000, 60us, 80us, 20us};
+inline constexpr RadioProfile kGfsk1m{1'000'000, 60us, 80us, 20us};
+inline constexpr RadioProfile kOqpsk250k{250'000, 192us, 320us, 128us};
 
 /// The instants anchor + k * interval, for every integer k.
 struct PeriodicSchedule {
@@ -86,9 +95,15 @@ struct ListenSettings {
   NodeId address{};
   /// The receiver is on continuously before this instant and samples afterwards.
   Instant continuous_until = kNever;
-  /// When each sample starts, and how long it listens for the start of a frame.
+  /// When each sample starts, and how long it listens for energy or the start of a frame.
   PeriodicSchedule samples;
   Duration sample_window{};
+  /// How long a sample goes on after either; at most kMaxSampleExtensionCount times this in all.
+  Duration sample_extension{};
+  /// The multiple of `samples.interval` that neighbours can rely on. If it is not zero, the answer
+  /// to a strobe reports the phase of that schedule, and `load`.
+  Duration base_interval{};
+  std::uint8_t load = 0;
   /// How long the receiver stays on after a unicast exchange, for further callers.
   Duration linger{};
   /// Backpressure: calls for these flows are answered with kLinkBusy.
@@ -97,9 +112,6 @@ struct ListenSettings {
   Instant detect_tones_from = kNever;
 
   bool has_samples() const { return samples.interval > 0us && sample_window > 0us; }
-  bool is_in_sample_window(Instant time) const {
-    return has_samples() && samples.get_next(time - sample_window) <= time;
-  }
   bool operator==(const ListenSettings&) const = default;
 };
 
@@ -121,6 +133,8 @@ struct TransmitRequest {
   std::uint8_t max_attempt_count = 1;
   /// How long one attempt repeats its call or announcement. Zero sends one.
   Duration strobe_duration{};
+  /// Keeps the gaps between strobes below a sample window, for receivers of uncertain phase.
+  bool has_short_gaps = false;
   /// Below full power. The core always uses 0; a simulated thief varies it.
   std::uint8_t attenuation_db = 0;
 };
@@ -133,6 +147,13 @@ enum class TransmitStatus : std::uint8_t {
   kCancelled,
 };
 
+/// What a sampling radio says of itself in its answer to a strobe. It is not authenticated.
+struct ReceiverReport {
+  /// The middle of a sample of its base schedule.
+  Instant sampled_at{};
+  std::uint8_t load = 0;
+};
+
 struct TransmitResult {
   TransmitStatus status{};
   /// The number of leading frames that were acknowledged.
@@ -141,8 +162,7 @@ struct TransmitResult {
   std::uint8_t transmission_count = 0;
   /// The start of the last call that was answered, if any.
   std::optional<Instant> answered_at;
-  /// That call started inside one of the destination's sample windows (kLinkAckSampled).
-  bool was_sampled = false;
+  std::optional<ReceiverReport> receiver;
   /// Another radio was using the channel when the request first tried to access it.
   bool was_channel_busy = false;
 };

@@ -45,6 +45,16 @@ void Advertiser::send_probe_beacon() {
   next_audience_ = Audience::kCongested;
 }
 
+void Advertiser::handle_state_change() {
+  const Instant now = environment_.get_time();
+  unsettled_until_ = now + kPartitionDetectionTime;
+  if (beacon_interval_ <= kBeaconInterval) return;
+  beacon_interval_ = kBeaconInterval;
+  beacon_at_ = std::min(
+      beacon_at_,
+      now + environment_.draw_delay({}, kBeaconInterval + links_.scheduler.get_beacon_delay()));
+}
+
 void Advertiser::send_update(NeighborIndex neighbor) {
   if (is_enabled_) updates_.schedule_first(neighbor, environment_.get_time());
 }
@@ -69,27 +79,70 @@ void Advertiser::transmit_beacon(Instant now) {
       .session_count = static_cast<std::uint8_t>(links_.neighbors.get_sessions().size()),
       .load = links_.load.get_level(now),
       .density = links_.scheduler.get_reported_density(),
+      .power_supply = links_.power_supply,
       .live_neighbors = links_.neighbors.build_filter(),
-      .adverts = collect_adverts(next_page_index_)};
+      .adverts = beacon_interval_ > kBeaconInterval ? take_next_selection(now) : take_next_page()};
   links_.duty_cycle.set_advertised_load(beacon.load);
-  for (Route& route : get_page(next_page_index_)) {
-    route.advertised_cost = route.cost;
+  for (const RouteAdvert& advert : beacon.adverts)
+    table_.find_route(advert.pump_id)->advertised_cost = advert.cost;
+  for (const Route& route : table_.get_routes()) {
     // A selected next hop may be the only link to a part of the mesh, so it is kept from eviction.
     if (route.is_reachable() && route.cost > 0) links_.neighbors[route.next_hop].used_at = now;
   }
-  do {
-    ++next_page_index_;
-  } while (next_page_index_ < get_page_count() && collect_adverts(next_page_index_).empty());
-  if (next_page_index_ >= get_page_count()) {
-    next_page_index_ = 0;
-    trigger_budget_.consume_token(now);
-    const Duration interval = beacon_interval_ + links_.scheduler.get_beacon_delay();
-    beacon_at_ = now + environment_.draw_delay(interval * 3 / 4, interval * 5 / 4);
-    beacon_interval_ = std::min(2 * beacon_interval_, kBeaconInterval);
-  }
+  if (next_page_index_ == 0) schedule_beacon(now);
   links_.transmitter.send_broadcast(encode_beacon(environment_.crypto, environment_.own_id,
                                                   links_.keys.get_adopted_key(), beacon),
                                     std::exchange(next_audience_, Audience::kAllInPhase));
+}
+
+bool Advertiser::is_settled(Instant now) const {
+  if (now < unsettled_until_ || !links_.keys.has_key() || !table_.get_routes()[0].is_reachable())
+    return false;
+  const NeighborSet sessions = links_.neighbors.get_sessions();
+  for (const NeighborIndex index : sessions) {
+    if (now - links_.neighbors[index].heard_at > kPartitionDetectionTime) return false;
+  }
+  return !sessions.empty();
+}
+
+void Advertiser::schedule_beacon(Instant now) {
+  trigger_budget_.consume_token(now);
+  // Beacons are free for a receiver that is always on.
+  const bool saves_charge = environment_.is_low_power() && !environment_.identity.is_pump();
+  const Duration max_interval =
+      saves_charge && is_settled(now) ? kSettledBeaconInterval : kBeaconInterval;
+  const Duration interval =
+      std::min(beacon_interval_, max_interval) + links_.scheduler.get_beacon_delay();
+  beacon_at_ = now + environment_.draw_delay(interval * 3 / 4, interval * 5 / 4);
+  beacon_interval_ = std::min(2 * beacon_interval_, max_interval);
+}
+
+RouteAdverts Advertiser::take_next_page() {
+  const RouteAdverts adverts = collect_adverts(next_page_index_);
+  do {
+    ++next_page_index_;
+  } while (next_page_index_ < get_page_count() && collect_adverts(next_page_index_).empty());
+  if (next_page_index_ >= get_page_count()) next_page_index_ = 0;
+  return adverts;
+}
+
+RouteAdverts Advertiser::take_next_selection(Instant now) {
+  const std::span<Route> routes = table_.get_routes();
+  const auto is_active = [now](const Route& route) { return now < route.active_until; };
+  if (!is_enabled_ ||
+      std::cmp_greater(std::ranges::count_if(routes, is_active), kMaxAdvertsPerFrame / 2) ||
+      next_page_index_ > 0)
+    return take_next_page();
+  RouteAdverts adverts;
+  for (const Route& route : routes) {
+    if (is_active(route) && route.distance != Distance{}) adverts.push_back(build_advert(route));
+  }
+  for (std::size_t count = 0; count < routes.size() && !adverts.full(); ++count) {
+    next_route_index_ = (next_route_index_ + 1) % routes.size();
+    const Route& route = routes[next_route_index_];
+    if (!is_active(route) && route.distance != Distance{}) adverts.push_back(build_advert(route));
+  }
+  return adverts;
 }
 
 void Advertiser::transmit_update(Neighbor& neighbor) {
@@ -122,13 +175,16 @@ std::span<Route> Advertiser::get_page(std::size_t page_index) {
 RouteAdverts Advertiser::collect_adverts(std::size_t page_index) {
   RouteAdverts adverts;
   for (const Route& route : get_page(page_index)) {
-    if (route.distance == Distance{}) continue;
-    const Duration delay_time = std::max(route.delayed_until - environment_.get_time(), Duration{});
-    const PumpLoad load{route.controller_count,
-                        static_cast<std::uint8_t>(delay_time / PumpLoad::kDelayTimeUnit)};
-    adverts.push_back({route.pump_id, route.distance, route.cost, load});
+    if (route.distance != Distance{}) adverts.push_back(build_advert(route));
   }
   return adverts;
+}
+
+RouteAdvert Advertiser::build_advert(const Route& route) const {
+  const Duration delay_time = std::max(route.delayed_until - environment_.get_time(), Duration{});
+  const PumpLoad load{route.controller_count,
+                      static_cast<std::uint8_t>(delay_time / PumpLoad::kDelayTimeUnit)};
+  return {route.pump_id, route.distance, route.cost, load};
 }
 
 }  // namespace fieldmesh

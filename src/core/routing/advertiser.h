@@ -19,6 +19,7 @@ class Advertiser final : public FrameSource {
   void trigger_beacon(Duration max_delay);
   /// Sends a beacon now, announced so that it also reaches a congested neighbourhood.
   void send_probe_beacon();
+  void handle_state_change();
   void send_update(NeighborIndex neighbor);
 
   Instant get_transmit_deadline() const override {
@@ -35,6 +36,14 @@ class Advertiser final : public FrameSource {
 
   void transmit_beacon(Instant now);
   void transmit_update(Neighbor& neighbor);
+  /// False if the node may border a partition, or lacks a key or a route.
+  bool is_settled(Instant now) const;
+  void schedule_beacon(Instant now);
+  /// Returns one frame of the whole table. The following beacons continue it at once.
+  RouteAdverts take_next_page();
+  /// Returns the routes in use and, in turn, as many of the others as fit in one frame.
+  RouteAdverts take_next_selection(Instant now);
+  RouteAdvert build_advert(const Route& route) const;
   std::size_t get_page_count() const;
   std::span<Route> get_page(std::size_t page_index);
   RouteAdverts collect_adverts(std::size_t page_index);
@@ -48,7 +57,10 @@ class Advertiser final : public FrameSource {
   const RevocationLog& revocations_;
   RouteTable& table_;
   Duration beacon_interval_;
+  /// After a boot, weak links and short routes take several beacons to find.
+  Instant unsettled_until_{kPartitionDetectionTime / 2};
   std::size_t next_page_index_ = 0;
+  std::size_t next_route_index_ = 0;
   RateLimiter<kTriggerRate> trigger_budget_;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/link/key_ring.h"
+#include "core/link/power_supply.h"
 #include "core/routing/route_messages.h"
 
 namespace fieldmesh {
@@ -14,6 +15,7 @@ struct Beacon {
   std::uint8_t load = 0;
   /// DensityMeter::get_level(), or UINT8_MAX while the sender has not listened for long enough.
   std::uint8_t density = 0;
+  PowerSupply power_supply;
   NeighborFilter live_neighbors;
   RouteAdverts adverts;
 };

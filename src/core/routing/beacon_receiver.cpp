@@ -44,7 +44,7 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   // Calls to a neighbour with another key would otherwise get longer as its phase gets older.
   if (!sender->sampled_at ||
       (is_fresh && compare_epoch(*beacon) != 0 &&
-       received.received_at - *sender->sampled_at > kBeaconInterval * 3 / 2)) {
+       received.received_at - *sender->sampled_at > kSettledBeaconInterval * 3 / 2)) {
     sender->sampled_at = received.received_at;
   }
 
@@ -136,8 +136,9 @@ void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
                                    const ReceivedFrame& received) {
   sender.session.beacon_counter = beacon.counter;
   sender.load = beacon.load;
+  sender.power_supply = beacon.power_supply;
   sender.live_neighbors = beacon.live_neighbors;
-  DutyCycle::record_phase(sender, received.received_at);
+  links_.duty_cycle.record_phase(sender, received.received_at);
   const bool is_listed = sender.live_neighbors.contains(environment_.own_id);
   monitor_.report_evidence(sender, is_listed ? Evidence::kBeacon : Evidence::kOmission);
   if (!sender.is_alive() && router_.is_improved_by(beacon.adverts, received.snr_db))

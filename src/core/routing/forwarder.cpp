@@ -211,6 +211,15 @@ void Forwarder::drop_revoked_packets() {
   });
 }
 
+bool Forwarder::track_backlog(Instant now) {
+  if (!queue_.has_backlog()) return false;
+  if (now - std::exchange(backlog_seen_at_, now) > environment_.get_reply_timeout())
+    backlog_started_at_ = now;
+  return !environment_.is_low_power() || links_.scheduler.is_congested() ||
+         links_.load.get_level(now) >= kSaturatedRelayLoad ||
+         now - backlog_started_at_ >= 2 * environment_.get_reply_timeout();
+}
+
 void Forwarder::transmit_next(Instant now) {
   end_unconfirmed_links(now);
   transmit_at_ = kNever;
@@ -293,7 +302,8 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
   for (QueuedPacket* queued = &first; queued != queue_.end() && !frames.full(); ++queued) {
     if (queued->state != State::kReady || queued->packet.get_flow() != flow) continue;
     queued->packet.is_confirmable = confirmer_.is_confirmation_needed(now);
-    queued->packet.has_backlog = queue_.has_backlog();
+    queued->packet.has_backlog =
+        track_backlog(now) || (queued->packet.is_confirmable && queue_.has_backlog());
     Packet packet = queued->packet;
     const NextHop hop = next_hops_.choose_next_hop(packet, now);
     const bool is_same_route = packet.destination == first.packet.destination &&
@@ -344,7 +354,10 @@ void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
     confirmer_.record_confirmable_packet(
         *neighbor, environment_.get_time() + environment_.get_contention_time());
   }
-  if (!environment_.identity.is_pump()) links_.load.count_packets(result.acknowledged_count);
+  if (!environment_.identity.is_pump()) {
+    links_.load.count_packets(result.acknowledged_count);
+    links_.duty_cycle.set_load(links_.load.get_level(environment_.get_time()));
+  }
   std::size_t burst_index = 0;
   bool is_detour_end = false;
   queue_.erase_if([&](QueuedPacket& queued) {

@@ -38,6 +38,9 @@ class Forwarder final : public FrameSource {
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
+  /// Returns true if a backlog should keep the next hop awake. One that a loss burst has left
+  /// drains in a few samples, unless the node or its channel has no capacity to spare.
+  bool track_backlog(Instant now);
   bool is_revoked(const Packet& packet) const;
   /// `packet` has come back from the detour through `sender`.
   void handle_returned_packet(Packet& packet, Neighbor& sender);
@@ -82,6 +85,8 @@ class Forwarder final : public FrameSource {
   NeighborSet upward_relays_;
   std::uint8_t next_serial_;
   Flow last_flow_{};
+  Instant backlog_started_at_{};
+  Instant backlog_seen_at_{};
   /// The frame of the outstanding burst that carries a confirmation.
   std::optional<std::uint8_t> confirming_frame_index_;
   DuplicateFilter duplicates_;

@@ -9,12 +9,23 @@ constexpr Cost kMaxAlternateCost = 3 * kUnitCost;
 constexpr int kInvertedHopWeight = 32;
 /// Each origin adds its own offset below this to each neighbour's cost. That spreads origins over
 /// next hops of similar cost, and keeps the packets of one origin in order.
-constexpr Cost kSpreadCost = kUnitCost / 2;
+constexpr Cost kSpreadCost = kUnitCost / 4;
 /// No battery lasts five years from this load level on. Steering packets away from such a relay
 /// would only make its neighbours need solar panels too.
-constexpr int kSolarPanelLoad = 32;
+constexpr int kHighLoadThreshold = 32;
+/// From this level, about 0.8 mA, a relay sheds load again.
+constexpr int kOverloadThreshold = 72;
 /// Fewer failures usually mean that the neighbour was busy on another channel.
 constexpr unsigned kDetourFailureCount = 3;
+
+/// A neighbour that relays 4 packets a second counts as one transmission more.
+int get_drain_cost(const Neighbor& neighbor) {
+  if (neighbor.power_supply.is_solar) return 0;
+  const int load = neighbor.load;
+  const int load_cost =
+      load < kHighLoadThreshold ? load : std::max(load - kOverloadThreshold, 0) * 3 / 2;
+  return load_cost + neighbor.power_supply.scale_load(load) - load;
+}
 
 }  // namespace
 
@@ -53,9 +64,8 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now) const {
     const auto noise =
         mix_bits(to_underlying(packet.origin) | std::uint64_t{to_underlying(neighbor.id)} << 24U) %
         kSpreadCost;
-    // A neighbour that relays 4 packets a second counts as one transmission more.
-    const bool needs_solar_panel = environment_.is_low_power() && neighbor.load >= kSolarPanelLoad;
-    return routes_.get_cost_via(*route, index) + (needs_solar_panel ? 0 : neighbor.load) + noise;
+    return routes_.get_cost_via(*route, index) +
+           (environment_.is_low_power() ? get_drain_cost(neighbor) : neighbor.load) + noise;
   });
   if (best) return {&neighbors_[*best]};
   // Two nodes that have both lost the target would pass the packet back and forth.

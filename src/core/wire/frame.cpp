@@ -7,7 +7,7 @@ namespace fieldmesh {
 std::string_view get_frame_type_name(FrameType type) {
   switch (type) {
     case FrameType::kLinkAck:
-    case FrameType::kLinkAckSampled:
+    case FrameType::kPhaseAck:
       return "link_ack";
     case FrameType::kLinkBusy:
       return "link_busy";

@@ -14,7 +14,7 @@ namespace fieldmesh {
 enum class FrameType : std::uint8_t {
   // Built and consumed by the radio; see platform/radio.h.
   kLinkAck = 0x40,
-  kLinkAckSampled = 0x41,
+  kPhaseAck = 0x41,
   kLinkBusy = 0x42,
   kStrobe = 0x43,
   kBroadcastStrobe = 0x44,

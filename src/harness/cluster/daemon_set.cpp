@@ -50,14 +50,15 @@ DaemonSet::~DaemonSet() {
   for (const auto& [id, process] : processes_) process.send_signal(SIGKILL);
 }
 
-Result<> DaemonSet::start_node(NodeId id) {
-  const std::vector<std::string> arguments{
+Result<> DaemonSet::start_node(NodeId id, bool is_solar) {
+  std::vector<std::string> arguments{
       get_daemon_path(),
       "--identity=" + directory_.get_identity_path(id).native(),
       "--data-directory=" + directory_.get_data_directory(id).native(),
       "--medium=" + medium_address_,
       fmt::format("--profile={}", radio::get_profile_name(settings_.profile)),
       fmt::format("--power={}", harness::kPowerNames[to_underlying(settings_.power_mode)])};
+  if (is_solar) arguments.emplace_back("--solar");
   FIELDMESH_TRY_ASSIGN(auto process, ChildProcess::spawn(arguments, directory_.get_log_path(id)));
   processes_.emplace(id, std::move(process));
   return {};

@@ -33,7 +33,7 @@ class DaemonSet {
   bool is_running(NodeId id) const { return processes_.contains(id); }
 
   /// The node must not be running.
-  [[nodiscard]] Result<> start_node(NodeId id);
+  [[nodiscard]] Result<> start_node(NodeId id, bool is_solar = false);
   /// Sends SIGKILL to all of them, then waits until they have exited.
   void kill_nodes(std::span<const NodeId> ids);
   void pause_node(NodeId id) const;

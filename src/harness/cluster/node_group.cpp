@@ -158,7 +158,7 @@ Result<> NodeGroup::start_node(NodeIndex node) {
                          ThiefHost::start(loop_.get_context(), run_, *settings_.adversary, node,
                                           settings_.directory, settings_.medium_address));
   } else {
-    FIELDMESH_TRY(daemons_.start_node(get_id(node)));
+    FIELDMESH_TRY(daemons_.start_node(get_id(node), run_.get_field().get_node(node).is_solar));
   }
   member.state = State::kRunning;
   member.session->open();

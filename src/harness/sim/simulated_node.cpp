@@ -82,6 +82,10 @@ void SimulatedNode::boot_firmware(DiskMode disk_mode) {
     firmware_ = pump_.get();
   } else {
     firmware_ = &controller_.emplace(platform, identity_, settings, client_);
+    const FieldNode& site = world_.run.get_field().get_node(index_);
+    controller_->set_solar(site.is_solar);
+    controller_->set_battery_percent(
+        static_cast<std::uint8_t>(100 * site.remaining_charge_fraction));
   }
   client_.handle_boot(*firmware_, disk_mode);
   run_timers();

@@ -107,18 +107,20 @@ struct Layout {
   void visit_field(PeriodicSchedule& schedule) { visit_fields(schedule.anchor, schedule.interval); }
   void visit_field(ListenSettings& settings) {
     visit_fields(settings.address, settings.continuous_until, settings.samples,
-                 settings.sample_window, settings.linger, settings.refused_flows,
+                 settings.sample_window, settings.sample_extension, settings.base_interval,
+                 settings.load, settings.linger, settings.refused_flows,
                  settings.detect_tones_from);
   }
   void visit_field(TransmitRequest& request) {
     visit_fields(request.destination, request.channel, request.flow, request.start,
                  request.backoff_slot_count, request.max_backoff_slot_count,
-                 request.max_attempt_count, request.strobe_duration, request.attenuation_db,
-                 request.frames);
+                 request.max_attempt_count, request.strobe_duration, request.has_short_gaps,
+                 request.attenuation_db, request.frames);
   }
+  void visit_field(ReceiverReport& report) { visit_fields(report.sampled_at, report.load); }
   void visit_field(TransmitResult& result) {
     visit_fields(result.status, result.acknowledged_count, result.transmission_count,
-                 result.answered_at, result.was_sampled, result.was_channel_busy);
+                 result.answered_at, result.receiver, result.was_channel_busy);
   }
   void visit_field(QueuedFrame& frame) {
     visit_fields(frame.snr_db, frame.received_at, frame.bytes);
