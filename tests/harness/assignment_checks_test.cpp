@@ -48,6 +48,22 @@ TEST(Assignment, OnlyASuccessorMustGetTheOldPumpsReadings) {
   EXPECT_THAT(list_failed_checks("revoke", true), IsEmpty());
 }
 
+TEST(Assignment, RefillMayFollowAStolenPumpsAcknowledgement) {
+  ScriptedRun run(make_move_scenario("revoke", format_event(0, "steal", "nodes = [1]")));
+  deliver_at_new_pump(run, 11, run.exchange_message(1, 3));
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+}
+
+TEST(Assignment, AcknowledgementIsDueOnlyIfTheNewPumpIsConnected) {
+  const auto list_failed_checks = [](const std::string& later_events) {
+    ScriptedRun run(make_move_scenario("assign", later_events));
+    run.deliver_message(10, run.send_message(9, 3));
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks(""), ElementsAre("eventual_delivery"));
+  EXPECT_THAT(list_failed_checks(format_event(11, "kill", "nodes = [2]")), IsEmpty());
+}
+
 TEST(Assignment, ItsKeyDoesNotCountAsThatOfALaterRotation) {
   ScriptedRun run(make_move_scenario("assign", format_event(20, "rotate", "via = [2]")));
   const std::uint32_t epoch = run.get_run().get_steps().front().table_increment;

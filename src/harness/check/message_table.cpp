@@ -33,6 +33,8 @@ void update_record(MessageRecord& message, const HistoryEvent& event) {
 /// Maintains MessageRecord::destination for a reading that is not yet delivered.
 void follow_move(const Field& field, const GroundTruth& truth, MessageRecord& reading,
                  const HistoryEvent& event) {
+  // A later refill does not make a stolen pump's acknowledgement that of an honest one.
+  if (reading.is_acknowledged() && !truth.is_honest(reading.destination, reading.ack_time)) return;
   if (event.type == EventType::kSend) {
     reading.destination = truth.get_final_pump(reading.source);
   } else if (event.type == EventType::kAck) {

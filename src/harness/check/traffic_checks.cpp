@@ -21,8 +21,12 @@ bool is_unsettled(const MessageRecord& message) {
 
 /// True if the message is still to be acknowledged, between nodes that end up connected.
 bool is_outstanding(const Evidence& evidence, const MessageRecord& message) {
+  // After a move, only the new pump can acknowledge a reading.
+  const NodeIndex destination = message.kind == TrafficKind::kReading
+                                    ? evidence.truth.get_final_pump(message.source)
+                                    : message.destination;
   return is_unsettled(message) &&
-         evidence.truth.get_phases().back().are_connected(message.source, message.destination) &&
+         evidence.truth.get_phases().back().are_connected(message.source, destination) &&
          !evidence.truth.loses_disk_after(message.source, message.send_time);
 }
 
