@@ -116,7 +116,15 @@ Reply<std::size_t> ValveClient::update_outcomes(Json& result) {
   return pending_count;
 }
 
+NodeId ValveClient::find_pump(const Site& site) const {
+  return site.role == Role::kPump ? kNoNode : resolve_pump(assignments_, site.id, site.pump_id);
+}
+
 Reply<std::set<NodeId>> ValveClient::list_own_controllers() {
+  const Json state_request{{"method", "revocations"}};
+  FIELDMESH_TRY_ASSIGN(const Json state, client_.call_method<Json>(
+                                             timeout_, &NodeClient::send_request, state_request));
+  assignments_ = parse_assignments(state.at("assignments"));
   std::set<NodeId> ids;
   for (Json request{{"method", "controllers"}};; request["after"] = *ids.rbegin()) {
     FIELDMESH_TRY_ASSIGN(const Json page,
@@ -125,7 +133,7 @@ Reply<std::set<NodeId>> ValveClient::list_own_controllers() {
     ids.merge(page.at("controllers").get<std::set<NodeId>>());
   }
   for (const Site& site : sites_) {
-    if (site.pump_id == pump_id_ && !site.is_spare) ids.insert(site.id);
+    if (find_pump(site) == pump_id_ && !site.is_spare) ids.insert(site.id);
   }
   return ids;
 }
@@ -158,7 +166,7 @@ RequestError ValveClient::describe_foreign_controller(NodeId controller, const S
       "unknown_controller",
       site != nullptr && site->role == Role::kController
           ? fmt::format("controller {} belongs to pump {}, not to pump {}", controller,
-                        site->pump_id, pump_id_)
+                        find_pump(*site), pump_id_)
           : fmt::format("pump {} has never heard from controller {}, and no sites.json assigns it",
                         pump_id_, controller)};
 }

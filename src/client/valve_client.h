@@ -5,6 +5,7 @@
 
 #include "client/blocking_client.h"
 #include "client/protocol_json.h"
+#include "host/assignment_map.h"
 #include "host/site.h"
 
 namespace fieldmesh::client {
@@ -21,8 +22,8 @@ class ValveClient {
               const std::vector<Site>& sites)
       : client_(client), timeout_(timeout), pump_id_(pump_id), sites_(sites) {}
 
-  /// Fails unless the site list gives `controller` to this pump, or the pump has heard from it. The
-  /// node itself would queue a command for any id forever.
+  /// Fails unless the site list or a move gives `controller` to this pump, or the pump has heard
+  /// from it. The node itself would queue a command for any id forever.
   [[nodiscard]] Reply<void> check_controller(NodeId controller);
   /// Sends `request`, which names no controller, for each valve. A `request_id` covers them all.
   [[nodiscard]] Reply<Json> send_to_group(const ValveGroup& group, const Json& request);
@@ -30,6 +31,9 @@ class ValveClient {
   [[nodiscard]] Reply<std::size_t> update_outcomes(Json& result);
 
  private:
+  /// Returns the pump that the site list and `assignments_` give `site`; kNoNode for a pump's site.
+  NodeId find_pump(const Site& site) const;
+  /// Also loads `assignments_`.
   Reply<std::set<NodeId>> list_own_controllers();
   /// Returns one entry of "valves" for each member. Another pump's controller has an error.
   Reply<Json> select_valves(const ValveGroup& group);
@@ -39,6 +43,7 @@ class ValveClient {
   BlockingClient::Timeout timeout_;
   NodeId pump_id_;
   const std::vector<Site>& sites_;
+  AssignmentMap assignments_;
 };
 
 /// True until a valve command has an outcome.

@@ -162,6 +162,7 @@ class PumpRole final : public NodeRole {
     request.reject_unknown_fields();
     std::vector<NodeId> ids;
     for (const ControllerStatus& controller : node_.list_controllers()) {
+      if (controller.is_moved_away) continue;
       if (controller.id > after && ids.size() < kControllerPageSize) ids.push_back(controller.id);
     }
     return {{"controllers", ids}};

@@ -51,7 +51,7 @@ void PumpTransport::handle_state_change() {
   for (auto& [controller, session] : sessions_) {
     session.get_sender().handle_state_change();
     schedule_sender(controller, context_.clock.get_time());
-    if (!context_.is_either_revoked(controller) && !context_.is_moved_away(controller)) continue;
+    if (!context_.is_either_revoked(controller) && !is_moved_away(controller)) continue;
     ++inactive_count_;
     if (session.get_sender().get_queued_count() > 0) {
       session.get_sender().fail_queued_commands();
@@ -130,6 +130,7 @@ std::vector<ControllerStatus> PumpTransport::list_controllers() const {
         .epoch = record->epoch,
         .has_current_key = record->state_digest == context_.revocations.get_state().digest,
         .is_revoked = context_.revocations.is_revoked(id),
+        .is_moved_away = is_moved_away(id),
         .queued_command_count = session.get_sender().get_queued_count()};
     if (record->battery_percent <= 100) status.battery_percent = record->battery_percent;
     controllers.push_back(status);
@@ -153,6 +154,18 @@ std::optional<PingResult> PumpTransport::find_ping_result(NodeId controller) con
   return result ? std::optional(*result) : std::nullopt;
 }
 
+bool PumpTransport::is_moved_away(NodeId controller) const {
+  if (context_.revocations.has_lost_orders()) return false;
+  const NodeId own_id = context_.identity.get_id();
+  NodeId provisioned_pump = kNoNode;
+  if (const auto session = sessions_.find(controller); session != sessions_.end()) {
+    const auto& record = session->second.get_record();
+    if (record) provisioned_pump = record->report.provisioned_pump_id;
+  }
+  return context_.revocations.resolve_pump(
+             controller, provisioned_pump == kNoNode ? own_id : provisioned_pump) != own_id;
+}
+
 PumpSession& PumpTransport::get_or_create_session(NodeId controller) {
   return sessions_.try_emplace(controller, context_, writes_, controller).first->second;
 }
@@ -163,6 +176,7 @@ tl::expected<MessageId, SendError> PumpTransport::send_command(NodeId destinatio
   if (const auto checked = context_.check_message(destination, payload); !checked) {
     return tl::unexpected(checked.error());
   }
+  if (is_moved_away(destination)) return tl::unexpected(SendError::kInvalidDestination);
   const auto valve = kind == MessageKind::kValve ? parse_valve_command(payload) : std::nullopt;
   const bool is_close = valve && valve->action == ValveAction::kClose;
   // A full queue still takes one close for each controller that may have an open valve.

@@ -22,6 +22,7 @@ struct ControllerStatus {
   /// That key is for exactly the pump's current revocation state.
   bool has_current_key = false;
   bool is_revoked = false;
+  bool is_moved_away = false;
   std::size_t queued_command_count = 0;
 };
 
@@ -67,6 +68,8 @@ class PumpTransport {
   SummaryExchange& get_summary_exchange() { return summaries_; }
 
  private:
+  /// True if the orders assign `controller` to another pump.
+  bool is_moved_away(NodeId controller) const;
   PumpSession& get_or_create_session(NodeId controller);
   [[nodiscard]] tl::expected<MessageId, SendError> send_command(NodeId destination,
                                                                 MessageKind kind, ByteView payload,

@@ -29,7 +29,8 @@ def provisioned_network(run_fieldmesh, tmp_path, monkeypatch):
 
 
 def open_valve(run_on_node, pump_id):
-    run_on_node(pump_id, "valve", "open", RELAY, "--duration", "20m", "--wait")
+    options = ["--duration=20m", "--wait", "--sites=identities/sites.json"]
+    run_on_node(pump_id, "valve", "open", RELAY, *options)
 
 
 def test_stolen_pump_is_replaced_with_no_lost_reading(local_mesh, run_fieldmesh, run_on_node):
@@ -77,6 +78,7 @@ def test_dead_pump_lends_its_controllers_and_gets_them_back(local_mesh, run_fiel
     open_valve(run_on_node, PUMP)
     run_on_node(PUMP, "valve", "close", RELAY, "--wait")
     assert f"({LEAF})" in station.get_alarms()["moves_pending"]
+    station.post_json(f"controllers/{LEAF}/valve", action="close")
     local_mesh.start_nodes(LEAF)
     run_on_node(LEAF, "send", "was off", "--wait")
     wait_until(lambda: "moves_pending" not in station.get_alarms())
@@ -86,4 +88,5 @@ def test_dead_pump_lends_its_controllers_and_gets_them_back(local_mesh, run_fiel
     run_on_node(RELAY, "send", "back", "--wait")
     readings = local_mesh.connect_client(OLD_PUMP).read_inbox()
     assert b"back" in readings and b"queued" not in readings
+    run_on_node(PUMP, "valve", "close", RELAY, expected_status=2)
     open_valve(run_on_node, OLD_PUMP)

@@ -102,6 +102,17 @@ TEST_F(MoveTest, PumpFailsCommandsForAMovedControllerUntilItReturns) {
   EXPECT_THAT(controller.read_numbers(), testing::ElementsAre(2));
 }
 
+TEST_F(MoveTest, BorrowingPumpFailsCommandsWhenTheLoanEnds) {
+  assign_pumps({{kPumpId, kNewPumpId}});
+  deliver_readings(1);
+  new_pump.restart_node();
+  new_pump.send_messages(1);
+  assign_pumps({});
+  run_for(2min);
+  EXPECT_THAT(new_pump.failed, testing::ElementsAre(0));
+  EXPECT_EQ(new_pump.send_message(), tl::unexpected(SendError::kInvalidDestination));
+}
+
 TEST_F(MoveTest, MovesOfOtherControllersFailNoCommand) {
   for (std::uint32_t id = 100; id < 130; ++id) {
     pump.send_messages(1);

@@ -17,7 +17,8 @@ inline constexpr std::uint32_t kMaxNodeId = 0xFFFFFF;
 using ShortId = std::uint16_t;
 constexpr ShortId get_short_id(NodeId id) { return static_cast<ShortId>(id); }
 
-/// Number of revoked ids plus the rotation count; 24 bits on the wire.
+/// Number of revoked ids plus the rotation count and the assignments' increment; 24 bits on the
+/// wire.
 enum class Epoch : std::uint32_t {};
 inline constexpr std::uint32_t kMaxEpoch = 0xFFFFFF;
 

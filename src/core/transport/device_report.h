@@ -21,9 +21,11 @@ struct DeviceReport {
   std::uint16_t queued_count = 0;
   /// The share of the outbox that the queued messages take.
   std::uint8_t outbox_percent = 0;
+  /// From the identity. With it, a pump can tell when a move of the controller ends.
+  NodeId provisioned_pump_id{};
 };
 
-ByteBuffer<22> encode_device_report(const DeviceReport& report);
+ByteBuffer<25> encode_device_report(const DeviceReport& report);
 DeviceReport read_device_report(Reader& reader);
 
 /// The payload of SegmentType::kPingReply.

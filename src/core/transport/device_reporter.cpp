@@ -17,7 +17,8 @@ DeviceReporter::DeviceReporter(const TransportContext& context, const MessageSto
     : context_(context),
       store_(store),
       report_{.boot_id = static_cast<std::uint32_t>(first_stream) | 1U,
-              .software_version = {FIELDMESH_VERSION_PARTS}} {}
+              .software_version = {FIELDMESH_VERSION_PARTS},
+              .provisioned_pump_id = context.identity.pump_id} {}
 
 DeviceReport DeviceReporter::take_report() {
   is_report_due_ = has_battery_changed_ = false;

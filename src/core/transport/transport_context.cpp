@@ -8,10 +8,6 @@ bool TransportContext::is_either_revoked(NodeId peer) const {
   return revocations.is_revoked(peer) || revocations.is_revoked(identity.get_id());
 }
 
-bool TransportContext::is_moved_away(NodeId controller) const {
-  return revocations.resolve_pump(controller, identity.get_id()) != identity.get_id();
-}
-
 tl::expected<void, SendError> TransportContext::check_message(NodeId destination,
                                                               ByteView payload) const {
   if (payload.size() > kMaxPayloadBytes) return tl::unexpected(SendError::kPayloadTooLarge);
@@ -24,7 +20,6 @@ tl::expected<void, SendError> TransportContext::check_message(NodeId destination
   if (revocations.is_revoked(identity.get_id())) return tl::unexpected(SendError::kSenderRevoked);
   if (!identity.is_pump()) return {};  // Readings wait for a revoked pump's successor.
   if (revocations.is_revoked(destination)) return tl::unexpected(SendError::kDestinationRevoked);
-  if (is_moved_away(destination)) return tl::unexpected(SendError::kInvalidDestination);
   return {};
 }
 

@@ -24,9 +24,6 @@ struct TransportContext {
 
   /// True if this node or `peer` is revoked.
   bool is_either_revoked(NodeId peer) const;
-  /// Pumps only: true if an assignment gives `controller`, or all of its controllers, to another
-  /// pump.
-  bool is_moved_away(NodeId controller) const;
   /// The checks of Node::send_message() that both roles share.
   [[nodiscard]] tl::expected<void, SendError> check_message(NodeId destination,
                                                             ByteView payload) const;
