@@ -28,7 +28,8 @@ void AttackContext::add_neighbor(NodeId id) {
 void AttackContext::find_overheard_order(ByteView bytes) {
   for (std::size_t count = knowledge.signed_orders.size(); count > overheard_order_count; --count) {
     const OrderHead head = parse_order(knowledge.signed_orders[count - 1]).value();
-    if (!std::ranges::search(bytes, head.id).empty()) overheard_order_count = count;
+    if (to_string_view(bytes).find(to_string_view(head.id)) != std::string_view::npos)
+      overheard_order_count = count;
   }
 }
 
