@@ -104,7 +104,7 @@ struct Medium::State {
       for (const NodeIndex node : environment.channel.get_carrier_receivers()) {
         radios[node]->get_mac().handle_carrier();
       }
-      // Most calls and announcements reach only sleeping radios, and then need no second event.
+      // Most strobes reach only sleeping radios, and then need no second event.
       if (!has_decoders) return;
       radio.get_transceiver().schedule_event(EventKind::kFrameEnd, signal.end_time);
     } else if (event.kind == EventKind::kFrameEnd) {

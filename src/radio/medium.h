@@ -21,7 +21,7 @@ struct MediumOptions {
   std::uint64_t seed = 0;
 };
 
-/// An announcement counts down in 24 bits of microseconds.
+/// A broadcast strobe counts down in 24 bits of microseconds.
 inline constexpr Duration kMaxStrobeDuration = 16s;
 
 /// Returns the reason why a radio refuses `request`, if any. The type of its frames already limits
@@ -82,7 +82,7 @@ class Medium {
   std::span<const QueuedFrame> get_queued_frames(NodeIndex node) const;
   std::optional<QueuedFrame> pop_frame(NodeIndex node);
 
-  /// A promiscuous radio answers calls, and acknowledges and queues frames, for every address.
+  /// A promiscuous radio answers strobes, and acknowledges and queues frames, for every address.
   /// power_on() clears the setting.
   void set_promiscuous(NodeIndex node, bool is_promiscuous);
   /// A hint that a method will soon be called for `node`.

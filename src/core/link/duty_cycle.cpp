@@ -9,13 +9,13 @@ namespace {
 constexpr int kMaxPhaseStepPeriods = 2;
 constexpr std::uint16_t kUnknownPhase = 0xFFFF;
 static_assert(kMaxSampleInterval < Duration{kUnknownPhase});
-constexpr int kMaxWeakCallCount = 6;
-/// What CallSeries::kLong adds to each attempt, and the least announcement to Audience::kCongested.
+constexpr int kMaxWeakStrobeCount = 6;
+/// What CallSeries::kLong adds to each attempt, and the shortest strobe to Audience::kCongested.
 constexpr int kLongSeriesPeriods = 8;
 /// One attempt in this many trusts neither the estimated drift nor the reported load.
 constexpr unsigned kSearchAttemptPeriod = 4;
 constexpr int kMaxSampleMultiplier = 4;
-/// After this many failures, a neighbour that should be awake is called at its samples again.
+/// After this many failures, a neighbour that should be awake is strobed at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
 
 }  // namespace
@@ -38,24 +38,24 @@ DutyCycle::DutyCycle(Environment& environment, Radio& radio, const TransmitSched
 }
 
 void DutyCycle::aim_unicast(const Neighbor& neighbor, TransmitRequest& request) {
-  is_callee_assumed_awake_ = environment_.is_low_power() && !neighbor.is_pump &&
-                             environment_.get_time() < neighbor.awake_until;
-  if (!neighbor.is_pump && !is_callee_assumed_awake_) {
+  is_receiver_assumed_awake_ = environment_.is_low_power() && !neighbor.is_pump &&
+                               environment_.get_time() < neighbor.awake_until;
+  if (!neighbor.is_pump && !is_receiver_assumed_awake_) {
     aim_at_sample(neighbor.drift, neighbor.sampled_at, get_sample_interval(neighbor.load),
                   neighbor.quality.get_failure_count(), request);
   }
   if ((request.start || request.frames.full()) && neighbor.quality.get_signal() <= kGoodSnrDb &&
       !neighbor.quality.is_suspect()) {
-    // A call that the neighbour hears but cannot decode keeps its receiver on for the next one.
+    // A strobe that the neighbour hears but cannot decode keeps its receiver on for the next one.
     const int repeat_count =
-        std::min(neighbor.quality.get_cost() / kUnitCost - 1, kMaxWeakCallCount);
+        std::min(neighbor.quality.get_cost() / kUnitCost - 1, kMaxWeakStrobeCount);
     request.strobe_duration += repeat_count * environment_.settings.profile.get_max_strobe_period();
   }
 }
 
 void DutyCycle::aim_handshake(const Neighbor& neighbor, std::optional<Instant> sampled_at,
                               TransmitRequest& request) {
-  is_callee_assumed_awake_ = false;
+  is_receiver_assumed_awake_ = false;
   aim_at_sample(neighbor.drift, sampled_at, environment_.get_sample_interval(),
                 neighbor.quality.get_failure_count() + 1, request);
 }
@@ -88,7 +88,7 @@ void DutyCycle::extend_strobe(TransmitRequest& request) const {
 }
 
 bool DutyCycle::record_result(Neighbor& neighbor, const TransmitResult& result) {
-  const bool was_assumed_awake = std::exchange(is_callee_assumed_awake_, false);
+  const bool was_assumed_awake = std::exchange(is_receiver_assumed_awake_, false);
   if (result.receiver) record_report(neighbor, *result.receiver);
   const Instant now = environment_.get_time();
   const Instant burst_end = now + environment_.get_sample_interval();
@@ -117,7 +117,7 @@ Instant DutyCycle::get_call_time(const Neighbor& neighbor) const {
 void DutyCycle::aim_at_sample(const DriftEstimator& drift, std::optional<Instant> sampled_at,
                               Duration interval, unsigned failure_count,
                               TransmitRequest& request) const {
-  // Calls that search a whole interval would jam a dense neighbourhood. A neighbour of unknown
+  // Strobes that search a whole interval would jam a dense neighbourhood. A neighbour of unknown
   // phase has usually just booted and is awake; otherwise its next beacon gives the phase.
   if (!environment_.is_low_power() || !sampled_at) return;
   const RadioProfile& profile = environment_.settings.profile;
@@ -224,7 +224,7 @@ void DutyCycle::join_wave(Duration duration) {
 
 std::uint16_t DutyCycle::encode_own_phase(std::optional<Instant> peer_sampled_at) const {
   if (!peer_sampled_at || listen_settings_.continuous_until == kNever) return kUnknownPhase;
-  // The frame starts one call period after the call; the result is the middle of a window.
+  // The frame starts one strobe period after the strobe; the result is the middle of a window.
   const Instant arrival = *peer_sampled_at + environment_.settings.profile.get_strobe_period() -
                           listen_settings_.sample_window / 2;
   return static_cast<std::uint16_t>((get_base_schedule().get_next(arrival) - arrival).count());

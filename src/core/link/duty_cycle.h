@@ -7,10 +7,10 @@
 namespace fieldmesh {
 
 enum class Audience : std::uint8_t {
-  kAwake,       // Announced briefly, so that concurrent broadcasts use different channels.
-  kAll,         // In low power, the frame is announced for a whole sample interval.
+  kAwake,       // A short strobe, so that concurrent broadcasts use different channels.
+  kAll,         // In low power, the strobe lasts for a whole sample interval.
   kAllInPhase,  // The same, timed so that the frame's arrival reveals the sender's sample phase.
-  kCongested,   // As kAllInPhase, and announced even if receivers are always on.
+  kCongested,   // As kAllInPhase, with a strobe even if receivers are always on.
 };
 
 class DutyCycle {
@@ -56,7 +56,7 @@ class DutyCycle {
   void record_phase(Neighbor& neighbor, Instant sampled_at) const;
 
  private:
-  /// Calls around the neighbour's next sample if its phase is known.
+  /// Strobes around the neighbour's next sample if its phase is known.
   void aim_at_sample(const DriftEstimator& drift, std::optional<Instant> sampled_at,
                      Duration interval, unsigned failure_count, TransmitRequest& request) const;
   int get_sample_multiplier(std::uint8_t load) const;
@@ -67,7 +67,7 @@ class DutyCycle {
   Radio& radio_;
   const TransmitScheduler& scheduler_;
   ListenSettings listen_settings_;
-  bool is_callee_assumed_awake_ = false;
+  bool is_receiver_assumed_awake_ = false;
   /// The highest loads reported since the latest beacon, and in the interval before it.
   std::uint8_t peak_load_ = 0;
   std::uint8_t previous_peak_load_ = 0;

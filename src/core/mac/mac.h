@@ -1,5 +1,5 @@
 // Medium access: the microsecond work behind the Radio interface. The firmware, the simulator and
-// the medium process all run this code, each over its own Phy. docs/radio.md describes the
+// the medium process all run this code, each over its own Phy. docs/medium-access.md describes the
 // protocol.
 #pragma once
 

@@ -5,11 +5,11 @@
 // five ways to send:
 //
 //   unicast, control channel    Carrier sense, then each frame with its link acknowledgement.
-//   unicast, data channel       Carrier sense, then an 8-byte call that names the destination and
+//   unicast, data channel       Carrier sense, then a strobe that names the destination and
 //                               the channel, repeated until it is acknowledged. Both radios retune,
 //                               exchange the frames and acknowledgements, and return.
 //   broadcast, control channel  Carrier sense, then the frame.
-//   broadcast, data channel     Short announcements that name the channel and count down to the
+//   broadcast, data channel     Broadcast strobes that name the channel and count down to the
 //                               frame, repeated for `strobe_duration`; then the frames, once each.
 //   wake strobe                 A broadcast of kWake. Without carrier sense and for
 //   `strobe_duration`,
@@ -49,7 +49,7 @@ struct RadioProfile {
     return Duration{static_cast<std::int64_t>(air_bytes + kPreambleBytes) * 8'000'000 /
                     bits_per_second};
   }
-  /// The shortest time between two repeated calls. The radio adds up to one backoff slot.
+  /// The shortest time between two repeated strobes. The radio adds up to one backoff slot.
   constexpr Duration get_strobe_period() const {
     return get_airtime(kStrobeBytes) + get_airtime(kPhaseAckBytes) + 2 * turnaround;
   }
@@ -104,9 +104,9 @@ struct ListenSettings {
   /// to a strobe reports the phase of that schedule, and `load`.
   Duration base_interval{};
   std::uint8_t load = 0;
-  /// How long the receiver stays on after a unicast exchange, for further callers.
+  /// How long the receiver stays on after a unicast exchange, for further senders.
   Duration linger{};
-  /// Backpressure: calls for these flows are answered with kLinkBusy.
+  /// Backpressure: strobes for these flows are answered with kLinkBusy.
   FlowMask refused_flows = 0;
   /// From this instant, lasting energy on the control channel starts a scan of kWakeChannel.
   Instant detect_tones_from = kNever;
@@ -128,10 +128,10 @@ struct TransmitRequest {
   std::uint16_t backoff_slot_count = 8;
   /// The limit of that doubling. At the default, a few hundred contenders rarely collide.
   std::uint16_t max_backoff_slot_count = 1024;
-  /// An attempt fails if no call is answered, if a frame is unacknowledged, or if the carrier is
+  /// An attempt fails if no strobe is answered, if a frame is unacknowledged, or if the carrier is
   /// busy 16 times in a row.
   std::uint8_t max_attempt_count = 1;
-  /// How long one attempt repeats its call or announcement. Zero sends one.
+  /// How long one attempt repeats its strobe. Zero sends one.
   Duration strobe_duration{};
   /// Keeps the gaps between strobes below a sample window, for receivers of uncertain phase.
   bool has_short_gaps = false;
@@ -160,7 +160,7 @@ struct TransmitResult {
   std::uint8_t acknowledged_count = 0;
   /// Transmissions of the request's frames, retries included and calls excluded.
   std::uint8_t transmission_count = 0;
-  /// The start of the last call that was answered, if any.
+  /// The start of the last strobe that was answered, if any.
   std::optional<Instant> answered_at;
   std::optional<ReceiverReport> receiver;
   /// Another radio was using the channel when the request first tried to access it.
