@@ -26,6 +26,11 @@ class NodeRole {
   virtual std::optional<Json> execute_method(const std::string& method, Request& request) = 0;
   /// A controller's current pump.
   virtual std::optional<NodeId> get_pump_id() const { return std::nullopt; }
+  /// True if the effect of `method` may wait for a commit that it shares with later requests.
+  virtual bool is_batched_method(const std::string& /*method*/) const { return false; }
+  virtual void commit_batch() {}
+  /// Calls `handler` once the executed methods are durable, or with false if that has failed.
+  virtual void await_commit(const std::function<void(bool)>& handler) { handler(true); }
   /// The current failure of any store that the role has besides the flash.
   virtual std::optional<std::string> get_storage_error() const { return std::nullopt; }
   /// True while a node that started from a restored directory exchanges no payload.

@@ -80,6 +80,14 @@ class PumpRole final : public NodeRole {
   }
   bool is_quarantined() override { return node_.get_quarantine().is_active(); }
 
+  bool is_batched_method(const std::string& method) const override {
+    return method == "send" || method == "valve_open" || method == "valve_close";
+  }
+  void commit_batch() override { node_.commit_commands(); }
+  void await_commit(const std::function<void(bool)>& handler) override {
+    node_.get_staged_commands().await_commit(handler);
+  }
+
   std::optional<Json> execute_method(const std::string& method, Request& request) override {
     if (method == "send") return send_message(request);
     if (method == "valve_open") return open_valve(request);
@@ -107,7 +115,7 @@ class PumpRole final : public NodeRole {
       return mark_duplicate(client::SendResult{destination, first->id, first->created_at});
     }
     const client::Timestamp time = get_timestamp();
-    const auto id = node_.send_message(destination, payload, request_id);
+    const auto id = node_.stage_message(destination, payload, request_id);
     if (!id) throw RequestFailure(id.error());
     return client::SendResult{destination, *id, time};
   }
@@ -137,13 +145,18 @@ class PumpRole final : public NodeRole {
       return mark_duplicate(encode_new_command(*first));
     }
     if (expires_us) command.expiry = expiry_converter_.convert_expiry(*expires_us);
-    const auto id = node_.send_valve_command(controller, command, request_id);
+    const auto id = node_.stage_valve_command(controller, command, request_id);
     if (!id) throw RequestFailure(id.error());
-    return encode_new_command(store_.find_command(controller, *id).value());
+    return encode_new_command(node_.get_staged_commands().get_last_command());
   }
 
-  std::optional<Command> find_request(const std::string& request_id) const {
+  std::optional<Command> find_request(const std::string& request_id) {
     try {
+      // The answer to a retry must not depend on the commit of other commands.
+      if (!node_.get_staged_commands().contains_request(request_id) &&
+          !store_.find_request(request_id))
+        return std::nullopt;
+      node_.commit_commands();
       return store_.find_request(request_id);
     } catch (const station::DatabaseError& error) {
       throw RequestFailure(kStorageFailure, error.what());
@@ -173,7 +186,7 @@ class PumpRole final : public NodeRole {
     for (const ControllerStatus& controller : node_.list_controllers()) {
       if (get_valve_state(controller.id).position == ValvePosition::kClosed) continue;
       // A close is sent even if it cannot be stored, and a revoked controller needs none.
-      std::ignore = node_.send_valve_command(controller.id, kCloseCommand);
+      std::ignore = node_.stage_valve_command(controller.id, kCloseCommand);
     }
   }
 

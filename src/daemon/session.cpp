@@ -50,6 +50,7 @@ void Session::handle_line(std::string_view line) {
     request_id = request.take_required<std::uint64_t>("id");
     dispatch_request(request_id, request);
   } catch (const RequestFailure& failure) {
+    host_.get_role().commit_batch();  // Earlier requests are answered first.
     write_error(request_id, failure);
   }
   host_.run_timers();
@@ -74,12 +75,18 @@ void Session::handle_output_drained() {
 
 void Session::dispatch_request(std::uint64_t request_id, Request& request) {
   const auto method = request.take_required<std::string>("method");
+  NodeRole& role = host_.get_role();
+  if (!role.is_batched_method(method)) role.commit_batch();
   if (method == "await") return await_message(request_id, request);
   if (method == "inbox") return add_stream(request_id, open_inbox_stream, request);
   if (method == "subscribe") return add_stream(request_id, open_event_stream, request);
   if (method == "submit") return add_stream(request_id, submit_order, request);
   if (method == "ping") return add_stream(request_id, start_ping, request);
-  write_result(request_id, execute_method(host_, method, request));
+  role.await_commit([this, self = shared_from_this(), request_id,
+                     result = execute_method(host_, method, request)](bool is_stored) {
+    if (!is_stored) return write_error(request_id, RequestFailure(SendError::kStorageFailure));
+    write_result(request_id, result);
+  });
 }
 
 void Session::await_message(std::uint64_t request_id, Request& request) {

@@ -34,10 +34,10 @@ class GroupCommit {
   /// When commit_writes() is due; kNever if nothing is staged.
   Instant get_deadline() const { return deadline_; }
   [[nodiscard]] bool commit_writes() { return commit_with_commands({}); }
-  /// Inserts `command`, with the staged writes if possible. It is discarded on failure.
-  [[nodiscard]] bool commit_new_command(const Command& command) {
+  /// Inserts `commands`, with the staged writes if possible. They are discarded on failure.
+  [[nodiscard]] bool commit_new_commands(const std::vector<Command>& commands) {
     // A store that is too full for readings may have reserved space for closing a valve.
-    return commit_with_commands({command}) || store_.commit_batch({.commands = {command}});
+    return commit_with_commands(commands) || store_.commit_batch({.commands = commands});
   }
   bool has_failed() const { return has_failed_; }
 

@@ -18,18 +18,21 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
             },
             find_highest_state(store)) {}
 
-  using BasicNode::send_message;
-  /// Stores `request_id` with the message, in one transaction.
-  [[nodiscard]] tl::expected<MessageId, SendError> send_message(NodeId destination,
-                                                                ByteView payload,
-                                                                std::string_view request_id) {
-    return get_transport().send_message(destination, payload, request_id);
+  /// As send_message(), but the message is durable, with `request_id`, only once
+  /// CommandBatch::await_commit() says so.
+  [[nodiscard]] tl::expected<MessageId, SendError> stage_message(NodeId destination,
+                                                                 ByteView payload,
+                                                                 std::string_view request_id) {
+    return get_transport().stage_message(destination, payload, request_id);
   }
-  /// As send_message(). The PumpStore and make_valve_status() give the command's progress.
-  [[nodiscard]] tl::expected<MessageId, SendError> send_valve_command(
+  /// As stage_message(). The PumpStore and make_valve_status() give the command's progress.
+  [[nodiscard]] tl::expected<MessageId, SendError> stage_valve_command(
       NodeId destination, const ValveCommand& command, std::string_view request_id = {}) {
-    return get_transport().send_valve_command(destination, command, request_id);
+    return get_transport().stage_valve_command(destination, command, request_id);
   }
+  CommandBatch& get_staged_commands() { return get_transport().get_staged_commands(); }
+  /// Commits the staged commands before run_timers() would.
+  void commit_commands() { get_transport().commit_commands(); }
   /// Cancels the queued valve commands for `destination`. An open that may have arrived is followed
   /// by a close, and a close that may have arrived stays queued.
   [[nodiscard]] tl::expected<void, SendError> cancel_valve_commands(NodeId destination) {

@@ -4,12 +4,21 @@
 #include <tuple>
 
 namespace fieldmesh {
+namespace {
+
+bool is_close_command(MessageKind kind, ByteView payload) {
+  const auto valve = kind == MessageKind::kValve ? parse_valve_command(payload) : std::nullopt;
+  return valve && valve->action == ValveAction::kClose;
+}
+
+}  // namespace
 
 PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
                              WallClock& wall_clock)
     : context_(context, wall_clock),
       store_(store),
       writes_(context_, store, wall_clock),
+      new_commands_(context_.clock, writes_),
       replies_(context_) {
   for (const ControllerRow& row : store.load_controllers()) {
     const ControllerRecord record = parse_controller_row(row);
@@ -48,6 +57,7 @@ void PumpTransport::handle_state_change() {
   if (recent_states_.size() > kRecentStateCount) recent_states_.pop_back();
   writes_.discard_revoked_messages();
   inactive_count_ = 0;
+  commit_commands();
   for (auto& [controller, session] : sessions_) {
     session.get_sender().handle_state_change();
     schedule_sender(controller, context_.clock.get_time());
@@ -62,6 +72,7 @@ void PumpTransport::handle_state_change() {
 
 void PumpTransport::run_timers() {
   context_.network.set_controller_count(sessions_.size() - inactive_count_);
+  if (new_commands_.get_deadline() <= context_.clock.get_time()) commit_commands();
   if (writes_.get_deadline() <= context_.clock.get_time()) std::ignore = writes_.commit_writes();
   const bool is_committed = writes_.get_deadline() == kNever;
   if (is_committed) {
@@ -75,8 +86,8 @@ void PumpTransport::run_timers() {
 }
 
 Instant PumpTransport::get_deadline() const {
-  Instant deadline =
-      std::min({writes_.get_deadline(), quarantine_.get_deadline(), summaries_.get_deadline()});
+  Instant deadline = std::min({writes_.get_deadline(), new_commands_.get_deadline(),
+                               quarantine_.get_deadline(), summaries_.get_deadline()});
   if (replies_.has_receipts()) {
     deadline = std::min(deadline, context_.clock.get_time() + kGroupCommitDelay);
   }
@@ -85,9 +96,9 @@ Instant PumpTransport::get_deadline() const {
   return schedule_.empty() ? deadline : std::min(deadline, schedule_.begin()->first);
 }
 
-tl::expected<MessageId, SendError> PumpTransport::send_valve_command(NodeId destination,
-                                                                     const ValveCommand& command,
-                                                                     std::string_view request_id) {
+tl::expected<MessageId, SendError> PumpTransport::stage_valve_command(NodeId destination,
+                                                                      const ValveCommand& command,
+                                                                      std::string_view request_id) {
   if (!command.is_valid()) return tl::unexpected(SendError::kInvalidValveCommand);
   ValveCommand tagged = command;
   if (!request_id.empty()) {
@@ -95,10 +106,11 @@ tl::expected<MessageId, SendError> PumpTransport::send_valve_command(NodeId dest
         context_.crypto.compute_hash({to_bytes("fieldmesh/1/request-tag"), to_bytes(request_id)});
     tagged.request_tag = RequestTag{Reader(hash).read_u64()};
   }
-  return send_command(destination, MessageKind::kValve, encode_valve_command(tagged), request_id);
+  return stage_command(destination, MessageKind::kValve, encode_valve_command(tagged), request_id);
 }
 
 tl::expected<void, SendError> PumpTransport::cancel_valve_commands(NodeId destination) {
+  commit_commands();
   const auto session = sessions_.find(destination);
   if (session == sessions_.end()) return {};
   const bool needs_close = session->second.get_sender().cancel_valve_commands();
@@ -170,19 +182,19 @@ PumpSession& PumpTransport::get_or_create_session(NodeId controller) {
   return sessions_.try_emplace(controller, context_, writes_, controller).first->second;
 }
 
-tl::expected<MessageId, SendError> PumpTransport::send_command(NodeId destination, MessageKind kind,
-                                                               ByteView payload,
-                                                               std::string_view request_id) {
+tl::expected<MessageId, SendError> PumpTransport::stage_command(NodeId destination,
+                                                                MessageKind kind, ByteView payload,
+                                                                std::string_view request_id) {
   if (const auto checked = context_.check_message(destination, payload); !checked) {
     return tl::unexpected(checked.error());
   }
   if (is_moved_away(destination)) return tl::unexpected(SendError::kInvalidDestination);
-  const auto valve = kind == MessageKind::kValve ? parse_valve_command(payload) : std::nullopt;
-  const bool is_close = valve && valve->action == ValveAction::kClose;
+  // The limits below count only committed commands.
+  if (is_near_limit(destination)) commit_commands();
   // A full queue still takes one close for each controller that may have an open valve.
   const auto session = sessions_.find(destination);
-  const bool is_exempt =
-      is_close && session != sessions_.end() && !session->second.get_sender().ends_with_close();
+  const bool is_exempt = is_close_command(kind, payload) && session != sessions_.end() &&
+                         !session->second.get_sender().ends_with_close();
   if (!is_exempt && get_queued_count() >= kMaxQueuedCommandCount) {
     return tl::unexpected(SendError::kOutboxFull);
   }
@@ -190,24 +202,46 @@ tl::expected<MessageId, SendError> PumpTransport::send_command(NodeId destinatio
   if (!is_exempt && sender.get_queued_count() >= kMaxQueuedCommandsPerController) {
     return tl::unexpected(SendError::kOutboxFull);
   }
+  MessageId id = sender.get_next_id();
+  id.sequence = id.sequence + new_commands_.count_commands(destination);
   const WallTime now = context_.wall_clock.get_wall_time();
   const Command command{.destination = destination,
-                        .id = sender.get_next_id(),
+                        .id = id,
                         .kind = kind,
                         .payload = Payload(payload),
                         .created_at = now,
                         .request_id = std::string(request_id),
                         .updated_at = now,
                         .accepted_at = context_.clock.get_time()};
-  const bool is_stored = writes_.commit_new_command(command);
-  if (is_stored || is_close) {
-    sender.enqueue_command(command);
-    schedule_sender(destination, context_.clock.get_time());
+  new_commands_.add_command(command);
+  return id;
+}
+
+bool PumpTransport::is_near_limit(NodeId destination) const {
+  const auto session = sessions_.find(destination);
+  return new_commands_.size() > 0 &&
+         (get_queued_count() + new_commands_.size() >= kMaxQueuedCommandCount ||
+          (session != sessions_.end() && session->second.get_sender().get_queued_count() +
+                                                 new_commands_.count_commands(destination) >=
+                                             kMaxQueuedCommandsPerController));
+}
+
+bool PumpTransport::commit_commands() {
+  const auto [commands, is_stored] = new_commands_.commit_commands();
+  for (const Command& command : commands) {
+    if (!is_stored && !is_close_command(command.kind, command.payload)) continue;
+    get_or_create_session(command.destination).get_sender().enqueue_command(command);
+    schedule_sender(command.destination, context_.clock.get_time());
   }
-  if (is_stored) return command.id;
-  // The write may have reached the disk, or a backup of it, so its id must not be used again.
-  context_.start_stream();
-  return tl::unexpected(SendError::kStorageFailure);
+  // A failed write may have reached the disk, or a backup of it, so its ids must not be used again.
+  if (!is_stored) context_.start_stream();
+  return is_stored;
+}
+
+tl::expected<MessageId, SendError> PumpTransport::commit_command(
+    tl::expected<MessageId, SendError> staged_id) {
+  if (staged_id && !commit_commands()) return tl::unexpected(SendError::kStorageFailure);
+  return staged_id;
 }
 
 void PumpTransport::handle_hello(NodeId origin, const SessionHello& hello) {

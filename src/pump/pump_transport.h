@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "pump/command_batch.h"
 #include "pump/pump_session.h"
 #include "pump/quarantine.h"
 #include "pump/summary_exchange.h"
@@ -49,10 +50,22 @@ class PumpTransport {
   [[nodiscard]] tl::expected<MessageId, SendError> send_message(NodeId destination,
                                                                 ByteView payload,
                                                                 std::string_view request_id = {}) {
-    return send_command(destination, MessageKind::kApplication, payload, request_id);
+    return commit_command(stage_message(destination, payload, request_id));
+  }
+  [[nodiscard]] tl::expected<MessageId, SendError> stage_message(NodeId destination,
+                                                                 ByteView payload,
+                                                                 std::string_view request_id = {}) {
+    return stage_command(destination, MessageKind::kApplication, payload, request_id);
   }
   [[nodiscard]] tl::expected<MessageId, SendError> send_valve_command(
+      NodeId destination, const ValveCommand& command, std::string_view request_id = {}) {
+    return commit_command(stage_valve_command(destination, command, request_id));
+  }
+  [[nodiscard]] tl::expected<MessageId, SendError> stage_valve_command(
       NodeId destination, const ValveCommand& command, std::string_view request_id = {});
+  CommandBatch& get_staged_commands() { return new_commands_; }
+  /// Returns false if the commit has failed.
+  bool commit_commands();
   [[nodiscard]] tl::expected<void, SendError> cancel_valve_commands(NodeId destination);
   MessageState get_message_state(NodeId destination, MessageId id) const;
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const {
@@ -71,9 +84,13 @@ class PumpTransport {
   /// True if the orders assign `controller` to another pump.
   bool is_moved_away(NodeId controller) const;
   PumpSession& get_or_create_session(NodeId controller);
-  [[nodiscard]] tl::expected<MessageId, SendError> send_command(NodeId destination,
-                                                                MessageKind kind, ByteView payload,
-                                                                std::string_view request_id);
+  [[nodiscard]] tl::expected<MessageId, SendError> stage_command(NodeId destination,
+                                                                 MessageKind kind, ByteView payload,
+                                                                 std::string_view request_id);
+  [[nodiscard]] tl::expected<MessageId, SendError> commit_command(
+      tl::expected<MessageId, SendError> staged_id);
+  /// True if the staged commands fill the queue of `destination` or that of the pump.
+  bool is_near_limit(NodeId destination) const;
   void handle_hello(NodeId origin, const SessionHello& hello);
   void handle_session_segment(NodeId origin, const UpHeader& header, ByteView segment);
   /// Uses `segment` only as evidence of its origin's state.
@@ -86,6 +103,7 @@ class PumpTransport {
   PumpContext context_;
   PumpStore& store_;
   GroupCommit writes_;
+  CommandBatch new_commands_;
   ReplyQueue replies_;
   Quarantine quarantine_{context_};
   SummaryExchange summaries_{context_, [this] { return build_confirmation_table(); }};

@@ -26,16 +26,34 @@ void NodeClient::emit_report(Report report) {
 }
 
 void NodeClient::send_offer(Node& firmware, const Offer& offer) {
-  unanswered_offer_ = std::make_unique<Offer>(offer);
-  const NodeId destination = region_.get_world().run.get_field().get_id(offer.destination);
-  cpu_.emit_effect([this, id = firmware.send_message(destination, offer.payload)] {
-    submit_report([id, answered = std::move(unanswered_offer_)](const ReportContext& context) {
+  const auto entry = unanswered_offers_.insert(unanswered_offers_.end(), offer);
+  answer_offer(entry, firmware.send_message(get_destination(offer), offer.payload));
+}
+
+void NodeClient::stage_offer(PumpNode& pump, const Offer& offer) {
+  const auto entry = unanswered_offers_.insert(unanswered_offers_.end(), offer);
+  const auto id = pump.stage_message(get_destination(offer), offer.payload, {});
+  if (!id) return answer_offer(entry, id);
+  pump.get_staged_commands().await_commit([this, entry, id](bool is_stored) {
+    answer_offer(entry, is_stored ? id : tl::unexpected(SendError::kStorageFailure));
+  });
+}
+
+NodeId NodeClient::get_destination(const Offer& offer) const {
+  return region_.get_world().run.get_field().get_id(offer.destination);
+}
+
+void NodeClient::answer_offer(std::list<Offer>::iterator entry,
+                              tl::expected<MessageId, SendError> id) {
+  cpu_.emit_effect([this, entry, id] {
+    submit_report([id, offer = std::make_unique<Offer>(*entry)](const ReportContext& context) {
       if (id) {
-        context.history.record_send(answered->time, *answered, *id);
+        context.history.record_send(offer->time, *offer, *id);
       } else {
-        context.history.record_refusal(answered->time, *answered, describe_send_error(id.error()));
+        context.history.record_refusal(offer->time, *offer, describe_send_error(id.error()));
       }
     });
+    unanswered_offers_.erase(entry);
   });
 }
 
@@ -89,10 +107,11 @@ void NodeClient::handle_boot(const Node& firmware, DiskMode disk_mode) {
 }
 
 void NodeClient::handle_power_loss() {
-  if (!unanswered_offer_) return;
-  submit_report([offer = std::move(unanswered_offer_)](const ReportContext& context) {
-    context.history.record_unconfirmed_send(offer->time, *offer);
-  });
+  for (const Offer& unanswered : std::exchange(unanswered_offers_, {})) {
+    submit_report([offer = std::make_unique<Offer>(unanswered)](const ReportContext& context) {
+      context.history.record_unconfirmed_send(offer->time, *offer);
+    });
+  }
 }
 
 void NodeClient::on_epoch_adopted(Epoch epoch, const KeyCommitment& commitment) {

@@ -2,9 +2,12 @@
 // audit, each at the virtual time that the node's CPU had reached.
 #pragma once
 
+#include <list>
+
 #include "core/node.h"
 #include "harness/sim/cpu.h"
 #include "harness/sim/region.h"
+#include "pump/pump_node.h"
 
 namespace fieldmesh::harness {
 
@@ -13,6 +16,8 @@ class NodeClient final : public Observer {
   NodeClient(Region& region, NodeIndex node, Cpu& cpu) : region_(region), cpu_(cpu), node_(node) {}
 
   void send_offer(Node& firmware, const Offer& offer);
+  /// As send_offer(), but as in fieldmeshd, commands share commits.
+  void stage_offer(PumpNode& pump, const Offer& offer);
   void submit_order(Node& firmware, const SignedOrder& order, ScenarioTime hand_over_time);
   /// Reads the messages that arrived since the last call.
   void read_inbox(Node& firmware);
@@ -37,6 +42,8 @@ class NodeClient final : public Observer {
   void on_key_wrapped(NodeId neighbor, const KeyCommitment& commitment) override;
 
  private:
+  NodeId get_destination(const Offer& offer) const;
+  void answer_offer(std::list<Offer>::iterator entry, tl::expected<MessageId, SendError> id);
   /// Submits `report` at the time that the CPU has reached. It may run later and on another thread,
   /// so it must not capture `this`.
   template <typename Report>
@@ -51,7 +58,7 @@ class NodeClient final : public Observer {
   bool has_unread_messages_ = false;
   InboxCursor inbox_cursor_{};  // The last message whose delivery is in the history.
   InboxCursor read_cursor_{};   // Ahead of it while deliveries are deferred.
-  std::unique_ptr<Offer> unanswered_offer_;
+  std::list<Offer> unanswered_offers_;
 };
 
 }  // namespace fieldmesh::harness

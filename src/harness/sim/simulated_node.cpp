@@ -43,7 +43,11 @@ WallTime SimulatedNode::get_wall_time() {
 }
 
 void SimulatedNode::send_offer(const Offer& offer) {
-  if (!is_paused_) post_call([this, offer](Node& node) { client_.send_offer(node, offer); });
+  if (is_paused_) return;
+  post_call([this, offer](Node& node) {
+    if (pump_) return client_.stage_offer(*pump_, offer);
+    client_.send_offer(node, offer);
+  });
 }
 
 void SimulatedNode::submit_order(const SignedOrder& order) {
@@ -217,10 +221,13 @@ void SimulatedNode::handle_input() {
     radio_.end_request();
     if (thief_) return thief_->handle_transmit_result(*firmware_, *result);
     firmware_->handle_transmit_result(*result);
-  } else if (!calls_.empty()) {
+  } else if (!calls_.empty() &&
+             (!was_call_last_ || region_.get_medium().get_queued_frames(local_index_).empty())) {
+    was_call_last_ = true;
     calls_.front()(*firmware_);
     calls_.pop_front();
   } else {
+    was_call_last_ = false;
     handle_frame(region_.get_medium().pop_frame(local_index_)->get_view());
   }
 }

@@ -87,6 +87,8 @@ class SimulatedNode final : private WallClock {
   NodeIndex index_;
   LocalIndex local_index_;
   bool is_paused_ = false;
+  /// Calls and frames take turns, as in the event loop of fieldmeshd.
+  bool was_call_last_ = false;
   bool is_waiting_for_cpu_ = false;
   ScenarioTime deadline_ = kMaxTime;
   Node* firmware_ = nullptr;  // `pump_` or `controller_`, while the node runs.

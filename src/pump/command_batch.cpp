@@ -1,0 +1,40 @@
+#include "pump/command_batch.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "pump/pump_limits.h"
+
+namespace fieldmesh {
+namespace {
+
+/// A commit blocks the node, so the radio gets this many times its duration before the next one.
+constexpr int kCommitPauseFactor = 4;
+
+}  // namespace
+
+std::size_t CommandBatch::count_commands(NodeId destination) const {
+  return std::ranges::count(commands_, destination, &Command::destination);
+}
+
+bool CommandBatch::contains_request(std::string_view request_id) const {
+  return !request_id.empty() && std::ranges::count(commands_, request_id, &Command::request_id) > 0;
+}
+
+void CommandBatch::await_commit(CommitHandler handler) {
+  if (commands_.empty()) return handler(true);
+  handlers_.push_back(std::move(handler));
+}
+
+CommandBatch::Outcome CommandBatch::commit_commands() {
+  if (commands_.empty()) return {};
+  const Instant started_at = clock_.get_time();
+  Outcome outcome{std::exchange(commands_, {})};
+  outcome.is_stored = writes_.commit_new_commands(outcome.commands);
+  const Instant now = clock_.get_time();
+  earliest_commit_at_ = now + std::min(kCommitPauseFactor * (now - started_at), kGroupCommitDelay);
+  for (const CommitHandler& handler : std::exchange(handlers_, {})) handler(outcome.is_stored);
+  return outcome;
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <string_view>
+#include <vector>
+
+#include "pump/group_commit.h"
+
+namespace fieldmesh {
+
+/// The new commands that share the next commit. None is transmitted or confirmed before it.
+class CommandBatch {
+ public:
+  /// Its argument is false if the commit has failed. It must not call the node.
+  using CommitHandler = std::function<void(bool is_stored)>;
+
+  CommandBatch(Clock& clock, GroupCommit& writes) : clock_(clock), writes_(writes) {}
+
+  void add_command(const Command& command) { commands_.push_back(command); }
+  /// Requires size() > 0.
+  const Command& get_last_command() const { return commands_.back(); }
+  std::size_t size() const { return commands_.size(); }
+  std::size_t count_commands(NodeId destination) const;
+  bool contains_request(std::string_view request_id) const;
+  /// Calls `handler` after the commit of the present commands, or at once if there are none.
+  void await_commit(CommitHandler handler);
+
+  /// When commit_commands() is due. A command after a pause waits for no other.
+  Instant get_deadline() const { return commands_.empty() ? kNever : earliest_commit_at_; }
+  struct Outcome {
+    std::vector<Command> commands;
+    bool is_stored = true;
+  };
+  [[nodiscard]] Outcome commit_commands();
+
+ private:
+  Clock& clock_;
+  GroupCommit& writes_;
+  std::vector<Command> commands_;
+  std::vector<CommitHandler> handlers_;
+  Instant earliest_commit_at_{};
+};
+
+}  // namespace fieldmesh
