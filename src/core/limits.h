@@ -27,7 +27,7 @@ inline constexpr std::size_t kMaxPayloadBytes = 200;
 static_assert(kMaxPayloadBytes + kSegmentOverheadBytes <= kMaxSegmentBytes,
               "a reading must travel in one frame");
 /// A pump's end-to-end acknowledgement has a fixed size, so that relays can regroup them.
-inline constexpr std::size_t kReceiptBytes = 12;
+inline constexpr std::size_t kReceiptBytes = 13;
 
 // ---- Network size ----
 
@@ -106,12 +106,6 @@ inline constexpr std::uint32_t kMaxSearchedBreakCount = 3;
 inline constexpr Duration kMinPathRefreshSpread = 15s;
 /// Spreads the backlog of the controllers that regain their routes at the same instant.
 inline constexpr Duration kMaxResumeSpread = 10s;
-/// A pump's capacity is one message in this many airtimes of a full frame, because the relays
-/// around it share the channel with its last hop.
-inline constexpr int kAlwaysOnMessageAirtimes = 4;
-inline constexpr int kLowPowerMessageAirtimes = 8;
-/// The controllers of an overloaded pump yield to another pump up to this many transmissions away.
-inline constexpr int kMaxSharedAirCost = 32;
 /// Leaves the CPU to received frames between two steps of a page erase.
 inline constexpr Duration kMessageMaintenanceInterval = 20ms;
 

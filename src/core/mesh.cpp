@@ -153,33 +153,13 @@ Duration Mesh::estimate_round_trip(NodeId pump) const {
          kRoundTripChannelDelays * links_.scheduler.get_queueing_delay();
 }
 
-void Mesh::set_controller_count(std::size_t count) {
-  routes_.get_routes()[0].controller_count =
-      static_cast<std::uint16_t>(std::min<std::size_t>(count, PumpLoad::kMaxControllerCount));
-}
-
-std::optional<Duration> Mesh::find_overload_share(Duration offer_interval) const {
-  const Duration message_time =
-      environment_.settings.profile.get_airtime(kMaxAirFrameBytes) *
-      (environment_.is_low_power() ? kLowPowerMessageAirtimes : kAlwaysOnMessageAirtimes);
-  const auto get_share = [&](const Route& route) { return route.controller_count * message_time; };
-  const auto needs_priority = [&](const Route& route) {
-    return route.cost <= kMaxSharedAirCost * kUnitCost &&
-           environment_.get_time() < route.delayed_until && get_share(route) <= offer_interval;
-  };
-  // The other controllers may send less than this one, but then its pump has no backlog.
-  const Route& home = routes_.get_routes()[0];
-  const Duration share = get_share(home);
-  const bool is_overloaded = share > offer_interval && environment_.get_time() < home.delayed_until;
-  if (!is_overloaded || std::ranges::none_of(routes_.get_routes(), needs_priority))
-    return std::nullopt;
-  return share;
-}
-
 bool Mesh::send_segment(NodeId destination, ByteView segment, SegmentPriority priority) {
-  if (!is_reachable(destination) || !has_segment_capacity()) return false;
-  const PacketKind upward_kind =
-      priority == SegmentPriority::kDiscardable ? PacketKind::kDiscardable : PacketKind::kUpward;
+  const bool is_expedited =
+      priority == SegmentPriority::kExpedited && segment.size() <= kMaxExtendedBodyBytes;
+  if (!is_reachable(destination) || !forwarder_.get_queue().has_own_capacity(is_expedited))
+    return false;
+  PacketKind upward_kind = is_expedited ? PacketKind::kExpedited : PacketKind::kUpward;
+  if (priority == SegmentPriority::kDiscardable) upward_kind = PacketKind::kDiscardable;
   forwarder_.send_packet(environment_.identity.is_pump() ? PacketKind::kDownward : upward_kind,
                          destination, segment);
   return true;

@@ -35,20 +35,23 @@ class Mesh final : public Network, private EpochListener {
   LinkReports list_links() const override;
   Duration estimate_round_trip(NodeId pump) const override;
   bool has_segment_capacity() const override { return forwarder_.get_queue().has_own_capacity(); }
+  bool has_expedited_capacity() const override {
+    return forwarder_.get_queue().has_own_capacity(/*is_expedited=*/true);
+  }
   bool send_segment(NodeId destination, ByteView segment, SegmentPriority priority) override;
   Replicas poll_replicas() override { return replica_tracker_.poll_replicas(); }
   StaticVector<NodeId, kMaxPumpCount> list_reachable_pumps() const override;
   bool send_to_pump(NodeId pump, ByteView segment) override;
   bool send_receipt(NodeId destination, const Receipt& receipt) override;
   Duration get_segment_interval() const override { return environment_.get_contention_time(); }
+  Duration get_frame_time() const override {
+    return environment_.settings.profile.get_airtime(kMaxAirFrameBytes);
+  }
+  bool is_low_power() const override { return environment_.is_low_power(); }
   Duration get_receipt_delay() const override { return receipt_relay_.get_delay(); }
-  Duration get_channel_delay() const override { return links_.scheduler.get_queueing_delay(); }
   std::optional<Instant> get_later_epoch_time() const override {
     return beacon_receiver_.get_later_epoch_time();
   }
-  void set_controller_count(std::size_t count) override;
-  void report_delay() override { router_.report_delay(); }
-  std::optional<Duration> find_overload_share(Duration offer_interval) const override;
 
  private:
   void handle_state_change() override;

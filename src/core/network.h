@@ -26,6 +26,7 @@ using Replicas = StaticVector<NodeId, kReplicaCount>;
 enum class SegmentPriority : std::uint8_t {
   kNormal,
   kDiscardable,  // Probably redundant, so a congested relay may drop it on its way to a pump.
+  kExpedited,    // A command waits for it, so it bypasses the backlog on its way to a pump.
 };
 
 class Network {
@@ -43,6 +44,8 @@ class Network {
   virtual Duration estimate_round_trip(NodeId pump) const = 0;
   /// True if the queue has room for one more of this node's own segments.
   virtual bool has_segment_capacity() const = 0;
+  /// The same for SegmentPriority::kExpedited.
+  virtual bool has_expedited_capacity() const = 0;
   /// Queues at most kMaxSegmentBytes. Returns false unless both conditions above hold.
   [[nodiscard]] virtual bool send_segment(NodeId destination, ByteView segment,
                                           SegmentPriority priority) = 0;
@@ -59,17 +62,11 @@ class Network {
   virtual Duration get_receipt_delay() const = 0;
   /// The mean time between the segments that a saturated pump receives, rounded up.
   virtual Duration get_segment_interval() const = 0;
-  /// Zero on a quiet control channel, and seconds on a saturated one.
-  virtual Duration get_channel_delay() const = 0;
+  /// The airtime of a full frame.
+  virtual Duration get_frame_time() const = 0;
+  virtual bool is_low_power() const = 0;
   /// When a beacon last claimed an epoch above this node's. The claim is not authenticated.
   virtual std::optional<Instant> get_later_epoch_time() const = 0;
-  /// Pumps only: sets the count that the pump's route adverts carry.
-  virtual void set_controller_count(std::size_t count) = 0;
-  /// Pumps only: a controller's readings are late. The pump's adverts say so for a while.
-  virtual void report_delay() = 0;
-  /// If this node's pump and another one nearby are delayed, and one message per `offer_interval`
-  /// from each controller overloads only the first, returns the interval that just fills it.
-  virtual std::optional<Duration> find_overload_share(Duration offer_interval) const = 0;
 
  protected:
   ~Network() = default;

@@ -15,6 +15,7 @@ void CommandSender::restore_command(const Command& command) {
 }
 
 void CommandSender::enqueue_command(const Command& command) {
+  window_.record_offer(has_unsent_segment());
   restore_command(command);
   if (command.id.stream == context_.stream) next_sequence_ = command.id.sequence + 1;
   QueuedCommand& queued = queue_.back();

@@ -9,9 +9,11 @@ constexpr auto kStreamTick = 16ms;
 
 }  // namespace
 
-PumpContext::PumpContext(const TransportContext& context, WallClock& host_wall_clock)
+PumpContext::PumpContext(const TransportContext& context, WallClock& host_wall_clock,
+                         DemandMeter& demand_meter)
     : TransportContext(context),
       wall_clock(host_wall_clock),
+      demand(demand_meter),
       timestamp_origin_(static_cast<std::uint32_t>(generate_u64())) {}
 
 void PumpContext::start_stream() {

@@ -3,12 +3,14 @@
 #include "core/transport/segment.h"
 #include "core/transport/stream_control.h"
 #include "core/transport/transport_context.h"
+#include "pump/demand_meter.h"
 #include "pump/wall_clock.h"
 
 namespace fieldmesh {
 
 struct PumpContext : TransportContext {
-  PumpContext(const TransportContext& context, WallClock& host_wall_clock);
+  PumpContext(const TransportContext& context, WallClock& host_wall_clock,
+              DemandMeter& demand_meter);
 
   /// Replaces `stream` with a greater id.
   void start_stream();
@@ -18,6 +20,7 @@ struct PumpContext : TransportContext {
   Segment seal_control(const SessionKeys& keys, const StreamControl& control) const;
 
   WallClock& wall_clock;
+  DemandMeter& demand;
   /// The stream that new commands are appended to. It exceeds every id on the pump's disk, so that
   /// a controller that has lost its disk can still tell which of two streams is the later one. The
   /// wall time in its top bits extends that order across the pump's disks.

@@ -21,6 +21,8 @@ inline constexpr std::size_t kMaxQueuedCommandsPerController = 1024;
 inline constexpr std::size_t kMaxQueuedCommandCount = 65536;
 /// Further timeouts send a stream request, which costs a round trip once the path works again.
 inline constexpr unsigned kMaxCommandRepeatCount = 5;
+/// A controller answers a solicitation with three round trips. The interval doubles each time.
+inline constexpr Duration kMinSolicitationInterval = 2s;
 /// How often the path to a controller with queued commands is checked. Nothing is transmitted.
 inline constexpr Duration kReachabilityPollInterval = 200ms;
 /// Segments sealed under this many of the pump's latest revocation states are accepted.

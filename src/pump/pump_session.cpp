@@ -78,7 +78,7 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
 void PumpSession::queue_replies(ReplyQueue& replies) {
   if (handshake_ && std::exchange(handshake_->is_reply_due, false)) {
     handshake_->replied_at = context_.clock.get_time();
-    replies.push_segment(controller_, handshake_->response.reply);
+    replies.push_segment(controller_, handshake_->response.reply, sender_.get_queued_count() > 0);
   }
   if (is_status_due_ || (is_receipt_loss_suspected_ && replies.try_reserve_optional_status())) {
     StreamStatus status{.position = record_->position,
@@ -93,7 +93,8 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
     replies.push_segment(controller_, context_.seal_control(record_->keys, control));
   } else if (is_receipt_due_) {
     replies.push_receipt(controller_, seal_receipt(context_.crypto, record_->keys,
-                                                   {record_->position, record_->highest_counter}));
+                                                   {record_->position, record_->highest_counter,
+                                                    context_.demand.get_feedback()}));
   }
   is_status_due_ = is_receipt_due_ = is_receipt_loss_suspected_ = false;
 }
@@ -127,7 +128,6 @@ void PumpSession::record_contact(const UpHeader& header, const RevocationState& 
   record_->state_digest = state.digest;
   writes_.stage_controller(controller_, *record_);
   sender_.reset_backoff();
-  if (header.is_delayed) context_.network.report_delay();
 }
 
 void PumpSession::handle_control(const UpHeader& header, ByteView payload) {

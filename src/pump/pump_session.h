@@ -33,6 +33,11 @@ class PumpSession {
   /// True if the session holds nothing that was authenticated or accepted from a client.
   bool is_unused() const { return !record_ && !handshake_ && sender_.get_queued_count() == 0; }
 
+  /// Returns the time until the next SegmentType::kSolicitation.
+  Duration take_solicitation_interval() {
+    return compute_backoff(kMinSolicitationInterval, solicitation_count_++, kKeepaliveInterval);
+  }
+
   void handle_hello(const SessionHello& hello);
   /// Returns false if `segment` cannot be opened under `state` and should be rejected.
   [[nodiscard]] bool handle_segment(const UpHeader& header, ByteView segment,
@@ -82,6 +87,7 @@ class PumpSession {
   std::unique_ptr<PingResult> ping_result_;
   /// UpHeader::counter of the latest report.
   std::uint16_t report_counter_ = 0;
+  unsigned solicitation_count_ = 0;
   bool is_receipt_due_ = false;
   bool is_status_due_ = false;
   bool is_origin_due_ = false;

@@ -15,7 +15,8 @@ bool is_close_command(MessageKind kind, ByteView payload) {
 
 PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
                              WallClock& wall_clock)
-    : context_(context, wall_clock),
+    : demand_(context.clock, context.network),
+      context_(context, wall_clock, demand_),
       store_(store),
       writes_(context_, store, wall_clock),
       new_commands_(context_.clock, writes_),
@@ -56,13 +57,11 @@ void PumpTransport::handle_state_change() {
   recent_states_.push_front(state);
   if (recent_states_.size() > kRecentStateCount) recent_states_.pop_back();
   writes_.discard_revoked_messages();
-  inactive_count_ = 0;
   commit_commands();
   for (auto& [controller, session] : sessions_) {
     session.get_sender().handle_state_change();
     schedule_sender(controller, context_.clock.get_time());
     if (!context_.is_either_revoked(controller) && !is_moved_away(controller)) continue;
-    ++inactive_count_;
     if (session.get_sender().get_queued_count() > 0) {
       session.get_sender().fail_queued_commands();
       schedule_sender(controller, kNever);
@@ -71,7 +70,6 @@ void PumpTransport::handle_state_change() {
 }
 
 void PumpTransport::run_timers() {
-  context_.network.set_controller_count(sessions_.size() - inactive_count_);
   if (new_commands_.get_deadline() <= context_.clock.get_time()) commit_commands();
   if (writes_.get_deadline() <= context_.clock.get_time()) std::ignore = writes_.commit_writes();
   const bool is_committed = writes_.get_deadline() == kNever;
@@ -217,6 +215,11 @@ tl::expected<MessageId, SendError> PumpTransport::stage_command(NodeId destinati
   return id;
 }
 
+bool PumpTransport::has_queued_command(NodeId controller) const {
+  const auto session = sessions_.find(controller);
+  return session != sessions_.end() && session->second.get_sender().get_queued_count() > 0;
+}
+
 bool PumpTransport::is_near_limit(NodeId destination) const {
   const auto session = sessions_.find(destination);
   return new_commands_.size() > 0 &&
@@ -245,7 +248,7 @@ tl::expected<MessageId, SendError> PumpTransport::commit_command(
 }
 
 void PumpTransport::handle_hello(NodeId origin, const SessionHello& hello) {
-  if (hello.certificate.id != origin || replies_.is_full()) return;
+  if (hello.certificate.id != origin || (replies_.is_full() && !has_queued_command(origin))) return;
   PumpSession& session = get_or_create_session(origin);
   session.handle_hello(hello);
   if (session.is_unused()) {
@@ -269,7 +272,8 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
     }
   }
   // A state that the pump has never held is transient, and says nothing about the session.
-  if (is_state_known) replies_.push_segment(origin, encode_reject(make_reject(segment)));
+  if (is_state_known)
+    replies_.push_segment(origin, encode_reject(make_reject(segment)), has_queued_command(origin));
 }
 
 void PumpTransport::handle_quarantined_segment(NodeId origin, ByteView segment) {
@@ -300,8 +304,14 @@ void PumpTransport::send_due_commands() {
     const NodeId controller = schedule_.begin()->second;
     if (!quarantine_.is_active() && context_.network.is_reachable(controller)) {
       PumpSession& session = sessions_.at(controller);
-      session.get_sender().send_next_segment(*session.get_record());
-      schedule_sender(controller, now);
+      if (const auto& record = session.get_record()) {
+        session.get_sender().send_next_segment(*record);
+        schedule_sender(controller, now);
+      } else {
+        std::ignore = context_.network.send_segment(controller, Bytes<1>{to_underlying(SegmentType::kSolicitation)},
+                                                    SegmentPriority::kNormal);
+        schedule_sender(controller, now + session.take_solicitation_interval());
+      }
     } else {
       schedule_sender(controller, now + kReachabilityPollInterval);
     }
@@ -312,7 +322,7 @@ void PumpTransport::schedule_sender(NodeId controller, Instant earliest) {
   if (const auto entry = schedule_entries_.extract(controller)) schedule_.erase(entry.mapped());
   const PumpSession& session = sessions_.at(controller);
   const Instant deadline = std::max(session.get_sender().get_deadline(), earliest);
-  if (session.get_record() && deadline != kNever) {
+  if (deadline != kNever) {
     schedule_entries_[controller] = schedule_.emplace(deadline, controller);
   }
 }

@@ -89,6 +89,7 @@ class PumpTransport {
                                                                  std::string_view request_id);
   [[nodiscard]] tl::expected<MessageId, SendError> commit_command(
       tl::expected<MessageId, SendError> staged_id);
+  bool has_queued_command(NodeId controller) const;
   /// True if the staged commands fill the queue of `destination` or that of the pump.
   bool is_near_limit(NodeId destination) const;
   void handle_hello(NodeId origin, const SessionHello& hello);
@@ -100,6 +101,7 @@ class PumpTransport {
   /// Puts `controller` in the schedule, no earlier than `earliest`, if it has a segment to send.
   void schedule_sender(NodeId controller, Instant earliest);
 
+  DemandMeter demand_;
   PumpContext context_;
   PumpStore& store_;
   GroupCommit writes_;
@@ -108,8 +110,6 @@ class PumpTransport {
   Quarantine quarantine_{context_};
   SummaryExchange summaries_{context_, [this] { return build_confirmation_table(); }};
   std::map<NodeId, PumpSession> sessions_;
-  /// Of `sessions_`.
-  std::size_t inactive_count_ = 0;
   /// Newest first.
   std::deque<RevocationState> recent_states_;
   /// The sessions whose replies wait for the next commit.

@@ -77,11 +77,16 @@ void ReadingReceiver::store_message(const BufferedMessage& message, ControllerRe
   MessageKind kind = is_ordered ? MessageKind::kApplication : MessageKind::kUnordered;
   // A valve report names its command, so its order does not matter.
   if (message.header.type == SegmentType::kUpValve) kind = MessageKind::kValve;
+  const PumpTime sent_at = compute_send_time(message.header, record);
+  if (kind != MessageKind::kValve && sent_at != PumpTime{})
+    context_.demand.record_reading(controller_,
+                                   std::chrono::floor<std::chrono::seconds>(to_unix_time(sent_at)),
+                                   to_unix_time(context_.get_pump_time()) - to_unix_time(sent_at));
   writes_.stage_message({.source = controller_,
                          .id = record.position,
                          .kind = kind,
                          .payload = message.payload,
-                         .sent_at = compute_send_time(message.header, record)});
+                         .sent_at = sent_at});
   if (is_ordered) record.last_stored = record.position;
   record.position.sequence = record.position.sequence + 1;
   writes_.stage_controller(controller_, record);

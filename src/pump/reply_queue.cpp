@@ -2,15 +2,19 @@
 
 namespace fieldmesh {
 
-void ReplyQueue::push_segment(NodeId destination, const Segment& segment) {
-  for (Reply& reply : segments_) {
-    if (reply.destination == destination &&
-        get_segment_type(reply.segment) == get_segment_type(segment)) {
-      reply.segment = segment;
-      return;
-    }
+void ReplyQueue::push_segment(NodeId destination, const Segment& segment, bool is_expedited) {
+  const auto queued = std::ranges::find_if(segments_, [&](const Reply& reply) {
+    return reply.destination == destination &&
+           get_segment_type(reply.segment) == get_segment_type(segment);
+  });
+  if (is_expedited) {
+    if (queued != segments_.end()) segments_.erase(queued);
+    segments_.push_front({destination, segment});
+  } else if (queued != segments_.end()) {
+    queued->segment = segment;
+  } else if (!is_full()) {
+    segments_.push_back({destination, segment});
   }
-  if (!is_full()) segments_.push_back({destination, segment});
 }
 
 bool ReplyQueue::is_full() const { return segments_.size() >= kMaxQueuedReplyCount; }

@@ -15,8 +15,9 @@ class ReplyQueue {
  public:
   explicit ReplyQueue(const TransportContext& context) : context_(context) {}
 
-  /// Replaces a queued segment of the same type and destination. Drops `segment` if is_full().
-  void push_segment(NodeId destination, const Segment& segment);
+  /// Replaces a queued segment of the same type and destination. Drops `segment` if is_full(),
+  /// unless a command waits for it. It then goes first.
+  void push_segment(NodeId destination, const Segment& segment, bool is_expedited = false);
   void push_receipt(NodeId destination, const Receipt& receipt) {
     receipts_[destination] = receipt;
   }

@@ -5,6 +5,9 @@
 namespace fieldmesh::harness {
 namespace {
 
+constexpr const char* kFewSendersPath = FIELDMESH_SOURCE_DIR
+    "/tests/audit/promise_check/scenarios/few_senders_beside_delayed_pump.toml";
+
 TEST(SharedOverloadHeavyTest, LightPumpMeetsItsDeadlinesInLowPower) {
   FaultMesh(generate_random_scenario(188)).expect_no_violation();
 }
@@ -14,10 +17,18 @@ TEST(SharedOverloadHeavyTest, LightPumpMeetsItsDeadlinesWithMoreThanAnEqualShare
 }
 
 TEST(SharedOverloadHeavyTest, FewFrequentSendersDoNotYieldToAPumpThatWasPaused) {
-  FaultMesh mesh(take_value_or_throw(
-      load_scenario(FIELDMESH_SOURCE_DIR
-                    "/tests/audit/promise_check/scenarios/few_senders_beside_delayed_pump.toml")));
+  FaultMesh mesh(take_value_or_throw(load_scenario(kFewSendersPath)));
   EXPECT_LT(mesh.expect_no_violation().report["readings"]["latency_s"]["max"].get<double>(), 15);
+}
+
+TEST(SharedOverloadHeavyTest, FewFrequentSendersAreNotSlowedAfterBothPumpsWerePaused) {
+  Scenario scenario = take_value_or_throw(load_scenario(kFewSendersPath));
+  scenario.seed = 21;
+  for (auto& event : scenario.events) {
+    if (event.action != Action::kKill) event.nodes = std::vector{NodeId{1}, NodeId{2}};
+  }
+  FaultMesh mesh(scenario);
+  EXPECT_LT(mesh.expect_no_violation().report["readings"]["latency_s"]["max"].get<double>(), 20);
 }
 
 TEST(SharedOverloadHeavyTest, OverloadedPumpIsNotPacedWhileTheOtherIsNotDelayed) {

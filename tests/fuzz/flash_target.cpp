@@ -73,7 +73,7 @@ MemoryFlash run_controller(ByteView records, NodeId revoked_id) {
   std::vector<NodeId> ids;
   while (ids.size() < 40) ids.push_back(static_cast<NodeId>(100 + ids.size()));
   std::ignore = node.submit_order(mesh.authority.sign_revocation(ids).value().bytes);
-  pump.get_pump().send_valve_command(kControllerId, {ValveAction::kOpen, 1s, 60s}).value();
+  pump.get_pump().stage_valve_command(kControllerId, {ValveAction::kOpen, 1s, 60s}).value();
   mesh.run_for(8s);
   return controller.flash;
 }

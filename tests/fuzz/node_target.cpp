@@ -92,7 +92,7 @@ class NodeRun {
         break;
       case Action::kOpenValve:
         std::ignore =
-            nodes_[0]->get_pump().send_valve_command(controller_id, {ValveAction::kOpen, 2s, 10s});
+            nodes_[0]->get_pump().stage_valve_command(controller_id, {ValveAction::kOpen, 2s, 10s});
         break;
       case Action::kRestartNode:
         node.restart_node();

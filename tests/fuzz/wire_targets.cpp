@@ -67,7 +67,7 @@ Seeds generate_wire_seeds() {
   };
   auto& pump = mesh.add_device<test::NodeDevice>(test::kMeshPumpId);
   auto& controller = mesh.add_device<test::NodeDevice>(NodeId{2}, {pump.id});
-  pump.get_pump().send_valve_command(controller.id, {ValveAction::kOpen, 1s, 60s}).value();
+  pump.get_pump().stage_valve_command(controller.id, {ValveAction::kOpen, 1s, 60s}).value();
   pump.get_node().submit_order(mesh.sign_revocation(NodeId{8})).value();
   pump.get_node().submit_order(mesh.sign_revocation(NodeId{9})).value();
   mesh.run_for(10s);

@@ -30,8 +30,8 @@ std::string repeat_digit(char digit, std::size_t byte_count) {
   return std::string(2 * byte_count, digit);
 }
 
-const RouteAdvert kAdvert{kLowerId, {RouteSequence{0x000007'000008}, 0x0020}, 0x0030, {0x0D05, 8}};
-const std::string kAdvertFields = "010203 000007 000008 0020 0030 8d05";
+const RouteAdvert kAdvert{kLowerId, {RouteSequence{0x000007'000008}, 0x0020}, 0x0030};
+const std::string kAdvertFields = "010203 000007 000008 0020 0030";
 
 TEST(Codec, FrameHeader) {
   const auto parse_header = [](ByteView bytes) {
@@ -108,7 +108,7 @@ TEST(Codec, Beacon) {
     const auto parsed = frame ? parse_beacon(*frame) : std::nullopt;
     return parsed && verify_beacon(crypto, key, *frame) ? parsed : std::nullopt;
   };
-  check_codec(beacon, encode, open_beacon, fields + encode_hex(tag), 68);
+  check_codec(beacon, encode, open_beacon, fields + encode_hex(tag), 66);
 
   while (!beacon.adverts.full()) beacon.adverts.push_back(kAdvert);
   FrameBuffer frame = encode(beacon);
@@ -122,8 +122,8 @@ TEST(Codec, Beacon) {
 
 TEST(Codec, RouteUpdateAndRequest) {
   check_codec(RouteAdverts(std::array{kAdvert}), encode_route_adverts, parse_route_adverts,
-              kAdvertFields, 15);
-  EXPECT_FALSE(parse_route_adverts(ByteVector(15, 0))) << "pump id 0";
+              kAdvertFields, 13);
+  EXPECT_FALSE(parse_route_adverts(ByteVector(13, 0))) << "pump id 0";
   EXPECT_FALSE(parse_route_adverts(ByteVector(14 * kRouteAdvertBytes, 1)));
   check_codec(RouteRequest{kLowerId, kAdvert.distance.get_sequence()}, encode_route_request,
               parse_route_request, "010203 000007 000008", 9);
@@ -187,7 +187,7 @@ TEST(Codec, Receipts) {
   ReceiptBatch batch{.origin = kLowerId, .hop_count = 5, .rank = 0x0020};
   batch.receipts.push_back({kHigherId, repeat_byte<Receipt>(0xDD)});
   check_codec(batch, encode_receipt_batch, parse_receipt_batch,
-              "010203 0005 0020 040506" + repeat_digit('d', 12), 7);
+              "010203 0005 0020 040506" + repeat_digit('d', 13), 7);
 }
 
 }  // namespace

@@ -66,43 +66,6 @@ TEST_F(InsiderTest, ReplayedFrameIsDropped) {
   EXPECT_EQ(relay.get_drop_count(DropReason::kReplay), initial_count + 1);
 }
 
-class DelayReportTest : public InsiderTest {
- protected:
-  static constexpr NodeId kOtherPumpId{100};
-
-  DelayReportTest() {
-    advertise_load({.controller_count = 7});
-    mesh.run_for(30s);
-    advertise_load({.controller_count = 7, .delay_time_units = 6});
-    mesh.run_for(500ms);
-  }
-  void advertise_load(PumpLoad load) {
-    const RouteAdverts adverts(
-        std::array{RouteAdvert{kOtherPumpId, {RouteSequence{1}, 0}, 0, load}});
-    insider.send_frame(relay, FrameType::kRouteUpdate, encode_route_adverts(adverts));
-  }
-  PumpLoad get_leaf_load() const {
-    const FrameBuffer bytes = mesh.find_sent_frames(FrameType::kBeacon, leaf.id).back();
-    const Beacon beacon = parse_beacon(parse_frame(bytes).value()).value();
-    const auto* advert = std::ranges::find(beacon.adverts, kOtherPumpId, &RouteAdvert::pump_id);
-    if (advert == beacon.adverts.end()) throw std::logic_error("the leaf has no advert");
-    return advert->load;
-  }
-};
-
-TEST_F(DelayReportTest, SpreadsAtOnceAndEndsWithItsTime) {
-  EXPECT_GT(get_leaf_load().delay_time_units, 0);
-  mesh.run_for(60s);
-  EXPECT_EQ(get_leaf_load().controller_count, 7);
-  EXPECT_EQ(get_leaf_load().delay_time_units, 0);
-}
-
-TEST_F(DelayReportTest, EndsWithTheRevocationOfItsSource) {
-  revoke_insider();
-  mesh.run_for(11s);
-  EXPECT_EQ(get_leaf_load().delay_time_units, 0);
-}
-
 TEST_F(InsiderTest, FakePumpsLeaveTheBeaconsAfterTheRevocation) {
   for (const std::uint32_t first_id : {100, 200}) {
     insider.send_frame(relay, FrameType::kRouteUpdate,

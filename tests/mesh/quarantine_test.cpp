@@ -18,7 +18,7 @@ class QuarantineTest : public testing::Test {
   void exchange_payloads_with_relay() {
     ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("reading")));
     ASSERT_TRUE(pump.get_node().send_message(relay.id, to_bytes("command")));
-    ASSERT_TRUE(pump.get_pump().send_valve_command(relay.id, kCloseCommand));
+    ASSERT_TRUE(pump.get_pump().stage_valve_command(relay.id, kCloseCommand));
     mesh.run_for(120s);
   }
 

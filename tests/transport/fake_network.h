@@ -15,6 +15,7 @@ struct Datagram {
   NodeId destination{};
   bool is_receipt = false;
   Segment bytes;
+  SegmentPriority priority{};
 
   bool has_type(SegmentType type) const { return !is_receipt && get_segment_type(bytes) == type; }
 };
@@ -30,9 +31,8 @@ struct PathSettings {
   /// A random extra delay of up to this much, which reorders datagrams.
   Duration jitter{};
   Duration receipt_delay = 1s;
-  Duration channel_delay{};
-  /// The result of find_overload_share().
-  std::optional<Duration> overload_share;
+  Duration frame_time = 1ms;
+  bool is_low_power = true;
   std::optional<Instant> later_epoch_time;
   double loss_probability = 0;
   double duplicate_probability = 0;
@@ -65,9 +65,6 @@ class FakePath {
   std::multimap<Instant, Datagram> in_flight;
   /// Everything sent, including what was dropped.
   std::vector<Datagram> history;
-  /// As the pump has last set it.
-  std::size_t controller_count = 0;
-  std::size_t delay_report_count = 0;
 
  private:
   Clock& clock_;
@@ -84,10 +81,11 @@ class FakeNetwork final : public Network {
   LinkReport get_uplink(NodeId /*pump*/) const override { return path_.settings.uplink; }
   LinkReports list_links() const override { return LinkReports({&path_.settings.uplink, 1}); }
   bool has_segment_capacity() const override { return path_.settings.has_capacity; }
+  bool has_expedited_capacity() const override { return has_segment_capacity(); }
   Duration estimate_round_trip(NodeId pump) const override { return get_route_cost(pump) * 100ms; }
   bool send_segment(NodeId destination, ByteView segment, SegmentPriority priority) override {
     if (path_.settings.is_congested && priority == SegmentPriority::kDiscardable) return true;
-    return send_datagram({own_id_, destination, false, Segment(segment)});
+    return send_datagram({own_id_, destination, false, Segment(segment), priority});
   }
   Replicas poll_replicas() override { return {}; }
   StaticVector<NodeId, kMaxPumpCount> list_reachable_pumps() const override {
@@ -100,15 +98,11 @@ class FakeNetwork final : public Network {
     return send_datagram({own_id_, destination, true, Segment(receipt)});
   }
   Duration get_segment_interval() const override { return 4ms; }
+  Duration get_frame_time() const override { return path_.settings.frame_time; }
+  bool is_low_power() const override { return path_.settings.is_low_power; }
   Duration get_receipt_delay() const override { return path_.settings.receipt_delay; }
-  Duration get_channel_delay() const override { return path_.settings.channel_delay; }
   std::optional<Instant> get_later_epoch_time() const override {
     return path_.settings.later_epoch_time;
-  }
-  void set_controller_count(std::size_t count) override { path_.controller_count = count; }
-  void report_delay() override { ++path_.delay_report_count; }
-  std::optional<Duration> find_overload_share(Duration /*offer_interval*/) const override {
-    return path_.settings.overload_share;
   }
 
   StaticVector<NodeId, kMaxPumpCount> other_pump_ids;

@@ -15,9 +15,10 @@ struct TestPump {
                                                       role == Role::kPump ? kNoNode : peer_id)),
         revocations(flash, environment.crypto, identity.root_key, observer),
         network(environment.path, id),
+        demand(environment, network),
         context({environment, environment, environment.crypto, identity, revocations, network,
                  observer},
-                environment) {
+                environment, demand) {
     network.other_pump_ids.push_back(peer_id);
     restart_exchange();
   }
@@ -32,6 +33,7 @@ struct TestPump {
   MemoryFlash flash;
   RevocationLog revocations;
   FakeNetwork network;
+  DemandMeter demand;
   PumpContext context;
   ConfirmationTable table;
   std::optional<SummaryExchange> exchange;

@@ -181,10 +181,7 @@ RouteAdverts Advertiser::collect_adverts(std::size_t page_index) {
 }
 
 RouteAdvert Advertiser::build_advert(const Route& route) const {
-  const Duration delay_time = std::max(route.delayed_until - environment_.get_time(), Duration{});
-  const PumpLoad load{route.controller_count,
-                      static_cast<std::uint8_t>(delay_time / PumpLoad::kDelayTimeUnit)};
-  return {route.pump_id, route.distance, route.cost, load};
+  return {route.pump_id, route.distance, route.cost};
 }
 
 }  // namespace fieldmesh

@@ -78,7 +78,7 @@ struct AddressedReceipt {
   Receipt receipt{};
 };
 
-inline constexpr std::size_t kMaxReceiptsPerFrame = 14;
+inline constexpr std::size_t kMaxReceiptsPerFrame = 13;
 
 struct ReceiptBatch {
   NodeId origin{};

@@ -11,7 +11,9 @@ constexpr unsigned kMaxFailureCount = 4;
 }  // namespace
 
 bool PathSearch::start_search(const Packet& packet, Instant now) {
-  if (is_busy() || links_.scheduler.is_congested() ||
+  // A restarted pump has no paths, and the backlog of its controllers congests its channel.
+  const bool yields_channel = links_.scheduler.is_congested() && !environment_.identity.is_pump();
+  if (is_busy() || yields_channel ||
       packet.hop_count + kSearchHopWeight >= kMaxHopCount ||
       !start_budget_.try_consume_token(now)) {
     return false;

@@ -3,8 +3,6 @@
 namespace fieldmesh {
 namespace {
 
-constexpr unsigned kDelayTimeShift = 12;
-
 Bytes<6> encode_sequence(RouteSequence sequence) {
   return encode_integer<6>(to_underlying(sequence));
 }
@@ -12,17 +10,6 @@ Bytes<6> encode_sequence(RouteSequence sequence) {
 RouteSequence read_sequence(Reader& reader) {
   const RouteSequence first = get_first_sequence(Epoch{reader.read_u24()});
   return RouteSequence{to_underlying(first) | reader.read_u24()};
-}
-
-std::uint16_t encode_load(PumpLoad load) {
-  return static_cast<std::uint16_t>(load.controller_count | load.delay_time_units
-                                                                << kDelayTimeShift);
-}
-
-PumpLoad read_load(Reader& reader) {
-  const std::uint16_t bits = reader.read_u16();
-  return {static_cast<std::uint16_t>(bits & PumpLoad::kMaxControllerCount),
-          static_cast<std::uint8_t>(bits >> kDelayTimeShift)};
 }
 
 }  // namespace
@@ -34,8 +21,7 @@ LinkPayload encode_route_adverts(const RouteAdverts& adverts) {
         .write_node_id(advert.pump_id)
         .write_bytes(encode_sequence(advert.distance.get_sequence()))
         .write_u16(advert.distance.get_rank())
-        .write_u16(advert.cost)
-        .write_u16(encode_load(advert.load));
+        .write_u16(advert.cost);
   }
   return payload;
 }
@@ -51,8 +37,7 @@ std::optional<RouteAdverts> parse_route_adverts(ByteView bytes) {
   RouteAdverts adverts;
   while (reader.get_remaining_size() > 0 && !adverts.full()) {
     const RouteAdvert advert{reader.read_node_id(),
-                             Distance{read_sequence(reader), reader.read_u16()}, reader.read_u16(),
-                             read_load(reader)};
+                             Distance{read_sequence(reader), reader.read_u16()}, reader.read_u16()};
     if (advert.pump_id == kNoNode) return std::nullopt;
     adverts.push_back(advert);
   }

@@ -38,29 +38,14 @@ class Distance {
   std::uint64_t value_ = 0;
 };
 
-/// What the controllers of other pumps need to know to leave this one enough airtime.
-struct PumpLoad {
-  /// More controllers overload any pump at the rates that are paced.
-  static constexpr std::uint16_t kMaxControllerCount = 0x0FFF;
-  static constexpr Duration kDelayTimeUnit = 10s;
-  static constexpr Duration kMaxDelayTime = 15 * kDelayTimeUnit;
-
-  /// The unrevoked controllers that the pump knows.
-  std::uint16_t controller_count = 0;
-  /// For how much longer the pump counts as delayed, after a controller has reported late readings.
-  /// Each hop rounds it down, so a report ends nowhere later than at the pump.
-  std::uint8_t delay_time_units = 0;
-};
-
 struct RouteAdvert {
   NodeId pump_id{};
   Distance distance;
   /// The current cost, which may exceed the rank. kInfiniteCost retracts the route.
   Cost cost = kInfiniteCost;
-  PumpLoad load;
 };
 
-inline constexpr std::size_t kRouteAdvertBytes = 15;
+inline constexpr std::size_t kRouteAdvertBytes = 13;
 inline constexpr std::size_t kMaxAdvertsPerFrame = 13;
 using RouteAdverts = StaticVector<RouteAdvert, kMaxAdvertsPerFrame>;
 

@@ -22,14 +22,10 @@ struct Route {
   NeighborSet recent_advertisers;
   /// The neighbours that wait for `requested_sequence`.
   NeighborSet requesters;
-  /// From the next hop's last advert.
-  std::uint16_t controller_count = 0;
   RouteSequence requested_sequence{};
   Instant requested_at{};
   /// Traffic has used the route recently, so its changes are urgent until this instant.
   Instant active_until{};
-  /// The end of PumpLoad::delay_time_units.
-  Instant delayed_until{};
 
   bool is_reachable() const { return cost != kInfiniteCost; }
 };

@@ -11,7 +11,6 @@ constexpr std::size_t kMaxUnicastNeighborCount = 10;
 constexpr Cost kMarginalCost = 64 * kUnitCost;
 /// A link of 9 dB or less, or one that needs two transmissions per frame.
 constexpr Cost kWeakLinkCost = 2 * kUnitCost;
-constexpr Duration kBusyLinkTime = 5s;
 
 bool is_sequence_odd(Distance distance) { return to_underlying(distance.get_sequence()) % 2 == 1; }
 
@@ -90,32 +89,10 @@ void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts)
           discard_weak_fallbacks(*route);
         update_route(*route);
       }
-      record_load(*route, sender, advert);
     } else if (advert.distance.get_sequence() > route->distance.get_sequence()) {
       schedule_sequence(get_next(advert.distance.get_sequence()));  // From before a restart.
     }
   }
-}
-
-void Router::record_load(Route& route, const Neighbor& sender, const RouteAdvert& advert) {
-  if (advert.cost == kInfiniteCost) return;
-  if (route.next_hop == sender.index) route.controller_count = advert.load.controller_count;
-  if (advert.load.delay_time_units > 0)
-    extend_delay(route, advert.load.delay_time_units * PumpLoad::kDelayTimeUnit);
-}
-
-void Router::report_delay() { extend_delay(get_home_route(), PumpLoad::kMaxDelayTime); }
-
-void Router::extend_delay(Route& route, Duration duration) {
-  const Instant now = environment_.get_time();
-  if (now >= route.delayed_until && route.cost <= kMaxSharedAirCost * kUnitCost) {
-    advertiser_.trigger_beacon(environment_.get_reply_timeout());
-    // The congestion destroys most beacons, so the neighbours that cause it are also told directly.
-    for (const NeighborIndex index : links_.neighbors.get_sessions()) {
-      if (now - links_.neighbors[index].used_at < kBusyLinkTime) advertiser_.send_update(index);
-    }
-  }
-  route.delayed_until = std::max(route.delayed_until, now + duration);
 }
 
 void Router::discard_weak_fallbacks(Route& route) {
@@ -235,7 +212,6 @@ void Router::handle_link_change(const LinkEvent& event) {
 
 void Router::handle_state_change() {
   for (Route& route : table_.get_routes()) {
-    route.delayed_until = {};  // A node that is now revoked may have reported the delay.
     if (is_own(route)) {
       schedule_sequence(get_first_sequence(revocations_.get_state().epoch));
     } else if (revocations_.is_revoked(route.pump_id)) {

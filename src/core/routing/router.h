@@ -27,9 +27,6 @@ class Router final : public FrameSource {
   /// Marks the route of an upward packet active, and corrects a sender whose adverts are stale.
   void validate_hop(const Neighbor& sender, const Packet& packet);
 
-  /// As in Network.
-  void report_delay();
-
   void update_link_cost(const Neighbor& neighbor);
   /// Reports `evidence` to the NeighborMonitor, and applies the link's new cost at once.
   void report_failure(Neighbor& neighbor, Evidence evidence);
@@ -58,8 +55,6 @@ class Router final : public FrameSource {
                          const Route* route) const;
   void handle_adverts(const Neighbor& sender, const RouteAdverts& adverts);
   void handle_request(const Neighbor& sender, const RouteRequest& request);
-  void record_load(Route& route, const Neighbor& sender, const RouteAdvert& advert);
-  void extend_delay(Route& route, Duration duration);
   /// After a retraction by the next hop, discards the feasible adverts if all are from weak links.
   /// They are probably stale too, and their retractions can take seconds.
   void discard_weak_fallbacks(Route& route);

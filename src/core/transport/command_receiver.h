@@ -22,6 +22,7 @@ class CommandReceiver {
   /// Takes an authenticated message of the open stream.
   void handle_message(const DownHeader& header, MessageId id, const Payload& payload);
 
+  void schedule_status() { is_status_due_ = true; }
   bool is_status_due() const { return is_status_due_; }
   /// Returns the status, and any close that it does not acknowledge, for the caller to send.
   StreamControl take_status();

@@ -4,7 +4,6 @@
 #include <tuple>
 #include <utility>
 
-#include "core/transport/send_window.h"
 #include "core/transport/stream_clock.h"
 
 namespace fieldmesh {
@@ -14,6 +13,8 @@ namespace {
 constexpr Duration kMaxClockRoundTrip = 3s;
 constexpr unsigned kRepliesPerHello = 3;
 constexpr int kFirstPromotionFactor = 2;
+/// Enough for a reject, a handshake and a stream request.
+constexpr Duration kExpediteTime = 6s;
 
 /// Assumes a field that is filled in every direction.
 std::int64_t estimate_nearer_count(const TransportContext& context) {
@@ -63,11 +64,25 @@ void ControllerSession::schedule_hello() {
 }
 
 void ControllerSession::expedite_hello() {
-  if (!is_open() && !initiator_) hello_deadline_ = earliest_hello_;
+  if (is_open()) return;
+  if (!initiator_) hello_deadline_ = earliest_hello_;
+  if (demand_ != Demand::kNone) return;
+  demand_ = Demand::kNew;
+  if (initiator_) hello_deadline_ = std::min(hello_deadline_, last_sent_at_ + kMinHelloTimeout);
+}
+
+void ControllerSession::expedite_segments() {
+  if (!is_expedited()) demand_ = Demand::kNone;  // The hello in flight may wait behind a backlog.
+  expedited_until_ = context_.clock.get_time() + kExpediteTime;
+  expedite_hello();
 }
 
 void ControllerSession::send_hello() {
-  const auto priority = initiator_ ? choose_retry_priority(std::nullopt) : SegmentPriority::kNormal;
+  // The handshakes of idle controllers yield to messages.
+  if (!initiator_) last_normal_at_ = context_.clock.get_time();
+  const auto priority =
+      demand_ == Demand::kNew ? SegmentPriority::kNormal : choose_retry_priority(std::nullopt);
+  if (demand_ == Demand::kNew) demand_ = Demand::kHelloSent;
   if (!initiator_) {
     initiator_.emplace(context_.crypto, context_.entropy, context_.identity);
     first_hello_at_ = context_.clock.get_time();
@@ -84,6 +99,7 @@ std::optional<SessionOffer> ControllerSession::handle_reply(ByteView segment) {
   const auto result = initiator_->open_reply(segment, context_.pump_id);
   if (!result) return std::nullopt;
 
+  demand_ = Demand::kNone;
   initiator_.reset();
   reset_retry_priority();
   hello_deadline_ = kNever;
@@ -144,7 +160,6 @@ void ControllerSession::seal_and_send(UpHeader header, MessageId id, ByteView pa
   header.sequence_bits = truncate_sequence(id.sequence);
   header.battery_percent = battery_percent_;
   header.state_hint = digest[0];
-  header.is_delayed = is_delayed_;
   const Segment segment = seal_up_segment(context_.crypto, *keys_, header, {digest, id}, payload);
   transmit_segment(segment, priority);
   sent_segments_[header.counter % sent_segments_.size()] = {last_sent_at_, make_reject(segment),
@@ -169,7 +184,7 @@ SegmentPriority ControllerSession::choose_retry_priority(std::optional<Duration>
   // Lasting congestion must not discard every retry of a segment that was really lost.
   const Duration interval =
       compute_backoff(kFirstPromotionFactor *
-                          std::max(context_.get_max_timeout(), round_trip.value_or(round_time / 2)),
+                          std::max(context_.get_max_timeout(), round_trip.value_or(3 * round_time / 2)),
                       promotion_count_, kMaxCongestedTimeout);
   if (context_.clock.get_time() - last_normal_at_ < interval) return SegmentPriority::kDiscardable;
   ++promotion_count_;
@@ -192,10 +207,13 @@ Instant ControllerSession::compute_hello_deadline() const {
 }
 
 void ControllerSession::transmit_segment(ByteView segment, SegmentPriority priority) {
+  const SegmentType type = get_segment_type(segment);
+  if (is_expedited() && type != SegmentType::kUpApplication && type != SegmentType::kUpValve)
+    priority = SegmentPriority::kExpedited;
   // A refusal is handled like a loss, by the retransmission timers.
   std::ignore = context_.network.send_segment(context_.pump_id, segment, priority);
   last_sent_at_ = context_.clock.get_time();
-  if (priority == SegmentPriority::kNormal) last_normal_at_ = last_sent_at_;
+  if (priority != SegmentPriority::kDiscardable) last_normal_at_ = last_sent_at_;
 }
 
 }  // namespace fieldmesh

@@ -44,7 +44,14 @@ class ControllerSession {
   void schedule_hello();
   /// A message is waiting: skips the random delay before the first hello.
   void expedite_hello();
+  /// A command is waiting at the pump: for a while, every segment but a message is expedited.
+  void expedite_segments();
+  bool is_expedited() const { return context_.clock.get_time() < expedited_until_; }
   void send_hello();
+  /// True if the handshake has needed a retry, and no message or command waits for it.
+  bool has_idle_hello_timed_out() const {
+    return demand_ == Demand::kNone && hello_timeout_count_ > 1;
+  }
   /// A reject of the segment that was just sent will not close the session.
   void ignore_last_reject();
   /// Retries are discardable, except for one after each of a series of doubling intervals.
@@ -71,11 +78,13 @@ class ControllerSession {
   /// Returns the time since the segment with `counter` was sent, if it is among the latest.
   std::optional<Duration> get_segment_age(std::uint32_t counter) const;
 
-  void set_delayed(bool is_delayed) { is_delayed_ = is_delayed; }
   /// Returns true if the level has changed.
   bool set_battery_percent(std::optional<std::uint8_t> percent);
 
  private:
+  /// Whether a message or command waits for the handshake.
+  enum class Demand : std::uint8_t { kNone, kNew, kHelloSent };
+
   struct SentSegment {
     Instant sent_at{};
     Reject expected_reject;
@@ -91,6 +100,8 @@ class ControllerSession {
   std::optional<SessionInitiator> initiator_;
   Instant hello_deadline_ = kNever;
   Instant earliest_hello_{};
+  Instant expedited_until_{};
+  Demand demand_ = Demand::kNone;
   Instant first_hello_at_{};
   /// Consecutive sessions that ended soon after they opened.
   unsigned short_session_count_ = 0;
@@ -110,7 +121,6 @@ class ControllerSession {
   unsigned promotion_count_ = 0;
   Instant last_sent_at_{};
   std::uint8_t battery_percent_ = kUnknownBatteryPercent;
-  bool is_delayed_ = false;
 };
 
 /// The interval over which the controllers at this one's distance from the pump spread an action.

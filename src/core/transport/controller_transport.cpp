@@ -35,11 +35,13 @@ void ControllerTransport::handle_segment(NodeId origin, ByteView segment) {
   if (is_revoked_ || origin != context_.pump_id) return;
   const SegmentType type = get_segment_type(segment);
   if (type == SegmentType::kHelloReply) return handle_reply(segment);
+  request_deferred_until_.reset();
   if (type == SegmentType::kReject) return session_.handle_reject(segment);
+  if (type == SegmentType::kSolicitation) return handle_solicitation();
   const auto header = parse_down_header(segment);
   if (!header) return;
   // Without a session, this is a command under the session of an earlier boot.
-  if (!session_.is_open()) return session_.expedite_hello();
+  if (!session_.is_open()) return session_.expedite_segments();
   handle_session_segment(*header, segment);
 }
 
@@ -92,6 +94,8 @@ void ControllerTransport::run_timers() {
   reporter_.run_timers();
   track_reachability();
   if (outbox_.get_backlog_count() > 0) session_.expedite_hello();
+  if (outbox_.get_backlog_count() > 0 || request_deferred_until_ <= context_.clock.get_time())
+    request_deferred_until_.reset();
   while (get_send_deadline() <= context_.clock.get_time()) send_next_segment();
   maintain_store();
 }
@@ -141,7 +145,7 @@ void ControllerTransport::track_reachability() {
   resume_at_ = now + context_.generate_delay(
                          std::min({outage / 4, get_spread_interval(context_), kMaxResumeSpread}));
   session_.schedule_hello();
-  sender_.handle_route_restored();
+  sender_.handle_route_restored(outage);
 }
 
 void ControllerTransport::check_exclusion() {
@@ -163,7 +167,13 @@ void ControllerTransport::maintain_store() {
 }
 
 Instant ControllerTransport::get_send_deadline() const {
-  if (unreachable_since_ || !context_.network.has_segment_capacity()) return kNever;
+  if (request_deferred_until_) return *request_deferred_until_;
+  const bool is_expedited =
+      session_.is_open() ? receiver_.is_status_due() : session_.is_expedited();
+  const Network& network = context_.network;
+  if (unreachable_since_ ||
+      !(is_expedited ? network.has_expedited_capacity() : network.has_segment_capacity()))
+    return kNever;
   if (!session_.is_open()) return std::max(session_.get_hello_deadline(), resume_at_);
   return is_keepalive_due() || ping_timestamp_ ? Instant{}
                                                : std::max(sender_.get_deadline(), resume_at_);
@@ -172,6 +182,8 @@ Instant ControllerTransport::get_send_deadline() const {
 void ControllerTransport::send_next_segment() {
   if (!session_.is_open()) {
     session_.send_hello();
+  } else if (receiver_.is_status_due() && !is_request_next()) {
+    sender_.send_keepalive(SegmentPriority::kExpedited);
   } else if (const auto echo = std::exchange(ping_timestamp_, std::nullopt)) {
     session_.send_segment(
         SegmentType::kPingReply, {},
@@ -183,10 +195,26 @@ void ControllerTransport::send_next_segment() {
   }
 }
 
+bool ControllerTransport::is_request_next() const {
+  return sender_.is_request_due() &&
+         (session_.is_expedited() || context_.network.has_segment_capacity());
+}
+
+void ControllerTransport::handle_solicitation() {
+  // Anyone can forge it, so an open session ends only if the pump rejects this status.
+  session_.expedite_segments();
+  receiver_.schedule_status();
+  resume_at_ = {};
+}
+
 void ControllerTransport::handle_reply(ByteView segment) {
+  const bool has_yielded = session_.has_idle_hello_timed_out();
   const auto offer = session_.handle_reply(segment);
   if (!offer) return;
   if (!outbox_.record_pump()) return session_.close_session();
+  // Other handshakes probably congest the path, so the request replaces the first keepalive.
+  if (has_yielded)
+    request_deferred_until_ = context_.clock.get_time() + context_.add_jitter(kKeepaliveInterval);
   // The reply is newer than the position, which cannot change without a session.
   receiver_.handle_request({offer->first_command, receiver_.get_position(), offer->command_anchor},
                            0);

@@ -55,6 +55,9 @@ class ControllerTransport {
   Instant get_send_deadline() const;
   bool is_keepalive_due() const { return receiver_.is_status_due() || reporter_.is_report_due(); }
   void send_next_segment();
+  /// True if a stream request can be sent now. It also carries the status.
+  bool is_request_next() const;
+  void handle_solicitation();
   void handle_reply(ByteView segment);
   void handle_session_segment(const DownHeader& header, ByteView segment);
 
@@ -75,6 +78,8 @@ class ControllerTransport {
   std::optional<Instant> unreachable_since_;
   Epoch epoch_;
   Instant resume_at_{};
+  /// Set while a new session waits for a message, a segment from the pump or this time.
+  std::optional<Instant> request_deferred_until_;
   Instant state_changed_at_{-kMaxTransientStateTime};
   /// Set while the store is erasing a page.
   std::optional<Instant> next_maintenance_at_;

@@ -16,7 +16,6 @@ OutboxSender::OutboxSender(const TransportContext& context, ControllerSession& s
       receiver_(receiver),
       reporter_(reporter),
       window_(context),
-      pacer_(context),
       keepalive_interval_(context.add_jitter(kKeepaliveInterval)) {}
 
 void OutboxSender::start_session(const SessionOffer& offer) {
@@ -42,7 +41,6 @@ void OutboxSender::handle_status(const StreamStatus& status) {
     repeat_count_ = 0;
     const auto round_trip = session_.get_segment_age(status.echo);
     if (round_trip) window_.record_round_trip(*round_trip);
-    pacer_.record_round_trip(round_trip);
   } else if (status.echo < highest_echo_ || is_rolled_back || is_other_stream) {
     return;
   }
@@ -83,6 +81,7 @@ bool OutboxSender::is_loss_confirmed(const StreamStatus& status, std::size_t set
 }
 
 void OutboxSender::handle_receipt(const ReceiptContent& receipt) {
+  window_.set_feedback(receipt.feedback);
   // Only the answer to the request tells how the early messages were stored.
   if (!is_stream_open() && !request_accepts_receipt_) return;
   StreamStatus status{receipt.position, receipt.echo};
@@ -90,8 +89,13 @@ void OutboxSender::handle_receipt(const ReceiptContent& receipt) {
   handle_status(status);
 }
 
-void OutboxSender::handle_route_restored() {
+void OutboxSender::handle_route_restored(Duration outage) {
   window_.reset_backoff();
+  if (outage >= kNoRouteTimeout) {
+    // Relays have dropped what was in flight, and every controller behind the outage has a backlog.
+    window_.shrink_to_minimum();
+    restart_window();
+  }
   repeat_count_ = 0;
   refresh_at_ = path_lost_at_ = context_.clock.get_time();
 }
@@ -121,7 +125,6 @@ Instant OutboxSender::get_deadline() const {
 }
 
 void OutboxSender::send_next_segment() {
-  session_.set_delayed(pacer_.is_delayed(outbox_.get_queued_count()));
   const std::size_t in_flight_count = window_.get_in_flight_count();
   if (get_send_time() > context_.clock.get_time()) {
     if (in_flight_count > 0) return handle_timeout();
@@ -132,10 +135,7 @@ void OutboxSender::send_next_segment() {
     return window_.record_send();
   }
   if (!send_message(get_sent_count(), SegmentPriority::kNormal)) return;
-  if (is_stream_open()) {
-    window_.record_send();
-    return pacer_.record_send(has_unsent_segment());
-  }
+  if (is_stream_open()) return window_.record_send();
   ++early_count_;
   session_.ignore_last_reject();  // The pump cannot open it before the request.
 }
@@ -157,7 +157,7 @@ void OutboxSender::send_keepalive(SegmentPriority priority) {
 
 Instant OutboxSender::get_send_time() const {
   if (!has_unsent_segment()) return kNever;
-  return is_stream_open() ? pacer_.get_send_time() : Instant{};
+  return is_stream_open() ? window_.get_send_time() : Instant{};
 }
 
 bool OutboxSender::has_unsent_segment() const {
@@ -202,7 +202,6 @@ void OutboxSender::handle_timeout() {
     recovery_ = {window_.get_in_flight_count(), session_.get_next_counter() - 1,
                  session_.get_last_send_time()};
   window_.record_timeout();
-  pacer_.record_round_trip(std::nullopt);
   const SegmentPriority priority = session_.choose_retry_priority(
       is_confirmed_ ? std::optional(window_.get_latest_round_trip()) : std::nullopt);
   if (!is_stream_open()) {

@@ -4,7 +4,6 @@
 #include "core/transport/controller_session.h"
 #include "core/transport/device_reporter.h"
 #include "core/transport/outbox.h"
-#include "core/transport/overload_pacer.h"
 #include "core/transport/send_window.h"
 
 namespace fieldmesh {
@@ -16,11 +15,12 @@ class OutboxSender {
                CommandReceiver& receiver, DeviceReporter& reporter);
 
   void start_session(const SessionOffer& offer);
-  void record_offer() { pacer_.record_offer(); }
+  /// The client is about to add a message to the outbox.
+  void record_offer() { window_.record_offer(outbox_.get_backlog_count() > get_sent_count()); }
   void handle_status(const StreamStatus& status);
   void handle_receipt(const ReceiptContent& receipt);
   /// Cancels the backoff. An idle sender sends a keepalive, which rebuilds the reverse path.
-  void handle_route_restored();
+  void handle_route_restored(Duration outage);
   /// Makes an idle sender rebuild the reverse path soon.
   void schedule_path_refresh();
   /// Sends everything in flight again: at once, or if that is still unacknowledged from an earlier
@@ -79,7 +79,6 @@ class OutboxSender {
   CommandReceiver& receiver_;
   DeviceReporter& reporter_;
   SendWindow window_;
-  OverloadPacer pacer_;
   Duration keepalive_interval_;
   /// A keepalive is due at `refresh_at_` unless a segment has been sent since `path_lost_at_`.
   Instant path_lost_at_{};

@@ -5,13 +5,11 @@
 namespace fieldmesh {
 namespace {
 
-/// The top bit of the battery level.
-constexpr std::uint8_t kDelayedFlag = 0x80;
 /// The first byte of an upward message has these flags, then the top 4 bits of its send time.
 constexpr std::uint8_t kMessageFlag = 0x80;
 constexpr std::uint8_t kValveMessageFlag = 0x40;
-constexpr std::uint8_t kDelayedMessageFlag = 0x20;
 constexpr std::uint8_t kFreshMessageFlag = 0x10;
+constexpr std::uint8_t kOverloadFlag = 0x80;
 constexpr std::size_t kHeaderBytes = 6;
 static_assert(kHeaderBytes + kTagBytes == kSegmentOverheadBytes);
 
@@ -69,11 +67,21 @@ SymmetricKey derive_down_key(Crypto& crypto, const SessionKeys& keys, MessageId 
       crypto.compute_prf(keys.down, {to_bytes("fieldmesh/1/command-key"), encode_message_id(id)}));
 }
 
+std::uint8_t encode_feedback(const DemandFeedback& feedback) {
+  return static_cast<std::uint8_t>((feedback.is_overloaded ? kOverloadFlag : 0) |
+                                   feedback.interval.count());
+}
+
+DemandFeedback parse_feedback(std::uint8_t byte) {
+  return {byte >= kOverloadFlag, std::chrono::seconds(byte % kOverloadFlag)};
+}
+
 ReceiptTag compute_receipt_tag(Crypto& crypto, const SessionKeys& keys,
                                const ReceiptContent& content) {
   return take_prefix<ReceiptTag>(crypto.compute_prf(
-      keys.down, {to_bytes("fieldmesh/1/receipt-tag"), encode_message_id(content.position),
-                  encode_integer<2>(content.echo)}));
+      keys.down,
+      {to_bytes("fieldmesh/1/receipt-tag"), encode_message_id(content.position),
+       encode_integer<2>(content.echo), encode_integer<1>(encode_feedback(content.feedback))}));
 }
 
 template <typename SignedBits>
@@ -97,12 +105,11 @@ SequenceNumber expand_sequence(std::uint8_t low_bits, SequenceNumber reference) 
 Segment seal_up_segment(Crypto& crypto, const SessionKeys& keys, const UpHeader& header,
                         const UpBinding& binding, ByteView payload) {
   std::uint8_t type_byte = to_underlying(header.type);
-  std::uint8_t detail_byte = header.battery_percent | (header.is_delayed ? kDelayedFlag : 0);
+  std::uint8_t detail_byte = header.battery_percent;
   if (header.is_message()) {
     const auto [high_bits, low_bits] = encode_integer<2>(header.send_time_bits);
     type_byte = kMessageFlag | high_bits;
     if (header.type == SegmentType::kUpValve) type_byte |= kValveMessageFlag;
-    if (header.is_delayed) type_byte |= kDelayedMessageFlag;
     if (header.is_fresh) type_byte |= kFreshMessageFlag;
     detail_byte = low_bits;
   }
@@ -124,13 +131,11 @@ std::optional<UpHeader> parse_up_header(ByteView segment) {
   const std::uint8_t detail_byte = reader.read_u8();
   header.state_hint = reader.read_u8();
   if (header.is_message()) {
-    header.is_delayed = (type_byte & kDelayedMessageFlag) != 0;
     header.is_fresh = (type_byte & kFreshMessageFlag) != 0;
     header.send_time_bits =
         static_cast<std::uint16_t>(type_byte % kFreshMessageFlag << 8U | detail_byte);
   } else {
-    header.is_delayed = (detail_byte & kDelayedFlag) != 0;
-    header.battery_percent = detail_byte % kDelayedFlag;
+    header.battery_percent = detail_byte;
   }
   if (header.type < SegmentType::kUpControl || header.type > SegmentType::kPingReply ||
       !has_valid_size(segment, kHeaderBytes)) {
@@ -180,6 +185,7 @@ Receipt seal_receipt(Crypto& crypto, const SessionKeys& keys, const ReceiptConte
   Writer(bytes)
       .write_u16(static_cast<std::uint16_t>(content.position.sequence))
       .write_u16(content.echo)
+      .write_u8(encode_feedback(content.feedback))
       .write_bytes(compute_receipt_tag(crypto, keys, content));
   return Reader(bytes).read_array<Receipt>();
 }
@@ -189,7 +195,8 @@ std::optional<ReceiptContent> open_receipt(Crypto& crypto, const SessionKeys& ke
   Reader reader(receipt);
   const ReceiptContent content{
       {reference.stream, expand_bits<std::int16_t>(reader.read_u16(), reference.sequence)},
-      reader.read_u16()};
+      reader.read_u16(),
+      parse_feedback(reader.read_u8())};
   if (!is_equal_constant_time(reader.read_remaining(),
                               compute_receipt_tag(crypto, keys, content))) {
     return std::nullopt;

@@ -27,6 +27,7 @@ enum class SegmentType : std::uint8_t {
   kProbe = 0x15,      // A keepalive that is always answered.
   kPingReply = 0x16,
   // From a pump to a controller.
+  kSolicitation = 0x17,  // Only this byte: the pump has a command, but no session.
   kHelloReply = 0x18,
   kDownControl = 0x19,
   kDownApplication = 0x1A,
@@ -64,8 +65,6 @@ struct UpHeader {
   /// Not in a message.
   std::uint8_t battery_percent = kUnknownBatteryPercent;
   std::uint8_t state_hint = 0;  // The first byte of UpBinding::state_digest.
-  /// OverloadPacer::is_delayed().
-  bool is_delayed = false;
   /// Only in a message: truncate_send_time() of its send time, and whether that is the present.
   std::uint16_t send_time_bits = 0;
   bool is_fresh = false;
@@ -116,9 +115,20 @@ Segment seal_down_segment(Crypto& crypto, const SessionKeys& keys, const DownHea
 
 // ---- Receipts ----
 
+/// What the demand of all of a pump's controllers means for each of them.
+struct DemandFeedback {
+  static constexpr int kPacedMessageCount = 4;
+
+  /// If set, each sends at most kPacedMessageCount messages per `interval`. Otherwise, they spread
+  /// the readings that they offer at the same instant over `interval`, which is usually zero.
+  bool is_overloaded = false;
+  std::chrono::seconds interval{};
+};
+
 struct ReceiptContent {
   MessageId position;      // Every earlier message of this stream is durable.
   std::uint16_t echo = 0;  // The highest UpHeader::counter that the pump has seen.
+  DemandFeedback feedback;
 };
 
 Receipt seal_receipt(Crypto& crypto, const SessionKeys& keys, const ReceiptContent& content);
@@ -137,6 +147,7 @@ struct Reject {
 
   bool operator==(const Reject&) const = default;
 };
+
 
 /// `up_segment` has passed parse_up_header().
 Reject make_reject(ByteView up_segment);

@@ -1,14 +1,24 @@
 #include "core/transport/send_window.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "core/base/mix_bits.h"
 
 namespace fieldmesh {
+namespace {
+
+/// The queueing that a round trip may include before the window shrinks.
+constexpr Duration kTargetDelay = 2s;
+
+}  // namespace
 
 Duration SendWindow::scale_interval(Duration interval) const {
   return std::clamp(std::ranges::min(latest_round_trips_) * 3 / 2, interval, kMaxCongestedTimeout);
 }
 
 void SendWindow::record_round_trip(Duration sample) {
+  min_round_trip_ = std::min(min_round_trip_, sample);
   latest_round_trips_ = {sample, latest_round_trips_[0]};
   if (smoothed_round_trip_ == Duration::zero()) {
     latest_round_trips_ = {sample, sample};
@@ -23,17 +33,24 @@ void SendWindow::record_round_trip(Duration sample) {
   if (in_flight_count_ > 0) deadline_ = std::min(deadline_, compute_deadline());
 }
 
+void SendWindow::record_offer(bool has_unsent_message) {
+  const Instant now = context_.clock.get_time();
+  offer_interval_ = now - std::exchange(offered_at_, now);
+  if (feedback_.is_overloaded || has_unsent_message) return;
+  const Duration spread = std::min<Duration>(feedback_.interval, offer_interval_ * 2 / 3);
+  // A fixed phase keeps the interval between a sender's transmissions.
+  const auto phase = static_cast<std::uint8_t>(mix_bits(to_underlying(context_.identity.get_id())));
+  send_at_ = now + spread * phase / UINT8_MAX;
+}
+
 void SendWindow::record_send() {
+  if (feedback_.is_overloaded && ++paced_count_ % DemandFeedback::kPacedMessageCount == 0)
+    send_at_ = context_.clock.get_time() + context_.add_jitter(feedback_.interval);
   if (in_flight_count_++ == 0) deadline_ = compute_deadline();
 }
 
 void SendWindow::record_progress(std::size_t count) {
-  // Only a window that limited the sender has been shown to be too small.
-  if (!has_room()) {
-    size_ = std::clamp(size_ + std::min(count, size_), kInitialWindowSize, kMaxWindowSize);
-  } else if (count >= in_flight_count_) {
-    size_ = kInitialWindowSize;
-  }
+  adjust_size(count);
   in_flight_count_ -= std::min(count, in_flight_count_);
   timeout_count_ = 0;
   deadline_ = in_flight_count_ == 0 ? kNever : compute_deadline();
@@ -41,8 +58,39 @@ void SendWindow::record_progress(std::size_t count) {
 
 void SendWindow::record_timeout() {
   ++timeout_count_;
-  size_ = context_.identity.is_pump() ? 1 : kInitialWindowSize;
+  shrink_to_minimum();
   deadline_ = compute_deadline();
+}
+
+void SendWindow::shrink_to_minimum() {
+  // A pump repeats its whole window after a timeout.
+  size_ = context_.identity.is_pump() ? 1 : get_min_size();
+}
+
+std::size_t SendWindow::get_min_size() const {
+  // Only a backlog is slowed, and never the client's own rate.
+  const std::size_t offered_count =
+      get_latest_round_trip() / std::max<Duration>(offer_interval_, 1ms);
+  return std::min(1 + offered_count, kMaxWindowSize);
+}
+
+bool SendWindow::is_queueing() const {
+  // A pump has no routes to its controllers, and so no estimate.
+  const Duration estimate = context_.network.estimate_round_trip(context_.pump_id);
+  const Duration base =
+      estimate > Duration::zero() ? std::min(estimate, min_round_trip_) : min_round_trip_;
+  return get_latest_round_trip() > 2 * base + context_.network.get_receipt_delay() + kTargetDelay;
+}
+
+void SendWindow::adjust_size(std::size_t settled_count) {
+  if (is_queueing()) {
+    size_ = std::max(size_ - std::min(size_, (settled_count + 1) / 2), get_min_size());
+  } else if (!has_room()) {
+    // Only a window that limited the sender has been shown to be too small.
+    size_ = std::min(size_ + std::min(settled_count, size_), kMaxWindowSize);
+  } else if (settled_count >= in_flight_count_) {
+    size_ = kInitialWindowSize;
+  }
 }
 
 void SendWindow::clear_in_flight() {
@@ -75,7 +123,7 @@ Instant SendWindow::compute_deadline() const {
   if (context_.clock.get_time() < recovery_ends_at_ - kRotationRecoveryTime / 2) {
     timeout =
         std::min(timeout, 2 * kMinRetransmitTimeout +
-                              context_.network.estimate_round_trip(context_.identity.pump_id) / 4);
+                              context_.network.estimate_round_trip(context_.pump_id) / 4);
   }
   // A controller is answered by receipts, which the mesh may hold.
   if (!context_.identity.is_pump()) timeout += context_.network.get_receipt_delay();

@@ -1,0 +1,111 @@
+#include "pump/demand_meter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace fieldmesh {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr Duration kUpdateInterval = 1s;
+/// Under overload, a controller's readings can be minutes apart.
+constexpr Duration kSenderTimeout = 3min;
+constexpr int kAveragedIntervalCount = 16;
+/// Send times are whole seconds, so several readings can have the same one.
+constexpr Duration kSendTimeResolution = 1s;
+/// The relays around a pump share the air with its last hop, so it can count on one reading in
+/// this many frame times.
+constexpr int kCapacityFrameTimes = 4;
+/// A compact field carries more. It is paced only once one sender in this many has late readings.
+constexpr int kLateShareDivisor = 8;
+constexpr Duration kMaxTimelyAge = 10s;
+/// An overloaded pump leaves the air to a pump within this many transmissions, by taking one
+/// reading in this many frame times.
+constexpr std::uint32_t kMaxSharedAirCost = 32;
+constexpr int kPacedFrameTimes = 8;
+/// After a longer pause, a keepalive would cost almost as much airtime as a message.
+constexpr seconds kMaxPacingInterval = 36s;
+/// Send times that are this close may be simultaneous.
+constexpr seconds kBurstTime = 3s;
+/// Readings that are closer than this many frame times wait in the queues of any field.
+constexpr int kBurstFrameTimes = 2;
+/// At one reading in this many frame times, relays have no backlog and can sleep.
+constexpr int kSpreadFrameTimes = 12;
+constexpr seconds kMaxSpread = 20s;
+
+}  // namespace
+
+void DemandMeter::record_reading(NodeId controller, seconds sent_at, Duration age) {
+  const auto [entry, is_new] = senders_.try_emplace(controller);
+  Sender& sender = entry->second;
+  sender.heard_at = clock_.get_time();
+  sender.is_late = age > kMaxTimelyAge;
+  const Duration interval = sent_at - std::exchange(sender.sent_at, sent_at);
+  if (is_new || interval < Duration::zero()) return;
+  sender.interval_count = std::min(sender.interval_count + 1, kAveragedIntervalCount);
+  sender.mean_interval += (interval - sender.mean_interval) / sender.interval_count;
+}
+
+DemandFeedback DemandMeter::get_feedback() {
+  const Instant now = clock_.get_time();
+  if (now >= update_at_) {
+    update_at_ = now + kUpdateInterval;
+    std::erase_if(senders_, [now](const auto& entry) {
+      return now - entry.second.heard_at > kSenderTimeout;
+    });
+    const seconds pacing_interval = compute_pacing_interval();
+    feedback_ = {pacing_interval > 0s, pacing_interval > 0s ? pacing_interval : compute_spread()};
+  }
+  return feedback_;
+}
+
+bool DemandMeter::is_overloaded() const {
+  const std::chrono::duration<double> reading_time =
+      kCapacityFrameTimes * network_.get_frame_time();
+  double load = 0;
+  for (const auto& [id, sender] : senders_) {
+    if (sender.interval_count == 0) continue;
+    load += reading_time / (sender.mean_interval + kSendTimeResolution / sender.interval_count);
+  }
+  return load > 1;
+}
+
+seconds DemandMeter::compute_pacing_interval() const {
+  // Pacing only lowers this pump's throughput, so it needs another pump that gains from it.
+  const bool shares_air = std::ranges::any_of(network_.list_reachable_pumps(), [this](NodeId id) {
+    return network_.get_route_cost(id) <= kMaxSharedAirCost;
+  });
+  const auto late_count =
+      std::ranges::count_if(senders_, [](const auto& entry) { return entry.second.is_late; });
+  if (!shares_air || late_count * kLateShareDivisor < std::ssize(senders_) || !is_overloaded())
+    return {};
+  const Duration interval = std::ssize(senders_) * DemandFeedback::kPacedMessageCount *
+                            kPacedFrameTimes * network_.get_frame_time();
+  return std::min(std::chrono::ceil<seconds>(interval), kMaxPacingInterval);
+}
+
+seconds DemandMeter::compute_spread() const {
+  if (!network_.is_low_power()) return {};
+  // While a burst arrives, the previous one is the only complete one.
+  std::map<seconds, std::int64_t> reading_counts;
+  for (const auto& [id, sender] : senders_) {
+    ++reading_counts[sender.sent_at];
+    if (sender.mean_interval > kBurstTime)
+      ++reading_counts[sender.sent_at - std::chrono::round<seconds>(sender.mean_interval)];
+  }
+  std::int64_t burst_size = 0;
+  for (auto first = reading_counts.begin(); first != reading_counts.end(); ++first) {
+    std::int64_t count = 0;
+    for (auto entry = first; entry != reading_counts.lower_bound(first->first + kBurstTime);
+         ++entry)
+      count += entry->second;
+    burst_size = std::max(burst_size, count);
+  }
+  const Duration frame_time = network_.get_frame_time();
+  const std::int64_t excess_count = burst_size - kBurstTime / (kBurstFrameTimes * frame_time);
+  return std::clamp(std::chrono::floor<seconds>(excess_count * kSpreadFrameTimes * frame_time), 0s,
+                    kMaxSpread);
+}
+
+}  // namespace fieldmesh

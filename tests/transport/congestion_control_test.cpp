@@ -1,0 +1,161 @@
+// The send window, the pump's demand meter, and the priorities of segments.
+#include "transport/testbed.h"
+
+namespace fieldmesh::test {
+namespace {
+
+class SendWindowTest : public SessionTest {
+ protected:
+  /// Sends a full window, acknowledges it after `round_trip`, and returns its size.
+  std::size_t exchange_window(Duration round_trip) {
+    while (window.has_room()) window.record_send();
+    const std::size_t size = window.get_in_flight_count();
+    environment.now += round_trip;
+    window.record_round_trip(round_trip);
+    window.record_progress(size);
+    return size;
+  }
+  std::size_t measure_settled_size(Duration round_trip) {
+    for (int count = 0; count < 8; ++count) exchange_window(round_trip);
+    return exchange_window(round_trip);
+  }
+  /// Returns the delay of a message that is offered `interval` after the previous one.
+  Duration offer_message(Duration interval) {
+    environment.now += interval;
+    window.record_offer(/*has_unsent_message=*/false);
+    return window.get_send_time() - controller.get_time();
+  }
+
+  const TransportContext context = controller.make_context();
+  SendWindow window{context};
+};
+
+TEST_F(SendWindowTest, ShrinksWithQueueingAndGrowsWithout) {
+  EXPECT_LE(measure_settled_size(6s), 1U);
+  EXPECT_EQ(measure_settled_size(1s), kMaxWindowSize);
+}
+
+TEST_F(SendWindowTest, LongRouteIsNotQueueing) {
+  path.settings.route_cost = 200;
+  EXPECT_EQ(measure_settled_size(20s), kMaxWindowSize);
+}
+
+TEST_F(SendWindowTest, QueueingDoesNotSlowTheClientsOwnRate) {
+  offer_message(1s);
+  offer_message(1s);
+  EXPECT_GT(measure_settled_size(6s), 6U);
+}
+
+TEST_F(SendWindowTest, OverloadedPumpGetsOneBurstPerInterval) {
+  window.set_feedback({.is_overloaded = true, .interval = 20s});
+  int sent_count = 0;
+  for (; window.has_room() && window.get_send_time() <= controller.get_time(); ++sent_count)
+    window.record_send();
+  EXPECT_EQ(sent_count, DemandFeedback::kPacedMessageCount);
+  EXPECT_GT(window.get_send_time(), controller.get_time() + 10s);
+}
+
+TEST_F(SendWindowTest, SpreadHasAFixedPhaseAndEndsBeforeTheNextReading) {
+  EXPECT_EQ(offer_message(30s), 0s);
+  window.set_feedback({.interval = 20s});
+  const Duration delay = offer_message(30s);
+  EXPECT_GT(delay, 0s);
+  EXPECT_LE(delay, 20s);
+  EXPECT_EQ(offer_message(30s), delay);
+  EXPECT_LT(offer_message(100ms), 100ms);
+}
+
+class DemandMeterTest : public testing::Test {
+ protected:
+  struct Workload {
+    std::uint32_t sender_count = 0;
+    int interval_s = 0;
+    bool is_synchronized = false;
+    Duration age{};
+  };
+
+  DemandMeterTest() { network.other_pump_ids.push_back(NodeId{9000}); }
+
+  DemandFeedback measure_workload(const Workload& workload) {
+    for (int step = 0; step < 240; ++step, environment.now += 1s) {
+      const auto now = std::chrono::floor<std::chrono::seconds>(environment.now.time_since_epoch());
+      for (std::uint32_t id = 1; id <= workload.sender_count; ++id) {
+        if ((step + (workload.is_synchronized ? 0 : id)) % workload.interval_s == 0)
+          meter.record_reading(NodeId{id}, now, workload.age);
+      }
+    }
+    return meter.get_feedback();
+  }
+
+  TestEnvironment environment{1};
+  FakeNetwork network{environment.path, kPumpId};
+  DemandMeter meter{environment, network};
+};
+
+TEST_F(DemandMeterTest, SpreadsOnlyLargeSynchronizedBurstsOnBatteries) {
+  EXPECT_EQ(measure_workload({100, 30, true}).interval, 0s);
+  EXPECT_EQ(measure_workload({3333, 30, true}).interval, 20s);
+  EXPECT_EQ(measure_workload({3333, 15, false}).interval, 0s);
+  environment.path.settings.is_low_power = false;
+  EXPECT_EQ(measure_workload({3333, 30, true}).interval, 0s);
+}
+
+TEST_F(DemandMeterTest, PacesOnlyLateExcessDemandBesideAnotherPump) {
+  EXPECT_FALSE(measure_workload({300, 1, false, 1s}).is_overloaded);
+  EXPECT_TRUE(measure_workload({300, 1, false, 1min}).is_overloaded);
+  environment.path.settings.route_cost = 40;
+  EXPECT_FALSE(measure_workload({300, 1, false, 1min}).is_overloaded);
+}
+
+TEST_F(DemandMeterTest, BacklogAndSilentControllersAreNotDemand) {
+  EXPECT_FALSE(measure_workload({3333, 30, false, 10min}).is_overloaded);
+  EXPECT_FALSE(measure_workload({3, 1, false, 10min}).is_overloaded);
+}
+
+using SegmentPriorityTest = SessionTest;
+
+TEST_F(SegmentPriorityTest, CommandOfAPumpWithAnEmptyDiskBypassesTheBacklog) {
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return drop_upward(datagram) && datagram.priority != SegmentPriority::kExpedited;
+  };
+  controller.send_messages(20);
+  run_for(1s);
+  pump.restart_node(Disk{});
+  pump.send_messages(1);
+  run_for(3s);
+  EXPECT_THAT(pump.acknowledged, testing::SizeIs(1));
+  EXPECT_THAT(pump.read_numbers(), testing::IsEmpty());
+}
+
+TEST_F(SegmentPriorityTest, ForgedSolicitationEndsNoSession) {
+  controller.transport->handle_segment(kPumpId,
+                                       Bytes<1>{to_underlying(SegmentType::kSolicitation)});
+  run_for(30s);
+  EXPECT_THAT(path.history, testing::SizeIs(1));
+}
+
+TEST_F(SegmentPriorityTest, HandshakeYieldsToCongestionUntilAMessageWaits) {
+  path.settings.is_congested = true;
+  controller.restart_node();
+  run_for(5s);
+  EXPECT_THAT(path.history, testing::IsEmpty());
+  controller.send_messages(1);
+  run_for(3s);
+  EXPECT_THAT(pump.read_numbers(), testing::SizeIs(1));
+}
+
+TEST_F(SegmentPriorityTest, IdleSessionAfterCongestionIsConfirmedOnlyWhenNeeded) {
+  path.settings.is_congested = true;
+  controller.restart_node();
+  run_for(5s);
+  path.settings.is_congested = false;
+  run_for(10s);
+  EXPECT_EQ(path.count_segments(SegmentType::kHelloReply), 1U);
+  EXPECT_EQ(path.count_segments(SegmentType::kUpControl), 0U);
+  pump.send_messages(1);
+  run_for(1s);
+  EXPECT_THAT(pump.acknowledged, testing::SizeIs(1));
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
