@@ -82,13 +82,14 @@ void Router::transmit_next(Instant now) {
 
   Route& route = table_.get_routes()[requesting_route_index_];
   const bool is_own_request = is_starved(route);
-  const bool is_verification = std::exchange(route.is_retraction_unverified, false);
-  if (!is_own_request && route.requesters.empty()) {
-    Neighbor& next_hop = links_.neighbors[route.next_hop];
-    if (is_verification && next_hop.state == LinkState::kReady)
-      links_.send_frame(next_hop, FrameType::kRouteRequest, encode_route_request({route.pump_id}));
-    return;
+  const bool has_request = is_own_request || !route.requesters.empty();
+  Neighbor& next_hop = links_.neighbors[route.next_hop];
+  if (std::exchange(route.is_retraction_unverified, false) && next_hop.state == LinkState::kReady) {
+    if (has_request) schedule_request(route, now);
+    return links_.send_frame(next_hop, FrameType::kRouteRequest,
+                             encode_route_request({route.pump_id}));
   }
+  if (!has_request) return;
   const NeighborSet candidates =
       is_own_request ? table_.find_advertisers(route) : table_.find_feasible(route, route.distance);
   const auto target = candidates.find_minimum([&](NeighborIndex index) {
