@@ -74,7 +74,13 @@ void CommandSender::handle_status(const StreamStatus& status, std::uint16_t coun
   controller_clock_.add_sample(status.time, context_.clock.get_time());
   // An echo from an earlier boot gives an arbitrary value, which is almost always above the limit.
   const std::chrono::milliseconds round_trip{context_.get_timestamp() - status.echo};
-  if (status.echo != 0 && round_trip < kMaxCongestedTimeout) window_.record_round_trip(round_trip);
+  // One that is no newer than the last may answer a replayed command.
+  const bool is_new = !last_echo_ || round_trip.count() < context_.get_timestamp() - *last_echo_;
+  if (status.echo != 0 && status.echo != last_echo_ && is_new &&
+      round_trip < kMaxCongestedTimeout) {
+    last_echo_ = status.echo;
+    window_.record_round_trip(round_trip);
+  }
 
   std::size_t settled_count = 0;
   for (; !queue_.empty(); ++settled_count) {

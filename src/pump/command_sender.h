@@ -86,6 +86,8 @@ class CommandSender {
   Instant last_sent_at_{};
   /// That of the last segment, if it was a probe; otherwise 0.
   std::uint32_t probe_timestamp_ = 0;
+  /// The timestamp from which the last round trip was measured.
+  std::optional<std::uint32_t> last_echo_;
   Instant probe_at_ = kNever;
   /// The controller's position, as reported in this session and this boot of the pump.
   std::optional<MessageId> position_;

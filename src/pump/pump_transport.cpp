@@ -308,8 +308,9 @@ void PumpTransport::send_due_commands() {
         session.get_sender().send_next_segment(*record);
         schedule_sender(controller, now);
       } else {
-        std::ignore = context_.network.send_segment(controller, Bytes<1>{to_underlying(SegmentType::kSolicitation)},
-                                                    SegmentPriority::kNormal);
+        std::ignore = context_.network.send_segment(
+            controller, Bytes<1>{to_underlying(SegmentType::kSolicitation)},
+            SegmentPriority::kNormal);
         schedule_sender(controller, now + session.take_solicitation_interval());
       }
     } else {

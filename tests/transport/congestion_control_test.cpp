@@ -65,6 +65,24 @@ TEST_F(SendWindowTest, SpreadHasAFixedPhaseAndEndsBeforeTheNextReading) {
   EXPECT_LT(offer_message(100ms), 100ms);
 }
 
+TEST_F(SendWindowTest, ReplayedCommandsDoNotLengthenTheTimeout) {
+  pump.send_messages(1);
+  run_for(20s);
+  const Datagram command = *std::ranges::find_if(path.history, [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kDownApplication);
+  });
+  for (int count = 0; count < 4; ++count) {
+    deliver_datagram(command);
+    run_for(1s);
+  }
+  path.settings.drop_filter = drop_all;
+  pump.send_messages(1);
+  run_for(100ms);
+  path.settings.drop_filter = nullptr;
+  run_for(2s);
+  EXPECT_THAT(pump.acknowledged, testing::SizeIs(2));
+}
+
 class DemandMeterTest : public testing::Test {
  protected:
   struct Workload {

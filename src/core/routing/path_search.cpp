@@ -13,8 +13,7 @@ constexpr unsigned kMaxFailureCount = 4;
 bool PathSearch::start_search(const Packet& packet, Instant now) {
   // A restarted pump has no paths, and the backlog of its controllers congests its channel.
   const bool yields_channel = links_.scheduler.is_congested() && !environment_.identity.is_pump();
-  if (is_busy() || yields_channel ||
-      packet.hop_count + kSearchHopWeight >= kMaxHopCount ||
+  if (is_busy() || yields_channel || packet.hop_count + kSearchHopWeight >= kMaxHopCount ||
       !start_budget_.try_consume_token(now)) {
     return false;
   }

@@ -183,8 +183,8 @@ SegmentPriority ControllerSession::choose_retry_priority(std::optional<Duration>
   const Duration round_time = estimate_round_time(context_);
   // Lasting congestion must not discard every retry of a segment that was really lost.
   const Duration interval =
-      compute_backoff(kFirstPromotionFactor *
-                          std::max(context_.get_max_timeout(), round_trip.value_or(3 * round_time / 2)),
+      compute_backoff(kFirstPromotionFactor * std::max(context_.get_max_timeout(),
+                                                       round_trip.value_or(3 * round_time / 2)),
                       promotion_count_, kMaxCongestedTimeout);
   if (context_.clock.get_time() - last_normal_at_ < interval) return SegmentPriority::kDiscardable;
   ++promotion_count_;

@@ -148,7 +148,6 @@ struct Reject {
   bool operator==(const Reject&) const = default;
 };
 
-
 /// `up_segment` has passed parse_up_header().
 Reject make_reject(ByteView up_segment);
 Segment encode_reject(const Reject& reject);

@@ -121,9 +121,8 @@ Instant SendWindow::compute_deadline() const {
   // The measured round trips include the long holds of receipts, which a rotation suspends. The
   // pump may have changed its state some seconds earlier.
   if (context_.clock.get_time() < recovery_ends_at_ - kRotationRecoveryTime / 2) {
-    timeout =
-        std::min(timeout, 2 * kMinRetransmitTimeout +
-                              context_.network.estimate_round_trip(context_.pump_id) / 4);
+    timeout = std::min(timeout, 2 * kMinRetransmitTimeout +
+                                    context_.network.estimate_round_trip(context_.pump_id) / 4);
   }
   // A controller is answered by receipts, which the mesh may hold.
   if (!context_.identity.is_pump()) timeout += context_.network.get_receipt_delay();
