@@ -252,3 +252,14 @@ def test_controllers_of_a_revoked_pump_are_still_counted(farm):
     for pump_id in (1, 2):
         (device,) = farm.wait_for_unconfirmed(pump_id, {31})
         assert (device["site"], device["pump"]) == ("Hill", 3)
+
+
+def test_moved_controller_is_confirmed_by_its_new_pump(farm):
+    order = farm.run_command("move 32 --to 2 --yes").strip()
+    farm.run_command(f"submit {order} -s mesh/nodes/11")
+    farm.revoke_device(12)
+    command = "status --json -s mesh/nodes/32"
+    wait_until(lambda: json.loads(farm.run_command(command))["revoked_count"])
+    farm.deliver_readings(11, 21, 31, 32)
+
+    assert "4 of 4 controllers" in farm.query_lockout(1, "--wait")

@@ -164,6 +164,22 @@ TEST(AdoptionDeadline, CountsAKeyThatALoneNodeGeneratesAfterACorruptDisk) {
   EXPECT_THAT(list_failed_checks(91), ElementsAre("adoption_deadline"));
 }
 
+TEST(AdoptionDeadline, StartsWhenACorruptDiskCanFetchItsLostOrder) {
+  const auto list_failed_checks = [](double adoption_s) {
+    ScriptedRun run = complete_revocation(
+        format_event(15, "revoke", "nodes = [1]\nvia = [2]") +
+        format_event(20, "partition", "nodes = [4]") +
+        format_event(21, "restart", "nodes = [4]\ndisk = 'corrupt'") + format_event(50, "heal"));
+    run.submit_order(15, 2, {1});
+    run.adopt_key(16, {2, 3, 4}, 2, {1});
+    run.learn_revocations(21, 4, {1});
+    run.adopt_key(adoption_s, {4}, 2, {5});
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks(109), IsEmpty());
+  EXPECT_THAT(list_failed_checks(111), ElementsAre("adoption_deadline"));
+}
+
 TEST(KeyAgreement, FailsOnTwoKeysForOneStateInAComponent) {
   ScriptedRun run = start_revocation();
   run.adopt_key(12, {4}, 1, {5}, /*variant=*/1);

@@ -8,6 +8,29 @@ namespace {
 /// How long a drain waits for a node to retire its previous key.
 constexpr Duration kRetirementTimeout = 30s;
 
+constexpr const char* kLostOrderExemption =
+    "nodes without a key because no connected node has an order that their corrupt disk lost";
+
+/// True if the node has had no key since its disk was corrupted, and its component lacks an order
+/// of its last key. It must then stay without one.
+bool is_awaiting_lost_order(const Evidence& evidence, const Phase& phase, NodeIndex node,
+                            ScenarioTime time) {
+  if (evidence.keys.get_entry(node, time).key_id != 0) return false;
+  const auto& steps = evidence.run.get_steps();
+  const KeyEntry* last_key = nullptr;
+  for (const Step& step : steps) {
+    if (step.time > phase.start || !step.loses_disk() || std::ranges::count(step.nodes, node) == 0)
+      continue;
+    const KeyEntry& entry = evidence.keys.get_entry(node, step.time - 1us);
+    if (entry.key_id != 0) last_key = &entry;
+    if (step.disk != DiskMode::kCorrupt) last_key = nullptr;
+  }
+  return last_key != nullptr && std::ranges::any_of(steps, [&](const Step& step) {
+           return step.has_order() && evidence.keys.has_key_for_order(*last_key, step.order) &&
+                  evidence.find_hold_times(phase, step.order)[phase.components[node]] > time;
+         });
+}
+
 /// A node's timer runs while it is connected to a holder of the order, and a restart resets it.
 void check_order_adoption(const Evidence& evidence, const Step& step, ViolationList& violations) {
   std::vector<ScenarioTime> timer_starts(evidence.field.get_node_count(), kMaxTime);
@@ -22,7 +45,14 @@ void check_order_adoption(const Evidence& evidence, const Step& step, ViolationL
       }
       if (start == kMaxTime) continue;
       const ScenarioTime deadline = start + kAdoptionLimit;
-      if (deadline < phase.start || deadline >= phase.end || deadline > evidence.end_time) continue;
+      if (deadline < phase.start || deadline > evidence.end_time) continue;
+      if (is_awaiting_lost_order(evidence, phase, node, std::min(deadline, phase.end))) {
+        if (deadline < phase.end)
+          violations.count_exemption("adoption_deadline", kLostOrderExemption);
+        start = kMaxTime;
+        continue;
+      }
+      if (deadline >= phase.end) continue;
       const KeyEntry& entry = evidence.keys.get_entry(node, deadline);
       if (evidence.keys.has_key_for_order(entry, step.order)) continue;
       violations.add_violation(
@@ -87,6 +117,11 @@ void check_key_agreement(const Evidence& evidence, ViolationList& violations) {
     if (get_last_step_time(evidence.run) > stable_since) {
       violations.count_exemption(
           "key_agreement", "nodes with another key because the run ended within 60 s of an event");
+      continue;
+    }
+    if (is_awaiting_lost_order(evidence, evidence.truth.get_phases().back(), node,
+                               evidence.end_time)) {
+      violations.count_exemption("key_agreement", kLostOrderExemption);
       continue;
     }
     const KeyEntry& entry = evidence.keys.get_entry(node, kMaxTime);

@@ -1,0 +1,38 @@
+# The floor of a node's revocation state
+
+## Problem
+
+One flipped bit in a stored order and a restart took a node from epoch 2 to 1, where it linked with the
+thief. A pump whose writes failed refused an order, and later committed readings that the thief had sent
+after the hand-over. In both cases the node had known a state that its flash could not prove.
+
+## Options for the floor
+
+| Floor | Result |
+| --- | --- |
+| The stored key's epoch | Free, but the thief can relay any newer order, which restores the number without its own id |
+| A 128-bit Bloom filter beside the key | Saturates at about a hundred ids |
+| A second copy of every id | Exact, but needs 6 pages at 8,192 ids, and the key region has 4 |
+| **Counts of ids by remainder modulo 32** | 8 more words per key (0.33 ms), at any state size. Each newly revoked id hides a lost one with probability 1/32. |
+
+Only the last was built. A pump's database gives a second floor, which matters because a backup has no
+flash image.
+
+An order that cannot be written raises the same floor, so one rule covers both faults: below it, no key.
+The Bloom filter cannot select the staged readings to discard, because a false positive would drop an
+honest reading whose position had already advanced. The pump holds its commit instead.
+
+## A wrong guess
+
+The first version waited for a lost order without limit, on the assumption that some node has it. About 1
+in 800 campaign seeds left a node without a key. In seeds 701593 and 701843, orders had been submitted only
+to a full disk. Now four submissions are retried instead of one, and after 15 s a node takes the key of a
+neighbour that the lost order cannot have revoked. In seed 701767 the node was isolated and below an epoch
+that it had adopted, so waiting was right.
+
+## The key behind a damaged header
+
+The review that found a lost key after a power loss also noted that `load_newer_pages()` ignored a failed
+erase. These were two defects. The key was lost because recovery looked for a page that seems discarded
+only after the log's last page, and the power loss had left an empty page there. The failed erase let
+discarded messages return. Each now has a test that fails without its fix.
