@@ -116,6 +116,10 @@ local function read_order_head(reader)
   reader:read_field("order.rotation_count", 3)
   local id_count = reader:read_field("order.id_count", 2):uint()
   if version > 1 then read_token(reader) end
+  if id_count >= 0x8000 then
+    reader:read_field("order.table_version", 2)
+    return
+  end
   -- A head that holds only the first ids has a hash after them, and stays undecoded.
   if reader:get_remaining_size() ~= 3 * id_count + SIGNATURE_BYTES then return end
   for _ = 1, id_count do reader:read_field("order.revoked", 3) end
@@ -257,7 +261,8 @@ define_field("uint16", "order.chunk_index", "Chunk index")
 define_field("bytes", "order.chunk", "Chunk")
 define_field("uint8", "order.version", "Version")
 define_field("uint24", "order.rotation_count", "Rotation count")
-define_field("uint16", "order.id_count", "Id count")
+define_field("uint16", "order.id_count", "Id count, plus 32768 with an assignment table")
+define_field("uint16", "order.table_version", "Assignment table version")
 define_field("uint24", "order.revoked", "Revoked id")
 define_field("uint16", "wrap.receiver", "Receiver, low 16 bits")
 define_field("bytes", "wrap.key", "Wrapped key")
