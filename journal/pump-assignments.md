@@ -1,0 +1,57 @@
+# Moving controllers by a signed order
+
+## Problem
+
+A controller's pump was a field of its identity. Replacing a pump meant visiting 3,333 controllers, and
+the revocation failed every reading that they had queued.
+
+## How assignments merge
+
+These options were compared on paper; only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| A grow-only set of moves, like revoked ids | Nothing can ever be dropped. Splitting one pump's controllers and returning them takes about 50 KB of an 80 KB log. |
+| The newest entry for each controller | It survives a restored authority best, but needs tombstones, a version in each entry, and a merge across all stored orders for each digest. |
+| The whole table in each order; the highest version wins | Chosen. One order is live, an entry takes 3 bytes, and a succession fits in the head (102 bytes). The cost: a restored authority ends the moves that it does not know. |
+
+Key agreement relies on a merged state having a higher epoch than its parts. Using the rotation count as
+the table's version breaks that: a node that has a later rotation but lacks the table has the same epoch
+as one with both. Two tables with one version break it too. So tables have their own term in the epoch,
+4 for each version, and each tied table counts 1.
+
+## Which readings follow
+
+Without new state, the lost-disk rule sends a borrowing pump each controller's whole log, by calculation
+5 million readings, and sends the home pump everything again on return. Sending only queued readings
+instead loses what a stolen pump had acknowledged. A controller therefore stores its last 8 pumps with
+their first sequence numbers (72 bytes of RAM), and refills everything except what another unrevoked
+pump holds.
+
+A refill precedes newer readings, because a pump accepts each stream only in ascending order. With full
+logs, a successor therefore gets current readings hours late, by calculation, as after a lost disk.
+Sending the old ones last needs a second position for each stream, and was not built.
+
+## What went wrong
+
+- A controller never reopens a command stream that it has left, so a pump that got its controllers back
+  without restarting could not have commanded them. Pumps start a stream with each table.
+- In `pump_lent.toml`, 1 of 256 commands stayed queued forever: the borrowing pump could not tell which
+  controllers a return concerned. The device report now names the identity's pump.
+- On 303 real processes, a pump that restarted 10 s after its death got all 100 readings that its
+  neighbour had stored meanwhile. 10 had arrived before the return was signed, so relays must have
+  held them. The ids are the same at both pumps.
+
+## Time until the last controller's first reading
+
+3,333 controllers, simulated, with a reading from each every 30 s.
+
+| Case | Seeds | Last controller |
+| --- | --- | --- |
+| Lent; returned | 1 | 39 s; 50 s |
+| Replaced, with 3 minutes of readings to refill | 1, 11, 12 | 67, 64, 78 s |
+| The same, with handshakes spread over 30 s instead of 10 s | 11, 12 | 69, 79 s |
+
+The guess that simultaneous handshakes cause the tail was wrong, so the wider spread was dropped. What
+distinguishes the replacement from the loan is its refill, which shares the pump's channel with the far
+controllers' handshakes.
