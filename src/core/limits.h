@@ -195,19 +195,21 @@ inline constexpr Duration kKeyOverlap = 3s;
 inline constexpr RateLimit kToneScanRate{32, 2s};
 /// Wake periods that no unused token justifies, since the last useful one: 0.02 mA.
 inline constexpr RateLimit kWakeRate{3, 4min};
-/// A woken node waits this long for the order: enough for 170 hops that verify before they relay.
-inline constexpr Duration kMaxOrderWait = 6s;
+/// A woken node waits this long for the key: enough for 170 hops that verify before they relay.
+inline constexpr Duration kMaxKeyWait = 6s;
 /// Competing keys that are kept for one state.
 inline constexpr std::size_t kKeysPerState = 4;
 /// A node that lacks its state's key generates one after one to two times this timeout.
 inline constexpr Duration kKeyTimeout = 2s;
 /// The same while a neighbour claims further orders: a key for an intermediate state is wasted.
 inline constexpr Duration kCatchUpKeyTimeout = 6s;
-/// Replacements of the key within one state. Of n keys that a long heal generates, a node adopts
-/// about ln n.
-inline constexpr RateLimit kReplacementRate{14, 5s};
-/// The better keys of one state that a neighbour may be the first to show.
-inline constexpr std::uint8_t kKeyQuota = 20;
+/// A node replaces the key of one state in episodes of this many reply timeouts and at most this
+/// many keys, with a pause after each. Of n keys that a long heal generates, it adopts about ln n.
+inline constexpr int kEpisodeReplyTimeouts = 12;
+inline constexpr int kMaxEpisodeKeyCount = 16;
+inline constexpr Duration kEpisodePause = 5s;
+/// After the first episode, the neighbours share this many better keys that they may introduce.
+inline constexpr std::size_t kLateKeyQuota = 20;
 /// Failed signature checks, for all broadcasts and for each neighbour's answers.
 inline constexpr RateLimit kForgeryRate{2, 10s};
 /// Order requests that only unauthenticated frames justify, since the last wave or new chunk.

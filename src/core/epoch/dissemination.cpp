@@ -47,19 +47,27 @@ void Dissemination::handle_wake_frame(ByteView body) {
 void Dissemination::handle_order_broadcast(const Frame& frame) {
   const auto message = parse_order_chunk_message(frame.body);
   if (!message) return environment_.count_drop(DropReason::kMalformed);
-  const bool is_held = held_head_ && std::ranges::equal(held_head_->bytes, message->chunk);
-  if (!is_held) verify_held_head();
+  const ExpectedChunk& position = message->position;
+  if (!held_head_ || !std::ranges::equal(held_head_->bytes, message->chunk)) {
+    // A copy of a known forgery must neither end the wait of the held head nor count as its relay.
+    const bool is_head = receiver_.classify_chunk(position) == ChunkRelation::kUnknownHead;
+    if (is_head && !receiver_.admit_head(*message, nullptr)) return;
+    verify_held_head();
+  }
   const Neighbor* sender = links_.neighbors.find_session(frame.header.source);
-  if (sender != nullptr) flood.record_sender(*sender, message->position);
-  if (is_held) return;
+  if (sender != nullptr) flood.record_sender(*sender, position);
+  if (!held_head_) handle_new_broadcast(frame.header.source, *message);
+}
 
-  const ChunkRelation relation = receiver_.classify_chunk(message->position);
+void Dissemination::handle_new_broadcast(NodeId sender, const OrderChunkMessage& message) {
+  const ChunkRelation relation = receiver_.classify_chunk(message.position);
   if (relation == ChunkRelation::kExpected) {
-    merge_broadcast(frame.header.source, *message);
-  } else if (const auto head = receiver_.admit_head(*message, nullptr)) {
-    hold_head(frame.header.source, *message, *head);
-  } else if (relation == ChunkRelation::kAfterGap && sender != nullptr) {
-    fetcher_.handle_hint(*sender, message->sender_epoch, environment_.get_contention_time());
+    merge_broadcast(sender, message);
+  } else if (const auto head = receiver_.admit_head(message, nullptr)) {
+    hold_head(sender, message, *head);
+  } else if (relation == ChunkRelation::kAfterGap) {
+    fetcher_.handle_hint(links_.neighbors.find_session(sender), message.sender_epoch,
+                         environment_.get_contention_time());
   }
 }
 
@@ -82,7 +90,11 @@ void Dissemination::verify_held_head() {
   if (!held_head_) return;
   flood.drop_unverified_head();
   const HeldHead head = *std::exchange(held_head_, std::nullopt);
-  merge_broadcast(head.sender, head.get_message());
+  const OrderChunkMessage message = head.get_message();
+  merge_broadcast(head.sender, message);
+  if (receiver_.classify_chunk(message.position) == ChunkRelation::kUnknownHead) {
+    flood.forget_head(head.order_id);
+  }
 }
 
 void Dissemination::merge_broadcast(NodeId sender, const OrderChunkMessage& message) {
@@ -126,9 +138,9 @@ void Dissemination::handle_key_offer(const Frame& frame) {
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   key_disseminator.handle_offer(sender, *offer);
   if (!key_manager_.would_adopt(offer->epoch, offer->commitment)) return;
+  key_manager_.record_key_claim(offer->epoch);
+  fetcher_.handle_offer(sender, offer->epoch);
   if (sender == nullptr) return monitor_.report_epoch(offer->epoch);
-  // Nearly every neighbour sends an offer, whereas few repeat a chunk.
-  fetcher_.handle_hint(*sender, offer->epoch, 4 * environment_.get_contention_time());
   monitor_.report_evidence(*sender, Evidence::kNewerState);
   monitor_.require_link({sender->id, sender->quality.get_signal()}, offer->epoch);
 }
@@ -136,7 +148,7 @@ void Dissemination::handle_key_offer(const Frame& frame) {
 void Dissemination::handle_state_change() { key_disseminator.handle_state_change(); }
 
 void Dissemination::handle_key_adoption() {
-  wave.record_progress();
+  wave.handle_key_adoption();
   key_disseminator.handle_key_adoption();
   fetcher_.handle_key_adoption();
 }

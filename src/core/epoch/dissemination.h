@@ -45,6 +45,7 @@ class Dissemination {
   };
 
   void restore_tokens();
+  void handle_new_broadcast(NodeId sender, const OrderChunkMessage& message);
   void hold_head(NodeId sender, const OrderChunkMessage& message, const OrderHead& head);
   void verify_held_head();
   void merge_broadcast(NodeId sender, const OrderChunkMessage& message);

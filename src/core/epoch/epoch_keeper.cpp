@@ -1,5 +1,6 @@
 #include "core/epoch/epoch_keeper.h"
 
+#include <bit>
 #include <utility>
 
 namespace fieldmesh {
@@ -10,6 +11,7 @@ constexpr Duration kMaintenanceStepInterval = 10ms;
 constexpr Duration kStoreRetryInterval = 1s;
 /// A lost order that no neighbour has supplied in this time may exist nowhere else.
 constexpr Duration kLostOrderTimeout = 15s;
+constexpr int kGenerationSlotCount = 12;
 constexpr Duration kShutdownDelay = 15s;
 
 }  // namespace
@@ -139,6 +141,13 @@ bool EpochKeeper::would_adopt(Epoch epoch, const KeyCommitment& commitment) cons
   return epoch != Epoch{0} && has_better_rank(commitment, best_key.commitment);
 }
 
+void EpochKeeper::record_key_claim(Epoch epoch) {
+  if (epoch == get_state().epoch && generate_at_ != kNever &&
+      generation_origin_ == KeyOrigin::kTimeout && !std::exchange(is_generation_postponed_, true)) {
+    generate_at_ += kCatchUpKeyTimeout;
+  }
+}
+
 void EpochKeeper::add_key(const EpochKey& key, NodeId sender) {
   assert(key.epoch == get_state().epoch);
   if (revocations_.has_lost_orders() && unstored_orders_.empty() &&
@@ -148,17 +157,26 @@ void EpochKeeper::add_key(const EpochKey& key, NodeId sender) {
   }
   if (!links_.keys.has_key()) return adopt_key(key);
   if (key.epoch != Epoch{0}) links_.keys.insert_key(key);
-  if (!would_adopt(key.epoch, key.commitment) || !replacement_limiter_.try_consume_quota(sender)) {
+  if (!would_adopt(key.epoch, key.commitment)) return;
+  // There are only four origins, so they need no limit.
+  if (get_key_origin(key.commitment) < get_key_origin(links_.keys.get_adopted_key().commitment)) {
+    replacement_.reset();
+    replace_at_ = kNever;
+    return adopt_key(key);
+  }
+  if (!replacement_limiter_.admit_key(sender, links_.neighbors.get_sessions().size(),
+                                      environment_.get_time())) {
     return;
   }
   replacement_ = key;
-  replace_at_ = replacement_limiter_.get_next_replacement_time();
+  replace_at_ = replacement_limiter_.get_next_replacement_time(environment_.get_time());
   if (replace_at_ <= environment_.get_time()) replace_key();
 }
 
 void EpochKeeper::replace_key() {
   replace_at_ = kNever;
-  replacement_limiter_.record_replacement(environment_.get_time());
+  replacement_limiter_.record_replacement(environment_.get_time(),
+                                          environment_.get_reply_timeout());
   adopt_key(*std::exchange(replacement_, std::nullopt));
 }
 
@@ -188,7 +206,14 @@ Instant EpochKeeper::run_timers(Instant now) {
 
 void EpochKeeper::schedule_generation(KeyOrigin origin, Duration delay) {
   generation_origin_ = origin;
-  generate_at_ = environment_.get_time() + environment_.draw_delay(delay, 2 * delay);
+  is_generation_postponed_ = false;
+  // Each earlier slot is half as likely. However many nodes wait, the first few keys then reach
+  // most of them in time, whereas a uniform delay would have thousands compete.
+  const int earliness = std::countr_zero(environment_.draw_index(1U << kGenerationSlotCount) |
+                                         1U << (kGenerationSlotCount - 1));
+  const Duration slot = delay / kGenerationSlotCount;
+  generate_at_ =
+      environment_.get_time() + 2 * delay - earliness * slot - environment_.draw_delay({}, slot);
 }
 
 void EpochKeeper::generate_own_key() {

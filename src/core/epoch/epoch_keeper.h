@@ -41,6 +41,8 @@ class EpochKeeper {
 
   /// True if such a key would take the place of the best one that the node has.
   bool would_adopt(Epoch epoch, const KeyCommitment& commitment) const;
+  /// An overheard offer claims that a key of `epoch` exists. That postpones the key timeout, once.
+  void record_key_claim(Epoch epoch);
   /// Adds a key of the current state that `sender`, an unrevoked neighbour, wrapped for this node.
   void add_key(const EpochKey& key, NodeId sender);
   /// Wraps the adopted key.
@@ -74,6 +76,7 @@ class EpochKeeper {
   Links& links_;
   EpochListener& listener_;
   KeyOrigin generation_origin_ = KeyOrigin::kTimeout;
+  bool is_generation_postponed_ = false;
   /// A better key than the adopted one, which replaces it at replace_at_.
   std::optional<EpochKey> replacement_;
   ReplacementLimiter replacement_limiter_;

@@ -61,7 +61,8 @@ void KeyDisseminator::transmit_next(Instant now) {
   expires_at_ = now + environment_.draw_delay(interval, 2 * interval);
   if (++expiry_count_ < kMaxExpiryCount) return;
   expires_at_ = kNever;
-  send_statuses();
+  // In a dense layout every node hears some offer.
+  if (!links_.scheduler.is_dense()) send_statuses();
 }
 
 NeighborSet KeyDisseminator::find_unserved(unsigned wrap_count_limit) const {

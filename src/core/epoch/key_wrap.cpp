@@ -26,7 +26,7 @@ EpochKey generate_key(Crypto& crypto, Entropy& entropy, const RevocationState& s
   while (true) {
     EpochKey key =
         bind_key(crypto, state.epoch, state.digest, entropy.generate_array<SymmetricKey>());
-    if (key.commitment.back() >> 6U == to_underlying(origin) && key.get_id() != kNoKeyId &&
+    if (get_key_origin(key.commitment) == origin && key.get_id() != kNoKeyId &&
         key.get_id() != previous_id) {
       return key;
     }

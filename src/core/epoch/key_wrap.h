@@ -12,6 +12,10 @@ using KeyWrap = Bytes<sizeof(SymmetricKey)>;
 /// generates after a timeout never displaces the one that the rest of the mesh already uses.
 enum class KeyOrigin : std::uint8_t { kHandOver = 0, kMerge = 1, kTimeout = 2 };
 
+constexpr KeyOrigin get_key_origin(const KeyCommitment& commitment) {
+  return static_cast<KeyOrigin>(commitment.back() >> 6U);
+}
+
 /// Computes the commitment that binds `key` to the state.
 EpochKey bind_key(Crypto& crypto, Epoch epoch, const StateDigest& digest, const SymmetricKey& key);
 

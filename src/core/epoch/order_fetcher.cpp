@@ -6,9 +6,9 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxWastedCount = 16;
+/// In contention times, which grow with the number of nodes whose offers share the channel.
+constexpr int kMaxOfferWait = 100;
 constexpr Duration kMaxRequestInterval = 4s;
-/// The flood has stalled if it brings nothing for one to two times this many reply timeouts.
-constexpr int kStallReplyTimeouts = 2;
 
 }  // namespace
 
@@ -27,17 +27,39 @@ void OrderFetcher::handle_status(const Neighbor& sender, const StatusMessage& st
   }
 }
 
-void OrderFetcher::handle_hint(const Neighbor& sender, Epoch epoch, Duration delay) {
-  add_source(hinted_, sender, epoch, environment_.draw_delay(delay, 2 * delay));
+void OrderFetcher::handle_hint(const Neighbor* sender, Epoch epoch, Duration delay) {
+  const auto draw_rank = [this](NeighborIndex index) {
+    const Neighbor& neighbor = links_.neighbors[index];
+    return std::pair(!neighbor.is_alive(), environment_.draw_index(neighbor.quality.get_cost()));
+  };
+  const auto index =
+      sender != nullptr ? sender->index : links_.neighbors.get_sessions().find_minimum(draw_rank);
+  if (!index) return;
+  add_source(hinted_, links_.neighbors[*index], epoch, environment_.draw_delay(delay, 2 * delay));
 }
 
+void OrderFetcher::handle_offer(const Neighbor* sender, Epoch epoch) {
+  const Instant now = environment_.get_time();
+  const Duration delay = 4 * environment_.get_contention_time();
+  if (now < postponable_until_ && epoch == revocations_.get_state().epoch && !is_active()) {
+    request_at_ = kNever;
+    flood_active_until_ = now + delay;
+  }
+  handle_hint(sender, epoch, delay);
+}
+
+void OrderFetcher::handle_wave() { await_flood(nullptr, revocations_.get_state().epoch); }
+
 void OrderFetcher::handle_flood_progress(const Neighbor* sender, Epoch epoch) {
-  const Duration timeout = kStallReplyTimeouts * environment_.get_reply_timeout();
   flood_active_until_ = environment_.get_time() + environment_.get_reply_timeout();
-  if (sender != nullptr) add_source(hinted_, *sender, epoch, {});
-  if (request_at_ == kNever) return;
-  request_at_ = environment_.get_time() + environment_.draw_delay(timeout, 2 * timeout);
+  postponable_until_ = environment_.get_time() + kMaxOfferWait * environment_.get_contention_time();
+  await_flood(sender, epoch);
+}
+
+void OrderFetcher::await_flood(const Neighbor* sender, Epoch epoch) {
   hint_budget_ = {};
+  request_at_ = kNever;
+  handle_hint(sender, epoch, environment_.get_reply_timeout());
 }
 
 void OrderFetcher::handle_answer(std::optional<OrderOutcome> outcome) {
@@ -140,6 +162,10 @@ void OrderFetcher::handle_transmit_result(Neighbor* neighbor, const TransmitResu
   }
   // The link's own backoff spaces the retries, and NeighborMonitor ends them.
   request_at_ = environment_.get_time();
+  // A loss burst outlasts many retries, and other neighbours probably have the same state.
+  if (neighbor->is_alive() && !confirmed_.contains(neighbor->index) && hinted_.size() == 1) {
+    handle_hint(nullptr, sources_[neighbor->index].epoch, {});
+  }
   if (!neighbor->is_alive()) return remove_source(neighbor->index);
   refund_request(neighbor->index);
 }

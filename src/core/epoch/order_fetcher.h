@@ -25,15 +25,20 @@ class OrderFetcher final : public FrameSource {
   void handle_status(const Neighbor& sender, const StatusMessage& status);
   /// A broadcast that the node cannot use shows that `sender` is at `epoch`, or on its way there.
   /// Anyone can forge it, so the resulting requests have a budget. They wait one to two times
-  /// `delay`, in which another neighbour may still broadcast what is missing.
-  void handle_hint(const Neighbor& sender, Epoch epoch, Duration delay);
+  /// `delay`, in which another neighbour may still broadcast what is missing. If `sender` is null,
+  /// a random neighbour stands in for it.
+  void handle_hint(const Neighbor* sender, Epoch epoch, Duration delay);
+  /// The same for an offer without a wrap for this node. Nearly every neighbour sends one, so
+  /// each postpones the request, up to a limit.
+  void handle_offer(const Neighbor* sender, Epoch epoch);
   /// A broadcast has brought a chunk, so requests wait while the flood may bring the rest.
   void handle_flood_progress(const Neighbor* sender, Epoch epoch);
   /// `outcome` is that of a chunk from the neighbour whose answer is awaited.
   void handle_answer(std::optional<OrderOutcome> outcome);
   /// `source` has sent an order that adds nothing or does not fit.
   void skip_order(const Neighbor& source) { ++sources_[source.index].skip_count; }
-  void handle_wave() { hint_budget_ = {}; }
+  /// The node asks for the order of a wave if no broadcast brings it.
+  void handle_wave();
   void handle_key_adoption();
   void remove_source(NeighborIndex index);
 
@@ -49,6 +54,7 @@ class OrderFetcher final : public FrameSource {
     std::uint8_t wasted_count = 0;
   };
 
+  void await_flood(const Neighbor* sender, Epoch epoch);
   void add_source(NeighborSet& set, const Neighbor& neighbor, Epoch epoch, Duration delay);
   /// The outstanding request was not wasted by its source.
   void refund_request(NeighborIndex index);
@@ -59,6 +65,7 @@ class OrderFetcher final : public FrameSource {
   Links& links_;
   const RevocationLog& revocations_;
   Instant flood_active_until_{};
+  Instant postponable_until_{};
   NeighborSet confirmed_;
   NeighborSet hinted_;
   std::optional<NeighborIndex> requested_;

@@ -48,6 +48,11 @@ void OrderFlood::relay_unverified_head(const OrderChunkMessage& head) {
   schedule_burst();
 }
 
+void OrderFlood::forget_head(const OrderId& order_id) {
+  recent_chunks_.clear();
+  if (burst_end_.order_id == order_id) cursor_ = burst_end_ = {};
+}
+
 Instant OrderFlood::get_completion_time() const {
   return burst_at_ != kNever || sending_count_ > 0 ? kNever : paused_until_;
 }

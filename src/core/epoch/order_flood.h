@@ -26,10 +26,12 @@ class OrderFlood final : public FrameSource {
   void record_sender(const Neighbor& sender, const ExpectedChunk& position);
   /// The node has gained a verified chunk of `order_id`, or all of them.
   void relay_order(const OrderId& order_id);
-  /// `head` must stay valid until take_unverified_head().
+  /// `head` must stay valid until drop_unverified_head(), or until it is sent.
   void relay_unverified_head(const OrderChunkMessage& head);
   bool has_unverified_head() const { return unverified_head_.has_value(); }
   void drop_unverified_head() { unverified_head_.reset(); }
+  /// The head that named `order_id` was refused. The genuine one must still be relayed.
+  void forget_head(const OrderId& order_id);
 
   /// Returns when the neighbours have verified all that this node has to relay, or kNever.
   Instant get_completion_time() const;

@@ -38,10 +38,13 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   const bool needs_better_key =
       is_ready &&
       has_better_rank(links_.keys.get_adopted_key().commitment, status->key->commitment);
+  // Both ends wait for the same offers, and the first to get a key queries the other.
+  const bool awaits_key = same_state_.contains(index) && !status->key && !links_.keys.has_key();
   monitor_.handle_status(
       sender, {.is_query = status->is_query,
                .is_ready = is_ready,
-               .is_catching_up = behind_.contains(index) || fetcher_.get_sources().contains(index),
+               .is_catching_up =
+                   awaits_key || behind_.contains(index) || fetcher_.get_sources().contains(index),
                .needs_status = needs_better_key || behind_.contains(index) || has_caught_up});
 }
 

@@ -26,7 +26,7 @@ bool WakeWave::try_join_wave(const OrderToken& wake_token) {
   if (!tokens_.try_use_wake_token(wake_token)) return false;
   const Instant now = environment_.get_time();
   // Anyone can compute the tokens before a revealed one, so their orders may not exist.
-  if (tokens_.is_newest(wake_token)) order_expected_until_ = now + kMaxOrderWait;
+  if (tokens_.is_newest(wake_token)) key_expected_until_ = now + kMaxKeyWait;
   if (now >= neighbors_awake_until_) request_strobe(wake_token);
   stay_awake(now);
   return true;
@@ -38,9 +38,13 @@ void WakeWave::record_progress() {
   if (!environment_.is_low_power()) return;
   const Instant now = environment_.get_time();
   if (now >= neighbors_awake_until_) request_strobe({});
-  order_expected_until_ = {};
   budget_ = {};
   stay_awake(now);
+}
+
+void WakeWave::handle_key_adoption() {
+  key_expected_until_ = {};
+  record_progress();
 }
 
 void WakeWave::wake_speculatively() {
@@ -52,7 +56,7 @@ void WakeWave::wake_speculatively() {
 }
 
 Instant WakeWave::run_timers(Instant now) {
-  if (neighbors_awake_until_ >= order_expected_until_) return kNever;
+  if (neighbors_awake_until_ >= key_expected_until_) return kNever;
   if (now >= neighbors_awake_until_) stay_awake(now);
   return neighbors_awake_until_;
 }

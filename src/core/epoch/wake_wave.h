@@ -25,6 +25,7 @@ class WakeWave final : public FrameSource {
   /// The node has gained a chunk or a key, which it will broadcast. It stays awake, and wakes its
   /// neighbours unless they are awake for the same reason.
   void record_progress();
+  void handle_key_adoption();
   /// Wakes the neighbours for a head that is not verified yet, within the budget.
   void wake_speculatively();
 
@@ -49,8 +50,8 @@ class WakeWave final : public FrameSource {
   std::optional<OrderToken> strobe_token_;
   Instant ready_at_{};
   Instant neighbors_awake_until_{};
-  /// The order of the last wave has not arrived, and is awaited until this instant.
-  Instant order_expected_until_{};
+  /// The key that follows the last wave has not arrived, and is awaited until this instant.
+  Instant key_expected_until_{};
   RateLimiter<kWakeRate> budget_;
 };
 

@@ -20,11 +20,17 @@ class ToneDetector {
   void handle_timer(bool can_leave);
 
  private:
+  void record_tone();
+  void start_scan();
   void schedule_check();
 
   MacContext& context_;
   Responder& responder_;
   std::uint8_t remaining_check_count_ = 0;
+  RadioInstant tone_started_at_{};
+  RadioInstant tone_detected_at_{};
+  RadioInstant held_until_{};
+  RateLimiter<kWakeRate> hold_budget_;
   RateLimiter<kToneScanRate> scan_budget_;
 };
 
