@@ -83,3 +83,14 @@ Neighbours drop a revoked node's frames, so it never learned of its revocation, 
 
 The order of readings across lost controller disks compared two wall times. It now tests for equality with
 a stamp that changes at each stream, which no clock can reverse. The disk fault tests pass unchanged.
+
+The clock tests first used libfaketime, under which a pump started in 1970 stalled with packets queued in
+4 of 6 runs, against 0 of 6 without it. A preloaded library that changes only `CLOCK_REALTIME` replaced it.
+
+## Blocks
+
+A block is one ordinary command for each valve, pipelined on one connection. A broadcast would save frames,
+but has no end-to-end key, no per-valve deadline and no outcome; 200 commands are confirmed in under 3 s.
+
+The console's double-click test found that the centred dialog grew when the first reply came, which moved
+"Close every valve" under the second click. The dialog is now anchored at the top.

@@ -173,11 +173,13 @@ class PumpRole final : public NodeRole {
   Json list_controllers(Request& request) const {
     const NodeId after = request.take_optional<NodeId>("after").value_or(kNoNode);
     request.reject_unknown_fields();
-    std::vector<NodeId> ids;
+    std::set<NodeId> ids;
     for (const ControllerStatus& controller : node_.list_controllers()) {
-      if (controller.is_moved_away) continue;
-      if (controller.id > after && ids.size() < kControllerPageSize) ids.push_back(controller.id);
+      if (!controller.is_moved_away) ids.insert(controller.id);
     }
+    for (const Command& command : store_.load_queued_commands()) ids.insert(command.destination);
+    ids.erase(ids.begin(), ids.upper_bound(after));
+    while (ids.size() > kControllerPageSize) ids.erase(std::prev(ids.end()));
     return {{"controllers", ids}};
   }
 

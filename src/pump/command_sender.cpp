@@ -7,8 +7,9 @@
 
 namespace fieldmesh {
 
-void CommandSender::restore_command(const Command& command) {
+void CommandSender::restore_command(const Command& command, bool may_have_arrived) {
   QueuedCommand& queued = queue_.emplace_back(QueuedCommand{command});
+  queued.may_have_arrived = may_have_arrived;
   if (command.kind == MessageKind::kValve)
     queued.action = make_valve_status(command).command.action;
   if (queued.action == ValveAction::kClose) unconfirmed_close_ = command.id;
@@ -16,10 +17,9 @@ void CommandSender::restore_command(const Command& command) {
 
 void CommandSender::enqueue_command(const Command& command) {
   window_.record_offer(has_unsent_segment());
-  restore_command(command);
+  restore_command(command, /*may_have_arrived=*/false);
   if (command.id.stream == context_.stream) next_sequence_ = command.id.sequence + 1;
   QueuedCommand& queued = queue_.back();
-  queued.may_have_arrived = false;
   const Instant now = context_.clock.get_time();
   if (queued.action == ValveAction::kOpen) {
     queued.expires_at = command.accepted_at + make_valve_status(command).command.expiry;
@@ -220,6 +220,9 @@ Segment CommandSender::seal_command(const SessionKeys& keys, const QueuedCommand
 
 Instant CommandSender::compute_valve_deadline(const QueuedCommand& command) const {
   if (command.expires_at <= context_.clock.get_time()) return Instant{};
+  // The boot clock stops while the host is suspended, so the wall clock may end an open early.
+  if (make_valve_status(command).expires_at <= context_.wall_clock.get_wall_time())
+    return Instant{};
   return controller_clock_.get_lower_bound(command.expires_at);
 }
 

@@ -21,7 +21,7 @@ class CommandSender {
 
   MessageId get_next_id() const { return {context_.stream, next_sequence_}; }
   /// Takes a command from an earlier boot.
-  void restore_command(const Command& command);
+  void restore_command(const Command& command, bool may_have_arrived);
   /// Takes a new command that is durable, or is a close.
   void enqueue_command(const Command& command);
   /// Cancels the valve commands that were never transmitted, and revokes the deadline of other

@@ -27,7 +27,8 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
     context_.stream = std::max(context_.stream, record.command_position.stream);
   }
   for (const Command& command : store.load_queued_commands()) {
-    get_or_create_session(command.destination).get_sender().restore_command(command);
+    PumpSession& session = get_or_create_session(command.destination);
+    session.get_sender().restore_command(command, session.get_record().has_value());
     schedule_sender(command.destination, Instant{});
     context_.stream = std::max(context_.stream, command.id.stream);
   }

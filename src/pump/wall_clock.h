@@ -19,8 +19,8 @@ constexpr std::optional<WallTime> to_wall_time(PumpTime time) {
 inline constexpr WallTime kEarliestValidWallTime =
     std::chrono::sys_days{std::chrono::year{2020} / 1 / 1};
 
-/// The pump host's calendar time. It may be wrong and may step in either direction, so no timer,
-/// expiry or ordering depends on it.
+/// The pump host's calendar time. It may be wrong and may step in either direction, so no timer or
+/// ordering depends on it, and it extends no expiry.
 class WallClock {
  public:
   virtual WallTime get_wall_time() = 0;

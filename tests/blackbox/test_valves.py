@@ -190,11 +190,20 @@ def test_command_for_a_foreign_controller_is_refused(station, local_mesh, run_on
     assert local_mesh.get_status(PUMP)["queued_message_count"] == 0
 
 
-def test_cancel_empties_the_queue(local_mesh, run_on_node):
+def test_cancel_empties_the_queue_across_a_restart(local_mesh, run_on_node):
     local_mesh.start_nodes(PUMP)
     local_mesh.connect_client(PUMP).call_method("valve_open", controller=99, duration_s=60)
-    assert "open for 60 s: " in run_on_node(PUMP, "valve", "cancel", 99).stdout
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP)
+    assert "open for 60 s: cancelled" in run_on_node(PUMP, "valve", "cancel", 99).stdout
     assert local_mesh.get_status(PUMP)["queued_message_count"] == 0
+
+
+def test_close_of_all_valves_supersedes_an_open_for_an_unseen_controller(local_mesh, run_on_node):
+    local_mesh.start_nodes(PUMP)
+    local_mesh.connect_client(PUMP).call_method("valve_open", controller=RELAY, duration_s=60)
+    run_on_node(PUMP, "valve", "close", "--all")
+    wait_until(lambda: "60 s: cancelled" in run_on_node(PUMP, "valve", "status", RELAY).stdout)
 
 
 def test_restored_backup_closes_the_valve_whose_close_it_lacks(

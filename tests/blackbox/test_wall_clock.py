@@ -1,11 +1,11 @@
-"""A pump whose wall clock is wrong, by libfaketime. Its monotonic clock stays correct."""
+"""A pump whose wall clock is wrong. Its monotonic clock stays correct."""
 
 import os
 import time
-from pathlib import Path
 from unittest.mock import patch
 
 import pytest
+from conftest import REPOSITORY_ROOT
 from local_mesh import PUMP, RELAY, wait_until
 
 DAY_S = 86_400
@@ -16,14 +16,11 @@ class FakeClock:
 
     def __init__(self, station):
         self.station = station
-        self.path = station.mesh.directory / "faketime"
+        self.path = station.mesh.directory / "clock_offset"
         self.set_offset(0)
         self.environment = {
-            "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
-            "FAKETIME_TIMESTAMP_FILE": str(self.path),
-            "FAKETIME_NO_CACHE": "1",
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-            "NO_FAKE_STAT": "1",
+            "LD_PRELOAD": str(REPOSITORY_ROOT / "build/release/test_bin/libclock_offset.so"),
+            "FIELDMESH_CLOCK_OFFSET_FILE": str(self.path),
         }
 
     def set_offset(self, offset_s):
@@ -89,9 +86,10 @@ def test_clock_ten_years_ahead_deletes_nothing_early(clock, station):
     station.deliver_readings(b"future")
     clock.start_server("--retain-days=6")
     wait_until(lambda: not station.get_reading_texts("before=130"))
-    assert "clock_wrong" in station.get_alarms()
+    alarms = station.get_alarms()
     station.stop_server()
     assert station.run_command("export").stdout.count("\n") == 1 + 872
+    assert "clock_wrong" in alarms
 
 
 def test_readings_dated_1970_are_not_taken_for_old(clock, station):

@@ -127,7 +127,7 @@ TEST_F(ValveTest, ExpiryCountsAcrossARestartOfTheController) {
   EXPECT_EQ(get_status(valid_id).state, ValveCommandState::kApplied);
 }
 
-TEST_F(ValveTest, WallClockStepsChangeNoExpiry) {
+TEST_F(ValveTest, WallClockStepsExtendNoOpenAndDropNoClose) {
   for (const std::chrono::hours step : {-500'000h, 500'000h, 87'600h, -87'600h}) {
     path.settings.is_reachable = false;
     const MessageId close_id = close_valve();
@@ -139,7 +139,8 @@ TEST_F(ValveTest, WallClockStepsChangeNoExpiry) {
     run_for(20s);
     EXPECT_EQ(get_status(close_id).state, ValveCommandState::kApplied);
     EXPECT_EQ(get_status(expired_id).state, ValveCommandState::kExpired);
-    EXPECT_EQ(get_status(valid_id).state, ValveCommandState::kApplied);
+    EXPECT_EQ(get_status(valid_id).state,
+              step > 0h ? ValveCommandState::kExpired : ValveCommandState::kApplied);
   }
 }
 
@@ -161,6 +162,27 @@ TEST_F(ValveTest, OpenInARestoredBackupDoesNotRun) {
   run_for(20s);
   EXPECT_EQ(controller.valve_open_count, 0);
   EXPECT_EQ(get_status(id).state, ValveCommandState::kExpired);
+}
+
+TEST_F(ValveTest, OpenWhoseFailedCommitReachedTheDiskDoesNotRun) {
+  const Command command{.destination = kControllerId,
+                        .id = {StreamId{UINT64_MAX / 4 * 3}, {}},
+                        .kind = MessageKind::kValve,
+                        .payload = encode_valve_command({ValveAction::kOpen, 1h, 1h}),
+                        .created_at = environment.get_wall_time()};
+  ASSERT_TRUE(pump.disk.pump_store.commit_batch({.commands = {command}}));
+  pump.restart_node();
+  run_for(5s);
+  EXPECT_EQ(controller.valve_open_count, 0);
+  EXPECT_EQ(get_status(command.id).state, ValveCommandState::kExpired);
+}
+
+TEST(ValveMessageTest, ReadsStoredMessagesOfVersion1) {
+  EXPECT_EQ(parse_valve_command(Bytes<10>{1, 1, 0, 0, 0, 60, 0, 0, 0, 30}),
+            (ValveCommand{ValveAction::kOpen, 60s, 30s}));
+  EXPECT_EQ(
+      parse_valve_report(Bytes<15>{1, 0, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0, 9, 1, 4}).value().outcome,
+      ValveOutcome::kElapsed);
 }
 
 TEST_F(ValveTest, ValveClosesWhenThePumpLosesTheDiskThatHeldTheClose) {

@@ -5,7 +5,9 @@ import { loadToken, promptForToken } from "./token.js";
 const READ_TIMEOUT_MS = 8000;
 const WRITE_TIMEOUT_MS = 25000;
 const REPEAT_INTERVAL_MS = 2000;
-const UNKNOWN_OUTCOME_CODES = ["unreachable", "timed_out", "connection_lost", "internal_error"];
+// A pump sends a close even if it cannot store it.
+const UNKNOWN_OUTCOME_CODES =
+  ["unreachable", "timed_out", "connection_lost", "internal_error", "storage_failure"];
 
 class ApiError extends Error {
   /** @param {{code: string, message: string}} error */
