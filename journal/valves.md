@@ -90,7 +90,9 @@ The clock tests first used libfaketime, under which a pump started in 1970 stall
 ## Blocks
 
 A block is one ordinary command for each valve, pipelined on one connection. A broadcast would save frames,
-but has no end-to-end key, no per-valve deadline and no outcome; 200 commands are confirmed in under 3 s.
+but has no end-to-end key, no per-valve deadline and no outcome; 200 commands are confirmed in about 3 s.
+Queueing a close for 3,337 valves took 12.7 s with one commit each, and 0.5 s with shared commits. A cancel
+still commits each valve by itself, and takes 12.5 s for as many.
 
 The console's double-click test found that the centred dialog grew when the first reply came, which moved
 "Close every valve" under the second click. The dialog is now anchored at the top.
