@@ -51,7 +51,9 @@ Sending the old ones last needs a second position for each stream, and was not b
 | Lent; returned | 1 | 39 s; 50 s |
 | Replaced, with 3 minutes of readings to refill | 1, 11, 12 | 67, 64, 78 s |
 | The same, with handshakes spread over 30 s instead of 10 s | 11, 12 | 69, 79 s |
+| Lent; returned, with the delay-based window | 11, 12 | 50, 50 s; 53, 58 s |
+| Replaced, with that window | 11, 12, 13 | 73, 70, 62 s |
 
 The guess that simultaneous handshakes cause the tail was wrong, so the wider spread was dropped. What
 distinguishes the replacement from the loan is its refill, which shares the pump's channel with the far
-controllers' handshakes.
+controllers' handshakes. A replacement misses the target of 60 s. No run lost a reading.
