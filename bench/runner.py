@@ -141,13 +141,21 @@ def run_scenario(job: Job, thread_count: int, settings: RunSettings) -> Report:
     return report
 
 
+def compute_program_digest(program: Path) -> str:
+    """Covers the programs that `program` starts, which are beside it and extend its name."""
+    digest = hashlib.sha256(program.read_bytes())
+    for path in sorted(program.parent.glob(f"{program.name}[d-]*")):
+        digest.update(path.read_bytes())
+    return digest.hexdigest()
+
+
 def run_job(job: Job, thread_count: int, settings: RunSettings) -> Result:
     """Reuses a stored report of the same program, scenario and seed."""
     path = settings.output_directory / f"{job.case.name}.{job.seed}.result.json"
     result = Result(
         job.case.name,
         job.seed,
-        hashlib.sha256(settings.program.read_bytes()).hexdigest(),
+        compute_program_digest(settings.program),
         hashlib.sha256(job.scenario_text.encode()).hexdigest(),
     )
     if path.exists():

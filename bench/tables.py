@@ -119,7 +119,7 @@ def format_summary(results: ResultsByCase, baseline: ResultsByCase) -> str:
     all_results = list(itertools.chain.from_iterable(results.values()))
     seeds = ", ".join(map(str, sorted({result.seed for result in all_results})))
     digests = ", ".join(sorted({result.program_digest[:12] for result in all_results}))
-    text = f"# Benchmark results\n\nSeeds: {seeds}. SHA-256 of `fieldmesh`: {digests}.\n"
+    text = f"# Benchmark results\n\nSeeds: {seeds}. SHA-256 of the programs: {digests}.\n"
     baseline_header = ["Baseline median", "Baseline worst"] if baseline else []
     header = ["Case", "Completed runs", "Figure", "Median", "Worst", *baseline_header]
     for title, cases in TABLES.items():

@@ -4,7 +4,7 @@ include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
-install(TARGETS fieldmesh fieldmeshd fieldmesh-station)
+install(TARGETS fieldmesh fieldmesh-harness fieldmeshd fieldmesh-station)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY config ../scenarios ../examples ../tools/wireshark
         DESTINATION ${CMAKE_INSTALL_DATADIR}/fieldmesh
@@ -23,7 +23,7 @@ add_custom_command(
   COMMAND ${CMAKE_COMMAND} -E rm -rf ${man_directory}
   COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/generate_man_pages.py ${man_directory}
           $<TARGET_FILE:fieldmesh> $<TARGET_FILE:fieldmeshd> $<TARGET_FILE:fieldmesh-station>
-  DEPENDS generate_man_pages.py fieldmesh fieldmeshd fieldmesh-station
+  DEPENDS generate_man_pages.py fieldmesh fieldmesh-harness fieldmeshd fieldmesh-station
   COMMENT "Generating man pages"
   VERBATIM)
 add_custom_target(man_pages ALL DEPENDS ${man_directory}/fieldmesh.1.gz)

@@ -1,4 +1,8 @@
+#include <unistd.h>
+
 #include "cli/commands.h"
+#include "cli/harness_program.h"
+#include "host/file.h"
 
 namespace fieldmesh {
 namespace {
@@ -10,11 +14,7 @@ void add_commands(CLI::App& app) {
   add_order_commands(app);
   add_device_commands(app);
   add_inspect_command(app);
-  add_sim_command(app);
-  add_lifetime_command(app);
-  add_medium_command(app);
-  add_cluster_commands(app);
-  add_demo_command(app);
+  for (const HarnessCommand& command : kHarnessCommands) command.add_to(app);
   add_submit_command(app);
   add_lockout_command(app);
   add_confirm_restore_command(app);
@@ -25,10 +25,23 @@ void add_commands(CLI::App& app) {
   add_valve_command(app);
 }
 
+/// Replaces this process with `fieldmesh-harness`. Returns an exit code only if that fails.
+int execute_harness_program(char** arguments) {
+  const std::filesystem::path path = get_executable_path().replace_filename("fieldmesh-harness");
+  execv(path.c_str(), arguments);
+  Output(/*is_json=*/false)
+      .print_error(make_failure("cannot run {}: {}", path.native(), describe_errno()).value());
+  return kExitFailure;
+}
+
 }  // namespace
 }  // namespace fieldmesh
 
 int main(int argc, char** argv) {
+  const std::string_view name = argc > 1 ? argv[1] : "";
+  if (std::ranges::count(fieldmesh::kHarnessCommands, name, &fieldmesh::HarnessCommand::name) > 0) {
+    return fieldmesh::execute_harness_program(argv);
+  }
   return fieldmesh::run_command_line("fieldmesh",
                                      "Operate, plan and test an encrypted irrigation mesh",
                                      fieldmesh::add_commands, argc, argv);

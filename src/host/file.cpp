@@ -104,4 +104,8 @@ Result<FileDescriptor> lock_path(const fs::path& path) {
   return make_failure("cannot lock {}: {}", path.native(), describe_errno());
 }
 
+std::filesystem::path get_executable_path() {
+  return std::filesystem::read_symlink("/proc/self/exe");
+}
+
 }  // namespace fieldmesh

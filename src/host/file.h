@@ -67,4 +67,6 @@ struct WriteOptions {
 /// without waiting if another process holds the lock.
 [[nodiscard]] Result<FileDescriptor> lock_path(const std::filesystem::path& path);
 
+std::filesystem::path get_executable_path();
+
 }  // namespace fieldmesh

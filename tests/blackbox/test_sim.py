@@ -1,7 +1,9 @@
 """The command line of `fieldmesh sim`."""
 
 import json
+import shutil
 import struct
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -83,6 +85,15 @@ def test_error_escapes_terminal_control_characters(
     message = run_fieldmesh("sim", scenario_path, expected_status=2).stderr
     assert "[2J" in message
     assert message.rstrip().isprintable()
+
+
+def test_program_that_opens_the_root_key_has_no_simulator(
+    bin_directory: Path, scenario_path: Path, tmp_path: Path
+) -> None:
+    program = shutil.copy(bin_directory / "fieldmesh", tmp_path)
+    result = subprocess.run([program, "sim", scenario_path], capture_output=True, text=True)
+    assert result.returncode == 1
+    assert f"cannot run {tmp_path}/fieldmesh-harness" in result.stderr
 
 
 # A quick sample of the campaign, and seeds whose bugs journal/bugs-random-campaign.md describes.

@@ -115,10 +115,6 @@ ProcessUsage ChildProcess::measure_usage() const {
 
 void detach_from_parent() { prctl(PR_SET_PDEATHSIG, 0); }
 
-std::filesystem::path get_executable_path() {
-  return std::filesystem::read_symlink("/proc/self/exe");
-}
-
 Result<> raise_descriptor_limit(std::size_t required_count) {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

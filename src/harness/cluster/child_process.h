@@ -52,8 +52,6 @@ class ChildProcess {
 /// Lets a process that ChildProcess::spawn() started outlive its parent.
 void detach_from_parent();
 
-std::filesystem::path get_executable_path();
-
 /// Raises this process's limit on open descriptors to the hard limit, or fails if that is below
 /// `required_count`.
 [[nodiscard]] Result<> raise_descriptor_limit(std::size_t required_count);

@@ -3,7 +3,7 @@
 
 #include <asio/signal_set.hpp>
 
-#include "cli/commands.h"
+#include "cli/harness/commands.h"
 #include "harness/field.h"
 #include "harness/layout.h"
 #include "radio/profile_names.h"
@@ -90,8 +90,7 @@ Result<> run_medium(const MediumCommandOptions& options, Output& output) {
 }  // namespace
 
 void add_medium_command(CLI::App& parent) {
-  CLI::App& command = *parent.add_subcommand(
-      "medium", "Simulate the radio channel in real time for fieldmeshd processes");
+  CLI::App& command = kMediumCommand.add_to(parent);
   auto& options = bind_action(command, run_medium);
   CLI::Option* scenario =
       command.add_option("SCENARIO", options.scenario_path,

@@ -1,4 +1,4 @@
-#include "cli/demo_valve.h"
+#include "cli/harness/demo_valve.h"
 
 namespace fieldmesh {
 

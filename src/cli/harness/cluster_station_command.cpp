@@ -1,6 +1,6 @@
 #include <unistd.h>
 
-#include "cli/sandbox_options.h"
+#include "cli/harness/sandbox_options.h"
 #include "harness/cluster/child_process.h"
 #include "harness/cluster/sandbox/sandbox_setup.h"
 
@@ -27,7 +27,7 @@ Result<> run_station(const StationOptions& options, Output& output) {
   if (pump == config.nodes.end()) return make_input_error("--pump names no pump of this mesh");
 
   std::vector<std::string> arguments{
-      cluster::get_executable_path().replace_filename("fieldmesh-station"), "serve",
+      get_executable_path().replace_filename("fieldmesh-station"), "serve",
       "--data-directory=" + directory.get_data_directory(pump->id).native(),
       "--sites=" + cluster::get_site_list_path(directory).native()};
   if (output.is_json()) arguments.emplace_back("--json");

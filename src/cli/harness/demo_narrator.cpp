@@ -1,4 +1,4 @@
-#include "cli/demo_narrator.h"
+#include "cli/harness/demo_narrator.h"
 
 namespace fieldmesh {
 namespace {

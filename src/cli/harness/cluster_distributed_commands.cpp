@@ -1,5 +1,5 @@
 // fieldmesh cluster medium, host and merge.
-#include "cli/cluster_commands.h"
+#include "cli/harness/cluster_commands.h"
 #include "harness/cluster/distributed/distributed_run.h"
 
 namespace fieldmesh {

@@ -1,7 +1,7 @@
 // The output of `fieldmesh demo`. Every figure in it comes from the nodes' local sockets.
 #pragma once
 
-#include "cli/demo_valve.h"
+#include "cli/harness/demo_valve.h"
 #include "cli/status_line.h"
 #include "harness/cluster/cluster_run.h"
 #include "harness/cluster/run_progress.h"

@@ -1,4 +1,4 @@
-#include "cli/run_options.h"
+#include "cli/harness/run_options.h"
 
 #include <charconv>
 

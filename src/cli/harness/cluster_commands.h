@@ -1,7 +1,7 @@
 // What the subcommands of `fieldmesh cluster` and `fieldmesh demo` share.
 #pragma once
 
-#include "cli/run_options.h"
+#include "cli/harness/run_options.h"
 #include "harness/cluster/cluster_run.h"
 
 namespace fieldmesh {

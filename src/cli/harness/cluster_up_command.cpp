@@ -1,7 +1,7 @@
 #include <cstring>
 
 #include "authority/identity_export.h"
-#include "cli/sandbox_options.h"
+#include "cli/harness/sandbox_options.h"
 #include "harness/cluster/daemon_set.h"
 #include "harness/cluster/sandbox/sandbox_control.h"
 #include "harness/cluster/sandbox/sandbox_setup.h"

@@ -1,8 +1,8 @@
 // The subcommands that show, change and stop the mesh of `fieldmesh cluster up`.
 #include "authority/identity_export.h"
-#include "cli/cluster_commands.h"
+#include "cli/harness/cluster_commands.h"
+#include "cli/harness/sandbox_options.h"
 #include "cli/node_connection.h"
-#include "cli/sandbox_options.h"
 #include "harness/cluster/sandbox/sandbox_control.h"
 #include "harness/cluster/sandbox/sandbox_setup.h"
 #include "harness/cluster/sandbox/supervisor.h"

@@ -1,8 +1,8 @@
 #include <spdlog/spdlog.h>
 
-#include "cli/cluster_commands.h"
-#include "cli/commands.h"
-#include "cli/demo_narrator.h"
+#include "cli/harness/cluster_commands.h"
+#include "cli/harness/commands.h"
+#include "cli/harness/demo_narrator.h"
 #include "harness/cluster/sandbox/sandbox_setup.h"
 
 namespace fieldmesh {
@@ -54,8 +54,7 @@ Result<> run_demo(const DemoOptions& options, Output& output) {
 }  // namespace
 
 void add_demo_command(CLI::App& parent) {
-  CLI::App& command = *parent.add_subcommand(
-      "demo", "Revoke a stolen controller in a mesh of real processes (about a minute)");
+  CLI::App& command = kDemoCommand.add_to(parent);
   auto& options = bind_action(command, run_demo);
   command.add_option("--node-count", options.node_count, "The number of processes")
       ->check(CLI::Range(10, 300))

@@ -1,9 +1,9 @@
-#include "cli/cluster_commands.h"
+#include "cli/harness/cluster_commands.h"
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "cli/commands.h"
+#include "cli/harness/commands.h"
 #include "cli/status_line.h"
 #include "harness/cluster/run_progress.h"
 
@@ -66,7 +66,7 @@ std::string format_resource_summary(const harness::Measurements& measurements) {
 }
 
 void add_cluster_commands(CLI::App& parent) {
-  CLI::App& group = *parent.add_subcommand("cluster", "Run a mesh of real fieldmeshd processes");
+  CLI::App& group = kClusterCommand.add_to(parent);
   group.require_subcommand(1);
   group.preparse_callback([](std::size_t) {
     spdlog::set_default_logger(spdlog::stderr_logger_mt("cluster"));

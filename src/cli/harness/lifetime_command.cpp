@@ -1,7 +1,7 @@
 #include <mimalloc.h>
 
-#include "cli/commands.h"
-#include "cli/run_options.h"
+#include "cli/harness/commands.h"
+#include "cli/harness/run_options.h"
 #include "harness/lifetime/lifetime_report.h"
 #include "host/file.h"
 
@@ -30,9 +30,7 @@ Result<> run_lifetime(const LifetimeCommandOptions& options, Output& output) {
 }  // namespace
 
 void add_lifetime_command(CLI::App& parent) {
-  CLI::App& command = *parent.add_subcommand(
-      "lifetime",
-      "Project how long the batteries last, and list the sites that need a solar panel");
+  CLI::App& command = kLifetimeCommand.add_to(parent);
   auto& [run, study] = bind_action(command, run_lifetime);
   command.add_option("SCENARIO", run.scenario_path, "Scenario file (TOML), or a roster (.csv)")
       ->required();

@@ -2,8 +2,8 @@
 
 #include <fstream>
 
-#include "cli/commands.h"
-#include "cli/run_options.h"
+#include "cli/harness/commands.h"
+#include "cli/harness/run_options.h"
 #include "cli/terminal.h"
 #include "harness/sim/simulation.h"
 #include "radio/pcap_writer.h"
@@ -59,8 +59,7 @@ Result<> run_sim(const SimOptions& options, Output& output) {
 }  // namespace
 
 void add_sim_command(CLI::App& parent) {
-  CLI::App& command = *parent.add_subcommand(
-      "sim", "Run a scenario in one process and in virtual time, and check every promise");
+  CLI::App& command = kSimCommand.add_to(parent);
   auto& options = bind_action(command, run_sim);
   add_run_options(command, options.run);
   command
