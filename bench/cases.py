@@ -226,6 +226,14 @@ ENERGY_CASES = [
         arguments=("--known-signals", "--trials=2"),
     ),
     *define_thief_cases("thief_for_an_hour"),
+    # The other attacks take airtime from this one, which harms distant nodes most.
+    Case(
+        "key_grinding_for_an_hour",
+        (figures.DISTANT_CURRENT, figures.DISTANT_CURRENT_INCREASE.with_target(0.01)),
+        scenario_name="thief_for_an_hour",
+        overrides=(("attacks", ("grind_key",)),),
+        control_name="thief_for_an_hour_passive",
+    ),
     *define_thief_cases("revoked_thief", (("duration_s", 3600),)),
 ]
 
