@@ -69,9 +69,9 @@ void SendWindow::shrink_to_minimum() {
 
 std::size_t SendWindow::get_min_size() const {
   // Only a backlog is slowed, and never the client's own rate.
-  const std::size_t offered_count =
+  const Duration::rep offered_count =
       get_latest_round_trip() / std::max<Duration>(offer_interval_, 1ms);
-  return std::min(1 + offered_count, kMaxWindowSize);
+  return static_cast<std::size_t>(std::min<Duration::rep>(1 + offered_count, kMaxWindowSize));
 }
 
 bool SendWindow::is_queueing() const {
