@@ -231,6 +231,21 @@ TEST(Relay, TakesAlternatesWithinThreeTransmissions) {
   EXPECT_FALSE(takes_alternate(3 * kUnitCost + 1));
 }
 
+TEST(Relay, ExpeditedPacketPassesABacklog) {
+  RelayMesh test;
+  const ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
+  for (int count = 0; count < 40; ++count) test.send_upward_packet();
+  test.child.send_frame(test.relay, FrameType::kPacket,
+                        encode_packet({.kind = PacketKind::kExpedited,
+                                       .origin = test.child.id,
+                                       .destination = kMeshPumpId,
+                                       .rank = kInfiniteCost - 1}));
+  test.mesh.run_for(1s);
+  const auto& packets = parent.received_packets;
+  ASSERT_GT(packets.size(), 40U);
+  EXPECT_LE(std::ranges::find(packets, PacketKind::kExpedited, &Packet::kind) - packets.begin(), 8);
+}
+
 TEST(Relay, BusyRelaysSleepBetweenPacketsWithoutABacklog) {
   RelayMesh test(PowerMode::kLow);
   auto& next_relay = test.mesh.add_device<NodeDevice>(NodeId{3}, {test.relay.id});

@@ -104,8 +104,7 @@ void Forwarder::relay_packet(Packet& packet, const Neighbor& sender, const Neigh
   }
   if (!packet.is_downward()) {
     router_.validate_hop(previous_hop, packet);
-  } else if (packet.search_budget &&
-             !next_hops_.choose_next_hop(packet, environment_.get_time()).exists()) {
+  } else if (packet.search_budget && !choose_next_hop(packet, environment_.get_time()).exists()) {
     return path_search_.continue_search(packet, sender);
   } else if (!packet.search_budget && !packet.is_tunneled() &&
              reverse_paths_.find_path(packet.destination) == &previous_hop) {
@@ -125,6 +124,12 @@ void Forwarder::handle_confirming_packet(const AuthenticatedFrame& frame) {
   handle_confirmation(part);
   part.payload.assign(payload.subspan(kConfirmationBytes));
   handle_packet(part);
+}
+
+NextHop Forwarder::choose_next_hop(const Packet& packet, Instant now) const {
+  // Under load, a failure usually means a busy neighbour, and a detour takes its airtime twice.
+  const bool allows_detour = !queue_.has_backlog() && !links_.scheduler.is_congested();
+  return next_hops_.choose_next_hop(packet, now, allows_detour);
 }
 
 bool Forwarder::is_revoked(const Packet& packet) const {
@@ -235,7 +240,7 @@ void Forwarder::transmit_next(Instant now) {
     if (queued.state != State::kReady ||
         (first != nullptr && get_priority(queued.packet) <= get_priority(first->packet)))
       continue;
-    if (Neighbor* neighbor = next_hops_.choose_next_hop(queued.packet, now).neighbor) {
+    if (Neighbor* neighbor = choose_next_hop(queued.packet, now).neighbor) {
       first = &queued;
       next_hop = neighbor;
     }
@@ -260,7 +265,7 @@ void Forwarder::end_unconfirmed_links(Instant now) {
 bool Forwarder::schedule_packet(QueuedPacket& queued, Instant now) {
   if (queued.state == State::kEarly) return now < queued.queued_at + kNoRouteTimeout;
   if (queued.state == State::kUnconfirmed && await_confirmation(queued, now)) return true;
-  const NextHop hop = next_hops_.choose_next_hop(queued.packet, now);
+  const NextHop hop = choose_next_hop(queued.packet, now);
   if (const Neighbor* relay = find_reported_relay(queued.packet)) {
     // Most suspect links recover, and a notice is useful only on a route around the relay.
     if (relay->quality.get_failure_count() == 0) return false;
@@ -305,7 +310,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
     queued->packet.has_backlog =
         track_backlog(now) || (queued->packet.is_confirmable && queue_.has_backlog());
     Packet packet = queued->packet;
-    const NextHop hop = next_hops_.choose_next_hop(packet, now);
+    const NextHop hop = choose_next_hop(packet, now);
     const bool is_same_route = packet.destination == first.packet.destination &&
                                packet.waypoint == first.packet.waypoint &&
                                packet.detour_target == first.packet.detour_target;

@@ -41,6 +41,7 @@ class Forwarder final : public FrameSource {
   /// Returns true if a backlog should keep the next hop awake. One that a loss burst has left
   /// drains in a few samples, unless the node or its channel has no capacity to spare.
   bool track_backlog(Instant now);
+  NextHop choose_next_hop(const Packet& packet, Instant now) const;
   bool is_revoked(const Packet& packet) const;
   /// `packet` has come back from the detour through `sender`.
   void handle_returned_packet(Packet& packet, Neighbor& sender);

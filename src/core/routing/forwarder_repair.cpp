@@ -47,7 +47,7 @@ void Forwarder::search_stuck_packet(Instant now) {
     if (!packet.is_downward() || packet.is_tunneled() || queued.has_searched ||
         queued.state == State::kEarly || queued.state == State::kUnconfirmed)
       continue;
-    const NextHop hop = next_hops_.choose_next_hop(packet, now);
+    const NextHop hop = choose_next_hop(packet, now);
     const bool is_stuck = !hop.exists() || (hop.link != nullptr &&
                                             hop.link->get_failure_count() >= kSearchFailureCount &&
                                             now - queued.queued_at > kSearchDelay);

@@ -29,7 +29,7 @@ int get_drain_cost(const Neighbor& neighbor) {
 
 }  // namespace
 
-NextHop NextHops::choose_next_hop(const Packet& packet, Instant now) const {
+NextHop NextHops::choose_next_hop(const Packet& packet, Instant now, bool allows_detour) const {
   const Flow flow = packet.get_flow();
   if (packet.is_tunneled())
     return choose_direct(find_downward_neighbor(packet.waypoint), flow, now);
@@ -37,16 +37,17 @@ NextHop NextHops::choose_next_hop(const Packet& packet, Instant now) const {
   if (target != nullptr && (packet.is_downward() || !target->quality.is_suspect())) {
     return choose_direct(target, flow, now);
   }
-  return packet.is_downward()
-             ? choose_direct_or_detour(find_downward_neighbor(packet.destination), flow, now)
-             : choose_upward(packet, now);
+  if (!packet.is_downward()) return choose_upward(packet, now, allows_detour);
+  Neighbor* neighbor = find_downward_neighbor(packet.destination);
+  return allows_detour ? choose_direct_or_detour(neighbor, flow, now)
+                       : choose_direct(neighbor, flow, now);
 }
 
 NextHop NextHops::choose_receipt_hop(NodeId controller_id, Instant now) const {
   return choose_direct(find_downward_neighbor(controller_id), kReceiptFlow, now);
 }
 
-NextHop NextHops::choose_upward(const Packet& packet, Instant now) const {
+NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_detour) const {
   const Route* route = routes_.find_route(packet.destination);
   if (route == nullptr || !route->is_reachable()) return {};
 
@@ -69,7 +70,7 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now) const {
   });
   if (best) return {&neighbors_[*best]};
   // Two nodes that have both lost the target would pass the packet back and forth.
-  if (packet.detour_source) return {nullptr, retry_at};
+  if (packet.detour_source || !allows_detour) return {nullptr, retry_at};
   NextHop hop = choose_direct_or_detour(&neighbors_[route->next_hop], flow, now);
   hop.retry_at = retry_at;
   return hop;
