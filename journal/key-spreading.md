@@ -1,5 +1,7 @@
 # Key offers, and relaying before the signature check
 
+This entry describes ea10695. [The wake wave](wake-wave.md) has replaced its design.
+
 **Problem.** The baseline spends 130 frames per node and 11 to 27 s at 40,000 nodes. The floor for
 verifying before relaying is 4.2 s, which is above the 4 s target.
 

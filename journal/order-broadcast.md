@@ -1,5 +1,7 @@
 # Flooding large orders
 
+This entry describes ea10695. [The wake wave](wake-wave.md) has replaced its design.
+
 **Problem.** On a strip of 2,600 nodes and 288 hops, `oqpsk-250k`, low power, an order of 1,000 ids
 reached 1,508 nodes in 70 s. A square field was no better: 24 s for 17 hops. Each node fetched 16
 chunks by unicast, which took 31 chunk frames, 21 requests and 7 notices per node. Callers could not
