@@ -25,7 +25,10 @@ void KeyDisseminator::handle_offer(const Neighbor* sender, const KeyOffer& offer
 
 void KeyDisseminator::receive_key(const Neighbor& sender, const KeyOffer& offer) {
   const RevocationState& state = key_manager_.get_state();
-  if (offer.epoch != state.epoch || links_.keys.find_key(offer.commitment) != nullptr) return;
+  // A known key may have been refused from a neighbour that has used up its quota.
+  const bool is_useful = links_.keys.find_key(offer.commitment) == nullptr ||
+                         key_manager_.would_adopt(offer.epoch, offer.commitment);
+  if (offer.epoch != state.epoch || !is_useful) return;
   const WrapContext context{sender.id, environment_.own_id, state, offer.commitment};
   for (const auto& [receiver, wrap] : offer.wraps) {
     if (receiver != get_short_id(environment_.own_id)) continue;
