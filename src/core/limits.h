@@ -203,13 +203,14 @@ inline constexpr std::size_t kKeysPerState = 4;
 inline constexpr Duration kKeyTimeout = 2s;
 /// The same while a neighbour claims further orders: a key for an intermediate state is wasted.
 inline constexpr Duration kCatchUpKeyTimeout = 6s;
-/// A node replaces the key of one state in episodes of this many reply timeouts and at most this
-/// many keys, with a pause after each. Of n keys that a long heal generates, it adopts about ln n.
-inline constexpr int kEpisodeReplyTimeouts = 12;
-inline constexpr int kMaxEpisodeKeyCount = 16;
-inline constexpr Duration kEpisodePause = 5s;
-/// After the first episode, the neighbours share this many better keys that they may introduce.
-inline constexpr std::size_t kLateKeyQuota = 20;
+/// From its first replacement within a state, a node adopts any better key for this many reply
+/// timeouts and keys. Of n keys that a long heal generates, it adopts about ln n.
+inline constexpr int kFreeReplacementReplyTimeouts = 12;
+inline constexpr int kMaxFreeReplacementCount = 16;
+/// Afterwards, a key that only one neighbour shows must last this long.
+inline constexpr Duration kKeySettlingTime = 2s;
+/// The keys that one neighbour may bring afterwards.
+inline constexpr std::uint8_t kLateKeyQuota = 12;
 /// Failed signature checks, for all broadcasts and for each neighbour's answers.
 inline constexpr RateLimit kForgeryRate{2, 10s};
 /// Order requests that only unauthenticated frames justify, since the last wave or new chunk.

@@ -208,7 +208,8 @@ MeshStatus Mesh::get_status() const {
   MeshStatus status{.state = revocations_.get_state(),
                     .is_missing_orders = revocations_.has_lost_orders(),
                     .is_reconciled = reconciler_.is_reconciled(),
-                    .is_key_contested = keeper_.is_key_contested(),
+                    .is_key_contested = keeper_.get_key_suspect() != kNoNode,
+                    .key_suspect = keeper_.get_key_suspect(),
                     .queued_packet_count = forwarder_.get_queue().size(),
                     .drop_counts = environment_.get_drop_counts()};
   if (links_.keys.has_key()) status.key_commitment = links_.keys.get_adopted_key().commitment;

@@ -58,6 +58,8 @@ struct MeshStatus {
   bool is_reconciled = false;
   /// The key of this state has been replaced so often that an insider is probably generating keys.
   bool is_key_contested = false;
+  /// The neighbour that keeps showing better keys.
+  NodeId key_suspect = kNoNode;
   std::size_t neighbor_count = 0;
   std::size_t queued_packet_count = 0;
   /// The other pumps that are reachable.

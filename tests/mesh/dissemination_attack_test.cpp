@@ -159,7 +159,7 @@ TEST_F(DisseminationAttackTest, KeysOfEverBetterRankCauseBoundedReplacements) {
     if (!agreed) agreed = pump.get_status().key_commitment;
     ASSERT_EQ(pump.get_status().key_commitment, agreed) << "after " << second << " s";
   }
-  EXPECT_TRUE(pump.get_status().is_key_contested);
+  EXPECT_EQ(relay.get_status().key_suspect, insider.id);
 }
 
 TEST_F(DisseminationAttackTest, FalseSourceDoesNotStallAFetch) {

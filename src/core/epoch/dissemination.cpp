@@ -138,6 +138,7 @@ void Dissemination::handle_key_offer(const Frame& frame) {
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   key_disseminator.handle_offer(sender, *offer);
   if (!key_manager_.would_adopt(offer->epoch, offer->commitment)) return;
+  missed_offer_ = {frame.header.source, offer->epoch, offer->commitment};
   key_manager_.record_key_claim(offer->epoch);
   fetcher_.handle_offer(sender, offer->epoch);
   if (sender == nullptr) return monitor_.report_epoch(offer->epoch);
@@ -151,11 +152,19 @@ void Dissemination::handle_key_adoption() {
   wave.handle_key_adoption();
   key_disseminator.handle_key_adoption();
   fetcher_.handle_key_adoption();
+  if (key_manager_.would_adopt(missed_offer_.epoch, missed_offer_.commitment)) {
+    fetcher_.handle_offer(links_.neighbors.find_session(missed_offer_.sender), missed_offer_.epoch);
+  }
 }
 
 Instant Dissemination::run_timers(Instant now) {
   if (now >= get_verification_time()) verify_held_head();
-  return wave.run_timers(now);
+  ReplacementLimiter& limiter = key_manager_.get_replacement_limiter();
+  if (now >= limiter.get_deadline()) {
+    const Neighbor* sender = links_.neighbors.find_session(limiter.take_due_sender(now));
+    if (sender != nullptr) monitor_.schedule_query(sender->index);
+  }
+  return std::min(limiter.get_deadline(), wave.run_timers(now));
 }
 
 Instant Dissemination::get_verification_time() const {

@@ -44,6 +44,13 @@ class Dissemination {
     OrderChunkMessage get_message() const { return {sender_epoch, {order_id, 0}, bytes}; }
   };
 
+  /// The last offer of a better key that had no wrap for this node.
+  struct MissedOffer {
+    NodeId sender{};
+    Epoch epoch{};
+    KeyCommitment commitment{};
+  };
+
   void restore_tokens();
   void handle_new_broadcast(NodeId sender, const OrderChunkMessage& message);
   void hold_head(NodeId sender, const OrderChunkMessage& message, const OrderHead& head);
@@ -60,6 +67,7 @@ class Dissemination {
   TokenWindow tokens_;
   OrderReceiver receiver_;
   std::optional<HeldHead> held_head_;
+  MissedOffer missed_offer_;
 
  public:
   // The sources of frames, in order of priority.

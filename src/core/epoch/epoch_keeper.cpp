@@ -158,26 +158,12 @@ void EpochKeeper::add_key(const EpochKey& key, NodeId sender) {
   if (!links_.keys.has_key()) return adopt_key(key);
   if (key.epoch != Epoch{0}) links_.keys.insert_key(key);
   if (!would_adopt(key.epoch, key.commitment)) return;
-  // There are only four origins, so they need no limit.
-  if (get_key_origin(key.commitment) < get_key_origin(links_.keys.get_adopted_key().commitment)) {
-    replacement_.reset();
-    replace_at_ = kNever;
-    return adopt_key(key);
+  // There are only four origins, so a better one needs no limit.
+  if (get_key_origin(key.commitment) < get_key_origin(links_.keys.get_adopted_key().commitment) ||
+      replacement_limiter_.admit_key(sender, key.commitment, environment_.get_time(),
+                                     environment_.get_reply_timeout())) {
+    adopt_key(key);
   }
-  if (!replacement_limiter_.admit_key(sender, links_.neighbors.get_sessions().size(),
-                                      environment_.get_time())) {
-    return;
-  }
-  replacement_ = key;
-  replace_at_ = replacement_limiter_.get_next_replacement_time(environment_.get_time());
-  if (replace_at_ <= environment_.get_time()) replace_key();
-}
-
-void EpochKeeper::replace_key() {
-  replace_at_ = kNever;
-  replacement_limiter_.record_replacement(environment_.get_time(),
-                                          environment_.get_reply_timeout());
-  adopt_key(*std::exchange(replacement_, std::nullopt));
 }
 
 KeyWrap EpochKeeper::wrap_key_for(const Neighbor& neighbor) {
@@ -195,7 +181,7 @@ Instant EpochKeeper::run_timers(Instant now) {
     for (const OrderChunk& order : std::exchange(unstored_orders_, {})) submit_order(order);
   }
   if (now >= generate_at_) generate_own_key();
-  if (now >= replace_at_) replace_key();
+  if (now >= replace_at_) adopt_key(EpochKey(*replacement_));
   if (now >= maintain_at_) {
     const bool has_worked = key_store_.step_maintenance() || revocations_.step_maintenance();
     maintain_at_ = has_worked ? now + kMaintenanceStepInterval : kNever;
@@ -224,6 +210,8 @@ void EpochKeeper::generate_own_key() {
 }
 
 void EpochKeeper::adopt_key(const EpochKey& key) {
+  replacement_.reset();
+  replace_at_ = kNever;
   if (revocations_.has_lost_orders()) return;
   if (revocations_.is_revoked(environment_.own_id)) {
     shutdown_at_ = std::min(shutdown_at_, environment_.get_time() + kShutdownDelay);

@@ -25,7 +25,8 @@ class EpochKeeper {
 
   const RevocationLog& get_revocations() const { return revocations_; }
   const RevocationState& get_state() const { return revocations_.get_state(); }
-  bool is_key_contested() const { return replacement_limiter_.is_contested(); }
+  ReplacementLimiter& get_replacement_limiter() { return replacement_limiter_; }
+  NodeId get_key_suspect() const { return replacement_limiter_.get_suspect(); }
 
   /// True if frames from `id` must be dropped: it is revoked, or a corrupt order may revoke it.
   bool should_reject_source(NodeId id);
@@ -61,7 +62,6 @@ class EpochKeeper {
   void schedule_generation(KeyOrigin origin, Duration delay);
   void generate_own_key();
   void adopt_key(const EpochKey& key);
-  void replace_key();
   void retire_previous_keys();
 
   Instant generate_at_ = kNever;
@@ -77,7 +77,7 @@ class EpochKeeper {
   EpochListener& listener_;
   KeyOrigin generation_origin_ = KeyOrigin::kTimeout;
   bool is_generation_postponed_ = false;
-  /// A better key than the adopted one, which replaces it at replace_at_.
+  /// A better key than the adopted one, whose write failed and is retried at replace_at_.
   std::optional<EpochKey> replacement_;
   ReplacementLimiter replacement_limiter_;
   std::uint32_t entered_revision_ = 0;

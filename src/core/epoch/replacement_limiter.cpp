@@ -1,37 +1,70 @@
 #include "core/epoch/replacement_limiter.h"
 
 namespace fieldmesh {
+namespace {
 
-bool ReplacementLimiter::admit_key(NodeId sender, std::size_t session_count, Instant now) {
-  if (episode_count_ == 0 || (episode_count_ == 1 && is_in_episode(now))) return true;
-  Usage* usage = std::ranges::find(usages_, sender, &Usage::sender);
-  if (usage == usages_.end()) {
-    if (usages_.full()) usages_.erase(std::ranges::min_element(usages_, {}, &Usage::key_count));
-    usage = &usages_.push_back({sender});
+constexpr std::uint8_t kSuspectKeyCount = 8;
+
+}  // namespace
+
+bool ReplacementLimiter::admit_key(NodeId sender_id, const KeyCommitment& commitment, Instant now,
+                                   Duration reply_timeout) {
+  if (free_until_ == kNever) free_until_ = now + kFreeReplacementReplyTimeouts * reply_timeout;
+  if (now < free_until_ && free_count_ < kMaxFreeReplacementCount) {
+    ++free_count_;
+    return true;
   }
-  // A node with few links gets every key of the mesh through them.
-  if (usage->key_count * session_count >= kLateKeyQuota) return false;
-  ++usage->key_count;
+
+  Sender& sender = find_or_add_sender(sender_id);
+  if (sender.commitment != commitment) {
+    sender.commitment = commitment;
+    sender.settles_at = now + kKeySettlingTime;
+    sender.needs_query = sender.admitted_count < kLateKeyQuota;
+    if (sender.unsettled_count < kSuspectKeyCount) ++sender.unsettled_count;
+  }
+  const bool has_settled =
+      now >= sender.settles_at || std::ranges::count(senders_, commitment, &Sender::commitment) > 1;
+  if (!has_settled || sender.admitted_count == kLateKeyQuota) return false;
+  ++sender.admitted_count;
+  for (Sender& other : senders_) {
+    if (other.commitment != commitment) continue;
+    other.needs_query = false;
+    other.unsettled_count = 0;
+  }
   return true;
 }
 
-Instant ReplacementLimiter::get_next_replacement_time(Instant now) const {
-  return episode_count_ == 0 || is_in_episode(now) ? now : episode_ends_at_ + kEpisodePause;
-}
-
-void ReplacementLimiter::record_replacement(Instant now, Duration reply_timeout) {
-  if (!is_in_episode(now)) {
-    episode_ends_at_ = now + kEpisodeReplyTimeouts * reply_timeout;
-    episode_key_count_ = 0;
-    ++episode_count_;
+NodeId ReplacementLimiter::take_due_sender(Instant now) {
+  for (Sender& sender : senders_) {
+    if (!sender.needs_query || now < sender.settles_at) continue;
+    sender.needs_query = false;
+    return sender.id;
   }
-  ++episode_key_count_;
+  return kNoNode;
 }
 
-bool ReplacementLimiter::is_contested() const { return episode_count_ > 1; }
+Instant ReplacementLimiter::get_deadline() const {
+  Instant deadline = kNever;
+  for (const Sender& sender : senders_) {
+    if (sender.needs_query) deadline = std::min(deadline, sender.settles_at);
+  }
+  return deadline;
+}
 
-bool ReplacementLimiter::is_in_episode(Instant now) const {
-  return now < episode_ends_at_ && episode_key_count_ < kMaxEpisodeKeyCount;
+NodeId ReplacementLimiter::get_suspect() const {
+  const Sender* suspect = std::ranges::find_if(senders_, [](const Sender& sender) {
+    return std::max(sender.unsettled_count, sender.admitted_count) >= kSuspectKeyCount;
+  });
+  return suspect != senders_.end() ? suspect->id : kNoNode;
+}
+
+ReplacementLimiter::Sender& ReplacementLimiter::find_or_add_sender(NodeId id) {
+  Sender* sender = std::ranges::find(senders_, id, &Sender::id);
+  if (sender != senders_.end()) return *sender;
+  if (senders_.full()) {
+    senders_.erase(std::ranges::min_element(senders_, {}, &Sender::admitted_count));
+  }
+  return senders_.push_back({id});
 }
 
 }  // namespace fieldmesh

@@ -1,9 +1,10 @@
 // Bounds the key replacements within one state.
 //
-// An insider can generate keys of ever better rank, and a node cannot tell it from an honest relay.
-// Honest keys compete within a few seconds, so a node adopts better keys in short episodes with a
-// pause after each. After the first episode, each neighbour may be the first to show only a few.
-// During a pause no honest node shows a new key, and the insider uses up its quota everywhere.
+// An insider can generate keys of ever better rank, and looks like an honest relay. Honest keys
+// compete for a few seconds, so a node replaces its key freely during one short period. A later key
+// must have settled: two neighbours show it, or one still does after a while. An honest key always
+// gets there, so the mesh agrees, whereas an insider that keeps changing its key never does. One
+// that waits each time runs into a quota.
 #pragma once
 
 #include "core/base/static_vector.h"
@@ -14,25 +15,31 @@ namespace fieldmesh {
 
 class ReplacementLimiter {
  public:
-  /// `sender` is the first to show a better key. Returns false if it has used up its quota.
-  [[nodiscard]] bool admit_key(NodeId sender, std::size_t session_count, Instant now);
-  Instant get_next_replacement_time(Instant now) const;
-  void record_replacement(Instant now, Duration reply_timeout);
-  bool is_contested() const;
+  /// `sender` has wrapped a key that is better than the adopted one. Returns true to adopt it.
+  [[nodiscard]] bool admit_key(NodeId sender, const KeyCommitment& commitment, Instant now,
+                               Duration reply_timeout);
+  /// Returns a neighbour whose refused key would have settled by `now`, once for each such key.
+  NodeId take_due_sender(Instant now);
+  Instant get_deadline() const;
+  /// Returns a neighbour that has shown several keys which did not settle, or kNoNode.
+  NodeId get_suspect() const;
 
  private:
-  struct Usage {
-    NodeId sender{};
-    std::uint8_t key_count = 0;
+  struct Sender {
+    NodeId id{};
+    KeyCommitment commitment{};  // Of the last better key that it has shown.
+    Instant settles_at{};
+    bool needs_query = false;
+    std::uint8_t unsettled_count = 0;
+    std::uint8_t admitted_count = 0;
   };
 
-  bool is_in_episode(Instant now) const;
+  Sender& find_or_add_sender(NodeId id);
 
-  Instant episode_ends_at_{};
-  int episode_key_count_ = 0;
-  int episode_count_ = 0;
+  Instant free_until_ = kNever;
+  int free_count_ = 0;
   /// By id, so that a new session brings no new quota.
-  StaticVector<Usage, kNeighborCapacity> usages_;
+  StaticVector<Sender, kNeighborCapacity> senders_;
 };
 
 }  // namespace fieldmesh
