@@ -186,7 +186,7 @@ TEST(Congestion, RequestOnAWorkingLinkGoesAheadOfThoseOnFailingLinks) {
 
 TEST(LinkQuality, FailureAfterRefusalsKeepsTheirBackoff) {
   LinkQuality quality;
-  const Backoff backoff{.unit = 10ms};
+  const Duration backoff = 10ms;
   for (int index = 0; index < 8; ++index) {
     quality.record_result({.status = TransmitStatus::kReceiverBusy}, Flow{3}, {}, backoff);
   }
@@ -197,12 +197,12 @@ TEST(LinkQuality, FailureAfterRefusalsKeepsTheirBackoff) {
 
 TEST(LinkQuality, RefusalsOfOneFlowDoNotDelayAnotherAfterAFailure) {
   LinkQuality quality;
-  const Backoff backoff{.unit = 10ms};
+  const Duration backoff = 10ms;
   for (int index = 0; index < 8; ++index) {
     quality.record_result({.status = TransmitStatus::kReceiverBusy}, Flow{3}, {}, backoff);
   }
   quality.record_result({.status = TransmitStatus::kNoAcknowledgement}, Flow{5}, {}, backoff);
-  EXPECT_EQ(quality.get_retry_time(Flow{5}), Instant{backoff.unit / 2});
+  EXPECT_EQ(quality.get_retry_time(Flow{5}), Instant{backoff / 2});
 }
 
 TEST(Congestion, PumpAndDownwardTrafficBackOffLessThanUpwardTraffic) {
@@ -234,7 +234,7 @@ TEST(Congestion, BackoffWindowOfAPumpsBroadcastDoesNotGrow) {
 
 TEST(LinkQuality, AcceptedBurstsLowerTheRefusalBackoffInSteps) {
   LinkQuality quality;
-  const Backoff backoff{.unit = 8ms};
+  const Duration backoff = 8ms;
   const auto measure_refusal_delay = [&] {
     quality.record_result({.status = TransmitStatus::kReceiverBusy}, Flow{3}, {}, backoff);
     return quality.get_retry_time(Flow{3}).time_since_epoch();

@@ -213,10 +213,7 @@ void Handshake::transmit_next(Instant now) {
     writer.write_bytes(peer.pending_nonce);
     writer.write_bytes(compute_handshake_tag(crypto, neighbor.session, frame));
   }
-  // Only some attempts allow for a peer that senses no congestion and sleeps.
-  const bool is_peer_awake =
-      is_contended_answer(peer) && schedule_.get_attempt_count(neighbor.index) % 3 != 0;
-  send_frame(neighbor, frame, is_peer_awake ? std::nullopt : peer.sampled_at,
+  send_frame(neighbor, frame, peer.sampled_at,
              peer.is_weak_answer() ? CallSeries::kLong : CallSeries::kShort);
 }
 
@@ -259,8 +256,7 @@ void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
   if (schedule_.get_attempt_count(neighbor->index) >= get_attempt_limit(peer)) return;
   const Duration reply_timeout = environment_.get_reply_timeout();
   const Instant now = environment_.get_time();
-  if (result.status != TransmitStatus::kSent &&
-      (is_contended_answer(peer) || peer.is_weak_answer())) {
+  if (result.status != TransmitStatus::kSent && peer.is_weak_answer()) {
     schedule_.lower_deadline(neighbor->index,
                              now + environment_.draw_delay({}, environment_.get_hop_time()));
   } else if (result.status != TransmitStatus::kSent) {
@@ -271,18 +267,13 @@ void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
   }
 }
 
-bool Handshake::is_contended_answer(const Peer& peer) const {
-  return peer.pending_type != FrameType::kHello && links_.scheduler.is_congested();
-}
-
 unsigned Handshake::get_attempt_limit(const Peer& peer) const {
-  const unsigned factor = is_contended_answer(peer) ? 2 : 1;
   if (peer.is_weak_answer()) {
     return peer.pending_type == FrameType::kHelloReply ? kMaxWeakReplyAttemptCount
                                                        : kMaxWeakConfirmAttemptCount;
   }
-  if (peer.pending_type == FrameType::kHelloConfirm) return factor * kMaxAttemptCount;
-  if (peer.pending_type == FrameType::kHelloReply) return factor * kMaxUnprovenAttemptCount;
+  if (peer.pending_type == FrameType::kHelloConfirm) return kMaxAttemptCount;
+  if (peer.pending_type == FrameType::kHelloReply) return kMaxUnprovenAttemptCount;
   // In a crowd, the next beacon comes sooner than a retry, and from a link that may be better.
   if (links_.scheduler.is_dense() || peer.is_probable_replay) return 1;
   return peer.demand == LinkDemand::kRequired ? kMaxAttemptCount : kMaxUnprovenAttemptCount;

@@ -87,8 +87,6 @@ class Handshake final : public FrameSource {
   void send_hello(const Neighbor& neighbor, std::optional<Instant> call_at, CallSeries series);
   void send_frame(const Neighbor& neighbor, const FrameBuffer& frame,
                   std::optional<Instant> sampled_at, CallSeries series);
-  /// Such a frame is retried sooner and more often, because a new handshake would cost more.
-  bool is_contended_answer(const Peer& peer) const;
   unsigned get_attempt_limit(const Peer& peer) const;
   bool meets_snr_threshold(std::int8_t snr_db, LinkDemand demand) const;
   bool has_capacity(NodeId id, LinkDemand demand) const;

@@ -6,7 +6,7 @@ namespace {
 constexpr unsigned kSuspectFailureCount = 8;
 /// By FailureEvidence. Loss bursts cover two links for 0.4 s as rarely as one link for 1 s.
 constexpr std::array<Duration, 3> kSuspicionTimeouts{kLinkSuspicionTimeout, 400ms, 0ms};
-/// Bounds of the backoff, in fractions of Backoff::unit.
+/// Bounds of the backoff, in fractions of its unit.
 constexpr int kMinRefusalEighths = 16;
 constexpr int kMaxRefusalCount = 20;
 /// An accepted burst cancels this many refusals, so the backoff settles where a relay that stays
@@ -32,7 +32,7 @@ std::uint8_t increment_count(std::uint8_t count) {
 }  // namespace
 
 void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant now,
-                                Backoff backoff) {
+                                Duration backoff_unit) {
   if (result.status == TransmitStatus::kCancelled) return;
   if (result.transmission_count > 0) {
     const unsigned sample = result.acknowledged_count > 0
@@ -54,17 +54,17 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
   // Each backoff is a small share of the time already spent waiting. With a doubling one, a chain
   // of blocked relays stays as slow as it has ever been.
   const Duration refusal_delay =
-      backoff.unit * (kMinRefusalEighths + refusal_count_ * refusal_count_) / 8;
+      backoff_unit * (kMinRefusalEighths + refusal_count_ * refusal_count_) / 8;
   if (is_busy) {
     refusal_delay_ = refusal_delay;
     refused_flows_ |= to_mask(flow);
-    retry_at_ = now + backoff.offset;
+    retry_at_ = now;
     if (refusal_count_ < kMaxRefusalCount) ++refusal_count_;
   } else if (result.status == TransmitStatus::kNoAcknowledgement) {
     if (failure_count_ == 0) first_failure_at_ = now;
     failure_count_ = increment_count(failure_count_);
-    const Duration delay = backoff.unit * std::min<int>(failure_count_, kMaxFailureHalves) / 2;
-    retry_at_ = now + backoff.offset + delay;
+    const Duration delay = backoff_unit * std::min<int>(failure_count_, kMaxFailureHalves) / 2;
+    retry_at_ = now + delay;
     // The callers of a full relay collide, and prompt retries would keep it from draining.
     refusal_delay_ = std::max(refusal_delay - delay, Duration{});
     update_suspicion(now);

@@ -11,12 +11,6 @@ using Cost = std::uint16_t;
 inline constexpr Cost kUnitCost = 16;
 inline constexpr Cost kInfiniteCost = 0xFFFF;
 
-/// The wait after a failure or refusal is `offset` plus a growing multiple of `unit`.
-struct Backoff {
-  Duration unit{};
-  Duration offset{};
-};
-
 /// Evidence that another node cannot reach a neighbour either. It shortens the time for which the
 /// link's current failures must last before it is suspect.
 enum class FailureEvidence : std::uint8_t {
@@ -30,7 +24,8 @@ class LinkQuality {
   /// `snr_db` is that of the weaker direction.
   void set_signal(std::int8_t snr_db) { snr_db_ = snr_db; }
   std::int8_t get_signal() const { return snr_db_; }
-  void record_result(const TransmitResult& result, Flow flow, Instant now, Backoff backoff);
+  /// The wait after a failure or refusal is a growing multiple of `backoff_unit`.
+  void record_result(const TransmitResult& result, Flow flow, Instant now, Duration backoff_unit);
   /// An authenticated frame arrived. Old failures lose weight, so an unused link recovers.
   void record_reception();
   /// The neighbour has sent a status, so it hears this node's radio and the link works both ways.

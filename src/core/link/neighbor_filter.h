@@ -27,17 +27,6 @@ class NeighborFilter : public Bytes<24> {
     for (const std::uint8_t byte : *this) bit_count += std::popcount(byte);
     return bit_count / 6;
   }
-  void insert_all(const NeighborFilter& other) {
-    for (std::size_t index = 0; index < size(); ++index) (*this)[index] |= other[index];
-  }
-  /// Each member that `other` lacks adds about 3.
-  int count_bits_outside(const NeighborFilter& other) const {
-    int bit_count = 0;
-    for (std::size_t index = 0; index < size(); ++index) {
-      bit_count += std::popcount(static_cast<std::uint8_t>((*this)[index] & ~other[index]));
-    }
-    return bit_count;
-  }
 
  private:
   static std::array<unsigned, 7> get_bits(NodeId id) {

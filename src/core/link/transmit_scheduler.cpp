@@ -16,7 +16,6 @@ constexpr std::uint16_t kPumpBackoffSlotCount = 2;
 constexpr std::uint16_t kMaxPriorityBackoffSlotCount = 16;
 /// Enough strobes to outlast one dwell of the receiver on a data channel.
 constexpr std::uint8_t kPriorityAttemptCount = 12;
-constexpr Duration kRecentUseTime = 2s;
 /// Per unit of DensityMeter::get_contender_count().
 constexpr int kBackgroundStrobePeriods = 16;
 constexpr Duration kBeaconDelayStep = 320ms;
@@ -79,7 +78,7 @@ Duration TransmitScheduler::draw_background_interval() const {
   const Duration step =
       kBackgroundStrobePeriods * environment_.settings.profile.get_strobe_period();
   const Duration interval = std::max(density_.get_contender_count() * step, channel_.get_delay());
-  return environment_.draw_delay(interval / 2, interval * 3 / 2);
+  return environment_.draw_delay(interval / 4, interval * 3 / 4);
 }
 
 void TransmitScheduler::record_result(const TransmitResult& result) {
@@ -123,22 +122,15 @@ void TransmitScheduler::limit_backoff(TransmitRequest& request) const {
     request.max_backoff_slot_count = request.backoff_slot_count;
 }
 
-Backoff TransmitScheduler::draw_backoff(const Neighbor& neighbor, TrafficClass traffic_class,
-                                        TransmitStatus status, Duration wake_interval) const {
+Duration TransmitScheduler::draw_backoff_unit(TrafficClass traffic_class, TransmitStatus status,
+                                              Duration wake_interval) const {
   const bool is_refusal = status == TransmitStatus::kReceiverBusy;
   Duration unit = environment_.get_contention_time() + wake_interval;
   // A relay's strobe usually fails only because its receiver is sending to the next relay.
   if (traffic_class == TrafficClass::kData && !is_refusal) unit /= 2;
-  Duration offset{};
-  // Keys and data end a congestion, so only other frames yield to it. A backoff blocks the whole
-  // link, so every frame on a link in use counts as data.
-  if (traffic_class == TrafficClass::kControl &&
-      environment_.get_time() - neighbor.used_at > kRecentUseTime) {
-    offset = environment_.draw_delay({}, channel_.get_delay() / 2);
-  } else if (!is_refusal) {
-    unit /= 1 + density_.get_contender_count() / 8;  // As in an ordinary neighbourhood.
-  }
-  return {environment_.draw_delay(unit / 2, unit * 3 / 2), offset};
+  // As in an ordinary neighbourhood: the background spacing already slows other frames.
+  if (!is_refusal) unit /= 1 + density_.get_contender_count() / 8;
+  return environment_.draw_delay(unit / 2, unit * 3 / 2);
 }
 
 void TransmitScheduler::record_beacon(NodeId source, std::uint8_t reported_density,

@@ -74,9 +74,9 @@ class TransmitScheduler {
                       TransmitRequest& request) const;
   /// Limits the doubling of any request's backoff window, once that window is final.
   void limit_backoff(TransmitRequest& request) const;
-  /// Returns the link's backoff after `status`. `wake_interval` is zero if the neighbour listens.
-  Backoff draw_backoff(const Neighbor& neighbor, TrafficClass traffic_class, TransmitStatus status,
-                       Duration wake_interval) const;
+  /// For the link's backoff after `status`. `wake_interval` is zero if the neighbour listens.
+  Duration draw_backoff_unit(TrafficClass traffic_class, TransmitStatus status,
+                             Duration wake_interval) const;
 
   // ---- Spacing ----
 

@@ -142,10 +142,10 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   if (!duty_cycle_.record_result(*neighbor, result)) return neighbor;
   const Instant now = environment_.get_time();
   const bool is_awake = neighbor->is_pump || now < neighbor->awake_until;
-  const Backoff backoff = scheduler_.draw_backoff(
-      *neighbor, classify_frame(*neighbor, frame_type_), result.status,
+  const Duration backoff_unit = scheduler_.draw_backoff_unit(
+      classify_frame(*neighbor, frame_type_), result.status,
       is_awake ? Duration{} : duty_cycle_.get_sample_interval(neighbor->load));
-  neighbor->quality.record_result(result, flow_, now, backoff);
+  neighbor->quality.record_result(result, flow_, now, backoff_unit);
   return neighbor;
 }
 
