@@ -137,7 +137,8 @@ TEST(Congestion, OrderRequestInACrowdHasAsManyAttemptsAsTraffic) {
   mesh.run_for(1s);
   first.find_session(second.id)->state = LinkState::kReady;
   for (std::uint32_t id = 100; id < 220; ++id) {
-    first.get_links().scheduler.record_beacon(NodeId{id}, 0, {.received_at = first.get_time()});
+    first.get_links().scheduler.record_beacon(NodeId{id}, 0, true,
+                                              {.received_at = first.get_time()});
   }
   const auto get_attempt_count = [&](FrameType type) {
     Burst frames;

@@ -142,10 +142,10 @@ TEST_F(FullNeighborTableTest, EvictedNeighborIsNeverAFalsePositiveOfTheFilter) {
 }
 
 TEST_F(FullNeighborTableTest, CanEvictOnlyAnIdleOrSilentSession) {
-  EXPECT_FALSE(table.can_evict(Instant{1s}));
-  EXPECT_TRUE(table.can_evict(Instant{1h}));
+  EXPECT_FALSE(table.can_evict(Instant{1s}, 5s));
+  EXPECT_TRUE(table.can_evict(Instant{1h}, 5s));
   table.set_state(*table.find_session(NodeId{9}), LinkState::kSilent);
-  EXPECT_TRUE(table.can_evict(Instant{1s}));
+  EXPECT_TRUE(table.can_evict(Instant{1s}, 5s));
 }
 
 TEST_F(FullNeighborTableTest, ReplacedSessionClosesOnlyItself) {

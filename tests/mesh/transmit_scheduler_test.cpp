@@ -48,8 +48,9 @@ class TransmitSchedulerTest : public testing::Test {
     }
     return std::exchange(log, {});
   }
-  void record_beacons(std::uint32_t node_count) {
-    for (std::uint32_t id = 1; id <= node_count; ++id) scheduler.record_beacon(NodeId{id}, 0, {});
+  void record_beacons(std::uint32_t node_count, bool is_authentic = true) {
+    for (std::uint32_t id = 1; id <= node_count; ++id)
+      scheduler.record_beacon(NodeId{id}, 0, is_authentic, {});
   }
 
   TestMesh mesh;
@@ -111,6 +112,18 @@ TEST_F(TransmitSchedulerTest, CongestionSpacesBackgroundFramesAndBeacons) {
   for (int count = 0; count < 100; ++count) scheduler.record_result({.was_channel_busy = true});
   EXPECT_GT(scheduler.get_beacon_delay(), 5s);
   EXPECT_EQ(run_turns(3), "A");
+}
+
+TEST_F(TransmitSchedulerTest, OnlyTheAuthenticBeaconsOfADepotSlowBeaconsAndRetries) {
+  const auto draw_backoff_unit = [this] {
+    return scheduler.draw_backoff_unit(kData, TransmitStatus::kNoAcknowledgement, {});
+  };
+  record_beacons(1000, /*is_authentic=*/false);
+  EXPECT_LT(scheduler.get_beacon_delay(), 30s);
+  EXPECT_LT(draw_backoff_unit(), 10ms);
+  record_beacons(1000);
+  EXPECT_GT(scheduler.get_beacon_delay(), 100s);
+  EXPECT_GT(draw_backoff_unit(), 100ms);
 }
 
 TEST_F(TransmitSchedulerTest, FewNodesOfADenseLayoutRespondUnlessTheSenderHearsFew) {

@@ -11,8 +11,10 @@ namespace fieldmesh {
 /// table holds.
 class DensityMeter {
  public:
-  /// The level from which a neighbourhood is a crowd: about 48 nodes.
+  /// The level from which a neighbourhood is dense: about 48 nodes.
   static constexpr unsigned kDenseLevel = 40;
+  /// About 180 nodes. The buckets cannot tell these from a depot of 1,000.
+  static constexpr unsigned kVeryDenseLevel = 97;
 
   /// Also expires old records, so that departed nodes stop counting.
   void record_node(NodeId id, Instant now);

@@ -12,6 +12,8 @@ constexpr unsigned kMaxWeakReplyAttemptCount = 16;
 constexpr unsigned kMaxWeakConfirmAttemptCount = 48;
 /// A candidate does not take the table entry of a handshake that started more recently.
 constexpr Duration kMinEntryAge = 4s;
+/// Prevents more than kMaxSessionCount neighbours from evicting each other in a cycle.
+constexpr Duration kMinIdleTimeForEviction = 5s;
 /// After this many hellos in vain at one good signal strength, its beacons are probably replays.
 constexpr unsigned kMaxTrustedHelloCount = 3;
 /// For a hello or reply whose addressee may be forged, and which the next beacon causes again.
@@ -297,8 +299,12 @@ bool Handshake::has_capacity(NodeId id, LinkDemand demand) const {
       ++count;
   }
   if (demand == LinkDemand::kOptional) return count < kOptionalSessionCount;
-  return count < kMaxSessionCount || (demand == LinkDemand::kRequired &&
-                                      count <= kMaxSessionCount + 1 && neighbors_.can_evict(now));
+  // In a very dense layout, another node has room, and an evicted one would hear no beacon soon.
+  const Duration min_idle_time =
+      links_.scheduler.is_very_dense() ? kActivityTimeout : kMinIdleTimeForEviction;
+  return count < kMaxSessionCount ||
+         (demand == LinkDemand::kRequired && count <= kMaxSessionCount + 1 &&
+          neighbors_.can_evict(now, min_idle_time));
 }
 
 Tag Handshake::compute_session_name(const Neighbor& neighbor) const {

@@ -90,7 +90,9 @@ bool NeighborMonitor::admit_replayable_hint(const Neighbor& neighbor) {
   if (!links_.keys.has_key()) return true;
   if (!neighbor.is_alive()) return neighbor.quality.is_probe_due(now);
   // A neighbour that really has another key or session soon stops being heard.
-  const Duration beacon_interval = kBeaconInterval + links_.scheduler.get_beacon_delay();
+  const Duration beacon_interval =
+      (environment_.is_low_power() ? kSettledBeaconInterval : kBeaconInterval) +
+      links_.scheduler.get_beacon_delay();
   if (neighbor.state != LinkState::kReady || now - neighbor.heard_at > beacon_interval * 3 / 2)
     return true;
   return !links_.scheduler.is_congested() && replayable_hint_budget_.try_consume_token(now);
@@ -136,7 +138,7 @@ void NeighborMonitor::record_transmission(Neighbor& neighbor, FrameType type) {
   check_suspicion(neighbor);
   if (expects_answer(type)) {
     raise_phase(neighbor.index, Phase::kDelay,
-                now + kReachabilityTimeout + links_.scheduler.get_beacon_delay() / 4);
+                now + kReachabilityTimeout + links_.scheduler.get_queueing_delay());
   }
 }
 
@@ -240,7 +242,8 @@ void NeighborMonitor::sweep_links(Instant now) {
     Neighbor& neighbor = links_.neighbors[index];
     if (neighbor.session.send_counter > kMaxSendCounter) {
       links_.neighbors.set_state(neighbor, LinkState::kUnauthenticated);
-    } else if (now - neighbor.heard_at > kSilenceTimeout) {
+    } else if (now - neighbor.heard_at >
+               kSilenceTimeout + 4 * links_.scheduler.get_beacon_delay()) {
       links_.neighbors.set_state(neighbor, LinkState::kSilent);
     } else if (mismatched_.contains(index)) {
       neighbor.quality.set_stalled(true);

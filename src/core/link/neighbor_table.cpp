@@ -5,8 +5,6 @@
 namespace fieldmesh {
 namespace {
 
-/// Prevents more than kMaxSessionCount neighbours from evicting each other in a cycle.
-constexpr Duration kMinIdleTimeForEviction = 5s;
 constexpr unsigned kMaxWorkingFailureCount = 3;
 
 }  // namespace
@@ -76,10 +74,9 @@ void NeighborTable::remove_neighbor(Neighbor& neighbor) {
   neighbor = Neighbor{.index = neighbor.index, .used_at = neighbor.used_at};
 }
 
-bool NeighborTable::can_evict(Instant now) const {
+bool NeighborTable::can_evict(Instant now, Duration min_idle_time) const {
   const Neighbor& candidate = neighbors_[find_eviction_candidate(sessions_)];
-  return !candidate.is_alive() ||
-         now - std::max(candidate.used_at, evicted_at_) >= kMinIdleTimeForEviction;
+  return !candidate.is_alive() || now - std::max(candidate.used_at, evicted_at_) >= min_idle_time;
 }
 
 void NeighborTable::start_session(Neighbor& neighbor, const LinkSession& session,

@@ -114,8 +114,8 @@ class NeighborTable {
   Neighbor& add_neighbor(NodeId id, Instant now);
   void remove_neighbor(Neighbor& neighbor);
 
-  /// True if start_session() may evict a neighbour.
-  bool can_evict(Instant now) const;
+  /// True if start_session() would evict a neighbour that is silent, or unused for `min_idle_time`.
+  bool can_evict(Instant now, Duration min_idle_time) const;
   /// Replaces the neighbour's session, if any. Beyond kMaxSessionCount it evicts another's.
   void start_session(Neighbor& neighbor, const LinkSession& session, std::int8_t snr_db,
                      Instant now);

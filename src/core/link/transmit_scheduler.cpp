@@ -20,6 +20,9 @@ constexpr std::uint8_t kPriorityAttemptCount = 12;
 constexpr int kBackgroundStrobePeriods = 16;
 constexpr Duration kBeaconDelayStep = 320ms;
 constexpr int kBeaconChannelDelays = 4;
+/// The beacons of 1,000 nodes then take a tenth of the control channel.
+constexpr Duration kVeryDenseBeaconDelay = 200s;
+constexpr int kVeryDenseBackoffFactor = 16;
 /// Divided by the squared density level, the probability of a response: 4 of 120 nodes respond.
 constexpr unsigned kResponseWeight = 200;
 
@@ -128,13 +131,20 @@ Duration TransmitScheduler::draw_backoff_unit(TrafficClass traffic_class, Transm
   Duration unit = environment_.get_contention_time() + wake_interval;
   // A relay's strobe usually fails only because its receiver is sending to the next relay.
   if (traffic_class == TrafficClass::kData && !is_refusal) unit /= 2;
-  // As in an ordinary neighbourhood: the background spacing already slows other frames.
-  if (!is_refusal) unit /= 1 + density_.get_contender_count() / 8;
+  if (is_very_dense()) {
+    unit *= kVeryDenseBackoffFactor;
+  } else if (!is_refusal) {
+    unit /= 1 + density_.get_contender_count() / 8;  // As in an ordinary neighbourhood.
+  }
   return environment_.draw_delay(unit / 2, unit * 3 / 2);
 }
 
 void TransmitScheduler::record_beacon(NodeId source, std::uint8_t reported_density,
-                                      const ReceivedFrame& received) {
+                                      bool is_authentic, const ReceivedFrame& received) {
+  // Forged beacons must not give an ordinary node the long timers of a very dense layout.
+  const unsigned level = std::max<unsigned>(density_.get_measured_level() + 1U,
+                                            reported_density == UINT8_MAX ? 0 : reported_density);
+  if (!is_authentic && level >= DensityMeter::kVeryDenseLevel) return;
   density_.record_node(source, received.received_at);
   density_.record_reported_level(reported_density, received.snr_db, received.received_at);
   environment_.set_contender_count(density_.get_contender_count());
@@ -147,6 +157,7 @@ std::uint8_t TransmitScheduler::get_reported_density() const {
 
 Duration TransmitScheduler::get_beacon_delay() const {
   if (environment_.identity.is_pump()) return {};
+  if (is_very_dense()) return kVeryDenseBeaconDelay;
   return (is_dense() ? density_.get_contender_count() : 0) * kBeaconDelayStep +
          kBeaconChannelDelays * channel_.get_delay();
 }

@@ -81,7 +81,8 @@ class TransmitScheduler {
   // ---- Spacing ----
 
   /// `reported_density` is the get_reported_density() of the beacon's `source`.
-  void record_beacon(NodeId source, std::uint8_t reported_density, const ReceivedFrame& received);
+  void record_beacon(NodeId source, std::uint8_t reported_density, bool is_authentic,
+                     const ReceivedFrame& received);
   std::uint8_t get_reported_density() const;
   /// What the node adds to its beacon interval. The strobes of 100 nodes at the normal rate would
   /// leave no room for others.
@@ -95,6 +96,8 @@ class TransmitScheduler {
   bool is_congested() const { return channel_.is_congested(); }
   /// True if far more nodes are in range than the neighbour table holds.
   bool is_dense() const { return density_.is_dense(); }
+  /// True if the beacons or prompt retries of the nodes in range would fill the channel.
+  bool is_very_dense() const { return density_.get_level() >= DensityMeter::kVeryDenseLevel; }
 
  private:
   static constexpr std::size_t kMaxSourceCount = 16;

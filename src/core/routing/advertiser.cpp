@@ -36,7 +36,8 @@ void Advertiser::trigger_beacon(Duration max_delay) {
   const Instant earliest = std::max(environment_.get_time(), trigger_budget_.get_available_time());
   max_delay += links_.scheduler.get_beacon_delay() / 2;
   if (beacon_at_ > earliest + max_delay) {
-    beacon_at_ = earliest + environment_.draw_delay(max_delay / 4, max_delay);
+    beacon_at_ =
+        earliest + environment_.draw_delay(std::min<Duration>(max_delay / 4, 1s), max_delay);
   }
 }
 

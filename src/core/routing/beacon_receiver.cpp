@@ -20,7 +20,7 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   const bool is_authentic = std::ranges::any_of(links_.keys.current, [&](const EpochKey& key) {
     return verify_beacon(environment_.crypto, key, frame);
   });
-  links_.scheduler.record_beacon(frame.header.source, beacon->density, received);
+  links_.scheduler.record_beacon(frame.header.source, beacon->density, is_authentic, received);
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   report_candidate({frame.header.source, received.snr_db, received.received_at}, sender, *beacon,
                    is_authentic);
