@@ -15,6 +15,7 @@ list_files '*.sh' .ci/run packaging/debian/{postinst,prerm} | xargs -0 shellchec
 list_files '*.py' | xargs -0 /usr/bin/python3 -m flake8 || status=1
 list_files '*.py' ':!tests' | xargs -0 -r /usr/bin/python3 -m mypy --strict || status=1
 list_files '*.lua' | xargs -0 luacheck --quiet || status=1
+tools/check_layers.py || status=1
 web/lint.sh || status=1
 list_files '*.cpp' |
   xargs -0 -n 1 -P "$job_count" clang-tidy -p build/lint --quiet \

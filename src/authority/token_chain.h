@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "core/epoch/order_token.h"
+#include "core/identity/order_token.h"
 
 namespace fieldmesh {
 

@@ -9,7 +9,7 @@
 #include <variant>
 #include <vector>
 
-#include "core/transport/message.h"
+#include "core/message.h"
 
 namespace fieldmesh::client {
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "core/base/prefetch.h"
 #include "core/mesh.h"
 #include "core/node.h"
 #include "core/storage/page_map.h"
@@ -47,14 +46,6 @@ class BasicNode : public Node, private NetworkClient {
     return revocations_.find_assignment_order();
   }
   const RevocationLog& get_revocation_log() const { return revocations_; }
-  /// Loads the state that every handler reads into the cache. Only a simulator needs this.
-  void prefetch_state() const {
-    prefetch_leading_members(*this, identity_.pump_id, revocations_.get_state());
-    prefetch_object(identity_.certificate.role);
-    mesh_.prefetch_state();
-    transport_.prefetch_state();
-  }
-  void prefetch_link(NodeId neighbor_id) { mesh_.prefetch_link(neighbor_id); }
 
  protected:
   PowerSupply& get_power_supply() { return mesh_.get_power_supply(); }

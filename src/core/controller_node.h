@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/basic_node.h"
-#include "core/transport/controller_transport.h"
+#include "core/controller/controller_transport.h"
 
 namespace fieldmesh {
 

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "core/identity/identity.h"
-#include "core/mesh_status.h"
+#include "core/mesh_settings.h"
 #include "core/observer.h"
 #include "core/platform/platform.h"
 #include "core/wire/codec.h"

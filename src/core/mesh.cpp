@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "core/base/prefetch.h"
-
 namespace fieldmesh {
 
 Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSettings& settings,
@@ -184,24 +182,6 @@ bool Mesh::send_to_pump(NodeId pump, ByteView segment) {
 
 bool Mesh::send_receipt(NodeId destination, const Receipt& receipt) {
   return is_reachable(destination) && receipt_relay_.send_receipt({destination, receipt});
-}
-
-void Mesh::prefetch_state() const {
-  prefetch_object(*this, sizeof(environment_) + sizeof(links_) - sizeof(PerNeighbor<Neighbor>) +
-                             kCacheLineBytes);
-  prefetch_object(routes_, 2 * kCacheLineBytes);
-  prefetch_object(forwarder_, 2 * kCacheLineBytes);
-  prefetch_leading_members(handshake_, keeper_, order_fetcher_, monitor_, advertiser_, router_,
-                           beacon_receiver_, reverse_paths_, path_search_, confirmer_,
-                           receipt_relay_);
-}
-
-void Mesh::prefetch_link(NodeId neighbor_id) {
-  const Neighbor* neighbor = links_.neighbors.find_neighbor(neighbor_id);
-  prefetch_range<Route>(routes_.get_routes());
-  if (neighbor == nullptr) return;
-  prefetch_object(*neighbor);
-  routes_.prefetch_adverts(static_cast<NeighborIndex>(neighbor - &links_.neighbors[0]));
 }
 
 MeshStatus Mesh::get_status() const {

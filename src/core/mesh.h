@@ -5,6 +5,7 @@
 #include "core/epoch/dissemination.h"
 #include "core/epoch/replica_tracker.h"
 #include "core/mesh_memory.h"
+#include "core/mesh_status.h"
 #include "core/routing/beacon_receiver.h"
 
 namespace fieldmesh {
@@ -24,10 +25,6 @@ class Mesh final : public Network, private EpochListener {
   RevocationLog::Result submit_order(ByteView order) { return dissemination_.submit_order(order); }
   MeshStatus get_status() const;
   PowerSupply& get_power_supply() { return links_.power_supply; }
-  /// Loads the state that every handler reads into the cache.
-  void prefetch_state() const;
-  /// Then loads what a beacon from `neighbor_id` reads.
-  void prefetch_link(NodeId neighbor_id);
 
   bool is_reachable(NodeId destination) const override;
   std::uint32_t get_route_cost(NodeId pump) const override;

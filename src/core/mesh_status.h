@@ -1,46 +1,12 @@
-// What a host configures in the mesh layers and reads back from them.
+// What a host reads back from the mesh layers.
 #pragma once
 
-#include <array>
 #include <optional>
-#include <string_view>
 
 #include "core/epoch/revocation_log.h"
-#include "core/platform/radio.h"
+#include "core/mesh_settings.h"
 
 namespace fieldmesh {
-
-enum class PowerMode : std::uint8_t { kAlwaysOn, kLow };
-
-/// Equal on every node of a network. A pump's own receiver is on in both power modes.
-struct MeshSettings {
-  RadioProfile profile = kGfsk2m;
-  PowerMode power_mode = PowerMode::kLow;
-};
-
-enum class DropReason : std::uint8_t {
-  kMalformed,
-  kRevoked,
-  kUnknownNeighbor,
-  kUnknownKey,
-  kBadTag,
-  kReplay,
-  kBadCertificate,
-  kBadOrder,
-  kRateLimited,
-  kNoRoute,
-  kQueueFull,
-  kHopLimit,
-  kDuplicate,
-};
-
-/// Indexed by DropReason.
-inline constexpr std::array<std::string_view, 13> kDropReasonNames{
-    "malformed",  "revoked",         "unknown_neighbor", "unknown_key",  "bad_tag",
-    "replay",     "bad_certificate", "bad_order",        "rate_limited", "no_route",
-    "queue_full", "hop_limit",       "duplicate"};
-
-using DropCounts = std::array<std::uint32_t, kDropReasonNames.size()>;
 
 struct RouteStatus {
   NodeId pump_id{};

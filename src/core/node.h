@@ -10,10 +10,10 @@
 
 #include "core/identity/identity.h"
 #include "core/mesh_status.h"
+#include "core/message.h"
 #include "core/network.h"
 #include "core/observer.h"
 #include "core/platform/platform.h"
-#include "core/transport/message.h"
 
 namespace fieldmesh {
 

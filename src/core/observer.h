@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/base/types.h"
-#include "core/transport/message.h"
+#include "core/message.h"
 
 namespace fieldmesh {
 

@@ -5,7 +5,7 @@
 #include <queue>
 #include <vector>
 
-#include "core/transport/message.h"
+#include "core/message.h"
 #include "harness/field.h"
 
 namespace fieldmesh::harness {

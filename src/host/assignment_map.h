@@ -5,7 +5,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <vector>
 
-#include "core/storage/stored_order.h"
+#include "core/epoch/stored_order.h"
 
 namespace fieldmesh {
 

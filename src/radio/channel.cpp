@@ -1,6 +1,6 @@
 #include "radio/channel.h"
 
-#include "core/base/prefetch.h"
+#include "radio/prefetch.h"
 
 namespace fieldmesh::radio {
 namespace {

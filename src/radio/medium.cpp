@@ -4,8 +4,8 @@
 
 #include <stdexcept>
 
-#include "core/base/prefetch.h"
 #include "radio/coprocessor.h"
+#include "radio/prefetch.h"
 
 namespace fieldmesh::radio {
 namespace {
@@ -85,11 +85,8 @@ struct Medium::State {
   }
 
   /// A third of the radios that lock on to a broadcast lose it, so this waits for the outcomes.
-  void prefetch_broadcast_receivers(NodeIndex sender) {
+  void prefetch_broadcast_receivers() {
     for (const Notification& entry : environment.notifications) listener.prefetch_node(entry.node);
-    for (const Notification& entry : environment.notifications) {
-      listener.prefetch_link(sender, entry.node);
-    }
   }
 
   void run_event(const Event& event) {
@@ -111,7 +108,7 @@ struct Medium::State {
       for (const PowerLink& link : environment.channel.end_signal(signal)) {
         radios[link.receiver]->handle_signal_end(signal, link);
       }
-      if (signal.frame.kind == FrameKind::kBroadcast) prefetch_broadcast_receivers(event.node);
+      if (signal.frame.kind == FrameKind::kBroadcast) prefetch_broadcast_receivers();
     }
   }
 

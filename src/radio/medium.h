@@ -39,8 +39,6 @@ class MediumListener {
   virtual void handle_transmit_result(NodeIndex node, const TransmitResult& result) = 0;
   /// A hint that one of the handlers above is likely to be called for `node` soon.
   virtual void prefetch_node(NodeIndex /*node*/) {}
-  /// A later hint that `receiver` has queued a broadcast of `sender`.
-  virtual void prefetch_link(NodeIndex /*sender*/, NodeIndex /*receiver*/) {}
 
  protected:
   ~MediumListener() = default;

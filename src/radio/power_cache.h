@@ -3,8 +3,8 @@
 #include <bitset>
 #include <vector>
 
-#include "core/base/prefetch.h"
 #include "radio/link_table.h"
+#include "radio/prefetch.h"
 
 namespace fieldmesh::radio {
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/transport/message.h"
+#include "core/message.h"
 #include "station/database.h"
 
 namespace fieldmesh::station {

@@ -24,7 +24,7 @@ TEST(NextHops, DetoursAroundAFailingLinkOnlyIfAllowed) {
   const Instant now = relay.get_time();
   for (int count = 0; count < 3; ++count) {
     child.quality.record_result({.status = TransmitStatus::kNoAcknowledgement}, kControlFlow, now,
-                                {.unit = 10ms});
+                                10ms);
   }
 
   std::array<ReversePaths::Entry, ReversePaths::kSetCount> entries{};

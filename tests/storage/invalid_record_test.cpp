@@ -1,8 +1,8 @@
 // Records that pass their checksum, but that no version of the stores writes.
 #include <gtest/gtest.h>
 
-#include "core/storage/flash_message_store.h"
 #include "core/transport/field_codec.h"
+#include "core/transport/flash_message_store.h"
 #include "flash/memory_flash.h"
 
 namespace fieldmesh {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "core/storage/flash_message_store.h"
+#include "core/transport/flash_message_store.h"
 #include "storage/flash_faults.h"
 
 namespace fieldmesh {

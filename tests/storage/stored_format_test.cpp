@@ -2,9 +2,9 @@
 // format version.
 
 #include "core/epoch/key_store.h"
+#include "core/epoch/stored_order.h"
 #include "core/storage/crc32.h"
-#include "core/storage/flash_message_store.h"
-#include "core/storage/stored_order.h"
+#include "core/transport/flash_message_store.h"
 #include "core/wire/codec.h"
 #include "host/text.h"
 #include "storage/flash_faults.h"

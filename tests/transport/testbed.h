@@ -8,7 +8,7 @@
 #include <set>
 
 #include "authority/authority.h"
-#include "core/transport/controller_transport.h"
+#include "core/controller/controller_transport.h"
 #include "core/wire/codec.h"
 #include "flash/memory_flash.h"
 #include "pump/memory_pump_store.h"

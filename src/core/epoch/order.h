@@ -23,7 +23,7 @@
 #include "core/base/static_vector.h"
 #include "core/base/types.h"
 #include "core/epoch/assignment.h"
-#include "core/epoch/order_token.h"
+#include "core/identity/order_token.h"
 #include "core/limits.h"
 #include "core/platform/crypto.h"
 

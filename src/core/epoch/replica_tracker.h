@@ -5,6 +5,7 @@
 // every order at an unrevoked node. Nothing is transmitted unless the host polls.
 #pragma once
 
+#include "core/epoch/revocation_log.h"
 #include "core/link/neighbor_monitor.h"
 #include "core/network.h"
 

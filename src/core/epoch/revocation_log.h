@@ -2,11 +2,11 @@
 #pragma once
 
 #include "core/epoch/order.h"
+#include "core/epoch/order_store.h"
 #include "core/epoch/state_floor.h"
 #include "core/observer.h"
 #include "core/platform/platform.h"
 #include "core/storage/bloom_filter.h"
-#include "core/storage/order_store.h"
 
 namespace fieldmesh {
 

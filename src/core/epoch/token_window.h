@@ -7,7 +7,7 @@
 
 #include <optional>
 
-#include "core/epoch/order_token.h"
+#include "core/identity/order_token.h"
 
 namespace fieldmesh {
 

@@ -1,5 +1,7 @@
 #include "core/epoch/wake_wave.h"
 
+#include <utility>
+
 namespace fieldmesh {
 
 FrameBuffer encode_wake_frame(NodeId source, const OrderToken& wake_token) {

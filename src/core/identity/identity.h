@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/epoch/order_token.h"
 #include "core/identity/certificate.h"
+#include "core/identity/order_token.h"
 
 namespace fieldmesh {
 

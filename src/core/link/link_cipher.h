@@ -1,6 +1,8 @@
 // Selects the key of each unicast frame and enforces the replay and epoch rules.
 #pragma once
 
+#include <tl/expected.hpp>
+
 #include "core/link/key_ring.h"
 #include "core/link/link_keys.h"
 #include "core/link/transmitter.h"

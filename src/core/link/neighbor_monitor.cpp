@@ -1,6 +1,6 @@
 #include "core/link/neighbor_monitor.h"
 
-#include <utility>
+#include <tuple>
 
 namespace fieldmesh {
 namespace {

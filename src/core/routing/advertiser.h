@@ -1,6 +1,7 @@
 // Sends route adverts: in beacons on a Trickle timer, and by unicast to neighbours that wait.
 #pragma once
 
+#include "core/epoch/revocation_log.h"
 #include "core/link/links.h"
 #include "core/link/neighbor_schedule.h"
 #include "core/routing/beacon.h"

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/base/span_vector.h"
+#include "core/epoch/revocation_log.h"
 #include "core/link/links.h"
 #include "core/routing/next_hops.h"
 

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "core/base/prefetch.h"
-
 namespace fieldmesh {
 namespace {
 
@@ -75,10 +73,6 @@ void RouteTable::expire_adverts(Route& route) {
 }
 
 void RouteTable::select_next_hop(Route& route) {
-  for (const NeighborIndex neighbor : advertisers_) {
-    prefetch_object(adverts_[neighbor].costs[get_index(route)], 1);
-    prefetch_object(adverts_[neighbor].distances[get_index(route)], 1);
-  }
   NeighborSet candidates = find_feasible(route, route.distance);
   if (!route.requesters.empty()) {
     // The answer to a request must pass through this node even if it arrives over a longer path.
@@ -130,10 +124,6 @@ std::optional<NeighborIndex> RouteTable::find_cheapest(const Route& route,
 Cost RouteTable::get_cost_via(const Route& route, NeighborIndex neighbor) const {
   const int cost = adverts_[neighbor].costs[get_index(route)] + link_costs_[neighbor];
   return static_cast<Cost>(std::min<int>(cost, kInfiniteCost));
-}
-
-void RouteTable::prefetch_adverts(NeighborIndex neighbor) const {
-  prefetch_object(adverts_[neighbor], sizeof(Adverts::costs) + routes_.size() * sizeof(Distance));
 }
 
 }  // namespace fieldmesh

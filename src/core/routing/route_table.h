@@ -67,7 +67,6 @@ class RouteTable {
   Distance get_advertised_distance(const Route& route, NeighborIndex neighbor) const {
     return adverts_[neighbor].distances[get_index(route)];
   }
-  void prefetch_adverts(NeighborIndex neighbor) const;
 
  private:
   /// Separate arrays avoid 6 bytes of padding in each of the 1,024 adverts.

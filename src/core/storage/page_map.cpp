@@ -4,7 +4,6 @@
 #include <numeric>
 #include <tuple>
 
-#include "core/storage/inbox_log.h"
 #include "core/storage/record_number.h"
 
 namespace fieldmesh {

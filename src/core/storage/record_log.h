@@ -10,6 +10,19 @@
 
 namespace fieldmesh {
 
+/// Ten hours of readings, at one every 30 s.
+inline constexpr FlashRegion kOutboxRegion{kMessageRegion.first_page, 72};
+/// Separate from the outbox, so that queued readings never block a command.
+inline constexpr FlashRegion kInboxRegion{kOutboxRegion.first_page + kOutboxRegion.page_count,
+                                          kMessageRegion.page_count - kOutboxRegion.page_count};
+inline constexpr FlashRegion kInboxControlRegion{kInboxRegion.first_page, 4};
+inline constexpr FlashRegion kInboxApplicationRegion{
+    kInboxRegion.first_page + kInboxControlRegion.page_count,
+    kInboxRegion.page_count - kInboxControlRegion.page_count};
+/// A chunk's record ends with the low bytes of its head's position. Otherwise an abandoned order
+/// could be completed by the chunks of the one after it.
+inline constexpr std::size_t kHeadReferenceBytes = 4;
+
 /// Page sequence number * kFlashPageBytes + offset in the page. It increases along the log.
 using LogPosition = std::uint64_t;
 

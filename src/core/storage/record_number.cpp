@@ -1,6 +1,5 @@
 #include "core/storage/record_number.h"
 
-#include "core/storage/stored_order.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh {

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "core/link_report.h"
-#include "core/transport/message.h"
+#include "core/message.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh {

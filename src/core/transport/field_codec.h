@@ -2,7 +2,7 @@
 #pragma once
 
 #include "core/base/time.h"
-#include "core/transport/message.h"
+#include "core/message.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh {

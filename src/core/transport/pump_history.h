@@ -1,7 +1,7 @@
 // Which pump has acknowledged which of a controller's messages.
 #pragma once
 
-#include "core/transport/message.h"
+#include "core/message.h"
 
 namespace fieldmesh {
 

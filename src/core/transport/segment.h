@@ -7,9 +7,9 @@
 
 #include <optional>
 
+#include "core/message.h"
 #include "core/network.h"
 #include "core/platform/crypto.h"
-#include "core/transport/message.h"
 
 namespace fieldmesh {
 

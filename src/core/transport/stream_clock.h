@@ -8,7 +8,7 @@
 // disk.
 #pragma once
 
-#include "core/transport/message.h"
+#include "core/message.h"
 
 namespace fieldmesh {
 

@@ -4,7 +4,7 @@
 #include <chrono>
 #include <optional>
 
-#include "core/transport/message.h"
+#include "core/message.h"
 
 namespace fieldmesh {
 

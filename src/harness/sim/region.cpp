@@ -174,8 +174,4 @@ void Region::prefetch_node(LocalIndex node) {
   nodes_[node]->prefetch_state();
 }
 
-void Region::prefetch_link(LocalIndex sender, LocalIndex receiver) {
-  nodes_[receiver]->prefetch_link(world_.run.get_field().get_id(layout_.nodes[sender]));
-}
-
 }  // namespace fieldmesh::harness

@@ -87,7 +87,6 @@ class Region final : private radio::MediumListener {
   void handle_frame_queued(LocalIndex node) override;
   void handle_transmit_result(LocalIndex node, const TransmitResult& result) override;
   void prefetch_node(LocalIndex node) override;
-  void prefetch_link(LocalIndex sender, LocalIndex receiver) override;
 
   void report_transmission(const radio::Transmission& transmission, const radio::Tap& tap);
   void import_signals();

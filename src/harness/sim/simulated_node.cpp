@@ -204,11 +204,6 @@ void SimulatedNode::run_handlers() {
 void SimulatedNode::prefetch_state() const {
   prefetch_range(std::span(reinterpret_cast<const std::byte*>(this),
                            reinterpret_cast<const std::byte*>(&disk_) + kCacheLineBytes));
-  if (is_running() && !pump_) controller_->prefetch_state();
-}
-
-void SimulatedNode::prefetch_link(NodeId neighbor_id) {
-  if (is_running() && !pump_) controller_->prefetch_link(neighbor_id);
 }
 
 bool SimulatedNode::has_input() const {

@@ -63,8 +63,6 @@ class SimulatedNode final : private WallClock {
   void run_handlers();
   /// Loads what run_handlers() will read into the cache.
   void prefetch_state() const;
-  /// Then loads what a beacon from `neighbor_id` reads.
-  void prefetch_link(NodeId neighbor_id);
 
  private:
   struct Snapshot {
@@ -109,7 +107,7 @@ class SimulatedNode final : private WallClock {
   Identity identity_;
   DropCounts earlier_drop_counts_{};
   std::unique_ptr<Snapshot> snapshot_;
-  /// Inline, so that prefetch_state() does not wait for a pointer.
+  /// Inline, so that a handler does not wait for a pointer.
   std::optional<ControllerNode> controller_;
 };
 

@@ -4,8 +4,8 @@
 #include <array>
 #include <vector>
 
-#include "core/base/prefetch.h"
 #include "harness/scenario.h"
+#include "radio/prefetch.h"
 
 namespace fieldmesh::harness {
 

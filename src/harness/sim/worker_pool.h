@@ -8,8 +8,8 @@
 #include <thread>
 #include <vector>
 
-#include "core/base/prefetch.h"
 #include "harness/sim/thread_governor.h"
+#include "radio/prefetch.h"
 
 namespace fieldmesh::harness {
 

@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "core/transport/message.h"
+#include "core/message.h"
 #include "station/database.h"
 
 namespace fieldmesh::station {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/transport/command_receiver.h"
+#include "core/controller/command_receiver.h"
 #include "core/transport/controller_session.h"
 #include "core/transport/device_reporter.h"
 #include "core/transport/outbox.h"

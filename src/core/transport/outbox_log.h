@@ -6,9 +6,6 @@
 
 namespace fieldmesh {
 
-/// Ten hours of readings, at one every 30 s.
-inline constexpr FlashRegion kOutboxRegion{kMessageRegion.first_page, 72};
-
 /// The methods behave as their counterparts in MessageStore.
 class OutboxLog {
  public:

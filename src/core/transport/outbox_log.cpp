@@ -1,4 +1,4 @@
-#include "core/storage/outbox_log.h"
+#include "core/transport/outbox_log.h"
 
 #include "core/transport/field_codec.h"
 

@@ -1,4 +1,4 @@
-#include "core/storage/order_store.h"
+#include "core/epoch/order_store.h"
 
 namespace fieldmesh {
 namespace {

@@ -1,9 +1,7 @@
-#include "core/transport/controller_transport.h"
+#include "core/controller/controller_transport.h"
 
 #include <algorithm>
 #include <utility>
-
-#include "core/base/prefetch.h"
 
 namespace fieldmesh {
 
@@ -117,15 +115,6 @@ tl::expected<MessageId, SendError> ControllerTransport::send_message(NodeId dest
 MessageState ControllerTransport::get_message_state(NodeId /*destination*/, MessageId id) const {
   // A message follows the controller to another pump.
   return outbox_.get_message_state(id);
-}
-
-void ControllerTransport::prefetch_state() const {
-  store_.prefetch_state();
-  prefetch_object(session_);
-  prefetch_object(valve_);
-  prefetch_object(reporter_);
-  prefetch_object(sender_);
-  prefetch_leading_members(context_, outbox_, receiver_, next_maintenance_at_);
 }
 
 bool ControllerTransport::is_pump_reachable() const {

@@ -1,4 +1,4 @@
-#include "core/storage/inbox_log.h"
+#include "core/transport/inbox_log.h"
 
 #include <tuple>
 

@@ -4,7 +4,7 @@
 // order that covers it is later in the log, so loading drops it again.
 #pragma once
 
-#include "core/storage/stored_order.h"
+#include "core/epoch/stored_order.h"
 
 namespace fieldmesh {
 

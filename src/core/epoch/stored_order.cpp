@@ -1,4 +1,4 @@
-#include "core/storage/stored_order.h"
+#include "core/epoch/stored_order.h"
 
 #include "core/wire/codec.h"
 

@@ -1,4 +1,4 @@
-#include "core/epoch/order_token.h"
+#include "core/identity/order_token.h"
 
 #include <cassert>
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "core/storage/flash_message_store.h"
-#include "core/transport/command_receiver.h"
+#include "core/controller/command_receiver.h"
+#include "core/controller/outbox_sender.h"
 #include "core/transport/controller_session.h"
+#include "core/transport/flash_message_store.h"
 #include "core/transport/outbox.h"
-#include "core/transport/outbox_sender.h"
 #include "core/valve/exclusion_detector.h"
 #include "core/valve/valve.h"
 
@@ -43,7 +43,6 @@ class ControllerTransport {
   }
   NodeId get_pump_id() const { return context_.pump_id; }
   const Valve& get_valve() const { return valve_; }
-  void prefetch_state() const;
 
  private:
   void apply_assignment();

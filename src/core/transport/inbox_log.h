@@ -7,18 +7,9 @@
 // them, and valve messages and checkpoints must not wait for that.
 #pragma once
 
-#include "core/storage/outbox_log.h"
+#include "core/transport/outbox_log.h"
 
 namespace fieldmesh {
-
-/// Separate from the outbox, so that queued readings never block a command.
-inline constexpr FlashRegion kInboxRegion{kOutboxRegion.first_page + kOutboxRegion.page_count,
-                                          kMessageRegion.page_count - kOutboxRegion.page_count};
-
-inline constexpr FlashRegion kInboxControlRegion{kInboxRegion.first_page, 4};
-inline constexpr FlashRegion kInboxApplicationRegion{
-    kInboxRegion.first_page + kInboxControlRegion.page_count,
-    kInboxRegion.page_count - kInboxControlRegion.page_count};
 
 struct InboxCheckpoint {
   InboxCursor last_cursor{};

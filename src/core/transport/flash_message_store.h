@@ -1,10 +1,9 @@
 // The MessageStore of a controller, in kMessageRegion.
 #pragma once
 
-#include "core/base/prefetch.h"
-#include "core/storage/inbox_log.h"
-#include "core/storage/outbox_log.h"
+#include "core/transport/inbox_log.h"
 #include "core/transport/message_store.h"
+#include "core/transport/outbox_log.h"
 
 namespace fieldmesh {
 
@@ -65,11 +64,6 @@ class FlashMessageStore final : public MessageStore {
   /// Increments the boot count. If the write fails, later boots do not count this one.
   void record_boot() { inbox_.record_boot(); }
   std::uint16_t get_boot_count() const override { return inbox_.get_boot_count(); }
-
-  void prefetch_state() const {
-    prefetch_object(outbox_, sizeof(RecordLog) + sizeof(OutboxRange));
-    prefetch_object(inbox_, 2 * sizeof(RecordLog));
-  }
 
  private:
   /// A failed append to any log must not reappear after a later write.

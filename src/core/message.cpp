@@ -1,4 +1,4 @@
-#include "core/transport/message.h"
+#include "core/message.h"
 
 namespace fieldmesh {
 

@@ -17,9 +17,6 @@ struct AssignmentGroup {
   std::size_t end_index = 0;
 };
 
-/// A chunk's record ends with the low bytes of its head's position. Otherwise an abandoned order
-/// could be completed by the chunks of the one after it.
-inline constexpr std::size_t kHeadReferenceBytes = 4;
 inline constexpr std::size_t kMaxChunkRecordBytes =
     get_record_bytes(kMaxOrderChunkBytes + kHeadReferenceBytes);
 inline constexpr std::size_t kChunksPerPage = kPageCapacityBytes / kMaxChunkRecordBytes;

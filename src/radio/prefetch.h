@@ -29,10 +29,4 @@ template <typename T>
   prefetch_range(std::as_bytes(std::span(&object, 1)).first(std::min(sizeof(T), max_byte_count)));
 }
 
-/// Loads the leading members of each object, which are those that every handler reads.
-template <typename... Objects>
-[[gnu::always_inline]] inline void prefetch_leading_members(const Objects&... objects) {
-  (prefetch_object(objects, kCacheLineBytes), ...);
-}
-
 }  // namespace fieldmesh

@@ -1,4 +1,4 @@
-#include "core/transport/command_receiver.h"
+#include "core/controller/command_receiver.h"
 
 #include <algorithm>
 #include <utility>

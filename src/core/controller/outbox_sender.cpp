@@ -1,4 +1,4 @@
-#include "core/transport/outbox_sender.h"
+#include "core/controller/outbox_sender.h"
 
 namespace fieldmesh {
 namespace {
