@@ -54,6 +54,9 @@ class MacContext {
   /// The same for a frame that the caller does not keep.
   RadioInstant send_short_frame(const ShortFrame& frame, std::uint8_t channel);
   const Transmission& get_last_transmission() const { return last_transmission_; }
+  bool has_joined_wave() const {
+    return phy.to_node_time(phy.get_time()) < settings.detect_tones_from;
+  }
   /// Uniform in [0, bound).
   std::uint32_t draw_below(std::uint32_t bound) {
     return static_cast<std::uint32_t>((phy.draw_random_bits() >> 32U) * bound >> 32U);

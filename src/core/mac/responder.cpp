@@ -45,10 +45,7 @@ void Responder::handle_unicast(const Reception& reception) {
 
 void Responder::handle_broadcast(const Reception& reception) {
   // The copies of a wave that the node has already joined would fill its queue.
-  if (reception.frame.get_type() == FrameType::kWake &&
-      context_.phy.to_node_time(reception.start_time) < context_.settings.detect_tones_from) {
-    return;
-  }
+  if (reception.frame.get_type() == FrameType::kWake && context_.has_joined_wave()) return;
   queue_frame(reception);
   if (dwell_ == Dwell::kScan) context_.phy.set_timer(PhyTimer::kDwell, context_.phy.get_time());
 }

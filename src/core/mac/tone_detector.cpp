@@ -19,7 +19,7 @@ constexpr int kHoldFrameTimes = 240;
 
 void ToneDetector::handle_carrier() {
   const Instant now = context_.phy.to_node_time(context_.phy.get_time());
-  if (remaining_check_count_ > 0 || now < context_.settings.detect_tones_from ||
+  if (remaining_check_count_ > 0 || context_.has_joined_wave() ||
       now < scan_budget_.get_available_time()) {
     return;
   }
