@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "core/tune.h"
-
 namespace fieldmesh {
 
 Dissemination::Dissemination(Environment& environment, Links& links, EpochKeeper& key_manager,
@@ -79,7 +77,7 @@ void Dissemination::hold_head(NodeId sender, const OrderChunkMessage& message,
                 environment_.get_time()};
   if (head.token) wave.start_wave(*head.token);
   wave.wake_speculatively();
-  if (TUNE("EARLY", 1) == 0 || !head.token || !tokens_.try_use_order_token(*head.token)) return;
+  if (!head.token || !tokens_.try_use_order_token(*head.token)) return;
   receiver_.expect_forgeries();
   const RevocationLog& revocations = key_manager_.get_revocations();
   OrderChunkMessage relayed = held_head_->get_message();

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "core/tune.h"
-
 namespace fieldmesh {
 
 FrameBuffer encode_wake_frame(NodeId source, const OrderToken& wake_token) {
@@ -14,12 +12,6 @@ FrameBuffer encode_wake_frame(NodeId source, const OrderToken& wake_token) {
 }
 
 bool WakeWave::handle_wake_frame(ByteView body) {
-  if (const Instant now = environment_.get_time(); TUNE("WAKE", 3) == 1) {
-    if (now < neighbors_awake_until_) return false;
-    request_strobe({1});
-    stay_awake(now);
-    return false;
-  }
   Reader reader(body);
   if (try_join_wave({reader.read_u16(), reader.read_array<OrderToken::Value>()})) return true;
   if (budget_.try_consume_token(environment_.get_time())) {
@@ -33,7 +25,7 @@ void WakeWave::start_wave(const OrderToken& order_token) {
 }
 
 bool WakeWave::try_join_wave(const OrderToken& wake_token) {
-  if (TUNE("WAKE", 3) == 0 || !tokens_.try_use_wake_token(wake_token)) return false;
+  if (!tokens_.try_use_wake_token(wake_token)) return false;
   const Instant now = environment_.get_time();
   // Anyone can compute the tokens before a revealed one, so their orders may not exist.
   if (tokens_.is_newest(wake_token)) key_expected_until_ = now + kMaxKeyWait;

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "core/tune.h"
-
 namespace fieldmesh::mac {
 
 void Initiator::start_request(const TransmitRequest& request) {
@@ -198,15 +196,7 @@ void Initiator::send_broadcast_strobe() {
 
 void Initiator::send_wake_frame() {
   const ByteView frame = request_->frames[0];
-  if (TUNE("WAKE", 3) == 2) {
-    const RadioInstant now = context_.phy.get_time();
-    if (now > phase_end_) return finish_request(TransmitStatus::kSent);
-    if (const auto deferral = find_repeat_deferral()) return set_timer(draw_repeat_time(*deferral));
-    const ByteView bytes = frame.first(std::min(frame.size(), kWakeFrameBytes - kChecksumBytes));
-    return set_timer(
-        draw_repeat_time(context_.send_frame(bytes, kControlChannel) + context_.profile.turnaround));
-  }
-  const bool is_tone = TUNE("WAKE", 3) == 1 || try_count_++ % 2 == 0;
+  const bool is_tone = try_count_++ % 2 == 0;
   if (is_tone && context_.phy.get_time() > phase_end_) return finish_request(TransmitStatus::kSent);
   // Random sizes keep the short frames of two senders from colliding repeatedly.
   const std::size_t size = is_tone ? kMaxFrameBytes - context_.draw_below(kMaxFrameBytes / 3)

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "core/tune.h"
-
 namespace fieldmesh::mac {
 namespace {
 
@@ -21,7 +19,7 @@ constexpr int kHoldFrameTimes = 240;
 
 void ToneDetector::handle_carrier() {
   const Instant now = context_.phy.to_node_time(context_.phy.get_time());
-  if (TUNE("WAKE", 3) == 2 || remaining_check_count_ > 0 || context_.has_joined_wave() ||
+  if (remaining_check_count_ > 0 || context_.has_joined_wave() ||
       now < scan_budget_.get_available_time()) {
     return;
   }
@@ -36,11 +34,6 @@ void ToneDetector::handle_timer(bool can_leave) {
   } else if (--remaining_check_count_ > 0) {
     schedule_check();
   } else {
-    if (TUNE("WAKE", 3) == 1 && !context_.listener.is_queue_full()) {
-      const FrameBuffer frame = encode_frame_header({FrameType::kWake, NodeId{kMaxNodeId}});
-      phy.keep_awake(phy.get_time() + 1ms);
-      return context_.listener.queue_frame({frame});
-    }
     record_tone();
     if (can_leave) start_scan();
   }
