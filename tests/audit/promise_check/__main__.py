@@ -15,6 +15,8 @@ from format_checks import check_history_format, check_report
 from header_fault_run import HeaderFaultRun
 from history import Event, History
 from liveness_checks import AdoptionChecker, check_traffic
+from order_checks import check_lockout_answers, check_moves, check_order_progress, check_submits
+from order_fault_run import OrderFaultRun
 from process_mesh import ProcessMesh, create_lattice, create_strip
 from relay_fault_run import RelayFaultRun
 from request_checks import check_catch_up, check_requests
@@ -28,6 +30,7 @@ FAULT_RUNS = {
     "disks": (DiskFaultRun, 2),
     "relays": (RelayFaultRun, 30),
     "headers": (HeaderFaultRun, 0.1),
+    "orders": (OrderFaultRun, 2),
 }
 HEADER_RUN_NODE_COUNT = 7
 
@@ -36,7 +39,7 @@ async def record_history(options: argparse.Namespace) -> None:
     options.directory.mkdir(parents=True)
     generator = random.Random(options.seed)
     run_class, reading_interval_s = FAULT_RUNS[options.faults]
-    node_count = options.node_count if options.faults == "disks" else HEADER_RUN_NODE_COUNT
+    node_count = HEADER_RUN_NODE_COUNT if options.faults == "headers" else options.node_count
     is_lattice = options.faults == "relays"
     positions = create_lattice() if is_lattice else create_strip(node_count, generator)
     with tempfile.TemporaryDirectory() as directory:
@@ -57,16 +60,18 @@ def check_directory(directory: Path, checks_deadlines: bool) -> Event:
     safety, valves = SafetyChecker(history), ValveChecker(history)
     violations = [*safety.check_events(), *valves.check_events(), *check_requests(history)]
     violations += check_revoked_destinations(history)
+    violations += [*check_submits(history), *check_lockout_answers(history), *check_moves(history)]
     summary: Event = {
         "events": Counter(event["event"] for event in history.events),
         "faults": Counter(fault.get("disk", fault["action"]) for fault in history.by_type["fault"]),
         "corrupt_header_count": sum(e["header_count"] for e in history.by_type["corruption"]),
         "valve_states": Counter(valves.states.values()),
+        "lockout_answers": Counter(event["answer"] for event in history.by_type["lockout"]),
     }
     if checks_deadlines:
         adoption = AdoptionChecker(history)
         violations += [*adoption.check_events(), *check_traffic(history, safety.disks)]
-        violations += check_catch_up(history)
+        violations += [*check_catch_up(history), *check_order_progress(history)]
         summary["max_adoption_s"] = adoption.max_delay_s
     if (report_path := directory / "report.json").exists():
         violations += check_history_format(history)
@@ -86,7 +91,7 @@ def parse_options() -> argparse.Namespace:
     run.add_argument("directory", type=Path, help="output directory; must not exist")
     run.add_argument("--bin-directory", type=Path, default=Path("build/release/bin"))
     run.add_argument("--faults", choices=FAULT_RUNS, default="disks")
-    run.add_argument("--node-count", type=int, default=66, help="only with --faults disks")
+    run.add_argument("--node-count", type=int, default=66, help="for --faults disks and orders")
     run.add_argument("--power", choices=("low", "always_on"), default="low")
     run.add_argument("--duration-s", type=float, default=240)
     run.add_argument("--reading-interval-s", type=float, help="the default depends on --faults")

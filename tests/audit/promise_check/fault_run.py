@@ -6,7 +6,7 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 
-from process_mesh import ProcessMesh
+from process_mesh import PUMPS, ProcessMesh
 
 SAMPLE_INTERVAL_S = 0.5
 COMMANDS_PER_S = 4
@@ -22,6 +22,8 @@ class FaultRun(ABC):
         self.generator = generator
         self.duration_s = duration_s
         self.thieves: list[int] = []
+        self.commanded = mesh.controllers
+        self.lockout_results = dict.fromkeys(PUMPS, False)
 
     @abstractmethod
     async def inject_faults(self) -> None:
@@ -30,27 +32,31 @@ class FaultRun(ABC):
     async def run_faults(self, reading_interval_s: float) -> None:
         readings_per_s = len(self.mesh.controllers) / reading_interval_s
         async with asyncio.TaskGroup() as tasks:
-            sampler = tasks.create_task(self.sample_nodes())
+            samplers = [tasks.create_task(self.sample_lockout(pump)) for pump in PUMPS]
+            samplers.append(tasks.create_task(self.sample_nodes()))
             load = [
-                tasks.create_task(self.repeat_action(action, rate))
-                for action, rate in (
-                    (self.send_reading, readings_per_s),
-                    (self.send_command, COMMANDS_PER_S),
-                    (self.send_valve_command, VALVE_COMMANDS_PER_S),
+                tasks.create_task(self.repeat_action(action, nodes, rate))
+                for action, nodes, rate in (
+                    (self.send_reading, self.mesh.controllers, readings_per_s),
+                    (self.send_command, self.commanded, COMMANDS_PER_S),
+                    (self.send_valve_command, self.commanded, VALVE_COMMANDS_PER_S),
                 )
             ]
             await self.inject_faults()
             for task in load:
                 task.cancel()
             await self.drain_messages()
-            sampler.cancel()
+            for task in samplers:
+                task.cancel()
 
-    async def repeat_action(self, action: Callable[[int], None], rate_per_s: float) -> None:
+    async def repeat_action(
+        self, action: Callable[[int], None], nodes: list[int], rate_per_s: float
+    ) -> None:
         due_time = time.monotonic()
         while True:
             due_time += self.generator.expovariate(rate_per_s)
             await asyncio.sleep(due_time - time.monotonic())
-            action(self.generator.choice(self.mesh.controllers))
+            action(self.generator.choice(nodes))
 
     def send_reading(self, controller: int) -> None:
         self.mesh.clients[controller].send_message(self.mesh.pumps[controller])
@@ -76,6 +82,11 @@ class FaultRun(ABC):
                 client.sample_state()
             await asyncio.sleep(SAMPLE_INTERVAL_S)
 
+    async def sample_lockout(self, pump: int) -> None:
+        while True:
+            self.lockout_results[pump] = await self.mesh.query_lockout(pump)
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+
     def is_settled(self) -> bool:
         clients = [client for node, client in self.mesh.clients.items() if node not in self.thieves]
         recorder = self.mesh.recorder
@@ -83,6 +94,7 @@ class FaultRun(ABC):
         return (
             not any(client.unsettled or client.queued_message_count for client in clients)
             and len({client.key_id for client in clients}) == 1
+            and all(self.lockout_results.values())
             and recorder.get_time() > next(deliveries)["t"] + IDLE_INTERVAL_S
         )
 

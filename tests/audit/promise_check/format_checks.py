@@ -29,8 +29,9 @@ TRAFFIC_SCHEMA: dict[str, Any] = {
     **dict.fromkeys(("sent", "refused", "delivered", "acked"), int),
     **dict.fromkeys(("latency_s", "ack_latency_s"), DISTRIBUTION),
 }
+TRIGGERS = ("revoke", "rotate", "assign", "heal")
 ROTATION_SCHEMA = {
-    "trigger": re.compile("revoke|rotate|heal"),
+    "trigger": re.compile("|".join(TRIGGERS)),
     **dict.fromkeys(("at_s", "floor_s", "frames_per_node"), NUMBER),
     **dict.fromkeys(("max_hop_count", "eligible_count", "adopted_count"), int),
     **dict.fromkeys(("adoption_s", "reading_latency_s"), DISTRIBUTION),
@@ -100,9 +101,9 @@ def check_start_events(history: History) -> Iterator[Violation]:
 def check_report(history: History, report: Event) -> Iterator[Violation]:
     for mismatch in find_mismatches(report, REPORT_SCHEMA, "report"):
         yield Violation("format", mismatch, {})
-    triggers = [f for f in history.by_type["fault"] if f["action"] in ("revoke", "rotate", "heal")]
+    triggers = [f for f in history.by_type["fault"] if f["action"] in TRIGGERS]
     if [f["action"] for f in triggers] != [entry["trigger"] for entry in report["rotations"]]:
-        yield Violation("report", "expected one rotation per revoke, rotate and heal", {})
+        yield Violation("report", "expected one rotation per order and heal", {})
     if report["radio"]["max_frame_bytes"] > MAX_FRAME_BYTES:
         yield Violation("frame_size", f"a frame exceeds {MAX_FRAME_BYTES} bytes", report["radio"])
     for kind in ("reading", "command"):

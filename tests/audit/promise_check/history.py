@@ -71,6 +71,7 @@ class History:
             self.by_type[event["event"]].append(event)
         self.end_s: float = self.events[-1]["t"]
         self.sends = {event["message"]: event for event in self.by_type["send"]}
+        self.moves = [fault for fault in self.by_type["fault"] if "pump_id" in fault]
         self.node_faults: dict[int, list[Event]] = defaultdict(list)
         self.final = Conditions()
         for fault in self.by_type["fault"]:
@@ -79,13 +80,22 @@ class History:
                 self.node_faults[node].append(fault)
 
     def has_honest_ends(self, send: Event) -> bool:
-        return self.final.stolen.isdisjoint((send["node"], send["destination"]))
+        destination = self.list_destinations(send, self.end_s)[-1]
+        return self.final.stolen.isdisjoint((send["node"], destination))
 
     def has_lost_disk(self, node: int, after_s: float = float("-inf")) -> bool:
         return any(
             fault.get("disk", "keep") != "keep" and fault["t"] >= after_s
             for fault in self.node_faults[node]
         )
+
+    def list_destinations(self, send: Event, delivery_s: float) -> list[int]:
+        """A reading may also reach each pump that its sender or its pump has been moved to."""
+        destinations = [send["destination"]]
+        for move in self.moves if send["kind"] == "reading" else ():
+            if move["t"] <= delivery_s and {send["node"], *destinations} & set(move["nodes"]):
+                destinations.append(move["pump_id"])
+        return destinations
 
     def may_be_unordered(self, send: Event, delivery_s: float) -> bool:
         """The sender lost a disk and ended the reading's boot. One restart alone is no cause."""

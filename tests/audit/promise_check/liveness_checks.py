@@ -104,7 +104,8 @@ def check_traffic(history: History, final_disks: dict[int, Disk]) -> Iterator[Vi
     read_times = {event["message"]: event["t"] for event in history.by_type["deliver"][::-1]}
     acknowledged = {event["message"] for event in history.by_type["ack"]}
     failed = {event["message"] for event in history.by_type["fail"]}
-    stored = {message for disk in final_disks.values() for message in disk.inbox}
+    honest_disks = (final_disks[node] for node in final_disks.keys() - history.final.stolen)
+    stored = {message for disk in honest_disks for message in disk.inbox}
     for send in history.by_type["send"] + history.by_type["refuse"]:
         source, message = send["node"], send["message"]
         if not history.has_honest_ends(send) or routed.isdisjoint((source, send["destination"])):

@@ -209,7 +209,8 @@ class NodeClient:
                 is_recorded.set()
 
         def handle_revocations(result: Event) -> None:
-            self.record_event("stored_revocations", t=time_s, revoked=result["revoked"])
+            fields = {"epoch": result["epoch"], "revoked": result["revoked"]}
+            self.record_event("stored_revocations", t=time_s, **fields)
 
         self.write_request("revocations", handle_revocations)
         self.write_request("inbox", handle_item, peek=True)

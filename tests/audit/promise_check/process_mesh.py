@@ -2,11 +2,14 @@
 
 import asyncio
 import base64
+import json
 import os
 import random
 import shutil
 import signal
+from contextlib import nullcontext
 from pathlib import Path
+from typing import Any
 
 from flash_corruption import corrupt_page_headers
 from node_client import NodeClient, Recorder
@@ -20,6 +23,12 @@ LATTICE_SPACING_M = 180
 BLOCK_STEP_COUNT = 4
 
 Positions = dict[int, tuple[float, float]]
+
+
+class CommandError(RuntimeError):
+    def __init__(self, arguments: tuple[object, ...], output: str, errors: str) -> None:
+        super().__init__(f"fieldmesh {arguments} failed: {errors}{output}")
+        self.output = output
 
 
 def create_strip(node_count: int, generator: random.Random) -> Positions:
@@ -77,7 +86,8 @@ class ProcessMesh:
         self.recorder.record_event("fault", action=action, nodes=nodes, **fields)
 
     async def run_command(self, *arguments: object) -> str:
-        async with self.cluster_lock if arguments[0] == "cluster" else self.authority_lock:
+        lock = self.cluster_lock if arguments[0] == "cluster" else self.authority_lock
+        async with nullcontext() if "--socket" in arguments else lock:
             process = await asyncio.create_subprocess_exec(
                 self.program,
                 *map(str, arguments),
@@ -88,7 +98,7 @@ class ProcessMesh:
             )
             output, errors = await process.communicate()
         if process.returncode != 0:
-            raise RuntimeError(f"fieldmesh {arguments} failed: {errors.decode()}")
+            raise CommandError(arguments, output.decode(), errors.decode())
         return output.decode().strip()
 
     async def start_mesh(self, power: str) -> None:
@@ -140,6 +150,14 @@ class ProcessMesh:
         assert client.reader_task is not None
         await client.reader_task
 
+    async def kill_nodes_at_once(self, nodes: list[int]) -> None:
+        """Sends the signals itself, which is faster than starting `cluster stop`."""
+        for node in nodes:
+            self.clients[node].expects_exit = True
+            os.kill(self.clients[node].process_id, signal.SIGKILL)
+        for node in nodes:
+            await self.kill_node(node)
+
     async def start_node(self, node: int, disk: str) -> None:
         """`disk` is keep, snapshot, empty or headers. The checks read headers as keep."""
         client = self.clients[node]
@@ -158,14 +176,50 @@ class ProcessMesh:
         await self.run_command("cluster", "start", node)
         await client.connect_socket()
 
-    async def submit_order(self, revoked: list[int], via: int) -> None:
+    async def submit_order(self, revoked: list[int], via: int) -> list[int]:
         """Signs a revocation, or a rotation if `revoked` is empty, and hands it to `via`."""
         arguments = ["revoke", "--yes", *revoked] if revoked else ["rotate"]
         order = await self.run_command(*arguments)
+        return await self.hand_over_order(order, via, action=arguments[0], nodes=revoked)
+
+    async def move_controllers(self, controllers: list[int], pump: int, via: int) -> None:
+        order = await self.run_command("move", "--yes", "--to", pump, *controllers)
+        await self.hand_over_order(order, via, action="assign", nodes=controllers, pump_id=pump)
+
+    async def hand_over_order(self, order: str, via: int, **fault: Any) -> list[int]:
+        """Returns the neighbours of `via` that confirmed the order."""
         self.clients[via].submit_altered_order(base64.b64decode(order.partition(":")[2]))
-        self.record_fault(str(arguments[0]), revoked, via=[via])
-        await self.run_command("submit", "--socket", self.get_data_directory(via), order)
-        self.recorder.record_event("submit", node=via, revoked=revoked)
+        request_s = self.recorder.record_event("fault", via=[via], **fault)["t"]
+        try:
+            output = await self.run_command(
+                "submit", "--json", "--socket", self.get_data_directory(via), order
+            )
+        except CommandError as error:
+            self.clients[via].record_event("submit_failure", reason=str(error))
+            return []
+        result = json.loads(output)
+        self.clients[via].record_event(
+            "submit_reply",
+            request_s=request_s,
+            revoked=fault["nodes"] if fault["action"] == "revoke" else [],
+            epoch=result["epoch"],
+            stored_by=result["stored_by"],
+            **fault,
+        )
+        return list(result["stored_by"])
+
+    async def query_lockout(self, pump: int) -> bool:
+        """Records the answer, if the pump gives one, and returns whether it is positive."""
+        options = "--sites", "identities/sites.json", "--socket", self.get_data_directory(pump)
+        try:
+            output = await self.run_command("lockout", "--json", *options)
+        except CommandError as error:
+            output = error.output
+        answer, _ = json.JSONDecoder().raw_decode(output or "{}")
+        if "answer" in answer:
+            answer["revoked"] = [device["id"] for device in answer["revoked"]]
+            self.clients[pump].record_event("lockout", **answer)
+        return bool(answer.get("complete"))
 
     async def cut_links(self, nodes: list[int]) -> None:
         await self.run_command("cluster", "cut", *nodes)

@@ -13,6 +13,7 @@ def check_revoked_destinations(history: History) -> Iterator[Violation]:
         for revoked in event["revoked"] if event["node"] not in history.final.stolen else ():
             learned_times[revoked].setdefault(event["node"], event["t"])
     yield from check_queued_messages(history, learned_times)
+    yield from check_held_readings(history, learned_times)
     for revoked, times in learned_times.items():
         yield from check_late_deliveries(history, revoked, times)
 
@@ -20,9 +21,9 @@ def check_revoked_destinations(history: History) -> Iterator[Violation]:
 def check_queued_messages(
     history: History, learned_times: dict[int, dict[int, float]]
 ) -> Iterator[Violation]:
-    """A sender that learns of its peer's revocation fails the messages queued for that peer."""
+    """A pump that learns of a controller's revocation fails the commands queued for it."""
     settlements = {e["message"]: e for e in history.by_type["ack"] + history.by_type["fail"]}
-    for send in history.by_type["send"]:
+    for send in (send for send in history.by_type["send"] if send["kind"] == "command"):
         learned_s = learned_times.get(send["destination"], {}).get(send["node"])
         if learned_s is None or send["t"] > learned_s or send.get("unconfirmed"):
             continue  # SafetyChecker reports a message that was accepted later.
@@ -33,6 +34,25 @@ def check_queued_messages(
         is_late = settled_s > due_s and not history.is_interrupted(send["node"], learned_s, due_s)
         if is_late or settled_s == math.inf:
             yield Violation("revoked_queued", f"still queued at {due_s:.1f} s", send)
+
+
+def check_held_readings(
+    history: History, learned_times: dict[int, dict[int, float]]
+) -> Iterator[Violation]:
+    """A controller sends no reading to a pump that it knows is revoked, and takes no receipt."""
+    for event in history.by_type["deliver"] + history.by_type["ack"]:
+        send = history.sends.get(event["message"])
+        if send is None or send["kind"] != "reading":
+            continue
+        is_ack = event["event"] == "ack"
+        pumps = history.list_destinations(send, event["t"]) if is_ack else [event["node"]]
+        learned_s = max(learned_times.get(pump, {}).get(send["node"], math.inf) for pump in pumps)
+        if learned_s > event["t"] or history.has_lost_disk(send["node"], learned_s):
+            continue
+        due_s = learned_s + READ_LAG_S
+        is_late = event["t"] > due_s and not history.is_interrupted(send["node"], learned_s, due_s)
+        if send["t"] > learned_s or (is_ack and is_late):
+            yield Violation("revoked_excluded", f"pump revoked at {learned_s} s", event)
 
 
 def check_late_deliveries(

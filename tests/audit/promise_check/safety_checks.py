@@ -28,6 +28,7 @@ class SafetyChecker:
         self.snapshots: dict[int, Disk] = {}
         self.signed_ids: set[int] = set()
         self.rotation_count = 0
+        self.table_version = 0
         self.key_holders: dict[str, set[int]] = defaultdict(set)
         self.key_revocations: dict[str, set[int]] = {}
 
@@ -51,8 +52,13 @@ class SafetyChecker:
                 yield from check(event, self.disks[event["node"]])
         yield from self.check_settlements()
 
+    def get_signed_epoch(self) -> int:
+        """The epoch of all signed orders together, as docs/credentials.md defines it."""
+        return len(self.signed_ids) + self.rotation_count + max(0, 4 * self.table_version - 3)
+
     def apply_fault(self, fault: Event) -> None:
         self.rotation_count += fault["action"] == "rotate"
+        self.table_version += "pump_id" in fault
         for node in fault["nodes"]:
             if fault["action"] == "revoke":
                 self.signed_ids.add(node)
@@ -67,6 +73,8 @@ class SafetyChecker:
                 self.disks[node] = Disk()
 
     def check_send(self, event: Event, disk: Disk) -> Iterator[Violation]:
+        if event["kind"] == "reading":
+            return  # It waits for the pump's successor: see check_held_readings.
         is_exempt = event["node"] in self.history.final.stolen or event.get("unconfirmed")
         if event["destination"] in disk.revocation_times and not is_exempt:
             yield Violation("revoked_excluded", "accepted a message for a revoked node", event)
@@ -76,8 +84,13 @@ class SafetyChecker:
         is_duplicate = message in disk.inbox
         disk.inbox.append(message)
         send = self.history.sends.get(message)
-        expected = {"node": source, "destination": event["node"], "digest": event["digest"]}
-        if send is None or not expected.items() <= send.items() or send["t"] > event["t"]:
+        expected = {"node": source, "digest": event["digest"]}
+        if (
+            send is None
+            or not expected.items() <= send.items()
+            or send["t"] > event["t"]
+            or event["node"] not in self.history.list_destinations(send, event["t"])
+        ):
             yield Violation("integrity", f"the delivery does not match the send {send}", event)
             return
         previous = disk.last_messages.get(source, -1)
@@ -123,7 +136,7 @@ class SafetyChecker:
         if node not in self.history.final.stolen:
             if event["epoch"] < disk.epoch:
                 yield Violation("epoch_monotonic", f"the disk had epoch {disk.epoch}", event)
-            if event["epoch"] > len(self.signed_ids) + self.rotation_count:
+            if event["epoch"] > self.get_signed_epoch():
                 yield Violation("orders_authentic", "no order supports the epoch", event)
             self.key_revocations.setdefault(key_id, set(disk.revocation_times))
         disk.epoch = event["epoch"]
@@ -132,7 +145,7 @@ class SafetyChecker:
             yield Violation("key_withheld", f"revoked nodes {holders} hold the key", event)
 
     def check_retirement(self, event: Event, disk: Disk) -> Iterator[Violation]:
-        if event["epoch"] >= len(self.signed_ids) + self.rotation_count:
+        if event["epoch"] >= self.get_signed_epoch():
             yield Violation("orders_authentic", "no order supersedes the epoch", event)
 
     def check_settlements(self) -> Iterator[Violation]:

@@ -1,5 +1,6 @@
 """Compares sampled valve positions with the commands and their reported outcomes."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -80,7 +81,7 @@ class ValveChecker:
         for command in reversed(commands):
             command_id = command["command"]
             state = self.states.get(command_id) if self.has_reliable_outcome(command) else None
-            if command["action"] == "open" and state != "expired":
+            if command["action"] == "open" and state not in ("expired", "cancelled"):
                 elapsed_s = command["duration_s"] - sample["remaining_s"]
                 earliest_s = sample["t"] - elapsed_s - TOLERANCE_S
                 earliest_s = max(earliest_s, command["t"], *restart_times)
@@ -113,7 +114,14 @@ class ValveChecker:
         if not self.has_reliable_outcome(command):
             return None
         state = self.states.get(command["command"])
-        if state in ("applied", "expired"):
+        if state == "applied" or (state == "expired" and command["action"] == "open"):
             is_stored = command["command"] in self.read_times
             return None if is_stored else f"{state}, but never in the controller's inbox"
+        if state == "cancelled" and command["action"] == "open":
+            is_withdrawn = any(
+                other["action"] == "close"
+                and command["t"] <= other["t"] <= self.read_times.get(command["command"], math.inf)
+                for other in self.commands[command["controller"]]
+            )
+            return None if is_withdrawn else "cancelled, but no close followed while it was queued"
         return f"the final state is {state}"
