@@ -8,7 +8,7 @@ target_link_libraries(fuzz_targets PUBLIC fieldmesh::authority fieldmesh::flash 
 
 if(FIELDMESH_FUZZ)
   # Single files, because their libraries take minutes to build with instrumentation.
-  set(extra_sources src/client/protocol_json.cpp src/daemon/request.cpp src/harness/scenario.cpp
+  set(extra_sources src/client/protocol_json.cpp src/client/request.cpp src/harness/scenario.cpp
       src/harness/toml_reader.cpp tests/mesh/scripted_device.cpp tests/mesh/test_mesh.cpp
       tests/radio/test_field.cpp)
   list(TRANSFORM extra_sources PREPEND ${PROJECT_SOURCE_DIR}/)

@@ -12,7 +12,8 @@ namespace {
 
 constexpr std::array kTargets{&kNodeTarget,   &kWireTarget,     &kOrderTarget,
                               &kFlashTarget,  &kMediumTarget,   &kSocketTarget,
-                              &kRosterTarget, &kScenarioTarget, &kCredentialTarget};
+                              &kRosterTarget, &kScenarioTarget, &kCredentialTarget,
+                              &kMacTarget,    &kSummaryTarget,  &kAssignmentTarget};
 const FuzzTarget* selected_target = nullptr;
 
 void select_target(std::span<char*> arguments) {

@@ -31,12 +31,19 @@ enum class Action : std::uint8_t {
   kRenewSession,
   kDropFrames,      // The argument is the frame type.
   kBroadcastChunk,  // The data is the source id, the chunk index and a mask for the frame's body.
+  kSendWakeFrame,   // The data is a mask for the body.
+  kSendPing,
+  kMoveController,  // The argument selects the controller and its new pump.
   kCount,
 };
 
 void xor_bytes(MutableByteView bytes, ByteView mask) {
   for (std::size_t index = 0; index < std::min(bytes.size(), mask.size()); ++index)
     bytes[index] ^= mask[index];
+}
+
+void xor_body(FrameBuffer& frame, ByteView mask) {
+  xor_bytes(MutableByteView(frame).last(parse_frame(frame).value().body.size()), mask);
 }
 
 class NodeRun {
@@ -77,6 +84,17 @@ class NodeRun {
       case Action::kBroadcastChunk:
         broadcast_chunk(node, sign_order(argument), data);
         break;
+      case Action::kSendWakeFrame:
+        send_wake_frame(node, sign_order(argument), data);
+        break;
+      case Action::kSendPing:
+        std::ignore = nodes_[0]->get_pump().send_ping(controller_id);
+        break;
+      case Action::kMoveController: {
+        const AssignmentMap table{{controller_id, NodeId{argument / 2U + 1}}};
+        node.get_node().submit_order(mesh_.authority.sign_assignments(table).value().bytes).value();
+        break;
+      }
       case Action::kMutatePlaintext:
         mesh_.crypto.mutate_plaintext = [data, skip_count = argument %
                                                             16](MutableByteView plaintext) mutable {
@@ -141,6 +159,13 @@ class NodeRun {
     xor_bytes(order, mask);
     if (insider_->find_session(node.id) != nullptr) insider_->send_offer(node, order);
   }
+  void send_wake_frame(NodeDevice& node, ByteView order, ByteView mask) {
+    FrameBuffer frame = encode_wake_frame(
+        kInsiderId, compute_previous_token(mesh_.crypto, mesh_.authority.get_root_key(),
+                                           parse_order(order).value().token.value()));
+    xor_body(frame, mask);
+    node.receive_frame(frame);
+  }
   static void broadcast_chunk(NodeDevice& node, ByteView order, ByteView data) {
     Reader reader(data);
     const OrderHead head = parse_order(order).value();
@@ -148,8 +173,7 @@ class NodeRun {
     const std::size_t index = reader.read_u8() % head.chunk_count;
     FrameBuffer frame = encode_order_broadcast(
         source, {Epoch{kMaxEpoch}, {head.id, index}, head.get_layout().get_chunk(order, index)});
-    const std::size_t body_size = parse_frame(frame).value().body.size();
-    xor_bytes(MutableByteView(frame).last(body_size), reader.read_remaining());
+    xor_body(frame, reader.read_remaining());
     node.receive_frame(frame);
   }
 

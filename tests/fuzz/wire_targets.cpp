@@ -1,6 +1,7 @@
 // The core's stateless parsers. Each input is given to all of them.
 #include "core/epoch/key_offer.h"
 #include "core/link/confirmer.h"
+#include "core/transport/device_report.h"
 #include "core/transport/session_handshake.h"
 #include "core/transport/stream_control.h"
 #include "fuzz/fuzz_target.h"
@@ -33,7 +34,6 @@ void parse_link_payload(ByteView input) {
   check_round_trip(input, parse_confirmation, encode_confirmation);
   check_round_trip(input, parse_packet, encode_packet);
   check_round_trip(input, parse_path_notice, encode_path_notice);
-  check_round_trip(input, parse_path_notice, encode_path_notice);
   check_round_trip(input, parse_receipt_batch, encode_receipt_batch);
 }
 
@@ -53,6 +53,7 @@ void run_wire_input(ByteView input) {
   if (input.size() <= kMaxSegmentBytes) parse_segment(input);
   check_round_trip(input, parse_certificate, encode_certificate);
   check_round_trip(input, parse_stream_control, encode_stream_control);
+  check_round_trip(input, parse_ping_reply, encode_ping_reply);
   check_round_trip(input, parse_valve_command, encode_valve_command);
   check_round_trip(input, parse_valve_report, encode_valve_report);
 }
@@ -71,6 +72,8 @@ Seeds generate_wire_seeds() {
   pump.get_node().submit_order(mesh.sign_revocation(NodeId{8})).value();
   pump.get_node().submit_order(mesh.sign_revocation(NodeId{9})).value();
   mesh.run_for(10s);
+  check_property(pump.get_pump().send_ping(controller.id), "cannot send a ping");
+  mesh.run_for(1s);
   pump.get_node().submit_order(mesh.sign_revocation(NodeId{10})).value();
   mesh.run_for(1s);
   for (const FrameBuffer& frame : mesh.sent_frames) seeds.add_bytes(frame);
@@ -79,13 +82,15 @@ Seeds generate_wire_seeds() {
   return seeds;
 }
 
-/// Orders around the sizes at which a chunk is added.
+/// Orders around the sizes at which a chunk is added, with and without an assignment table.
 Seeds generate_order_seeds() {
   Seeds seeds;
   std::vector<NodeId> ids;
   for (const std::uint32_t id_count : {1, 34, 35, 94, 95}) {
     while (ids.size() < id_count) ids.push_back(static_cast<NodeId>(ids.size() + 1));
     seeds.add_bytes(Authority({}, {}).sign_revocation(ids).value().bytes);
+    seeds.add_bytes(
+        Authority({}, {}).sign_assignments({{NodeId{200}, NodeId{201}}}, ids).value().bytes);
   }
   return seeds;
 }
