@@ -8,7 +8,7 @@ if(FIELDMESH_GIT_URL)
   FetchContent_Declare(fieldmesh GIT_REPOSITORY ${FIELDMESH_GIT_URL} GIT_TAG main)
   FetchContent_MakeAvailable(fieldmesh)
 else()
-  find_package(fieldmesh 0.1 REQUIRED)
+  find_package(fieldmesh 0.2 REQUIRED)
 endif()
 
 add_executable(link_core main.cpp)
