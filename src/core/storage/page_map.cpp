@@ -45,11 +45,9 @@ EraseProgress PageMap::step_erase(std::size_t page_index) {
 
 void PageMap::release_page(std::size_t page_index) {
   if (!is_mapped_[page_index]) return;
-  std::uint8_t& physical_page = physical_pages_[page_index];
   is_erased_[page_index] = false;
   is_mapped_[page_index] = false;
-  is_allocated_[physical_page] = false;
-  physical_page = (physical_page + 1U) % kFlashPageCount;
+  is_allocated_[physical_pages_[page_index]] = false;
 }
 
 std::size_t PageMap::get_physical_address(std::size_t address) const {
@@ -105,8 +103,11 @@ void PageMap::map_page(std::size_t page_index, std::size_t physical_page) {
 
 /// There are as many physical pages as logical ones, so one is free.
 void PageMap::allocate_page(std::size_t page_index) {
-  std::size_t physical_page = physical_pages_[page_index];
+  // After a boot, the log's previous page approximates where the cursor was.
+  std::size_t physical_page = allocation_cursor_.value_or(
+      physical_pages_[(page_index + kFlashPageCount - 1) % kFlashPageCount]);
   while (is_allocated_[physical_page]) physical_page = (physical_page + 1) % kFlashPageCount;
+  allocation_cursor_ = (physical_page + 1) % kFlashPageCount;
   map_page(page_index, physical_page);
   is_erased_[page_index] = measure_written_bytes(flash_, physical_page) == 0;
 }

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <bitset>
+#include <optional>
 
 #include "core/platform/flash.h"
 
@@ -38,7 +39,7 @@ class PageMap final : public Flash {
   void rotate_erased_pages(std::size_t page_index);
 
   Flash& flash_;
-  // By logical page. An unmapped page keeps its last physical page, where allocation starts.
+  // By logical page.
   std::bitset<kFlashPageCount> is_mapped_;
   std::bitset<kFlashPageCount> is_erased_;
   std::array<std::uint8_t, kFlashPageCount> physical_pages_{};
@@ -46,6 +47,8 @@ class PageMap final : public Flash {
   std::bitset<kFlashPageCount> is_allocated_;
   /// Discarded pages of a log that may restart its numbers. Nothing is written while one remains.
   std::bitset<kFlashPageCount> is_stale_;
+  /// Where the search for a free page starts. All logs share it, so they use the pages in turn.
+  std::optional<std::size_t> allocation_cursor_;
 };
 
 }  // namespace fieldmesh
