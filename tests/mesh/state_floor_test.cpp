@@ -94,6 +94,22 @@ TEST_F(StateFloorTest, ThiefWithNewerOrdersCannotVouchForTheState) {
   EXPECT_FALSE(relay.get_status().key_commitment);
 }
 
+TEST_F(StateFloorTest, NewerIdsWithEveryRemainderDoNotHideTheCorruptOrder) {
+  corrupt_revocation_of_thief();
+  std::vector<NodeId> ids;
+  while (ids.size() < 128) ids.push_back(static_cast<NodeId>(6000 + ids.size()));
+  const ByteVector order = mesh.authority.sign_revocation(ids)->bytes;
+  ASSERT_TRUE(thief.get_node().submit_order(order));
+  ASSERT_TRUE(relay.get_node().submit_order(order));
+  for (int boot = 0; boot < 2; ++boot) {
+    mesh.run_for(100s);
+    ASSERT_EQ(relay.get_status().state.digest, thief.get_status().state.digest);
+    EXPECT_FALSE(relay.get_status().key_commitment);
+    relay.restart_node();
+  }
+  expect_recovery(relay);
+}
+
 TEST_F(StateFloorTest, EverySubmittedOrderIsRetried) {
   set_pump_writes_failing(true);
   for (const std::uint32_t id : {100, 101, 102}) {

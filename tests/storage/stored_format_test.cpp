@@ -20,14 +20,18 @@ std::string dump_region(MemoryFlash& flash, FlashRegion region) {
 
 TEST(StoredFormatTest, EpochKey) {
   MemoryFlash flash;
-  StoredKey stored{
-      .epoch = Epoch{7}, .state_digest = {0xBB}, .rotation_count = 6, .id_counts = {1}};
+  StoredKey stored{.epoch = Epoch{7},
+                   .state_digest = {0xBB},
+                   .rotation_count = 6,
+                   .id_counts = {1},
+                   .id_checksum = {{0x0102030405060708}}};
   stored.key[0] = 0xAA;
   ASSERT_TRUE(KeyStore(flash).save_key(stored));
   EXPECT_EQ(dump_region(flash, kKeyRegion),
             "0105020000000000e7fd788b"
-            "0246aa000000000000000000000000000000000007bb000000000000000000000000000000"
-            "00000601000000000000000000000000000000000000000000000000000000000000001aca27e5");
+            "0266aa000000000000000000000000000000000007bb000000000000000000000000000000"
+            "0000060100000000000000000000000000000000000000000000000000000000000000"
+            "0102030405060708000000000000000000000000000000000000000000000000e4b175bf");
 }
 
 TEST(StoredFormatTest, EpochKeyWithoutCountsIsLoadedAndKept) {

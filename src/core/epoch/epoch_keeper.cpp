@@ -31,7 +31,7 @@ EpochKeeper::EpochKeeper(Environment& environment, Flash& flash, RevocationLog& 
 void EpochKeeper::load_key() {
   const RevocationState& state = get_state();
   std::optional<StoredKey> stored = key_store_.load_key();
-  if (stored) revocations_.raise_floor(stored->get_floor());
+  if (stored) revocations_.raise_floor(stored->get_floor(), stored->id_checksum);
   if (revocations_.has_lost_orders()) return;
   // The provisioned key is not in the store, but it is the last one that the node had.
   if (state.epoch == Epoch{0} || !stored) {
@@ -219,8 +219,8 @@ void EpochKeeper::adopt_key(const EpochKey& key) {
   }
   EpochKeys& keys = links_.keys.current;
   const StateFloor& floor = revocations_.get_floor();
-  if (!key_store_.save_key(
-          {key.epoch, get_state().digest, key.key, floor.rotation_count, floor.id_counts})) {
+  if (!key_store_.save_key({key.epoch, get_state().digest, key.key, floor.rotation_count,
+                            floor.id_counts, revocations_.get_id_checksum()})) {
     // A key is never used before it is durable, so the adoption is retried later.
     if (keys.empty()) return schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
     replacement_ = key;

@@ -8,8 +8,8 @@ namespace fieldmesh {
 namespace {
 
 constexpr std::size_t kSparePageCount = 1;
-constexpr std::size_t kKeyPayloadBytes =
-    sizeof(SymmetricKey) + 3 + sizeof(StateDigest) + 3 + sizeof(StoredKey::id_counts);
+constexpr std::size_t kKeyPayloadBytes = sizeof(SymmetricKey) + 3 + sizeof(StateDigest) + 3 +
+                                         sizeof(StoredKey::id_counts) + sizeof(IdChecksum);
 /// The key comes first in its record, so that wiping it takes as few words as possible.
 constexpr std::size_t kSecretPrefixBytes =
     round_up_to_word(kRecordHeaderBytes + sizeof(SymmetricKey));
@@ -38,6 +38,7 @@ std::optional<StoredKey> KeyStore::load_key() const {
   if (reader.get_remaining_size() != 0) {
     stored.rotation_count = reader.read_u24();
     stored.id_counts = reader.read_array<decltype(stored.id_counts)>();
+    for (std::uint64_t& sum : stored.id_checksum.sums) sum = reader.read_u64();
   }
   wipe_bytes(record->payload);
   return stored;
@@ -48,6 +49,7 @@ bool KeyStore::save_key(const StoredKey& key) {
   Writer writer(payload);
   writer.write_bytes(key.key).write_u24(to_underlying(key.epoch)).write_bytes(key.state_digest);
   writer.write_u24(key.rotation_count).write_bytes(key.id_counts);
+  for (const std::uint64_t sum : key.id_checksum.sums) writer.write_u64(sum);
   const auto position = log_.append_record(RecordType::kEpochKey, payload);
   wipe_bytes(payload);
   if (!position) return false;

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "core/epoch/id_checksum.h"
 #include "core/epoch/state_floor.h"
 #include "core/storage/record_log.h"
 
@@ -12,9 +13,10 @@ struct StoredKey {
   Epoch epoch{};
   StateDigest state_digest{};
   SymmetricKey key;
-  // As in StateFloor. Both are zero in a record without them.
+  // The rest of the floor. All are zero in a record without them.
   std::uint32_t rotation_count = 0;
   decltype(StateFloor::id_counts) id_counts{};
+  IdChecksum id_checksum;
 
   StateFloor get_floor() const { return {epoch, state_digest, rotation_count, id_counts}; }
 };

@@ -64,24 +64,45 @@ RevocationLog::RevocationLog(Flash& flash, Crypto& crypto, const RootPublicKey& 
   refresh_state();
 }
 
-void RevocationLog::raise_floor(const StateFloor& floor) {
+void RevocationLog::raise_floor(const StateFloor& floor, const IdChecksum& id_checksum) {
+  if (floor.digest != state_.digest) awaited_checksum_ = id_checksum;
   floor_.raise_to(floor);
   await_state(floor_);
 }
 
 void RevocationLog::abandon_lost_orders(NodeId witness) {
   if (state_.epoch < floor_.epoch || summary_.get_count(witness) < floor_.get_count(witness) ||
+      awaited_checksum_.sums[IdChecksum::get_bucket(witness)] != 0 ||
       unstored_filter_.may_contain_id(witness))
     return;
+  awaited_checksum_ = {};
   floor_ = awaited_floor_ = summary_;
   is_loss_abandoned_ = true;
   await_state(floor_);
 }
 
+bool RevocationLog::verify_awaited_checksum() {
+  for (std::size_t bucket = 0; bucket < IdChecksum::kBucketCount; ++bucket) {
+    std::uint64_t& sum = awaited_checksum_.sums[bucket];
+    if (sum == 0) continue;
+    IdSpan span;
+    for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
+      const StoredOrder order = store_.get_order(order_index);
+      for (std::size_t id_index = 0; id_index < order.get_id_count(); ++id_index) {
+        const NodeId id = decode_id(order.read_id(id_index));
+        if (IdChecksum::get_bucket(id) == bucket) span.add_id(id);
+      }
+    }
+    if (span.contains_sum(sum)) sum = 0;
+  }
+  return awaited_checksum_.sums == IdChecksum{}.sums;
+}
+
 void RevocationLog::await_state(const StateFloor& floor) {
   awaited_floor_.raise_to(floor);
   const bool lacks_known_id = !is_loss_abandoned_ && (has_lost_ids_ || !unstored_ids_.empty());
-  const bool is_below = lacks_known_id || !awaited_floor_.is_reached_by(summary_);
+  const bool is_below =
+      !verify_awaited_checksum() || lacks_known_id || !awaited_floor_.is_reached_by(summary_);
   if (std::exchange(has_lost_orders_, is_below) != is_below) ++revision_;
 }
 
@@ -234,9 +255,13 @@ void RevocationLog::refresh_state() {
   load_count_ = store_.get_load_count();
   last_redundant_order_.reset();
   summary_.id_counts = {};
+  id_checksum_ = {};
   visit_id_blocks(store_, nullptr, [this](const IdBlock& block) {
     insert_ids(block, filter_);
-    for (const EncodedId& id : block) summary_.count_id(decode_id(id));
+    for (const EncodedId& id : block) {
+      summary_.count_id(decode_id(id));
+      id_checksum_.add_id(decode_id(id));
+    }
   });
   is_loss_abandoned_ = false;
   has_lost_ids_ = true;  // Until set_state() finds otherwise.
@@ -256,7 +281,8 @@ void RevocationLog::set_state(const RevocationState& state) {
   for (NodeId* id = unstored_ids_.begin(); id != unstored_ids_.end();) {
     id = is_stored_id(*id) ? unstored_ids_.erase(id) : id + 1;
   }
-  raise_floor(summary_);
+  floor_.raise_to(summary_);
+  await_state(floor_);
 }
 
 void RevocationLog::exclude_unstored_order(const StoredOrder& order, const RevocationState& next) {
@@ -415,6 +441,7 @@ OrderOutcome RevocationLog::apply_order(const StoredOrder& order, const Revocati
       if (std::binary_search(known_ids.begin(), known_ids.end(), id)) continue;
       filter_.insert_id(decode_id(id));
       summary_.count_id(decode_id(id));
+      id_checksum_.add_id(decode_id(id));
       observer_.on_revocation(decode_id(id));
     }
   });

@@ -1,6 +1,7 @@
 // The node's durable revocation state, with the orders that prove it, in kOrderRegion.
 #pragma once
 
+#include "core/epoch/id_checksum.h"
 #include "core/epoch/order.h"
 #include "core/epoch/order_store.h"
 #include "core/epoch/state_floor.h"
@@ -51,8 +52,10 @@ class RevocationLog {
   std::uint32_t get_revision() const { return revision_; }
   /// Bounds every state that the node has stored. It describes get_state() unless orders are lost.
   const StateFloor& get_floor() const { return floor_; }
+  /// Describes the ids of get_state().
+  const IdChecksum& get_id_checksum() const { return id_checksum_; }
   /// Reports a state that another store proves the node to have had.
-  void raise_floor(const StateFloor& floor);
+  void raise_floor(const StateFloor& floor, const IdChecksum& id_checksum);
   /// Stops waiting for the lost orders, because `witness` lacks them too. Their known ids stay
   /// excluded. Does nothing if they may revoke `witness`, or if the epoch would have fallen.
   void abandon_lost_orders(NodeId witness);
@@ -126,6 +129,8 @@ class RevocationLog {
   bool is_worth_storing(const StoredOrder& order, const RevocationState& next) const;
   Result search_verified_ids(ByteView ids);
   void set_state(const RevocationState& state);
+  /// Clears each sum of awaited_checksum_ whose ids are stored. Returns true if none remains.
+  bool verify_awaited_checksum();
   void await_state(const StateFloor& floor);
   /// These raise the floor by what a verified order, or a part of one, would have added.
   void exclude_unstored_order(const StoredOrder& order, const RevocationState& next);
@@ -150,6 +155,8 @@ class RevocationLog {
   StateFloor summary_;         // Describes state_ exactly.
   StateFloor floor_;
   StateFloor awaited_floor_;  // Also covers the orders that could not be stored.
+  IdChecksum id_checksum_;
+  IdChecksum awaited_checksum_;  // Zero in each bucket whose ids are all stored.
   BloomFilter unstored_filter_;
   bool is_loss_abandoned_ = false;
   /// Further ids are excluded only by the node's lack of a key.

@@ -13,8 +13,8 @@ struct StateFloor {
   /// Of the only state at `epoch` that reaches the floor, if that is known.
   std::optional<StateDigest> digest;
   std::uint32_t rotation_count = 0;
-  /// Saturating counts of the revoked ids by id modulo 32. Newer orders restore the epoch number,
-  /// but they hide a missing id only if they add another with its remainder.
+  /// Saturating counts of the revoked ids by id modulo 32. A newer id with the same remainder
+  /// hides a missing one, which only an IdChecksum then reveals.
   Bytes<32> id_counts{};
 
   /// `id` must not have been counted before.

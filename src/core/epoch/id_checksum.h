@@ -1,0 +1,44 @@
+// A checksum of a set of ids that can be verified against a superset. It is the XOR of the ids'
+// hashes, so it lies in the span over GF(2) of any superset's hashes. The hashes of n ids that lack
+// one of the set span it with probability 2^(n - 64).
+#pragma once
+
+#include <array>
+#include <bit>
+
+#include "core/base/mix_bits.h"
+#include "core/base/types.h"
+
+namespace fieldmesh {
+
+struct IdChecksum {
+  static constexpr std::size_t kBucketCount = 4;
+
+  static std::size_t get_bucket(NodeId id) { return to_underlying(id) % kBucketCount; }
+  void add_id(NodeId id) { sums[get_bucket(id)] ^= mix_bits(to_underlying(id)); }
+
+  std::array<std::uint64_t, kBucketCount> sums{};
+};
+
+/// The sums of all subsets of the ids of one bucket, by Gaussian elimination.
+class IdSpan {
+ public:
+  void add_id(NodeId id) {
+    const std::uint64_t remainder = reduce_vector(mix_bits(to_underlying(id)));
+    if (remainder != 0) basis_[std::countr_zero(remainder)] = remainder;
+  }
+  bool contains_sum(std::uint64_t sum) const { return reduce_vector(sum) == 0; }
+
+ private:
+  std::uint64_t reduce_vector(std::uint64_t vector) const {
+    while (vector != 0 && basis_[std::countr_zero(vector)] != 0) {
+      vector ^= basis_[std::countr_zero(vector)];
+    }
+    return vector;
+  }
+
+  /// Indexed by the lowest set bit.
+  std::array<std::uint64_t, 64> basis_{};
+};
+
+}  // namespace fieldmesh
