@@ -17,6 +17,8 @@ const char* get_error_code(SendError error) {
       return "sender_revoked";
     case SendError::kOutboxFull:
       return "outbox_full";
+    case SendError::kIdentityCloned:
+      return "identity_cloned";
     case SendError::kInvalidValveCommand:
       return kBadRequest;
     case SendError::kStorageFailure:

@@ -19,6 +19,9 @@ std::string_view describe_send_error(SendError error) {
       return "the storage write failed; the message may still be delivered, at most once";
     case SendError::kInvalidValveCommand:
       return "a valve command needs an expiry, and an open also a duration, from 1 s to 24 h";
+    case SendError::kIdentityCloned:
+      return "several devices have run this identity within a day, so a close may miss the open "
+             "valve; run `fieldmesh replace`";
   }
   return "unknown send error";
 }

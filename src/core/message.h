@@ -71,6 +71,7 @@ enum class SendError : std::uint8_t {
   kOutboxFull,
   kStorageFailure,
   kInvalidValveCommand,
+  kIdentityCloned,
 };
 
 std::string_view describe_send_error(SendError error);
