@@ -9,6 +9,8 @@
 
 namespace fieldmesh {
 
+inline constexpr std::size_t kKeyRecordBytes = 108;
+
 template <typename Store>
 void finish_maintenance(Store& store) {
   for (int step_count = 0; store.step_maintenance(); ++step_count) ASSERT_LT(step_count, 100'000);

@@ -31,7 +31,7 @@ TEST(KeyStoreTest, SaveWipesPredecessorWithoutErasing) {
     const FlashCounters before = flash.get_counters();
     ASSERT_TRUE(store.save_key(make_key(epoch)));
     ASSERT_LE(flash.get_counters().written_word_count - before.written_word_count,
-              24 + kPageHeaderBytes / kFlashWordBytes);
+              32 + kPageHeaderBytes / kFlashWordBytes);
     ASSERT_EQ(flash.get_counters().erase_step_count, before.erase_step_count);
     ASSERT_TRUE(contains_key_fragment(flash, epoch));
     ASSERT_FALSE(contains_key_fragment(flash, epoch - 1));
@@ -43,13 +43,19 @@ TEST(KeyStoreTest, SaveWipesPredecessorWithoutErasing) {
 }
 
 TEST(KeyStoreTest, PowerLossLeavesExactlyOneKey) {
-  constexpr std::uint32_t kInitialEpoch = 211;  // The second save after it needs an erase.
+  constexpr std::uint32_t kInitialEpoch = 147;  // The second save after it needs an erase.
   MemoryFlash initial;
   KeyStore initial_store(initial);
   for (std::uint32_t epoch = 1; epoch <= kInitialEpoch; ++epoch) {
     ASSERT_TRUE(initial_store.save_key(make_key(epoch)));
   }
   ASSERT_TRUE(KeyStore(initial).load_key());
+  MemoryFlash uninterrupted = initial;
+  KeyStore uninterrupted_store(uninterrupted);
+  ASSERT_TRUE(uninterrupted_store.save_key({}));
+  const auto erase_step_count = uninterrupted.get_counters().erase_step_count;
+  ASSERT_TRUE(uninterrupted_store.save_key({}));
+  ASSERT_GT(uninterrupted.get_counters().erase_step_count, erase_step_count);
   std::uint32_t confirmed = 0;
   interrupt_each_operation(
       initial, 8,
@@ -104,7 +110,6 @@ TEST(KeyStoreTest, CorruptKeyDoesNotRestorePredecessor) {
   MemoryFlash flash;
   KeyStore store(flash);
   ASSERT_TRUE(store.save_key(make_key(1)) && store.save_key(make_key(2)));
-  constexpr std::size_t kKeyRecordBytes = 76;
   flash.corrupt_byte(kPageHeaderBytes + kKeyRecordBytes + kRecordHeaderBytes, 0x01);
   EXPECT_FALSE(store.load_key());
   EXPECT_FALSE(KeyStore(flash).load_key());

@@ -405,7 +405,8 @@ TEST(CorruptHeaderTest, CurrentKeySurvivesAHeaderThatLooksDiscarded) {
     KeyStore store(initial_pages);
     ASSERT_TRUE(store.save_key(StoredKey{Epoch{epoch}}));
     finish_maintenance(store);
-    if (epoch % 46 != 0) continue;
+    const std::size_t offset = list_positions(initial, kKeyRegion).back() % kFlashPageBytes;
+    if (epoch % 46 != 0 && offset < kFlashPageBytes - 2 * kKeyRecordBytes) continue;
     const std::size_t page = list_pages(initial, true).at(0);
     for (const HeaderMask& mask : list_misleading_masks(initial, page)) {
       MemoryFlash flash = initial;
@@ -424,7 +425,8 @@ TEST(CorruptHeaderTest, KeySurvivesAPowerLossAndThenAHeaderThatLooksDiscarded) {
   MemoryFlash initial;
   for (std::uint32_t epoch = 1; epoch < 300; ++epoch) {
     ASSERT_TRUE(save_key(initial, epoch));
-    if (list_positions(initial, kKeyRegion).back() % kFlashPageBytes < kFlashPageBytes - 160)
+    if (list_positions(initial, kKeyRegion).back() % kFlashPageBytes <
+        kFlashPageBytes - 2 * kKeyRecordBytes)
       continue;
     const auto expect_key = [&](MemoryFlash& restarted) {
       for (const std::size_t page : list_pages(restarted, true)) {

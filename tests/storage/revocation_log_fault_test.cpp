@@ -152,6 +152,7 @@ RC_GTEST_PROP(RevocationLogFaultTest, MatchesModelUnderFaults, ()) {
       for (int step = *rc::gen::inRange(0, 80); step > 0; --step) node.log.step_maintenance();
       RC_ASSERT(model.matches_state(node.log.get_state()));
       const NodeId id{*rc::gen::inRange(1U, 1000U)};
+      if (possible_states.empty()) RC_ASSERT(!node.log.has_lost_orders());
       if (node.log.is_revoked(id) == model.ids.contains(id)) continue;
       RC_ASSERT(node.log.is_revoked(id) && node.log.has_lost_orders());
       RC_ASSERT(std::ranges::any_of(

@@ -27,6 +27,7 @@ TEST(StoredFormatTest, EpochKey) {
                    .id_checksum = {{0x0102030405060708}}};
   stored.key[0] = 0xAA;
   ASSERT_TRUE(KeyStore(flash).save_key(stored));
+  EXPECT_EQ(dump_region(flash, kKeyRegion).size() / 2, kPageHeaderBytes + kKeyRecordBytes);
   EXPECT_EQ(dump_region(flash, kKeyRegion),
             "0105020000000000e7fd788b"
             "0266aa000000000000000000000000000000000007bb000000000000000000000000000000"
