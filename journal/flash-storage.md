@@ -83,6 +83,20 @@ That agrees with the 12.6 years of `HeavyWearTest`, which counts real erases. Re
 that controller's writes, and 200 of their 236 bytes are payload. Dropping the settlement record would
 gain 5%, so the format was left alone, and so was the estimate.
 
+### One allocation cursor
+
+Each logical page searched for a free page from its own last position, so erase counts were random walks.
+With send times in the records, the valve load missed the bound of 115 levelled pages, and the test had been
+lengthened to 360 days to pass. Levelled pages over 90 days, for the worst of the four loads:
+
+| The search starts at | A restart every 30 days | Every day | Every 3 hours |
+| --- | --- | --- | --- |
+| The page's own last position | 113 | 98 | 62 |
+| One cursor, 0 at boot | 121 | 98 | 44 |
+| One cursor, at the outbox's newest page at boot | 120 | 96 | 44 |
+| One cursor, at the page's logical index at boot | 120 | 102 | 69 |
+| **One cursor, at the log's previous page at boot** | 120 | 115 | 89 |
+
 ## A corrupt page header
 
 The ends of a log were the lowest and highest valid headers, so one flipped bit in the first or last

@@ -22,6 +22,17 @@ An order that cannot be written raises the same floor, so one rule covers both f
 The Bloom filter cannot select the staged readings to discard, because a false positive would drop an
 honest reading whose position had already advanced. The pump holds its commit instead.
 
+## A checksum that a superset can verify
+
+The thief can relay every newer order, so one order of 32 consecutive ids hid any lost id for certain. The
+key's record now also has the XOR of the ids' hashes, which must lie in the span of the stored ids' hashes.
+A true superset always passes, so the test cannot strand a node that has all its orders, and it needs no
+write at the time of the loss. It costs 8 more words per key and 512 bytes of stack, and stops
+discriminating at about 250 ids. No 32-byte summary can do much better, because each id needs a bit.
+
+Marking the deficient remainders until a witness confirms the state was rejected: a lost order of 200 ids
+marks them all, and no neighbour could then be a witness.
+
 ## A wrong guess
 
 The first version waited for a lost order without limit, on the assumption that some node has it. About 1

@@ -43,27 +43,26 @@ TEST(KeyStoreTest, SaveWipesPredecessorWithoutErasing) {
 }
 
 TEST(KeyStoreTest, PowerLossLeavesExactlyOneKey) {
-  constexpr std::uint32_t kInitialEpoch = 147;  // The second save after it needs an erase.
+  constexpr std::uint32_t kInitialEpoch = 147;
+  // A boot erases the other pages, so a save needs an erase only after a whole lap.
+  constexpr std::uint32_t kSaveCount = kKeyRegion.page_count * kFlashPageBytes / kKeyRecordBytes;
   MemoryFlash initial;
   KeyStore initial_store(initial);
   for (std::uint32_t epoch = 1; epoch <= kInitialEpoch; ++epoch) {
     ASSERT_TRUE(initial_store.save_key(make_key(epoch)));
   }
   ASSERT_TRUE(KeyStore(initial).load_key());
-  MemoryFlash uninterrupted = initial;
-  KeyStore uninterrupted_store(uninterrupted);
-  ASSERT_TRUE(uninterrupted_store.save_key({}));
-  const auto erase_step_count = uninterrupted.get_counters().erase_step_count;
-  ASSERT_TRUE(uninterrupted_store.save_key({}));
-  ASSERT_GT(uninterrupted.get_counters().erase_step_count, erase_step_count);
+  bool has_save_erased = false;
   std::uint32_t confirmed = 0;
   interrupt_each_operation(
       initial, 8,
       [&](MemoryFlash& flash) {
         KeyStore store(flash);
+        const auto erase_step_count = flash.get_counters().erase_step_count;
         confirmed = kInitialEpoch;
-        while (confirmed < kInitialEpoch + 3 && store.save_key(make_key(confirmed + 1)))
+        while (confirmed < kInitialEpoch + kSaveCount && store.save_key(make_key(confirmed + 1)))
           ++confirmed;
+        has_save_erased |= flash.get_counters().erase_step_count > erase_step_count;
       },
       [&](MemoryFlash& flash) {
         KeyStore store(flash);
@@ -75,6 +74,7 @@ TEST(KeyStoreTest, PowerLossLeavesExactlyOneKey) {
         EXPECT_TRUE(store.save_key(make_key(1000)));
         EXPECT_EQ(KeyStore(flash).load_key().value().epoch, Epoch{1000});
       });
+  EXPECT_TRUE(has_save_erased);
 }
 
 TEST(KeyStoreTest, RepeatedPowerLossDuringRecoveryKeepsTheKeyAndWritesNoWordThrice) {
