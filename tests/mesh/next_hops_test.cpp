@@ -33,8 +33,8 @@ TEST(NextHops, DetoursAroundAFailingLinkOnlyIfAllowed) {
   const NextHops next_hops(relay.get_environment(), neighbors, routes, reverse_paths);
   const Packet packet{
       .kind = PacketKind::kDownward, .origin = kMeshPumpId, .destination = child.id};
-  EXPECT_EQ(next_hops.choose_next_hop(packet, now, /*allows_detour=*/true).neighbor, &common);
-  const NextHop direct = next_hops.choose_next_hop(packet, now, /*allows_detour=*/false);
+  EXPECT_EQ(next_hops.choose_next_hop(packet, now, /*allows_longer_path=*/true).neighbor, &common);
+  const NextHop direct = next_hops.choose_next_hop(packet, now, /*allows_longer_path=*/false);
   EXPECT_EQ(direct.neighbor, nullptr);
   EXPECT_TRUE(direct.exists());
 }

@@ -216,19 +216,22 @@ TEST(Relay, RetractsARouteThatOnlyAWeakLinkStillAdvertises) {
   EXPECT_FALSE(keeps_route(kGoodSnrDb - 1));
 }
 
-TEST(Relay, TakesAlternatesWithinThreeTransmissions) {
-  const auto takes_alternate = [](Cost extra_cost) {
+TEST(Relay, TakesOnlyNarrowAlternatesOnACongestedChannel) {
+  const auto takes_alternate = [](bool is_congested, Cost extra_cost) {
     RelayMesh test;
     const ScriptedDevice& selected = test.add_parent(test.relay, kParentRank);
     const ScriptedDevice& alternate = test.add_parent(test.relay, kParentRank, extra_cost);
+    test.mesh.is_channel_busy = is_congested;
     test.mesh.run_for(60s);
     test.mesh.disconnect_devices(test.relay.id, selected.id);
     test.send_upward_packet();
     test.mesh.run_for(100ms);  // The failing link is not suspect yet.
     return !list_forwarded_destinations(alternate).empty();
   };
-  EXPECT_TRUE(takes_alternate(3 * kUnitCost));
-  EXPECT_FALSE(takes_alternate(3 * kUnitCost + 1));
+  EXPECT_TRUE(takes_alternate(false, 3 * kUnitCost));
+  EXPECT_FALSE(takes_alternate(false, 3 * kUnitCost + 1));
+  EXPECT_TRUE(takes_alternate(true, kUnitCost / 4));
+  EXPECT_FALSE(takes_alternate(true, kUnitCost / 4 + 1));
 }
 
 TEST(Relay, ExpeditedPacketPassesABacklog) {

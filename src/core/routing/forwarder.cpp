@@ -83,8 +83,6 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
 void Forwarder::handle_returned_packet(Packet& packet, Neighbor& sender) {
   // The detour's link to the target has failed too, or never existed.
   sender.live_neighbors = {};
-  if (!packet.is_downward())
-    router_.report_next_hop_failures(packet.destination, Evidence::kDetourFailure);
   packet.detour_source.reset();
   enqueue_packet(packet);
 }
@@ -127,9 +125,9 @@ void Forwarder::handle_confirming_packet(const AuthenticatedFrame& frame) {
 }
 
 NextHop Forwarder::choose_next_hop(const Packet& packet, Instant now) const {
-  // Under load, a failure usually means a busy neighbour, and a detour takes its airtime twice.
-  const bool allows_detour = !queue_.has_backlog() && !links_.scheduler.is_congested();
-  return next_hops_.choose_next_hop(packet, now, allows_detour);
+  // Under load, a failure usually means a busy neighbour, and a longer path takes its airtime.
+  const bool allows_longer_path = !queue_.has_backlog() && !links_.scheduler.is_congested();
+  return next_hops_.choose_next_hop(packet, now, allows_longer_path);
 }
 
 bool Forwarder::is_revoked(const Packet& packet) const {
@@ -364,21 +362,17 @@ void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
     links_.duty_cycle.set_load(links_.load.get_level(environment_.get_time()));
   }
   std::size_t burst_index = 0;
-  bool is_detour_end = false;
   queue_.erase_if([&](QueuedPacket& queued) {
     if (queued.state != State::kInFlight) return false;
     const bool is_acknowledged = burst_index++ < result.acknowledged_count;
     if (is_acknowledged && queued.packet.has_backlog && neighbor != nullptr)
       links_.duty_cycle.record_exchange(*neighbor);
     if (is_acknowledged && !queued.packet.is_downward()) upward_relays_.insert(queued.next_hop);
-    is_detour_end |=
-        neighbor != nullptr && queued.packet.detour_target == get_short_id(neighbor->id);
     queued.state = is_acknowledged ? State::kUnconfirmed : State::kReady;
     queued.query_at =
         environment_.get_time() + kConfirmationReplyTimeouts * environment_.get_reply_timeout();
     return (is_acknowledged && !queued.packet.is_confirmable) || is_revoked(queued.packet);
   });
-  if (is_detour_end) router_.report_failure(*neighbor, Evidence::kDetourFailure);
   transmit_at_ = path_repair_.get_deadline();
   handle_route_change();
 }

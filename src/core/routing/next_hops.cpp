@@ -29,7 +29,8 @@ int get_drain_cost(const Neighbor& neighbor) {
 
 }  // namespace
 
-NextHop NextHops::choose_next_hop(const Packet& packet, Instant now, bool allows_detour) const {
+NextHop NextHops::choose_next_hop(const Packet& packet, Instant now,
+                                  bool allows_longer_path) const {
   const Flow flow = packet.get_flow();
   if (packet.is_tunneled())
     return choose_direct(find_downward_neighbor(packet.waypoint), flow, now);
@@ -37,25 +38,26 @@ NextHop NextHops::choose_next_hop(const Packet& packet, Instant now, bool allows
   if (target != nullptr && (packet.is_downward() || !target->quality.is_suspect())) {
     return choose_direct(target, flow, now);
   }
-  if (!packet.is_downward()) return choose_upward(packet, now, allows_detour);
+  if (!packet.is_downward()) return choose_upward(packet, now, allows_longer_path);
   Neighbor* neighbor = find_downward_neighbor(packet.destination);
-  return allows_detour ? choose_direct_or_detour(neighbor, flow, now)
-                       : choose_direct(neighbor, flow, now);
+  return allows_longer_path ? choose_direct_or_detour(neighbor, flow, now)
+                            : choose_direct(neighbor, flow, now);
 }
 
 NextHop NextHops::choose_receipt_hop(NodeId controller_id, Instant now) const {
   return choose_direct(find_downward_neighbor(controller_id), kReceiptFlow, now);
 }
 
-NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_detour) const {
+NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_longer_path) const {
   const Route* route = routes_.find_route(packet.destination);
   if (route == nullptr || !route->is_reachable()) return {};
 
   const Flow flow = packet.get_flow();
   Instant retry_at = kNever;
   NeighborSet available;
+  const Cost alternate_cost = allows_longer_path ? kMaxAlternateCost : kSpreadCost;
   for (const NeighborIndex index : routes_.find_feasible(*route, route->distance)) {
-    if (routes_.get_cost_via(*route, index) > route->cost + kMaxAlternateCost) continue;
+    if (routes_.get_cost_via(*route, index) > route->cost + alternate_cost) continue;
     const NextHop hop = choose_direct(&neighbors_[index], flow, now);
     if (hop.neighbor != nullptr) available.insert(index);
     retry_at = std::min(retry_at, hop.retry_at);
@@ -70,7 +72,7 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_d
   });
   if (best) return {&neighbors_[*best]};
   // Two nodes that have both lost the target would pass the packet back and forth.
-  if (packet.detour_source || !allows_detour) return {nullptr, retry_at};
+  if (packet.detour_source || !allows_longer_path) return {nullptr, retry_at};
   NextHop hop = choose_direct_or_detour(&neighbors_[route->next_hop], flow, now);
   hop.retry_at = retry_at;
   return hop;

@@ -41,7 +41,7 @@ class NextHops {
         routes_(routes),
         reverse_paths_(reverse_paths) {}
 
-  NextHop choose_next_hop(const Packet& packet, Instant now, bool allows_detour) const;
+  NextHop choose_next_hop(const Packet& packet, Instant now, bool allows_longer_path) const;
   /// Never a detour.
   NextHop choose_receipt_hop(NodeId controller_id, Instant now) const;
   Neighbor* find_downward_neighbor(NodeId controller_id) const;
@@ -57,7 +57,7 @@ class NextHops {
   bool can_wait_form_cycle(const Packet& packet, const Neighbor& neighbor) const;
 
  private:
-  NextHop choose_upward(const Packet& packet, Instant now, bool allows_detour) const;
+  NextHop choose_upward(const Packet& packet, Instant now, bool allows_longer_path) const;
   NextHop choose_direct(Neighbor* neighbor, Flow flow, Instant now) const;
   NextHop choose_direct_or_detour(Neighbor* neighbor, Flow flow, Instant now) const;
 
