@@ -29,7 +29,7 @@ class MeshMemory {
 };
 
 /// One controller may relay for all 3,333 of a pump.
-using ControllerMeshMemory = MeshMemory<88, 84, 3584>;
+using ControllerMeshMemory = MeshMemory<144, 84, 3584>;
 using PumpMeshMemory = MeshMemory<256, 4096, 65536, 1024, 64>;
 
 }  // namespace fieldmesh

@@ -61,8 +61,8 @@ TEST_P(RoutingTest, FlowsOfTwoPumpsDoNotBlockEachOther) {
   constexpr NodeId kSender{2};
   constexpr NodeId kRelay{3};
   constexpr NodeId kEastPump{10};
-  constexpr std::size_t kRefusedCount = 64;  // A relay refuses a flow with this many packets.
-  FaultScenario scenario(GetParam(), 60, 1);
+  constexpr std::size_t kRefusedCount = 109;  // A relay refuses a flow with this many packets.
+  FaultScenario scenario(GetParam(), 100, 1);
   scenario.field.nodes[to_underlying(kEastPump) - 1].role = Role::kPump;
   for (auto& node : scenario.field.nodes) {
     if (node.role != Role::kPump) node.pump_id = node.id == kSender ? kEastPump : kPump;

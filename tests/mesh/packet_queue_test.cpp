@@ -12,7 +12,7 @@ using State = QueuedPacket::State;
 class PacketQueueTest : public testing::Test {
  protected:
   static constexpr NodeId kOtherPumpId{2};
-  static constexpr std::size_t kCapacity = 88;
+  static constexpr std::size_t kCapacity = 144;
 
   /// Returns the packet's serial, which counts the calls.
   std::uint8_t push_packet(State state = State::kReady, PacketKind kind = PacketKind::kUpward,
@@ -90,7 +90,7 @@ TEST_F(PacketQueueTest, EarlySegmentEvictsNoReadyPacket) {
 }
 
 TEST_F(PacketQueueTest, FlowBuffersALossBurstAtTheFullLoad) {
-  EXPECT_EQ(fill_flow(kMeshPumpId), 64U);
+  EXPECT_EQ(fill_flow(kMeshPumpId), 109U);
   EXPECT_EQ(get_refused_flows(), to_mask(upward_flow));
 }
 
@@ -128,7 +128,7 @@ TEST_F(PacketQueueTest, SmallBacklogCountsOnlyAfterACongestion) {
 }
 
 TEST_F(PacketQueueTest, UnconfirmedPacketsCauseBackpressureAndUnroutableOnesDoNot) {
-  fill_queue(63, State::kUnconfirmed);
+  fill_queue(108, State::kUnconfirmed);
   fill_queue(kCapacity, State::kUnroutable);
   EXPECT_EQ(get_refused_flows(), 0U);
   push_packet(State::kUnconfirmed);
