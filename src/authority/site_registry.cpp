@@ -18,8 +18,12 @@ bool is_move(const Site& site, const RosterEntry& entry) {
 
 }  // namespace
 
-SiteRegistry::SiteRegistry(std::vector<Site> sites, NodeIdSet revoked_ids)
-    : sites_(std::move(sites)), revoked_ids_(std::move(revoked_ids)) {
+SiteRegistry::SiteRegistry(std::vector<Site> sites, NodeIdSet revoked_ids,
+                           const RelocationTime& relocation_time)
+    : sites_(std::move(sites)),
+      revoked_ids_(std::move(revoked_ids)),
+      relocation_time_(relocation_time) {
+  relocation_time_.correct_future_times(sites_);
   rebuild_indices();
 }
 
@@ -85,7 +89,7 @@ Result<> SiteRegistry::merge_entry(const RosterEntry& entry) {
     return make_input_error(
         "id {} is already provisioned with another key; a new key needs a new id", entry.id);
   }
-  if (is_move(site, entry)) record_move(site);
+  if (is_move(site, entry)) FIELDMESH_TRY(record_relocation(site));
   if (entry.position && !site.position) site.is_spare = false;
   if (!entry.name.empty()) site.name = entry.name;
   if (entry.position) site.position = entry.position;
@@ -186,10 +190,18 @@ Result<std::optional<PublicKey>> SiteRegistry::release_spare(const Replacement& 
   }
   std::erase(sites_, spare);
   rebuild_indices();
-  record_move(spare);
+  FIELDMESH_TRY(record_relocation(spare));
   std::ranges::copy(spare.former_sites,
                     std::back_inserter(sites_[site_indices_.at(replacement.old_id)].former_sites));
   return spare.public_key;
+}
+
+Result<> SiteRegistry::record_relocation(Site& site) {
+  if (site.name.empty() || site.role == Role::kPump) return {};
+  if (relocated_ids_.empty()) FIELDMESH_TRY(relocation_time_.check_clock(sites_));
+  record_move(site, relocation_time_.get_time());
+  relocated_ids_.push_back(site.id);
+  return {};
 }
 
 void SiteRegistry::rebuild_indices() {

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "authority/order_ledger.h"
+#include "authority/relocation_time.h"
 #include "host/roster.h"
 
 namespace fieldmesh {
@@ -31,13 +32,17 @@ struct Replacement {
 /// A working copy of the sites. Discard it after an error, which may leave a partial change.
 class SiteRegistry {
  public:
-  SiteRegistry(std::vector<Site> sites, NodeIdSet revoked_ids);
+  SiteRegistry(std::vector<Site> sites, NodeIdSet revoked_ids,
+               const RelocationTime& relocation_time = {});
 
   const std::vector<Site>& get_sites() const { return sites_; }
   /// Returns the site where `id` is or was installed, or nullptr.
   const Site* find_site(NodeId id) const;
   /// Returns the current ids of the sites with `name`, as fold_name() compares them.
   std::vector<NodeId> find_ids_by_name(std::string_view name) const;
+
+  /// The controllers that have left a site since the construction.
+  const std::vector<NodeId>& get_relocated_ids() const { return relocated_ids_; }
 
   /// Adds new devices and updates known ones. An empty cell keeps the known value, and a site
   /// that the roster omits stays unchanged.
@@ -53,10 +58,13 @@ class SiteRegistry {
   Result<> check_pump_count() const;
   Result<std::optional<PublicKey>> release_spare(const Replacement& replacement);
   Result<> install_replacement(const Replacement& replacement);
+  Result<> record_relocation(Site& site);
   void rebuild_indices();
 
   std::vector<Site> sites_;
   NodeIdSet revoked_ids_;
+  RelocationTime relocation_time_;
+  std::vector<NodeId> relocated_ids_;
   std::unordered_map<NodeId, std::size_t> site_indices_;
   std::unordered_map<std::wstring, std::vector<NodeId>> ids_by_name_;
 };

@@ -19,6 +19,7 @@ namespace {
 struct ExportOptions {
   AuthorityOptions authority;
   std::string output_directory = "identities";
+  RelocationTime relocation_time;
   bool is_dry_run = false;
 };
 
@@ -84,6 +85,14 @@ std::string format_changes(const RosterChanges& changes) {
   return text;
 }
 
+/// Returns one line, or an empty string if no controller has left a site.
+std::string format_relocations(const SiteRegistry& registry, const RelocationTime& time) {
+  if (registry.get_relocated_ids().empty()) return {};
+  return fmt::format(
+      "Site changed at {} (--moved-at); earlier readings stay with the old site: {}\n",
+      format_time(time.get_time()), format_id_summary(registry.get_relocated_ids()));
+}
+
 void print_note(const std::string& note) { std::cerr << "Note: " << note << ".\n"; }
 
 Result<> run_provision(const ProvisionOptions& options, Output& output) {
@@ -92,9 +101,11 @@ Result<> run_provision(const ProvisionOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(const Roster roster, read_roster(options.roster_file, roster_options));
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
   AuthorityState& state = store.get_state();
-  SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
+  SiteRegistry registry(state.sites, state.ledger.get_revoked_ids(), options.relocation_time);
   FIELDMESH_TRY_ASSIGN(const RosterChanges changes,
                        add_context(options.roster_file, registry.apply_roster(roster)));
+  const std::string text =
+      format_changes(changes) + format_relocations(registry, options.relocation_time);
 
   nlohmann::ordered_json json{{"dry_run", options.is_dry_run},
                               {"device_count", changes.active_ids.size()},
@@ -104,7 +115,7 @@ Result<> run_provision(const ProvisionOptions& options, Output& output) {
                               {"skipped_ids", changes.skipped_ids}};
   if (options.is_dry_run) {
     json["sites"] = registry.get_sites();
-    output.print_result(json, format_changes(changes) + "Dry run: nothing was written.");
+    output.print_result(json, text + "Dry run: nothing was written.");
     return {};
   }
 
@@ -114,10 +125,9 @@ Result<> run_provision(const ProvisionOptions& options, Output& output) {
       commit_and_export(store, authority, registry, changes.active_ids, options.output_directory));
   json["written_count"] = written_count;
   json["output_directory"] = options.output_directory;
-  output.print_result(json,
-                      fmt::format("{}Wrote {} secret identity file(s) and the public {} to {}",
-                                  format_changes(changes), written_count, kSiteListFileName,
-                                  options.output_directory));
+  output.print_result(
+      json, fmt::format("{}Wrote {} secret identity file(s) and the public {} to {}", text,
+                        written_count, kSiteListFileName, options.output_directory));
   return {};
 }
 
@@ -149,13 +159,14 @@ Result<Replacement> resolve_replacement(const ReplaceOptions& options,
 Result<> run_replace(const ReplaceOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
   AuthorityState& state = store.get_state();
-  SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
+  SiteRegistry registry(state.sites, state.ledger.get_revoked_ids(), options.relocation_time);
   FIELDMESH_TRY_ASSIGN(const Replacement replacement, resolve_replacement(options, registry));
   FIELDMESH_TRY_ASSIGN(const std::vector<NodeId> changed_ids, registry.replace_device(replacement));
   const Role role = registry.find_site(replacement.new_id)->role;
   const OrderIntent intent{{replacement.old_id}, plan_succession(state.ledger, replacement, role)};
   FIELDMESH_TRY_ASSIGN(OrderPreview preview, preview_order(registry, state.ledger, intent));
-  preview.text += fmt::format("\nId {} replaces id {}. Install its identity file from {}.",
+  preview.text += fmt::format("\n{}Id {} replaces id {}. Install its identity file from {}.",
+                              format_relocations(registry, options.relocation_time),
                               replacement.new_id, replacement.old_id, options.output_directory);
   if (!intent.table && state.ledger.get_revoked_ids().contains(replacement.old_id)) {
     preview.text += "\nIf the earlier revocation was submitted, this order changes nothing.";
@@ -181,6 +192,15 @@ void add_export_options(CLI::App& command, ExportOptions& options) {
                   "Directory for the identity files and the site list")
       ->type_name("DIR")
       ->capture_default_str();
+  const auto store_time = [&options](const std::string& text) {
+    const Result<CalendarTime> time = parse_calendar_time("--moved-at", text);
+    if (!time) throw CLI::ValidationError(time.error().message);
+    options.relocation_time.stated = *time;
+  };
+  command
+      .add_option_function<std::string>("--moved-at", store_time,
+                                        "When controllers changed their sites (default: now)")
+      ->type_name("TIME");
   command.add_flag("-n,--dry-run", options.is_dry_run, "Show the changes and write nothing");
   options.authority.add_options(command);
 }

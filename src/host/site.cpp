@@ -20,11 +20,9 @@ void project_geo_positions(std::vector<Site*> sites) {
   }
 }
 
-void record_move(Site& site) {
-  if (site.name.empty() || site.role == Role::kPump) return;
-  const auto now = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
-  for (const NodeId id : site.replaced_ids) site.former_sites.push_back({id, site.name, now});
-  site.former_sites.push_back({site.id, site.name, now});
+void record_move(Site& site, CalendarTime time) {
+  for (const NodeId id : site.replaced_ids) site.former_sites.push_back({id, site.name, time});
+  site.former_sites.push_back({site.id, site.name, time});
 }
 
 bool is_site_name(std::string_view text) {

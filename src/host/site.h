@@ -1,13 +1,13 @@
 // A site: the location of one device, which keeps its history when the device is replaced.
 #pragma once
 
-#include <chrono>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "core/base/types.h"
 #include "host/result.h"
+#include "host/time_text.h"
 
 namespace fieldmesh {
 
@@ -31,7 +31,7 @@ struct GeoPosition {
 struct FormerSite {
   NodeId device{};
   std::string name;
-  std::chrono::sys_time<std::chrono::milliseconds> moved_at;
+  CalendarTime moved_at;
 
   bool operator==(const FormerSite&) const = default;
 };
@@ -63,8 +63,8 @@ struct Site {
   bool operator==(const Site&) const = default;
 };
 
-/// Records in `site.former_sites` that its devices leave `site.name` now.
-void record_move(Site& site);
+/// Records in `site.former_sites` that its devices left `site.name` at `time`.
+void record_move(Site& site, CalendarTime time);
 
 /// Sets the position of each site that has a geo_position, by an equirectangular projection whose
 /// origin is the south-west corner of those sites.

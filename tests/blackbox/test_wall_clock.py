@@ -102,3 +102,37 @@ def test_readings_dated_1970_are_not_taken_for_old(clock, station):
     station.run_command("prune", "--before=2021-01-01", "--yes")
     assert station.get_reading_texts() == ["undated", "dated"]
     assert "1970" in station.get_alarms()["clock_wrong"]
+
+
+def test_wrong_clock_of_the_authority_does_not_date_a_relocation(
+    clock, station, run_fieldmesh, tmp_path
+):
+    environment = os.environ | clock.environment | {"FIELDMESH_PASSPHRASE": "a test passphrase"}
+
+    def run_offline(*arguments, **options):
+        options |= {"cwd": tmp_path, "env": environment}
+        return run_fieldmesh(*arguments, "--authority=own", **options)
+
+    def provision_site(name, x_m, *arguments, **options):
+        roster = f"id,role,site,x_m,y_m\n{PUMP},pump,Weir,0,0\n{RELAY},controller,{name},{x_m},0\n"
+        (tmp_path / "roster.csv").write_text(roster)
+        return run_offline("provision", "roster.csv", *arguments, **options)
+
+    run_offline("authority", "init")
+    provision_site("Ford", 100)
+    clock.reset_to_1970()
+    assert "clock reads 1970" in provision_site("Orchard", 180, expected_status=2).stderr
+
+    clock.set_offset(3650 * DAY_S)
+    assert "Site changed at" in provision_site("Orchard", 180).stdout
+    station.site_list_path = tmp_path / "identities/sites.json"
+    station.deliver_readings(b"at the orchard")
+    station.start_server()
+    assert "--moved-at" in station.get_alarms()["clock_wrong"]
+
+    clock.set_offset(0)
+    provision_site("Meadow", 200, expected_status=2)
+    provision_site("Orchard", 180, "--moved-at=yesterday", expected_status=2)
+    provision_site("Orchard", 180, "--moved-at=2024-05-01")
+    assert "clock_wrong" not in station.get_alarms()
+    assert station.get_reading_texts("site=Orchard") == ["at the orchard"]

@@ -1,5 +1,6 @@
 #include "station/service/health.h"
 
+#include "host/time_text.h"
 #include "station/system_wall_clock.h"
 
 namespace fieldmesh::station {
@@ -59,6 +60,20 @@ Message check_key_replacements(const Health& health) {
 Message check_neighbors(const Health& health) {
   if (!health.node || health.node->neighbor_count > 0) return std::nullopt;
   return "the pump has no radio neighbour";
+}
+
+Message check_clocks(const Health& health) {
+  if (health.clock_fault) return health.clock_fault;
+  for (const Site& site : health.sites.index->get_sites()) {
+    for (const FormerSite& former : site.former_sites) {
+      if (former.moved_at <= health.time) continue;
+      return fmt::format(
+          "the site list has controller {} leaving {:?} at {}, in the future; check the "
+          "authority's clock, and run `fieldmesh provision --moved-at TIME`",
+          former.device, former.name, format_time(former.moved_at));
+    }
+  }
+  return std::nullopt;
 }
 
 Message check_available_space(const Health& health) {
@@ -139,7 +154,7 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
           {"refill_in_progress", "warning", check_refill(controllers)},
           {"outbox_filling", "warning", check_outboxes(controllers, health.time)},
           {"irrigation_interrupted", "warning", check_interruptions(health.incidents)},
-          {"clock_wrong", "warning", health.clock_fault},
+          {"clock_wrong", "warning", check_clocks(health)},
           {"disk_low", "warning", check_available_space(health)},
           {"database_reader_stalled", "warning", check_write_ahead_log(health)},
           {"site_list_unusable", "warning", check_site_list(health)},

@@ -1,17 +1,16 @@
-// Times in the notation of RFC 3339.
 #pragma once
 
-#include <string>
-
+#include "host/time_text.h"
 #include "pump/wall_clock.h"
+#include "station/service/service_error.h"
 
 namespace fieldmesh::station {
 
-/// Returns, for example, 2027-01-08T06:00:00.000Z.
-std::string format_time(WallTime time);
-
-/// Also accepts a bare date, which means midnight UTC. Throws a ServiceError that names
-/// `parameter`.
-WallTime parse_time(std::string_view parameter, const std::string& text);
+/// As parse_calendar_time(), but throws a ServiceError.
+inline WallTime parse_time(std::string_view parameter, const std::string& text) {
+  const Result<CalendarTime> time = parse_calendar_time(parameter, text);
+  if (!time) throw ServiceError(kBadRequest, "{}", time.error().message);
+  return *time;
+}
 
 }  // namespace fieldmesh::station

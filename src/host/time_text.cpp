@@ -1,16 +1,14 @@
-#include "station/service/time_text.h"
+#include "host/time_text.h"
 
 #include <fmt/compile.h>
 
 #include <regex>
 
-#include "station/service/service_error.h"
-
-namespace fieldmesh::station {
+namespace fieldmesh {
 
 namespace chrono = std::chrono;
 
-std::string format_time(WallTime time) {
+std::string format_time(CalendarTime time) {
   const auto midnight = chrono::floor<chrono::days>(time);
   const chrono::year_month_day date(midnight);
   const chrono::hh_mm_ss clock(time - midnight);
@@ -19,7 +17,7 @@ std::string format_time(WallTime time) {
                      clock.minutes().count(), clock.seconds().count(), clock.subseconds().count());
 }
 
-WallTime parse_time(std::string_view parameter, const std::string& text) {
+Result<CalendarTime> parse_calendar_time(std::string_view parameter, const std::string& text) {
   static const std::regex pattern(R"((\d{4})-(\d\d)-(\d\d))"
                                   R"((?:T([01]\d|2[0-3]):([0-5]\d)(?::([0-5]\d)(?:\.(\d{3}))?)?)"
                                   R"((?:Z|([+-])([01]\d):([0-5]\d)))?)");
@@ -34,10 +32,10 @@ WallTime parse_time(std::string_view parameter, const std::string& text) {
              chrono::milliseconds(get_number(7)) + (match[8] == "-" ? offset : -offset);
     }
   }
-  throw ServiceError(kBadRequest,
-                     "{} must be a date such as 2027-01-08, or a time with its zone such as "
-                     "2027-01-08T06:00:00Z",
-                     parameter);
+  return make_input_error(
+      "{} must be a date such as 2027-01-08, or a time with its zone such as "
+      "2027-01-08T06:00:00Z",
+      parameter);
 }
 
-}  // namespace fieldmesh::station
+}  // namespace fieldmesh

@@ -1,0 +1,31 @@
+#include "authority/relocation_time.h"
+
+#include "pump/wall_clock.h"
+
+namespace fieldmesh {
+
+Result<> RelocationTime::check_clock(const std::vector<Site>& sites) const {
+  if (stated) return {};
+  CalendarTime earliest = kEarliestValidWallTime;
+  for (const Site& site : sites) {
+    for (const FormerSite& former : site.former_sites) {
+      earliest = std::max(earliest, former.moved_at);
+    }
+  }
+  if (clock >= earliest) return {};
+  return make_input_error(
+      "a controller changes its site, but this computer's clock reads {}, which is before {}; "
+      "set the clock, or give the time of the change with --moved-at",
+      format_time(clock), format_time(earliest));
+}
+
+void RelocationTime::correct_future_times(std::vector<Site>& sites) const {
+  if (!stated) return;
+  for (Site& site : sites) {
+    for (FormerSite& former : site.former_sites) {
+      if (former.moved_at > std::max(*stated, clock)) former.moved_at = *stated;
+    }
+  }
+}
+
+}  // namespace fieldmesh
