@@ -1,6 +1,7 @@
 #include "pump/group_commit.h"
 
 #include "pump/pump_limits.h"
+#include "pump/valve_position.h"
 
 namespace fieldmesh {
 
@@ -85,6 +86,14 @@ void GroupCommit::stage_valve_outcome(NodeId destination, MessageId id, ValveOut
   update->command.valve_outcome = outcome;
   update->command.updated_at = wall_clock_.get_wall_time();
   update->is_reported = true;
+}
+
+void GroupCommit::stage_abandoned_opening(NodeId controller) {
+  const std::optional<MessageId> id = find_reported_opening(store_, controller);
+  const CommandUpdate* update = id ? stage_command(controller, *id) : nullptr;
+  if (update && update->command.valve_outcome == ValveOutcome::kApplied) {
+    stage_valve_outcome(controller, update->command.id, ValveOutcome::kAbandoned);
+  }
 }
 
 void GroupCommit::schedule_commit() {

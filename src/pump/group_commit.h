@@ -25,6 +25,8 @@ class GroupCommit {
   void stage_command_state(NodeId destination, MessageId id, MessageState state);
   /// Does nothing unless the command is of kind kValve.
   void stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome);
+  /// Ends the opening that `controller` has last reported, if its end is not known yet.
+  void stage_abandoned_opening(NodeId controller);
   /// Discards the staged messages of revoked controllers. None of them has been acknowledged.
   void discard_revoked_messages();
 

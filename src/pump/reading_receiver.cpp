@@ -38,9 +38,12 @@ std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest&
   if (!is_open && closed && first < closed->end) return closed;
   if (!request.is_applicable(record.position)) return std::nullopt;
 
-  if (const std::size_t count = count_skipped_messages(first, record.position, closed);
-      count > 0 && request.follows_gap) {
-    writes_.stage_gap({controller_, first, count});
+  const std::size_t skipped_count = count_skipped_messages(first, record.position, closed);
+  if (skipped_count > 0 && request.follows_gap) {
+    writes_.stage_gap({controller_, first, skipped_count});
+  } else if (skipped_count > 0) {
+    // Another pump has these messages, and with them the report that the move closed the valve.
+    writes_.stage_abandoned_opening(controller_);
   }
   StreamBounds& bounds = record.open_bounds;
   if (!is_open) {

@@ -42,4 +42,15 @@ ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_
   return {ValvePosition::kUnknown};
 }
 
+std::optional<MessageId> find_reported_opening(const PumpStore& store, NodeId controller) {
+  for (const Command& command : store.list_valve_commands(controller, kMaxSearchedCommandCount)) {
+    const ValveCommandStatus status = make_valve_status(command);
+    if (status.state != ValveCommandState::kApplied) continue;
+    if (status.command.action != ValveAction::kOpen || status.outcome != ValveOutcome::kApplied)
+      break;
+    return command.id;
+  }
+  return std::nullopt;
+}
+
 }  // namespace fieldmesh

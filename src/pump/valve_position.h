@@ -20,4 +20,7 @@ struct ValveState {
 ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_revoked,
                              WallTime now);
 
+/// Returns the last applied command, if it is an open whose end has not been reported.
+std::optional<MessageId> find_reported_opening(const PumpStore& store, NodeId controller);
+
 }  // namespace fieldmesh
