@@ -21,7 +21,11 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
       ->type_name("PATH")
       ->envname("FIELDMESH_SOCKET")
       ->required();
-  command.add_option("--timeout", options.timeout_s, "How long to wait for each reply")
+  add_timeout_option(command, options.timeout_s);
+}
+
+void add_timeout_option(CLI::App& command, double& timeout_s) {
+  command.add_option("--timeout", timeout_s, "How long to wait for each reply")
       ->type_name("SECONDS")
       ->check(CLI::Range(0.001, 1e6).description(""))
       ->capture_default_str();

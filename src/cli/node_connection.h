@@ -14,6 +14,7 @@ struct ConnectionOptions {
 
 /// Adds --socket and --timeout.
 void add_connection_options(CLI::App& command, ConnectionOptions& options);
+void add_timeout_option(CLI::App& command, double& timeout_s);
 
 struct SelectorOptions {
   /// An id or a site name.

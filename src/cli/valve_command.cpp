@@ -1,6 +1,8 @@
 #include <fmt/chrono.h>
 
 #include <charconv>
+#include <future>
+#include <mutex>
 #include <thread>
 
 #include "cli/commands.h"
@@ -20,7 +22,8 @@ constexpr auto kPollInterval = 100ms;
 constexpr auto kPollIntervalPerValve = 1ms;
 
 struct ValveOptions {
-  ConnectionOptions connection;
+  std::vector<std::string> socket_paths;
+  double timeout_s = ConnectionOptions().timeout_s;
   std::string method;
   /// At most one of these three selects the valves.
   SelectorOptions controller;
@@ -31,6 +34,28 @@ struct ValveOptions {
   std::optional<std::string> request_id;
   bool should_wait = false;
 };
+
+/// One progress bar for the commands of all pumps. Thread-safe.
+class OutcomeProgress {
+ public:
+  void add_counts(std::size_t done_count, std::size_t total_count) {
+    const std::scoped_lock lock(mutex_);
+    done_count_ += done_count;
+    total_count_ += total_count;
+    if (total_count_ > 1 && done_count + total_count > 0) report_(done_count_, total_count_);
+  }
+
+ private:
+  std::mutex mutex_;
+  ProgressBar report_{"Confirmed"};
+  std::size_t done_count_ = 0;
+  std::size_t total_count_ = 0;
+};
+
+Result<> check_pump_role(const client::Greeting& greeting) {
+  if (greeting.role == Role::kPump) return {};
+  return make_input_error("node {} is a controller; use its pump's socket", greeting.node);
+}
 
 Result<Json> send_request(NodeConnection& connection, const Json& request) {
   return connection.call_method<Json>(&client::NodeClient::send_request, request);
@@ -55,36 +80,78 @@ Result<std::vector<Site>> load_sites(const ValveOptions& options,
 }
 
 /// Updates `result` until no command is pending, the timeout passes or the connection ends.
-void wait_for_outcomes(client::ValveClient& valves, double timeout_s, Json& result) {
+void wait_for_outcomes(client::ValveClient& valves, double timeout_s, OutcomeProgress& progress,
+                       Json& result) {
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::duration<double>(timeout_s);
-  const std::size_t total_count = result.at("valves").size();
-  ProgressBar report_progress("Confirmed");
-  for (std::size_t pending_count = total_count; pending_count > 0;) {
+  std::size_t pending_count = result.at("valves").size();
+  progress.add_counts(0, pending_count);
+  while (pending_count > 0) {
     std::this_thread::sleep_for(kPollInterval + pending_count * kPollIntervalPerValve);
-    pending_count = valves.update_outcomes(result).value_or(0);
+    const std::size_t previous_count =
+        std::exchange(pending_count, valves.update_outcomes(result).value_or(0));
     if (std::chrono::steady_clock::now() >= deadline) pending_count = 0;
-    if (total_count > 1) report_progress(total_count - pending_count, total_count);
+    progress.add_counts(previous_count - pending_count, 0);
   }
 }
 
-Result<> run_on_group(const ValveOptions& options, client::ValveClient& valves, Output& output) {
+Result<Json> command_pump_group(const ValveOptions& options, const std::string& socket_path,
+                                OutcomeProgress& progress) {
+  NodeConnection connection({socket_path, options.timeout_s});
+  FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
+  FIELDMESH_TRY(check_pump_role(greeting));
+  FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites, load_sites(options, connection));
+  client::ValveClient valves = connection.create_valve_client(greeting.node, sites);
   FIELDMESH_TRY_ASSIGN(Json result, valves.send_to_group(options.block, build_request(options))
                                         .map_error(NodeConnection::convert_error));
-  if (options.should_wait) wait_for_outcomes(valves, options.connection.timeout_s, result);
-  output.print_result(result, describe_valve_group(result));
-  const std::size_t total_count = result.at("valves").size();
+  if (options.should_wait) wait_for_outcomes(valves, options.timeout_s, progress, result);
+  return result;
+}
+
+Result<> check_group_result(const ValveOptions& options, const Json& result) {
   const Json& counts = result.at("counts");
+  const std::size_t total_count = result.at("valves").size();
   const std::size_t failed_count =
       options.should_wait ? total_count - counts.value("applied", 0U) : counts.value("error", 0U);
-  if (failed_count == 0) return {};
-  return make_failure("{} of {} valves failed or have not confirmed; see the list", failed_count,
-                      total_count);
+  if (failed_count > 0) {
+    return make_failure("{} of {} valves failed or have not confirmed; see the list", failed_count,
+                        total_count);
+  }
+  if (!counts.contains("remaining") || options.method == "valve_status") return {};
+  return make_failure("{} valve(s) belong to other pumps; give a --socket for each pump",
+                      counts.at("remaining").dump());
+}
+
+/// Each pump has a thread, so one that is dead or does not answer delays no other's commands.
+Result<> run_on_group(const ValveOptions& options, Output& output) {
+  OutcomeProgress progress;
+  std::map<std::string, std::future<Result<Json>>> tasks;
+  for (const std::string& path : options.socket_paths) {
+    if (tasks.contains(path)) continue;
+    tasks[path] = std::async(std::launch::async, command_pump_group, std::cref(options), path,
+                             std::ref(progress));
+  }
+  std::vector<Json> results;
+  std::optional<Error> error;
+  for (auto& [path, task] : tasks) {
+    Result<Json> result = add_context(path, task.get());
+    if (result) {
+      results.push_back(*std::move(result));
+    } else if (error) {
+      error->message += "; " + result.error().message;
+    } else {
+      error = result.error();
+    }
+  }
+  if (error && results.empty()) return tl::unexpected(*error);
+  const Json result = client::merge_group_results(results);
+  output.print_result(result, describe_valve_group(result));
+  if (error) return make_failure("{}", error->message);
+  return check_group_result(options, result);
 }
 
 Result<> send_command(const ValveOptions& options, NodeConnection& connection,
                       client::ValveClient& valves, const Json& request, Output& output) {
   const NodeId controller = request.at("controller");
-  FIELDMESH_TRY(valves.check_controller(controller).map_error(NodeConnection::convert_error));
   const auto add_status_hint = [controller](Error error) {
     if (error.kind == ErrorKind::kFailure) {
       error.message += fmt::format(
@@ -95,7 +162,8 @@ Result<> send_command(const ValveOptions& options, NodeConnection& connection,
   Json result{{"valves", {{{"controller", controller}}}}};
   FIELDMESH_TRY_ASSIGN(result["valves"][0]["command"],
                        send_request(connection, request).map_error(add_status_hint));
-  if (options.should_wait) wait_for_outcomes(valves, options.connection.timeout_s, result);
+  OutcomeProgress progress;
+  if (options.should_wait) wait_for_outcomes(valves, options.timeout_s, progress, result);
   const Json& command = result["valves"][0]["command"];
   output.print_result(command, describe_valve_command(command));
   if (!options.should_wait || command.at("state") == "applied") return {};
@@ -127,25 +195,27 @@ Result<> print_valve_status(NodeConnection& connection, const Json& request, Out
 }
 
 Result<> run_valve_command(const ValveOptions& options, Output& output) {
-  NodeConnection connection(options.connection);
+  if (options.block || options.selects_all) return run_on_group(options, output);
+  if (options.socket_paths.size() > 1) {
+    return make_input_error("several --socket options need --block or --all");
+  }
+  NodeConnection connection({options.socket_paths.front(), options.timeout_s});
   FIELDMESH_TRY_ASSIGN(const auto controller, connection.find_device(options.controller));
   FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
-  const bool selects_group = options.block || options.selects_all;
-  if (greeting.role != Role::kPump) {
-    if (options.method == "valve_status" && !selects_group &&
-        controller.value_or(greeting.node) == greeting.node) {
-      return print_local_state(connection, output);
-    }
-    return make_input_error("node {} is a controller; use its pump's socket", greeting.node);
+  if (greeting.role != Role::kPump && options.method == "valve_status" &&
+      controller.value_or(greeting.node) == greeting.node) {
+    return print_local_state(connection, output);
   }
-  if (!controller && !selects_group) {
+  FIELDMESH_TRY(check_pump_role(greeting));
+  if (!controller) {
     return make_input_error("on a pump, give the controller's id or site name, or --block");
   }
   FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites, load_sites(options, connection));
   client::ValveClient valves = connection.create_valve_client(greeting.node, sites);
-  if (selects_group) return run_on_group(options, valves, output);
   Json request = build_request(options);
   request["controller"] = *controller;
+  FIELDMESH_TRY(
+      valves.check_controller(*controller, request).map_error(NodeConnection::convert_error));
   if (options.method == "valve_status" || options.method == "valve_cancel") {
     return print_valve_status(connection, request, output);
   }
@@ -195,10 +265,18 @@ ValveOptions& add_valve_options(CLI::App& command) {
                            ->type_name("NAME")
                            ->excludes(controller);
   if (command.get_name() != "open") {
-    command.add_flag("--all", options.selects_all, "Every valve of this pump")
+    command.add_flag("--all", options.selects_all, "Every valve of the farm")
         ->excludes(controller, block);
   }
-  add_connection_options(command, options.connection);
+  command
+      .add_option("-s,--socket", options.socket_paths,
+                  "The pump's local socket or data directory; with --block or --all, repeat it "
+                  "for each pump")
+      ->type_name("PATH")
+      ->envname("FIELDMESH_SOCKET")
+      ->allow_extra_args(false)
+      ->required();
+  add_timeout_option(command, options.timeout_s);
   return options;
 }
 

@@ -11,6 +11,10 @@ std::string format_local_time(const Json& time_us) {
   return fmt::format("{:%F %T}", fmt::localtime(time_us.get<std::int64_t>() / 1'000'000));
 }
 
+std::string format_device(const Json& id, const std::string& site) {
+  return id.dump() + (site.empty() ? "" : " " + site);
+}
+
 }  // namespace
 
 std::string describe_valve_command(const Json& command) {
@@ -40,14 +44,19 @@ std::string describe_valve_state(const Json& state) {
 std::string describe_valve_group(const Json& result) {
   std::string text;
   for (const Json& valve : result.at("valves")) {
-    const std::string site = valve.at("site");
-    text += valve.at("controller").dump() + (site.empty() ? "" : " " + site) + ": ";
+    text += format_device(valve.at("controller"), valve.at("site")) + ": ";
     if (valve.contains("error")) text += "error: " + valve["error"].value("message", "");
     if (valve.contains("command")) text += valve["command"].value("state", "");
     if (valve.contains("valve_state")) text += describe_valve_state(valve["valve_state"]);
     text += '\n';
   }
-  text += fmt::format("Valves: {}", result.at("valves").size());
+  for (const Json& pump : result.at("remaining_pumps")) {
+    text +=
+        fmt::format("Remaining on pump {}: {} valve(s)\n",
+                    format_device(pump.at("pump"), pump.at("site")), pump.at("controllers").size());
+  }
+  text += fmt::format("Valves: {}",
+                      result.at("valves").size() + result.at("counts").value("remaining", 0U));
   for (const auto& [name, count] : result.at("counts").items()) {
     text += fmt::format(", {} {}", count.dump(), name);
   }

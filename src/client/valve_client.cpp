@@ -1,6 +1,7 @@
 #include "client/valve_client.h"
 
 #include <map>
+#include <utility>
 
 #include "host/text.h"
 
@@ -23,6 +24,21 @@ RequestError describe_unknown_block(const std::string& block, const std::vector<
                           : fmt::format("its blocks include {}", fmt::join(names, ", ")))};
 }
 
+struct RemainingPump {
+  std::string site;
+  std::set<NodeId> controllers;
+};
+using RemainingPumps = std::map<NodeId, RemainingPump>;
+
+Json make_group_result(const Json& block, const RemainingPumps& remaining) {
+  Json pumps = Json::array();
+  for (const auto& [id, pump] : remaining) {
+    pumps.push_back({{"pump", id}, {"site", pump.site}, {"controllers", pump.controllers}});
+  }
+  return {
+      {"block", block}, {"counts", nullptr}, {"valves", Json::array()}, {"remaining_pumps", pumps}};
+}
+
 void count_valves(Json& result) {
   std::map<std::string, std::size_t> counts;
   for (const Json& valve : result.at("valves")) {
@@ -33,18 +49,46 @@ void count_valves(Json& result) {
                                          : valve["valve_state"].at("position")];
     }
   }
+  for (const Json& pump : result.value("remaining_pumps", Json::array())) {
+    counts["remaining"] += pump.at("controllers").size();
+  }
   result["counts"] = counts;
 }
 
 }  // namespace
 
+Json merge_group_results(const std::vector<Json>& results) {
+  std::multimap<NodeId, const Json*> valves;
+  for (const Json& result : results) {
+    for (const Json& valve : result.at("valves")) {
+      valves.emplace(valve.at("controller").get<NodeId>(), &valve);
+    }
+  }
+  RemainingPumps remaining;
+  for (const Json& result : results) {
+    for (const Json& pump : result.at("remaining_pumps")) {
+      for (const NodeId id : pump.at("controllers").get<std::vector<NodeId>>()) {
+        if (valves.contains(id)) continue;
+        RemainingPump& entry = remaining[pump.at("pump").get<NodeId>()];
+        entry.site = pump.at("site");
+        entry.controllers.insert(id);
+      }
+    }
+  }
+  Json merged = make_group_result(results.front().at("block"), remaining);
+  for (const auto& [id, valve] : valves) merged["valves"].push_back(*valve);
+  count_valves(merged);
+  return merged;
+}
+
 bool is_pending(const Json& command) {
   return command.at("state") == "queued" || command.at("state") == "stored";
 }
 
-Reply<void> ValveClient::check_controller(NodeId controller) {
+Reply<void> ValveClient::check_controller(NodeId controller, const Json& request) {
   const auto site = std::ranges::find(sites_, controller, &Site::id);
   if (site != sites_.end() && site->pump_id == pump_id_) return {};
+  if (site == sites_.end() && request.at("method") == "valve_status") return {};
   FIELDMESH_TRY_ASSIGN(const std::set<NodeId> own_ids, list_own_controllers());
   if (own_ids.contains(controller)) return {};
   return tl::unexpected(
@@ -59,10 +103,10 @@ Reply<Json> ValveClient::send_to_group(const ValveGroup& group, const Json& requ
         "bad_request",
         fmt::format("the request id of a group must have 1 to {} bytes", kMaxGroupRequestIdBytes)});
   }
-  FIELDMESH_TRY_ASSIGN(Json valves, select_valves(group));
+  FIELDMESH_TRY_ASSIGN(Json result, select_valves(group));
+  Json valves = std::exchange(result.at("valves"), Json::array());
   std::vector<Json> requests;
   for (const Json& valve : valves) {
-    if (valve.contains("error")) continue;
     const NodeId controller = valve.at("controller");
     requests.emplace_back(request)["controller"] = controller;
     if (!request_id.empty())
@@ -71,22 +115,18 @@ Reply<Json> ValveClient::send_to_group(const ValveGroup& group, const Json& requ
 
   std::vector<Reply<Json>> replies = client_.send_requests(timeout_, requests);
   auto next_reply = replies.begin();
-  Json result{
-      {"block", group ? Json(*group) : Json()}, {"counts", nullptr}, {"valves", Json::array()}};
   for (Json& valve : valves) {
-    if (!valve.contains("error")) {
-      Reply<Json>& reply = *next_reply++;
-      if (reply && reply->contains("valve_state")) {
-        valve["valve_state"] = std::move(reply->at("valve_state"));
-      } else if (reply) {
-        valve["command"] = *std::move(reply);
-      } else if (reply.error().code == "bad_request") {
-        return reply;  // The parameters are the same for every valve.
-      } else if (!group && reply.error().code == "destination_revoked") {
-        continue;
-      } else {
-        valve["error"] = reply.error();
-      }
+    Reply<Json>& reply = *next_reply++;
+    if (reply && reply->contains("valve_state")) {
+      valve["valve_state"] = std::move(reply->at("valve_state"));
+    } else if (reply) {
+      valve["command"] = *std::move(reply);
+    } else if (reply.error().code == "bad_request") {
+      return reply;  // The parameters are the same for every valve.
+    } else if (!group && reply.error().code == "destination_revoked") {
+      continue;
+    } else {
+      valve["error"] = reply.error();
     }
     result["valves"].push_back(std::move(valve));
   }
@@ -125,6 +165,7 @@ Reply<std::set<NodeId>> ValveClient::list_own_controllers() {
   FIELDMESH_TRY_ASSIGN(const Json state, client_.call_method<Json>(
                                              timeout_, &NodeClient::send_request, state_request));
   assignments_ = parse_assignments(state.at("assignments"));
+  revoked_ids_ = state.at("revoked").get<std::set<NodeId>>();
   std::set<NodeId> ids;
   for (Json request{{"method", "controllers"}};; request["after"] = *ids.rbegin()) {
     FIELDMESH_TRY_ASSIGN(const Json page,
@@ -145,28 +186,38 @@ Reply<Json> ValveClient::select_valves(const ValveGroup& group) {
     for (const NodeId id : own_ids) members[id] = nullptr;
   }
   const auto block_key = fold_name(group.value_or(""));
+  RemainingPumps remaining;
+  bool is_known_block = false;
   for (const Site& site : sites_) {
-    const bool is_member = group ? site.role == Role::kController && !site.block.empty() &&
-                                       fold_name(site.block) == block_key
-                                 : own_ids.contains(site.id);
-    if (is_member) members[site.id] = &site;
+    if (site.role != Role::kController) continue;
+    if (group && (site.block.empty() || fold_name(site.block) != block_key)) continue;
+    is_known_block = true;
+    if (own_ids.contains(site.id)) {
+      members[site.id] = &site;
+    } else if (!site.is_spare && !revoked_ids_.contains(site.id)) {
+      remaining[find_pump(site)].controllers.insert(site.id);
+    }
   }
-  if (group && members.empty()) return tl::unexpected(describe_unknown_block(*group, sites_));
+  if (group && !is_known_block) return tl::unexpected(describe_unknown_block(*group, sites_));
+  for (auto& [id, pump] : remaining) {
+    const auto site = std::ranges::find(sites_, id, &Site::id);
+    if (site != sites_.end()) pump.site = site->name;
+  }
 
-  Json valves = Json::array();
+  Json result = make_group_result(group ? Json(*group) : Json(), remaining);
   for (const auto& [id, site] : members) {
-    Json& valve = valves.emplace_back(Json{{"controller", id}, {"site", site ? site->name : ""}});
-    if (!own_ids.contains(id)) valve["error"] = describe_foreign_controller(id, site);
+    result["valves"].push_back({{"controller", id}, {"site", site ? site->name : ""}});
   }
-  return valves;
+  return result;
 }
 
 RequestError ValveClient::describe_foreign_controller(NodeId controller, const Site* site) const {
   return {
       "unknown_controller",
       site != nullptr && site->role == Role::kController
-          ? fmt::format("controller {} belongs to pump {}, not to pump {}", controller,
-                        find_pump(*site), pump_id_)
+          ? fmt::format("controller {} belongs to pump {}, not to pump {}; if that pump is dead, "
+                        "see `fieldmesh move`",
+                        controller, find_pump(*site), pump_id_)
           : fmt::format("pump {} has never heard from controller {}, and no sites.json assigns it",
                         pump_id_, controller)};
 }

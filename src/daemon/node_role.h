@@ -31,6 +31,10 @@ class NodeRole {
   virtual void commit_batch() {}
   /// Calls `handler` once the executed methods are durable, or with false if that has failed.
   virtual void await_commit(const std::function<void(bool)>& handler) { handler(true); }
+  /// Returns the reply to `method` after its commit, given what execute_method() returned.
+  virtual Json complete_result(const std::string& /*method*/, const Json& result) const {
+    return result;
+  }
   /// The current failure of any store that the role has besides the flash.
   virtual std::optional<std::string> get_storage_error() const { return std::nullopt; }
   /// True while a node that started from a restored directory exchanges no payload.

@@ -81,11 +81,18 @@ class PumpRole final : public NodeRole {
   bool is_quarantined() override { return node_.get_quarantine().is_active(); }
 
   bool is_batched_method(const std::string& method) const override {
-    return method == "send" || method == "valve_open" || method == "valve_close";
+    return method == "send" || method == "valve_open" || method == "valve_close" ||
+           method == "valve_cancel";
   }
   void commit_batch() override { node_.commit_commands(); }
   void await_commit(const std::function<void(bool)>& handler) override {
     node_.get_staged_commands().await_commit(handler);
+  }
+  Json complete_result(const std::string& method, const Json& result) const override {
+    if (method != "valve_cancel") return result;
+    // A full disk may take new commands and still refuse the states of the cancelled ones.
+    if (node_.has_storage_failure()) throw RequestFailure(SendError::kStorageFailure);
+    return encode_valve(result.at("controller"), std::nullopt);
   }
 
   std::optional<Json> execute_method(const std::string& method, Request& request) override {
@@ -195,10 +202,10 @@ class PumpRole final : public NodeRole {
   Json cancel_valve_commands(Request& request) {
     const auto controller = request.take_required<NodeId>("controller");
     request.reject_unknown_fields();
-    if (const auto result = node_.cancel_valve_commands(controller); !result) {
+    if (const auto result = node_.stage_valve_cancel(controller); !result) {
       throw RequestFailure(result.error());
     }
-    return encode_valve(controller, std::nullopt);
+    return {{"controller", controller}};
   }
 
   Json get_valve_status(Request& request) const {
@@ -209,6 +216,7 @@ class PumpRole final : public NodeRole {
   }
 
   ValveState get_valve_state(NodeId controller) const {
+    if (node_.is_moved_away(controller)) return {ValvePosition::kUnknown};
     return infer_valve_state(store_, controller, node_.get_revocation_log().is_revoked(controller),
                              station::get_system_time());
   }

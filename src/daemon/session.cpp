@@ -82,10 +82,14 @@ void Session::dispatch_request(std::uint64_t request_id, Request& request) {
   if (method == "subscribe") return add_stream(request_id, open_event_stream, request);
   if (method == "submit") return add_stream(request_id, submit_order, request);
   if (method == "ping") return add_stream(request_id, start_ping, request);
-  role.await_commit([this, self = shared_from_this(), request_id,
+  role.await_commit([this, self = shared_from_this(), request_id, method,
                      result = execute_method(host_, method, request)](bool is_stored) {
-    if (!is_stored) return write_error(request_id, RequestFailure(SendError::kStorageFailure));
-    write_result(request_id, result);
+    try {
+      if (!is_stored) throw RequestFailure(SendError::kStorageFailure);
+      write_result(request_id, host_.get_role().complete_result(method, result));
+    } catch (const RequestFailure& failure) {
+      write_error(request_id, failure);
+    }
   });
 }
 

@@ -22,12 +22,12 @@ bool CommandBatch::contains_request(std::string_view request_id) const {
 }
 
 void CommandBatch::await_commit(CommitHandler handler) {
-  if (commands_.empty()) return handler(true);
+  if (!is_commit_required_) return handler(true);
   handlers_.push_back(std::move(handler));
 }
 
 CommandBatch::Outcome CommandBatch::commit_commands() {
-  if (commands_.empty()) return {};
+  if (!std::exchange(is_commit_required_, false)) return {};
   const Instant started_at = clock_.get_time();
   Outcome outcome{std::exchange(commands_, {})};
   outcome.is_stored = writes_.commit_new_commands(outcome.commands);

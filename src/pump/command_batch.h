@@ -16,17 +16,22 @@ class CommandBatch {
 
   CommandBatch(Clock& clock, GroupCommit& writes) : clock_(clock), writes_(writes) {}
 
-  void add_command(const Command& command) { commands_.push_back(command); }
+  void add_command(const Command& command) {
+    commands_.push_back(command);
+    require_commit();
+  }
+  /// Makes the commit due even without a command, for writes that are staged in the GroupCommit.
+  void require_commit() { is_commit_required_ = true; }
   /// Requires size() > 0.
   const Command& get_last_command() const { return commands_.back(); }
   std::size_t size() const { return commands_.size(); }
   std::size_t count_commands(NodeId destination) const;
   bool contains_request(std::string_view request_id) const;
-  /// Calls `handler` after the commit of the present commands, or at once if there are none.
+  /// Calls `handler` after the next commit, or at once if none is required.
   void await_commit(CommitHandler handler);
 
   /// When commit_commands() is due. A command after a pause waits for no other.
-  Instant get_deadline() const { return commands_.empty() ? kNever : earliest_commit_at_; }
+  Instant get_deadline() const { return is_commit_required_ ? earliest_commit_at_ : kNever; }
   struct Outcome {
     std::vector<Command> commands;
     bool is_stored = true;
@@ -39,6 +44,7 @@ class CommandBatch {
   std::vector<Command> commands_;
   std::vector<CommitHandler> handlers_;
   Instant earliest_commit_at_{};
+  bool is_commit_required_ = false;
 };
 
 }  // namespace fieldmesh

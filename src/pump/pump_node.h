@@ -34,14 +34,17 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
   /// Commits the staged commands before run_timers() would.
   void commit_commands() { get_transport().commit_commands(); }
   /// Cancels the queued valve commands for `destination`. An open that may have arrived is followed
-  /// by a close, and a close that may have arrived stays queued.
-  [[nodiscard]] tl::expected<void, SendError> cancel_valve_commands(NodeId destination) {
-    return get_transport().cancel_valve_commands(destination);
+  /// by a close, and a close that may have arrived stays queued. The cancel is durable after
+  /// CommandBatch::await_commit(), unless has_storage_failure().
+  [[nodiscard]] tl::expected<void, SendError> stage_valve_cancel(NodeId destination) {
+    return get_transport().stage_valve_cancel(destination);
   }
   /// Returns the controllers that have ever completed a handshake with this disk, ordered by id.
   std::vector<ControllerStatus> list_controllers() const {
     return get_transport().list_controllers();
   }
+  /// True if an order has assigned `controller` to another pump.
+  bool is_moved_away(NodeId controller) const { return get_transport().is_moved_away(controller); }
   /// Sends one ping, and does not repeat it. Returns false without a session, a path or queue
   /// space.
   [[nodiscard]] bool send_ping(NodeId controller) { return get_transport().send_ping(controller); }

@@ -108,15 +108,15 @@ tl::expected<MessageId, SendError> PumpTransport::stage_valve_command(NodeId des
   return stage_command(destination, MessageKind::kValve, encode_valve_command(tagged), request_id);
 }
 
-tl::expected<void, SendError> PumpTransport::cancel_valve_commands(NodeId destination) {
-  commit_commands();
+tl::expected<void, SendError> PumpTransport::stage_valve_cancel(NodeId destination) {
+  if (new_commands_.count_commands(destination) > 0) commit_commands();
   const auto session = sessions_.find(destination);
   if (session == sessions_.end()) return {};
   const bool needs_close = session->second.get_sender().cancel_valve_commands();
   schedule_sender(destination, context_.clock.get_time());
-  if (needs_close) return send_valve_command(destination, kCloseCommand).map([](MessageId) {});
-  if (!writes_.commit_writes()) return tl::unexpected(SendError::kStorageFailure);
-  return {};
+  new_commands_.require_commit();
+  if (!needs_close) return {};
+  return stage_valve_command(destination, kCloseCommand).map([](MessageId) {});
 }
 
 MessageState PumpTransport::get_message_state(NodeId destination, MessageId id) const {

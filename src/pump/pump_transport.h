@@ -66,7 +66,7 @@ class PumpTransport {
   CommandBatch& get_staged_commands() { return new_commands_; }
   /// Returns false if the commit has failed.
   bool commit_commands();
-  [[nodiscard]] tl::expected<void, SendError> cancel_valve_commands(NodeId destination);
+  [[nodiscard]] tl::expected<void, SendError> stage_valve_cancel(NodeId destination);
   MessageState get_message_state(NodeId destination, MessageId id) const;
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const {
     return store_.read_inbox(cursor);
@@ -74,6 +74,7 @@ class PumpTransport {
   InboxCursor get_last_inbox_cursor() const { return store_.get_last_inbox_cursor(); }
   std::size_t get_queued_count() const;
   std::vector<ControllerStatus> list_controllers() const;
+  bool is_moved_away(NodeId controller) const;
   [[nodiscard]] bool send_ping(NodeId controller);
   std::optional<PingResult> find_ping_result(NodeId controller) const;
   bool has_storage_failure() const { return writes_.has_failed(); }
@@ -81,8 +82,6 @@ class PumpTransport {
   SummaryExchange& get_summary_exchange() { return summaries_; }
 
  private:
-  /// True if the orders assign `controller` to another pump.
-  bool is_moved_away(NodeId controller) const;
   PumpSession& get_or_create_session(NodeId controller);
   [[nodiscard]] tl::expected<MessageId, SendError> stage_command(NodeId destination,
                                                                  MessageKind kind, ByteView payload,

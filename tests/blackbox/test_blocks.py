@@ -46,7 +46,7 @@ def test_command_line_gives_an_outcome_per_valve(list_open_valves, station, run_
     station.mesh.stop_node(LEAF)
     station.update_site(50, block=BLOCK, pump_id=9)
     result = run_valve("close", "--block", BLOCK, "--wait", "--timeout=5", expected_status=1)
-    assert "3: queued\n50: error: controller 50 belongs to pump 9" in result.stdout
+    assert "3: queued\nRemaining on pump 9: 1 valve(s)\nValves: 3," in result.stdout
     for name in ("North", ""):
         assert "South" in run_valve("close", "--block", name, expected_status=2).stderr
     run_valve("close", expected_status=2)
@@ -65,6 +65,27 @@ def test_http_commands_a_block(list_open_valves, station):
     assert len(station.post_json("valves", action="close", all=True)["valves"]) == 3
     wait_until(lambda: station.get_json("valves")["counts"] == {"closed": 3})
     assert list_open_valves() == []
+
+    station.update_site(50, block="South", pump_id=9)
+    station.update_site(51, block="South", pump_id=9, spare=True)
+    result = station.post_json("valves", action="close", block="South")
+    assert result["counts"] == {"queued": 1, "remaining": 1}
+    assert result["remaining_pumps"] == [{"pump": 9, "site": "", "controllers": [50]}]
+
+
+def test_cancel_of_a_block_is_durable(station, run_on_node):
+    for node_id in range(100, 300):
+        station.update_site(node_id, block="Far", pump_id=PUMP)
+    options = ("--block=Far", "--json", "--sites", station.site_list_path)
+
+    def count_valves(*arguments):
+        return json.loads(run_on_node(PUMP, "valve", *arguments, *options).stdout)["counts"]
+
+    assert count_valves("open", "--duration=1h") == {"queued": 200}
+    assert count_valves("cancel") == {"closed": 200}
+    station.mesh.stop_node(PUMP)
+    station.mesh.start_nodes(PUMP)
+    assert count_valves("status") == {"closed": 200}
 
 
 def test_mqtt_commands_a_block(list_open_valves, station, broker):
@@ -91,7 +112,9 @@ def test_console_commands_a_block_once_per_double_click(list_open_valves, statio
     browser.wait_for_text(get_row_selector(RELAY), "Open until")
 
     station.mesh.stop_node(LEAF)
+    station.update_site(50, pump_id=9)
     browser.click_element("#close-all")
+    browser.wait_for_text("#block-remaining", "Repeat “Close all” on: pump 9 (1 valve).")
     browser.wait_for_text("#block-summary", "Close all: 2 of 3 valves confirmed")
     browser.wait_for_text("#block-outcomes li", f"Device {LEAF} Closing…")
     assert list_open_valves() == []

@@ -1,5 +1,6 @@
 """Controllers follow a signed order to another pump, with no change on the devices."""
 
+import json
 import shutil
 
 import pytest
@@ -88,5 +89,33 @@ def test_dead_pump_lends_its_controllers_and_gets_them_back(local_mesh, run_fiel
     run_on_node(RELAY, "send", "back", "--wait")
     readings = local_mesh.connect_client(OLD_PUMP).read_inbox()
     assert b"back" in readings and b"queued" not in readings
+    status = run_on_node(OLD_PUMP, "valve", "status", RELAY).stdout
+    assert f"Valve {RELAY}: closed." in status and "fail-safe" in status
     run_on_node(PUMP, "valve", "close", RELAY, expected_status=2)
     open_valve(run_on_node, OLD_PUMP)
+
+
+def test_one_command_closes_the_valves_of_several_pumps(local_mesh, run_fieldmesh, run_on_node):
+    local_mesh.start_nodes(PUMP, RELAY, LEAF, OLD_PUMP)
+    run_on_node(LEAF, "submit", run_fieldmesh("move", RELAY, "--to", PUMP, "--yes").stdout)
+    wait_until(lambda: all(local_mesh.get_status(node_id)["epoch"] for node_id in (PUMP, OLD_PUMP)))
+    sites_option = "--sites=identities/sites.json"
+
+    def close_all(*pump_ids, expected_status):
+        sockets = [f"--socket={local_mesh.get_data_directory(pump_id)}" for pump_id in pump_ids]
+        arguments = ["valve", "close", "--all", "--wait", "--json", sites_option, *sockets]
+        result = json.loads(run_fieldmesh(*arguments, expected_status=expected_status).stdout)
+        return result["counts"], [pump["pump"] for pump in result["remaining_pumps"]]
+
+    open_valve(run_on_node, PUMP)
+    assert ": unknown." in run_on_node(OLD_PUMP, "valve", "status", RELAY, sites_option).stdout
+    run_on_node(PUMP, "valve", "status", LEAF, sites_option, expected_status=2)
+    assert close_all(OLD_PUMP, expected_status=1) == ({"applied": 1, "remaining": 1}, [PUMP])
+    assert close_all(OLD_PUMP, PUMP, expected_status=0) == ({"applied": 2}, [])
+    assert run_on_node(RELAY, "valve", "status").stdout == "closed\n"
+
+    open_valve(run_on_node, PUMP)
+    local_mesh.stop_node(OLD_PUMP)
+    expected = ({"applied": 1, "remaining": 1}, [OLD_PUMP])
+    assert close_all(OLD_PUMP, PUMP, expected_status=1) == expected
+    assert run_on_node(RELAY, "valve", "status").stdout == "closed\n"

@@ -312,7 +312,8 @@ TEST_F(ValveTest, CloseSupersedesQueuedOpens) {
 TEST_F(ValveTest, CancelRemovesUnsentCommandsAndClosesAfterASentOpen) {
   const MessageId close_id = close_valve();
   const MessageId open_id = open_valve(1h);
-  ASSERT_TRUE(pump.transport->cancel_valve_commands(kControllerId));
+  ASSERT_TRUE(pump.transport->stage_valve_cancel(kControllerId));
+  ASSERT_TRUE(pump.transport->commit_commands());
   EXPECT_EQ(pump.transport->get_queued_count(), 0);
   EXPECT_EQ(get_status(close_id).state, ValveCommandState::kCancelled);
   EXPECT_EQ(get_status(open_id).state, ValveCommandState::kCancelled);
@@ -323,7 +324,8 @@ TEST_F(ValveTest, CancelRemovesUnsentCommandsAndClosesAfterASentOpen) {
   open_valve(1h);
   run_for(1s);
   ASSERT_TRUE(controller.is_valve_open);
-  ASSERT_TRUE(pump.transport->cancel_valve_commands(kControllerId));
+  ASSERT_TRUE(pump.transport->stage_valve_cancel(kControllerId));
+  ASSERT_TRUE(pump.transport->commit_commands());
   path.settings.drop_filter = nullptr;
   run_for(1s);
   EXPECT_FALSE(controller.is_valve_open);

@@ -144,10 +144,10 @@ export async function sendValveCommand(controllerId, request) {
 
 /**
  * @param {import("./types").GroupRequest} request
- * @returns {Promise<import("./types").GroupMember[]>}
+ * @returns {Promise<import("./types").GroupResult>}
  */
-export async function sendGroupCommand(request) {
-  return (await postCommand("valves", request)).valves;
+export function sendGroupCommand(request) {
+  return postCommand("valves", request);
 }
 
 /**

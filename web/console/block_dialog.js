@@ -33,8 +33,8 @@ export class BlockDialog {
     this.onSent = onSent;
     /** @type {Map<number, Controller>} */
     this.controllers = new Map();
-    /** @type {{title: string, members: GroupMember[]}} */
-    this.lastCommand = { title: "", members: [] };
+    /** @type {{title: string} & import("./types").GroupResult} */
+    this.lastCommand = { title: "", valves: [], remaining_pumps: [] };
     this.select = getElement("blocks", HTMLSelectElement);
 
     const dialog = getElement("block-dialog", HTMLDialogElement);
@@ -78,7 +78,7 @@ export class BlockDialog {
   }
 
   renderOutcomes() {
-    const { title, members } = this.lastCommand;
+    const { title, valves: members, remaining_pumps: pumps } = this.lastCommand;
     const outcomes = members.map((member) => ({
       id: member.controller,
       site: member.site,
@@ -93,7 +93,11 @@ export class BlockDialog {
     Object.assign(getElement("block-progress", HTMLProgressElement),
       { hidden: !title, max: members.length, value: confirmed.length });
     setTextById("block-summary", title && `${title}: ${formatNumber(confirmed.length)} of ` +
-      `${formatCount(members.length, "valve")} confirmed.`);
+      `${formatCount(members.length, "valve")} confirmed on this pump.`);
+    const remaining = pumps.map(({ pump, site, controllers }) =>
+      `${site || `pump ${pump}`} (${formatCount(controllers.length, "valve")})`).join(", ");
+    setTextById("block-remaining", remaining &&
+      `Other pumps’ valves got no command. Repeat “${title}” on: ${remaining}.`);
   }
 
   /**
@@ -103,7 +107,7 @@ export class BlockDialog {
   async sendCommand(title, request) {
     setTextById("block-error", "");
     try {
-      this.lastCommand = { title, members: await sendGroupCommand(request) };
+      this.lastCommand = { title, ...await sendGroupCommand(request) };
     } catch (error) {
       const outcome = isRefusal(error) ? "was not sent" : "may or may not have been sent";
       setTextById("block-error", `“${title}” ${outcome}: ${formatError(error)}.`);

@@ -100,6 +100,11 @@ export interface GroupMember {
   error?: { message: string };
 }
 
+export interface GroupResult {
+  valves: GroupMember[];
+  remaining_pumps: { pump: number; site: string; controllers: number[] }[];
+}
+
 export interface ValveCommand {
   message_id: string;
   action: "open" | "close";

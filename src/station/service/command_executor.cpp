@@ -46,10 +46,14 @@ Json CommandExecutor::execute_command(MessageKind kind, NodeId controller,
   if (kind == MessageKind::kValve) request["controller"] = controller;
   body.reject_unknown_fields();
   add_request_id(id, request);
+  return send_to_controller(controller, request);
+}
+
+Json CommandExecutor::send_to_controller(NodeId controller, const Json& request) {
   PumpClient pump(directory_);
   const auto sites = sites_.get_snapshot().index;
   pump.create_valve_client(sites->get_sites())
-      .check_controller(controller)
+      .check_controller(controller, request)
       .or_else(throw_request_error);
   return pump.call_method(request);
 }

@@ -16,6 +16,8 @@ class CommandExecutor {
   /// `body` has the parameters other than `id`. Returns the node's response.
   Json execute_command(MessageKind kind, NodeId controller, const std::optional<std::string>& id,
                        client::Request& body);
+  /// Passes `request` to the node, unless `controller` belongs to another pump.
+  Json send_to_controller(NodeId controller, const Json& request);
 
   /// As a valve command, but `body` also has `block` or `all`.
   Json execute_group_command(const std::optional<std::string>& id, client::Request& body);

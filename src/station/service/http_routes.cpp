@@ -94,9 +94,9 @@ void serve_lockout(StationContext& station, const Request& request, Response& re
 
 void serve_valve_status(StationContext& station, const Request& request, Response& response) {
   const NodeId controller = get_path_controller(request);
-  PumpClient pump(station.directory);
   set_json_content(response,
-                   pump.call_method({{"method", "valve_status"}, {"controller", controller}}));
+                   station.commands.send_to_controller(
+                       controller, {{"method", "valve_status"}, {"controller", controller}}));
 }
 
 void serve_valves(StationContext& station, const Request& request, Response& response) {
