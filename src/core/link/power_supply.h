@@ -13,9 +13,11 @@ struct PowerSupply {
   /// A node that cannot measure its battery reports a full one.
   std::uint8_t battery_percent = kFullPercent;
 
-  /// Returns the load that would empty a full battery as soon as `load` empties this one.
+  /// Divides `load` by the cube of the remaining share of the charge. A lower power lets the relays
+  /// on the shortest paths run out while their neighbours are half full.
   constexpr int scale_load(int load) const {
-    return load * kFullPercent / std::clamp<int>(battery_percent, 1, kFullPercent);
+    const int percent = std::clamp<int>(battery_percent, 1, kFullPercent);
+    return load * kFullPercent * kFullPercent * kFullPercent / (percent * percent * percent);
   }
 };
 

@@ -15,6 +15,8 @@ constexpr Cost kSpreadCost = kUnitCost / 4;
 constexpr int kHighLoadThreshold = 32;
 /// From this level, about 0.8 mA, a relay sheds load again.
 constexpr int kOverloadThreshold = 72;
+/// Makes a low battery costly even while its node relays nothing.
+constexpr int kIdleLoad = 4;
 /// Fewer failures usually mean that the neighbour was busy on another channel.
 constexpr unsigned kDetourFailureCount = 3;
 
@@ -24,7 +26,8 @@ int get_drain_cost(const Neighbor& neighbor) {
   const int load = neighbor.load;
   const int load_cost =
       load < kHighLoadThreshold ? load : std::max(load - kOverloadThreshold, 0) * 3 / 2;
-  return load_cost + neighbor.power_supply.scale_load(load) - load;
+  const int drain = load + kIdleLoad;
+  return load_cost + neighbor.power_supply.scale_load(drain) - drain;
 }
 
 }  // namespace
