@@ -64,10 +64,12 @@ void DutyCycle::aim_broadcast(Audience audience, TransmitRequest& request) const
   request.strobe_duration = audience == Audience::kAwake
                                 ? 2 * environment_.settings.profile.get_max_strobe_period()
                                 : environment_.get_sample_interval();
-  // A sample that senses the last strobe of an interval needs another one to decode.
-  request.has_short_gaps = audience != Audience::kAwake && environment_.is_low_power();
-  if (request.has_short_gaps)
+  if (audience != Audience::kAwake && environment_.is_low_power()) {
+    // A sample that senses the last strobe of an interval needs another one to decode.
     request.strobe_duration += environment_.settings.profile.get_max_strobe_period();
+    // A congested channel keeps samples open by itself, and needs the gaps for other strobes.
+    request.has_short_gaps = !scheduler_.is_congested();
+  }
   if (audience == Audience::kCongested && !environment_.is_low_power()) {
     request.strobe_duration =
         kLongSeriesPeriods * environment_.settings.profile.get_max_strobe_period();

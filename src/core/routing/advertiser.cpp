@@ -90,6 +90,7 @@ void Advertiser::transmit_beacon(Instant now) {
     // A selected next hop may be the only link to a part of the mesh, so it is kept from eviction.
     if (route.is_reachable() && route.cost > 0) links_.neighbors[route.next_hop].used_at = now;
   }
+  trigger_budget_.consume_token(now);  // Every page has a strobe of its own.
   if (next_page_index_ == 0) schedule_beacon(now);
   links_.transmitter.send_broadcast(encode_beacon(environment_.crypto, environment_.own_id,
                                                   links_.keys.get_adopted_key(), beacon),
@@ -107,7 +108,6 @@ bool Advertiser::is_settled(Instant now) const {
 }
 
 void Advertiser::schedule_beacon(Instant now) {
-  trigger_budget_.consume_token(now);
   // Beacons are free for a receiver that is always on.
   const bool saves_charge = environment_.is_low_power() && !environment_.identity.is_pump();
   const Duration max_interval =
