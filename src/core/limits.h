@@ -134,7 +134,7 @@ inline constexpr std::size_t kSufficientSessionCount = 12;
 /// fewer than kSparseSessionCount sessions.
 inline constexpr int kGoodSnrDb = 10;
 inline constexpr std::size_t kSparseSessionCount = 6;
-/// Below this strength, the calls of a crowd out of range destroy most frames.
+/// Below this strength, the strobes of a dense layout out of range destroy most frames.
 inline constexpr int kRobustSnrDb = 13;
 /// Below this strength a link loses more than four frames in five.
 inline constexpr int kMinSnrDb = 7;

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kExpiryInterval = 4s;
 /// A third of the range: two such nodes hear mostly the same others.
 constexpr int kNearbySnrDb = 24;
-/// From a boot: three beacon intervals of a crowd. Later, a forged level has no effect.
+/// From a boot: three beacon intervals of a dense layout. Later, a forged level has no effect.
 constexpr Duration kMeasurementTime = 72s;
 
 }  // namespace

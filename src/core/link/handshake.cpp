@@ -6,8 +6,8 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxAttemptCount = 5;
-/// On a weak link at the edge of a crowd, one call in 10 is answered. A lost confirmation leaves
-/// only one end with the session.
+/// On a weak link at the edge of a dense layout, one strobe in 10 is answered. A lost confirmation
+/// leaves only one end with the session.
 constexpr unsigned kMaxWeakReplyAttemptCount = 16;
 constexpr unsigned kMaxWeakConfirmAttemptCount = 48;
 /// A candidate does not take the table entry of a handshake that started more recently.
@@ -100,7 +100,7 @@ void Handshake::send_required_hello(const Neighbor& neighbor) {
   if (neighbor.sampled_at) peer.sampled_at = neighbor.sampled_at;
   // The margin for the drift of so old a phase is a whole sample interval.
   send_hello(neighbor, peer.sampled_at.value_or(environment_.get_time() - 1h),
-             neighbor.quality.is_weak() ? CallSeries::kLong : CallSeries::kShort);
+             neighbor.quality.is_weak() ? StrobeLength::kLong : StrobeLength::kShort);
 }
 
 void Handshake::handle_frame(const Frame& frame, std::int8_t snr_db, Instant received_at) {
@@ -216,18 +216,18 @@ void Handshake::transmit_next(Instant now) {
     writer.write_bytes(compute_handshake_tag(crypto, neighbor.session, frame));
   }
   send_frame(neighbor, frame, peer.sampled_at,
-             peer.is_weak_answer() ? CallSeries::kLong : CallSeries::kShort);
+             peer.is_weak_answer() ? StrobeLength::kLong : StrobeLength::kShort);
 }
 
 void Handshake::transmit_background_frame(Instant /*now*/) {
   const Neighbor& neighbor = neighbors_[schedule_.pop_deferred(neighbors_)];
   const Peer& peer = peers_[neighbor.index];
   if (neighbor.id != kNoNode && has_capacity(neighbor.id, peer.demand))
-    send_hello(neighbor, peer.sampled_at, CallSeries::kShort);
+    send_hello(neighbor, peer.sampled_at, StrobeLength::kShort);
 }
 
-void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> call_at,
-                           CallSeries series) {
+void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> strobe_at,
+                           StrobeLength length) {
   Peer& peer = peers_[neighbor.index];
   peer.is_solicited = true;
   FrameBuffer frame =
@@ -238,14 +238,14 @@ void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> call
       .write_u8(to_underlying(peer.demand))
       .write_u16(links_.duty_cycle.encode_own_phase(peer.sampled_at))
       .write_bytes(compute_session_name(neighbor));
-  send_frame(neighbor, frame, call_at, series);
+  send_frame(neighbor, frame, strobe_at, length);
 }
 
 void Handshake::send_frame(const Neighbor& neighbor, const FrameBuffer& frame,
-                           std::optional<Instant> sampled_at, CallSeries series) {
+                           std::optional<Instant> sampled_at, StrobeLength length) {
   // A busy carrier delays a hello, which falsifies the phase in it. So both ends stay awake.
   if (links_.scheduler.is_congested()) links_.duty_cycle.stay_awake_for_exchange();
-  links_.transmitter.send_handshake(neighbor, frame, sampled_at, series);
+  links_.transmitter.send_handshake(neighbor, frame, sampled_at, length);
 }
 
 void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
@@ -276,7 +276,8 @@ unsigned Handshake::get_attempt_limit(const Peer& peer) const {
   }
   if (peer.pending_type == FrameType::kHelloConfirm) return kMaxAttemptCount;
   if (peer.pending_type == FrameType::kHelloReply) return kMaxUnprovenAttemptCount;
-  // In a crowd, the next beacon comes sooner than a retry, and from a link that may be better.
+  // In a dense layout, the next beacon comes sooner than a retry, and from a link that may be
+  // better.
   if (links_.scheduler.is_dense() || peer.is_probable_replay) return 1;
   return peer.demand == LinkDemand::kRequired ? kMaxAttemptCount : kMaxUnprovenAttemptCount;
 }
@@ -290,7 +291,7 @@ bool Handshake::meets_snr_threshold(std::int8_t snr_db, LinkDemand demand) const
 
 bool Handshake::has_capacity(NodeId id, LinkDemand demand) const {
   if (neighbors_.find_session(id) != nullptr) return true;
-  // A node that has been sent a reply already counts, or a crowd would overfill the table.
+  // A node that has been sent a reply already counts, or a dense layout would overfill the table.
   const Instant now = environment_.get_time();
   std::size_t count = 0;
   for (NeighborIndex index = 0; index < kNeighborCapacity; ++index) {

@@ -44,7 +44,7 @@ void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames, Fl
   if (neighbor.quality.is_weak() &&
       neighbor.quality.get_failure_count() >= kLongSeriesFailureCount &&
       classify_frame(neighbor, FrameType{frames[0][0]}) == TrafficClass::kKey) {
-    extend_calls(request);
+    extend_strobe(request);
   }
   start_transmit(request);
 }
@@ -52,11 +52,11 @@ void Transmitter::send_unicast(const Neighbor& neighbor, const Burst& frames, Fl
 void Transmitter::send_probe(const Neighbor& neighbor, const Burst& frames) {
   TransmitRequest request =
       build_unicast_request(neighbor, frames, kControlFlow, Direction::kNotDownward);
-  if (neighbor.quality.is_weak()) extend_calls(request);
+  if (neighbor.quality.is_weak()) extend_strobe(request);
   start_transmit(request);
 }
 
-void Transmitter::extend_calls(TransmitRequest& request) const {
+void Transmitter::extend_strobe(TransmitRequest& request) const {
   duty_cycle_.extend_strobe(request);
   raise_attempt_count(request);
 }
@@ -71,11 +71,11 @@ TransmitRequest Transmitter::build_unicast_request(const Neighbor& neighbor, con
 }
 
 void Transmitter::send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
-                                 std::optional<Instant> sampled_at, CallSeries series) {
+                                 std::optional<Instant> sampled_at, StrobeLength length) {
   TransmitRequest request = build_request(neighbor, {&frame, 1}, Direction::kNotDownward);
   duty_cycle_.aim_handshake(neighbor, sampled_at, request);
   raise_attempt_count(request);
-  if (series == CallSeries::kLong) extend_calls(request);
+  if (length == StrobeLength::kLong) extend_strobe(request);
   start_transmit(request);
 }
 

@@ -1,5 +1,5 @@
-// Medium access: chooses the radio parameters of each transmission. Only short calls and
-// announcements contend on the control channel; frames travel on one of the 15 others.
+// Builds the request of each transmission. Only short strobes contend on the control channel;
+// frames travel on one of the 15 others.
 #pragma once
 
 #include "core/link/duty_cycle.h"
@@ -8,9 +8,9 @@ namespace fieldmesh {
 
 using Burst = StaticVector<FrameBuffer, kMaxBurstFrameCount>;
 
-enum class CallSeries : std::uint8_t {
+enum class StrobeLength : std::uint8_t {
   kShort,
-  kLong,  // For a weak link into a congested neighbourhood, where 1 call in 30 may be answered.
+  kLong,  // For a weak link into a congested neighbourhood, where 1 strobe in 30 may be answered.
 };
 
 class Transmitter {
@@ -29,11 +29,12 @@ class Transmitter {
   void send_unicast(const Neighbor& neighbor, const Burst& frames, Flow flow = kControlFlow,
                     Direction direction = Direction::kNotDownward);
   void send_unicast(const Neighbor& neighbor, const FrameBuffer& frame);
-  /// As send_unicast(), with CallSeries::kLong on a weak link.
+  /// As send_unicast(), with StrobeLength::kLong on a weak link.
   void send_probe(const Neighbor& neighbor, const Burst& frames);
   /// Aims at `sampled_at`, even for a pump, so that the frame's arrival is a reference for phases.
   void send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
-                      std::optional<Instant> sampled_at, CallSeries series = CallSeries::kShort);
+                      std::optional<Instant> sampled_at,
+                      StrobeLength length = StrobeLength::kShort);
   void send_broadcast(const Burst& frames, Audience audience);
   void send_broadcast(const FrameBuffer& frame, Audience audience);
   /// Repeats `frame`, a kWake, until every neighbour has sampled.
@@ -49,7 +50,7 @@ class Transmitter {
                                 Direction direction);
   TransmitRequest build_unicast_request(const Neighbor& neighbor, const Burst& frames, Flow flow,
                                         Direction direction);
-  void extend_calls(TransmitRequest& request) const;
+  void extend_strobe(TransmitRequest& request) const;
   std::uint8_t draw_data_channel();
   void start_transmit(TransmitRequest& request);
 

@@ -7,7 +7,7 @@ namespace {
 constexpr std::uint32_t kMaxCounterJump = 256;
 /// Neighbour filters have false positives, so one beacon in this many overrides them.
 constexpr std::size_t kFilterOverrideOdds = 32;
-/// Random links of this number per node connect a crowd.
+/// Random links of this number per node connect a dense layout.
 constexpr std::size_t kMinDenseLinkCount = 3;
 
 }  // namespace
@@ -25,7 +25,7 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   report_candidate({frame.header.source, received.snr_db, received.received_at}, sender, *beacon,
                    is_authentic);
   const bool is_same_boot = sender == nullptr || beacon->boot_id == sender->session.boot_id;
-  // In a crowd, a sender that is behind hears enough newer beacons to catch up by itself.
+  // In a dense layout, a sender that is behind hears enough newer beacons to catch up by itself.
   if (!is_authentic && is_same_boot && links_.scheduler.is_dense() &&
       beacon->density >= DensityMeter::kDenseLevel && compare_epoch(*beacon) < 0) {
     return;
@@ -88,7 +88,7 @@ void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_auth
   const std::size_t session_count = links_.neighbors.get_sessions().size();
   if (!is_authentic || router_.is_improved_by(beacon.adverts, received.snr_db) ||
       needs_own_route(id, beacon)) {
-    // In a crowd, a common neighbour will bring the key or route without an eviction.
+    // In a dense layout, a common neighbour will bring the key or route without an eviction.
     const bool has_many_sessions =
         std::max<std::size_t>(session_count, beacon.session_count) >= kOptionalSessionCount;
     const bool has_other_path = received.received_at < Instant{kWeakLinkDelay} ||

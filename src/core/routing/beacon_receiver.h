@@ -33,7 +33,7 @@ class BeaconReceiver {
   bool needs_own_route(NodeId id, const Beacon& beacon) const;
   void consider_link(NodeId id, const Beacon& beacon, bool is_authentic,
                      const ReceivedFrame& received);
-  /// Decides whether this node is one of the few of a crowd that answer `beacon`.
+  /// Decides whether this node is one of the few of a dense layout that answer `beacon`.
   bool is_selected_responder(const Beacon& beacon, LinkDemand demand, std::int8_t snr_db);
   /// Compares the epoch of `beacon` with that of the adopted key, if there is one.
   std::partial_ordering compare_epoch(const Beacon& beacon) const;
