@@ -1,0 +1,25 @@
+#include "faults/fault_mesh.h"
+
+namespace fieldmesh::harness {
+namespace {
+
+// The table takes three beacon frames, and every route is in use. See
+// journal/steady-state-current.md.
+TEST(ManyPumpsHeavyTest, BeaconsOfAColdStartDoNotJamTheControlChannel) {
+  FaultMesh mesh(R"(
+    seed = 1
+    warmup_s = 90
+    duration_s = 10
+    field = { node_count = 500, pump_count = 30, width_m = 2739, height_m = 2739 })");
+  mesh.simulation.run_until(0s);
+  std::size_t request_count = 0;
+  mesh.add_frame_tap([&](NodeId /*sender*/, const Frame& frame) {
+    if (frame.header.type == FrameType::kRouteRequest) ++request_count;
+  });
+  mesh.simulation.run_until(10s);
+  ASSERT_LT(request_count, 500U);
+  mesh.expect_no_violation();
+}
+
+}  // namespace
+}  // namespace fieldmesh::harness
