@@ -10,7 +10,7 @@ was wrong: whichever neighbour samples first passes the wave on.
 ## Designs
 
 A strip of 4,000 nodes, 76 hops, full load, `gfsk-2m`; 6 seeds with 3 rotations each. Seconds; the columns
-are means over the rotations, except the worst. ALT_COMMIT has the alternatives, selected by the
+are means over the rotations, except the worst. Commit 42d10fd has the alternatives, selected by the
 environment variables `WAKE` and `EARLY`. They were measured with the 23 ms interval and 316 us window.
 
 | Design | p50 | p99 | Last | Worst last | Charge per node |
