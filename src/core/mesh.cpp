@@ -12,11 +12,11 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       links_(environment_, platform.radio),
       confirmer_(links_),
       handshake_(environment_, links_),
-      keeper_(environment_, platform.flash, revocations, links_, *this),
+      key_manager_(environment_, platform.flash, revocations, links_, *this),
       order_fetcher_(environment_, links_, revocations),
-      reconciler_(environment_, links_, monitor_, keeper_, order_fetcher_),
+      reconciler_(environment_, links_, monitor_, key_manager_, order_fetcher_),
       monitor_(environment_, links_, handshake_, reconciler_),
-      dissemination_(environment_, links_, keeper_, order_fetcher_, reconciler_, monitor_),
+      dissemination_(environment_, links_, key_manager_, order_fetcher_, reconciler_, monitor_),
       advertiser_(environment_, links_, revocations, routes_),
       router_(environment_, links_, monitor_, revocations, routes_, advertiser_),
       beacon_receiver_(environment_, links_, handshake_, monitor_, router_, routes_),
@@ -47,7 +47,7 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
 Instant Mesh::run_timers() {
   const Instant now = environment_.get_time();
   Instant deadline = dissemination_.run_timers(now);
-  deadline = std::min(deadline, keeper_.run_timers(now));
+  deadline = std::min(deadline, key_manager_.run_timers(now));
   if (std::exchange(may_have_new_key_, false)) retry_deferred_frames();
   monitor_.set_has_route(routes_.get_routes()[0].is_reachable());
   deadline = std::min(deadline, monitor_.run_timers(now));
@@ -55,7 +55,7 @@ Instant Mesh::run_timers() {
   deadline = std::min({deadline, reconciler_.run_timers(now), router_.run_timers(now),
                        reverse_paths_.run_timers(now)});
   if (reconciler_.is_reconciled()) advertiser_.enable_adverts();
-  if (now < keeper_.get_shutdown_time())
+  if (now < key_manager_.get_shutdown_time())
     deadline = std::min(deadline, links_.scheduler.start_next_transmission(get_readiness()));
   return std::min(deadline, dissemination_.get_verification_time());
 }
@@ -188,8 +188,8 @@ MeshStatus Mesh::get_status() const {
   MeshStatus status{.state = revocations_.get_state(),
                     .is_missing_orders = revocations_.has_lost_orders(),
                     .is_reconciled = reconciler_.is_reconciled(),
-                    .is_key_contested = keeper_.get_key_suspect() != kNoNode,
-                    .key_suspect = keeper_.get_key_suspect(),
+                    .is_key_contested = key_manager_.get_key_suspect() != kNoNode,
+                    .key_suspect = key_manager_.get_key_suspect(),
                     .queued_packet_count = forwarder_.get_queue().size(),
                     .drop_counts = environment_.get_drop_counts()};
   if (links_.keys.has_key()) status.key_commitment = links_.keys.get_adopted_key().commitment;

@@ -68,7 +68,7 @@ class Mesh final : public Network, private EpochListener {
   Links links_;
   Confirmer confirmer_;
   Handshake handshake_;
-  EpochKeeper keeper_;
+  KeyManager key_manager_;
   OrderFetcher order_fetcher_;
   Reconciler reconciler_;
   NeighborMonitor monitor_;

@@ -13,7 +13,7 @@ void Mesh::handle_frame(const ReceivedFrame& received) {
       (!is_broadcast(header.type) && header.destination != environment_.own_id)) {
     return environment_.count_drop(DropReason::kMalformed);
   }
-  if (keeper_.should_reject_source(header.source)) {
+  if (key_manager_.should_reject_source(header.source)) {
     return environment_.count_drop(DropReason::kRevoked);
   }
 

@@ -4,7 +4,7 @@
 
 namespace fieldmesh {
 
-Dissemination::Dissemination(Environment& environment, Links& links, EpochKeeper& key_manager,
+Dissemination::Dissemination(Environment& environment, Links& links, KeyManager& key_manager,
                              OrderFetcher& fetcher, Reconciler& reconciler,
                              NeighborMonitor& monitor)
     : environment_(environment),
@@ -54,8 +54,7 @@ void Dissemination::handle_order_broadcast(const Frame& frame) {
     if (is_head && !receiver_.admit_head(*message, nullptr)) return;
     verify_held_head();
   }
-  const Neighbor* sender = links_.neighbors.find_session(frame.header.source);
-  if (sender != nullptr) flood.record_sender(*sender, position);
+  flood.record_sender(links_.neighbors.find_session(frame.header.source), position);
   if (!held_head_) handle_new_broadcast(frame.header.source, *message);
 }
 
@@ -154,6 +153,11 @@ void Dissemination::handle_key_adoption() {
   fetcher_.handle_key_adoption();
   if (key_manager_.would_adopt(missed_offer_.epoch, missed_offer_.commitment)) {
     fetcher_.handle_offer(links_.neighbors.find_session(missed_offer_.sender), missed_offer_.epoch);
+  } else if (links_.keys.current.size() > 1 ||
+             get_key_origin(links_.keys.get_adopted_key().commitment) != KeyOrigin::kHandOver) {
+    // Keys are competing, and nothing else would reveal a better one whose offers all collide.
+    fetcher_.handle_hint(nullptr, key_manager_.get_state().epoch,
+                         4 * environment_.get_reply_timeout());
   }
 }
 

@@ -15,7 +15,7 @@ namespace fieldmesh {
 
 class Dissemination {
  public:
-  Dissemination(Environment& environment, Links& links, EpochKeeper& key_manager,
+  Dissemination(Environment& environment, Links& links, KeyManager& key_manager,
                 OrderFetcher& fetcher, Reconciler& reconciler, NeighborMonitor& monitor);
 
   RevocationLog::Result submit_order(ByteView order);
@@ -61,7 +61,7 @@ class Dissemination {
 
   Environment& environment_;
   Links& links_;
-  EpochKeeper& key_manager_;
+  KeyManager& key_manager_;
   OrderFetcher& fetcher_;
   NeighborMonitor& monitor_;
   TokenWindow tokens_;

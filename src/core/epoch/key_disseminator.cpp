@@ -58,14 +58,17 @@ void KeyDisseminator::handle_key_adoption() {
 
 void KeyDisseminator::transmit_next(Instant now) {
   has_offered_key_ = true;
-  if (!find_unserved(expiry_count_ == 0 ? kRedundancyConstant : 1).empty()) broadcast_offer();
+  // The generator repeats its offer until a neighbour passes the key on.
+  const bool is_only_holder = coverage_.holders.empty();
+  if (!find_unserved(expiry_count_ == 0 || is_only_holder ? kRedundancyConstant : 1).empty())
+    broadcast_offer();
   const Duration interval =
       kFirstIntervalContentionTimes * environment_.get_contention_time() * (1U << expiry_count_);
   expires_at_ = now + environment_.draw_delay(interval, 2 * interval);
   if (++expiry_count_ < kMaxExpiryCount) return;
   expires_at_ = kNever;
   // In a dense layout every node hears some offer.
-  if (!links_.scheduler.is_dense()) send_statuses();
+  if (is_only_holder || !links_.scheduler.is_dense()) send_statuses();
 }
 
 NeighborSet KeyDisseminator::find_unserved(unsigned wrap_count_limit) const {

@@ -14,7 +14,7 @@ namespace fieldmesh {
 
 class KeyDisseminator final : public FrameSource {
  public:
-  KeyDisseminator(Environment& environment, Links& links, EpochKeeper& key_manager,
+  KeyDisseminator(Environment& environment, Links& links, KeyManager& key_manager,
                   NeighborMonitor& monitor, const WakeWave& wave, const OrderFlood& flood)
       : environment_(environment),
         links_(links),
@@ -56,7 +56,7 @@ class KeyDisseminator final : public FrameSource {
   bool has_offered_key_ = true;
   Environment& environment_;
   Links& links_;
-  EpochKeeper& key_manager_;
+  KeyManager& key_manager_;
   NeighborMonitor& monitor_;
   const WakeWave& wave_;
   const OrderFlood& flood_;

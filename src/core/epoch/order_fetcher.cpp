@@ -28,6 +28,8 @@ void OrderFetcher::handle_status(const Neighbor& sender, const StatusMessage& st
 }
 
 void OrderFetcher::handle_hint(const Neighbor* sender, Epoch epoch, Duration delay) {
+  // In a dense layout, hundreds of nodes have the same reason to ask.
+  if (sender == nullptr && !links_.scheduler.draw_response(UINT8_MAX, 1)) return;
   const auto draw_rank = [this](NeighborIndex index) {
     const Neighbor& neighbor = links_.neighbors[index];
     return std::pair(!neighbor.is_alive(), environment_.draw_index(neighbor.quality.get_cost()));
@@ -42,10 +44,10 @@ void OrderFetcher::handle_offer(const Neighbor* sender, Epoch epoch) {
   const Instant now = environment_.get_time();
   const Duration delay = 4 * environment_.get_contention_time();
   if (now < postponable_until_ && epoch == revocations_.get_state().epoch && !is_active()) {
-    request_at_ = kNever;
+    if (request_at_ != kNever) request_at_ = now + environment_.draw_delay(delay, 2 * delay);
     flood_active_until_ = now + delay;
   }
-  handle_hint(sender, epoch, delay);
+  if (sender != nullptr || !links_.scheduler.is_dense()) handle_hint(sender, epoch, delay);
 }
 
 void OrderFetcher::handle_wave() { await_flood(nullptr, revocations_.get_state().epoch); }
@@ -58,8 +60,9 @@ void OrderFetcher::handle_flood_progress(const Neighbor* sender, Epoch epoch) {
 
 void OrderFetcher::await_flood(const Neighbor* sender, Epoch epoch) {
   hint_budget_ = {};
-  request_at_ = kNever;
-  handle_hint(sender, epoch, environment_.get_reply_timeout());
+  const Duration timeout = environment_.get_reply_timeout();
+  if (request_at_ != kNever) request_at_ = environment_.get_time() + 2 * timeout;
+  handle_hint(links_.scheduler.is_dense() ? nullptr : sender, epoch, timeout);
 }
 
 void OrderFetcher::handle_answer(std::optional<OrderOutcome> outcome) {

@@ -5,10 +5,12 @@
 namespace fieldmesh {
 namespace {
 
-/// In a dense layout, nodes also hear senders with which they have no session. Once this many have
-/// sent a chunk there, only a neighbour with few common neighbours counts as uncovered.
+/// With many neighbours, nodes also hear senders with which they have no session. Once this many
+/// have sent a chunk there, only a neighbour with few common neighbours counts as uncovered.
 constexpr std::size_t kSufficientSenderCount = 2;
 constexpr std::size_t kDenseSessionCount = 10;
+/// A third of the range.
+constexpr int kCloseSnrDb = 24;
 constexpr Duration kSignatureCheckTime = 30ms;
 
 std::uint32_t hash_position(const ExpectedChunk& position) {
@@ -21,15 +23,12 @@ ExpectedChunk get_successor(const ExpectedChunk& position) {
 
 }  // namespace
 
-void OrderFlood::record_sender(const Neighbor& sender, const ExpectedChunk& position) {
+void OrderFlood::record_sender(const Neighbor* sender, const ExpectedChunk& position) {
   const std::uint32_t hash = hash_position(position);
   ChunkSenders* entry = std::ranges::find(recent_chunks_, hash, &ChunkSenders::position_hash);
-  if (entry == recent_chunks_.end()) {
-    if (recent_chunks_.full()) recent_chunks_.erase(recent_chunks_.begin());
-    entry = &recent_chunks_.push_back({hash});
-  }
-  if (entry->senders.contains(sender.index)) return;
-  entry->senders.insert(sender.index);
+  if (entry == recent_chunks_.end()) entry = &recent_chunks_.push_back_evicting({hash});
+  ++entry->copy_count;
+  if (sender != nullptr) entry->senders.insert(sender->index);
   // The burst that waits in the radio may have become redundant.
   if (sending_count_ > 0 && find_chunk(cursor_) == position && count_uncovered(position) == 0) {
     links_.transmitter.cancel_transmit();
@@ -61,7 +60,9 @@ int OrderFlood::count_uncovered(const ExpectedChunk& position) const {
   const NeighborTable& neighbors = links_.neighbors;
   const ChunkSenders* entry =
       std::ranges::find(recent_chunks_, hash_position(position), &ChunkSenders::position_hash);
-  const NeighborSet senders = entry != recent_chunks_.end() ? entry->senders : NeighborSet{};
+  const auto [hash, senders, copy_count] = entry != recent_chunks_.end() ? *entry : ChunkSenders{};
+  // In a dense layout few senders have a session, and a strong neighbour has heard them too.
+  const bool is_saturated = links_.scheduler.is_dense() && copy_count >= kRedundancyConstant;
   NeighborSet uncovered = neighbors.get_sessions() - senders;
   for (const NeighborIndex index : senders) {
     uncovered = uncovered - neighbors.find_matching(neighbors[index].live_neighbors);
@@ -70,6 +71,7 @@ int OrderFlood::count_uncovered(const ExpectedChunk& position) const {
                             neighbors.get_sessions().size() >= kDenseSessionCount;
   for (const NeighborIndex index : uncovered) {
     if (!neighbors[index].is_alive() ||
+        (is_saturated && neighbors[index].quality.get_signal() >= kCloseSnrDb) ||
         (is_redundant &&
          neighbors.find_matching(neighbors[index].live_neighbors).size() >= kRedundancyConstant)) {
       uncovered.erase(index);

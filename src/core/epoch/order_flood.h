@@ -22,8 +22,9 @@ class OrderFlood final : public FrameSource {
         receiver_(receiver),
         wave_(wave) {}
 
-  /// `sender` has broadcast the chunk. That is unauthenticated, and only saves frames.
-  void record_sender(const Neighbor& sender, const ExpectedChunk& position);
+  /// `sender`, which is null if it has no session, has broadcast the chunk. That is
+  /// unauthenticated, and only saves frames.
+  void record_sender(const Neighbor* sender, const ExpectedChunk& position);
   /// The node has gained a verified chunk of `order_id`, or all of them.
   void relay_order(const OrderId& order_id);
   /// `head` must stay valid until drop_unverified_head(), or until it is sent.
@@ -46,6 +47,7 @@ class OrderFlood final : public FrameSource {
   struct ChunkSenders {
     std::uint32_t position_hash = 0;
     NeighborSet senders;
+    unsigned copy_count = 0;
   };
 
   /// Counts the neighbours that may depend on this node for the chunk.

@@ -5,7 +5,7 @@
 // way that never lets such a head use up what a later genuine order needs.
 #pragma once
 
-#include "core/epoch/epoch_keeper.h"
+#include "core/epoch/key_manager.h"
 #include "core/epoch/order_messages.h"
 
 namespace fieldmesh {
@@ -22,7 +22,7 @@ class OrderReceiver {
  public:
   static constexpr int kForgeryCredit = 12;
 
-  OrderReceiver(Environment& environment, EpochKeeper& key_manager)
+  OrderReceiver(Environment& environment, KeyManager& key_manager)
       : environment_(environment),
         key_manager_(key_manager),
         revocations_(key_manager.get_revocations()) {}
@@ -61,7 +61,7 @@ class OrderReceiver {
   }
 
   Environment& environment_;
-  EpochKeeper& key_manager_;
+  KeyManager& key_manager_;
   const RevocationLog& revocations_;
   PartialOrder partial_;
   /// Several neighbours relay the same forgery before they have checked it.

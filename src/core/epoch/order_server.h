@@ -9,7 +9,7 @@ namespace fieldmesh {
 
 class OrderServer final : public FrameSource {
  public:
-  OrderServer(Environment& environment, Links& links, EpochKeeper& key_manager,
+  OrderServer(Environment& environment, Links& links, KeyManager& key_manager,
               const OrderReceiver& receiver, Reconciler& reconciler)
       : environment_(environment),
         links_(links),
@@ -42,7 +42,7 @@ class OrderServer final : public FrameSource {
   NeighborIndex last_served_ = 0;
   Environment& environment_;
   Links& links_;
-  EpochKeeper& key_manager_;
+  KeyManager& key_manager_;
   const OrderReceiver& receiver_;
   Reconciler& reconciler_;
   PerNeighbor<Answer> answers_{};

@@ -11,11 +11,11 @@ constexpr Duration kMaxReconciliationTime = 20s;
 }  // namespace
 
 Reconciler::Reconciler(Environment& environment, Links& links, NeighborMonitor& monitor,
-                       EpochKeeper& keeper, OrderFetcher& fetcher)
+                       KeyManager& key_manager, OrderFetcher& fetcher)
     : environment_(environment),
       links_(links),
       monitor_(monitor),
-      keeper_(keeper),
+      key_manager_(key_manager),
       fetcher_(fetcher) {}
 
 void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_db) {
@@ -49,7 +49,7 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
 }
 
 void Reconciler::record_reported_state(NeighborIndex index, const StatusMessage& status) {
-  const RevocationState& state = keeper_.get_state();
+  const RevocationState& state = key_manager_.get_state();
   for (NeighborSet* set : {&ahead_, &behind_, &same_state_}) set->erase(index);
   if (status.epoch > state.epoch) ahead_.insert(index);
   if (status.epoch < state.epoch) behind_.insert(index);
@@ -57,13 +57,13 @@ void Reconciler::record_reported_state(NeighborIndex index, const StatusMessage&
 }
 
 bool Reconciler::receive_key(Neighbor& sender, const StatusMessage& status) {
-  if (!status.key || status.digest != keeper_.get_state().digest) return false;
+  if (!status.key || status.digest != key_manager_.get_state().digest) return false;
   const auto key =
       unwrap_key(environment_.crypto, sender.session.pairwise_key,
-                 {sender.id, environment_.own_id, keeper_.get_state(), status.key->commitment},
+                 {sender.id, environment_.own_id, key_manager_.get_state(), status.key->commitment},
                  status.key->wrap);
   if (!key) return false;
-  keeper_.add_key(*key, sender.id);
+  key_manager_.add_key(*key, sender.id);
   if (links_.keys.find_key(key->commitment) == nullptr) return false;
   links_.cipher.select_traffic_key(sender, *key);
   return true;
@@ -74,7 +74,7 @@ void Reconciler::handle_link_change(const LinkEvent& event) {
   if (!event.is_alive()) ahead_.erase(index);
   // A neighbour that has caught up with this node may show it by traffic instead of a status.
   if (event.state == LinkState::kReady &&
-      links_.neighbors[index].session.highest_epoch == keeper_.get_state().epoch) {
+      links_.neighbors[index].session.highest_epoch == key_manager_.get_state().epoch) {
     same_state_.insert(index);
   }
   if (!event.has_session()) {
@@ -89,7 +89,7 @@ void Reconciler::handle_state_change() {
   same_state_.clear();
   // A node that learns of its own revocation gets no key, but still passes the order on. One that
   // has lost an order asks for it.
-  const RevocationLog& revocations = keeper_.get_revocations();
+  const RevocationLog& revocations = key_manager_.get_revocations();
   if (!revocations.is_revoked(environment_.own_id) && !revocations.has_lost_orders()) return;
   for (const NeighborIndex index : links_.neighbors.get_sessions()) monitor_.schedule_query(index);
 }
@@ -114,7 +114,7 @@ void Reconciler::check_reconciliation(Instant now) {
 
 FrameBuffer Reconciler::seal_status(Neighbor& neighbor, bool is_query) {
   const NeighborIndex index = neighbor.index;
-  const RevocationState& state = keeper_.get_state();
+  const RevocationState& state = key_manager_.get_state();
   StatusMessage status{.is_query = is_query,
                        .snr_db = received_snr_db_[index],
                        .boot_id = links_.boot_id,
@@ -123,7 +123,7 @@ FrameBuffer Reconciler::seal_status(Neighbor& neighbor, bool is_query) {
                        .digest = state.digest};
   if (links_.keys.has_key()) {
     const EpochKey& key = links_.keys.get_adopted_key();
-    status.key = {key.commitment, keeper_.wrap_key_for(neighbor)};
+    status.key = {key.commitment, key_manager_.wrap_key_for(neighbor)};
   }
   return links_.cipher.seal_frame(neighbor, FrameType::kStatus, encode_status(status));
 }

@@ -1,7 +1,7 @@
 // The content of status messages, which bring two neighbours to one state and one key.
 #pragma once
 
-#include "core/epoch/epoch_keeper.h"
+#include "core/epoch/key_manager.h"
 #include "core/epoch/order_fetcher.h"
 #include "core/epoch/status_message.h"
 #include "core/link/neighbor_monitor.h"
@@ -10,8 +10,8 @@ namespace fieldmesh {
 
 class Reconciler final : public StatusExchange {
  public:
-  Reconciler(Environment& environment, Links& links, NeighborMonitor& monitor, EpochKeeper& keeper,
-             OrderFetcher& fetcher);
+  Reconciler(Environment& environment, Links& links, NeighborMonitor& monitor,
+             KeyManager& key_manager, OrderFetcher& fetcher);
 
   /// False after a boot until the neighbours have had time to report a newer state.
   bool is_reconciled() const { return is_reconciled_; }
@@ -26,7 +26,7 @@ class Reconciler final : public StatusExchange {
   Burst seal_statuses(Neighbor& neighbor, bool is_query) override {
     return Burst(std::array{seal_status(neighbor, is_query)});
   }
-  Epoch get_epoch() const override { return keeper_.get_state().epoch; }
+  Epoch get_epoch() const override { return key_manager_.get_state().epoch; }
   bool is_receiving_orders() const override { return fetcher_.is_following_flood(); }
   bool is_fetching_orders() const override { return fetcher_.is_active(); }
 
@@ -41,7 +41,7 @@ class Reconciler final : public StatusExchange {
   Environment& environment_;
   Links& links_;
   NeighborMonitor& monitor_;
-  EpochKeeper& keeper_;
+  KeyManager& key_manager_;
   OrderFetcher& fetcher_;
   NeighborSet same_state_;  // Reported the node's current state.
   NeighborSet ahead_;       // Reported a higher epoch.

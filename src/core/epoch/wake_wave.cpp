@@ -14,10 +14,9 @@ FrameBuffer encode_wake_frame(NodeId source, const OrderToken& wake_token) {
 bool WakeWave::handle_wake_frame(ByteView body) {
   Reader reader(body);
   if (try_join_wave({reader.read_u16(), reader.read_array<OrderToken::Value>()})) return true;
-  if (budget_.try_consume_token(environment_.get_time())) {
-    links_.duty_cycle.join_wave(get_awake_time());
-  }
-  return false;
+  if (!budget_.try_consume_token(environment_.get_time())) return false;
+  links_.duty_cycle.join_wave(get_awake_time());
+  return true;
 }
 
 void WakeWave::start_wave(const OrderToken& order_token) {

@@ -18,7 +18,7 @@ class WakeWave final : public FrameSource {
   WakeWave(Environment& environment, Links& links, TokenWindow& tokens)
       : environment_(environment), links_(links), tokens_(tokens) {}
 
-  /// Returns true if the frame continues a wave.
+  /// Returns true if the frame has woken the node.
   bool handle_wake_frame(ByteView body);
   /// Starts the wave for the order with `order_token`, unless that is forged or has had one.
   void start_wave(const OrderToken& order_token);

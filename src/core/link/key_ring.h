@@ -15,7 +15,7 @@ struct EpochKey {
 
 using EpochKeys = StaticVector<EpochKey, kKeysPerState>;
 
-/// EpochKeeper maintains the ring; every other layer only reads it.
+/// KeyManager maintains the ring; every other layer only reads it.
 struct KeyRing {
   /// The keys of the node's state. The first is the adopted key and the others are its competitors.
   EpochKeys current;

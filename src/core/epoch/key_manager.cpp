@@ -1,4 +1,4 @@
-#include "core/epoch/epoch_keeper.h"
+#include "core/epoch/key_manager.h"
 
 #include <bit>
 #include <utility>
@@ -16,8 +16,8 @@ constexpr Duration kShutdownDelay = 15s;
 
 }  // namespace
 
-EpochKeeper::EpochKeeper(Environment& environment, Flash& flash, RevocationLog& revocations,
-                         Links& links, EpochListener& listener)
+KeyManager::KeyManager(Environment& environment, Flash& flash, RevocationLog& revocations,
+                       Links& links, EpochListener& listener)
     : environment_(environment),
       revocations_(revocations),
       links_(links),
@@ -28,7 +28,7 @@ EpochKeeper::EpochKeeper(Environment& environment, Flash& flash, RevocationLog& 
   entered_at_ = environment_.get_time();
 }
 
-void EpochKeeper::load_key() {
+void KeyManager::load_key() {
   const RevocationState& state = get_state();
   std::optional<StoredKey> stored = key_store_.load_key();
   if (stored) revocations_.raise_floor(stored->get_floor(), stored->id_checksum);
@@ -50,7 +50,7 @@ void EpochKeeper::load_key() {
   schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
 }
 
-bool EpochKeeper::should_reject_source(NodeId id) {
+bool KeyManager::should_reject_source(NodeId id) {
   if (!revocations_.may_be_revoked(id)) return false;
   if (revocations_.is_revoked(id)) return true;
   // Either a false positive or corruption. A revocation would have ended the session.
@@ -59,13 +59,13 @@ bool EpochKeeper::should_reject_source(NodeId id) {
   return revocations_.may_have_lost_id(id);
 }
 
-void EpochKeeper::check_stored_orders() {
+void KeyManager::check_stored_orders() {
   if (!check_budget_.try_consume_token(environment_.get_time())) return;
   revocations_.drop_corrupt_orders();
   enter_state();
 }
 
-RevocationLog::Result EpochKeeper::submit_order(ByteView order) {
+RevocationLog::Result KeyManager::submit_order(ByteView order) {
   links_.transmitter.cancel_transmit();
   const RevocationLog::Result result = revocations_.add_order(order);
   // No neighbour has this order, so none would offer it again.
@@ -80,17 +80,17 @@ RevocationLog::Result EpochKeeper::submit_order(ByteView order) {
   return result;
 }
 
-RevocationLog::Result EpochKeeper::merge_head(Epoch sender_epoch, const OrderHead& head) {
+RevocationLog::Result KeyManager::merge_head(Epoch sender_epoch, const OrderHead& head) {
   if (head.chunk_count == 1) links_.transmitter.withdraw_keyed_frames();
   return finish_merge(revocations_.add_head(head), sender_epoch);
 }
 
-RevocationLog::Result EpochKeeper::merge_chunk(Epoch sender_epoch, ByteView chunk) {
+RevocationLog::Result KeyManager::merge_chunk(Epoch sender_epoch, ByteView chunk) {
   if (revocations_.is_expecting_last_chunk()) links_.transmitter.withdraw_keyed_frames();
   return finish_merge(revocations_.add_chunk(chunk), sender_epoch);
 }
 
-RevocationLog::Result EpochKeeper::finish_merge(RevocationLog::Result result, Epoch sender_epoch) {
+RevocationLog::Result KeyManager::finish_merge(RevocationLog::Result result, Epoch sender_epoch) {
   if (!result) environment_.count_drop(DropReason::kBadOrder);
   if (!enter_state()) return result;
   const Epoch epoch = get_state().epoch;
@@ -104,7 +104,7 @@ RevocationLog::Result EpochKeeper::finish_merge(RevocationLog::Result result, Ep
   return result;
 }
 
-bool EpochKeeper::enter_state() {
+bool KeyManager::enter_state() {
   const std::uint32_t revision = revocations_.get_revision();
   if (std::exchange(entered_revision_, revision) == revision) return false;
   entered_at_ = environment_.get_time();
@@ -133,7 +133,7 @@ bool EpochKeeper::enter_state() {
   return true;
 }
 
-bool EpochKeeper::would_adopt(Epoch epoch, const KeyCommitment& commitment) const {
+bool KeyManager::would_adopt(Epoch epoch, const KeyCommitment& commitment) const {
   if (epoch != get_state().epoch) return epoch > get_state().epoch;
   if (!links_.keys.has_key()) return true;
   // The key of epoch 0 is provisioned and has no competitors.
@@ -141,14 +141,14 @@ bool EpochKeeper::would_adopt(Epoch epoch, const KeyCommitment& commitment) cons
   return epoch != Epoch{0} && has_better_rank(commitment, best_key.commitment);
 }
 
-void EpochKeeper::record_key_claim(Epoch epoch) {
+void KeyManager::record_key_claim(Epoch epoch) {
   if (epoch == get_state().epoch && generate_at_ != kNever &&
       generation_origin_ == KeyOrigin::kTimeout && !std::exchange(is_generation_postponed_, true)) {
     generate_at_ += kCatchUpKeyTimeout;
   }
 }
 
-void EpochKeeper::add_key(const EpochKey& key, NodeId sender) {
+void KeyManager::add_key(const EpochKey& key, NodeId sender) {
   assert(key.epoch == get_state().epoch);
   if (revocations_.has_lost_orders() && unstored_orders_.empty() &&
       environment_.get_time() >= entered_at_ + kLostOrderTimeout) {
@@ -166,7 +166,7 @@ void EpochKeeper::add_key(const EpochKey& key, NodeId sender) {
   }
 }
 
-KeyWrap EpochKeeper::wrap_key_for(const Neighbor& neighbor) {
+KeyWrap KeyManager::wrap_key_for(const Neighbor& neighbor) {
   assert(neighbor.has_session() && !revocations_.is_revoked(neighbor.id));
   const EpochKey& key = links_.keys.get_adopted_key();
   environment_.observer.on_key_wrapped(neighbor.id, key.commitment);
@@ -174,7 +174,7 @@ KeyWrap EpochKeeper::wrap_key_for(const Neighbor& neighbor) {
                   {environment_.own_id, neighbor.id, get_state(), key.commitment}, key.key);
 }
 
-Instant EpochKeeper::run_timers(Instant now) {
+Instant KeyManager::run_timers(Instant now) {
   if (now >= retire_at_) retire_previous_keys();
   if (now >= store_at_) {
     store_at_ = kNever;
@@ -190,7 +190,7 @@ Instant EpochKeeper::run_timers(Instant now) {
   return std::min({retire_at_, generate_at_, replace_at_, maintain_at_, store_at_});
 }
 
-void EpochKeeper::schedule_generation(KeyOrigin origin, Duration delay) {
+void KeyManager::schedule_generation(KeyOrigin origin, Duration delay) {
   generation_origin_ = origin;
   is_generation_postponed_ = false;
   // Each earlier slot is half as likely. However many nodes wait, the first few keys then reach
@@ -202,14 +202,14 @@ void EpochKeeper::schedule_generation(KeyOrigin origin, Duration delay) {
       environment_.get_time() + 2 * delay - earliness * slot - environment_.draw_delay({}, slot);
 }
 
-void EpochKeeper::generate_own_key() {
+void KeyManager::generate_own_key() {
   generate_at_ = kNever;
   const EpochKeys& previous = links_.keys.previous;
   adopt_key(generate_key(environment_.crypto, environment_.entropy, get_state(), generation_origin_,
                          previous.empty() ? kNoKeyId : previous[0].get_id()));
 }
 
-void EpochKeeper::adopt_key(const EpochKey& key) {
+void KeyManager::adopt_key(const EpochKey& key) {
   replacement_.reset();
   replace_at_ = kNever;
   if (revocations_.has_lost_orders()) return;
@@ -234,7 +234,7 @@ void EpochKeeper::adopt_key(const EpochKey& key) {
   listener_.handle_key_adoption();
 }
 
-void EpochKeeper::retire_previous_keys() {
+void KeyManager::retire_previous_keys() {
   retire_at_ = kNever;
   EpochKeys& previous = links_.keys.previous;
   if (previous.empty()) return;

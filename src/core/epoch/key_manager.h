@@ -18,10 +18,10 @@ class EpochListener {
   ~EpochListener() = default;
 };
 
-class EpochKeeper {
+class KeyManager {
  public:
-  EpochKeeper(Environment& environment, Flash& flash, RevocationLog& revocations, Links& links,
-              EpochListener& listener);
+  KeyManager(Environment& environment, Flash& flash, RevocationLog& revocations, Links& links,
+             EpochListener& listener);
 
   const RevocationLog& get_revocations() const { return revocations_; }
   const RevocationState& get_state() const { return revocations_.get_state(); }
