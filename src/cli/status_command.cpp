@@ -15,7 +15,10 @@ std::string describe_status(const client::Status& status) {
   add_line("Uptime", fmt::format("{:.0f} s", status.uptime_s));
   add_line("Epoch", to_underlying(status.epoch));
   add_line("Key id", status.key_id ? encode_hex(*status.key_id) : "none");
-  if (status.is_key_contested) add_line("Warning", "another device keeps replacing the key");
+  if (status.key_suspect != kNoNode) {
+    add_line("Warning",
+             fmt::format("device {} keeps offering other network keys", status.key_suspect));
+  }
   add_line("Revoked ids", status.revoked_count);
   add_line("Rotations", status.rotation_count);
   add_line("Neighbours", fmt::format("{}{}", status.neighbor_count,

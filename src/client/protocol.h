@@ -106,7 +106,7 @@ struct Status {
   std::uint32_t revoked_count = 0;
   std::uint32_t rotation_count = 0;
   bool is_reconciled = false;
-  bool is_key_contested = false;
+  NodeId key_suspect{};
   std::size_t neighbor_count = 0;
   std::vector<Route> routes;
   std::size_t queued_packet_count = 0;

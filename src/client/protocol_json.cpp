@@ -218,7 +218,7 @@ void to_json(Json& json, const Status& status) {
           {"revoked_count", status.revoked_count},
           {"rotation_count", status.rotation_count},
           {"reconciled", status.is_reconciled},
-          {"key_contested", status.is_key_contested},
+          {"key_suspect", status.key_suspect == kNoNode ? Json() : Json(status.key_suspect)},
           {"missing_orders", status.is_missing_orders},
           {"quarantined", status.is_quarantined},
           {"neighbor_count", status.neighbor_count},
@@ -238,7 +238,9 @@ void from_json(const Json& json, Status& status) {
             .revoked_count = json.at("revoked_count"),
             .rotation_count = json.at("rotation_count"),
             .is_reconciled = json.at("reconciled"),
-            .is_key_contested = json.value("key_contested", false),
+            .key_suspect = json.value("key_suspect", Json()).is_null()
+                               ? kNoNode
+                               : json.at("key_suspect").get<NodeId>(),
             .neighbor_count = json.at("neighbor_count"),
             .routes = json.at("routes"),
             .queued_packet_count = json.at("queued_packet_count"),

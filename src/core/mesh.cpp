@@ -188,7 +188,6 @@ MeshStatus Mesh::get_status() const {
   MeshStatus status{.state = revocations_.get_state(),
                     .is_missing_orders = revocations_.has_lost_orders(),
                     .is_reconciled = reconciler_.is_reconciled(),
-                    .is_key_contested = key_manager_.get_key_suspect() != kNoNode,
                     .key_suspect = key_manager_.get_key_suspect(),
                     .queued_packet_count = forwarder_.get_queue().size(),
                     .drop_counts = environment_.get_drop_counts()};

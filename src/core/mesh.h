@@ -30,6 +30,7 @@ class Mesh final : public Network, private EpochListener {
   std::uint32_t get_route_cost(NodeId pump) const override;
   LinkReport get_uplink(NodeId pump) const override;
   LinkReports list_links() const override;
+  NodeId get_key_suspect() const override { return key_manager_.get_key_suspect(); }
   Duration estimate_round_trip(NodeId pump) const override;
   bool has_segment_capacity() const override { return forwarder_.get_queue().has_own_capacity(); }
   bool has_expedited_capacity() const override {

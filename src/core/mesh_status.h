@@ -22,8 +22,6 @@ struct MeshStatus {
   bool is_missing_orders = false;
   /// False from boot until the node has compared its state with its neighbours'.
   bool is_reconciled = false;
-  /// The key of this state has been replaced so often that an insider is probably generating keys.
-  bool is_key_contested = false;
   /// The neighbour that keeps showing better keys.
   NodeId key_suspect = kNoNode;
   std::size_t neighbor_count = 0;

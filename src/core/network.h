@@ -40,6 +40,8 @@ class Network {
   virtual LinkReport get_uplink(NodeId pump) const = 0;
   /// Returns the links to the live neighbours.
   virtual LinkReports list_links() const = 0;
+  /// Returns a neighbour that keeps showing better keys for the current state, or kNoNode.
+  virtual NodeId get_key_suspect() const = 0;
   /// Returns the round trip to `pump` over a busy and lossy route, or 0 if there is none.
   virtual Duration estimate_round_trip(NodeId pump) const = 0;
   /// True if the queue has room for one more of this node's own segments.

@@ -18,7 +18,7 @@ client::Status get_status(NodeHost& host, const Request& request) {
                         .revoked_count = mesh.state.revoked_count,
                         .rotation_count = mesh.state.rotation_count,
                         .is_reconciled = mesh.is_reconciled,
-                        .is_key_contested = mesh.is_key_contested,
+                        .key_suspect = mesh.key_suspect,
                         .neighbor_count = mesh.neighbor_count,
                         .queued_packet_count = mesh.queued_packet_count,
                         .queued_message_count = node.queued_message_count,

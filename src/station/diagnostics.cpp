@@ -37,6 +37,8 @@ client::Json encode_device_report_json(const DeviceReport& report) {
   if (report.uplink.neighbor == kNoNode) std::ranges::fill(json, nullptr);
   json.update({{"outbox_count", report.queued_count},
                {"outbox_percent", report.outbox_percent},
+               {"key_suspect",
+                report.key_suspect == kNoNode ? client::Json() : client::Json(report.key_suspect)},
                {"restart_count", std::max(report.boot_count - 1, 0)},
                {"software_version", fmt::format("{}", fmt::join(report.software_version, "."))}});
   return json;

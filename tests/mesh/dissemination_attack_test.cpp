@@ -140,7 +140,7 @@ TEST_F(DisseminationAttackTest, NothingIsWrappedForTheNodeThatTheOrderRevokes) {
 TEST_F(DisseminationAttackTest, KeysOfEverBetterRankCauseBoundedReplacements) {
   ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{99})));
   mesh.run_for(1s);
-  EXPECT_FALSE(pump.get_status().is_key_contested);
+  EXPECT_EQ(relay.get_status().key_suspect, kNoNode);
   const RevocationState state = relay.get_status().state;
   std::vector<EpochKey> keys;
   while (keys.size() < 300) {

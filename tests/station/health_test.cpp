@@ -23,8 +23,16 @@ struct HealthTest : testing::Test {
 
 TEST_F(HealthTest, ContestedKeyRaisesAnAlarm) {
   EXPECT_EQ(get_alarm_message("key_contested"), "");
-  health.node = Json(client::Status{.is_key_contested = true}).get<client::Status>();
-  EXPECT_THAT(get_alarm_message("key_contested"), HasSubstr("revoke"));
+  health.node = Json(client::Status{}).get<client::Status>();
+  controller = {.state = ControllerState::kCurrent,
+                .diagnostics = Diagnostics{.report = {.key_suspect = NodeId{9}}}};
+  EXPECT_THAT(get_alarm_message("key_contested"), HasSubstr("(9 according to 1 node(s))"));
+  health.node = Json(client::Status{.key_suspect = NodeId{9}}).get<client::Status>();
+  EXPECT_THAT(get_alarm_message("key_contested"), HasSubstr("(9 according to 2 node(s)); revoke"));
+  controller.state = ControllerState::kRevoked;
+  EXPECT_THAT(get_alarm_message("key_contested"), HasSubstr("(9 according to 1 node(s))"));
+  health.controllers->revoked_ids.insert(NodeId{9});
+  EXPECT_EQ(get_alarm_message("key_contested"), "");
 }
 
 TEST_F(HealthTest, SilenceRaisesAnAlarmHoursBeforeTheOutboxFills) {

@@ -276,6 +276,18 @@ TEST_F(DeliveryTest, ExhaustedCounterStartsANewSession) {
   EXPECT_THAT(pump.acknowledged, SizeIs(1));
 }
 
+TEST_F(DeliveryTest, ControllerReportsAChangedKeySuspectAtOnce) {
+  run_for(5s);
+  for (const NodeId suspect : {NodeId{9}, kNoNode}) {
+    path.settings.key_suspect = suspect;
+    controller.send_messages(1);
+    run_for(5s);
+    EXPECT_EQ(
+        parse_controller_row(pump.disk.pump_store.load_controllers().at(0)).report.key_suspect,
+        suspect);
+  }
+}
+
 TEST_F(DeliveryTest, PumpReportsBatteryAndLastContact) {
   EXPECT_EQ(pump.transport->list_controllers().at(0).battery_percent, std::nullopt);
   controller.transport->set_battery_percent(73);

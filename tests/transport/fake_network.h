@@ -27,6 +27,7 @@ struct PathSettings {
   bool is_congested = false;
   std::uint32_t route_cost = 3;
   LinkReport uplink{NodeId{7}, 12, 3 * LinkReport::kUnitCost};
+  NodeId key_suspect{};
   Duration latency = 50ms;
   /// A random extra delay of up to this much, which reorders datagrams.
   Duration jitter{};
@@ -80,6 +81,7 @@ class FakeNetwork final : public Network {
   std::uint32_t get_route_cost(NodeId /*pump*/) const override { return path_.settings.route_cost; }
   LinkReport get_uplink(NodeId /*pump*/) const override { return path_.settings.uplink; }
   LinkReports list_links() const override { return LinkReports({&path_.settings.uplink, 1}); }
+  NodeId get_key_suspect() const override { return path_.settings.key_suspect; }
   bool has_segment_capacity() const override { return path_.settings.has_capacity; }
   bool has_expedited_capacity() const override { return has_segment_capacity(); }
   Duration estimate_round_trip(NodeId pump) const override { return get_route_cost(pump) * 100ms; }

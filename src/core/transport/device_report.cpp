@@ -15,8 +15,8 @@ LinkReport read_link_report(Reader& reader) {
 
 }  // namespace
 
-ByteBuffer<25> encode_device_report(const DeviceReport& report) {
-  ByteBuffer<25> bytes;
+ByteBuffer<28> encode_device_report(const DeviceReport& report) {
+  ByteBuffer<28> bytes;
   Writer(bytes)
       .write_u32(report.boot_id)
       .write_u16(report.boot_count)
@@ -25,7 +25,8 @@ ByteBuffer<25> encode_device_report(const DeviceReport& report) {
       .write_u32(to_underlying(report.first_queued))
       .write_u16(report.queued_count)
       .write_u8(report.outbox_percent)
-      .write_node_id(report.provisioned_pump_id);
+      .write_node_id(report.provisioned_pump_id)
+      .write_node_id(report.key_suspect);
   return bytes;
 }
 
@@ -37,11 +38,12 @@ DeviceReport read_device_report(Reader& reader) {
           .first_queued = SequenceNumber{reader.read_u32()},
           .queued_count = reader.read_u16(),
           .outbox_percent = reader.read_u8(),
-          .provisioned_pump_id = reader.read_node_id()};
+          .provisioned_pump_id = reader.read_node_id(),
+          .key_suspect = reader.read_node_id()};
 }
 
 Payload encode_ping_reply(const PingReply& reply) {
-  static_assert(4 + 25 + 6 * LinkReports::capacity() <= kMaxPayloadBytes);
+  static_assert(4 + 28 + 6 * LinkReports::capacity() <= kMaxPayloadBytes);
   Payload bytes;
   Writer writer(bytes);
   writer.write_u32(reply.echo).write_bytes(encode_device_report(reply.report));

@@ -23,9 +23,11 @@ struct DeviceReport {
   std::uint8_t outbox_percent = 0;
   /// From the identity. With it, a pump can tell when a move of the controller ends.
   NodeId provisioned_pump_id{};
+  /// See Network::get_key_suspect().
+  NodeId key_suspect{};
 };
 
-ByteBuffer<25> encode_device_report(const DeviceReport& report);
+ByteBuffer<28> encode_device_report(const DeviceReport& report);
 DeviceReport read_device_report(Reader& reader);
 
 /// The payload of SegmentType::kPingReply.

@@ -26,6 +26,7 @@ DeviceReport DeviceReporter::take_report() {
   const OutboxRange range = store_.get_outbox_range();
   report_.boot_count = store_.get_boot_count();
   report_.uplink = context_.network.get_uplink(context_.pump_id);
+  report_.key_suspect = context_.network.get_key_suspect();
   report_.first_queued = range.first_queued;
   report_.queued_count = static_cast<std::uint16_t>(range.end - range.first_queued);
   report_.outbox_percent = store_.get_outbox_percent();
@@ -34,7 +35,7 @@ DeviceReport DeviceReporter::take_report() {
 }
 
 bool DeviceReporter::is_report_outdated() const {
-  return has_battery_changed_ ||
+  return has_battery_changed_ || has_suspect_changed() ||
          context_.clock.get_time() - reported_at_ > kReportRefreshInterval ||
          context_.network.get_uplink(context_.pump_id).neighbor != report_.uplink.neighbor ||
          std::abs(store_.get_outbox_percent() - report_.outbox_percent) >=
@@ -44,7 +45,8 @@ bool DeviceReporter::is_report_outdated() const {
 void DeviceReporter::run_timers() {
   const Instant now = context_.clock.get_time();
   if (is_report_due_) return;
-  if (has_battery_changed_ && battery_reports_.try_consume_token(now)) {
+  if ((has_battery_changed_ || has_suspect_changed()) &&
+      immediate_reports_.try_consume_token(now)) {
     is_report_due_ = true;
   } else if (now >= next_check_at_) {
     // Reports that waited for a route would all be sent when an outage ends.

@@ -24,6 +24,9 @@ class DeviceReporter {
   void run_timers();
 
  private:
+  bool has_suspect_changed() const {
+    return context_.network.get_key_suspect() != report_.key_suspect;
+  }
   void schedule_check();
 
   const TransportContext& context_;
@@ -31,7 +34,7 @@ class DeviceReporter {
   Instant next_check_at_{};
   bool is_report_due_ = false;
   bool has_battery_changed_ = false;
-  RateLimiter<kBatteryReportRate> battery_reports_;
+  RateLimiter<kBatteryReportRate> immediate_reports_;
   Instant reported_at_{};
   DeviceReport report_;
 };

@@ -117,6 +117,30 @@ std::optional<std::string> check_outboxes(const ControllerTable& table, WallTime
       ids.size(), kAlarmSilence.count(), kAlarmOutboxPercent, format_id_list(ids));
 }
 
+std::optional<std::string> check_key_suspects(const ControllerTable& table, NodeId own_suspect) {
+  std::map<NodeId, int> report_counts{{own_suspect, 1}};
+  for (const auto& [id, entry] : table.entries) {
+    // A suspicion ends with the state in which it arose.
+    if (entry.state == ControllerState::kCurrent && entry.diagnostics)
+      ++report_counts[entry.diagnostics->report.key_suspect];
+  }
+  std::multimap<int, NodeId, std::greater<>> suspects;
+  for (const auto& [id, count] : report_counts) {
+    if (id != kNoNode && !table.revoked_ids.contains(id)) suspects.emplace(count, id);
+  }
+  if (suspects.empty()) return std::nullopt;
+  constexpr std::size_t kMaxListedCount = 5;
+  std::vector<std::string> entries;
+  for (const auto& [count, id] : suspects) {
+    if (entries.size() < kMaxListedCount)
+      entries.push_back(fmt::format("{} according to {} node(s)", id, count));
+  }
+  return fmt::format(
+      "{} device(s) keep offering other network keys ({}); revoke one that several nodes name, "
+      "because a single report may be false",
+      suspects.size(), fmt::join(entries, ", "));
+}
+
 std::optional<std::string> check_refill(const ControllerTable& table) {
   const auto ids = find_unrevoked_ids(table, get_refill_count);
   if (ids.empty()) return std::nullopt;

@@ -27,6 +27,8 @@ std::optional<std::string> check_lost_readings(const Incidents& incidents);
 std::optional<std::string> check_interruptions(const Incidents& incidents);
 std::optional<std::string> check_clones(const ControllerTable& table, WallTime now);
 std::optional<std::string> check_outboxes(const ControllerTable& table, WallTime now);
+/// `own_suspect` is the pump's MeshStatus::key_suspect.
+std::optional<std::string> check_key_suspects(const ControllerTable& table, NodeId own_suspect);
 std::optional<std::string> check_refill(const ControllerTable& table);
 
 }  // namespace fieldmesh::station

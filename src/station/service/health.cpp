@@ -51,12 +51,6 @@ Message check_quarantine(const Health& health) {
   return std::string(client::kQuarantineNotice);
 }
 
-Message check_key_replacements(const Health& health) {
-  if (!health.node || !health.node->is_key_contested) return std::nullopt;
-  return "the network key keeps being replaced within one epoch; a device is probably compromised; "
-         "find and revoke it";
-}
-
 Message check_neighbors(const Health& health) {
   if (!health.node || health.node->neighbor_count > 0) return std::nullopt;
   return "the pump has no radio neighbour";
@@ -148,7 +142,8 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
           {"orders_missing", "critical", check_orders(health)},
           {"restore_unconfirmed", "critical", check_quarantine(health)},
           {"no_neighbors", "critical", check_neighbors(health)},
-          {"key_contested", "critical", check_key_replacements(health)},
+          {"key_contested", "critical",
+           check_key_suspects(controllers, health.node ? health.node->key_suspect : kNoNode)},
           {"identity_cloned", "critical", check_clones(controllers, health.time)},
           {"readings_lost", "warning", check_lost_readings(health.incidents)},
           {"refill_in_progress", "warning", check_refill(controllers)},
