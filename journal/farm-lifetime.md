@@ -35,3 +35,17 @@ average without charge, so a node stops at the nearest step boundary.
 
 Each step draws new routes and traffic on the same signal levels. One seed for all steps would pin a
 tie between two relays for years.
+
+## With routing by charge (deff513)
+
+Years on `lifetime.toml` until the first battery is empty; and until 1% of the controllers are lost.
+
+| Panels | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| None | 3.43; 5.57 | 3.29; 5.10 | 2.06; 3.35 |
+| Four, chosen before the installation | 2.67; 6.53 | 3.27; 7.41 | 2.70; 5.51 |
+| Four, with known signal levels | 3.61; 7.75 | 4.15; 7.12 | 3.86; 6.71 |
+
+Panels delay the loss of 1% on every seed, but not always the first depletion. The probable cause is
+that a solar relay attracts traffic to its battery-powered neighbours. Choosing the panels one at a time,
+with a simulation after each, was not tried.

@@ -28,7 +28,7 @@ traffic starts, an earlier rotation within it, and a window that outlasts the tr
 
 `one_day.toml` took 2.0 GiB for three nodes: a 2 KiB sample of the medium's counters every 250 ms,
 held in a growing vector and copied once. Samples are now 1/4096 of the duration apart, and closer
-after each event. Five nodes for 60 days then took 387 MiB and 167 s. What still grows is evidence
+after each event. That day now takes 52 MiB, and five nodes for 60 days took 387 MiB and 167 s. What still grows is evidence
 per message and per sealed frame, which the checks need.
 
 ## Threads with a moving node

@@ -34,7 +34,8 @@ and the revoked one 1,000 nodes for 20 minutes.
 | `false_wake`, `stall_fetch`, `replay`, `impersonate`, `sinkhole`, `forge_ack` or `request_key` | 0.158 to 0.159 | 0.159 to 0.160 |
 | All twelve | 0.198 | 0.159 |
 
-Only the three attacks that offer competing keys reach beyond three hops.
+Only the three attacks that offer competing keys reach beyond three hops. At dcaa17f, with key
+replacements in episodes, `grind_key` alone added nothing to 0.089 mA, and all twelve added 0.012 mA.
 
 ## A defect that the new thief exposed
 
