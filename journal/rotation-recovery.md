@@ -50,3 +50,15 @@ Over the whole run, the slowest command still takes up to 21 s, as before.
 
 408512 and 413303 pass, though no single cause was isolated. In 417680, half of a ring crosses links of 6
 and 7 dB, which is a lack of capacity. Most other late seeds are strips of 440 nodes and about 200 hops.
+
+## Result at 50f500c, on 10 fresh seeds
+
+| Case | ea10695, other seeds | Now | Target |
+| --- | --- | --- | --- |
+| One thief | 23, 40 | 5.6, 29 | 10 |
+| Five thieves | 93, 131 | 42, 81 | 20 |
+| 5% killed | 10.5, 11.4 | 3.1, 10.0 | 4 |
+
+The worst seed misses each target. Of 5,756 random seeds from 930001, none has a safety violation, one
+misses an adoption (933362) and 11 have late messages, 6 of them in dense layouts. The campaign has
+gained attacks and moves between pumps, so this is not comparable with 1 failure in 3,000 at ea10695.
