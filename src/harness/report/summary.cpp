@@ -44,7 +44,7 @@ std::string format_batteries(const Json& energy) {
   const Json& sites = energy.at("under_five_years");
   const auto is_certain = [](const Json& site) { return site.at("under_five_years_share") == 1; };
   return fmt::format(
-      "battery life: under five years at {} sites in {} s of steady state, at {} of them "
+      "battery life: under five years at {} sites in {:.0f} s of steady state, at {} of them "
       "throughout",
       sites.size(), get_number(energy, "/steady_duration_s"),
       std::ranges::count_if(sites, is_certain));
