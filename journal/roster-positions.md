@@ -22,3 +22,12 @@ in French.
 
 Rows now go to a handler one at a time, with limits of 200,000 rows and 256 columns. The same 8 MB file is
 refused in 0.31 s and 137 MiB, and 60 MB of empty rows in 1.1 s and 354 MiB (one run each).
+
+## The time of a change of site
+
+The authority dated a change of site by its own clock, which nothing sets on an offline computer. At 1970,
+the old readings moved to the new site; ten years ahead, new readings stayed with the old one. Dating it
+when a station first loads the list needs no such clock, but stations would disagree, and the list may be
+copied weeks later. So the operator can state the time, a clock that is provably behind is refused, and
+the stations, which have a second clock, report a date in the future. A clock that is behind by less than
+the age of the last change stays undetected, so `provision` prints the time that it used.

@@ -91,8 +91,26 @@ The clock tests first used libfaketime, under which a pump started in 1970 stall
 
 A block is one ordinary command for each valve, pipelined on one connection. A broadcast would save frames,
 but has no end-to-end key, no per-valve deadline and no outcome; 200 commands are confirmed in about 3 s.
-Queueing a close for 3,337 valves took 12.7 s with one commit each, and 0.5 s with shared commits. A cancel
-still commits each valve by itself, and takes 12.5 s for as many.
+Queueing a close for 3,337 valves took 12.7 s with one commit each, and 0.5 s with shared commits. Cancelling
+as many went from 12.5 s to 0.6 or 0.7 s (three runs) in the same way. Its reply lists stored states, so
+it is built after the commit.
+
+On a farm of three pumps, a block of 200 first gave an error for each valve of another pump, and
+`close --all` exited with 0 while those valves stayed open. The options were:
+
+| Option | Judgement |
+| --- | --- |
+| A pump relays the command to the others over the mesh | Not built: a stolen pump could open every valve of the farm. |
+| A station calls the other stations | Not built: each would hold every token, and needs an IP route to each. |
+| The client connects to each pump | Chosen for the command line. The other interfaces name the pumps that remain. |
+
+The result lists the remaining controllers by id, not by count, so that a valve which two pumps attribute
+to each other during a move is still reported.
+
+After a loan and a return, the first pump showed a valve as open for two more hours, because the report of
+its fail-safe close had gone to the neighbour. Closing it on the order would be wrong for a controller that
+was cut off throughout, and a pump that was dead throughout never sees the loan. The pump uses the
+controller's stream request instead: one that skips messages without a gap shows that another pump has them.
 
 The console's double-click test found that the centred dialog grew when the first reply came, which moved
 "Close every valve" under the second click. The dialog is now anchored at the top.
