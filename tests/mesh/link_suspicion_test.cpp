@@ -21,8 +21,6 @@ TEST(LinkSuspicion, CorroborationShortensTheTimeoutUntilTheNextSuccess) {
   LinkQuality quality;
   EXPECT_EQ(measure_suspicion_delay(quality, FailureEvidence::kRouteRequest), 70ms);
   quality.record_result(kSuccess, kControlFlow, {}, {});
-  EXPECT_EQ(measure_suspicion_delay(quality, FailureEvidence::kDetour), 400ms);
-  quality.record_result(kSuccess, kControlFlow, {}, {});
   quality.record_failure_evidence(FailureEvidence::kRouteRequest, {});
   EXPECT_EQ(measure_suspicion_delay(quality, FailureEvidence::kNone), 1s);
 }

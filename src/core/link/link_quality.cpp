@@ -4,8 +4,8 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kSuspectFailureCount = 8;
-/// By FailureEvidence. Loss bursts cover two links for 0.4 s as rarely as one link for 1 s.
-constexpr std::array<Duration, 3> kSuspicionTimeouts{kLinkSuspicionTimeout, 400ms, 0ms};
+/// By FailureEvidence.
+constexpr std::array<Duration, 2> kSuspicionTimeouts{kLinkSuspicionTimeout, 0ms};
 /// Bounds of the backoff, in fractions of its unit.
 constexpr int kMinRefusalEighths = 16;
 constexpr int kMaxRefusalCount = 20;

@@ -15,7 +15,6 @@ inline constexpr Cost kInfiniteCost = 0xFFFF;
 /// link's current failures must last before it is suspect.
 enum class FailureEvidence : std::uint8_t {
   kNone,
-  kDetour,        // A detour to the neighbour has failed on a second link.
   kRouteRequest,  // Another node has lost its route, after a timeout of its own.
 };
 

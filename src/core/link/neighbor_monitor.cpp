@@ -38,8 +38,6 @@ void NeighborMonitor::report_evidence(Neighbor& neighbor, Evidence evidence) {
       return record_beacon(neighbor, evidence == Evidence::kBeacon);
     case Evidence::kUnconfirmed:
       return links_.neighbors.set_state(neighbor, LinkState::kSilent);
-    case Evidence::kDetourFailure:
-      return record_failure_evidence(neighbor, FailureEvidence::kDetour);
     case Evidence::kRouteRequest:
       return record_failure_evidence(neighbor, FailureEvidence::kRouteRequest);
     case Evidence::kRestart:

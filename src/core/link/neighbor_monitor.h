@@ -43,13 +43,12 @@ struct StatusOutcome {
 /// About a neighbour that has a session.
 enum class Evidence : std::uint8_t {
   // Authenticated, or observed by this node:
-  kTraffic,        // It has sent a frame under a traffic key.
-  kRequest,        // It has sent a request, so it hears this node.
-  kBeacon,         // Its fresh beacon lists this node.
-  kOmission,       // Its fresh beacon does not.
-  kUnconfirmed,    // Its radio acknowledges packets that it never confirms.
-  kDetourFailure,  // A detour to it has failed on a second link.
-  kRouteRequest,   // Another node has lost its route, after a timeout of its own.
+  kTraffic,       // It has sent a frame under a traffic key.
+  kRequest,       // It has sent a request, so it hears this node.
+  kBeacon,        // Its fresh beacon lists this node.
+  kOmission,      // Its fresh beacon does not.
+  kUnconfirmed,   // Its radio acknowledges packets that it never confirms.
+  kRouteRequest,  // Another node has lost its route, after a timeout of its own.
   // Anyone can forge these, so they only cause a rate-limited query:
   kRestart,        // A beacon shows another boot id.
   kNewerState,     // A frame shows a key or a route that this node lacks.

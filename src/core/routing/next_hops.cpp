@@ -75,8 +75,10 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
   });
   if (best) return {&neighbors_[*best]};
   // Two nodes that have both lost the target would pass the packet back and forth.
-  if (packet.detour_source || !allows_longer_path) return {nullptr, retry_at};
-  NextHop hop = choose_direct_or_detour(&neighbors_[route->next_hop], flow, now);
+  if (packet.detour_source) return {nullptr, retry_at};
+  Neighbor* selected = &neighbors_[route->next_hop];
+  NextHop hop = allows_longer_path ? choose_direct_or_detour(selected, flow, now)
+                                   : choose_direct(selected, flow, now);
   hop.retry_at = retry_at;
   return hop;
 }

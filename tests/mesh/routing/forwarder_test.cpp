@@ -1,0 +1,103 @@
+// A Forwarder without a Mesh. Each test reads the request that it hands to the radio.
+#include "core/routing/forwarder.h"
+
+#include <gtest/gtest.h>
+
+#include "mesh/scripted_device.h"
+
+namespace fieldmesh::test {
+namespace {
+
+struct IdleHost final : NetworkClient, Observer, StatusExchange {
+  bool is_segment_early(ByteView /*segment*/) const override { return false; }
+  void handle_segment(NodeId /*origin*/, ByteView /*segment*/) override {}
+  void handle_receipt(NodeId /*origin*/, const Receipt& /*receipt*/) override {}
+  void handle_state_change() override {}
+  Burst seal_statuses(Neighbor& /*neighbor*/, bool /*is_query*/) override { return {}; }
+  Epoch get_epoch() const override { return {}; }
+  bool is_receiving_orders() const override { return false; }
+  bool is_fetching_orders() const override { return false; }
+};
+
+class ForwarderTest : public testing::Test {
+ protected:
+  Neighbor& add_neighbor(NodeId id) {
+    mesh.add_device<ScriptedDevice>(id, {relay.id}).request_session(relay.id);
+    mesh.run_for(1s);
+    Neighbor& neighbor = *relay.find_session(id);
+    neighbor.state = LinkState::kReady;
+    return neighbor;
+  }
+  void queue_packets(std::size_t count) {
+    constexpr NodeId kDestination{9};
+    reverse_paths.learn_path(kDestination, 0, child);
+    while (count-- > 0)
+      forwarder.send_packet(PacketKind::kDownward, kDestination, to_bytes("command"));
+  }
+  void fail_child_link() {
+    common.live_neighbors = links.neighbors.build_filter();
+    for (int count = 0; count < 3; ++count) {
+      child.quality.record_result({.status = TransmitStatus::kNoAcknowledgement}, kControlFlow,
+                                  relay.get_time(), 10ms);
+    }
+  }
+
+  TestMesh mesh;
+  ScriptedDevice& relay = mesh.add_device<ScriptedDevice>(NodeId{2});
+  Neighbor& child = add_neighbor(NodeId{3});
+  Neighbor& common = add_neighbor(NodeId{4});
+  Environment& environment = relay.get_environment();
+  Links& links = relay.get_links();
+  IdleHost host;
+  RevocationLog revocations{relay.flash, mesh.crypto, relay.identity.root_key, host};
+  Handshake handshake{environment, links};
+  NeighborMonitor monitor{environment, links, handshake, host};
+  Confirmer confirmer{links};
+  RouteTable routes;
+  Advertiser advertiser{environment, links, revocations, routes};
+  Router router{environment, links, monitor, revocations, routes, advertiser};
+  std::array<ReversePaths::Entry, ReversePaths::kSetCount> path_entries{};
+  ReversePaths reverse_paths{links.neighbors, path_entries};
+  PathSearch path_search{environment, links, revocations};
+  PathRepair path_repair{environment, {}, {}};
+  NextHops next_hops{environment, links.neighbors, routes, reverse_paths};
+  std::array<QueuedPacket, 32> packets{};
+  Forwarder forwarder{environment, links,       confirmer, revocations, router, reverse_paths,
+                      path_search, path_repair, next_hops, host,        packets};
+};
+
+TEST_F(ForwarderTest, DetoursAroundAFailingLink) {
+  fail_child_link();
+  queue_packets(1);
+  forwarder.transmit_next(relay.get_time());
+  ASSERT_FALSE(links.transmitter.is_idle());
+  EXPECT_EQ(relay.get_last_request().destination, common.id);
+  EXPECT_EQ(relay.get_last_request().flow, kDetourFlow);
+}
+
+TEST_F(ForwarderTest, BacklogWaitsForAFailingLink) {
+  fail_child_link();
+  queue_packets(6);
+  forwarder.transmit_next(relay.get_time());
+  EXPECT_TRUE(links.transmitter.is_idle());
+  EXPECT_EQ(forwarder.get_transmit_deadline(), child.quality.get_retry_time());
+}
+
+TEST_F(ForwarderTest, NewPacketsCanBeRefused) {
+  queue_packets(2);
+  forwarder.transmit_next(relay.get_time());
+  EXPECT_NE(relay.get_last_request().flow, kControlFlow);
+  EXPECT_EQ(relay.get_last_request().frames.size(), 2U);
+}
+
+TEST_F(ForwarderTest, PacketThatMayWaitInACycleIgnoresBackpressure) {
+  queue_packets(2);
+  mesh.run_for(4s);
+  forwarder.transmit_next(relay.get_time());
+  ASSERT_FALSE(links.transmitter.is_idle());
+  EXPECT_EQ(relay.get_last_request().flow, kControlFlow);
+  EXPECT_EQ(relay.get_last_request().frames.size(), 1U);
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
