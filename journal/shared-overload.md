@@ -1,5 +1,7 @@
 # A pump within its capacity beside an overloaded one
 
+[Congestion control](congestion-control.md) has replaced the pacer of this entry.
+
 ## Problem
 
 About 1 random seed in 1,500 offered two or three pumps of one small field 85 to 215 readings a second
