@@ -95,7 +95,8 @@ void KeyDisseminator::broadcast_offer() {
     offer.wraps.push_back({get_short_id(receiver.id), key_manager_.wrap_key_for(receiver)});
     ++coverage_.wrap_counts[*index];
   }
-  links_.transmitter.send_broadcast(encode_key_offer(environment_.own_id, offer), Audience::kAwake);
+  links_.transmitter.send_broadcast(encode_key_offer(environment_.own_id, offer),
+                                    BroadcastMode::kAwake);
 }
 
 void KeyDisseminator::send_statuses() {

@@ -8,6 +8,7 @@ namespace {
 constexpr unsigned kMaxWastedCount = 16;
 /// In contention times, which grow with the number of nodes whose offers share the channel.
 constexpr int kMaxOfferWait = 100;
+constexpr Duration kDenseRequestDelay = 2s;
 constexpr Duration kMaxRequestInterval = 4s;
 
 }  // namespace
@@ -29,7 +30,7 @@ void OrderFetcher::handle_status(const Neighbor& sender, const StatusMessage& st
 
 void OrderFetcher::handle_hint(const Neighbor* sender, Epoch epoch, Duration delay) {
   // In a dense layout, hundreds of nodes have the same reason to ask.
-  if (sender == nullptr && !links_.scheduler.draw_response(UINT8_MAX, 1)) return;
+  if (sender == nullptr && links_.scheduler.is_dense()) delay = std::max(delay, kDenseRequestDelay);
   const auto draw_rank = [this](NeighborIndex index) {
     const Neighbor& neighbor = links_.neighbors[index];
     return std::pair(!neighbor.is_alive(), environment_.draw_index(neighbor.quality.get_cost()));
@@ -44,10 +45,10 @@ void OrderFetcher::handle_offer(const Neighbor* sender, Epoch epoch) {
   const Instant now = environment_.get_time();
   const Duration delay = 4 * environment_.get_contention_time();
   if (now < postponable_until_ && epoch == revocations_.get_state().epoch && !is_active()) {
-    if (request_at_ != kNever) request_at_ = now + environment_.draw_delay(delay, 2 * delay);
+    request_at_ = std::max(request_at_, now + environment_.draw_delay(delay, 2 * delay));
     flood_active_until_ = now + delay;
   }
-  if (sender != nullptr || !links_.scheduler.is_dense()) handle_hint(sender, epoch, delay);
+  handle_hint(sender, epoch, delay);
 }
 
 void OrderFetcher::handle_wave() { await_flood(nullptr, revocations_.get_state().epoch); }
@@ -165,6 +166,9 @@ void OrderFetcher::handle_transmit_result(Neighbor* neighbor, const TransmitResu
   }
   // The link's own backoff spaces the retries, and NeighborMonitor ends them.
   request_at_ = environment_.get_time();
+  if (links_.scheduler.is_very_dense()) {
+    request_at_ += environment_.draw_delay(kDenseRequestDelay / 2, kDenseRequestDelay * 3 / 2);
+  }
   // A loss burst outlasts many retries, and other neighbours probably have the same state.
   if (neighbor->is_alive() && !confirmed_.contains(neighbor->index) && hinted_.size() == 1) {
     handle_hint(nullptr, sources_[neighbor->index].epoch, {});

@@ -109,7 +109,7 @@ void OrderFlood::transmit_next(Instant /*now*/) {
   const Burst frames = build_burst();
   if (frames.empty()) return schedule_burst();
   sending_count_ = static_cast<std::uint8_t>(frames.size());
-  links_.transmitter.send_broadcast(frames, Audience::kAwake);
+  links_.transmitter.send_broadcast(frames, BroadcastMode::kAwake);
 }
 
 Burst OrderFlood::build_burst() {

@@ -10,7 +10,8 @@ constexpr int kMaxPhaseStepPeriods = 2;
 constexpr std::uint16_t kUnknownPhase = 0xFFFF;
 static_assert(kMaxSampleInterval < Duration{kUnknownPhase});
 constexpr int kMaxWeakStrobeCount = 6;
-/// What CallSeries::kLong adds to each attempt, and the shortest strobe to Audience::kCongested.
+/// What CallSeries::kLong adds to each attempt, and the shortest strobe to
+/// BroadcastMode::kCongested.
 constexpr int kLongSeriesPeriods = 8;
 /// One attempt in this many trusts neither the estimated drift nor the reported load.
 constexpr unsigned kSearchAttemptPeriod = 4;
@@ -60,21 +61,21 @@ void DutyCycle::aim_handshake(const Neighbor& neighbor, std::optional<Instant> s
                 neighbor.quality.get_failure_count() + 1, request);
 }
 
-void DutyCycle::aim_broadcast(Audience audience, TransmitRequest& request) const {
-  request.strobe_duration = audience == Audience::kAwake
+void DutyCycle::aim_broadcast(BroadcastMode mode, TransmitRequest& request) const {
+  request.strobe_duration = mode == BroadcastMode::kAwake
                                 ? 2 * environment_.settings.profile.get_max_strobe_period()
                                 : environment_.get_sample_interval();
-  if (audience != Audience::kAwake && environment_.is_low_power()) {
+  if (mode != BroadcastMode::kAwake && environment_.is_low_power()) {
     // A sample that senses the last strobe of an interval needs another one to decode.
     request.strobe_duration += environment_.settings.profile.get_max_strobe_period();
     // A congested channel keeps samples open by itself, and needs the gaps for other strobes.
     request.has_short_gaps = !scheduler_.is_congested();
   }
-  if (audience == Audience::kCongested && !environment_.is_low_power()) {
+  if (mode == BroadcastMode::kCongested && !environment_.is_low_power()) {
     request.strobe_duration =
         kLongSeriesPeriods * environment_.settings.profile.get_max_strobe_period();
   }
-  if (audience >= Audience::kAllInPhase && listen_settings_.continuous_until != kNever) {
+  if (mode >= BroadcastMode::kAllInPhase && listen_settings_.continuous_until != kNever) {
     // The frame starts in the middle of a sample.
     const RadioProfile& profile = environment_.settings.profile;
     request.start = get_base_schedule();

@@ -6,7 +6,7 @@
 
 namespace fieldmesh {
 
-enum class Audience : std::uint8_t {
+enum class BroadcastMode : std::uint8_t {
   kAwake,       // A short strobe, so that concurrent broadcasts use different channels.
   kAll,         // In low power, the strobe lasts for a whole sample interval.
   kAllInPhase,  // The same, timed so that the frame's arrival reveals the sender's sample phase.
@@ -21,7 +21,7 @@ class DutyCycle {
   void aim_unicast(const Neighbor& neighbor, TransmitRequest& request);
   void aim_handshake(const Neighbor& neighbor, std::optional<Instant> sampled_at,
                      TransmitRequest& request);
-  void aim_broadcast(Audience audience, TransmitRequest& request) const;
+  void aim_broadcast(BroadcastMode mode, TransmitRequest& request) const;
   void extend_strobe(TransmitRequest& request) const;
   /// Updates the neighbour's phase. Returns false if `result` says nothing about the link, because
   /// the neighbour was wrongly assumed to be awake.
@@ -52,7 +52,8 @@ class DutyCycle {
   }
   /// Returns when a unicast that is requested now would start.
   Instant get_call_time(const Neighbor& neighbor) const;
-  /// `sampled_at` is exact, as the start of an authentic broadcast to Audience::kAllInPhase is.
+  /// `sampled_at` is exact, as the start of an authentic broadcast to BroadcastMode::kAllInPhase
+  /// is.
   void record_phase(Neighbor& neighbor, Instant sampled_at) const;
 
  private:

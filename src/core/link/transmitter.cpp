@@ -85,15 +85,15 @@ void Transmitter::send_unicast(const Neighbor& neighbor, const FrameBuffer& fram
   send_unicast(neighbor, frames);
 }
 
-void Transmitter::send_broadcast(const FrameBuffer& frame, Audience audience) {
-  send_broadcast(Burst(std::span(&frame, 1)), audience);
+void Transmitter::send_broadcast(const FrameBuffer& frame, BroadcastMode mode) {
+  send_broadcast(Burst(std::span(&frame, 1)), mode);
 }
 
-void Transmitter::send_broadcast(const Burst& frames, Audience audience) {
+void Transmitter::send_broadcast(const Burst& frames, BroadcastMode mode) {
   TransmitRequest request{.frames = frames,
                           .backoff_slot_count = kBroadcastBackoffSlotCount,
                           .max_attempt_count = kBroadcastAttemptCount};
-  duty_cycle_.aim_broadcast(audience, request);
+  duty_cycle_.aim_broadcast(mode, request);
   if (request.strobe_duration > Duration{}) request.channel = draw_data_channel();
   start_transmit(request);
 }

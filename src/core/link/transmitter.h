@@ -35,8 +35,8 @@ class Transmitter {
   void send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
                       std::optional<Instant> sampled_at,
                       StrobeLength length = StrobeLength::kShort);
-  void send_broadcast(const Burst& frames, Audience audience);
-  void send_broadcast(const FrameBuffer& frame, Audience audience);
+  void send_broadcast(const Burst& frames, BroadcastMode mode);
+  void send_broadcast(const FrameBuffer& frame, BroadcastMode mode);
   /// Repeats `frame`, a kWake, until every neighbour has sampled.
   void send_wake_strobe(FrameBuffer frame);
   void cancel_transmit();

@@ -43,7 +43,7 @@ void Advertiser::trigger_beacon(Duration max_delay) {
 
 void Advertiser::send_probe_beacon() {
   beacon_at_ = {};
-  next_audience_ = Audience::kCongested;
+  next_audience_ = BroadcastMode::kCongested;
 }
 
 void Advertiser::handle_state_change() {
@@ -94,7 +94,7 @@ void Advertiser::transmit_beacon(Instant now) {
   if (next_page_index_ == 0) schedule_beacon(now);
   links_.transmitter.send_broadcast(encode_beacon(environment_.crypto, environment_.own_id,
                                                   links_.keys.get_adopted_key(), beacon),
-                                    std::exchange(next_audience_, Audience::kAllInPhase));
+                                    std::exchange(next_audience_, BroadcastMode::kAllInPhase));
 }
 
 bool Advertiser::is_settled(Instant now) const {

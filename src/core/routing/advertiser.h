@@ -50,7 +50,7 @@ class Advertiser final : public FrameSource {
   RouteAdverts collect_adverts(std::size_t page_index);
 
   bool is_enabled_ = false;
-  Audience next_audience_ = Audience::kAllInPhase;
+  BroadcastMode next_audience_ = BroadcastMode::kAllInPhase;
   Instant beacon_at_;
   NeighborSchedule updates_;
   Environment& environment_;

@@ -228,7 +228,7 @@ TEST(Congestion, BackoffWindowOfAPumpsBroadcastDoesNotGrow) {
   TestMesh mesh;
   auto& pump = mesh.add_device<ScriptedDevice>(kMeshPumpId);
   pump.get_transmitter().send_broadcast(FrameBuffer(Bytes<1>{to_underlying(FrameType::kBeacon)}),
-                                        Audience::kAll);
+                                        BroadcastMode::kAll);
   EXPECT_EQ(pump.get_last_request().max_backoff_slot_count,
             pump.get_last_request().backoff_slot_count);
 }
