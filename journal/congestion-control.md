@@ -90,3 +90,8 @@ Fresh seeds 801 to 810 at about `49b2a67`, median / worst, with no violation. Th
 
 The bold figures miss their targets. The pump receives 460 to 600 readings a second during the recovery.
 The prototype on the earlier link layer held 590 and took 165 s; the difference was not traced.
+
+**The random campaign is worse.** 4 of 2,000 fresh seeds have late messages, and 13 of the 72 hardest,
+against 2 to 4 before. Other layers changed meanwhile, and the cause was not found. On failing seeds,
+earlier undiscardable retries, a congestion threshold of 8 packets, undiscardable first hellos and
+undeferred requests each changed nothing.
