@@ -71,6 +71,13 @@ void TestMesh::run_for(Duration duration) {
   throw std::logic_error("run_timers() keeps returning a deadline that has passed");
 }
 
+Authority TestMesh::create_authority() {
+  // Every mesh draws the same secret, so a fuzzer computes the token chain only once.
+  const auto root_secret = entropy.generate_array<RootSecret>();
+  static const Authority prototype(root_secret, {});
+  return prototype;
+}
+
 void TestMesh::complete_transmit(TestDevice& sender) {
   const TransmitRequest& request = sender.request_;
   sender.transmit_at_ = kNever;

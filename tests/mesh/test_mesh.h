@@ -89,7 +89,7 @@ class TestMesh {
   MeshSettings settings{.power_mode = PowerMode::kAlwaysOn};
   harness::SeededEntropy entropy{radio::Random(1)};
   AuditingCrypto crypto;
-  Authority authority{entropy};
+  Authority authority = create_authority();
   /// A frame for which this returns true is acknowledged, but not delivered.
   std::function<bool(const FrameHeader&)> should_drop;
   /// Reported with each transmit result, without delaying the frames.
@@ -97,6 +97,7 @@ class TestMesh {
   std::vector<FrameBuffer> sent_frames;
 
  private:
+  Authority create_authority();
   void complete_transmit(TestDevice& sender);
 
   Instant now_{};
