@@ -1,4 +1,5 @@
 // Old, empty, full and corrupt disks on controllers and pumps.
+#include "core/storage/record_log.h"
 #include "faults/fault_mesh.h"
 
 namespace fieldmesh::harness {
@@ -75,11 +76,15 @@ TEST_P(DiskTest, PumpRefillsFromControllerLogs) {
 
 /// Zeroes the first id of the first order in the flash of the running node kRelay.
 void corrupt_first_order(FaultMesh& mesh) {
-  constexpr std::size_t kAddress = kOrderRegion.first_page * kFlashPageBytes + kPageHeaderBytes +
-                                   kRecordHeaderBytes + OrderLayout::kHeaderBytes;
+  constexpr std::size_t kOffset = kPageHeaderBytes + kRecordHeaderBytes + OrderLayout::kHeaderBytes;
   SimulatedNode& node = mesh.simulation.get_node(kRelay);
   node.post_call([&node](Node& /*firmware*/) {
-    ASSERT_TRUE(node.get_disk().write_bytes(kAddress, Bytes<kFlashWordBytes>{}));
+    std::size_t page = 0;
+    while (find_logical_page(node.get_disk(), page, kPageHeaderBytes) != kOrderRegion.first_page) {
+      ASSERT_LT(++page, kFlashPageCount);
+    }
+    ASSERT_TRUE(
+        node.get_disk().write_bytes(page * kFlashPageBytes + kOffset, Bytes<kFlashWordBytes>{}));
   });
 }
 

@@ -14,7 +14,10 @@ namespace fieldmesh {
 struct IdChecksum {
   static constexpr std::size_t kBucketCount = 4;
 
-  static std::size_t get_bucket(NodeId id) { return to_underlying(id) % kBucketCount; }
+  /// A second hash, because a roster's ids may all have one remainder.
+  static std::size_t get_bucket(NodeId id) {
+    return mix_bits(mix_bits(to_underlying(id))) % kBucketCount;
+  }
   void add_id(NodeId id) { sums[get_bucket(id)] ^= mix_bits(to_underlying(id)); }
 
   std::array<std::uint64_t, kBucketCount> sums{};
