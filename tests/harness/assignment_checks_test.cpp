@@ -64,6 +64,30 @@ TEST(Assignment, AcknowledgementIsDueOnlyIfTheNewPumpIsConnected) {
   EXPECT_THAT(list_failed_checks(format_event(11, "kill", "nodes = [2]")), IsEmpty());
 }
 
+TEST(Assignment, ExcusesNoCommandThatFailedBeforeIt) {
+  const auto list_failed_checks = [](double failure_s) {
+    ScriptedRun run(make_move_scenario("assign"));
+    run.settle_message(failure_s, run.send_message(5, 1, 3), MessageState::kFailed);
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks(9), ElementsAre("no_loss"));
+  EXPECT_THAT(list_failed_checks(11), IsEmpty());
+}
+
+TEST(Assignment, ExtendsNoDeadlineAtAnUninvolvedPump) {
+  const auto list_failed_checks = [](std::uint32_t controller_id, std::uint32_t pump_id) {
+    ScriptedRun run(R"(field.nodes = [[1, "pump", 0, 0], [2, "pump", 50, 0], [3, "pump", 100, 0],
+      [4, "controller", 0, 9], [5, "controller", 50, 9], [6, "controller", 100, 9]]
+      )" + format_event(10, "assign", "nodes = [1]\npump_id = 2\nvia = [2]"));
+    const Offer offer = run.send_message(11, controller_id, pump_id);
+    run.deliver_message(45, offer);
+    run.settle_message(45, offer);
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks(5, 2), IsEmpty());
+  EXPECT_THAT(list_failed_checks(6, 3), ElementsAre("traffic_flows"));
+}
+
 TEST(Assignment, ItsKeyDoesNotCountAsThatOfALaterRotation) {
   ScriptedRun run(make_move_scenario("assign", format_event(20, "rotate", "via = [2]")));
   const std::uint32_t epoch = run.get_run().get_steps().front().table_increment;

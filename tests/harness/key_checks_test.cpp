@@ -180,6 +180,23 @@ TEST(AdoptionDeadline, StartsWhenACorruptDiskCanFetchItsLostOrder) {
   EXPECT_THAT(list_failed_checks(111), ElementsAre("adoption_deadline"));
 }
 
+TEST(AdoptionDeadline, ExemptsAKeylessNodeOnlyIfItsLostOrderIsUnreachable) {
+  const auto list_failed_checks = [](bool is_cut_off, bool has_lost_order) {
+    ScriptedRun run =
+        complete_revocation(format_event(15, "revoke", "nodes = [1]\nvia = [2]") +
+                            (is_cut_off ? format_event(20, "partition", "nodes = [4]") : "") +
+                            format_event(21, "restart", "nodes = [4]\ndisk = 'corrupt'"));
+    run.submit_order(15, 2, {1});
+    run.adopt_key(16, {2, 3, 4}, 2, {1});
+    run.learn_revocations(21, 4, {1});
+    if (!has_lost_order) run.learn_revocations(21, 4, {5});
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks(true, true), IsEmpty());
+  EXPECT_THAT(list_failed_checks(true, false), testing::Contains("adoption_deadline"));
+  EXPECT_THAT(list_failed_checks(false, true), ElementsAre("adoption_deadline", "key_agreement"));
+}
+
 TEST(KeyAgreement, FailsOnTwoKeysForOneStateInAComponent) {
   ScriptedRun run = start_revocation();
   run.adopt_key(12, {4}, 1, {5}, /*variant=*/1);

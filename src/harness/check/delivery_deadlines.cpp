@@ -33,7 +33,7 @@ double compute_capacity_per_s(const Scenario& scenario) {
 /// Returns how long the start of `phase` may delay any message.
 Duration get_allowance(const Phase& phase) {
   if (phase.step == nullptr || phase.step->action == Action::kHeal) return kRecoveryLimit;
-  if (!phase.step->pumps.empty()) return kRecoveryLimit;
+  if (phase.step->has_order()) return {};
   return phase.step->is_implicit ? kLatencyLimit : kRepairLimit;
 }
 
@@ -58,6 +58,9 @@ DeliveryDeadlines::DeliveryDeadlines(const Evidence& evidence)
   for (auto& [pump, load] : loads_) load = std::max(load, final_loads[pump]);
   for (const Phase& phase : evidence.truth.get_phases()) {
     insider_end_times_.push_back(evidence.find_insider_end_times(phase));
+    reassigned_pumps_.emplace_back();
+    if (phase.step != nullptr)
+      reassigned_pumps_.back() = evidence.truth.list_reassigned_pumps(*phase.step);
   }
 }
 
@@ -83,6 +86,8 @@ ScenarioTime DeliveryDeadlines::get_deadline(const MessageRecord& message) const
   for (std::size_t index = 0; index < phases.size() && phases[index].start <= deadline; ++index) {
     const Phase& phase = phases[index];
     deadline = std::max(deadline, phase.start + get_allowance(phase));
+    if (reassigned_pumps_[index].contains(message.get_pump()))
+      deadline = std::max(deadline, phase.start + kRecoveryLimit);
 
     std::optional<ScenarioTime> outage_end;
     const auto insider = insider_end_times_[index].find(phase.components[message.source]);

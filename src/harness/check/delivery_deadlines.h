@@ -24,6 +24,7 @@ class DeliveryDeadlines {
   std::map<NodeIndex, double> loads_;
   /// By phase.
   std::vector<std::map<Component, ScenarioTime>> insider_end_times_;
+  std::vector<std::set<NodeIndex>> reassigned_pumps_;
 };
 
 }  // namespace fieldmesh::harness

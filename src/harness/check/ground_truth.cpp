@@ -77,12 +77,22 @@ bool GroundTruth::has_had_pump(NodeIndex controller, NodeIndex pump, ScenarioTim
          });
 }
 
-bool GroundTruth::is_moved_after(NodeIndex controller, ScenarioTime time) const {
+bool GroundTruth::is_moved_after(NodeIndex controller, ScenarioTime time,
+                                 ScenarioTime until) const {
   NodeIndex pump = field_.get_pump(controller);
   return std::ranges::any_of(assignments_, [&](const Step* step) {
     return std::exchange(pump, step->pumps[controller]) != step->pumps[controller] &&
-           step->time >= time;
+           step->time >= time && step->time <= until;
   });
+}
+
+std::set<NodeIndex> GroundTruth::list_reassigned_pumps(const Step& step) const {
+  std::set<NodeIndex> pumps;
+  for (NodeIndex node = 0; node < step.pumps.size(); ++node) {
+    const NodeIndex previous_pump = get_pump(node, step.time - 1us);
+    if (previous_pump != step.pumps[node]) pumps.insert({previous_pump, step.pumps[node]});
+  }
+  return pumps;
 }
 
 bool GroundTruth::has_successor(NodeIndex pump) const {

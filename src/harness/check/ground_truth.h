@@ -2,6 +2,7 @@
 // alone, never from what the protocol achieved.
 #pragma once
 
+#include <set>
 #include "harness/graph.h"
 #include "harness/scenario_run.h"
 
@@ -59,8 +60,10 @@ class GroundTruth {
   NodeIndex get_final_pump(NodeIndex controller) const { return get_pump(controller, kMaxTime); }
   /// True if the identity of `controller`, or an order signed by `time`, gives it `pump`.
   bool has_had_pump(NodeIndex controller, NodeIndex pump, ScenarioTime time) const;
-  /// True if an order that was signed at or after `time` changes the pump of `controller`.
-  bool is_moved_after(NodeIndex controller, ScenarioTime time) const;
+  /// True if an order that was signed from `time` to `until` changes the pump of `controller`.
+  bool is_moved_after(NodeIndex controller, ScenarioTime time, ScenarioTime until = kMaxTime) const;
+  /// The pumps that gain or lose a controller in `step`.
+  std::set<NodeIndex> list_reassigned_pumps(const Step& step) const;
   /// True if the order that revokes `pump` names a successor.
   bool has_successor(NodeIndex pump) const;
 

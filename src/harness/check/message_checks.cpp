@@ -198,15 +198,16 @@ void check_no_loss(const Evidence& evidence, ViolationList& violations) {
     }
     // A pump fails its commands for a controller when it learns that the controller has moved.
     if (message.kind == TrafficKind::kCommand &&
-        evidence.truth.is_moved_after(message.destination, message.send_time - kAdoptionLimit))
+        evidence.truth.is_moved_after(message.destination, message.send_time - kAdoptionLimit,
+                                      message.failure_time))
       continue;
     const bool was_skipped =
         !message.is_delivered() && message.number < get_last_delivered(message);
-    if (!message.has_failed && !was_skipped) continue;
+    if (!message.has_failed() && !was_skipped) continue;
     violations.add_violation("no_loss", message.send_time, evidence.field.get_id(message.source),
                              "message {} to node {} {}, although both nodes kept their disks",
                              message.number, evidence.field.get_id(message.destination),
-                             message.has_failed ? "failed" : "was skipped");
+                             message.has_failed() ? "failed" : "was skipped");
   }
 }
 

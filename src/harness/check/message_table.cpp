@@ -21,7 +21,8 @@ MessageRecord make_record(const Field& field, const HistoryEvent& offer) {
 
 void update_record(MessageRecord& message, const HistoryEvent& event) {
   if (event.type == EventType::kAck) message.ack_time = std::min(message.ack_time, event.time);
-  if (event.type == EventType::kFail) message.has_failed = true;
+  if (event.type == EventType::kFail)
+    message.failure_time = std::min(message.failure_time, event.time);
   if (event.type == EventType::kDeliver && event.node == message.destination &&
       event.detail == message.digest) {
     message.is_unordered |= event.is_unordered;

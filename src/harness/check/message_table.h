@@ -12,6 +12,7 @@ struct MessageRecord {
   ScenarioTime send_time = kMaxTime;
   ScenarioTime delivery_time = kMaxTime;
   ScenarioTime ack_time = kMaxTime;
+  ScenarioTime failure_time = kMaxTime;
   std::uint64_t digest = 0;
   MessageNumber number = 0;
   NodeIndex source = 0;
@@ -21,13 +22,13 @@ struct MessageRecord {
   /// An unconfirmed message that was delivered is kAccepted.
   SendOutcome outcome = SendOutcome::kNotOffered;
   TrafficKind kind{};
-  bool has_failed = false;
   /// Some disk of the destination stored it as MessageKind::kUnordered.
   bool is_unordered = false;
 
   bool is_accepted() const { return outcome == SendOutcome::kAccepted; }
   bool is_delivered() const { return delivery_time != kMaxTime; }
   bool is_acknowledged() const { return ack_time != kMaxTime; }
+  bool has_failed() const { return failure_time != kMaxTime; }
   NodeIndex get_controller() const { return kind == TrafficKind::kReading ? source : destination; }
   NodeIndex get_pump() const { return kind == TrafficKind::kReading ? destination : source; }
 };

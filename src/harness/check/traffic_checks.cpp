@@ -16,7 +16,7 @@ bool has_stolen_end(const Evidence& evidence, const MessageRecord& message) {
 }
 
 bool is_unsettled(const MessageRecord& message) {
-  return message.is_accepted() && !message.is_acknowledged() && !message.has_failed;
+  return message.is_accepted() && !message.is_acknowledged() && !message.has_failed();
 }
 
 /// True if the message is still to be acknowledged, between nodes that end up connected.

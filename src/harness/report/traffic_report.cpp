@@ -47,7 +47,7 @@ Json TrafficReport::describe_totals(TrafficKind kind) const {
     if (message->kind != kind) continue;
     delivered_count += message->is_delivered();
     acked_count += message->is_acknowledged();
-    failed_count += message->has_failed;
+    failed_count += message->has_failed();
     ack_latencies.push_back(evidence_.get_elapsed_s(message->send_time, message->ack_time));
   }
   const std::size_t sent_count = ack_latencies.size();
@@ -123,7 +123,7 @@ std::vector<double> TrafficReport::get_max_latencies() const {
 
 bool TrafficReport::is_deliverable(const MessageRecord& message, const Phase& phase) const {
   // The old pump fails its commands for a controller that moves.
-  if (message.has_failed &&
+  if (message.has_failed() &&
       evidence_.truth.is_moved_after(message.destination, ScenarioTime::min()))
     return false;
   return phase.are_connected(message.source, message.destination) &&
