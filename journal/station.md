@@ -84,6 +84,10 @@ a second, and the node's p99 latency meanwhile rose from 3 to 24 ms (load averag
 | Rows in steps of 32,768, then `integrity_check` | Stopped at 90 s | Compares each index with its table, although the copy has just built it |
 | The same, then `quick_check` from the medium and a row count | 117 s, at load average 60 | Chosen |
 
+The check read the medium page by page, out of order. With the same SQL on 3.2 million readings, at load
+average 100, it took 12.9 s, and 3.1 s including a sequential read beforehand, which it now does. That cannot
+help a database larger than the memory. The copy took 20 s: it decodes every row, and syncs each step.
+
 Another program's read transaction cannot be evicted safely. Refusing readings at a small log would start the
 outboxes' ten hours early, so the limit is 8 GiB or half of the free space, with an alarm from 64 MiB.
 

@@ -66,6 +66,16 @@ std::size_t count_expected_messages(const Database& database, std::string_view s
       schema));
 }
 
+/// Replaces the cached pages of `path` with those on the medium. SQLite's check reads single pages
+/// out of order, which gets no readahead.
+void reload_page_cache(const std::filesystem::path& path,
+                       const std::function<bool()>& is_cancelled) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  std::vector<char> buffer(std::size_t{1} << 20U);
+  while (::read(file.get(), buffer.data(), buffer.size()) > 0 && !is_cancelled()) continue;
+}
+
 }  // namespace
 
 void copy_station_database(const std::filesystem::path& source, const std::filesystem::path& target,
@@ -91,9 +101,7 @@ void copy_station_database(const std::filesystem::path& source, const std::files
 
 void verify_station_database(const std::filesystem::path& path,
                              std::function<bool()> is_cancelled) {
-  // Otherwise the check would read the page cache.
-  ::posix_fadvise(FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC)).get(), 0, 0,
-                  POSIX_FADV_DONTNEED);
+  reload_page_cache(path, is_cancelled);
   Database database(path, Database::Access::kReadOnly);
   database.execute_script(kSetLargeCache);
   sqlite3_progress_handler(
