@@ -1,10 +1,14 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 
 #include "core/base/static_vector.h"
 
 namespace fieldmesh {
+
+/// How long an identity counts as cloned after the last evidence.
+inline constexpr std::chrono::days kCloneHoldTime{1};
 
 /// Detects two devices that run one identity. Each replaces the other's session, so a boot that the
 /// pump has seen end opens a session again. One device cannot do that, whatever happens to its

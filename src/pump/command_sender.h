@@ -46,6 +46,8 @@ class CommandSender {
   /// When send_next_segment() is due.
   Instant get_deadline() const;
   void send_next_segment(const ControllerRecord& record);
+  /// Returns true if an open that may have arrived remains queued.
+  bool withdraw_opens();
 
  private:
   struct QueuedCommand : Command {
@@ -60,8 +62,6 @@ class CommandSender {
   const QueuedCommand& get_command(std::size_t index) const;
   /// Removes the commands with `action` that cannot have arrived. A request skips their ids.
   void cancel_unsent_commands(ValveAction action);
-  /// Returns true if an open that may have arrived remains queued.
-  bool withdraw_opens();
   /// True if a close waits behind other commands.
   bool has_blocked_close() const { return unconfirmed_close_ && unconfirmed_close_ != get_head(); }
   /// True if `command` can be sent without a request and its answer first.

@@ -11,6 +11,12 @@ PumpSession::PumpSession(const PumpContext& context, GroupCommit& writes, NodeId
       receiver_(context, writes, controller),
       sender_(context, writes, controller) {}
 
+bool PumpSession::is_cloned() const {
+  if (!record_) return false;
+  return context_.clock.get_time() < cloned_until_ ||
+         to_wall_time(record_->cloned_at) > context_.wall_clock.get_wall_time() - kCloneHoldTime;
+}
+
 void PumpSession::handle_hello(const SessionHello& hello) {
   if (hello == last_hello_) {
     if (handshake_) handshake_->is_reply_due = true;
@@ -171,6 +177,8 @@ void PumpSession::record_report(const DeviceReport& report, std::uint16_t counte
   record_->reported_at = context_.get_pump_time();
   if (clones_.record_boot(report.boot_id, record_->report.boot_id)) {
     record_->cloned_at = record_->reported_at;
+    cloned_until_ = context_.clock.get_time() + kCloneHoldTime;
+    sender_.withdraw_opens();
   }
   record_->report = report;
   writes_.stage_controller(controller_, *record_);

@@ -32,6 +32,8 @@ class PumpSession {
   const PingResult* get_ping_result() const { return ping_result_.get(); }
   /// True if the session holds nothing that was authenticated or accepted from a client.
   bool is_unused() const { return !record_ && !handshake_ && sender_.get_queued_count() == 0; }
+  /// True if several devices have run the identity within kCloneHoldTime, by either clock.
+  bool is_cloned() const;
 
   /// Returns the time until the next SegmentType::kSolicitation.
   Duration take_solicitation_interval() {
@@ -84,6 +86,7 @@ class PumpSession {
   ReadingReceiver receiver_;
   CommandSender sender_;
   CloneDetector clones_;
+  Instant cloned_until_{};
   std::unique_ptr<PingResult> ping_result_;
   /// UpHeader::counter of the latest report.
   std::uint16_t report_counter_ = 0;

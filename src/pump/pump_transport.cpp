@@ -99,6 +99,11 @@ tl::expected<MessageId, SendError> PumpTransport::stage_valve_command(NodeId des
                                                                       const ValveCommand& command,
                                                                       std::string_view request_id) {
   if (!command.is_valid()) return tl::unexpected(SendError::kInvalidValveCommand);
+  const auto session = sessions_.find(destination);
+  if (command.action == ValveAction::kOpen && session != sessions_.end() &&
+      session->second.is_cloned()) {
+    return tl::unexpected(SendError::kIdentityCloned);
+  }
   ValveCommand tagged = command;
   if (!request_id.empty()) {
     const Digest hash =

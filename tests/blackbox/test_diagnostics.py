@@ -103,7 +103,7 @@ def test_backlog_raises_an_alarm_until_it_is_delivered(local_mesh, station):
     assert "outbox_filling" not in station.get_alarms()
 
 
-def test_two_devices_with_one_identity_raise_an_alarm(local_mesh, station):
+def test_cloned_identity_raises_an_alarm_and_gets_no_open(local_mesh, station, run_on_node):
     station.start_server()
     station.deliver_readings(b"original")
     # The medium has one radio for each id, so the devices take turns.
@@ -114,6 +114,17 @@ def test_two_devices_with_one_identity_raise_an_alarm(local_mesh, station):
     station.deliver_readings(b"clone", source=LEAF)
     assert "identity_cloned" not in station.get_alarms(), "so far this may be a replaced disk"
     local_mesh.stop_node(LEAF)
+    local_mesh.connect_client(PUMP).call_method("valve_open", controller=RELAY, duration_s=600)
     local_mesh.nodes[RELAY].send_signal(signal.SIGCONT)
     station.deliver_readings(b"original again")
     assert f"({RELAY})" in station.get_alarms()["identity_cloned"]
+
+    pump = local_mesh.connect_client(PUMP)
+    pump.await_message(pump.send_message(b"after the open", RELAY), RELAY)
+    assert not local_mesh.connect_client(RELAY).call_method("valve_state")["open"]
+    for _ in range(2):
+        result = run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", expected_status=1)
+        assert "several devices" in result.stderr
+        run_on_node(PUMP, "valve", "close", RELAY)
+        local_mesh.stop_node(PUMP)
+        local_mesh.start_nodes(PUMP)

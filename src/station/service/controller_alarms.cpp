@@ -1,4 +1,5 @@
 #include "station/service/controller_alarms.h"
+#include "pump/clone_detector.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -95,12 +96,12 @@ std::optional<std::string> check_interruptions(const Incidents& incidents) {
 
 std::optional<std::string> check_clones(const ControllerTable& table, WallTime now) {
   const auto ids = find_unrevoked_ids(table, [now](const ControllerEntry& entry) {
-    return entry.diagnostics &&
-           to_wall_time(entry.diagnostics->cloned_at) > now - kIncidentAlarmDuration;
+    return entry.diagnostics && to_wall_time(entry.diagnostics->cloned_at) > now - kCloneHoldTime;
   });
   if (ids.empty()) return std::nullopt;
   return fmt::format(
-      "several devices run one identity ({}), and a valve command reaches only one of them; run "
+      "several devices run one identity ({}), so opens are refused and a close reaches only one; "
+      "run "
       "`fieldmesh replace`",
       format_id_list(ids));
 }
