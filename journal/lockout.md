@@ -20,6 +20,9 @@ rejects it, and counts the answer to the new handshake. The first version replie
 before it had stored the result, which the test's immediate kill exposed. It also counted a witness of an
 earlier state.
 
+A restore also revived access tokens that had been replaced. Backups now omit them, and the node deletes those
+of a plain copy. The station may start first, so it reads the file at each use.
+
 ## The farm's answer
 
 Counting by assignment drops a controller whenever two pumps disagree about a move. So the site list says
@@ -40,6 +43,11 @@ Two guesses were wrong:
   a cold start, and takes 2,900 updates.
 - That a lost route shows a partition. An idle route outlived a 60 s cut, and the cut-off pump kept saying
   "Yes" about the previous thief. A pump now probes the others, but only while a client asks.
+
+A review found that the 60 s for which a probe counted still gave a wrong exit status: cut a pump off,
+revoke a device elsewhere, and `lockout` succeeded there, about the previous state. The command now probes
+every pump before it succeeds. No probe covers an order that is still spreading, so it also takes the ids in
+question. The console keeps the 60 s, because it polls, and its answer names the devices that it covers.
 
 ## Measurements
 

@@ -22,6 +22,7 @@ constexpr std::array kReasonTexts{
 struct LockoutOptions {
   ConnectionOptions connection;
   std::optional<std::string> site_list_path;
+  std::vector<NodeId> required_ids;
   bool wait = false;
 };
 
@@ -78,7 +79,14 @@ Result<> run_lockout(const LockoutOptions& options, Output& output) {
       std::chrono::steady_clock::now() +
       std::chrono::duration<double>(options.wait ? options.connection.timeout_s : 0);
   for (;; std::this_thread::sleep_for(kPollInterval)) {
-    FIELDMESH_TRY_ASSIGN(const Lockout lockout, client::query_lockout(send_request, *sites));
+    FIELDMESH_TRY_ASSIGN(Lockout lockout,
+                         client::query_lockout(send_request, *sites, {options.required_ids}));
+    // A pump that has just been cut off may have missed an order.
+    if (lockout.is_complete()) {
+      FIELDMESH_TRY_ASSIGN(lockout, client::query_lockout(send_request, *sites,
+                                                          {.required_ids = options.required_ids,
+                                                           .probes_pumps = true}));
+    }
     if (!lockout.is_complete() && std::chrono::steady_clock::now() < deadline) continue;
     output.print_result(client::encode_lockout(lockout), describe_lockout(lockout));
     if (lockout.is_complete()) return {};
@@ -97,6 +105,9 @@ void add_lockout_command(CLI::App& parent) {
       .add_option("--sites", options.site_list_path,
                   "The farm's site list (default: sites.json beside the socket)")
       ->type_name("FILE");
+  command.add_option("devices", options.required_ids, "Devices that must be revoked")
+      ->type_name("ID")
+      ->check(CLI::Range(1U, kMaxNodeId));
   command.add_flag("--wait", options.wait, "Wait for every device, for up to --timeout");
 }
 

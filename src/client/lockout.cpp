@@ -54,15 +54,17 @@ class Tally {
   std::map<NodeId, std::optional<UnconfirmedDevice>> devices_;
 };
 
-bool is_silent(const Json& pump) {
+bool is_silent(const Json& pump, const LockoutQuery& query) {
+  if (query.probes_pumps) return !pump.at("unanswered_s").is_null();
   return pump.at("silent_s").is_null() || pump.at("silent_s") >= kMaxSilenceSeconds;
 }
 
 /// The first request after a pause starts the probes, so it waits for their answers.
-Result<Json> fetch_summaries(const RequestSender& send_request) {
-  const auto is_answer_due = [](const Json& pump) {
-    return is_silent(pump) && pump.at("unanswered_s") < kProbeTimeoutSeconds;
+Result<Json> fetch_summaries(const RequestSender& send_request, const LockoutQuery& query) {
+  const auto is_answer_due = [&query](const Json& pump) {
+    return is_silent(pump, query) && pump.at("unanswered_s") < kProbeTimeoutSeconds;
   };
+  if (query.probes_pumps) FIELDMESH_TRY(send_request({{"method", "summaries"}, {"probe", true}}));
   for (;; std::this_thread::sleep_for(200ms)) {
     FIELDMESH_TRY_ASSIGN(Json state, send_request({{"method", "summaries"}}));
     if (std::ranges::none_of(state.at("pumps"), is_answer_due)) return state;
@@ -75,11 +77,11 @@ std::optional<Timestamp> find_contact_time(const Json& state, const Json& pump) 
 }
 
 /// `state` is the result of `summaries`, and `pump` is one of its pumps.
-void count_pump(const Json& state, const Json& pump, Tally& pumps) {
+void count_pump(const Json& state, const Json& pump, const LockoutQuery& query, Tally& pumps) {
   const NodeId id = pump.at("pump");
   const Json& digest = state.at("state_digest");
   const std::optional<Timestamp> heard_at = find_contact_time(state, pump);
-  if (is_silent(pump)) {
+  if (is_silent(pump, query)) {
     pumps.add_unconfirmed({{id}, Reason::kUnreachable, heard_at});
   } else if (pump.at("pump") == state.at("pump") && state.at("may_be_behind").get<bool>()) {
     pumps.add_unconfirmed({{id}, Reason::kRestored});
@@ -150,8 +152,8 @@ Json encode_devices(const std::vector<Device>& devices, std::size_t max_count = 
 
 bool Lockout::is_complete() const {
   return has_site_list && !is_pump_revoked && controller_count > 0 &&
-         replaced_not_revoked.empty() && unconfirmed_pumps.empty() &&
-         unconfirmed_controllers.empty();
+         replaced_not_revoked.empty() && required_not_revoked.empty() &&
+         unconfirmed_pumps.empty() && unconfirmed_controllers.empty();
 }
 
 Verdict make_verdict(const Lockout& lockout) {
@@ -170,6 +172,10 @@ Verdict make_verdict(const Lockout& lockout) {
             "The site list has replaced {}, but this pump lacks the revocation. Submit its order.",
             describe_devices(lockout.replaced_not_revoked))};
   }
+  if (!lockout.required_not_revoked.empty()) {
+    return {"No", fmt::format("This pump lacks the revocation of {}. Submit its order.",
+                              describe_devices(lockout.required_not_revoked))};
+  }
   std::vector<std::string> counts;
   for (const auto& [count, noun] :
        {std::pair(lockout.unconfirmed_pumps.size(), "pump"),
@@ -186,15 +192,16 @@ Verdict make_verdict(const Lockout& lockout) {
           "may be others."};
 }
 
-Result<Lockout> query_lockout(const RequestSender& send_request, const std::vector<Site>& sites) {
+Result<Lockout> query_lockout(const RequestSender& send_request, const std::vector<Site>& sites,
+                              const LockoutQuery& query) {
   FIELDMESH_TRY_ASSIGN(const Json revocations, send_request({{"method", "revocations"}}));
   // In this order, the state of the summaries includes every listed revocation.
-  FIELDMESH_TRY_ASSIGN(const Json state, fetch_summaries(send_request));
+  FIELDMESH_TRY_ASSIGN(const Json state, fetch_summaries(send_request, query));
   const std::set<NodeId> revoked_ids = revocations.at("revoked");
   Tally pumps(revoked_ids);
   Tally controllers(revoked_ids);
   for (const Json& pump : state.at("pumps")) {
-    count_pump(state, pump, pumps);
+    count_pump(state, pump, query, pumps);
     FIELDMESH_TRY(count_controllers(send_request, state, pump, controllers));
   }
 
@@ -232,6 +239,9 @@ Result<Lockout> query_lockout(const RequestSender& send_request, const std::vect
   for (const NodeId id : revocations.at("revoked").get<std::vector<NodeId>>())
     lockout.revoked.push_back({id, names[id]});
   std::ranges::reverse(lockout.revoked);
+  for (const NodeId id : query.required_ids) {
+    if (!revoked_ids.contains(id)) lockout.required_not_revoked.push_back({id, names[id]});
+  }
   return lockout;
 }
 

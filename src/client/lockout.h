@@ -47,6 +47,7 @@ struct Lockout {
   std::size_t controller_count = 0;
   /// Spares that no pump has heard. They are in neither count above.
   std::size_t spare_count = 0;
+  std::vector<NamedDevice> required_not_revoked;
   std::vector<UnconfirmedDevice> unconfirmed_pumps;
   std::vector<UnconfirmedDevice> unconfirmed_controllers;  // The longest silent first.
 
@@ -64,8 +65,16 @@ Verdict make_verdict(const Lockout& lockout);
 /// Sends one request to a pump's fieldmeshd.
 using RequestSender = std::function<Result<Json>(const Json& request)>;
 
+struct LockoutQuery {
+  /// Devices that must be among the revoked ones.
+  std::vector<NodeId> required_ids;
+  /// Counts a pump only if it answers during this query. That costs a round trip to each.
+  bool probes_pumps = false;
+};
+
 [[nodiscard]] Result<Lockout> query_lockout(const RequestSender& send_request,
-                                            const std::vector<Site>& sites);
+                                            const std::vector<Site>& sites,
+                                            const LockoutQuery& query = {});
 
 /// Lists at most `max_controller_count` of the unconfirmed controllers.
 Json encode_lockout(const Lockout& lockout, std::size_t max_controller_count = SIZE_MAX);

@@ -34,6 +34,19 @@ std::optional<std::int64_t> read_change_time_ns(const fs::path& path) {
   return status.st_ctim.tv_sec * std::nano::den + status.st_ctim.tv_nsec;
 }
 
+/// A restored token may have been replaced since. The station generates new ones.
+Result<> remove_access_tokens(const fs::path& directory) {
+  for (const fs::path& path : {directory / "http.token", directory / "mqtt.token"}) {
+    if (::unlink(path.c_str()) == 0) {
+      spdlog::warn("deleted the restored {}; the station's next start generates a new one",
+                   path.native());
+    } else if (errno != ENOENT) {
+      return make_failure("cannot delete {}: {}", path.native(), describe_errno());
+    }
+  }
+  return sync_directory(directory);
+}
+
 }  // namespace
 
 Result<DataDirectory> DataDirectory::open_directory(const fs::path& path,
@@ -52,13 +65,17 @@ Result<DataDirectory> DataDirectory::open_directory(const fs::path& path,
 }
 
 Result<> DataDirectory::detect_restore() {
-  if (fs::exists(get_database_path()) && !fs::exists(get_flash_path())) {
+  const std::int64_t anchor_time_ns = manifest_.anchor_time_ns.value_or(0);
+  const bool is_new_copy =
+      anchor_time_ns != 0 && anchor_time_ns != read_change_time_ns(get_anchor_path());
+  if (is_new_copy || (fs::exists(get_database_path()) && !fs::exists(get_flash_path()))) {
+    FIELDMESH_TRY(remove_access_tokens(path_));
     // Recorded before the flash image is created, which would hide the loss from the next start.
     manifest_.anchor_time_ns = 0;
     FIELDMESH_TRY(save_manifest());
   }
   if (manifest_.anchor_time_ns) {
-    is_restored_ = manifest_.anchor_time_ns != read_change_time_ns(get_anchor_path());
+    is_restored_ = manifest_.anchor_time_ns == 0;
   } else if (const Result<> result = mark_current(); !result) {
     spdlog::warn("{}", result.error().message);  // A full disk must not stop the node.
   }

@@ -21,11 +21,12 @@ Json encode_report(const PumpReport& report, Instant now) {
 
 }  // namespace
 
-Json list_summaries(PumpNode& node, const Request& request) {
+Json list_summaries(PumpNode& node, Request& request) {
+  const bool probes_all = request.take_optional<bool>("probe").value_or(false);
   request.reject_unknown_fields();
 
   SummaryExchange& exchange = node.get_summary_exchange();
-  exchange.refresh_reports();
+  exchange.refresh_reports(probes_all ? Duration{} : kPumpProbeInterval);
   Json pumps = Json::array();
   for (const PumpReport* report : exchange.list_reports())
     pumps.push_back(encode_report(*report, exchange.get_time()));

@@ -7,7 +7,7 @@
 namespace fieldmesh::daemon {
 
 /// Both throw RequestFailure if `request` is invalid.
-Json list_summaries(PumpNode& node, const Request& request);
+Json list_summaries(PumpNode& node, Request& request);
 Json read_summary_page(PumpNode& node, Request& request);
 
 }  // namespace fieldmesh::daemon

@@ -55,10 +55,10 @@ std::vector<const PumpReport*> SummaryExchange::list_reports() const {
   return reports;
 }
 
-void SummaryExchange::refresh_reports() {
+void SummaryExchange::refresh_reports(Duration max_age) {
   refresh_own_summary();
   own_report_.heard_at = get_time();
-  for (auto& [id, peer] : peers_) peer.request_probe();
+  for (auto& [id, peer] : peers_) peer.request_probe(max_age);
 }
 
 void SummaryExchange::refresh_own_summary() {

@@ -24,8 +24,8 @@ class SummaryExchange {
   /// Returns the pump's own report, followed by those of the unrevoked pumps that it has
   /// authenticated. They are valid until the next non-const call.
   std::vector<const PumpReport*> list_reports() const;
-  /// Brings the own report up to date, and probes the pumps that have not been heard recently.
-  void refresh_reports();
+  /// Brings the own report up to date, and probes the pumps not heard within `max_age`.
+  void refresh_reports(Duration max_age = kPumpProbeInterval);
   Instant get_time() const { return context_.clock.get_time(); }
 
  private:

@@ -5,12 +5,6 @@
 #include "pump/pump_limits.h"
 
 namespace fieldmesh {
-namespace {
-
-/// While a client keeps asking, each relay on the path carries as much as for two more controllers.
-constexpr Duration kProbeInterval = 30s;
-
-}  // namespace
 
 SummaryPeer::SummaryPeer(const PumpContext& context, NodeId pump_id)
     : context_(context),
@@ -49,9 +43,9 @@ void SummaryPeer::send_summary(const Summary& summary, bool is_stable) {
               compute_backoff(kMinSummaryTimeout, attempt_count_++, kMaxSummaryTimeout);
 }
 
-void SummaryPeer::request_probe() {
+void SummaryPeer::request_probe(Duration max_age) {
   const Instant now = context_.clock.get_time();
-  if (report_.probed_at || report_.heard_at > now - kProbeInterval) return;
+  if (report_.probed_at || report_.heard_at > now - max_age) return;
   report_.probed_at = now;
   mark_outdated();
 }

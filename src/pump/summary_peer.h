@@ -10,6 +10,9 @@
 
 namespace fieldmesh {
 
+/// While a client keeps asking, each relay on the path carries as much as for two more controllers.
+inline constexpr Duration kPumpProbeInterval = 30s;
+
 struct PumpReport {
   NodeId pump_id{};
   /// The latest state that the pump has reported.
@@ -37,8 +40,8 @@ class SummaryPeer {
   void send_summary(const Summary& summary, bool is_stable);
   /// Skips the rest of the retransmission timeout.
   void expedite_retry() { retry_at_ = {}; }
-  /// Makes the peer prove that it is still connected, unless it has just done so.
-  void request_probe();
+  /// Makes the peer prove that it is still connected, unless it has done so within `max_age`.
+  void request_probe(Duration max_age);
 
  private:
   void handle_introduction(const PumpIntroduction& introduction);

@@ -132,6 +132,32 @@ def test_restored_pump_does_not_serve_a_thief(
     assert "restore_unconfirmed" not in station.get_alarms()
 
 
+@pytest.mark.parametrize("is_plain_copy", [False, True])
+def test_restore_revives_no_token(station, local_mesh, tmp_path, is_plain_copy):
+    def read_tokens():
+        station.start_server()
+        station.stop_server()
+        return {(station.directory / name).read_text() for name in ("http.token", "mqtt.token")}
+
+    old_tokens = read_tokens()
+    local_mesh.stop_node(PUMP)
+    if is_plain_copy:
+        shutil.copytree(station.directory, tmp_path / "backup", ignore=lambda *_: ["node.sock"])
+    else:
+        station.run_command("backup", tmp_path / "backup")
+        assert not list(tmp_path.glob("backup/*.token"))
+    local_mesh.start_nodes(PUMP)
+    assert read_tokens() == old_tokens
+
+    restore_pump(station, tmp_path / "backup")
+
+    new_tokens = read_tokens()
+    assert not new_tokens & old_tokens
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP)
+    assert read_tokens() == new_tokens
+
+
 def test_operator_confirms_a_restored_pump_with_one_node(
     station, local_mesh, run_on_node, tmp_path
 ):
@@ -229,7 +255,16 @@ def test_every_pump_says_yes_only_after_a_cut_off_region_has_returned(farm):
 
     farm.run_command("cluster stop 1")
     farm.run_command("cluster start 1")
-    assert farm.query_lockout(1, "--wait").startswith("Yes")
+    assert farm.query_lockout(1, "12 --wait").startswith("Yes")
+    assert farm.query_lockout(1, "12 21", expected_status=1).startswith("No. ")
+
+
+def test_pump_that_has_just_been_cut_off_does_not_answer_for_the_farm(farm):
+    farm.run_command("cluster cut 3 31 32")
+    farm.revoke_device(12)
+
+    assert "pump 1 (West): unreachable" in farm.query_lockout(3, expected_status=1)
+    assert "lacks the revocation of device 12" in farm.query_lockout(3, "12", expected_status=1)
 
 
 def test_spare_is_counted_from_its_installation(farm):

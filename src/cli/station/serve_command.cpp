@@ -44,7 +44,7 @@ sigset_t block_stop_signals() {
 void print_url(const std::string& url, const AccessToken& token, const std::string& token_path,
                Output& output) {
   // The token must not reach a log file.
-  const std::string fragment = ::isatty(STDOUT_FILENO) == 1 ? "#token=" + token.get_text() : "";
+  const std::string fragment = ::isatty(STDOUT_FILENO) == 1 ? "#token=" + token.load_text() : "";
   output.print_result({{"url", url}, {"token_file", token_path}},
                       fmt::format("Console: {}/{}\nToken:   {}", url, fragment, token_path));
 }

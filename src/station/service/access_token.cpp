@@ -12,24 +12,27 @@ constexpr std::size_t kMaxTokenBytes = 1024;
 
 }  // namespace
 
-AccessToken::AccessToken(const std::filesystem::path& path) : file_name_(path.filename()) {
-  if (!std::filesystem::exists(path)) {
+AccessToken::AccessToken(std::filesystem::path path) : path_(std::move(path)) { load_text(); }
+
+std::string AccessToken::load_text() const {
+  if (!std::filesystem::exists(path_)) {
     Bytes<16> random_bytes{};
     SystemEntropy().fill_random(random_bytes);
-    unwrap_result(write_file_atomically(path, encode_hex(random_bytes) + '\n',
+    unwrap_result(write_file_atomically(path_, encode_hex(random_bytes) + '\n',
                                         {.mode = kSecretFileMode, .overwrite = false}));
   }
-  text_ = trim_whitespace(unwrap_result(read_file(path, kMaxTokenBytes)));
-  if (text_.size() < kMinTokenBytes) {
+  std::string text(trim_whitespace(unwrap_result(read_file(path_, kMaxTokenBytes))));
+  if (text.size() < kMinTokenBytes) {
     throw ServiceError(kBadRequest, "{} has fewer than {} characters; delete it to get a new token",
-                       path.native(), kMinTokenBytes);
+                       path_.native(), kMinTokenBytes);
   }
+  return text;
 }
 
 void AccessToken::check_candidate(std::string_view candidate) const {
-  if (is_equal_constant_time(to_bytes(candidate), to_bytes(text_))) return;
+  if (is_equal_constant_time(to_bytes(candidate), to_bytes(load_text()))) return;
   throw ServiceError("unauthorized", "the token is missing or wrong; use the one in the pump's {}",
-                     file_name_);
+                     path_.filename().native());
 }
 
 }  // namespace fieldmesh::station

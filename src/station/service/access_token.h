@@ -5,19 +5,18 @@
 
 namespace fieldmesh::station {
 
-/// A secret that authorizes changes.
+/// A secret that authorizes changes. Each use reads its file, so deleting that revokes it at once.
 class AccessToken {
  public:
-  /// Reads `path`, after writing a random token to it if it does not exist.
-  explicit AccessToken(const std::filesystem::path& path);
+  explicit AccessToken(std::filesystem::path path);
 
-  const std::string& get_text() const { return text_; }
+  /// Reads the file, after writing a random token to it if it does not exist.
+  std::string load_text() const;
   /// Throws ServiceError unless `candidate` is the token.
   void check_candidate(std::string_view candidate) const;
 
  private:
-  std::string file_name_;
-  std::string text_;
+  std::filesystem::path path_;
 };
 
 }  // namespace fieldmesh::station

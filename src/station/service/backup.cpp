@@ -14,8 +14,7 @@ constexpr std::uintmax_t kSpareBytes = 4 * SqlitePumpStore::kDefaultReservedByte
 
 void copy_files(const PumpDirectory& source, const PumpDirectory& target,
                 const CopyProgress& report_progress) {
-  for (const fs::path& path : {source.get_manifest_path(), source.get_site_list_path(),
-                               source.get_http_token_path(), source.get_mqtt_token_path()}) {
+  for (const fs::path& path : {source.get_manifest_path(), source.get_site_list_path()}) {
     if (!fs::exists(path)) continue;
     unwrap_result(write_file_atomically(target.get_root() / path.filename(),
                                         unwrap_result(read_file(path)), {.mode = kSecretFileMode}));
