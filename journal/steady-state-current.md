@@ -47,6 +47,10 @@ Short gaps had two costs that we did not foresee.
 | Each frame, not each table, counts against the trigger limit (kept) | 8 |
 | Both kept changes | 8, with a tenth fewer strobes |
 
+1,500 nodes with 30 pumps still drew a median of 2.5 mA 55 s after the cold start, on one seed. Before
+the short gaps they drew 1.1 mA, with as many packets. With wide gaps for all broadcasts they drew 0.23,
+so the frames of a multi-frame beacon now always have wide gaps: 0.24 mA, on 3,333 nodes too.
+
 ## Relays
 
 The load is in packets per 4 s, and costs are in sixteenths of a transmission.
