@@ -93,8 +93,8 @@ void Advertiser::transmit_beacon(Instant now) {
   }
   trigger_budget_.consume_token(now);  // Every page has a strobe of its own.
   if (next_page_index_ == 0) schedule_beacon(now);
-  if ((is_continuation || next_page_index_ > 0) && next_audience_ == Audience::kAllInPhase)
-    next_audience_ = Audience::kMostInPhase;
+  if ((is_continuation || next_page_index_ > 0) && next_audience_ == BroadcastMode::kAllInPhase)
+    next_audience_ = BroadcastMode::kMostInPhase;
   links_.transmitter.send_broadcast(encode_beacon(environment_.crypto, environment_.own_id,
                                                   links_.keys.get_adopted_key(), beacon),
                                     std::exchange(next_audience_, BroadcastMode::kAllInPhase));
