@@ -66,6 +66,22 @@ These changed p99 by less than 0.05 s and were not kept: scans of 2 or 5 frames,
 intervals after the strobe, and 8 wraps per offer. Halving the head's relay delay (0.82 s) and doubling the
 offer's (0.83 s) were worse than 0.77 s.
 
+After a heal of 40,000 nodes, about 4 missed every offer of the winning key and waited for a beacon: 2.4 to
+7.2 s over 5 seeds. A node whose key has competitors now asks one neighbour a second later: 2.1 to 2.7 s on
+5 other seeds.
+
+## A depot
+
+1,000 nodes in one shed, last adoption. Separating the order from the key first made this far worse.
+
+| Variant | Seconds |
+| --- | --- |
+| Every node relays the head, because few senders have a session with it, and then asks for the key. The first offer is buried, and hundreds generate a key. | 5, or over 118 in 6 of 8 seeds |
+| Three overheard copies suppress the head, and only a random few ask | 11 to over 31 |
+| Every node may ask, after 2 to 4 s, and waits 1 to 3 s after a failure (chosen) | 10.8 to 15.1 over 24 seeds |
+
+The median node has the key after 0.4 s. The tail was not traced.
+
 ## Distance to the floor
 
 The wave and both floods each move at about 8 ms per shortest-path hop. The fixed part is about 0.15 s: two
