@@ -47,7 +47,7 @@ class LinkQuality {
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   /// True if get_cost() includes the penalty of a suspect or stalled link.
   bool is_avoided() const { return is_suspect_ || is_stalled_; }
-  /// True if the calls of a crowd out of range destroy most frames.
+  /// True if the strobes of a dense layout out of range destroy most frames.
   bool is_weak() const { return snr_db_ < kRobustSnrDb; }
   /// True if the signal level alone loses most frames, so that the link carries little traffic.
   bool is_marginal() const { return snr_db_ <= kMinSnrDb; }

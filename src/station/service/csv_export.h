@@ -4,9 +4,6 @@
 
 namespace fieldmesh::station {
 
-/// Quotes `text` as one CSV field that a spreadsheet program does not evaluate as a formula.
-std::string quote_csv_text(std::string_view text);
-
 /// Converts the readings that exist at its construction to CSV. It holds no database snapshot
 /// between chunks, so a slow consumer cannot make the write-ahead log grow.
 class CsvExport {
