@@ -11,7 +11,6 @@ using State = QueuedPacket::State;
 
 class PacketQueueTest : public testing::Test {
  protected:
-  static constexpr NodeId kOtherPumpId{2};
   static constexpr std::size_t kCapacity = 144;
 
   /// Returns the packet's serial, which counts the calls.
