@@ -84,6 +84,7 @@ void TestMesh::complete_transmit(TestDevice& sender) {
   sender.timer_at_ = now_;
   if (sender.is_cancelled_) return sender.handle_transmit_result({TransmitStatus::kCancelled});
 
+  if (sender.on_transmit) sender.on_transmit(request);
   for (const FrameBuffer& frame : request.frames) {
     sent_frames.push_back(frame);
     const auto parsed = parse_frame(frame);

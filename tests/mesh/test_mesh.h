@@ -39,6 +39,8 @@ class TestDevice : public Clock, public Radio {
   MemoryFlash flash;
   /// Recorded, but without effect on the radio.
   ListenSettings listen_settings;
+  /// Called for each request that is transmitted.
+  std::function<void(const TransmitRequest&)> on_transmit;
 
  protected:
   Platform get_platform();

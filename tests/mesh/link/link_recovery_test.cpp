@@ -104,22 +104,21 @@ TEST_F(LinkRecoveryTest, IsolatedNodeSendsMoreBeaconsOnlyForAMinuteAfterItsBoot)
   EXPECT_LE(count_leaf_frames(FrameType::kBeacon), 10U);
 }
 
-TEST_F(LinkRecoveryTest, CongestedNodeAnswersABoundedNumberOfOutdatedBeaconsWithLongCalls) {
+TEST_F(LinkRecoveryTest, CongestedNodeAnswersABoundedNumberOfOutdatedBeaconsWithLongStrobes) {
   mesh.is_channel_busy = true;
   relay.restart_node();  // Without a session, each answer is a hello.
   rotate_without_leaf();
   const FrameBuffer beacon = mesh.find_sent_frames(FrameType::kBeacon, leaf.id).back();
   int answer_count = 0;
+  relay.on_transmit = [&](const TransmitRequest& request) {
+    if (request.destination == leaf.id && request.strobe_duration > Duration{} &&
+        FrameType{request.frames[0][0]} == FrameType::kHello) {
+      ++answer_count;
+    }
+  };
   for (int count = 0; count < 40; ++count) {
     relay.receive_frame(beacon, 9);
-    bool has_answered = false;
-    for (const Instant end = mesh.get_time() + 500ms; mesh.get_time() < end; mesh.run_for(1ms)) {
-      const TransmitRequest& request = relay.get_last_request();
-      has_answered |= request.destination == leaf.id && request.strobe_duration > Duration{} &&
-                      !mesh.find_sent_frames(FrameType::kHello, relay.id).empty();
-      mesh.sent_frames.clear();
-    }
-    if (has_answered) ++answer_count;
+    mesh.run_for(500ms);
   }
   EXPECT_EQ(answer_count, kOutdatedBeaconRate.burst_count);
 }
