@@ -40,6 +40,8 @@ LATE_SAMPLE = SAMPLE | dict(t=40, reply_s=40)
 RETRY = dict(t=30, event="retry", node=1, expected_id="a-1", message_id="a-1", duplicate=True)
 THIEF_SEND = SEND | dict(t=14, node=3, message=1)
 THIEF_DELIVER = DELIVER | dict(t=15, source=3, message=1)
+READING_TO_THIEF = SEND | dict(t=13, destination=3, message=1)
+COMMAND_TO_THIEF = READING_TO_THIEF | dict(node=1, kind="command")
 COMMAND_READ = dict(t=21, event="valve_deliver", node=2, command="a", command_id="a-1")
 VALID_HISTORY = [
     *(dict(t=0, event="epoch", node=node, epoch=0, key_id="00") for node in (1, 2, 3)),
@@ -72,7 +74,12 @@ VALID_HISTORY = [
         ([ACK], [], {"traffic_flows"}),
         ([], [dict(t=5, event="inbox", node=1, is_pump=True, messages=[])], {"durability"}),
         ([], [RESTART], {"pump_refill"}),
-        ([], [SEND | dict(t=13, node=1, destination=3, message=1)], {"revoked_excluded"}),
+        ([], [COMMAND_TO_THIEF], {"revoked_excluded"}),
+        (
+            [],
+            [READING_TO_THIEF, DELIVER | dict(t=14, node=3, message=1)],
+            {"revoked_excluded", "revoked_forwarded", "catch_up"},
+        ),
         ([], [ADOPTION | dict(epoch=0, key_id="00"), ADOPTION], {"epoch_monotonic"}),
         ([], [ADOPTION | {"node": 3}], {"key_withheld"}),
         ([], [ADOPTION | {"key_id": "02"}], {"key_agreement"}),
