@@ -36,7 +36,7 @@ void print_state(const client::SendResult& sent, MessageState state, Output& out
   json["state"] = client::get_state_name(state);
   output.print_result(
       json, fmt::format("Message {} to node {}: {}", client::format_message_id(sent.message_id),
-                        sent.destination, client::get_state_name(state)));
+                        sent.receiver, client::get_state_name(state)));
 }
 
 Result<> run_send(const SendOptions& options, Output& output) {

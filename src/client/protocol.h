@@ -55,6 +55,8 @@ struct SendResult {
   NodeId destination{};
   MessageId message_id;
   Timestamp time;  // Just before the message was stored.
+  /// On a controller, this is the current pump, and `destination` is always the identity's pump.
+  NodeId receiver = destination;
 };
 
 struct InboxQuery {
@@ -145,6 +147,7 @@ struct SettledEvent {
   NodeId destination{};
   MessageId message_id;
   MessageState state{};
+  NodeId receiver = destination;  // As in SendResult.
 };
 /// The node restarted or compacted its event log. The events that follow restate the revocations,
 /// the epoch and the route; the client calls await_message() for each of its unsettled messages.

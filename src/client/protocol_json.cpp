@@ -66,6 +66,7 @@ Json encode_detail(const RevocationEvent& event) { return {{"revoked", event.rev
 Json encode_detail(const RouteEvent& event) { return {{"reachable", event.is_reachable}}; }
 Json encode_detail(const SettledEvent& event) {
   return {{"destination", event.destination},
+          {"receiver", event.receiver},
           {"message_id", format_message_id(event.message_id)},
           {"state", get_state_name(event.state)}};
 }
@@ -80,7 +81,8 @@ EventDetail parse_detail(const Json& json) {
   if (name == "gap") return GapEvent{};
   if (name != "settled") reject_value(name);
   return SettledEvent{json.at("destination"), parse_string(json.at("message_id"), parse_message_id),
-                      parse_message_state(json.at("state"))};
+                      parse_message_state(json.at("state")),
+                      json.value("receiver", json.at("destination"))};
 }
 
 }  // namespace
@@ -137,13 +139,14 @@ void from_json(const Json& json, Greeting& greeting) {
 
 void to_json(Json& json, const SendResult& result) {
   json = {{"destination", result.destination},
+          {"receiver", result.receiver},
           {"message_id", format_message_id(result.message_id)},
           {"time_us", to_microseconds(result.time)}};
 }
 
 void from_json(const Json& json, SendResult& result) {
   result = {json.at("destination"), parse_string(json.at("message_id"), parse_message_id),
-            parse_time(json)};
+            parse_time(json), json.value("receiver", json.at("destination"))};
 }
 
 Json encode_time(PumpTime time) {

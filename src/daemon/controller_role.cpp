@@ -10,6 +10,7 @@ class ControllerRole final : public NodeRole {
  public:
   ControllerRole(const RoleContext& context, bool is_solar)
       : clock_(context.platform.clock),
+        identity_pump_id_(context.identity.pump_id),
         node_(context.platform, context.identity, context.settings, context.observer) {
     node_.set_solar(is_solar);
   }
@@ -33,7 +34,7 @@ class ControllerRole final : public NodeRole {
     const client::Timestamp time = get_timestamp();
     const auto id = node_.send_message(destination, payload);
     if (!id) throw RequestFailure(id.error());
-    return {node_.get_pump_id(), *id, time};
+    return {identity_pump_id_, *id, time, node_.get_pump_id()};
   }
 
   Json get_valve_state(const Request& request) {
@@ -56,6 +57,7 @@ class ControllerRole final : public NodeRole {
   }
 
   Clock& clock_;
+  NodeId identity_pump_id_;
   ControllerNode node_;
 };
 

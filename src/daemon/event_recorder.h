@@ -16,7 +16,9 @@ struct Changes {
 /// from take_changes().
 class EventRecorder final : public Observer {
  public:
-  explicit EventRecorder(client::BootId boot) : log_(boot) {}
+  /// `identity_pump_id` is kNoNode on a pump.
+  EventRecorder(client::BootId boot, NodeId identity_pump_id)
+      : log_(boot), identity_pump_id_(identity_pump_id) {}
 
   const EventLog& get_log() const { return log_; }
   /// Returns nullopt if there was no event and no new message since the previous call.
@@ -27,13 +29,14 @@ class EventRecorder final : public Observer {
   void on_revocation(NodeId id) override;
   void on_route_changed(bool is_reachable) override;
   void on_inbox_changed() override { has_changes_ = true; }
-  void on_message_settled(NodeId destination, MessageId id, MessageState state) override;
+  void on_message_settled(NodeId receiver, MessageId id, MessageState state) override;
 
  private:
   void record_event(client::EventDetail detail);
   void flush_revocations();
 
   EventLog log_;
+  NodeId identity_pump_id_;
   /// Consecutive revocations become one event.
   std::vector<NodeId> revoked_ids_;
   client::Timestamp revoked_at_;

@@ -32,7 +32,7 @@ NodeHost::NodeHost(asio::io_context& io_context, const Identity& identity, DataD
       directory_(directory),
       flash_(flash),
       boot_id_{Reader(entropy_.generate_array<Bytes<8>>()).read_u64()},
-      recorder_(boot_id_),
+      recorder_(boot_id_, identity.pump_id),
       radio_(io_context, medium, identity.get_id(), clock_,
              {[this](const ReceivedFrame& frame) {
                 get_node().handle_frame(frame);

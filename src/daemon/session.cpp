@@ -34,7 +34,7 @@ void Session::start_serving() {
 }
 
 void Session::handle_changes(const Changes& changes) {
-  for (const auto& [destination, message_id, state] : changes.settled_messages) {
+  for (const auto& [destination, message_id, state, receiver] : changes.settled_messages) {
     while (const auto entry = await_request_ids_.extract(
                make_await_key(host_.get_identity(), destination, message_id))) {
       write_state(entry.mapped(), state);

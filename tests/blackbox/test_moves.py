@@ -46,7 +46,8 @@ def test_stolen_pump_is_replaced_with_no_lost_reading(local_mesh, run_fieldmesh,
     order = run_fieldmesh("replace", OLD_PUMP, "--with", SUCCESSOR, "--yes").stdout
     run_on_node(LEAF, "submit", order)
     wait_until(lambda: local_mesh.get_status(RELAY)["revoked_count"])
-    controller.send_message(b"after the order", OLD_PUMP)
+    sent = controller.call_method("send", payload=b"after the order".hex(), destination=OLD_PUMP)
+    assert (sent["destination"], sent["receiver"]) == (OLD_PUMP, SUCCESSOR)
     local_mesh.start_nodes(OLD_PUMP, SUCCESSOR)
 
     assert waiter.read_object()["result"]["state"] == "acknowledged"
@@ -75,6 +76,11 @@ def test_dead_pump_lends_its_controllers_and_gets_them_back(local_mesh, run_fiel
     run_on_node(PUMP, "submit", run_fieldmesh("move", OLD_PUMP, "--to", PUMP, "--yes").stdout)
     assert controller.await_message(queued_id, OLD_PUMP) == "acknowledged"
     assert station.get_reading_texts() == ["queued"]
+    subscriber = local_mesh.connect_client(RELAY)
+    subscriber.write_request("subscribe")
+    while (settled := subscriber.read_events_until("settled")[-1])["message_id"] != queued_id:
+        pass
+    assert (settled["destination"], settled["receiver"]) == (OLD_PUMP, PUMP)
     assert not controller.call_method("valve_state")["open"]
     open_valve(run_on_node, PUMP)
     run_on_node(PUMP, "valve", "close", RELAY, "--wait")

@@ -83,7 +83,7 @@ void HistoryRecorder::record_detail(ScenarioTime time, NodeIndex node, const cli
 void HistoryRecorder::record_detail(ScenarioTime time, NodeIndex node,
                                     const client::SettledEvent& settled) {
   if (settled.state == MessageState::kUnknown) return;  // The sender has lost its disk.
-  history_.record_settlement(time, node, settled.destination, settled.message_id, settled.state);
+  history_.record_settlement(time, node, settled.receiver, settled.message_id, settled.state);
 }
 
 }  // namespace fieldmesh::cluster
