@@ -219,3 +219,34 @@ Reviewed by someone other than their author.
 | The restarts in the two replayed-head tests | Without them the heads are ignored. | Accepted: they keep the hazard, and one test asserts that it occurs. |
 | `NeighborsSwitchAtDifferentTimes...` | Also drops order broadcasts. | Accepted: the order used to be inside the dropped offer. |
 | `replay_distant_frame` | Skips orders during a partition. | Accepted: every other tactic has that rule, because the ground truth assumes it. |
+
+## Changes from ea10695 to 90935b5
+
+A model that had written none of them reviewed the changed assertions, apart from those of the section above,
+the report page, rosters, the authority's unit tests and the fuzzers.
+
+| Weaker than before | Now |
+| --- | --- |
+| `HeavyWearTest` ran 360 days instead of 90, because one load failed at 90. | 90 days, with [one allocation cursor](flash-storage.md#one-allocation-cursor). |
+| `PowerLossLeavesExactlyOneKey` no longer reached an erase during a save, because a boot now erases the other pages. | It saves a whole lap, and asserts the erase. |
+| `CurrentKeySurvivesAHeaderThatLooksDiscarded` tested every 46th key, which had included the last of each page. | It tests the end of each page too. |
+| A move gave every message of the mesh 120 s. | Only those of a pump that gains or loses controllers |
+| `no_loss` excused a failed command if its controller moved at any later time. | The move must precede the failure. |
+| The exemption for a keyless node with an unreachable lost order had no test of its limits, and none for `key_agreement`. | Accepted, because any key would break the floor. A cut-off node that lost nothing, and a connected one, are shown to fail. The history cannot show whether a corrupt disk kept a rotation, so that counts as lost. |
+
+With the two tighter checks, 3 of 600 random seeds failed (810085, 810113, 810386), none because of them.
+
+| Accepted | Reason |
+| --- | --- |
+| `MatchesModelUnderFaults` allows an id beyond the model. | Only one of a refused order, while the log reports a loss. Added: without a refusal it reports none. |
+| A submit to a lone node expects a failure. | That is the specified result. The later assertions remain, and `redundant` is asserted with a neighbour. |
+| `StoredFormatTest` has version 2. | Still exact, and the version 1 images of keys and messages are now loaded. |
+| `RevocationLog` may take 3,900 bytes instead of 2,560; keys and orders take more words. | New state with a purpose. The firmware image uses 116,444 of 131,072 bytes. |
+| Valve tests no longer carry an open across a pump restart; a controller queues readings for a revoked pump's successor. | Specified changes, each with a test of the new result. |
+| The tests of the overload pacer, queue shares, detours, path expiry and trunk links are gone. | So are those mechanisms. The limits in `SharedOverloadHeavyTest` are unchanged. |
+| `FlowsOfTwoPumps` waits for 109 packets on 100 nodes. | That is the new refusal point. |
+| Codec bytes, strobe gaps and the alternates' limit | New values, still exact or bounded on both sides. |
+| Answers to outdated beacons are counted by a callback. | Stricter: polling could miss one. The expected count is the same. |
+
+The reviewer changed four tests that nobody else has reviewed: the key record's size in `StoredFormatTest` and
+two `KeyStoreTest` cases (32 words instead of 24), and `corrupt_first_order()`, which now finds its physical page.
