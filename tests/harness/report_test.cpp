@@ -166,6 +166,19 @@ TEST(Report, RotationCostIsWhatExceedsTheBaselineBeforeAnyRotation) {
   }
 }
 
+TEST(Report, RotationChargeIsUnknownIfTheBaselineIncludesTheColdStart) {
+  std::string scenario = make_line_scenario(format_event(20, "rotate", "via = [1]") +
+                                            format_event(90, "rotate", "via = [1]"));
+  const std::string_view warmup = "warmup_s = 120";
+  ScriptedRun run(scenario.replace(scenario.find(warmup), warmup.size(), "warmup_s = 5"));
+  run.adopt_key(21, {1, 2, 3, 4, 5}, 1);
+  run.adopt_key(91, {1, 2, 3, 4, 5}, 2);
+  const json rotations = run.finish_run().report["rotations"];
+  ASSERT_EQ(rotations.size(), 2);
+  EXPECT_TRUE(rotations[0]["charge_mc_per_node"].is_null());
+  EXPECT_TRUE(rotations[1]["charge_mc_per_node"].is_number());
+}
+
 TEST(RadioSampler, SampleCountDoesNotGrowWithTheDuration) {
   const auto run = create_run(R"(duration_s = 30e6
     field = { node_count = 3, width_m = 10, height_m = 10 }

@@ -7,8 +7,7 @@ namespace fieldmesh::harness {
 namespace {
 
 constexpr double kEraseCyclesPerPage = 10'000;
-/// The mesh is not yet in its steady state this long after the cold start, and after a new key.
-constexpr Duration kColdStartSettlingTime = 60s;
+/// The mesh is not yet in its steady state this long after a new key.
 constexpr Duration kRotationSettlingTime = 20s;
 /// One segment would show no uncertainty.
 constexpr std::size_t kMinSteadySegmentCount = 2;

@@ -7,6 +7,9 @@
 
 namespace fieldmesh::harness {
 
+/// The mesh is not yet in its steady state this long after the cold start.
+inline constexpr Duration kColdStartSettlingTime = 60s;
+
 inline constexpr double kBatteryCapacityMah = 19'000;
 inline constexpr double kHoursPerYear = 8766;
 inline constexpr double kTargetBatteryLifeYears = 5;

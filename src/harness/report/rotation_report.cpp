@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "harness/radio_sampler.h"
+#include "harness/report/energy_report.h"
 #include "harness/report/radio_report.h"
 #include "harness/report/rotation_trace.h"
 
@@ -74,9 +75,12 @@ Json describe_rotation(const Evidence& evidence, const TrafficReport& traffic,
 
   const ScenarioTime last_adoption_time =
       start + from_seconds(get_percentile(adoption_delays, 100));
-  const RotationCost cost =
-      measure_rotation_cost(samples, find_baseline(evidence.run, start),
-                            {start, find_frame_count_end(evidence, last_adoption_time)});
+  const TimeInterval baseline = find_baseline(evidence.run, start);
+  // The charge of a cold start in the baseline would cancel that of the rotation.
+  const bool has_charge =
+      baseline.from >= evidence.run.get_scenario().get_start_time() + kColdStartSettlingTime;
+  const RotationCost cost = measure_rotation_cost(
+      samples, baseline, {start, find_frame_count_end(evidence, last_adoption_time)});
   const auto divide_by_nodes = [&](double total) {
     return eligible_count == 0 ? 0 : round_to_digits(total / double(eligible_count), 3);
   };
@@ -95,7 +99,8 @@ Json describe_rotation(const Evidence& evidence, const TrafficReport& traffic,
           {"frames_per_node", divide_by_nodes(cost.frame_count)},
           {"frames_by_type", cost.frame_counts_by_type},
           {"airtime_ms_per_node", divide_by_nodes(cost.airtime_ms)},
-          {"charge_mc_per_node", divide_by_nodes(cost.charge_millicoulombs)},
+          {"charge_mc_per_node",
+           has_charge ? Json(divide_by_nodes(cost.charge_millicoulombs)) : Json()},
           {"reading_latency_s", traffic.describe_latency(TrafficKind::kReading, start, window_end)},
           {"command_latency_s", traffic.describe_latency(TrafficKind::kCommand, start, window_end)},
           {"adoption_curve", describe_adoption_curve(adoption_delays)}};
