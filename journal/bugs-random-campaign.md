@@ -29,3 +29,44 @@ and `RandomFaultTest` failed with it. [Order across lost disks](lost-disks.md) h
 
 **A fix that failed.** Pausing all of a node's transmissions after failures on several links starved
 the pump: it sent one frame a second, always a status, and delivered 27 of 5,000 readings (seed 134).
+
+## Late messages after the redesign of medium access
+
+`traffic_flows` failed about five times as often as at `ea10695`. Of 18 such seeds, 11 still failed
+when they were traced: 5 strips, 4 yards, a sparse field and a crossing. Nine were on `oqpsk-250k`.
+
+**Strips.** Seed 711617 without its faults had a reading p99 of 23 to 27 s, against 10 to 11 s at
+`ea10695`. The work on [current](steady-state-current.md#the-backlog-flag) had removed the rule that
+[keeps busy relays awake](long-strips.md#keeping-busy-relays-awake) for each other. A packet's
+transmission to a sample then succeeded 53% of the time, and one to an awake receiver 75%, on each of 200 hops.
+
+| Option | Reading p99 without faults, 3 seeds | Late messages in 711617, 711757 and 712352, 2 seeds each |
+| --- | --- | --- |
+| None | 23 to 27 s | 268 |
+| Strobes one period longer | 26 to 30 s | |
+| No packet joins a pending burst | 30 to 38 s | |
+| No drift estimate | 29 to 32 s | |
+| Reachability queries after 48 s, not 12 | 23 to 31 s | |
+| A backlog sets the flag at once | 20 to 24 s | 91 |
+| The flag is set if both ends have a load of 24 | 21 to 25 s | |
+| The same from 12 (kept) | 15 to 19 s | 16 |
+| From 12, and for a backlog at once | 14 to 19 s | 34 |
+| From 6, and at that load for a backlog at once | | 17 |
+
+On three fresh seeds of those scenarios and of 932817, failed runs fell from 11 of 12 to 5, and late
+messages from 298 to 60. Scenarios 711617 (up to 34 late) and 711757 (1 or 2) still fail. The cost is a
+p99 current of 4.6 mA instead of 1.8 on the strip without faults; `ea10695` drew 2.8. Only
+`oqpsk-250k` pays it, because none of the failing strips had another profile.
+
+**Yards, not fixed.** In 935898 the control channel collapses after a mass restart with diverged
+states. In 100 s, nodes aimed 16,600 order requests and 12,000 statuses at samples, of which 12% and
+15% arrived, and only 65 transmissions of chunks succeeded. An aimed strobe has no backoff window, so
+the wide window of a dense layout does not limit it. With the rule above, a longer wait after a
+failure in a congested dense layout changed the late messages of 5 seeds from 588 to 344 on 935898,
+from 213 to 181 on 932288 and from 4 to 30 on 711179, and all 15 runs failed. Without that rule, a
+pause of the whole controller for up to 2 contention times failed all 9 runs, and one of up to 6 was
+worse. Neither was kept.
+
+**Seed 932858, not fixed,** is an error of the check. A controller's pump is revoked at 17 s, and the
+controller is assigned to another at 129 s. The deadline of its readings assumes that they could
+have gone to that second pump all along.

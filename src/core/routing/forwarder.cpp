@@ -306,7 +306,9 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
     if (queued->state != State::kReady || queued->packet.get_flow() != flow) continue;
     queued->packet.is_confirmable = confirmer_.is_confirmation_needed(now);
     queued->packet.has_backlog =
-        track_backlog(now) || (queued->packet.is_confirmable && queue_.has_backlog());
+        track_backlog(now) ||
+        links_.duty_cycle.is_trunk_link(neighbor, links_.load.get_level(now)) ||
+        (queued->packet.is_confirmable && queue_.has_backlog());
     Packet packet = queued->packet;
     const NextHop hop = choose_next_hop(packet, now);
     const bool is_same_route = packet.destination == first.packet.destination &&

@@ -13,10 +13,12 @@ constexpr Cost kParentRank = 4 * kUnitCost;
 
 /// The relay has a child, and parents that advertise routes to pumps which do not exist.
 struct RelayMesh {
-  explicit RelayMesh(PowerMode power_mode = PowerMode::kAlwaysOn)
-      : relay(add_relay(power_mode)), child(add_neighbor(relay)) {}
+  explicit RelayMesh(PowerMode power_mode = PowerMode::kAlwaysOn,
+                     const RadioProfile& profile = kGfsk2m)
+      : relay(add_relay(power_mode, profile)), child(add_neighbor(relay)) {}
 
-  NodeDevice& add_relay(PowerMode power_mode) {
+  NodeDevice& add_relay(PowerMode power_mode, const RadioProfile& profile) {
+    mesh.settings.profile = profile;
     mesh.settings.power_mode = power_mode;
     return mesh.add_device<NodeDevice>(kRelayId);
   }
@@ -259,6 +261,22 @@ TEST(Relay, BusyRelaysSleepBetweenPacketsWithoutABacklog) {
     test.mesh.run_for(25ms);
   }
   EXPECT_LT(next_relay.listen_settings.continuous_until, next_relay.get_time());
+}
+
+TEST(Relay, BusyRelaysStayAwakeForEachOtherOnOqpsk250k) {
+  const auto is_next_relay_awake = [](Duration packet_interval) {
+    RelayMesh test(PowerMode::kLow, kOqpsk250k);
+    auto& next_relay = test.mesh.add_device<NodeDevice>(NodeId{3}, {test.relay.id});
+    test.add_parent(next_relay, kParentRank);
+    test.mesh.run_for(2 * kBootAwakeTime);
+    for (Duration elapsed{}; elapsed < 60s; elapsed += packet_interval) {
+      test.send_upward_packet();
+      test.mesh.run_for(packet_interval);
+    }
+    return next_relay.listen_settings.continuous_until > next_relay.get_time();
+  };
+  EXPECT_FALSE(is_next_relay_awake(500ms));  // A load of at most 8.
+  EXPECT_TRUE(is_next_relay_awake(200ms));
 }
 
 TEST(Relay, SendsNoPathNoticeBeyondRank24) {
