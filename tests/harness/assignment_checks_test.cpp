@@ -64,6 +64,21 @@ TEST(Assignment, AcknowledgementIsDueOnlyIfTheNewPumpIsConnected) {
   EXPECT_THAT(list_failed_checks(format_event(11, "kill", "nodes = [2]")), IsEmpty());
 }
 
+TEST(Assignment, ReadingIsDueBeforeItOnlyIfTheOldPumpIsConnected) {
+  const auto list_failed_checks = [](std::string_view killed_nodes) {
+    ScriptedRun run(R"(duration_s = 300
+      field.nodes = [[1, "pump", 0, 0], [2, "pump", 50, 0], [3, "controller", 10, 0],
+                     [4, "controller", 20, 0]]
+      )" + format_event(5, "kill", killed_nodes) +
+                    format_event(200, "assign", "nodes = [1]\npump_id = 2\nvia = [2]"));
+    run.adopt_key(201, {2, 3, 4}, 1);
+    deliver_at_new_pump(run, 202, run.send_message(9, 3));
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks("nodes = [1]"), IsEmpty());
+  EXPECT_THAT(list_failed_checks("nodes = [4]"), testing::Contains("traffic_flows"));
+}
+
 TEST(Assignment, ExcusesNoCommandThatFailedBeforeIt) {
   const auto list_failed_checks = [](double failure_s) {
     ScriptedRun run(make_move_scenario("assign"));

@@ -91,7 +91,11 @@ ScenarioTime DeliveryDeadlines::get_deadline(const MessageRecord& message) const
 
     std::optional<ScenarioTime> outage_end;
     const auto insider = insider_end_times_[index].find(phase.components[message.source]);
-    if (!phase.are_connected(message.source, message.destination)) {
+    // Until a move, a reading can go only to the controller's earlier pump.
+    const NodeIndex peer = message.kind == TrafficKind::kReading
+                               ? evidence_.truth.get_pump(message.source, phase.start)
+                               : message.destination;
+    if (!phase.are_connected(message.source, peer)) {
       outage_end = phase.end;
     } else if (insider != insider_end_times_[index].end()) {
       outage_end = insider->second;
