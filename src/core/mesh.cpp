@@ -37,7 +37,7 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
   scheduler.add_source(dissemination_.server, kControl);
   scheduler.add_source(order_fetcher_, kControl);
   scheduler.add_source(router_, kControl, Readiness::kReconciled);
-  scheduler.add_source(advertiser_, kControl, Readiness::kHasKey);
+  scheduler.add_source(advertiser_, kControl);
   scheduler.add_source(confirmer_, kData);
   scheduler.add_source(path_search_, kData, Readiness::kReconciled);
   scheduler.add_source(receipt_relay_, kData, Readiness::kReconciled);
@@ -61,10 +61,9 @@ Instant Mesh::run_timers() {
 }
 
 Readiness Mesh::get_readiness() const {
-  if (!links_.keys.has_key()) return Readiness::kBooted;
-  const bool can_send_data =
-      reconciler_.is_reconciled() && dissemination_.key_disseminator.has_offered_key();
-  return can_send_data ? Readiness::kReconciled : Readiness::kHasKey;
+  const bool can_send_data = links_.keys.has_key() && reconciler_.is_reconciled() &&
+                             dissemination_.key_disseminator.has_offered_key();
+  return can_send_data ? Readiness::kReconciled : Readiness::kBooted;
 }
 
 void Mesh::handle_transmit_result(const TransmitResult& result) {

@@ -22,7 +22,6 @@ enum class TrafficClass : std::uint8_t {
 /// What a node may send. Each level includes those before it.
 enum class Readiness : std::uint8_t {
   kBooted,
-  kHasKey,
   kReconciled,  // The neighbours have had time to report a newer state.
 };
 

@@ -60,6 +60,11 @@ void Advertiser::send_update(NeighborIndex neighbor) {
   if (is_enabled_) updates_.schedule_first(neighbor, environment_.get_time());
 }
 
+Instant Advertiser::get_transmit_deadline() const {
+  if (links_.keys.has_key()) return std::min(beacon_at_, updates_.get_deadline());
+  return next_audience_ == BroadcastMode::kCongested ? beacon_at_ : kNever;
+}
+
 void Advertiser::transmit_next(Instant now) {
   if (beacon_at_ <= updates_.get_deadline()) return transmit_beacon(now);
   const NeighborIndex index = updates_.pop_earliest();
@@ -74,6 +79,10 @@ void Advertiser::transmit_background_frame(Instant /*now*/) {
 
 void Advertiser::transmit_beacon(Instant now) {
   const bool is_continuation = next_page_index_ > 0;
+  const bool has_key = links_.keys.has_key();
+  RouteAdverts adverts;
+  if (has_key)
+    adverts = beacon_interval_ > kBeaconInterval ? take_next_selection(now) : take_next_page();
   const Beacon beacon{
       .boot_id = links_.boot_id,
       .counter = ++links_.beacon_counter,
@@ -83,7 +92,7 @@ void Advertiser::transmit_beacon(Instant now) {
       .density = links_.scheduler.get_reported_density(),
       .power_supply = links_.power_supply,
       .live_neighbors = links_.neighbors.build_filter(),
-      .adverts = beacon_interval_ > kBeaconInterval ? take_next_selection(now) : take_next_page()};
+      .adverts = adverts};
   links_.duty_cycle.set_advertised_load(beacon.load);
   for (const RouteAdvert& advert : beacon.adverts)
     table_.find_route(advert.pump_id)->advertised_cost = advert.cost;
@@ -95,9 +104,10 @@ void Advertiser::transmit_beacon(Instant now) {
   if (next_page_index_ == 0) schedule_beacon(now);
   if ((is_continuation || next_page_index_ > 0) && next_audience_ == BroadcastMode::kAllInPhase)
     next_audience_ = BroadcastMode::kMostInPhase;
-  links_.transmitter.send_broadcast(encode_beacon(environment_.crypto, environment_.own_id,
-                                                  links_.keys.get_adopted_key(), beacon),
-                                    std::exchange(next_audience_, BroadcastMode::kAllInPhase));
+  const EpochKey key = has_key ? links_.keys.get_adopted_key() : EpochKey{};
+  links_.transmitter.send_broadcast(
+      encode_beacon(environment_.crypto, environment_.own_id, key, beacon),
+      std::exchange(next_audience_, BroadcastMode::kAllInPhase));
 }
 
 bool Advertiser::is_settled(Instant now) const {

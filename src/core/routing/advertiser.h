@@ -18,16 +18,17 @@ class Advertiser final : public FrameSource {
   void enable_adverts();
   /// Sends a beacon within `max_delay`, subject to a rate limit, and repeats it with backoff.
   void trigger_beacon(Duration max_delay);
-  /// Sends a beacon now, announced so that it also reaches a congested neighbourhood.
+  /// Sends a beacon now, announced so that it also reaches a congested neighbourhood. It is the
+  /// only beacon of a node without a key, and then has no routes and no valid tag.
   void send_probe_beacon();
   void handle_state_change();
   void send_update(NeighborIndex neighbor);
 
-  Instant get_transmit_deadline() const override {
-    return std::min(beacon_at_, updates_.get_deadline());
-  }
+  Instant get_transmit_deadline() const override;
   void transmit_next(Instant now) override;
-  bool has_background_frame() const override { return updates_.has_deferred(); }
+  bool has_background_frame() const override {
+    return links_.keys.has_key() && updates_.has_deferred();
+  }
   void transmit_background_frame(Instant now) override;
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 

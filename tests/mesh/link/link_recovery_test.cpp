@@ -59,6 +59,23 @@ TEST_F(LinkRecoveryTest, OneBeaconOfAWeakLinkAmongOneWayLinksBringsTheKey) {
   EXPECT_EQ(leaf.get_status().key_commitment, pump.get_status().key_commitment);
 }
 
+TEST_F(LinkRecoveryTest, NodeWithoutAKeyIsFoundByANeighborThatItNeverHears) {
+  rotate_without_leaf();
+  // The order is stored, and then no key can be.
+  for (std::uint64_t skipped_count = 1; leaf.get_status().key_commitment; ++skipped_count) {
+    ASSERT_LT(skipped_count, 20);
+    leaf.flash.inject_io_errors(skipped_count, UINT32_MAX);
+    std::ignore = leaf.get_node().submit_order(mesh.sign_revocation(NodeId{102}));
+  }
+  mesh.should_drop = [&](const FrameHeader& header) {
+    return header.source == relay.id && is_broadcast(header.type);
+  };
+  set_link_connected(true);
+  deliver_one_way_beacon(50);
+  mesh.run_for(15s);
+  EXPECT_EQ(leaf.get_status().neighbor_count, 1);
+}
+
 TEST_F(LinkRecoveryTest, ProbesContinueAfterAnIntermediateEpoch) {
   const ByteVector first_order = mesh.sign_revocation(NodeId{101});
   set_link_connected(false);

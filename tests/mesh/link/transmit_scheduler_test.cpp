@@ -77,9 +77,9 @@ TEST_F(TransmitSchedulerTest, SourcesOfOneClassTakeTurns) {
 
 TEST_F(TransmitSchedulerTest, SourceWaitsForItsReadiness) {
   add_source('a', kControl, Readiness::kReconciled);
-  add_source('b', kData, Readiness::kHasKey);
   EXPECT_EQ(run_turns(1, Readiness::kBooted), "");
-  EXPECT_EQ(run_turns(1, Readiness::kHasKey), "b");
+  add_source('b', kData, Readiness::kBooted);
+  EXPECT_EQ(run_turns(1, Readiness::kBooted), "b");
   EXPECT_EQ(run_turns(1, Readiness::kReconciled), "a");
 }
 
