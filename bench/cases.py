@@ -226,7 +226,7 @@ ENERGY_CASES = [
         arguments=("--known-signals", "--trials=2"),
     ),
     *define_thief_cases("thief_for_an_hour"),
-    # The other attacks take airtime from this one, which harms distant nodes most.
+    # The other attacks take airtime from this one, so it also runs alone.
     Case(
         "key_grinding_for_an_hour",
         (figures.DISTANT_CURRENT, figures.DISTANT_CURRENT_INCREASE.with_target(0.01)),

@@ -34,8 +34,11 @@ and the revoked one 1,000 nodes for 20 minutes.
 | `false_wake`, `stall_fetch`, `replay`, `impersonate`, `sinkhole`, `forge_ack` or `request_key` | 0.158 to 0.159 | 0.159 to 0.160 |
 | All twelve | 0.198 | 0.159 |
 
-Only the three attacks that offer competing keys reach beyond three hops. At dcaa17f, with key
-replacements in episodes, `grind_key` alone added nothing to 0.089 mA, and all twelve added 0.012 mA.
+Only the three attacks that offer competing keys reach beyond three hops.
+
+Those runs stole the node 40 s before the measured hour, which hid the first key replacements. At 0be75c2,
+with the theft at time 0 and the final replacement rule, `grind_key` alone added 0.006 mA to 0.089 mA, and
+all twelve attacks added 0.033 mA, against a target of 0.01 mA. Which attack causes that was not traced.
 
 ## A defect that the new thief exposed
 
