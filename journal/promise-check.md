@@ -26,11 +26,15 @@ which shares no code with `src/harness`. It then also wrote the fixes of round 1
 | Docs | Valve commands share one ordered stream with other commands | `once_in_order`, from round 3 |
 | Docs | An altered order is refused | `orders_authentic`, from round 3 |
 | Docs | A corrupt page header loses no message, order or key | Every check, with no exemption for that restart, from round 5 |
-| Docs | A sender fails the messages queued for a peer that it knows is revoked | `revoked_queued`, from round 5 |
+| Docs | A pump fails the commands queued for a revoked controller. A controller withholds its readings from a revoked pump; before round 10 it failed them. | `revoked_queued`, from round 5; `revoked_excluded` |
 | Brief | Nothing is forwarded to a revoked node once all running nodes know | `revoked_forwarded`, from round 5 |
 | Docs | An overloaded pump's controllers yield, so a nearby pump within its capacity keeps its deadlines | The harness's `traffic_flows`, and latencies against a daemon without pacing, from round 7 |
 | Docs | Discarded pages never return, and newer pages are kept whatever their headers read | Random damage to the store alone, from round 7: see [test reviews](test-reviews.md#changes-from-06a17fe-to-48693de) |
 | Docs | A command sent behind its request keeps its order and arrives once | `once_in_order`, across pump restarts |
+| Docs | A confirmed submit is on the flash of the named neighbours and survives the death of its node. An isolated node confirms none. | `submit_confirmed`, `submit_survives`, `submit_available`, from round 10 |
+| Docs | A lockout "Yes" is true, and comes once the faults end | `lockout_true`, `lockout_completes`, from round 10 |
+| Docs | A moved controller reports to its new pump, in order and without loss, also if it was off. Its clients need no change. | `move_applied`, and every check of messages, from round 10 |
+| Docs | An open that a later close cancelled has no effect, and a close never expires | `valve_closed`, `valve_outcome`, from round 10 |
 | Docs | SIGKILL is safe at any instant, and a client can resume | `availability` |
 | Docs | The formats of the history and the report | `format`, `report` |
 
@@ -372,3 +376,101 @@ than their share, while most of the pump's controllers send little or nothing.
 
 **No test covers the new condition.** The commit adds none, and the harness passes the scenario with
 either build. A test would have to assert the slowest reading.
+
+## Round 10: 404f250, after the rewrite for 0.2.0
+
+The link layer, medium access, congestion control, dissemination and valves had been rewritten, and
+moves, submit confirmation and the lockout answer were new. The checker had written none of the product.
+
+### Changes to the checker
+
+- **`--faults orders`** has four episodes. It kills a node and the neighbours that it names as soon as
+  `submit` returns, restarts each neighbour without links, and gives the node an empty disk. It submits
+  to an isolated node. It moves a third of the controllers away from a dead pump, and moves them while
+  some of them and a pump restart. Movable controllers get no commands, so a move exempts nothing.
+- **Every run** asks both pumps for the lockout answer in a loop, and records each submit's reply.
+
+The unchanged checker ran first. It failed 14 runs on two behaviours that the docs now specify
+otherwise. Both checks were replaced, and the same histories then passed.
+
+| Behaviour | Earlier check | Replacement |
+| --- | --- | --- |
+| A close cancels queued opens (10 runs) | Every command ends as `applied` or `expired` | `cancelled` needs a close sent while the open was queued, and explains no open valve. A close must end as `applied`. |
+| Readings wait for a revoked pump's successor (4 runs) | The controller refuses or fails them | The revoked pump stores none that was sent later, and the controller takes no receipt from it. A successor must hold every acknowledged reading. |
+
+Nine altered histories each failed the expected new or replaced check.
+
+### Results
+
+| Faults | Seeds | Accepted messages | Kills | Slowest adoption | Result |
+| --- | --- | --- | --- | --- | --- |
+| `disks` | 1001 to 1007, 1091 to 1094 | 114,366 | 1,216 | 3.0 s | Passed |
+| `relays` | 1011 to 1015, 1095 | 15,720 | 192 | 14.0 s | Passed |
+| `headers` | 1021 to 1023, 1096 | 41,966 | 500 | 2.75 s | Passed |
+| `orders` | 1071 to 1076, 1081 to 1086 | 91,283 | 432 | 1.75 s | Passed, apart from the finding below |
+
+Seeds 1005 and 1014 ran always on, and the others in low power, on 42 to 122 nodes in the strips.
+
+**Finding: a client misses acknowledgements after a move.** The first `orders` run (seed 1, 26 nodes)
+failed `traffic_flows` for 51 readings, which were all delivered. The `settled` event named the
+controller's current pump, so a client that matches it on the destination and id of its `send` never saw
+them settle. `docs/pumps.md` says that such clients need no change. To look for other defects, the
+`orders` runs of this round used an uncommitted client that ignores the destination.
+
+Both checkers passed `split_and_heal.toml` (seeds 882 and 1041 to 1043 in `sim`, 882 and 1041 on real
+processes) and this directory's scenarios (79 runs in `sim`, 5 on real processes). The real runs shared
+their hosts, and the medium lagged by up to 0.7 s. The unrevoked insider again delayed the first order's final key, to
+at most 59.9 s; every eligible node had a key for that state within 1.1 s.
+
+`host_power_loss.toml` (seed 1062) ran on four hosts and passed both checkers, with all 7,818 readings and
+325 commands acknowledged. Pump 1's host lost power as an order had reached 2 nodes, and a host of
+relays as one had reached 390 of 600. These are the times of the hosts' last records, up to 0.3 s before the
+loss. Seed 1061 could not be merged, because the launch script gave the hosts two different start times.
+
+### The three open findings
+
+| Finding | Recheck | Result |
+| --- | --- | --- |
+| Few senders are paced after both pumps pause | Seeds 21 to 40 and 1051 to 1060 in `sim`, with one and with both pumps paused; seed 21 on real processes | Fixed. The slowest reading takes 10.2 s in `sim` and 13.8 s on real processes, against 144 s. |
+| A power loss and then header damage lose the key | Power is cut at each operation of `save_key()`, with three tears, and each page header is then damaged in five ways | Fixed. 0 of 129,600 cases over 480 epochs lose the key. On ea10695, 86 of the 10,545 cases around page boundaries do. |
+| Is node 140 connected on seed 882 of `split_and_heal.toml`? | Its signal levels, printed from the radio model | The harness was right. Its best link on its side has 8.1 dB inbound and 6.1 dB outbound, and a usable one needs 8 dB in both. This checker's slowest adoption was 40.75 s in `sim` and 6.5 s on real processes; it can still fail on that seed. |
+
+### Repeated on 1a752b0
+
+Twenty fault runs (seeds 1101 to 1135, 165,981 messages, 1,535 kills) passed, with the same uncommitted
+client. So did 71 scenario runs in `sim`, 7 on real processes, and a power loss of pump 2's host and of
+the host that takes the orders (seed 1161).
+
+## Round 11: 90935b5, new seeds
+
+This commit fixes round 10's finding: a controller's `send` result and `settled` event name the
+identity's pump, and a new `receiver` field names the current one. Changing the core's observer instead
+would have been one line, but the harness needs to know which pump acknowledged. The checker wrote this
+fix. These runs use the committed client, which matches on the destination.
+
+| Faults | Seeds | Accepted messages | Kills | Slowest adoption | Result |
+| --- | --- | --- | --- | --- | --- |
+| `disks` | 1201 to 1207, 1301 to 1307 | 154,243 | 1,577 | 2.5 s | Passed |
+| `relays` | 1211 to 1215, 1311 to 1315 | 26,342 | 320 | 13.0 s | Passed |
+| `headers` | 1221 to 1223, 1321 to 1323 | 66,592 | 772 | 3.5 s | Passed |
+| `orders` | 1231 to 1235, 1331 to 1335 | 95,000 | 360 | 1.5 s | Passed |
+
+Seeds that end in 05, 14 and 34 ran always on. The runs have 1,221 confirmed submits, 80 moves and 4,941
+answers of "Yes".
+
+- **Real processes.** Both checkers passed `split_and_heal.toml` (seeds 882, 1241 and 1341; slowest
+  adoption 4.0 s) and 8 other scenario runs. With both pumps paused, the few senders' slowest reading
+  took 14.8 s.
+- **Power loss.** Seeds 1261 and 1361 passed both checkers on four hosts, and all 16,304 messages between
+  honest nodes were acknowledged. A pump's host lost power as an order had reached 74 and 600 nodes, and a
+  host of relays at 572 and 65.
+- **Simulations.** The harness passed all 71 runs, which include `pump_lent.toml` and `pump_replaced.toml`
+  reduced to 400 nodes on 2,450 m by 2,450 m. **This checker failed two,** and was not relaxed.
+
+| Run | Check | Cause |
+| --- | --- | --- |
+| `split_and_heal.toml`, seed 1243 | `traffic_flows`: 40 messages | Those examined are commands for node 316, which has no usable link: its best has 7.4 and 6.6 dB. It has a route at times, so this checker takes it for connected. The report lists one unreachable node. |
+| `pump_lent.toml`, seed 1243 | `no_loss`: one command failed | The new pump accepted it 32 ms before it adopted the move, and failed it explicitly 0.4 s later. The harness exempts this. `docs/pumps.md` named only the previous pump's commands, and now names these too. The mechanism was not traced. |
+
+Real processes in these rounds do not cover a full disk, a full inbox, overload, a revoked pump's successor,
+blocks, `valve cancel`, or valves across a move.
