@@ -68,12 +68,7 @@ void KeyManager::check_stored_orders() {
 RevocationLog::Result KeyManager::submit_order(ByteView order) {
   links_.transmitter.cancel_transmit();
   const RevocationLog::Result result = revocations_.add_order(order);
-  // No neighbour has this order, so none would offer it again.
-  if (!result && result.error() == OrderError::kStorageFailure &&
-      order.size() <= kMaxOrderChunkBytes && !unstored_orders_.full()) {
-    unstored_orders_.push_back(OrderChunk(order));
-    store_at_ = environment_.get_time() + kStoreRetryInterval;
-  }
+  retain_unstored(result, order, unstored_submissions_);
   if (!enter_state()) return result;
   generation_origin_ = KeyOrigin::kHandOver;
   generate_own_key();
@@ -82,7 +77,9 @@ RevocationLog::Result KeyManager::submit_order(ByteView order) {
 
 RevocationLog::Result KeyManager::merge_head(Epoch sender_epoch, const OrderHead& head) {
   if (head.chunk_count == 1) links_.transmitter.withdraw_keyed_frames();
-  return finish_merge(revocations_.add_head(head), sender_epoch);
+  const RevocationLog::Result result = revocations_.add_head(head);
+  if (head.chunk_count == 1) retain_unstored(result, head.bytes, unstored_receptions_);
+  return finish_merge(result, sender_epoch);
 }
 
 RevocationLog::Result KeyManager::merge_chunk(Epoch sender_epoch, ByteView chunk) {
@@ -102,6 +99,26 @@ RevocationLog::Result KeyManager::finish_merge(RevocationLog::Result result, Epo
                         epoch < sender_epoch ? kCatchUpKeyTimeout : kKeyTimeout);
   }
   return result;
+}
+
+void KeyManager::retain_unstored(const RevocationLog::Result& result, ByteView order,
+                                 UnstoredOrders& orders) {
+  if (result || result.error() != OrderError::kStorageFailure) return;
+  const auto is_same = [&](const OrderChunk& other) { return std::ranges::equal(order, other); };
+  if (order.size() > kMaxOrderChunkBytes || orders.full() || std::ranges::any_of(orders, is_same))
+    return;
+  orders.push_back(OrderChunk(order));
+  store_at_ = environment_.get_time() + kStoreRetryInterval;
+}
+
+void KeyManager::retry_unstored_orders() {
+  store_at_ = kNever;
+  for (const OrderChunk& order : std::exchange(unstored_submissions_, {})) submit_order(order);
+  for (const OrderChunk& order : std::exchange(unstored_receptions_, {})) {
+    links_.transmitter.withdraw_keyed_frames();
+    retain_unstored(revocations_.add_order(order), order, unstored_receptions_);
+    if (enter_state()) schedule_generation(KeyOrigin::kTimeout, kCatchUpKeyTimeout);
+  }
 }
 
 bool KeyManager::enter_state() {
@@ -150,7 +167,7 @@ void KeyManager::record_key_claim(Epoch epoch) {
 
 void KeyManager::add_key(const EpochKey& key, NodeId sender) {
   assert(key.epoch == get_state().epoch);
-  if (revocations_.has_lost_orders() && unstored_orders_.empty() &&
+  if (revocations_.has_lost_orders() && store_at_ == kNever &&
       environment_.get_time() >= entered_at_ + kLostOrderTimeout) {
     revocations_.abandon_lost_orders(sender);
     enter_state();
@@ -176,10 +193,7 @@ KeyWrap KeyManager::wrap_key_for(const Neighbor& neighbor) {
 
 Instant KeyManager::run_timers(Instant now) {
   if (now >= retire_at_) retire_previous_keys();
-  if (now >= store_at_) {
-    store_at_ = kNever;
-    for (const OrderChunk& order : std::exchange(unstored_orders_, {})) submit_order(order);
-  }
+  if (now >= store_at_) retry_unstored_orders();
   if (now >= generate_at_) generate_own_key();
   if (now >= replace_at_) adopt_key(EpochKey(*replacement_));
   if (now >= maintain_at_) {

@@ -55,7 +55,14 @@ class KeyManager {
   Instant run_timers(Instant now);
 
  private:
+  /// Orders of one chunk whose writes failed, and are retried at store_at_.
+  using UnstoredOrders = StaticVector<OrderChunk, 4>;
+
   void load_key();
+  /// Keeps `order` if `result` is a storage failure. The node holds no key until it has stored the
+  /// order, and by then no neighbour may have it.
+  void retain_unstored(const RevocationLog::Result& result, ByteView order, UnstoredOrders& orders);
+  void retry_unstored_orders();
   RevocationLog::Result finish_merge(RevocationLog::Result result, Epoch sender_epoch);
   /// Returns false if the state has not changed since the last call.
   bool enter_state();
@@ -83,8 +90,8 @@ class KeyManager {
   std::uint32_t entered_revision_ = 0;
   RateLimiter<kOrderCheckRate> check_budget_;
   KeyStore key_store_;
-  /// Submitted orders whose writes failed, and are retried at store_at_.
-  StaticVector<OrderChunk, 4> unstored_orders_;
+  UnstoredOrders unstored_submissions_;
+  UnstoredOrders unstored_receptions_;
   Instant entered_at_{};
 };
 

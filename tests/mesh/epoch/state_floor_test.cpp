@@ -122,6 +122,19 @@ TEST_F(StateFloorTest, EverySubmittedOrderIsRetried) {
   EXPECT_EQ(relay.get_status().key_commitment, pump.get_status().key_commitment);
 }
 
+TEST_F(StateFloorTest, ReceivedOrderIsStoredAfterItsSenderIsGone) {
+  mesh.disconnect_devices(thief.id, pump.id);
+  set_pump_writes_failing(true);
+  ASSERT_TRUE(relay.get_node().submit_order(mesh.sign_revocation(NodeId{100})));
+  mesh.run_for(10s);
+  ASSERT_FALSE(pump.get_status().key_commitment);
+  mesh.disconnect_devices(relay.id, pump.id);
+  set_pump_writes_failing(false);
+  mesh.run_for(30s);
+  EXPECT_EQ(pump.get_status().state.revoked_count, 1U);
+  EXPECT_TRUE(pump.get_status().key_commitment);
+}
+
 TEST_F(StateFloorTest, NodeRejoinsWithoutAnOrderThatNoNodeHasStored) {
   std::vector ids{thief.id};
   while (ids.size() < 200) ids.push_back(static_cast<NodeId>(6000 + ids.size()));
