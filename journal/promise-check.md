@@ -474,3 +474,15 @@ answers of "Yes".
 
 Real processes in these rounds do not cover a full disk, a full inbox, overload, a revoked pump's successor,
 blocks, `valve cancel`, or valves across a move.
+
+### Repeated on af022c4
+
+Two more changes to the core followed, to probe beacons and to the duty cycle of busy relays.
+
+| Runs | Result |
+| --- | --- |
+| 20 fault runs, seeds 1401 to 1435: 162,401 messages, 1,584 kills, 606 confirmed submits, 40 moves, 2,179 answers of "Yes" | Passed; slowest adoption 4.25 s |
+| `split_and_heal.toml`: 882 and 1441 to 1443 in `sim`, 882 and 1441 on real processes | Both checkers passed. The insider delayed the final key by up to 54.6 s. |
+| Power loss on four hosts, seed 1461: pump 1's as an order had reached 54 nodes, and relays' at 598 | Both passed; all 8,155 messages between honest nodes were acknowledged |
+| 5 other scenario runs on real processes, and 67 in `sim` | The harness passed all. This checker's `no_loss` failed on the reduced `pump_lent.toml`, seed 1441: the previous pump failed a queued command, as documented. The check has no exemption for moves. |
+| The key sweep around page boundaries | 0 of 7,560 cases lose the key |
