@@ -486,3 +486,6 @@ Two more changes to the core followed, to probe beacons and to the duty cycle of
 | Power loss on four hosts, seed 1461: pump 1's as an order had reached 54 nodes, and relays' at 598 | Both passed; all 8,155 messages between honest nodes were acknowledged |
 | 5 other scenario runs on real processes, and 67 in `sim` | The harness passed all. This checker's `no_loss` failed on the reduced `pump_lent.toml`, seed 1441: the previous pump failed a queued command, as documented. The check has no exemption for moves. |
 | The key sweep around page boundaries | 0 of 7,560 cases lose the key |
+
+e7fdd4a then added retries of orders that the flash refused. It got only one run of 120 s for each
+schedule (seeds 1501 to 1504, 13,916 messages, 159 kills). They passed, but none makes a flash refuse a write.
