@@ -70,3 +70,13 @@ worse. Neither was kept.
 **Seed 932858, not fixed,** is an error of the check. A controller's pump is revoked at 17 s, and the
 controller is assigned to another at 129 s. The deadline of its readings assumes that they could
 have gone to that second pump all along.
+
+## Open at af022c4
+
+| Case | What is known |
+| --- | --- |
+| `rotation_active_thief`, seed 608 at c193c77, node 25306 | A reading sent at 17 s, during the attack, arrived at 124 s; the revocation was at 40 s. The node had a route throughout, and retried every 10 to 20 s. The pump's median latency stayed at 1.3 s after the revocation, while the thief kept transmitting. From 120 s, with no traffic offered, the node handled about 100 route requests per 10 s, its next hop kept changing, and each packet took 7 to 15 s to reach the pump. No single attack causes the slow recovery: on 1,500 nodes it took 5 to 24 s with all, 3 to 35 s with any one left out, and 1 to 3 s with none. |
+| Seeds 724123 (c193c77) and 740537 | A routing loop of 30 s. The first is in a dense `oqpsk-250k` yard after a mass restart. |
+| Seed 722489 (c193c77) | A node behind one 7 dB link, beside an attacking thief, got the key 0.4 s late. |
+| Seed 745109 (e7fdd4a) | A late adoption in an overloaded `oqpsk-250k` yard. The scenario has some violation on 9 of 24 other seeds. |
+| Seed 723377 (c193c77) | `eventual_delivery` on a heavily overloaded `oqpsk-250k` field |

@@ -47,3 +47,19 @@ The review that found a lost key after a power loss also noted that `load_newer_
 erase. These were two defects. The key was lost because recovery looked for a page that seems discarded
 only after the log's last page, and the power loss had left an empty page there. The failed erase let
 discarded messages return. Each now has a test that fails without its fix.
+
+## Orders that a full disk received
+
+A node that could not store a received order remembered that the order existed, but not the order. If its
+neighbours with the order were then revoked or cut off, it waited without a key for ever, and so did a whole
+island. It also sent no beacons, so a neighbour that it had never heard could not find it.
+
+| Runs with a violation, of 80 seeds | Scenario 810085 | 749888 | 747236 |
+| --- | --- | --- | --- |
+| Before | 5 | | |
+| Probe beacons without a key | 3 | | |
+| The same at af022c4 | 9 | 30 | 16 |
+| Also received orders are kept and retried | 0 | 0 | 6 |
+
+The beacons alone made no measurable difference. An order of several chunks is still not kept, and
+scenario 747236 has one; its remaining failures were not traced.
