@@ -10,7 +10,7 @@ constexpr int kMaxPhaseStepPeriods = 2;
 constexpr std::uint16_t kUnknownPhase = 0xFFFF;
 static_assert(kMaxSampleInterval < Duration{kUnknownPhase});
 constexpr int kMaxWeakStrobeCount = 6;
-/// What CallSeries::kLong adds to each attempt, and the shortest strobe to
+/// What StrobeLength::kLong adds to each attempt, and the shortest strobe to
 /// BroadcastMode::kCongested.
 constexpr int kLongSeriesPeriods = 8;
 /// One attempt in this many trusts neither the estimated drift nor the reported load.
