@@ -57,3 +57,18 @@ Sending the old ones last needs a second position for each stream, and was not b
 The guess that simultaneous handshakes cause the tail was wrong, so the wider spread was dropped. What
 distinguishes the replacement from the loan is its refill, which shares the pump's channel with the far
 controllers' handshakes. A replacement misses the target of 60 s. No run lost a reading.
+
+## A command that the new pump failed
+
+In `pump_lent.toml`, seed 1243, the new pump failed a command that it had accepted 32 ms before the
+order. The order starts a new stream, so the command's stream got an anchor, like one from a restored
+backup. The controller then compared its id with that of its open stream, which belonged to the other
+pump, and took it for superseded. Both pumps had booted in the same tick, so random bits decided.
+
+The pump now omits the anchor for an untransmitted stream of its running boot. That misses a pump that
+restarts before the controller arrives, so the controller also ignores the anchor of a pump that it has
+never had. `PumpHistory` must therefore keep a pump that settled no reading: otherwise a restored backup
+of that pump could repeat a command. A pump id in each inbox mark would be exact, but changes a stored format.
+
+Left: a pump that a controller returns to, and that restarts with a command for it, fails the command if
+the other pump's last stream has a later wall time. It cannot prove that its disk is not a backup.

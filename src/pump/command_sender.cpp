@@ -52,7 +52,11 @@ void CommandSender::fail_queued_commands() {
 
 StreamRequest CommandSender::make_request(const ControllerRecord& record) const {
   StreamRequest request{get_head(), position_.value_or(record.command_position)};
-  if (request.first.stream != context_.stream) request.anchor = record.command_position.stream;
+  // An untransmitted command of this boot can neither be a duplicate nor follow a later one.
+  if (request.first.stream < context_.boot_stream ||
+      (request.first.stream != context_.stream && queue_.front().may_have_arrived)) {
+    request.anchor = record.command_position.stream;
+  }
   return request;
 }
 

@@ -25,6 +25,8 @@ struct PumpContext : TransportContext {
   /// a controller that has lost its disk can still tell which of two streams is the later one. The
   /// wall time in its top bits extends that order across the pump's disks.
   StreamId stream{};
+  /// The first stream of this boot. Earlier ones may come from a restored backup.
+  StreamId boot_stream{};
 
  private:
   std::uint32_t timestamp_origin_;

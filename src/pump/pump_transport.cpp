@@ -33,6 +33,7 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
     context_.stream = std::max(context_.stream, command.id.stream);
   }
   context_.start_stream();
+  context_.boot_stream = context_.stream;
   handle_state_change();
 }
 

@@ -102,6 +102,64 @@ TEST_F(MoveTest, PumpFailsCommandsForAMovedControllerUntilItReturns) {
   EXPECT_THAT(controller.read_numbers(), testing::ElementsAre(2));
 }
 
+/// The controller's open stream has a greater id than that of a command queued at the new pump.
+struct EarlyCommandMoveTest : MoveTest {
+  EarlyCommandMoveTest() {
+    run_for(1s);
+    pump.restart_node();
+    pump.send_messages(1);
+    run_for(1min);
+  }
+};
+
+TEST_F(EarlyCommandMoveTest, NewPumpDeliversACommandThatItAcceptedBeforeTheOrder) {
+  new_pump.send_messages(1);
+  assign_pumps({{kPumpId, kNewPumpId}});
+  new_pump.send_messages(1);
+  run_for(2min);
+  EXPECT_THAT(new_pump.acknowledged, testing::ElementsAre(0, 1));
+}
+
+TEST_F(EarlyCommandMoveTest, NewPumpDeliversACommandOfItsPreviousBoot) {
+  new_pump.send_messages(1);
+  new_pump.restart_node();
+  assign_pumps({{kPumpId, kNewPumpId}});
+  run_for(2min);
+  EXPECT_THAT(new_pump.acknowledged, testing::ElementsAre(0));
+}
+
+TEST_F(MoveTest, RepairedPumpDeliversACommandThatItAcceptedBeforeTheReturn) {
+  is_old_pump_informed = false;
+  pump.restart_node(Disk{});
+  run_for(1s);
+  assign_pumps({{kPumpId, kNewPumpId}});
+  deliver_readings(1);
+  pump.send_messages(1);
+  is_old_pump_informed = true;
+  assign_pumps({});
+  run_for(2min);
+  EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0));
+}
+
+TEST_F(MoveTest, RestoredPumpRepeatsNoCommandAfterALoanWithoutReadings) {
+  assign_pumps({{kPumpId, kNewPumpId}});
+  new_pump.send_messages(1);
+  const Disk backup = new_pump.disk;
+  run_for(2min);
+  assign_pumps({});
+  for (std::size_t count = 0; count < 2 * kInboxMarkCount; ++count) {
+    pump.restart_node();
+    pump.send_messages(1);
+    run_for(2min);
+  }
+  const MessageNumbers delivered = controller.read_numbers();
+  new_pump.restart_node(backup);
+  assign_pumps({{kPumpId, kNewPumpId}});
+  run_for(2min);
+  EXPECT_EQ(controller.read_numbers(), delivered);
+  EXPECT_THAT(new_pump.failed, testing::ElementsAre(0));
+}
+
 TEST_F(MoveTest, BorrowingPumpFailsCommandsWhenTheLoanEnds) {
   assign_pumps({{kPumpId, kNewPumpId}});
   deliver_readings(1);

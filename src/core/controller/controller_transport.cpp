@@ -200,13 +200,14 @@ void ControllerTransport::handle_reply(ByteView segment) {
   const bool has_yielded = session_.has_idle_hello_timed_out();
   const auto offer = session_.handle_reply(segment);
   if (!offer) return;
+  // The streams of other pumps supersede none of this one's.
+  const auto anchor = outbox_.is_new_pump() ? std::nullopt : offer->command_anchor;
   if (!outbox_.record_pump()) return session_.close_session();
   // Other handshakes probably congest the path, so the request replaces the first keepalive.
   if (has_yielded)
     request_deferred_until_ = context_.clock.get_time() + context_.add_jitter(kKeepaliveInterval);
   // The reply is newer than the position, which cannot change without a session.
-  receiver_.handle_request({offer->first_command, receiver_.get_position(), offer->command_anchor},
-                           0);
+  receiver_.handle_request({offer->first_command, receiver_.get_position(), anchor}, 0);
   if (const auto origin = session_.estimate_clock_origin(*offer)) outbox_.set_clock_origin(*origin);
   sender_.start_session(*offer);
 }

@@ -77,6 +77,12 @@ NodeId Outbox::get_recorded_pump() const {
   return history.empty() ? context_.identity.pump_id : history[history.size() - 1].pump_id;
 }
 
+bool Outbox::is_new_pump() const {
+  const PumpHistory& history = store_.get_pump_history();
+  return context_.pump_id != context_.identity.pump_id && !history.full() &&
+         std::ranges::count(history, context_.pump_id, &PumpInterval::pump_id) == 0;
+}
+
 bool Outbox::record_pump() {
   if (get_recorded_pump() == context_.pump_id) return true;
   PumpHistory history = store_.get_pump_history();

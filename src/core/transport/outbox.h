@@ -43,6 +43,8 @@ class Outbox {
 
   /// The pump of the last session, in any boot.
   NodeId get_recorded_pump() const;
+  /// True if this disk has certainly never had a session with the current pump.
+  bool is_new_pump() const;
   /// Must succeed before the current pump settles a message.
   [[nodiscard]] bool record_pump();
 

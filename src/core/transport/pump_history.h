@@ -1,6 +1,8 @@
 // Which pump has acknowledged which of a controller's messages.
 #pragma once
 
+#include <algorithm>
+
 #include "core/message.h"
 
 namespace fieldmesh {
@@ -23,12 +25,12 @@ inline NodeId find_settling_pump(const PumpHistory& history, SequenceNumber sequ
   return pump_id;
 }
 
-/// Replaces the last interval if that is empty, and otherwise evicts the oldest if necessary.
+/// A full history evicts an empty interval, or else the oldest.
 inline void append_interval(PumpHistory& history, PumpInterval interval) {
-  if (!history.empty() && history[history.size() - 1].begin == interval.begin) {
-    history.erase(history.end() - 1);
-  } else if (history.full()) {
-    history.erase(history.begin());
+  if (history.full()) {
+    PumpInterval* empty = std::ranges::adjacent_find(history, {}, &PumpInterval::begin);
+    if (history[history.size() - 1].begin == interval.begin) empty = history.end() - 1;
+    history.erase(empty != history.end() ? empty : history.begin());
   }
   history.push_back(interval);
 }

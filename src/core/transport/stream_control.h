@@ -18,8 +18,9 @@ struct StreamRequest {
   /// The oldest message that the sender still has to deliver, or else the id of its next message.
   MessageId first;
   MessageId expected_position;
-  /// Set by a pump if `first` is from an earlier boot: the last stream that its disk knows to have
-  /// been opened. If it is still open at the controller, `first` follows it.
+  /// Set by a pump if the controller may have closed the stream of `first`: the last stream that
+  /// the pump's disk knows to have been opened. If it is still open at the controller, `first`
+  /// follows it.
   std::optional<StreamId> anchor;
   /// Set by a controller if the stream may be older than a message that the pump has stored. The
   /// pump then stores the rest of the stream as MessageKind::kUnordered.
