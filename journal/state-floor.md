@@ -48,6 +48,20 @@ erase. These were two defects. The key was lost because recovery looked for a pa
 only after the log's last page, and the power loss had left an empty page there. The failed erase let
 discarded messages return. Each now has a test that fails without its fix.
 
+## A revoked pump, and no floor at all
+
+In seed 800941 a corruption destroyed both the order that revoked a pump and the key's record. The
+controller returned to epoch 0 and sent its queued readings to that pump.
+
+| Evidence | Verdict |
+| --- | --- |
+| Wait for neighbours to confirm the state | They may lack the order too, or be stolen |
+| Correct single bytes by the CRC | Fails on a second error in each record, or a lost page |
+| Hold readings after any loss of the key | Nothing could ever release them |
+| **Four 12-byte records of the revoked pump's id, in a third region** | Written only when the controller's own pump is revoked |
+
+A rolled-back or replaced disk still has no evidence. Such a controller is like one that never got the order.
+
 ## Orders that a full disk received
 
 A node that could not store a received order remembered that the order existed, but not the order. If its

@@ -27,6 +27,11 @@ class NodeDevice final : public TestDevice, private Observer, private WallClock 
           std::make_unique<ControllerNode>(get_platform(), identity, mesh.settings, observer);
     }
   }
+  /// For a flash that has lost every record of the node's state.
+  void forget_observed_state() {
+    epoch_ = {};
+    revoked_ids_.clear();
+  }
   Node& get_node() { return pump_ ? static_cast<Node&>(*pump_) : *controller_; }
   PumpNode& get_pump() { return *pump_; }
   MemoryPumpStore& get_pump_store() { return pump_store_; }

@@ -6,7 +6,7 @@
 namespace fieldmesh {
 namespace {
 
-static_assert(sizeof(FlashMessageStore) <= 1024 + sizeof(PumpHistory));
+static_assert(sizeof(FlashMessageStore) <= 1024 + sizeof(PumpHistory) + sizeof(RevokedPumpIds));
 
 /// A flash image and the model of its contents.
 struct Image {
@@ -253,6 +253,26 @@ TEST(FlashMessageStoreTest, CorruptPageLosesOnlyItsOwnRecords) {
     const MessageId id = store.append_outbox(StreamId{9}, {}, {}, {}).value();
     EXPECT_EQ(FlashMessageStore(flash).read_outbox(id.sequence).value().id, id);
   }
+}
+
+TEST(FlashMessageStoreTest, RevokedPumpSurvivesEvictions) {
+  MemoryFlash flash;
+  FlashMessageStore store(flash);
+  store.record_revoked_pump(NodeId{7});
+  for (int checkpoint_index = 0; checkpoint_index < 3000; ++checkpoint_index)
+    ASSERT_TRUE(store.save_inbox_marks({}));
+  const FlashMessageStore restarted(flash);
+  EXPECT_TRUE(restarted.is_pump_revoked(NodeId{7}));
+  EXPECT_FALSE(restarted.is_pump_revoked(NodeId{8}));
+}
+
+TEST(FlashMessageStoreTest, RevokedPumpSurvivesThreeCorruptRecords) {
+  MemoryFlash flash;
+  FlashMessageStore(flash).record_revoked_pump(NodeId{7});
+  const std::size_t address = kInboxControlRegion.first_page * kFlashPageBytes + kPageHeaderBytes;
+  for (const std::size_t index : {0, 1, 3})
+    flash.corrupt_byte(address + index * get_record_bytes(3), 0x40);
+  EXPECT_TRUE(FlashMessageStore(flash).is_pump_revoked(NodeId{7}));
 }
 
 }  // namespace

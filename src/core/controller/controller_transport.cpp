@@ -18,6 +18,7 @@ ControllerTransport::ControllerTransport(const TransportContext& context, Flash&
       epoch_(context.revocations.get_state().epoch) {
   store_.record_boot();
   context_.pump_id = outbox_.get_recorded_pump();
+  record_revoked_pumps();
   apply_assignment();
   apply_revocations();
 }
@@ -62,8 +63,20 @@ void ControllerTransport::handle_state_change() {
   const Epoch epoch = context_.revocations.get_state().epoch;
   if (to_underlying(epoch) > to_underlying(std::exchange(epoch_, epoch)) + kMaxSearchedBreakCount)
     sender_.schedule_path_refresh();
+  record_revoked_pumps();
   apply_assignment();
   apply_revocations();
+}
+
+void ControllerTransport::record_revoked_pumps() {
+  const auto record_if_revoked = [this](NodeId pump_id) {
+    if (context_.revocations.is_revoked(pump_id)) store_.record_revoked_pump(pump_id);
+  };
+  record_if_revoked(context_.pump_id);
+  // The loss of an assignment would move the controller back to one of these.
+  record_if_revoked(context_.identity.pump_id);
+  for (const PumpInterval& interval : store_.get_pump_history())
+    record_if_revoked(interval.pump_id);
 }
 
 void ControllerTransport::apply_assignment() {
@@ -78,7 +91,8 @@ void ControllerTransport::apply_assignment() {
 }
 
 void ControllerTransport::apply_revocations() {
-  is_revoked_ = context_.is_either_revoked(context_.pump_id);
+  is_revoked_ =
+      context_.is_either_revoked(context_.pump_id) || store_.is_pump_revoked(context_.pump_id);
   if (!is_revoked_) return;
   session_.close_session();
   if (!context_.revocations.is_revoked(context_.identity.get_id())) return valve_.abandon_opening();

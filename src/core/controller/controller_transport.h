@@ -45,6 +45,9 @@ class ControllerTransport {
   const Valve& get_valve() const { return valve_; }
 
  private:
+  /// A pump's confirmation of the state protects a controller that has lost orders from every
+  /// revoked node but that pump.
+  void record_revoked_pumps();
   void apply_assignment();
   void apply_revocations();
   bool is_pump_reachable() const;

@@ -66,7 +66,8 @@ enum class RecordType : std::uint8_t {
   kInboxCheckpoint = 8,
   kInboxRelativeMessage = 9,
   kBootCount = 10,
-  kLast = kBootCount,
+  kRevokedPumps = 11,
+  kLast = kRevokedPumps,
 };
 
 struct Record {

@@ -65,6 +65,13 @@ class FlashMessageStore final : public MessageStore {
   void record_boot() { inbox_.record_boot(); }
   std::uint16_t get_boot_count() const override { return inbox_.get_boot_count(); }
 
+  /// Duplicates the revocation of `pump_id` apart from the orders and the key. After a failed
+  /// write, the next call tries again.
+  void record_revoked_pump(NodeId pump_id) {
+    if (wipe_failed_appends()) inbox_.record_revoked_pump(pump_id);
+  }
+  bool is_pump_revoked(NodeId pump_id) const { return inbox_.is_pump_revoked(pump_id); }
+
  private:
   /// A failed append to any log must not reappear after a later write.
   bool wipe_failed_appends() {

@@ -12,6 +12,8 @@ constexpr std::size_t kSparePageCount = 1;
 constexpr std::size_t kCheckpointIntervalBytes = kFlashPageBytes;
 /// With two bases in a page, one corrupt record loses no other message.
 constexpr std::size_t kBaseMessageCount = 2;
+/// The record is only needed on a flash with several other corrupt records.
+constexpr int kRevokedPumpsCopyCount = 4;
 /// Set in a checkpoint's mark count if a pump history follows the marks.
 constexpr std::uint8_t kHasPumpHistory = 0x40;
 
@@ -167,6 +169,11 @@ InboxLog::InboxLog(Flash& flash)
     if (record->type == RecordType::kBootCount) {
       checkpoint_.boot_count = Reader(record->payload).read_u16();
     }
+    if (record->type == RecordType::kRevokedPumps) {
+      revoked_pump_ids_.clear();
+      for (Reader reader(record->payload); reader.get_remaining_size() > 0;)
+        revoked_pump_ids_.push_back_evicting(reader.read_node_id());
+    }
     auto checkpoint = decode_checkpoint(*record);
     if (!checkpoint) continue;
     checkpoint->boot_count = checkpoint_.boot_count;
@@ -199,6 +206,13 @@ void InboxLog::record_boot() {
     return;
   }
   save_boot_count();
+  evict_oldest_pages();
+}
+
+void InboxLog::record_revoked_pump(NodeId pump_id) {
+  if (is_pump_revoked(pump_id)) return;
+  revoked_pump_ids_.push_back_evicting(pump_id);
+  if (!save_revoked_pumps()) revoked_pump_ids_.erase(revoked_pump_ids_.end() - 1);
   evict_oldest_pages();
 }
 
@@ -274,10 +288,21 @@ void InboxLog::save_boot_count() {
       control_log_.append_record(RecordType::kBootCount, encode_integer<2>(checkpoint_.boot_count));
 }
 
+bool InboxLog::save_revoked_pumps() {
+  Record record{.type = RecordType::kRevokedPumps};
+  for (const NodeId pump_id : revoked_pump_ids_) Writer(record.payload).write_node_id(pump_id);
+  for (int copy_index = 0; copy_index < kRevokedPumpsCopyCount; ++copy_index) {
+    if (!append_record(control_log_, record)) return false;
+  }
+  return true;
+}
+
 /// Keeps one page of each log free, for step_maintenance() to erase.
 void InboxLog::evict_oldest_pages() {
   if (control_log_.get_free_page_count() == 0) {
-    if (checkpoint_.boot_count > 0) save_boot_count();  // Its record may be in the oldest page.
+    // These records may be in the oldest page.
+    if (checkpoint_.boot_count > 0) save_boot_count();
+    if (!revoked_pump_ids_.empty()) save_revoked_pumps();
     control_log_.release_pages_before(
         std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
   }

@@ -1,4 +1,4 @@
-// A controller's incoming messages, duplicate marks, valve record and pump history.
+// A controller's incoming messages, duplicate marks, valve record, pump history and revoked pumps.
 //
 // A checkpoint record holds everything but the messages. A message record advances the last mark
 // by itself, so the message and its mark are one atomic write.
@@ -10,6 +10,8 @@
 #include "core/transport/outbox_log.h"
 
 namespace fieldmesh {
+
+using RevokedPumpIds = StaticVector<NodeId, kMaxPumpCount>;
 
 struct InboxCheckpoint {
   InboxCursor last_cursor{};
@@ -32,6 +34,10 @@ class InboxLog {
                                      const PumpHistory& pump_history);
   void record_boot();
   std::uint16_t get_boot_count() const { return checkpoint_.boot_count; }
+  void record_revoked_pump(NodeId pump_id);
+  bool is_pump_revoked(NodeId pump_id) const {
+    return std::ranges::count(revoked_pump_ids_, pump_id) != 0;
+  }
   [[nodiscard]] bool append_message(NodeId source, MessageId id, MessageKind kind,
                                     ByteView payload);
   std::optional<InboxMessage> read_message_after(InboxCursor cursor) const;
@@ -50,12 +56,14 @@ class InboxLog {
   void apply_messages_after_checkpoint();
   void apply_message(const InboxMessage& message);
   void save_boot_count();
+  bool save_revoked_pumps();
   void evict_oldest_pages();
 
   RecordLog control_log_;
   RecordLog application_log_;
   InboxCursor released_cursor_{};
   InboxCheckpoint checkpoint_;
+  RevokedPumpIds revoked_pump_ids_;
   LogPosition checkpoint_position_ = 0;
   LogPosition checkpointed_application_end_ = 0;
 };

@@ -21,6 +21,13 @@ class StateFloorTest : public testing::Test {
     ASSERT_EQ(pump.get_node().submit_order(order), OrderOutcome::kApplied);
     mesh.run_for(10s);
   }
+  /// Flips one bit in the middle of the first copy of `bytes` on the relay's flash.
+  void corrupt_relay_record(ByteView bytes) {
+    const ByteVector image = read_region(relay.flash, {0, kFlashPageCount});
+    const auto stored = std::search(image.begin(), image.end(), bytes.begin(), bytes.end());
+    ASSERT_NE(stored, image.end());
+    relay.flash.corrupt_byte(stored - image.begin() + bytes.size() / 2, 1);
+  }
   /// Leaves the relay restarted, with one flipped bit in the second of two orders, beside the
   /// thief.
   void corrupt_revocation_of_thief() {
@@ -28,10 +35,7 @@ class StateFloorTest : public testing::Test {
     isolate_thief();
     const ByteVector order = mesh.sign_revocation(thief.id);
     submit_at_pump(order);
-    const ByteVector image = read_region(relay.flash, {0, kFlashPageCount});
-    const auto stored = std::search(image.begin(), image.end(), order.begin(), order.end());
-    ASSERT_NE(stored, image.end());
-    relay.flash.corrupt_byte(stored - image.begin() + 40, 1);
+    corrupt_relay_record(order);
     mesh.disconnect_devices(pump.id, relay.id);
     mesh.connect_devices(thief.id, relay.id);
     relay.restart_node();
@@ -108,6 +112,22 @@ TEST_F(StateFloorTest, NewerIdsWithEveryRemainderDoNotHideTheCorruptOrder) {
     relay.restart_node();
   }
   expect_recovery(relay);
+}
+
+TEST_F(StateFloorTest, RevokedPumpGetsNoReadingAfterTheLossOfItsOrderAndOfTheKey) {
+  isolate_thief();
+  mesh.disconnect_devices(pump.id, relay.id);
+  const ByteVector order = mesh.sign_revocation(pump.id);
+  ASSERT_TRUE(relay.get_node().submit_order(order));
+  send_reading(relay);
+  corrupt_relay_record(order);
+  corrupt_relay_record(relay.get_status().state.digest);
+  relay.forget_observed_state();
+  relay.restart_node();
+  mesh.connect_devices(pump.id, relay.id);
+  mesh.run_for(120s);
+  ASSERT_EQ(relay.get_status().key_commitment, pump.get_status().key_commitment);
+  EXPECT_THAT(list_reading_sources(), testing::IsEmpty());
 }
 
 TEST_F(StateFloorTest, EverySubmittedOrderIsRetried) {
