@@ -43,9 +43,29 @@ void ReversePaths::learn_path(NodeId id, std::uint8_t serial, const Neighbor& ne
     if (serial != entry.serial) --entry.lifetime;
     return;
   }
-  Entry* const first = get_set(get_set_index(id)).data();
-  std::move_backward(first, &entry, &entry + 1);
+  const std::size_t set_index = get_set_index(id);
+  const bool overflows = !is_entry_of(entry, id) && entry.lifetime > 1;
+  Entry* const victim = overflows ? find_redundant_entry(set_index, neighbor.index) : &entry;
+  if (victim == nullptr) return;
+  Entry* const first = get_set(set_index).data();
+  std::move_backward(first, victim, victim + 1);
   *first = {get_tag(id) & 0x1FFFFU, neighbor.index & 0x1FU, serial & 0x7FU, kMaxLifetime};
+}
+
+Entry* ReversePaths::find_redundant_entry(std::size_t set_index, NeighborIndex new_neighbor) {
+  const std::span<Entry> entries = get_set(set_index);
+  const auto get_neighbor = [](Entry entry) -> unsigned { return entry.neighbor; };
+  const auto count_siblings = [&](Entry entry) {
+    return std::ranges::count(entries, get_neighbor(entry), get_neighbor);
+  };
+  Entry& fallback = default_entries_[set_index];
+  if (fallback.lifetime == 0 ||
+      (fallback.neighbor != new_neighbor && count_siblings(fallback) == 0))
+    fallback = std::ranges::max(entries, {}, count_siblings);
+  fallback.lifetime = kMaxLifetime;
+  const auto oldest =
+      std::ranges::find(entries.rbegin(), entries.rend(), get_neighbor(fallback), get_neighbor);
+  return oldest != entries.rend() ? &*oldest : nullptr;
 }
 
 void ReversePaths::remove_path(NodeId id) {
@@ -54,20 +74,26 @@ void ReversePaths::remove_path(NodeId id) {
 }
 
 Neighbor* ReversePaths::find_path(NodeId id) const {
-  const Entry entry = find_entry(id);
+  const Entry entry = find_entry_or_default(id);
   Neighbor& neighbor = neighbors_[entry.neighbor];
-  return is_entry_of(entry, id) && neighbor.is_alive() ? &neighbor : nullptr;
+  return entry.lifetime > 0 && neighbor.is_alive() ? &neighbor : nullptr;
 }
 
 NodeId ReversePaths::find_neighbor_id(NodeId id) const {
+  const Entry entry = find_entry_or_default(id);
+  return entry.lifetime > 0 ? neighbor_ids_[entry.neighbor] : kNoNode;
+}
+
+Entry ReversePaths::find_entry_or_default(NodeId id) const {
   const Entry entry = find_entry(id);
-  return is_entry_of(entry, id) ? neighbor_ids_[entry.neighbor] : kNoNode;
+  return is_entry_of(entry, id) ? entry : default_entries_[get_set_index(id)];
 }
 
 void ReversePaths::handle_link_change(const LinkEvent& event) {
   const NodeId previous_id = std::exchange(neighbor_ids_[event.index], event.id);
   if (previous_id == event.id || previous_id == kNoNode) return;
   const auto is_removed = [&](Entry entry) { return entry.neighbor == event.index; };
+  std::ranges::replace_if(default_entries_, is_removed, Entry{});
   for (std::size_t set_index = 0; set_index < kSetCount; ++set_index) {
     const std::span<Entry> set = get_set(set_index);
     if (set.front().lifetime == 0) continue;
@@ -83,6 +109,12 @@ void ReversePaths::handle_state_change() {
 
 Instant ReversePaths::run_timers(Instant now) {
   if (now < age_at_) return age_at_;
+  for (std::size_t set_index = 0; set_index < kSetCount; ++set_index) {
+    // A default expires if its set has traffic but no overflow, so it outlives an outage.
+    Entry& fallback = default_entries_[set_index];
+    if (fallback.lifetime > 0 && get_set(set_index).front().lifetime == kMaxLifetime)
+      --fallback.lifetime;
+  }
   for (Entry& entry : entries_) {
     if (entry.lifetime > 1) --entry.lifetime;
   }

@@ -13,8 +13,8 @@
 
 namespace fieldmesh {
 
-/// A set-associative cache. A full set evicts its least recently learned entry; the path then
-/// reappears with that controller's next packet.
+/// A set-associative cache. A set that is full of paths in use gets a default neighbour, which
+/// stands for every id without an entry. So the largest subtree of a relay needs no memory.
 class ReversePaths {
  public:
   static constexpr std::uint32_t kSetCount = 128;
@@ -50,6 +50,11 @@ class ReversePaths {
   std::span<Entry> get_set(std::size_t set_index) const;
   /// Returns the entry of `id`, or else the one that it would replace.
   Entry& find_entry(NodeId id) const;
+  Entry find_entry_or_default(NodeId id) const;
+  /// Returns the oldest entry of a full set that leads to its default neighbour, or null if only
+  /// the path through `new_neighbor` does. If neither does, the most frequent one becomes the
+  /// default.
+  Entry* find_redundant_entry(std::size_t set_index, NeighborIndex new_neighbor);
 
   Instant age_at_{};
   NeighborTable& neighbors_;
@@ -57,6 +62,7 @@ class ReversePaths {
   /// The node that each index means. Paths outlast a neighbour's restart, but not the reuse of its
   /// index.
   PerNeighbor<NodeId> neighbor_ids_{};
+  std::array<Entry, kSetCount> default_entries_{};
 };
 
 }  // namespace fieldmesh

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <map>
+
 #include "radio/random.h"
 
 namespace fieldmesh {
@@ -41,11 +43,12 @@ struct TestPaths {
 /// Returns ids that compete for the entries of one set.
 std::vector<NodeId> find_colliding_ids(std::size_t count) {
   TestPaths<1> table;
+  // The first overflow gives one set a default neighbour.
+  for (std::uint32_t id = 0; id <= ReversePaths::kSetCount; ++id)
+    table.learn_path(NodeId{id}, 0, 0);
   std::vector<NodeId> ids;
   for (std::uint32_t id = kMaxNodeId; ids.size() < count; --id) {
-    table.learn_path(kId, 0, 0);
-    table.learn_path(NodeId{id}, 0, 0);
-    if (table.find_index(kId) < 0) ids.push_back(NodeId{id});
+    if (table.find_index(NodeId{id}) == 0) ids.push_back(NodeId{id});
   }
   return ids;
 }
@@ -100,32 +103,64 @@ TEST(ReversePaths, AnySerialReplacesAnEntryThatHasMissedAKeepalive) {
   EXPECT_EQ(table.find_index(kId), 8);
 }
 
-RC_GTEST_PROP(ReversePaths, SetMatchesALeastRecentlyUsedList, (std::uint64_t seed)) {
-  constexpr std::size_t kSetSize = 32;
+TEST(ReversePaths, LargestSubtreeNeedsNoEntries) {
+  TestPaths<28> table;
+  const auto get_index = [](std::uint32_t id) { return static_cast<NeighborIndex>(id / 2000); };
+  for (unsigned serial = 0; serial < 3; ++serial) {
+    for (std::uint32_t id = 1; id <= 5000; ++id)
+      table.learn_path(NodeId{id}, serial, get_index(id));
+    for (std::uint32_t id = 1; id <= 5000; ++id)
+      ASSERT_EQ(table.find_index(NodeId{id}), get_index(id));
+  }
+}
+
+TEST(ReversePaths, UnusedEntryIsEvictedWithoutADefaultNeighbor) {
+  TestPaths<2> table;
+  const std::vector<NodeId> ids = find_colliding_ids(3);
+  table.learn_path(ids[0], 0, 1);
+  for (Instant now{}; now < Instant{5min}; now += 1s) table.paths.run_timers(now);
+  table.learn_path(ids[1], 0, 2);
+  table.learn_path(ids[2], 0, 3);
+  EXPECT_EQ(table.find_index(ids[0]), -1);
+  EXPECT_EQ(table.find_index(ids[1]), 2);
+}
+
+TEST(ReversePaths, DefaultNeighborOutlivesAnOutageButNotTheOverflow) {
+  TestPaths<2> table;
+  const std::vector<NodeId> ids = find_colliding_ids(3);
+  for (const NodeId id : ids) table.learn_path(id, 0, 1);
+  Instant now{};
+  for (; now < Instant{1h}; now += 30s) table.paths.run_timers(now);
+  EXPECT_EQ(table.find_index(ids[0]), 1);
+  for (unsigned serial = 1; serial < 10; ++serial) {
+    table.learn_path(ids[2], serial, 1);
+    table.paths.run_timers(now += 30s);
+  }
+  EXPECT_EQ(table.find_index(ids[0]), -1);
+}
+
+RC_GTEST_PROP(ReversePaths, SetMatchesAMapWhileTheOtherSubtreesFit, (std::uint64_t seed)) {
+  constexpr std::uint32_t kIdCount = 80;
+  constexpr std::size_t kMovingIdCount = 15;
   radio::Random random(seed);
-  TestPaths<kSetSize> table;
-  using Path = std::pair<NodeId, NeighborIndex>;
-  std::vector<Path> model;  // Oldest first.
-  const std::vector<NodeId> ids = find_colliding_ids(50);
+  TestPaths<32> table;
+  std::map<NodeId, int> model;
+  const std::vector<NodeId> ids = find_colliding_ids(kIdCount);
   std::vector<unsigned> serials(ids.size());
   for (int step = 0; step < 500; ++step) {
-    const std::size_t id_index = random.draw_below(50);
-    const NodeId id = ids[id_index];
-    const auto neighbor = static_cast<NeighborIndex>(random.draw_below(kMaxSessionCount));
-    table.learn_path(id, serials[id_index]++, neighbor);
-    std::erase_if(model, [&](const Path& path) { return path.first == id; });
-    model.emplace_back(id, neighbor);
-    if (model.size() > kSetSize) model.erase(model.begin());
-    if (random.draw_below(20) == 0) {
+    const std::size_t id_index = random.draw_below(kIdCount);
+    const auto neighbor = static_cast<NeighborIndex>(
+        id_index < kMovingIdCount ? random.draw_below(kMaxSessionCount) : 0);
+    table.learn_path(ids[id_index], serials[id_index]++, neighbor);
+    model[ids[id_index]] = neighbor;
+    if (random.draw_below(neighbor == 0 ? 100 : 10) == 0) {
       table.neighbors.remove_neighbor(table.neighbors[neighbor]);
       table.dispatch_events();
       table.add_neighbor();  // Takes the same index.
-      std::erase_if(model, [&](const Path& path) { return path.second == neighbor; });
+      std::erase_if(model, [&](const auto& path) { return path.second == neighbor; });
+      for (const NodeId id : ids) RC_ASSERT(table.find_index(id) != neighbor);
     }
-
-    const NodeId queried_id = ids[random.draw_below(50)];
-    const auto expected = std::ranges::find(model, queried_id, &Path::first);
-    RC_ASSERT(table.find_index(queried_id) == (expected != model.end() ? expected->second : -1));
+    for (const auto& path : model) RC_ASSERT(table.find_index(path.first) == path.second);
   }
 }
 
