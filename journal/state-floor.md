@@ -74,6 +74,12 @@ island. It also sent no beacons, so a neighbour that it had never heard could no
 | Probe beacons without a key | 3 | | |
 | The same at af022c4 | 9 | 30 | 16 |
 | Also received orders are kept and retried | 0 | 0 | 6 |
+| Also the wait for a refused order ends without a witness | | | 0 |
 
-The beacons alone made no measurable difference. An order of several chunks is still not kept, and
-scenario 747236 has one; its remaining failures were not traced.
+The beacons alone made no measurable difference. An order of several chunks cannot be kept. In scenario 747236
+every node of an island verified its head and excluded the ids in it, which cut the strip. No node of the
+island had the whole order or a key, so none could be a witness.
+
+A witness is needed only for a corrupt order, whose ids are unknown. After a refusal the node knows every id
+that it has verified, so it now generates a key itself. The Bloom filter of those ids, which only vetted the
+witness, now ends their links.

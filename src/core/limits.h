@@ -219,9 +219,10 @@ inline constexpr RateLimit kHintedRequestRate{8, 4min};
 inline constexpr std::size_t kRedundancyConstant = 3;
 /// Checks of all stored orders that received frames may cause.
 inline constexpr RateLimit kOrderCheckRate{2, 10s};
-/// After a forged order, a node verifies before it relays for this long. An insider can therefore
-/// flood the mesh with one forgery an hour.
-inline constexpr Duration kEarlyRelaySuspension = 1h;
+/// How often an order is written again that the flash has refused.
+inline constexpr Duration kOrderRetryInterval = 1s;
+/// A lost order that no neighbour has supplied in this time may exist nowhere else.
+inline constexpr Duration kLostOrderTimeout = 15s;
 
 // ---- Routing ----
 

@@ -8,9 +8,6 @@ namespace {
 
 /// Leaves the CPU free for frames between the 2 ms steps of a flash erase.
 constexpr Duration kMaintenanceStepInterval = 10ms;
-constexpr Duration kStoreRetryInterval = 1s;
-/// A lost order that no neighbour has supplied in this time may exist nowhere else.
-constexpr Duration kLostOrderTimeout = 15s;
 constexpr int kGenerationSlotCount = 12;
 constexpr Duration kShutdownDelay = 15s;
 
@@ -22,7 +19,8 @@ KeyManager::KeyManager(Environment& environment, Flash& flash, RevocationLog& re
       revocations_(revocations),
       links_(links),
       listener_(listener),
-      key_store_(flash) {
+      key_store_(flash),
+      order_retry_(revocations) {
   load_key();
   entered_revision_ = revocations_.get_revision();
   entered_at_ = environment_.get_time();
@@ -68,7 +66,7 @@ void KeyManager::check_stored_orders() {
 RevocationLog::Result KeyManager::submit_order(ByteView order) {
   links_.transmitter.cancel_transmit();
   const RevocationLog::Result result = revocations_.add_order(order);
-  retain_unstored(result, order, unstored_submissions_);
+  order_retry_.record_result(result, order, environment_.get_time());
   if (!enter_state()) return result;
   generation_origin_ = KeyOrigin::kHandOver;
   generate_own_key();
@@ -77,17 +75,18 @@ RevocationLog::Result KeyManager::submit_order(ByteView order) {
 
 RevocationLog::Result KeyManager::merge_head(Epoch sender_epoch, const OrderHead& head) {
   if (head.chunk_count == 1) links_.transmitter.withdraw_keyed_frames();
-  const RevocationLog::Result result = revocations_.add_head(head);
-  if (head.chunk_count == 1) retain_unstored(result, head.bytes, unstored_receptions_);
-  return finish_merge(result, sender_epoch);
+  return finish_merge(revocations_.add_head(head), head.chunk_count == 1 ? head.bytes : ByteView{},
+                      sender_epoch);
 }
 
 RevocationLog::Result KeyManager::merge_chunk(Epoch sender_epoch, ByteView chunk) {
   if (revocations_.is_expecting_last_chunk()) links_.transmitter.withdraw_keyed_frames();
-  return finish_merge(revocations_.add_chunk(chunk), sender_epoch);
+  return finish_merge(revocations_.add_chunk(chunk), {}, sender_epoch);
 }
 
-RevocationLog::Result KeyManager::finish_merge(RevocationLog::Result result, Epoch sender_epoch) {
+RevocationLog::Result KeyManager::finish_merge(RevocationLog::Result result, ByteView order,
+                                               Epoch sender_epoch) {
+  order_retry_.record_result(result, order, environment_.get_time());
   if (!result) environment_.count_drop(DropReason::kBadOrder);
   if (!enter_state()) return result;
   const Epoch epoch = get_state().epoch;
@@ -99,26 +98,6 @@ RevocationLog::Result KeyManager::finish_merge(RevocationLog::Result result, Epo
                         epoch < sender_epoch ? kCatchUpKeyTimeout : kKeyTimeout);
   }
   return result;
-}
-
-void KeyManager::retain_unstored(const RevocationLog::Result& result, ByteView order,
-                                 UnstoredOrders& orders) {
-  if (result || result.error() != OrderError::kStorageFailure) return;
-  const auto is_same = [&](const OrderChunk& other) { return std::ranges::equal(order, other); };
-  if (order.size() > kMaxOrderChunkBytes || orders.full() || std::ranges::any_of(orders, is_same))
-    return;
-  orders.push_back(OrderChunk(order));
-  store_at_ = environment_.get_time() + kStoreRetryInterval;
-}
-
-void KeyManager::retry_unstored_orders() {
-  store_at_ = kNever;
-  for (const OrderChunk& order : std::exchange(unstored_submissions_, {})) submit_order(order);
-  for (const OrderChunk& order : std::exchange(unstored_receptions_, {})) {
-    links_.transmitter.withdraw_keyed_frames();
-    retain_unstored(revocations_.add_order(order), order, unstored_receptions_);
-    if (enter_state()) schedule_generation(KeyOrigin::kTimeout, kCatchUpKeyTimeout);
-  }
 }
 
 bool KeyManager::enter_state() {
@@ -144,7 +123,8 @@ bool KeyManager::enter_state() {
   for (NeighborIndex index = 0; index < kNeighborCapacity; ++index) {
     Neighbor& neighbor = links_.neighbors[index];
     neighbor.session.traffic_key.reset();
-    if (revocations_.is_revoked(neighbor.id)) links_.neighbors.remove_neighbor(neighbor);
+    if (revocations_.is_revoked(neighbor.id) || revocations_.may_be_unstored_id(neighbor.id))
+      links_.neighbors.remove_neighbor(neighbor);
   }
   listener_.handle_state_change();
   return true;
@@ -167,9 +147,9 @@ void KeyManager::record_key_claim(Epoch epoch) {
 
 void KeyManager::add_key(const EpochKey& key, NodeId sender) {
   assert(key.epoch == get_state().epoch);
-  if (revocations_.has_lost_orders() && store_at_ == kNever &&
+  if (revocations_.has_lost_orders() &&
       environment_.get_time() >= entered_at_ + kLostOrderTimeout) {
-    revocations_.abandon_lost_orders(sender);
+    revocations_.abandon_corrupt_orders(sender);
     enter_state();
   }
   if (!links_.keys.has_key()) return adopt_key(key);
@@ -193,7 +173,11 @@ KeyWrap KeyManager::wrap_key_for(const Neighbor& neighbor) {
 
 Instant KeyManager::run_timers(Instant now) {
   if (now >= retire_at_) retire_previous_keys();
-  if (now >= store_at_) retry_unstored_orders();
+  if (now >= order_retry_.get_deadline()) {
+    links_.transmitter.withdraw_keyed_frames();
+    order_retry_.handle_deadline(now);
+    if (enter_state()) schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
+  }
   if (now >= generate_at_) generate_own_key();
   if (now >= replace_at_) adopt_key(EpochKey(*replacement_));
   if (now >= maintain_at_) {
@@ -201,7 +185,8 @@ Instant KeyManager::run_timers(Instant now) {
     maintain_at_ = has_worked ? now + kMaintenanceStepInterval : kNever;
     enter_state();  // Compaction may have found a corrupt order.
   }
-  return std::min({retire_at_, generate_at_, replace_at_, maintain_at_, store_at_});
+  return std::min(
+      {retire_at_, generate_at_, replace_at_, maintain_at_, order_retry_.get_deadline()});
 }
 
 void KeyManager::schedule_generation(KeyOrigin origin, Duration delay) {
@@ -218,6 +203,10 @@ void KeyManager::schedule_generation(KeyOrigin origin, Duration delay) {
 
 void KeyManager::generate_own_key() {
   generate_at_ = kNever;
+  if (get_state().epoch == Epoch{0}) {
+    return adopt_key(bind_key(environment_.crypto, Epoch{0}, get_state().digest,
+                              environment_.identity.initial_epoch_key));
+  }
   const EpochKeys& previous = links_.keys.previous;
   adopt_key(generate_key(environment_.crypto, environment_.entropy, get_state(), generation_origin_,
                          previous.empty() ? kNoKeyId : previous[0].get_id()));

@@ -3,6 +3,7 @@
 
 #include "core/epoch/key_store.h"
 #include "core/epoch/key_wrap.h"
+#include "core/epoch/order_retry.h"
 #include "core/epoch/replacement_limiter.h"
 #include "core/link/links.h"
 
@@ -55,15 +56,9 @@ class KeyManager {
   Instant run_timers(Instant now);
 
  private:
-  /// Orders of one chunk whose writes failed, and are retried at store_at_.
-  using UnstoredOrders = StaticVector<OrderChunk, 4>;
-
   void load_key();
-  /// Keeps `order` if `result` is a storage failure. The node holds no key until it has stored the
-  /// order, and by then no neighbour may have it.
-  void retain_unstored(const RevocationLog::Result& result, ByteView order, UnstoredOrders& orders);
-  void retry_unstored_orders();
-  RevocationLog::Result finish_merge(RevocationLog::Result result, Epoch sender_epoch);
+  RevocationLog::Result finish_merge(RevocationLog::Result result, ByteView order,
+                                     Epoch sender_epoch);
   /// Returns false if the state has not changed since the last call.
   bool enter_state();
   void schedule_generation(KeyOrigin origin, Duration delay);
@@ -75,9 +70,7 @@ class KeyManager {
   Instant replace_at_ = kNever;
   Instant retire_at_ = kNever;
   Instant maintain_at_{};
-  Instant store_at_ = kNever;
   Instant shutdown_at_ = kNever;
-  Instant partial_order_stalls_at_{};
   Environment& environment_;
   RevocationLog& revocations_;
   Links& links_;
@@ -90,8 +83,7 @@ class KeyManager {
   std::uint32_t entered_revision_ = 0;
   RateLimiter<kOrderCheckRate> check_budget_;
   KeyStore key_store_;
-  UnstoredOrders unstored_submissions_;
-  UnstoredOrders unstored_receptions_;
+  OrderRetry order_retry_;
   Instant entered_at_{};
 };
 

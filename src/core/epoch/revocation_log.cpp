@@ -67,18 +67,22 @@ RevocationLog::RevocationLog(Flash& flash, Crypto& crypto, const RootPublicKey& 
 void RevocationLog::raise_floor(const StateFloor& floor, const IdChecksum& id_checksum) {
   if (floor.digest != state_.digest) awaited_checksum_ = id_checksum;
   floor_.raise_to(floor);
-  await_state(floor_);
+  update_lost_orders();
 }
 
-void RevocationLog::abandon_lost_orders(NodeId witness) {
+void RevocationLog::abandon_corrupt_orders(NodeId witness) {
   if (state_.epoch < floor_.epoch || summary_.get_count(witness) < floor_.get_count(witness) ||
-      awaited_checksum_.sums[IdChecksum::get_bucket(witness)] != 0 ||
-      unstored_filter_.may_contain_id(witness))
+      awaited_checksum_.sums[IdChecksum::get_bucket(witness)] != 0)
     return;
   awaited_checksum_ = {};
-  floor_ = awaited_floor_ = summary_;
+  floor_ = summary_;
   is_loss_abandoned_ = true;
-  await_state(floor_);
+  update_lost_orders();
+}
+
+void RevocationLog::abandon_unstored_orders() {
+  unstored_.is_awaited = false;
+  update_lost_orders();
 }
 
 bool RevocationLog::verify_awaited_checksum() {
@@ -98,15 +102,22 @@ bool RevocationLog::verify_awaited_checksum() {
   return awaited_checksum_.sums == IdChecksum{}.sums;
 }
 
-void RevocationLog::await_state(const StateFloor& floor) {
-  awaited_floor_.raise_to(floor);
-  const bool lacks_known_id = !is_loss_abandoned_ && (has_lost_ids_ || !unstored_ids_.empty());
-  const bool is_below =
-      !verify_awaited_checksum() || lacks_known_id || !awaited_floor_.is_reached_by(summary_);
+void RevocationLog::update_lost_orders() {
+  if (unstored_.ids.empty() && unstored_.floor.is_reached_by(summary_)) unstored_ = {};
+  const bool is_below = !verify_awaited_checksum() || (has_lost_ids_ && !is_loss_abandoned_) ||
+                        !floor_.is_reached_by(summary_) || unstored_.is_awaited;
   if (std::exchange(has_lost_orders_, is_below) != is_below) ++revision_;
 }
 
-bool RevocationLog::is_revoked(NodeId id) const { return is_stored_id(id) || is_unstored_id(id); }
+void RevocationLog::await_unstored_state(const StateFloor& floor) {
+  unstored_.floor.raise_to(floor);
+  unstored_.is_awaited = true;
+  update_lost_orders();
+}
+
+bool RevocationLog::is_revoked(NodeId id) const {
+  return is_stored_id(id) || unstored_.contains_id(id);
+}
 
 bool RevocationLog::is_stored_id(NodeId id) const {
   if (!filter_.may_contain_id(id)) return false;
@@ -174,9 +185,10 @@ RevocationLog::Result RevocationLog::add_head(const OrderHead& head) {
     const auto id_count = std::max(static_cast<std::uint32_t>(head.id_count), state_.revoked_count);
     AssignmentState assignments = state_.assignments;
     assignments.add_table(head.table_id);
-    await_state({.epoch = Epoch{id_count + std::max(head.rotation_count, state_.rotation_count) +
-                                assignments.get_epoch_increment()},
-                 .rotation_count = head.rotation_count});
+    await_unstored_state(
+        {.epoch = Epoch{id_count + std::max(head.rotation_count, state_.rotation_count) +
+                        assignments.get_epoch_increment()},
+         .rotation_count = head.rotation_count});
     exclude_unstored_ids(head.ids);
     return tl::unexpected(OrderError::kStorageFailure);
   }
@@ -278,11 +290,11 @@ void RevocationLog::set_state(const RevocationState& state) {
     visit_id_blocks(store_, nullptr, [&](const IdBlock& block) { insert_ids(block, stored_ids); });
     has_lost_ids_ = stored_ids != filter_;
   }
-  for (NodeId* id = unstored_ids_.begin(); id != unstored_ids_.end();) {
-    id = is_stored_id(*id) ? unstored_ids_.erase(id) : id + 1;
+  for (NodeId* id = unstored_.ids.begin(); id != unstored_.ids.end();) {
+    id = is_stored_id(*id) ? unstored_.ids.erase(id) : id + 1;
   }
   floor_.raise_to(summary_);
-  await_state(floor_);
+  update_lost_orders();
 }
 
 void RevocationLog::exclude_unstored_order(const StoredOrder& order, const RevocationState& next) {
@@ -290,7 +302,7 @@ void RevocationLog::exclude_unstored_order(const StoredOrder& order, const Revoc
   for (std::size_t id_index = 0; id_index < order.get_id_count(); ++id_index) {
     exclude_unstored_id(decode_id(order.read_id(id_index)), floor);
   }
-  await_state(floor);
+  await_unstored_state(floor);
 }
 
 void RevocationLog::exclude_unstored_ids(ByteView ids) {
@@ -298,17 +310,16 @@ void RevocationLog::exclude_unstored_ids(ByteView ids) {
   for (Reader reader(ids); reader.get_remaining_size() != 0;) {
     exclude_unstored_id(reader.read_node_id(), floor);
   }
-  await_state(floor);
+  await_unstored_state(floor);
 }
 
 void RevocationLog::exclude_unstored_id(NodeId id, StateFloor& floor) {
   if (is_stored_id(id)) return;
   floor.count_id(id);
-  unstored_filter_.insert_id(id);
-  is_loss_abandoned_ = false;
-  if (unstored_ids_.full() || is_unstored_id(id)) return;
-  unstored_ids_.push_back(id);
-  ++revision_;
+  const bool is_appended = !unstored_.ids.full() && !unstored_.contains_id(id);
+  if (is_appended) unstored_.ids.push_back(id);
+  if (is_appended || !unstored_.filter.may_contain_id(id)) ++revision_;
+  unstored_.filter.insert_id(id);
 }
 
 RevocationState RevocationLog::compute_state(const StoredOrder* new_order) const {

@@ -4,10 +4,9 @@
 #include "core/epoch/id_checksum.h"
 #include "core/epoch/order.h"
 #include "core/epoch/order_store.h"
-#include "core/epoch/state_floor.h"
+#include "core/epoch/unstored_state.h"
 #include "core/observer.h"
 #include "core/platform/platform.h"
-#include "core/storage/bloom_filter.h"
 
 namespace fieldmesh {
 
@@ -47,7 +46,10 @@ class RevocationLog {
   /// could not be stored. The node must then hold no key, and only fetch orders.
   bool has_lost_orders() const { return has_lost_orders_; }
   /// True if such an order may revoke `id`. Ids that were lost before construction are unknown.
-  bool may_have_lost_id(NodeId id) const { return has_lost_ids_ && filter_.may_contain_id(id); }
+  bool may_have_lost_id(NodeId id) const {
+    return (has_lost_ids_ && filter_.may_contain_id(id)) || may_be_unstored_id(id);
+  }
+  bool may_be_unstored_id(NodeId id) const { return unstored_.filter.may_contain_id(id); }
   /// Increases whenever get_state(), has_lost_orders() or is_revoked() changes.
   std::uint32_t get_revision() const { return revision_; }
   /// Bounds every state that the node has stored. It describes get_state() unless orders are lost.
@@ -56,15 +58,19 @@ class RevocationLog {
   const IdChecksum& get_id_checksum() const { return id_checksum_; }
   /// Reports a state that another store proves the node to have had.
   void raise_floor(const StateFloor& floor, const IdChecksum& id_checksum);
-  /// Stops waiting for the lost orders, because `witness` lacks them too. Their known ids stay
+  /// Stops waiting for the corrupt orders, because `witness` lacks them too. Their known ids stay
   /// excluded. Does nothing if they may revoke `witness`, or if the epoch would have fallen.
-  void abandon_lost_orders(NodeId witness);
+  void abandon_corrupt_orders(NodeId witness);
+  /// Stops waiting for the orders that could not be stored. Their ids stay excluded.
+  void abandon_unstored_orders();
 
   /// Includes the first ids of verified orders that could not be stored.
   bool is_revoked(NodeId id) const;
   /// True for every id that has been revoked since construction, even if its order is corrupt, and
   /// for the false positives of BloomFilter. Does not read flash.
-  bool may_be_revoked(NodeId id) const { return filter_.may_contain_id(id) || is_unstored_id(id); }
+  bool may_be_revoked(NodeId id) const {
+    return filter_.may_contain_id(id) || may_be_unstored_id(id);
+  }
   /// Returns the smallest stored id above `after`. Start an enumeration with kNoNode.
   std::optional<NodeId> find_next_revoked(NodeId after) const;
 
@@ -122,7 +128,6 @@ class RevocationLog {
   void refresh_state();
   RevocationState compute_state(const StoredOrder* new_order) const;
   bool is_stored_id(NodeId id) const;
-  bool is_unstored_id(NodeId id) const { return std::ranges::count(unstored_ids_, id) != 0; }
   bool has_new_id(ByteView ids) const;
   bool is_known_redundant(const OrderHead& head) const;
   bool should_write_order(const OrderHead& head);
@@ -131,7 +136,8 @@ class RevocationLog {
   void set_state(const RevocationState& state);
   /// Clears each sum of awaited_checksum_ whose ids are stored. Returns true if none remains.
   bool verify_awaited_checksum();
-  void await_state(const StateFloor& floor);
+  void update_lost_orders();
+  void await_unstored_state(const StateFloor& floor);
   /// These raise the floor by what a verified order, or a part of one, would have added.
   void exclude_unstored_order(const StoredOrder& order, const RevocationState& next);
   void exclude_unstored_ids(ByteView ids);
@@ -154,13 +160,10 @@ class RevocationLog {
   BloomFilter filter_;         // Never cleared.
   StateFloor summary_;         // Describes state_ exactly.
   StateFloor floor_;
-  StateFloor awaited_floor_;  // Also covers the orders that could not be stored.
   IdChecksum id_checksum_;
   IdChecksum awaited_checksum_;  // Zero in each bucket whose ids are all stored.
-  BloomFilter unstored_filter_;
   bool is_loss_abandoned_ = false;
-  /// Further ids are excluded only by the node's lack of a key.
-  StaticVector<NodeId, OrderLayout::kMaxSingleChunkIdCount> unstored_ids_;
+  UnstoredState unstored_;
   /// Orders written since the last change of state although their heads added nothing.
   unsigned speculative_write_count_ = 0;
   /// An order that was searched and has a new id. It is written when it arrives again.

@@ -169,6 +169,26 @@ TEST_F(StateFloorTest, NodeRejoinsWithoutAnOrderThatNoNodeHasStored) {
   EXPECT_THAT(list_reading_sources(), testing::ElementsAre(relay.id));
 }
 
+TEST_F(StateFloorTest, NodesThatAllRefusedALargeOrderAgreeOnAKeyWithoutItsIds) {
+  submit_at_pump(mesh.sign_revocation(NodeId{99}));
+  std::vector ids{thief.id};  // The highest id, so only the Bloom filter has it.
+  while (ids.size() < 200) ids.push_back(static_cast<NodeId>(100 + ids.size()));
+  const ByteVector order = mesh.authority.sign_revocation(ids)->bytes;
+  for (NodeDevice* device : {&pump, &relay}) {
+    device->flash.inject_io_errors(0, UINT32_MAX);
+    ASSERT_FALSE(device->get_node().submit_order(order));
+    device->flash.inject_io_errors(0, 0);
+  }
+  mesh.run_for(50s);
+  ASSERT_TRUE(pump.get_status().key_commitment);
+  EXPECT_EQ(relay.get_status().key_commitment, pump.get_status().key_commitment);
+  EXPECT_NE(thief.get_status().key_commitment, pump.get_status().key_commitment);
+  send_reading(thief);
+  send_reading(relay);
+  mesh.run_for(60s);
+  EXPECT_THAT(list_reading_sources(), testing::ElementsAre(relay.id));
+}
+
 TEST_F(StateFloorTest, PumpWithAnEmptyFlashTakesItsFloorFromItsDatabase) {
   isolate_thief();
   submit_at_pump(mesh.sign_revocation(thief.id));
