@@ -22,6 +22,18 @@ constexpr std::string_view kScenario = R"(
     { at_s = 6, action = "steal", nodes = { near = [0, 0], count = 1 }, move_to = [1700, 200] },
     { at_s = 6, action = "heal" }])";
 
+/// Passive thieves in every region, which therefore all run concurrently.
+constexpr std::string_view kPassiveScenario = R"(
+  warmup_s = 12
+  duration_s = 6
+  drain_s = 60
+  field = { node_count = 60, pump_count = 3, width_m = 1800, height_m = 450 }
+  traffic = { reading_interval_s = 5 }
+  event = [
+    { at_s = 1, action = "revoke", nodes = { near = [0, 0], count = 1 }, via = [1] },
+    { at_s = 1, action = "steal", nodes = { near = [1200, 200], count = 4 } },
+    { at_s = 2, action = "restart", nodes = { fraction = 0.2, seed = 1 } }])";
+
 constexpr SimulationOptions kDivided{.max_thread_count = 1, .min_divided_node_count = 0};
 
 // NOLINTNEXTLINE(bugprone-exception-escape): raised inside the constructor of a null JSON value.
@@ -30,8 +42,8 @@ struct Trace {
   std::vector<std::tuple<radio::MediumTime, NodeIndex, ByteVector>> frames;
 };
 
-Trace record_trace(std::size_t thread_count) {
-  SimulatedMesh mesh(kScenario, {.max_thread_count = thread_count, .min_divided_node_count = 0});
+Trace record_trace(std::string_view scenario, std::size_t thread_count) {
+  SimulatedMesh mesh(scenario, {.max_thread_count = thread_count, .min_divided_node_count = 0});
   Trace trace;
   mesh.simulation.add_tap([&](const radio::Transmission& frame) {
     trace.frames.emplace_back(frame.start_time, frame.sender,
@@ -44,15 +56,17 @@ Trace record_trace(std::size_t thread_count) {
 }
 
 TEST(RegionTest, ResultDoesNotDependOnTheThreadCount) {
-  const Trace expected = record_trace(1);
-  EXPECT_TRUE(expected.report["violations"].empty()) << expected.report["violations"];
-  EXPECT_EQ(expected.report["radio"]["frame_count"], expected.frames.size());
-  EXPECT_TRUE(std::ranges::is_sorted(expected.frames, {},
-                                     [](const auto& frame) { return std::get<0>(frame); }));
+  for (const std::string_view scenario : {kScenario, kPassiveScenario}) {
+    const Trace expected = record_trace(scenario, 1);
+    EXPECT_TRUE(expected.report["violations"].empty()) << expected.report["violations"];
+    EXPECT_EQ(expected.report["radio"]["frame_count"], expected.frames.size());
+    EXPECT_TRUE(std::ranges::is_sorted(expected.frames, {},
+                                       [](const auto& frame) { return std::get<0>(frame); }));
 
-  const Trace actual = record_trace(3);
-  EXPECT_EQ(actual.report, expected.report);
-  EXPECT_TRUE(actual.frames == expected.frames);
+    const Trace actual = record_trace(scenario, 3);
+    EXPECT_EQ(actual.report, expected.report);
+    EXPECT_TRUE(actual.frames == expected.frames);
+  }
 }
 
 TEST(RegionTest, OrderCrossesBordersButNotAPartition) {

@@ -5,22 +5,42 @@
 namespace fieldmesh::harness {
 namespace {
 
-TEST(WorkerPoolTest, EachBatchRunsEveryTaskOnce) {
+TEST(WorkerPoolTest, EachCallRunsEveryTaskOnce) {
   for (const std::size_t thread_count : {1, 2, 9}) {
     std::vector<int> run_counts(5);
-    WorkerPool pool(run_counts.size(), thread_count, [&](std::size_t task) { ++run_counts[task]; });
-    for (int batch = 1; batch <= 2000; ++batch) {
-      pool.run_batch();
-      ASSERT_THAT(run_counts, testing::Each(batch));
+    WorkerPool pool(run_counts.size(), thread_count);
+    for (int call_count = 1; call_count <= 2000; ++call_count) {
+      pool.run_tasks([&](std::size_t task) {
+        ++run_counts[task];
+        return TaskStatus::kFinished;
+      });
+      ASSERT_THAT(run_counts, testing::Each(call_count));
     }
   }
 }
 
-TEST(WorkerPoolTest, RethrowsTheExceptionOfTheLowestTask) {
-  WorkerPool pool(6, 3, [](std::size_t task) {
+TEST(WorkerPoolTest, ResumesATaskThatWaitsForALaterOne) {
+  for (const std::size_t thread_count : {1, 3}) {
+    WorkerPool pool(4, thread_count);
+    for (int call_count = 0; call_count < 2000; ++call_count) {
+      std::vector<std::size_t> order;
+      pool.run_tasks([&](std::size_t task) {
+        if (task < 3 && !pool.is_finished(task + 1)) return TaskStatus::kBlocked;
+        order.push_back(task);
+        return TaskStatus::kFinished;
+      });
+      ASSERT_THAT(order, testing::ElementsAre(3, 2, 1, 0));
+    }
+  }
+}
+
+TEST(WorkerPoolTest, RethrowsTheExceptionOfTheLowestTaskAndEndsBlockedOnes) {
+  WorkerPool pool(6, 3);
+  const auto resume_task = [](std::size_t task) {
     if (task >= 2) throw std::runtime_error(std::to_string(task));
-  });
-  EXPECT_THAT([&] { pool.run_batch(); },
+    return task == 0 ? TaskStatus::kFinished : TaskStatus::kBlocked;
+  };
+  EXPECT_THAT([&] { pool.run_tasks(resume_task); },
               testing::ThrowsMessage<std::runtime_error>(testing::StrEq("2")));
 }
 

@@ -19,9 +19,14 @@ Adversary::Adversary(ScenarioRun& run)
       is_recording_(std::ranges::any_of(run.get_scenario().events, steals_nodes)),
       knowledge_(std::make_unique<Knowledge>(
           run.get_field().get_node_count(), run.issue_identity(0).root_key,
-          create_random(run.get_scenario().seed, RandomStream::kAdversary))) {}
+          create_random(run.get_scenario().seed, RandomStream::kAdversary))) {
+  knowledge_->has_attacks = std::ranges::any_of(
+      run.get_scenario().events, [](const ScenarioEvent& event) { return !event.attacks.empty(); });
+}
 
 Adversary::~Adversary() = default;
+
+bool Adversary::has_attacks() const { return knowledge_->has_attacks; }
 
 void Adversary::record_transmission(const radio::Transmission& transmission) {
   if (!is_recording_) return;

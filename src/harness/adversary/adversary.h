@@ -28,6 +28,8 @@ class Adversary {
   void read_flash(NodeIndex node, Flash& flash);
 
   bool is_stolen(NodeIndex node) const { return attacks_.contains(node); }
+  /// If no thief of the run attacks, a running Thief reads only what steps change.
+  bool has_attacks() const;
   /// Returns the epoch of the stolen key that opens a unicast traffic frame, if any does.
   std::optional<Epoch> find_key_epoch(const Frame& frame);
 

@@ -34,6 +34,7 @@ void AttackContext::find_overheard_order(ByteView bytes) {
 }
 
 void AttackContext::observe_frame(const Frame& frame) {
+  if (!knowledge.has_attacks) return;
   const NodeId source = frame.header.source;
   if (!field.find_index(source) || knowledge.secrets.get_identities().contains(source)) return;
   add_neighbor(source);
@@ -103,7 +104,7 @@ std::optional<FrameBuffer> AttackContext::seal_frame(FrameType type, NodeId dest
 
 void AttackContext::reseal_frame(FrameBuffer& bytes) {
   const auto frame = parse_frame(bytes);
-  if (!frame) return;
+  if (!frame || !knowledge.has_attacks) return;
   const auto opened = knowledge.secrets.open_frame(*frame);
   if (!opened || opened->session.send_counter == 0) return;
   bytes = seal_link_frame(knowledge.crypto, opened->key, frame->header,

@@ -34,6 +34,8 @@ struct Knowledge {
   std::vector<ByteVector> signed_orders;
   const RevocationState initial_state;
   std::set<NodeIndex> moved_nodes;
+  /// Some thief of the run attacks, now or later.
+  bool has_attacks = false;
   /// No signal crosses a partition, so thieves relay no order while one lasts.
   bool is_field_partitioned = false;
 };

@@ -17,10 +17,11 @@ double compute_erases_per_page(const FlashWear& start, const FlashWear& end) {
 }  // namespace
 
 MeasurementRecorder::MeasurementRecorder(World& world, const Regions& regions,
-                                         const SimulatedNodes& nodes)
+                                         const SimulatedNodes& nodes, RegionVisitor visit_regions)
     : world_(world),
       regions_(regions),
       nodes_(nodes),
+      visit_regions_(std::move(visit_regions)),
       loop_audit_(world.run.get_field(), world.violations),
       radio_sampler_(world.run),
       charge_sampler_(world.run),
@@ -44,6 +45,15 @@ void MeasurementRecorder::take_samples(ScenarioTime now) {
   }
 }
 
+template <typename Reader>
+auto MeasurementRecorder::read_nodes(Reader read_node) const {
+  std::vector<std::invoke_result_t<Reader, NodeIndex>> results(nodes_.size());
+  visit_regions_([&](const Region& region) {
+    for (const NodeIndex node : region.get_own_nodes()) results[node] = read_node(node);
+  });
+  return results;
+}
+
 Consumption MeasurementRecorder::get_consumption(NodeIndex node) const {
   const radio::RadioUsage usage = nodes_[node]->get_radio_usage();
   const double cpu_charge = to_seconds(nodes_[node]->get_cpu().get_busy_time()) * kCpuCurrentMa;
@@ -53,16 +63,20 @@ Consumption MeasurementRecorder::get_consumption(NodeIndex node) const {
 RadioSample MeasurementRecorder::sample_radios(ScenarioTime now) {
   radio::MediumCounters counters;
   for (const auto& region : regions_) counters += region->get_medium().get_counters();
-  return radio_sampler_.take_sample(now, counters, probe_);
+  const std::vector<Consumption> consumptions = read_nodes(probe_);
+  return radio_sampler_.take_sample(now, counters,
+                                    [&](NodeIndex node) { return consumptions[node]; });
 }
 
 void MeasurementRecorder::sample_routes(ScenarioTime now) {
-  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+  const auto routes = read_nodes([this](NodeIndex index) -> std::vector<RouteStatus> {
     const SimulatedNode& node = *nodes_[index];
-    if (!node.is_running() || node.is_paused() || world_.adversary.is_stolen(index)) continue;
+    if (!node.is_running() || node.is_paused() || world_.adversary.is_stolen(index)) return {};
     const NodeStatus status = node.get_firmware().get_status();
-    loop_audit_.add_routes(index, status.mesh.routes);
-  }
+    return {status.mesh.routes.begin(), status.mesh.routes.end()};
+  });
+  for (NodeIndex index = 0; index < routes.size(); ++index)
+    loop_audit_.add_routes(index, routes[index]);
   loop_audit_.check_sample(now);
 }
 

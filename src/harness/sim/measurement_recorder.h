@@ -7,9 +7,14 @@
 
 namespace fieldmesh::harness {
 
+using RegionFunction = std::function<void(Region&)>;
+/// Calls its argument for every region, possibly on several threads.
+using RegionVisitor = std::function<void(const RegionFunction&)>;
+
 class MeasurementRecorder {
  public:
-  MeasurementRecorder(World& world, const Regions& regions, const SimulatedNodes& nodes);
+  MeasurementRecorder(World& world, const Regions& regions, const SimulatedNodes& nodes,
+                      RegionVisitor visit_regions);
 
   ScenarioTime get_next_time() const;
   /// Call at get_next_time().
@@ -18,6 +23,9 @@ class MeasurementRecorder {
   Measurements collect_measurements(ScenarioTime now);
 
  private:
+  /// Returns the results of `read_node` by NodeIndex. A region's nodes are read in memory order.
+  template <typename Reader>
+  auto read_nodes(Reader read_node) const;
   Consumption get_consumption(NodeIndex node) const;
   RadioSample sample_radios(ScenarioTime now);
   void sample_routes(ScenarioTime now);
@@ -27,6 +35,7 @@ class MeasurementRecorder {
   World& world_;
   const Regions& regions_;
   const SimulatedNodes& nodes_;
+  RegionVisitor visit_regions_;
   const ConsumptionProbe probe_ = std::bind_front(&MeasurementRecorder::get_consumption, this);
   LoopAudit loop_audit_;
   RadioSampler radio_sampler_;

@@ -5,6 +5,9 @@
 namespace fieldmesh::harness {
 namespace {
 
+/// A region publishes its clock this often per lookahead, so that its neighbours resume early.
+constexpr int kStepsPerLookahead = 6;
+
 /// False for calls, announcements and link acknowledgements, which are most of all frames.
 bool needs_audit(ByteView bytes) {
   return bytes.size() > mac::ShortFrame::capacity() || parse_frame(bytes);
@@ -18,6 +21,7 @@ Region::Region(World& world, RegionLayout layout)
       is_whole_field_(layout_.own_count == world.run.get_field().get_node_count()),
       mirrors_(layout_.own_count),
       is_mirrored_(layout_.own_count),
+      lookahead_(world.run.get_scenario().mesh.profile.turnaround),
       medium_(world.run.get_field().get_links().select_nodes(layout_.nodes),
               get_medium_options(world.run.get_scenario()), *this),
       audit_tap_([&world](const radio::Transmission& transmission) {
@@ -26,12 +30,12 @@ Region::Region(World& world, RegionLayout layout)
       }),
       seal_recorder_(memoizing_crypto_,
                      [this](const SealFingerprint& fingerprint) {
-                       seals_.push_back({scheduler_.get_time(), current_node_, fingerprint});
+                       reports_->add_seal({scheduler_.get_time(), current_node_, fingerprint});
                      }),
       scheduler_(world.start_time),
       timers_(layout_.own_count),
-      next_event_time_(world.start_time),
-      halo_frames_(layout_.nodes.size() - layout_.own_count) {
+      halo_frames_(layout_.nodes.size() - layout_.own_count),
+      clock_(world.start_time) {
   for (LocalIndex node = 0; node < layout_.nodes.size(); ++node) {
     local_indices_[layout_.nodes[node]] = node;
   }
@@ -39,9 +43,7 @@ Region::Region(World& world, RegionLayout layout)
     if (needs_audit(transmission.bytes)) report_transmission(transmission, audit_tap_);
   });
   medium_.set_signal_exporter([this](const radio::Signal& signal) {
-    if (is_mirrored_[signal.sender]) {
-      outgoing_signals_.push_back({signal, FrameBuffer(signal.frame.bytes)});
-    }
+    if (is_mirrored_[signal.sender]) export_signal(signal);
   });
 }
 
@@ -55,8 +57,37 @@ void Region::create_nodes(std::span<SimulatedNode*> field_nodes) {
   }
 }
 
+void Region::start_batch() {
+  clock_ = scheduler_.get_time();  // A step or an offer may have added events at this time.
+  reports_.swap(previous_reports_);
+}
+
+TaskStatus Region::advance_towards(ScenarioTime limit) {
+  for (TaskStatus status = TaskStatus::kBlocked;; status = TaskStatus::kAdvanced) {
+    const ScenarioTime clock = clock_;
+    ScenarioTime next_clock = limit + 1us;
+    if (!sources_.empty())
+      next_clock = std::min(next_clock, clock + lookahead_ / kStepsPerLookahead);
+    for (const Region* source : sources_)
+      next_clock = std::min(next_clock, source->clock_.load() + lookahead_);
+    if (next_clock <= clock) return status;
+    import_signals();
+    run_traffic(next_clock - 1us);
+    clock_.store(next_clock, std::memory_order_release);
+    if (next_clock > limit) return TaskStatus::kFinished;
+  }
+}
+
+void Region::run_traffic(ScenarioTime limit) {
+  for (; !offers_.empty() && offers_.front().second.time <= limit; offers_.pop_front()) {
+    const auto& [node, offer] = offers_.front();
+    run_events(offer.time);
+    node->send_offer(offer);
+  }
+  run_events(limit);
+}
+
 void Region::run_events(ScenarioTime limit) {
-  import_signals();
   const ScenarioTime start_time = world_.start_time;
   while (true) {
     const ScenarioTime node_time =
@@ -68,10 +99,7 @@ void Region::run_events(ScenarioTime limit) {
     const ScenarioTime now = std::min(event_time, limit);
     scheduler_.set_time(now);
     medium_.advance_to(now - start_time);
-    if (event_time > limit) {
-      next_event_time_ = event_time;
-      return;
-    }
+    if (event_time > limit) return;
 
     if (scheduler_.get_next_effect_time() <= now) {
       const DeferredEffect effect = scheduler_.pop_effect();
@@ -98,28 +126,26 @@ void Region::subscribe_to_signals(Region& source) {
     if (entry == source.local_indices_.end() || entry->second >= source.layout_.own_count) continue;
     source.mirrors_[entry->second].push_back({this, node});
     source.is_mirrored_[entry->second] = true;
+    if (sources_.empty() || sources_.back() != &source) sources_.push_back(&source);
   }
 }
 
-void Region::export_signals() {
-  for (const OwnedSignal& owned : outgoing_signals_) {
-    for (const auto& [region, node] : mirrors_[owned.signal.sender]) {
-      region->incoming_signals_.emplace_back(owned).signal.sender = node;
-      region->next_event_time_ =
-          std::min(region->next_event_time_, world_.start_time + owned.signal.start_time);
-    }
+void Region::export_signal(radio::Signal signal) {
+  for (const auto& [region, node] : mirrors_[signal.sender]) {
+    signal.sender = node;
+    region->inbox_.add_signal(signal);
   }
-  outgoing_signals_.clear();
 }
 
+/// A signal replaces its sender's previous one, so it waits until the time of its preparation.
 void Region::import_signals() {
-  for (auto& [signal, bytes] : incoming_signals_) {
+  inbox_.take_signals(medium_.get_time() + lookahead_, [this](const OwnedSignal& owned) {
+    radio::Signal signal = owned.signal;
     FrameBuffer& frame = halo_frames_[signal.sender - layout_.own_count];
-    frame.assign(bytes);
+    frame.assign(owned.bytes);
     signal.frame.bytes = frame;
     medium_.import_signal(signal);
-  }
-  incoming_signals_.clear();
+  });
 }
 
 void Region::power_off_radio(LocalIndex node) {
@@ -155,11 +181,6 @@ void Region::report_transmission(const radio::Transmission& transmission, const 
                  bytes = FrameBuffer(transmission.bytes)](ScenarioTime /*time*/) {
     tap({start_time, sender, channel, bytes});
   });
-}
-
-void Region::check_seals() {
-  world_.nonce_audit.check_seals(seals_);
-  seals_.clear();
 }
 
 void Region::handle_frame_queued(LocalIndex node) { nodes_[node]->run_handlers(); }

@@ -1,9 +1,11 @@
 // A part of the field with its own medium and event queues, which one thread runs at a time.
 //
-// A radio prepares each frame one turnaround before it starts. Regions can therefore run that long
-// without each other, and then exchange the frames that reach across their borders.
+// A radio prepares each frame one turnaround before it starts. A region may therefore run up to
+// that far ahead of the regions whose signals reach it: conservative parallel simulation, in which
+// each region publishes its clock instead of sending null messages.
 #pragma once
 
+#include <deque>
 #include <unordered_map>
 
 #include "crypto/host_crypto.h"
@@ -12,7 +14,9 @@
 #include "harness/sim/region_layout.h"
 #include "harness/sim/report_log.h"
 #include "harness/sim/scheduler.h"
+#include "harness/sim/signal_inbox.h"
 #include "harness/sim/timer_tree.h"
+#include "harness/sim/worker_pool.h"
 #include "harness/sim/world.h"
 
 namespace fieldmesh::harness {
@@ -42,43 +46,42 @@ class Region final : private radio::MediumListener {
   template <typename Function>
   void submit_report(Function function) {
     if (is_whole_field_) return function(scheduler_.get_time());
-    reports_.add_report(scheduler_.get_time(), std::move(function));
+    reports_->add_report(scheduler_.get_time(), std::move(function));
   }
 
   // ---- Concurrently with other regions ----
 
   /// Creates and boots the region's own nodes, and enters each in `field_nodes` at its NodeIndex.
   void create_nodes(std::span<SimulatedNode*> field_nodes);
-  /// Runs the events up to and including `limit`.
-  void run_events(ScenarioTime limit);
+  /// Runs the events up to and including `limit`, as far as the other regions' clocks allow.
+  TaskStatus advance_towards(ScenarioTime limit);
+  std::span<const NodeIndex> get_own_nodes() const {
+    return std::span(layout_.nodes).first(layout_.own_count);
+  }
+  /// What the region reported before the last start_batch().
+  ReportLog& get_previous_reports() { return *previous_reports_; }
 
   // ---- While no region runs ----
 
   /// Makes `source` export the signals of its nodes that are in this region's halo.
   void subscribe_to_signals(Region& source);
-  /// Passes the signals that were prepared since the last call to the subscribed regions.
-  void export_signals();
-  /// As of the last run_events(), and including the signals that have arrived since.
-  ScenarioTime get_next_event_time() const { return next_event_time_; }
+  /// Precedes each series of advance_towards() calls. The previous reports must have been cleared.
+  void start_batch();
+  /// Passes `offer` to `node` after the other events at its time. Offers arrive in time order.
+  void schedule_offer(SimulatedNode& node, const Offer& offer) {
+    offers_.emplace_back(&node, offer);
+  }
   /// Also truncates the node's frame in the other regions.
   void power_off_radio(LocalIndex node);
   void apply_step_to_medium(const Step& step);
   /// `tap` runs as a report, and its senders are indices of the field. It must outlive the region.
   void add_tap(const radio::Tap& tap);
-  ReportLog& get_reports() { return reports_; }
-  /// Passes the seals since the last call to the nonce audit.
-  void check_seals();
 
  private:
   /// A node in the halo of another region.
   struct Mirror {
     Region* region;
     LocalIndex node;
-  };
-
-  struct OwnedSignal {
-    radio::Signal signal;
-    FrameBuffer bytes;
   };
 
   /// Always engaged: optional allows an array of an immovable type.
@@ -89,7 +92,10 @@ class Region final : private radio::MediumListener {
   void prefetch_node(LocalIndex node) override;
 
   void report_transmission(const radio::Transmission& transmission, const radio::Tap& tap);
+  void export_signal(radio::Signal signal);
   void import_signals();
+  void run_traffic(ScenarioTime limit);
+  void run_events(ScenarioTime limit);
   void run_earliest_timer();
 
   World& world_;
@@ -98,6 +104,9 @@ class Region final : private radio::MediumListener {
   std::unordered_map<NodeIndex, LocalIndex> local_indices_;
   std::vector<std::vector<Mirror>> mirrors_;  // Of each own node.
   std::vector<bool> is_mirrored_;             // The same, small enough to stay in the cache.
+  /// The regions whose signals reach this one.
+  std::vector<const Region*> sources_;
+  const Duration lookahead_;
   radio::Medium medium_;
   radio::Tap audit_tap_;
   HostCrypto host_crypto_;
@@ -108,15 +117,15 @@ class Region final : private radio::MediumListener {
   Scheduler scheduler_;
   TimerTree timers_;
   NodeIndex current_node_ = 0;
-  ReportLog reports_;
-  std::vector<Seal> seals_;
-
-  // The coordinating thread reads these after every window.
-  alignas(kCacheLineBytes) std::vector<OwnedSignal> outgoing_signals_;
-  std::vector<OwnedSignal> incoming_signals_;
-  ScenarioTime next_event_time_;
+  std::deque<std::pair<SimulatedNode*, Offer>> offers_;
+  std::unique_ptr<ReportLog> reports_ = std::make_unique<ReportLog>();
+  std::unique_ptr<ReportLog> previous_reports_ = std::make_unique<ReportLog>();
   /// The bytes of each halo node's latest signal.
-  alignas(kCacheLineBytes) std::vector<FrameBuffer> halo_frames_;
+  std::vector<FrameBuffer> halo_frames_;
+
+  SignalInbox inbox_;
+  /// The region has run every event before this time, and exported their signals.
+  alignas(kCacheLineBytes) std::atomic<ScenarioTime> clock_;
 };
 
 using Regions = std::vector<std::unique_ptr<Region>>;

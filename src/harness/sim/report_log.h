@@ -4,11 +4,12 @@
 #include <span>
 #include <vector>
 
-#include "harness/scenario_time.h"
+#include "harness/audit/nonce_audit.h"
 
 namespace fieldmesh::harness {
 
-/// Calls that wait to run on another thread. A run has tens of millions, so they share an arena.
+/// Calls and seals that wait for another thread. A run has tens of millions of calls, so they share
+/// an arena.
 class ReportLog {
  public:
   /// Must run exactly once, before clear_entries().
@@ -31,9 +32,13 @@ class ReportLog {
     entries_.push_back({time, run_and_destroy, allocator.new_object<Report>(std::move(report))});
   }
 
+  void add_seal(const Seal& seal) { seals_.push_back(seal); }
+
   std::span<const Entry> get_entries() const { return entries_; }
+  std::span<const Seal> get_seals() const { return seals_; }
   void clear_entries() {
     entries_.clear();
+    seals_.clear();
     arena_.release();
   }
 
@@ -41,7 +46,9 @@ class ReportLog {
   static constexpr std::size_t kInitialArenaBytes = 16384;
 
   std::vector<Entry> entries_;
-  std::pmr::monotonic_buffer_resource arena_{kInitialArenaBytes};
+  std::vector<Seal> seals_;
+  std::array<std::byte, kInitialArenaBytes> initial_arena_{};
+  std::pmr::monotonic_buffer_resource arena_{initial_arena_.data(), initial_arena_.size()};
 };
 
 }  // namespace fieldmesh::harness

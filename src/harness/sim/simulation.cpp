@@ -3,8 +3,10 @@
 namespace fieldmesh::harness {
 namespace {
 
-/// Reports wait about this long, so that the coordinating thread reads them in batches.
-constexpr Duration kReportInterval = 2ms;
+/// All regions stop after each batch of this virtual duration, and hand over their reports.
+constexpr Duration kBatchDuration = 8ms;
+/// An attacker learns of a frame from the recording only after its batch.
+constexpr Duration kAttackBatchDuration = 2ms;
 
 void apply_step_to_node(const Step& step, SimulatedNode& node) {
   switch (step.action) {
@@ -50,15 +52,12 @@ Regions create_regions(World& world, const SimulationOptions& options) {
 Simulation::Simulation(ScenarioRun& run, const SimulationOptions& options)
     : world_(run),
       regions_(create_regions(world_, options)),
+      world_tasks_{regions_.size()},
       nodes_(run.get_field().get_node_count()),
-      recorder_(world_, regions_, nodes_),
+      recorder_(world_, regions_, nodes_, std::bind_front(&Simulation::visit_regions, this)),
       now_(world_.start_time),
-      reports_delivered_at_(now_),
-      workers_(regions_.size(), options.max_thread_count,
-               std::bind_front(&Simulation::run_region, this)) {
-  WorkerPool(regions_.size(), options.max_thread_count, [this](std::size_t index) {
-    regions_[index]->create_nodes(nodes_);
-  }).run_batch();
+      workers_(regions_.size() + 1, std::min(regions_.size(), options.max_thread_count)) {
+  visit_regions([this](Region& region) { region.create_nodes(nodes_); });
   for (const auto& region : regions_) {
     for (const auto& source : regions_) region->subscribe_to_signals(*source);
   }
@@ -128,7 +127,7 @@ void Simulation::run_scenario(ScenarioTime limit, ScenarioTime fault_horizon) {
 void Simulation::run_traffic(ScenarioTime limit, ScenarioTime step_time) {
   Workload& workload = world_.run.get_workload();
   while (true) {
-    run_events(std::min({limit, step_time, workload.get_next_time(), recorder_.get_next_time()}));
+    run_events(std::min({limit, step_time, recorder_.get_next_time()}));
     if (step_time <= now_) return;
     if (recorder_.get_next_time() <= now_) {
       recorder_.take_samples(now_);
@@ -141,47 +140,74 @@ void Simulation::run_traffic(ScenarioTime limit, ScenarioTime step_time) {
   }
 }
 
-/// A window ends before any signal that is prepared in it can start.
 void Simulation::run_events(ScenarioTime limit) {
-  const Duration lookahead = world_.run.get_scenario().mesh.profile.turnaround - 1us;
-  ScenarioTime window_start = regions_.size() == 1 ? limit : now_;
+  Workload& workload = world_.run.get_workload();
+  const Duration batch_duration = regions_.size() == 1 ? limit - now_ : get_batch_duration();
   do {
-    now_ = std::min(window_start + lookahead, limit);
-    workers_.run_batch();
-    window_start = limit;
-    for (const auto& region : regions_) region->export_signals();
-    for (const auto& region : regions_) {
-      window_start = std::min(window_start, region->get_next_event_time());
+    now_ = std::min(now_ + batch_duration, limit);
+    while (workload.get_next_time() < now_) {
+      const Offer offer = workload.take_offer();
+      nodes_[offer.node]->get_region().schedule_offer(*nodes_[offer.node], offer);
     }
-    if (now_ - reports_delivered_at_ >= kReportInterval) deliver_reports();
+    run_batch();
   } while (now_ < limit);
 }
 
-void Simulation::run_region(std::size_t region_index) {
-  Region* const region = regions_[region_index].get();
-  if (std::ranges::count(thief_regions_, region) == 0) return region->run_events(now_);
-  if (region != thief_regions_.front()) return;
-  for (Region* const thief_region : thief_regions_) thief_region->run_events(now_);
+Duration Simulation::get_batch_duration() const {
+  const std::size_t attacked_region_count = world_tasks_.size() - 1;
+  if (attacked_region_count == 0) return kBatchDuration;
+  if (attacked_region_count == 1) return kAttackBatchDuration;
+  // One region can finish a batch before another starts only if it is shorter than the lookahead.
+  return world_.run.get_scenario().mesh.profile.turnaround - 1us;
 }
 
-void Simulation::deliver_reports() {
-  reports_delivered_at_ = now_;
+void Simulation::run_batch() {
+  for (const auto& region : regions_) region->start_batch();
+  workers_.run_tasks([this](std::size_t task_index) { return resume_task(task_index); });
+}
+
+TaskStatus Simulation::resume_task(std::size_t task_index) {
+  const auto entry = std::ranges::find(world_tasks_, task_index);
+  if (entry == world_tasks_.begin()) {
+    deliver_previous_reports();
+    return TaskStatus::kFinished;
+  }
+  if (entry != world_tasks_.end() && !workers_.is_finished(*std::prev(entry)))
+    return TaskStatus::kBlocked;
+  return regions_[task_index]->advance_towards(now_);
+}
+
+void Simulation::deliver_previous_reports() {
   merged_reports_.clear();
   for (const auto& region : regions_) {
-    std::ranges::copy(region->get_reports().get_entries(), std::back_inserter(merged_reports_));
-    region->check_seals();
+    const ReportLog& reports = region->get_previous_reports();
+    std::ranges::copy(reports.get_entries(), std::back_inserter(merged_reports_));
+    world_.nonce_audit.check_seals(reports.get_seals());
   }
   for (const ReportLog::Entry& entry : merged_reports_) __builtin_prefetch(entry.report);
   std::ranges::stable_sort(merged_reports_, {}, &ReportLog::Entry::time);
   for (const ReportLog::Entry& entry : merged_reports_) entry.run_report();
-  for (const auto& region : regions_) region->get_reports().clear_entries();
+  for (const auto& region : regions_) region->get_previous_reports().clear_entries();
+}
+
+void Simulation::deliver_reports() {
+  for (const auto& region : regions_) region->start_batch();
+  deliver_previous_reports();
+}
+
+void Simulation::visit_regions(const RegionFunction& function) {
+  workers_.run_tasks([&](std::size_t task_index) {
+    if (task_index < regions_.size()) function(*regions_[task_index]);
+    return TaskStatus::kFinished;
+  });
 }
 
 void Simulation::execute_next_step() {
   const Step& step = world_.run.take_step(
       now_, [this](NodeIndex node) { return nodes_[node]->get_radio_usage().transmit_time; });
   for (const auto& region : regions_) region->apply_step_to_medium(step);
-  if (step.action == Action::kSteal) add_thief_regions(step.nodes);
+  if (step.action == Action::kSteal && world_.adversary.has_attacks())
+    add_thief_regions(step.nodes);
   world_.audit.handle_step(step);
   world_.adversary.handle_step(step);
   for (const NodeIndex node : step.nodes) apply_step_to_node(step, *nodes_[node]);
@@ -190,8 +216,10 @@ void Simulation::execute_next_step() {
 
 void Simulation::add_thief_regions(std::span<const NodeIndex> thieves) {
   for (const NodeIndex thief : thieves) {
-    Region* const region = &nodes_[thief]->get_region();
-    if (std::ranges::count(thief_regions_, region) == 0) thief_regions_.push_back(region);
+    const std::size_t index =
+        std::ranges::find(regions_, &nodes_[thief]->get_region(), &std::unique_ptr<Region>::get) -
+        regions_.begin();
+    if (std::ranges::count(world_tasks_, index) == 0) world_tasks_.push_back(index);
   }
 }
 

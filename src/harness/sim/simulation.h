@@ -50,23 +50,32 @@ class Simulation {
   void run_scenario(ScenarioTime limit, ScenarioTime fault_horizon);
   /// Stops before the samples and offers at `step_time`.
   void run_traffic(ScenarioTime limit, ScenarioTime step_time);
+  /// Includes the offers before `limit`.
   void run_events(ScenarioTime limit);
-  void run_region(std::size_t region_index);
+  Duration get_batch_duration() const;
+  /// Runs the regions up to `now_`, and meanwhile delivers the reports of the previous batch.
+  void run_batch();
+  TaskStatus resume_task(std::size_t task_index);
+  void deliver_previous_reports();
   void deliver_reports();
+  /// Calls `function` for every region, on all threads.
+  void visit_regions(const RegionFunction& function);
   void execute_next_step();
   void add_thief_regions(std::span<const NodeIndex> thieves);
 
   World world_;
   std::deque<radio::Tap> taps_;
   Regions regions_;
-  /// The regions that have a thief. The task of the first one runs all of them.
-  std::vector<Region*> thief_regions_;
+  /// Each region is the task of its index, and one more task delivers the reports. Those listed
+  /// here use the World, so they run one after the other: the reports, then each region with an
+  /// attacker.
+  std::vector<std::size_t> world_tasks_;
   SimulatedNodes nodes_;
   MeasurementRecorder recorder_;
   /// The time that every region has reached, or is running to.
   alignas(kCacheLineBytes) ScenarioTime now_;
-  alignas(kCacheLineBytes) ScenarioTime reports_delivered_at_;
-  std::vector<ReportLog::Entry> merged_reports_;  // Reused by every deliver_reports().
+  /// Reused by every deliver_previous_reports().
+  alignas(kCacheLineBytes) std::vector<ReportLog::Entry> merged_reports_;
   WorkerPool workers_;
 };
 

@@ -7,32 +7,25 @@ namespace {
 
 /// Spans several scheduler ticks, at which the kernel updates the CPU time of other threads.
 constexpr Duration kSampleInterval = 50ms;
-/// A worker that has seen no batch for this long sleeps between its polls.
+/// A worker that has seen no task for this long sleeps between its polls.
 constexpr Duration kIdleTimeout = 100ms;
 constexpr Duration kIdlePollInterval = 5ms;
+/// After this many polls of its own tasks without progress, a thread tries those of the others.
+constexpr unsigned kPollsPerSteal = 64;
 
-/// Polls for a few microseconds, and then offers the core to any other thread.
-template <typename Condition>
-bool poll_briefly(Condition condition) {
-  constexpr int kPollCount = 500;
-  for (int count = 0; count < kPollCount; ++count) {
-    if (condition()) return true;
+/// Leaves the execution units to the core's other hardware thread.
+void pause_cpu() {
 #ifdef __x86_64__
-    __builtin_ia32_pause();  // Leaves the execution units to the core's other hardware thread.
+  for (int count = 0; count < 4; ++count) __builtin_ia32_pause();
 #endif
-  }
-  std::this_thread::yield();
-  return false;
 }
 
 }  // namespace
 
-WorkerPool::WorkerPool(std::size_t task_count, std::size_t max_thread_count, TaskFunction run_task)
-    : run_task_(std::move(run_task)),
-      task_count_(task_count),
-      shares_(std::clamp<std::size_t>(std::min(max_thread_count, task_count), 1, kMaxThreadCount)),
-      batch_({.thread_count = static_cast<std::uint8_t>(shares_.size())}),
-      thread_count_(shares_.size()),
+WorkerPool::WorkerPool(std::size_t task_count, std::size_t max_thread_count)
+    : tasks_(task_count),
+      thread_count_(
+          std::clamp<std::size_t>(std::min(max_thread_count, task_count), 1, kMaxThreadCount)),
       governor_(thread_count_) {
   for (std::size_t index = 1; index < thread_count_; ++index) {
     workers_.emplace_back(
@@ -40,58 +33,90 @@ WorkerPool::WorkerPool(std::size_t task_count, std::size_t max_thread_count, Tas
   }
 }
 
-void WorkerPool::run_batch() {
-  Batch batch = batch_;
-  ++batch.number;
-  batch.thread_count = static_cast<std::uint8_t>(thread_count_);
-  batch_.store(batch, std::memory_order_release);
-  // This thread takes over the share of a worker that is asleep or preempted.
-  for (std::size_t index = 0; index < batch.thread_count; ++index) try_run_share(batch, index);
-  if (!workers_.empty()) update_thread_count();
-
-  const std::span<Share> shares = std::span(shares_).first(batch.thread_count);
-  for (const Share& share : shares) {
-    while (!poll_briefly([&] { return share.finished_batch == batch.number; })) continue;
+void WorkerPool::run_tasks(const TaskFunction& resume_task) {
+  resume_task_ = &resume_task;
+  has_failed_ = false;
+  unfinished_count_ = tasks_.size();
+  // is_finished() must be false for all tasks before a worker can start one.
+  for (Task& task : tasks_) {
+    task.exception = nullptr;
+    task.state.store(TaskState::kRunning, std::memory_order_relaxed);
   }
-  for (const Share& share : shares) {
-    if (share.exception) std::rethrow_exception(share.exception);
+  for (Task& task : tasks_) task.state.store(TaskState::kSuspended, std::memory_order_release);
+  run_until_finished(0);
+  if (!workers_.empty()) update_thread_count();
+  for (const Task& task : tasks_) {
+    if (task.exception) std::rethrow_exception(task.exception);
   }
 }
 
 void WorkerPool::run_worker(const std::stop_token& stop_token, std::size_t thread_index) {
-  std::uint64_t batch_number = 0;
   HostClock::time_point idle_since = HostClock::now();
   while (!stop_token.stop_requested()) {
-    const Batch batch = batch_;
-    const bool is_enabled = thread_index < batch.thread_count;
-    if (is_enabled && batch.number != batch_number) {
-      batch_number = batch.number;
-      try_run_share(batch, thread_index);
+    const bool is_enabled = thread_index < thread_count_;
+    if (is_enabled && unfinished_count_ > 0) {
+      run_until_finished(thread_index);
       idle_since = HostClock::now();
     } else if (is_enabled && HostClock::now() - idle_since < kIdleTimeout) {
-      poll_briefly([&] { return batch_.load().number != batch_number; });
+      std::this_thread::yield();
     } else {
       std::this_thread::sleep_for(kIdlePollInterval);
     }
   }
 }
 
-void WorkerPool::try_run_share(Batch batch, std::size_t share_index) {
-  Share& share = shares_[share_index];
-  std::uint64_t claimed_batch = share.claimed_batch;
-  if (claimed_batch >= batch.number ||
-      !share.claimed_batch.compare_exchange_strong(claimed_batch, batch.number)) {
-    return;
+/// A thread prefers an equal range of the tasks, so that its cache holds their data. Two threads
+/// share a task at the border of their ranges.
+void WorkerPool::run_until_finished(std::size_t thread_index) {
+  unsigned poll_count = 0;
+  while (unfinished_count_ > 0) {
+    const std::size_t thread_count = thread_count_;
+    if (thread_index >= thread_count) return;
+    const std::size_t begin = thread_index * tasks_.size() / thread_count;
+    const std::size_t end = ((thread_index + 1) * tasks_.size() + thread_count - 1) / thread_count;
+    if (try_resume_tasks(begin, end)) {
+      poll_count = 0;
+    } else if (++poll_count % kPollsPerSteal != 0) {
+      pause_cpu();
+    } else if (!try_steal_task(end, begin + tasks_.size())) {
+      std::this_thread::yield();
+    }
   }
-  const std::size_t begin = share_index * task_count_ / batch.thread_count;
-  const std::size_t end = (share_index + 1) * task_count_ / batch.thread_count;
+}
+
+bool WorkerPool::try_resume_tasks(std::size_t begin, std::size_t end) {
+  bool has_advanced = false;
+  for (std::size_t index = begin; index < end; ++index) has_advanced |= try_resume_task(index);
+  return has_advanced;
+}
+
+bool WorkerPool::try_steal_task(std::size_t begin, std::size_t end) {
+  for (std::size_t index = begin; index < end; ++index) {
+    if (try_resume_task(index % tasks_.size())) return true;
+  }
+  return false;
+}
+
+bool WorkerPool::try_resume_task(std::size_t task_index) {
+  Task& task = tasks_[task_index];
+  TaskState state = task.state;
+  if (state != TaskState::kSuspended ||
+      !task.state.compare_exchange_strong(state, TaskState::kRunning)) {
+    return false;
+  }
+  TaskStatus status = TaskStatus::kFinished;
   try {
-    share.exception = nullptr;
-    for (std::size_t index = begin; index < end; ++index) run_task_(index);
+    status = (*resume_task_)(task_index);
   } catch (...) {
-    share.exception = std::current_exception();
+    task.exception = std::current_exception();
+    has_failed_ = true;
   }
-  share.finished_batch.store(batch.number, std::memory_order_release);
+  const bool has_ended =
+      status == TaskStatus::kFinished || (status == TaskStatus::kBlocked && has_failed_);
+  task.state.store(has_ended ? TaskState::kFinished : TaskState::kSuspended,
+                   std::memory_order_release);
+  if (has_ended) --unfinished_count_;
+  return status != TaskStatus::kBlocked;
 }
 
 void WorkerPool::update_thread_count() {

@@ -1,4 +1,4 @@
-// Runs batches of tasks that last only tens of microseconds, which is less than a thread takes to
+// Runs tasks that wait for each other every few microseconds, which is less than a thread takes to
 // wake up. Workers therefore poll, and the pool uses only as many as have a core to themselves.
 #pragma once
 
@@ -13,43 +13,55 @@
 
 namespace fieldmesh::harness {
 
+enum class TaskStatus : std::uint8_t {
+  /// The call did nothing, because the task waits for another one.
+  kBlocked,
+  kAdvanced,
+  kFinished,
+};
+
 class WorkerPool {
  public:
-  using TaskFunction = std::function<void(std::size_t task_index)>;
+  /// Runs a task until it would have to wait. Calls for one task never overlap.
+  using TaskFunction = std::function<TaskStatus(std::size_t task_index)>;
 
   static constexpr std::size_t kMaxThreadCount = 32;
 
-  /// `max_thread_count` includes the caller of run_batch().
-  WorkerPool(std::size_t task_count, std::size_t max_thread_count, TaskFunction run_task);
+  /// `max_thread_count` includes the caller of run_tasks().
+  WorkerPool(std::size_t task_count, std::size_t max_thread_count);
 
-  /// Runs every task once. Rethrows the exception of the lowest task that has failed.
-  void run_batch();
+  /// Calls `resume_task` for every task until it has finished. An exception ends its own task and
+  /// then any that is blocked. That of the lowest task is rethrown.
+  void run_tasks(const TaskFunction& resume_task);
+  /// For a task that waits for another one to finish.
+  bool is_finished(std::size_t task_index) const {
+    return tasks_[task_index].state == TaskState::kFinished;
+  }
 
  private:
   using HostClock = std::chrono::steady_clock;
 
-  struct Batch {
-    std::uint64_t number : 56 = 0;
-    std::uint64_t thread_count : 8 = 0;
-  };
+  enum class TaskState : std::uint8_t { kFinished, kSuspended, kRunning };
 
-  /// The consecutive tasks of one thread, whose cache therefore holds their data.
-  struct alignas(kCacheLineBytes) Share {
-    std::atomic<std::uint64_t> claimed_batch = 0;
-    std::atomic<std::uint64_t> finished_batch = 0;
+  struct alignas(kCacheLineBytes) Task {
+    std::atomic<TaskState> state = TaskState::kFinished;
     std::exception_ptr exception;
   };
 
   void run_worker(const std::stop_token& stop_token, std::size_t thread_index);
-  void try_run_share(Batch batch, std::size_t share_index);
+  void run_until_finished(std::size_t thread_index);
+  /// Each returns true if a task has advanced.
+  bool try_resume_tasks(std::size_t begin, std::size_t end);
+  bool try_steal_task(std::size_t begin, std::size_t end);
+  bool try_resume_task(std::size_t task_index);
   void update_thread_count();
 
-  TaskFunction run_task_;
-  std::size_t task_count_;
-  std::vector<Share> shares_;
-  alignas(kCacheLineBytes) std::atomic<Batch> batch_;
-  alignas(kCacheLineBytes) std::size_t thread_count_;
-  ThreadGovernor governor_;
+  std::vector<Task> tasks_;
+  const TaskFunction* resume_task_ = nullptr;
+  std::atomic<bool> has_failed_ = false;
+  std::atomic<std::size_t> thread_count_;
+  alignas(kCacheLineBytes) std::atomic<std::size_t> unfinished_count_ = 0;
+  alignas(kCacheLineBytes) ThreadGovernor governor_;
   HostClock::time_point sampled_at_ = HostClock::now();
   std::clock_t sampled_cpu_time_ = std::clock();
   std::vector<std::jthread> workers_;

@@ -21,7 +21,7 @@ struct World {
   ViolationList violations;
   NonceAudit nonce_audit;
   FrameAudit audit;
-  /// Thieves use it directly, so the regions that have one run consecutively.
+  /// Attacking thieves use it directly, so their regions run consecutively.
   Adversary adversary;
 };
 
