@@ -9,7 +9,8 @@ from pathlib import Path
 
 from bench import runner
 from bench.case import REPOSITORY_ROOT, Case
-from bench.cases import CASES, TABLES
+from bench.cases import ALL_ATTACKS, CASES, TABLES
+from bench.jobs import Program, plan_jobs
 from bench.results import read_results
 from bench.tables import format_summary
 
@@ -36,6 +37,13 @@ def parse_shard(text: str) -> tuple[int, int]:
     return int(match[1]), int(match[2])
 
 
+def parse_attacks(text: str) -> list[str]:
+    attacks = text.split(",")
+    if not set(attacks) <= set(ALL_ATTACKS):
+        raise argparse.ArgumentTypeError(f"expected some of {','.join(ALL_ATTACKS)}, got {text!r}")
+    return attacks
+
+
 def match_case_names(patterns: list[str]) -> set[str]:
     names: set[str] = set()
     for pattern in patterns:
@@ -53,17 +61,30 @@ def select_cases(patterns: list[str], excluded_patterns: list[str]) -> list[Case
     return [case for case in CASES if case.name in names]
 
 
+def list_programs(options: argparse.Namespace) -> list[Program]:
+    programs = [Program(options.program.resolve(), options.output)]
+    if options.baseline_program:
+        baseline = Program(
+            options.baseline_program.resolve(),
+            Path(f"{options.output.resolve()}-baseline"),
+            is_baseline=True,
+            known_attacks=options.baseline_attacks,
+        )
+        programs.append(baseline)
+    elif options.baseline_attacks:
+        raise ValueError("--baseline-attacks needs --baseline-program")
+    return programs
+
+
 def run_cases(options: argparse.Namespace) -> int:
     cases = select_cases(options.cases, options.exclude)
-    jobs = runner.plan_jobs(cases, options.seeds, *options.shard)
+    jobs = plan_jobs(cases, options.seeds, list_programs(options), *options.shard)
     if options.dry_run:
         for job in jobs:
-            print(job.case.name, job.seed)
+            print(job.format_label())
         return 0
-    settings = runner.RunSettings(
-        options.program.resolve(), options.output, options.jobs, options.memory_mib, options.timeout
-    )
-    return int(any(result.error for result in runner.run_jobs(jobs, settings)))
+    settings = runner.RunSettings(options.jobs, options.memory_mib, options.timeout)
+    return int(runner.run_jobs(jobs, settings) > 0)
 
 
 def summarize_results(options: argparse.Namespace) -> int:
@@ -104,6 +125,17 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument(
         "--program", type=Path, default=REPOSITORY_ROOT / "build/release/bin/fieldmesh"
+    )
+    parser.add_argument(
+        "--baseline-program",
+        type=Path,
+        help="an older program that runs alternately; its results go to OUTPUT-baseline",
+    )
+    parser.add_argument(
+        "--baseline-attacks",
+        type=parse_attacks,
+        metavar="NAME,...",
+        help="the attacks that the older program knows (default: all)",
     )
     parser.add_argument("--dry-run", action="store_true", help="list each case and seed")
 

@@ -49,16 +49,55 @@ def test_second_run_reuses_the_result(result_path, bin_directory):
     assert result_path.stat().st_mtime_ns == modification_time
 
 
-@pytest.mark.parametrize("case, job_count", [(CASE, 1), (CASE, 64), ("simulator_cost", 64)])
-def test_threads_get_the_cores_that_jobs_leave_idle(tmp_path, case, job_count):
-    program = tmp_path / "fieldmesh"
-    program.write_text('#!/bin/sh\necho "$@" >&2\n')
-    program.chmod(0o755)
-    options = ["--seeds", "1-64", "--jobs", job_count, "--program", program, "--output", tmp_path]
-    run_bench("run", case, *options, "--memory-mib", 1_000_000, expected_status=1)
-    arguments = json.loads((tmp_path / f"{case}.1.result.json").read_text())["error"]
-    thread_count = min(max(len(os.sched_getaffinity(0)) // job_count, 1), 32)
-    assert arguments.endswith(f"--threads {thread_count}" if case == CASE else "--json")
+def write_program(path, body):
+    path.write_text(f"#!/bin/sh\n{body}\n")
+    path.chmod(0o755)
+    return path
+
+
+def test_running_job_gets_the_cores_of_a_finished_one(tmp_path):
+    core_count = len(os.sched_getaffinity(0))
+    # Seed 1 ends once seed 2 has seen its own share, and seed 2 once it has every core.
+    program = write_program(tmp_path / "fieldmesh", f"""
+        cd {tmp_path}
+        count_cores() {{ env -i nproc; }}
+        if [ $4 = 1 ]; then
+          until [ -f shared ]; do sleep 0.05; done
+        else
+          until [ $(count_cores) -le {(core_count + 1) // 2} ]; do sleep 0.05; done
+          touch shared
+          until [ $(count_cores) = {core_count} ]; do sleep 0.05; done
+        fi
+        echo '{{"wall_time_s": 0, "unreachable_sites": []}}'""")
+    options = ["--seeds", "1-2", "--jobs", 2, "--memory-mib", 1_000_000, "--timeout", 60]
+    run_bench("run", "full_40000", *options, "--program", program, "--output", tmp_path)
+
+
+def test_programs_alternate_and_the_baseline_gets_only_its_attacks(tmp_path):
+    body = f"""echo $(basename $0) $4 $(grep -o -e '"replay"' -e false_wake $2) >> {tmp_path}/log
+        echo '{{"wall_time_s": 0, "unreachable_sites": []}}'"""
+    run_bench(
+        *("run", "rotation_racing_thief", "--seeds", "1-2", "--jobs", 1),
+        *("--program", write_program(tmp_path / "new", body), "--output", tmp_path / "results"),
+        *("--baseline-program", write_program(tmp_path / "old", body)),
+        *("--baseline-attacks", "replay,sinkhole"),
+    )
+    assert (tmp_path / "log").read_text().splitlines() == [
+        'new 1 "replay" false_wake', 'old 1 "replay"', 'new 2 "replay" false_wake', 'old 2 "replay"'
+    ]
+    for name in ("results", "results-baseline"):
+        assert len(list((tmp_path / name).glob("*.result.json"))) == 2
+
+
+@pytest.mark.parametrize("baseline_status, expected_status", [(2, 0), (3, 1)])
+def test_baseline_may_refuse_a_case_but_not_crash(tmp_path, baseline_status, expected_status):
+    body = """echo '{"wall_time_s": 0, "unreachable_sites": []}'"""
+    run_bench(
+        *("run", CASE, "--seeds", 1, "--output", tmp_path / "results"),
+        *("--program", write_program(tmp_path / "new", body)),
+        *("--baseline-program", write_program(tmp_path / "old", f"exit {baseline_status}")),
+        expected_status=expected_status,
+    )
 
 
 def test_summary_compares_the_worst_seed_with_the_target(result_path, tmp_path):
@@ -123,6 +162,8 @@ def test_failed_run_misses_every_target(tmp_path):
         (["run", "unknown"], "no case matches 'unknown'"),
         (["run", "--shard", "3/3"], "0 <= I < N"),
         (["run", "--seeds", "5-1"], "ascending"),
+        (["run", "--baseline-attacks", "jam"], "expected some of replay,"),
+        (["run", "--baseline-attacks", "replay"], "needs --baseline-program"),
         (["summarize", "docs"], "contains no"),
     ],
 )
