@@ -13,7 +13,7 @@ LinkPayload encode_confirmation(const Confirmation& confirmation) {
   LinkPayload payload;
   Writer(payload)
       .write_u32(confirmation.window.highest)
-      .write_u64(confirmation.window.accepted)
+      .write_bytes(confirmation.window.accepted)
       .write_u8(static_cast<std::uint8_t>((confirmation.reports_loss ? kLossFlag : 0) |
                                           (confirmation.is_query ? kQueryFlag : 0)));
   return payload;
@@ -23,7 +23,7 @@ std::optional<Confirmation> parse_confirmation(ByteView payload) {
   Reader reader(payload);
   Confirmation confirmation;
   confirmation.window.highest = reader.read_u32();
-  confirmation.window.accepted = reader.read_u64();
+  confirmation.window.accepted = reader.read_array<ReplayWindow::Bitmap>();
   const std::uint8_t flags = reader.read_u8();
   confirmation.reports_loss = (flags & kLossFlag) != 0;
   confirmation.is_query = (flags & kQueryFlag) != 0;

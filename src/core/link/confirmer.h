@@ -17,7 +17,7 @@ struct Confirmation {
   bool is_query = false;
 };
 
-inline constexpr std::size_t kConfirmationBytes = 13;
+inline constexpr std::size_t kConfirmationBytes = 5 + sizeof(ReplayWindow::Bitmap);
 
 LinkPayload encode_confirmation(const Confirmation& confirmation);
 [[nodiscard]] std::optional<Confirmation> parse_confirmation(ByteView payload);

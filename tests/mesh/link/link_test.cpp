@@ -18,16 +18,16 @@ TEST(ReplayWindow, AcceptsTheFirstAndLastCounterOnce) {
   EXPECT_FALSE(window.accept_counter(1)) << "the counter must not wrap";
 }
 
-TEST(ReplayWindow, Spans64Counters) {
+TEST(ReplayWindow, Spans512Counters) {
   ReplayWindow window;
-  ASSERT_TRUE(window.accept_counter(100));
+  ASSERT_TRUE(window.accept_counter(548));
   EXPECT_FALSE(window.accept_counter(36));
   EXPECT_TRUE(window.accept_counter(37));
   EXPECT_FALSE(window.accept_counter(37));
 }
 
 TEST(ReplayWindow, RejectsADuplicateAfterAJumpNearTheWindowSize) {
-  for (const std::uint32_t jump : {63, 64, 65, 128}) {
+  for (const std::uint32_t jump : {511, 512, 513, 1024}) {
     ReplayWindow window;
     ASSERT_TRUE(window.accept_counter(5));
     EXPECT_TRUE(window.accept_counter(5 + jump));
@@ -36,14 +36,27 @@ TEST(ReplayWindow, RejectsADuplicateAfterAJumpNearTheWindowSize) {
   }
 }
 
-RC_GTEST_PROP(ReplayWindow, MatchesASetOfCounters, (const std::vector<std::uint8_t>& counters)) {
+RC_GTEST_PROP(ReplayWindow, MatchesASetOfCounters, ()) {
+  const auto counters = *rc::gen::container<std::vector<int>>(rc::gen::inRange(0, 1500));
   ReplayWindow window;
   std::set<int> accepted;
   for (const int counter : counters) {
-    const bool is_in_window = accepted.empty() || counter > *accepted.rbegin() - 64;
+    const bool is_in_window = accepted.empty() || counter > *accepted.rbegin() - 512;
     const bool is_expected = is_in_window && accepted.insert(counter).second;
     RC_ASSERT(window.accept_counter(counter) == is_expected);
   }
+}
+
+TEST(ReplayWindow, DetectsAnAcknowledgedGapOnlyAfterTheFirstFrame) {
+  ReplayWindow window;
+  const auto has_gap_before = [&](std::uint32_t counter) {
+    return window.accept_counter(counter) && window.has_acknowledged_gap();
+  };
+  EXPECT_FALSE(has_gap_before(3));
+  EXPECT_FALSE(has_gap_before(4));
+  EXPECT_FALSE(has_gap_before(2 * kCounterAlignment));
+  EXPECT_TRUE(has_gap_before(201));
+  EXPECT_TRUE(window.contains(4));
 }
 
 constexpr RateLimit kTestRate{3, 100ms};
