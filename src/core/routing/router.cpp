@@ -39,10 +39,12 @@ void Router::handle_frame(const AuthenticatedFrame& frame) {
   if (frame.type == FrameType::kRouteUpdate) {
     if (const auto adverts = parse_route_adverts(frame.payload)) {
       handle_adverts(frame.sender, *adverts);
-      // Only the sender may have lost the link, and with it this node's adverts.
+      // Only the sender may have lost the link, and with it this node's adverts. An unfeasible
+      // answer would leave the retraction in force, and the two nodes would never stop.
       const auto is_needed = [&](const RouteAdvert& advert) {
         const Route* route = table_.find_route(advert.pump_id);
-        return advert.cost == kInfiniteCost && route != nullptr && route->is_reachable();
+        return advert.cost == kInfiniteCost && route != nullptr && route->is_reachable() &&
+               route->distance.is_better_than(advert.distance);
       };
       if (std::ranges::any_of(*adverts, is_needed)) advertiser_.send_update(frame.sender.index);
       return;
@@ -59,7 +61,7 @@ void Router::handle_beacon_adverts(const Neighbor& sender, const RouteAdverts& a
     if (advert.cost != kInfiniteCost) return false;
     Route* route = table_.find_route(advert.pump_id);
     if (route == nullptr || is_own(*route) || !route->is_reachable() ||
-        route->next_hop != sender.index || now >= route->active_until) {
+        route->next_hop != sender.index || !is_active(*route)) {
       return false;
     }
     route->is_retraction_unverified = true;
@@ -159,8 +161,10 @@ void Router::validate_hop(const Neighbor& sender, const Packet& packet) {
   Route* route = table_.find_route(packet.destination);
   if (route == nullptr) return;
   const Instant now = environment_.get_time();
-  if (route->active_until <= now && !route->is_reachable()) schedule_request(*route, now);
-  route->active_until = std::max(route->active_until, now + kActivityTimeout);
+  if (!is_active(*route) && !route->is_reachable()) schedule_request(*route, now);
+  // A notice goes to each pump whose route is active, so it must not keep that route active.
+  if (packet.kind != PacketKind::kPathNotice)
+    route->active_until = std::max(route->active_until, now + kActivityTimeout);
 
   const bool is_rank_inverted = packet.is_sequence_odd == is_sequence_odd(route->distance) &&
                                 packet.rank <= route->distance.get_rank();
@@ -212,6 +216,8 @@ void Router::handle_link_change(const LinkEvent& event) {
 
 void Router::handle_state_change() {
   for (Route& route : table_.get_routes()) {
+    // The packets that have used it may have been a thief's.
+    if (&route != &get_home_route()) route.active_until = {};
     if (is_own(route)) {
       schedule_sequence(get_first_sequence(revocations_.get_state().epoch));
     } else if (revocations_.is_revoked(route.pump_id)) {
@@ -270,7 +276,8 @@ void Router::update_route(Route& route) {
 
 void Router::announce_reachability(const Route& route) {
   // Few neighbours means few other beacons to make up for a lost one.
-  if (links_.neighbors.get_sessions().size() > kMaxUnicastNeighborCount) return;
+  if (!is_active(route) || links_.neighbors.get_sessions().size() > kMaxUnicastNeighborCount)
+    return;
   const NeighborSet advertisers = table_.find_advertisers(route);
   for (const NeighborIndex index :
        route.is_reachable() ? links_.neighbors.get_sessions() - advertisers : advertisers) {
@@ -279,7 +286,8 @@ void Router::announce_reachability(const Route& route) {
 }
 
 void Router::announce_shortcut(const Route& route) {
-  if (links_.neighbors.get_sessions().size() > kMaxUnicastNeighborCount) return;
+  if (!is_active(route) || links_.neighbors.get_sessions().size() > kMaxUnicastNeighborCount)
+    return;
   for (const NeighborIndex index : table_.find_advertisers(route)) {
     if (table_.get_cost_via(route, index) > route.cost + kMarginalCost)
       advertiser_.send_update(index);
@@ -287,11 +295,11 @@ void Router::announce_shortcut(const Route& route) {
 }
 
 void Router::announce_change(const Route& route) {
-  const bool is_active = environment_.get_time() < route.active_until;
   const int change = std::abs(route.cost - route.advertised_cost);
   if ((route.advertised_cost == kInfiniteCost) == route.is_reachable()) {
-    advertiser_.trigger_beacon(is_active ? environment_.get_reply_timeout() : kInactiveDelay);
-  } else if (is_active && change > kSwitchThreshold + route.cost / 8) {
+    advertiser_.trigger_beacon(is_active(route) ? environment_.get_reply_timeout()
+                                                : kInactiveDelay);
+  } else if (is_active(route) && change > kSwitchThreshold + route.cost / 8) {
     const bool is_urgent =
         route.request_count > 0 || links_.neighbors[route.next_hop].quality.is_suspect();
     advertiser_.trigger_beacon((is_urgent ? 1 : 4) * environment_.get_reply_timeout());

@@ -50,6 +50,8 @@ class Router final : public FrameSource {
   /// Makes the route to the pump that the orders assign to a controller its home route.
   void follow_assignment();
   bool is_own(const Route& route) const { return route.pump_id == environment_.own_id; }
+  /// Only a route in use is worth unicast frames. The others are repaired by beacons.
+  bool is_active(const Route& route) const { return environment_.get_time() < route.active_until; }
   bool is_acceptable(const RouteAdvert& advert, const Route* route) const;
   bool is_excessive_jump(const Neighbor& sender, const RouteAdvert& advert,
                          const Route* route) const;
@@ -59,7 +61,7 @@ class Router final : public FrameSource {
   /// They are probably stale too, and their retractions can take seconds.
   void discard_weak_fallbacks(Route& route);
   void update_route(Route& route);
-  /// True if the route has no feasible next hop, or an unfeasible one that is considerably cheaper.
+  /// True if a required route has no feasible next hop, or a considerably cheaper unfeasible one.
   bool is_starved(const Route& route) const;
   void schedule_starvation_request(Route& route, bool was_reachable);
   /// True if the cheapest advert of a reachable route has changed since the node's last request.

@@ -46,13 +46,15 @@ void Router::schedule_starvation_request(Route& route, bool was_reachable) {
     const bool is_first = route.request_count == 0 || has_new_request_target(route);
     schedule_request(route, is_urgent && is_first ? now : now + kBeaconInterval * 3 / 2);
   } else if (was_reachable || request_deadlines_[table_.get_index(route)] == kNever) {
-    schedule_request(route, now < route.active_until ? now : now + kInactiveDelay / 8);
+    schedule_request(route, now);
   }
 }
 
 bool Router::is_starved(const Route& route) const {
-  if (!route.is_reachable()) return true;
-  if (environment_.get_time() >= route.active_until) return false;
+  // A pump sends its summaries to every other pump.
+  if (!route.is_reachable())
+    return is_active(route) || !route.requesters.empty() || environment_.identity.is_pump();
+  if (!is_active(route)) return false;
   const auto cheapest = table_.find_cheapest(route, table_.find_advertisers(route));
   return cheapest && table_.get_cost_via(route, *cheapest) + kSwitchThreshold < route.cost;
 }
