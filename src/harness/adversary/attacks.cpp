@@ -177,7 +177,7 @@ std::vector<Tactic> list_tactics(Attack attack) {
     case Attack::kRaceOrder:
       return list_order_race_tactics();
     case Attack::kFalseWake:
-      return list_false_wake_tactics();
+      return {build_false_wake};
   }
   throw std::invalid_argument(fmt::format("attack {} does not exist", to_underlying(attack)));
 }
