@@ -43,21 +43,41 @@ THIEF_DELIVER = DELIVER | dict(t=15, source=3, message=1)
 READING_TO_THIEF = SEND | dict(t=13, destination=3, message=1)
 COMMAND_TO_THIEF = READING_TO_THIEF | dict(node=1, kind="command")
 COMMAND_READ = dict(t=21, event="valve_deliver", node=2, command="a", command_id="a-1")
+OPEN = dict(t=20, event="valve_command", node=1, **VALVE_OPEN)
+OPEN_READ = dict(t=21, event="valve_deliver", node=2, command="a")
+OUTCOME = dict(t=200, event="valve_outcome", node=1, command="a", state="applied")
+CANCELLED = OUTCOME | {"state": "cancelled"}
+EXPIRED = OUTCOME | {"state": "expired"}
+OUTAGE = [
+    dict(t=19, event="fault", action="kill", nodes=[2]),
+    dict(t=20.9, event="fault", action="restart", nodes=[2], disk="keep"),
+]
+REVOKE = dict(t=10, event="fault", action="revoke", nodes=[3])
+REPLACE = REVOKE | {"pump_id": 1}
+HELD_ACK = ACK | dict(t=15, destination=3, message=1)
 VALID_HISTORY = [
     *(dict(t=0, event="epoch", node=node, epoch=0, key_id="00") for node in (1, 2, 3)),
     dict(t=0, event="route", node=2, reachable=True),
     SEND,
     DELIVER,
     ACK,
-    dict(t=10, event="fault", action="revoke", nodes=[3]),
+    REVOKE,
     *(dict(t=11, event="revocation", node=node, revoked=[3]) for node in (1, 2)),
     ADOPTION | {"node": 1},
     ADOPTION,
-    dict(t=20, event="valve_command", node=1, **VALVE_OPEN),
-    dict(t=21, event="valve_deliver", node=2, command="a"),
+    OPEN,
+    OPEN_READ,
     SAMPLE,
-    dict(t=200, event="valve_outcome", node=1, command="a", state="applied"),
+    OUTCOME,
 ]
+
+
+def create_close(time_s, read_s, state="applied"):
+    return [
+        OPEN | dict(t=time_s, command="c", action="close"),
+        OPEN_READ | dict(t=read_s, command="c"),
+        OUTCOME | dict(command="c", state=state),
+    ]
 
 
 @pytest.mark.parametrize(
@@ -91,6 +111,42 @@ VALID_HISTORY = [
         ([], [UNCONFIRMED, PUMP_RESTART, UNCONFIRMED_READ, LATE_SAMPLE], set()),
         ([], [UNCONFIRMED, PUMP_RESTART, LATE_SAMPLE], {"valve_closed"}),
         ([SAMPLE], [UNCONFIRMED, PUMP_RESTART, SAMPLE | {"open": False}], {"valve_open"}),
+        ([SAMPLE, OUTCOME], [CANCELLED, *create_close(20.5, 23)], set()),
+        ([OUTCOME], [CANCELLED, *create_close(20.5, 23)], {"valve_closed"}),
+        ([SAMPLE, OUTCOME], [CANCELLED, *create_close(22, 23)], {"valve_outcome"}),
+        ([SAMPLE, OUTCOME, OPEN_READ], [CANCELLED], {"valve_outcome"}),
+        ([SAMPLE, OUTCOME, OPEN_READ], [CANCELLED, *create_close(150, 151)], {"valve_outcome"}),
+        ([], [*OUTAGE, *create_close(20.5, 23)], {"valve_outcome"}),
+        ([], create_close(23, 24, "expired"), {"valve_outcome"}),
+        ([], create_close(23, 150), {"valve_outcome"}),
+        ([SAMPLE, OUTCOME], [EXPIRED], set()),
+        ([SAMPLE, OUTCOME, OPEN], [EXPIRED, OPEN | {"expires_s": 320}], {"valve_outcome"}),
+        ([], [READING_TO_THIEF], set()),
+        ([], [READING_TO_THIEF | {"event": "refuse"}], {"traffic_flows"}),
+        ([], [READING_TO_THIEF, HELD_ACK | {"event": "fail"}], {"no_loss"}),
+        ([], [READING_TO_THIEF, HELD_ACK], {"revoked_excluded"}),
+        ([REVOKE], [REPLACE, READING_TO_THIEF], {"traffic_flows"}),
+        ([REVOKE], [REPLACE, READING_TO_THIEF, DELIVER | dict(t=14, message=1), HELD_ACK], set()),
+        (
+            [REVOKE],
+            [
+                READING_TO_THIEF | {"t": 4},
+                DELIVER | dict(t=5, node=3, message=1),
+                HELD_ACK | {"t": 6},
+                REPLACE,
+            ],
+            {"pump_refill"},
+        ),
+        (
+            [],
+            [
+                dict(t=0, event="epoch", node=4, epoch=0, key_id="00"),
+                dict(t=4, event="fault", action="partition", nodes=[4]),
+                READING_TO_THIEF | {"t": 5},
+                DELIVER | dict(t=30, node=3, message=1),
+            ],
+            {"revoked_forwarded"},
+        ),
         ([], [RETRY], set()),
         ([], [RETRY | {"message_id": "a-2"}], {"request_id"}),
         ([], [dict(t=9, event="altered_order", node=1, code=None)], {"orders_authentic"}),

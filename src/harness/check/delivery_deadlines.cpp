@@ -92,14 +92,14 @@ ScenarioTime DeliveryDeadlines::get_deadline(const MessageRecord& message) const
     std::optional<ScenarioTime> outage_end;
     const auto insider = insider_end_times_[index].find(phase.components[message.source]);
     // Until a move, a reading can go only to the controller's earlier pump.
-    const NodeIndex peer = message.kind == TrafficKind::kReading
+    const NodeIndex pump = message.kind == TrafficKind::kReading
                                ? evidence_.truth.get_pump(message.source, phase.start)
-                               : message.destination;
-    if (!phase.are_connected(message.source, peer)) {
+                               : message.source;
+    if (!phase.are_connected(message.get_controller(), pump)) {
       outage_end = phase.end;
     } else if (insider != insider_end_times_[index].end()) {
       outage_end = insider->second;
-    } else if (phase.restarts_node(message.get_pump())) {
+    } else if (phase.restarts_node(pump)) {
       outage_end = phase.start;
     }
     if (outage_end == kMaxTime) return kMaxTime;

@@ -2,6 +2,7 @@
 
 import json
 from collections import defaultdict
+from itertools import takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -9,6 +10,7 @@ Event = dict[str, Any]
 
 # The longest delay between a durable write and the client's read of it.
 READ_LAG_S = 2.0
+ADOPTION_DEADLINE_S = 60
 
 
 class Violation(NamedTuple):
@@ -83,6 +85,12 @@ class History:
         destination = self.list_destinations(send, self.end_s)[-1]
         return self.final.stolen.isdisjoint((send["node"], destination))
 
+    def must_be_kept(self, send: Event) -> bool:
+        """An honest controller keeps its readings for a revoked pump's successor."""
+        if send["kind"] == "reading":
+            return send["node"] not in self.final.stolen
+        return self.has_honest_ends(send)
+
     def has_lost_disk(self, node: int, after_s: float = float("-inf")) -> bool:
         return any(
             fault.get("disk", "keep") != "keep" and fault["t"] >= after_s
@@ -93,9 +101,24 @@ class History:
         """A reading may also reach each pump that its sender or its pump has been moved to."""
         destinations = [send["destination"]]
         for move in self.moves if send["kind"] == "reading" else ():
-            if move["t"] <= delivery_s and {send["node"], *destinations} & set(move["nodes"]):
+            affected = {send["node"], destinations[0], destinations[-1]}
+            if move["t"] <= delivery_s and affected & set(move["nodes"]):
                 destinations.append(move["pump_id"])
         return destinations
+
+    def is_moved(self, controller: int, pump: int, start_s: float, end_s: float) -> bool:
+        """Returns whether a move of `controller` to or from `pump` spreads between the times."""
+        return any(
+            start_s - ADOPTION_DEADLINE_S <= move["t"] <= end_s
+            and (pump == move["pump_id"] or {controller, pump} & set(move["nodes"]))
+            for move in self.moves
+        )
+
+    def get_conditions(self, time_s: float) -> Conditions:
+        conditions = Conditions()
+        for fault in takewhile(lambda fault: fault["t"] < time_s, self.by_type["fault"]):
+            conditions.apply_fault(fault)
+        return conditions
 
     def may_be_unordered(self, send: Event, delivery_s: float) -> bool:
         """The sender lost a disk and ended the reading's boot. One restart alone is no cause."""

@@ -5,10 +5,9 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import groupby
 
-from history import Conditions, Event, History, Violation
+from history import ADOPTION_DEADLINE_S, Conditions, Event, History, Violation
 from safety_checks import Disk
 
-ADOPTION_DEADLINE_S = 60
 DELIVERY_DEADLINE_S = 30
 FAULT_EXTENSION_S = 60
 RECONNECTION_EXTENSION_S = 120
@@ -90,6 +89,9 @@ def compute_deadline(history: History, send: Event) -> float:
             insiders |= nodes
         elif action == "revoke":
             insiders -= nodes
+        if "pump_id" in fault:
+            previous_ends, ends = ends, (ends[0], history.list_destinations(send, fault["t"])[-1])
+            is_blocked |= ends != previous_ends
         if is_blocked or action == "heal" or (action == "restart" and nodes.intersection(ends)):
             deadline_s = max(deadline_s, fault["t"] + RECONNECTION_EXTENSION_S)
         elif action not in ("snapshot", "rotate"):
@@ -108,13 +110,14 @@ def check_traffic(history: History, final_disks: dict[int, Disk]) -> Iterator[Vi
     stored = {message for disk in honest_disks for message in disk.inbox}
     for send in history.by_type["send"] + history.by_type["refuse"]:
         source, message = send["node"], send["message"]
-        if not history.has_honest_ends(send) or routed.isdisjoint((source, send["destination"])):
+        if not history.must_be_kept(send) or routed.isdisjoint((source, send["destination"])):
             continue
         if send["event"] == "refuse":
             if not history.is_interrupted(source, send["t"], send["t"] + DELIVERY_DEADLINE_S):
                 yield Violation("traffic_flows", "refused between honest nodes", send)
             continue
-        if message in failed or history.has_lost_disk(source, send["t"]):
+        is_lost = message in failed or history.has_lost_disk(source, send["t"])
+        if is_lost or not history.has_honest_ends(send):
             continue
         deadline_s = compute_deadline(history, send)
         # A command is not sent again if its destination lost the disk before the client's read.

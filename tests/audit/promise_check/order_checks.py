@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from history import Conditions, Event, History, Violation
+from history import Event, History, Violation
 
 
 def check_submits(history: History) -> Iterator[Violation]:
@@ -81,8 +81,4 @@ def includes_state(state: Event, other: Event) -> bool:
 
 
 def is_isolated(history: History, reply: Event) -> bool:
-    conditions = Conditions()
-    for fault in history.by_type["fault"]:
-        if fault["t"] < reply["t"]:
-            conditions.apply_fault(fault)
-    return {reply["node"]} in conditions.partitions
+    return {reply["node"]} in history.get_conditions(reply["t"]).partitions

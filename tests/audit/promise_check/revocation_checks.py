@@ -58,16 +58,19 @@ def check_held_readings(
 def check_late_deliveries(
     history: History, revoked: int, learned_times: dict[int, float]
 ) -> Iterator[Violation]:
-    """A revoked node stores nothing new once every honest node that runs has learned of it."""
+    """A revoked node stores nothing new once every running honest node on its side knows."""
     nodes = {event["node"] for event in history.by_type["epoch"]} - history.final.stolen
     first_reads: dict[object, Event] = {}
     for event in history.by_type["deliver"] + history.by_type["valve_deliver"]:
-        if event["node"] == revoked:
+        if event["node"] == revoked and event.get("source") not in history.final.stolen:
             first_reads.setdefault(event.get("command") or event["message"], event)
     for read in first_reads.values():
         stored_s = read["t"] - READ_LAG_S
+        cuts = [history.get_conditions(time_s).partitions for time_s in (stored_s, read["t"])]
+        lasting_cuts = [cut for cut in cuts[0] if cut in cuts[1]]
         if not history.is_interrupted(revoked, stored_s, read["t"]) and all(
             learned_times.get(node, math.inf) < stored_s
+            or any((node in cut) != (revoked in cut) for cut in lasting_cuts)
             or history.is_down(node, stored_s, read["t"])
             for node in nodes
         ):

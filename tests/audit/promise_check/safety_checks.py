@@ -155,15 +155,22 @@ class SafetyChecker:
             send = history.sends.get(event["message"])
             if send is None:
                 yield Violation("integrity", "settled a message that was never sent", event)
-            elif not history.has_honest_ends(send):
-                continue
             elif event["event"] == "ack":
-                if not self.is_read_in_time(event, read_times.get(event["message"]), send["t"]):
+                is_stored = self.is_read_in_time(event, read_times.get(event["message"]), send["t"])
+                if history.has_honest_ends(send) and not is_stored:
                     yield Violation("acknowledged_stored", "not in the inbox", event)
-            elif not history.has_lost_disk(send["node"], send["t"]) and not (
-                send["kind"] == "command" and history.has_lost_disk(send["destination"], send["t"])
-            ):
+            elif history.must_be_kept(send) and not self.may_fail(send, event):
                 yield Violation("no_loss", "failed or forgotten without a lost disk", event)
+
+    def may_fail(self, send: Event, settlement: Event) -> bool:
+        history, source, destination = self.history, send["node"], send["destination"]
+        if history.has_lost_disk(source, send["t"]):
+            return True
+        is_moved = history.is_moved(destination, source, send["t"], settlement["t"])
+        return send["kind"] == "command" and (
+            history.has_lost_disk(destination, send["t"])
+            or (is_moved and settlement["event"] == "fail")
+        )
 
     def is_read_in_time(self, ack: Event, read_s: float | None, send_s: float) -> bool:
         if read_s is not None and read_s <= ack["t"] + READ_LAG_S:

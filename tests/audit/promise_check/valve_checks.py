@@ -5,11 +5,13 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from history import READ_LAG_S, Event, History, Violation
+from liveness_checks import RECONNECTION_EXTENSION_S, compute_deadline
 
 # Covers the write between a controller's expiry check and the start of the duration.
 TOLERANCE_S = 0.1
 # The longest delay between a request that gets no reply and the record of the pump's kill or pause.
 FAULT_RECORD_LAG_S = 5.0
+INEFFECTIVE_OUTCOMES = {("open", "expired"), ("open", "cancelled")}
 
 
 class ValveChecker:
@@ -114,14 +116,41 @@ class ValveChecker:
         if not self.has_reliable_outcome(command):
             return None
         state = self.states.get(command["command"])
-        if state == "applied" or (state == "expired" and command["action"] == "open"):
-            is_stored = command["command"] in self.read_times
-            return None if is_stored else f"{state}, but never in the controller's inbox"
-        if state == "cancelled" and command["action"] == "open":
-            is_withdrawn = any(
-                other["action"] == "close"
-                and command["t"] <= other["t"] <= self.read_times.get(command["command"], math.inf)
-                for other in self.commands[command["controller"]]
-            )
-            return None if is_withdrawn else "cancelled, but no close followed while it was queued"
-        return f"the final state is {state}"
+        read_s = self.read_times.get(command["command"], math.inf)
+        close_s = self.find_next_close_time(command)
+        send = command | {"destination": command["controller"], "kind": "command"}
+        if state != "applied" and (command["action"], state) not in INEFFECTIVE_OUTCOMES:
+            return f"the final state is {state}"
+        if state == "cancelled" and (close_s == math.inf or close_s > read_s):
+            return "cancelled, but no close followed while it was queued"
+        if state != "cancelled" and read_s == math.inf:
+            return f"{state}, but never in the controller's inbox"
+        if (close_s if state == "cancelled" else read_s) > compute_deadline(self.history, send):
+            return f"{state}, but still queued at its deadline"
+        if state == "expired" and not self.may_expire(command, read_s):
+            return f"expired, but it arrived at {read_s:.1f} s"
+        if state == "applied" and command["action"] == "open" and self.is_queued(command, close_s):
+            return f"applied, but still queued at the close of {close_s:.1f} s"
+        return None
+
+    def find_next_close_time(self, command: Event) -> float:
+        others = self.commands[command["controller"]]
+        times = (e["t"] for e in others if e["action"] == "close" and e["t"] >= command["t"])
+        return float(min(times, default=math.inf))
+
+    def may_expire(self, command: Event, read_s: float) -> bool:
+        """An open expires at a pump restart or a close, or early by a clock report's latency."""
+        return (
+            self.history.is_interrupted(command["node"], command["t"], read_s)
+            or self.find_next_close_time(command) < read_s
+            or read_s > command["expires_s"] - RECONNECTION_EXTENSION_S
+        )
+
+    def is_queued(self, command: Event, time_s: float) -> bool:
+        """Returns whether a running pump cannot have delivered `command` by `time_s`."""
+        history, controller = self.history, command["controller"]
+        return (
+            controller in history.get_conditions(command["t"]).stopped
+            and history.is_down(controller, command["t"], time_s)
+            and not history.is_interrupted(command["node"], time_s, time_s + FAULT_RECORD_LAG_S)
+        )
