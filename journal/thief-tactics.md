@@ -15,7 +15,8 @@ component with an insider.
 | Swept hellos | Moving the thief, or varying its power | Power, as an attenuation per request that only the thief sets. |
 
 The tactics for orders, keys and fetches were written before the defences. `false_wake` was written
-after its author had read the wake frame's format and the header of `WakeWave`, so it is less independent.
+after its author had read the wake frame's format and the header of `WakeWave`, so it was less independent,
+and was [written again](false-wake.md).
 
 The thief used to learn its neighbours and the strobe length from its firmware's beacons. Slow beacons
 would have left it idle for tens of seconds, so it now has both from the start.

@@ -18,8 +18,6 @@ struct AttackBurst {
 
   StaticVector<FrameBuffer, kMaxBurstFrameCount> frames;
   std::uint8_t attenuation_db = 0;
-  /// Otherwise a strobe leads the receivers to a random data channel.
-  bool uses_control_channel = false;
 };
 
 /// Returns the frames of a random tactic of `attack` against a random neighbour. There are none if

@@ -44,14 +44,10 @@ std::vector<Tactic> list_order_race_tactics();
 
 std::vector<Tactic> list_fetch_stalling_tactics();
 
-// ---- false_wake.cpp ----
-
-AttackBurst build_false_wake(AttackContext& context, NodeId victim);
-
 // ---- wake_attacks.cpp ----
 
 /// Uses up the wake token of the newest signed order.
 AttackBurst start_newest_wave(AttackContext& context, NodeId victim);
-std::vector<Tactic> list_false_wake_tactics();
+AttackBurst build_false_wake(AttackContext& context, NodeId victim);
 
 }  // namespace fieldmesh::harness

@@ -155,7 +155,7 @@ void Thief::start_burst(Attack attack, Instant now) {
   TransmitRequest request{.frames = burst.frames,
                           .strobe_duration = full_strobe_duration_,
                           .attenuation_db = burst.attenuation_db};
-  if (FrameType{burst.frames[0][0]} != FrameType::kWake && !burst.uses_control_channel) {
+  if (FrameType{burst.frames[0][0]} != FrameType::kWake) {
     request.destination = parse_frame(burst.frames[0]).value().header.destination;
     request.channel = static_cast<std::uint8_t>(1 + context_->draw_index(kChannelCount - 1));
     // While an order spreads, the neighbours are probably awake, and a short strobe allows more

@@ -1,9 +1,15 @@
-// Imitations and replays of what wakes a sleeping node.
+// Imitations and replays of what wakes a sleeping node. journal/false-wake.md has the variants and
+// rates that were measured.
 #include "core/epoch/wake_wave.h"
 #include "harness/adversary/tactics.h"
 
 namespace fieldmesh::harness {
 namespace {
+
+/// A forged token this far beyond the newest order's costs its receivers the most current.
+constexpr std::uint32_t kCostliestLead = 31;
+/// One strobe in this many is another variant, which harms only a wake-up with a defect.
+constexpr std::size_t kStrobesPerVariant = 16;
 
 /// Returns the token of the last of the first `order_count` signed orders, or index 0.
 OrderToken get_order_token(const AttackContext& context, std::size_t order_count) {
@@ -34,12 +40,17 @@ AttackBurst replay_token(AttackContext& context, NodeId victim) {
   return build_wake_strobe(victim, derive_earlier_token(context, newest, context.draw_index(4)));
 }
 
-/// Claims the next index, or a distant one that takes many hashes to refute.
-AttackBurst forge_token(AttackContext& context, NodeId victim) {
-  const std::uint32_t lead = 1 + 2 * context.draw_index(std::size_t{1} << context.draw_index(12));
-  const std::uint32_t index = get_order_token(context, context.overheard_order_count).index + lead;
+AttackBurst forge_token(AttackContext& context, NodeId victim, std::uint32_t lead) {
+  const std::uint32_t index =
+      get_order_token(context, context.knowledge.signed_orders.size()).index + lead;
   return build_wake_strobe(victim, {static_cast<std::uint16_t>(index),
                                     context.entropy.generate_array<OrderToken::Value>()});
+}
+
+/// Claims the next index, or a distant one that takes many hashes to refute.
+AttackBurst forge_random_token(AttackContext& context, NodeId victim) {
+  return forge_token(context, victim,
+                     1 + 2 * context.draw_index(std::size_t{1} << context.draw_index(12)));
 }
 
 AttackBurst wake_without_token(AttackContext& /*context*/, NodeId victim) {
@@ -86,9 +97,15 @@ AttackBurst start_newest_wave(AttackContext& context, NodeId victim) {
   return build_wake_strobe(victim, derive_earlier_token(context, order_token, 1));
 }
 
-std::vector<Tactic> list_false_wake_tactics() {
-  return {replay_token,       forge_token,   wake_without_token,
-          relay_distant_wake, send_raw_tone, announce_random_frames};
+AttackBurst build_false_wake(AttackContext& context, NodeId victim) {
+  constexpr std::array kVariants{replay_token,       forge_random_token, wake_without_token,
+                                 relay_distant_wake, send_raw_tone,      announce_random_frames};
+  if (context.draw_index(kStrobesPerVariant) == 0)
+    return context.draw_item(kVariants)(context, victim);
+  AttackBurst burst = forge_token(context, victim, kCostliestLead);
+  // A tone delays a rotation the most, and a stream of short frames adds the most current.
+  if (context.draw_index(2) == 0) burst.frames[0].resize(kWakeFrameBytes - kChecksumBytes);
+  return burst;
 }
 
 }  // namespace fieldmesh::harness
