@@ -67,7 +67,7 @@ from 213 to 181 on 932288 and from 4 to 30 on 711179, and all 15 runs failed. Wi
 pause of the whole controller for up to 2 contention times failed all 9 runs, and one of up to 6 was
 worse. Neither was kept.
 
-**Seed 932858, not fixed,** is an error of the check. A controller's pump is revoked at 17 s, and the
+**Seed 932858** was an error of the check, which ff6b09e fixed ([review](test-reviews.md#the-replaced-checks-of-round-10-and-seed-932858)). A controller's pump is revoked at 17 s, and the
 controller is assigned to another at 129 s. The deadline of its readings assumes that they could
 have gone to that second pump all along.
 

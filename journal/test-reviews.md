@@ -250,3 +250,27 @@ With the two tighter checks, 3 of 600 random seeds failed (810085, 810113, 81038
 
 The reviewer changed four tests that nobody else has reviewed: the key record's size in `StoredFormatTest` and
 two `KeyStoreTest` cases (32 words instead of 24), and `corrupt_first_order()`, which now finds its physical page.
+
+## The replaced checks of round 10, and seed 932858
+
+A model that had written none of the product or of these checks reviewed them. **Both replacements of
+[round 10](promise-check.md#changes-to-the-checker) were sound but too weak.** Of 18 new histories, the
+checker passed 8 that break a promise. All 18 are now in `test_promise_check.py`.
+
+| Check | History that passed | Now |
+| --- | --- | --- |
+| A close cancels queued opens | An open runs although its controller was off from the open until after the close | It must be `cancelled` or `expired`. |
+| | An open is stuck for 130 s on a healthy mesh, and a close then cancels it; a close takes 127 s | Valve commands have the deadlines of other commands. |
+| | An open with an expiry of 300 s arrives after 1 s, and is `expired` | That needs a late arrival, a pump restart or a withdrawal. |
+| Readings wait for a successor | A reading for a revoked pump is refused; it is failed | Only a stolen sender exempts a reading. The harness's `no_loss` had the same gap. |
+| | A reading never reaches the successor. Its deadline was infinite, because the pump that it named was revoked. | The deadline follows each move. |
+| | A queued reading reaches the revoked pump 19 s after its controller knew, while one distant node is cut off | Only nodes on the pump's side of a partition must know. |
+
+The stricter check found one difference from the docs: a close that withdraws an open which was already
+transmitted can leave it `expired` instead of `cancelled`. It has no effect either way, and the controller cannot
+tell the two apart, so `docs/valves.md` now says so.
+
+**Seed 932858 was an error of the check, and ff6b09e is right.** From the revocation at 17 s until the move at
+129 s the controller had no pump that it was allowed to use. The change also removed an undeserved exemption,
+for an outage of the later pump, and its test fails if the earlier pump is connected. A restart of the later pump
+still gave 120 s, and no longer does. `no_loss` now excuses a failed command only at the pump that lost the controller.

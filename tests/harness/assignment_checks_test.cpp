@@ -89,6 +89,21 @@ TEST(Assignment, ExcusesNoCommandThatFailedBeforeIt) {
   EXPECT_THAT(list_failed_checks(11), IsEmpty());
 }
 
+TEST(Assignment, ExcusesNoFailedCommandOfTheNewPump) {
+  ScriptedRun run(make_move_scenario("assign"));
+  run.settle_message(11, run.send_message(10.5, 2, 3), MessageState::kFailed);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("no_loss"));
+}
+
+TEST(Assignment, ReadingsWaitEvenIfARevokedPumpHasNoSuccessorYet) {
+  ScriptedRun run(
+      make_move_scenario("assign", format_event(11, "revoke", "nodes = [2]\nvia = [3]")));
+  const Offer offer = run.send_message(12, 3);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+  run.settle_message(13, offer, MessageState::kFailed);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("no_loss"));
+}
+
 TEST(Assignment, ExtendsNoDeadlineAtAnUninvolvedPump) {
   const auto list_failed_checks = [](std::uint32_t controller_id, std::uint32_t pump_id) {
     ScriptedRun run(R"(field.nodes = [[1, "pump", 0, 0], [2, "pump", 50, 0], [3, "pump", 100, 0],

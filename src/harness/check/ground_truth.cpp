@@ -77,12 +77,11 @@ bool GroundTruth::has_had_pump(NodeIndex controller, NodeIndex pump, ScenarioTim
          });
 }
 
-bool GroundTruth::is_moved_after(NodeIndex controller, ScenarioTime time,
-                                 ScenarioTime until) const {
-  NodeIndex pump = field_.get_pump(controller);
+bool GroundTruth::is_moved_from(NodeIndex controller, NodeIndex pump, ScenarioTime from,
+                                ScenarioTime until) const {
   return std::ranges::any_of(assignments_, [&](const Step* step) {
-    return std::exchange(pump, step->pumps[controller]) != step->pumps[controller] &&
-           step->time >= time && step->time <= until;
+    return step->time >= from && step->time <= until && step->pumps[controller] != pump &&
+           get_pump(controller, step->time - 1us) == pump;
   });
 }
 

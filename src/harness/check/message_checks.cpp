@@ -38,8 +38,7 @@ std::string_view find_delivery_defect(const Evidence& evidence, const HistoryEve
   if (message.outcome == SendOutcome::kRefused) return "had been refused";
   if (message.digest != delivery.detail) return "has a modified payload";
   const bool is_destination =
-      message.kind == TrafficKind::kReading &&
-              evidence.truth.is_moved_after(message.source, ScenarioTime::min())
+      message.kind == TrafficKind::kReading && evidence.truth.is_ever_moved(message.source)
           ? evidence.truth.has_had_pump(message.source, delivery.node, delivery.time)
           : message.destination == delivery.node;
   if (!is_destination) return "was sent to another node";
@@ -191,15 +190,20 @@ void check_no_loss(const Evidence& evidence, ViolationList& violations) {
     if (message.is_delivered()) get_last_delivered(message) = message.number;
   }
   for (const MessageRecord& message : evidence.messages) {
-    if (!message.is_accepted() || !are_ends_honest(evidence, message, evidence.end_time)) continue;
+    // A controller keeps its readings for a revoked pump's successor.
+    const bool is_failed_reading = message.kind == TrafficKind::kReading && message.has_failed();
+    const bool is_covered = is_failed_reading
+                                ? evidence.truth.is_honest(message.source, evidence.end_time)
+                                : are_ends_honest(evidence, message, evidence.end_time);
+    if (!message.is_accepted() || !is_covered) continue;
     if (evidence.truth.loses_disk_after(message.source, message.send_time) ||
         evidence.truth.loses_disk_after(message.destination, message.send_time)) {
       continue;
     }
     // A pump fails its commands for a controller when it learns that the controller has moved.
     if (message.kind == TrafficKind::kCommand &&
-        evidence.truth.is_moved_after(message.destination, message.send_time - kAdoptionLimit,
-                                      message.failure_time))
+        evidence.truth.is_moved_from(message.destination, message.source,
+                                     message.send_time - kAdoptionLimit, message.failure_time))
       continue;
     const bool was_skipped =
         !message.is_delivered() && message.number < get_last_delivered(message);

@@ -59,7 +59,7 @@ std::vector<MessageRecord> build_message_table(const Field& field, const History
     if (event.value >= messages.size()) continue;
     MessageRecord& message = messages[event.value];
     if (is_offer(event)) message = make_record(field, event);
-    if (!message.is_delivered() && truth.is_moved_after(message.source, ScenarioTime::min())) {
+    if (!message.is_delivered() && truth.is_ever_moved(message.source)) {
       follow_move(field, truth, message, event);
     }
     update_record(message, event);

@@ -123,9 +123,7 @@ std::vector<double> TrafficReport::get_max_latencies() const {
 
 bool TrafficReport::is_deliverable(const MessageRecord& message, const Phase& phase) const {
   // The old pump fails its commands for a controller that moves.
-  if (message.has_failed() &&
-      evidence_.truth.is_moved_after(message.destination, ScenarioTime::min()))
-    return false;
+  if (message.has_failed() && evidence_.truth.is_ever_moved(message.destination)) return false;
   return phase.are_connected(message.source, message.destination) &&
          (message.is_delivered() ||
           !evidence_.truth.loses_disk_after(message.source, message.send_time));

@@ -10,6 +10,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
+from capacity_fault_run import CapacityFaultRun
 from disk_fault_run import DiskFaultRun
 from format_checks import check_history_format, check_report
 from header_fault_run import HeaderFaultRun
@@ -18,6 +19,7 @@ from liveness_checks import AdoptionChecker, check_traffic
 from order_checks import check_lockout_answers, check_moves, check_order_progress, check_submits
 from order_fault_run import OrderFaultRun
 from process_mesh import ProcessMesh, create_lattice, create_strip
+from pump_fault_run import PumpFaultRun
 from relay_fault_run import RelayFaultRun
 from request_checks import check_catch_up, check_requests
 from revocation_checks import check_revoked_destinations
@@ -31,6 +33,8 @@ FAULT_RUNS = {
     "relays": (RelayFaultRun, 30),
     "headers": (HeaderFaultRun, 0.1),
     "orders": (OrderFaultRun, 2),
+    "capacity": (CapacityFaultRun, 2),
+    "pumps": (PumpFaultRun, 2),
 }
 HEADER_RUN_NODE_COUNT = 7
 
@@ -91,7 +95,7 @@ def parse_options() -> argparse.Namespace:
     run.add_argument("directory", type=Path, help="output directory; must not exist")
     run.add_argument("--bin-directory", type=Path, default=Path("build/release/bin"))
     run.add_argument("--faults", choices=FAULT_RUNS, default="disks")
-    run.add_argument("--node-count", type=int, default=66, help="for --faults disks and orders")
+    run.add_argument("--node-count", type=int, default=66, help="not for relays and headers")
     run.add_argument("--power", choices=("low", "always_on"), default="low")
     run.add_argument("--duration-s", type=float, default=240)
     run.add_argument("--reading-interval-s", type=float, help="the default depends on --faults")

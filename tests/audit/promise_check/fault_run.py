@@ -4,10 +4,13 @@ import asyncio
 import random
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Collection
 
+from liveness_checks import RECONNECTION_EXTENSION_S
 from process_mesh import PUMPS, ProcessMesh
 
+FORMATION_S = 10
+MAX_THIEF_COUNT = 6
 SAMPLE_INTERVAL_S = 0.5
 COMMANDS_PER_S = 4
 VALVE_COMMANDS_PER_S = 2
@@ -28,6 +31,45 @@ class FaultRun(ABC):
     @abstractmethod
     async def inject_faults(self) -> None:
         """Returns once every node runs again."""
+
+    async def run_episodes(self, *episodes: Callable[[], Awaitable[None]]) -> None:
+        await asyncio.sleep(min(FORMATION_S, self.duration_s))
+        end_time = time.monotonic() + self.duration_s
+        while time.monotonic() < end_time:
+            for run_episode in self.generator.sample(episodes, len(episodes)):
+                await run_episode()
+                await asyncio.sleep(self.generator.uniform(2, 10))
+
+    def choose_controller(self, excluded: Collection[int] = ()) -> int:
+        return self.generator.choice(sorted(set(self.commanded) - {*self.thieves, *excluded}))
+
+    def choose_thieves(self) -> list[int]:
+        if len(self.thieves) == MAX_THIEF_COUNT:
+            return []
+        self.thieves.append(self.choose_controller())
+        return self.thieves[-1:]
+
+    async def wait_until(
+        self, condition: Callable[[], bool], timeout_s: float, promise: str, node: int
+    ) -> bool:
+        """After `timeout_s`, records a violation of `promise` at `node` and returns False."""
+        deadline = time.monotonic() + timeout_s
+        while not condition():
+            if time.monotonic() > deadline:
+                self.mesh.clients[node].record_event("timeout", promise=promise, after_s=timeout_s)
+                return False
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+        return True
+
+    async def wait_for_valve(self, controller: int, is_open: bool, timeout_s: float) -> None:
+        client, promise = self.mesh.clients[controller], "valve_open" if is_open else "valve_closed"
+        await self.wait_until(lambda: client.is_open == is_open, timeout_s, promise, controller)
+
+    async def open_valve(self, controller: int) -> None:
+        """Opens it for longer than any run lasts."""
+        pump = self.mesh.get_pump_client(controller)
+        pump.send_valve_command("valve_open", controller, duration_s=3600, expiry_s=300)
+        await self.wait_for_valve(controller, is_open=True, timeout_s=RECONNECTION_EXTENSION_S)
 
     async def run_faults(self, reading_interval_s: float) -> None:
         readings_per_s = len(self.mesh.controllers) / reading_interval_s
@@ -62,10 +104,10 @@ class FaultRun(ABC):
         self.mesh.clients[controller].send_message(self.mesh.pumps[controller])
 
     def send_command(self, controller: int) -> None:
-        self.mesh.clients[self.mesh.pumps[controller]].send_message(controller)
+        self.mesh.get_pump_client(controller).send_message(controller)
 
     def send_valve_command(self, controller: int) -> None:
-        pump = self.mesh.clients[self.mesh.pumps[controller]]
+        pump = self.mesh.get_pump_client(controller)
         if self.generator.random() < 0.25:
             pump.send_valve_command("valve_close", controller)
         else:
@@ -84,7 +126,8 @@ class FaultRun(ABC):
 
     async def sample_lockout(self, pump: int) -> None:
         while True:
-            self.lockout_results[pump] = await self.mesh.query_lockout(pump)
+            current_pump = self.mesh.successors.get(pump, pump)
+            self.lockout_results[pump] = await self.mesh.query_lockout(current_pump)
             await asyncio.sleep(SAMPLE_INTERVAL_S)
 
     def is_settled(self) -> bool:

@@ -26,6 +26,8 @@ class Conditions:
         self.stopped: set[int] = set()
         self.paused: set[int] = set()
         self.disk_full: set[int] = set()
+        self.inbox_full: set[int] = set()
+        self.is_overloaded = False
         self.stolen: set[int] = set()
         self.partitions: list[set[int]] = []
 
@@ -45,6 +47,12 @@ class Conditions:
                 self.disk_full |= nodes
             case "free_disk":
                 self.disk_full -= nodes
+            case "fill_inbox":
+                self.inbox_full |= nodes
+            case "free_inbox":
+                self.inbox_full -= nodes
+            case "overload" | "end_overload":
+                self.is_overloaded = fault["action"] == "overload"
             case "steal" | "revoke":
                 self.stolen |= nodes
             case "partition":
@@ -73,6 +81,8 @@ class History:
             self.by_type[event["event"]].append(event)
         self.end_s: float = self.events[-1]["t"]
         self.sends = {event["message"]: event for event in self.by_type["send"]}
+        readings = (send for send in self.by_type["send"] if send["kind"] == "reading")
+        self.identity_pumps = {send["node"]: send["destination"] for send in readings}
         self.moves = [fault for fault in self.by_type["fault"] if "pump_id" in fault]
         self.node_faults: dict[int, list[Event]] = defaultdict(list)
         self.final = Conditions()
@@ -107,10 +117,11 @@ class History:
         return destinations
 
     def is_moved(self, controller: int, pump: int, start_s: float, end_s: float) -> bool:
-        """Returns whether a move of `controller` to or from `pump` spreads between the times."""
+        """Returns whether a move of `controller` away from `pump` spreads between the times."""
         return any(
             start_s - ADOPTION_DEADLINE_S <= move["t"] <= end_s
-            and (pump == move["pump_id"] or {controller, pump} & set(move["nodes"]))
+            and pump != move["pump_id"]
+            and {controller, pump, self.identity_pumps.get(controller)} & set(move["nodes"])
             for move in self.moves
         )
 

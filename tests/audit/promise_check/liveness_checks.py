@@ -12,6 +12,7 @@ DELIVERY_DEADLINE_S = 30
 FAULT_EXTENSION_S = 60
 RECONNECTION_EXTENSION_S = 120
 SAMPLES_PER_S = 4
+MIN_OUTBOX_COUNTS = {"reading": 1150, "command": 1024}
 
 
 class AdoptionChecker:
@@ -98,7 +99,22 @@ def compute_deadline(history: History, send: Event) -> float:
             extension_s = DELIVERY_DEADLINE_S if action == "revoke" else FAULT_EXTENSION_S
             deadline_s = max(deadline_s, fault["t"] + extension_s)
         is_blocked = bool(insiders) or not conditions.are_connected(*ends)
+        is_blocked |= conditions.is_overloaded or ends[1] in conditions.inbox_full
     return math.inf if is_blocked else deadline_s
+
+
+def may_refuse(history: History, refusal: Event) -> bool:
+    source, time_s = refusal["node"], refusal["t"]
+    reply_s = refusal.get("reply_s", time_s)
+    if refusal.get("reason") == "storage_failure":
+        return any(source in history.get_conditions(t).disk_full for t in (time_s, reply_s))
+    if refusal.get("reason") == "outbox_full":
+        return bool(refusal.get("queued_count", 0) >= MIN_OUTBOX_COUNTS[refusal["kind"]])
+    if refusal["kind"] == "command" and history.is_moved(
+        refusal["destination"], source, time_s, reply_s
+    ):
+        return True
+    return history.is_interrupted(source, time_s, time_s + DELIVERY_DEADLINE_S)
 
 
 def check_traffic(history: History, final_disks: dict[int, Disk]) -> Iterator[Violation]:
@@ -108,12 +124,13 @@ def check_traffic(history: History, final_disks: dict[int, Disk]) -> Iterator[Vi
     failed = {event["message"] for event in history.by_type["fail"]}
     honest_disks = (final_disks[node] for node in final_disks.keys() - history.final.stolen)
     stored = {message for disk in honest_disks for message in disk.inbox}
-    for send in history.by_type["send"] + history.by_type["refuse"]:
-        source, message = send["node"], send["message"]
+    refusals = history.by_type["refuse"] + history.by_type["valve_refuse"]
+    for send in history.by_type["send"] + refusals:
+        source, message = send["node"], send.get("message")
         if not history.must_be_kept(send) or routed.isdisjoint((source, send["destination"])):
             continue
-        if send["event"] == "refuse":
-            if not history.is_interrupted(source, send["t"], send["t"] + DELIVERY_DEADLINE_S):
+        if send["event"] != "send":
+            if not may_refuse(history, send):
                 yield Violation("traffic_flows", "refused between honest nodes", send)
             continue
         is_lost = message in failed or history.has_lost_disk(source, send["t"])

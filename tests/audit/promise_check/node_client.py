@@ -79,6 +79,8 @@ class NodeClient:
         self.valve_commands: list[tuple[int, str]] = []  # Controller and message id.
         # Method, parameters and message id of the last commands that the current disk stored.
         self.stored_commands: deque[tuple[str, Event, str]] = deque(maxlen=RETRIED_COMMAND_COUNT)
+        self.marks_read = True  # Takes effect at the next connection.
+        self.is_open = False
         self.key_id = ""
         self.queued_message_count = 0
         self.next_hops: dict[int, int] = {}  # By pump.
@@ -102,6 +104,7 @@ class NodeClient:
             "inbox",
             lambda item: self.handle_message(item, greeting["boot"]),
             follow=True,
+            peek=not self.marks_read,
             **self.inbox_position,
         )
         for destination, message_id in self.unsettled:
@@ -228,6 +231,7 @@ class NodeClient:
         def handle_result(result: Event) -> None:
             if "error" in result:
                 event.update(event="refuse", reason=result["error"]["code"])
+                event.update(reply_s=self.recorder.get_time(), queued_count=len(self.unsettled))
             else:
                 event.update(event="send", t=self.recorder.get_time(result["time_us"]))
                 event["message_id"] = result["message_id"]
@@ -251,8 +255,10 @@ class NodeClient:
         event["expires_s"] = event["t"] + expiry_s
 
         def handle_result(result: Event) -> None:
-            if result.get("error", {}).get("code") == "destination_revoked":
-                event["event"] = "valve_refuse"
+            if reason := result.get("error", {}).get("code"):
+                event.update(reason=reason, reply_s=self.recorder.get_time())
+                if (method, reason) != ("valve_close", "storage_failure"):  # That one is sent.
+                    event.update(event="valve_refuse", destination=controller, kind="command")
                 return
             self.valve_commands.append((controller, result["message_id"]))
             event["command"] = f"{controller}/{result['message_id']}"
@@ -261,6 +267,14 @@ class NodeClient:
             event["expires_s"] = event["t"] + expiry_s
 
         self.write_command(method, handle_result, controller=controller, **times)
+
+    def cancel_valve_commands(self, controller: int) -> None:
+        event = self.record_event("valve_cancel", controller=controller)
+        self.write_request(
+            "valve_cancel",
+            lambda result: event.update(position=result["valve_state"]["position"]),
+            controller=controller,
+        )
 
     def request_valve_outcome(self, controller: int, message_id: str) -> None:
         def handle_result(result: Event) -> None:
@@ -279,6 +293,7 @@ class NodeClient:
             self.queued_message_count = result["queued_message_count"]
 
         def handle_valve(result: Event) -> None:
+            self.is_open = result["open"]
             self.record_event("valve_sample", t=time_s, reply_s=self.recorder.get_time(), **result)
 
         self.write_request("status", handle_status)

@@ -37,14 +37,22 @@ def check_lockout_answers(history: History) -> Iterator[Violation]:
         elif event["event"] == "epoch":
             adopted[event["node"]].append(event | {"revoked": revoked[event["node"]]})
         elif event["event"] == "lockout" and event["complete"]:
-            for node in nodes.difference(event["revoked"]):
+            future_pumps = {
+                move["pump_id"]
+                for move in history.moves
+                if move["action"] == "revoke" and set(move["nodes"]).isdisjoint(event["revoked"])
+            }
+            for node in nodes.difference(event["revoked"], future_pumps):
                 if not any(includes_state(state, event) for state in reversed(adopted[node])):
                     yield Violation("lockout_true", f"node {node} has had no such key", event)
 
 
 def check_moves(history: History) -> Iterator[Violation]:
-    """Readings sent after a controller adopted a move go to its new pump, until the next move."""
-    moves = [reply for reply in history.by_type["submit_reply"] if reply["action"] == "assign"]
+    """Readings sent after a controller adopted a move go to its new pump, until the next move.
+
+    It takes commands only from that pump.
+    """
+    moves = [reply for reply in history.by_type["submit_reply"] if "pump_id" in reply]
     end_times = [move["request_s"] for move in moves[1:]] + [history.end_s]
     for move, end_s in zip(moves, end_times):
         start_times = {
@@ -54,8 +62,9 @@ def check_moves(history: History) -> Iterator[Violation]:
         }
         for delivery in history.by_type["deliver"]:
             send_s = history.sends.get(delivery["message"], delivery)["t"]
-            is_moved = start_times.get(delivery["source"], end_s) < send_s <= delivery["t"] < end_s
-            if is_moved and delivery["node"] != move["pump_id"]:
+            ends = delivery["source"], delivery["node"]
+            start_s = min(start_times.get(node, end_s) for node in ends)
+            if start_s < send_s <= delivery["t"] < end_s and move["pump_id"] not in ends:
                 yield Violation("move_applied", f"expected pump {move['pump_id']}", delivery)
 
 
@@ -64,13 +73,14 @@ def check_order_progress(history: History) -> Iterator[Violation]:
     for failure in history.by_type["submit_failure"]:
         if not is_isolated(history, failure):
             yield Violation("submit_available", "no neighbour confirmed the order", failure)
-    answers = {event["node"]: event for event in history.by_type["lockout"]}
+    stolen = history.final.stolen
+    answers = {e["node"]: e for e in history.by_type["lockout"] if e["node"] not in stolen}
     for answer in answers.values():
         if not answer["complete"]:
             yield Violation("lockout_completes", "the last answer is not Yes", answer)
     states = {event["node"]: event for event in history.by_type["stored_revocations"]}
     for state in (*states.values(), *answers.values()):
-        if state["node"] not in history.final.stolen and not all(
+        if state["node"] not in stolen and not all(
             includes_state(state, reply) for reply in history.by_type["submit_reply"]
         ):
             yield Violation("submit_survives", "ends without a confirmed order", state)

@@ -2,13 +2,9 @@
 
 import asyncio
 import random
-import time
 
 from fault_run import FaultRun
 from process_mesh import PUMPS, ProcessMesh
-
-FORMATION_S = 10
-MAX_THIEF_COUNT = 6
 
 
 class OrderFaultRun(FaultRun):
@@ -20,27 +16,12 @@ class OrderFaultRun(FaultRun):
         self.assigned_pump = generator.choice(PUMPS)
 
     async def inject_faults(self) -> None:
-        await asyncio.sleep(FORMATION_S)
-        end_time = time.monotonic() + self.duration_s
-        episodes = [
+        await self.run_episodes(
             self.kill_order_holders,
             self.submit_to_isolated_node,
             self.move_from_dead_pump,
             self.restart_during_move,
-        ]
-        while time.monotonic() < end_time:
-            for run_episode in self.generator.sample(episodes, len(episodes)):
-                await run_episode()
-                await asyncio.sleep(self.generator.uniform(2, 10))
-
-    def choose_controller(self) -> int:
-        return self.generator.choice([node for node in self.commanded if node not in self.thieves])
-
-    def choose_thieves(self) -> list[int]:
-        if len(self.thieves) == MAX_THIEF_COUNT:
-            return []
-        self.thieves.append(self.choose_controller())
-        return self.thieves[-1:]
+        )
 
     async def kill_order_holders(self) -> None:
         """The holders restart without neighbours, so they can have the order only from flash."""

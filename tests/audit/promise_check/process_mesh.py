@@ -5,6 +5,7 @@ import base64
 import json
 import os
 import random
+import resource
 import shutil
 import signal
 from contextlib import nullcontext
@@ -12,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from flash_corruption import corrupt_page_headers
+from history import ADOPTION_DEADLINE_S
 from node_client import NodeClient, Recorder
 
 PUMPS = (1, 2)
@@ -74,10 +76,19 @@ class ProcessMesh:
         self.pumps = {
             node: PUMPS[(node in self.west_nodes) == (node % 5 == 0)] for node in self.controllers
         }
-        self.clients = {
-            node: NodeClient(node, self.get_data_directory(node) / "node.sock", self.recorder)
-            for node in self.positions
-        }
+        self.current_pumps = dict(self.pumps)
+        self.successors: dict[int, int] = {}
+        self.clients = {node: self.create_client(node) for node in self.positions}
+
+    def create_client(self, node: int) -> NodeClient:
+        return NodeClient(node, self.get_data_directory(node) / "node.sock", self.recorder)
+
+    def get_pump_client(self, controller: int) -> NodeClient:
+        return self.clients[self.current_pumps[controller]]
+
+    def list_controllers(self, pump: int) -> list[int]:
+        """Returns the controllers whose identities name `pump`."""
+        return [node for node in self.controllers if self.pumps[node] == pump]
 
     def get_data_directory(self, node: int) -> Path:
         return self.directory / f"mesh/nodes/{node}"
@@ -129,6 +140,19 @@ class ProcessMesh:
         ignore = shutil.ignore_patterns("*.sock")
         shutil.copytree(self.get_data_directory(node), snapshot, ignore=ignore)
         os.kill(process_id, signal.SIGCONT)
+
+    def fill_disk(self, node: int, limit_bytes: int) -> None:
+        """The node's writes fail from the offset `limit_bytes` of each file on."""
+        self.record_fault("fill_disk", [node], limit_bytes=limit_bytes)
+        self.set_file_size_limit(node, limit_bytes)
+
+    def free_disk(self, node: int) -> None:
+        self.set_file_size_limit(node, resource.RLIM_INFINITY)
+        self.record_fault("free_disk", [node])
+
+    def set_file_size_limit(self, node: int, limit_bytes: int) -> None:
+        limits = limit_bytes, resource.RLIM_INFINITY
+        resource.prlimit(self.clients[node].process_id, resource.RLIMIT_FSIZE, limits)
 
     async def pause_node(self, node: int, duration_s: float) -> None:
         self.record_fault("pause", [node])
@@ -184,7 +208,38 @@ class ProcessMesh:
 
     async def move_controllers(self, controllers: list[int], pump: int, via: int) -> None:
         order = await self.run_command("move", "--yes", "--to", pump, *controllers)
+        await self.hand_over_move(order, controllers, pump, via)
+
+    async def lend_controllers(self, lender: int, pump: int, via: int) -> None:
+        """Moves the controllers of `lender` to `pump`, or back if the two are equal."""
+        destination = ["--back"] if pump == lender else ["--to", str(pump)]
+        order = await self.run_command("move", "--yes", lender, *destination)
+        await self.hand_over_move(order, self.list_controllers(lender), pump, via)
+
+    async def hand_over_move(self, order: str, controllers: list[int], pump: int, via: int) -> None:
+        """Commands go to the previous pump until `pump` has a new key."""
+        key_id = self.clients[pump].key_id
         await self.hand_over_order(order, via, action="assign", nodes=controllers, pump_id=pump)
+        async with asyncio.timeout(ADOPTION_DEADLINE_S):
+            while self.clients[pump].key_id == key_id:
+                await asyncio.sleep(0.05)
+        self.current_pumps.update(dict.fromkeys(controllers, pump))
+
+    async def replace_pump(self, pump: int, via: int) -> int:
+        """Revokes `pump`, and returns its successor, which add_node() starts."""
+        successor = max(self.clients) + 1
+        order = await self.run_command("replace", "--yes", pump, "--with", successor)
+        self.clients[successor] = self.create_client(successor)
+        self.record_fault("kill", [successor])
+        await self.hand_over_order(order, via, action="revoke", nodes=[pump], pump_id=successor)
+        self.current_pumps.update(dict.fromkeys(self.list_controllers(pump), successor))
+        self.successors[pump] = successor
+        return successor
+
+    async def add_node(self, node: int) -> None:
+        self.record_fault("restart", [node], disk="keep")
+        await self.run_command("cluster", "add", f"identities/{node}.identity")
+        await self.clients[node].connect_socket()
 
     async def hand_over_order(self, order: str, via: int, **fault: Any) -> list[int]:
         """Returns the neighbours of `via` that confirmed the order."""

@@ -1,5 +1,6 @@
 """Replays a history against a model of each node's disk. Needs no knowledge of the field."""
 
+import sys
 from collections import defaultdict
 from collections.abc import Iterator
 from copy import deepcopy
@@ -19,6 +20,7 @@ class Disk:
     last_messages: dict[int, int] = field(default_factory=dict)
     # Messages that were checked before a snapshot, and that the client reads again from it.
     restored: set[int] = field(default_factory=set)
+    first_unread_index: int = sys.maxsize
 
 
 class SafetyChecker:
@@ -48,6 +50,8 @@ class SafetyChecker:
                 self.apply_fault(event)
             elif event["event"] == "error":
                 yield Violation("availability", "the node failed a valid request", event)
+            elif event["event"] == "timeout":
+                yield Violation(event["promise"], "the expected state was not reached", event)
             elif check := checks.get(event["event"]):
                 yield from check(event, self.disks[event["node"]])
         yield from self.check_settlements()
@@ -62,6 +66,10 @@ class SafetyChecker:
         for node in fault["nodes"]:
             if fault["action"] == "revoke":
                 self.signed_ids.add(node)
+            elif fault["action"] == "fill_inbox":
+                self.disks[node].first_unread_index = len(self.disks[node].inbox)
+            elif fault["action"] == "free_inbox":
+                self.disks[node].first_unread_index = sys.maxsize
             elif fault["action"] == "snapshot":
                 self.snapshots[node] = deepcopy(self.disks[node])
             elif fault.get("disk") == "snapshot":
@@ -112,9 +120,9 @@ class SafetyChecker:
             yield Violation("revoked_excluded", f"source revoked at {learned_s} s", event)
 
     def check_inbox(self, event: Event, disk: Disk) -> Iterator[Violation]:
-        """The inbox holds all that was read from it. A controller may evict the oldest."""
+        """The inbox holds all that was read from it. A controller may evict old, marked ones."""
         expected = disk.inbox if event["is_pump"] else disk.inbox[-MIN_CONTROLLER_INBOX_COUNT:]
-        if missing := set(expected) - set(event["messages"]):
+        if missing := {*expected, *disk.inbox[disk.first_unread_index:]} - set(event["messages"]):
             yield Violation("durability", f"lacks {sorted(missing)}", event | {"messages": None})
 
     def check_revocation(self, event: Event, disk: Disk) -> Iterator[Violation]:

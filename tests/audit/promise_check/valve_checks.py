@@ -11,7 +11,7 @@ from liveness_checks import RECONNECTION_EXTENSION_S, compute_deadline
 TOLERANCE_S = 0.1
 # The longest delay between a request that gets no reply and the record of the pump's kill or pause.
 FAULT_RECORD_LAG_S = 5.0
-INEFFECTIVE_OUTCOMES = {("open", "expired"), ("open", "cancelled")}
+FINAL_STATES = {"open": ("applied", "cancelled", "expired"), "close": ("applied", "cancelled")}
 
 
 class ValveChecker:
@@ -61,6 +61,7 @@ class ValveChecker:
         read_deadline_s = sample["reply_s"] + READ_LAG_S
         return (
             command["command"] is not None
+            or "reason" in command
             or self.history.is_interrupted(sample["node"], sample["t"], read_deadline_s)
             or any(
                 read["node"] == sample["node"] and command["t"] <= read["t"] <= read_deadline_s
@@ -83,7 +84,7 @@ class ValveChecker:
         for command in reversed(commands):
             command_id = command["command"]
             state = self.states.get(command_id) if self.has_reliable_outcome(command) else None
-            if command["action"] == "open" and state not in ("expired", "cancelled"):
+            if command["action"] == "open" and state not in ("expired", "cancelled", "refused"):
                 elapsed_s = command["duration_s"] - sample["remaining_s"]
                 earliest_s = sample["t"] - elapsed_s - TOLERANCE_S
                 earliest_s = max(earliest_s, command["t"], *restart_times)
@@ -103,13 +104,16 @@ class ValveChecker:
             and read_s is not None
             and read_s < sample["t"]
             and sample["reply_s"] < read_s - READ_LAG_S + command["duration_s"]
+            and not self.is_moved(command, sample["reply_s"])
+            and self.find_withdrawal_time(command) > sample["reply_s"]
             and not self.history.is_interrupted(
                 sample["node"], read_s - READ_LAG_S, sample["reply_s"]
             )
         )
 
     def find_outcome_error(self, command: Event) -> str | None:
-        if command["command"] is None and not self.history.is_interrupted(
+        has_reply = command["command"] is not None or "reason" in command
+        if not has_reply and not self.history.is_interrupted(
             command["node"], command["t"], command["t"] + FAULT_RECORD_LAG_S
         ):
             return "the pump kept running, but did not reply"
@@ -117,15 +121,18 @@ class ValveChecker:
             return None
         state = self.states.get(command["command"])
         read_s = self.read_times.get(command["command"], math.inf)
-        close_s = self.find_next_close_time(command)
+        close_s = self.find_withdrawal_time(command)
         send = command | {"destination": command["controller"], "kind": "command"}
-        if state != "applied" and (command["action"], state) not in INEFFECTIVE_OUTCOMES:
+        deadline_s = compute_deadline(self.history, send)
+        if state in ("unknown", "refused") and self.is_moved(command, deadline_s):
+            return "refused, but it arrived" if state == "refused" and read_s < math.inf else None
+        if state not in FINAL_STATES[command["action"]]:
             return f"the final state is {state}"
         if state == "cancelled" and (close_s == math.inf or close_s > read_s):
             return "cancelled, but no close followed while it was queued"
         if state != "cancelled" and read_s == math.inf:
             return f"{state}, but never in the controller's inbox"
-        if (close_s if state == "cancelled" else read_s) > compute_deadline(self.history, send):
+        if (close_s if state == "cancelled" else read_s) > deadline_s:
             return f"{state}, but still queued at its deadline"
         if state == "expired" and not self.may_expire(command, read_s):
             return f"expired, but it arrived at {read_s:.1f} s"
@@ -133,16 +140,22 @@ class ValveChecker:
             return f"applied, but still queued at the close of {close_s:.1f} s"
         return None
 
-    def find_next_close_time(self, command: Event) -> float:
-        others = self.commands[command["controller"]]
-        times = (e["t"] for e in others if e["action"] == "close" and e["t"] >= command["t"])
-        return float(min(times, default=math.inf))
+    def find_withdrawal_time(self, command: Event) -> float:
+        """Returns the time of the first later request that withdraws `command` if it is queued."""
+        controller = command["controller"]
+        others = [e for e in self.history.by_type["valve_cancel"] if e["controller"] == controller]
+        if command["action"] == "open":
+            others += [e for e in self.commands[controller] if e["action"] == "close"]
+        return float(min((e["t"] for e in others if e["t"] >= command["t"]), default=math.inf))
+
+    def is_moved(self, command: Event, end_s: float) -> bool:
+        return self.history.is_moved(command["controller"], command["node"], command["t"], end_s)
 
     def may_expire(self, command: Event, read_s: float) -> bool:
         """An open expires at a pump restart or a close, or early by a clock report's latency."""
         return (
             self.history.is_interrupted(command["node"], command["t"], read_s)
-            or self.find_next_close_time(command) < read_s
+            or self.find_withdrawal_time(command) < read_s
             or read_s > command["expires_s"] - RECONNECTION_EXTENSION_S
         )
 
