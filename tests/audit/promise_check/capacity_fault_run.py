@@ -5,7 +5,7 @@ import random
 
 from fault_run import FaultRun
 from liveness_checks import DELIVERY_DEADLINE_S
-from process_mesh import PUMPS, ProcessMesh
+from process_mesh import ProcessMesh
 
 FLASH_BYTES = 512 * 1024
 # Each exceeds the limit in docs/storage.md or docs/transport.md.
