@@ -154,4 +154,6 @@ class FaultRun(ABC):
             client.retry_commands()
             for controller, message_id in client.valve_commands:
                 client.request_valve_outcome(controller, message_id)
+            for controller in dict(client.valve_commands):
+                client.request_valve_position(controller)
             await asyncio.wait_for(client.request_stored_state().wait(), DRAIN_TIMEOUT_S)

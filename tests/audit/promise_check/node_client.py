@@ -284,6 +284,12 @@ class NodeClient:
         fields = {"controller": controller, "message_id": message_id}
         self.write_request("valve_status", handle_result, **fields)
 
+    def request_valve_position(self, controller: int) -> None:
+        def handle_result(result: Event) -> None:
+            self.record_event("valve_position", controller=controller, **result["valve_state"])
+
+        self.write_request("valve_status", handle_result, controller=controller)
+
     def sample_state(self) -> None:
         time_s = self.recorder.get_time()
 

@@ -11,6 +11,7 @@ from liveness_checks import RECONNECTION_EXTENSION_S, compute_deadline
 TOLERANCE_S = 0.1
 # The longest delay between a request that gets no reply and the record of the pump's kill or pause.
 FAULT_RECORD_LAG_S = 5.0
+REPORT_LAG_S = 10.0
 FINAL_STATES = {"open": ("applied", "cancelled", "expired"), "close": ("applied", "cancelled")}
 
 
@@ -42,6 +43,21 @@ class ValveChecker:
         for command in self.history.by_type["valve_command"]:
             if description := self.find_outcome_error(command):
                 yield Violation("valve_outcome", description, command)
+        for report in self.history.by_type["valve_position"]:
+            if not self.is_position_true(report):
+                yield Violation("valve_position", "the samples contradict the pump", report)
+
+    def is_position_true(self, report: Event) -> bool:
+        """Once all messages have settled, a pump shows a recent position, or says `unknown`."""
+        positions = {
+            "open" if sample["open"] else "closed"
+            for sample in self.history.by_type["valve_sample"]
+            if sample["node"] == report["controller"] and sample["t"] > report["t"] - REPORT_LAG_S
+        }
+        is_stolen = not self.history.final.stolen.isdisjoint((report["node"], report["controller"]))
+        if self.commands[report["controller"]][-1]["node"] != report["node"]:
+            positions = {"closed"}  # A move has ended this pump's opening.
+        return is_stolen or report["position"] in {*positions, "unknown"}
 
     def knows_own_revocation(self, sample: Event) -> bool:
         return any(
