@@ -50,17 +50,17 @@ Event EventQueue::pop_event() {
   return event;
 }
 
-std::array<Event, 3> EventQueue::predict_events() const {
-  std::array<Event, 3> events{};
+std::array<EventHint, 3> EventQueue::predict_events() const {
+  std::array<EventHint, 3> events{};
   if (occupied_words_ == 0) return events;
   std::size_t slot = get_slot(next_wheel_time_);
   std::uint32_t entry = first_entries_[slot];
-  for (Event& event : events) {
+  for (EventHint& event : events) {
     if (entry == kNoEntry) {
       slot = find_occupied_slot((slot + 1) % kSlotCount);
       entry = first_entries_[slot];
     }
-    event = get_wheel_event(entries_[entry]);
+    event = {static_cast<EventKind>(entries_[entry].key >> kNodeBitCount), entries_[entry].node};
     entry = entries_[entry].next;
   }
   return events;

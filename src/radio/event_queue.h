@@ -33,6 +33,11 @@ struct Event {
   auto operator<=>(const Event&) const = default;
 };
 
+struct EventHint {
+  EventKind kind;
+  NodeIndex node;
+};
+
 /// A timing wheel with one slot per microsecond, and a heap for the few events beyond its span.
 class EventQueue {
  public:
@@ -45,7 +50,7 @@ class EventQueue {
   }
   Event pop_event();
   /// For prefetching: the earliest events in the wheel, padded with events of node 0.
-  std::array<Event, 3> predict_events() const;
+  std::array<EventHint, 3> predict_events() const;
 
  private:
   static constexpr std::size_t kWordBits = 64;

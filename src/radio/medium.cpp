@@ -66,7 +66,8 @@ struct Medium::State {
   void prefetch_events() {
     const auto [first, second, third] = environment.events.predict_events();
     const Channel& channel = environment.channel;
-    prefetch_radio(third.node);
+    // The sender of a frame has just prepared it, and is still in the cache.
+    if (third.kind >= EventKind::kFirstTimer) prefetch_radio(third.node);
     if (second.kind == EventKind::kFrameStart) channel.prefetch_links(second.node);
     if (first.kind == EventKind::kFrameStart) channel.prefetch_receivers(first.node);
     if (second.kind == EventKind::kFrameEnd)
@@ -77,7 +78,8 @@ struct Medium::State {
   void prefetch_decoders(NodeIndex sender) {
     const FrameKind kind = radios[sender]->get_transceiver().get_signal().frame.kind;
     for (const PowerLink& link : environment.channel.get_decoding_links(sender)) {
-      prefetch_radio(link.receiver);
+      prefetch_object(radios[link.receiver]);
+      prefetch_object(environment.channel.get_receiver(link.receiver));
       if (kind == FrameKind::kUnicast) listener.prefetch_node(link.receiver);
     }
     if (kind == FrameKind::kBroadcast || kind == FrameKind::kUnicast)

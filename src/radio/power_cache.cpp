@@ -25,14 +25,14 @@ void PowerCache::handle_move(NodeIndex node) {
   std::ranges::fill(entries_, Entry{});
   rebuild_filter(node);
   for (const NodeIndex receiver : table_.find_candidates(node, kInterferenceSnrDb)) {
-    filters_[receiver].bits.set(node % kFilterBitCount);
+    filters_[receiver].add_sender(node);
   }
 }
 
 void PowerCache::rebuild_filter(NodeIndex receiver) {
   filters_[receiver] = {};
   for (const NodeIndex sender : table_.find_candidates(receiver, kInterferenceSnrDb)) {
-    if (compute_power(sender, receiver) > 0) filters_[receiver].bits.set(sender % kFilterBitCount);
+    if (compute_power(sender, receiver) > 0) filters_[receiver].add_sender(sender);
   }
 }
 

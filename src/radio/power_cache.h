@@ -19,14 +19,24 @@ inline float attenuate_power(float power, std::uint8_t attenuation_db) {
 /// a cache miss in a complete table would, and two filters avoid most computations.
 class PowerCache {
  public:
+  /// A Bloom filter of the senders that interfere. Six of seven within the radius do not.
+  class alignas(kCacheLineBytes) SenderFilter {
+   public:
+    void add_sender(NodeIndex sender) { bits_.set(sender % bits_.size()); }
+    bool may_contain(NodeIndex sender) const { return bits_[sender % bits_.size()]; }
+
+   private:
+    std::bitset<1024> bits_;
+  };
+
   /// `table` must outlive the cache.
   explicit PowerCache(const LinkTable& table);
 
   /// Returns 0 for a link that is weaker than kInterferenceSnrDb.
   float find_power(NodeIndex sender, NodeIndex receiver) {
-    return filters_[receiver].bits[sender % kFilterBitCount] ? find_or_compute(sender, receiver)
-                                                             : 0;
+    return filters_[receiver].may_contain(sender) ? find_or_compute(sender, receiver) : 0;
   }
+  const SenderFilter& get_filter(NodeIndex receiver) const { return filters_[receiver]; }
   /// Call after LinkTable::move_node().
   void handle_move(NodeIndex node);
   void prefetch_receiver(NodeIndex receiver) const {
@@ -34,13 +44,7 @@ class PowerCache {
   }
 
  private:
-  static constexpr std::size_t kFilterBitCount = 1024;
   static constexpr std::size_t kEntryCount = 8192;
-
-  /// A Bloom filter of the senders that interfere. Six of seven within the radius do not.
-  struct alignas(kCacheLineBytes) SenderFilter {
-    std::bitset<kFilterBitCount> bits;
-  };
 
   /// A recent result. A train of calls or announcements disturbs the same radios a hundred times.
   struct Entry {

@@ -54,12 +54,20 @@ void SignalLog::collect_interferers(NodeIndex receiver, const Signal& interval) 
   interferers_.clear();
   const Position position = topology_.get_link_table().get_position(receiver);
   const Entries& entries = channels_[interval.channel];
+  // Few entries interfere. This loop drops most of the others without a branch.
+  if (candidates_.size() < entries.size()) candidates_.resize(entries.size());
+  std::size_t candidate_count = 0;
+  const double squared_radius = radius_m_ * radius_m_;
+  const PowerCache::SenderFilter& filter = topology_.get_sender_filter(receiver);
   for (auto entry = entries.rbegin();
        entry != entries.rend() && entry->end_time > interval.start_time; ++entry) {
-    if (get_squared_distance(entry->position, position) > radius_m_ * radius_m_ ||
-        entry->sender == interval.sender || entry->start_time >= interval.end_time) {
-      continue;
-    }
+    candidates_[candidate_count] = &*entry;
+    candidate_count +=
+        static_cast<std::size_t>(filter.may_contain(entry->sender)) &
+        static_cast<std::size_t>(get_squared_distance(entry->position, position) <= squared_radius);
+  }
+  for (const Entry* entry : std::span(candidates_).first(candidate_count)) {
+    if (entry->sender == interval.sender || entry->start_time >= interval.end_time) continue;
     if (const float power = topology_.find_power(entry->sender, receiver); power > 0) {
       interferers_.push_back(
           {entry->start_time, entry->end_time, attenuate_power(power, entry->attenuation_db)});

@@ -46,7 +46,9 @@ class SignalLog {
   Duration max_airtime_;
   double radius_m_;
   std::array<Entries, kChannelCount> channels_;
-  std::vector<Interferer> interferers_;  // Reused by every query.
+  /// Both are reused by every query.
+  std::vector<const Entry*> candidates_;
+  std::vector<Interferer> interferers_;
 };
 
 }  // namespace fieldmesh::radio

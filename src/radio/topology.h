@@ -28,6 +28,9 @@ class Topology {
     const float power = powers_.find_power(sender, receiver);
     return power == 0 || is_cut(sender, receiver) ? 0 : power;
   }
+  const PowerCache::SenderFilter& get_sender_filter(NodeIndex receiver) const {
+    return powers_.get_filter(receiver);
+  }
   bool is_cut(NodeIndex sender, NodeIndex receiver) const;
   /// Loads what get_links() and find_power() read first into the cache.
   void prefetch_node(NodeIndex node) const {
