@@ -49,5 +49,31 @@ TEST_F(AttachmentClockTest, FollowsASlowHostClock) {
   EXPECT_LT(std::chrono::abs(measure_clock_error()), 3ms);
 }
 
+using AttachmentFrameTest = AttachmentClockTest;
+
+TEST_F(AttachmentFrameTest, SendsTheWholeQueueWithoutWaitingForAConfirmation) {
+  send_heartbeat(100us);
+  send_heartbeat(100us);
+  field.reads_frames = false;
+  field.run_for(1ms);
+  for (int count = 0; count < 6; ++count) field.run_request(1, make_broadcast(1));
+  using Range = std::pair<std::uint64_t, std::size_t>;
+  const auto send_frames = [&] {
+    const MediumMessage reply = parse_medium_message(attachment->encode_reply()).value();
+    return Range(reply.first_frame_index, reply.frames.size());
+  };
+  EXPECT_EQ(send_frames(), Range(0, 4));
+  EXPECT_EQ(send_frames(), Range(2, 4));
+  EXPECT_FALSE(attachment->has_unsent_frames());
+
+  message.received_frame_count = 3;
+  send_heartbeat(100us);
+  EXPECT_TRUE(attachment->has_unconfirmed_frames());
+  EXPECT_FALSE(attachment->has_unsent_frames());
+  attachment->rewind_frames();
+  EXPECT_TRUE(attachment->has_unsent_frames());
+  EXPECT_EQ(send_frames(), Range(3, 3));
+}
+
 }  // namespace
 }  // namespace fieldmesh::radio

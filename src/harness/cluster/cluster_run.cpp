@@ -85,10 +85,7 @@ class ClusterRun final : private TimelineHandler {
     resources_.update_samples(now);
     listener_.on_tick(now);
     // No status is requested during the warm-up, in which the idle CPU time is measured.
-    if (now >= 0s && route_deadline_.check_expiry(now)) {
-      if (route_poll_) audit_.check_routes(now, select_honest(route_poll_->statuses));
-      route_poll_ = nodes_.request_statuses();
-    }
+    if (now >= 0s) poll_routes(now);
     if (!health_deadline_.check_expiry(now)) return false;
     add_violations(nodes_.collect_crashes());
     return now >= run_.get_scenario().duration && !recorder_.has_open_requests() &&
@@ -96,6 +93,21 @@ class ClusterRun final : private TimelineHandler {
   }
 
   Duration get_transmit_time(NodeIndex node) override { return medium_.get_transmit_time(node); }
+
+  /// Spreads each sample over most of its interval, because a burst of requests delays the mesh.
+  void poll_routes(ScenarioTime now) {
+    constexpr Duration kInterval = harness::LoopAudit::kSampleInterval;
+    constexpr Duration kRequestDuration = kInterval * 4 / 5;
+    const Duration elapsed = now - route_poll_started_at_ + 1us;
+    const std::int64_t due_count =
+        std::min(elapsed, kRequestDuration) * run_.get_field().get_node_count() / kRequestDuration;
+    while (polled_node_count_ < due_count) nodes_.request_status(polled_node_count_++, route_poll_);
+    if (elapsed < kInterval) return;
+    audit_.check_routes(now, select_honest(route_poll_->statuses));
+    route_poll_ = std::make_shared<StatusPoll>();
+    route_poll_started_at_ = now;
+    polled_node_count_ = 0;
+  }
 
   void handle_observation(const Observation& observation) {
     recorder_.record_observation(observation);
@@ -133,9 +145,10 @@ class ClusterRun final : private TimelineHandler {
   ScenarioClock clock_;
   NodeGroup nodes_;
   ResourceMonitor resources_;
-  PeriodicDeadline route_deadline_{harness::LoopAudit::kSampleInterval};
   PeriodicDeadline health_deadline_{1s};
-  std::shared_ptr<const StatusPoll> route_poll_;
+  std::shared_ptr<StatusPoll> route_poll_ = std::make_shared<StatusPoll>();
+  ScenarioTime route_poll_started_at_{};
+  NodeIndex polled_node_count_ = 0;
 };
 
 }  // namespace

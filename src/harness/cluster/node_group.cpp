@@ -110,21 +110,19 @@ void NodeGroup::track_observation(const Observation& observation) {
   members_.at(observation.node).session->track_observation(observation);
 }
 
-std::shared_ptr<const StatusPoll> NodeGroup::request_statuses() {
-  const auto poll = std::make_shared<StatusPoll>();
-  for (const auto& [node, member] : members_) {
-    if (member.state != State::kRunning) continue;
-    ++poll->open_request_count;
-    member.session->get_status([poll, index = node](client::Reply<client::Status> status) {
-      --poll->open_request_count;
-      if (status) poll->statuses.emplace(index, *std::move(status));
-    });
-  }
-  return poll;
+void NodeGroup::request_status(NodeIndex node, const std::shared_ptr<StatusPoll>& poll) {
+  const Member& member = members_.at(node);
+  if (member.state != State::kRunning) return;
+  ++poll->open_request_count;
+  member.session->get_status([poll, node](client::Reply<client::Status> status) {
+    --poll->open_request_count;
+    if (status) poll->statuses.emplace(node, *std::move(status));
+  });
 }
 
 Result<StatusMap> NodeGroup::fetch_statuses() {
-  const auto poll = request_statuses();
+  const auto poll = std::make_shared<StatusPoll>();
+  for (const auto& [node, member] : members_) request_status(node, poll);
   FIELDMESH_TRY(loop_.wait_until([&] { return poll->open_request_count == 0; }, kReplyTimeout));
   return poll->statuses;
 }

@@ -51,8 +51,8 @@ class NodeGroup {
   void track_observation(const Observation& observation);
   /// Tells the sessions of a snapshot or restore that has been executed.
   void track_step(const harness::Step& step);
-  /// Asks each running node for its status. The replies arrive in the result.
-  std::shared_ptr<const StatusPoll> request_statuses();
+  /// Asks `node` for its status if it is running. The reply arrives in `poll`.
+  void request_status(NodeIndex node, const std::shared_ptr<StatusPoll>& poll);
   /// Returns the statuses of the running nodes that reply within a few seconds.
   [[nodiscard]] Result<StatusMap> fetch_statuses();
   std::optional<ProcessUsage> measure_usage(NodeIndex node) const;

@@ -57,12 +57,13 @@ Result<> ScenarioMedium::start_capture(const std::filesystem::path& pcap_path) {
 
 void ScenarioMedium::flush_taps() {
   std::unique_lock lock(mutex_);
-  std::vector<TappedFrame> frames = std::exchange(tapped_frames_, {});
+  tapped_frames_.swap(flushed_frames_);
   lock.unlock();
-  for (TappedFrame& frame : frames) {
+  for (TappedFrame& frame : flushed_frames_) {
     frame.transmission.bytes = frame.bytes;
     for (const radio::Tap& tap : taps_) tap(frame.transmission);
   }
+  flushed_frames_.clear();
 }
 
 void ScenarioMedium::apply_step(const harness::Step& step) {

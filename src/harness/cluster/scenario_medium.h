@@ -64,6 +64,8 @@ class ScenarioMedium {
   std::string address_;
   std::mutex mutex_;
   std::vector<TappedFrame> tapped_frames_;  // Guarded by mutex_.
+  /// The two buffers alternate, so that the medium's thread takes no page faults in a burst.
+  std::vector<TappedFrame> flushed_frames_;
   std::vector<radio::Tap> taps_;
   std::ofstream pcap_file_;
   std::thread thread_;

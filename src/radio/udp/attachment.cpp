@@ -25,14 +25,14 @@ bool Attachment::apply_message(const NodeMessage& message) {
   track_clock(message.sent_at);
   if (message.attachment_id != reply_.attachment_id) return true;
 
-  while (reply_.first_frame_index < message.received_frame_count && medium_.pop_frame(node_)) {
-    ++reply_.first_frame_index;
+  while (read_frame_count_ < message.received_frame_count && medium_.pop_frame(node_)) {
+    ++read_frame_count_;
+    if (sent_frame_count_ > 0) --sent_frame_count_;
   }
   if (message.settings) medium_.configure_listening(node_, *message.settings);
   medium_.set_promiscuous(node_, message.is_promiscuous);
   apply_request(message);
-  return message.needs_reply ||
-         reply_.first_frame_index + medium_.get_queued_frames(node_).size() > sent_frame_count_;
+  return message.needs_reply || has_unsent_frames();
 }
 
 void Attachment::set_result(const TransmitResult& result) {
@@ -42,9 +42,16 @@ void Attachment::set_result(const TransmitResult& result) {
 
 Datagram Attachment::encode_reply() {
   const std::span<const QueuedFrame> frames = medium_.get_queued_frames(node_);
-  reply_.frames.assign(frames.first(std::min(frames.size(), kMaxDatagramFrameCount)));
-  sent_frame_count_ = reply_.first_frame_index + reply_.frames.size();
+  sent_frame_count_ = std::min(frames.size(), sent_frame_count_ + kMaxDatagramFrameCount);
+  // Unconfirmed frames fill the remaining space, so that reordering rarely causes a timeout.
+  const std::size_t count = std::min(sent_frame_count_, kMaxDatagramFrameCount);
+  reply_.frames.assign(frames.first(sent_frame_count_).last(count));
+  reply_.first_frame_index = read_frame_count_ + sent_frame_count_ - count;
   return encode_message(reply_);
+}
+
+bool Attachment::has_unsent_frames() const {
+  return medium_.get_queued_frames(node_).size() > sent_frame_count_;
 }
 
 /// The fastest datagram gives the best offset. One early datagram proves that the radio's clock is

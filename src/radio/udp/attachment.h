@@ -23,8 +23,12 @@ class Attachment {
   /// Applies a message of this session. Returns true if a reply is due.
   [[nodiscard]] bool apply_message(const NodeMessage& message);
   void set_result(const TransmitResult& result);
-  /// Encodes the current state with the oldest frames of the receive queue.
+  /// Encodes the current state with the oldest unsent frames of the receive queue.
   Datagram encode_reply();
+  bool has_unsent_frames() const;
+  bool has_unconfirmed_frames() const { return sent_frame_count_ > 0; }
+  /// After a timeout, the frames that the node has not confirmed count as unsent again.
+  void rewind_frames() { sent_frame_count_ = 0; }
 
  private:
   void track_clock(Instant sent_at);
@@ -34,7 +38,9 @@ class Attachment {
   NodeIndex node_;
   MediumMessage reply_;
   std::uint64_t started_request_id_ = 0;
-  std::uint64_t sent_frame_count_ = 0;
+  std::uint64_t read_frame_count_ = 0;
+  /// Of the frames that are still in the receive queue.
+  std::size_t sent_frame_count_ = 0;
   LocalClock clock_;
   /// The smallest apparent delay of a datagram since `delay_window_start_`.
   Duration min_delay_{};

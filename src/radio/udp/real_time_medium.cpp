@@ -5,7 +5,9 @@
 #include <deque>
 #include <unordered_map>
 
+#include "host/parallel.h"
 #include "radio/udp/attachment.h"
+#include "radio/udp/datagram_sender.h"
 #include "radio/udp/endpoint.h"
 #include "radio/udp/timed_socket.h"
 
@@ -16,6 +18,8 @@ namespace {
 constexpr Duration kMinSleepTime = 200us;
 /// Waking a node takes about 15 us, so requests and events wait at most about 0.25 ms for replies.
 constexpr int kMaxReplyBatchSize = 16;
+/// The nodes need about three times the CPU time that waking them takes.
+constexpr std::size_t kCoresPerSendThread = 4;
 constexpr Duration kWarningInterval = 10s;
 /// Enough for a simultaneous request from each of 1,000 nodes. The kernel may grant less.
 constexpr int kReceiveBufferBytes = 4 << 20;
@@ -68,7 +72,7 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
     std::unique_ptr<Attachment> attachment;
     TimedSocket::Endpoint endpoint;
     MediumTime heard_at{};
-    MediumTime replied_at{};
+    MediumTime retransmit_timer_start{};
     /// Set while the node is in `reply_queue_`.
     std::optional<MediumTime> reply_due_at;
     Duration retransmit_interval = kRetransmitInterval;
@@ -123,6 +127,7 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
     if (peer.attachment->apply_message(message)) queue_reply(node);
     if (medium_.get_queued_frames(node).size() < frame_count) {
       peer.retransmit_interval = kRetransmitInterval;
+      peer.retransmit_timer_start = now;
     }
   }
 
@@ -152,20 +157,24 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
   }
 
   void send_replies() {
+    DatagramSender::Batch batch;
     for (int count = 0; count < kMaxReplyBatchSize && !reply_queue_.empty(); ++count) {
-      send_reply(reply_queue_.front());
+      add_reply(reply_queue_.front(), batch);
       reply_queue_.pop_front();
     }
+    sender_.send_batch(std::move(batch));
     schedule_timer();
   }
 
-  void send_reply(NodeIndex node) {
+  void add_reply(NodeIndex node, DatagramSender::Batch& batch) {
     Peer& peer = peers_[node];
     record_lag(medium_.get_time() - std::exchange(peer.reply_due_at, std::nullopt).value());
     if (!peer.attachment) return;
-    peer.replied_at = medium_.get_time();
-    socket_.send_datagram(peer.attachment->encode_reply(), peer.endpoint);
-    if (!medium_.get_queued_frames(node).empty()) request_sweep(peer.replied_at);
+    if (!peer.attachment->has_unconfirmed_frames())
+      peer.retransmit_timer_start = medium_.get_time();
+    batch.emplace_back(peer.attachment->encode_reply(), peer.endpoint);
+    if (!medium_.get_queued_frames(node).empty()) request_sweep(medium_.get_time());
+    if (peer.attachment->has_unsent_frames()) queue_reply(node);
   }
 
   /// Detaches silent nodes and repeats unacknowledged frames. Nodes poll for everything else.
@@ -178,8 +187,9 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
       if (!peer.attachment) continue;
       const bool has_frames = !medium_.get_queued_frames(node).empty();
       request_sweep(has_frames ? now : peer.heard_at + kNodeTimeout);
-      if (!has_frames || now < peer.replied_at + peer.retransmit_interval) continue;
+      if (!has_frames || now < peer.retransmit_timer_start + peer.retransmit_interval) continue;
       peer.retransmit_interval = std::min(2 * peer.retransmit_interval, kMaxRetransmitInterval);
+      peer.attachment->rewind_frames();
       queue_reply(node);
     }
   }
@@ -205,6 +215,7 @@ class RealTimeMedium::Server final : private TimedSocket::Handler, private Mediu
   }
 
   TimedSocket socket_;
+  DatagramSender sender_{socket_, count_available_cores() / kCoresPerSendThread};
   Medium medium_;
   std::vector<Peer> peers_;
   std::deque<NodeIndex> reply_queue_;

@@ -20,11 +20,15 @@ void TimedSocket::send_datagram(const Datagram& datagram, const Endpoint& destin
 }
 
 void TimedSocket::request_timer(HostClock::time_point deadline) {
-  if (deadline >= deadline_) return;
+  if (deadline < deadline_) set_timer(deadline);
+}
+
+void TimedSocket::set_timer(HostClock::time_point deadline) {
   deadline_ = deadline;
   timer_.expires_at(deadline);
   timer_.async_wait([this, lifetime = std::weak_ptr(lifetime_)](std::error_code error) {
-    if (error || lifetime.expired()) return;
+    // A handler that was already queued survives the replacement of its deadline.
+    if (error || lifetime.expired() || HostClock::now() < deadline_) return;
     deadline_ = HostClock::time_point::max();
     handler_.handle_timer();
   });

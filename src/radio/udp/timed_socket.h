@@ -29,10 +29,12 @@ class TimedSocket {
   TimedSocket(asio::ip::udp::socket socket, Handler& handler);
 
   Endpoint get_endpoint() const { return socket_.local_endpoint(); }
-  /// A failure to send is a lost datagram.
+  /// A failure to send is a lost datagram. Only this method may be called from any thread.
   void send_datagram(const Datagram& datagram, const Endpoint& destination);
   /// Ensures a call of handle_timer() no later than `deadline`. That call clears all deadlines.
   void request_timer(HostClock::time_point deadline);
+  /// Replaces all deadlines.
+  void set_timer(HostClock::time_point deadline);
 
  private:
   void start_receive();

@@ -38,7 +38,10 @@ class UdpRadio::Client final : private TimedSocket::Handler {
   bool is_connected() const { return state_.attachment_id != 0; }
 
   void configure_listening(const ListenSettings& settings) {
-    if (std::exchange(state_.settings, settings) != settings) publish_change();
+    if (std::exchange(state_.settings, settings) == settings) return;
+    // The handlers of one batch often change the settings several times, and then transmit.
+    if (is_in_batch_) return record_change();
+    publish_change();
   }
 
   void start_transmit(const TransmitRequest& request) {
@@ -60,6 +63,7 @@ class UdpRadio::Client final : private TimedSocket::Handler {
 
  private:
   void handle_datagram(ByteView datagram, const TimedSocket::Endpoint& /*source*/) override {
+    is_in_batch_ = true;
     const std::optional<MediumMessage> message = parse_medium_message(datagram);
     if (!message || message->session_id != state_.session_id ||
         message->acknowledged_sequence < acknowledged_sequence_) {
@@ -77,7 +81,10 @@ class UdpRadio::Client final : private TimedSocket::Handler {
   }
 
   void handle_batch_end() override {
-    if (needs_acknowledgement_) send_state(false);
+    is_in_batch_ = false;
+    if (has_unsent_state_) send_state(false);
+    // A poll wakes this process twice, and a medium that has just answered needs none.
+    if (unanswered_count_ == 0 && !has_request_) socket_.set_timer(sent_at_ + get_poll_interval());
   }
 
   void handle_timer() override {
@@ -111,28 +118,34 @@ class UdpRadio::Client final : private TimedSocket::Handler {
   }
 
   void deliver_frames(const MediumMessage& message) {
-    needs_acknowledgement_ |= !message.frames.empty();
+    has_unsent_state_ |= !message.frames.empty();
     std::uint64_t frame_index = message.first_frame_index;
     for (const QueuedFrame& frame : message.frames) {
       if (frame_index++ != state_.received_frame_count) continue;
       ++state_.received_frame_count;
-      needs_acknowledgement_ = true;
+      has_unsent_state_ = true;
       handlers_.handle_frame(frame.get_view());
     }
   }
 
-  void publish_change() {
+  void record_change() {
     changed_sequence_ = state_.sequence + 1;
+    has_unsent_state_ = true;
+  }
+
+  void publish_change() {
+    record_change();
     send_state(false);
   }
 
   void send_state(bool needs_reply) {
-    needs_acknowledgement_ = false;
+    has_unsent_state_ = false;
     ++state_.sequence;
     state_.sent_at = clock_.get_time();
     state_.needs_reply = needs_reply;
     socket_.send_datagram(encode_message(state_), medium_endpoint_);
-    socket_.request_timer(TimedSocket::HostClock::now() + get_poll_interval());
+    sent_at_ = TimedSocket::HostClock::now();
+    socket_.request_timer(sent_at_ + get_poll_interval());
   }
 
   Duration get_poll_interval() const {
@@ -147,6 +160,7 @@ class UdpRadio::Client final : private TimedSocket::Handler {
   Clock& clock_;
   Handlers handlers_;
   NodeMessage state_;
+  TimedSocket::HostClock::time_point sent_at_;
   /// The first message that carries all of the current state, and the last that the medium has.
   std::uint64_t changed_sequence_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;
@@ -154,7 +168,8 @@ class UdpRadio::Client final : private TimedSocket::Handler {
   Duration retransmit_interval_ = kRetransmitInterval;
   int unanswered_count_ = 0;
   bool has_request_ = false;
-  bool needs_acknowledgement_ = false;
+  bool is_in_batch_ = false;
+  bool has_unsent_state_ = false;
 };
 
 UdpRadio::UdpRadio(asio::io_context& io_context, const asio::ip::udp::endpoint& medium_endpoint,
