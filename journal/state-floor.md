@@ -74,12 +74,13 @@ island. It also sent no beacons, so a neighbour that it had never heard could no
 | Probe beacons without a key | 3 | | |
 | The same at af022c4 | 9 | 30 | 16 |
 | Also received orders are kept and retried | 0 | 0 | 6 |
-| Also the wait for a refused order ends without a witness | | | 0 |
+| The wait for a refused order ends after 15 s (55bec33, withdrawn) | | | 0 |
 
-The beacons alone made no measurable difference. An order of several chunks cannot be kept. In scenario 747236
+The beacons alone made no measurable difference. In scenario 747236
 every node of an island verified its head and excluded the ids in it, which cut the strip. No node of the
 island had the whole order or a key, so none could be a witness.
 
-A witness is needed only for a corrupt order, whose ids are unknown. After a refusal the node knows every id
-that it has verified, so it now generates a key itself. The Bloom filter of those ids, which only vetted the
-witness, now ends their links.
+Our first fix let such a node generate a key for its stored state. That met the deadline by breaking a stronger
+promise: the node sent under a key that it knew to be superseded. So had the older rule that took a witness's key
+after a refusal. Both are gone. Orders of several chunks are now verified to their end and kept in RAM, up to 400
+ids. The Bloom filter of their ids, which only vetted the witness, now ends their links.

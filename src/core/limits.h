@@ -221,7 +221,9 @@ inline constexpr std::size_t kRedundancyConstant = 3;
 inline constexpr RateLimit kOrderCheckRate{2, 10s};
 /// How often an order is written again that the flash has refused.
 inline constexpr Duration kOrderRetryInterval = 1s;
-/// A lost order that no neighbour has supplied in this time may exist nowhere else.
+/// RAM for such orders: 16 with one id each, or one with 400.
+inline constexpr std::size_t kOrderRetryBytes = 1400;
+/// A corrupt order that no neighbour has supplied in this time may exist nowhere else.
 inline constexpr Duration kLostOrderTimeout = 15s;
 
 // ---- Routing ----

@@ -19,8 +19,7 @@ KeyManager::KeyManager(Environment& environment, Flash& flash, RevocationLog& re
       revocations_(revocations),
       links_(links),
       listener_(listener),
-      key_store_(flash),
-      order_retry_(revocations) {
+      key_store_(flash) {
   load_key();
   entered_revision_ = revocations_.get_revision();
   entered_at_ = environment_.get_time();
@@ -66,7 +65,7 @@ void KeyManager::check_stored_orders() {
 RevocationLog::Result KeyManager::submit_order(ByteView order) {
   links_.transmitter.cancel_transmit();
   const RevocationLog::Result result = revocations_.add_order(order);
-  order_retry_.record_result(result, order, environment_.get_time());
+  order_retry_.record_order(result, order, environment_.get_time());
   if (!enter_state()) return result;
   generation_origin_ = KeyOrigin::kHandOver;
   generate_own_key();
@@ -75,18 +74,19 @@ RevocationLog::Result KeyManager::submit_order(ByteView order) {
 
 RevocationLog::Result KeyManager::merge_head(Epoch sender_epoch, const OrderHead& head) {
   if (head.chunk_count == 1) links_.transmitter.withdraw_keyed_frames();
-  return finish_merge(revocations_.add_head(head), head.chunk_count == 1 ? head.bytes : ByteView{},
-                      sender_epoch);
+  const RevocationLog::Result result = revocations_.add_head(head);
+  order_retry_.record_order(result, head.bytes, environment_.get_time());
+  return finish_merge(result, sender_epoch);
 }
 
 RevocationLog::Result KeyManager::merge_chunk(Epoch sender_epoch, ByteView chunk) {
   if (revocations_.is_expecting_last_chunk()) links_.transmitter.withdraw_keyed_frames();
-  return finish_merge(revocations_.add_chunk(chunk), {}, sender_epoch);
+  const RevocationLog::Result result = revocations_.add_chunk(chunk);
+  order_retry_.record_chunk(result, chunk, environment_.get_time());
+  return finish_merge(result, sender_epoch);
 }
 
-RevocationLog::Result KeyManager::finish_merge(RevocationLog::Result result, ByteView order,
-                                               Epoch sender_epoch) {
-  order_retry_.record_result(result, order, environment_.get_time());
+RevocationLog::Result KeyManager::finish_merge(RevocationLog::Result result, Epoch sender_epoch) {
   if (!result) environment_.count_drop(DropReason::kBadOrder);
   if (!enter_state()) return result;
   const Epoch epoch = get_state().epoch;
@@ -174,8 +174,7 @@ KeyWrap KeyManager::wrap_key_for(const Neighbor& neighbor) {
 Instant KeyManager::run_timers(Instant now) {
   if (now >= retire_at_) retire_previous_keys();
   if (now >= order_retry_.get_deadline()) {
-    links_.transmitter.withdraw_keyed_frames();
-    order_retry_.handle_deadline(now);
+    order_retry_.retry_orders(revocations_, now);
     if (enter_state()) schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
   }
   if (now >= generate_at_) generate_own_key();
@@ -203,10 +202,6 @@ void KeyManager::schedule_generation(KeyOrigin origin, Duration delay) {
 
 void KeyManager::generate_own_key() {
   generate_at_ = kNever;
-  if (get_state().epoch == Epoch{0}) {
-    return adopt_key(bind_key(environment_.crypto, Epoch{0}, get_state().digest,
-                              environment_.identity.initial_epoch_key));
-  }
   const EpochKeys& previous = links_.keys.previous;
   adopt_key(generate_key(environment_.crypto, environment_.entropy, get_state(), generation_origin_,
                          previous.empty() ? kNoKeyId : previous[0].get_id()));

@@ -57,8 +57,7 @@ class KeyManager {
 
  private:
   void load_key();
-  RevocationLog::Result finish_merge(RevocationLog::Result result, ByteView order,
-                                     Epoch sender_epoch);
+  RevocationLog::Result finish_merge(RevocationLog::Result result, Epoch sender_epoch);
   /// Returns false if the state has not changed since the last call.
   bool enter_state();
   void schedule_generation(KeyOrigin origin, Duration delay);

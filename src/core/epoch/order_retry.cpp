@@ -1,29 +1,45 @@
 #include "core/epoch/order_retry.h"
 
-#include <utility>
+#include "core/wire/codec.h"
 
 namespace fieldmesh {
+namespace {
 
-void OrderRetry::record_result(const RevocationLog::Result& result, ByteView order, Instant now) {
-  const bool has_write_failed = result == tl::unexpected(OrderError::kStorageFailure);
-  if (has_write_failed || result == tl::unexpected(OrderError::kLimitExceeded)) failed_at_ = now;
-  if (!has_write_failed || order.empty() || order.size() > Order::capacity()) return;
-  const auto is_same = [&](const Order& other) { return std::ranges::equal(order, other); };
-  if (!orders_.full() && std::ranges::none_of(orders_, is_same)) orders_.push_back(Order(order));
+bool is_refusal(const RevocationLog::Result& result) {
+  return result == tl::unexpected(OrderError::kStorageFailure);
 }
 
-Instant OrderRetry::get_deadline() const {
-  if (!failed_at_) return kNever;
-  return *failed_at_ + (orders_.empty() ? kLostOrderTimeout : kOrderRetryInterval);
+}  // namespace
+
+void OrderRetry::record_order(const RevocationLog::Result& result, ByteView bytes, Instant now) {
+  if (result != OrderOutcome::kIncomplete && !is_refusal(result)) return;
+  orders_.resize(refused_size_);
+  record_chunk(result, bytes, now);
 }
 
-void OrderRetry::handle_deadline(Instant now) {
-  if (orders_.empty()) {
-    failed_at_.reset();
-    return revocations_.abandon_unstored_orders();
+void OrderRetry::record_chunk(const RevocationLog::Result& result, ByteView bytes, Instant now) {
+  if (result != OrderOutcome::kIncomplete && !is_refusal(result)) return;
+  Writer writer(orders_);
+  writer.write_bytes(bytes.first(std::min(bytes.size(), writer.get_remaining_size())));
+  const ByteView refused = ByteView(orders_).first(refused_size_);
+  const ByteView order = ByteView(orders_).subspan(refused_size_);
+  if (!is_refusal(result) || !parse_order(order)) return;
+  if (std::search(refused.begin(), refused.end(), order.begin(), order.end()) != refused.end())
+    return;
+  refused_size_ = orders_.size();
+  retry_at_ = std::min(retry_at_, now + kOrderRetryInterval);
+}
+
+void OrderRetry::retry_orders(RevocationLog& revocations, Instant now) {
+  retry_at_ = now + kOrderRetryInterval;
+  while (refused_size_ > 0) {
+    const std::size_t size = parse_order_header(orders_)->get_layout().get_total_size();
+    if (is_refusal(revocations.add_order(ByteView(orders_).first(size)))) return;
+    std::shift_left(orders_.begin(), orders_.end(), static_cast<std::ptrdiff_t>(size));
+    orders_.resize(orders_.size() - size);
+    refused_size_ -= size;
   }
-  for (const Order& order : std::exchange(orders_, {}))
-    record_result(revocations_.add_order(order), order, now);
+  retry_at_ = kNever;
 }
 
 }  // namespace fieldmesh

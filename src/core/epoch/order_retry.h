@@ -1,8 +1,5 @@
 // Retries the orders that the flash has refused. The node holds no key meanwhile, and no neighbour
 // may have them by the time that the flash works again.
-//
-// An order of several chunks does not fit in RAM, so only a neighbour can repeat it. If none does,
-// the node stops waiting for it.
 #pragma once
 
 #include "core/epoch/revocation_log.h"
@@ -11,20 +8,18 @@ namespace fieldmesh {
 
 class OrderRetry {
  public:
-  explicit OrderRetry(RevocationLog& revocations) : revocations_(revocations) {}
-
-  /// `result` is that of adding `order`, which is empty if only one of its chunks was added.
-  void record_result(const RevocationLog::Result& result, ByteView order, Instant now);
-  Instant get_deadline() const;
-  /// May change the revocation state.
-  void handle_deadline(Instant now);
+  /// `result` is that of adding `bytes`: a head or a whole order.
+  void record_order(const RevocationLog::Result& result, ByteView bytes, Instant now);
+  /// The same for a later chunk.
+  void record_chunk(const RevocationLog::Result& result, ByteView bytes, Instant now);
+  Instant get_deadline() const { return retry_at_; }
+  void retry_orders(RevocationLog& revocations, Instant now);
 
  private:
-  using Order = ByteBuffer<kMaxOrderHeadBytes>;
-
-  std::optional<Instant> failed_at_;
-  RevocationLog& revocations_;
-  StaticVector<Order, 8> orders_;
+  Instant retry_at_ = kNever;
+  /// The refused orders, followed by the chunks so far of the one that is partly received.
+  ByteBuffer<kOrderRetryBytes> orders_;
+  std::size_t refused_size_ = 0;
 };
 
 }  // namespace fieldmesh

@@ -80,11 +80,6 @@ void RevocationLog::abandon_corrupt_orders(NodeId witness) {
   update_lost_orders();
 }
 
-void RevocationLog::abandon_unstored_orders() {
-  unstored_.is_awaited = false;
-  update_lost_orders();
-}
-
 bool RevocationLog::verify_awaited_checksum() {
   for (std::size_t bucket = 0; bucket < IdChecksum::kBucketCount; ++bucket) {
     std::uint64_t& sum = awaited_checksum_.sums[bucket];
@@ -103,15 +98,15 @@ bool RevocationLog::verify_awaited_checksum() {
 }
 
 void RevocationLog::update_lost_orders() {
-  if (unstored_.ids.empty() && unstored_.floor.is_reached_by(summary_)) unstored_ = {};
+  const bool has_stored_all = unstored_.ids.empty() && unstored_.floor.is_reached_by(summary_);
+  if (has_stored_all) unstored_ = {};
   const bool is_below = !verify_awaited_checksum() || (has_lost_ids_ && !is_loss_abandoned_) ||
-                        !floor_.is_reached_by(summary_) || unstored_.is_awaited;
+                        !floor_.is_reached_by(summary_) || !has_stored_all;
   if (std::exchange(has_lost_orders_, is_below) != is_below) ++revision_;
 }
 
 void RevocationLog::await_unstored_state(const StateFloor& floor) {
   unstored_.floor.raise_to(floor);
-  unstored_.is_awaited = true;
   update_lost_orders();
 }
 
@@ -181,6 +176,8 @@ RevocationLog::Result RevocationLog::add_head(const OrderHead& head) {
   store_.abandon_order();
   const bool is_written = should_write_order(head);
   const bool has_failed = is_written && (!begin_order(head) || !store_.append_chunk(head.bytes));
+  partial_order_ = PartialOrder{head.id, ChunkVerifier(head), head.chunk_count,
+                                is_written && !has_failed, has_failed};
   if (has_failed && proves_new_state(head)) {
     const auto id_count = std::max(static_cast<std::uint32_t>(head.id_count), state_.revoked_count);
     AssignmentState assignments = state_.assignments;
@@ -192,8 +189,6 @@ RevocationLog::Result RevocationLog::add_head(const OrderHead& head) {
     exclude_unstored_ids(head.ids);
     return tl::unexpected(OrderError::kStorageFailure);
   }
-  partial_order_ = PartialOrder{head.id, ChunkVerifier(head), head.chunk_count,
-                                is_written && !has_failed, has_failed};
   return OrderOutcome::kIncomplete;
 }
 
@@ -203,7 +198,9 @@ RevocationLog::Result RevocationLog::add_chunk(ByteView chunk) {
   if (!verified) return tl::unexpected(verified.error());
   const Result result =
       partial_order_->is_written ? store_verified_chunk(chunk) : search_verified_ids(*verified);
-  if (result != OrderOutcome::kIncomplete) {
+  // A refused order is verified to its end, so that all its ids are excluded and it can be retried.
+  if (result != OrderOutcome::kIncomplete &&
+      (partial_order_->is_written || partial_order_->verifier.is_complete())) {
     if (result == OrderOutcome::kRedundant) last_redundant_order_ = partial_order_->id;
     partial_order_.reset();
     store_.abandon_order();
@@ -417,11 +414,13 @@ RevocationLog::Result RevocationLog::add_verified_order(const OrderHead& head, B
 
 RevocationLog::Result RevocationLog::search_verified_ids(ByteView ids) {
   const bool is_last = partial_order_->verifier.is_complete();
-  if (!has_new_id(ids)) return is_last ? OrderOutcome::kRedundant : OrderOutcome::kIncomplete;
   if (partial_order_->has_write_failed) {
+    const bool is_reported = has_lost_orders_ && !is_last;
     exclude_unstored_ids(ids);
-    return tl::unexpected(OrderError::kStorageFailure);
+    if (has_lost_orders_ && !is_reported) return tl::unexpected(OrderError::kStorageFailure);
   }
+  if (partial_order_->has_write_failed || !has_new_id(ids))
+    return is_last ? OrderOutcome::kRedundant : OrderOutcome::kIncomplete;
   last_useful_order_ = partial_order_->id;
   partial_order_.reset();
   return OrderOutcome::kIncomplete;

@@ -61,8 +61,6 @@ class RevocationLog {
   /// Stops waiting for the corrupt orders, because `witness` lacks them too. Their known ids stay
   /// excluded. Does nothing if they may revoke `witness`, or if the epoch would have fallen.
   void abandon_corrupt_orders(NodeId witness);
-  /// Stops waiting for the orders that could not be stored. Their ids stay excluded.
-  void abandon_unstored_orders();
 
   /// Includes the first ids of verified orders that could not be stored.
   bool is_revoked(NodeId id) const;

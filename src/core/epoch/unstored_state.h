@@ -14,8 +14,6 @@ struct UnstoredState {
   StaticVector<NodeId, OrderLayout::kMaxSingleChunkIdCount> ids;
   /// All ids that they add. It has false positives, so it only prevents links.
   BloomFilter filter;
-  /// The node holds no key while it waits for the orders.
-  bool is_awaited = false;
 
   bool contains_id(NodeId id) const { return std::ranges::count(ids, id) != 0; }
 };

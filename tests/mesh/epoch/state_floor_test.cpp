@@ -142,20 +142,7 @@ TEST_F(StateFloorTest, EverySubmittedOrderIsRetried) {
   EXPECT_EQ(relay.get_status().key_commitment, pump.get_status().key_commitment);
 }
 
-TEST_F(StateFloorTest, ReceivedOrderIsStoredAfterItsSenderIsGone) {
-  mesh.disconnect_devices(thief.id, pump.id);
-  set_pump_writes_failing(true);
-  ASSERT_TRUE(relay.get_node().submit_order(mesh.sign_revocation(NodeId{100})));
-  mesh.run_for(10s);
-  ASSERT_FALSE(pump.get_status().key_commitment);
-  mesh.disconnect_devices(relay.id, pump.id);
-  set_pump_writes_failing(false);
-  mesh.run_for(30s);
-  EXPECT_EQ(pump.get_status().state.revoked_count, 1U);
-  EXPECT_TRUE(pump.get_status().key_commitment);
-}
-
-TEST_F(StateFloorTest, NodeRejoinsWithoutAnOrderThatNoNodeHasStored) {
+TEST_F(StateFloorTest, SubmittedOrderOfSeveralChunksIsRetried) {
   std::vector ids{thief.id};
   while (ids.size() < 200) ids.push_back(static_cast<NodeId>(6000 + ids.size()));
   set_pump_writes_failing(true);
@@ -163,29 +150,22 @@ TEST_F(StateFloorTest, NodeRejoinsWithoutAnOrderThatNoNodeHasStored) {
   set_pump_writes_failing(false);
   mesh.run_for(50s);
   EXPECT_EQ(pump.get_status().key_commitment, relay.get_status().key_commitment);
-  send_reading(thief);
-  send_reading(relay);
-  mesh.run_for(60s);
-  EXPECT_THAT(list_reading_sources(), testing::ElementsAre(relay.id));
+  EXPECT_EQ(relay.get_status().state.revoked_count, ids.size());
 }
 
-TEST_F(StateFloorTest, NodesThatAllRefusedALargeOrderAgreeOnAKeyWithoutItsIds) {
-  submit_at_pump(mesh.sign_revocation(NodeId{99}));
-  std::vector ids{thief.id};  // The highest id, so only the Bloom filter has it.
-  while (ids.size() < 200) ids.push_back(static_cast<NodeId>(100 + ids.size()));
+TEST_F(StateFloorTest, NodeHasNoKeyUntilItGetsARefusedLargeOrderAgain) {
+  std::vector ids{thief.id};
+  while (ids.size() < 1000) ids.push_back(static_cast<NodeId>(100 + ids.size()));
   const ByteVector order = mesh.authority.sign_revocation(ids)->bytes;
-  for (NodeDevice* device : {&pump, &relay}) {
-    device->flash.inject_io_errors(0, UINT32_MAX);
-    ASSERT_FALSE(device->get_node().submit_order(order));
-    device->flash.inject_io_errors(0, 0);
-  }
-  mesh.run_for(50s);
-  ASSERT_TRUE(pump.get_status().key_commitment);
-  EXPECT_EQ(relay.get_status().key_commitment, pump.get_status().key_commitment);
-  EXPECT_NE(thief.get_status().key_commitment, pump.get_status().key_commitment);
+  set_pump_writes_failing(true);
+  ASSERT_FALSE(pump.get_node().submit_order(order));
+  set_pump_writes_failing(false);
   send_reading(thief);
   send_reading(relay);
-  mesh.run_for(60s);
+  mesh.run_for(100s);
+  EXPECT_FALSE(pump.get_status().key_commitment);
+  ASSERT_TRUE(relay.get_node().submit_order(order));
+  expect_recovery(pump);
   EXPECT_THAT(list_reading_sources(), testing::ElementsAre(relay.id));
 }
 
@@ -223,6 +203,21 @@ TEST_F(StateFloorTest, SubmittedOrderExcludesWhileWritesFailAndIsStoredLater) {
 class UnstoredOrderTest : public StateFloorTest,
                           public testing::WithParamInterface<std::uint32_t> {};
 INSTANTIATE_TEST_SUITE_P(IdCounts, UnstoredOrderTest, testing::Values(1, 200));
+
+TEST_P(UnstoredOrderTest, ReceivedOrderIsStoredAfterItsSenderIsGone) {
+  mesh.disconnect_devices(thief.id, pump.id);
+  set_pump_writes_failing(true);
+  std::vector<NodeId> ids;
+  while (ids.size() < GetParam()) ids.push_back(static_cast<NodeId>(100 + ids.size()));
+  ASSERT_TRUE(relay.get_node().submit_order(mesh.authority.sign_revocation(ids)->bytes));
+  mesh.run_for(10s);
+  ASSERT_FALSE(pump.get_status().key_commitment);
+  mesh.disconnect_devices(relay.id, pump.id);
+  set_pump_writes_failing(false);
+  mesh.run_for(30s);
+  EXPECT_EQ(pump.get_status().state.revoked_count, GetParam());
+  EXPECT_TRUE(pump.get_status().key_commitment);
+}
 
 TEST_P(UnstoredOrderTest, OrderFromANeighborExcludesWhileWritesFail) {
   send_reading(thief);
