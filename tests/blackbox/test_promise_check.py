@@ -55,6 +55,12 @@ OUTAGE = [
 REVOKE = dict(t=10, event="fault", action="revoke", nodes=[3])
 REPLACE = REVOKE | {"pump_id": 1}
 HELD_ACK = ACK | dict(t=15, destination=3, message=1)
+REFUSAL = SEND | dict(t=30, event="refuse", message=1, reason="storage_failure")
+FILL_DISK = dict(t=29, event="fault", action="fill_disk", nodes=[2])
+POSITION = dict(t=23, event="valve_position", node=1, controller=2, position="open")
+LOCKOUT = dict(t=13, event="lockout", node=1, answer="Yes", complete=True, epoch=1, revoked=[3])
+SUBMIT = REVOKE | dict(event="submit_reply", node=1, request_s=10, epoch=1, revoked=[3])
+STORED = dict(t=10.5, event="stored_revocations", node=2, epoch=0, revoked=[])
 VALID_HISTORY = [
     *(dict(t=0, event="epoch", node=node, epoch=0, key_id="00") for node in (1, 2, 3)),
     dict(t=0, event="route", node=2, reachable=True),
@@ -147,6 +153,14 @@ def create_close(time_s, read_s, state="applied"):
             ],
             {"revoked_forwarded"},
         ),
+        ([], [REFUSAL], {"traffic_flows"}),
+        ([], [REFUSAL, FILL_DISK], set()),
+        ([], [REFUSAL | dict(reason="outbox_full", queued_count=1000)], {"traffic_flows"}),
+        ([], [POSITION, LOCKOUT, SUBMIT | {"stored_by": [2]}], set()),
+        ([], [POSITION | {"position": "closed"}], {"valve_position"}),
+        ([], [LOCKOUT | {"t": 11.5}], {"lockout_true"}),
+        ([], [SUBMIT | {"stored_by": [3]}], {"submit_confirmed"}),
+        ([], [SUBMIT | {"stored_by": [2]}, STORED], {"submit_confirmed", "submit_survives"}),
         ([], [RETRY], set()),
         ([], [RETRY | {"message_id": "a-2"}], {"request_id"}),
         ([], [dict(t=9, event="altered_order", node=1, code=None)], {"orders_authentic"}),
