@@ -21,6 +21,8 @@ LIFETIME_CONCURRENT_SIMULATION_COUNT = 5
 # In simulated seconds of one always-on node.
 CAMPAIGN_COST = 4e7
 CAMPAIGN_MEMORY_MIB = 500
+# What 8 cores simulate in each second that a mesh of processes occupies the machine.
+REAL_SECOND_COST = 8e5
 
 
 @dataclasses.dataclass(frozen=True)
@@ -71,6 +73,8 @@ class Job:
         self.relative_cost = node_count * cost_s
         if scenario.get("radio", {}).get("power") != "always_on":
             self.relative_cost *= LOW_POWER_COST_FACTOR
+        if self.case.command == Command.CLUSTER:
+            self.relative_cost = (cost_s - COLD_START_COST_S) * REAL_SECOND_COST
         if self.case.command == Command.LIFETIME:
             self.relative_cost *= LIFETIME_SIMULATION_COUNT
             self.memory_mib *= LIFETIME_CONCURRENT_SIMULATION_COUNT
