@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -114,6 +115,8 @@ ProcessUsage ChildProcess::measure_usage() const {
 }
 
 void detach_from_parent() { prctl(PR_SET_PDEATHSIG, 0); }
+
+void disable_address_randomization() { personality(ADDR_NO_RANDOMIZE); }
 
 Result<> raise_descriptor_limit(std::size_t required_count) {
   rlimit limit{};

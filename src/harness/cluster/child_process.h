@@ -52,6 +52,10 @@ class ChildProcess {
 /// Lets a process that ChildProcess::spawn() started outlive its parent.
 void detach_from_parent();
 
+/// Gives all later children the same addresses, so that they share the CPU's branch predictions.
+/// That removes a defence against exploits, so use it only for nodes whose keys are not secret.
+void disable_address_randomization();
+
 /// Raises this process's limit on open descriptors to the hard limit, or fails if that is below
 /// `required_count`.
 [[nodiscard]] Result<> raise_descriptor_limit(std::size_t required_count);

@@ -26,6 +26,7 @@ Result<> NodeGroup::provision_nodes(const harness::ScenarioRun& run,
                                     std::span<const NodeIndex> nodes,
                                     const MeshDirectory& directory) {
   FIELDMESH_TRY(prepare_host(nodes.size()));
+  disable_address_randomization();  // A scenario's keys follow from its seed.
   FIELDMESH_TRY(directory.create_directories());
   for (const NodeIndex node : nodes) {
     FIELDMESH_TRY(directory.write_identity(run.issue_identity(node)));
