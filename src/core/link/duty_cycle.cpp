@@ -64,10 +64,10 @@ void DutyCycle::aim_handshake(const Neighbor& neighbor, std::optional<Instant> s
 }
 
 void DutyCycle::aim_broadcast(BroadcastMode mode, TransmitRequest& request) const {
-  request.strobe_duration = mode == BroadcastMode::kAwake
-                                ? 2 * environment_.settings.profile.get_max_strobe_period()
-                                : environment_.get_sample_interval();
-  if (mode != BroadcastMode::kAwake && environment_.is_low_power()) {
+  const bool is_awake = mode == BroadcastMode::kAwake || mode == BroadcastMode::kAwakeInPhase;
+  request.strobe_duration = is_awake ? 2 * environment_.settings.profile.get_max_strobe_period()
+                                     : environment_.get_sample_interval();
+  if (!is_awake && environment_.is_low_power()) {
     // A sample that senses the last strobe of an interval needs another one to decode.
     request.strobe_duration += environment_.settings.profile.get_max_strobe_period();
     // A congested channel keeps samples open by itself, and needs the gaps for other strobes.

@@ -7,6 +7,9 @@ namespace {
 
 constexpr Duration kMinBeaconInterval = 2s;
 constexpr int kFirstBeaconReplyTimeouts = 8;
+/// A wake wave lasts one reply timeout longer.
+constexpr int kRenewalReplyTimeouts = 4;
+constexpr int kRenewalBeaconCount = 2;
 
 }  // namespace
 
@@ -41,6 +44,16 @@ void Advertiser::trigger_beacon(Duration max_delay) {
   }
 }
 
+void Advertiser::announce_renewal(Duration delay) {
+  if (!is_renewing() || links_.scheduler.is_dense())
+    return trigger_beacon(environment_.get_reply_timeout());
+  // No other node can make up for a lost beacon of the pump.
+  renewal_count_ = (environment_.identity.is_pump() ? 2 : 1) * kRenewalBeaconCount;
+  renewal_at_ = std::min(renewal_at_,
+                         environment_.get_time() + delay +
+                             environment_.draw_delay({}, 2 * environment_.get_contention_time()));
+}
+
 void Advertiser::send_probe_beacon() {
   beacon_at_ = {};
   next_audience_ = BroadcastMode::kCongested;
@@ -49,6 +62,7 @@ void Advertiser::send_probe_beacon() {
 void Advertiser::handle_state_change() {
   const Instant now = environment_.get_time();
   unsettled_until_ = now + kPartitionDetectionTime;
+  renewal_ends_at_ = now + kRenewalReplyTimeouts * environment_.get_reply_timeout();
   if (beacon_interval_ <= kBeaconInterval) return;
   beacon_interval_ = kBeaconInterval;
   beacon_at_ = std::min(
@@ -61,12 +75,12 @@ void Advertiser::send_update(NeighborIndex neighbor) {
 }
 
 Instant Advertiser::get_transmit_deadline() const {
-  if (links_.keys.has_key()) return std::min(beacon_at_, updates_.get_deadline());
+  if (links_.keys.has_key()) return std::min({beacon_at_, renewal_at_, updates_.get_deadline()});
   return next_audience_ == BroadcastMode::kCongested ? beacon_at_ : kNever;
 }
 
 void Advertiser::transmit_next(Instant now) {
-  if (beacon_at_ <= updates_.get_deadline()) return transmit_beacon(now);
+  if (std::min(beacon_at_, renewal_at_) <= updates_.get_deadline()) return transmit_beacon(now);
   const NeighborIndex index = updates_.pop_earliest();
   if (links_.scheduler.is_congested() && !environment_.identity.is_pump())
     return updates_.defer_attempt(index);
@@ -82,7 +96,8 @@ void Advertiser::transmit_beacon(Instant now) {
   const bool has_key = links_.keys.has_key();
   RouteAdverts adverts;
   if (has_key)
-    adverts = beacon_interval_ > kBeaconInterval ? take_next_selection(now) : take_next_page();
+    adverts = beacon_interval_ > kBeaconInterval || now < beacon_at_ ? take_next_selection(now)
+                                                                     : take_next_page();
   const Beacon beacon{
       .boot_id = links_.boot_id,
       .counter = ++links_.beacon_counter,
@@ -94,13 +109,20 @@ void Advertiser::transmit_beacon(Instant now) {
       .live_neighbors = links_.neighbors.build_filter(),
       .adverts = adverts};
   links_.duty_cycle.set_advertised_load(beacon.load);
-  for (const RouteAdvert& advert : beacon.adverts)
-    table_.find_route(advert.pump_id)->advertised_cost = advert.cost;
+  for (const RouteAdvert& advert : beacon.adverts) {
+    Route& route = *table_.find_route(advert.pump_id);
+    route.advertised_epoch = advert.distance.get_epoch();
+    route.advertised_cost = advert.cost;
+  }
   for (const Route& route : table_.get_routes()) {
     // A selected next hop may be the only link to a part of the mesh, so it is kept from eviction.
     if (route.is_reachable() && route.cost > 0) links_.neighbors[route.next_hop].used_at = now;
   }
-  trigger_budget_.consume_token(now);  // Every page has a strobe of its own.
+  if (is_renewing() && next_audience_ == BroadcastMode::kAllInPhase && now < beacon_at_) {
+    next_audience_ = BroadcastMode::kAwakeInPhase;
+  } else {
+    trigger_budget_.consume_token(now);  // Every page has a strobe of its own.
+  }
   if (next_page_index_ == 0) schedule_beacon(now);
   if ((is_continuation || next_page_index_ > 0) && next_audience_ == BroadcastMode::kAllInPhase)
     next_audience_ = BroadcastMode::kMostInPhase;
@@ -121,6 +143,10 @@ bool Advertiser::is_settled(Instant now) const {
 }
 
 void Advertiser::schedule_beacon(Instant now) {
+  if (now >= renewal_at_)
+    renewal_at_ =
+        --renewal_count_ > 0 && is_renewing() ? now + environment_.get_hop_time() : kNever;
+  if (now < beacon_at_) return;
   // Beacons are free for a receiver that is always on.
   const bool saves_charge = environment_.is_low_power() && !environment_.identity.is_pump();
   const Duration max_interval =

@@ -22,6 +22,10 @@ class Advertiser final : public FrameSource {
   /// only beacon of a node without a key, and then has no routes and no valid tag.
   void send_probe_beacon();
   void handle_state_change();
+  /// True while the neighbours are still awake from the rotation.
+  bool is_renewing() const { return environment_.get_time() < renewal_ends_at_; }
+  /// During that time, sends beacons with short strobes from `delay` on. Afterwards, triggers one.
+  void announce_renewal(Duration delay);
   void send_update(NeighborIndex neighbor);
 
   Instant get_transmit_deadline() const override;
@@ -53,6 +57,8 @@ class Advertiser final : public FrameSource {
   bool is_enabled_ = false;
   BroadcastMode next_audience_ = BroadcastMode::kAllInPhase;
   Instant beacon_at_;
+  /// Renewals leave the Trickle timer alone, which they would synchronize.
+  Instant renewal_at_ = kNever;
   NeighborSchedule updates_;
   Environment& environment_;
   Links& links_;
@@ -61,6 +67,8 @@ class Advertiser final : public FrameSource {
   Duration beacon_interval_;
   /// After a boot, weak links and short routes take several beacons to find.
   Instant unsettled_until_{kPartitionDetectionTime / 2};
+  Instant renewal_ends_at_{};
+  int renewal_count_ = 0;
   std::size_t next_page_index_ = 0;
   std::size_t next_route_index_ = 0;
   RateLimiter<kTriggerRate> trigger_budget_;

@@ -30,6 +30,7 @@ class Distance {
       : value_(to_underlying(sequence) << 16U | (kInfiniteCost - rank)) {}
 
   constexpr RouteSequence get_sequence() const { return RouteSequence{value_ >> 16U}; }
+  constexpr Epoch get_epoch() const { return fieldmesh::get_epoch(get_sequence()); }
   constexpr Cost get_rank() const { return static_cast<Cost>(~value_); }
   constexpr bool is_better_than(Distance other) const { return value_ > other.value_; }
   bool operator==(const Distance&) const = default;

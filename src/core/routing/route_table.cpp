@@ -55,6 +55,7 @@ bool RouteTable::record_advert(Route& route, NeighborIndex neighbor, const Route
   distance = advert.distance;
   advertisers_.insert(neighbor);
   return neighbor == route.next_hop || !route.requesters.empty() ||
+         distance.get_epoch() > route.distance.get_epoch() ||
          get_cost_via(route, neighbor) + kHysteresis < route.cost;
 }
 
@@ -76,10 +77,15 @@ void RouteTable::select_next_hop(Route& route) {
   NeighborSet candidates = find_feasible(route, route.distance);
   if (!route.requesters.empty()) {
     // The answer to a request must pass through this node even if it arrives over a longer path.
-    const NeighborSet newer =
-        find_feasible(route, {get_next(route.distance.get_sequence()), kInfiniteCost});
+    const NeighborSet newer = find_advertisers(route, get_next(route.distance.get_sequence()));
     if (!newer.empty()) candidates = newer;
   }
+  // A route of an earlier epoch may be a revoked node's invention, however cheap it is.
+  const Epoch next_epoch{to_underlying(route.distance.get_epoch()) + 1};
+  const NeighborSet renewed = find_advertisers(route, get_first_sequence(next_epoch));
+  if (const auto index = find_cheapest(route, renewed);
+      index && link_costs_[*index] < kWeakLinkCost)
+    candidates = renewed;
   const auto cheapest = find_cheapest(route, candidates);
   if (!cheapest) {
     route.cost = kInfiniteCost;

@@ -5,6 +5,9 @@
 
 namespace fieldmesh {
 
+/// A link of 9 dB or less, or one that needs two transmissions per frame.
+inline constexpr Cost kWeakLinkCost = 2 * kUnitCost;
+
 struct Route {
   NodeId pump_id{};  // kNoNode in a free entry.
   Cost cost = kInfiniteCost;
@@ -12,6 +15,8 @@ struct Route {
   /// The cheapest advertiser at the time of the node's own last request.
   NeighborIndex request_target = 0;
   Distance distance;
+  /// In the node's last beacon.
+  Epoch advertised_epoch{};
   Cost advertised_cost = kInfiniteCost;
   std::uint8_t request_count = 0;
   /// A beacon in the name of `next_hop` has retracted the route.
@@ -62,6 +67,10 @@ class RouteTable {
   NeighborSet find_advertisers(const Route& route) const;
   /// The advertisers whose distance is better than `limit`.
   NeighborSet find_feasible(const Route& route, Distance limit) const;
+  /// The advertisers of at least `sequence`.
+  NeighborSet find_advertisers(const Route& route, RouteSequence sequence) const {
+    return find_feasible(route, {sequence, kInfiniteCost});
+  }
   std::optional<NeighborIndex> find_cheapest(const Route& route, NeighborSet candidates) const;
   Cost get_cost_via(const Route& route, NeighborIndex neighbor) const;
   Distance get_advertised_distance(const Route& route, NeighborIndex neighbor) const {

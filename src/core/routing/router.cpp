@@ -9,8 +9,6 @@ constexpr Duration kSequenceRefreshInterval = 10min;
 constexpr std::size_t kMaxUnicastNeighborCount = 10;
 /// Half the cost of a marginal link. A route that falls by this much has left one.
 constexpr Cost kMarginalCost = 64 * kUnitCost;
-/// A link of 9 dB or less, or one that needs two transmissions per frame.
-constexpr Cost kWeakLinkCost = 2 * kUnitCost;
 
 bool is_sequence_odd(Distance distance) { return to_underlying(distance.get_sequence()) % 2 == 1; }
 
@@ -271,6 +269,7 @@ void Router::update_route(Route& route) {
     notify_requesters(route);
   }
   schedule_starvation_request(route, was_reachable);
+  announce_renewal(route);
   announce_change(route);
 }
 
@@ -292,6 +291,17 @@ void Router::announce_shortcut(const Route& route) {
     if (table_.get_cost_via(route, index) > route.cost + kMarginalCost)
       advertiser_.send_update(index);
   }
+}
+
+void Router::announce_renewal(const Route& route) {
+  if (!is_active(route) || !route.is_reachable()) return;
+  const int rise = route.cost - route.advertised_cost;
+  const bool is_correction = advertiser_.is_renewing() && rise <= -kUnitCost / 2;
+  if (route.distance.get_epoch() == route.advertised_epoch && !is_correction) return;
+  // A small rise usually means that the best neighbour's advert has yet to arrive. A large one
+  // means that the old route was false.
+  const bool should_wait = rise >= kUnitCost / 2 && rise <= kSwitchThreshold;
+  advertiser_.announce_renewal(should_wait ? environment_.get_reply_timeout() / 2 : Duration{});
 }
 
 void Router::announce_change(const Route& route) {
@@ -334,6 +344,7 @@ void Router::advance_sequence(Instant now) {
   if (get_epoch(sequence) <= revocations_.get_state().epoch) own.distance = {sequence, 0};
   own.requested_sequence = {};
   notify_requesters(own);
+  announce_renewal(own);
   advanced_at_ = now;
   advance_at_ = now + kSequenceRefreshInterval;
 }

@@ -61,6 +61,8 @@ class Router final : public FrameSource {
   /// They are probably stale too, and their retractions can take seconds.
   void discard_weak_fallbacks(Route& route);
   void update_route(Route& route);
+  /// The advertisers that a starved node may ask.
+  NeighborSet find_request_targets(const Route& route) const;
   /// True if a required route has no feasible next hop, or a considerably cheaper unfeasible one.
   bool is_starved(const Route& route) const;
   void schedule_starvation_request(Route& route, bool was_reachable);
@@ -69,6 +71,8 @@ class Router final : public FrameSource {
   void announce_reachability(const Route& route);
   /// Sends updates to the neighbours whose routes still cross a marginal link.
   void announce_shortcut(const Route& route);
+  /// Passes on the flood with which a pump replaces the routes of earlier epochs.
+  void announce_renewal(const Route& route);
   void announce_change(const Route& route);
   void notify_requesters(Route& route);
   void schedule_request(const Route& route, Instant deadline);

@@ -50,19 +50,26 @@ void Router::schedule_starvation_request(Route& route, bool was_reachable) {
   }
 }
 
+NeighborSet Router::find_request_targets(const Route& route) const {
+  const bool has_working_route =
+      route.is_reachable() && !links_.neighbors[route.next_hop].quality.is_avoided();
+  return table_.find_advertisers(
+      route, get_first_sequence(has_working_route ? route.distance.get_epoch() : Epoch{}));
+}
+
 bool Router::is_starved(const Route& route) const {
   // A pump sends its summaries to every other pump.
   if (!route.is_reachable())
     return is_active(route) || !route.requesters.empty() || environment_.identity.is_pump();
   if (!is_active(route)) return false;
-  const auto cheapest = table_.find_cheapest(route, table_.find_advertisers(route));
+  const auto cheapest = table_.find_cheapest(route, find_request_targets(route));
   return cheapest && table_.get_cost_via(route, *cheapest) + kSwitchThreshold < route.cost;
 }
 
 bool Router::has_new_request_target(const Route& route) const {
   // A neighbour that is starved too answers with its new cost, and the next one is asked at once.
   return route.is_reachable() && !links_.scheduler.is_congested() &&
-         table_.find_cheapest(route, table_.find_advertisers(route)) != route.request_target;
+         table_.find_cheapest(route, find_request_targets(route)) != route.request_target;
 }
 
 void Router::notify_requesters(Route& route) {
@@ -93,7 +100,7 @@ void Router::transmit_next(Instant now) {
   }
   if (!has_request) return;
   const NeighborSet candidates =
-      is_own_request ? table_.find_advertisers(route) : table_.find_feasible(route, route.distance);
+      is_own_request ? find_request_targets(route) : table_.find_feasible(route, route.distance);
   const auto target = candidates.find_minimum([&](NeighborIndex index) {
     return std::pair(!links_.neighbors[index].accepts_traffic(now),
                      table_.get_cost_via(route, index));
@@ -111,8 +118,13 @@ void Router::transmit_next(Instant now) {
   }
   if (!target || links_.neighbors[*target].state != LinkState::kReady) return;
 
+  // A target that is only behind need not make the pump advance, which would leave others behind.
+  const RouteSequence sequence = route.distance.get_sequence();
+  const Distance advertised = table_.get_advertised_distance(route, *target);
+  const bool is_behind =
+      advertised.get_sequence() < sequence && advertised.get_rank() < route.distance.get_rank();
   route.requested_sequence =
-      std::max(route.requested_sequence, get_next(route.distance.get_sequence()));
+      std::max(route.requested_sequence, is_behind ? sequence : get_next(sequence));
   route.requested_at = now;
   links_.send_frame(links_.neighbors[*target], FrameType::kRouteRequest,
                     encode_route_request({route.pump_id, route.requested_sequence}));

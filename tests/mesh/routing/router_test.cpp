@@ -38,5 +38,31 @@ TEST_F(RouterTest, OnlyAFeasibleNextHopAnswersARetraction) {
   EXPECT_EQ(count_routing_frames(), 1U);
 }
 
+/// pump - 2 - 3 - ... - 12, and at the far end a sinkhole whose false route reaches half of them.
+TEST(RouteRenewal, ReplacesTheRoutesOfARevokedSinkholeWithoutItsRetraction) {
+  constexpr std::uint32_t kLastId = 12;
+  TestMesh mesh;
+  NodeDevice& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
+  NodeDevice* last = &pump;
+  for (std::uint32_t id = 2; id <= kLastId; ++id)
+    last = &mesh.add_device<NodeDevice>(NodeId{id}, {last->id});
+  auto& sinkhole = mesh.add_device<ScriptedDevice>(NodeId{kLastId + 1}, {last->id});
+  sinkhole.request_session(last->id);
+  mesh.run_for(20s);
+  const auto get_cost = [last] { return last->get_status().routes[0].cost; };
+  const float true_cost = get_cost();
+  const RouteAdverts adverts(
+      std::array{RouteAdvert{pump.id, {RouteSequence{1000}, kUnitCost}, kUnitCost}});
+  sinkhole.send_frame(*last, FrameType::kRouteUpdate, encode_route_adverts(adverts));
+  mesh.run_for(5s);
+  ASSERT_LT(get_cost(), true_cost / 2);
+
+  // The neighbour keeps its link, as one does that has only relayed the false route.
+  const NodeId revoked_id = mesh.add_device<ScriptedDevice>(NodeId{kLastId + 2}).id;
+  ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(revoked_id)));
+  mesh.run_for(1s);
+  EXPECT_EQ(get_cost(), true_cost);
+}
+
 }  // namespace
 }  // namespace fieldmesh::test
