@@ -26,7 +26,8 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       next_hops_(environment_, links_.neighbors, routes_, reverse_paths_),
       forwarder_(environment_, links_, confirmer_, revocations, router_, reverse_paths_,
                  path_search_, path_repair_, next_hops_, client, tables.packets),
-      receipt_relay_(environment_, links_, revocations, next_hops_, client, tables.receipts) {
+      receipt_relay_(environment_, links_, confirmer_, revocations, next_hops_, client,
+                     tables.receipts) {
   using enum TrafficClass;
   TransmitScheduler& scheduler = links_.scheduler;
   scheduler.add_source(dissemination_.wave, kKey);

@@ -57,6 +57,7 @@ class Mesh final : public Network, private EpochListener {
 
   Readiness get_readiness() const;
   void handle_sealed_frame(const Frame& frame, std::int8_t snr_db);
+  void dispatch_confirmation(const AuthenticatedFrame& frame);
   void dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db);
   void retry_deferred_frames();
   void dispatch_link_events();

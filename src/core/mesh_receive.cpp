@@ -80,17 +80,23 @@ void Mesh::dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db) {
     case FrameType::kOrderChunk:
       return dissemination_.handle_order_chunk(frame);
     case FrameType::kConfirmation:
-      return forwarder_.handle_confirmation(frame);
+      return dispatch_confirmation(frame);
     case FrameType::kPacket:
       return forwarder_.handle_packet(frame);
-    case FrameType::kConfirmingPacket:
-      return forwarder_.handle_confirming_packet(frame);
     case FrameType::kReceipts:
       return receipt_relay_.handle_batch(frame);
     default:
       router_.handle_frame(frame);
       return forwarder_.handle_route_change();
   }
+}
+
+void Mesh::dispatch_confirmation(const AuthenticatedFrame& frame) {
+  const auto confirmation = parse_confirmation(frame.payload);
+  if (!confirmation) return environment_.count_drop(DropReason::kMalformed);
+  confirmer_.handle_confirmation(frame.sender, *confirmation, environment_.get_time());
+  forwarder_.handle_confirmation(frame.sender, confirmation->window);
+  receipt_relay_.handle_confirmation(frame.sender, confirmation->window);
 }
 
 void Mesh::retry_deferred_frames() {

@@ -237,9 +237,6 @@ Seeds generate_node_seeds() {
     if (packet.is_downward()) std::swap(packet.origin, packet.destination);
     packet.body.resize(32);
     add_sealed(FrameType::kPacket, encode_packet(packet));
-    LinkPayload confirming = encode_confirmation({});
-    Writer(confirming).write_bytes(encode_packet(packet));
-    add_sealed(FrameType::kConfirmingPacket, confirming);
   }
   Packet notice{
       .kind = PacketKind::kPathNotice, .origin = kLeafId, .destination = test::kMeshPumpId};

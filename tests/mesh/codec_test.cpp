@@ -181,7 +181,7 @@ TEST(Codec, PathNotice) {
 TEST(Codec, Confirmation) {
   check_codec(Confirmation{.window = {.accepted = {0x80, 0x02}, .highest = 9}, .is_query = true},
               encode_confirmation, parse_confirmation,
-              "00000009 8002" + std::string(124, '0') + " 02", kConfirmationBytes);
+              "00000009 8002" + std::string(124, '0') + " 02", 69);
 }
 
 TEST(Codec, Receipts) {

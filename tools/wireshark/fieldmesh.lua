@@ -215,7 +215,6 @@ local FRAME_TYPES = {
   [0x59] = { name = "receipts", header = "unicast", read_body = read_sealed_body },
   [0x5A] = { name = "route_update", header = "unicast", read_body = read_sealed_body },
   [0x5B] = { name = "route_request", header = "unicast", read_body = read_sealed_body },
-  [0x5C] = { name = "confirming_packet", header = "unicast", read_body = read_sealed_body },
 }
 
 local type_names = {}

@@ -33,18 +33,17 @@ std::optional<Confirmation> parse_confirmation(ByteView payload) {
 
 void Confirmer::record_frame(const Neighbor& sender, Instant now) {
   if (sender.session.replay_window.has_acknowledged_gap() && !deferred_.contains(sender.index)) {
-    distrust_acknowledgements(now);
+    distrusted_until_ = now + kConfirmationPeriod;
     lossy_.insert(sender.index);
-    schedule_confirmation(sender);
+    pending_.insert(sender.index);
   }
   if (!sender.session.replay_window.has_acknowledged_gap()) deferred_.erase(sender.index);
 }
 
-std::optional<Confirmation> Confirmer::take_delayed_confirmation(const Neighbor& neighbor) {
-  if (!delayed_.contains(neighbor.index)) return std::nullopt;
-  delayed_.erase(neighbor.index);
-  if (delayed_.empty()) release_at_ = kNever;
-  return Confirmation{neighbor.session.replay_window};
+void Confirmer::handle_confirmation(const Neighbor& sender, const Confirmation& confirmation,
+                                    Instant now) {
+  if (confirmation.reports_loss) distrusted_until_ = now + kConfirmationPeriod;
+  if (confirmation.is_query) pending_.insert(sender.index);
 }
 
 void Confirmer::transmit_next(Instant now) {

@@ -17,12 +17,10 @@ struct Confirmation {
   bool is_query = false;
 };
 
-inline constexpr std::size_t kConfirmationBytes = 5 + sizeof(ReplayWindow::Bitmap);
-
 LinkPayload encode_confirmation(const Confirmation& confirmation);
 [[nodiscard]] std::optional<Confirmation> parse_confirmation(ByteView payload);
 
-/// Decides when confirmations are needed, and sends them. The Forwarder applies them.
+/// Decides when confirmations are needed, and sends them. The routing layer applies them.
 class Confirmer final : public FrameSource {
  public:
   explicit Confirmer(Links& links) : links_(links), pending_(links.neighbors) {}
@@ -31,22 +29,18 @@ class Confirmer final : public FrameSource {
   void record_frame(const Neighbor& sender, Instant now);
   /// A frame under a key that has not arrived yet explains the next gap in the counters.
   void record_deferred_frame(const Neighbor& sender) { deferred_.insert(sender.index); }
-  void schedule_confirmation(const Neighbor& sender) { pending_.insert(sender.index); }
+  void handle_confirmation(const Neighbor& sender, const Confirmation& confirmation, Instant now);
 
   /// One confirmation at `deadline` covers all packets that arrive until then.
   void record_confirmable_packet(const Neighbor& sender, Instant deadline) {
     delayed_.insert(sender.index);
     release_at_ = std::min(release_at_, deadline);
   }
-  /// Returns the delayed confirmation for `neighbor`, if any. The caller sends it with a packet,
-  /// and calls record_confirmable_packet() again if that frame fails.
-  std::optional<Confirmation> take_delayed_confirmation(const Neighbor& neighbor);
   void schedule_query(NeighborIndex index) {
     queried_.insert(index);
     pending_.insert(index);
   }
 
-  void distrust_acknowledgements(Instant now) { distrusted_until_ = now + kConfirmationPeriod; }
   bool is_confirmation_needed(Instant now) const { return now < distrusted_until_; }
 
   Instant get_transmit_deadline() const override {

@@ -16,8 +16,7 @@ constexpr std::uint32_t kMaxSendCounter = 0xF0000000;
 
 /// A receipt or a route update comes back over the same link.
 bool expects_answer(FrameType type) {
-  return type == FrameType::kPacket || type == FrameType::kConfirmingPacket ||
-         type == FrameType::kRouteRequest;
+  return type == FrameType::kPacket || type == FrameType::kRouteRequest;
 }
 
 }  // namespace

@@ -13,8 +13,7 @@ constexpr unsigned kLongSeriesFailureCount = 2;
 
 TrafficClass classify_frame(const Neighbor& neighbor, FrameType type) {
   using enum FrameType;
-  if (type == kPacket || type == kReceipts || type == kConfirmation || type == kConfirmingPacket)
-    return TrafficClass::kData;
+  if (type == kPacket || type == kReceipts || type == kConfirmation) return TrafficClass::kData;
   // One end of the link may be waiting for an order or a key.
   const bool is_order = type >= kOrderRequest && type < kConfirmation;
   return is_order || neighbor.state == LinkState::kMismatched ? TrafficClass::kKey

@@ -8,10 +8,8 @@ namespace {
 
 using State = QueuedPacket::State;
 
+/// Twice the delay of a confirmation.
 constexpr int kConfirmationReplyTimeouts = 4;
-/// The sender of a backlog needs its queue entries back. This delay still outlasts its burst, and
-/// usually the wait for a packet in the other direction that can carry the confirmation.
-constexpr int kBacklogConfirmationContentionTimes = 4;
 constexpr std::uint8_t kMaxQueryCount = 6;
 /// Reaches the orphan's siblings that have had no packet to send, and so have not noticed the loss.
 constexpr std::uint16_t kOrphanSearchBudget = 32;
@@ -49,12 +47,9 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
   auto packet = parse_packet(frame.payload);
   if (!packet) return environment_.count_drop(DropReason::kMalformed);
   const Instant now = environment_.get_time();
-  if (packet->is_confirmable) {
-    const Duration delay = packet->has_backlog ? kBacklogConfirmationContentionTimes *
-                                                     environment_.get_contention_time()
-                                               : environment_.get_reply_timeout();
-    confirmer_.record_confirmable_packet(frame.sender, now + delay);
-  }
+  if (packet->is_confirmable)
+    confirmer_.record_confirmable_packet(
+        frame.sender, now + kConfirmationReplyTimeouts / 2 * environment_.get_reply_timeout());
   if (is_revoked(*packet)) return environment_.count_drop(DropReason::kRevoked);
   frame.sender.used_at = now;
   if (packet->has_backlog) links_.duty_cycle.stay_awake_for_exchange();
@@ -114,16 +109,6 @@ void Forwarder::relay_packet(Packet& packet, const Neighbor& sender, const Neigh
   enqueue_packet(packet);
 }
 
-void Forwarder::handle_confirming_packet(const AuthenticatedFrame& frame) {
-  const ByteView payload(frame.payload);
-  if (payload.size() < kConfirmationBytes) return environment_.count_drop(DropReason::kMalformed);
-  AuthenticatedFrame part = frame;
-  part.payload.assign(payload.first(kConfirmationBytes));
-  handle_confirmation(part);
-  part.payload.assign(payload.subspan(kConfirmationBytes));
-  handle_packet(part);
-}
-
 NextHop Forwarder::choose_next_hop(const Packet& packet, Instant now) const {
   // Under load, a failure usually means a busy neighbour, and a longer path takes its airtime.
   const bool allows_longer_path = !queue_.has_backlog() && !links_.scheduler.is_congested();
@@ -135,14 +120,9 @@ bool Forwarder::is_revoked(const Packet& packet) const {
          (packet.is_tunneled() && revocations_.is_revoked(packet.waypoint));
 }
 
-void Forwarder::handle_confirmation(const AuthenticatedFrame& frame) {
-  const auto confirmation = parse_confirmation(frame.payload);
-  if (!confirmation) return environment_.count_drop(DropReason::kMalformed);
-  if (confirmation->reports_loss) confirmer_.distrust_acknowledgements(environment_.get_time());
-  if (confirmation->is_query) confirmer_.schedule_confirmation(frame.sender);
-  const ReplayWindow& window = confirmation->window;
+void Forwarder::handle_confirmation(const Neighbor& sender, const ReplayWindow& window) {
   queue_.erase_if([&](QueuedPacket& queued) {
-    if (queued.state != State::kUnconfirmed || queued.next_hop != frame.sender.index ||
+    if (queued.state != State::kUnconfirmed || queued.next_hop != sender.index ||
         !queued.frame_counter) {
       return false;
     }
@@ -327,7 +307,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
     queued->next_hop = neighbor.index;
     queued->query_count = 0;
     queued->frame_counter = neighbor.session.send_counter;
-    append_frame(frames, neighbor, packet);
+    frames.push_back(links_.cipher.seal_frame(neighbor, FrameType::kPacket, encode_packet(packet)));
     environment_.observer.on_packet_forwarded(packet.origin, packet.destination, neighbor.id);
     if (ignores_backpressure) break;  // The neighbour has little room.
   }
@@ -339,26 +319,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
       first.packet.is_downward() ? Direction::kDownward : Direction::kNotDownward);
 }
 
-void Forwarder::append_frame(Burst& frames, Neighbor& neighbor, const Packet& packet) {
-  LinkPayload payload = encode_packet(packet);
-  FrameType type = FrameType::kPacket;
-  if (payload.size() + kConfirmationBytes <= kMaxLinkPayloadBytes) {
-    if (const auto confirmation = confirmer_.take_delayed_confirmation(neighbor)) {
-      const LinkPayload body = std::exchange(payload, encode_confirmation(*confirmation));
-      Writer(payload).write_bytes(body);
-      type = FrameType::kConfirmingPacket;
-      confirming_frame_index_ = static_cast<std::uint8_t>(frames.size());
-    }
-  }
-  frames.push_back(links_.cipher.seal_frame(neighbor, type, payload));
-}
-
 void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
-  if (std::exchange(confirming_frame_index_, std::nullopt) >= result.acknowledged_count &&
-      neighbor != nullptr) {
-    confirmer_.record_confirmable_packet(
-        *neighbor, environment_.get_time() + environment_.get_contention_time());
-  }
   if (!environment_.identity.is_pump()) {
     links_.load.count_packets(result.acknowledged_count);
     links_.duty_cycle.set_load(links_.load.get_level(environment_.get_time()));

@@ -23,8 +23,8 @@ class Forwarder final : public FrameSource {
   void send_packet(PacketKind kind, NodeId destination, ByteView body);
 
   void handle_packet(const AuthenticatedFrame& frame);
-  void handle_confirmation(const AuthenticatedFrame& frame);
-  void handle_confirming_packet(const AuthenticatedFrame& frame);
+  /// Sends the packets again whose link acknowledgement was forged.
+  void handle_confirmation(const Neighbor& sender, const ReplayWindow& window);
   /// A waiting packet may have a next hop now.
   void handle_route_change();
   /// Packets that a lost link or an ended session left unconfirmed are sent again.
@@ -68,8 +68,6 @@ class Forwarder final : public FrameSource {
   /// Packets of a higher priority are sent first, and those of equal priority in order of arrival.
   int get_priority(const Packet& packet) const;
   void transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant now);
-  /// Seals `packet`, with the delayed confirmation for `neighbor` if that fits.
-  void append_frame(Burst& frames, Neighbor& neighbor, const Packet& packet);
 
   Instant transmit_at_ = kNever;
   PacketQueue queue_;
@@ -88,8 +86,6 @@ class Forwarder final : public FrameSource {
   Flow last_flow_{};
   Instant backlog_started_at_{};
   Instant backlog_seen_at_{};
-  /// The frame of the outstanding burst that carries a confirmation.
-  std::optional<std::uint8_t> confirming_frame_index_;
   DuplicateFilter duplicates_;
 };
 

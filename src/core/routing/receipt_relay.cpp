@@ -5,6 +5,8 @@
 namespace fieldmesh {
 namespace {
 
+using State = QueuedReceipt::State;
+
 constexpr std::size_t kMaxReceiptBurstCount = 2;
 constexpr int kFullDelayGroupSize = 64;
 /// A relay with this load level holds receipts for 1 / kRelayHoldDivisor of the pump's delay.
@@ -19,11 +21,12 @@ constexpr Duration kLowPowerDelay = 4s;
 
 }  // namespace
 
-ReceiptRelay::ReceiptRelay(Environment& environment, Links& links, const RevocationLog& revocations,
-                           const NextHops& next_hops, NetworkClient& client,
-                           std::span<QueuedReceipt> storage)
+ReceiptRelay::ReceiptRelay(Environment& environment, Links& links, const Confirmer& confirmer,
+                           const RevocationLog& revocations, const NextHops& next_hops,
+                           NetworkClient& client, std::span<QueuedReceipt> storage)
     : environment_(environment),
       links_(links),
+      confirmer_(confirmer),
       revocations_(revocations),
       next_hops_(next_hops),
       client_(client),
@@ -65,18 +68,39 @@ void ReceiptRelay::handle_batch(const AuthenticatedFrame& frame) {
   }
 }
 
+void ReceiptRelay::handle_confirmation(const Neighbor& sender, const ReplayWindow& window) {
+  queue_.erase_if([&](QueuedReceipt& queued) {
+    if (queued.state != State::kUnconfirmed || queued.next_hop != sender.index ||
+        queued.frame_counter > window.highest)
+      return false;
+    if (window.contains(queued.frame_counter) ||
+        window.highest - queued.frame_counter >= ReplayWindow::kSize)
+      return true;
+    queued.state = State::kReleased;
+    transmit_at_ = {};
+    return false;
+  });
+}
+
 bool ReceiptRelay::enqueue_receipt(const QueuedReceipt& receipt) {
   for (QueuedReceipt& queued : queue_) {
-    if (queued.content.destination != receipt.content.destination) continue;
+    if (queued.content.destination != receipt.content.destination ||
+        queued.state == State::kUnconfirmed)
+      continue;
     if (queued.content.receipt == receipt.content.receipt) return true;
     // Receipts are cumulative, but only their pump knows which of two is the later.
-    if (queued.hop_count == 0 && receipt.hop_count == 0 && !queued.frame_index) {
+    if (queued.hop_count == 0 && receipt.hop_count == 0 && queued.state != State::kInFlight) {
       queued = receipt;
       return true;
     }
   }
-  if (queue_.full()) return false;
-  if (queue_.empty()) progress_at_ = environment_.get_time();
+  if (queue_.full()) {
+    const QueuedReceipt* oldest =
+        std::ranges::find(queue_, State::kUnconfirmed, &QueuedReceipt::state);
+    if (oldest == queue_.end()) return false;
+    queue_.erase_if([oldest](const QueuedReceipt& queued) { return &queued == oldest; });
+  }
+  if (count_unsent() == 0) progress_at_ = environment_.get_time();
   queue_.push_back(receipt);
   update_backpressure();
   return true;
@@ -91,38 +115,42 @@ void ReceiptRelay::hold_receipts(NodeId origin) {
     release_at_ = now + get_delay() * load / (kFullHoldLoad * kRelayHoldDivisor) *
                             (kFullHoldDistance * kFullHoldDistance) / (distance * distance);
   }
-  if (queue_.size() > queue_.capacity() / 4) release_at_ = now;
+  if (count_unsent() > queue_.capacity() / 4) release_at_ = now;
   transmit_at_ = std::min(transmit_at_, release_at_);
 }
 
 void ReceiptRelay::release_receipts(Instant now) {
   const auto held_count =
-      static_cast<int>(std::ranges::count(queue_, false, &QueuedReceipt::is_released));
+      static_cast<int>(std::ranges::count(queue_, State::kHeld, &QueuedReceipt::state));
   if (held_count == 0) return;
   if (now < release_at_) {
     transmit_at_ = release_at_;
     return;
   }
-  for (QueuedReceipt& queued : queue_) queued.is_released = true;
+  for (QueuedReceipt& queued : queue_) queued.state = std::max(queued.state, State::kReleased);
   if (!environment_.identity.is_pump()) return;
   // The hold grows with the size of the last group, so a lightly loaded pump answers at once.
   release_at_ = now + get_delay() * std::min(held_count, kFullDelayGroupSize) / kFullDelayGroupSize;
 }
 
+std::size_t ReceiptRelay::count_unsent() const {
+  return queue_.size() - std::ranges::count(queue_, State::kUnconfirmed, &QueuedReceipt::state);
+}
+
 void ReceiptRelay::update_backpressure() {
   const bool has_room =
-      queue_.size() + kMaxReceiptBurstCount * kMaxReceiptsPerFrame <= queue_.capacity();
+      count_unsent() + kMaxReceiptBurstCount * kMaxReceiptsPerFrame <= queue_.capacity();
   links_.duty_cycle.set_refused_flows(to_mask(kReceiptFlow), has_room ? 0 : to_mask(kReceiptFlow));
 }
 
 void ReceiptRelay::transmit_next(Instant now) {
   transmit_at_ = kNever;
   release_receipts(now);
-  const bool is_filling = queue_.size() > queue_.capacity() / 2;
+  const bool is_filling = count_unsent() > queue_.capacity() / 2;
   // Two relays with full queues from different pumps can each wait for the other.
   const bool is_deadlocked = is_filling && now - progress_at_ > kNoRouteTimeout;
   queue_.erase_if([&](const QueuedReceipt& queued) {
-    if (!queued.is_released) return false;
+    if (queued.state != State::kReleased) return false;
     const NodeId destination = queued.content.destination;
     if (revocations_.is_revoked(queued.origin) || revocations_.is_revoked(destination)) return true;
     const NextHop hop = next_hops_.choose_receipt_hop(destination, now);
@@ -134,7 +162,7 @@ void ReceiptRelay::transmit_next(Instant now) {
   });
   update_backpressure();
   for (QueuedReceipt& queued : queue_) {
-    if (!queued.is_released) continue;
+    if (queued.state != State::kReleased) continue;
     if (Neighbor* neighbor =
             next_hops_.choose_receipt_hop(queued.content.destination, now).neighbor) {
       return transmit_burst(queued.origin, *neighbor, now);
@@ -143,10 +171,10 @@ void ReceiptRelay::transmit_next(Instant now) {
 }
 
 void ReceiptRelay::transmit_burst(NodeId origin, Neighbor& neighbor, Instant now) {
+  burst_counter_ = neighbor.session.send_counter;
   Burst frames;
   while (frames.size() < kMaxReceiptBurstCount) {
-    const ReceiptBatch batch =
-        build_batch(origin, neighbor, static_cast<std::uint8_t>(frames.size()), now);
+    const ReceiptBatch batch = build_batch(origin, neighbor, now);
     if (batch.receipts.empty()) break;
     frames.push_back(
         links_.cipher.seal_frame(neighbor, FrameType::kReceipts, encode_receipt_batch(batch)));
@@ -154,19 +182,20 @@ void ReceiptRelay::transmit_burst(NodeId origin, Neighbor& neighbor, Instant now
   links_.transmitter.send_unicast(neighbor, frames, kReceiptFlow, Direction::kDownward);
 }
 
-ReceiptBatch ReceiptRelay::build_batch(NodeId origin, const Neighbor& neighbor,
-                                       std::uint8_t frame_index, Instant now) {
+ReceiptBatch ReceiptRelay::build_batch(NodeId origin, const Neighbor& neighbor, Instant now) {
   ReceiptBatch batch{.origin = origin, .rank = next_hops_.get_own_rank(origin)};
   for (QueuedReceipt& queued : queue_) {
     if (batch.receipts.full()) break;
     const NodeId destination = queued.content.destination;
-    if (!queued.is_released || queued.frame_index || queued.origin != origin ||
+    if (queued.state != State::kReleased || queued.origin != origin ||
         next_hops_.choose_receipt_hop(destination, now).neighbor != &neighbor) {
       continue;
     }
     batch.hop_count = std::max(batch.hop_count, queued.hop_count);
     batch.receipts.push_back(queued.content);
-    queued.frame_index = frame_index;
+    queued.state = State::kInFlight;
+    queued.next_hop = neighbor.index;
+    queued.frame_counter = neighbor.session.send_counter;
     environment_.observer.on_packet_forwarded(origin, destination, neighbor.id);
   }
   return batch;
@@ -174,12 +203,14 @@ ReceiptBatch ReceiptRelay::build_batch(NodeId origin, const Neighbor& neighbor,
 
 void ReceiptRelay::handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& result) {
   queue_.erase_if([&](QueuedReceipt& queued) {
-    const auto frame_index = std::exchange(queued.frame_index, std::nullopt);
-    return frame_index && *frame_index < result.acknowledged_count;
+    if (queued.state != State::kInFlight) return false;
+    const bool is_acknowledged = queued.frame_counter - burst_counter_ < result.acknowledged_count;
+    queued.state = is_acknowledged ? State::kUnconfirmed : State::kReleased;
+    return is_acknowledged && !confirmer_.is_confirmation_needed(environment_.get_time());
   });
   if (result.acknowledged_count > 0) progress_at_ = environment_.get_time();
   update_backpressure();
-  transmit_at_ = queue_.empty() ? kNever : Instant{};
+  transmit_at_ = count_unsent() == 0 ? kNever : Instant{};
 }
 
 }  // namespace fieldmesh

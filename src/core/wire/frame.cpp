@@ -45,8 +45,6 @@ std::string_view get_frame_type_name(FrameType type) {
       return "route_update";
     case FrameType::kRouteRequest:
       return "route_request";
-    case FrameType::kConfirmingPacket:
-      return "confirming_packet";
   }
   return "unknown";
 }

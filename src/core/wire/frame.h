@@ -37,7 +37,6 @@ enum class FrameType : std::uint8_t {
   kReceipts = 0x59,
   kRouteUpdate = 0x5A,
   kRouteRequest = 0x5B,
-  kConfirmingPacket = 0x5C,  // The payload of kConfirmation, then that of kPacket.
 };
 
 /// Returns the name used in reports, or "unknown".
@@ -53,7 +52,7 @@ constexpr bool uses_control_key(FrameType type) {
   return type >= FrameType::kStatus && type <= FrameType::kConfirmation;
 }
 constexpr bool uses_traffic_key(FrameType type) {
-  return type >= FrameType::kPacket && type <= FrameType::kConfirmingPacket;
+  return type >= FrameType::kPacket && type <= FrameType::kRouteRequest;
 }
 
 /// The first 2 bytes of a KeyCommitment, big-endian.

@@ -34,8 +34,7 @@ bool carries_order_or_key(FrameType type) {
 }
 
 bool carries_messages(FrameType type) {
-  return type == FrameType::kPacket || type == FrameType::kConfirmingPacket ||
-         type == FrameType::kReceipts;
+  return type == FrameType::kPacket || type == FrameType::kReceipts;
 }
 
 /// True for link acknowledgements and wake-up repetitions.

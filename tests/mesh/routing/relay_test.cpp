@@ -79,37 +79,33 @@ TEST(Relay, ConfirmsABurstOfABacklogOnce) {
   RelayMesh test;
   test.add_parent(test.relay, kParentRank);
   test.send_confirmable_burst();
-  test.mesh.run_for(20ms);
+  test.mesh.run_for(1s);
   EXPECT_EQ(test.count_relay_frames(FrameType::kConfirmation), 1U);
 }
 
-TEST(Relay, ConfirmsSeparatelyOnlyIfTheConfirmingPacketFails) {
-  for (const bool is_connected : {true, false}) {
+TEST(Relay, SendsAReceiptAgainOnlyIfAConfirmationLacksIt) {
+  for (const bool is_lost : {false, true}) {
     RelayMesh test;
     ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
-    test.send_confirmable_burst();
-    if (!is_connected) test.mesh.disconnect_devices(test.relay.id, test.child.id);
-    test.send_downward_packet(parent);
-    test.mesh.run_for(200ms);
-    EXPECT_GT(test.count_relay_frames(FrameType::kConfirmingPacket), 0U);
-    EXPECT_EQ(test.count_relay_frames(FrameType::kConfirmation) == 0, is_connected);
+    const auto send_confirmation = [&test] {
+      const ReplayWindow& window = test.child.find_session(kRelayId)->session.replay_window;
+      test.child.send_frame(
+          test.relay, FrameType::kConfirmation,
+          encode_confirmation({.window = window, .reports_loss = true, .is_query = true}));
+      test.mesh.run_for(100ms);
+    };
+    send_confirmation();
+    test.mesh.should_drop = [is_lost](const FrameHeader& header) {
+      return is_lost && header.type == FrameType::kReceipts;
+    };
+    ReceiptBatch batch{.origin = kMeshPumpId};
+    batch.receipts.push_back({test.child.id});
+    parent.send_frame(test.relay, FrameType::kReceipts, encode_receipt_batch(batch));
+    test.mesh.run_for(100ms);
+    send_confirmation();  // Its answer moves the child's window past the receipt.
+    send_confirmation();
+    EXPECT_EQ(test.count_relay_frames(FrameType::kReceipts), is_lost ? 2U : 1U);
   }
-}
-
-TEST(Relay, AppliesBothPartsOfAConfirmingPacket) {
-  RelayMesh test;
-  const ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
-  LinkPayload payload = encode_confirmation({.reports_loss = true});
-  test.child.send_frame(test.relay, FrameType::kConfirmingPacket,
-                        ByteView(payload).first(kConfirmationBytes - 1));
-  EXPECT_EQ(test.relay.get_drop_count(DropReason::kMalformed), 1U);
-
-  Writer(payload).write_bytes(encode_packet(
-      {.origin = test.child.id, .destination = kMeshPumpId, .rank = kInfiniteCost - 1}));
-  test.child.send_frame(test.relay, FrameType::kConfirmingPacket, payload);
-  test.mesh.run_for(2ms);
-  ASSERT_EQ(list_forwarded_destinations(parent).size(), 1U);
-  EXPECT_TRUE(parent.received_packets.back().is_confirmable);
 }
 
 TEST(Relay, LosesNoDownwardPacketInALossBurstThatMakesTheLinkSuspect) {
