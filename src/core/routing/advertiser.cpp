@@ -145,7 +145,7 @@ bool Advertiser::is_settled(Instant now) const {
 void Advertiser::schedule_beacon(Instant now) {
   if (now >= renewal_at_)
     renewal_at_ =
-        --renewal_count_ > 0 && is_renewing() ? now + environment_.get_hop_time() : kNever;
+        --renewal_count_ > 0 && is_renewing() ? now + environment_.get_reply_timeout() / 4 : kNever;
   if (now < beacon_at_) return;
   // Beacons are free for a receiver that is always on.
   const bool saves_charge = environment_.is_low_power() && !environment_.identity.is_pump();

@@ -299,8 +299,8 @@ void Router::announce_renewal(const Route& route) {
   const bool is_correction = advertiser_.is_renewing() && rise <= -kUnitCost / 2;
   if (route.distance.get_epoch() == route.advertised_epoch && !is_correction) return;
   // A small rise usually means that the best neighbour's advert has yet to arrive. A large one
-  // means that the old route was false.
-  const bool should_wait = rise >= kUnitCost / 2 && rise <= kSwitchThreshold;
+  // means that the old route was false. A pump lets the key go ahead.
+  const bool should_wait = is_own(route) || (rise >= kUnitCost / 2 && rise <= kSwitchThreshold);
   advertiser_.announce_renewal(should_wait ? environment_.get_reply_timeout() / 2 : Duration{});
 }
 

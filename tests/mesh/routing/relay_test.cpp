@@ -87,23 +87,16 @@ TEST(Relay, SendsAReceiptAgainOnlyIfAConfirmationLacksIt) {
   for (const bool is_lost : {false, true}) {
     RelayMesh test;
     ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
-    const auto send_confirmation = [&test] {
-      const ReplayWindow& window = test.child.find_session(kRelayId)->session.replay_window;
-      test.child.send_frame(
-          test.relay, FrameType::kConfirmation,
-          encode_confirmation({.window = window, .reports_loss = true, .is_query = true}));
-      test.mesh.run_for(100ms);
-    };
-    send_confirmation();
-    test.mesh.should_drop = [is_lost](const FrameHeader& header) {
-      return is_lost && header.type == FrameType::kReceipts;
-    };
+    Confirmation confirmation{.reports_loss = true};
+    test.child.send_frame(test.relay, FrameType::kConfirmation, encode_confirmation(confirmation));
     ReceiptBatch batch{.origin = kMeshPumpId};
     batch.receipts.push_back({test.child.id});
     parent.send_frame(test.relay, FrameType::kReceipts, encode_receipt_batch(batch));
     test.mesh.run_for(100ms);
-    send_confirmation();  // Its answer moves the child's window past the receipt.
-    send_confirmation();
+    confirmation.window.highest = ReplayWindow::kSize - 1;
+    confirmation.window.accepted.fill(is_lost ? 0 : UINT8_MAX);
+    test.child.send_frame(test.relay, FrameType::kConfirmation, encode_confirmation(confirmation));
+    test.mesh.run_for(100ms);
     EXPECT_EQ(test.count_relay_frames(FrameType::kReceipts), is_lost ? 2U : 1U);
   }
 }

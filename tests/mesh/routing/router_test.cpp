@@ -49,7 +49,7 @@ TEST(RouteRenewal, ReplacesTheRoutesOfARevokedSinkholeWithoutItsRetraction) {
   auto& sinkhole = mesh.add_device<ScriptedDevice>(NodeId{kLastId + 1}, {last->id});
   sinkhole.request_session(last->id);
   mesh.run_for(20s);
-  const auto get_cost = [last] { return last->get_status().routes[0].cost; };
+  const auto get_cost = [last] { return last->get_status().routes[0].expected_transmissions; };
   const float true_cost = get_cost();
   const RouteAdverts adverts(
       std::array{RouteAdvert{pump.id, {RouteSequence{1000}, kUnitCost}, kUnitCost}});
