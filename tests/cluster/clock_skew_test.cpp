@@ -86,6 +86,18 @@ TEST(SendSkewTest, SendWithinBoundMovesToItsDelivery) {
   EXPECT_EQ(get_corrected_send_time(kDeliveryTime + kMaxClockSkew), kDeliveryTime);
 }
 
+TEST(SendSkewTest, CorrectedSendOvertakesNoEarlierSendOfItsNode) {
+  InboxRead read;
+  Writer(read.item.message.payload).write_u32(7);
+  std::vector<Observation> observations{{kDeliveryTime + 5ms, 1, SendRequest{{.number = 5}}},
+                                        {kDeliveryTime + 5ms, 2, SendRequest{{.number = 6}}},
+                                        {kDeliveryTime + 11ms, 1, SendRequest{{.number = 7}}},
+                                        {kDeliveryTime, 0, read}};
+  EXPECT_EQ(correct_send_skew(observations), 11ms);
+  EXPECT_EQ(observations[0].time, kDeliveryTime);
+  EXPECT_EQ(observations[1].time, kDeliveryTime + 5ms);
+}
+
 TEST(SendSkewTest, SendBeyondBoundKeepsItsTime) {
   constexpr ScenarioTime kTime = kDeliveryTime + kMaxClockSkew + 1us;
   EXPECT_EQ(get_corrected_send_time(kTime), kTime);

@@ -58,13 +58,18 @@ Duration correct_send_skew(std::span<Observation> observations) {
     }
   }
   Duration max_correction{};
-  for (Observation& observation : observations) {
-    const auto* request = std::get_if<SendRequest>(&observation.detail);
-    if (request == nullptr || !delivery_times.contains(request->offer.number)) continue;
-    const Duration correction = observation.time - delivery_times[request->offer.number];
-    if (!is_tolerated_skew(correction)) continue;
-    observation.time -= correction;
-    max_correction = std::max(max_correction, correction);
+  // A corrected send takes the node's earlier sends with it, so that they keep their order.
+  std::map<harness::NodeIndex, ScenarioTime> next_send_times;
+  for (auto send = observations.rbegin(); send != observations.rend(); ++send) {
+    const auto* request = std::get_if<SendRequest>(&send->detail);
+    if (request == nullptr) continue;
+    ScenarioTime& time = next_send_times.try_emplace(send->node, send->time).first->second;
+    time = std::min(time, send->time);
+    const auto delivery = delivery_times.find(request->offer.number);
+    if (delivery != delivery_times.end() && is_tolerated_skew(send->time - delivery->second))
+      time = std::min(time, delivery->second);
+    max_correction = std::max(max_correction, send->time - time);
+    send->time = time;
   }
   return max_correction;
 }
