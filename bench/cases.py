@@ -127,6 +127,13 @@ ROTATION_CASES = [
         scenario_name="rotation_active_thief",
         overrides=(("attacks", ALL_ATTACKS),),
     ),
+    # The other attacks take airtime from this one, so it also runs alone.
+    Case(
+        "rotation_false_wake",
+        list_rotation_figures(3),
+        scenario_name="rotation_active_thief",
+        overrides=(("attacks", ("false_wake",)),),
+    ),
     Case("rotation_50_ids", list_rotation_figures(4)),
     Case("rotation_1000_ids", list_rotation_figures(7)),
     Case("rotation_lossy", list_rotation_figures(3)),
@@ -226,13 +233,16 @@ ENERGY_CASES = [
         arguments=("--known-signals", "--trials=2"),
     ),
     *define_thief_cases("thief_for_an_hour"),
-    # The other attacks take airtime from this one, so it also runs alone.
-    Case(
-        "key_grinding_for_an_hour",
-        (figures.DISTANT_CURRENT, figures.DISTANT_CURRENT_INCREASE.with_target(0.01)),
-        scenario_name="thief_for_an_hour",
-        overrides=(("attacks", ("grind_key",)),),
-        control_name="thief_for_an_hour_passive",
+    # The other attacks take airtime from these, so each also runs alone.
+    *(
+        Case(
+            f"{name}_for_an_hour",
+            (figures.DISTANT_CURRENT, figures.DISTANT_CURRENT_INCREASE.with_target(0.01)),
+            scenario_name="thief_for_an_hour",
+            overrides=(("attacks", (attack,)),),
+            control_name="thief_for_an_hour_passive",
+        )
+        for name, attack in (("key_grinding", "grind_key"), ("false_wake", "false_wake"))
     ),
     *define_thief_cases("revoked_thief", (("duration_s", 3600),)),
 ]

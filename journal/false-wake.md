@@ -65,7 +65,23 @@ then add nothing. The first tactic's six variants share one strobe in 16, becaus
 The first tactic had 0.159 mA at two hops and delays of 0.86, 1.05 and 1.24 s on 12 other seeds, so only the
 gain at one hop is clearly above the noise.
 
-The larger change is the rate beside other attacks. `false_wake` used to get one burst in 11 or 12, and now has its own
-fifth of the time. On one pump's share of `rotation_active_thief.toml`, that made no measurable difference to the last
-adoption: 0.8 to 2.0 s against 0.8 to 2.5 s on 8 seeds, with an intermediate mix of the variants. Two of 400 random seeds fail with
-the merged tactic (671347 and 671415, `traffic_flows` on `oqpsk-250k`), and both also fail at 85575bd.
+## The rate beside other attacks
+
+Among all attacks, `false_wake` gets one burst in 11 or 12, about 2% of the time. With a schedule of its own, and the ten
+other attacks of `rotation_active_thief.toml` in their fifth of the time, on 8 seeds:
+
+| Its share of the time | One hop | Two hops | Beside | 3 km | 8 km |
+| --- | --- | --- | --- | --- | --- |
+| 2% | 0.510 | 0.214 | 0.86 | 0.78 | 0.82 |
+| 5% | 0.498 | 0.207 | 0.96 | 0.86 | 1.00 |
+| 10% | 0.556 | 0.188 | 0.94 | 0.96 | 1.08 |
+| 20% | 0.683 | 0.202 | 0.96 | 1.19 | 1.07 |
+
+**Wrong choice: 20%, in dde058d.** A thief then transmits for 40% of the time, and three in one yard hold the control
+channel for good. Failures of hard yards rose from about 2% to about 12%. That is jamming, which may delay traffic,
+and the deadlines of `traffic_flows` assume that no thief jams. It also changed the load of every test with a thief.
+So the attacks share one fifth again. Alone in that fifth, `false_wake` delays a rotation at least as much as any row
+above, and the benchmarks `rotation_false_wake` and `false_wake_for_an_hour` run it so.
+
+**The delay is not only jamming.** Announced random frames with the same pacing delay nothing, and single
+frames in 4% of the time double the last adoption.

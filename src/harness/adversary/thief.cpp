@@ -51,16 +51,13 @@ void Thief::handle_frame(Node& firmware, const ReceivedFrame& frame) {
 }
 
 void Thief::handle_transmit_result(Node& firmware, const TransmitResult& result) {
-  const RadioUser user = std::exchange(radio_user_, RadioUser::kNone);
-  if (user == RadioUser::kFirmware) return firmware.handle_transmit_result(result);
-  const Instant now = hardware_.clock.get_time();
-  const Instant idle_until = now + kMinIdleRatio * (now - last_attack_at_);
-  if (user == RadioUser::kFalseWake) {
-    next_false_wake_at_ = idle_until;
-  } else {
-    const bool is_urgent = now < std::max(racing_until_, forging_until_);
-    next_attack_at_ = is_urgent ? now : std::max(next_attack_at_, idle_until);
+  if (std::exchange(radio_user_, RadioUser::kNone) == RadioUser::kFirmware) {
+    return firmware.handle_transmit_result(result);
   }
+  const Instant now = hardware_.clock.get_time();
+  const Instant idle_until =
+      std::max(next_attack_at_, now + kMinIdleRatio * (now - last_attack_at_));
+  next_attack_at_ = now < std::max(racing_until_, forging_until_) ? now : idle_until;
 }
 
 Instant Thief::run_timers(Node& firmware) {
@@ -75,13 +72,6 @@ Instant Thief::run_timers(Node& firmware) {
   const bool is_attacking = !attacks_.empty();
   if (radio_user_ == RadioUser::kNone && is_attacking && now >= next_attack_at_) start_attack(now);
   if (radio_user_ == RadioUser::kNone && firmware_request_) start_firmware_request();
-  if (radio_user_ == RadioUser::kNone && has_attack(Attack::kFalseWake)) {
-    if (now >= next_false_wake_at_) {
-      next_false_wake_at_ = now + kAttackInterval;
-      start_burst(Attack::kFalseWake, now);
-    }
-    deadline = std::min(deadline, next_false_wake_at_);
-  }
   if (radio_user_ == RadioUser::kNone && is_attacking)
     deadline = std::min(deadline, next_attack_at_);
   return std::min(deadline, update_promiscuous_mode(now));
@@ -141,15 +131,11 @@ Attack Thief::select_attack(Instant now) {
 }
 
 void Thief::start_attack(Instant now) {
-  next_attack_at_ = now + kAttackInterval;
-  const Attack attack = select_attack(now);
-  if (attack != Attack::kFalseWake) start_burst(attack, now);
-}
-
-void Thief::start_burst(Attack attack, Instant now) {
   last_attack_at_ = now;
+  next_attack_at_ = now + kAttackInterval;
   context_->now = now;
   context_->is_order_nearby = now < forging_until_;
+  const Attack attack = select_attack(now);
   const AttackBurst burst = build_attack_burst(*context_, attack);
   if (burst.frames.empty()) return;
   TransmitRequest request{.frames = burst.frames,
@@ -164,7 +150,7 @@ void Thief::start_burst(Attack attack, Instant now) {
       request.strobe_duration = awake_strobe_duration_;
   }
   ++adversary_.attempt_counts_[to_underlying(attack)];
-  radio_user_ = attack == Attack::kFalseWake ? RadioUser::kFalseWake : RadioUser::kAttack;
+  radio_user_ = RadioUser::kAttack;
   hardware_.radio.start_transmit(request);
 }
 

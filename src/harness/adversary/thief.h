@@ -37,14 +37,13 @@ class Thief final : public Radio {
   void cancel_transmit() override;
 
  private:
-  enum class RadioUser : std::uint8_t { kNone, kFirmware, kAttack, kFalseWake };
+  enum class RadioUser : std::uint8_t { kNone, kFirmware, kAttack };
 
   bool has_attack(Attack attack) const;
   void learn_own_beacon(const Frame& frame);
   void observe_orders(Instant now);
   Attack select_attack(Instant now);
   void start_attack(Instant now);
-  void start_burst(Attack attack, Instant now);
   void start_firmware_request();
   /// Returns when the mode changes next.
   Instant update_promiscuous_mode(Instant now);
@@ -60,8 +59,6 @@ class Thief final : public Radio {
   std::optional<TransmitResult> synthetic_result_;
   Instant last_attack_at_{};
   Instant next_attack_at_{};
-  /// false_wake has its own schedule, so that other attacks do not lower its rate.
-  Instant next_false_wake_at_{};
   /// The orders that the thief has reacted to, and until when it does.
   std::size_t signed_order_count_;
   std::size_t overheard_order_count_ = 0;
