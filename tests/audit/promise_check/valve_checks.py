@@ -54,10 +54,13 @@ class ValveChecker:
             for sample in self.history.by_type["valve_sample"]
             if sample["node"] == report["controller"] and sample["t"] > report["t"] - REPORT_LAG_S
         }
-        is_stolen = not self.history.final.stolen.isdisjoint((report["node"], report["controller"]))
+        is_exempt = any(
+            node in self.history.final.stolen or self.history.has_lost_disk(node)
+            for node in (report["node"], report["controller"])
+        )
         if self.commands[report["controller"]][-1]["node"] != report["node"]:
             positions = {"closed"}  # A move has ended this pump's opening.
-        return is_stolen or report["position"] in {*positions, "unknown"}
+        return is_exempt or report["position"] in {*positions, "unknown"}
 
     def knows_own_revocation(self, sample: Event) -> bool:
         return any(
