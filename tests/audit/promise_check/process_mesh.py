@@ -107,7 +107,10 @@ class ProcessMesh:
                 stdout=asyncio.subprocess.PIPE,
                 stderr=asyncio.subprocess.PIPE,
             )
-            output, errors = await process.communicate()
+            try:
+                output, errors = await process.communicate()
+            finally:
+                await process.wait()  # A cancelled command must end before the event loop does.
         if process.returncode != 0:
             raise CommandError(arguments, output.decode(), errors.decode())
         return output.decode().strip()
@@ -128,6 +131,7 @@ class ProcessMesh:
         for client in self.clients.values():
             client.expects_exit = True
         await self.run_command("cluster", "down")
+        await asyncio.gather(*(c.reader_task for c in self.clients.values() if c.reader_task))
 
     async def take_snapshot(self, node: int) -> None:
         process_id = self.clients[node].process_id
