@@ -107,6 +107,7 @@ void NodeClient::handle_boot(const Node& firmware, DiskMode disk_mode) {
 }
 
 void NodeClient::handle_power_loss() {
+  revoked_ids_.reset();
   for (const Offer& unanswered : std::exchange(unanswered_offers_, {})) {
     submit_report([offer = std::make_unique<Offer>(unanswered)](const ReportContext& context) {
       context.history.record_unconfirmed_send(offer->time, *offer);
@@ -129,9 +130,17 @@ void NodeClient::on_epoch_retired(Epoch epoch) {
 }
 
 void NodeClient::on_revocation(NodeId id) {
-  emit_report([id](const ReportContext& context) {
-    context.history.record_revocation(context.time, context.node, id);
-    context.audit.record_revocation(context.time, context.node, id);
+  if (revoked_ids_ && revoked_at_ == cpu_.get_scenario_time()) return revoked_ids_->push_back(id);
+  revoked_ids_ = std::make_shared<std::vector<NodeId>>(1, id);
+  revoked_at_ = cpu_.get_scenario_time();
+  cpu_.emit_effect([this, ids = revoked_ids_] {
+    revoked_ids_.reset();
+    submit_report([ids](const ReportContext& context) {
+      for (const NodeId revoked_id : *ids) {
+        context.history.record_revocation(context.time, context.node, revoked_id);
+        context.audit.record_revocation(context.time, context.node, revoked_id);
+      }
+    });
   });
 }
 
