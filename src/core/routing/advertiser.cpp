@@ -1,5 +1,6 @@
 #include "core/routing/advertiser.h"
 
+#include <cstdlib>
 #include <utility>
 
 namespace fieldmesh {
@@ -10,6 +11,16 @@ constexpr int kFirstBeaconReplyTimeouts = 8;
 /// A wake wave lasts one reply timeout longer.
 constexpr int kRenewalReplyTimeouts = 4;
 constexpr int kRenewalBeaconCount = 2;
+
+bool has_new_reachability(const Route& route) {
+  return (route.advertised_cost == kInfiniteCost) == route.is_reachable();
+}
+
+void add_advert(const Route& route, RouteAdverts& adverts) {
+  if (!adverts.full() && route.distance != Distance{} &&
+      std::ranges::count(adverts, route.pump_id, &RouteAdvert::pump_id) == 0)
+    adverts.push_back({route.pump_id, route.distance, route.cost});
+}
 
 }  // namespace
 
@@ -92,12 +103,7 @@ void Advertiser::transmit_background_frame(Instant /*now*/) {
 }
 
 void Advertiser::transmit_beacon(Instant now) {
-  const bool is_continuation = next_page_index_ > 0;
   const bool has_key = links_.keys.has_key();
-  RouteAdverts adverts;
-  if (has_key)
-    adverts = beacon_interval_ > kBeaconInterval || now < beacon_at_ ? take_next_selection(now)
-                                                                     : take_next_page();
   const Beacon beacon{
       .boot_id = links_.boot_id,
       .counter = ++links_.beacon_counter,
@@ -107,7 +113,7 @@ void Advertiser::transmit_beacon(Instant now) {
       .density = links_.scheduler.get_reported_density(),
       .power_supply = links_.power_supply,
       .live_neighbors = links_.neighbors.build_filter(),
-      .adverts = adverts};
+      .adverts = has_key && is_enabled_ ? select_adverts(now) : RouteAdverts{}};
   links_.duty_cycle.set_advertised_load(beacon.load);
   for (const RouteAdvert& advert : beacon.adverts) {
     Route& route = *table_.find_route(advert.pump_id);
@@ -121,11 +127,11 @@ void Advertiser::transmit_beacon(Instant now) {
   if (is_renewing() && next_audience_ == BroadcastMode::kAllInPhase && now < beacon_at_) {
     next_audience_ = BroadcastMode::kAwakeInPhase;
   } else {
-    trigger_budget_.consume_token(now);  // Every page has a strobe of its own.
+    trigger_budget_.consume_token(now);
   }
-  if (next_page_index_ == 0) schedule_beacon(now);
-  if ((is_continuation || next_page_index_ > 0) && next_audience_ == BroadcastMode::kAllInPhase)
-    next_audience_ = BroadcastMode::kMostInPhase;
+  schedule_beacon(now);
+  if (beacon.adverts.full() && std::ranges::any_of(table_.get_routes(), has_new_reachability))
+    trigger_beacon(kMinBeaconInterval);
   const EpochKey key = has_key ? links_.keys.get_adopted_key() : EpochKey{};
   links_.transmitter.send_broadcast(
       encode_beacon(environment_.crypto, environment_.own_id, key, beacon),
@@ -157,30 +163,21 @@ void Advertiser::schedule_beacon(Instant now) {
   beacon_interval_ = std::min(2 * beacon_interval_, max_interval);
 }
 
-RouteAdverts Advertiser::take_next_page() {
-  const RouteAdverts adverts = collect_adverts(next_page_index_);
-  do {
-    ++next_page_index_;
-  } while (next_page_index_ < get_page_count() && collect_adverts(next_page_index_).empty());
-  if (next_page_index_ >= get_page_count()) next_page_index_ = 0;
-  return adverts;
-}
-
-RouteAdverts Advertiser::take_next_selection(Instant now) {
-  const std::span<Route> routes = table_.get_routes();
-  const auto is_active = [now](const Route& route) { return now < route.active_until; };
-  if (!is_enabled_ ||
-      std::cmp_greater(std::ranges::count_if(routes, is_active), kMaxAdvertsPerFrame / 2) ||
-      next_page_index_ > 0)
-    return take_next_page();
+RouteAdverts Advertiser::select_adverts(Instant now) {
+  const std::span<const Route> routes = table_.get_routes();
   RouteAdverts adverts;
   for (const Route& route : routes) {
-    if (is_active(route) && route.distance != Distance{}) adverts.push_back(build_advert(route));
+    const bool has_changed = std::abs(route.cost - route.advertised_cost) > route.cost / 8 ||
+                             route.distance.get_epoch() != route.advertised_epoch;
+    if (now < route.active_until && (has_changed || adverts.size() < kMaxAdvertsPerFrame / 2))
+      add_advert(route, adverts);
+  }
+  for (const Route& route : routes) {
+    if (has_new_reachability(route)) add_advert(route, adverts);
   }
   for (std::size_t count = 0; count < routes.size() && !adverts.full(); ++count) {
     next_route_index_ = (next_route_index_ + 1) % routes.size();
-    const Route& route = routes[next_route_index_];
-    if (!is_active(route) && route.distance != Distance{}) adverts.push_back(build_advert(route));
+    add_advert(routes[next_route_index_], adverts);
   }
   return adverts;
 }
@@ -188,8 +185,10 @@ RouteAdverts Advertiser::take_next_selection(Instant now) {
 void Advertiser::transmit_update(Neighbor& neighbor) {
   if (neighbor.state != LinkState::kReady) return;
   Burst frames;
-  for (std::size_t page_index = 0; page_index < get_page_count(); ++page_index) {
-    const RouteAdverts adverts = collect_adverts(page_index);
+  const std::span<const Route> routes = table_.get_routes();
+  for (auto route = routes.begin(); route != routes.end();) {
+    RouteAdverts adverts;
+    while (route != routes.end() && !adverts.full()) add_advert(*route++, adverts);
     if (adverts.empty()) continue;
     frames.push_back(
         links_.cipher.seal_frame(neighbor, FrameType::kRouteUpdate, encode_route_adverts(adverts)));
@@ -201,27 +200,6 @@ void Advertiser::handle_transmit_result(Neighbor* neighbor, const TransmitResult
   if (neighbor != nullptr && result.status != TransmitStatus::kSent) {
     updates_.schedule_first(neighbor->index, neighbor->quality.get_retry_time());
   }
-}
-
-std::size_t Advertiser::get_page_count() const {
-  return (table_.get_routes().size() + kMaxAdvertsPerFrame - 1) / kMaxAdvertsPerFrame;
-}
-
-std::span<Route> Advertiser::get_page(std::size_t page_index) {
-  const std::span<Route> rest = table_.get_routes().subspan(page_index * kMaxAdvertsPerFrame);
-  return rest.first(is_enabled_ ? std::min(rest.size(), kMaxAdvertsPerFrame) : 0);
-}
-
-RouteAdverts Advertiser::collect_adverts(std::size_t page_index) {
-  RouteAdverts adverts;
-  for (const Route& route : get_page(page_index)) {
-    if (route.distance != Distance{}) adverts.push_back(build_advert(route));
-  }
-  return adverts;
-}
-
-RouteAdvert Advertiser::build_advert(const Route& route) const {
-  return {route.pump_id, route.distance, route.cost};
 }
 
 }  // namespace fieldmesh

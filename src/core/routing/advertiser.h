@@ -45,14 +45,8 @@ class Advertiser final : public FrameSource {
   /// False if the node may border a partition, or lacks a key or a route.
   bool is_settled(Instant now) const;
   void schedule_beacon(Instant now);
-  /// Returns one frame of the whole table. The following beacons continue it at once.
-  RouteAdverts take_next_page();
-  /// Returns the routes in use and, in turn, as many of the others as fit in one frame.
-  RouteAdverts take_next_selection(Instant now);
-  RouteAdvert build_advert(const Route& route) const;
-  std::size_t get_page_count() const;
-  std::span<Route> get_page(std::size_t page_index);
-  RouteAdverts collect_adverts(std::size_t page_index);
+  /// Returns the routes in use, the changed ones and, in turn, as many others as fit in one frame.
+  RouteAdverts select_adverts(Instant now);
 
   bool is_enabled_ = false;
   BroadcastMode next_audience_ = BroadcastMode::kAllInPhase;
@@ -69,7 +63,6 @@ class Advertiser final : public FrameSource {
   Instant unsettled_until_{kPartitionDetectionTime / 2};
   Instant renewal_ends_at_{};
   int renewal_count_ = 0;
-  std::size_t next_page_index_ = 0;
   std::size_t next_route_index_ = 0;
   RateLimiter<kTriggerRate> trigger_budget_;
 };
