@@ -46,8 +46,7 @@ void Handshake::request_session(NodeId id, std::int8_t snr_db, LinkDemand demand
   // Hellos are spaced, because the link that one brings often makes the next unnecessary.
   const Instant now = environment_.get_time();
   Instant& next_hello_at = get_budget(snr_db).next_hello_at;
-  const std::size_t max_pending_count = links_.scheduler.is_dense() ? 1 : kMaxPendingHelloCount;
-  if (schedule_.get_scheduled_count() >= max_pending_count || now < next_hello_at ||
+  if (schedule_.get_scheduled_count() >= kMaxPendingHelloCount || now < next_hello_at ||
       now - last_hello_at_ < throttle_.get_interval()) {
     return;
   }

@@ -101,9 +101,9 @@ void TransmitScheduler::set_contention(const Neighbor& neighbor, TrafficClass tr
       static_cast<std::uint16_t>((should_yield ? kDenseBackoffSlotCount : kBackoffSlotCount)
                                  << std::min(neighbor.quality.get_failure_count(), 2U));
   request.max_attempt_count = should_yield && !is_key ? kDenseAttemptCount : kAttemptCount;
-  if (is_dense()) return;  // There are too many contenders for a narrow window.
   if (is_data) request.max_backoff_slot_count = kMaxDataBackoffSlotCount;
-  if (!is_congested()) return;
+  // A dense layout has too many contenders for a narrow window.
+  if (is_dense() || !is_congested()) return;
 
   // The frames that take load off the channel go first.
   if (is_pump) {
