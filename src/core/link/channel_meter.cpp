@@ -11,6 +11,8 @@ constexpr int kAveragedAccessCount = 8;
 constexpr int kDelayStepCallPeriods = 16;
 /// Leaves a node time for 20 requests within the deadline of a rotation.
 constexpr Duration kMaxDelay = 3s;
+/// The relays beside a pump at full load stay below this delay.
+constexpr Duration kSaturatedDelay = 200ms;
 
 }  // namespace
 
@@ -21,5 +23,7 @@ void ChannelMeter::record_access(bool was_busy, const RadioProfile& profile) {
 }
 
 bool ChannelMeter::is_congested() const { return busy_permille_ >= kCongestedPermille; }
+
+bool ChannelMeter::is_saturated() const { return delay_ >= kSaturatedDelay; }
 
 }  // namespace fieldmesh

@@ -12,6 +12,8 @@ class ChannelMeter {
   void record_access(bool was_busy, const RadioProfile& profile);
 
   bool is_congested() const;
+  /// True if the congestion has lasted: for 5 accesses on oqpsk-250k, and 12 on gfsk-2m.
+  bool is_saturated() const;
   /// Spaces the frames that can wait. It grows with each access to a congested channel, so it
   /// adapts to any number of contenders, and is zero on a quiet channel.
   Duration get_delay() const { return delay_; }

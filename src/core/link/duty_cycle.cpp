@@ -43,7 +43,10 @@ DutyCycle::DutyCycle(Environment& environment, Radio& radio, const TransmitSched
 void DutyCycle::aim_unicast(const Neighbor& neighbor, TransmitRequest& request) {
   is_receiver_assumed_awake_ = environment_.is_low_power() && !neighbor.is_pump &&
                                environment_.get_time() < neighbor.awake_until;
-  if (!neighbor.is_pump && !is_receiver_assumed_awake_) {
+  // A strobe for a sample cannot back off, so a saturated channel would collapse under them. Most
+  // neighbours are awake then, and every second attempt reaches the others.
+  const bool contends = scheduler_.is_saturated() && neighbor.quality.get_failure_count() % 2 == 0;
+  if (!neighbor.is_pump && !is_receiver_assumed_awake_ && !contends) {
     aim_at_sample(neighbor.drift, neighbor.sampled_at, get_sample_interval(neighbor.load),
                   neighbor.quality.get_failure_count(), request);
   }
@@ -94,6 +97,7 @@ void DutyCycle::extend_strobe(TransmitRequest& request) const {
 
 bool DutyCycle::record_result(Neighbor& neighbor, const TransmitResult& result) {
   const bool was_assumed_awake = std::exchange(is_receiver_assumed_awake_, false);
+  if (scheduler_.is_saturated()) stay_awake_for_exchange();
   if (result.receiver) record_report(neighbor, *result.receiver);
   const Instant now = environment_.get_time();
   const Instant burst_end = now + environment_.get_sample_interval();
@@ -142,8 +146,6 @@ void DutyCycle::aim_at_sample(const DriftEstimator& drift, std::optional<Instant
         failure_count < kSearchAttemptPeriod ? period / 2 : kMaxPhaseStepPeriods * period;
   } else if (prediction) {
     phase = *prediction;
-  } else if (scheduler_.is_congested()) {
-    phase.max_error /= 3;  // The typical drift.
   }
   if (!drift.is_exact(*sampled_at)) phase.max_error += period / 2;
 

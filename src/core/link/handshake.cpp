@@ -183,10 +183,6 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   schedule_.cancel_timer(neighbor->index);
   if (is_reply) schedule_frame(*neighbor, FrameType::kHelloConfirm);
   if (peer.sampled_at) neighbor->sampled_at = peer.sampled_at;
-  if (links_.scheduler.is_congested()) {
-    links_.duty_cycle.stay_awake_for_exchange();
-    links_.duty_cycle.record_exchange(*neighbor);
-  }
   neighbors_.start_session(*neighbor, session, snr_db, environment_.get_time());
 }
 
@@ -214,8 +210,9 @@ void Handshake::transmit_next(Instant now) {
     writer.write_bytes(peer.pending_nonce);
     writer.write_bytes(compute_handshake_tag(crypto, neighbor.session, frame));
   }
-  send_frame(neighbor, frame, peer.sampled_at,
-             peer.is_weak_answer() ? StrobeLength::kLong : StrobeLength::kShort);
+  links_.transmitter.send_handshake(
+      neighbor, frame, peer.sampled_at,
+      peer.is_weak_answer() ? StrobeLength::kLong : StrobeLength::kShort);
 }
 
 void Handshake::transmit_background_frame(Instant /*now*/) {
@@ -237,14 +234,7 @@ void Handshake::send_hello(const Neighbor& neighbor, std::optional<Instant> stro
       .write_u8(to_underlying(peer.demand))
       .write_u16(links_.duty_cycle.encode_own_phase(peer.sampled_at))
       .write_bytes(compute_session_name(neighbor));
-  send_frame(neighbor, frame, strobe_at, length);
-}
-
-void Handshake::send_frame(const Neighbor& neighbor, const FrameBuffer& frame,
-                           std::optional<Instant> sampled_at, StrobeLength length) {
-  // A busy carrier delays a hello, which falsifies the phase in it. So both ends stay awake.
-  if (links_.scheduler.is_congested()) links_.duty_cycle.stay_awake_for_exchange();
-  links_.transmitter.send_handshake(neighbor, frame, sampled_at, length);
+  links_.transmitter.send_handshake(neighbor, frame, strobe_at, length);
 }
 
 void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {

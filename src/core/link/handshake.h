@@ -85,8 +85,6 @@ class Handshake final : public FrameSource {
   void handle_hello(const Frame& frame, std::int8_t snr_db, Instant received_at);
   void handle_proof(const Frame& frame, std::int8_t snr_db);
   void send_hello(const Neighbor& neighbor, std::optional<Instant> strobe_at, StrobeLength length);
-  void send_frame(const Neighbor& neighbor, const FrameBuffer& frame,
-                  std::optional<Instant> sampled_at, StrobeLength length);
   unsigned get_attempt_limit(const Peer& peer) const;
   bool meets_snr_threshold(std::int8_t snr_db, LinkDemand demand) const;
   bool has_capacity(NodeId id, LinkDemand demand) const;

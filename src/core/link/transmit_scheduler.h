@@ -93,6 +93,8 @@ class TransmitScheduler {
   Duration get_queueing_delay() const { return channel_.get_delay(); }
   /// True if most failures are collisions, so that a repair would only cause more of them.
   bool is_congested() const { return channel_.is_congested(); }
+  /// True if the congestion has lasted, so that the neighbours measure it too.
+  bool is_saturated() const { return channel_.is_saturated(); }
   /// True if far more nodes are in range than the neighbour table holds.
   bool is_dense() const { return density_.is_dense(); }
   /// True if the beacons or prompt retries of the nodes in range would fill the channel.

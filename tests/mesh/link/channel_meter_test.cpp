@@ -17,6 +17,15 @@ TEST(ChannelMeter, AddsNoDelayOnALightlyUsedChannel) {
   EXPECT_EQ(meter.get_delay(), Duration{});
 }
 
+TEST(ChannelMeter, OnlyLastingCongestionIsSaturation) {
+  ChannelMeter meter;
+  for (int count = 0; count < 8; ++count) meter.record_access(true, kGfsk2m);
+  EXPECT_TRUE(meter.is_congested());
+  EXPECT_FALSE(meter.is_saturated());
+  for (int count = 0; count < 8; ++count) meter.record_access(true, kGfsk2m);
+  EXPECT_TRUE(meter.is_saturated());
+}
+
 TEST(ChannelMeter, BoundsItsDelayAndRecoversAfterCongestion) {
   ChannelMeter meter;
   record_accesses(meter, 2);

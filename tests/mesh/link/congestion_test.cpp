@@ -153,23 +153,27 @@ TEST(Congestion, OrderRequestInACrowdHasAsManyAttemptsAsTraffic) {
   EXPECT_LT(get_attempt_count(FrameType::kRouteUpdate), traffic_attempt_count);
 }
 
-TEST(Congestion, SeriesOfCallsToASleepingNodeIsShorter) {
+TEST(Congestion, SaturatedChannelAlternatesBackoffWithStrobesForASample) {
   TestMesh mesh;
   mesh.settings.power_mode = PowerMode::kLow;
   auto& device = mesh.add_device<ScriptedDevice>(NodeId{2});
-  mesh.run_for(60s);
-  const auto get_call_duration = [&] {
-    const Neighbor neighbor{.id = NodeId{3}};
-    device.get_transmitter().send_handshake(
-        neighbor, encode_frame_header({FrameType::kStatus, device.id, neighbor.id, kNoKeyId}),
-        Instant{});
-    const Duration strobe_duration = device.get_last_request().strobe_duration;
-    mesh.run_for(10ms);
-    return strobe_duration;
+  mesh.run_for(2 * kBootAwakeTime);
+  Neighbor& neighbor = device.get_links().neighbors.add_neighbor(NodeId{3}, {});  // Out of range.
+  neighbor.sampled_at = device.get_time();
+  const auto is_aimed_at_sample = [&] {
+    device.get_transmitter().send_unicast(
+        neighbor, encode_frame_header({FrameType::kStatus, device.id, neighbor.id, kNoKeyId}));
+    const bool is_aimed = device.get_last_request().start.has_value();
+    mesh.run_for(100ms);
+    return is_aimed;
   };
-  const Duration quiet_duration = get_call_duration();
+  EXPECT_TRUE(is_aimed_at_sample());
+  EXPECT_TRUE(is_aimed_at_sample());
+  EXPECT_LT(device.listen_settings.continuous_until, device.get_time());
   congest_channel(device);
-  EXPECT_LT(get_call_duration(), quiet_duration / 2);
+  EXPECT_FALSE(is_aimed_at_sample());
+  EXPECT_TRUE(is_aimed_at_sample());
+  EXPECT_GT(device.listen_settings.continuous_until, device.get_time());
 }
 
 TEST(Congestion, RequestOnAWorkingLinkGoesAheadOfThoseOnFailingLinks) {
