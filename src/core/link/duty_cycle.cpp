@@ -18,8 +18,6 @@ constexpr unsigned kSearchAttemptPeriod = 4;
 constexpr int kMaxSampleMultiplier = 4;
 /// After this many failures, a neighbour that should be awake is strobed at its samples again.
 constexpr unsigned kMaxAwakeFailureCount = 3;
-/// 3 packets a second. On oqpsk-250k, such a relay needs a solar panel anyway.
-constexpr std::uint8_t kTrunkLoad = 12;
 
 }  // namespace
 
@@ -184,12 +182,6 @@ int DutyCycle::get_sample_multiplier(std::uint8_t load) const {
 
 Duration DutyCycle::get_sample_interval(std::uint8_t load) const {
   return environment_.get_sample_interval() / get_sample_multiplier(load);
-}
-
-bool DutyCycle::is_trunk_link(const Neighbor& neighbor, std::uint8_t own_load) const {
-  // The faster profiles meet their deadlines through samples alone, at a lower current.
-  return environment_.is_low_power() && environment_.settings.profile == kOqpsk250k &&
-         std::min(neighbor.load, own_load) >= kTrunkLoad;
 }
 
 PeriodicSchedule DutyCycle::get_base_schedule() const {

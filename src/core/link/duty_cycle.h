@@ -29,8 +29,6 @@ class DutyCycle {
   /// the neighbour was wrongly assumed to be awake.
   [[nodiscard]] bool record_result(Neighbor& neighbor, const TransmitResult& result);
   Duration get_sample_interval(std::uint8_t load) const;
-  /// True if both ends relay so many packets that each packet should keep `neighbor` awake.
-  bool is_trunk_link(const Neighbor& neighbor, std::uint8_t own_load) const;
 
   /// Refuses the flows in `refused`, and accepts the others in `scope`.
   void set_refused_flows(FlowMask scope, FlowMask refused);

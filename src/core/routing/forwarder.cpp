@@ -14,6 +14,8 @@ constexpr std::uint8_t kMaxQueryCount = 6;
 /// Reaches the orphan's siblings that have had no packet to send, and so have not noticed the loss.
 constexpr std::uint16_t kOrphanSearchBudget = 32;
 constexpr Duration kDeadlockDelay = 3s;
+/// A queue of this airtime keeps the next hop awake at once: 2 frames on oqpsk-250k, 16 on gfsk-2m.
+constexpr Duration kBacklogAirtime = 16ms;
 
 }  // namespace
 
@@ -195,11 +197,15 @@ void Forwarder::drop_revoked_packets() {
 }
 
 bool Forwarder::track_backlog(Instant now) {
+  const Duration frame_time = environment_.settings.profile.get_airtime(kMaxAirFrameBytes);
+  if (std::ranges::count(queue_, State::kReady, &QueuedPacket::state) * frame_time >=
+      kBacklogAirtime) {
+    return true;
+  }
   if (!queue_.has_backlog()) return false;
   if (now - std::exchange(backlog_seen_at_, now) > environment_.get_reply_timeout())
     backlog_started_at_ = now;
-  return !environment_.is_low_power() || links_.scheduler.is_congested() ||
-         links_.load.get_level(now) >= kSaturatedRelayLoad ||
+  return !environment_.is_low_power() || links_.load.get_level(now) >= kSaturatedRelayLoad ||
          now - backlog_started_at_ >= 2 * environment_.get_reply_timeout();
 }
 
@@ -280,15 +286,14 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
   const bool ignores_backpressure = now - first.queued_at > kDeadlockDelay &&
                                     next_hops_.can_wait_form_cycle(first.packet, neighbor);
   last_flow_ = flow;
+  const bool has_backlog = track_backlog(now);
   Flow call_flow = flow;
   Burst frames;
   for (QueuedPacket* queued = &first; queued != queue_.end() && !frames.full(); ++queued) {
     if (queued->state != State::kReady || queued->packet.get_flow() != flow) continue;
     queued->packet.is_confirmable = confirmer_.is_confirmation_needed(now);
     queued->packet.has_backlog =
-        track_backlog(now) ||
-        links_.duty_cycle.is_trunk_link(neighbor, links_.load.get_level(now)) ||
-        (queued->packet.is_confirmable && queue_.has_backlog());
+        has_backlog || (queued->packet.is_confirmable && queue_.has_backlog());
     Packet packet = queued->packet;
     const NextHop hop = choose_next_hop(packet, now);
     const bool is_same_route = packet.destination == first.packet.destination &&
