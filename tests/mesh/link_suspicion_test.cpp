@@ -9,20 +9,34 @@ constexpr TransmitResult kFailure{.status = TransmitStatus::kNoAcknowledgement};
 constexpr TransmitResult kSuccess{.status = TransmitStatus::kSent, .acknowledged_count = 1};
 
 /// Fails a transmission every 10 ms, and returns the time until the link is suspect.
-Duration measure_suspicion_delay(LinkQuality& quality, FailureEvidence evidence) {
+Duration measure_suspicion_delay(LinkQuality& quality, bool has_evidence,
+                                 Duration timeout = kLinkSuspicionTimeout) {
   for (Duration elapsed{};; elapsed += 10ms) {
     quality.record_result(kFailure, kControlFlow, Instant{elapsed}, {});
-    quality.record_failure_evidence(evidence, Instant{elapsed});
+    if (has_evidence) quality.record_failure_evidence();
+    quality.update_suspicion(Instant{elapsed}, timeout);
     if (quality.is_suspect()) return elapsed;
   }
 }
 
-TEST(LinkSuspicion, CorroborationShortensTheTimeoutUntilTheNextSuccess) {
+TEST(LinkSuspicion, EvidenceShortensTheTimeoutUntilTheNextSuccess) {
   LinkQuality quality;
-  EXPECT_EQ(measure_suspicion_delay(quality, FailureEvidence::kRouteRequest), 70ms);
+  quality.set_signal(20);
+  EXPECT_EQ(measure_suspicion_delay(quality, true), 70ms);
   quality.record_result(kSuccess, kControlFlow, {}, {});
-  quality.record_failure_evidence(FailureEvidence::kRouteRequest, {});
-  EXPECT_EQ(measure_suspicion_delay(quality, FailureEvidence::kNone), 1s);
+  quality.record_failure_evidence();
+  EXPECT_EQ(measure_suspicion_delay(quality, false), 1s);
+}
+
+TEST(LinkSuspicion, EvidenceShortensALongTimeoutOnlyByOneSecond) {
+  LinkQuality quality;
+  EXPECT_EQ(measure_suspicion_delay(quality, true, 3s), 2s);
+}
+
+TEST(LinkSuspicion, WeakLinkNeedsMoreFailures) {
+  LinkQuality quality;
+  quality.set_signal(9);
+  EXPECT_EQ(measure_suspicion_delay(quality, true), 210ms);
 }
 
 }  // namespace

@@ -3,9 +3,8 @@
 namespace fieldmesh {
 namespace {
 
+/// Per transmission that a frame is expected to need.
 constexpr unsigned kSuspectFailureCount = 8;
-/// By FailureEvidence.
-constexpr std::array<Duration, 2> kSuspicionTimeouts{kLinkSuspicionTimeout, 0ms};
 /// Bounds of the backoff, in fractions of its unit.
 constexpr int kMinRefusalEighths = 16;
 constexpr int kMaxRefusalCount = 20;
@@ -44,7 +43,7 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
   if (result.acknowledged_count > 0 || is_busy) {
     failure_count_ = 0;
     is_suspect_ = false;
-    failure_evidence_ = FailureEvidence::kNone;
+    has_failure_evidence_ = false;
   }
   if (result.acknowledged_count > 0) {
     refusal_count_ -= std::min(refusal_count_, kRefusalsPerBurst);
@@ -67,19 +66,15 @@ void LinkQuality::record_result(const TransmitResult& result, Flow flow, Instant
     retry_at_ = now + delay;
     // The callers of a full relay collide, and prompt retries would keep it from draining.
     refusal_delay_ = std::max(refusal_delay - delay, Duration{});
-    update_suspicion(now);
   }
 }
 
-void LinkQuality::record_failure_evidence(FailureEvidence evidence, Instant now) {
-  if (failure_count_ == 0) return;
-  failure_evidence_ = std::max(failure_evidence_, evidence);
-  update_suspicion(now);
-}
-
-void LinkQuality::update_suspicion(Instant now) {
-  is_suspect_ = failure_count_ >= kSuspectFailureCount &&
-                now - first_failure_at_ >= kSuspicionTimeouts[to_underlying(failure_evidence_)];
+void LinkQuality::update_suspicion(Instant now, Duration timeout) {
+  if (has_failure_evidence_) timeout -= kLinkSuspicionTimeout;
+  const unsigned min_count =
+      std::min(kSuspectFailureCount * estimate_cost(snr_db_) / kUnitCost, kMaxCountedAttempts);
+  if (failure_count_ > 0)
+    is_suspect_ = failure_count_ >= min_count && now - first_failure_at_ >= timeout;
 }
 
 void LinkQuality::record_reception() {

@@ -11,13 +11,6 @@ using Cost = std::uint16_t;
 inline constexpr Cost kUnitCost = 16;
 inline constexpr Cost kInfiniteCost = 0xFFFF;
 
-/// Evidence that another node cannot reach a neighbour either. It shortens the time for which the
-/// link's current failures must last before it is suspect.
-enum class FailureEvidence : std::uint8_t {
-  kNone,
-  kRouteRequest,  // Another node has lost its route, after a timeout of its own.
-};
-
 class LinkQuality {
  public:
   /// `snr_db` is that of the weaker direction.
@@ -41,8 +34,10 @@ class LinkQuality {
   /// True if transmissions have failed for longer than most loss bursts last. Routes avoid such a
   /// link but keep it as their last resort, because a retraction disturbs every node behind it.
   bool is_suspect() const { return is_suspect_; }
-  /// Has no effect unless the last transmission has failed.
-  void record_failure_evidence(FailureEvidence evidence, Instant now);
+  /// Makes the link suspect if it has failed often enough, and for at least `timeout`.
+  void update_suspicion(Instant now, Duration timeout);
+  /// Another node has lost its route, so the current failures count as kLinkSuspicionTimeout older.
+  void record_failure_evidence() { has_failure_evidence_ = failure_count_ > 0; }
   /// A stalled neighbour answers but does not adopt the key, as with a full disk.
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   /// True if get_cost() includes the penalty of a suspect or stalled link.
@@ -59,7 +54,6 @@ class LinkQuality {
   bool is_probe_due(Instant now) const;
 
  private:
-  void update_suspicion(Instant now);
   bool is_refused(Flow flow) const { return (refused_flows_ & to_mask(flow)) != 0; }
 
   Instant retry_at_{};
@@ -73,7 +67,7 @@ class LinkQuality {
   std::uint8_t refusal_count_ = 0;
   std::int8_t snr_db_ = 0;
   bool is_suspect_ = false;
-  FailureEvidence failure_evidence_ = FailureEvidence::kNone;
+  bool has_failure_evidence_ = false;
   bool is_stalled_ = false;
 };
 

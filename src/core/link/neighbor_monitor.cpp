@@ -8,6 +8,8 @@ namespace {
 constexpr unsigned kMaxAttemptCount = 6;
 /// Up to this many consecutive link failures, a status is repeated with the link's own backoff.
 constexpr unsigned kPromptRetryCount = 16;
+/// A busy receiver can miss every strobe for this long: 3 s on oqpsk-250k.
+constexpr int kSuspicionContentionTimes = 96;
 constexpr Duration kSweepInterval = 4s;
 /// A mismatched neighbour may be busy with a catch-up, so it has this much longer to answer.
 constexpr int kMismatchedTimeoutFactor = 4;
@@ -38,7 +40,9 @@ void NeighborMonitor::report_evidence(Neighbor& neighbor, Evidence evidence) {
     case Evidence::kUnconfirmed:
       return links_.neighbors.set_state(neighbor, LinkState::kSilent);
     case Evidence::kRouteRequest:
-      return record_failure_evidence(neighbor, FailureEvidence::kRouteRequest);
+      if (!neighbor.is_alive()) return;
+      neighbor.quality.record_failure_evidence();
+      return check_suspicion(neighbor);
     case Evidence::kRestart:
       // Until the new handshake, the adverts from before a restart could close a loop.
       if (environment_.get_time() - neighbor.heard_at > 2 * kBeaconInterval)
@@ -54,10 +58,9 @@ void NeighborMonitor::report_evidence(Neighbor& neighbor, Evidence evidence) {
 
 void NeighborMonitor::record_beacon(Neighbor& neighbor, bool is_listed) {
   const Instant now = environment_.get_time();
-  const bool is_quiet = !links_.scheduler.is_congested();
   if (!neighbor.is_alive()) {
     // The link may work in one direction only, so it takes a status exchange to restore it.
-    if (is_quiet && neighbor.quality.is_probe_due(now)) record_hint(neighbor);
+    if (neighbor.quality.is_probe_due(now)) record_hint(neighbor);
     return;
   }
   if (is_listed) {
@@ -67,7 +70,7 @@ void NeighborMonitor::record_beacon(Neighbor& neighbor, bool is_listed) {
     // It has lost this link, and its radio may acknowledge packets that it cannot open.
     links_.neighbors.set_state(neighbor, LinkState::kMismatched);
   }
-  if (neighbor.state == LinkState::kMismatched || (is_quiet && neighbor.quality.is_suspect()))
+  if (neighbor.state == LinkState::kMismatched || neighbor.quality.is_suspect())
     record_hint(neighbor);
 }
 
@@ -139,20 +142,15 @@ void NeighborMonitor::record_transmission(Neighbor& neighbor, FrameType type) {
   }
 }
 
-void NeighborMonitor::record_failure_evidence(Neighbor& neighbor, FailureEvidence evidence) {
-  if (!neighbor.is_alive() || neighbor.quality.is_suspect() || links_.scheduler.is_congested())
-    return;
-  neighbor.quality.record_failure_evidence(evidence, environment_.get_time());
-  check_suspicion(neighbor);
-}
-
-void NeighborMonitor::check_suspicion(const Neighbor& neighbor) {
+void NeighborMonitor::check_suspicion(Neighbor& neighbor) {
+  const Duration timeout = std::max(kLinkSuspicionTimeout,
+                                    kSuspicionContentionTimes * environment_.get_contention_time());
+  neighbor.quality.update_suspicion(environment_.get_time(),
+                                    timeout + links_.scheduler.get_queueing_delay());
   if (!neighbor.quality.is_suspect()) return suspects_.erase(neighbor.index);
   if (suspects_.contains(neighbor.index)) return;
   suspects_.insert(neighbor.index);
-  // Routes avoid a suspect link, so only queries can show whether it has recovered. On a
-  // congested channel they wait for a beacon that arrives after the congestion.
-  if (links_.scheduler.is_congested()) return;
+  // Routes avoid a suspect link, so only queries can show whether it has recovered.
   schedule_query(neighbor.index, environment_.get_reply_timeout());
   links_.neighbors.queue_event(neighbor, LinkEvent::Type::kSuspicion);
 }

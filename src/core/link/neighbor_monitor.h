@@ -120,8 +120,7 @@ class NeighborMonitor final : public FrameSource {
   void record_hint(const Neighbor& neighbor);
   bool admit_replayable_hint(const Neighbor& neighbor);
   void record_beacon(Neighbor& neighbor, bool is_listed);
-  void record_failure_evidence(Neighbor& neighbor, FailureEvidence evidence);
-  void check_suspicion(const Neighbor& neighbor);
+  void check_suspicion(Neighbor& neighbor);
   void handle_link_change(const LinkEvent& event);
   /// Ends kDelay or kHinted. Returns true if a query follows.
   bool end_wait(const Neighbor& neighbor, Instant now);

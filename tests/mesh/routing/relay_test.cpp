@@ -181,20 +181,21 @@ TEST(Relay, BusyRelaysSleepBetweenPacketsWithoutABacklog) {
   EXPECT_LT(next_relay.listen_settings.continuous_until, next_relay.get_time());
 }
 
-TEST(Relay, BusyRelaysStayAwakeForEachOtherOnOqpsk250k) {
-  const auto is_next_relay_awake = [](Duration packet_interval) {
-    RelayMesh test(PowerMode::kLow, kOqpsk250k);
-    auto& next_relay = test.mesh.add_device<NodeDevice>(NodeId{3}, {test.relay.id});
-    test.add_parent(next_relay, kParentRank);
-    test.mesh.run_for(2 * kBootAwakeTime);
-    for (Duration elapsed{}; elapsed < 60s; elapsed += packet_interval) {
-      test.send_upward_packet();
-      test.mesh.run_for(packet_interval);
-    }
-    return next_relay.listen_settings.continuous_until > next_relay.get_time();
+TEST(Relay, AirtimeOfTheQueueKeepsTheNextHopAwake) {
+  const auto has_backlog_flag = [](const RadioProfile& profile, int packet_count) {
+    RelayMesh test(PowerMode::kLow, profile);
+    ScriptedDevice& parent = test.add_neighbor(test.relay);
+    test.mesh.run_for(kBootAwakeTime);
+    for (int count = 0; count < packet_count; ++count) test.send_upward_packet();
+    test.mesh.run_for(1s);
+    test.advertise_route(parent, test.relay, kParentRank, kParentRank);
+    test.mesh.run_for(1s);
+    return parent.received_packets.at(0).has_backlog;
   };
-  EXPECT_FALSE(is_next_relay_awake(500ms));  // A load of at most 8.
-  EXPECT_TRUE(is_next_relay_awake(200ms));
+  EXPECT_FALSE(has_backlog_flag(kOqpsk250k, 1));
+  EXPECT_TRUE(has_backlog_flag(kOqpsk250k, 2));
+  EXPECT_FALSE(has_backlog_flag(kGfsk2m, 12));
+  EXPECT_TRUE(has_backlog_flag(kGfsk2m, 16));
 }
 
 TEST(Relay, SendsNoPathNoticeBeyondRank24) {
