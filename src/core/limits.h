@@ -195,8 +195,10 @@ inline constexpr Duration kKeyOverlap = 3s;
 inline constexpr RateLimit kToneScanRate{32, 2s};
 /// Wake periods that no unused token justifies, since the last useful one: 0.02 mA.
 inline constexpr RateLimit kWakeRate{3, 4min};
-/// A woken node waits this long for the key: enough for 170 hops that verify before they relay.
-inline constexpr Duration kMaxKeyWait = 6s;
+/// The wake strobes that a node's neighbours together send, in sample intervals.
+inline constexpr unsigned kStrobeRedundancy = 4;
+/// A woken node waits this long for the key: 6 s, or 170 hops that verify before they relay.
+inline constexpr int kKeyWaitReplyTimeouts = 28;
 /// Competing keys that are kept for one state.
 inline constexpr std::size_t kKeysPerState = 4;
 /// A node that lacks its state's key generates one after one to two times this timeout.
@@ -215,7 +217,7 @@ inline constexpr std::uint8_t kLateKeyQuota = 12;
 inline constexpr RateLimit kForgeryRate{2, 10s};
 /// Order requests that only unauthenticated frames justify, since the last wave or new chunk.
 inline constexpr RateLimit kHintedRequestRate{8, 4min};
-/// A neighbour with fewer chances than this to hear a broadcast also gets an acknowledged frame.
+/// A broadcast is suppressed once its receivers have had this many chances to hear its content.
 inline constexpr std::size_t kRedundancyConstant = 3;
 /// Checks of all stored orders that received frames may cause.
 inline constexpr RateLimit kOrderCheckRate{2, 10s};

@@ -50,13 +50,21 @@ TEST_F(DisseminationAttackTest, ForgeryWithoutAGenuineTokenIsNotRelayed) {
   EXPECT_EQ(relay.get_status().key_commitment, insider.get_initial_key().commitment);
 }
 
-TEST_F(DisseminationAttackTest, ForgeriesWithAGenuineTokenAreRelayedThriceAndChangeNothing) {
-  std::size_t relay_count = 0;
+TEST_F(DisseminationAttackTest, ForgeriesWithAGenuineTokenCrossTheMeshTwiceAndChangeNothing) {
+  NodeId far_id = leaf.id;
+  for (std::uint32_t id = 10; id < 10 + TokenWindow::kMaxUnverifiedHopCount; ++id)
+    far_id = mesh.add_device<NodeDevice>(NodeId{id}, {far_id}).id;
+  mesh.add_device<NodeDevice>(NodeId{30}, {far_id});
+  mesh.run_for(30s);
+  mesh.sent_frames.clear();
   for (std::uint8_t variant = 1; variant < 10; ++variant) {
     insider.broadcast_head(relay, alter_order(revocation, variant));
-    relay_count += count_frames(FrameType::kOrderBroadcast, relay.id, 30s);
+    mesh.run_for(30s);
   }
-  EXPECT_EQ(relay_count, TokenWindow::kMaxEarlyRelayCount);
+  EXPECT_EQ(mesh.find_sent_frames(FrameType::kOrderBroadcast, relay.id).size(),
+            TokenWindow::kMaxEarlyRelayCount);
+  EXPECT_EQ(mesh.find_sent_frames(FrameType::kOrderBroadcast, far_id).size(),
+            TokenWindow::kMaxEarlyRelayCount - 1);
   expect_common_key();
   EXPECT_EQ(leaf.get_status().key_commitment, insider.get_initial_key().commitment);
 }
@@ -181,6 +189,29 @@ TEST_F(DisseminationAttackTest, FalseSourceDoesNotStallAFetch) {
   ASSERT_TRUE(pump.get_node().submit_order(mesh.authority.sign_revocation(ids).value().bytes));
   pose_as_source(1s);
   expect_common_key();
+}
+
+TEST(KeyReplacement, LateKeyKeepsNoReceiverAwake) {
+  TestMesh mesh;
+  mesh.settings.power_mode = PowerMode::kLow;
+  auto& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
+  auto& relay = mesh.add_device<NodeDevice>(NodeId{2}, {pump.id});
+  auto& leaf = mesh.add_device<NodeDevice>(NodeId{3}, {relay.id});
+  auto& insider = mesh.add_device<ScriptedDevice>(NodeId{4}, {pump.id});
+  ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{99})));
+  mesh.run_for(60s);
+  insider.request_session(pump.id);
+  mesh.run_for(1s);
+  const RevocationState state = pump.get_status().state;
+  EpochKey key{.commitment = pump.get_status().key_commitment.value()};
+  while (!has_better_rank(key.commitment, *pump.get_status().key_commitment))
+    key = generate_key(mesh.crypto, mesh.entropy, state, KeyOrigin::kHandOver, kNoKeyId);
+
+  const Instant awake_until = leaf.listen_settings.continuous_until;
+  insider.offer_key(pump, state, key);
+  mesh.run_for(5s);
+  EXPECT_EQ(leaf.get_status().key_commitment, key.commitment);
+  EXPECT_EQ(leaf.listen_settings.continuous_until, awake_until);
 }
 
 }  // namespace

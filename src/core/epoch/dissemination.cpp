@@ -40,10 +40,6 @@ RevocationLog::Result Dissemination::submit_order(ByteView order) {
   return result;
 }
 
-void Dissemination::handle_wake_frame(ByteView body) {
-  if (wave.handle_wake_frame(body)) fetcher_.handle_wave();
-}
-
 void Dissemination::handle_order_broadcast(const Frame& frame) {
   const auto message = parse_order_chunk_message(frame.body);
   if (!message) return environment_.count_drop(DropReason::kMalformed);
@@ -74,14 +70,17 @@ void Dissemination::hold_head(NodeId sender, const OrderChunkMessage& message,
                               const OrderHead& head) {
   held_head_ = {sender, message.sender_epoch, head.id, OrderChunk(head.bytes),
                 environment_.get_time()};
-  if (head.token) wave.start_wave(*head.token);
+  if (head.token) wave.start_wave(*head.token, WakeWave::Role::kRelay);
   wave.wake_speculatively();
-  if (!head.token || !tokens_.try_use_order_token(*head.token)) return;
+  if (!head.token || !tokens_.try_use_order_token(*head.token, message.unverified_hop_count))
+    return;
   receiver_.expect_forgeries();
   const RevocationLog& revocations = key_manager_.get_revocations();
   OrderChunkMessage relayed = held_head_->get_message();
   relayed.sender_epoch =
       (head.chunk_count == 1 ? revocations.preview_state(head) : revocations.get_state()).epoch;
+  relayed.unverified_hop_count =
+      std::min<std::uint8_t>(message.unverified_hop_count, UINT8_MAX - 1) + 1;
   flood.relay_unverified_head(relayed);
 }
 
@@ -124,7 +123,7 @@ void Dissemination::handle_order_chunk(const AuthenticatedFrame& frame) {
 void Dissemination::relay_new_chunks(const OrderId& order_id, ByteView head_bytes) {
   if (const auto head = parse_order_head(head_bytes); head && head->token) {
     tokens_.add_signed_token(*head->token);
-    wave.start_wave(*head->token);
+    wave.start_wave(*head->token, WakeWave::Role::kSource);
   }
   wave.record_progress();
   flood.relay_order(order_id);
@@ -137,7 +136,6 @@ void Dissemination::handle_key_offer(const Frame& frame) {
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   key_disseminator.handle_offer(sender, *offer);
   if (!key_manager_.would_adopt(offer->epoch, offer->commitment)) return;
-  missed_offer_ = {frame.header.source, offer->epoch, offer->commitment};
   key_manager_.record_key_claim(offer->epoch);
   fetcher_.handle_offer(sender, offer->epoch);
   if (sender == nullptr) return monitor_.report_epoch(offer->epoch);
@@ -151,14 +149,6 @@ void Dissemination::handle_key_adoption() {
   wave.handle_key_adoption();
   key_disseminator.handle_key_adoption();
   fetcher_.handle_key_adoption();
-  if (key_manager_.would_adopt(missed_offer_.epoch, missed_offer_.commitment)) {
-    fetcher_.handle_offer(links_.neighbors.find_session(missed_offer_.sender), missed_offer_.epoch);
-  } else if (links_.keys.current.size() > 1 ||
-             get_key_origin(links_.keys.get_adopted_key().commitment) != KeyOrigin::kHandOver) {
-    // Keys are competing, and nothing else would reveal a better one whose offers all collide.
-    fetcher_.handle_hint(nullptr, key_manager_.get_state().epoch,
-                         4 * environment_.get_reply_timeout());
-  }
 }
 
 Instant Dissemination::run_timers(Instant now) {

@@ -20,7 +20,7 @@ class Dissemination {
 
   RevocationLog::Result submit_order(ByteView order);
 
-  void handle_wake_frame(ByteView body);
+  void handle_wake_frame(ByteView body) { wave.handle_wake_frame(body); }
   /// The caller has checked that the source is not revoked.
   void handle_order_broadcast(const Frame& frame);
   void handle_key_offer(const Frame& frame);
@@ -44,13 +44,6 @@ class Dissemination {
     OrderChunkMessage get_message() const { return {sender_epoch, {order_id, 0}, bytes}; }
   };
 
-  /// The last offer of a better key that had no wrap for this node.
-  struct MissedOffer {
-    NodeId sender{};
-    Epoch epoch{};
-    KeyCommitment commitment{};
-  };
-
   void restore_tokens();
   void handle_new_broadcast(NodeId sender, const OrderChunkMessage& message);
   void hold_head(NodeId sender, const OrderChunkMessage& message, const OrderHead& head);
@@ -67,7 +60,6 @@ class Dissemination {
   TokenWindow tokens_;
   OrderReceiver receiver_;
   std::optional<HeldHead> held_head_;
-  MissedOffer missed_offer_;
 
  public:
   // The sources of frames, in order of priority.

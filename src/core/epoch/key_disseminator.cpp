@@ -1,13 +1,14 @@
 #include "core/epoch/key_disseminator.h"
 
+#include <utility>
+
 namespace fieldmesh {
 namespace {
 
-/// A neighbour with fewer links than this gets a status: a few collisions can destroy every offer.
-constexpr unsigned kSufficientLinkCount = 8;
-/// By the last expiry, every neighbour that has the key has usually been heard offering it.
-constexpr unsigned kMaxExpiryCount = 3;
-constexpr int kFirstIntervalContentionTimes = 4;
+/// The statuses that a node gets on average if none of its neighbours has heard it offer the key.
+constexpr unsigned kStatusRedundancy = 2;
+/// By then the neighbours that have got the key have usually offered it.
+constexpr int kRepairDelayOfferTimes = 4;
 
 }  // namespace
 
@@ -48,27 +49,32 @@ void KeyDisseminator::handle_state_change() {
 
 void KeyDisseminator::handle_key_adoption() {
   track_key(links_.keys.get_adopted_key().commitment);
-  expiry_count_ = 0;
+  is_repairing_ = false;
   // The nodes at the front go first.
   const auto unserved_count = static_cast<int>(find_unserved(1).size());
-  expires_at_ =
-      environment_.get_time() +
-      environment_.draw_delay({}, 2 * environment_.get_contention_time() / (1 + unserved_count));
+  expires_at_ = environment_.get_time() +
+                environment_.draw_delay({}, 2 * get_offer_time() / (1 + unserved_count));
 }
 
 void KeyDisseminator::transmit_next(Instant now) {
   has_offered_key_ = true;
-  // The generator repeats its offer until a neighbour passes the key on.
+  // The generator repeats its offer unless a neighbour has passed the key on.
   const bool is_only_holder = coverage_.holders.empty();
-  if (!find_unserved(expiry_count_ == 0 || is_only_holder ? kRedundancyConstant : 1).empty())
+  if (!find_unserved(!is_repairing_ || is_only_holder ? kRedundancyConstant : 1).empty())
     broadcast_offer();
-  const Duration interval =
-      kFirstIntervalContentionTimes * environment_.get_contention_time() * (1U << expiry_count_);
-  expires_at_ = now + environment_.draw_delay(interval, 2 * interval);
-  if (++expiry_count_ < kMaxExpiryCount) return;
+  if (!std::exchange(is_repairing_, true)) {
+    const Duration delay = kRepairDelayOfferTimes * get_offer_time();
+    expires_at_ = now + environment_.draw_delay(delay, 2 * delay);
+    return;
+  }
   expires_at_ = kNever;
   // In a dense layout every node hears some offer.
   if (is_only_holder || !links_.scheduler.is_dense()) send_statuses();
+}
+
+Duration KeyDisseminator::get_offer_time() const {
+  return wave_.are_neighbors_awake() ? environment_.get_contention_time()
+                                     : environment_.get_hop_time();
 }
 
 NeighborSet KeyDisseminator::find_unserved(unsigned wrap_count_limit) const {
@@ -95,21 +101,18 @@ void KeyDisseminator::broadcast_offer() {
     offer.wraps.push_back({get_short_id(receiver.id), key_manager_.wrap_key_for(receiver)});
     ++coverage_.wrap_counts[*index];
   }
-  links_.transmitter.send_broadcast(encode_key_offer(environment_.own_id, offer),
-                                    BroadcastMode::kAwake);
+  links_.transmitter.send_broadcast(
+      encode_key_offer(environment_.own_id, offer),
+      wave_.are_neighbors_awake() ? BroadcastMode::kAwake : BroadcastMode::kAll);
 }
 
 void KeyDisseminator::send_statuses() {
   for (const NeighborIndex index : find_unserved(UINT8_MAX)) {
-    const Neighbor& neighbor = links_.neighbors[index];
-    const std::size_t chance_count = coverage_.wrap_counts[index] +
-                                     links_.neighbors.find_matching(neighbor.live_neighbors).size();
-    const bool may_have_missed_offers =
-        chance_count < kRedundancyConstant ||
-        neighbor.live_neighbors.estimate_size() < kSufficientLinkCount;
-    if (may_have_missed_offers) {
+    // The common neighbours draw too, and across a bridge there are none.
+    const NeighborSet common =
+        links_.neighbors.find_matching(links_.neighbors[index].live_neighbors);
+    if (environment_.draw_index(1 + common.size()) < kStatusRedundancy)
       monitor_.schedule_status(index);
-    }
   }
 }
 

@@ -1,9 +1,10 @@
 // Spreads an adopted key with about one broadcast per node, right behind the flood of its order.
 //
-// One Trickle timer starts with the adoption. At each expiry the node offers the key if a neighbour
-// has been overheard getting too few wraps. Later expiries also send an acknowledged status to the
-// neighbours that may have heard nothing at all. Every other node that misses out has heard an
-// offer, and asks with OrderFetcher.
+// One timer starts with the adoption and expires twice. Each time, the node offers the key if a
+// neighbour has been overheard getting too few wraps. The second time, it also sends an
+// acknowledged status to some neighbours that it has not heard offering the key, which may have
+// slept through the wave. Every other node that misses out has heard an offer, and asks with
+// OrderFetcher.
 #pragma once
 
 #include "core/epoch/key_offer.h"
@@ -48,6 +49,8 @@ class KeyDisseminator final : public FrameSource {
 
   void receive_key(const Neighbor& sender, const KeyOffer& offer);
   void track_key(const KeyCommitment& commitment);
+  /// The time that one offer takes on a contended channel, with its strobe.
+  Duration get_offer_time() const;
   NeighborSet find_unserved(unsigned wrap_count_limit) const;
   void broadcast_offer();
   void send_statuses();
@@ -60,7 +63,7 @@ class KeyDisseminator final : public FrameSource {
   NeighborMonitor& monitor_;
   const WakeWave& wave_;
   const OrderFlood& flood_;
-  unsigned expiry_count_ = 0;
+  bool is_repairing_ = false;
   Coverage coverage_;
 };
 

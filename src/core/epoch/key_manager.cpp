@@ -140,7 +140,7 @@ bool KeyManager::would_adopt(Epoch epoch, const KeyCommitment& commitment) const
 
 void KeyManager::record_key_claim(Epoch epoch) {
   if (epoch == get_state().epoch && generate_at_ != kNever &&
-      generation_origin_ == KeyOrigin::kTimeout && !std::exchange(is_generation_postponed_, true)) {
+      !std::exchange(is_generation_postponed_, true)) {
     generate_at_ += kCatchUpKeyTimeout;
   }
 }

@@ -6,9 +6,7 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxWastedCount = 16;
-/// In contention times, which grow with the number of nodes whose offers share the channel.
-constexpr int kMaxOfferWait = 100;
-constexpr Duration kDenseRequestDelay = 2s;
+constexpr unsigned kMaxBackoffExponent = 5;
 constexpr Duration kMaxRequestInterval = 4s;
 
 }  // namespace
@@ -29,8 +27,6 @@ void OrderFetcher::handle_status(const Neighbor& sender, const StatusMessage& st
 }
 
 void OrderFetcher::handle_hint(const Neighbor* sender, Epoch epoch, Duration delay) {
-  // In a dense layout, hundreds of nodes have the same reason to ask.
-  if (sender == nullptr && links_.scheduler.is_dense()) delay = std::max(delay, kDenseRequestDelay);
   const auto draw_rank = [this](NeighborIndex index) {
     const Neighbor& neighbor = links_.neighbors[index];
     return std::pair(!neighbor.is_alive(), environment_.draw_index(neighbor.quality.get_cost()));
@@ -51,19 +47,14 @@ void OrderFetcher::handle_offer(const Neighbor* sender, Epoch epoch) {
   handle_hint(sender, epoch, delay);
 }
 
-void OrderFetcher::handle_wave() { await_flood(nullptr, revocations_.get_state().epoch); }
-
 void OrderFetcher::handle_flood_progress(const Neighbor* sender, Epoch epoch) {
-  flood_active_until_ = environment_.get_time() + environment_.get_reply_timeout();
-  postponable_until_ = environment_.get_time() + kMaxOfferWait * environment_.get_contention_time();
-  await_flood(sender, epoch);
-}
-
-void OrderFetcher::await_flood(const Neighbor* sender, Epoch epoch) {
-  hint_budget_ = {};
+  const Instant now = environment_.get_time();
   const Duration timeout = environment_.get_reply_timeout();
-  if (request_at_ != kNever) request_at_ = environment_.get_time() + 2 * timeout;
-  handle_hint(links_.scheduler.is_dense() ? nullptr : sender, epoch, timeout);
+  flood_active_until_ = now + timeout;
+  postponable_until_ = now + 3 * timeout;  // The neighbours sleep again after 5.
+  hint_budget_ = {};
+  if (request_at_ != kNever) request_at_ = now + 2 * timeout;
+  handle_hint(sender, epoch, timeout);
 }
 
 void OrderFetcher::handle_answer(std::optional<OrderOutcome> outcome) {
@@ -160,19 +151,17 @@ void OrderFetcher::transmit_next(Instant now) {
 }
 
 void OrderFetcher::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
-  if (neighbor == nullptr || !is_awaiting_answer(*neighbor) ||
-      result.status == TransmitStatus::kSent) {
+  if (result.status == TransmitStatus::kSent) {
+    failure_count_ = 0;
     return;
   }
-  // The link's own backoff spaces the retries, and NeighborMonitor ends them.
+  if (neighbor == nullptr || !is_awaiting_answer(*neighbor)) return;
+  // All neighbours have the same reason to ask, so repeated failures are probably collisions.
   request_at_ = environment_.get_time();
-  if (links_.scheduler.is_very_dense()) {
-    request_at_ += environment_.draw_delay(kDenseRequestDelay / 2, kDenseRequestDelay * 3 / 2);
-  }
-  // A loss burst outlasts many retries, and other neighbours probably have the same state.
-  if (neighbor->is_alive() && !confirmed_.contains(neighbor->index) && hinted_.size() == 1) {
-    handle_hint(nullptr, sources_[neighbor->index].epoch, {});
-  }
+  const Duration backoff =
+      compute_backoff(environment_.get_contention_time(),
+                      std::min(failure_count_++ / 2, kMaxBackoffExponent), kMaxRequestInterval);
+  retry_at_ = request_at_ + environment_.draw_delay({}, backoff);
   if (!neighbor->is_alive()) return remove_source(neighbor->index);
   refund_request(neighbor->index);
 }

@@ -37,12 +37,10 @@ class OrderFetcher final : public FrameSource {
   void handle_answer(std::optional<OrderOutcome> outcome);
   /// `source` has sent an order that adds nothing or does not fit.
   void skip_order(const Neighbor& source) { ++sources_[source.index].skip_count; }
-  /// The node asks for the order of a wave if no broadcast brings it.
-  void handle_wave();
   void handle_key_adoption();
   void remove_source(NeighborIndex index);
 
-  Instant get_transmit_deadline() const override { return request_at_; }
+  Instant get_transmit_deadline() const override { return std::max(request_at_, retry_at_); }
   void transmit_next(Instant now) override;
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
@@ -54,13 +52,14 @@ class OrderFetcher final : public FrameSource {
     std::uint8_t wasted_count = 0;
   };
 
-  void await_flood(const Neighbor* sender, Epoch epoch);
   void add_source(NeighborSet& set, const Neighbor& neighbor, Epoch epoch, Duration delay);
   /// The outstanding request was not wasted by its source.
   void refund_request(NeighborIndex index);
   OrderRequest build_request(const Source& source);
 
   Instant request_at_ = kNever;
+  Instant retry_at_{};
+  unsigned failure_count_ = 0;  // Consecutive unacknowledged requests, to any source.
   Environment& environment_;
   Links& links_;
   const RevocationLog& revocations_;

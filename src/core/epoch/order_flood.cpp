@@ -5,12 +5,6 @@
 namespace fieldmesh {
 namespace {
 
-/// With many neighbours, nodes also hear senders with which they have no session. Once this many
-/// have sent a chunk there, only a neighbour with few common neighbours counts as uncovered.
-constexpr std::size_t kSufficientSenderCount = 2;
-constexpr std::size_t kDenseSessionCount = 10;
-/// A third of the range.
-constexpr int kCloseSnrDb = 24;
 constexpr Duration kSignatureCheckTime = 30ms;
 
 std::uint32_t hash_position(const ExpectedChunk& position) {
@@ -29,10 +23,6 @@ void OrderFlood::record_sender(const Neighbor* sender, const ExpectedChunk& posi
   if (entry == recent_chunks_.end()) entry = &recent_chunks_.push_back_evicting({hash});
   ++entry->copy_count;
   if (sender != nullptr) entry->senders.insert(sender->index);
-  // The burst that waits in the radio may have become redundant.
-  if (sending_count_ > 0 && find_chunk(cursor_) == position && count_uncovered(position) == 0) {
-    links_.transmitter.cancel_transmit();
-  }
 }
 
 void OrderFlood::relay_order(const OrderId& order_id) {
@@ -67,13 +57,9 @@ int OrderFlood::count_uncovered(const ExpectedChunk& position) const {
   for (const NeighborIndex index : senders) {
     uncovered = uncovered - neighbors.find_matching(neighbors[index].live_neighbors);
   }
-  const bool is_redundant = senders.size() >= kSufficientSenderCount &&
-                            neighbors.get_sessions().size() >= kDenseSessionCount;
   for (const NeighborIndex index : uncovered) {
     if (!neighbors[index].is_alive() ||
-        (is_saturated && neighbors[index].quality.get_signal() >= kCloseSnrDb) ||
-        (is_redundant &&
-         neighbors.find_matching(neighbors[index].live_neighbors).size() >= kRedundancyConstant)) {
+        (is_saturated && neighbors[index].quality.get_signal() >= kCloseSnrDb)) {
       uncovered.erase(index);
     }
   }

@@ -6,18 +6,20 @@
 namespace fieldmesh {
 namespace {
 
-/// Epoch 3, order id, chunk index 2.
+/// Epoch 3, order id, chunk index 1, unverified hop count 1.
 static_assert(3 + sizeof(OrderId) + 2 + kMaxOrderChunkBytes <= kMaxLinkPayloadBytes);
+static_assert(OrderLayout(OrderLayout::kMaxWordCount, OrderLayout::kMaxHeaderBytes)
+                  .get_chunk_count() <= UINT8_MAX);
 /// 1 false positive in 270, until the filter reaches its largest size at 46 orders.
 constexpr std::size_t kFilterBytesPerOrder = 4;
 constexpr std::size_t kMinFilterBytes = 16;
 
 void write_position(Writer<kMaxLinkPayloadBytes>& writer, const ExpectedChunk& position) {
-  writer.write_bytes(position.order_id).write_u16(static_cast<std::uint16_t>(position.chunk_index));
+  writer.write_bytes(position.order_id).write_u8(static_cast<std::uint8_t>(position.chunk_index));
 }
 
 ExpectedChunk read_position(Reader& reader) {
-  return {reader.read_array<OrderId>(), reader.read_u16()};
+  return {reader.read_array<OrderId>(), reader.read_u8()};
 }
 
 }  // namespace
@@ -51,7 +53,7 @@ LinkPayload encode_order_chunk_message(const OrderChunkMessage& message) {
   Writer writer(payload);
   writer.write_u24(to_underlying(message.sender_epoch));
   write_position(writer, message.position);
-  writer.write_bytes(message.chunk);
+  writer.write_u8(message.unverified_hop_count).write_bytes(message.chunk);
   return payload;
 }
 
@@ -74,8 +76,9 @@ LinkPayload encode_order_request(const OrderRequest& request) {
 
 std::optional<OrderChunkMessage> parse_order_chunk_message(ByteView payload) {
   Reader reader(payload);
-  const OrderChunkMessage message{Epoch{reader.read_u24()}, read_position(reader),
-                                  reader.read_remaining()};
+  OrderChunkMessage message{Epoch{reader.read_u24()}, read_position(reader)};
+  message.unverified_hop_count = reader.read_u8();
+  message.chunk = reader.read_remaining();
   if (!reader.is_valid() || message.chunk.size() > kMaxOrderChunkBytes) return std::nullopt;
   return message;
 }

@@ -13,6 +13,8 @@ struct OrderChunkMessage {
   Epoch sender_epoch{};
   ExpectedChunk position;
   ByteView chunk;
+  /// The consecutive relays, up to the sender, that had not verified this head.
+  std::uint8_t unverified_hop_count = 0;
 };
 
 /// A Bloom filter of order ids. Another salt gives other false positives.

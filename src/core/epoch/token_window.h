@@ -21,11 +21,13 @@ class TokenWindow {
   /// A thief that overhears a head can forge others with its token. With this many relays, the
   /// genuine head is usually still among them.
   static constexpr std::uint8_t kMaxEarlyRelayCount = 3;
+  /// The last relay is reserved for a head that was verified within this many hops, so forgeries
+  /// use it up only near their sender.
+  static constexpr int kMaxUnverifiedHopCount = 8;
 
   TokenWindow(Crypto& crypto, const RootPublicKey& root_key)
       : crypto_(crypto), root_key_(root_key) {}
 
-  bool is_newest(const OrderToken& token) const { return newest_ == token; }
   /// Wake frames run ahead of the order, so they must not reveal its own token.
   OrderToken compute_wake_token(const OrderToken& order_token) const {
     return compute_previous_token(crypto_, root_key_, order_token);
@@ -40,8 +42,10 @@ class TokenWindow {
     return token.index % 2 == 1 && try_use_token(token, 1);
   }
   /// Returns true if a head with `token` may be relayed before its signature check.
-  [[nodiscard]] bool try_use_order_token(const OrderToken& token) {
-    return token.index % 2 == 0 && try_use_token(token, kMaxEarlyRelayCount);
+  [[nodiscard]] bool try_use_order_token(const OrderToken& token, int unverified_hop_count) {
+    const bool is_nearby = unverified_hop_count < kMaxUnverifiedHopCount;
+    return token.index % 2 == 0 &&
+           try_use_token(token, is_nearby ? kMaxEarlyRelayCount : kMaxEarlyRelayCount - 1);
   }
 
  private:

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/epoch/key_wrap.h"
+
 namespace fieldmesh {
 
 FrameBuffer encode_wake_frame(NodeId source, const OrderToken& wake_token) {
@@ -11,24 +13,23 @@ FrameBuffer encode_wake_frame(NodeId source, const OrderToken& wake_token) {
   return frame;
 }
 
-bool WakeWave::handle_wake_frame(ByteView body) {
+void WakeWave::handle_wake_frame(ByteView body) {
   Reader reader(body);
-  if (try_join_wave({reader.read_u16(), reader.read_array<OrderToken::Value>()})) return true;
-  if (!budget_.try_consume_token(environment_.get_time())) return false;
-  links_.duty_cycle.join_wave(get_awake_time());
-  return true;
+  if (try_join_wave({reader.read_u16(), reader.read_array<OrderToken::Value>()}, Role::kRelay))
+    return;
+  if (budget_.try_consume_token(environment_.get_time()))
+    links_.duty_cycle.join_wave(get_awake_time());
 }
 
-void WakeWave::start_wave(const OrderToken& order_token) {
-  if (environment_.is_low_power()) try_join_wave(tokens_.compute_wake_token(order_token));
+void WakeWave::start_wave(const OrderToken& order_token, Role role) {
+  if (environment_.is_low_power()) try_join_wave(tokens_.compute_wake_token(order_token), role);
 }
 
-bool WakeWave::try_join_wave(const OrderToken& wake_token) {
+bool WakeWave::try_join_wave(const OrderToken& wake_token, Role role) {
   if (!tokens_.try_use_wake_token(wake_token)) return false;
   const Instant now = environment_.get_time();
-  // Anyone can compute the tokens before a revealed one, so their orders may not exist.
-  if (tokens_.is_newest(wake_token)) key_expected_until_ = now + kMaxKeyWait;
-  if (now >= neighbors_awake_until_) request_strobe(wake_token);
+  key_expected_until_ = now + kKeyWaitReplyTimeouts * environment_.get_reply_timeout();
+  if (now >= neighbors_awake_until_) request_strobe(wake_token, role);
   stay_awake(now);
   return true;
 }
@@ -38,21 +39,23 @@ Duration WakeWave::get_awake_time() const { return 5 * environment_.get_reply_ti
 void WakeWave::record_progress() {
   if (!environment_.is_low_power()) return;
   const Instant now = environment_.get_time();
-  if (now >= neighbors_awake_until_) request_strobe({});
+  if (now >= neighbors_awake_until_) request_strobe({}, Role::kSource);
   budget_ = {};
   stay_awake(now);
 }
 
 void WakeWave::handle_key_adoption() {
-  key_expected_until_ = {};
-  record_progress();
+  // A key that some node has generated after a timeout is probably not the last.
+  if (get_key_origin(links_.keys.get_adopted_key().commitment) < KeyOrigin::kTimeout)
+    key_expected_until_ = {};
+  if (are_neighbors_awake()) record_progress();
 }
 
 void WakeWave::wake_speculatively() {
   const Instant now = environment_.get_time();
   if (!environment_.is_low_power() || now < neighbors_awake_until_) return;
   if (!budget_.try_consume_token(now)) return;
-  request_strobe({});
+  request_strobe({}, Role::kSource);
   stay_awake(now);
 }
 
@@ -62,9 +65,24 @@ Instant WakeWave::run_timers(Instant now) {
   return neighbors_awake_until_;
 }
 
-void WakeWave::request_strobe(const OrderToken& token) {
-  strobe_token_ = token;
+void WakeWave::request_strobe(const OrderToken& token, Role role) {
+  strobe_ = {token,
+             role == Role::kRelay ? compute_strobe_share() : environment_.get_sample_interval()};
   links_.transmitter.cancel_transmit();
+}
+
+Duration WakeWave::compute_strobe_share() const {
+  Duration duration{};
+  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
+    const Neighbor& neighbor = links_.neighbors[index];
+    // Such a neighbour hears far more nodes than it has links.
+    if (links_.scheduler.is_dense() && neighbor.quality.get_signal() >= kCloseSnrDb) continue;
+    const unsigned link_count =
+        std::max(neighbor.live_neighbors.estimate_size(), kStrobeRedundancy);
+    duration =
+        std::max(duration, environment_.get_sample_interval() * kStrobeRedundancy / link_count);
+  }
+  return duration;
 }
 
 void WakeWave::stay_awake(Instant now) {
@@ -78,8 +96,8 @@ void WakeWave::stay_awake(Instant now) {
 }
 
 void WakeWave::transmit_next(Instant now) {
-  const OrderToken token = *std::exchange(strobe_token_, std::nullopt);
-  links_.transmitter.send_wake_strobe(encode_wake_frame(environment_.own_id, token));
+  const auto [token, duration] = *std::exchange(strobe_, std::nullopt);
+  links_.transmitter.send_wake_strobe(encode_wake_frame(environment_.own_id, token), duration);
   // The last neighbour starts its strobe as this one ends, and its own neighbours a little later.
   const Duration interval = environment_.get_sample_interval();
   ready_at_ = now + (token.index == 0 ? interval : interval * 5 / 2);

@@ -97,13 +97,12 @@ void Transmitter::send_broadcast(const Burst& frames, BroadcastMode mode) {
   start_transmit(request);
 }
 
-void Transmitter::send_wake_strobe(FrameBuffer frame) {
+void Transmitter::send_wake_strobe(FrameBuffer frame, Duration duration) {
   while (!frame.full()) frame.push_back(0);
   TransmitRequest request{
       .frames = Burst(std::span(&frame, 1)),
       .backoff_slot_count = 1,
-      .strobe_duration = environment_.get_sample_interval() +
-                         environment_.settings.profile.get_airtime(kMaxAirFrameBytes)};
+      .strobe_duration = duration + environment_.settings.profile.get_airtime(kMaxAirFrameBytes)};
   start_transmit(request);
 }
 

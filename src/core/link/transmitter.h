@@ -38,7 +38,7 @@ class Transmitter {
   void send_broadcast(const Burst& frames, BroadcastMode mode);
   void send_broadcast(const FrameBuffer& frame, BroadcastMode mode);
   /// Repeats `frame`, a kWake, until every neighbour has sampled.
-  void send_wake_strobe(FrameBuffer frame);
+  void send_wake_strobe(FrameBuffer frame, Duration duration);
   void cancel_transmit();
   /// Cancels all but the frames that stay valid in any later state: wake strobes and orders.
   void withdraw_keyed_frames();

@@ -19,6 +19,9 @@ constexpr int kHoldFrameTimes = 240;
 
 void ToneDetector::handle_carrier() {
   const Instant now = context_.phy.to_node_time(context_.phy.get_time());
+  // The node's own budget has paid for this hold.
+  if (context_.has_joined_wave() && std::exchange(held_until_, {}) > context_.phy.get_time())
+    hold_budget_.refund_tokens(1);
   if (remaining_check_count_ > 0 || context_.has_joined_wave() ||
       now < scan_budget_.get_available_time()) {
     return;

@@ -29,7 +29,7 @@ TEST_F(TokenWindowTest, WakeTokenStartsOneWave) {
 }
 
 TEST_F(TokenWindowTest, NeitherKindOfTokenServesAsTheOther) {
-  EXPECT_FALSE(window.try_use_order_token(get_token(1)));
+  EXPECT_FALSE(window.try_use_order_token(get_token(1), 0));
   EXPECT_FALSE(window.try_use_wake_token(get_token(2)));
 }
 
@@ -41,13 +41,13 @@ TEST_F(TokenWindowTest, ForgedTokenDoesNotUseUpTheGenuineOne) {
 }
 
 TEST_F(TokenWindowTest, SignatureEndsTheEarlyRelays) {
-  EXPECT_TRUE(window.try_use_order_token(get_token(2)));
+  EXPECT_TRUE(window.try_use_order_token(get_token(2), 0));
   window.add_signed_token(get_token(2));
-  EXPECT_FALSE(window.try_use_order_token(get_token(2)));
+  EXPECT_FALSE(window.try_use_order_token(get_token(2), 0));
 }
 
 TEST_F(TokenWindowTest, EarlierTokensAreUsableWithinTheWindowUntilARestart) {
-  ASSERT_TRUE(window.try_use_order_token(get_token(20)));
+  ASSERT_TRUE(window.try_use_order_token(get_token(20), 0));
   EXPECT_FALSE(window.try_use_wake_token(get_token(19 - TokenWindow::kWindowSize)));
   EXPECT_TRUE(window.try_use_wake_token(get_token(21 - TokenWindow::kWindowSize)));
   window.restore_token(get_token(20));
