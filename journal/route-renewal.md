@@ -62,7 +62,9 @@ nodes have their new routes 0.7 s after their key, and old routes carry traffic 
 | The same, twice (kept) | 251 | 3.5 |
 
 In the first, routes follow the earliest beacon, and took over 30 s to straighten. It also synchronized the
-Trickle timers, so renewals now leave them alone.
+Trickle timers, so renewals now leave them alone. They were also timed to show the sender's sample phase, like any
+beacon. With two strobes there is no slack for a busy channel, so a late one gave a wrong phase and broke
+the link for up to 8 s, in 4 of 128 fields. They now carry a flag instead.
 
 | One pump, 8 seeds | Without | Once | Twice (6 seeds with the sinkhole) |
 | --- | --- | --- | --- |

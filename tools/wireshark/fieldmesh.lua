@@ -275,7 +275,7 @@ define_field("uint8", "demand", "Demand")
 define_field("uint16", "phase", "Phase")
 define_field("bytes", "session_name", "Session name")
 define_field("uint8", "density", "Crowd level")
-define_field("uint8", "session_count", "Session count")
+define_field("uint8", "session_count", "Session count, plus 128 in a renewal")
 protocol.fields = fields
 
 local function read_header(reader, packet, header, transmitter)

@@ -65,7 +65,7 @@ void DutyCycle::aim_handshake(const Neighbor& neighbor, std::optional<Instant> s
 }
 
 void DutyCycle::aim_broadcast(BroadcastMode mode, TransmitRequest& request) const {
-  const bool is_awake = mode == BroadcastMode::kAwake || mode == BroadcastMode::kAwakeInPhase;
+  const bool is_awake = mode == BroadcastMode::kAwake;
   request.strobe_duration = is_awake ? 2 * environment_.settings.profile.get_max_strobe_period()
                                      : environment_.get_sample_interval();
   if (!is_awake && environment_.is_low_power()) {

@@ -11,6 +11,8 @@ constexpr int kFirstBeaconReplyTimeouts = 8;
 /// A wake wave lasts one reply timeout longer.
 constexpr int kRenewalReplyTimeouts = 4;
 constexpr int kRenewalBeaconCount = 2;
+/// Leaves room for the beacons of all the neighbours that one beacon has renewed.
+constexpr int kRenewalContentionTimes = 6;
 
 bool has_new_reachability(const Route& route) {
   return (route.advertised_cost == kInfiniteCost) == route.is_reachable();
@@ -60,9 +62,11 @@ void Advertiser::announce_renewal(Duration delay) {
     return trigger_beacon(environment_.get_reply_timeout());
   // No other node can make up for a lost beacon of the pump.
   renewal_count_ = (environment_.identity.is_pump() ? 2 : 1) * kRenewalBeaconCount;
-  renewal_at_ = std::min(renewal_at_,
-                         environment_.get_time() + delay +
-                             environment_.draw_delay({}, 2 * environment_.get_contention_time()));
+  renewal_at_ = std::min(renewal_at_, environment_.get_time() + delay + draw_renewal_jitter());
+}
+
+Duration Advertiser::draw_renewal_jitter() {
+  return environment_.draw_delay({}, kRenewalContentionTimes * environment_.get_contention_time());
 }
 
 void Advertiser::send_probe_beacon() {
@@ -113,7 +117,8 @@ void Advertiser::transmit_beacon(Instant now) {
       .density = links_.scheduler.get_reported_density(),
       .power_supply = links_.power_supply,
       .live_neighbors = links_.neighbors.build_filter(),
-      .adverts = has_key && is_enabled_ ? select_adverts(now) : RouteAdverts{}};
+      .adverts = has_key && is_enabled_ ? select_adverts(now) : RouteAdverts{},
+      .is_renewal = is_renewing() && now < beacon_at_};
   links_.duty_cycle.set_advertised_load(beacon.load);
   for (const RouteAdvert& advert : beacon.adverts) {
     Route& route = *table_.find_route(advert.pump_id);
@@ -124,8 +129,8 @@ void Advertiser::transmit_beacon(Instant now) {
     // A selected next hop may be the only link to a part of the mesh, so it is kept from eviction.
     if (route.is_reachable() && route.cost > 0) links_.neighbors[route.next_hop].used_at = now;
   }
-  if (is_renewing() && next_audience_ == BroadcastMode::kAllInPhase && now < beacon_at_) {
-    next_audience_ = BroadcastMode::kAwakeInPhase;
+  if (beacon.is_renewal) {
+    next_audience_ = BroadcastMode::kAwake;
   } else {
     trigger_budget_.consume_token(now);
   }
@@ -150,8 +155,9 @@ bool Advertiser::is_settled(Instant now) const {
 
 void Advertiser::schedule_beacon(Instant now) {
   if (now >= renewal_at_)
-    renewal_at_ =
-        --renewal_count_ > 0 && is_renewing() ? now + environment_.get_reply_timeout() / 4 : kNever;
+    renewal_at_ = --renewal_count_ > 0 && is_renewing()
+                      ? now + environment_.get_reply_timeout() / 4 + draw_renewal_jitter()
+                      : kNever;
   if (now < beacon_at_) return;
   // Beacons are free for a receiver that is always on.
   const bool saves_charge = environment_.is_low_power() && !environment_.identity.is_pump();

@@ -40,6 +40,7 @@ class Advertiser final : public FrameSource {
   /// Bounds the airtime that flapping routes can use.
   static constexpr RateLimit kTriggerRate{4, 2s};
 
+  Duration draw_renewal_jitter();
   void transmit_beacon(Instant now);
   void transmit_update(Neighbor& neighbor);
   /// False if the node may border a partition, or lacks a key or a route.

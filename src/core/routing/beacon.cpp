@@ -4,6 +4,7 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kSolarFlag = 0x80;
+constexpr unsigned kRenewalFlag = 0x80;
 
 std::uint8_t encode_power_supply(PowerSupply supply) {
   return static_cast<std::uint8_t>((supply.is_solar ? kSolarFlag : 0) | supply.battery_percent);
@@ -27,7 +28,8 @@ FrameBuffer encode_beacon(Crypto& crypto, NodeId source, const EpochKey& key,
   writer.write_u32(beacon.boot_id)
       .write_u32(beacon.counter)
       .write_u24(to_underlying(beacon.epoch))
-      .write_u8(beacon.session_count)
+      .write_u8(
+          static_cast<std::uint8_t>((beacon.is_renewal ? kRenewalFlag : 0) | beacon.session_count))
       .write_u8(beacon.load)
       .write_u8(beacon.density)
       .write_u8(encode_power_supply(beacon.power_supply))
@@ -51,6 +53,8 @@ std::optional<Beacon> parse_beacon(const Frame& frame) {
   const auto adverts = parse_route_adverts(reader.read_remaining());
   if (!reader.is_valid() || !adverts) return std::nullopt;
   beacon.adverts = *adverts;
+  beacon.is_renewal = beacon.session_count >= kRenewalFlag;
+  beacon.session_count %= kRenewalFlag;
   return beacon;
 }
 

@@ -18,6 +18,8 @@ struct Beacon {
   PowerSupply power_supply;
   NeighborFilter live_neighbors;
   RouteAdverts adverts;
+  /// For neighbours that are awake. It does not show the sender's sample phase.
+  bool is_renewal = false;
 };
 
 /// The tag is a PRF under the epoch key, which needs no nonce.

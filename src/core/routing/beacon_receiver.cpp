@@ -10,6 +10,11 @@ constexpr std::size_t kFilterOverrideOdds = 32;
 /// Random links of this number per node connect a dense layout.
 constexpr std::size_t kMinDenseLinkCount = 3;
 
+bool is_fresh_beacon(const Neighbor& sender, const Beacon& beacon) {
+  return beacon.boot_id == sender.session.boot_id &&
+         beacon.counter - sender.session.beacon_counter - 1 < kMaxCounterJump;
+}
+
 }  // namespace
 
 void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& received) {
@@ -22,6 +27,10 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   });
   links_.scheduler.record_beacon(frame.header.source, beacon->density, is_authentic, received);
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
+  if (beacon->is_renewal) {
+    if (sender != nullptr) handle_renewal(*sender, *beacon, is_authentic);
+    return;
+  }
   report_candidate({frame.header.source, received.snr_db, received.received_at}, sender, *beacon,
                    is_authentic);
   const bool is_same_boot = sender == nullptr || beacon->boot_id == sender->session.boot_id;
@@ -35,11 +44,11 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
     return consider_link(frame.header.source, *beacon, is_authentic, received);
   }
 
-  const bool is_fresh =
-      is_same_boot && beacon->counter - sender->session.beacon_counter - 1 < kMaxCounterJump;
+  const bool is_fresh = is_fresh_beacon(*sender, *beacon);
   if (is_fresh && is_authentic) {
     links_.cipher.record_proven_key(*sender, frame.header.key_id);
-    return accept_beacon(*sender, *beacon, received);
+    links_.duty_cycle.record_phase(*sender, received.received_at);
+    return accept_beacon(*sender, *beacon);
   }
   // Calls to a neighbour with another key would otherwise get longer as its phase gets older.
   if (!sender->sampled_at ||
@@ -58,6 +67,11 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
   if (shows_restart) return monitor_.report_evidence(*sender, Evidence::kRestart);
   monitor_.report_evidence(*sender,
                            has_newer_state ? Evidence::kNewerState : Evidence::kInconsistency);
+}
+
+void BeaconReceiver::handle_renewal(Neighbor& sender, const Beacon& beacon, bool is_authentic) {
+  if (is_authentic && is_fresh_beacon(sender, beacon)) return accept_beacon(sender, beacon);
+  if (compare_epoch(beacon) > 0) monitor_.report_evidence(sender, Evidence::kNewerState);
 }
 
 void BeaconReceiver::report_candidate(const Candidate& candidate, const Neighbor* sender,
@@ -132,16 +146,14 @@ std::partial_ordering BeaconReceiver::compare_epoch(const Beacon& beacon) const 
   return beacon.epoch <=> links_.keys.get_adopted_key().epoch;
 }
 
-void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon,
-                                   const ReceivedFrame& received) {
+void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon) {
   sender.session.beacon_counter = beacon.counter;
   sender.load = beacon.load;
   sender.power_supply = beacon.power_supply;
   sender.live_neighbors = beacon.live_neighbors;
-  links_.duty_cycle.record_phase(sender, received.received_at);
   const bool is_listed = sender.live_neighbors.contains(environment_.own_id);
   monitor_.report_evidence(sender, is_listed ? Evidence::kBeacon : Evidence::kOmission);
-  if (!sender.is_alive() && router_.is_improved_by(beacon.adverts, received.snr_db))
+  if (!sender.is_alive() && router_.is_improved_by(beacon.adverts, sender.quality.get_signal()))
     monitor_.report_evidence(sender, Evidence::kNewerState);
   if (!sender.is_alive() || !is_listed) return;
 

@@ -37,7 +37,8 @@ class BeaconReceiver {
   bool is_selected_responder(const Beacon& beacon, LinkDemand demand, std::int8_t snr_db);
   /// Compares the epoch of `beacon` with that of the adopted key, if there is one.
   std::partial_ordering compare_epoch(const Beacon& beacon) const;
-  void accept_beacon(Neighbor& sender, const Beacon& beacon, const ReceivedFrame& received);
+  void handle_renewal(Neighbor& sender, const Beacon& beacon, bool is_authentic);
+  void accept_beacon(Neighbor& sender, const Beacon& beacon);
 
   Environment& environment_;
   Links& links_;

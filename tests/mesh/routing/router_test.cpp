@@ -38,6 +38,23 @@ TEST_F(RouterTest, OnlyAFeasibleNextHopAnswersARetraction) {
   EXPECT_EQ(count_routing_frames(), 1U);
 }
 
+TEST(RouteRenewal, OnlyABeaconThatStartsAtASampleClaimsAPhase) {
+  RelayMesh test(PowerMode::kLow);
+  NodeDevice& pump = test.mesh.add_device<NodeDevice>(kMeshPumpId, {kRelayId});
+  test.mesh.run_for(30s);
+  std::set<bool> renewal_flags;
+  test.relay.on_transmit = [&](const TransmitRequest& request) {
+    const Frame frame = parse_frame(request.frames[0]).value();
+    if (frame.header.type != FrameType::kBeacon) return;
+    const bool is_renewal = parse_beacon(frame).value().is_renewal;
+    renewal_flags.insert(is_renewal);
+    EXPECT_NE(is_renewal, request.start.has_value());
+  };
+  ASSERT_TRUE(pump.get_node().submit_order(test.mesh.sign_revocation(test.child.id)));
+  test.mesh.run_for(20s);
+  EXPECT_EQ(renewal_flags.size(), 2U);
+}
+
 /// pump - 2 - 3 - ... - 12, and at the far end a sinkhole whose false route reaches half of them.
 TEST(RouteRenewal, ReplacesTheRoutesOfARevokedSinkholeWithoutItsRetraction) {
   constexpr std::uint32_t kLastId = 12;
