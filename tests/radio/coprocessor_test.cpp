@@ -255,7 +255,7 @@ TEST(CoprocessorTest, OneAnnouncementReachesContinuousReceivers) {
 TEST(CoprocessorTest, OneAnnouncementCoversABurst) {
   TestField field(TestField::make_clique(3));
   TransmitRequest request = make_broadcast(0, kDataChannel);
-  while (!request.frames.full()) request.frames.push_back(request.frames[0]);
+  while (request.frames.size() < kMaxBurstFrameCount) request.frames.push_back(request.frames[0]);
   EXPECT_EQ(field.run_request(0, request).status, TransmitStatus::kSent);
   EXPECT_EQ(field.records.size(), 1 + kMaxBurstFrameCount);
   EXPECT_EQ(field.frames[1].size(), kMaxBurstFrameCount);

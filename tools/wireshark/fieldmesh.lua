@@ -66,9 +66,9 @@ end
 local function read_strobe(reader, packet)
   packet.cols.dst = reader:read_field("destination", 3):uint()
   local range = reader:read_range(2)
-  reader.tree:add(fields.frame_count, range, range:bitfield(0, 2) + 1)
-  reader.tree:add(fields.data_channel, range, range:bitfield(2, 4))
-  reader.tree:add(fields.flow, range, range:bitfield(6, 5))
+  reader.tree:add(fields.frame_count, range, range:bitfield(0, 3) + 1)
+  reader.tree:add(fields.data_channel, range, range:bitfield(3, 4))
+  reader.tree:add(fields.flow, range, range:bitfield(7, 5))
 end
 
 local function read_broadcast_strobe(reader)

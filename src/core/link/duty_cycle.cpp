@@ -48,7 +48,7 @@ void DutyCycle::aim_unicast(const Neighbor& neighbor, TransmitRequest& request) 
     aim_at_sample(neighbor.drift, neighbor.sampled_at, get_sample_interval(neighbor.load),
                   neighbor.quality.get_failure_count(), request);
   }
-  if ((request.start || request.frames.full()) && neighbor.quality.get_signal() <= kGoodSnrDb &&
+  if ((request.start || request.frames.size() >= kMaxBurstFrameCount) && neighbor.quality.get_signal() <= kGoodSnrDb &&
       !neighbor.quality.is_suspect()) {
     // A strobe that the neighbour hears but cannot decode keeps its receiver on for the next one.
     const int repeat_count =
@@ -101,7 +101,7 @@ bool DutyCycle::record_result(Neighbor& neighbor, const TransmitResult& result) 
   const Instant burst_end = now + environment_.get_sample_interval();
   if (result.status == TransmitStatus::kReceiverBusy) {
     record_exchange(neighbor);  // A node stays awake while it refuses a flow.
-  } else if (result.acknowledged_count == kMaxBurstFrameCount) {
+  } else if (result.acknowledged_count >= kMaxBurstFrameCount) {
     neighbor.awake_until = std::max(neighbor.awake_until, burst_end);
   } else if (was_assumed_awake && !result.answered_at &&
              (neighbor.awake_until < burst_end ||

@@ -8,7 +8,8 @@
 namespace fieldmesh {
 
 /// After a frame without a link acknowledgement, the sender's next counter is a multiple of this.
-inline constexpr std::uint32_t kCounterAlignment = 8;
+/// It must not divide the length of a full burst, or the loss of such bursts would never show.
+inline constexpr std::uint32_t kCounterAlignment = 7;
 
 /// Accepts each frame counter once, unless it is kSize or more below the highest accepted one.
 struct ReplayWindow {

@@ -6,6 +6,8 @@ namespace fieldmesh {
 
 namespace {
 
+/// A pump's radio limits its throughput, so the relays around it keep off this data channel.
+constexpr std::uint8_t kPumpChannel = 1;
 constexpr std::uint16_t kBroadcastBackoffSlotCount = 32;
 constexpr std::uint8_t kBroadcastAttemptCount = 4;
 /// Fewer failures in a key exchange usually mean that the neighbour was busy.
@@ -30,8 +32,9 @@ void raise_attempt_count(TransmitRequest& request) {
 TransmitRequest Transmitter::build_request(const Neighbor& neighbor,
                                            std::span<const FrameBuffer> frames,
                                            Direction direction) {
+  const bool involves_pump = neighbor.is_pump || environment_.identity.is_pump();
   TransmitRequest request{
-      .destination = neighbor.id, .frames = Burst(frames), .channel = draw_data_channel()};
+      .destination = neighbor.id, .frames = Burst(frames), .channel = involves_pump ? kPumpChannel : draw_data_channel()};
   scheduler_.set_contention(neighbor, classify_frame(neighbor, FrameType{frames[0][0]}), direction,
                             request);
   return request;
@@ -112,7 +115,7 @@ void Transmitter::withdraw_keyed_frames() {
 }
 
 std::uint8_t Transmitter::draw_data_channel() {
-  return static_cast<std::uint8_t>(1 + environment_.draw_index(kChannelCount - 1));
+  return static_cast<std::uint8_t>(kPumpChannel + 1 + environment_.draw_index(kChannelCount - kPumpChannel - 1));
 }
 
 void Transmitter::start_transmit(TransmitRequest& request) {
@@ -135,7 +138,7 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   if (neighbor == nullptr) return nullptr;
   if (result.status != TransmitStatus::kSent) {
     std::uint32_t& counter = neighbor->session.send_counter;
-    counter += -counter % kCounterAlignment;
+    counter += (kCounterAlignment - counter % kCounterAlignment) % kCounterAlignment;
   }
   if (!duty_cycle_.record_result(*neighbor, result)) return neighbor;
   const Instant now = environment_.get_time();

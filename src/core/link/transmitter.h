@@ -6,8 +6,6 @@
 
 namespace fieldmesh {
 
-using Burst = StaticVector<FrameBuffer, kMaxBurstFrameCount>;
-
 enum class StrobeLength : std::uint8_t {
   kShort,
   kLong,  // For a weak link into a congested neighbourhood, where 1 strobe in 30 may be answered.

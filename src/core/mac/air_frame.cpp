@@ -6,11 +6,11 @@ namespace fieldmesh::mac {
 namespace {
 
 // The last 2 bytes of a strobe hold, from the top: frame count - 1, channel, flow and nonce.
-constexpr unsigned kFrameCountShift = 14;
-constexpr unsigned kChannelShift = 10;
-constexpr unsigned kFlowShift = 5;
+constexpr unsigned kFrameCountShift = 13;
+constexpr unsigned kChannelShift = 9;
+constexpr unsigned kFlowShift = 4;
 constexpr unsigned kShortGapFlag = 0x80;
-static_assert(kMaxBurstFrameCount == 4 && kChannelCount == 16 && kFlowCount == 32);
+static_assert(kMaxBurstFrameCount == 4 && kMaxUnicastFrameCount == 8 && kChannelCount == 16 && kFlowCount == 32);
 
 FrameKind read_fields(AirFrame& frame) {
   Reader reader(frame.bytes);

@@ -28,7 +28,9 @@ namespace fieldmesh {
 inline constexpr std::uint8_t kChannelCount = 16;
 inline constexpr std::uint8_t kControlChannel = 0;
 inline constexpr std::uint8_t kWakeChannel = 15;
+/// The frames that one strobe announces: of any type, and packets for one neighbour.
 inline constexpr std::size_t kMaxBurstFrameCount = 4;
+inline constexpr std::size_t kMaxUnicastFrameCount = 8;
 /// Sizes on the air, with the checksum.
 inline constexpr std::size_t kLinkAckBytes = 5;
 inline constexpr std::size_t kPhaseAckBytes = 8;
@@ -115,9 +117,11 @@ struct ListenSettings {
   bool operator==(const ListenSettings&) const = default;
 };
 
+using Burst = StaticVector<FrameBuffer, kMaxUnicastFrameCount>;
+
 struct TransmitRequest {
   NodeId destination{};  // kNoNode broadcasts. On the control channel, one frame only.
-  StaticVector<FrameBuffer, kMaxBurstFrameCount> frames;
+  Burst frames;  // A broadcast has at most kMaxBurstFrameCount.
   std::uint8_t channel = kControlChannel;
   Flow flow = kControlFlow;
   /// If set, each attempt starts at the next instant of this schedule. The radio keeps receiving

@@ -165,7 +165,7 @@ bool Forwarder::can_join_burst(const Packet& packet) const {
   };
   const QueuedPacket* first = std::ranges::find_if(queue_, is_in_flight);
   return first != queue_.end() &&
-         std::cmp_less(std::ranges::count_if(queue_, is_in_flight), kMaxBurstFrameCount) &&
+         std::cmp_less(std::ranges::count_if(queue_, is_in_flight), kMaxUnicastFrameCount) &&
          first->packet.get_flow() == packet.get_flow() &&
          first->packet.detour_target == packet.detour_target &&
          (!packet.is_downward() ||

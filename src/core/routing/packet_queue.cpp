@@ -16,7 +16,7 @@ constexpr std::size_t kBacklogCount = 6;
 /// most of the queue, and any number of flows still leave room for another.
 constexpr std::size_t kShareFactor = 4;
 /// Frames that the radio has accepted may still arrive after a refusal starts.
-constexpr std::size_t kReservedCount = 2 * kMaxBurstFrameCount;
+constexpr std::size_t kReservedCount = kMaxUnicastFrameCount;
 constexpr FlowMask kPacketFlows = ~(to_mask(kControlFlow) | to_mask(kReceiptFlow));
 
 bool is_in_custody(const QueuedPacket& queued) {

@@ -16,7 +16,7 @@ struct AttackBurst {
     if (frame) frames.push_back(*frame);
   }
 
-  StaticVector<FrameBuffer, kMaxBurstFrameCount> frames;
+  Burst frames;
   std::uint8_t attenuation_db = 0;
 };
 

@@ -99,8 +99,8 @@ struct Layout {
     codec.visit_value(is_present);
     if (is_present) visit_field(value ? *value : value.emplace());
   }
-  template <typename T>
-  void visit_field(StaticVector<T, kMaxDatagramFrameCount>& items) {
+  template <typename T, std::size_t Capacity>
+  void visit_field(StaticVector<T, Capacity>& items) {
     codec.visit_size(items);
     for (T& item : items) visit_field(item);
   }

@@ -10,8 +10,8 @@
 namespace fieldmesh::radio {
 
 inline constexpr std::uint8_t kUdpProtocolVersion = 3;
-/// Fits the smallest IPv6 MTU.
-inline constexpr std::size_t kMaxDatagramBytes = 1200;
+/// Only a request with more than 4 frames exceeds the smallest IPv6 MTU, and may be fragmented.
+inline constexpr std::size_t kMaxDatagramBytes = 2200;
 inline constexpr std::size_t kMaxDatagramFrameCount = 4;
 
 /// How often either side repeats unconfirmed state. The interval doubles up to the maximum, because

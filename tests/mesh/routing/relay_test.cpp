@@ -34,13 +34,13 @@ TEST(Relay, ServesUpwardFlowsRoundRobin) {
     // Two flows have two bursts each, all older than the only packet of the third.
     for (const NodeId pump_id : kPumpIds) {
       if (pump_id == light_pump_id) continue;
-      for (int count = 0; count < 8; ++count) test.send_upward_packet(pump_id);
+      for (int count = 0; count < 16; ++count) test.send_upward_packet(pump_id);
     }
     test.send_upward_packet(light_pump_id);
     test.mesh.run_for(1s);
     std::vector<NodeId> destinations = list_forwarded_destinations(parent);
-    ASSERT_EQ(destinations.size(), 17U);
-    destinations.resize(9);  // One burst of each flow.
+    ASSERT_EQ(destinations.size(), 33U);
+    destinations.resize(17);  // One burst of each flow.
     EXPECT_THAT(destinations, testing::Contains(light_pump_id));
   }
 }
@@ -48,10 +48,10 @@ TEST(Relay, ServesUpwardFlowsRoundRobin) {
 TEST(Relay, DownwardBacklogDoesNotStarveTheUpwardFlow) {
   RelayMesh test;
   ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
-  for (int count = 0; count < 8; ++count) test.send_downward_packet(parent);
+  for (int count = 0; count < 16; ++count) test.send_downward_packet(parent);
   test.send_upward_packet();
   run_until_forwarded(test.mesh, parent);
-  EXPECT_LE(test.child.received_packets.size(), kMaxBurstFrameCount);
+  EXPECT_LE(test.child.received_packets.size(), kMaxUnicastFrameCount);
   EXPECT_EQ(list_forwarded_destinations(parent).size(), 1U);
 }
 
@@ -59,12 +59,12 @@ TEST(Relay, ForwardsAnIncomingBurstAsOneBurst) {
   RelayMesh test;
   const ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
   // Each frame arrives while the radio still holds the request for the earlier ones.
-  for (std::size_t count = 0; count < kMaxBurstFrameCount; ++count) {
+  for (std::size_t count = 0; count < kMaxUnicastFrameCount; ++count) {
     test.send_upward_packet();
     test.mesh.run_for(100us);
   }
   run_until_forwarded(test.mesh, parent);
-  EXPECT_EQ(list_forwarded_destinations(parent).size(), kMaxBurstFrameCount);
+  EXPECT_EQ(list_forwarded_destinations(parent).size(), kMaxUnicastFrameCount);
 }
 
 TEST(Relay, LimitsTheBackoffWindowOfPackets) {
