@@ -54,6 +54,7 @@ inline constexpr std::size_t kMaxStoredOrderBytes = 80'000;
 inline constexpr std::size_t kInboxMarkCount = 8;
 /// Messages in flight. The maximum must stay below 128, because a segment carries 8 bits of its
 /// sequence number.
+inline constexpr std::size_t kMinWindowSize = 2;
 inline constexpr std::size_t kInitialWindowSize = 8;
 inline constexpr std::size_t kMaxWindowSize = 32;
 /// Messages that follow a stream request at once, which saves a round trip after each boot.
@@ -70,7 +71,9 @@ inline constexpr Duration kLossDelayPerHop = 40ms;
 inline constexpr int kRoundTripChannelDelays = 4;
 inline constexpr Duration kMaxCongestedTimeout = 10min;
 /// An idle controller refreshes the pump's reverse path, and finds out if the pump lost its disk.
-inline constexpr Duration kKeepaliveInterval = 48s;
+/// One with a reading a minute needs no keepalive.
+inline constexpr Duration kKeepaliveInterval = 61s;
+inline constexpr Duration kMaxKeepaliveJitter = 6s;
 /// A controller checks for a change to report at a mean interval of this times its squared route
 /// cost, within the bounds below. Far controllers are many, and their reports take more hops.
 inline constexpr Duration kReportIntervalPerSquaredCost = 20s;
@@ -95,8 +98,6 @@ inline constexpr Duration kMinSessionInterval = 2s;
 inline constexpr Duration kMaxSessionInterval = 35s;
 /// A shorter loss of the route, such as a key change, leaves the transport's timers unchanged.
 inline constexpr Duration kMinOutage = 2s;
-/// Concurrent orders merge within this time, so a state that ends sooner may be a local one.
-inline constexpr Duration kMaxTransientStateTime = 30s;
 /// A rotation loses the packets that a revoked relay holds, and ends an insider's attacks. For this
 /// long after it, receipts are hardly held and controllers repeat an unanswered segment early.
 inline constexpr Duration kRotationRecoveryTime = 10s;
@@ -105,7 +106,7 @@ inline constexpr Duration kRotationRecoveryTime = 10s;
 inline constexpr std::uint32_t kMaxSearchedBreakCount = 3;
 inline constexpr Duration kMinPathRefreshSpread = 15s;
 /// Spreads the backlog of the controllers that regain their routes at the same instant.
-inline constexpr Duration kMaxResumeSpread = 10s;
+inline constexpr Duration kMaxResumeSpread = 2s;
 /// Leaves the CPU to received frames between two steps of a page erase.
 inline constexpr Duration kMessageMaintenanceInterval = 20ms;
 

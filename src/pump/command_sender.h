@@ -41,7 +41,7 @@ class CommandSender {
   void confirm_close(MessageId id);
   void reset_backoff();
   /// A node that the new state revokes may have caused the backoff.
-  void handle_state_change() { window_.handle_state_change(); }
+  void handle_state_change() { window_.handle_path_change(kRotationRecoveryTime); }
 
   /// When send_next_segment() is due.
   Instant get_deadline() const;

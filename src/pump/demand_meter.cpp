@@ -1,6 +1,8 @@
 #include "pump/demand_meter.h"
 
 #include <algorithm>
+#include <cmath>
+#include <tuple>
 #include <utility>
 
 namespace fieldmesh {
@@ -24,6 +26,10 @@ constexpr Duration kMaxTimelyAge = 10s;
 /// reading in this many frame times.
 constexpr std::uint32_t kMaxSharedAirCost = 32;
 constexpr int kPacedFrameTimes = 8;
+/// That pump asks for it while its own readings are this old. The pacing decays without requests.
+constexpr Duration kRequestAge = 4s;
+constexpr Duration kRequestInterval = 5s;
+constexpr std::chrono::duration<double> kPacingHalfLife = 30s;
 /// After a longer pause, a keepalive would cost almost as much airtime as a message.
 constexpr seconds kMaxPacingInterval = 36s;
 /// Send times that are this close may be simultaneous.
@@ -40,7 +46,7 @@ void DemandMeter::record_reading(NodeId controller, seconds sent_at, Duration ag
   const auto [entry, is_new] = senders_.try_emplace(controller);
   Sender& sender = entry->second;
   sender.heard_at = clock_.get_time();
-  sender.is_late = age > kMaxTimelyAge;
+  sender.age = age;
   const Duration interval = sent_at - std::exchange(sender.sent_at, sent_at);
   if (is_new || interval < Duration::zero()) return;
   sender.interval_count = std::min(sender.interval_count + 1, kAveragedIntervalCount);
@@ -54,6 +60,8 @@ DemandFeedback DemandMeter::get_feedback() {
     std::erase_if(senders_, [now](const auto& entry) {
       return now - entry.second.heard_at > kSenderTimeout;
     });
+    if (now >= request_at_ && are_readings_older_than(kRequestAge) && !is_overloaded())
+      request_pacing();
     const seconds pacing_interval = compute_pacing_interval();
     feedback_ = {pacing_interval > 0s, pacing_interval > 0s ? pacing_interval : compute_spread()};
   }
@@ -71,18 +79,28 @@ bool DemandMeter::is_overloaded() const {
   return load > 1;
 }
 
-seconds DemandMeter::compute_pacing_interval() const {
-  // Pacing only lowers this pump's throughput, so it needs another pump that gains from it.
-  const bool shares_air = std::ranges::any_of(network_.list_reachable_pumps(), [this](NodeId id) {
-    return network_.get_route_cost(id) <= kMaxSharedAirCost;
-  });
+bool DemandMeter::are_readings_older_than(Duration age) const {
   const auto late_count =
-      std::ranges::count_if(senders_, [](const auto& entry) { return entry.second.is_late; });
-  if (!shares_air || late_count * kLateShareDivisor < std::ssize(senders_) || !is_overloaded())
+      std::ranges::count_if(senders_, [age](const auto& entry) { return entry.second.age > age; });
+  return late_count * kLateShareDivisor > std::ssize(senders_);
+}
+
+void DemandMeter::request_pacing() {
+  request_at_ = clock_.get_time() + kRequestInterval;
+  for (const NodeId id : network_.list_reachable_pumps()) {
+    if (network_.get_route_cost(id) <= kMaxSharedAirCost)
+      std::ignore = network_.send_to_pump(id, Bytes<1>{to_underlying(SegmentType::kPacingRequest)});
+  }
+}
+
+seconds DemandMeter::compute_pacing_interval() const {
+  // Pacing makes this pump's readings later, so only the other pump can tell when it may end.
+  if (!pacing_requested_at_ || !are_readings_older_than(kMaxTimelyAge) || !is_overloaded())
     return {};
   const Duration interval = std::ssize(senders_) * DemandFeedback::kPacedMessageCount *
                             kPacedFrameTimes * network_.get_frame_time();
-  return std::min(std::chrono::ceil<seconds>(interval), kMaxPacingInterval);
+  const double decay = std::exp2((*pacing_requested_at_ - clock_.get_time()) / kPacingHalfLife);
+  return std::chrono::round<seconds>(decay * std::min<Duration>(interval, kMaxPacingInterval));
 }
 
 seconds DemandMeter::compute_spread() const {

@@ -44,6 +44,8 @@ void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
     if (!quarantine_.is_active()) handle_session_segment(origin, *header, segment);
   } else if (const auto hello = parse_session_hello(segment)) {
     handle_hello(origin, *hello);
+  } else if (get_segment_type(segment) == SegmentType::kPacingRequest) {
+    demand_.record_pacing_request();
   } else if (SummaryExchange::is_summary_segment(segment)) {
     summaries_.handle_segment(origin, segment);
   }

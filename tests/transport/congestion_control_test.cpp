@@ -31,7 +31,9 @@ class SendWindowTest : public SessionTest {
 };
 
 TEST_F(SendWindowTest, ShrinksWithQueueingAndGrowsWithout) {
-  EXPECT_LE(measure_settled_size(6s), 1U);
+  EXPECT_EQ(measure_settled_size(6s), kMinWindowSize);
+  exchange_window(1s);
+  EXPECT_EQ(exchange_window(1s), kInitialWindowSize);
   EXPECT_EQ(measure_settled_size(1s), kMaxWindowSize);
 }
 
@@ -41,9 +43,52 @@ TEST_F(SendWindowTest, LongRouteIsNotQueueing) {
 }
 
 TEST_F(SendWindowTest, QueueingDoesNotSlowTheClientsOwnRate) {
+  measure_settled_size(6s);
+  for (std::size_t count = 0; count < kMaxWindowSize; ++count) {
+    offer_message(1s);
+    ASSERT_TRUE(window.has_room());
+    window.record_send();
+  }
   offer_message(1s);
-  offer_message(1s);
-  EXPECT_GT(measure_settled_size(6s), 6U);
+  EXPECT_FALSE(window.has_room());
+}
+
+TEST_F(SendWindowTest, OvertakingInQueuesProvesALossOnlyAroundAPathChange) {
+  measure_settled_size(10s);
+  window.record_send();
+  environment.now += 20s;
+  EXPECT_FALSE(window.is_loss_proven(1s));
+  EXPECT_FALSE(window.is_loss_probable());
+  window.handle_path_change({});
+  EXPECT_TRUE(window.is_loss_proven(15s));
+  EXPECT_FALSE(window.is_loss_proven(20s));
+  EXPECT_TRUE(window.is_loss_probable());
+}
+
+TEST_F(SendWindowTest, FirstTimeoutAllowsForAPathSearch) {
+  window.record_send();
+  EXPECT_GE(window.get_deadline(), controller.get_time() + 3s);
+}
+
+TEST_F(SendWindowTest, NewReadingsArriveWhileAllAnswersAreLost) {
+  path.settings.drop_filter = drop_downward;
+  for (MessageNumber count = 1; count <= 20; ++count) {
+    controller.send_messages(1);
+    run_for(100ms);
+    ASSERT_EQ(pump.read_numbers(), make_numbers(0, count));
+    run_for(9s);
+  }
+}
+
+TEST_F(SendWindowTest, ReceiptOfALaterReadingRepairsALossWhileRetriesAreDiscarded) {
+  path.settings.is_congested = true;
+  path.settings.drop_filter = drop_upward;
+  controller.send_messages(1);
+  run_for(5s);
+  path.settings.drop_filter = nullptr;
+  controller.send_messages(1);
+  run_for(1500ms);
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 2));
 }
 
 TEST_F(SendWindowTest, OverloadedPumpGetsOneBurstPerInterval) {
@@ -102,9 +147,11 @@ class DemandMeterTest : public testing::Test {
           meter.record_reading(NodeId{id}, now, workload.age);
       }
     }
+    if (is_pacing_requested) meter.record_pacing_request();
     return meter.get_feedback();
   }
 
+  bool is_pacing_requested = true;
   TestEnvironment environment{1};
   FakeNetwork network{environment.path, kPumpId};
   DemandMeter meter{environment, network};
@@ -118,11 +165,22 @@ TEST_F(DemandMeterTest, SpreadsOnlyLargeSynchronizedBurstsOnBatteries) {
   EXPECT_EQ(measure_workload({3333, 30, true}).interval, 0s);
 }
 
-TEST_F(DemandMeterTest, PacesOnlyLateExcessDemandBesideAnotherPump) {
+TEST_F(DemandMeterTest, PacesOnlyLateExcessDemandOnRequest) {
   EXPECT_FALSE(measure_workload({300, 1, false, 1s}).is_overloaded);
   EXPECT_TRUE(measure_workload({300, 1, false, 1min}).is_overloaded);
-  environment.path.settings.route_cost = 40;
+  is_pacing_requested = false;
   EXPECT_FALSE(measure_workload({300, 1, false, 1min}).is_overloaded);
+  EXPECT_THAT(environment.path.history, testing::IsEmpty());
+}
+
+TEST_F(DemandMeterTest, LightPumpRequestsPacingFromNearPumpsWhileItIsLate) {
+  measure_workload({10, 1, false, 1s});
+  EXPECT_THAT(environment.path.history, testing::IsEmpty());
+  measure_workload({10, 1, false, 1min});
+  EXPECT_EQ(environment.path.count_segments(SegmentType::kPacingRequest), 1U);
+  environment.path.settings.route_cost = 40;
+  measure_workload({10, 1, false, 1min});
+  EXPECT_THAT(environment.path.history, testing::SizeIs(1));
 }
 
 TEST_F(DemandMeterTest, BacklogAndSilentControllersAreNotDemand) {

@@ -63,9 +63,17 @@ TEST_F(DeliveryTest, CommandTakesOneSegmentInEachDirection) {
   EXPECT_EQ(pump.transport->get_message_state(kControllerId, id), MessageState::kAcknowledged);
 }
 
+TEST_F(DeliveryTest, OneReadingAMinuteNeedsNoKeepalive) {
+  for (int count = 0; count < 10; ++count) {
+    controller.send_messages(1);
+    run_for(1min);
+  }
+  EXPECT_EQ(path.count_segments(SegmentType::kKeepalive), 0U);
+}
+
 TEST_F(DeliveryTest, IdleControllerSendsUnansweredKeepalives) {
   run_for(10min);
-  EXPECT_THAT(path.history, SizeIs(testing::AllOf(testing::Ge(10), testing::Le(13))));
+  EXPECT_THAT(path.history, SizeIs(testing::AllOf(testing::Ge(8), testing::Le(10))));
   EXPECT_EQ(path.count_segments(SegmentType::kKeepalive), path.history.size());
 }
 
@@ -269,7 +277,7 @@ TEST_F(DeliveryTest, BackpressureDelaysSending) {
 }
 
 TEST_F(DeliveryTest, ExhaustedCounterStartsANewSession) {
-  run_for(66'000 * 1min);
+  run_for(66'000 * (kKeepaliveInterval + kMaxKeepaliveJitter));
   EXPECT_EQ(path.count_segments(SegmentType::kHello), 1);
   pump.send_messages(1);
   run_for(1s);

@@ -56,10 +56,7 @@ void ControllerTransport::handle_receipt(NodeId origin, const Receipt& receipt) 
 void ControllerTransport::handle_state_change() {
   session_.record_state();
   sender_.handle_state_change();
-  const Instant now = context_.clock.get_time();
-  exclusion_.clear_suspicion(now);
-  // The pump may have skipped a state that lasted briefly, and then cannot open its segments.
-  if (now - std::exchange(state_changed_at_, now) < kMaxTransientStateTime) sender_.suspect_loss();
+  exclusion_.clear_suspicion(context_.clock.get_time());
   const Epoch epoch = context_.revocations.get_state().epoch;
   if (to_underlying(epoch) > to_underlying(std::exchange(epoch_, epoch)) + kMaxSearchedBreakCount)
     sender_.schedule_path_refresh();
@@ -218,8 +215,7 @@ void ControllerTransport::handle_reply(ByteView segment) {
   const auto anchor = outbox_.is_new_pump() ? std::nullopt : offer->command_anchor;
   if (!outbox_.record_pump()) return session_.close_session();
   // Other handshakes probably congest the path, so the request replaces the first keepalive.
-  if (has_yielded)
-    request_deferred_until_ = context_.clock.get_time() + context_.add_jitter(kKeepaliveInterval);
+  if (has_yielded) request_deferred_until_ = context_.clock.get_time() + kKeepaliveInterval;
   // The reply is newer than the position, which cannot change without a session.
   receiver_.handle_request({offer->first_command, receiver_.get_position(), anchor}, 0);
   if (const auto origin = session_.estimate_clock_origin(*offer)) outbox_.set_clock_origin(*origin);

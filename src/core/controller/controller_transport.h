@@ -82,7 +82,6 @@ class ControllerTransport {
   Instant resume_at_{};
   /// Set while a new session waits for a message, a segment from the pump or this time.
   std::optional<Instant> request_deferred_until_;
-  Instant state_changed_at_{-kMaxTransientStateTime};
   /// Set while the store is erasing a page.
   std::optional<Instant> next_maintenance_at_;
 };

@@ -1,10 +1,11 @@
 #include "core/controller/outbox_sender.h"
 
+#include <utility>
+
 namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxRepeatCount = 3;
-constexpr int kCongestedLossRoundTrips = 4;
 
 }  // namespace
 
@@ -16,7 +17,7 @@ OutboxSender::OutboxSender(const TransportContext& context, ControllerSession& s
       receiver_(receiver),
       reporter_(reporter),
       window_(context),
-      keepalive_interval_(context.add_jitter(kKeepaliveInterval)) {}
+      keepalive_interval_(kKeepaliveInterval + context.generate_delay(kMaxKeepaliveJitter)) {}
 
 void OutboxSender::start_session(const SessionOffer& offer) {
   outbox_.start_session(offer);
@@ -34,13 +35,14 @@ void OutboxSender::handle_status(const StreamStatus& status) {
       status.position.stream == pump_position_.stream && status.position < pump_position_;
   const bool is_other_stream =
       status.position.stream != head.stream && status.position != pump_position_;
+  const auto echo_age = session_.get_segment_age(status.echo);
   // On one disk the position grows with the echo, so only a new echo proves that it moved back.
   if (status.echo > highest_echo_) {
     highest_echo_ = status.echo;
     session_.reset_retry_priority();
     repeat_count_ = 0;
-    const auto round_trip = session_.get_segment_age(status.echo);
-    if (round_trip) window_.record_round_trip(*round_trip);
+    is_window_repeated_ = false;
+    if (echo_age) window_.record_round_trip(*echo_age);
   } else if (status.echo < highest_echo_ || is_rolled_back || is_other_stream) {
     return;
   }
@@ -52,9 +54,8 @@ void OutboxSender::handle_status(const StreamStatus& status) {
   if (is_rolled_back && !is_other_stream) outbox_.seek_to(status.position.sequence);
   const std::size_t settled_count = outbox_.apply_status(status);
   if (settled_count > 0) window_.record_progress(settled_count);
-  if (window_.get_in_flight_count() == 0) loss_suspicion_ = LossSuspicion::kNone;
 
-  const bool is_lost = is_loss_confirmed(status, settled_count);
+  const bool is_lost = echo_age && window_.is_loss_proven(*echo_age);
   const bool is_request_answered = !was_stream_open && settled_count > 0;
   if (is_rolled_back || is_lost || is_request_answered || is_stream_open() != was_stream_open) {
     const bool keeps_early_messages =
@@ -68,18 +69,6 @@ void OutboxSender::handle_status(const StreamStatus& status) {
   if (is_other_stream || outbox_.has_unsettled_message()) session_.close_session();
 }
 
-bool OutboxSender::is_loss_confirmed(const StreamStatus& status, std::size_t settled_count) {
-  if (recovery_ && settled_count >= recovery_->message_count) recovery_.reset();
-  if (!recovery_) return false;
-  recovery_->message_count -= settled_count;
-  const auto round_trip = session_.get_segment_age(status.echo);
-  if (status.echo <= recovery_->counter || !round_trip) return false;
-  // A round trip of this length is spent in queues, which delay the paths of one origin unequally.
-  const bool is_congested = *round_trip > context_.get_max_timeout();
-  return context_.clock.get_time() - recovery_->sent_at >
-         (is_congested ? kCongestedLossRoundTrips * *round_trip : 3 * *round_trip / 2);
-}
-
 void OutboxSender::handle_receipt(const ReceiptContent& receipt) {
   window_.set_feedback(receipt.feedback);
   // Only the answer to the request tells how the early messages were stored.
@@ -90,24 +79,23 @@ void OutboxSender::handle_receipt(const ReceiptContent& receipt) {
 }
 
 void OutboxSender::handle_route_restored(Duration outage) {
-  window_.reset_backoff();
+  window_.handle_path_change({});
   if (outage >= kNoRouteTimeout) {
     // Relays have dropped what was in flight, and every controller behind the outage has a backlog.
-    window_.shrink_to_minimum();
+    window_.shrink_to(kMinWindowSize);
     restart_window();
   }
   repeat_count_ = 0;
   refresh_at_ = path_lost_at_ = context_.clock.get_time();
 }
 
-void OutboxSender::suspect_loss() {
-  if (window_.get_in_flight_count() == 0) return;
-  if (loss_suspicion_ == LossSuspicion::kNone) {
-    loss_suspicion_ = LossSuspicion::kRepeated;
+void OutboxSender::handle_state_change() {
+  // The pump may have skipped a state that lasted briefly, and then cannot open its segments.
+  if (window_.is_path_settling() && window_.get_in_flight_count() > 0 &&
+      !std::exchange(is_window_repeated_, true))
     restart_window();
-  } else {
-    loss_suspicion_ = LossSuspicion::kRepeatAtTimeout;
-  }
+  window_.handle_path_change(kRotationRecoveryTime);
+  repeat_count_ = 0;
 }
 
 void OutboxSender::schedule_path_refresh() {
@@ -197,18 +185,13 @@ bool OutboxSender::send_message(std::size_t offset, SegmentPriority priority) {
 }
 
 void OutboxSender::handle_timeout() {
-  if (loss_suspicion_ == LossSuspicion::kRepeatAtTimeout) return restart_window();
-  if (!recovery_)
-    recovery_ = {window_.get_in_flight_count(), session_.get_next_counter() - 1,
-                 session_.get_last_send_time()};
   window_.record_timeout();
   const SegmentPriority priority = session_.choose_retry_priority(
       is_confirmed_ ? std::optional(window_.get_latest_round_trip()) : std::nullopt);
   if (!is_stream_open()) {
     send_request(priority);
   } else if (priority == SegmentPriority::kDiscardable && repeat_count_ < kMaxRepeatCount &&
-             (window_.is_recovering() || context_.clock.get_time() - recovery_->sent_at >
-                                             window_.get_latest_round_trip() * 3 / 2)) {
+             window_.is_loss_probable()) {
     // A copy that no relay may drop would take the place of a new message in a congested queue.
     ++repeat_count_;
     send_message(0, priority);
@@ -221,10 +204,8 @@ void OutboxSender::handle_timeout() {
 void OutboxSender::restart_window() {
   window_.clear_in_flight();
   window_.reset_backoff();
-  recovery_.reset();
   early_count_ = 0;
   is_stream_exhausted_ = false;
-  loss_suspicion_ = std::min(loss_suspicion_, LossSuspicion::kRepeated);
 }
 
 }  // namespace fieldmesh

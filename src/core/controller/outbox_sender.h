@@ -23,14 +23,8 @@ class OutboxSender {
   void handle_route_restored(Duration outage);
   /// Makes an idle sender rebuild the reverse path soon.
   void schedule_path_refresh();
-  /// Sends everything in flight again: at once, or if that is still unacknowledged from an earlier
-  /// call, at the next timeout.
-  void suspect_loss();
   /// Repeats an unanswered segment early, for kRotationRecoveryTime.
-  void handle_state_change() {
-    window_.handle_state_change();
-    repeat_count_ = 0;
-  }
+  void handle_state_change();
 
   /// True if the next segment is a stream request, which also carries the receiver's status.
   bool is_request_due() const { return !is_stream_open() && window_.get_in_flight_count() == 0; }
@@ -42,22 +36,6 @@ class OutboxSender {
   void send_keepalive(SegmentPriority priority);
 
  private:
-  enum class LossSuspicion : std::uint8_t {
-    kNone,
-    kRepeated,         // The window has been sent again, and is still unacknowledged.
-    kRepeatAtTimeout,  // A further loss is suspected since.
-  };
-
-  /// The messages that were in flight at a timeout and are still unacknowledged.
-  struct Recovery {
-    std::size_t message_count = 0;
-    /// That of the last segment before the timeout.
-    std::uint32_t counter = 0;
-    Instant sent_at{};
-  };
-
-  /// True if a segment that was sent well after the messages of `recovery_` has overtaken them.
-  bool is_loss_confirmed(const StreamStatus& status, std::size_t settled_count);
   /// True if the pump expects the outbox's head next.
   bool is_stream_open() const { return is_confirmed_ && pump_position_ == outbox_.get_head(); }
   /// The messages from the head on that have been sent.
@@ -94,10 +72,10 @@ class OutboxSender {
   /// The messages that have followed the request in flight, without waiting for its answer.
   std::uint8_t early_count_ = 0;
   bool request_accepts_receipt_ = false;
-  LossSuspicion loss_suspicion_ = LossSuspicion::kNone;
+  /// A state change has repeated the window since the last answer.
+  bool is_window_repeated_ = false;
   /// Timeouts since the last answer that have repeated a message.
   std::uint8_t repeat_count_ = 0;
-  std::optional<Recovery> recovery_;
 };
 
 }  // namespace fieldmesh

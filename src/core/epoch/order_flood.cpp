@@ -119,7 +119,8 @@ Burst OrderFlood::build_burst() {
     const auto chunk = revocations_.read_chunk(order_index, position->chunk_index);
     add_chunk({revocations_.get_state().epoch, *position, chunk.value_or(OrderChunk{})});
     // A chunk that followed a head would force its receivers to verify before they relay.
-    if (frames.size() == kMaxBurstFrameCount || (!frames.empty() && position->chunk_index == 0)) break;
+    if (frames.size() == kMaxBurstFrameCount || (!frames.empty() && position->chunk_index == 0))
+      break;
   }
   return frames;
 }

@@ -48,8 +48,8 @@ void DutyCycle::aim_unicast(const Neighbor& neighbor, TransmitRequest& request) 
     aim_at_sample(neighbor.drift, neighbor.sampled_at, get_sample_interval(neighbor.load),
                   neighbor.quality.get_failure_count(), request);
   }
-  if ((request.start || request.frames.size() >= kMaxBurstFrameCount) && neighbor.quality.get_signal() <= kGoodSnrDb &&
-      !neighbor.quality.is_suspect()) {
+  if ((request.start || request.frames.size() >= kMaxBurstFrameCount) &&
+      neighbor.quality.get_signal() <= kGoodSnrDb && !neighbor.quality.is_suspect()) {
     // A strobe that the neighbour hears but cannot decode keeps its receiver on for the next one.
     const int repeat_count =
         std::min(neighbor.quality.get_cost() / kUnitCost - 1, kMaxWeakStrobeCount);

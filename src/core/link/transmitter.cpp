@@ -6,8 +6,8 @@ namespace fieldmesh {
 
 namespace {
 
-/// A pump's radio limits its throughput, so the relays around it keep off this data channel.
-constexpr std::uint8_t kPumpChannel = 1;
+/// A pump's radio limits its throughput, so the relays around it keep off the first data channels.
+constexpr std::uint8_t kPumpChannelCount = 3;
 constexpr std::uint16_t kBroadcastBackoffSlotCount = 32;
 constexpr std::uint8_t kBroadcastAttemptCount = 4;
 /// Fewer failures in a key exchange usually mean that the neighbour was busy.
@@ -32,9 +32,9 @@ void raise_attempt_count(TransmitRequest& request) {
 TransmitRequest Transmitter::build_request(const Neighbor& neighbor,
                                            std::span<const FrameBuffer> frames,
                                            Direction direction) {
-  const bool involves_pump = neighbor.is_pump || environment_.identity.is_pump();
-  TransmitRequest request{
-      .destination = neighbor.id, .frames = Burst(frames), .channel = involves_pump ? kPumpChannel : draw_data_channel()};
+  TransmitRequest request{.destination = neighbor.id,
+                          .frames = Burst(frames),
+                          .channel = choose_data_channel(neighbor)};
   scheduler_.set_contention(neighbor, classify_frame(neighbor, FrameType{frames[0][0]}), direction,
                             request);
   return request;
@@ -114,8 +114,15 @@ void Transmitter::withdraw_keyed_frames() {
     cancel_transmit();
 }
 
+std::uint8_t Transmitter::choose_data_channel(const Neighbor& neighbor) {
+  if (!neighbor.is_pump && !environment_.identity.is_pump()) return draw_data_channel();
+  const NodeId pump_id = neighbor.is_pump ? neighbor.id : environment_.own_id;
+  return static_cast<std::uint8_t>(1 + to_underlying(pump_id) % kPumpChannelCount);
+}
+
 std::uint8_t Transmitter::draw_data_channel() {
-  return static_cast<std::uint8_t>(kPumpChannel + 1 + environment_.draw_index(kChannelCount - kPumpChannel - 1));
+  return static_cast<std::uint8_t>(1 + kPumpChannelCount +
+                                   environment_.draw_index(kChannelCount - 1 - kPumpChannelCount));
 }
 
 void Transmitter::start_transmit(TransmitRequest& request) {

@@ -49,6 +49,7 @@ class Transmitter {
   TransmitRequest build_unicast_request(const Neighbor& neighbor, const Burst& frames, Flow flow,
                                         Direction direction);
   void extend_strobe(TransmitRequest& request) const;
+  std::uint8_t choose_data_channel(const Neighbor& neighbor);
   std::uint8_t draw_data_channel();
   void start_transmit(TransmitRequest& request);
 

@@ -10,7 +10,8 @@ constexpr unsigned kFrameCountShift = 13;
 constexpr unsigned kChannelShift = 9;
 constexpr unsigned kFlowShift = 4;
 constexpr unsigned kShortGapFlag = 0x80;
-static_assert(kMaxBurstFrameCount == 4 && kMaxUnicastFrameCount == 8 && kChannelCount == 16 && kFlowCount == 32);
+static_assert(kMaxBurstFrameCount == 4 && kMaxUnicastFrameCount == 8 && kChannelCount == 16 &&
+              kFlowCount == 32);
 
 FrameKind read_fields(AirFrame& frame) {
   Reader reader(frame.bytes);

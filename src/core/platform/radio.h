@@ -121,7 +121,7 @@ using Burst = StaticVector<FrameBuffer, kMaxUnicastFrameCount>;
 
 struct TransmitRequest {
   NodeId destination{};  // kNoNode broadcasts. On the control channel, one frame only.
-  Burst frames;  // A broadcast has at most kMaxBurstFrameCount.
+  Burst frames;          // A broadcast has at most kMaxBurstFrameCount.
   std::uint8_t channel = kControlChannel;
   Flow flow = kControlFlow;
   /// If set, each attempt starts at the next instant of this schedule. The radio keeps receiving

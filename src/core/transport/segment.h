@@ -37,6 +37,7 @@ enum class SegmentType : std::uint8_t {
   kPumpIntroduction = 0x1D,
   kSummaryUpdate = 0x1E,
   kSummaryAcknowledgement = 0x1F,
+  kPacingRequest = 0x20,  // Only this byte; see DemandMeter.
 };
 
 SegmentType get_segment_type(ByteView segment);

@@ -10,11 +10,31 @@ namespace {
 
 /// The queueing that a round trip may include before the window shrinks.
 constexpr Duration kTargetDelay = 2s;
+constexpr int kCongestedLossRoundTrips = 4;
+/// Before the first round trip. A restarted pump has to search for the path of each retry.
+constexpr Duration kInitialTimeout = 3s;
 
 }  // namespace
 
 Duration SendWindow::scale_interval(Duration interval) const {
   return std::clamp(std::ranges::min(latest_round_trips_) * 3 / 2, interval, kMaxCongestedTimeout);
+}
+
+bool SendWindow::is_loss_proven(Duration echo_age) const {
+  if (in_flight_count_ == 0) return false;
+  if (is_oldest_suspect()) return get_oldest_age() > echo_age + kMinRetransmitTimeout;
+  const Duration round_trip = std::max(echo_age, smoothed_round_trip_);
+  // A round trip of this length is spent in queues, which delay the paths of one origin unequally.
+  if (round_trip > context_.get_max_timeout())
+    return get_oldest_age() > kCongestedLossRoundTrips * round_trip;
+  return get_oldest_age() >
+         std::max(round_trip * 3 / 2, std::max(round_trip, context_.network.get_receipt_delay()) +
+                                          kMinRetransmitTimeout);
+}
+
+bool SendWindow::is_loss_probable() const {
+  return is_oldest_suspect() ||
+         (!is_queueing() && get_oldest_age() > get_latest_round_trip() * 3 / 2);
 }
 
 void SendWindow::record_round_trip(Duration sample) {
@@ -35,9 +55,10 @@ void SendWindow::record_round_trip(Duration sample) {
 
 void SendWindow::record_offer(bool has_unsent_message) {
   const Instant now = context_.clock.get_time();
-  offer_interval_ = now - std::exchange(offered_at_, now);
+  const Duration offer_interval = now - std::exchange(offered_at_, now);
+  size_ = std::clamp(in_flight_count_ + 1, size_, kMaxWindowSize);
   if (feedback_.is_overloaded || has_unsent_message) return;
-  const Duration spread = std::min<Duration>(feedback_.interval, offer_interval_ * 2 / 3);
+  const Duration spread = std::min<Duration>(feedback_.interval, offer_interval * 2 / 3);
   // A fixed phase keeps the interval between a sender's transmissions.
   const auto phase = static_cast<std::uint8_t>(mix_bits(to_underlying(context_.identity.get_id())));
   send_at_ = now + spread * phase / UINT8_MAX;
@@ -46,32 +67,22 @@ void SendWindow::record_offer(bool has_unsent_message) {
 void SendWindow::record_send() {
   if (feedback_.is_overloaded && ++paced_count_ % DemandFeedback::kPacedMessageCount == 0)
     send_at_ = context_.clock.get_time() + context_.add_jitter(feedback_.interval);
+  sent_at_[in_flight_count_] = context_.clock.get_time();
   if (in_flight_count_++ == 0) deadline_ = compute_deadline();
 }
 
 void SendWindow::record_progress(std::size_t count) {
   adjust_size(count);
-  in_flight_count_ -= std::min(count, in_flight_count_);
+  count = std::min(count, in_flight_count_);
+  std::shift_left(sent_at_.begin(), sent_at_.end(), static_cast<std::ptrdiff_t>(count));
+  in_flight_count_ -= count;
   timeout_count_ = 0;
   deadline_ = in_flight_count_ == 0 ? kNever : compute_deadline();
 }
 
 void SendWindow::record_timeout() {
   ++timeout_count_;
-  shrink_to_minimum();
   deadline_ = compute_deadline();
-}
-
-void SendWindow::shrink_to_minimum() {
-  // A pump repeats its whole window after a timeout.
-  size_ = context_.identity.is_pump() ? 1 : get_min_size();
-}
-
-std::size_t SendWindow::get_min_size() const {
-  // Only a backlog is slowed, and never the client's own rate.
-  const Duration::rep offered_count =
-      get_latest_round_trip() / std::max<Duration>(offer_interval_, 1ms);
-  return static_cast<std::size_t>(std::min<Duration::rep>(1 + offered_count, kMaxWindowSize));
 }
 
 bool SendWindow::is_queueing() const {
@@ -84,10 +95,10 @@ bool SendWindow::is_queueing() const {
 
 void SendWindow::adjust_size(std::size_t settled_count) {
   if (is_queueing()) {
-    size_ = std::max(size_ - std::min(size_, (settled_count + 1) / 2), get_min_size());
+    size_ = std::max(size_ - std::min(size_, (settled_count + 1) / 2), kMinWindowSize);
   } else if (!has_room()) {
     // Only a window that limited the sender has been shown to be too small.
-    size_ = std::min(size_ + std::min(settled_count, size_), kMaxWindowSize);
+    size_ = std::clamp(size_ + std::min(settled_count, size_), kInitialWindowSize, kMaxWindowSize);
   } else if (settled_count >= in_flight_count_) {
     size_ = kInitialWindowSize;
   }
@@ -104,9 +115,8 @@ void SendWindow::reset_backoff() {
   if (in_flight_count_ > 0) deadline_ = std::min(deadline_, compute_deadline());
 }
 
-void SendWindow::handle_state_change() {
-  if (std::ranges::min(latest_round_trips_) > kMaxRetransmitTimeout) return;
-  recovery_ends_at_ = context_.clock.get_time() + kRotationRecoveryTime;
+void SendWindow::handle_path_change(Duration settling_time) {
+  path_settles_at_ = std::max(path_settles_at_, context_.clock.get_time() + settling_time);
   timeout_count_ = 0;
   if (in_flight_count_ > 0) deadline_ = std::min(deadline_, compute_deadline());
 }
@@ -118,9 +128,10 @@ Instant SendWindow::compute_deadline() const {
   // One segment that waited out a fault inflates the estimate for minutes; congestion delays all.
   timeout = std::min(timeout, kMinRetransmitTimeout + context_.network.get_receipt_delay() / 4 +
                                   3 * std::ranges::min(latest_round_trips_) / 2);
+  if (smoothed_round_trip_ == Duration::zero()) timeout = kInitialTimeout;
   // The measured round trips include the long holds of receipts, which a rotation suspends. The
   // pump may have changed its state some seconds earlier.
-  if (context_.clock.get_time() < recovery_ends_at_ - kRotationRecoveryTime / 2) {
+  if (context_.clock.get_time() < path_settles_at_ - kRotationRecoveryTime / 2) {
     timeout = std::min(timeout, 2 * kMinRetransmitTimeout +
                                     context_.network.estimate_round_trip(context_.pump_id) / 4);
   }

@@ -1,8 +1,13 @@
 // The end-to-end half of the congestion control, for readings and for commands.
 //
 // The window grows while round trips show no queueing, and halves per round trip while they do. So
-// a backlog waits in the senders' outboxes, and not in relays that poll each other. A controller's
-// window also follows its pump's DemandFeedback.
+// a backlog waits in the senders' outboxes, and not in relays that poll each other. Each message
+// that the client offers releases one, so only a backlog is slowed. A controller's window also
+// follows its pump's DemandFeedback.
+//
+// The mesh delays and reorders far more often than it loses, except around a change of the path.
+// Messages from that time are suspect: they are retried early, and any overtaking proves their
+// loss.
 #pragma once
 
 #include <array>
@@ -27,6 +32,11 @@ class SendWindow {
   /// slow round trip is not enough, because a segment may have waited for the end of an outage.
   Duration scale_interval(Duration interval) const;
   Duration get_latest_round_trip() const { return latest_round_trips_[0]; }
+  /// True if the oldest message in flight is lost, given that the peer lacks it and has a segment
+  /// that was sent `echo_age` ago.
+  bool is_loss_proven(Duration echo_age) const;
+  /// True if the oldest message in flight is more probably lost than queued.
+  bool is_loss_probable() const;
 
   void record_round_trip(Duration sample);
   void set_feedback(const DemandFeedback& feedback) { feedback_ = feedback; }
@@ -35,19 +45,21 @@ class SendWindow {
   void record_send();
   /// The oldest `count` messages are settled.
   void record_progress(std::size_t count);
-  /// Shrinks the window and restarts the timer with twice the timeout.
+  /// Restarts the timer with twice the timeout.
   void record_timeout();
-  void shrink_to_minimum();
+  /// Until an answer shows no queueing.
+  void shrink_to(std::size_t size) { size_ = size; }
   /// Treats everything in flight as lost, so that it is sent again.
   void clear_in_flight();
   /// The path works again: cancels the backoff of the running timer and of later ones.
   void reset_backoff();
-  /// Shortens the next timeout within kRotationRecoveryTime, unless the path is congested.
-  void handle_state_change();
-  bool is_recovering() const { return context_.clock.get_time() < recovery_ends_at_; }
+  /// Cancels the backoff. The messages in flight and those of the next `settling_time` are suspect.
+  void handle_path_change(Duration settling_time);
+  bool is_path_settling() const { return context_.clock.get_time() < path_settles_at_; }
 
  private:
-  std::size_t get_min_size() const;
+  Duration get_oldest_age() const { return context_.clock.get_time() - sent_at_[0]; }
+  bool is_oldest_suspect() const { return sent_at_[0] < path_settles_at_; }
   bool is_queueing() const;
   void adjust_size(std::size_t settled_count);
   Instant compute_deadline() const;
@@ -58,9 +70,10 @@ class SendWindow {
   Duration round_trip_deviation_{};
   Duration min_round_trip_ = kMaxCongestedTimeout;
   Instant deadline_ = kNever;
-  Instant recovery_ends_at_{};
+  Instant path_settles_at_{};
+  /// When each message in flight entered the window, oldest first.
+  std::array<Instant, kMaxWindowSize> sent_at_{};
   Instant offered_at_{};
-  Duration offer_interval_ = Duration::max();
   Instant send_at_{};
   unsigned paced_count_ = 0;
   DemandFeedback feedback_;
