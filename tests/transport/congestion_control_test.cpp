@@ -203,6 +203,32 @@ TEST_F(SegmentPriorityTest, CommandOfAPumpWithAnEmptyDiskBypassesTheBacklog) {
   EXPECT_THAT(pump.read_numbers(), testing::IsEmpty());
 }
 
+class LongOutageTest : public SessionTest {
+ protected:
+  LongOutageTest() {
+    path.settings.is_reachable = false;
+    controller.send_messages(20);
+    run_for(10min);
+    pump.restart_node(Disk{});
+    path.settings.is_reachable = true;
+  }
+};
+
+TEST_F(LongOutageTest, PumpWithAnEmptyDiskRejectsNoReading) {
+  run_for(10s);
+  EXPECT_EQ(pump.read_numbers(), make_numbers(0, 20));
+  EXPECT_EQ(path.count_segments(SegmentType::kUpApplication), 20U);
+}
+
+TEST_F(LongOutageTest, SolicitationStartsTheHandshakeWithoutAReject) {
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kReject);
+  };
+  pump.send_messages(1);
+  run_for(1s);
+  EXPECT_THAT(pump.acknowledged, testing::SizeIs(1));
+}
+
 TEST_F(SegmentPriorityTest, ForgedSolicitationEndsNoSession) {
   controller.transport->handle_segment(kPumpId,
                                        Bytes<1>{to_underlying(SegmentType::kSolicitation)});

@@ -201,7 +201,8 @@ bool ControllerTransport::is_request_next() const {
 }
 
 void ControllerTransport::handle_solicitation() {
-  // Anyone can forge it, so an open session ends only if the pump rejects this status.
+  // Anyone can forge it, so a working session ends only if the pump rejects this status.
+  if (session_.is_open() && sender_.is_resuming()) session_.close_session();
   session_.expedite_segments();
   receiver_.schedule_status();
   resume_at_ = {};

@@ -55,7 +55,7 @@ void OutboxSender::handle_status(const StreamStatus& status) {
   const std::size_t settled_count = outbox_.apply_status(status);
   if (settled_count > 0) window_.record_progress(settled_count);
 
-  const bool is_lost = echo_age && window_.is_loss_proven(*echo_age);
+  const bool is_lost = is_resuming_ || (echo_age && window_.is_loss_proven(*echo_age));
   const bool is_request_answered = !was_stream_open && settled_count > 0;
   if (is_rolled_back || is_lost || is_request_answered || is_stream_open() != was_stream_open) {
     const bool keeps_early_messages =
@@ -84,6 +84,7 @@ void OutboxSender::handle_route_restored(Duration outage) {
     // Relays have dropped what was in flight, and every controller behind the outage has a backlog.
     window_.shrink_to(kMinWindowSize);
     restart_window();
+    is_resuming_ = is_stream_open() && outbox_.get_backlog_count() > 0;
   }
   repeat_count_ = 0;
   refresh_at_ = path_lost_at_ = context_.clock.get_time();
@@ -122,6 +123,10 @@ void OutboxSender::send_next_segment() {
     send_request(SegmentPriority::kNormal);
     return window_.record_send();
   }
+  if (is_resuming_) {
+    session_.send_segment(SegmentType::kProbe, outbox_.get_head(), {});
+    return window_.record_send();
+  }
   if (!send_message(get_sent_count(), SegmentPriority::kNormal)) return;
   if (is_stream_open()) return window_.record_send();
   ++early_count_;
@@ -151,7 +156,7 @@ Instant OutboxSender::get_send_time() const {
 bool OutboxSender::has_unsent_segment() const {
   const std::size_t in_flight_count = window_.get_in_flight_count();
   if (in_flight_count == 0) return !is_stream_open() || outbox_.get_backlog_count() > 0;
-  const bool has_room = is_stream_open() ? window_.has_room()
+  const bool has_room = is_stream_open() ? window_.has_room() && !is_resuming_
                                          : early_count_ < kMaxEarlyMessageCount &&
                                                (is_confirmed_ || session_.has_pump_state());
   return has_room && !is_stream_exhausted_ && get_sent_count() < outbox_.get_backlog_count();
@@ -191,7 +196,7 @@ void OutboxSender::handle_timeout() {
   if (!is_stream_open()) {
     send_request(priority);
   } else if (priority == SegmentPriority::kDiscardable && repeat_count_ < kMaxRepeatCount &&
-             window_.is_loss_probable()) {
+             !is_resuming_ && window_.is_loss_probable()) {
     // A copy that no relay may drop would take the place of a new message in a congested queue.
     ++repeat_count_;
     send_message(0, priority);
@@ -205,6 +210,7 @@ void OutboxSender::restart_window() {
   window_.clear_in_flight();
   window_.reset_backoff();
   early_count_ = 0;
+  is_resuming_ = false;
   is_stream_exhausted_ = false;
 }
 

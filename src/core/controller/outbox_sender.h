@@ -28,6 +28,9 @@ class OutboxSender {
 
   /// True if the next segment is a stream request, which also carries the receiver's status.
   bool is_request_due() const { return !is_stream_open() && window_.get_in_flight_count() == 0; }
+  /// True from the end of a long outage until the pump answers. It may have lost its disk and would
+  /// reject every message, so only probes are sent.
+  bool is_resuming() const { return is_resuming_; }
   /// When send_next_segment() is due.
   Instant get_deadline() const;
   /// Sends at most one segment: a stream request, a message, a probe or a keepalive.
@@ -66,6 +69,7 @@ class OutboxSender {
   StreamBounds pump_bounds_;
   /// The pump has answered a segment of this session, so it has stored the keys.
   bool is_confirmed_ = false;
+  bool is_resuming_ = false;
   /// The message after those in flight is in another stream or unreadable, so it has to wait.
   bool is_stream_exhausted_ = false;
   std::uint32_t highest_echo_ = 0;

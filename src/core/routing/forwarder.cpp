@@ -37,6 +37,14 @@ Forwarder::Forwarder(Environment& environment, Links& links, Confirmer& confirme
       next_serial_(static_cast<std::uint8_t>(links.boot_id)) {}
 
 void Forwarder::send_packet(PacketKind kind, NodeId destination, ByteView body) {
+  // The retry of a handshake repeats its bytes, and the original may not have left yet.
+  if (std::ranges::any_of(queue_, [&](const QueuedPacket& queued) {
+        return queued.state == State::kReady && queued.packet.destination == destination &&
+               queued.packet.origin == environment_.own_id && queued.packet.kind == kind &&
+               std::ranges::equal(queued.packet.body, body);
+      })) {
+    return;
+  }
   Packet packet{.kind = kind, .origin = environment_.own_id, .destination = destination};
   packet.serial = next_serial_++ % kSerialCount;
   packet.body.assign(body);

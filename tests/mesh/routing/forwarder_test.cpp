@@ -32,7 +32,8 @@ class ForwarderTest : public testing::Test {
     constexpr NodeId kDestination{9};
     reverse_paths.learn_path(kDestination, 0, child);
     while (count-- > 0)
-      forwarder.send_packet(PacketKind::kDownward, kDestination, to_bytes("command"));
+      forwarder.send_packet(PacketKind::kDownward, kDestination,
+                            to_bytes(std::to_string(++command_count)));
   }
   void fail_child_link() {
     common.live_neighbors = links.neighbors.build_filter();
@@ -64,6 +65,7 @@ class ForwarderTest : public testing::Test {
   std::array<QueuedPacket, 32> packets{};
   Forwarder forwarder{environment, links,       confirmer, revocations, router, reverse_paths,
                       path_search, path_repair, next_hops, host,        packets};
+  int command_count = 0;
 };
 
 TEST_F(ForwarderTest, DetoursAroundAFailingLink) {
