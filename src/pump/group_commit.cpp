@@ -77,7 +77,12 @@ GroupCommit::CommandUpdate* GroupCommit::stage_command(NodeId destination, Messa
 
 void GroupCommit::stage_valve_report(NodeId source, ByteView payload) {
   const auto report = parse_valve_report(payload);
-  if (report) stage_valve_outcome(source, report->command_id, report->outcome);
+  if (!report) return;
+  if (stage_command(source, report->command_id) != nullptr) {
+    stage_valve_outcome(source, report->command_id, report->outcome);
+  } else if (report->action == ValveAction::kClose && report->outcome == ValveOutcome::kApplied) {
+    stage_abandoned_opening(source);  // A close is sent even if the disk refuses it.
+  }
 }
 
 void GroupCommit::stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome) {
@@ -88,12 +93,32 @@ void GroupCommit::stage_valve_outcome(NodeId destination, MessageId id, ValveOut
   update->is_reported = true;
 }
 
-void GroupCommit::stage_abandoned_opening(NodeId controller) {
-  const std::optional<MessageId> id = find_reported_opening(store_, controller);
-  const CommandUpdate* update = id ? stage_command(controller, *id) : nullptr;
-  if (update && update->command.valve_outcome == ValveOutcome::kApplied) {
-    stage_valve_outcome(controller, update->command.id, ValveOutcome::kAbandoned);
+void GroupCommit::stage_missing_reports(NodeId controller) {
+  for (const ValveCommandStatus& status : list_valve_statuses(controller)) {
+    if (status.state == ValveCommandState::kStored)
+      stage_valve_outcome(controller, status.id, ValveOutcome::kUnreported);
   }
+  stage_abandoned_opening(controller);
+}
+
+void GroupCommit::stage_abandoned_opening(NodeId controller) {
+  const auto statuses = list_valve_statuses(controller);
+  const auto last =
+      std::ranges::find(statuses, ValveCommandState::kApplied, &ValveCommandStatus::state);
+  if (last != statuses.end() && last->command.action == ValveAction::kOpen &&
+      last->outcome == ValveOutcome::kApplied) {
+    stage_valve_outcome(controller, last->id, ValveOutcome::kAbandoned);
+  }
+}
+
+std::vector<ValveCommandStatus> GroupCommit::list_valve_statuses(NodeId controller) const {
+  std::vector<ValveCommandStatus> statuses;
+  for (const Command& command : store_.list_valve_commands(controller, kMaxSearchedCommandCount)) {
+    const auto update = command_updates_.find({controller, command.id});
+    statuses.push_back(
+        make_valve_status(update == command_updates_.end() ? command : update->second.command));
+  }
+  return statuses;
 }
 
 void GroupCommit::schedule_commit() {

@@ -6,6 +6,7 @@
 #include "core/transport/transport_context.h"
 #include "pump/controller_record.h"
 #include "pump/pump_store.h"
+#include "pump/valve_status.h"
 
 namespace fieldmesh {
 
@@ -25,8 +26,9 @@ class GroupCommit {
   void stage_command_state(NodeId destination, MessageId id, MessageState state);
   /// Does nothing unless the command is of kind kValve.
   void stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome);
-  /// Ends the opening that `controller` has last reported, if its end is not known yet.
-  void stage_abandoned_opening(NodeId controller);
+  /// The controller has been with another pump or has lost its disk. Either has closed its valve,
+  /// and its outstanding reports will not arrive.
+  void stage_missing_reports(NodeId controller);
   /// Discards the staged messages of revoked controllers. None of them has been acknowledged.
   void discard_revoked_messages();
 
@@ -53,6 +55,9 @@ class GroupCommit {
   /// Returns nullptr if this disk does not have the command.
   CommandUpdate* stage_command(NodeId destination, MessageId id);
   void stage_valve_report(NodeId source, ByteView payload);
+  void stage_abandoned_opening(NodeId controller);
+  /// Newest first, with the staged updates.
+  std::vector<ValveCommandStatus> list_valve_statuses(NodeId controller) const;
   void schedule_commit();
   [[nodiscard]] bool commit_with_commands(std::vector<Command> new_commands);
   void notify_observer() const;

@@ -3,8 +3,6 @@
 namespace fieldmesh {
 namespace {
 
-/// Behind this many commands without effect, the position is reported as unknown.
-constexpr std::size_t kMaxSearchedCommandCount = 64;
 constexpr auto kMaxReportDelay = 30s;
 
 /// Returns nullopt if the command had no effect.
@@ -40,17 +38,6 @@ ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_
     if (commands.size() < count) return {};
   }
   return {ValvePosition::kUnknown};
-}
-
-std::optional<MessageId> find_reported_opening(const PumpStore& store, NodeId controller) {
-  for (const Command& command : store.list_valve_commands(controller, kMaxSearchedCommandCount)) {
-    const ValveCommandStatus status = make_valve_status(command);
-    if (status.state != ValveCommandState::kApplied) continue;
-    if (status.command.action != ValveAction::kOpen || status.outcome != ValveOutcome::kApplied)
-      break;
-    return command.id;
-  }
-  return std::nullopt;
 }
 
 }  // namespace fieldmesh

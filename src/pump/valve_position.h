@@ -5,6 +5,9 @@
 
 namespace fieldmesh {
 
+/// Behind this many commands without effect, the position is reported as unknown.
+inline constexpr std::size_t kMaxSearchedCommandCount = 64;
+
 enum class ValvePosition : std::uint8_t { kClosed, kOpen, kOpening, kClosing, kUnknown };
 inline constexpr std::array kValvePositionNames{"closed", "open", "opening", "closing", "unknown"};
 
@@ -19,8 +22,5 @@ struct ValveState {
 /// `is_revoked` means that the controller will send no more reports.
 ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_revoked,
                              WallTime now);
-
-/// Returns the last applied command, if it is an open whose end has not been reported.
-std::optional<MessageId> find_reported_opening(const PumpStore& store, NodeId controller);
 
 }  // namespace fieldmesh

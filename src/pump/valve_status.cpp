@@ -10,6 +10,7 @@ ValveCommandState get_command_state(const Command& command) {
   if (command.valve_outcome == ValveOutcome::kRefused) return ValveCommandState::kRefused;
   if (command.valve_outcome == ValveOutcome::kCancelled) return ValveCommandState::kCancelled;
   if (command.valve_outcome == ValveOutcome::kDuplicate) return ValveCommandState::kDuplicate;
+  if (command.valve_outcome == ValveOutcome::kUnreported) return ValveCommandState::kUnknown;
   if (command.valve_outcome != ValveOutcome::kNone) return ValveCommandState::kApplied;
   if (command.state == MessageState::kFailed) return ValveCommandState::kUnknown;
   if (command.state == MessageState::kAcknowledged) return ValveCommandState::kStored;

@@ -1,3 +1,4 @@
+#include "pump/valve_position.h"
 #include "transport/testbed.h"
 
 namespace fieldmesh::test {
@@ -17,7 +18,34 @@ struct ValveTest : SessionTest {
   ValveCommandStatus get_status(MessageId id) const {
     return make_valve_status(pump.disk.pump_store.find_command(kControllerId, id).value());
   }
+  ValvePosition get_position() {
+    return infer_valve_state(pump.disk.pump_store, kControllerId, /*is_revoked=*/false,
+                             environment.get_wall_time())
+        .position;
+  }
 };
+
+TEST_F(ValveTest, CloseThatThePumpCouldNotStoreEndsTheReportedOpening) {
+  open_valve(1h);
+  run_for(5s);
+  pump.disk.pump_store.set_disk_full(true);
+  EXPECT_FALSE(pump.transport->send_valve_command(kControllerId, kCloseCommand));
+  run_for(5s);
+  pump.disk.pump_store.set_disk_full(false);
+  run_for(30s);
+  EXPECT_EQ(get_position(), ValvePosition::kClosed);
+}
+
+TEST_F(ValveTest, ControllerWithAnEmptyDiskEndsTheReportedOpening) {
+  open_valve(1h);
+  run_for(5s);
+  controller.restart_node(Disk{});
+  run_for(30s);
+  EXPECT_EQ(get_position(), ValvePosition::kClosed);
+  open_valve(1h);
+  run_for(5s);
+  EXPECT_EQ(get_position(), ValvePosition::kOpen);
+}
 
 TEST_F(ValveTest, CommandIsQueuedThenStoredThenApplied) {
   path.settings.drop_filter = [](const Datagram& datagram) {

@@ -21,6 +21,7 @@ enum class ValveOutcome : std::uint8_t {
   kAbandoned = 6,    // An applied open, which Valve::abandon_opening() ended.
   kCancelled = 7,    // Withdrawn by a client, or an open that a later close has overtaken.
   kDuplicate = 8,    // An open whose request id the controller had already handled.
+  kUnreported = 9,   // Only on a pump: the report went to another pump, or was lost with a disk.
 };
 
 /// A hash of the client's request id, or 0 if there is none.
