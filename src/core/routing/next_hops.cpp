@@ -20,6 +20,11 @@ constexpr int kIdleLoad = 4;
 /// Fewer failures usually mean that the neighbour was busy on another channel.
 constexpr unsigned kDetourFailureCount = 3;
 
+bool needs_detour(const Neighbor& neighbor, Flow flow, Instant now) {
+  return !neighbor.accepts_traffic(now, flow) &&
+         neighbor.quality.get_failure_count() >= kDetourFailureCount;
+}
+
 /// A neighbour that relays 4 packets a second counts as one transmission more.
 int get_drain_cost(const Neighbor& neighbor) {
   if (neighbor.power_supply.is_solar) return 0;
@@ -39,7 +44,11 @@ NextHop NextHops::choose_next_hop(const Packet& packet, Instant now,
     return choose_direct(find_downward_neighbor(packet.waypoint), flow, now);
   Neighbor* target = neighbors_.find_alive(packet.detour_target);
   if (target != nullptr && (packet.is_downward() || !target->quality.is_suspect())) {
-    return choose_direct(target, flow, now);
+    // The source cannot know the quality of this link, and usually has a better detour.
+    Neighbor* source = neighbors_.find_alive(packet.detour_source);
+    const bool should_return = allows_longer_path && needs_detour(*target, flow, now) &&
+                               source != nullptr && source->accepts_traffic(now, flow);
+    return choose_direct(should_return ? source : target, flow, now);
   }
   if (!packet.is_downward()) return choose_upward(packet, now, allows_longer_path);
   Neighbor* neighbor = find_downward_neighbor(packet.destination);
@@ -98,10 +107,7 @@ NextHop NextHops::choose_direct(Neighbor* neighbor, Flow flow, Instant now) cons
 
 NextHop NextHops::choose_direct_or_detour(Neighbor* neighbor, Flow flow, Instant now) const {
   const NextHop direct = choose_direct(neighbor, flow, now);
-  if (direct.neighbor != nullptr || direct.retry_at == kNever ||
-      neighbor->quality.get_failure_count() < kDetourFailureCount) {
-    return direct;
-  }
+  if (!direct.exists() || !needs_detour(*neighbor, flow, now)) return direct;
   NeighborSet common;
   for (const NeighborIndex index : neighbors_.get_sessions()) {
     const Neighbor& other = neighbors_[index];

@@ -77,6 +77,17 @@ TEST_F(ForwarderTest, DetoursAroundAFailingLink) {
   EXPECT_EQ(relay.get_last_request().flow, kDetourFlow);
 }
 
+TEST_F(ForwarderTest, DetourReturnsAPacketWhoseTargetKeepsFailing) {
+  const Packet packet{.kind = PacketKind::kDownward,
+                      .detour_target = get_short_id(child.id),
+                      .detour_source = get_short_id(common.id)};
+  EXPECT_EQ(next_hops.choose_next_hop(packet, relay.get_time(), true).neighbor, &child);
+  fail_child_link();
+  EXPECT_EQ(next_hops.choose_next_hop(packet, relay.get_time(), true).neighbor, &common);
+  // The link is tried again after its backoff.
+  EXPECT_EQ(next_hops.choose_next_hop(packet, relay.get_time() + 1s, true).neighbor, &child);
+}
+
 TEST_F(ForwarderTest, BacklogWaitsForAFailingLink) {
   fail_child_link();
   queue_packets(6);
