@@ -176,7 +176,7 @@ inline constexpr Duration kLinkFailureTimeout = 8s;
 inline constexpr Duration kConfirmationPeriod = 10min;
 
 /// 25 ms and 0.07 mA on the reference profile. A longer interval would take commands past 1 s.
-inline constexpr int kSampleIntervalStrobePeriods = 76;
+inline constexpr int kSampleIntervalStrobePeriods = 75;
 /// Each hop of a rotation takes about two intervals, and 250 hops must fit in 60 s.
 inline constexpr Duration kMaxSampleInterval = 64ms;
 /// From this load level, 12 packets a second, a relay samples twice as often; from three times this

@@ -23,7 +23,7 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       reverse_paths_(links_.neighbors, tables.reverse_paths),
       path_search_(environment_, links_, revocations),
       path_repair_(environment_, tables.orphans, tables.sent_packets),
-      next_hops_(environment_, links_.neighbors, routes_, reverse_paths_),
+      next_hops_(environment_, links_, routes_, reverse_paths_),
       forwarder_(environment_, links_, confirmer_, revocations, router_, reverse_paths_,
                  path_search_, path_repair_, next_hops_, client, tables.packets),
       receipt_relay_(environment_, links_, confirmer_, revocations, next_hops_, client,

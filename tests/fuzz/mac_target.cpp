@@ -66,7 +66,7 @@ Seeds generate_mac_seeds() {
   add_frame(mac::encode_strobe(make_unicast(kRawSender, 1, kDataChannel), 2, 0));
   add_frame(mac::encode_broadcast_strobe(kDataChannel, 5ms));
   add_frame(mac::encode_answer(FrameType::kLinkBusy, 0));
-  add_frame(mac::encode_phase_ack(5ms, 0, 0));
+  add_frame(mac::encode_phase_ack(5ms, {}, 0));
   return seeds;
 }
 

@@ -91,13 +91,12 @@ TEST(Codec, Beacon) {
   HostCrypto crypto;
   const EpochKey key{Epoch{7}, repeat_byte(0xCC), repeat_byte<SymmetricKey>(0x22)};
   Beacon beacon{
-      .boot_id = 5, .counter = 6, .epoch = Epoch{0x020304}, .session_count = 9, .load = 10};
+      .boot_id = 5, .counter = 6, .epoch = Epoch{0x020304}, .session_count = 9, .load = {10, 0x8C}};
   beacon.density = 11;
-  beacon.power_supply = {.is_solar = true, .battery_percent = 12};
   beacon.live_neighbors.fill(0xEE);
   beacon.adverts.push_back(kAdvert);
   const std::string fields =
-      "48 010203 cccc 00000005 00000006 020304 09 0a 0b 8c" + repeat_digit('e', 24) + kAdvertFields;
+      "48 010203 cccc 00000005 00000006 020304 09 0a 8c 0b" + repeat_digit('e', 24) + kAdvertFields;
   const auto tag = take_prefix<Tag>(
       crypto.compute_prf(key.key, {to_bytes("fieldmesh1 beacon"), parse_hex_fields(fields)}));
   const auto encode = [&](const Beacon& value) {

@@ -123,12 +123,12 @@ TEST(CoprocessorTest, CallsRepeatWithAtMostOneSlotOfJitter) {
   field.run_request(0, request);
   for (std::size_t index = 1; index < field.records.size(); ++index) {
     const Duration gap = field.records[index].start_time - field.records[index - 1].start_time;
-    EXPECT_GE(gap, 248us);
-    EXPECT_LE(gap, 328us);
+    EXPECT_GE(gap, 252us);
+    EXPECT_LE(gap, 332us);
     EXPECT_EQ(field.records[index].air_bytes, 8U);
   }
   const Duration span = field.records.back().start_time - field.records.front().start_time;
-  EXPECT_GT(span, 100ms - 328us);
+  EXPECT_GT(span, 100ms - 332us);
   EXPECT_LE(span, 100ms);
 }
 

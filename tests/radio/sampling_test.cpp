@@ -127,12 +127,12 @@ TEST_F(SamplingTest, EnergyCountsOnlyIfItLastsForOneMeasurement) {
 TEST_F(SamplingTest, AnswerReportsTheBaseScheduleAndTheLoad) {
   ListenSettings settings = make_sampling_settings(0, kPhase);
   settings.samples.interval /= 4;
-  settings.load = 200;
+  settings.load = {.level = 200, .drain_cost = 90};
   field.medium.configure_listening(0, settings);
   const auto report =
       send_at(kPhase + kSampleInterval / 4, make_unicast(1, 0, kDataChannel)).receiver.value();
   EXPECT_EQ(report.sampled_at, Instant{kPhase + kSampleInterval + kSampleWindow / 2});
-  EXPECT_EQ(report.load, 200);
+  EXPECT_EQ(report.load, settings.load);
 }
 
 TEST_F(SamplingTest, UndecodableFramesExtendTheWindowByABoundedTime) {

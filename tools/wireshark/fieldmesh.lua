@@ -60,6 +60,7 @@ end
 local function read_phase_ack(reader)
   reader:read_field("countdown_us", 2)
   reader:read_field("load", 1)
+  reader:read_field("drain_cost", 1)
   read_answer(reader)
 end
 
@@ -95,7 +96,7 @@ local function read_beacon(reader)
   reader:read_field("session_count", 1)
   reader:read_field("load", 1)
   reader:read_field("density", 1)
-  reader:read_field("power_supply", 1)
+  reader:read_field("drain_cost", 1)
   reader:read_field("neighbor_filter", 24)
   local adverts = {}
   while reader:get_remaining_size() > TAG_BYTES do
@@ -243,7 +244,7 @@ define_field("uint8", "frame_count", "Frame count")
 define_field("uint8", "data_channel", "Data channel", base.DEC, nil, 0x0F)
 define_field("uint24", "countdown_us", "Microseconds until the frame or sample")
 define_field("uint32", "boot_id", "Boot id", base.HEX)
-define_field("uint8", "power_supply", "Battery percent, plus 128 with a solar panel")
+define_field("uint8", "drain_cost", "Drain cost")
 define_field("uint8", "load", "Load")
 define_field("bytes", "neighbor_filter", "Neighbour filter")
 define_field("uint24", "advert.pump", "Pump")

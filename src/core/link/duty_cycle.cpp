@@ -45,7 +45,7 @@ void DutyCycle::aim_unicast(const Neighbor& neighbor, TransmitRequest& request) 
   // neighbours are awake then, and every second attempt reaches the others.
   const bool contends = scheduler_.is_saturated() && neighbor.quality.get_failure_count() % 2 == 0;
   if (!neighbor.is_pump && !is_receiver_assumed_awake_ && !contends) {
-    aim_at_sample(neighbor.drift, neighbor.sampled_at, get_sample_interval(neighbor.load),
+    aim_at_sample(neighbor.drift, neighbor.sampled_at, get_sample_interval(neighbor.load.level),
                   neighbor.quality.get_failure_count(), request);
   }
   if ((request.start || request.frames.size() >= kMaxBurstFrameCount) &&
@@ -116,7 +116,7 @@ Instant DutyCycle::get_call_time(const Neighbor& neighbor) const {
   const Instant now = environment_.get_time();
   if (neighbor.is_pump || now < neighbor.awake_until) return now;
   TransmitRequest request;
-  aim_at_sample(neighbor.drift, neighbor.sampled_at, get_sample_interval(neighbor.load),
+  aim_at_sample(neighbor.drift, neighbor.sampled_at, get_sample_interval(neighbor.load.level),
                 neighbor.quality.get_failure_count(), request);
   return request.start ? request.start->get_next(now) : now;
 }
@@ -188,15 +188,15 @@ PeriodicSchedule DutyCycle::get_base_schedule() const {
   return {listen_settings_.samples.anchor, environment_.get_sample_interval()};
 }
 
-void DutyCycle::set_advertised_load(std::uint8_t load) {
+void DutyCycle::set_advertised_load(LoadReport load) {
   // A neighbour that misses this beacon still assumes an earlier load.
   previous_peak_load_ = std::exchange(peak_load_, 0);
   set_load(load);
 }
 
-void DutyCycle::set_load(std::uint8_t load) {
+void DutyCycle::set_load(LoadReport load) {
   if (!listen_settings_.has_samples()) return;
-  peak_load_ = std::max(peak_load_, load);
+  peak_load_ = std::max(peak_load_, load.level);
   const ListenSettings previous = listen_settings_;
   listen_settings_.load = load;
   listen_settings_.samples.interval =

@@ -32,9 +32,9 @@ class DutyCycle {
   /// Refuses the flows in `refused`, and accepts the others in `scope`.
   void set_refused_flows(FlowMask scope, FlowMask refused);
   /// A busy relay samples more often, which its neighbours derive from the load that it reports.
-  void set_load(std::uint8_t load);
+  void set_load(LoadReport load);
   /// The same for the load in a beacon, which replaces all earlier reports.
-  void set_advertised_load(std::uint8_t load);
+  void set_advertised_load(LoadReport load);
   void keep_awake(Duration duration);
   /// The same, for a node that a wake strobe need not wake again meanwhile.
   void join_wave(Duration duration);

@@ -1,6 +1,7 @@
 #pragma once
 #include "core/link/link_cipher.h"
 #include "core/link/load_meter.h"
+#include "core/link/power_supply.h"
 
 namespace fieldmesh {
 

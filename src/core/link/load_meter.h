@@ -7,13 +7,13 @@
 
 namespace fieldmesh {
 
-/// The moving average of the packets that a node sends. Neighbours steer traffic away from a high
-/// level, which spreads both congestion and battery drain.
+/// The moving average of a node's transmissions of packets, retries included. Neighbours steer
+/// traffic away from a high level, which spreads both congestion and battery drain.
 class LoadMeter {
  public:
-  void count_packets(std::size_t count) { pending_count_ += static_cast<std::uint32_t>(count); }
+  void count_transmissions(std::size_t count) { pending_count_ += static_cast<std::uint32_t>(count); }
 
-  /// Returns packets per 4 s, at most 255.
+  /// Returns transmissions per 4 s, at most 255.
   std::uint8_t get_level(Instant now) {
     const float elapsed_s = std::chrono::duration<float>(now - updated_at_).count();
     rate_ = (rate_ * kTimeConstantS + static_cast<float>(pending_count_)) /

@@ -7,7 +7,6 @@
 #include "core/link/link_quality.h"
 #include "core/link/neighbor_filter.h"
 #include "core/link/neighbor_set.h"
-#include "core/link/power_supply.h"
 #include "core/link/replay_window.h"
 
 namespace fieldmesh {
@@ -47,7 +46,7 @@ struct Neighbor {
   LinkState state = LinkState::kUnauthenticated;
   bool is_pump = false;
   /// From its last beacon or answer to a strobe.
-  std::uint8_t load = 0;
+  LoadReport load;
   /// The last authenticated frame.
   Instant heard_at{};
   /// When the link last carried traffic or a selected route. The oldest is evicted first.
@@ -60,7 +59,6 @@ struct Neighbor {
   Instant awake_until{};
   /// From its last beacon.
   NeighborFilter live_neighbors;
-  PowerSupply power_supply;
   LinkSession session;
 
   bool has_session() const { return state != LinkState::kUnauthenticated; }

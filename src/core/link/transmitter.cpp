@@ -152,7 +152,7 @@ Neighbor* Transmitter::complete_transmit(const TransmitResult& result) {
   const bool is_awake = neighbor->is_pump || now < neighbor->awake_until;
   const Duration backoff_unit = scheduler_.draw_backoff_unit(
       classify_frame(*neighbor, frame_type_), result.status,
-      is_awake ? Duration{} : duty_cycle_.get_sample_interval(neighbor->load));
+      is_awake ? Duration{} : duty_cycle_.get_sample_interval(neighbor->load.level));
   neighbor->quality.record_result(result, flow_, now, backoff_unit);
   return neighbor;
 }

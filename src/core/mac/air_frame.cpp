@@ -18,7 +18,7 @@ FrameKind read_fields(AirFrame& frame) {
   switch (FrameType{reader.read_u8()}) {
     case FrameType::kPhaseAck:
       frame.countdown = Duration{reader.read_u16()};
-      frame.load = reader.read_u8();
+      frame.load = {.level = reader.read_u8(), .drain_cost = reader.read_u8()};
       [[fallthrough]];
     case FrameType::kLinkAck:
     case FrameType::kLinkBusy:
@@ -69,12 +69,12 @@ ShortFrame encode_answer(FrameType type, std::uint16_t token) {
   return frame;
 }
 
-ShortFrame encode_phase_ack(Duration countdown, std::uint8_t load, std::uint16_t token) {
+ShortFrame encode_phase_ack(Duration countdown, LoadReport load, std::uint16_t token) {
   ShortFrame frame;
   Writer(frame)
       .write_u8(to_underlying(FrameType::kPhaseAck))
       .write_u16(static_cast<std::uint16_t>(countdown.count()))
-      .write_u8(load)
+      .write_u8(load.level).write_u8(load.drain_cost)
       .write_u16(token);
   return frame;
 }

@@ -5,7 +5,7 @@
 
 namespace fieldmesh::mac {
 
-using ShortFrame = ByteBuffer<kStrobeBytes - kChecksumBytes>;
+using ShortFrame = ByteBuffer<kPhaseAckBytes - kChecksumBytes>;
 
 enum class FrameKind : std::uint8_t { kBroadcast, kUnicast, kAnswer, kStrobe, kBroadcastStrobe };
 
@@ -16,7 +16,7 @@ struct AirFrame {
   NodeId destination{};  // kUnicast and kStrobe.
   /// The last 2 bytes. An answer repeats the token of the strobe or frame that it answers.
   std::uint16_t token = 0;
-  std::uint8_t load = 0;  // kPhaseAck.
+  LoadReport load;  // kPhaseAck.
   FrameKind kind = FrameKind::kBroadcast;
   std::uint8_t data_channel = 0;  // kStrobe and kBroadcastStrobe.
   std::uint8_t frame_count = 0;   // kStrobe and kBroadcastStrobe.
@@ -33,7 +33,7 @@ AirFrame parse_air_frame(ByteView bytes);
 
 /// `type` is kLinkAck or kLinkBusy.
 ShortFrame encode_answer(FrameType type, std::uint16_t token);
-ShortFrame encode_phase_ack(Duration countdown, std::uint8_t load, std::uint16_t token);
+ShortFrame encode_phase_ack(Duration countdown, LoadReport load, std::uint16_t token);
 /// `nonce` makes the token differ between senders to one destination.
 ShortFrame encode_strobe(const TransmitRequest& request, std::size_t frame_count,
                          std::uint8_t nonce);

@@ -33,7 +33,7 @@ inline constexpr std::size_t kMaxBurstFrameCount = 4;
 inline constexpr std::size_t kMaxUnicastFrameCount = 8;
 /// Sizes on the air, with the checksum.
 inline constexpr std::size_t kLinkAckBytes = 5;
-inline constexpr std::size_t kPhaseAckBytes = 8;
+inline constexpr std::size_t kPhaseAckBytes = 9;
 inline constexpr std::size_t kStrobeBytes = 8;
 inline constexpr std::size_t kWakeFrameBytes = 20;
 inline constexpr std::size_t kBroadcastStrobeBytes = 7;
@@ -93,6 +93,16 @@ inline constexpr Flow kControlFlow{0};
 using FlowMask = std::uint32_t;
 constexpr FlowMask to_mask(Flow flow) { return FlowMask{1} << to_underlying(flow) % kFlowCount; }
 
+/// What a node's beacons and its answers to strobes say of the traffic that it relays.
+struct LoadReport {
+  /// See LoadMeter.
+  std::uint8_t level = 0;
+  /// What a sender adds to the cost of a route through the node; see routing/drain_cost.h.
+  std::uint8_t drain_cost = 0;
+
+  bool operator==(const LoadReport&) const = default;
+};
+
 struct ListenSettings {
   NodeId address{};
   /// The receiver is on continuously before this instant and samples afterwards.
@@ -105,7 +115,7 @@ struct ListenSettings {
   /// The multiple of `samples.interval` that neighbours can rely on. If it is not zero, the answer
   /// to a strobe reports the phase of that schedule, and `load`.
   Duration base_interval{};
-  std::uint8_t load = 0;
+  LoadReport load;
   /// How long the receiver stays on after a unicast exchange, for further senders.
   Duration linger{};
   /// Backpressure: strobes for these flows are answered with kLinkBusy.
@@ -155,7 +165,7 @@ enum class TransmitStatus : std::uint8_t {
 struct ReceiverReport {
   /// The middle of a sample of its base schedule.
   Instant sampled_at{};
-  std::uint8_t load = 0;
+  LoadReport load;
 };
 
 struct TransmitResult {

@@ -3,6 +3,8 @@
 #include <cstdlib>
 #include <utility>
 
+#include "core/routing/drain_cost.h"
+
 namespace fieldmesh {
 namespace {
 
@@ -113,9 +115,8 @@ void Advertiser::transmit_beacon(Instant now) {
       .counter = ++links_.beacon_counter,
       .epoch = revocations_.get_state().epoch,
       .session_count = static_cast<std::uint8_t>(links_.neighbors.get_sessions().size()),
-      .load = links_.load.get_level(now),
+      .load = build_load_report(links_, table_, now),
       .density = links_.scheduler.get_reported_density(),
-      .power_supply = links_.power_supply,
       .live_neighbors = links_.neighbors.build_filter(),
       .adverts = has_key && is_enabled_ ? select_adverts(now) : RouteAdverts{},
       .is_renewal = is_renewing() && now < beacon_at_};

@@ -3,16 +3,7 @@
 namespace fieldmesh {
 namespace {
 
-constexpr unsigned kSolarFlag = 0x80;
 constexpr unsigned kRenewalFlag = 0x80;
-
-std::uint8_t encode_power_supply(PowerSupply supply) {
-  return static_cast<std::uint8_t>((supply.is_solar ? kSolarFlag : 0) | supply.battery_percent);
-}
-
-PowerSupply parse_power_supply(std::uint8_t field) {
-  return {field >= kSolarFlag, static_cast<std::uint8_t>(field % kSolarFlag)};
-}
 
 Tag compute_tag(Crypto& crypto, const EpochKey& key, ByteView unsigned_frame) {
   return take_prefix<Tag>(
@@ -30,9 +21,8 @@ FrameBuffer encode_beacon(Crypto& crypto, NodeId source, const EpochKey& key,
       .write_u24(to_underlying(beacon.epoch))
       .write_u8(
           static_cast<std::uint8_t>((beacon.is_renewal ? kRenewalFlag : 0) | beacon.session_count))
-      .write_u8(beacon.load)
+      .write_u8(beacon.load.level).write_u8(beacon.load.drain_cost)
       .write_u8(beacon.density)
-      .write_u8(encode_power_supply(beacon.power_supply))
       .write_bytes(beacon.live_neighbors)
       .write_bytes(encode_route_adverts(beacon.adverts));
   writer.write_bytes(compute_tag(crypto, key, frame));
@@ -46,9 +36,8 @@ std::optional<Beacon> parse_beacon(const Frame& frame) {
                 .counter = reader.read_u32(),
                 .epoch = Epoch{reader.read_u24()},
                 .session_count = reader.read_u8(),
-                .load = reader.read_u8(),
+                .load = {.level = reader.read_u8(), .drain_cost = reader.read_u8()},
                 .density = reader.read_u8(),
-                .power_supply = parse_power_supply(reader.read_u8()),
                 .live_neighbors = reader.read_array<NeighborFilter>()};
   const auto adverts = parse_route_adverts(reader.read_remaining());
   if (!reader.is_valid() || !adverts) return std::nullopt;

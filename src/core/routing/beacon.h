@@ -2,7 +2,6 @@
 #pragma once
 
 #include "core/link/key_ring.h"
-#include "core/link/power_supply.h"
 #include "core/routing/route_messages.h"
 
 namespace fieldmesh {
@@ -12,10 +11,9 @@ struct Beacon {
   std::uint32_t counter = 0;
   Epoch epoch{};
   std::uint8_t session_count = 0;
-  std::uint8_t load = 0;
+  LoadReport load;
   /// DensityMeter::get_level(), or UINT8_MAX while the sender has not listened for long enough.
   std::uint8_t density = 0;
-  PowerSupply power_supply;
   NeighborFilter live_neighbors;
   RouteAdverts adverts;
   /// For neighbours that are awake. It does not show the sender's sample phase.

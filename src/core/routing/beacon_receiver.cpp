@@ -149,7 +149,6 @@ std::partial_ordering BeaconReceiver::compare_epoch(const Beacon& beacon) const 
 void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon) {
   sender.session.beacon_counter = beacon.counter;
   sender.load = beacon.load;
-  sender.power_supply = beacon.power_supply;
   sender.live_neighbors = beacon.live_neighbors;
   const bool is_listed = sender.live_neighbors.contains(environment_.own_id);
   monitor_.report_evidence(sender, is_listed ? Evidence::kBeacon : Evidence::kOmission);

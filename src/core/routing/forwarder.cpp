@@ -334,8 +334,8 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
 
 void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
   if (!environment_.identity.is_pump()) {
-    links_.load.count_packets(result.acknowledged_count);
-    links_.duty_cycle.set_load(links_.load.get_level(environment_.get_time()));
+    links_.load.count_transmissions(result.transmission_count);
+    links_.duty_cycle.set_load(next_hops_.get_load_report());
   }
   std::size_t burst_index = 0;
   queue_.erase_if([&](QueuedPacket& queued) {

@@ -1,38 +1,21 @@
 #include "core/routing/next_hops.h"
 
+#include "core/routing/drain_cost.h"
+
 namespace fieldmesh {
 namespace {
 
-/// An alternate that adds more than this is worse than waiting for the selected next hop.
-constexpr Cost kMaxAlternateCost = 3 * kUnitCost;
 /// Ranks under different sequence numbers also differ, so a few inverted hops must pass.
 constexpr int kInvertedHopWeight = 32;
 /// Each origin adds its own offset below this to each neighbour's cost. That spreads origins over
 /// next hops of similar cost, and keeps the packets of one origin in order.
 constexpr Cost kSpreadCost = kUnitCost / 4;
-/// No battery lasts five years from this load level on. Steering packets away from such a relay
-/// would only make its neighbours need solar panels too.
-constexpr int kHighLoadThreshold = 32;
-/// From this level, about 0.8 mA, a relay sheds load again.
-constexpr int kOverloadThreshold = 72;
-/// Makes a low battery costly even while its node relays nothing.
-constexpr int kIdleLoad = 4;
 /// Fewer failures usually mean that the neighbour was busy on another channel.
 constexpr unsigned kDetourFailureCount = 3;
 
 bool needs_detour(const Neighbor& neighbor, Flow flow, Instant now) {
   return !neighbor.accepts_traffic(now, flow) &&
          neighbor.quality.get_failure_count() >= kDetourFailureCount;
-}
-
-/// A neighbour that relays 4 packets a second counts as one transmission more.
-int get_drain_cost(const Neighbor& neighbor) {
-  if (neighbor.power_supply.is_solar) return 0;
-  const int load = neighbor.load;
-  const int load_cost =
-      load < kHighLoadThreshold ? load : std::max(load - kOverloadThreshold, 0) * 3 / 2;
-  const int drain = load + kIdleLoad;
-  return load_cost + neighbor.power_supply.scale_load(drain) - drain;
 }
 
 }  // namespace
@@ -74,13 +57,17 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
     if (hop.neighbor != nullptr) available.insert(index);
     retry_at = std::min(retry_at, hop.retry_at);
   }
+  const int own_cost = compute_overload_cost(links_.load.get_level(now), links_.power_supply);
   const auto best = available.find_minimum([&](NeighborIndex index) {
     const Neighbor& neighbor = neighbors_[index];
     const auto noise =
         mix_bits(to_underlying(packet.origin) | std::uint64_t{to_underlying(neighbor.id)} << 24U) %
         kSpreadCost;
+    // The retries on a weak link drain this node too.
+    const int drain_cost =
+        neighbor.load.drain_cost + own_cost * routes_.get_link_cost(index) / kUnitCost;
     return routes_.get_cost_via(*route, index) +
-           (environment_.is_low_power() ? get_drain_cost(neighbor) : neighbor.load) + noise;
+           (environment_.is_low_power() ? drain_cost : neighbor.load.level) + noise;
   });
   if (best) return {&neighbors_[*best]};
   // Two nodes that have both lost the target would pass the packet back and forth.
@@ -124,6 +111,10 @@ std::optional<std::uint16_t> NextHops::count_downward_hop(NodeId pump_id, Cost s
   const int next_count = hop_count + (get_own_rank(pump_id) > sender_rank ? 1 : kInvertedHopWeight);
   if (next_count > kMaxHopCount) return std::nullopt;
   return static_cast<std::uint16_t>(next_count);
+}
+
+LoadReport NextHops::get_load_report() const {
+  return build_load_report(links_, routes_, environment_.get_time());
 }
 
 Cost NextHops::get_own_rank(NodeId pump_id) const {

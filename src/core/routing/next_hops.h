@@ -1,7 +1,7 @@
 // Chooses the neighbour that a packet is handed to.
 #pragma once
 
-#include "core/environment.h"
+#include "core/link/links.h"
 #include "core/routing/packet.h"
 #include "core/routing/reverse_paths.h"
 #include "core/routing/route_table.h"
@@ -34,10 +34,10 @@ struct NextHop {
 
 class NextHops {
  public:
-  NextHops(Environment& environment, NeighborTable& neighbors, const RouteTable& routes,
+  NextHops(Environment& environment, Links& links, const RouteTable& routes,
            const ReversePaths& reverse_paths)
       : environment_(environment),
-        neighbors_(neighbors),
+        links_(links), neighbors_(links.neighbors),
         routes_(routes),
         reverse_paths_(reverse_paths) {}
 
@@ -51,6 +51,7 @@ class NextHops {
   std::optional<std::uint16_t> count_downward_hop(NodeId pump_id, Cost sender_rank,
                                                   std::uint16_t hop_count) const;
   std::span<const Route> get_routes() const { return routes_.get_routes(); }
+  LoadReport get_load_report() const;
   Cost get_own_rank(NodeId pump_id) const;
   /// True if a wait of `packet` for `neighbor` can be part of a cycle of relays that refuse each
   /// other. Every such cycle has a hop for which this holds.
@@ -62,6 +63,7 @@ class NextHops {
   NextHop choose_direct_or_detour(Neighbor* neighbor, Flow flow, Instant now) const;
 
   Environment& environment_;
+  Links& links_;
   NeighborTable& neighbors_;
   const RouteTable& routes_;
   const ReversePaths& reverse_paths_;

@@ -117,6 +117,7 @@ struct Layout {
                  request.max_attempt_count, request.strobe_duration, request.has_short_gaps,
                  request.attenuation_db, request.frames);
   }
+  void visit_field(LoadReport& load) { visit_fields(load.level, load.drain_cost); }
   void visit_field(ReceiverReport& report) { visit_fields(report.sampled_at, report.load); }
   void visit_field(TransmitResult& result) {
     visit_fields(result.status, result.acknowledged_count, result.transmission_count,

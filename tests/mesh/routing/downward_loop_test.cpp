@@ -67,7 +67,7 @@ TEST_F(DownwardLoopTest, OnlyADownwardHopThatLeadsNoFurtherFromThePumpCanFormAWa
   Links& links = first.get_links();
   RouteTable routes;
   const ReversePaths paths(links.neighbors, {});
-  const NextHops next_hops(first.get_environment(), links.neighbors, routes, paths);
+  const NextHops next_hops(first.get_environment(), links, routes, paths);
   Route& route = *routes.add_route(kMeshPumpId);
   const auto add_advertiser = [&](NeighborIndex index, Cost cost) {
     routes.set_link_cost(index, kUnitCost);
