@@ -98,10 +98,8 @@ bool DutyCycle::record_result(Neighbor& neighbor, const TransmitResult& result) 
   if (scheduler_.is_saturated()) stay_awake_for_exchange();
   if (result.receiver) record_report(neighbor, *result.receiver);
   const Instant now = environment_.get_time();
-  const Instant burst_end = now + environment_.get_sample_interval();
-  if (result.status == TransmitStatus::kReceiverBusy) {
-    record_exchange(neighbor);  // A node stays awake while it refuses a flow.
-  } else if (result.acknowledged_count >= kMaxBurstFrameCount) {
+  const Instant burst_end = now + environment_.get_contention_time() / 2;
+  if (result.acknowledged_count >= kMaxBurstFrameCount) {
     neighbor.awake_until = std::max(neighbor.awake_until, burst_end);
   } else if (was_assumed_awake && !result.answered_at &&
              (neighbor.awake_until < burst_end ||
@@ -176,7 +174,7 @@ void DutyCycle::record_report(Neighbor& neighbor, const ReceiverReport& report) 
 int DutyCycle::get_sample_multiplier(std::uint8_t load) const {
   const auto scaled_load = static_cast<int>(load * kGfsk2m.bits_per_second /
                                             environment_.settings.profile.bits_per_second);
-  if (scaled_load >= 3 * kBusyRelayLoad) return kMaxSampleMultiplier;
+  if (scaled_load >= kSaturatedRelayLoad) return kMaxSampleMultiplier;
   return scaled_load >= kBusyRelayLoad ? 2 : 1;
 }
 
@@ -210,7 +208,7 @@ void DutyCycle::record_reception(Instant received_at) {
     burst_started_at_ = received_at;
     burst_frame_count_ = 0;
   }
-  if (++burst_frame_count_ >= kMaxBurstFrameCount) keep_awake(environment_.get_hop_time());
+  if (++burst_frame_count_ >= kMaxBurstFrameCount) keep_awake(environment_.get_contention_time());
 }
 
 void DutyCycle::keep_awake(Duration duration) {
@@ -247,7 +245,6 @@ void DutyCycle::record_phase(Neighbor& neighbor, Instant sampled_at) const {
 }
 
 void DutyCycle::set_refused_flows(FlowMask scope, FlowMask refused) {
-  if (refused != 0) stay_awake_for_exchange();
   refused |= listen_settings_.refused_flows & ~scope;
   if (std::exchange(listen_settings_.refused_flows, refused) == refused) return;
   radio_.configure_listening(listen_settings_);

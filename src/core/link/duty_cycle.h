@@ -39,7 +39,7 @@ class DutyCycle {
   /// The same, for a node that a wake strobe need not wake again meanwhile.
   void join_wave(Duration duration);
   /// Counts an authenticated unicast frame. A full burst means a backlog, so both ends assume that
-  /// the receiver stays on for one more sample interval.
+  /// the receiver stays on for the next burst.
   void record_reception(Instant received_at);
 
   /// Returns the microseconds from a frame that is aimed at `peer_sampled_at` to an own sample.
