@@ -307,7 +307,8 @@ void NeighborMonitor::transmit_status(Neighbor& neighbor, Instant now) {
 
 bool NeighborMonitor::check_answers(Neighbor& neighbor, Instant now) {
   const unsigned attempt_count = schedule_.get_attempt_count(neighbor.index);
-  const bool is_acknowledged = neighbor.quality.get_failure_count() == 0;
+  // Prompt retries are not counted, so a loss burst does not hide the acknowledged attempts.
+  const bool is_acknowledged = neighbor.quality.get_failure_count() < kPromptRetryCount;
   const Duration silence = now - std::max(neighbor.heard_at, phase_started_at_[neighbor.index]);
   const bool is_overdue =
       silence >
