@@ -12,6 +12,9 @@ constexpr std::uint16_t kBroadcastBackoffSlotCount = 32;
 constexpr std::uint8_t kBroadcastAttemptCount = 4;
 /// Fewer failures in a key exchange usually mean that the neighbour was busy.
 constexpr unsigned kLongSeriesFailureCount = 2;
+/// A downward packet has no other next hop, so its strobe uses the whole extension of a sample
+/// that a collision causes.
+constexpr int kDownwardStrobePeriods = 2;
 
 TrafficClass classify_frame(const Neighbor& neighbor, FrameType type) {
   using enum FrameType;
@@ -68,6 +71,11 @@ TransmitRequest Transmitter::build_unicast_request(const Neighbor& neighbor, con
   TransmitRequest request = build_request(neighbor, frames, direction);
   request.flow = flow;
   duty_cycle_.aim_unicast(neighbor, request);
+  if (request.start && direction == Direction::kDownward &&
+      FrameType{frames[0][0]} != FrameType::kReceipts) {
+    request.strobe_duration +=
+        kDownwardStrobePeriods * environment_.settings.profile.get_max_strobe_period();
+  }
   if (neighbor.state == LinkState::kMismatched) raise_attempt_count(request);
   return request;
 }
