@@ -179,8 +179,9 @@ inline constexpr Duration kConfirmationPeriod = 10min;
 inline constexpr int kSampleIntervalStrobePeriods = 75;
 /// Each hop of a rotation takes about two intervals, and 250 hops must fit in 60 s.
 inline constexpr Duration kMaxSampleInterval = 64ms;
-/// From this load level, 12 packets a second, a relay samples twice as often. It needs a solar panel
-/// anyway, and its senders would collide. On a slower profile, the level has the same airtime.
+/// From this load level, 12 packets a second, a relay samples twice as often. It needs a solar
+/// panel anyway, and its senders would collide. On a slower profile, the level has the same
+/// airtime.
 inline constexpr int kBusyRelayLoad = 48;
 /// From this level, it samples four times as often, and still cannot catch up on a backlog.
 inline constexpr int kSaturatedRelayLoad = 4 * kBusyRelayLoad;

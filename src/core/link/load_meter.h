@@ -11,7 +11,9 @@ namespace fieldmesh {
 /// traffic away from a high level, which spreads both congestion and battery drain.
 class LoadMeter {
  public:
-  void count_transmissions(std::size_t count) { pending_count_ += static_cast<std::uint32_t>(count); }
+  void count_transmissions(std::size_t count) {
+    pending_count_ += static_cast<std::uint32_t>(count);
+  }
 
   /// Returns transmissions per 4 s, at most 255.
   std::uint8_t get_level(Instant now) {

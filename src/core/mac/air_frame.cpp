@@ -74,7 +74,8 @@ ShortFrame encode_phase_ack(Duration countdown, LoadReport load, std::uint16_t t
   Writer(frame)
       .write_u8(to_underlying(FrameType::kPhaseAck))
       .write_u16(static_cast<std::uint16_t>(countdown.count()))
-      .write_u8(load.level).write_u8(load.drain_cost)
+      .write_u8(load.level)
+      .write_u8(load.drain_cost)
       .write_u16(token);
   return frame;
 }

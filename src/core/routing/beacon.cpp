@@ -21,7 +21,8 @@ FrameBuffer encode_beacon(Crypto& crypto, NodeId source, const EpochKey& key,
       .write_u24(to_underlying(beacon.epoch))
       .write_u8(
           static_cast<std::uint8_t>((beacon.is_renewal ? kRenewalFlag : 0) | beacon.session_count))
-      .write_u8(beacon.load.level).write_u8(beacon.load.drain_cost)
+      .write_u8(beacon.load.level)
+      .write_u8(beacon.load.drain_cost)
       .write_u8(beacon.density)
       .write_bytes(beacon.live_neighbors)
       .write_bytes(encode_route_adverts(beacon.adverts));

@@ -5,8 +5,9 @@
 namespace fieldmesh {
 namespace {
 
-/// Below this load level, each level costs 1, which spreads the traffic. No battery lasts five years
-/// above it, and spreading that much traffic would only add to the relays that need a solar panel.
+/// Below this load level, each level costs 1, which spreads the traffic. No battery lasts five
+/// years above it, and spreading that much traffic would only add to the relays that need a solar
+/// panel.
 constexpr int kHighLoadThreshold = 32;
 /// About 0.8 mA, from which even a full battery sheds load.
 constexpr int kOverloadThreshold = 72;

@@ -37,7 +37,8 @@ class NextHops {
   NextHops(Environment& environment, Links& links, const RouteTable& routes,
            const ReversePaths& reverse_paths)
       : environment_(environment),
-        links_(links), neighbors_(links.neighbors),
+        links_(links),
+        neighbors_(links.neighbors),
         routes_(routes),
         reverse_paths_(reverse_paths) {}
 
