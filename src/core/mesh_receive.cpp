@@ -45,7 +45,7 @@ void Mesh::handle_sealed_frame(const Frame& frame, std::int8_t snr_db) {
     // Beacons never tell a false positive of the neighbour filter that its session has ended.
     const bool is_false_positive = links_.neighbors.build_filter().contains(frame.header.source);
     // The radio acknowledges the frames of a route from before a restart, so it stays selected.
-    const bool is_next_hop = uses_traffic_key(frame.header.type) && !links_.scheduler.is_dense();
+    const bool is_next_hop = uses_traffic_key(frame.header.type);
     const LinkDemand demand =
         is_false_positive || is_next_hop ? LinkDemand::kRequired : LinkDemand::kUseful;
     return handshake_.request_session(frame.header.source, snr_db, demand, std::nullopt);

@@ -10,12 +10,6 @@ constexpr std::uint16_t kDenseBackoffSlotCount = 64;
 constexpr std::uint8_t kDenseAttemptCount = 2;
 /// Each dwell on a data channel restarts a backoff, so a busy relay rarely finishes a longer one.
 constexpr std::uint16_t kMaxDataBackoffSlotCount = 64;
-/// Windows on a congested channel. A saturated pump is on the control channel only for the few
-/// slots between two dwells, so it must strobe before its neighbours do.
-constexpr std::uint16_t kPumpBackoffSlotCount = 2;
-constexpr std::uint16_t kMaxPriorityBackoffSlotCount = 16;
-/// Enough strobes to outlast one dwell of the receiver on a data channel.
-constexpr std::uint8_t kPriorityAttemptCount = 12;
 /// Per unit of DensityMeter::get_contender_count().
 constexpr int kBackgroundStrobePeriods = 16;
 constexpr Duration kBeaconDelayStep = 320ms;
@@ -80,7 +74,9 @@ FrameSource* TransmitScheduler::choose_source(TrafficClass traffic_class, Readin
 Duration TransmitScheduler::draw_background_interval() const {
   const Duration step =
       kBackgroundStrobePeriods * environment_.settings.profile.get_strobe_period();
-  const Duration interval = std::max(density_.get_contender_count() * step, channel_.get_delay());
+  const int contender_count = density_.get_contender_count();
+  const Duration interval =
+      std::max(contender_count * step, channel_.get_delay()) * (1 + contender_count / 32);
   return environment_.draw_delay(interval / 4, interval * 3 / 4);
 }
 
@@ -91,31 +87,16 @@ void TransmitScheduler::record_result(const TransmitResult& result) {
 }
 
 void TransmitScheduler::set_contention(const Neighbor& neighbor, TrafficClass traffic_class,
-                                       Direction direction, TransmitRequest& request) const {
-  const bool is_pump = environment_.identity.is_pump();
+                                       TransmitRequest& request) const {
   const bool is_data = traffic_class == TrafficClass::kData;
   const bool is_key = traffic_class == TrafficClass::kKey;
   // A few nodes carry the traffic of a whole dense layout, so they need more than an equal share.
-  const bool should_yield = is_dense() && !is_pump && !is_data;
+  const bool should_yield = is_dense() && !environment_.identity.is_pump() && !is_data;
   request.backoff_slot_count =
       static_cast<std::uint16_t>((should_yield ? kDenseBackoffSlotCount : kBackoffSlotCount)
                                  << std::min(neighbor.quality.get_failure_count(), 2U));
   request.max_attempt_count = should_yield && !is_key ? kDenseAttemptCount : kAttemptCount;
   if (is_data) request.max_backoff_slot_count = kMaxDataBackoffSlotCount;
-  // A dense layout has too many contenders for a narrow window.
-  if (is_dense() || !is_congested()) return;
-
-  // The frames that take load off the channel go first.
-  if (is_pump) {
-    request.backoff_slot_count = kPumpBackoffSlotCount;
-  } else if (direction == Direction::kDownward || is_key) {
-    request.max_backoff_slot_count = kMaxPriorityBackoffSlotCount;
-  } else if (neighbor.is_pump) {
-    request.max_backoff_slot_count = kMaxDataBackoffSlotCount;
-  } else {
-    return;
-  }
-  request.max_attempt_count = kPriorityAttemptCount;
 }
 
 void TransmitScheduler::limit_backoff(TransmitRequest& request) const {

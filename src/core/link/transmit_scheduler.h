@@ -42,11 +42,6 @@ class FrameSource {
   ~FrameSource() = default;
 };
 
-enum class Direction : std::uint8_t {
-  kNotDownward,
-  kDownward,  // Traffic from a pump.
-};
-
 class TransmitScheduler {
  public:
   explicit TransmitScheduler(Environment& environment) : environment_(environment) {}
@@ -69,7 +64,7 @@ class TransmitScheduler {
   // ---- Contention and backoff ----
 
   /// Sets the backoff windows and the attempt count of a unicast to `neighbor`.
-  void set_contention(const Neighbor& neighbor, TrafficClass traffic_class, Direction direction,
+  void set_contention(const Neighbor& neighbor, TrafficClass traffic_class,
                       TransmitRequest& request) const;
   /// Limits the doubling of any request's backoff window, once that window is final.
   void limit_backoff(TransmitRequest& request) const;

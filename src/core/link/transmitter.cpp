@@ -33,13 +33,11 @@ void raise_attempt_count(TransmitRequest& request) {
 }  // namespace
 
 TransmitRequest Transmitter::build_request(const Neighbor& neighbor,
-                                           std::span<const FrameBuffer> frames,
-                                           Direction direction) {
+                                           std::span<const FrameBuffer> frames) {
   TransmitRequest request{.destination = neighbor.id,
                           .frames = Burst(frames),
                           .channel = choose_data_channel(neighbor)};
-  scheduler_.set_contention(neighbor, classify_frame(neighbor, FrameType{frames[0][0]}), direction,
-                            request);
+  scheduler_.set_contention(neighbor, classify_frame(neighbor, FrameType{frames[0][0]}), request);
   return request;
 }
 
@@ -68,7 +66,7 @@ void Transmitter::extend_strobe(TransmitRequest& request) const {
 
 TransmitRequest Transmitter::build_unicast_request(const Neighbor& neighbor, const Burst& frames,
                                                    Flow flow, Direction direction) {
-  TransmitRequest request = build_request(neighbor, frames, direction);
+  TransmitRequest request = build_request(neighbor, frames);
   request.flow = flow;
   duty_cycle_.aim_unicast(neighbor, request);
   if (request.start && direction == Direction::kDownward &&
@@ -82,7 +80,7 @@ TransmitRequest Transmitter::build_unicast_request(const Neighbor& neighbor, con
 
 void Transmitter::send_handshake(const Neighbor& neighbor, const FrameBuffer& frame,
                                  std::optional<Instant> sampled_at, StrobeLength length) {
-  TransmitRequest request = build_request(neighbor, {&frame, 1}, Direction::kNotDownward);
+  TransmitRequest request = build_request(neighbor, {&frame, 1});
   duty_cycle_.aim_handshake(neighbor, sampled_at, request);
   raise_attempt_count(request);
   if (length == StrobeLength::kLong) extend_strobe(request);

@@ -11,6 +11,11 @@ enum class StrobeLength : std::uint8_t {
   kLong,  // For a weak link into a congested neighbourhood, where 1 strobe in 30 may be answered.
 };
 
+enum class Direction : std::uint8_t {
+  kNotDownward,
+  kDownward,  // Traffic from a pump.
+};
+
 class Transmitter {
  public:
   Transmitter(Environment& environment, Radio& radio, TransmitScheduler& scheduler,
@@ -44,8 +49,7 @@ class Transmitter {
   Neighbor* complete_transmit(const TransmitResult& result);
 
  private:
-  TransmitRequest build_request(const Neighbor& neighbor, std::span<const FrameBuffer> frames,
-                                Direction direction);
+  TransmitRequest build_request(const Neighbor& neighbor, std::span<const FrameBuffer> frames);
   TransmitRequest build_unicast_request(const Neighbor& neighbor, const Burst& frames, Flow flow,
                                         Direction direction);
   void extend_strobe(TransmitRequest& request) const;

@@ -68,7 +68,7 @@ bool Router::is_starved(const Route& route) const {
 
 bool Router::has_new_request_target(const Route& route) const {
   // A neighbour that is starved too answers with its new cost, and the next one is asked at once.
-  return route.is_reachable() && !links_.scheduler.is_congested() &&
+  return route.is_reachable() &&
          table_.find_cheapest(route, find_request_targets(route)) != route.request_target;
 }
 

@@ -210,22 +210,20 @@ TEST(LinkQuality, RefusalsOfOneFlowDoNotDelayAnotherAfterAFailure) {
   EXPECT_EQ(quality.get_retry_time(Flow{5}), Instant{backoff / 2});
 }
 
-TEST(Congestion, PumpAndDownwardTrafficBackOffLessThanUpwardTraffic) {
+TEST(Congestion, PumpBacksOffLessThanDataAndDataLessThanControlFrames) {
   TestMesh mesh;
-  const auto build_request = [&](NodeId sender_id, Direction direction) {
+  const auto get_max_slot_count = [&](NodeId sender_id, FrameType type, std::uint32_t node_count) {
     auto& sender = mesh.add_device<ScriptedDevice>(sender_id);
-    congest_channel(sender);
-    Burst frames;
-    frames.push_back(FrameBuffer(Bytes<1>{to_underlying(FrameType::kPacket)}));
-    sender.get_transmitter().send_unicast({.id = NodeId{9}}, frames, Flow{3}, direction);
-    return sender.get_last_request();
+    for (std::uint32_t id = 100; id < 100 + node_count; ++id)
+      sender.get_links().scheduler.record_beacon(NodeId{id}, 0, true, {});
+    sender.get_transmitter().send_unicast({.id = NodeId{9}},
+                                          FrameBuffer(Bytes<1>{to_underlying(type)}));
+    return sender.get_last_request().max_backoff_slot_count;
   };
-  const TransmitRequest pump = build_request(kMeshPumpId, Direction::kDownward);
-  const TransmitRequest downward = build_request(NodeId{2}, Direction::kDownward);
-  const TransmitRequest upward = build_request(NodeId{3}, Direction::kNotDownward);
-  EXPECT_LT(pump.max_backoff_slot_count, upward.backoff_slot_count);
-  EXPECT_LT(downward.max_backoff_slot_count, upward.max_backoff_slot_count);
-  EXPECT_GT(downward.max_attempt_count, upward.max_attempt_count);
+  const auto data_slot_count = get_max_slot_count(NodeId{2}, FrameType::kPacket, 15);
+  EXPECT_LT(get_max_slot_count(kMeshPumpId, FrameType::kPacket, 15), data_slot_count);
+  EXPECT_EQ(get_max_slot_count(NodeId{3}, FrameType::kPacket, 120), data_slot_count);
+  EXPECT_GT(get_max_slot_count(NodeId{4}, FrameType::kRouteUpdate, 120), data_slot_count);
 }
 
 TEST(Congestion, BackoffWindowOfAPumpsBroadcastDoesNotGrow) {
