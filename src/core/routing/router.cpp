@@ -275,8 +275,9 @@ void Router::update_route(Route& route) {
 
 void Router::announce_reachability(const Route& route) {
   // Few neighbours means few other beacons to make up for a lost one.
-  if (!is_active(route) || links_.neighbors.get_sessions().size() > kMaxUnicastNeighborCount)
-    return;
+  if (links_.neighbors.get_sessions().size() > kMaxUnicastNeighborCount) return;
+  // A gained route cannot be in use yet by the distant controllers that wait for it.
+  if (!is_active(route) && !route.is_reachable()) return;
   const NeighborSet advertisers = table_.find_advertisers(route);
   for (const NeighborIndex index :
        route.is_reachable() ? links_.neighbors.get_sessions() - advertisers : advertisers) {

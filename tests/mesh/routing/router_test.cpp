@@ -29,6 +29,13 @@ TEST_F(RouterTest, OnlyTheLossOfARouteInUseCausesUnicasts) {
   }
 }
 
+TEST_F(RouterTest, SparseNodePassesOnAGainedRouteThatItDoesNotUse) {
+  ScriptedDevice& parent = add_parent(relay, kParentRank);
+  mesh.sent_frames.clear();
+  advertise_route(parent, relay, kParentRank, kParentRank, kOtherPumpId);
+  EXPECT_EQ(count_relay_frames(FrameType::kRouteUpdate), 1U);
+}
+
 TEST_F(RouterTest, OnlyAFeasibleNextHopAnswersARetraction) {
   add_parent(relay, kParentRank);
   mesh.sent_frames.clear();
