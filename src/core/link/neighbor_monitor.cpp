@@ -44,6 +44,7 @@ void NeighborMonitor::report_evidence(Neighbor& neighbor, Evidence evidence) {
       neighbor.quality.record_failure_evidence();
       return check_suspicion(neighbor);
     case Evidence::kRestart:
+      verify_links_in_use();
       // Until the new handshake, the adverts from before a restart could close a loop.
       if (environment_.get_time() - neighbor.heard_at > 2 * kBeaconInterval)
         links_.neighbors.set_state(neighbor, LinkState::kSilent);
@@ -53,6 +54,17 @@ void NeighborMonitor::report_evidence(Neighbor& neighbor, Evidence evidence) {
     case Evidence::kInconsistency:
       if (admit_replayable_hint(neighbor)) record_hint(neighbor);
       return;
+  }
+}
+
+void NeighborMonitor::verify_links_in_use() {
+  const Instant now = environment_.get_time();
+  if (!restart_budget_.try_consume_token(now)) return;
+  for (const NeighborIndex index : links_.neighbors.get_sessions()) {
+    const Neighbor& neighbor = links_.neighbors[index];
+    if (neighbor.is_alive() && now - neighbor.used_at < get_max_beacon_interval())
+      raise_phase(index, Phase::kDelay,
+                  now + environment_.draw_delay(kBeaconInterval / 4, kBeaconInterval));
   }
 }
 
@@ -85,15 +97,18 @@ void NeighborMonitor::record_hint(const Neighbor& neighbor) {
               environment_.get_time() + environment_.get_reply_timeout() / 2);
 }
 
+Duration NeighborMonitor::get_max_beacon_interval() const {
+  return (environment_.is_low_power() ? kSettledBeaconInterval : kBeaconInterval) +
+         links_.scheduler.get_beacon_delay();
+}
+
 bool NeighborMonitor::admit_replayable_hint(const Neighbor& neighbor) {
   const Instant now = environment_.get_time();
   if (!links_.keys.has_key()) return true;
   if (!neighbor.is_alive()) return neighbor.quality.is_probe_due(now);
   // A neighbour that really has another key or session soon stops being heard.
-  const Duration beacon_interval =
-      (environment_.is_low_power() ? kSettledBeaconInterval : kBeaconInterval) +
-      links_.scheduler.get_beacon_delay();
-  if (neighbor.state != LinkState::kReady || now - neighbor.heard_at > beacon_interval * 3 / 2)
+  if (neighbor.state != LinkState::kReady ||
+      now - neighbor.heard_at > get_max_beacon_interval() * 3 / 2)
     return true;
   return !links_.scheduler.is_congested() && replayable_hint_budget_.try_consume_token(now);
 }
@@ -191,6 +206,7 @@ void NeighborMonitor::handle_link_change(const LinkEvent& event) {
   mismatched_.erase(index);
   quality.set_stalled(false);
   if (!event.has_session()) {
+    if (links_.neighbors[index].has_session()) verify_links_in_use();  // It has been replaced.
     for (NeighborSet* set : {&answering_, &suspects_, &unanswered_}) set->erase(index);
     reset_phase(index);
   } else if (event.previous_state == LinkState::kUnauthenticated) {
@@ -267,7 +283,8 @@ void NeighborMonitor::transmit_next(Instant now) {
 
 bool NeighborMonitor::end_wait(const Neighbor& neighbor, Instant now) {
   const NeighborIndex index = neighbor.index;
-  if (phases_[index] == Phase::kDelay && neighbor.heard_at >= phase_started_at_[index]) {
+  if (phases_[index] == Phase::kDelay && neighbor.heard_at >= phase_started_at_[index] &&
+      neighbor.quality.get_failure_count() == 0) {
     reset_phase(index);
     return false;
   }
@@ -317,6 +334,12 @@ bool NeighborMonitor::check_answers(Neighbor& neighbor, Instant now) {
     links_.neighbors.set_state(neighbor,
                                is_acknowledged ? LinkState::kUnauthenticated : LinkState::kSilent);
     return false;
+  }
+  const bool is_retry = attempt_count > 1 || neighbor.quality.get_failure_count() > 0;
+  // On a busy channel the attempts take so long that the neighbour's adverts could keep a loop.
+  if (neighbor.state == LinkState::kReady && !neighbor.quality.is_weak() && is_retry &&
+      silence > kReachabilityTimeout) {
+    links_.neighbors.set_state(neighbor, LinkState::kSilent);
   }
   // A neighbour that acknowledges queries and never answers them has lost the session.
   if (!is_acknowledged || attempt_count < kMaxAttemptCount / 2) return true;

@@ -113,11 +113,17 @@ class NeighborMonitor final : public FrameSource {
 
  private:
   enum class Phase : std::uint8_t { kIdle, kDelay, kHinted, kNotify, kQuery };
+  /// A replayed beacon can show a restart.
+  static constexpr RateLimit kRestartHintRate{1, 15s};
 
   /// Has no effect on a neighbour in that phase or a higher one.
   void raise_phase(NeighborIndex index, Phase phase, Instant deadline);
   void reset_phase(NeighborIndex index);
   void record_hint(const Neighbor& neighbor);
+  /// A neighbour has restarted, so others may have too. They have lost their ranks, and could
+  /// select a route that leads back to them over this node.
+  void verify_links_in_use();
+  Duration get_max_beacon_interval() const;
   bool admit_replayable_hint(const Neighbor& neighbor);
   void record_beacon(Neighbor& neighbor, bool is_listed);
   void check_suspicion(Neighbor& neighbor);
@@ -167,6 +173,7 @@ class NeighborMonitor final : public FrameSource {
   RateLimiter<kReplayableHintRate> replayable_hint_budget_;
   RateLimiter<kEpochHintRate> epoch_hint_budget_;
   RateLimiter<kOutdatedBeaconRate> offer_budget_;
+  RateLimiter<kRestartHintRate> restart_budget_;
   RateLimiter<kProbeRate> probe_budget_;
   PerNeighbor<Phase> phases_{};
   PerNeighbor<Instant> phase_started_at_{};

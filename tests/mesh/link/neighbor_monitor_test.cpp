@@ -97,6 +97,29 @@ TEST_F(NeighborMonitorTest, NeighborThatOnlyAcknowledgesLosesItsLinkAndThenItsSe
   EXPECT_FALSE(peer.has_session());
 }
 
+TEST_F(NeighborMonitorTest, RestartOfOneNeighborEndsTheLinkToAnUnreachableNextHop) {
+  for (int count = 0; count < 100; ++count)
+    device.links.scheduler.record_result({.was_channel_busy = true});
+  mesh.is_channel_busy = true;
+  mesh.disconnect_devices(device.id, kPeerId);
+  Neighbor& restarted = device.links.neighbors.add_neighbor(NodeId{4}, {});
+  for (int count = 0; count < 2; ++count)
+    device.links.neighbors.start_session(restarted, {}, kTestSnrDb, device.get_time());
+  mesh.run_for(10ms);
+  monitor.handle_status(restarted, {.is_ready = true});
+  mesh.run_for(25s);
+  EXPECT_FALSE(peer.is_alive());
+}
+
+TEST_F(NeighborMonitorTest, FrameBeforeAFailureDoesNotConfirmALink) {
+  monitor.record_transmission(peer, FrameType::kPacket);
+  monitor.report_evidence(peer, Evidence::kBeacon);
+  peer.quality.record_result({.status = TransmitStatus::kNoAcknowledgement}, kControlFlow,
+                             device.get_time(), {});
+  mesh.run_for(kReachabilityTimeout + 10ms);
+  EXPECT_EQ(count_frames(FrameType::kStatus), 1U);
+}
+
 TEST_F(NeighborMonitorTest, AnswerEndsTheQueries) {
   monitor.schedule_query(peer.index);
   mesh.run_for(50ms);
