@@ -137,7 +137,7 @@ void Dissemination::handle_key_offer(const Frame& frame) {
   key_disseminator.handle_offer(sender, *offer);
   if (!key_manager_.would_adopt(offer->epoch, offer->commitment)) return;
   key_manager_.record_key_claim(offer->epoch);
-  fetcher_.handle_offer(sender, offer->epoch);
+  fetcher_.handle_offer(sender, offer->epoch, key_disseminator.get_repair_delay());
   if (sender == nullptr) return monitor_.report_epoch(offer->epoch);
   monitor_.report_evidence(*sender, Evidence::kNewerState);
   monitor_.require_link({sender->id, sender->quality.get_signal()}, offer->epoch);

@@ -7,8 +7,6 @@ namespace {
 
 /// The statuses that a node gets on average if none of its neighbours has heard it offer the key.
 constexpr unsigned kStatusRedundancy = 2;
-/// By then the neighbours that have got the key have usually offered it.
-constexpr int kRepairDelayOfferTimes = 4;
 
 }  // namespace
 
@@ -63,7 +61,7 @@ void KeyDisseminator::transmit_next(Instant now) {
   if (!find_unserved(!is_repairing_ || is_only_holder ? kRedundancyConstant : 1).empty())
     broadcast_offer();
   if (!std::exchange(is_repairing_, true)) {
-    const Duration delay = kRepairDelayOfferTimes * get_offer_time();
+    const Duration delay = get_repair_delay();
     expires_at_ = now + environment_.draw_delay(delay, 2 * delay);
     return;
   }

@@ -30,6 +30,8 @@ class KeyDisseminator final : public FrameSource {
   void handle_key_adoption();
   /// False from a new state until the first expiry. No neighbour ahead could open data meanwhile.
   bool has_offered_key() const { return has_offered_key_; }
+  /// After this time, the neighbours that have got the key from an offer have usually offered it.
+  Duration get_repair_delay() const { return 4 * get_offer_time(); }
 
   /// A neighbour cannot use the key before it has verified the order.
   Instant get_transmit_deadline() const override {

@@ -37,9 +37,8 @@ void OrderFetcher::handle_hint(const Neighbor* sender, Epoch epoch, Duration del
   add_source(hinted_, links_.neighbors[*index], epoch, environment_.draw_delay(delay, 2 * delay));
 }
 
-void OrderFetcher::handle_offer(const Neighbor* sender, Epoch epoch) {
+void OrderFetcher::handle_offer(const Neighbor* sender, Epoch epoch, Duration delay) {
   const Instant now = environment_.get_time();
-  const Duration delay = 4 * environment_.get_contention_time();
   if (now < postponable_until_ && epoch == revocations_.get_state().epoch && !is_active()) {
     request_at_ = std::max(request_at_, now + environment_.draw_delay(delay, 2 * delay));
     flood_active_until_ = now + delay;
@@ -145,7 +144,11 @@ void OrderFetcher::transmit_next(Instant now) {
   request_at_ = now + environment_.get_reply_timeout() / 2;
   source.due_at = now + compute_backoff(4 * environment_.get_contention_time(), source.wasted_count,
                                         kMaxRequestInterval);
-  if (source.wasted_count < kMaxWastedCount) links_.duty_cycle.stay_awake_for_exchange();
+  // A key alone comes in one frame, which is not worth the listening.
+  const bool expects_chunks = confirmed_.contains(*index) || revocations_.get_expected_chunk() ||
+                              source.epoch > revocations_.get_state().epoch;
+  if (expects_chunks && source.wasted_count < kMaxWastedCount)
+    links_.duty_cycle.stay_awake_for_exchange();
   links_.send_frame(links_.neighbors[*index], FrameType::kOrderRequest,
                     encode_order_request(build_request(source)));
 }

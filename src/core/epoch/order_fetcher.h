@@ -30,7 +30,7 @@ class OrderFetcher final : public FrameSource {
   void handle_hint(const Neighbor* sender, Epoch epoch, Duration delay);
   /// The same for an offer without a wrap for this node. Nearly every neighbour sends one, so
   /// each postpones the request, up to a limit.
-  void handle_offer(const Neighbor* sender, Epoch epoch);
+  void handle_offer(const Neighbor* sender, Epoch epoch, Duration delay);
   /// A broadcast has brought a chunk, so requests wait while the flood may bring the rest.
   void handle_flood_progress(const Neighbor* sender, Epoch epoch);
   /// `outcome` is that of a chunk from the neighbour whose answer is awaited.

@@ -5,10 +5,13 @@ namespace fieldmesh {
 void OrderServer::handle_request(const AuthenticatedFrame& frame) {
   const auto request = parse_order_request(frame.payload);
   if (!request) return environment_.count_drop(DropReason::kMalformed);
-  links_.duty_cycle.record_exchange(frame.sender);
-  answers_[frame.sender.index] = plan_answer(*request);
+  const Answer& answer = answers_[frame.sender.index] = plan_answer(*request);
   pending_.insert(frame.sender.index);
-  if (answers_[frame.sender.index].is_unreadable) key_manager_.check_stored_orders();
+  if (!answer.chunks.empty()) {
+    links_.duty_cycle.record_exchange(frame.sender);
+    links_.duty_cycle.stay_awake_for_exchange();
+  }
+  if (answer.is_unreadable) key_manager_.check_stored_orders();
 }
 
 OrderServer::Answer OrderServer::plan_answer(const OrderRequest& request) const {
@@ -75,7 +78,6 @@ void OrderServer::transmit_next(Instant now) {
   if (answers_[last_served_].has_status || frames.empty()) {
     frames.push_back(reconciler_.seal_status(requester, false));
   }
-  links_.duty_cycle.stay_awake_for_exchange();
   links_.transmitter.send_unicast(requester, frames);
 }
 
