@@ -75,6 +75,7 @@ island. It also sent no beacons, so a neighbour that it had never heard could no
 | The same at af022c4 | 9 | 30 | 16 |
 | Also received orders are kept and retried | 0 | 0 | 6 |
 | The wait for a refused order ends after 15 s (55bec33, withdrawn) | | | 0 |
+| **A refused order counts from its last chunk, and is retried from RAM** | | | 0 |
 
 The beacons alone made no measurable difference. In scenario 747236
 every node of an island verified its head and excluded the ids in it, which cut the strip. No node of the
@@ -83,4 +84,8 @@ island had the whole order or a key, so none could be a witness.
 Our first fix let such a node generate a key for its stored state. That met the deadline by breaking a stronger
 promise: the node sent under a key that it knew to be superseded. So had the older rule that took a witness's key
 after a refusal. Both are gone. Orders of several chunks are now verified to their end and kept in RAM, up to 400
-ids. The Bloom filter of their ids, which only vetted the witness, now ends their links.
+ids.
+
+The real defect was that a refused head had an effect at all. A node with a working flash keeps its key until the
+last chunk, and early relays carry a head far beyond the nodes that get the rest. A refused order now also counts
+from its last chunk.

@@ -123,8 +123,7 @@ bool KeyManager::enter_state() {
   for (NeighborIndex index = 0; index < kNeighborCapacity; ++index) {
     Neighbor& neighbor = links_.neighbors[index];
     neighbor.session.traffic_key.reset();
-    if (revocations_.is_revoked(neighbor.id) || revocations_.may_be_unstored_id(neighbor.id))
-      links_.neighbors.remove_neighbor(neighbor);
+    if (revocations_.is_revoked(neighbor.id)) links_.neighbors.remove_neighbor(neighbor);
   }
   listener_.handle_state_change();
   return true;

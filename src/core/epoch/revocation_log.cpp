@@ -98,16 +98,9 @@ bool RevocationLog::verify_awaited_checksum() {
 }
 
 void RevocationLog::update_lost_orders() {
-  const bool has_stored_all = unstored_.ids.empty() && unstored_.floor.is_reached_by(summary_);
-  if (has_stored_all) unstored_ = {};
   const bool is_below = !verify_awaited_checksum() || (has_lost_ids_ && !is_loss_abandoned_) ||
-                        !floor_.is_reached_by(summary_) || !has_stored_all;
+                        !floor_.is_reached_by(summary_) || !has_stored_all(unstored_);
   if (std::exchange(has_lost_orders_, is_below) != is_below) ++revision_;
-}
-
-void RevocationLog::await_unstored_state(const StateFloor& floor) {
-  unstored_.floor.raise_to(floor);
-  update_lost_orders();
 }
 
 bool RevocationLog::is_revoked(NodeId id) const {
@@ -176,18 +169,17 @@ RevocationLog::Result RevocationLog::add_head(const OrderHead& head) {
   store_.abandon_order();
   const bool is_written = should_write_order(head);
   const bool has_failed = is_written && (!begin_order(head) || !store_.append_chunk(head.bytes));
-  partial_order_ = PartialOrder{head.id, ChunkVerifier(head), head.chunk_count,
-                                is_written && !has_failed, has_failed};
-  if (has_failed && proves_new_state(head)) {
+  partial_order_ =
+      PartialOrder{head.id, ChunkVerifier(head), head.chunk_count, is_written && !has_failed};
+  if (has_failed) {
     const auto id_count = std::max(static_cast<std::uint32_t>(head.id_count), state_.revoked_count);
+    const std::uint32_t rotation_count = std::max(head.rotation_count, state_.rotation_count);
     AssignmentState assignments = state_.assignments;
     assignments.add_table(head.table_id);
-    await_unstored_state(
-        {.epoch = Epoch{id_count + std::max(head.rotation_count, state_.rotation_count) +
-                        assignments.get_epoch_increment()},
-         .rotation_count = head.rotation_count});
-    exclude_unstored_ids(head.ids);
-    return tl::unexpected(OrderError::kStorageFailure);
+    const Epoch epoch{id_count + rotation_count + assignments.get_epoch_increment()};
+    partial_order_->unstored =
+        UnstoredState{{epoch, std::nullopt, rotation_count, summary_.id_counts}};
+    collect_new_ids(head.ids, *partial_order_->unstored);
   }
   return OrderOutcome::kIncomplete;
 }
@@ -198,9 +190,7 @@ RevocationLog::Result RevocationLog::add_chunk(ByteView chunk) {
   if (!verified) return tl::unexpected(verified.error());
   const Result result =
       partial_order_->is_written ? store_verified_chunk(chunk) : search_verified_ids(*verified);
-  // A refused order is verified to its end, so that all its ids are excluded and it can be retried.
-  if (result != OrderOutcome::kIncomplete &&
-      (partial_order_->is_written || partial_order_->verifier.is_complete())) {
+  if (result != OrderOutcome::kIncomplete) {
     if (result == OrderOutcome::kRedundant) last_redundant_order_ = partial_order_->id;
     partial_order_.reset();
     store_.abandon_order();
@@ -294,29 +284,29 @@ void RevocationLog::set_state(const RevocationState& state) {
   update_lost_orders();
 }
 
-void RevocationLog::exclude_unstored_order(const StoredOrder& order, const RevocationState& next) {
-  StateFloor floor{next.epoch, next.digest, next.rotation_count, summary_.id_counts};
-  for (std::size_t id_index = 0; id_index < order.get_id_count(); ++id_index) {
-    exclude_unstored_id(decode_id(order.read_id(id_index)), floor);
-  }
-  await_unstored_state(floor);
-}
-
-void RevocationLog::exclude_unstored_ids(ByteView ids) {
-  StateFloor floor{.id_counts = summary_.id_counts};
+void RevocationLog::collect_new_ids(ByteView ids, UnstoredState& unstored) const {
   for (Reader reader(ids); reader.get_remaining_size() != 0;) {
-    exclude_unstored_id(reader.read_node_id(), floor);
+    const NodeId id = reader.read_node_id();
+    if (is_stored_id(id)) continue;
+    unstored.floor.count_id(id);
+    unstored.insert_id(id);
   }
-  await_unstored_state(floor);
 }
 
-void RevocationLog::exclude_unstored_id(NodeId id, StateFloor& floor) {
-  if (is_stored_id(id)) return;
-  floor.count_id(id);
-  const bool is_appended = !unstored_.ids.full() && !unstored_.contains_id(id);
-  if (is_appended) unstored_.ids.push_back(id);
-  if (is_appended || !unstored_.filter.may_contain_id(id)) ++revision_;
-  unstored_.filter.insert_id(id);
+void RevocationLog::exclude_unstored_order(const StoredOrder& order, const RevocationState& next) {
+  UnstoredState unstored{{next.epoch, next.digest, next.rotation_count, summary_.id_counts}};
+  for (std::size_t id_index = 0; id_index < order.get_id_count(); ++id_index) {
+    collect_new_ids(order.read_id(id_index), unstored);
+  }
+  exclude_unstored_state(unstored);
+}
+
+void RevocationLog::exclude_unstored_state(const UnstoredState& unstored) {
+  unstored_.floor.raise_to(unstored.floor);
+  for (const NodeId id : unstored.ids) {
+    if (unstored_.insert_id(id)) ++revision_;
+  }
+  update_lost_orders();
 }
 
 RevocationState RevocationLog::compute_state(const StoredOrder* new_order) const {
@@ -414,13 +404,14 @@ RevocationLog::Result RevocationLog::add_verified_order(const OrderHead& head, B
 
 RevocationLog::Result RevocationLog::search_verified_ids(ByteView ids) {
   const bool is_last = partial_order_->verifier.is_complete();
-  if (partial_order_->has_write_failed) {
-    const bool is_reported = has_lost_orders_ && !is_last;
-    exclude_unstored_ids(ids);
-    if (has_lost_orders_ && !is_reported) return tl::unexpected(OrderError::kStorageFailure);
+  if (std::optional<UnstoredState>& unstored = partial_order_->unstored) {
+    collect_new_ids(ids, *unstored);
+    if (!is_last) return OrderOutcome::kIncomplete;
+    if (has_stored_all(*unstored)) return OrderOutcome::kRedundant;
+    exclude_unstored_state(*unstored);
+    return tl::unexpected(OrderError::kStorageFailure);
   }
-  if (partial_order_->has_write_failed || !has_new_id(ids))
-    return is_last ? OrderOutcome::kRedundant : OrderOutcome::kIncomplete;
+  if (!has_new_id(ids)) return is_last ? OrderOutcome::kRedundant : OrderOutcome::kIncomplete;
   last_useful_order_ = partial_order_->id;
   partial_order_.reset();
   return OrderOutcome::kIncomplete;

@@ -7,6 +7,7 @@
 #include "core/epoch/unstored_state.h"
 #include "core/observer.h"
 #include "core/platform/platform.h"
+#include "core/storage/bloom_filter.h"
 
 namespace fieldmesh {
 
@@ -46,10 +47,7 @@ class RevocationLog {
   /// could not be stored. The node must then hold no key, and only fetch orders.
   bool has_lost_orders() const { return has_lost_orders_; }
   /// True if such an order may revoke `id`. Ids that were lost before construction are unknown.
-  bool may_have_lost_id(NodeId id) const {
-    return (has_lost_ids_ && filter_.may_contain_id(id)) || may_be_unstored_id(id);
-  }
-  bool may_be_unstored_id(NodeId id) const { return unstored_.filter.may_contain_id(id); }
+  bool may_have_lost_id(NodeId id) const { return has_lost_ids_ && filter_.may_contain_id(id); }
   /// Increases whenever get_state(), has_lost_orders() or is_revoked() changes.
   std::uint32_t get_revision() const { return revision_; }
   /// Bounds every state that the node has stored. It describes get_state() unless orders are lost.
@@ -67,7 +65,7 @@ class RevocationLog {
   /// True for every id that has been revoked since construction, even if its order is corrupt, and
   /// for the false positives of BloomFilter. Does not read flash.
   bool may_be_revoked(NodeId id) const {
-    return filter_.may_contain_id(id) || may_be_unstored_id(id);
+    return filter_.may_contain_id(id) || unstored_.contains_id(id);
   }
   /// Returns the smallest stored id above `after`. Start an enumeration with kNoNode.
   std::optional<NodeId> find_next_revoked(NodeId after) const;
@@ -120,7 +118,8 @@ class RevocationLog {
     std::size_t chunk_count;
     /// If false, the chunks are only searched for a new id, which causes no flash wear.
     bool is_written;
-    bool has_write_failed = false;
+    /// What the chunks so far add, if the flash has refused the head.
+    std::optional<UnstoredState> unstored;
   };
 
   void refresh_state();
@@ -135,11 +134,13 @@ class RevocationLog {
   /// Clears each sum of awaited_checksum_ whose ids are stored. Returns true if none remains.
   bool verify_awaited_checksum();
   void update_lost_orders();
-  void await_unstored_state(const StateFloor& floor);
-  /// These raise the floor by what a verified order, or a part of one, would have added.
+  bool has_stored_all(const UnstoredState& unstored) const {
+    return unstored.ids.empty() && unstored.floor.is_reached_by(summary_);
+  }
+  void collect_new_ids(ByteView ids, UnstoredState& unstored) const;
+  /// These raise the floor by what a verified order would have added.
   void exclude_unstored_order(const StoredOrder& order, const RevocationState& next);
-  void exclude_unstored_ids(ByteView ids);
-  void exclude_unstored_id(NodeId id, StateFloor& floor);
+  void exclude_unstored_state(const UnstoredState& unstored);
   bool begin_order(const OrderHead& head);
   tl::expected<RevocationState, OrderError> evaluate_order(const StoredOrder& order);
   Result add_verified_order(const OrderHead& head, ByteView bytes);

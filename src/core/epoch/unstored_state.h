@@ -3,19 +3,22 @@
 
 #include "core/epoch/order.h"
 #include "core/epoch/state_floor.h"
-#include "core/storage/bloom_filter.h"
 
 namespace fieldmesh {
 
 struct UnstoredState {
   /// A lower bound on the state that the orders would have produced.
   StateFloor floor;
-  /// The first ids that they add, which count as revoked.
+  /// The first ids that they add. Further ones are excluded by the node's lack of a key.
   StaticVector<NodeId, OrderLayout::kMaxSingleChunkIdCount> ids;
-  /// All ids that they add. It has false positives, so it only prevents links.
-  BloomFilter filter;
 
   bool contains_id(NodeId id) const { return std::ranges::count(ids, id) != 0; }
+  /// Returns false if `ids` is unchanged.
+  bool insert_id(NodeId id) {
+    if (ids.full() || contains_id(id)) return false;
+    ids.push_back(id);
+    return true;
+  }
 };
 
 }  // namespace fieldmesh

@@ -1,6 +1,7 @@
 // A node whose flash has lost an order, or refuses one, does not serve the ids in it.
 #include <gmock/gmock.h>
 
+#include "core/epoch/order_messages.h"
 #include "mesh/node_device.h"
 #include "storage/flash_faults.h"
 
@@ -167,6 +168,23 @@ TEST_F(StateFloorTest, NodeHasNoKeyUntilItGetsARefusedLargeOrderAgain) {
   ASSERT_TRUE(relay.get_node().submit_order(order));
   expect_recovery(pump);
   EXPECT_THAT(list_reading_sources(), testing::ElementsAre(relay.id));
+}
+
+TEST_F(StateFloorTest, RefusedOrderTakesEffectWithItsLastChunk) {
+  std::vector ids{thief.id};
+  while (ids.size() < 50) ids.push_back(static_cast<NodeId>(100 + ids.size()));
+  const ByteVector order = mesh.authority.sign_revocation(ids)->bytes;
+  const OrderHead head = parse_order(order).value();
+  relay.flash.inject_io_errors(0, UINT32_MAX);
+  for (const std::size_t index : {0, 1}) {
+    EXPECT_TRUE(relay.get_status().key_commitment);
+    relay.receive_frame(encode_order_broadcast(
+        pump.id, {Epoch{}, {head.id, index}, head.get_layout().get_chunk(order, index)}));
+    mesh.run_for(30s);
+  }
+  EXPECT_FALSE(relay.get_status().key_commitment);
+  relay.flash.inject_io_errors(0, 0);
+  expect_recovery(relay);
 }
 
 TEST_F(StateFloorTest, PumpWithAnEmptyFlashTakesItsFloorFromItsDatabase) {
