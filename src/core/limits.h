@@ -204,8 +204,8 @@ inline constexpr int kKeyWaitReplyTimeouts = 28;
 inline constexpr std::size_t kKeysPerState = 4;
 /// A node that lacks its state's key generates one after one to two times this timeout.
 inline constexpr Duration kKeyTimeout = 2s;
-/// The same while a neighbour claims further orders: a key for an intermediate state is wasted.
-inline constexpr Duration kCatchUpKeyTimeout = 6s;
+/// Added once if an overheard offer claims that the key exists.
+inline constexpr Duration kKeyTimeoutExtension = 6s;
 /// From its first replacement within a state, a node adopts any better key for this many reply
 /// timeouts and keys. Of n keys that a long heal generates, it adopts about ln n.
 inline constexpr int kFreeReplacementReplyTimeouts = 12;

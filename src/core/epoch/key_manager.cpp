@@ -89,13 +89,11 @@ RevocationLog::Result KeyManager::merge_chunk(Epoch sender_epoch, ByteView chunk
 RevocationLog::Result KeyManager::finish_merge(RevocationLog::Result result, Epoch sender_epoch) {
   if (!result) environment_.count_drop(DropReason::kBadOrder);
   if (!enter_state()) return result;
-  const Epoch epoch = get_state().epoch;
   // A state above the sender's is a merge of two diverged states, for which nobody has a key yet.
-  if (epoch > sender_epoch) {
+  if (get_state().epoch > sender_epoch) {
     schedule_generation(KeyOrigin::kMerge, environment_.get_reply_timeout());
   } else {
-    schedule_generation(KeyOrigin::kTimeout,
-                        epoch < sender_epoch ? kCatchUpKeyTimeout : kKeyTimeout);
+    schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
   }
   return result;
 }
@@ -140,7 +138,7 @@ bool KeyManager::would_adopt(Epoch epoch, const KeyCommitment& commitment) const
 void KeyManager::record_key_claim(Epoch epoch) {
   if (epoch == get_state().epoch && generate_at_ != kNever &&
       !std::exchange(is_generation_postponed_, true)) {
-    generate_at_ += kCatchUpKeyTimeout;
+    generate_at_ += kKeyTimeoutExtension;
   }
 }
 

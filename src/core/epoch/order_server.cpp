@@ -29,7 +29,6 @@ OrderServer::Answer OrderServer::plan_answer(const OrderRequest& request) const 
       add_chunks(index, 0, answer);
     }
   }
-  answer.has_status = !answer.chunks.full();
   return answer;
 }
 
@@ -48,18 +47,9 @@ void OrderServer::add_chunks(std::size_t order_index, std::size_t chunk_index,
   }
 }
 
-Instant OrderServer::get_transmit_deadline() const {
-  Instant deadline = kNever;
-  for (const NeighborIndex index : pending_) {
-    deadline = std::min(deadline, links_.neighbors[index].quality.get_retry_time());
-  }
-  return deadline;
-}
-
-void OrderServer::transmit_next(Instant now) {
+void OrderServer::transmit_next(Instant /*now*/) {
   last_served_ = pending_.get_successor(last_served_);
   Neighbor& requester = links_.neighbors[last_served_];
-  if (requester.quality.get_retry_time() > now) return;
   pending_.erase(last_served_);
   if (!requester.is_alive()) return;
 
@@ -75,23 +65,8 @@ void OrderServer::transmit_next(Instant now) {
     frames.push_back(links_.cipher.seal_frame(requester, FrameType::kOrderChunk,
                                               encode_order_chunk_message(message)));
   }
-  if (answers_[last_served_].has_status || frames.empty()) {
-    frames.push_back(reconciler_.seal_status(requester, false));
-  }
+  if (!frames.full()) frames.push_back(reconciler_.seal_status(requester, false));
   links_.transmitter.send_unicast(requester, frames);
-}
-
-void OrderServer::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
-  // A request that has arrived in the meantime replaces the one that was answered.
-  if (neighbor == nullptr || pending_.contains(neighbor->index) ||
-      result.status == TransmitStatus::kSent) {
-    return;
-  }
-  auto& chunks = answers_[neighbor->index].chunks;
-  for (unsigned count = result.acknowledged_count; count > 0 && !chunks.empty(); --count) {
-    chunks.erase(chunks.begin());
-  }
-  pending_.insert(neighbor->index);
 }
 
 }  // namespace fieldmesh

@@ -1,5 +1,5 @@
 // Answers each request with one burst: the chunks that the requester lacks, newest order first, and
-// after the last of them a status, which carries the key.
+// after the last of them a status, which carries the key. If it is lost, the requester asks again.
 #pragma once
 
 #include "core/epoch/order_receiver.h"
@@ -19,9 +19,9 @@ class OrderServer final : public FrameSource {
 
   void handle_request(const AuthenticatedFrame& frame);
 
-  Instant get_transmit_deadline() const override;
+  Instant get_transmit_deadline() const override { return pending_.empty() ? kNever : Instant{}; }
   void transmit_next(Instant now) override;
-  void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
+  void handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& /*result*/) override {}
 
  private:
   /// A new order can shift the indexes before they are used, which costs the requester one turn.
@@ -31,7 +31,6 @@ class OrderServer final : public FrameSource {
   };
   struct Answer {
     StaticVector<ChunkIndex, kMaxBurstFrameCount> chunks;
-    bool has_status = false;
     bool is_unreadable = false;  // A chunk of a stored order may be corrupt.
   };
 
