@@ -7,11 +7,10 @@
 namespace fieldmesh {
 
 enum class BroadcastMode : std::uint8_t {
-  kAwake,        // A short strobe, so that concurrent broadcasts use different channels.
-  kAll,          // In low power, the strobe lasts for a whole sample interval.
-  kAllInPhase,   // The same, timed so that the frame's arrival reveals the sender's sample phase.
-  kMostInPhase,  // As kAllInPhase, with wide gaps: for one of several consecutive broadcasts.
-  kCongested,    // As kAllInPhase, with a strobe even if receivers are always on.
+  kAwake,       // A short strobe, so that concurrent broadcasts use different channels.
+  kAll,         // In low power, the strobe lasts for a whole sample interval.
+  kAllInPhase,  // The same, timed so that the frame's arrival reveals the sender's sample phase.
+  kCongested,   // As kAllInPhase, with a strobe even if receivers are always on.
 };
 
 class DutyCycle {
