@@ -55,6 +55,10 @@ void Region::create_nodes(std::span<SimulatedNode*> field_nodes) {
     field_nodes[layout_.nodes[node]] = &nodes_[node].emplace(*this, layout_.nodes[node], node);
     nodes_[node]->boot_firmware();
   }
+  const auto controller = std::ranges::find_if(
+      nodes_, [](const NodeSlot& node) { return !node->get_identity().is_pump(); });
+  if (controller != nodes_.end())
+    firmware_prefetcher_ = MemberPrefetcher((*controller)->get_controller_memory());
 }
 
 void Region::start_batch() {
@@ -193,6 +197,7 @@ void Region::prefetch_node(LocalIndex node) {
   if (node >= layout_.own_count) return;
   timers_.prefetch_node(node);
   nodes_[node]->prefetch_state();
+  firmware_prefetcher_.prefetch_members(nodes_[node]->get_controller_memory());
 }
 
 }  // namespace fieldmesh::harness

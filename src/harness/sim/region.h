@@ -10,6 +10,7 @@
 
 #include "crypto/host_crypto.h"
 #include "harness/sim/huge_page_allocator.h"
+#include "harness/sim/member_prefetcher.h"
 #include "harness/sim/memoizing_crypto.h"
 #include "harness/sim/region_layout.h"
 #include "harness/sim/report_log.h"
@@ -113,6 +114,7 @@ class Region final : private radio::MediumListener {
   MemoizingCrypto memoizing_crypto_{host_crypto_};
   SealRecorder seal_recorder_;
   std::vector<NodeSlot, HugePageAllocator<NodeSlot>> nodes_;
+  MemberPrefetcher firmware_prefetcher_;
 
   Scheduler scheduler_;
   TimerTree timers_;

@@ -63,6 +63,9 @@ class SimulatedNode final : private WallClock {
   void run_handlers();
   /// Loads what run_handlers() will read into the cache.
   void prefetch_state() const;
+  std::span<const std::byte> get_controller_memory() const {
+    return std::as_bytes(std::span(&controller_, 1));
+  }
 
  private:
   struct Snapshot {
