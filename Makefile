@@ -18,11 +18,21 @@ ifndef PARALLEL_TARGETS
 endif
 .PHONY: build demo test lint test-sanitize test-heavy test-blackbox test-model firmware format clean \
         bench package fuzz test-fuzz build-fuzzer build-tests build-sanitize build-packages \
-        test-packages test-blackbox-sanitize
+        test-packages test-blackbox-sanitize build-profiled
 
 build: build-packages
 	cmake --preset release -DFIELDMESH_BUILD_TESTS=OFF
 	cmake --build build/release --parallel $(JOBS)
+
+# Simulates a fifth faster but compiles everything twice, so it pays only for long benchmark sets.
+# See journal/simulator.md.
+build-profiled: build-packages
+	rm -rf build/profiled
+	cmake --preset instrumented
+	cmake --build build/profiled --parallel $(JOBS) --target fieldmesh-harness
+	build/profiled/bin/fieldmesh-harness sim scenarios/standin_1000.toml
+	cmake --preset profiled
+	cmake --build build/profiled --parallel $(JOBS) --target fieldmesh fieldmeshd
 
 demo: build
 	build/release/bin/fieldmesh demo
