@@ -27,3 +27,11 @@ Running under load failed `test_host_rejoins_after_power_loss` once. The guess w
 startup, but the hosts had booted on time. The outage had lasted past a restart on the other host, and
 `cluster merge` then killed the stopped nodes a second time. That is fixed, and the test now waits for
 that restart.
+
+## A fresh Debian 12
+
+In a minimal `debootstrap` system, `.ci/run` failed at once because `make` was missing. It now installs the
+build packages first, and no other package was missing. The run took 55 minutes on 5 shared cores, and
+12,600 s of CPU time. One of its 1,343 tests failed: ChromeDriver 150 answered "aborted by navigation" to the Back
+command of `test_controls_match_the_map_after_back`. That did not recur in 12 repetitions, and is not fixed. The
+sanitized black-box tests were then run separately, and passed.

@@ -99,3 +99,39 @@ The last run blamed the protocol for the host. A run is now marked inconclusive 
 four runs that passed. Extending deadlines by the lag would not have helped, because 2.5 s of lag
 caused 230 s of delay. An exit status of its own was tried, and removed because the scenario format
 defines only 0, 1 and 2.
+
+## A wake wave on 1,000 processes
+
+`standin_1000` took 0.78 to 0.89 s against a target of 0.7 s. A profile of all 8 cores during a rotation
+showed the medium's thread at 71% to 97%, while about half of the machine was idle. That thread spent 43%
+in `sendto`, mostly on waking the receiver, 36% in the radio model, and 5% on zeroing fresh pages for the tap's
+buffer. The nodes spent 9% of their time in `fdatasync`, so the disk was not the cause. The harness also
+asked all nodes for their status every 5 s, which coincided with the order.
+
+The variants below alternated on one machine, with a warm-up of 30 or 50 s. One program and seed varied by
+about 0.1 s on 8 cores and by a factor of 1.5 on 2, with the load of the machine's host.
+
+| Change | Cores | Last adoption without it, s | With it, s | Kept |
+| --- | --- | --- | --- | --- |
+| Two threads that send bursts | 8 | 0.58, 0.64, 0.76 | 0.50, 0.56, 0.62 | Yes |
+| A reused tap buffer, spread status requests, and one datagram for a batch's listen settings | 8 | 0.49, 0.70, 0.71 | 0.58, 0.64, 0.76 | Yes |
+| The same | 2 | 6.7, 3.6, 4.4 | 2.9, 2.6, 1.9 | |
+| No poll after a finished request, and no repetition of a full datagram: 15% to 19% fewer datagrams | 2 | 2.8, 1.6 | 2.5, 2.5 | Yes |
+| No address randomization | 2 | 2.1, 4.6, 2.0, 3.0 | 1.7, 2.5, 0.9, 2.1 | Only for scenarios |
+| The same | 8 | 0.55, 0.46 | 0.51, 0.43 | |
+| Nodes at niceness 19 | 8 | 0.60, 0.55 | 0.53, 0.47 | No |
+| The same | 2 | 2.5, 2.5 | 3.3, 2.8 | |
+| One core without nodes | 8 | 0.51, 0.57, 0.43, 0.44 | 0.65, 0.54, 0.42, 0.44 | No |
+| Frames held for 8 ms after a wake-up, with four meshes on the machine | 2 | 5.0, 6.9, 4.0 | 5.0, 5.7, 4.4 | No |
+
+The whole scenario on seeds 811 to 813, alternately. On 2 cores its traffic ended after 75 s.
+
+| Cores | 85575bd | b505c6b |
+| --- | --- | --- |
+| 8 | 0.60, 0.66, 0.66 s | 0.47, 0.39, 0.50 s |
+| 2 | 3.4, 4.2, 2.7 s | 2.6, 2.8, 2.2 s |
+
+Two cores are saturated by the nodes, not by the medium: in one profile, 50,000 wake-ups of 68 µs each.
+Their time is spread over the first instructions of many small functions, which points to cold caches and
+predictors after each switch of process. Even the 20 wake-ups per node of an undelayed wave would take about
+1 s with the medium's share, so 0.7 s needs more cores or several nodes in a process.

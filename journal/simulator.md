@@ -199,3 +199,76 @@ A polling thread that shares its core would stall the others, so the pool measur
 
 The second row suggested a cost of 4% to 23%, but its runs met different background loads. Side by
 side, wall time and CPU time are equal within 4%.
+
+## Regions without a barrier
+
+At 85575bd, `full_40000` took 454 s on 8 cores, and three cases did not finish in 43 minutes. The
+suspects were a long drain, a serial phase of the harness and lost threads. A line of counters per
+virtual second showed that the unfinished runs were [storms of the protocol](route-storms.md). The drain
+took 8 s, and the checks 2 s. On one thread, 85575bd was only about 12% slower than ea10695 once the
+medium's changes below were in: 115 against 103 s for 10,000 nodes.
+
+| `full_40000`, seed 601, at 85575bd | Wall time | Sum of the regions | Cores in use, of 8 |
+| --- | --- | --- | --- |
+| Setup and the first 35 s | 174 s | 600 s | 3.4 |
+| The other 85 s of the warm-up | 83 s | 146 s | 1.8 |
+| 158 s of traffic | 196 s | 380 s | 1.9 |
+
+Of the 454 s, 57 were serial sampling of every node's charge and routes, 17 serial reports, and 17 the
+serial exchange of signals. The rest waited at 4.7 million barriers for the slowest thread, and four
+threads had two of the 12 regions.
+
+Each region now publishes a clock, and runs until it is one turnaround ahead of the slowest region that
+reaches it. A thread that is blocked tries its other regions, and then those of other threads. The
+reports of one batch are a task of the next, and samples are read region by region on all threads.
+Each region's events keep their order, so the history of that run is byte-identical. With an attacking
+thief it differs, because the recording that the thief reads is updated at other instants.
+
+Three seeds, each on its own 8-core virtual machine and with another order of the programs. The last two
+rows have identical histories.
+
+| `full_40000` | Wall time, s | Million frames | Memory |
+| --- | --- | --- | --- |
+| ea10695 | 266, 256, 265 | about 240 | 3.6 GiB |
+| 85575bd | 394, 415, 401 | 259 | 6.4 GiB |
+| 197fa4f with b033ee9 | 246, 238, 238 | 259 | 6.4 GiB |
+
+The first 4 s of 40,000 nodes, with the setup; one run each, and two of the first row:
+
+| Variant | Wall time, s |
+| --- | --- |
+| Clocks published 3 times per turnaround, batches of 2 ms, stealing after 64 polls | 23.9, 22.2 |
+| Once per turnaround, which is a barrier among neighbours | 25.8 |
+| 6 times (kept) | 21.1 |
+| No stealing | 27.3 |
+| Stealing after 8 polls | 22.7 |
+| Batches of 8 ms (kept, except with an attacker) | 19.6 |
+
+A revoked node is a thief, and regions with a thief shared one thread, so `rotation_50_ids` and
+`rotation_1000_ids` had been serial from their order on. Thieves of a run without attacks no longer use
+the shared adversary. Attackers in several regions still need a barrier every turnaround.
+
+The tests of the regions and the pool pass under ThreadSanitizer.
+
+### One thread
+
+10,000 nodes for 10 s after a cold start. The variants of a row ran side by side on 8 cores. Copies of one
+program differed by up to 17%, so only the last row and the cost of no prefetching are significant.
+
+| Change | Before, s | After, s | Kept |
+| --- | --- | --- | --- |
+| Event hints without a store-forwarding stall, and a branch-free scan for interferers | 65.8, 58.2 | 63.1, 56.1 | Yes |
+| Prefetching only a decoder's radio and receiver | 63.1, 56.1 | 60.4, 52.5 | Yes |
+| Not prefetching the sender of a frame | 63.1, 56.1 | 63.2, 53.9 | Yes |
+| No prefetching of events | 63.1, 56.1 | 73.8, 67.5 | No |
+| Link-time optimization | 63.0 to 69.9 | 60.7 to 71.1 | No |
+| The same with a profile of `standin_1000` | 71.2 to 80.5 | 60.7 to 67.8 | As `make build-profiled` |
+
+The core no longer prefetches for the simulator. The harness now finds the components of the firmware by
+their references to each other, and prefetches 64 addresses per frame. For 10,000 nodes and 104 s, side by side, that
+took 57.9, 61.3 and 64.0 s to 52.1, 58.3 and 53.2 s on 4 threads, and 138 to 152 s to 133 to 138 s on one.
+
+One report for all revocations of an order took a run with 999 ids from 74.0 and 69.0 s to 72.3 and
+66.8 s on 4 threads. The profile stays flat: no function has 4%, and the first 35 s take over half of the time.
+What remains is the number of frames in a cold start, and a lookahead of 60 µs that is shorter than the
+wall time of one beacon's receivers.

@@ -3,7 +3,7 @@
 namespace fieldmesh::harness {
 namespace {
 
-// The table takes three beacon frames, and every route is in use. See
+// The table takes three beacons, and every route is in use. See
 // journal/steady-state-current.md.
 TEST(ManyPumpsHeavyTest, BeaconsOfAColdStartDoNotJamTheControlChannel) {
   FaultMesh mesh(R"(
