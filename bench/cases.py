@@ -203,6 +203,7 @@ ENERGY_CASES = [
             figures.MEDIAN_CURRENT.with_target(0.1),
             figures.P99_CURRENT.with_target(0.3),
             figures.MAX_CURRENT.with_target(1.5),
+            figures.FLASH_LIFE.with_target(10),
             figures.SHORT_LIVED_COUNT,
             *list_traffic_figures(1),
         ),
