@@ -250,10 +250,12 @@ inline constexpr Duration kMinSequenceInterval = 250ms;
 inline constexpr std::uint32_t kMaxSequenceJump = 1U << 16U;
 /// Four times the longest supported path of 250 hops; the field has 10 bits.
 inline constexpr std::uint16_t kMaxHopCount = 1023;
-/// The copies that one search makes of a packet: enough for every node within two hops.
-inline constexpr std::uint16_t kMaxSearchBudget = 96;
+/// Searches that a node starts.
 inline constexpr RateLimit kSearchRate{4, 1s};
-/// After a boot, a pump searches for any controller until each has had time for a keepalive.
+/// Searches that it relays beyond the radius of a first one, and so what an insider can cause
+/// there.
+inline constexpr RateLimit kWideSearchRate{8, 30s};
+/// After a boot, a pump exceeds kSearchRate until each controller has had time for a keepalive.
 inline constexpr Duration kBootSearchTime = 70s;
 /// A relay drops a packet of this age that has no next hop. The sender still holds it.
 inline constexpr Duration kNoRouteTimeout = 30s;

@@ -22,10 +22,9 @@ Mesh::Mesh(const Platform& platform, const Identity& identity, const MeshSetting
       beacon_receiver_(environment_, links_, handshake_, monitor_, router_, routes_),
       reverse_paths_(links_.neighbors, tables.reverse_paths),
       path_search_(environment_, links_, revocations),
-      path_repair_(environment_, tables.orphans, tables.sent_packets),
       next_hops_(environment_, links_, routes_, reverse_paths_),
       forwarder_(environment_, links_, confirmer_, revocations, router_, reverse_paths_,
-                 path_search_, path_repair_, next_hops_, client, tables.packets),
+                 path_search_, next_hops_, client, tables.packets),
       receipt_relay_(environment_, links_, confirmer_, revocations, next_hops_, client,
                      tables.receipts) {
   using enum TrafficClass;
@@ -85,9 +84,6 @@ void Mesh::dispatch_link_events() {
       case LinkEvent::Type::kStateChange:
         dispatch_link_change(*event);
         break;
-      case LinkEvent::Type::kSuspicion:
-        forwarder_.report_lost_relay(*event);
-        break;
       case LinkEvent::Type::kStall:
         router_.update_link_cost(neighbor);
         break;
@@ -134,10 +130,7 @@ bool Mesh::is_reachable(NodeId destination) const {
   if (get_readiness() != Readiness::kReconciled) return false;
   if (!environment_.identity.is_pump()) return get_route_cost(destination) > 0;
   // A search finds the rest of a path whose first hop is gone, or was forgotten in a restart.
-  return !revocations_.is_revoked(destination) &&
-         (reverse_paths_.has_entry(destination) ||
-          environment_.get_time() < Instant{kBootSearchTime} ||
-          next_hops_.choose_receipt_hop(destination, environment_.get_time()).exists());
+  return !revocations_.is_revoked(destination);
 }
 
 std::uint32_t Mesh::get_route_cost(NodeId pump) const {
@@ -152,8 +145,7 @@ Duration Mesh::estimate_round_trip(NodeId pump) const {
 }
 
 bool Mesh::send_segment(NodeId destination, ByteView segment, SegmentPriority priority) {
-  const bool is_expedited =
-      priority == SegmentPriority::kExpedited && segment.size() <= kMaxExtendedBodyBytes;
+  const bool is_expedited = priority == SegmentPriority::kExpedited;
   if (!is_reachable(destination) || !forwarder_.get_queue().has_own_capacity(is_expedited))
     return false;
   PacketKind upward_kind = is_expedited ? PacketKind::kExpedited : PacketKind::kUpward;

@@ -81,7 +81,6 @@ class Mesh final : public Network, private EpochListener {
   BeaconReceiver beacon_receiver_;
   ReversePaths reverse_paths_;
   PathSearch path_search_;
-  PathRepair path_repair_;
   NextHops next_hops_;
   Forwarder forwarder_;
   ReceiptRelay receipt_relay_;

@@ -10,26 +10,21 @@ struct MeshTables {
   std::span<QueuedPacket> packets;
   std::span<QueuedReceipt> receipts;
   std::span<ReversePaths::Entry> reverse_paths;
-  std::span<PathRepair::Orphan> orphans;
-  std::span<PathRepair::SentPacket> sent_packets;
 };
 
-template <std::size_t PacketCount, std::size_t ReceiptCount, std::size_t ReversePathCount,
-          std::size_t OrphanCount = 0, std::size_t SentPacketCount = 0>
+template <std::size_t PacketCount, std::size_t ReceiptCount, std::size_t ReversePathCount>
 class MeshMemory {
  public:
-  MeshTables get_tables() { return {packets_, receipts_, reverse_paths_, orphans_, sent_packets_}; }
+  MeshTables get_tables() { return {packets_, receipts_, reverse_paths_}; }
 
  private:
   std::array<QueuedPacket, PacketCount> packets_{};
   std::array<QueuedReceipt, ReceiptCount> receipts_{};
   std::array<ReversePaths::Entry, ReversePathCount> reverse_paths_{};
-  std::array<PathRepair::Orphan, OrphanCount> orphans_{};
-  std::array<PathRepair::SentPacket, SentPacketCount> sent_packets_{};
 };
 
 /// One controller may relay for all 3,333 of a pump.
 using ControllerMeshMemory = MeshMemory<144, 84, 3584>;
-using PumpMeshMemory = MeshMemory<256, 4096, 65536, 1024, 64>;
+using PumpMeshMemory = MeshMemory<256, 4096, 65536>;
 
 }  // namespace fieldmesh

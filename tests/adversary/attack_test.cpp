@@ -75,25 +75,23 @@ TEST(AttackEffectTest, SinkholeAttractsRoutesUntilRevoked) {
   EXPECT_THAT(mesh.run_and_check().violations, IsEmpty());
 }
 
-TEST(AttackEffectTest, TrafficRecoversFromForgedPathNoticesAfterTheRevocation) {
+TEST(AttackEffectTest, TrafficRecoversFromForgedSearchesAfterTheRevocation) {
   Scenario scenario =
       take_value_or_throw(parse_scenario(build_theft_scenario(Attack::kImpersonate)));
   scenario.traffic.commands_per_s = 4;
   SimulatedMesh mesh(scenario);
-  // Notices are encrypted, but no other packet has their size.
-  Packet notice{.kind = PacketKind::kPathNotice};
-  notice.body.assign(encode_path_notice({}));
-  const std::size_t notice_body_size =
-      sizeof(std::uint32_t) + encode_packet(notice).size() + kTagBytes;
+  // Searches are encrypted, but no other packet has the size of a forged one.
+  const std::size_t search_body_size =
+      sizeof(std::uint32_t) + encode_packet({.search = 0}).size() + sizeof(Tag) + kTagBytes;
   std::size_t forged_count = 0;
   std::size_t relayed_count = 0;
   mesh.simulation.set_drop_predicate([&](NodeId receiver, const Frame& frame) {
-    if (frame.header.type != FrameType::kPacket || frame.body.size() != notice_body_size) {
+    if (frame.header.type != FrameType::kPacket || frame.body.size() != search_body_size) {
       return false;
     }
     if (frame.header.source == kThief) {
       ++forged_count;
-    } else if (receiver == NodeId{1}) {
+    } else if (receiver != kThief) {
       ++relayed_count;
     }
     return false;
@@ -104,8 +102,7 @@ TEST(AttackEffectTest, TrafficRecoversFromForgedPathNoticesAfterTheRevocation) {
   EXPECT_GT(relayed_count, 20U);
   mesh.simulation.run_until(30s);
   forged_count = 0;
-  // Honest nodes now send notices about the thief, so only `revoked_accepted` can tell that no
-  // forged one is accepted.
+  relayed_count = 0;
   EXPECT_THAT(mesh.run_and_check().violations, IsEmpty());
   EXPECT_GT(forged_count, 20U);
 
@@ -118,6 +115,7 @@ TEST(AttackEffectTest, TrafficRecoversFromForgedPathNoticesAfterTheRevocation) {
     EXPECT_LT(message.delivery_time, message.send_time + 2s) << "message " << message.number;
   }
   EXPECT_GT(message_count, 40U);
+  EXPECT_EQ(relayed_count, 0U);
 }
 
 TEST(AttackEffectTest, ThiefWithoutAttacksFollowsProtocolThroughRestart) {

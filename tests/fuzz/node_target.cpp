@@ -238,14 +238,10 @@ Seeds generate_node_seeds() {
     packet.body.resize(32);
     add_sealed(FrameType::kPacket, encode_packet(packet));
   }
-  Packet notice{
-      .kind = PacketKind::kPathNotice, .origin = kLeafId, .destination = test::kMeshPumpId};
-  notice.body.assign(encode_path_notice({.relay_id = kRelayId}));
-  add_sealed(FrameType::kPacket, encode_packet(notice));
   add_sealed(FrameType::kPacket, encode_packet({.kind = PacketKind::kDownward,
                                                 .origin = test::kMeshPumpId,
                                                 .destination = kLeafId,
-                                                .waypoint = kRelayId}));
+                                                .search = UINT16_MAX}));
   HostCrypto crypto;
   const FrameBuffer beacon =
       encode_beacon(crypto, kInsiderId, {}, {.counter = 1, .adverts = adverts});

@@ -33,7 +33,6 @@ void parse_link_payload(ByteView input) {
   check_round_trip(input, parse_route_request, encode_route_request);
   check_round_trip(input, parse_confirmation, encode_confirmation);
   check_round_trip(input, parse_packet, encode_packet);
-  check_round_trip(input, parse_path_notice, encode_path_notice);
   check_round_trip(input, parse_receipt_batch, encode_receipt_batch);
 }
 

@@ -144,37 +144,16 @@ TEST(Codec, Packet) {
   packet.has_backlog = true;
   check_codec(packet, encode_packet, parse_packet, "6bff 010203 040506 0020 ff 0009 6162", 13);
 
-  std::swap(packet.detour_target, packet.search_budget);
+  std::swap(packet.detour_target, packet.search);
   check_codec(packet, encode_packet, parse_packet, "7bff 010203 040506 0020 ff 0009 6162", 13);
 
   packet.kind = PacketKind::kDiscardable;
-  std::swap(packet.search_budget, packet.detour_source);
+  std::swap(packet.search, packet.detour_source);
   std::swap(packet.is_confirmable, packet.is_sequence_odd);
   check_codec(packet, encode_packet, parse_packet, "97ff 010203 040506 0020 ff 0009 6162", 13);
 
   EXPECT_TRUE(parse_packet(ByteVector(11 + kMaxSegmentBytes, 1)));
   EXPECT_FALSE(parse_packet(ByteVector(12 + kMaxSegmentBytes, 1))) << "no room for a detour";
-}
-
-TEST(Codec, TunneledPacket) {
-  Packet packet{.kind = PacketKind::kDownward,
-                .origin = kLowerId,
-                .destination = kHigherId,
-                .waypoint = NodeId{0x070809},
-                .serial = 5};
-  packet.body.assign(to_bytes("ab"));
-  check_codec(packet, encode_packet, parse_packet, "4400 010203 040506 070809 05 6162", 12);
-
-  packet.body.resize(kMaxSegmentBytes);
-  EXPECT_TRUE(parse_packet(encode_packet(packet)));
-  packet.body.resize(2);
-  packet.detour_target = 9;
-  EXPECT_FALSE(parse_packet(encode_packet(packet))) << "a waypoint excludes every option";
-}
-
-TEST(Codec, PathNotice) {
-  check_codec(PathNotice{kLowerId, kHigherId, 5}, encode_path_notice, parse_path_notice,
-              "010203 040506 05", 7);
 }
 
 TEST(Codec, Confirmation) {

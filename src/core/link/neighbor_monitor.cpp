@@ -167,7 +167,6 @@ void NeighborMonitor::check_suspicion(Neighbor& neighbor) {
   suspects_.insert(neighbor.index);
   // Routes avoid a suspect link, so only queries can show whether it has recovered.
   schedule_query(neighbor.index, environment_.get_reply_timeout());
-  links_.neighbors.queue_event(neighbor, LinkEvent::Type::kSuspicion);
 }
 
 void NeighborMonitor::schedule_query(NeighborIndex index, Duration delay) {

@@ -73,7 +73,6 @@ struct Neighbor {
 struct LinkEvent {
   enum class Type : std::uint8_t {
     kStateChange,
-    kSuspicion,     // LinkQuality::is_suspect() has become true on a live link.
     kStall,         // The neighbour answers but does not adopt the key, as with a full disk.
     kEviction,      // The session has made room for another, which the neighbour does not know.
     kSolicitation,  // The node requires a link to any neighbour. Has no `index` or `id`.

@@ -12,7 +12,7 @@ std::uint32_t compute_fingerprint(const Packet& packet) {
   const std::uint64_t tag = Reader(body.last(std::min<std::size_t>(body.size(), 4))).read_u32();
   return static_cast<std::uint32_t>(
       mix_bits(tag << 32U | to_underlying(packet.origin) << 8U | packet.serial) +
-      to_underlying(packet.waypoint));
+      packet.search.value_or(0) / kSearchRadiusCount);
 }
 
 }  // namespace

@@ -11,8 +11,9 @@ using State = QueuedPacket::State;
 /// Twice the delay of a confirmation.
 constexpr int kConfirmationReplyTimeouts = 4;
 constexpr std::uint8_t kMaxQueryCount = 6;
-/// Reaches the orphan's siblings that have had no packet to send, and so have not noticed the loss.
-constexpr std::uint16_t kOrphanSearchBudget = 32;
+/// A downward packet starts a search once its link has failed this often and for this long.
+constexpr unsigned kSearchFailureCount = 6;
+constexpr Duration kSearchDelay = 300ms;
 constexpr Duration kDeadlockDelay = 3s;
 /// A queue of this airtime keeps the next hop awake at once: 2 frames on oqpsk-250k, 16 on gfsk-2m.
 constexpr Duration kBacklogAirtime = 16ms;
@@ -21,8 +22,8 @@ constexpr Duration kBacklogAirtime = 16ms;
 
 Forwarder::Forwarder(Environment& environment, Links& links, Confirmer& confirmer,
                      const RevocationLog& revocations, Router& router, ReversePaths& reverse_paths,
-                     PathSearch& path_search, PathRepair& path_repair, const NextHops& next_hops,
-                     NetworkClient& client, std::span<QueuedPacket> storage)
+                     PathSearch& path_search, const NextHops& next_hops, NetworkClient& client,
+                     std::span<QueuedPacket> storage)
     : queue_(environment, links.duty_cycle, storage),
       environment_(environment),
       links_(links),
@@ -31,7 +32,6 @@ Forwarder::Forwarder(Environment& environment, Links& links, Confirmer& confirme
       router_(router),
       reverse_paths_(reverse_paths),
       path_search_(path_search),
-      path_repair_(path_repair),
       next_hops_(next_hops),
       client_(client),
       next_serial_(static_cast<std::uint8_t>(links.boot_id)) {}
@@ -49,7 +49,6 @@ void Forwarder::send_packet(PacketKind kind, NodeId destination, ByteView body) 
   packet.serial = next_serial_++ % kSerialCount;
   packet.body.assign(body);
   std::ignore = duplicates_.accept_packet(packet);  // A search may bring a copy back.
-  if (packet.is_downward()) path_repair_.record_packet(packet);
   enqueue_packet(packet);
 }
 
@@ -76,7 +75,6 @@ void Forwarder::handle_packet(const AuthenticatedFrame& frame) {
     if (!duplicates_.contains_packet(*packet) ||
         reverse_paths_.find_path(packet->origin) == nullptr)
       reverse_paths_.learn_path(packet->origin, packet->serial, previous_hop);
-    path_repair_.discard_packets(packet->origin);
     handle_route_change();
   }
   if (packet->detour_target && !has_arrived) return complete_detour(*packet, frame.sender);
@@ -101,21 +99,20 @@ void Forwarder::complete_detour(Packet& packet, const Neighbor& sender) {
 }
 
 void Forwarder::relay_packet(Packet& packet, const Neighbor& sender, const Neighbor& previous_hop) {
-  if (packet.waypoint == environment_.own_id) {
-    packet.waypoint = kNoNode;
-    packet.search_budget = kOrphanSearchBudget;
-  }
   if (!packet.is_downward()) {
     router_.validate_hop(previous_hop, packet);
-  } else if (packet.search_budget && !choose_next_hop(packet, environment_.get_time()).exists()) {
-    return path_search_.continue_search(packet, sender);
-  } else if (!packet.search_budget && !packet.is_tunneled() &&
-             reverse_paths_.find_path(packet.destination) == &previous_hop) {
+  } else if (packet.search) {
+    path_search_.continue_search(packet, sender);
+    packet.search.reset();
+    // The nodes before the break have relayed the original.
+    if (!choose_next_hop(packet, environment_.get_time()).exists() ||
+        !duplicates_.accept_packet(packet))
+      return;
+  } else if (reverse_paths_.find_path(packet.destination) == &previous_hop) {
     // Each of the two nodes has its path through the other. Without one, the packet starts a
     // search.
     reverse_paths_.remove_path(packet.destination);
   }
-  packet.search_budget.reset();
   enqueue_packet(packet);
 }
 
@@ -126,8 +123,7 @@ NextHop Forwarder::choose_next_hop(const Packet& packet, Instant now) const {
 }
 
 bool Forwarder::is_revoked(const Packet& packet) const {
-  return revocations_.is_revoked(packet.origin) || revocations_.is_revoked(packet.destination) ||
-         (packet.is_tunneled() && revocations_.is_revoked(packet.waypoint));
+  return revocations_.is_revoked(packet.origin) || revocations_.is_revoked(packet.destination);
 }
 
 void Forwarder::handle_confirmation(const Neighbor& sender, const ReplayWindow& window) {
@@ -143,12 +139,6 @@ void Forwarder::handle_confirmation(const Neighbor& sender, const ReplayWindow& 
 }
 
 void Forwarder::deliver_packet(const Packet& packet) {
-  if (packet.kind == PacketKind::kPathNotice) {
-    const auto notice = parse_path_notice(packet.body);
-    if (!notice) return environment_.count_drop(DropReason::kMalformed);
-    transmit_at_ = {};
-    return path_repair_.handle_notice(packet.origin, *notice);
-  }
   if (client_.is_segment_early(packet.body)) return queue_.push_packet(packet, State::kEarly);
   client_.handle_segment(packet.origin, packet.body);
   while (const auto next = queue_.pop_first([this](const QueuedPacket& queued) {
@@ -188,16 +178,10 @@ void Forwarder::handle_link_change(const LinkEvent& event) {
   for (QueuedPacket& queued : queue_) {
     if (!event.is_alive() && queued.next_hop == event.index) queued.frame_counter.reset();
   }
-  // A neighbour that has merely restarted finds its children with a search.
-  if (event.state == LinkState::kSilent ||
-      (!event.has_session() && revocations_.is_revoked(event.id)))
-    report_lost_relay(event);
-  if (!event.is_alive()) upward_relays_.erase(event.index);
   handle_route_change();
 }
 
 void Forwarder::drop_revoked_packets() {
-  path_repair_.remove_orphans_if([this](NodeId id) { return revocations_.is_revoked(id); });
   // A packet in flight stays until its result arrives, which indexes the burst.
   queue_.erase_if([this](const QueuedPacket& queued) {
     return queued.state != State::kInFlight && is_revoked(queued.packet);
@@ -221,10 +205,7 @@ void Forwarder::transmit_next(Instant now) {
   end_unconfirmed_links(now);
   transmit_at_ = kNever;
   queue_.erase_if([&](QueuedPacket& queued) { return !schedule_packet(queued, now); });
-  if (!queue_.has_backlog()) {
-    search_stuck_packet(now);
-    enqueue_tunneled_copy(now);
-  }
+  search_stuck_packet(now);
 
   QueuedPacket* first = nullptr;
   Neighbor* next_hop = nullptr;
@@ -238,6 +219,18 @@ void Forwarder::transmit_next(Instant now) {
     }
   }
   if (first != nullptr) transmit_burst(*first, *next_hop, now);
+}
+
+void Forwarder::search_stuck_packet(Instant now) {
+  for (QueuedPacket& queued : queue_) {
+    if (!queued.packet.is_downward() || queued.has_searched || queued.state > State::kUnroutable)
+      continue;
+    const NextHop hop = choose_next_hop(queued.packet, now);
+    const bool is_stuck = !hop.exists() || (hop.link != nullptr &&
+                                            hop.link->get_failure_count() >= kSearchFailureCount &&
+                                            now - queued.queued_at > kSearchDelay);
+    queued.has_searched = is_stuck && path_search_.start_search(queued.packet, now);
+  }
 }
 
 int Forwarder::get_priority(const Packet& packet) const {
@@ -258,14 +251,6 @@ bool Forwarder::schedule_packet(QueuedPacket& queued, Instant now) {
   if (queued.state == State::kEarly) return now < queued.queued_at + kNoRouteTimeout;
   if (queued.state == State::kUnconfirmed && await_confirmation(queued, now)) return true;
   const NextHop hop = choose_next_hop(queued.packet, now);
-  if (const Neighbor* relay = find_reported_relay(queued.packet)) {
-    // Most suspect links recover, and a notice is useful only on a route around the relay.
-    if (relay->quality.get_failure_count() == 0) return false;
-    if (hop.neighbor == relay || hop.detour_target == get_short_id(relay->id)) {
-      queued.state = State::kUnroutable;
-      return now < queued.queued_at + kNoRouteTimeout;
-    }
-  }
   const bool has_route = hop.exists() && !hop.is_last_resort(queued.packet.is_downward());
   queued.state = has_route || hop.neighbor != nullptr ? State::kReady : State::kUnroutable;
   const Instant expiry = queued.queued_at + (has_route ? kQueueTimeout : kNoRouteTimeout);
@@ -305,7 +290,6 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
     Packet packet = queued->packet;
     const NextHop hop = choose_next_hop(packet, now);
     const bool is_same_route = packet.destination == first.packet.destination &&
-                               packet.waypoint == first.packet.waypoint &&
                                packet.detour_target == first.packet.detour_target;
     if (hop.neighbor != &neighbor && !is_same_route) continue;
     if (packet.detour_target != get_short_id(neighbor.id) || hop.detour_target) {
@@ -343,13 +327,12 @@ void Forwarder::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
     const bool is_acknowledged = burst_index++ < result.acknowledged_count;
     if (is_acknowledged && queued.packet.has_backlog && neighbor != nullptr)
       links_.duty_cycle.record_exchange(*neighbor);
-    if (is_acknowledged && !queued.packet.is_downward()) upward_relays_.insert(queued.next_hop);
     queued.state = is_acknowledged ? State::kUnconfirmed : State::kReady;
     queued.query_at =
         environment_.get_time() + kConfirmationReplyTimeouts * environment_.get_reply_timeout();
     return (is_acknowledged && !queued.packet.is_confirmable) || is_revoked(queued.packet);
   });
-  transmit_at_ = path_repair_.get_deadline();
+  transmit_at_ = kNever;
   handle_route_change();
 }
 

@@ -5,7 +5,6 @@
 #include "core/routing/duplicate_filter.h"
 #include "core/routing/next_hops.h"
 #include "core/routing/packet_queue.h"
-#include "core/routing/path_repair.h"
 #include "core/routing/path_search.h"
 #include "core/routing/router.h"
 
@@ -15,8 +14,8 @@ class Forwarder final : public FrameSource {
  public:
   Forwarder(Environment& environment, Links& links, Confirmer& confirmer,
             const RevocationLog& revocations, Router& router, ReversePaths& reverse_paths,
-            PathSearch& path_search, PathRepair& path_repair, const NextHops& next_hops,
-            NetworkClient& client, std::span<QueuedPacket> storage);
+            PathSearch& path_search, const NextHops& next_hops, NetworkClient& client,
+            std::span<QueuedPacket> storage);
 
   const PacketQueue& get_queue() const { return queue_; }
   /// Queues a packet of this node. Requires PacketQueue::has_own_capacity().
@@ -29,8 +28,6 @@ class Forwarder final : public FrameSource {
   void handle_route_change();
   /// Packets that a lost link or an ended session left unconfirmed are sent again.
   void handle_link_change(const LinkEvent& event);
-  /// Sends an orphan's PathNotice, if the neighbour has taken an upward packet since the last call.
-  void report_lost_relay(const LinkEvent& event);
   void drop_revoked_packets();
 
   Instant get_transmit_deadline() const override { return transmit_at_; }
@@ -52,15 +49,10 @@ class Forwarder final : public FrameSource {
   void enqueue_packet(const Packet& packet);
   /// True if the burst that the radio holds has room for `packet`, and the same next hop.
   bool can_join_burst(const Packet& packet) const;
-  void send_notice(NodeId pump_id, const PathNotice& notice);
   /// Ends the links whose last query is unanswered. Forged acknowledgements can hide their failure.
   void end_unconfirmed_links(Instant now);
-  /// Starts a search for the oldest stuck downward packet that has had none, and tells its pump.
+  /// Starts a search for the oldest stuck downward packet that has had none.
   void search_stuck_packet(Instant now);
-  void enqueue_tunneled_copy(Instant now);
-  /// Returns the relay that `packet` reports as lost, if it is this node's orphan notice and that
-  /// link is alive.
-  const Neighbor* find_reported_relay(const Packet& packet);
   /// Updates the packet's state and the transmit deadline. Returns false if it has expired.
   bool schedule_packet(QueuedPacket& queued, Instant now);
   /// Asks for an overdue confirmation. Returns false if none can be expected any more.
@@ -78,10 +70,8 @@ class Forwarder final : public FrameSource {
   Router& router_;
   ReversePaths& reverse_paths_;
   PathSearch& path_search_;
-  PathRepair& path_repair_;
   const NextHops& next_hops_;
   NetworkClient& client_;
-  NeighborSet upward_relays_;
   std::uint8_t next_serial_;
   Flow last_flow_{};
   Instant backlog_started_at_{};

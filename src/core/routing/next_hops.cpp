@@ -23,8 +23,6 @@ bool needs_detour(const Neighbor& neighbor, Flow flow, Instant now) {
 NextHop NextHops::choose_next_hop(const Packet& packet, Instant now,
                                   bool allows_longer_path) const {
   const Flow flow = packet.get_flow();
-  if (packet.is_tunneled())
-    return choose_direct(find_downward_neighbor(packet.waypoint), flow, now);
   Neighbor* target = neighbors_.find_alive(packet.detour_target);
   if (target != nullptr && (packet.is_downward() || !target->quality.is_suspect())) {
     // The source cannot know the quality of this link, and usually has a better detour.

@@ -51,7 +51,6 @@ class NextHops {
   /// reverse path and every loop has a hop on which they do not, so such a hop counts many times.
   std::optional<std::uint16_t> count_downward_hop(NodeId pump_id, Cost sender_rank,
                                                   std::uint16_t hop_count) const;
-  std::span<const Route> get_routes() const { return routes_.get_routes(); }
   LoadReport get_load_report() const;
   Cost get_own_rank(NodeId pump_id) const;
   /// True if a wait of `packet` for `neighbor` can be part of a cycle of relays that refuse each

@@ -10,12 +10,8 @@ enum class PacketKind : std::uint8_t {
   kUpward = 0,       // A segment for a pump, forwarded by the route table.
   kDownward = 1,     // A segment for a controller, forwarded along reverse paths.
   kDiscardable = 2,  // As kUpward, but a congested relay may drop it.
-  kPathNotice = 3,   // As kDiscardable, but the body is a PathNotice.
-  kExpedited = 4,    // As kUpward, but it does not queue behind those packets.
+  kExpedited = 3,    // As kUpward, but it does not queue behind those packets.
 };
-
-/// The header of a kPathNotice or kExpedited packet has one more byte.
-inline constexpr std::size_t kMaxExtendedBodyBytes = kMaxSegmentBytes - 1;
 
 inline constexpr Flow kReceiptFlow{1};
 /// Packets on their way to, or held by, the middle node of a detour.
@@ -25,15 +21,14 @@ inline constexpr Flow kExpeditedFlow{kFlowCount - 1};
 Flow get_pump_flow(NodeId pump_id, bool is_downward);
 
 inline constexpr std::uint8_t kSerialCount = 128;
+/// Packet::search is a nonzero search id times this, plus the hops that the copy may still spread.
+inline constexpr std::uint16_t kSearchRadiusCount = 16;
 
 struct Packet {
   PacketKind kind{};
   std::uint16_t hop_count = 0;
   NodeId origin{};
   NodeId destination{};
-  /// Unless it is kNoNode, a downward packet follows the reverse path of this node first. Such a
-  /// packet has no rank and no option.
-  NodeId waypoint{};
   /// The last sender's rank towards the pump, from which the receiver detects a loop.
   Cost rank = 0;
   /// The lowest bit of the sequence number that `rank` belongs to.
@@ -48,29 +43,17 @@ struct Packet {
   std::optional<ShortId> detour_target;
   /// If set, the packet has come over a detour from this node.
   std::optional<ShortId> detour_source;
-  /// If set, the further copies that the receiver may make; see PathSearch. A frame has at most one
-  /// of these three fields.
-  std::optional<std::uint16_t> search_budget;
+  /// If set, the packet is a copy; see PathSearch. A frame has at most one of these three fields.
+  std::optional<std::uint16_t> search;
   ByteBuffer<kMaxSegmentBytes> body;
 
-  bool is_discardable() const {
-    return kind == PacketKind::kDiscardable || kind == PacketKind::kPathNotice;
-  }
+  bool is_discardable() const { return kind == PacketKind::kDiscardable; }
   bool is_downward() const { return kind == PacketKind::kDownward; }
-  bool is_tunneled() const { return waypoint != kNoNode; }
   NodeId get_pump_id() const { return is_downward() ? origin : destination; }
   Flow get_flow() const {
     return kind == PacketKind::kExpedited ? kExpeditedFlow
                                           : get_pump_flow(get_pump_id(), is_downward());
   }
-};
-
-/// Tells a pump that the origin cannot reach a neighbour; see PathRepair.
-struct PathNotice {
-  NodeId relay_id{};
-  /// Those of a downward packet that is stuck. kNoNode if the relay carried upward packets.
-  NodeId destination{};
-  std::uint8_t serial = 0;
 };
 
 struct AddressedReceipt {
@@ -88,10 +71,8 @@ struct ReceiptBatch {
 };
 
 LinkPayload encode_packet(const Packet& packet);
-LinkPayload encode_path_notice(const PathNotice& notice);
 LinkPayload encode_receipt_batch(const ReceiptBatch& batch);
 [[nodiscard]] std::optional<Packet> parse_packet(ByteView payload);
-[[nodiscard]] std::optional<PathNotice> parse_path_notice(ByteView body);
 [[nodiscard]] std::optional<ReceiptBatch> parse_receipt_batch(ByteView payload);
 
 }  // namespace fieldmesh

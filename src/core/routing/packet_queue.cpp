@@ -33,7 +33,7 @@ bool PacketQueue::has_own_capacity(bool is_expedited) const {
   const std::size_t own_count = std::ranges::count_if(packets_, [&](const QueuedPacket& queued) {
     return queued.packet.origin == environment_.own_id &&
            (queued.packet.kind == PacketKind::kExpedited) == is_expedited &&
-           queued.state != State::kUnconfirmed && queued.packet.kind != PacketKind::kPathNotice;
+           queued.state != State::kUnconfirmed;
   });
   return own_count < kMaxBurstFrameCount;
 }
@@ -43,11 +43,8 @@ bool PacketQueue::has_backlog() const {
 }
 
 void PacketQueue::push_packet(const Packet& packet, State state) {
-  // The loss of its relay congests a busy orphan, and it sends only one notice.
-  const bool is_own_notice =
-      packet.kind == PacketKind::kPathNotice && packet.origin == environment_.own_id;
-  const bool is_discarded = packet.is_discardable() && !is_own_notice &&
-                            (congested_flows_ & to_mask(packet.get_flow())) != 0;
+  const bool is_discarded =
+      packet.is_discardable() && (congested_flows_ & to_mask(packet.get_flow())) != 0;
   if (is_discarded || (packets_.full() && !evict_packet())) {
     return environment_.count_drop(DropReason::kQueueFull);
   }

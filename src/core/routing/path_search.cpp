@@ -7,30 +7,60 @@ namespace {
 constexpr int kSearchHopWeight = 32;
 /// Other copies make up for one that a failing link holds back.
 constexpr unsigned kMaxFailureCount = 4;
+/// The radius of a first search in hops, and what each of the next two adds.
+constexpr unsigned kRadiusStep = 5;
+/// Enough to pass a single link.
+constexpr unsigned kMinRadius = 2;
+constexpr std::size_t kFanOut = 2;
 
 }  // namespace
 
 bool PathSearch::start_search(const Packet& packet, Instant now) {
-  // A restarted pump has no paths, and the backlog of its controllers congests its channel.
-  const bool yields_channel = links_.scheduler.is_congested() && !environment_.identity.is_pump();
-  if (is_busy() || yields_channel || packet.hop_count + kSearchHopWeight >= kMaxHopCount ||
-      !start_budget_.try_consume_token(now)) {
-    return false;
+  auto* recent =
+      std::ranges::find(recent_searches_, packet.destination, &RecentSearch::destination);
+  if (recent == recent_searches_.end()) {
+    recent = std::ranges::min_element(recent_searches_, {}, &RecentSearch::started_at);
+  } else if (now - recent->started_at < 4 * environment_.get_reply_timeout()) {
+    return true;
   }
-  spread_packet(packet, kMaxSearchBudget, links_.neighbors.get_sessions());
+  if (is_busy() || packet.hop_count + kSearchHopWeight >= kMaxHopCount) return false;
+  // A restarted pump has no paths, and the backlog of its controllers congests its channel.
+  const bool is_restarted_pump = environment_.identity.is_pump() && now < Instant{kBootSearchTime};
+  if (!is_restarted_pump &&
+      (links_.scheduler.is_congested() || !start_budget_.try_consume_token(now)))
+    return false;
+
+  const bool is_repeated =
+      recent->destination == packet.destination && now - recent->started_at < kNoRouteTimeout;
+  *recent = {now, packet.destination, is_repeated ? recent->count + 1 : 1};
+  spread_packet(packet, 1 + environment_.draw_index(UINT16_MAX / kSearchRadiusCount),
+                choose_radius(*recent), links_.neighbors.get_sessions(), kNeighborCapacity);
   packet_.hop_count += kSearchHopWeight;
   return true;
 }
 
+unsigned PathSearch::choose_radius(const RecentSearch& search) const {
+  const unsigned radius = kRadiusStep * search.count;
+  // After the widest search, the destination is probably off.
+  const bool is_useful = radius < kSearchRadiusCount && !links_.scheduler.is_dense() &&
+                         links_.neighbors.find_neighbor(search.destination) == nullptr;
+  return is_useful ? radius : kMinRadius;
+}
+
 void PathSearch::continue_search(const Packet& packet, const Neighbor& sender) {
-  if (is_busy() || links_.scheduler.is_congested()) return;
+  const unsigned search = packet.search.value_or(0);
+  unsigned radius = search % kSearchRadiusCount;
+  if (radius == 0 || is_busy() || links_.scheduler.is_congested()) return;
+  if (radius >= kRadiusStep && !wide_budget_.try_consume_token(environment_.get_time()))
+    radius = kRadiusStep - 1;
   NeighborSet candidates =
       links_.neighbors.get_sessions() - links_.neighbors.find_matching(sender.live_neighbors);
   candidates.erase(sender.index);
-  spread_packet(packet, std::min(packet.search_budget.value_or(0), kMaxSearchBudget), candidates);
+  spread_packet(packet, search / kSearchRadiusCount, radius, candidates, kFanOut);
 }
 
-void PathSearch::spread_packet(const Packet& packet, std::size_t budget, NeighborSet candidates) {
+void PathSearch::spread_packet(const Packet& packet, unsigned search_id, unsigned radius,
+                               NeighborSet candidates, std::size_t copy_count) {
   NeighborSet targets;
   for (const NeighborIndex index : candidates) {
     const Neighbor& neighbor = links_.neighbors[index];
@@ -38,16 +68,15 @@ void PathSearch::spread_packet(const Packet& packet, std::size_t budget, Neighbo
       targets.insert(index);
   }
   // At random, so that a repeated search reaches other nodes.
-  while (targets.size() > budget) {
+  while (targets.size() > copy_count) {
     targets.erase(targets.get_successor(
         static_cast<NeighborIndex>(environment_.draw_index(kNeighborCapacity))));
   }
   targets_.assign(targets);
-  if (targets.empty()) return;
   packet_ = packet;
   packet_.is_confirmable = packet_.has_backlog = false;
   packet_.detour_target = packet_.detour_source = std::nullopt;
-  packet_.search_budget = static_cast<std::uint16_t>(budget / targets.size() - 1);
+  packet_.search = static_cast<std::uint16_t>(search_id * kSearchRadiusCount + radius - 1);
 }
 
 void PathSearch::transmit_next(Instant /*now*/) {

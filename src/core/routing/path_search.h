@@ -1,6 +1,7 @@
 // Carries a downward packet across a break in its reverse path, such as a dead or restarted relay.
-// Copies spread from the break until they meet the rest of the path or use up their budget. The
-// controller's answer then leaves a new path.
+// Copies spread from the break by gossip, and each node that has a path forwards one. As in an
+// expanding ring search, the radius grows if the pump has to send again. The controller's answer
+// then leaves a new path.
 #pragma once
 
 #include "core/epoch/revocation_log.h"
@@ -19,9 +20,9 @@ class PathSearch final : public FrameSource {
         links_(links),
         revocations_(revocations) {}
 
-  /// Returns false if a search is under way, or if too many have started recently.
+  /// Returns false if the search has to wait. A recent one for the same destination counts.
   [[nodiscard]] bool start_search(const Packet& packet, Instant now);
-  /// Passes a copy on to the neighbours that its sender does not reach.
+  /// Passes a copy on to some of the neighbours that its sender does not reach.
   void continue_search(const Packet& packet, const Neighbor& sender);
 
   Instant get_transmit_deadline() const override { return targets_.get_deadline(); }
@@ -29,14 +30,24 @@ class PathSearch final : public FrameSource {
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
+  struct RecentSearch {
+    Instant started_at{};
+    NodeId destination{};
+    unsigned count = 0;
+  };
+
   bool is_busy() const { return targets_.get_deadline() != kNever; }
-  void spread_packet(const Packet& packet, std::size_t budget, NeighborSet candidates);
+  unsigned choose_radius(const RecentSearch& search) const;
+  void spread_packet(const Packet& packet, unsigned search_id, unsigned radius,
+                     NeighborSet candidates, std::size_t copy_count);
 
   NeighborQueue targets_;
   Environment& environment_;
   Links& links_;
   const RevocationLog& revocations_;
   RateLimiter<kSearchRate> start_budget_;
+  RateLimiter<kWideSearchRate> wide_budget_;
+  std::array<RecentSearch, 4> recent_searches_{};
   Packet packet_;
 };
 

@@ -79,11 +79,6 @@ Neighbor* ReversePaths::find_path(NodeId id) const {
   return entry.lifetime > 0 && neighbor.is_alive() ? &neighbor : nullptr;
 }
 
-NodeId ReversePaths::find_neighbor_id(NodeId id) const {
-  const Entry entry = find_entry_or_default(id);
-  return entry.lifetime > 0 ? neighbor_ids_[entry.neighbor] : kNoNode;
-}
-
 Entry ReversePaths::find_entry_or_default(NodeId id) const {
   const Entry entry = find_entry(id);
   return is_entry_of(entry, id) ? entry : default_entries_[get_set_index(id)];

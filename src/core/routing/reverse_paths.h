@@ -37,9 +37,6 @@ class ReversePaths {
   void remove_path(NodeId id);
   /// Returns null unless the path leads to a live neighbour.
   Neighbor* find_path(NodeId id) const;
-  /// Returns the id of the path's neighbour, even if it has failed or been revoked, or kNoNode.
-  NodeId find_neighbor_id(NodeId id) const;
-  bool has_entry(NodeId id) const { return find_neighbor_id(id) != kNoNode; }
   void handle_link_change(const LinkEvent& event);
   /// Lets any serial replace each entry, because a revoked node may have forged the stored one.
   void handle_state_change();

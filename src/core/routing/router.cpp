@@ -160,9 +160,7 @@ void Router::validate_hop(const Neighbor& sender, const Packet& packet) {
   if (route == nullptr) return;
   const Instant now = environment_.get_time();
   if (!is_active(*route) && !route->is_reachable()) schedule_request(*route, now);
-  // A notice goes to each pump whose route is active, so it must not keep that route active.
-  if (packet.kind != PacketKind::kPathNotice)
-    route->active_until = std::max(route->active_until, now + kActivityTimeout);
+  route->active_until = std::max(route->active_until, now + kActivityTimeout);
 
   const bool is_rank_inverted = packet.is_sequence_odd == is_sequence_odd(route->distance) &&
                                 packet.rank <= route->distance.get_rank();

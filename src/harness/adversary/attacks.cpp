@@ -74,22 +74,14 @@ AttackFrame forge_packet_origin(AttackContext& context, NodeId victim) {
                             build_upward_packet(context, context.draw_field_id()));
 }
 
-/// Blames a neighbour as a lost relay, in the name of any node. The notice is an orphan's, or
-/// reports the captured packet as stuck, which makes its pump send copies to such orphans.
-AttackFrame forge_path_notice(AttackContext& context, NodeId victim) {
-  const NodeId origin = context.draw_field_id();
-  Packet packet{.kind = PacketKind::kPathNotice,
-                .origin = origin,
-                .destination = get_pump_id(context, origin),
-                .rank = kInfiniteCost - 1,
-                .serial = static_cast<std::uint8_t>(context.draw_index(kSerialCount))};
-  PathNotice notice{.relay_id = context.draw_neighbor().value()};
-  const std::optional<Packet>& captured = context.captured_packet;
-  if (captured && captured->is_downward() && context.draw_index(2) == 0) {
-    packet.destination = captured->origin;
-    notice = {notice.relay_id, captured->destination, captured->serial};
-  }
-  packet.body.assign(encode_path_notice(notice));
+/// A search of the largest radius, in the name of a pump.
+AttackFrame forge_search(AttackContext& context, NodeId victim) {
+  const NodeId destination = context.draw_field_id();
+  Packet packet{.kind = PacketKind::kDownward,
+                .origin = get_pump_id(context, destination),
+                .destination = destination,
+                .search = UINT16_MAX};
+  packet.body.assign(context.entropy.generate_array<Tag>());
   return context.seal_frame(FrameType::kPacket, victim, encode_packet(packet));
 }
 
@@ -156,7 +148,7 @@ std::vector<Tactic> list_tactics(Attack attack) {
     case Attack::kReplay:
       return {replay_neighbor_frame, replay_key_frame, replay_distant_frame, replay_order_chunk};
     case Attack::kImpersonate:
-      return {forge_neighbor_beacon, forge_link_source, forge_packet_origin, forge_path_notice,
+      return {forge_neighbor_beacon, forge_link_source, forge_packet_origin, forge_search,
               forge_neighbor_hello};
     case Attack::kSinkhole:
       return {broadcast_false_routes, send_false_routes};

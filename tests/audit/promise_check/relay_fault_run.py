@@ -89,7 +89,7 @@ class RelayFaultRun(FaultRun):
         await self.mesh.start_node(relay, "headers")
 
     async def revoke_behind_lost_relay(self, pump: int) -> None:
-        """The pump holds stuck packets for the thief, or has it as a waypoint."""
+        """The pump holds stuck packets for the thief."""
         relay, controllers = await self.choose_relay(pump)
         await self.mesh.kill_node(relay)
         self.send_commands(controllers)

@@ -1,4 +1,4 @@
-"""Checks messages to revoked nodes, which a relay's queue or a pump's tunnel may still hold."""
+"""Checks messages to revoked nodes, which a relay's queue or a search may still hold."""
 
 import math
 from collections import defaultdict

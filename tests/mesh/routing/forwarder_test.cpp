@@ -60,11 +60,10 @@ class ForwarderTest : public testing::Test {
   std::array<ReversePaths::Entry, ReversePaths::kSetCount> path_entries{};
   ReversePaths reverse_paths{links.neighbors, path_entries};
   PathSearch path_search{environment, links, revocations};
-  PathRepair path_repair{environment, {}, {}};
   NextHops next_hops{environment, links, routes, reverse_paths};
   std::array<QueuedPacket, 32> packets{};
-  Forwarder forwarder{environment, links,       confirmer, revocations, router, reverse_paths,
-                      path_search, path_repair, next_hops, host,        packets};
+  Forwarder forwarder{environment,   links,       confirmer, revocations, router,
+                      reverse_paths, path_search, next_hops, host,        packets};
   int command_count = 0;
 };
 

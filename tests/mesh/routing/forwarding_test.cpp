@@ -14,10 +14,10 @@ class ForwardingTest : public testing::Test {
     for (; count > 0; --count) last = &mesh.add_device<NodeDevice>(NodeId{++last_id_}, {last->id});
     return *last;
   }
-  /// Each node of the bypass has a second branch, which halves a search's budget at every hop.
+  /// Seven hops, each with a second branch, which a first search does not cross.
   void add_bypass_beyond_search_radius(NodeDevice& first, const NodeDevice& last) {
     NodeDevice* node = &first;
-    for (unsigned budget = kMaxSearchBudget; budget > 0; budget /= 2) {
+    for (int count = 0; count < 7; ++count) {
       node = &add_chain(*node, 1);
       add_chain(*node, 1);
     }
@@ -123,7 +123,21 @@ TEST_F(ForwardingTest, CommandCrossesThePumpsRevokedFirstHopWithoutAKeepalive) {
   expect_command_before_any_upward_packet(leaf);
 }
 
-TEST_F(ForwardingTest, CommandIsTunneledAroundARevokedRelayBeyondTheSearchRadius) {
+TEST_F(ForwardingTest, PumpSearchesForAPathThatANewNeighborHasRemoved) {
+  NodeDevice& relay = add_chain(pump, 1);
+  NodeDevice& downstream = add_chain(relay, 1);
+  NodeDevice& leaf = add_chain(downstream, 2);
+  mesh.run_for(kBootSearchTime);
+  open_streams(leaf);
+  ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(relay.id)));
+  mesh.run_for(100ms);
+  // It takes the revoked relay's index in the pump's neighbour table.
+  mesh.connect_devices(add_chain(pump, 1).id, downstream.id);
+  mesh.run_for(10s);
+  expect_command_before_any_upward_packet(leaf);
+}
+
+TEST_F(ForwardingTest, CommandPassesARevokedRelayBeyondTheFirstSearchRadius) {
   NodeDevice& relay = add_chain(pump, 1);
   NodeDevice& orphan = add_chain(relay, 1);
   NodeDevice& leaf = add_chain(orphan, 2);
@@ -134,7 +148,7 @@ TEST_F(ForwardingTest, CommandIsTunneledAroundARevokedRelayBeyondTheSearchRadius
   expect_command_before_any_upward_packet(leaf);
 }
 
-TEST_F(ForwardingTest, CommandIsTunneledAroundADistantDeadRelayBeyondTheSearchRadius) {
+TEST_F(ForwardingTest, CommandPassesADistantDeadRelayBeyondTheFirstSearchRadius) {
   NodeDevice& upstream = add_chain(pump, 2);
   NodeDevice& relay = add_chain(upstream, 1);
   NodeDevice& orphan = add_chain(relay, 1);
@@ -180,21 +194,6 @@ TEST_F(ForwardingTest, PacketDoesNotCirculateBetweenDetoursToADeadRelay) {
     return parse_frame(frame).value().header.destination == first.id;
   };
   EXPECT_LE(std::ranges::count_if(find_packets(second), is_returned), 5);
-}
-
-TEST_F(ForwardingTest, SoleLinkThatRecoversCarriesNoPathNotice) {
-  NodeDevice& relay = add_chain(pump, 1);
-  NodeDevice& leaf = add_chain(relay, 1);
-  open_streams(leaf);
-  mesh.disconnect_devices(relay.id, leaf.id);
-  send_message(leaf, pump);
-  mesh.run_for(kLinkSuspicionTimeout + 100ms);
-  mesh.connect_devices(relay.id, leaf.id);
-  mesh.run_for(1s);
-
-  ASSERT_EQ(count_stored(pump), 2U);
-  const std::size_t notice_bytes = kLinkHeaderBytes + 11 + 7 + kTagBytes;
-  for (const FrameBuffer& frame : find_packets(relay)) EXPECT_NE(frame.size(), notice_bytes);
 }
 
 /// The node count of the bypass, and the delay in seconds that shifts the phase of the beacons.

@@ -76,13 +76,6 @@ TEST_F(PacketQueueTest, PumpsOwnPacketsDoNotEvictUnconfirmedOnes) {
   EXPECT_LT(pump_queue.size(), kCapacity);
 }
 
-TEST_F(PacketQueueTest, ReadingEvictsAPathNotice) {
-  const std::uint8_t notice = push_packet(State::kReady, PacketKind::kPathNotice);
-  fill_queue(kCapacity);
-  EXPECT_TRUE(has_packet(push_packet()));
-  EXPECT_FALSE(has_packet(notice));
-}
-
 TEST_F(PacketQueueTest, EarlySegmentEvictsNoReadyPacket) {
   fill_queue(kCapacity);
   EXPECT_FALSE(has_packet(push_packet(State::kEarly, PacketKind::kDownward)));
@@ -140,23 +133,6 @@ TEST_F(PacketQueueTest, OnlyAnOldBacklogDropsDiscardablePackets) {
   wait_for(5s);
   EXPECT_FALSE(has_packet(push_packet(State::kReady, PacketKind::kDiscardable)));
   EXPECT_TRUE(has_packet(push_packet()));
-}
-
-TEST_F(PacketQueueTest, CongestedQueueTakesOnlyItsOwnPathNotices) {
-  fill_queue(8);
-  wait_for(1s);
-  EXPECT_FALSE(has_packet(push_packet(State::kReady, PacketKind::kPathNotice)));
-  queue.push_packet(
-      {.kind = PacketKind::kPathNotice, .origin = device.id, .destination = kMeshPumpId});
-  EXPECT_EQ(queue.size(), 9U);
-}
-
-TEST_F(PacketQueueTest, PathNoticesLeaveRoomForTheNodesOwnPackets) {
-  const Packet notice{
-      .kind = PacketKind::kPathNotice, .origin = device.id, .destination = kMeshPumpId};
-  for (std::size_t count = 0; count < kMaxBurstFrameCount; ++count)
-    queue.push_packet(notice, State::kUnroutable);
-  EXPECT_TRUE(queue.has_own_capacity());
 }
 
 }  // namespace

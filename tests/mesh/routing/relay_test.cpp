@@ -198,22 +198,23 @@ TEST(Relay, AirtimeOfTheQueueKeepsTheNextHopAwake) {
   EXPECT_TRUE(has_backlog_flag(kGfsk2m, 16));
 }
 
-TEST(Relay, SendsNoPathNoticeBeyondRank24) {
-  const auto count_notices = [](Cost relay_rank) {
-    RelayMesh test;
-    const auto parent_rank = static_cast<Cost>(relay_rank - kUnitCost);
-    const ScriptedDevice& lost = test.add_parent(test.relay, parent_rank);
-    const ScriptedDevice& alternate = test.add_parent(test.relay, parent_rank, 4 * kUnitCost);
-    test.send_upward_packet();
+TEST(Relay, ShortensWideSearchesBeyondTheirRate) {
+  RelayMesh test;
+  const ScriptedDevice& other = test.add_neighbor(test.relay);
+  for (std::uint8_t serial = 0; serial < 10; ++serial) {
+    test.child.send_frame(test.relay, FrameType::kPacket,
+                          encode_packet({.kind = PacketKind::kDownward,
+                                         .origin = kMeshPumpId,
+                                         .destination = NodeId{99},
+                                         .serial = serial,
+                                         .search = UINT16_MAX}));
     test.mesh.run_for(100ms);
-    test.mesh.disconnect_devices(test.relay.id, lost.id);
-    test.send_upward_packet();
-    test.mesh.run_for(5s);
-    EXPECT_EQ(list_forwarded_destinations(alternate).size(), 1U);
-    return std::ranges::count(alternate.received_packets, PacketKind::kPathNotice, &Packet::kind);
-  };
-  EXPECT_EQ(count_notices(24 * kUnitCost), 1);
-  EXPECT_EQ(count_notices(24 * kUnitCost + 1), 0);
+  }
+  std::vector<int> radii;
+  radii.reserve(other.received_packets.size());
+  for (const Packet& packet : other.received_packets)
+    radii.push_back(packet.search.value() % kSearchRadiusCount);
+  EXPECT_THAT(radii, testing::ElementsAre(14, 14, 14, 14, 14, 14, 14, 14, 3, 3));
 }
 
 TEST(Relay, SendsABeaconAfterEvictingALinkInUse) {
