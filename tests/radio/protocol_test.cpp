@@ -14,7 +14,7 @@ NodeMessage make_largest_node_message() {
                       .sequence = 3,
                       .sent_at = Instant{4s},
                       .settings = make_sampling_settings(5, -6ms),
-                      .request = make_unicast(7, 8, kDataChannel, 4)};
+                      .request = make_unicast(7, 8, kDataChannel, kMaxUnicastFrameCount)};
   message.settings->detect_tones_from = Instant{11ms};
   message.request->start = {Instant{9ms}, 10ms};
   return message;
@@ -23,7 +23,7 @@ NodeMessage make_largest_node_message() {
 TEST(ProtocolTest, LargestMessagesRoundTrip) {
   const NodeMessage message = make_largest_node_message();
   const Datagram datagram = encode_message(message);
-  EXPECT_EQ(datagram.size(), 1167U);
+  EXPECT_EQ(datagram.size(), 2163U);
   const NodeMessage parsed = parse_node_message(datagram).value();
   EXPECT_EQ(parsed.settings, message.settings);
   EXPECT_THAT(encode_message(parsed), testing::ElementsAreArray(datagram));
