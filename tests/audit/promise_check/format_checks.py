@@ -116,6 +116,8 @@ def check_report(history: History, report: Event) -> Iterator[Violation]:
         # The report omits the messages of nodes that have no path to their pump.
         omitted_count = len(sent) - counts["sent"]
         for name, event_type in (("delivered", "deliver"), ("acked", "ack")):
-            count = len(sent & {event["message"] for event in history.by_type[event_type]})
-            if not count - omitted_count <= counts[name] <= count:
+            events = [event for event in history.by_type[event_type] if event["message"] in sent]
+            count = len({event["message"] for event in events})
+            honest = {e["message"] for e in events if e["node"] not in history.final.stolen}
+            if not len(honest) - omitted_count <= counts[name] <= count:
                 yield Violation("report", f"the history has {count} {name} {kind}s", counts)

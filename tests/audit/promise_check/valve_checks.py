@@ -50,14 +50,12 @@ class ValveChecker:
     def is_position_true(self, report: Event) -> bool:
         """Once all messages have settled, a pump shows a recent position, or says `unknown`."""
         positions = {
-            "open" if sample["open"] else "closed"
+            "open" if sample["open"] and time_s <= sample["t"] + sample["remaining_s"] else "closed"
             for sample in self.history.by_type["valve_sample"]
             if sample["node"] == report["controller"] and sample["t"] > report["t"] - REPORT_LAG_S
+            for time_s in (sample["t"], report["t"])
         }
-        is_exempt = any(
-            node in self.history.final.stolen or self.history.has_lost_disk(node)
-            for node in (report["node"], report["controller"])
-        )
+        is_exempt = not self.history.final.stolen.isdisjoint((report["node"], report["controller"]))
         if self.commands[report["controller"]][-1]["node"] != report["node"]:
             positions = {"closed"}  # A move has ended this pump's opening.
         return is_exempt or report["position"] in {*positions, "unknown"}
