@@ -18,6 +18,8 @@ from bench.figures import Report
 from bench.jobs import Job
 from bench.results import Result, read_result, write_result
 
+# The limit of `fieldmesh sim --threads`.
+MAX_THREAD_COUNT = 32
 MAX_STORED_VIOLATION_COUNT = 100
 # Seed N of the random campaign runs this many scenarios, from N times this number on.
 CAMPAIGN_SCENARIO_COUNT = 100
@@ -82,6 +84,10 @@ def run_scenario(job: Job, settings: RunSettings) -> Report:
         if job.roster_path:
             shutil.copy(job.roster_path, directory)
         arguments = [str(scenario_path), "--seed", str(job.seed), *job.case.arguments]
+        if not job.case.runs_alone:
+            # The default would be the size of the run's first share of the cores.
+            thread_count = min(len(settings.core_allocator.cores), MAX_THREAD_COUNT)
+            arguments += ["--threads", str(thread_count)]
         report = run_program(job, arguments, settings)
     del report["unreachable_sites"]
     del report.get("violations", [])[MAX_STORED_VIOLATION_COUNT:]

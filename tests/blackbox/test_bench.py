@@ -60,6 +60,7 @@ def test_running_job_gets_the_cores_of_a_finished_one(tmp_path):
     # Seed 1 ends once seed 2 has seen its own share, and seed 2 once it has every core.
     program = write_program(tmp_path / "fieldmesh", f"""
         cd {tmp_path}
+        [ "$5 $6" = "--threads {min(core_count, 32)}" ] || exit 3
         count_cores() {{ env -i nproc; }}
         if [ $4 = 1 ]; then
           until [ -f shared ]; do sleep 0.05; done
