@@ -98,7 +98,9 @@ void CommandSender::handle_status(const StreamStatus& status, std::uint16_t coun
   if (settled_count > 0) window_.record_progress(settled_count);
   // The answer to a probe shows that the commands sent well before it are lost.
   const bool is_probe_answered = status.echo != 0 && status.echo == probe_timestamp_;
-  if (was_requesting || is_probe_answered) window_.clear_in_flight();
+  const bool has_early_commands =
+      window_.get_in_flight_count() > 1 && !queue_.empty() && is_sendable(queue_.front());
+  if ((was_requesting && !has_early_commands) || is_probe_answered) window_.clear_in_flight();
 }
 
 void CommandSender::confirm_close(MessageId id) {
@@ -139,7 +141,7 @@ void CommandSender::send_next_segment(const ControllerRecord& record) {
   }
   const std::size_t index = window_.get_in_flight_count();
   QueuedCommand& command = *std::next(queue_.begin(), static_cast<std::ptrdiff_t>(index));
-  const bool needs_request = !is_sendable(command);
+  const bool needs_request = index == 0 && !is_sendable(command);
   if (needs_request || (has_blocked_close() && (index == 0 || is_probe_due)))
     send_segment(seal_request(record));
   // A controller that has answered will probably open the stream. Without waiting for that, each
@@ -199,8 +201,8 @@ bool CommandSender::has_unsent_segment() const {
   if (in_flight_count == 0) return true;
   const QueuedCommand& next = get_command(in_flight_count);
   // After a cancelled command, the controller needs a request.
-  return window_.has_room() && is_sendable(queue_.front()) && is_sendable(next) &&
-         next.id.sequence == get_head().sequence + in_flight_count;
+  return window_.has_room() && position_ && can_seal(queue_.front()) && can_seal(next) &&
+         next.id == MessageId{get_head().stream, get_head().sequence + in_flight_count};
 }
 
 void CommandSender::settle_head(MessageState state) {

@@ -246,6 +246,20 @@ TEST_F(SegmentPriorityTest, HandshakeYieldsToCongestionUntilAMessageWaits) {
   EXPECT_THAT(pump.read_numbers(), testing::SizeIs(1));
 }
 
+TEST_F(SegmentPriorityTest, LostHelloOfALongRouteGetsThreePromptRetriesPerState) {
+  path.settings.route_cost = 100;
+  path.settings.frame_time = 8ms;
+  path.settings.is_congested = true;
+  path.settings.drop_filter = drop_upward;
+  controller.restart_node();
+  controller.send_messages(1);
+  run_for(100s);
+  EXPECT_EQ(path.count_segments(SegmentType::kHello), 1U + 3U);
+  revoke_node(NodeId{999});
+  run_for(100s);
+  EXPECT_EQ(path.count_segments(SegmentType::kHello), 1U + 2 * 3U);
+}
+
 TEST_F(SegmentPriorityTest, IdleSessionAfterCongestionIsConfirmedOnlyWhenNeeded) {
   path.settings.is_congested = true;
   controller.restart_node();

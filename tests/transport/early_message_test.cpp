@@ -49,6 +49,19 @@ TEST_F(EarlyMessageTest, EachFurtherCommandStreamTakesOneRoundTrip) {
   EXPECT_EQ(controller.read_numbers(), make_numbers(0, kStreamCount));
 }
 
+TEST_F(EarlyMessageTest, WholeWindowOfCommandsFollowsAStreamRequestOnce) {
+  path.settings.is_reachable = false;
+  for (const MessageNumber count : {1, 20}) {
+    pump.restart_node();
+    pump.send_messages(count);
+  }
+  path.settings.is_reachable = true;
+  run_for(3 * 2 * path.settings.latency + kReachabilityPollInterval);
+  EXPECT_EQ(controller.read_numbers(), make_numbers(0, 21));
+  run_for(10s);
+  EXPECT_EQ(path.count_segments(SegmentType::kDownApplication), 21U);
+}
+
 TEST_F(EarlyMessageTest, MessagesThatOvertakeTheRequestAreNotSentAgain) {
   std::vector<Datagram> segments = capture_first_segments(4);
   std::reverse(segments.begin(), segments.end());

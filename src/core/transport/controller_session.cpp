@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kMaxClockRoundTrip = 3s;
 constexpr unsigned kRepliesPerHello = 3;
 constexpr int kFirstPromotionFactor = 2;
+constexpr unsigned kPromptPromotionCount = 3;
 /// Enough for a reject, a handshake and a stream request.
 constexpr Duration kExpediteTime = 6s;
 
@@ -36,6 +37,7 @@ Duration get_spread_interval(const TransportContext& context) {
 }
 
 void ControllerSession::record_state() {
+  reset_retry_priority();  // A partition or a thief may have used up the promotions.
   if (state_prefixes_.full()) state_prefixes_.erase(state_prefixes_.begin());
   state_prefixes_.push_back(take_prefix<Bytes<4>>(context_.revocations.get_state().digest));
 }
@@ -180,12 +182,17 @@ bool ControllerSession::set_battery_percent(std::optional<std::uint8_t> percent)
 }
 
 SegmentPriority ControllerSession::choose_retry_priority(std::optional<Duration> round_trip) {
-  const Duration round_time = estimate_round_time(context_);
-  // Lasting congestion must not discard every retry of a segment that was really lost.
-  const Duration interval =
-      compute_backoff(kFirstPromotionFactor * std::max(context_.get_max_timeout(),
-                                                       round_trip.value_or(3 * round_time / 2)),
-                      promotion_count_, kMaxCongestedTimeout);
+  // Lasting congestion must not discard every retry of a segment that was really lost. Without a
+  // round trip, the estimate is that of a filled field, and far too long for a strip.
+  const bool has_demand = is_open() || demand_ != Demand::kNone;
+  const unsigned prompt_count = !round_trip && has_demand ? kPromptPromotionCount : 0;
+  Duration interval = context_.get_max_timeout() * 3 / 2;
+  if (promotion_count_ >= prompt_count) {
+    const Duration estimate = round_trip.value_or(3 * estimate_round_time(context_) / 2);
+    interval =
+        compute_backoff(kFirstPromotionFactor * std::max(context_.get_max_timeout(), estimate),
+                        promotion_count_ - prompt_count, kMaxCongestedTimeout);
+  }
   if (context_.clock.get_time() - last_normal_at_ < interval) return SegmentPriority::kDiscardable;
   ++promotion_count_;
   return SegmentPriority::kNormal;

@@ -96,6 +96,9 @@ bool SendWindow::is_queueing() const {
 void SendWindow::adjust_size(std::size_t settled_count) {
   if (is_queueing()) {
     size_ = std::max(size_ - std::min(size_, (settled_count + 1) / 2), kMinWindowSize);
+  } else if (context_.identity.is_pump()) {
+    // Few controllers have a backlog of commands, and one of 200 hops has no time for doubling.
+    size_ = kMaxWindowSize;
   } else if (!has_room()) {
     // Only a window that limited the sender has been shown to be too small.
     size_ = std::clamp(size_ + std::min(settled_count, size_), kInitialWindowSize, kMaxWindowSize);
