@@ -108,13 +108,12 @@ void TransmitScheduler::limit_backoff(TransmitRequest& request) const {
 
 Duration TransmitScheduler::draw_backoff_unit(TrafficClass traffic_class, TransmitStatus status,
                                               Duration wake_interval) const {
-  const bool is_refusal = status == TransmitStatus::kReceiverBusy;
   Duration unit = environment_.get_contention_time() + wake_interval;
   // A relay's strobe usually fails only because its receiver is sending to the next relay.
-  if (traffic_class == TrafficClass::kData && !is_refusal) unit /= 2;
+  if (traffic_class == TrafficClass::kData && status != TransmitStatus::kReceiverBusy) unit /= 2;
   if (is_very_dense()) {
     unit *= kVeryDenseBackoffFactor;
-  } else if (!is_refusal) {
+  } else {
     unit /= 1 + density_.get_contender_count() / 8;  // As in an ordinary neighbourhood.
   }
   return environment_.draw_delay(unit / 2, unit * 3 / 2);

@@ -5,6 +5,8 @@
 namespace fieldmesh {
 namespace {
 
+/// Under load, a node with few neighbours may take a worse link, but must not add a hop.
+constexpr Cost kMaxSparseAlternateCost = kUnitCost * 7 / 8;
 /// Ranks under different sequence numbers also differ, so a few inverted hops must pass.
 constexpr int kInvertedHopWeight = 32;
 /// Each origin adds its own offset below this to each neighbour's cost. That spreads origins over
@@ -48,7 +50,9 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
   const Flow flow = packet.get_flow();
   Instant retry_at = kNever;
   NeighborSet available;
-  const Cost alternate_cost = allows_longer_path ? kMaxAlternateCost : kSpreadCost;
+  const bool is_sparse = links_.neighbors.get_sessions().size() < kSufficientSessionCount * 3 / 4;
+  const Cost loaded_cost = is_sparse ? kMaxSparseAlternateCost : kSpreadCost;
+  const Cost alternate_cost = allows_longer_path ? kMaxAlternateCost : loaded_cost;
   for (const NeighborIndex index : routes_.find_feasible(*route, route->distance)) {
     if (routes_.get_cost_via(*route, index) > route->cost + alternate_cost) continue;
     const NextHop hop = choose_direct(&neighbors_[index], flow, now);

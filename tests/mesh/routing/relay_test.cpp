@@ -150,8 +150,8 @@ TEST(Relay, TakesOnlyNarrowAlternatesOnACongestedChannel) {
   };
   EXPECT_TRUE(takes_alternate(false, 3 * kUnitCost));
   EXPECT_FALSE(takes_alternate(false, 3 * kUnitCost + 1));
-  EXPECT_TRUE(takes_alternate(true, kUnitCost / 4));
-  EXPECT_FALSE(takes_alternate(true, kUnitCost / 4 + 1));
+  EXPECT_TRUE(takes_alternate(true, kUnitCost * 7 / 8));
+  EXPECT_FALSE(takes_alternate(true, kUnitCost * 7 / 8 + 1));
 }
 
 TEST(Relay, ExpeditedPacketPassesABacklog) {
