@@ -9,7 +9,7 @@ constexpr unsigned kMaxAttemptCount = 6;
 /// Up to this many consecutive link failures, a status is repeated with the link's own backoff.
 constexpr unsigned kPromptRetryCount = 16;
 /// A busy receiver can miss every strobe for this long: 3 s on oqpsk-250k.
-constexpr int kSuspicionContentionTimes = 96;
+constexpr int kSuspicionFrameTimes = 384;
 constexpr Duration kSweepInterval = 4s;
 /// A mismatched neighbour may be busy with a catch-up, so it has this much longer to answer.
 constexpr int kMismatchedTimeoutFactor = 4;
@@ -158,8 +158,9 @@ void NeighborMonitor::record_transmission(Neighbor& neighbor, FrameType type) {
 }
 
 void NeighborMonitor::check_suspicion(Neighbor& neighbor) {
-  const Duration timeout = std::max(kLinkSuspicionTimeout,
-                                    kSuspicionContentionTimes * environment_.get_contention_time());
+  const Duration timeout =
+      std::max(kLinkSuspicionTimeout,
+               kSuspicionFrameTimes * environment_.settings.profile.get_airtime(kMaxAirFrameBytes));
   neighbor.quality.update_suspicion(environment_.get_time(),
                                     timeout + links_.scheduler.get_queueing_delay());
   if (!neighbor.quality.is_suspect()) return suspects_.erase(neighbor.index);
