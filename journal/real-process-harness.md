@@ -131,6 +131,8 @@ The whole scenario on seeds 811 to 813, alternately. On 2 cores its traffic ende
 | 8 | 0.60, 0.66, 0.66 s | 0.47, 0.39, 0.50 s |
 | 2 | 3.4, 4.2, 2.7 s | 2.6, 2.8, 2.2 s |
 
+At 9439493, where a rotation also renews the routes, seeds 844 to 846 took 0.66, 0.53 and 0.52 s on 8 cores.
+
 Two cores are saturated by the nodes, not by the medium: in one profile, 50,000 wake-ups of 68 µs each.
 Their time is spread over the first instructions of many small functions, which points to cold caches and
 predictors after each switch of process. Even the 20 wake-ups per node of an undelayed wave would take about

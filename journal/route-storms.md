@@ -59,5 +59,8 @@ With all three changes and seed 601, on 8 cores, no run has a violation:
 | `rotation_100000` | 510 s | 15.9 GiB | Last adoption after 1.77 s |
 | `steady_100000` | 762 s | 16.8 GiB | A median of 0.103 mA |
 
+At 9439493, seed 841 of `rotation_100000` adopted in 2.25 s and took 810 s, for only 4% more frames. It
+averaged 7 of the 8 cores; the cause was not isolated.
+
 Not tried: leaving the Trickle timer alone when an unused route appears. A controller of a distant pump
 cannot request a route that no neighbour has, so a lost beacon would delay it by a whole interval.
