@@ -39,7 +39,20 @@ Only the three attacks that offer competing keys reach beyond three hops.
 
 Those runs stole the node 40 s before the measured hour, which hid the first key replacements. At 0be75c2,
 with the theft at time 0 and the final replacement rule, `grind_key` alone added 0.006 mA to 0.089 mA, and
-all twelve attacks added 0.033 mA, against a target of 0.01 mA. Which attack causes that was not traced.
+all twelve attacks added 0.033 mA, against a target of 0.01 mA.
+
+## The cost of an hour of attacks
+
+At 85575bd we ran each attack alone, and all but one. Alone, `grind_key`, `forge_epoch`, `replay_order` and
+`race_order` added 0.003 to 0.006 mA each, and the others at most 0.0004 mA. All four offer keys. The limit on
+replacements held, at about ten an hour, but each replacement woke every node for a second. We had suspected
+the sinkhole's route requests.
+
+| All attacks; 0.089 mA without any | Median beyond three hops, 6 seeds |
+| --- | --- |
+| A late key takes the slow path | 0.101 to 0.116 mA |
+| It travels in announced broadcasts, and nobody asks for a better one | 0.092 to 0.101 mA |
+| **Also, a request for a key alone waits for those broadcasts, and keeps neither end awake** | 0.091 to 0.092 mA |
 
 ## A defect that the new thief exposed
 

@@ -80,7 +80,7 @@ After a heal of 40,000 nodes, about 4 missed every offer of the winning key and 
 | Three overheard copies suppress the head, and only a random few ask | 11 to over 31 |
 | Every node may ask, after 2 to 4 s, and waits 1 to 3 s after a failure (chosen) | 10.8 to 15.1 over 24 seeds |
 
-The median node has the key after 0.4 s. The tail was not traced.
+The median node has the key after 0.4 s. [A later entry](rotation-repair.md) removes the tail.
 
 ## Distance to the floor
 

@@ -46,7 +46,7 @@ struct OrderRequest {
   std::optional<ExpectedChunk> position;
   /// Of the orders outside `known_orders`, newest first, this many have proved useless.
   std::uint16_t skip_count = 0;
-  OrderFilter known_orders;
+  OrderFilter known_orders{0, std::size_t{0}};
 };
 
 LinkPayload encode_order_chunk_message(const OrderChunkMessage& message);

@@ -24,27 +24,20 @@ class OrderServer final : public FrameSource {
   void handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& /*result*/) override {}
 
  private:
-  /// A new order can shift the indexes before they are used, which costs the requester one turn.
-  struct ChunkIndex {
-    std::uint16_t order_index = 0;
-    std::uint16_t chunk_index = 0;
-  };
-  struct Answer {
-    StaticVector<ChunkIndex, kMaxBurstFrameCount> chunks;
-    bool is_unreadable = false;  // A chunk of a stored order may be corrupt.
+  struct PendingRequest {
+    NodeId requester_id{};
+    OrderRequest request;
   };
 
-  Answer plan_answer(const OrderRequest& request) const;
-  void add_chunks(std::size_t order_index, std::size_t chunk_index, Answer& answer) const;
+  /// Returns false if a chunk of a stored order cannot be read.
+  bool add_missing_chunks(Neighbor& requester, const OrderRequest& request, Burst& frames);
 
-  NeighborSet pending_;
-  NeighborIndex last_served_ = 0;
   Environment& environment_;
   Links& links_;
   KeyManager& key_manager_;
   const OrderReceiver& receiver_;
   Reconciler& reconciler_;
-  PerNeighbor<Answer> answers_{};
+  StaticVector<PendingRequest, 4> pending_;  // Oldest first, and one for each requester.
 };
 
 }  // namespace fieldmesh

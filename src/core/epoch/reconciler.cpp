@@ -32,7 +32,11 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
 
   // The source of a catch-up learns that it is over.
   const bool has_caught_up = is_ready && ahead_.contains(index);
-  record_reported_state(index, *status);
+  const RevocationState& state = key_manager_.get_state();
+  const bool is_behind = status->epoch < state.epoch;
+  for (NeighborSet* set : {&ahead_, &same_state_}) set->erase(index);
+  if (status->epoch > state.epoch) ahead_.insert(index);
+  if (status->digest == state.digest) same_state_.insert(index);
   fetcher_.handle_status(sender, *status);
 
   const bool needs_better_key =
@@ -43,17 +47,8 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
   monitor_.handle_status(
       sender, {.is_query = status->is_query,
                .is_ready = is_ready,
-               .is_catching_up =
-                   awaits_key || behind_.contains(index) || fetcher_.get_sources().contains(index),
-               .needs_status = needs_better_key || behind_.contains(index) || has_caught_up});
-}
-
-void Reconciler::record_reported_state(NeighborIndex index, const StatusMessage& status) {
-  const RevocationState& state = key_manager_.get_state();
-  for (NeighborSet* set : {&ahead_, &behind_, &same_state_}) set->erase(index);
-  if (status.epoch > state.epoch) ahead_.insert(index);
-  if (status.epoch < state.epoch) behind_.insert(index);
-  if (status.digest == state.digest) same_state_.insert(index);
+               .is_catching_up = awaits_key || is_behind || fetcher_.get_sources().contains(index),
+               .needs_status = needs_better_key || is_behind || has_caught_up});
 }
 
 bool Reconciler::receive_key(Neighbor& sender, const StatusMessage& status) {
@@ -79,7 +74,6 @@ void Reconciler::handle_link_change(const LinkEvent& event) {
   }
   if (!event.has_session()) {
     same_state_.erase(index);
-    behind_.erase(index);
   } else if (event.previous_state == LinkState::kUnauthenticated) {
     received_snr_db_[index] = links_.neighbors[index].quality.get_signal();
   }

@@ -32,7 +32,6 @@ class Reconciler final : public StatusExchange {
 
  private:
   bool receive_key(Neighbor& sender, const StatusMessage& status);
-  void record_reported_state(NeighborIndex index, const StatusMessage& status);
   void check_reconciliation(Instant now);
 
   bool is_reconciled_ = false;
@@ -45,7 +44,6 @@ class Reconciler final : public StatusExchange {
   OrderFetcher& fetcher_;
   NeighborSet same_state_;  // Reported the node's current state.
   NeighborSet ahead_;       // Reported a higher epoch.
-  NeighborSet behind_;      // Reported a lower epoch.
   PerNeighbor<std::int8_t> received_snr_db_{};
 };
 
