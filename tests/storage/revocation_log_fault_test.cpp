@@ -124,6 +124,17 @@ TEST(RevocationLogFaultTest, DroppingLastCorruptOrderKeepsPagesOfPartialOrder) {
   EXPECT_TRUE(large.matches_state(node.log.get_state()));
 }
 
+TEST(RevocationLogFaultTest, OrderWithARefusedMiddleChunkExcludesItsIds) {
+  MemoryFlash flash;
+  ObservedLog node(flash);
+  finish_maintenance(node.log);
+  flash.inject_io_errors(100, UINT32_MAX);
+  EXPECT_EQ(node.receive_order(make_id_range(1, 900).sign_order()),
+            tl::unexpected(OrderError::kStorageFailure));
+  EXPECT_TRUE(node.log.has_lost_orders());
+  EXPECT_TRUE(node.log.is_revoked(NodeId{1}));
+}
+
 Revocations generate_revocations() {
   Revocations revocations =
       make_id_range(*rc::gen::inRange(1, 300), *rc::gen::element(0, 1, 2, 34, 35, 94, 95, 340, 900),

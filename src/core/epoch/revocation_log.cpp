@@ -169,18 +169,18 @@ RevocationLog::Result RevocationLog::add_head(const OrderHead& head) {
   store_.abandon_order();
   const bool is_written = should_write_order(head);
   const bool has_failed = is_written && (!begin_order(head) || !store_.append_chunk(head.bytes));
-  partial_order_ =
-      PartialOrder{head.id, ChunkVerifier(head), head.chunk_count, is_written && !has_failed};
-  if (has_failed) {
-    const auto id_count = std::max(static_cast<std::uint32_t>(head.id_count), state_.revoked_count);
-    const std::uint32_t rotation_count = std::max(head.rotation_count, state_.rotation_count);
-    AssignmentState assignments = state_.assignments;
-    assignments.add_table(head.table_id);
-    const Epoch epoch{id_count + rotation_count + assignments.get_epoch_increment()};
-    partial_order_->unstored =
-        UnstoredState{{epoch, std::nullopt, rotation_count, summary_.id_counts}};
-    collect_new_ids(head.ids, *partial_order_->unstored);
-  }
+  const auto id_count = std::max(static_cast<std::uint32_t>(head.id_count), state_.revoked_count);
+  const std::uint32_t rotation_count = std::max(head.rotation_count, state_.rotation_count);
+  AssignmentState assignments = state_.assignments;
+  assignments.add_table(head.table_id);
+  const StateFloor floor{
+      .epoch = Epoch{id_count + rotation_count + assignments.get_epoch_increment()},
+      .rotation_count = rotation_count,
+      .id_counts = summary_.id_counts};
+  partial_order_ = PartialOrder{head.id,          ChunkVerifier(head),
+                                head.chunk_count, is_written && !has_failed,
+                                has_failed,       {floor}};
+  collect_new_ids(head.ids, partial_order_->unstored);
   return OrderOutcome::kIncomplete;
 }
 
@@ -188,6 +188,7 @@ RevocationLog::Result RevocationLog::add_chunk(ByteView chunk) {
   if (!partial_order_) return tl::unexpected(OrderError::kUnexpectedChunk);
   const auto verified = partial_order_->verifier.verify_chunk(crypto_, chunk);
   if (!verified) return tl::unexpected(verified.error());
+  collect_new_ids(*verified, partial_order_->unstored);
   const Result result =
       partial_order_->is_written ? store_verified_chunk(chunk) : search_verified_ids(*verified);
   if (result != OrderOutcome::kIncomplete) {
@@ -404,11 +405,10 @@ RevocationLog::Result RevocationLog::add_verified_order(const OrderHead& head, B
 
 RevocationLog::Result RevocationLog::search_verified_ids(ByteView ids) {
   const bool is_last = partial_order_->verifier.is_complete();
-  if (std::optional<UnstoredState>& unstored = partial_order_->unstored) {
-    collect_new_ids(ids, *unstored);
+  if (partial_order_->has_write_failed) {
     if (!is_last) return OrderOutcome::kIncomplete;
-    if (has_stored_all(*unstored)) return OrderOutcome::kRedundant;
-    exclude_unstored_state(*unstored);
+    if (has_stored_all(partial_order_->unstored)) return OrderOutcome::kRedundant;
+    exclude_unstored_state(partial_order_->unstored);
     return tl::unexpected(OrderError::kStorageFailure);
   }
   if (!has_new_id(ids)) return is_last ? OrderOutcome::kRedundant : OrderOutcome::kIncomplete;
@@ -419,7 +419,8 @@ RevocationLog::Result RevocationLog::search_verified_ids(ByteView ids) {
 
 RevocationLog::Result RevocationLog::store_verified_chunk(ByteView chunk) {
   if (!partial_order_->verifier.is_complete()) {
-    if (!store_.append_chunk(chunk)) return tl::unexpected(OrderError::kStorageFailure);
+    partial_order_->is_written = store_.append_chunk(chunk);
+    partial_order_->has_write_failed = !partial_order_->is_written;
     return OrderOutcome::kIncomplete;
   }
   // Writing the last chunk commits the order, so a redundant or refused order is left without it.

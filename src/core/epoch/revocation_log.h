@@ -118,8 +118,8 @@ class RevocationLog {
     std::size_t chunk_count;
     /// If false, the chunks are only searched for a new id, which causes no flash wear.
     bool is_written;
-    /// What the chunks so far add, if the flash has refused the head.
-    std::optional<UnstoredState> unstored;
+    bool has_write_failed;
+    UnstoredState unstored;  // What the chunks so far add.
   };
 
   void refresh_state();
