@@ -128,7 +128,7 @@ TEST(RevocationLogFaultTest, OrderWithARefusedMiddleChunkExcludesItsIds) {
   MemoryFlash flash;
   ObservedLog node(flash);
   finish_maintenance(node.log);
-  flash.inject_io_errors(100, UINT32_MAX);
+  flash.inject_io_errors(4, UINT32_MAX);
   EXPECT_EQ(node.receive_order(make_id_range(1, 900).sign_order()),
             tl::unexpected(OrderError::kStorageFailure));
   EXPECT_TRUE(node.log.has_lost_orders());

@@ -5,26 +5,47 @@ namespace fieldmesh {
 void OrderServer::handle_request(const AuthenticatedFrame& frame) {
   const auto request = parse_order_request(frame.payload);
   if (!request) return environment_.count_drop(DropReason::kMalformed);
-  PendingRequest* pending =
-      std::ranges::find(pending_, frame.sender.id, &PendingRequest::requester_id);
-  if (pending == pending_.end()) pending = &pending_.push_back_evicting({frame.sender.id});
-  pending->request = *request;
+  if (PendingRequest* replaced = find_request(frame.sender)) pending_.erase(replaced);
+  pending_.push_back_evicting({frame.sender.index, *request});
 }
 
-void OrderServer::transmit_next(Instant /*now*/) {
-  Neighbor* requester = links_.neighbors.find_session(pending_[0].requester_id);
-  const OrderRequest request = pending_[0].request;
-  pending_.erase(pending_.begin());
-  if (requester == nullptr) return;
+OrderServer::PendingRequest* OrderServer::find_request(const Neighbor& requester) {
+  PendingRequest* pending =
+      std::ranges::find(pending_, requester.index, &PendingRequest::requester);
+  return pending != pending_.end() ? pending : nullptr;
+}
+
+Instant OrderServer::get_transmit_deadline() const {
+  Instant deadline = kNever;
+  for (const PendingRequest& pending : pending_)
+    deadline = std::min(deadline, get_retry_time(pending));
+  return deadline;
+}
+
+void OrderServer::transmit_next(Instant now) {
+  PendingRequest* next = std::ranges::find_if(
+      pending_, [&](const PendingRequest& pending) { return get_retry_time(pending) <= now; });
+  answered_ = *next;
+  pending_.erase(next);
+  Neighbor& requester = links_.neighbors[answered_.requester];
+  if (!requester.is_alive()) return;
 
   Burst frames;
-  if (!add_missing_chunks(*requester, request, frames)) key_manager_.check_stored_orders();
+  if (!add_missing_chunks(requester, answered_.request, frames)) key_manager_.check_stored_orders();
   if (!frames.empty()) {
-    links_.duty_cycle.record_exchange(*requester);
+    links_.duty_cycle.record_exchange(requester);
     links_.duty_cycle.stay_awake_for_exchange();
   }
-  if (!frames.full()) frames.push_back(reconciler_.seal_status(*requester, false));
-  links_.transmitter.send_unicast(*requester, frames);
+  if (!frames.full()) frames.push_back(reconciler_.seal_status(requester, false));
+  links_.transmitter.send_unicast(requester, frames);
+}
+
+void OrderServer::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
+  // The requester would count a lost answer as a wasted request, and back off.
+  if (neighbor != nullptr && result.status != TransmitStatus::kSent &&
+      find_request(*neighbor) == nullptr && !pending_.full()) {
+    pending_.push_back(answered_);
+  }
 }
 
 bool OrderServer::add_missing_chunks(Neighbor& requester, const OrderRequest& request,

@@ -1,5 +1,5 @@
 // Answers each request with one burst: the chunks that the requester lacks, newest order first, and
-// after the last of them a status, which carries the key. If it is lost, the requester asks again.
+// after the last of them a status, which carries the key.
 #pragma once
 
 #include "core/epoch/order_receiver.h"
@@ -19,16 +19,20 @@ class OrderServer final : public FrameSource {
 
   void handle_request(const AuthenticatedFrame& frame);
 
-  Instant get_transmit_deadline() const override { return pending_.empty() ? kNever : Instant{}; }
+  Instant get_transmit_deadline() const override;
   void transmit_next(Instant now) override;
-  void handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& /*result*/) override {}
+  void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
  private:
   struct PendingRequest {
-    NodeId requester_id{};
+    NeighborIndex requester = 0;
     OrderRequest request;
   };
 
+  PendingRequest* find_request(const Neighbor& requester);
+  Instant get_retry_time(const PendingRequest& pending) const {
+    return links_.neighbors[pending.requester].quality.get_retry_time();
+  }
   /// Returns false if a chunk of a stored order cannot be read.
   bool add_missing_chunks(Neighbor& requester, const OrderRequest& request, Burst& frames);
 
@@ -38,6 +42,7 @@ class OrderServer final : public FrameSource {
   const OrderReceiver& receiver_;
   Reconciler& reconciler_;
   StaticVector<PendingRequest, 4> pending_;  // Oldest first, and one for each requester.
+  PendingRequest answered_;
 };
 
 }  // namespace fieldmesh
