@@ -36,6 +36,16 @@ used up the radio's budget of three long tones on earlier genuine waves. Joining
 Sending the statuses at the timer's second expiry, not its third, took the canal from 10.3 s to 8.7 s. With
 `false_wake` at the far end of a strip, all changes together gave 0.86 s (1.23) instead of 1.50 s (4.38).
 
+That rule hid its cost in retries: 8.5 attempts per node, mostly at neighbours that were still verifying. They delayed
+the renewal of routes. Only links with few common neighbours now get an early status. The others get one 0.4 s later,
+unless a frame has come from them.
+
+| Most common neighbours for an early status | Attempts per node | Canal | Strip | `false_wake` |
+| --- | --- | --- | --- | --- |
+| Any | 8.5 | 8.2 | 0.59 | 0.87 |
+| **2** | 3.2 | 8.5 | 0.60 | 0.99 |
+| 1 | 1.4 | 9.7 | 0.64 | 1.04 |
+
 ## The depot
 
 The median node had the key after 0.4 s. The tenth that missed their wraps waited 2 to 4 s to ask, by when their
@@ -77,12 +87,13 @@ for 28 reply timeouts instead of 6 s: 12.3 s (16.1) instead of 17.8 s (31.6).
 | --- | --- |
 | Skipping a chunk after two senders | 1,000 ids on a 39 km strip at 250 kbit/s: 13.7 s to 11.0 s |
 | Cancelling a waiting burst | The same: 11.9 s, and 10.3 s with both deleted |
-| A request after a wake frame; another source after a failure; the server's retries; the longer key timeout during a catch-up | None above the noise |
+| A request after a wake frame; another source after a failure; the longer key timeout during a catch-up | None above the noise |
 | Remembering a missed better offer | A heal: 1.51 s to 1.58 s, within the noise |
 
 | Kept | Effect of deleting it |
 | --- | --- |
 | Statuses | Strip: 0.80 s to 1.70 s (10.6) |
+| The server's retries | None on small fields, so 86e12b0 deleted them. One node of 40,000 then waited 2.9 s between its order and its key. We did not trace it, but a lost answer doubles the requester's interval. |
 | Offers postpone a request | Depot: 1.9 s to 5.0 s |
 | The nodes at the front offer first | Canal: 8.8 s to 11.2 s |
 | Three copies suppress a chunk in a dense layout | The median for 300 ids in the depot: 1.0 s to 4.6 s |

@@ -1,12 +1,12 @@
 #include "core/epoch/key_disseminator.h"
 
-#include <utility>
-
 namespace fieldmesh {
 namespace {
 
 /// The statuses that a node gets on average if none of its neighbours has heard it offer the key.
 constexpr unsigned kStatusRedundancy = 2;
+/// A link with at most this many common neighbours may hold up the key.
+constexpr std::size_t kMaxBridgeCommonCount = 2;
 
 }  // namespace
 
@@ -47,7 +47,8 @@ void KeyDisseminator::handle_state_change() {
 
 void KeyDisseminator::handle_key_adoption() {
   track_key(links_.keys.get_adopted_key().commitment);
-  is_repairing_ = false;
+  phase_ = Phase::kOffer;
+  adopted_at_ = environment_.get_time();
   // The nodes at the front go first.
   const auto unserved_count = static_cast<int>(find_unserved(1).size());
   expires_at_ = environment_.get_time() +
@@ -55,19 +56,24 @@ void KeyDisseminator::handle_key_adoption() {
 }
 
 void KeyDisseminator::transmit_next(Instant now) {
-  has_offered_key_ = true;
+  const Phase phase = phase_;
   // The generator repeats its offer unless a neighbour has passed the key on.
   const bool is_only_holder = coverage_.holders.empty();
-  if (!find_unserved(!is_repairing_ || is_only_holder ? kRedundancyConstant : 1).empty())
+  if (!find_unserved(phase == Phase::kOffer || is_only_holder ? kRedundancyConstant : 1).empty())
     broadcast_offer();
-  if (!std::exchange(is_repairing_, true)) {
-    const Duration delay = get_repair_delay();
-    expires_at_ = now + environment_.draw_delay(delay, 2 * delay);
-    return;
-  }
+  has_offered_key_ = true;
   expires_at_ = kNever;
-  // In a dense layout every node hears some offer.
-  if (is_only_holder || !links_.scheduler.is_dense()) send_statuses();
+  if (phase == Phase::kOffer) {
+    phase_ = Phase::kRepairBridges;
+    expires_at_ = now + environment_.draw_delay(get_repair_delay(), 2 * get_repair_delay());
+  } else if (phase == Phase::kRepairAll || is_only_holder) {
+    send_statuses(kNeighborCapacity);
+  } else if (!links_.scheduler.is_dense()) {  // There, every node hears some offer.
+    send_statuses(kMaxBridgeCommonCount);
+    phase_ = Phase::kRepairAll;
+    // By then nearly every neighbour has renewed its routes in a beacon under the key.
+    expires_at_ = now + 2 * environment_.get_reply_timeout();
+  }
 }
 
 Duration KeyDisseminator::get_offer_time() const {
@@ -104,12 +110,15 @@ void KeyDisseminator::broadcast_offer() {
       wave_.are_neighbors_awake() ? BroadcastMode::kAwake : BroadcastMode::kAll);
 }
 
-void KeyDisseminator::send_statuses() {
+void KeyDisseminator::send_statuses(std::size_t max_common_count) {
   for (const NeighborIndex index : find_unserved(UINT8_MAX)) {
+    const Neighbor& neighbor = links_.neighbors[index];
+    const bool has_shown_key = links_.keys.current.size() == 1 && neighbor.heard_at > adopted_at_;
+    if (has_shown_key) continue;
     // The common neighbours draw too, and across a bridge there are none.
-    const NeighborSet common =
-        links_.neighbors.find_matching(links_.neighbors[index].live_neighbors);
-    if (environment_.draw_index(1 + common.size()) < kStatusRedundancy)
+    const NeighborSet common = links_.neighbors.find_matching(neighbor.live_neighbors);
+    if (common.size() <= max_common_count &&
+        environment_.draw_index(1 + common.size()) < kStatusRedundancy)
       monitor_.schedule_status(index);
   }
 }

@@ -1,10 +1,9 @@
 // Spreads an adopted key with about one broadcast per node, right behind the flood of its order.
 //
-// One timer starts with the adoption and expires twice. Each time, the node offers the key if a
-// neighbour has been overheard getting too few wraps. The second time, it also sends an
-// acknowledged status to some neighbours that it has not heard offering the key, which may have
-// slept through the wave. Every other node that misses out has heard an offer, and asks with
-// OrderFetcher.
+// One timer starts with the adoption. At each expiry, the node offers the key if a neighbour has
+// been overheard getting too few wraps. A neighbour that stays silent may have slept through the
+// wave, so it also gets an acknowledged status: soon across a bridge, and later elsewhere. Every
+// other node that misses out has heard an offer, and asks with OrderFetcher.
 #pragma once
 
 #include "core/epoch/key_offer.h"
@@ -42,6 +41,8 @@ class KeyDisseminator final : public FrameSource {
   void handle_transmit_result(Neighbor* /*neighbor*/, const TransmitResult& /*result*/) override {}
 
  private:
+  enum class Phase : std::uint8_t { kOffer, kRepairBridges, kRepairAll };
+
   /// What has been overheard about one key. It is unauthenticated, and only saves frames.
   struct Coverage {
     KeyCommitment commitment{};
@@ -55,7 +56,7 @@ class KeyDisseminator final : public FrameSource {
   Duration get_offer_time() const;
   NeighborSet find_unserved(unsigned wrap_count_limit) const;
   void broadcast_offer();
-  void send_statuses();
+  void send_statuses(std::size_t max_common_count);
 
   Instant expires_at_ = kNever;
   bool has_offered_key_ = true;
@@ -65,7 +66,8 @@ class KeyDisseminator final : public FrameSource {
   NeighborMonitor& monitor_;
   const WakeWave& wave_;
   const OrderFlood& flood_;
-  bool is_repairing_ = false;
+  Phase phase_ = Phase::kOffer;
+  Instant adopted_at_{};
   Coverage coverage_;
 };
 

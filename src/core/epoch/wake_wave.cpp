@@ -66,8 +66,10 @@ Instant WakeWave::run_timers(Instant now) {
 }
 
 void WakeWave::request_strobe(const OrderToken& token, Role role) {
-  strobe_ = {token,
-             role == Role::kRelay ? compute_strobe_share() : environment_.get_sample_interval()};
+  // The last neighbour to sample still needs the time for a scan.
+  const Duration full_duration = environment_.get_sample_interval() +
+                                 2 * environment_.settings.profile.get_airtime(kMaxAirFrameBytes);
+  strobe_ = {token, role == Role::kRelay ? compute_strobe_share() : full_duration};
   links_.transmitter.cancel_transmit();
 }
 
