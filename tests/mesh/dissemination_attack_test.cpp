@@ -145,6 +145,24 @@ TEST_F(DisseminationAttackTest, NothingIsWrappedForTheNodeThatTheOrderRevokes) {
   EXPECT_THAT(receivers, testing::ElementsAre(get_short_id(leaf.id)));
 }
 
+TEST_F(DisseminationAttackTest, RetriedOrderWithdrawsAFrameForANodeThatItRevokes) {
+  auto& thief = mesh.add_device<ScriptedDevice>(NodeId{5000}, {relay.id});
+  thief.request_session(relay.id);
+  mesh.run_for(10s);
+  std::vector ids{thief.id};  // The highest id is not excluded before the order is stored.
+  while (ids.size() < 50) ids.push_back(static_cast<NodeId>(100 + ids.size()));
+  relay.flash.inject_io_errors(0, UINT32_MAX);
+  ASSERT_FALSE(relay.get_node().submit_order(mesh.authority.sign_revocation(ids).value().bytes));
+  relay.flash.inject_io_errors(0, 0);
+  mesh.run_for(kOrderRetryInterval - 500us);
+  thief.send_frame(relay, FrameType::kStatus, encode_status({.is_query = true}));
+  mesh.sent_frames.clear();
+  mesh.run_for(10ms);
+  ASSERT_TRUE(relay.get_revocation_log().is_revoked(thief.id));
+  for (const FrameBuffer& frame : mesh.sent_frames)
+    EXPECT_NE(parse_frame(frame).value().header.destination, thief.id);
+}
+
 TEST_F(DisseminationAttackTest, KeysOfEverBetterRankCauseBoundedReplacements) {
   ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{99})));
   mesh.run_for(1s);

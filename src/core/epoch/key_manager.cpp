@@ -171,6 +171,7 @@ KeyWrap KeyManager::wrap_key_for(const Neighbor& neighbor) {
 Instant KeyManager::run_timers(Instant now) {
   if (now >= retire_at_) retire_previous_keys();
   if (now >= order_retry_.get_deadline()) {
+    links_.transmitter.withdraw_keyed_frames();
     order_retry_.retry_orders(revocations_, now);
     if (enter_state()) schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
   }
