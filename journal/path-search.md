@@ -22,9 +22,10 @@ A flood from the pump that asks the controller for a keepalive was not built. It
 timeout, which congestion causes too, and would cost every node a beacon.
 
 On 64 fresh fields of 3,333 nodes, the three slowest took 8.4, 6.3 and 5.2 s, against 18.2, 7.9 and 6.3 s with
-tunnels. The loss of the busiest relay took as long as before on the mean. The slowest runs showed two older defects:
+tunnels. The loss of the busiest relay took as long as before on the mean. The slowest runs showed older defects:
 
 | Defect | Fix |
 | --- | --- |
-| A new neighbour took a lost relay's table index, which removed its reverse paths. The pump then held those commands back, for 42 s. | A pump always sends, and searches. |
-| A node with a backlog started no search, and the stuck packets were that backlog. | Only a congested channel defers a search. |
+| A new neighbour took a lost relay's table index, which removed its reverse paths. The pump then held those commands back. Found by reading, as a wrong guess for the next row. | A pump always sends, and searches. |
+| A pump took an idle controller's late confirmation of their session for a round trip, and repeated a command only after 40 s or more. | That sample is limited to 1.5 s. |
+| A node with a backlog or a congested channel started no search. The stuck packets were that backlog, and the last search that congestion, which an idle node remembered for 15 s. | Only the rate limit defers a search. |

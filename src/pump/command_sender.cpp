@@ -64,7 +64,8 @@ void CommandSender::start_session(Duration handshake_round_trip) {
   position_.reset();
   status_counter_ = 0;
   controller_clock_ = {};
-  window_.record_round_trip(handshake_round_trip);
+  // An idle controller may have confirmed the session only with its next keepalive.
+  window_.record_round_trip(std::min(handshake_round_trip, kMinHelloTimeout));
   window_.clear_in_flight();
 }
 

@@ -260,6 +260,22 @@ TEST_F(SegmentPriorityTest, LostHelloOfALongRouteGetsThreePromptRetriesPerState)
   EXPECT_EQ(path.count_segments(SegmentType::kHello), 1U + 2 * 3U);
 }
 
+TEST_F(SegmentPriorityTest, LateConfirmationOfASessionDoesNotDelayARetry) {
+  path.settings.is_congested = true;
+  controller.restart_node();
+  run_for(5s);
+  path.settings.is_congested = false;
+  run_for(40s);
+  controller.send_messages(1);
+  run_for(5s);
+  path.settings.loss_probability = 1;
+  pump.send_messages(1);
+  run_for(1s);
+  path.settings.loss_probability = 0;
+  run_for(5s);
+  EXPECT_THAT(pump.acknowledged, testing::SizeIs(1));
+}
+
 TEST_F(SegmentPriorityTest, IdleSessionAfterCongestionIsConfirmedOnlyWhenNeeded) {
   path.settings.is_congested = true;
   controller.restart_node();

@@ -24,11 +24,8 @@ bool PathSearch::start_search(const Packet& packet, Instant now) {
     return true;
   }
   if (is_busy() || packet.hop_count + kSearchHopWeight >= kMaxHopCount) return false;
-  // A restarted pump has no paths, and the backlog of its controllers congests its channel.
   const bool is_restarted_pump = environment_.identity.is_pump() && now < Instant{kBootSearchTime};
-  if (!is_restarted_pump &&
-      (links_.scheduler.is_congested() || !start_budget_.try_consume_token(now)))
-    return false;
+  if (!is_restarted_pump && !start_budget_.try_consume_token(now)) return false;
 
   const bool is_repeated =
       recent->destination == packet.destination && now - recent->started_at < kNoRouteTimeout;
@@ -50,7 +47,7 @@ unsigned PathSearch::choose_radius(const RecentSearch& search) const {
 void PathSearch::continue_search(const Packet& packet, const Neighbor& sender) {
   const unsigned search = packet.search.value_or(0);
   unsigned radius = search % kSearchRadiusCount;
-  if (radius == 0 || is_busy() || links_.scheduler.is_congested()) return;
+  if (radius == 0 || is_busy() || links_.scheduler.is_saturated()) return;
   if (radius >= kRadiusStep && !wide_budget_.try_consume_token(environment_.get_time()))
     radius = kRadiusStep - 1;
   NeighborSet candidates =
