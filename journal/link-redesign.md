@@ -79,3 +79,18 @@ Only authentic beacons make a layout very dense. Replays of 180 nodes' current b
 A sweep over 16 signal strengths had 16 budgets, or 8 certificate checks a second. One more budget bounds
 the sum at 1, and a wrong certificate in a known name costs none. Two forged hellos could exchange the
 nonces of a live link and so replace its session. A reply now names its sender's session under its tag.
+
+## Routing rules off alone, after the renewal and the expanding search
+
+Change in the worst time plus 1 s, in percent, with its standard error, at 1732915. The lost relay is the busiest of 1,500 nodes.
+
+| Off | 1,000 random seeds | Their requests and updates | A lost relay, 64 seeds | Decision |
+| --- | --- | --- | --- | --- |
+| A route request shortens the suspicion timeout | -2.4 (1.1) | -3.7 | +2.6 (4.6) | Kept |
+| A new request target is asked at once | -1.4 (1.0) | -6.4 | +2.6 (2.0) | Kept |
+| Two delays for a changed cost's beacon | +0.3 (1.3) | +0.5 | +2.8 (8.2) | Deleted |
+| Shortcut updates | 0.0 (0.7) | -1.0 | -3.2 (3.3) | Deleted |
+| Weak fallbacks | -0.2 (0.9) | -0.9 | 0 | Kept: the slowest reading rose by 1.5 (0.7) |
+
+With all four deleted, `relay_killed` took 0.93 s instead of 0.95 s on 64 seeds. But five children of a dead relay
+that have only a long bypass then took 8.1 s instead of under 1.5 s, so the first two returned.

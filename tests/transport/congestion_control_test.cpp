@@ -261,6 +261,7 @@ TEST_F(SegmentPriorityTest, LostHelloOfALongRouteGetsThreePromptRetriesPerState)
 }
 
 TEST_F(SegmentPriorityTest, LateConfirmationOfASessionDoesNotDelayARetry) {
+  pump.restart_node();
   path.settings.is_congested = true;
   controller.restart_node();
   run_for(5s);

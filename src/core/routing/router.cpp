@@ -7,8 +7,6 @@ namespace {
 /// A new sequence number resets ranks, which makes more neighbours feasible again.
 constexpr Duration kSequenceRefreshInterval = 10min;
 constexpr std::size_t kMaxUnicastNeighborCount = 10;
-/// Half the cost of a marginal link. A route that falls by this much has left one.
-constexpr Cost kMarginalCost = 64 * kUnitCost;
 
 bool is_sequence_odd(Distance distance) { return to_underlying(distance.get_sequence()) % 2 == 1; }
 
@@ -251,7 +249,6 @@ void Router::follow_assignment() {
 void Router::update_route(Route& route) {
   if (is_own(route)) return;
   const bool was_reachable = route.is_reachable();
-  const Cost previous_cost = route.cost;
   const RouteSequence previous_sequence = route.distance.get_sequence();
   table_.select_next_hop(route);
 
@@ -259,8 +256,6 @@ void Router::update_route(Route& route) {
     route.request_count = 0;
     announce_reachability(route);
     if (&route == &get_home_route()) environment_.observer.on_route_changed(route.is_reachable());
-  } else if (route.cost + kMarginalCost < previous_cost) {
-    announce_shortcut(route);
   }
   if (route.is_reachable() &&
       (!was_reachable || route.distance.get_sequence() > previous_sequence)) {
@@ -283,15 +278,6 @@ void Router::announce_reachability(const Route& route) {
   }
 }
 
-void Router::announce_shortcut(const Route& route) {
-  if (!is_active(route) || links_.neighbors.get_sessions().size() > kMaxUnicastNeighborCount)
-    return;
-  for (const NeighborIndex index : table_.find_advertisers(route)) {
-    if (table_.get_cost_via(route, index) > route.cost + kMarginalCost)
-      advertiser_.send_update(index);
-  }
-}
-
 void Router::announce_renewal(const Route& route) {
   if (!is_active(route) || !route.is_reachable()) return;
   const int rise = route.cost - route.advertised_cost;
@@ -309,9 +295,7 @@ void Router::announce_change(const Route& route) {
     advertiser_.trigger_beacon(is_active(route) ? environment_.get_reply_timeout()
                                                 : kInactiveDelay);
   } else if (is_active(route) && change > kSwitchThreshold + route.cost / 8) {
-    const bool is_urgent =
-        route.request_count > 0 || links_.neighbors[route.next_hop].quality.is_suspect();
-    advertiser_.trigger_beacon((is_urgent ? 1 : 4) * environment_.get_reply_timeout());
+    advertiser_.trigger_beacon(2 * environment_.get_reply_timeout());
   }
 }
 
