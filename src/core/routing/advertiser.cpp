@@ -78,7 +78,7 @@ void Advertiser::send_probe_beacon() {
 
 void Advertiser::handle_state_change() {
   const Instant now = environment_.get_time();
-  unsettled_until_ = now + kPartitionDetectionTime;
+  unsettled_until_ = state_spread_at_ = now + kPartitionDetectionTime;
   renewal_ends_at_ = now + kRenewalReplyTimeouts * environment_.get_reply_timeout();
   if (beacon_interval_ <= kBeaconInterval) return;
   beacon_interval_ = kBeaconInterval;
@@ -149,7 +149,11 @@ bool Advertiser::is_settled(Instant now) const {
     return false;
   const NeighborSet sessions = links_.neighbors.get_sessions();
   for (const NeighborIndex index : sessions) {
-    if (now - links_.neighbors[index].heard_at > kPartitionDetectionTime) return false;
+    const Neighbor& neighbor = links_.neighbors[index];
+    // A weak link is often silent by chance, which matters only if it may have missed a state.
+    const bool is_relevant =
+        neighbor.quality.get_signal() >= kGoodSnrDb || neighbor.heard_at < state_spread_at_;
+    if (is_relevant && now - neighbor.heard_at > kPartitionDetectionTime) return false;
   }
   return !sessions.empty();
 }

@@ -62,6 +62,8 @@ class Advertiser final : public FrameSource {
   Duration beacon_interval_;
   /// After a boot, weak links and short routes take several beacons to find.
   Instant unsettled_until_{kPartitionDetectionTime / 2};
+  /// A neighbour that has been heard since then has had time to receive the current state.
+  Instant state_spread_at_{};
   Instant renewal_ends_at_{};
   int renewal_count_ = 0;
   std::size_t next_route_index_ = 0;

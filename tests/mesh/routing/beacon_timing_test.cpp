@@ -47,5 +47,18 @@ TEST_F(BeaconTimingTest, IntervalStaysShortWhileANeighborIsMissing) {
   EXPECT_LE(count_beacons(), 5U);
 }
 
+TEST_F(BeaconTimingTest, MissingWeakNeighborCountsOnlyAfterAStateChange) {
+  constexpr NodeId kWeakLeaf{4};
+  mesh.add_device<NodeDevice>(kWeakLeaf);
+  mesh.connect_devices(kRelay, kWeakLeaf, kGoodSnrDb - 1);
+  mesh.run_for(3min);
+  mesh.disconnect_devices(kRelay, kWeakLeaf);
+  mesh.run_for(10min);
+  EXPECT_LE(count_beacons(), 5U);
+  ASSERT_TRUE(pump->get_node().submit_order(mesh.sign_revocation(NodeId{9})));
+  mesh.run_for(1h);
+  EXPECT_GE(count_beacons(), 12U);
+}
+
 }  // namespace
 }  // namespace fieldmesh::test
