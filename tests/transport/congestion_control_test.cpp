@@ -203,6 +203,42 @@ TEST_F(SegmentPriorityTest, CommandOfAPumpWithAnEmptyDiskBypassesTheBacklog) {
   EXPECT_THAT(pump.read_numbers(), testing::IsEmpty());
 }
 
+TEST_F(SegmentPriorityTest, ReplyThatACommandWaitsForGoesFirst) {
+  const TransportContext context = pump.make_context();
+  ReplyQueue replies(context);
+  replies.push_segment(NodeId{7}, encode_reject({}));
+  replies.push_segment(kControllerId, encode_reject({}), /*is_expedited=*/true);
+  replies.send_replies();
+  EXPECT_EQ(path.history.at(0).destination, kControllerId);
+}
+
+TEST_F(SegmentPriorityTest, DistantHandshakeYieldsUntilNearerOnesCanHaveFinished) {
+  path.settings.route_cost = 20;
+  path.settings.is_congested = true;
+  path.settings.drop_filter = drop_all;
+  controller.restart_node();
+  controller.send_messages(1);
+  run_for(35s);
+  EXPECT_THAT(path.history, testing::SizeIs(1));
+  run_for(20s);
+  EXPECT_THAT(path.history, testing::SizeIs(2));
+}
+
+TEST_F(SegmentPriorityTest, UndiscardableRetriesBackOff) {
+  path.settings.is_congested = true;
+  path.settings.drop_filter = drop_all;
+  controller.send_messages(1);
+  run_for(10min);
+  EXPECT_THAT(path.history, testing::SizeIs(6));
+}
+
+TEST_F(SendWindowTest, StateChangeShortensTheTimeoutOfASlowPath) {
+  measure_settled_size(30s);
+  window.record_send();
+  window.handle_path_change(kRotationRecoveryTime);
+  EXPECT_LT(window.get_deadline(), controller.get_time() + 4s);
+}
+
 class LongOutageTest : public SessionTest {
  protected:
   LongOutageTest() {
