@@ -71,9 +71,9 @@ inline constexpr Duration kLossDelayPerHop = 40ms;
 inline constexpr int kRoundTripChannelDelays = 4;
 inline constexpr Duration kMaxCongestedTimeout = 10min;
 /// An idle controller refreshes the pump's reverse path, and finds out if the pump lost its disk.
-/// One with a reading a minute needs no keepalive.
-inline constexpr Duration kKeepaliveInterval = 61s;
-inline constexpr Duration kMaxKeepaliveJitter = 6s;
+inline constexpr Duration kKeepaliveInterval = 48s;
+/// Periodic readings up to this far apart replace the keepalive, which would precede each of them.
+inline constexpr Duration kMaxReadingIntervalWithoutKeepalive = 61s;
 /// A controller checks for a change to report at a mean interval of this times its squared route
 /// cost, within the bounds below. Far controllers are many, and their reports take more hops.
 inline constexpr Duration kReportIntervalPerSquaredCost = 20s;

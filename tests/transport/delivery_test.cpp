@@ -73,7 +73,7 @@ TEST_F(DeliveryTest, OneReadingAMinuteNeedsNoKeepalive) {
 
 TEST_F(DeliveryTest, IdleControllerSendsUnansweredKeepalives) {
   run_for(10min);
-  EXPECT_THAT(path.history, SizeIs(testing::AllOf(testing::Ge(8), testing::Le(10))));
+  EXPECT_THAT(path.history, SizeIs(testing::AllOf(testing::Ge(10), testing::Le(13))));
   EXPECT_EQ(path.count_segments(SegmentType::kKeepalive), path.history.size());
 }
 
@@ -277,7 +277,7 @@ TEST_F(DeliveryTest, BackpressureDelaysSending) {
 }
 
 TEST_F(DeliveryTest, ExhaustedCounterStartsANewSession) {
-  run_for(66'000 * (kKeepaliveInterval + kMaxKeepaliveJitter));
+  run_for(66'000 * 1min);
   EXPECT_EQ(path.count_segments(SegmentType::kHello), 1);
   pump.send_messages(1);
   run_for(1s);

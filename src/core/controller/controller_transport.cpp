@@ -216,7 +216,8 @@ void ControllerTransport::handle_reply(ByteView segment) {
   const auto anchor = outbox_.is_new_pump() ? std::nullopt : offer->command_anchor;
   if (!outbox_.record_pump()) return session_.close_session();
   // Other handshakes probably congest the path, so the request replaces the first keepalive.
-  if (has_yielded) request_deferred_until_ = context_.clock.get_time() + kKeepaliveInterval;
+  if (has_yielded)
+    request_deferred_until_ = context_.clock.get_time() + context_.add_jitter(kKeepaliveInterval);
   // The reply is newer than the position, which cannot change without a session.
   receiver_.handle_request({offer->first_command, receiver_.get_position(), anchor}, 0);
   if (const auto origin = session_.estimate_clock_origin(*offer)) outbox_.set_clock_origin(*origin);

@@ -17,7 +17,7 @@ OutboxSender::OutboxSender(const TransportContext& context, ControllerSession& s
       receiver_(receiver),
       reporter_(reporter),
       window_(context),
-      keepalive_interval_(kKeepaliveInterval + context.generate_delay(kMaxKeepaliveJitter)) {}
+      keepalive_interval_(context.add_jitter(kKeepaliveInterval)) {}
 
 void OutboxSender::start_session(const SessionOffer& offer) {
   outbox_.start_session(offer);
@@ -27,6 +27,13 @@ void OutboxSender::start_session(const SessionOffer& offer) {
   highest_echo_ = 0;
   window_.record_round_trip(context_.clock.get_time() - session_.get_last_send_time());
   restart_window();
+}
+
+void OutboxSender::record_offer() {
+  const Instant now = context_.clock.get_time();
+  if (now - window_.get_offer_time() <= kMaxReadingIntervalWithoutKeepalive)
+    offer_expected_until_ = now + kMaxReadingIntervalWithoutKeepalive;
+  window_.record_offer(outbox_.get_backlog_count() > get_sent_count());
 }
 
 void OutboxSender::handle_status(const StreamStatus& status) {
@@ -109,15 +116,16 @@ Instant OutboxSender::get_deadline() const {
   if (window_.get_in_flight_count() > 0)
     return std::min(get_send_time(), session_.limit_deadline(window_.get_deadline()));
   const Instant sent_at = session_.get_last_send_time();
-  return std::min({get_send_time(), sent_at < path_lost_at_ ? refresh_at_ : kNever,
-                   sent_at + window_.scale_interval(keepalive_interval_)});
+  return std::min(
+      {get_send_time(), sent_at < path_lost_at_ ? refresh_at_ : kNever,
+       std::max(sent_at + window_.scale_interval(keepalive_interval_), offer_expected_until_)});
 }
 
 void OutboxSender::send_next_segment() {
   const std::size_t in_flight_count = window_.get_in_flight_count();
   if (get_send_time() > context_.clock.get_time()) {
     if (in_flight_count > 0) return handle_timeout();
-    return send_keepalive(session_.choose_keepalive_priority());
+    return send_keepalive(SegmentPriority::kNormal);
   }
   if (is_request_due()) {
     send_request(SegmentPriority::kNormal);

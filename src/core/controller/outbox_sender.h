@@ -16,7 +16,7 @@ class OutboxSender {
 
   void start_session(const SessionOffer& offer);
   /// The client is about to add a message to the outbox.
-  void record_offer() { window_.record_offer(outbox_.get_backlog_count() > get_sent_count()); }
+  void record_offer();
   void handle_status(const StreamStatus& status);
   void handle_receipt(const ReceiptContent& receipt);
   /// Cancels the backoff. An idle sender sends a keepalive, which rebuilds the reverse path.
@@ -61,6 +61,7 @@ class OutboxSender {
   DeviceReporter& reporter_;
   SendWindow window_;
   Duration keepalive_interval_;
+  Instant offer_expected_until_{};
   /// A keepalive is due at `refresh_at_` unless a segment has been sent since `path_lost_at_`.
   Instant path_lost_at_{};
   Instant refresh_at_{};

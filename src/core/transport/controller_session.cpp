@@ -198,13 +198,6 @@ SegmentPriority ControllerSession::choose_retry_priority(std::optional<Duration>
   return SegmentPriority::kNormal;
 }
 
-SegmentPriority ControllerSession::choose_keepalive_priority() const {
-  // A restarted pump can send no command before it arrives.
-  return context_.clock.get_time() - last_normal_at_ < estimate_round_time(context_)
-             ? SegmentPriority::kDiscardable
-             : SegmentPriority::kNormal;
-}
-
 Instant ControllerSession::compute_hello_deadline() const {
   const std::int64_t cost = context_.network.get_route_cost(context_.pump_id);
   const Duration timeout = kMinHelloTimeout + kHelloTimeoutPerCost * cost;

@@ -56,7 +56,6 @@ class ControllerSession {
   void ignore_last_reject();
   /// Retries are discardable, except for one after each of a series of doubling intervals.
   SegmentPriority choose_retry_priority(std::optional<Duration> round_trip);
-  SegmentPriority choose_keepalive_priority() const;
   void reset_retry_priority() { promotion_count_ = 0; }
   /// Returns the pump's offer if `segment` opened the session.
   std::optional<SessionOffer> handle_reply(ByteView segment);

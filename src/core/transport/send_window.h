@@ -26,6 +26,7 @@ class SendWindow {
   bool has_room() const { return in_flight_count_ < size_; }
   /// The earliest time for a new message.
   Instant get_send_time() const { return send_at_; }
+  Instant get_offer_time() const { return offered_at_; }
   /// kNever while nothing is in flight.
   Instant get_deadline() const { return deadline_; }
   /// Returns `interval`, or a multiple of the round trip if the path is slower than that. One

@@ -95,6 +95,24 @@ TEST_F(ForwarderTest, BacklogWaitsForAFailingLink) {
   EXPECT_EQ(forwarder.get_transmit_deadline(), child.quality.get_retry_time());
 }
 
+TEST_F(ForwarderTest, QueuesNoCopyOfAQueuedOwnPacket) {
+  queue_packets(2);
+  command_count = 0;
+  queue_packets(2);
+  EXPECT_EQ(forwarder.get_queue().size(), 2U);
+}
+
+TEST_F(ForwarderTest, RelaysKeepOffTheDataChannelOfAPump) {
+  const auto get_channel = [&](Neighbor& neighbor) {
+    links.send_frame(neighbor, FrameType::kPacket, encode_packet({.origin = relay.id, .destination = neighbor.id}));
+    const std::uint8_t channel = relay.get_last_request().channel;
+    mesh.run_for(100ms);
+    return channel;
+  };
+  common.is_pump = true;
+  for (int count = 0; count < 200; ++count) ASSERT_NE(get_channel(child), get_channel(common));
+}
+
 TEST_F(ForwarderTest, NewPacketsCanBeRefused) {
   queue_packets(2);
   forwarder.transmit_next(relay.get_time());
