@@ -150,8 +150,9 @@ bool Mesh::send_segment(NodeId destination, ByteView segment, SegmentPriority pr
     return false;
   PacketKind upward_kind = is_expedited ? PacketKind::kExpedited : PacketKind::kUpward;
   if (priority == SegmentPriority::kDiscardable) upward_kind = PacketKind::kDiscardable;
-  forwarder_.send_packet(environment_.identity.is_pump() ? PacketKind::kDownward : upward_kind,
-                         destination, segment);
+  forwarder_.send_packet(
+      environment_.identity.is_pump() && !is_expedited ? PacketKind::kDownward : upward_kind,
+      destination, segment);
   return true;
 }
 

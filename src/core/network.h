@@ -26,7 +26,7 @@ using Replicas = StaticVector<NodeId, kReplicaCount>;
 enum class SegmentPriority : std::uint8_t {
   kNormal,
   kDiscardable,  // Probably redundant, so a congested relay may drop it on its way to a pump.
-  kExpedited,    // A command waits for it, so it bypasses the backlog on its way to a pump.
+  kExpedited,    // A command waits for it, so it bypasses the backlog of relays or of its pump.
 };
 
 class Network {

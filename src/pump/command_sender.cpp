@@ -164,7 +164,7 @@ Segment CommandSender::seal_request(const ControllerRecord& record) {
 
 void CommandSender::send_segment(const Segment& segment) const {
   // A refusal is handled like a loss, by the retransmission timer.
-  std::ignore = context_.network.send_segment(controller_, segment, SegmentPriority::kNormal);
+  std::ignore = context_.network.send_segment(controller_, segment, SegmentPriority::kExpedited);
 }
 
 const CommandSender::QueuedCommand& CommandSender::get_command(std::size_t index) const {

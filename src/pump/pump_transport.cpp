@@ -319,7 +319,7 @@ void PumpTransport::send_due_commands() {
       } else {
         std::ignore = context_.network.send_segment(
             controller, Bytes<1>{to_underlying(SegmentType::kSolicitation)},
-            SegmentPriority::kNormal);
+            SegmentPriority::kExpedited);
         schedule_sender(controller, now + session.take_solicitation_interval());
       }
     } else {

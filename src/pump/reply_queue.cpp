@@ -9,7 +9,7 @@ void ReplyQueue::push_segment(NodeId destination, const Segment& segment, bool i
   });
   if (is_expedited) {
     if (queued != segments_.end()) segments_.erase(queued);
-    segments_.push_front({destination, segment});
+    segments_.push_front({destination, segment, SegmentPriority::kExpedited});
   } else if (queued != segments_.end()) {
     queued->segment = segment;
   } else if (!is_full()) {
@@ -26,9 +26,9 @@ void ReplyQueue::send_replies() {
     if (is_deliverable(destination) && !network.send_receipt(destination, receipt)) break;
   }
   for (; !segments_.empty() && network.has_segment_capacity(); segments_.pop_front()) {
-    const auto& [destination, segment] = segments_.front();
+    const auto& [destination, segment, priority] = segments_.front();
     if (is_deliverable(destination))
-      std::ignore = network.send_segment(destination, segment, SegmentPriority::kNormal);
+      std::ignore = network.send_segment(destination, segment, priority);
   }
 }
 

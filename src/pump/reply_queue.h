@@ -36,6 +36,7 @@ class ReplyQueue {
   struct Reply {
     NodeId destination;
     Segment segment;
+    SegmentPriority priority = SegmentPriority::kNormal;
   };
 
   bool is_deliverable(NodeId destination) const;

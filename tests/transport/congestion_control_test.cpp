@@ -210,18 +210,18 @@ TEST_F(SegmentPriorityTest, ReplyThatACommandWaitsForGoesFirst) {
   replies.push_segment(kControllerId, encode_reject({}), /*is_expedited=*/true);
   replies.send_replies();
   EXPECT_EQ(path.history.at(0).destination, kControllerId);
+  EXPECT_EQ(path.history.at(0).priority, SegmentPriority::kExpedited);
 }
 
 TEST_F(SegmentPriorityTest, DistantHandshakeYieldsUntilNearerOnesCanHaveFinished) {
   path.settings.route_cost = 20;
-  path.settings.is_congested = true;
   path.settings.drop_filter = drop_all;
   controller.restart_node();
-  controller.send_messages(1);
-  run_for(35s);
-  EXPECT_THAT(path.history, testing::SizeIs(1));
-  run_for(20s);
-  EXPECT_THAT(path.history, testing::SizeIs(2));
+  run_for(90s);
+  const auto first_normal =
+      std::ranges::find(path.history, SegmentPriority::kNormal, &Datagram::priority);
+  ASSERT_NE(first_normal, path.history.end());
+  EXPECT_GE(first_normal - path.history.begin(), 4);  // Hellos are about 10 s apart.
 }
 
 TEST_F(SegmentPriorityTest, UndiscardableRetriesBackOff) {

@@ -37,15 +37,20 @@ Forwarder::Forwarder(Environment& environment, Links& links, Confirmer& confirme
       next_serial_(static_cast<std::uint8_t>(links.boot_id)) {}
 
 void Forwarder::send_packet(PacketKind kind, NodeId destination, ByteView body) {
+  Packet packet{.kind = kind, .origin = environment_.own_id, .destination = destination};
+  if (kind == PacketKind::kExpedited && environment_.identity.is_pump()) {
+    packet.kind = PacketKind::kDownward;
+    packet.is_urgent = true;
+  }
   // The retry of a handshake repeats its bytes, and the original may not have left yet.
   if (std::ranges::any_of(queue_, [&](const QueuedPacket& queued) {
         return queued.state == State::kReady && queued.packet.destination == destination &&
-               queued.packet.origin == environment_.own_id && queued.packet.kind == kind &&
+               queued.packet.origin == environment_.own_id && queued.packet.kind == packet.kind &&
+               queued.packet.is_urgent == packet.is_urgent &&
                std::ranges::equal(queued.packet.body, body);
       })) {
     return;
   }
-  Packet packet{.kind = kind, .origin = environment_.own_id, .destination = destination};
   packet.serial = next_serial_++ % kSerialCount;
   packet.body.assign(body);
   std::ignore = duplicates_.accept_packet(packet);  // A search may bring a copy back.
@@ -234,6 +239,7 @@ void Forwarder::search_stuck_packet(Instant now) {
 }
 
 int Forwarder::get_priority(const Packet& packet) const {
+  if (packet.is_urgent) return kFlowCount;
   // Flows are served round-robin, because the oldest packet is always that of an overloaded
   // pump. The last flow gets 0, and the one after it the highest value.
   return (to_underlying(last_flow_) + kFlowCount - to_underlying(packet.get_flow())) % kFlowCount;

@@ -37,6 +37,8 @@ struct Packet {
   bool is_confirmable = false;
   /// The last sender has many more packets, so the receiver stays awake.
   bool has_backlog = false;
+  /// Not transmitted: a pump sends the packet ahead of its others.
+  bool is_urgent = false;
   /// Counts the origin's packets, modulo kSerialCount; see ReversePaths.
   std::uint8_t serial = 0;
   /// If set, the receiver only passes the packet on to this neighbour, around a failing link.

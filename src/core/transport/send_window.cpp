@@ -24,17 +24,16 @@ bool SendWindow::is_loss_proven(Duration echo_age) const {
   if (in_flight_count_ == 0) return false;
   if (is_oldest_suspect()) return get_oldest_age() > echo_age + kMinRetransmitTimeout;
   const Duration round_trip = std::max(echo_age, smoothed_round_trip_);
-  // A round trip of this length is spent in queues, which delay the paths of one origin unequally.
-  if (round_trip > context_.get_max_timeout())
-    return get_oldest_age() > kCongestedLossRoundTrips * round_trip;
+  // Queues delay the paths of one origin unequally.
+  if (is_queueing(round_trip)) return get_oldest_age() > kCongestedLossRoundTrips * round_trip;
   return get_oldest_age() >
          std::max(round_trip * 3 / 2, std::max(round_trip, context_.network.get_receipt_delay()) +
                                           kMinRetransmitTimeout);
 }
 
 bool SendWindow::is_loss_probable() const {
-  return is_oldest_suspect() ||
-         (!is_queueing() && get_oldest_age() > get_latest_round_trip() * 3 / 2);
+  return is_oldest_suspect() || (!is_queueing(get_latest_round_trip()) &&
+                                 get_oldest_age() > get_latest_round_trip() * 3 / 2);
 }
 
 void SendWindow::record_round_trip(Duration sample) {
@@ -85,16 +84,16 @@ void SendWindow::record_timeout() {
   deadline_ = compute_deadline();
 }
 
-bool SendWindow::is_queueing() const {
+bool SendWindow::is_queueing(Duration round_trip) const {
   // A pump has no routes to its controllers, and so no estimate.
   const Duration estimate = context_.network.estimate_round_trip(context_.pump_id);
   const Duration base =
       estimate > Duration::zero() ? std::min(estimate, min_round_trip_) : min_round_trip_;
-  return get_latest_round_trip() > 2 * base + context_.network.get_receipt_delay() + kTargetDelay;
+  return round_trip > 2 * base + context_.network.get_receipt_delay() + kTargetDelay;
 }
 
 void SendWindow::adjust_size(std::size_t settled_count) {
-  if (is_queueing()) {
+  if (is_queueing(get_latest_round_trip())) {
     size_ = std::max(size_ - std::min(size_, (settled_count + 1) / 2), kMinWindowSize);
   } else if (context_.identity.is_pump()) {
     // Few controllers have a backlog of commands, and one of 200 hops has no time for doubling.

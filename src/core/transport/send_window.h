@@ -61,7 +61,7 @@ class SendWindow {
  private:
   Duration get_oldest_age() const { return context_.clock.get_time() - sent_at_[0]; }
   bool is_oldest_suspect() const { return sent_at_[0] < path_settles_at_; }
-  bool is_queueing() const;
+  bool is_queueing(Duration round_trip) const;
   void adjust_size(std::size_t settled_count);
   Instant compute_deadline() const;
 

@@ -21,6 +21,8 @@ struct IdleHost final : NetworkClient, Observer, StatusExchange {
 
 class ForwarderTest : public testing::Test {
  protected:
+  explicit ForwarderTest(NodeId id = NodeId{2}) : relay(mesh.add_device<ScriptedDevice>(id)) {}
+
   Neighbor& add_neighbor(NodeId id) {
     mesh.add_device<ScriptedDevice>(id, {relay.id}).request_session(relay.id);
     mesh.run_for(1s);
@@ -44,7 +46,7 @@ class ForwarderTest : public testing::Test {
   }
 
   TestMesh mesh;
-  ScriptedDevice& relay = mesh.add_device<ScriptedDevice>(NodeId{2});
+  ScriptedDevice& relay;
   Neighbor& child = add_neighbor(NodeId{3});
   Neighbor& common = add_neighbor(NodeId{4});
   Environment& environment = relay.get_environment();
@@ -104,13 +106,25 @@ TEST_F(ForwarderTest, QueuesNoCopyOfAQueuedOwnPacket) {
 
 TEST_F(ForwarderTest, RelaysKeepOffTheDataChannelOfAPump) {
   const auto get_channel = [&](Neighbor& neighbor) {
-    links.send_frame(neighbor, FrameType::kPacket, encode_packet({.origin = relay.id, .destination = neighbor.id}));
+    links.send_frame(neighbor, FrameType::kPacket,
+                     encode_packet({.origin = relay.id, .destination = neighbor.id}));
     const std::uint8_t channel = relay.get_last_request().channel;
     mesh.run_for(100ms);
     return channel;
   };
   common.is_pump = true;
   for (int count = 0; count < 200; ++count) ASSERT_NE(get_channel(child), get_channel(common));
+}
+
+struct PumpForwarderTest : ForwarderTest {
+  PumpForwarderTest() : ForwarderTest(kMeshPumpId) {}
+};
+
+TEST_F(PumpForwarderTest, ExpeditedPacketGoesAheadOfTheQueue) {
+  queue_packets(20);
+  forwarder.send_packet(PacketKind::kExpedited, common.id, to_bytes("command"));
+  forwarder.transmit_next(relay.get_time());
+  EXPECT_EQ(relay.get_last_request().destination, common.id);
 }
 
 TEST_F(ForwarderTest, NewPacketsCanBeRefused) {
