@@ -33,7 +33,8 @@ void OrderServer::transmit_next(Instant now) {
   Burst frames;
   if (!add_missing_chunks(requester, answered_.request, frames)) key_manager_.check_stored_orders();
   if (!frames.empty()) {
-    links_.duty_cycle.record_exchange(requester);
+    // A failure while the requester is assumed awake does not count, so retries would never end.
+    if (!answered_.is_retry) links_.duty_cycle.record_exchange(requester);
     links_.duty_cycle.stay_awake_for_exchange();
   }
   if (!frames.full()) frames.push_back(reconciler_.seal_status(requester, false));
@@ -44,6 +45,7 @@ void OrderServer::handle_transmit_result(Neighbor* neighbor, const TransmitResul
   // The requester would count a lost answer as a wasted request, and back off.
   if (neighbor != nullptr && result.status != TransmitStatus::kSent &&
       find_request(*neighbor) == nullptr && !pending_.full()) {
+    answered_.is_retry = true;
     pending_.push_back(answered_);
   }
 }

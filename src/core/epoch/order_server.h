@@ -27,6 +27,7 @@ class OrderServer final : public FrameSource {
   struct PendingRequest {
     NeighborIndex requester = 0;
     OrderRequest request;
+    bool is_retry = false;
   };
 
   PendingRequest* find_request(const Neighbor& requester);
