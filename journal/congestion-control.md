@@ -1,5 +1,7 @@
 # One congestion control
 
+[A later entry](end-to-end-recovery.md) changes the smallest window, the bursts and the pacing.
+
 ## Problem and rooflines
 
 Four realistic cases collapsed at `ea10695`. A full frame with its acknowledgement takes 1.2 ms on

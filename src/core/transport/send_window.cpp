@@ -134,7 +134,7 @@ Instant SendWindow::compute_deadline() const {
   // The measured round trips include the long holds of receipts, which a rotation suspends. The
   // pump may have changed its state some seconds earlier.
   if (context_.clock.get_time() < path_settles_at_ - kRotationRecoveryTime / 2) {
-    timeout = std::min(timeout, 2 * kMinRetransmitTimeout +
+    timeout = std::min(timeout, kMinRetransmitTimeout +
                                     context_.network.estimate_round_trip(context_.pump_id) / 4);
   }
   // A controller is answered by receipts, which the mesh may hold.
