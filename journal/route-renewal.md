@@ -72,6 +72,7 @@ the link for up to 8 s, in 4 of 128 fields. They now carry a flag instead.
 | Its reading p99 in the next minute | 7.3 s | 1.9 s | 2.0 s |
 | Passive thief: that p99 | 0.74 s | 0.86 s | 0.77 s |
 
+Sending corrections once, or only for a whole hop, saved 0.3 of a rotation's 8.6 frames per node on 26 seeds, and was not kept.
 What remained was the senders' retransmission timeout. The variants were temporary switches, and were not committed.
 
 ## Forged link acknowledgements
