@@ -63,8 +63,10 @@ class Router final : public FrameSource {
   void update_route(Route& route);
   /// The advertisers that a starved node may ask.
   NeighborSet find_request_targets(const Route& route) const;
-  /// True if a required route has no feasible next hop, or a considerably cheaper unfeasible one.
+  /// True if `route` has no feasible next hop, or is in use and has a much cheaper unfeasible one.
   bool is_starved(const Route& route) const;
+  /// The extra delay before each own request, which is zero unless `route` is unused.
+  Duration get_request_delay(const Route& route) const;
   void schedule_starvation_request(Route& route, bool was_reachable);
   /// True if the cheapest advert of a reachable route has changed since the node's last request.
   bool has_new_request_target(const Route& route) const;

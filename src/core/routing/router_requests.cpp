@@ -45,9 +45,18 @@ void Router::schedule_starvation_request(Route& route, bool was_reachable) {
     }
     const bool is_first = route.request_count == 0 || has_new_request_target(route);
     schedule_request(route, is_urgent && is_first ? now : now + kBeaconInterval * 3 / 2);
-  } else if (was_reachable || request_deadlines_[table_.get_index(route)] == kNever) {
-    schedule_request(route, now);
+  } else if (was_reachable ||
+             request_deadlines_[table_.get_index(route)] > now + 2 * kBeaconInterval) {
+    schedule_request(route, now + get_request_delay(route));
   }
+}
+
+Duration Router::get_request_delay(const Route& route) const {
+  // A pump sends its summaries to every other pump.
+  if (is_active(route) || !route.requesters.empty() || environment_.identity.is_pump()) return {};
+  // An unused route may be the only path of distant controllers, which have no advertiser to ask.
+  // The total rate of these requests is bounded, because they can sustain a route storm.
+  return kBeaconInterval / 2 * static_cast<int>(table_.get_routes().size());
 }
 
 NeighborSet Router::find_request_targets(const Route& route) const {
@@ -58,9 +67,7 @@ NeighborSet Router::find_request_targets(const Route& route) const {
 }
 
 bool Router::is_starved(const Route& route) const {
-  // A pump sends its summaries to every other pump.
-  if (!route.is_reachable())
-    return is_active(route) || !route.requesters.empty() || environment_.identity.is_pump();
+  if (!route.is_reachable()) return true;
   if (!is_active(route)) return false;
   const auto cheapest = table_.find_cheapest(route, find_request_targets(route));
   return cheapest && table_.get_cost_via(route, *cheapest) + kSwitchThreshold < route.cost;
@@ -114,7 +121,7 @@ void Router::transmit_next(Instant now) {
         kRoundTripChannelDelays * links_.scheduler.get_queueing_delay();
     route.request_count =
         static_cast<std::uint8_t>(target ? std::min(route.request_count + 1, 16) : 0);
-    if (target) schedule_request(route, now + delay);
+    if (target) schedule_request(route, now + delay + get_request_delay(route));
   }
   if (!target || links_.neighbors[*target].state != LinkState::kReady) return;
 
@@ -136,7 +143,10 @@ void Router::handle_transmit_result(Neighbor* neighbor, const TransmitResult& re
   if (neighbor != nullptr && !route.requesters.empty())
     report_failure(*neighbor, Evidence::kRouteRequest);
   if (route.request_count > 0) --route.request_count;
-  schedule_request(route, neighbor != nullptr ? neighbor->quality.get_retry_time() : Instant{});
+  // Requests precede packets, so immediate retries would block the queue on a busy channel.
+  const Duration delay = links_.scheduler.get_queueing_delay() / 2;
+  schedule_request(route,
+                   neighbor != nullptr ? neighbor->quality.get_retry_time() + delay : Instant{});
 }
 
 }  // namespace fieldmesh

@@ -29,6 +29,15 @@ TEST_F(RouterTest, OnlyTheLossOfARouteInUseCausesUnicasts) {
   }
 }
 
+TEST_F(RouterTest, LostUnusedRouteIsRequestedAtABoundedRate) {
+  ScriptedDevice& parent = add_parent(relay, kParentRank);
+  advertise_route(parent, relay, kParentRank, kParentRank, kOtherPumpId);
+  advertise_route(child, relay, 2 * kParentRank, 2 * kParentRank, kOtherPumpId);
+  advertise_route(parent, relay, kParentRank, kInfiniteCost, kOtherPumpId);
+  mesh.run_for(kBeaconInterval * 5 / 2);
+  EXPECT_EQ(count_relay_frames(FrameType::kRouteRequest), 2U);
+}
+
 TEST_F(RouterTest, SparseNodePassesOnAGainedRouteThatItDoesNotUse) {
   ScriptedDevice& parent = add_parent(relay, kParentRank);
   mesh.sent_frames.clear();
