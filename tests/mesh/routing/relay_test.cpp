@@ -198,6 +198,23 @@ TEST(Relay, AirtimeOfTheQueueKeepsTheNextHopAwake) {
   EXPECT_TRUE(has_backlog_flag(kGfsk2m, 16));
 }
 
+TEST(Relay, BacklogDefersASearchUntilTheLinkIsSuspect) {
+  const auto measure_search_delay = [](int packet_count) {
+    RelayMesh test(PowerMode::kAlwaysOn, kOqpsk250k);
+    ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
+    const ScriptedDevice& other = test.add_neighbor(test.relay);
+    test.send_upward_packet();
+    test.mesh.run_for(1s);
+    test.mesh.disconnect_devices(test.relay.id, test.child.id);
+    for (int count = 0; count < packet_count; ++count) test.send_downward_packet(parent);
+    Duration delay{};
+    for (; delay < 10s && other.received_packets.empty(); delay += 10ms) test.mesh.run_for(10ms);
+    return delay;
+  };
+  EXPECT_LT(measure_search_delay(1), 1s);
+  EXPECT_THAT(measure_search_delay(16), testing::AllOf(testing::Gt(2s), testing::Lt(10s)));
+}
+
 TEST(Relay, ShortensWideSearchesBeyondTheirRate) {
   RelayMesh test;
   const ScriptedDevice& other = test.add_neighbor(test.relay);
