@@ -99,3 +99,17 @@ for 28 reply timeouts instead of 6 s: 12.3 s (16.1) instead of 17.8 s (31.6).
 | Three copies suppress a chunk in a dense layout | The median for 300 ids in the depot: 1.0 s to 4.6 s |
 | Neighbour coverage, against a plain count of 5 copies | Canal: 8.5 s to 9.4 s, and 1 ms more airtime |
 | An offer postpones the key timeout; a request keeps its turn; an offer starts link probes | None above the noise. They are for cases that these runs hardly had: hundreds of timeouts, `stall_fetch`, and single weak links. |
+
+## At full size
+
+Last adoption on 40,000 nodes at e507fcc, in runs shortened to 60 s of warm-up and about 25 s of traffic.
+
+| Case | Seeds | Seconds |
+| --- | --- | --- |
+| A passive thief; the same at 20% loss | 1; 1 | 1.47; 1.56 |
+| Every attack but `race_order`; every attack | 5; 2 | 1.36 to 1.85; 1.31 to 1.52 |
+| `false_wake` in the far corner | 3 | 1.57 to 1.77 |
+| 1,000 ids; a heal | 2; 1 | 2.13 to 2.25; 1.68 |
+
+With one id, p99 is about 1.1 s. The rest is about the delay of a late status. At 85575bd, one such run took 1.37 s at
+20% loss, and 1.81 s on 100,000 nodes.

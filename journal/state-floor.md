@@ -89,3 +89,6 @@ ids.
 The real defect was that a refused head had an effect at all. A node with a working flash keeps its key until the
 last chunk, and early relays carry a head far beyond the nodes that get the rest. A refused order now also counts
 from its last chunk.
+
+One version retried without first withdrawing the frame in the radio, because a node without a key seemed to have
+nothing to withdraw. In seed 5982, statuses then went to nodes that the retried order revoked.
