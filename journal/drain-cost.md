@@ -111,3 +111,19 @@ Seeds 701 to 710 at 5e37a01, which also has bursts of 8 frames, against seeds 60
 
 We had suspected the cold start in `steady_lossy`. Its p99 relays were in fact held awake for 0.10 to
 0.12 mA. Seed 1556, one pump in 600, still draws 1.56.
+
+## The minute after a rotation
+
+At 635eb41, on 9 seeds of `full_40000`, that minute's reading p99 was 0.75 to 0.84 s against a target of
+0.78, and its command p99 0.74 to 0.82 s, and once 0.96, against 0.86. Beacons are four times as frequent
+then, and so are collisions.
+
+| Upward packets strobe for two more periods | One pump's reading p99 in that minute, 6 seeds | `command_burst`: command p99, 10 to 16 seeds |
+| --- | --- | --- |
+| Never (kept) | 0.71 s | 3.8 (6.2) s |
+| Always | 0.61 s | 6.7 (11.2) s |
+| Only to a relay with a load below 48 | 0.67 s | 6.1 (12.9) s |
+| Not on a congested channel | | 6.5 (10.6) s |
+| Not if they are expedited | | 5.2 (10.5) s |
+
+Each variant takes `command_burst` past its 10 s on some seed. We did not find out why.

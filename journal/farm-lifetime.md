@@ -49,3 +49,36 @@ Years on `lifetime.toml` until the first battery is empty; and until 1% of the c
 Panels delay the loss of 1% on every seed, but not always the first depletion. The probable cause is
 that a solar relay attracts traffic to its battery-powered neighbours. Choosing the panels one at a time,
 with a simulation after each, was not tried.
+
+## With a propagated drain cost (47637b3)
+
+A drained relay's children often had no other next hop, so it could not shed its load; see
+[the drain cost](drain-cost.md). The table has the median and the worst of seeds 701 to 710, in years.
+Projections end at 7 years. The missing seeds had not finished, and with known signal levels the hardest
+field, 707, is the one that is missing.
+
+| Panels | Seeds | First battery empty | 1% lost |
+| --- | --- | --- | --- |
+| None | 10 | 3.9, 2.5 | 5.4, 3.7 |
+| Four, chosen before the installation | 7 | 5.9, 3.3 | Over 7, 5.7 |
+| Four, with known signal levels | 9 | 6.7, 5.0 | Over 7, 6.5 |
+
+Panels delayed the first depletion on every one of these seeds. We could not reproduce the earlier
+depletion after 1.5 years: at 85575bd, seeds 601 to 608 had none within 2 years.
+
+On three hard fields (605, 607, 609) the first depletion with four panels came after 4.8 years on
+average. No variant moved that by more than the noise of about 0.3.
+
+| Variant | Years |
+| --- | --- |
+| Longer paths are also allowed during a backlog | 4.3 |
+| A sender ignores its own retries | 4.6 |
+| The overload cost falls by 4 per hop instead of 16 | 4.8 |
+| The same, with the maximum along the path instead of the sum | 4.6 |
+| The same, with longer paths during a backlog | 5.0 |
+| The projection takes steps of a tenth of a battery | 4.5 |
+| It discards the first 60 s of traffic | 4.7 |
+
+The square of the charge did better than its cube: 6.3 against 5.8 years on seeds 601 to 606, with an
+earlier form of the cost. In the traced fields the first empty battery lay on an unusually straight
+path, whose nodes have lower ranks than their neighbours and so have few feasible next hops.

@@ -166,3 +166,8 @@ has other runs of zeros. So the first boot after a key change always moves the k
 power losses in a row can leave part of an old key in a discarded page until that page is reused.
 
 An interrupted write that changed no bit cannot be detected by any design, so the model does not count it.
+
+### Without a rotation in the window
+
+At 5e37a01, `steady_40000` gives 11.3 to 12.0 years on 10 seeds, and 1,800 s of one pump's cell 12.3 to
+12.9 on 8. `full_40000` gives 9.7 to 10.4 on 9 seeds, because it counts a rotation every 150 s. The format is unchanged.

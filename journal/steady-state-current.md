@@ -92,3 +92,24 @@ the next hop awake for 0.65 s.
 
 The chain is at its capacity, and its tail varies by a factor of two between sets of seeds. Before
 any of these changes its reading p99 was 3.7 s.
+
+## 100,000 nodes
+
+At 5e37a01 the median of `steady_100000` was 6% above that of `steady_40000`. We suspected the adverts of
+30 pumps, but a settled beacon is one frame with either count, and changes triggered almost none. A third of
+all beacons came from nodes that stayed at 8 s because a neighbour had been silent for 128 s. Nearly all
+those links had 6 to 9 dB and were silent by chance, and nodes have more links with more pumps.
+
+A partition delays a key only if the state has changed, and the side that has the new state knows that. So
+a weak link now counts only if it has not been heard since the last change had time to spread.
+
+| Median | `steady_40000` | `steady_100000`, 2 seeds | Difference |
+| --- | --- | --- | --- |
+| Every silent link counts | 0.0976 | 0.1033, 0.1039 | 5.8%, 6.4% |
+| With the change (47637b3) | 0.0930, 3 seeds | 0.0964, 0.0966 | 3.6%, 3.8% |
+
+Other commits lie between the rows. Alone, on 10,000 nodes with 30 pumps, the change took the beacons at
+8 s from 44% of all to 1%. Counting a boot as a change kept more than half of them. After a 10-minute
+partition of six nodes across a 260 m gap, the slowest of 329 heals took 7.6 s before and 7.1 s after.
+
+[The busiest relay](drain-cost.md) has its own entry.
