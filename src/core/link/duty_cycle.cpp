@@ -60,8 +60,10 @@ void DutyCycle::aim_unicast(const Neighbor& neighbor, TransmitRequest& request) 
 void DutyCycle::aim_handshake(const Neighbor& neighbor, std::optional<Instant> sampled_at,
                               TransmitRequest& request) {
   is_receiver_assumed_awake_ = false;
-  // As in aim_unicast(), but a handshake frame often has only one attempt.
-  if (scheduler_.is_saturated() && environment_.draw_index(2) == 0) return;
+  // As in aim_unicast(), but a handshake frame often has only one attempt. In a very dense layout,
+  // these attempts would prolong the saturation of a cold start.
+  if (scheduler_.is_saturated() && !scheduler_.is_very_dense() && environment_.draw_index(2) == 0)
+    return;
   aim_at_sample(neighbor.drift, sampled_at, environment_.get_sample_interval(),
                 neighbor.quality.get_failure_count() + 1, request);
 }

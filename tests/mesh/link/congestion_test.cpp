@@ -176,6 +176,32 @@ TEST(Congestion, SaturatedChannelAlternatesBackoffWithStrobesForASample) {
   EXPECT_GT(device.listen_settings.continuous_until, device.get_time());
 }
 
+TEST(Congestion, HandshakesContendOnASaturatedChannelUnlessItIsVeryDense) {
+  const auto count_unaimed_requests = [](std::uint32_t node_count) {
+    TestMesh mesh;
+    mesh.settings.power_mode = PowerMode::kLow;
+    auto& device = mesh.add_device<ScriptedDevice>(NodeId{2});
+    mesh.run_for(2 * kBootAwakeTime);
+    Links& links = device.get_links();
+    const Neighbor& neighbor = links.neighbors.add_neighbor(NodeId{3}, {});
+    congest_channel(device);
+    for (std::uint32_t index = 0; index < node_count; ++index)
+      links.scheduler.record_beacon(NodeId{10 + index}, 0, true,
+                                    {.received_at = device.get_time()});
+    int unaimed_count = 0;
+    for (int attempt = 0; attempt < 20; ++attempt) {
+      TransmitRequest request;
+      request.frames.push_back(
+          encode_frame_header({FrameType::kHello, device.id, neighbor.id, kNoKeyId}));
+      links.duty_cycle.aim_handshake(neighbor, device.get_time(), request);
+      if (!request.start) ++unaimed_count;
+    }
+    return unaimed_count;
+  };
+  EXPECT_GT(count_unaimed_requests(100), 0);
+  EXPECT_EQ(count_unaimed_requests(1000), 0);
+}
+
 TEST(Congestion, RequestOnAWorkingLinkGoesAheadOfThoseOnFailingLinks) {
   TestMesh mesh;
   Environment& environment = mesh.add_device<ScriptedDevice>(NodeId{2}).get_environment();
