@@ -58,7 +58,7 @@ messages from 298 to 60. Scenarios 711617 (up to 34 late) and 711757 (1 or 2) st
 p99 current of 4.6 mA instead of 1.8 on the strip without faults; `ea10695` drew 2.8. Only
 `oqpsk-250k` pays it, because none of the failing strips had another profile.
 
-**Yards, not fixed.** In 935898 the control channel collapses after a mass restart with diverged
+**Yards, [fixed later](campaign-margins.md#yards).** In 935898 the control channel collapses after a mass restart with diverged
 states. In 100 s, nodes aimed 16,600 order requests and 12,000 statuses at samples, of which 12% and
 15% arrived, and only 65 transmissions of chunks succeeded. An aimed strobe has no backoff window, so
 the wide window of a dense layout does not limit it. With the rule above, a longer wait after a
@@ -72,6 +72,8 @@ controller is assigned to another at 129 s. The deadline of its readings assumes
 have gone to that second pump all along.
 
 ## Open at af022c4
+
+[A later entry](campaign-margins.md#open) has the present list for the random seeds.
 
 | Case | What is known |
 | --- | --- |

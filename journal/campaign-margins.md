@@ -29,7 +29,9 @@ Half of the attempts were retries of order requests by nodes that had the key, w
 | Option | Delivery | Adoption | Decision |
 | --- | --- | --- | --- |
 | Stay awake under congestion, and contend on every second attempt | -15 | -3 | Kept. Staying awake alone gave about a third of that. |
-| The same for handshakes | -4 | -5 | Kept |
+| The same for handshakes | -4 | -5 | Kept, except in very dense layouts: it took the reading p99 of `depot` from 2.5 to 8 s. |
+| A failed route request waits half the channel delay | -5 | -4 | Kept |
+| With a backlog, only a suspect link starts a search | -4 to -7, over all layouts | | Kept |
 | Data backs off to at most 64 slots in a dense layout too | -3 to -15, by thief | +6 | Kept |
 | Three times the background spacing | -4 to -6 | 0 | Kept for dense layouts |
 | An order's sender retries its answer | 0 | -8 | Restored |
@@ -98,4 +100,28 @@ under congestion, and ignoring outdated beacons.
 | --- | --- | --- |
 | Only routes in use were announced | A route to a distant pump crossed a strip at a hop a second: 8 of 16 failures in 10,000 seeds (765124) | A gained route is always announced |
 | The head of a refused order raised the floor | A node waited for an order that its partition never got whole (810251) | The last chunk raises it |
-| Keepalives after 61 to 67 s | A command behind 20 restarted relays missed the 60 s of a repair (770299) | A shorter interval for idle controllers |
+| Keepalives after 61 to 67 s | A command behind 20 restarted relays missed the 60 s of a repair (770299) | Only an expected reading postpones a keepalive |
+| Only routes in use were requested | On a cut ring, the relay that had to request carried no traffic, so nodes had no route for 94 s (16: 5 of 26 jitters) | A request after 4 s per known pump: 0 of 26. Cold starts with 30 pumps did not change. |
+| Each retry of an order answer marked the requester as awake | No failure counted, and the server sent nothing else for 300 s: 4 of 2,000 seeds (176) | Only the first attempt marks it |
+| A retried order did not withdraw the radio's frame | Two frames to a revoked node (788745) | e507fcc, found independently |
+
+## Result
+
+The last column is an instrumented merge of the branches that became cbcaa70, without e507fcc and a few other late commits.
+
+| Failures | 85575bd or earlier | After |
+| --- | --- | --- |
+| Seeds 1 to 2,000 | 3 | 0, with a highest usage of 0.96 (826) |
+| Fresh seeds | 16 of 5,000 | 6 of the 9,240 of 780000 to 789999 that finished in time |
+| The 28 known scenarios, 5 jitters each | 83 | 33, of which 31 are strips and none is a yard |
+| The 6 scenarios of `CrowdHeavyTest`, 20 jitters each | 5, and 31 above a usage of 0.7 | 0, and none above 0.7 |
+
+One of the 6 is 788745. The others are late messages on strips of 440 nodes: 781707, 783766, 785268, 787101 and 789283.
+
+## Open
+
+- That rate is about 11 late runs in 20,000, and the target is 2. Seed 826 fails 1 of 5 jitters.
+- The hardest yards (745109, 763171, 767521) miss an adoption in about 2% of jitters.
+- Always-on `oqpsk-250k` yards with several revoked thieves are marginal (763178, 769577).
+- A loop on an unused route can last if the child sees neither a packet nor a restart. The longest in the fresh seeds was 20 s (782646).
+- A strip of 3,000 nodes with 30 pumps and 20% loss fails about half of its runs if traffic starts 60 s after the cold start. It was not traced.

@@ -25,7 +25,7 @@ Three spacings had become one, which slowed dense layouts until it was halved.
 
 **The wrong guess** was that one owner would mean less code. `link/` grew from 2,392 to about 3,580
 lines. About 600 of them came from `epoch/`, and some from drift estimation. About 30 sites still ask the
-scheduler whether the channel is congested or dense.
+scheduler whether the channel is congested or dense ([since reduced](campaign-margins.md#rules-without-a-gain) to 20).
 
 ## Each rule off alone
 
