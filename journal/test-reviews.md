@@ -274,3 +274,24 @@ tell the two apart, so `docs/valves.md` now says so.
 129 s the controller had no pump that it was allowed to use. The change also removed an undeserved exemption,
 for an outage of the later pump, and its test fails if the earlier pump is connected. A restart of the later pump
 still gave 120 s, and no longer does. `no_loss` now excuses a failed command only at the pump that lost the controller.
+
+## Changes from 85575bd to 861918b
+
+The same reviewer read every changed or deleted assertion. Of the core, it read the changes to epochs, transport, the
+pump, routes, searches and packets, but not those to medium access and link scheduling.
+
+| Finding | Result |
+| --- | --- |
+| 55bec33 let a node send under a key that it knew to be superseded, and forward for the 31st and later ids of a refused order. | Withdrawn in b7ffcc8. The replacement test is stricter than the original. |
+| A flash that refused a middle chunk left the node with its old key. | Fixed in 629ff73 |
+| `LargestMessagesRoundTrip` kept 4 frames after bursts had grown to 8. | It has 8, and 2,163 bytes. |
+
+| Accepted | Reason |
+| --- | --- |
+| The tests of tunnels, path notices, confirming packets, trunk links and priority windows are gone. `RouteLeavesAMarginalLink` may use beacons. | So are those mechanisms and the shortcut update. The tests of commands around a dead or revoked relay keep their assertions. |
+| `TrafficRecoversFromForgedSearches` replaces the test of forged notices. | The same 2 s limit, and now no forgery may be relayed after the revocation. |
+| A congested window settles at `kMinWindowSize` instead of at most 1. | A design change; the value is exact, and the regrowth is now asserted too. |
+| The reverse paths match a map instead of a least recently used list. | Every path is checked at every step, and eviction has its own tests. Unknown ids are no longer checked, because they may take the default neighbour. |
+| Relay tests have bursts of 8, the replay window has 512 counters, and a phase acknowledgement has one more byte. | New values, still exact or bounded on both sides. |
+| `FlashMessageStore` may grow by `sizeof(RevokedPumpIds)`. | Exactly the new state. |
+| Forgeries with a genuine token are counted at a near and at a distant relay. | The near count is unchanged. |
