@@ -527,3 +527,30 @@ and then added two schedules for what real processes had not covered.
 checker and no further defect. It took a valve for open whose duration had ended after the last sample. On
 `--random 189839`, it expected a revocation to outlive the loss of every disk, and the report to count
 readings that only a stolen pump had read.
+
+### Repeated on 861918b
+
+Each run was made once, 14 at a time on an 8-core host, with 34 to 66 nodes in the strips. Seeds that are multiples
+of 5 ran always on.
+
+| Faults | Seeds | Accepted messages | Kills | Slowest adoption | Result |
+| --- | --- | --- | --- | --- | --- |
+| `capacity` | 1951, 1952, 1971, 1972 | 74,466 | 42 | 1.5 s | Passed |
+| `disks` | 1941, 1942, 1943, 1944, 1961, 1962, 1963, 1964 | 47,249 | 613 | 3.5 s | Passed |
+| `headers` | 1947, 1948, 1967, 1968 | 37,945 | 424 | 2.5 s | Passed |
+| `orders` | 1949, 1950, 1969, 1970 | 27,977 | 126 | 2.0 s | Passed |
+| `pumps` | 1953, 1954, 1973, 1974 | 23,271 | 176 | 1.25 s | **`valve_outcome` failed on 1974** |
+| `relays` | 1945, 1946, 1965, 1966 | 8,157 | 96 | 4.5 s | Passed |
+
+**Seed 1974 is an error of the check.** A borrowed controller left 1.6 s after an open and never returned. Its
+pump showed the command as `stored` and the valve as `unknown`, which is true and as documented. The check now
+allows `stored` only in that case.
+
+- **Power loss, seed 1961.** Each of the four hosts lost power once while an order was spreading: pump 1's when it
+  had reached 217 nodes, one of relays at 173, pump 2's at 564, and the one that takes the orders at 166. Both
+  checkers passed, and all 8,435 readings and 313 commands were acknowledged.
+- **Scenarios.** Both checkers passed `split_and_heal.toml`, `three_way_partition.toml` and `strip_with_thief.toml`
+  on real processes (seed 1991), 40 runs of ten scenarios in `sim` (seeds 1996 to 1999), and 120 random seeds.
+
+Real processes still do not cover blocks, the station's HTTP and MQTT interfaces under these faults, orders of several
+chunks on a failing disk, or valves across a real power loss. A full disk is a file size limit, not ENOSPC.

@@ -24,7 +24,8 @@ class PumpFaultRun(FaultRun):
 
     async def restart_nodes(self, pump: int) -> None:
         await asyncio.sleep(self.generator.uniform(0, 2))
-        nodes = pump, *self.generator.sample(self.commanded, 3)
+        running = [node for node in self.commanded if self.mesh.clients[node].writer]
+        nodes = pump, *self.generator.sample(running, 3)
         await asyncio.gather(*(self.mesh.restart_node(node, 1, "headers") for node in nodes))
 
     async def move_and_return(self) -> None:

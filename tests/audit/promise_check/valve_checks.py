@@ -143,6 +143,8 @@ class ValveChecker:
         deadline_s = compute_deadline(self.history, send)
         if state in ("unknown", "refused") and self.is_moved(command, deadline_s):
             return "refused, but it arrived" if state == "refused" and read_s < math.inf else None
+        if state == "stored" and read_s < math.inf and self.is_report_due_elsewhere(command):
+            return None
         if state not in FINAL_STATES[command["action"]]:
             return f"the final state is {state}"
         if state == "cancelled" and (close_s == math.inf or close_s > read_s):
@@ -167,6 +169,13 @@ class ValveChecker:
 
     def is_moved(self, command: Event, end_s: float) -> bool:
         return self.history.is_moved(command["controller"], command["node"], command["t"], end_s)
+
+    def is_report_due_elsewhere(self, command: Event) -> bool:
+        """The controller's last move took it from the pump before its report was due."""
+        moves = [move for move in self.history.moves if command["controller"] in move["nodes"]]
+        return any(
+            move["pump_id"] != command["node"] for move in moves[-1:]
+        ) and self.is_moved(command, self.read_times[command["command"]] + REPORT_LAG_S)
 
     def may_expire(self, command: Event, read_s: float) -> bool:
         """An open expires at a pump restart or a close, or early by a clock report's latency."""
