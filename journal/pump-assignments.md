@@ -70,5 +70,33 @@ restarts before the controller arrives, so the controller also ignores the ancho
 never had. `PumpHistory` must therefore keep a pump that settled no reading: otherwise a restored backup
 of that pump could repeat a command. A pump id in each inbox mark would be exact, but changes a stored format.
 
-Left: a pump that a controller returns to, and that restarts with a command for it, fails the command if
-the other pump's last stream has a later wall time. It cannot prove that its disk is not a backup.
+A pump that a controller returned to, and that restarted with a command for it, still failed the command if
+the other pump's last stream had a later wall time. `PumpHistory` now keeps 32 bits of the stream that was
+open at the departure (64 would overflow the checkpoint record). An equal anchor proves that the pump's
+disk has missed no stream. The first draft also accepted the anchor's own stream, which would repeat a
+restored command once the borrower's streams had evicted its mark. Hence only later streams qualify.
+
+## Readings of a revoked borrower
+
+The promise check's round 12 found that they reached no honest pump: the own pump's position had passed them.
+The first two options were rejected on paper.
+
+| Option | Result |
+| --- | --- |
+| Mark them as queued again and rewind the position | The pump remembers one range per stream, so it would repeat a reading that was in flight at the move. New readings would wait for hours. |
+| The pump records the sequence numbers that it skipped | Wrong once the controller's disk is replaced or restored during the loan, because the numbers repeat. |
+| The pump records the ranges of ids that it holds, and a second sender queries them | Chosen. The controller stores nothing, so restarts and a restored pump need no rule, and the open stream is untouched. |
+
+A borrower that only loses its disk is not refilled until the next loan. A controller has one session and
+one active route, and cannot learn of that loss. The borrower, with an empty disk, no longer knows whom it
+had borrowed. Sending every borrowed reading to both pumps would double each loan's traffic.
+
+## Commands at the end of a loan
+
+A pump learns a controller's own pump only from its report. Without one it took a borrowed controller for
+its own, and kept its commands for ever. It now compares successive tables, and fails the commands of
+every controller without a session that an ended loan may have included. That can fail a command for one of
+its own controllers that has never connected, which is explicit and can be repeated.
+
+The first draft kept the previous table in RAM, so a power loss between storing the order and the next commit
+left the command queued. The borrowed ids are now committed together with the failures.

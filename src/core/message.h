@@ -43,8 +43,8 @@ using Uptime = std::chrono::duration<std::uint32_t>;
 enum class MessageKind : std::uint8_t {
   kApplication = 0,
   kValve = 1,
-  /// Only in a pump's inbox: an application message from a replaced or restored disk that may have
-  /// been sent before earlier ones in the inbox.
+  /// Only in a pump's inbox: an application message that may have been sent before earlier ones in
+  /// the inbox. It is from a replaced or restored disk, or a revoked pump had acknowledged it.
   kUnordered = 2,
 };
 

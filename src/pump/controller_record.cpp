@@ -1,5 +1,7 @@
 #include "pump/controller_record.h"
 
+#include <algorithm>
+#include <iterator>
 #include <stdexcept>
 #include <string>
 
@@ -13,7 +15,7 @@ constexpr std::uint8_t kVersion = 2;
 }  // namespace
 
 ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
-  ByteBuffer<192> bytes;
+  ByteBuffer<194> bytes;
   Writer(bytes)
       .write_u8(kVersion)
       .write_bytes(record.keys.up)
@@ -32,8 +34,12 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
       .write_bytes(encode_pump_time(record.clock_origin))
       .write_bytes(encode_device_report(record.report))
       .write_bytes(encode_pump_time(record.reported_at))
-      .write_bytes(encode_pump_time(record.cloned_at));
-  return {id, {bytes.begin(), bytes.end()}};
+      .write_bytes(encode_pump_time(record.cloned_at))
+      .write_u16(static_cast<std::uint16_t>(record.stored_ranges.size()));
+  ControllerRow row{id, {bytes.begin(), bytes.end()}};
+  for (const MessageRange& range : record.stored_ranges)
+    std::ranges::copy(encode_message_range(range), std::back_inserter(row.bytes));
+  return row;
 }
 
 ControllerRecord parse_controller_row(const ControllerRow& row) {
@@ -57,6 +63,8 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
     record.report = read_device_report(reader);
     record.reported_at = read_pump_time(reader);
     record.cloned_at = read_pump_time(reader);
+    record.stored_ranges.resize(reader.read_u16());
+    for (MessageRange& range : record.stored_ranges) range = read_message_range(reader);
   }
   if (version == 0 || version > kVersion || !reader.is_complete()) {
     throw std::runtime_error("the stored record of controller " +

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "core/epoch/state_floor.h"
 #include "core/transport/segment.h"
@@ -35,6 +36,8 @@ struct ControllerRecord {
   PumpTime reported_at{};
   /// When the CloneDetector last saw two devices.
   PumpTime cloned_at{};
+  /// Stored messages that the StreamBounds do not cover: those before a skip, and backfilled ones.
+  std::vector<MessageRange> stored_ranges;
 };
 
 ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record);

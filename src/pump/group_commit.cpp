@@ -27,6 +27,11 @@ void GroupCommit::stage_gap(const MessageGap& gap) {
   schedule_commit();
 }
 
+void GroupCommit::stage_borrowed_ids(const std::set<NodeId>& ids) {
+  batch_.borrowed_ids = ids;
+  schedule_commit();
+}
+
 void GroupCommit::stage_controller(NodeId id, const ControllerRecord& record) {
   controllers_[id] = &record;
   schedule_commit();

@@ -20,6 +20,7 @@ class GroupCommit {
   /// Assigns the cursor.
   void stage_message(InboxMessage message);
   void stage_gap(const MessageGap& gap);
+  void stage_borrowed_ids(const std::set<NodeId>& ids);
   /// `record` is read at the commit, so it must outlive it.
   void stage_controller(NodeId id, const ControllerRecord& record);
   void stage_closed_stream(const ClosedStream& closed);

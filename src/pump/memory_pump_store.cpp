@@ -9,6 +9,7 @@ bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
   if (is_disk_full_) return false;
   messages_.insert(messages_.end(), batch.messages.begin(), batch.messages.end());
   gaps_.insert(gaps_.end(), batch.gaps.begin(), batch.gaps.end());
+  if (batch.borrowed_ids) borrowed_ids_ = *batch.borrowed_ids;
   for (const ControllerRow& row : batch.controllers) controllers_[row.id] = row;
   for (const ClosedStream& closed : batch.closed_streams) {
     closed_streams_[{closed.source, closed.end.stream}] = closed;

@@ -21,6 +21,7 @@ class MemoryPumpStore : public PumpStore {
   bool commit_batch(const PumpBatch& batch) override;
   std::vector<ControllerRow> load_controllers() const override;
   std::vector<Command> load_queued_commands() const override;
+  std::set<NodeId> load_borrowed_ids() const override { return borrowed_ids_; }
   std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const override;
   std::optional<Command> find_command(NodeId destination, MessageId id) const override;
   std::vector<Command> list_valve_commands(NodeId destination,
@@ -34,6 +35,7 @@ class MemoryPumpStore : public PumpStore {
   std::map<NodeId, ControllerRow> controllers_;
   std::map<std::pair<NodeId, StreamId>, ClosedStream> closed_streams_;
   std::vector<MessageGap> gaps_;
+  std::set<NodeId> borrowed_ids_;
   std::deque<Command> commands_;  // In insertion order.
   std::map<std::pair<NodeId, MessageId>, std::size_t> command_indexes_;
 };

@@ -17,6 +17,8 @@ inline constexpr std::size_t kMaxQueuedReplyCount = 1024;
 /// Control segments that answer a probe or a retry; receipts answer the others. Each takes a call
 /// on every hop, and more timeouts than this are due to congestion and not to a broken path.
 inline constexpr RateLimit kOptionalStatusRate{64, 1s};
+/// Bounds a controller's row. A loan adds one range, and a backfill one for each of its streams.
+inline constexpr std::size_t kMaxStoredRangeCount = 1024;
 inline constexpr std::size_t kMaxQueuedCommandsPerController = 1024;
 inline constexpr std::size_t kMaxQueuedCommandCount = 65536;
 /// Further timeouts send a stream request, which costs a round trip once the path works again.

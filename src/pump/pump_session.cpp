@@ -58,6 +58,7 @@ bool PumpSession::is_handshake_answer(ByteView segment, const RevocationState& s
 
 bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
                                   const RevocationState& state) {
+  if (process_backfill_message(header, segment, state)) return true;
   const MessageId id = get_expected_id(header);
   const auto payload = open_segment({state.digest, id}, segment);
   if (!payload) return false;
@@ -78,6 +79,19 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
   }
   if (!header.has_message_id()) return true;
   if (header.type != SegmentType::kKeepalive || id != record_->position) is_receipt_due_ = true;
+  return true;
+}
+
+bool PumpSession::process_backfill_message(const UpHeader& header, ByteView segment,
+                                           const RevocationState& state) {
+  const auto id = record_ ? receiver_.find_backfill_id(header, *record_) : std::nullopt;
+  if (!id) return false;
+  const auto payload =
+      open_up_segment(context_.crypto, record_->keys, {state.digest, *id}, segment);
+  if (!payload) return false;
+  if (header.counter > record_->highest_counter) record_contact(header, state);
+  receiver_.handle_backfill_message(header, *payload, *record_);
+  unanswered_backfill_ = id;
   return true;
 }
 
@@ -103,6 +117,10 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
                                                     context_.demand.get_feedback()}));
   }
   is_status_due_ = is_receipt_due_ = is_receipt_loss_suspected_ = false;
+  if (const auto id = std::exchange(unanswered_backfill_, std::nullopt)) {
+    const StreamControl answer{.backfill = receiver_.find_stored_range(*id, *record_)};
+    replies.push_segment(controller_, context_.seal_control(record_->keys, answer));
+  }
 }
 
 MessageId PumpSession::get_expected_id(const UpHeader& header) const {
@@ -146,6 +164,10 @@ void PumpSession::handle_control(const UpHeader& header, ByteView payload) {
   }
   if (control->report) record_report(*control->report, header.counter);
   const StreamClock clock = control->clock.value_or(StreamClock{});
+  if (control->backfill) {
+    unanswered_backfill_ = control->backfill->first;
+    return receiver_.start_backfill(control->backfill->first, clock);
+  }
   if (!control->request) {
     if (receiver_.handle_clock(clock, *record_)) is_status_due_ = is_origin_due_ = true;
     return;

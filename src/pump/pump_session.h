@@ -68,6 +68,8 @@ class PumpSession {
 
   /// As handle_segment(), but without holding or retrying early messages.
   bool process_segment(const UpHeader& header, ByteView segment, const RevocationState& state);
+  bool process_backfill_message(const UpHeader& header, ByteView segment,
+                                const RevocationState& state);
   /// Returns the id that the sender of a segment with `header` must have bound it to.
   MessageId get_expected_id(const UpHeader& header) const;
   std::optional<Payload> open_segment(const UpBinding& binding, ByteView segment);
@@ -96,6 +98,8 @@ class PumpSession {
   bool is_origin_due_ = false;
   bool is_receipt_loss_suspected_ = false;
   std::optional<ClosedStream> closed_stream_;
+  /// The id in a backfill query or message that is to be answered.
+  std::optional<MessageId> unanswered_backfill_;
 };
 
 }  // namespace fieldmesh

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -65,6 +66,8 @@ struct PumpBatch {
   std::vector<Command> commands;
   /// Appended.
   std::vector<MessageGap> gaps;
+  /// If set, it replaces the stored ids. See LoanTracker.
+  std::optional<std::set<NodeId>> borrowed_ids;
 };
 
 /// PumpNode groups its writes in memory, so a store holds only committed state. A read that fails
@@ -78,6 +81,7 @@ class PumpStore {
   virtual std::vector<ControllerRow> load_controllers() const = 0;
   /// Returns the commands in state kQueued, in insertion order.
   virtual std::vector<Command> load_queued_commands() const = 0;
+  virtual std::set<NodeId> load_borrowed_ids() const = 0;
 
   virtual std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const = 0;
   virtual std::optional<Command> find_command(NodeId destination, MessageId id) const = 0;

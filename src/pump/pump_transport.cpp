@@ -62,10 +62,13 @@ void PumpTransport::handle_state_change() {
   if (recent_states_.size() > kRecentStateCount) recent_states_.pop_back();
   writes_.discard_revoked_messages();
   commit_commands();
+  loans_.update_loans([this](NodeId id) { return sessions_.contains(id); });
   for (auto& [controller, session] : sessions_) {
     session.get_sender().handle_state_change();
     schedule_sender(controller, context_.clock.get_time());
-    if (!context_.is_either_revoked(controller) && !is_moved_away(controller)) continue;
+    const bool may_have_left = !session.get_record() && loans_.may_have_left(controller);
+    if (!context_.is_either_revoked(controller) && !is_moved_away(controller) && !may_have_left)
+      continue;
     if (session.get_sender().get_queued_count() > 0) {
       session.get_sender().fail_queued_commands();
       schedule_sender(controller, kNever);

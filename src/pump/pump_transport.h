@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "pump/command_batch.h"
+#include "pump/loan_tracker.h"
 #include "pump/pump_session.h"
 #include "pump/quarantine.h"
 #include "pump/summary_exchange.h"
@@ -107,6 +108,7 @@ class PumpTransport {
   CommandBatch new_commands_;
   ReplyQueue replies_;
   Quarantine quarantine_{context_};
+  LoanTracker loans_{context_, store_, writes_};
   SummaryExchange summaries_{context_, [this] { return build_confirmation_table(); }};
   std::map<NodeId, PumpSession> sessions_;
   /// Newest first.

@@ -1,5 +1,7 @@
 #include "pump/reading_receiver.h"
 
+#include <algorithm>
+
 #include "pump/pump_limits.h"
 
 namespace fieldmesh {
@@ -11,6 +13,28 @@ std::size_t count_skipped_messages(MessageId first, MessageId position,
   if (closed && first.stream != position.stream) return first.sequence - closed->end.sequence;
   return first.sequence -
          (first.sequence < position.sequence ? SequenceNumber{} : position.sequence);
+}
+
+const MessageRange* find_range(const std::vector<MessageRange>& ranges, MessageId id) {
+  const auto range = std::ranges::find_if(
+      ranges, [id](const MessageRange& candidate) { return candidate.contains_message(id); });
+  return range == ranges.end() ? nullptr : &*range;
+}
+
+/// Extends a range that ends at `added.first`, or else appends `added` and may evict the oldest.
+void add_range(std::vector<MessageRange>& ranges, MessageRange added) {
+  if (added.end <= added.first.sequence) return;
+  for (MessageRange& range : ranges) {
+    if (MessageId{range.first.stream, range.end} != added.first) continue;
+    range.end = added.end;
+    return;
+  }
+  if (ranges.size() >= kMaxStoredRangeCount) ranges.erase(ranges.begin());
+  ranges.push_back(added);
+}
+
+MessageRange make_range(StreamBounds bounds, MessageId end) {
+  return {{end.stream, bounds.begin}, end.sequence};
 }
 
 }  // namespace
@@ -58,7 +82,14 @@ std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest&
       record.opened_at = std::max(get_successor(record.opened_at), context_.get_pump_time());
     }
   }
-  if (is_open || !closed || first != closed->end) bounds.begin = first.sequence;
+  if (is_open || !closed || first != closed->end) {
+    if (is_open) {
+      add_range(record.stored_ranges, make_range(bounds, record.position));
+    } else if (closed) {
+      add_range(record.stored_ranges, make_range(bounds, closed->end));
+    }
+    bounds.begin = first.sequence;
+  }
   record.position = first;
   record.position_time = clock.head_time;
   reorder_buffer_.clear();
@@ -74,6 +105,48 @@ bool ReadingReceiver::handle_clock(const StreamClock& clock, ControllerRecord& r
          kMaxOriginError;
 }
 
+std::optional<MessageId> ReadingReceiver::find_backfill_id(const UpHeader& header,
+                                                           const ControllerRecord& record) const {
+  const MessageId id = backfill_.position;
+  const bool is_in_open_stream = id.stream == record.position.stream && id >= record.position;
+  if (id == MessageId{} || is_in_open_stream || !header.is_message() ||
+      header.sequence_bits != truncate_sequence(id.sequence)) {
+    return std::nullopt;
+  }
+  return id;
+}
+
+void ReadingReceiver::handle_backfill_message(const UpHeader& header, const Payload& payload,
+                                              ControllerRecord& record) {
+  if (!writes_.has_message_capacity()) return;
+  const MessageId id = backfill_.position;
+  StreamClock& clock = backfill_.clock;
+  backfill_.position.sequence = id.sequence + 1;
+  clock.head_time = expand_send_time(header.send_time_bits, clock.head_time);
+  if (find_stored_range(id, record).contains_message(id)) return;
+  // An old valve report says nothing about the valve's present position.
+  if (header.type != SegmentType::kUpValve) {
+    writes_.stage_message({.source = controller_,
+                           .id = id,
+                           .kind = MessageKind::kUnordered,
+                           .payload = payload,
+                           .sent_at = convert_send_time(clock.origin, clock.head_time)});
+  }
+  add_range(record.stored_ranges, {id, id.sequence + 1});
+  writes_.stage_controller(controller_, record);
+}
+
+MessageRange ReadingReceiver::find_stored_range(MessageId first,
+                                                const ControllerRecord& record) const {
+  std::vector<MessageRange> ranges = record.stored_ranges;
+  ranges.push_back(make_range(record.open_bounds, record.position));
+  if (const auto closed = writes_.find_closed_stream(controller_, first.stream))
+    ranges.push_back(make_range(closed->bounds, closed->end));
+  MessageId end = first;
+  while (const MessageRange* range = find_range(ranges, end)) end.sequence = range->end;
+  return {first, end.sequence};
+}
+
 void ReadingReceiver::store_message(const BufferedMessage& message, ControllerRecord& record) {
   const bool is_ordered = record.position.sequence < record.open_bounds.ordered_end;
   MessageKind kind = is_ordered ? MessageKind::kApplication : MessageKind::kUnordered;
@@ -84,11 +157,14 @@ void ReadingReceiver::store_message(const BufferedMessage& message, ControllerRe
     context_.demand.record_reading(controller_,
                                    std::chrono::floor<std::chrono::seconds>(to_unix_time(sent_at)),
                                    to_unix_time(context_.get_pump_time()) - to_unix_time(sent_at));
-  writes_.stage_message({.source = controller_,
-                         .id = record.position,
-                         .kind = kind,
-                         .payload = message.payload,
-                         .sent_at = sent_at});
+  // A refill can reopen a stream before its backfilled messages.
+  if (find_range(record.stored_ranges, record.position) == nullptr) {
+    writes_.stage_message({.source = controller_,
+                           .id = record.position,
+                           .kind = kind,
+                           .payload = message.payload,
+                           .sent_at = sent_at});
+  }
   if (is_ordered) record.last_stored = record.position;
   record.position.sequence = record.position.sequence + 1;
   writes_.stage_controller(controller_, record);
@@ -98,11 +174,15 @@ PumpTime ReadingReceiver::compute_send_time(const UpHeader& header, ControllerRe
   record.position_time = expand_send_time(header.send_time_bits, record.position_time);
   if (header.is_fresh) origin_.add_sample(Instant{record.position_time}, context_.clock.get_time());
   update_origin(record);
+  return convert_send_time(record.clock_origin, record.position_time);
+}
+
+PumpTime ReadingReceiver::convert_send_time(PumpTime origin, Uptime uptime) const {
   // The uptime is rounded down.
-  const Duration sent_at = to_unix_time(record.clock_origin) + record.position_time + 500ms;
+  const Duration sent_at = to_unix_time(origin) + uptime + 500ms;
   const Duration now = context_.wall_clock.get_wall_time().time_since_epoch();
   // A time in the future shows that the wall clock was wrong then, or is wrong now.
-  if (record.clock_origin == PumpTime{} || sent_at > now + 2 * kMaxOriginError) return {};
+  if (origin == PumpTime{} || sent_at > now + 2 * kMaxOriginError) return {};
   // The origin was stored while the wall clock was unset.
   const Duration earliest = kEarliestValidWallTime.time_since_epoch();
   if (sent_at < earliest && now >= earliest) return {};

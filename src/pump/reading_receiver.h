@@ -8,7 +8,8 @@
 
 namespace fieldmesh {
 
-/// Stages one controller's messages for the pump's inbox, once each and in order.
+/// Stages one controller's messages for the pump's inbox, once each. Those of the open stream are
+/// in order.
 class ReadingReceiver {
  public:
   ReadingReceiver(const PumpContext& context, GroupCommit& writes, NodeId controller)
@@ -23,7 +24,23 @@ class ReadingReceiver {
   /// Takes the clock of the open stream. Returns true if the controller needs a better origin.
   bool handle_clock(const StreamClock& clock, ControllerRecord& record);
 
+  /// Prepares for the message `first` outside the open stream. See BackfillSender.
+  void start_backfill(MessageId first, const StreamClock& clock) { backfill_ = {first, clock}; }
+  /// Returns the id of the next backfilled message, if the segment with `header` may be that one.
+  std::optional<MessageId> find_backfill_id(const UpHeader& header,
+                                            const ControllerRecord& record) const;
+  /// Takes a message that is authenticated with the id from find_backfill_id().
+  void handle_backfill_message(const UpHeader& header, const Payload& payload,
+                               ControllerRecord& record);
+  /// Returns the consecutive messages from `first` on that are stored or staged.
+  MessageRange find_stored_range(MessageId first, const ControllerRecord& record) const;
+
  private:
+  struct Backfill {
+    MessageId position;
+    StreamClock clock;
+  };
+
   struct BufferedMessage {
     UpHeader header;
     Payload payload;
@@ -32,6 +49,7 @@ class ReadingReceiver {
   /// Stages the message at the position, and advances the position.
   void store_message(const BufferedMessage& message, ControllerRecord& record);
   PumpTime compute_send_time(const UpHeader& header, ControllerRecord& record);
+  PumpTime convert_send_time(PumpTime origin, Uptime uptime) const;
   void update_origin(ControllerRecord& record) const;
 
   const PumpContext& context_;
@@ -39,6 +57,7 @@ class ReadingReceiver {
   NodeId controller_;
   std::map<SequenceNumber, BufferedMessage> reorder_buffer_;
   OriginEstimator origin_;
+  Backfill backfill_;
 };
 
 }  // namespace fieldmesh

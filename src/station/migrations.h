@@ -73,6 +73,9 @@ CREATE TABLE gaps (
   message_count  INTEGER NOT NULL,
   detected_at_ms INTEGER NOT NULL
 ) STRICT;
+
+-- The controllers and pumps that the last assignment table assigned to this pump.
+CREATE TABLE borrowed_ids (id INTEGER PRIMARY KEY) STRICT;
 )sql";
 
 /// The script at index N migrates version N to version N + 1.

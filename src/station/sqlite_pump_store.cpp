@@ -56,6 +56,11 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
                                     next.sequence, message_count, clock_.get_wall_time());
       }
       for (const Command& command : batch.commands) upsert_command(command);
+      if (batch.borrowed_ids) {
+        database_.execute_statement("DELETE FROM borrowed_ids");
+        for (const NodeId id : *batch.borrowed_ids)
+          database_.execute_statement("INSERT INTO borrowed_ids VALUES (?)", id);
+      }
     });
   } catch (const std::runtime_error& error) {
     commit_error_ = error.what();
@@ -121,6 +126,13 @@ std::vector<ControllerRow> SqlitePumpStore::load_controllers() const {
     rows.push_back({query.get_integer<NodeId>(0), {state.begin(), state.end()}});
   }
   return rows;
+}
+
+std::set<NodeId> SqlitePumpStore::load_borrowed_ids() const {
+  std::set<NodeId> ids;
+  for (Query row = database_.start_query("SELECT id FROM borrowed_ids"); row.fetch_row();)
+    ids.insert(row.get_integer<NodeId>(0));
+  return ids;
 }
 
 std::vector<Command> SqlitePumpStore::load_queued_commands() const {

@@ -26,6 +26,7 @@ class SqlitePumpStore final : public PumpStore {
   bool commit_batch(const PumpBatch& batch) override;
   std::vector<ControllerRow> load_controllers() const override;
   std::vector<Command> load_queued_commands() const override;
+  std::set<NodeId> load_borrowed_ids() const override;
   std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const override;
   std::optional<Command> find_command(NodeId destination, MessageId id) const override;
   std::vector<Command> list_valve_commands(NodeId destination,

@@ -114,6 +114,13 @@ TYPED_TEST(PumpStoreContract, UpdatesCommandsWithoutReorderingThem) {
   EXPECT_THAT(actual->payload, ElementsAreArray(expected.payload));
 }
 
+TYPED_TEST(PumpStoreContract, ReplacesBorrowedIdsOnlyIfTheBatchHasThem) {
+  ASSERT_TRUE(this->store->commit_batch({.borrowed_ids = std::set{NodeId{1}, NodeId{2}}}));
+  ASSERT_TRUE(this->store->commit_batch({.borrowed_ids = std::set{NodeId{2}, NodeId{3}}}));
+  ASSERT_TRUE(this->store->commit_batch({}));
+  EXPECT_THAT(this->store->load_borrowed_ids(), ElementsAre(NodeId{2}, NodeId{3}));
+}
+
 TYPED_TEST(PumpStoreContract, ListsValveCommandsNewestFirst) {
   constexpr auto kValve = MessageKind::kValve;
   ASSERT_TRUE(this->store->commit_batch(

@@ -185,6 +185,80 @@ TEST_F(MoveTest, BorrowingPumpFailsCommandsWhenTheLoanEnds) {
   EXPECT_EQ(new_pump.send_message(), tl::unexpected(SendError::kInvalidDestination));
 }
 
+TEST_F(MoveTest, EndOfALoanFailsCommandsForAControllerThatNeverConnected) {
+  for (const NodeId lent_id : {kPumpId, kControllerId}) {
+    assign_pumps({{lent_id, kNewPumpId}});
+    const MessageId id = new_pump.send_message().value();
+    new_pump.restart_node();
+    assign_pumps({});
+    if (lent_id == kPumpId) new_pump.restart_node();  // The failure is not committed yet.
+    run_for(1s);
+    EXPECT_EQ(new_pump.transport->get_message_state(kControllerId, id), MessageState::kFailed);
+  }
+}
+
+TEST_F(MoveTest, EndOfAnotherLoanKeepsCommandsForAnAssignedController) {
+  assign_pumps({{kControllerId, kNewPumpId}, {NodeId{5}, kNewPumpId}});
+  new_pump.send_messages(1);
+  assign_pumps({{kControllerId, kNewPumpId}});
+  run_for(2min);
+  EXPECT_THAT(new_pump.acknowledged, testing::ElementsAre(0));
+}
+
+TEST_F(MoveTest, RestartedPumpDeliversACommandThatIsOlderThanTheBorrowersStream) {
+  assign_pumps({{kPumpId, kNewPumpId}});
+  deliver_readings(1);
+  const SignedOrder order = environment.authority.sign_assignments({}, {}).value();
+  pump.apply_order(order);
+  pump.send_messages(1);
+  pump.restart_node();
+  run_for(1s);
+  new_pump.restart_node();
+  new_pump.send_messages(1);
+  run_for(1min);
+  controller.apply_order(order);
+  controller.restart_node();
+  run_for(2min);
+  EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0));
+}
+
+TEST_F(MoveTest, RestoredPumpRepeatsNoCommandForAReturningController) {
+  pump.restart_node();
+  pump.send_messages(1);
+  const Disk backup = pump.disk;
+  for (std::size_t count = 0; count < 2 * kInboxMarkCount; ++count) {
+    assign_pumps({});
+    run_for(2min);
+    assign_pumps({{kPumpId, kNewPumpId}});
+    run_for(2min);
+  }
+  pump.restart_node(backup);
+  assign_pumps({});
+  run_for(2min);
+  EXPECT_THAT(controller.read_numbers(), testing::ElementsAre(0));
+  EXPECT_EQ(pump.transport->get_queued_count(), 0U);
+}
+
+TEST_F(MoveTest, ReturningControllerDoesNotReopenAnEvictedStream) {
+  pump.send_messages(1);
+  run_for(1min);
+  pump.send_messages(1);
+  const Disk backup = pump.disk;
+  run_for(1min);
+  assign_pumps({{kPumpId, kNewPumpId}});
+  for (std::size_t count = 0; count < 2 * kInboxMarkCount; ++count) {
+    new_pump.restart_node();
+    new_pump.send_messages(1);
+    run_for(2min);
+  }
+  const MessageNumbers delivered = controller.read_numbers();
+  pump.restart_node(backup);
+  assign_pumps({});
+  run_for(2min);
+  EXPECT_EQ(controller.read_numbers(), delivered);
+  EXPECT_THAT(pump.failed, testing::ElementsAre(1));
+}
+
 TEST_F(MoveTest, MovesOfOtherControllersFailNoCommand) {
   for (std::uint32_t id = 100; id < 130; ++id) {
     pump.send_messages(1);
@@ -215,6 +289,138 @@ TEST_F(MoveTest, RandomMovesAndRestartsLoseAndReorderNoReading) {
   EXPECT_TRUE(is_strictly_increasing(pump.read_numbers()));
   EXPECT_TRUE(is_strictly_increasing(new_pump.read_numbers()));
 }
+
+struct BackfillTest : MoveTest {
+  void lend_controller(std::size_t reading_count) {
+    assign_pumps({{kPumpId, kNewPumpId}});
+    deliver_readings(reading_count);
+    assign_pumps({});
+  }
+  MessageNumbers read_unordered() const { return pump.read_numbers(MessageKind::kUnordered); }
+  MessageNumbers read_sorted_numbers() const {
+    MessageNumbers numbers = pump.read_numbers();
+    std::ranges::copy(read_unordered(), std::back_inserter(numbers));
+    std::ranges::sort(numbers);
+    return numbers;
+  }
+};
+
+TEST_F(BackfillTest, ReadingsOfARevokedBorrowerKeepTheirIdsAndSendTimes) {
+  deliver_readings(2);
+  assign_pumps({{kPumpId, kNewPumpId}});
+  deliver_readings(1);
+  ASSERT_TRUE(new_pump.transport->send_valve_command(kControllerId, kCloseCommand));
+  run_for(1h);
+  deliver_readings(1);
+  controller.restart_node();
+  run_for(1min);
+  deliver_readings(2);
+  assign_pumps({});
+  deliver_readings(2);
+  revoke_node(kNewPumpId);
+  deliver_readings(1);
+
+  EXPECT_THAT(pump.read_numbers(), testing::ElementsAre(0, 1, 6, 7, 8));
+  ASSERT_EQ(read_unordered(), make_numbers(2, 6));
+  EXPECT_THAT(pump.read_messages(MessageKind::kValve), testing::IsEmpty());
+  const auto expected = new_pump.read_messages();
+  const auto actual = pump.read_messages(MessageKind::kUnordered);
+  for (std::size_t index = 0; index < actual.size(); ++index) {
+    EXPECT_EQ(actual[index].id, expected.at(index).id);
+    EXPECT_LE(std::chrono::abs(to_unix_time(actual[index].sent_at) -
+                               to_unix_time(expected.at(index).sent_at)),
+              2s);
+  }
+}
+
+TEST_F(BackfillTest, ReadingThatReachedBothPumpsIsNotRepeated) {
+  path.settings.drop_filter = drop_downward;
+  deliver_readings(1);
+  lend_controller(1);
+  path.settings.drop_filter = {};
+  deliver_readings(1);
+  ASSERT_EQ(new_pump.read_numbers(), make_numbers(0, 2));
+  revoke_node(kNewPumpId);
+  run_for(2min);
+  EXPECT_THAT(pump.read_numbers(), testing::ElementsAre(0, 2));
+  EXPECT_THAT(read_unordered(), testing::ElementsAre(1));
+}
+
+TEST_F(BackfillTest, NextReadingAfterABackfillIsOrdered) {
+  lend_controller(2);
+  run_for(2min);
+  revoke_node(kNewPumpId);
+  run_for(2min);
+  deliver_readings(1);
+  EXPECT_EQ(read_unordered(), make_numbers(0, 2));
+  EXPECT_THAT(pump.read_numbers(), testing::ElementsAre(2));
+}
+
+TEST_F(BackfillTest, RefillRepeatsNoBackfilledReading) {
+  deliver_readings(1);
+  lend_controller(2);
+  controller.restart_node();
+  run_for(2min);
+  revoke_node(kNewPumpId);
+  run_for(2min);
+  ASSERT_EQ(read_unordered(), make_numbers(1, 3));
+  controller.restart_node();
+  deliver_readings(1);
+  EXPECT_EQ(read_sorted_numbers(), make_numbers(0, 4));
+}
+
+TEST_F(BackfillTest, RestoredPumpIsBackfilledAgain) {
+  lend_controller(2);
+  deliver_readings(1);
+  revoke_node(kNewPumpId);
+  const Disk backup = pump.disk;
+  deliver_readings(1);
+  pump.restart_node(backup);
+  deliver_readings(1);
+  EXPECT_EQ(read_sorted_numbers(), make_numbers(0, 5));
+}
+
+TEST_F(BackfillTest, BorrowerThatLostItsDiskIsRefilledByTheNextLoan) {
+  lend_controller(2);
+  deliver_readings(1);
+  new_pump.restart_node(Disk{});
+  lend_controller(1);
+  EXPECT_THAT(new_pump.read_numbers(), testing::ElementsAre(0, 1, 3));
+}
+
+struct RandomBackfillTest : BackfillTest, testing::WithParamInterface<int> {
+  void send_with_restarts(std::size_t reading_count) {
+    while (reading_count-- > 0) {
+      controller.send_messages(1);
+      run_for(1ms * (64U << environment.random() % 10));
+      const auto action = environment.random() % 12;
+      if (action == 0) controller.restart_node();
+      if (action == 1) pump.restart_node();
+    }
+  }
+};
+
+TEST_P(RandomBackfillTest, PumpStoresEachReadingOnceDespiteLossAndRestarts) {
+  environment.random.seed(GetParam());
+  path.settings.loss_probability = 0.2;
+  path.settings.duplicate_probability = 0.2;
+  path.settings.jitter = 500ms;
+  // More than 3 loans overflow the PumpHistory.
+  for (int loan_index = 0; loan_index <= GetParam() % 6; ++loan_index) {
+    assign_pumps({{kPumpId, kNewPumpId}});
+    send_with_restarts(15);
+    assign_pumps({});
+    send_with_restarts(15);
+  }
+  revoke_node(kNewPumpId);
+  send_with_restarts(40);
+  run_for(1h);
+  EXPECT_EQ(read_sorted_numbers(),
+            make_numbers(0, static_cast<MessageNumber>(controller.accepted.size())));
+  EXPECT_TRUE(is_strictly_increasing(pump.read_numbers()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomBackfillTest, testing::Range(0, 12));
 
 }  // namespace
 }  // namespace fieldmesh::test

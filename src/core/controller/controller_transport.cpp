@@ -56,6 +56,7 @@ void ControllerTransport::handle_receipt(NodeId origin, const Receipt& receipt) 
 void ControllerTransport::handle_state_change() {
   session_.record_state();
   sender_.handle_state_change();
+  backfill_.handle_state_change();
   exclusion_.clear_suspicion(context_.clock.get_time());
   const Epoch epoch = context_.revocations.get_state().epoch;
   if (to_underlying(epoch) > to_underlying(std::exchange(epoch_, epoch)) + kMaxSearchedBreakCount)
@@ -105,6 +106,8 @@ void ControllerTransport::run_timers() {
   if (outbox_.get_backlog_count() > 0) session_.expedite_hello();
   if (outbox_.get_backlog_count() > 0 || request_deferred_until_ <= context_.clock.get_time())
     request_deferred_until_.reset();
+  // The pump may have lost backfilled messages too.
+  if (outbox_.is_refilling()) backfill_.restart_scan();
   while (get_send_deadline() <= context_.clock.get_time()) send_next_segment();
   maintain_store();
 }
@@ -175,11 +178,16 @@ Instant ControllerTransport::get_send_deadline() const {
       !(is_expedited ? network.has_expedited_capacity() : network.has_segment_capacity()))
     return kNever;
   if (!session_.is_open()) return std::max(session_.get_hello_deadline(), resume_at_);
-  return is_keepalive_due() || ping_timestamp_ ? Instant{}
-                                               : std::max(sender_.get_deadline(), resume_at_);
+  if (is_keepalive_due() || ping_timestamp_) return Instant{};
+  return std::max(std::min(sender_.get_deadline(), get_backfill_deadline()), resume_at_);
+}
+
+Instant ControllerTransport::get_backfill_deadline() const {
+  return sender_.is_stream_open() && !outbox_.is_refilling() ? backfill_.get_deadline() : kNever;
 }
 
 void ControllerTransport::send_next_segment() {
+  const Instant now = context_.clock.get_time();
   if (!session_.is_open()) {
     session_.send_hello();
   } else if (receiver_.is_status_due() && !is_request_next()) {
@@ -190,6 +198,8 @@ void ControllerTransport::send_next_segment() {
         encode_ping_reply({*echo, reporter_.take_report(), context_.network.list_links()}));
   } else if (is_keepalive_due() && !sender_.is_request_due()) {
     sender_.send_keepalive(SegmentPriority::kNormal);
+  } else if (get_backfill_deadline() <= now && sender_.get_deadline() > now) {
+    backfill_.send_next_segment();
   } else {
     sender_.send_next_segment();
   }
@@ -213,8 +223,10 @@ void ControllerTransport::handle_reply(ByteView segment) {
   const auto offer = session_.handle_reply(segment);
   if (!offer) return;
   // The streams of other pumps supersede none of this one's.
-  const auto anchor = outbox_.is_new_pump() ? std::nullopt : offer->command_anchor;
-  if (!outbox_.record_pump()) return session_.close_session();
+  std::optional<StreamId> anchor = offer->command_anchor;
+  if (anchor && *anchor < offer->first_command.stream && outbox_.is_anchor_current(*anchor))
+    anchor.reset();
+  if (!outbox_.record_pump(receiver_.get_position().stream)) return session_.close_session();
   // Other handshakes probably congest the path, so the request replaces the first keepalive.
   if (has_yielded)
     request_deferred_until_ = context_.clock.get_time() + context_.add_jitter(kKeepaliveInterval);
@@ -222,6 +234,7 @@ void ControllerTransport::handle_reply(ByteView segment) {
   receiver_.handle_request({offer->first_command, receiver_.get_position(), anchor}, 0);
   if (const auto origin = session_.estimate_clock_origin(*offer)) outbox_.set_clock_origin(*origin);
   sender_.start_session(*offer);
+  backfill_.restart_scan();
 }
 
 void ControllerTransport::handle_session_segment(const DownHeader& header, ByteView segment) {
@@ -243,6 +256,7 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
   }
   if (control->request) receiver_.handle_request(*control->request, header.timestamp);
   if (control->is_ping) ping_timestamp_ = header.timestamp;
+  if (control->backfill) backfill_.handle_answer(*control->backfill);
   if (!control->status) return;
   if (control->clock && outbox_.is_head_of_this_boot() &&
       control->status->position.stream == outbox_.get_head().stream) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/controller/backfill_sender.h"
 #include "core/controller/command_receiver.h"
 #include "core/controller/outbox_sender.h"
 #include "core/transport/controller_session.h"
@@ -55,6 +56,8 @@ class ControllerTransport {
   void check_exclusion();
   void maintain_store();
   Instant get_send_deadline() const;
+  /// A backfill waits for a refill, which sends the same messages in order if it can.
+  Instant get_backfill_deadline() const;
   bool is_keepalive_due() const { return receiver_.is_status_due() || reporter_.is_report_due(); }
   void send_next_segment();
   /// True if a stream request can be sent now. It also carries the status.
@@ -72,6 +75,7 @@ class ControllerTransport {
   CommandReceiver receiver_;
   DeviceReporter reporter_;
   OutboxSender sender_;
+  BackfillSender backfill_{context_, session_, outbox_};
   /// DownHeader::timestamp of a ping that has not been answered.
   std::optional<std::uint32_t> ping_timestamp_;
   /// This controller or its pump is revoked.

@@ -26,6 +26,8 @@ class OutboxSender {
   /// Repeats an unanswered segment early, for kRotationRecoveryTime.
   void handle_state_change();
 
+  /// True if the pump expects the outbox's head next.
+  bool is_stream_open() const { return is_confirmed_ && pump_position_ == outbox_.get_head(); }
   /// True if the next segment is a stream request, which also carries the receiver's status.
   bool is_request_due() const { return !is_stream_open() && window_.get_in_flight_count() == 0; }
   /// True from the end of a long outage until the pump answers. It may have lost its disk and would
@@ -39,8 +41,6 @@ class OutboxSender {
   void send_keepalive(SegmentPriority priority);
 
  private:
-  /// True if the pump expects the outbox's head next.
-  bool is_stream_open() const { return is_confirmed_ && pump_position_ == outbox_.get_head(); }
   /// The messages from the head on that have been sent.
   std::size_t get_sent_count() const {
     return is_stream_open() ? window_.get_in_flight_count() : early_count_;

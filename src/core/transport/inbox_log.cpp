@@ -26,8 +26,8 @@ Record encode_checkpoint(const InboxCheckpoint& checkpoint) {
                                             (history.empty() ? 0U : kHasPumpHistory)));
   for (const MessageId mark : checkpoint.marks) writer.write_bytes(encode_message_id(mark));
   if (!history.empty()) writer.write_u8(static_cast<std::uint8_t>(history.size()));
-  for (const auto& [pump_id, begin] : history) {
-    writer.write_node_id(pump_id).write_u32(to_underlying(begin));
+  for (const auto& [pump_id, begin, command_stream_bits] : history) {
+    writer.write_node_id(pump_id).write_u32(to_underlying(begin)).write_u32(command_stream_bits);
   }
   writer.write_bytes(checkpoint.valve_record);
   return record;
@@ -48,7 +48,7 @@ std::optional<InboxCheckpoint> decode_checkpoint(const Record& record) {
   if (interval_count > PumpHistory::capacity()) return std::nullopt;
   checkpoint.pump_history.resize(interval_count);
   for (PumpInterval& interval : checkpoint.pump_history) {
-    interval = {reader.read_node_id(), SequenceNumber{reader.read_u32()}};
+    interval = {reader.read_node_id(), SequenceNumber{reader.read_u32()}, reader.read_u32()};
   }
   checkpoint.valve_record = reader.read_buffer<ValveRecord>();
   if (!reader.is_complete()) return std::nullopt;

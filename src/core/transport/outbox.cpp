@@ -64,11 +64,12 @@ bool Outbox::has_gap_before_head() const {
   return !previous || previous->state == MessageState::kFailed;
 }
 
-StreamClock Outbox::get_head_clock() const {
+StreamClock Outbox::get_message_clock(MessageId id) const {
   const Instant now = context_.clock.get_time();
-  const auto anchor = get_backlog_count() == 0 ? TimeAnchor{to_uptime(now)} : expand_head_time();
+  const bool is_next = id.sequence == store_.get_outbox_range().end;
+  const auto anchor = is_next ? TimeAnchor{to_uptime(now)} : expand_message_time(id);
   if (!anchor) return {};
-  if (!is_head_of_this_boot()) return {anchor->uptime, anchor->origin};
+  if (id.sequence < end_at_boot_) return {anchor->uptime, anchor->origin};
   return {anchor->uptime, clock_origin_, now};
 }
 
@@ -77,18 +78,49 @@ NodeId Outbox::get_recorded_pump() const {
   return history.empty() ? context_.identity.pump_id : history[history.size() - 1].pump_id;
 }
 
-bool Outbox::is_new_pump() const {
+bool Outbox::is_anchor_current(StreamId anchor) const {
+  if (get_recorded_pump() == context_.pump_id) return false;
   const PumpHistory& history = store_.get_pump_history();
-  return context_.pump_id != context_.identity.pump_id && !history.full() &&
-         std::ranges::count(history, context_.pump_id, &PumpInterval::pump_id) == 0;
+  const auto* interval = std::ranges::find(history, context_.pump_id, &PumpInterval::pump_id);
+  if (interval == history.end()) return !history.full();
+  return interval->command_stream_bits == static_cast<std::uint32_t>(anchor);
 }
 
-bool Outbox::record_pump() {
+bool Outbox::record_pump(StreamId command_stream) {
   if (get_recorded_pump() == context_.pump_id) return true;
   PumpHistory history = store_.get_pump_history();
   if (history.empty()) history.push_back({context_.identity.pump_id});
+  // Each interval of the pump gets the value, because any of them may be evicted.
+  for (PumpInterval& interval : history) {
+    if (interval.pump_id == get_recorded_pump())
+      interval.command_stream_bits = static_cast<std::uint32_t>(command_stream);
+  }
   append_interval(history, {context_.pump_id, store_.get_outbox_range().first_queued});
   return store_.save_pump_history(history);
+}
+
+std::size_t Outbox::count_revoked_intervals() const {
+  return std::ranges::count_if(store_.get_pump_history(), [this](const PumpInterval& interval) {
+    return context_.revocations.is_revoked(interval.pump_id);
+  });
+}
+
+std::optional<OutboxMessage> Outbox::find_backfill_message(SequenceNumber sequence) const {
+  const OutboxRange range = store_.get_outbox_range();
+  const PumpHistory& history = store_.get_pump_history();
+  sequence = std::max(sequence, range.oldest);
+  NodeId holder = kNoNode;
+  for (const PumpInterval& next : history) {
+    const SequenceNumber end = std::min(next.begin, range.first_queued);
+    if (holder != kNoNode && !context_.revocations.is_revoked(holder))
+      sequence = std::max(sequence, end);
+    for (; sequence < end; sequence = sequence + 1) {
+      const auto message = store_.read_outbox(sequence);
+      if (message && message->state != MessageState::kFailed) return message;
+    }
+    holder = next.pump_id;
+  }
+  return std::nullopt;
 }
 
 void Outbox::start_session(const SessionOffer& offer) {
@@ -147,29 +179,28 @@ void Outbox::start_stream() {
   stored_origin_.reset();
 }
 
-std::optional<TimeAnchor> Outbox::expand_head_time() const {
+std::optional<TimeAnchor> Outbox::expand_message_time(MessageId id) const {
   const SequenceNumber end = store_.get_outbox_range().end;
-  SequenceNumber sequence{to_underlying(head_.sequence) / kTimeAnchorInterval *
-                          kTimeAnchorInterval};
+  SequenceNumber sequence{to_underlying(id.sequence) / kTimeAnchorInterval * kTimeAnchorInterval};
   // These times are short by a multiple of kSendTimePeriod, which `offset->uptime` is.
   Uptime time{};
-  Uptime head_time{};
+  Uptime message_time{};
   std::optional<TimeAnchor> offset;
   for (; sequence < end; sequence = sequence + 1) {
     const auto message = store_.read_outbox(sequence);
     if (!message) continue;
-    const bool is_in_stream = message->id.stream == head_.stream && message->send_time;
+    const bool is_in_stream = message->id.stream == id.stream && message->send_time;
     const bool has_origin = offset && offset->origin != PumpTime{};
-    if (sequence > head_.sequence && (!is_in_stream || has_origin)) break;
+    if (sequence > id.sequence && (!is_in_stream || has_origin)) break;
     if (!is_in_stream) continue;
     const auto& [low_bits, anchor] = *message->send_time;
     time = expand_send_time(low_bits, time);
-    if (sequence == head_.sequence) head_time = time;
+    if (sequence == id.sequence) message_time = time;
     if (anchor) offset = {anchor->uptime - time, anchor->origin};
   }
-  if (!offset && head_.stream == stream_) offset = {last_append_time_ - time};
+  if (!offset && id.stream == stream_) offset = {last_append_time_ - time};
   if (!offset) return std::nullopt;
-  return TimeAnchor{head_time + offset->uptime, offset->origin};
+  return TimeAnchor{message_time + offset->uptime, offset->origin};
 }
 
 bool Outbox::is_sendable(const OutboxMessage& message) const {

@@ -36,17 +36,26 @@ class Outbox {
   bool is_fresh(SequenceNumber sequence) const {
     return sequence >= fresh_begin_ && last_append_time_ == to_uptime(context_.clock.get_time());
   }
-  StreamClock get_head_clock() const;
+  StreamClock get_head_clock() const { return get_message_clock(head_); }
+  StreamClock get_message_clock(MessageId id) const;
   /// Sets StreamClock::origin of this boot.
   void set_clock_origin(PumpTime origin) { clock_origin_ = origin; }
   bool is_head_of_this_boot() const { return head_.sequence >= end_at_boot_; }
 
   /// The pump of the last session, in any boot.
   NodeId get_recorded_pump() const;
-  /// True if this disk has certainly never had a session with the current pump.
-  bool is_new_pump() const;
-  /// Must succeed before the current pump settles a message.
-  [[nodiscard]] bool record_pump();
+  /// True if only other pumps can have opened a command stream on this disk after `anchor`.
+  bool is_anchor_current(StreamId anchor) const;
+  /// Must succeed before the current pump settles a message or replaces `command_stream`.
+  [[nodiscard]] bool record_pump(StreamId command_stream);
+  bool has_moved() const { return !store_.get_pump_history().empty(); }
+  /// Returns how many intervals of the PumpHistory belong to revoked pumps.
+  std::size_t count_revoked_intervals() const;
+  /// Returns the first message at or after `sequence` that a revoked pump has acknowledged, or a
+  /// pump that the PumpHistory has evicted. Requires has_moved().
+  std::optional<OutboxMessage> find_backfill_message(SequenceNumber sequence) const;
+  /// True while the head is at a settled message.
+  bool is_refilling() const { return head_.sequence < store_.get_outbox_range().first_queued; }
 
   /// Moves the head to just after `offer.last_stored`, or to the oldest message if the log does not
   /// have that one. It never skips a queued message.
@@ -66,8 +75,8 @@ class Outbox {
   void start_stream();
   /// Returns the message of the stream of `id` that is nearest to `id`. May read every record.
   std::optional<SequenceNumber> find_in_stream(MessageId id) const;
-  /// Expands the send time of the head from an anchor in its stream. May read every record.
-  std::optional<TimeAnchor> expand_head_time() const;
+  /// Expands the send time of `id` from an anchor in its stream. May read every record.
+  std::optional<TimeAnchor> expand_message_time(MessageId id) const;
   /// Does nothing unless `sequence` is the first queued message.
   void settle_message(SequenceNumber sequence, MessageState state);
 

@@ -11,6 +11,8 @@ namespace fieldmesh {
 struct PumpInterval {
   NodeId pump_id{};
   SequenceNumber begin{};
+  /// The low bits of the command stream that was open when the controller last left `pump_id`.
+  std::uint32_t command_stream_bits = 0;
 };
 
 /// Oldest first. It is empty on a controller that has only had the pump in its identity.

@@ -16,6 +16,7 @@ constexpr std::uint16_t kFollowsGap = 0x100;
 constexpr std::uint16_t kHasClock = 0x200;
 constexpr std::uint16_t kHasReport = 0x400;
 constexpr std::uint16_t kIsPing = 0x800;
+constexpr std::uint16_t kHasBackfill = 0x1000;
 
 }  // namespace
 
@@ -32,6 +33,16 @@ ByteBuffer<8> encode_stream_bounds(StreamBounds bounds) {
 
 StreamBounds read_stream_bounds(Reader& reader) {
   return {SequenceNumber{reader.read_u32()}, SequenceNumber{reader.read_u32()}};
+}
+
+ByteBuffer<16> encode_message_range(MessageRange range) {
+  ByteBuffer<16> bytes;
+  Writer(bytes).write_bytes(encode_message_id(range.first)).write_u32(to_underlying(range.end));
+  return bytes;
+}
+
+MessageRange read_message_range(Reader& reader) {
+  return {read_message_id(reader), SequenceNumber{reader.read_u32()}};
 }
 
 MessageState StreamStatus::get_message_state(MessageId id) const {
@@ -84,6 +95,10 @@ Payload encode_stream_control(const StreamControl& control) {
     flags |= kHasReport;
     writer.write_bytes(encode_device_report(*control.report));
   }
+  if (control.backfill) {
+    flags |= kHasBackfill;
+    writer.write_bytes(encode_message_range(*control.backfill));
+  }
   std::ranges::copy(encode_integer<2>(flags), bytes.begin());
   return bytes;
 }
@@ -113,6 +128,7 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
         StreamClock{Uptime{reader.read_u32()}, read_pump_time(reader), read_instant(reader)};
   }
   if (flags & kHasReport) control.report = read_device_report(reader);
+  if (flags & kHasBackfill) control.backfill = read_message_range(reader);
   if (!reader.is_complete()) return std::nullopt;
   return control;
 }

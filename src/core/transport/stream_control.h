@@ -49,6 +49,19 @@ struct StreamBounds {
 ByteBuffer<8> encode_stream_bounds(StreamBounds bounds);
 StreamBounds read_stream_bounds(Reader& reader);
 
+/// The messages of one stream from `first` to just before `end`.
+struct MessageRange {
+  MessageId first;
+  SequenceNumber end{};
+
+  bool contains_message(MessageId id) const {
+    return id.stream == first.stream && id.sequence >= first.sequence && id.sequence < end;
+  }
+};
+
+ByteBuffer<16> encode_message_range(MessageRange range);
+MessageRange read_message_range(Reader& reader);
+
 /// A receiver's durable state.
 struct StreamStatus {
   MessageId position;
@@ -81,6 +94,9 @@ struct StreamControl {
   std::optional<DeviceReport> report;
   /// From a pump: asks for a PingReply.
   bool is_ping = false;
+  /// From a controller: a query for the message `first`, to which `clock` then belongs. From a
+  /// pump: the messages from there on that it holds. If there are none, it expects `first`.
+  std::optional<MessageRange> backfill;
 };
 
 Payload encode_stream_control(const StreamControl& control);
