@@ -48,6 +48,19 @@ TEST(Assignment, OnlyASuccessorMustGetTheOldPumpsReadings) {
   EXPECT_THAT(list_failed_checks("revoke", true), IsEmpty());
 }
 
+TEST(Assignment, OnlyARevokedPumpsReadingMayArriveUnordered) {
+  const auto list_failed_checks = [](std::string_view action) {
+    ScriptedRun run(make_move_scenario(action));
+    Offer old_reading = run.exchange_message(1, 3);
+    deliver_at_new_pump(run, 21, run.send_message(20, 3));
+    old_reading.destination = run.get_index(2);
+    run.deliver_message(22, old_reading, MessageKind::kUnordered);
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks("assign"), ElementsAre("send_order"));
+  EXPECT_THAT(list_failed_checks("revoke"), IsEmpty());
+}
+
 TEST(Assignment, RefillMayFollowAStolenPumpsAcknowledgement) {
   ScriptedRun run(make_move_scenario("revoke", format_event(0, "steal", "nodes = [1]")));
   deliver_at_new_pump(run, 11, run.exchange_message(1, 3));

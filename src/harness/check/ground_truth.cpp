@@ -77,12 +77,15 @@ bool GroundTruth::has_had_pump(NodeIndex controller, NodeIndex pump, ScenarioTim
          });
 }
 
-bool GroundTruth::is_moved_from(NodeIndex controller, NodeIndex pump, ScenarioTime from,
-                                ScenarioTime until) const {
-  return std::ranges::any_of(assignments_, [&](const Step* step) {
-    return step->time >= from && step->time <= until && step->pumps[controller] != pump &&
-           get_pump(controller, step->time - 1us) == pump;
-  });
+std::vector<NodeIndex> GroundTruth::list_former_pumps(NodeIndex controller, ScenarioTime from,
+                                                      ScenarioTime until) const {
+  std::vector<NodeIndex> pumps;
+  for (const Step* step : assignments_) {
+    const NodeIndex pump = get_pump(controller, step->time - 1us);
+    if (step->time >= from && step->time <= until && step->pumps[controller] != pump)
+      pumps.push_back(pump);
+  }
+  return pumps;
 }
 
 std::set<NodeIndex> GroundTruth::list_reassigned_pumps(const Step& step) const {

@@ -60,11 +60,11 @@ class GroundTruth {
   NodeIndex get_final_pump(NodeIndex controller) const { return get_pump(controller, kMaxTime); }
   /// True if the identity of `controller`, or an order signed by `time`, gives it `pump`.
   bool has_had_pump(NodeIndex controller, NodeIndex pump, ScenarioTime time) const;
-  /// True if an order that was signed in [from, until] takes `controller` away from `pump`.
-  bool is_moved_from(NodeIndex controller, NodeIndex pump, ScenarioTime from,
-                     ScenarioTime until) const;
+  /// The pump that `controller` leaves in each order that was signed in [from, until].
+  std::vector<NodeIndex> list_former_pumps(NodeIndex controller, ScenarioTime from,
+                                           ScenarioTime until) const;
   bool is_ever_moved(NodeIndex controller) const {
-    return is_moved_from(controller, field_.get_pump(controller), ScenarioTime::min(), kMaxTime);
+    return !list_former_pumps(controller, ScenarioTime::min(), kMaxTime).empty();
   }
   /// The pumps that gain or lose a controller in `step`.
   std::set<NodeIndex> list_reassigned_pumps(const Step& step) const;

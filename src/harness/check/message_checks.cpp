@@ -2,6 +2,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "core/transport/pump_history.h"
 #include "harness/check/checks.h"
 #include "harness/check/disk_model.h"
 
@@ -53,6 +54,16 @@ std::size_t count_restarts(const Evidence& evidence, NodeIndex node, DiskMode di
     return step.action == Action::kRestart && step.disk == disk_mode && step.time >= from &&
            step.time <= until && std::ranges::binary_search(step.nodes, node);
   });
+}
+
+/// True if a pump that the sender has left may have acknowledged `message`, and at `time` that pump
+/// is stolen or no longer in the sender's PumpHistory.
+bool may_be_backfilled(const Evidence& evidence, const MessageRecord& message, ScenarioTime time) {
+  const std::vector<NodeIndex> pumps =
+      evidence.truth.list_former_pumps(message.source, message.send_time - kAdoptionLimit, time);
+  const auto is_stolen = [&](NodeIndex pump) { return !evidence.truth.is_honest(pump, time); };
+  return message.kind == TrafficKind::kReading &&
+         (pumps.size() >= PumpHistory::capacity() || std::ranges::any_of(pumps, is_stolen));
 }
 
 /// True if the nodes may be unable to tell whether `message`, delivered at `time`, is older than
@@ -166,7 +177,10 @@ void check_once_and_in_order(const Evidence& evidence, ViolationList& violations
                                "message {} from node {} was delivered again", event.value,
                                event.peer);
     } else if (event.is_unordered) {
-      if (may_be_unordered(evidence, evidence.messages[event.value], event.time)) continue;
+      const MessageRecord& message = evidence.messages[event.value];
+      if (may_be_backfilled(evidence, message, event.time) ||
+          may_be_unordered(evidence, message, event.time))
+        continue;
       violations.add_violation("send_order", event.time, node,
                                "message {} from node {} was stored as unordered without cause",
                                event.value, event.peer);
@@ -202,8 +216,10 @@ void check_no_loss(const Evidence& evidence, ViolationList& violations) {
     }
     // A pump fails its commands for a controller when it learns that the controller has moved.
     if (message.kind == TrafficKind::kCommand &&
-        evidence.truth.is_moved_from(message.destination, message.source,
-                                     message.send_time - kAdoptionLimit, message.failure_time))
+        std::ranges::count(
+            evidence.truth.list_former_pumps(
+                message.destination, message.send_time - kAdoptionLimit, message.failure_time),
+            message.source) > 0)
       continue;
     const bool was_skipped =
         !message.is_delivered() && message.number < get_last_delivered(message);

@@ -15,11 +15,12 @@ SAMPLE_INTERVAL_S = 0.5
 COMMANDS_PER_S = 4
 VALVE_COMMANDS_PER_S = 2
 DRAIN_TIMEOUT_S = 180
-# Covers the receipt delay, so that a refill in progress shows a delivery.
-IDLE_INTERVAL_S = 8
 
 
 class FaultRun(ABC):
+    # Covers the receipt delay, so that a refill in progress shows a delivery.
+    IDLE_INTERVAL_S = 8
+
     def __init__(self, mesh: ProcessMesh, generator: random.Random, duration_s: float) -> None:
         self.mesh = mesh
         self.generator = generator
@@ -133,12 +134,12 @@ class FaultRun(ABC):
     def is_settled(self) -> bool:
         clients = [client for node, client in self.mesh.clients.items() if node not in self.thieves]
         recorder = self.mesh.recorder
-        deliveries = (event for event in reversed(recorder.events) if event["event"] == "deliver")
+        deliveries = (e for e in reversed(recorder.events) if e["event"].startswith("deliver"))
         return (
             not any(client.unsettled or client.queued_message_count for client in clients)
             and len({client.key_id for client in clients}) == 1
             and all(self.lockout_results.values())
-            and recorder.get_time() > next(deliveries)["t"] + IDLE_INTERVAL_S
+            and recorder.get_time() > next(deliveries)["t"] + self.IDLE_INTERVAL_S
         )
 
     async def drain_messages(self) -> None:

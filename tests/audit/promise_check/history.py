@@ -11,6 +11,7 @@ Event = dict[str, Any]
 # The longest delay between a durable write and the client's read of it.
 READ_LAG_S = 2.0
 ADOPTION_DEADLINE_S = 60
+REMEMBERED_PUMP_COUNT = 8
 
 
 class Violation(NamedTuple):
@@ -144,6 +145,14 @@ class History:
             and disks != {"keep"}
             and ("corrupt" in disks or len(sender_restarts + pump_restarts) > 1)
         )
+
+    def may_be_backfilled(self, send: Event, delivery_s: float) -> bool:
+        """An earlier pump of the reading is revoked, or is too far back for its sender to know."""
+        known_s = send["t"] - ADOPTION_DEADLINE_S
+        earlier_pumps = self.list_destinations(send, delivery_s)[:-1]
+        earlier_pumps = earlier_pumps[len(self.list_destinations(send, known_s)) - 1:]
+        stolen = self.get_conditions(delivery_s).stolen
+        return len(earlier_pumps) >= REMEMBERED_PUMP_COUNT or not stolen.isdisjoint(earlier_pumps)
 
     def is_interrupted(self, node: int, start_s: float, end_s: float) -> bool:
         """Returns whether `node` is stopped, paused or restarted between the two times."""

@@ -117,22 +117,16 @@ def may_refuse(history: History, refusal: Event) -> bool:
     return history.is_interrupted(source, time_s, time_s + DELIVERY_DEADLINE_S)
 
 
-def is_left_with_borrower(history: History, send: Event) -> bool:
-    """The two limits in docs/pumps.md of a pump whose borrowed controllers have returned.
-
-    Its successor does not get their readings, and it keeps the commands for one it never heard.
-    """
-    deliveries = history.by_type["deliver"]
-    if send["kind"] == "reading":
-        holders = {e["node"] for e in deliveries if e["message"] == send["message"]}
-        return bool(holders) and holders <= history.final.stolen - {send["destination"]}
+def is_for_unknown_id(history: History, send: Event) -> bool:
+    """A pump queues a command for another pump's controller if it has never heard that one."""
     pump, controller = send["node"], send["destination"]
     return (
-        history.identity_pumps.get(controller) != pump
-        and history.is_moved(controller, pump, send["t"], send["t"] + DELIVERY_DEADLINE_S)
+        send["kind"] == "command"
+        and history.identity_pumps.get(controller) != pump
+        and history.is_moved(controller, pump, send["t"], send["t"])
         and not any(
-            (e["node"], e["source"]) == (pump, controller) and e["t"] < send["t"]
-            for e in deliveries
+            (event["node"], event["source"]) == (pump, controller) and event["t"] < send["t"]
+            for event in history.by_type["deliver"]
         )
     )
 
@@ -154,20 +148,15 @@ def check_traffic(history: History, final_disks: dict[int, Disk]) -> Iterator[Vi
                 yield Violation("traffic_flows", "refused between honest nodes", send)
             continue
         is_lost = message in failed or history.has_lost_disk(source, send["t"])
-        if is_lost or not history.has_honest_ends(send):
+        if is_lost or not history.has_honest_ends(send) or is_for_unknown_id(history, send):
             continue
         deadline_s = compute_deadline(history, send)
         # A command is not sent again if its destination lost the disk before the client's read.
         default_s = send["t"] if message in acknowledged else history.end_s
         if read_times.get(message, default_s) > deadline_s:
             description = f"due at {deadline_s:.1f} s, delivered at {read_times.get(message)} s"
-            violation = Violation("traffic_flows", description, send)
+            yield Violation("traffic_flows", description, send)
         elif message not in acknowledged and deadline_s < history.end_s:
-            violation = Violation("traffic_flows", "never acknowledged", send)
+            yield Violation("traffic_flows", "never acknowledged", send)
         elif send["kind"] == "reading" and message in acknowledged and message not in stored:
-            violation = Violation("pump_refill", "not on the pump's last disk", send)
-        else:
-            continue
-        may_be_limit = send["kind"] == "command" or violation.promise == "pump_refill"
-        if not (may_be_limit and is_left_with_borrower(history, send)):
-            yield violation
+            yield Violation("pump_refill", "not on the pump's last disk", send)

@@ -9,6 +9,9 @@ from process_mesh import PUMPS, ProcessMesh
 
 
 class PumpFaultRun(FaultRun):
+    # Covers the pauses and retries of a backfill.
+    IDLE_INTERVAL_S = 30
+
     def __init__(self, mesh: ProcessMesh, generator: random.Random, duration_s: float) -> None:
         super().__init__(mesh, generator, 0.7 * duration_s)
         # Only the episodes command these valves, so no other command explains a position.

@@ -103,7 +103,9 @@ class SafetyChecker:
             return
         previous = disk.last_messages.get(source, -1)
         if event.get("unordered"):
-            is_valid = self.history.may_be_unordered(send, event["t"])
+            is_valid = self.history.may_be_unordered(send, event["t"]) or (
+                self.history.may_be_backfilled(send, event["t"])
+            )
         else:
             is_valid = message > previous
             disk.last_messages[source] = max(previous, message)
