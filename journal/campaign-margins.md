@@ -124,4 +124,3 @@ One of the 6 is 788745. The others are late messages on strips of 440 nodes: 781
 - The hardest yards (745109, 763171, 767521) miss an adoption in about 2% of jitters.
 - Always-on `oqpsk-250k` yards with several revoked thieves are marginal (763178, 769577).
 - A loop on an unused route can last if the child sees neither a packet nor a restart. The longest in the fresh seeds was 20 s (782646).
-- A strip of 3,000 nodes with 30 pumps and 20% loss fails about half of its runs if traffic starts 60 s after the cold start. It was not traced.

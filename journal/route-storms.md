@@ -64,3 +64,12 @@ averaged 7 of the 8 cores; the cause was not isolated.
 
 Not tried: leaving the Trickle timer alone when an unused route appears. A controller of a distant pump
 cannot request a route that no neighbour has, so a lost beacon would delay it by a whole interval.
+
+## Two more, at 20% loss
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| 3,000 nodes and 30 pumps on a strip: 27,000 requests a second, still growing after 80 s, on 3 of 3 seeds | The pumps' summaries keep all 30 routes in use at every relay. | Requests for other pumps have a rate limit. Three seeds then pass, with a command p99 of 0.7 s. One a second sufficed on two seeds too. |
+| `lossy_chain_full_load`, 1 of 160 seeds: readings of 59 s | A relay sent a request over a marginal link, because its next hop was in a backoff. Its route followed the answer, and it asked for the good one only after 12 s, twice. | A backoff counts as 4 transmissions, and a costly own link makes a request urgent. |
+
+Together they changed seeds 1 to 2,000 of the random campaign by less than 2%.

@@ -244,6 +244,9 @@ inline constexpr Duration kActivityTimeout = 90s;
 /// On an unused route, an advert expires after one to two of these without a repetition. The route
 /// is removed after as long again without a next hop, by when every neighbour has its retraction.
 inline constexpr Duration kRouteExpiryInterval = 4min;
+/// Route requests for pumps other than the node's own, per state. Those for 30 pumps would
+/// otherwise congest the channel, and so cause more of themselves.
+inline constexpr RateLimit kTransitRequestRate{32, 4s};
 /// A pump advances its sequence number on request at most this often.
 inline constexpr Duration kMinSequenceInterval = 250ms;
 /// While a node has a route, only its next hop and the pump may move the counter further than this.

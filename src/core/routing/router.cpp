@@ -209,6 +209,7 @@ void Router::handle_link_change(const LinkEvent& event) {
 }
 
 void Router::handle_state_change() {
+  transit_request_budget_ = {};
   for (Route& route : table_.get_routes()) {
     // The packets that have used it may have been a thief's.
     if (&route != &get_home_route()) route.active_until = {};

@@ -92,6 +92,7 @@ class Router final : public FrameSource {
   RouteTable& table_;
   Advertiser& advertiser_;
   NeighborSet awaiting_first_update_;
+  RateLimiter<kTransitRequestRate> transit_request_budget_;
   std::size_t requesting_route_index_ = 0;
   std::array<Instant, kMaxPumpCount> request_deadlines_;
 };

@@ -38,7 +38,7 @@ void Router::schedule_starvation_request(Route& route, bool was_reachable) {
     // The cheaper adverts may merely be older than the change, unless the node's own link is the
     // cause or a neighbour is starved too.
     const bool is_urgent =
-        !route.requesters.empty() || links_.neighbors[route.next_hop].quality.is_avoided();
+        !route.requesters.empty() || table_.get_link_cost(route.next_hop) > kSwitchThreshold;
     if (route.request_count == 0) {
       // The requesters rely on an advert that no longer holds.
       for (const NeighborIndex requester : route.requesters) advertiser_.send_update(requester);
@@ -106,11 +106,18 @@ void Router::transmit_next(Instant now) {
                              encode_route_request({route.pump_id}));
   }
   if (!has_request) return;
+  if (&route != &get_home_route() && !transit_request_budget_.try_consume_token(now)) {
+    return schedule_request(route, transit_request_budget_.get_available_time() +
+                                       environment_.draw_delay({}, environment_.get_hop_time()));
+  }
   const NeighborSet candidates =
       is_own_request ? find_request_targets(route) : table_.find_feasible(route, route.distance);
   const auto target = candidates.find_minimum([&](NeighborIndex index) {
-    return std::pair(!links_.neighbors[index].accepts_traffic(now),
-                     table_.get_cost_via(route, index));
+    // The route follows the answer, so a short backoff must not move it to a far worse link.
+    const Neighbor& neighbor = links_.neighbors[index];
+    return std::pair(
+        neighbor.state != LinkState::kReady,
+        table_.get_cost_via(route, index) + (neighbor.accepts_traffic(now) ? 0 : kSwitchThreshold));
   });
   if (is_own_request) {
     if (has_new_request_target(route)) route.request_count = 0;

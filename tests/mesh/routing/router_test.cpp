@@ -54,6 +54,36 @@ TEST_F(RouterTest, OnlyAFeasibleNextHopAnswersARetraction) {
   EXPECT_EQ(count_routing_frames(), 1U);
 }
 
+TEST_F(RouterTest, RequestWaitsOutABackoffInsteadOfTakingAFarLongerRoute) {
+  const ScriptedDevice& parent = add_parent(relay, kParentRank);
+  const ScriptedDevice& distant = add_parent(relay, kParentRank, 100 * kUnitCost);
+  mesh.disconnect_devices(relay.id, parent.id);
+  mesh.sent_frames.clear();
+  child.send_frame(relay, FrameType::kRouteRequest,
+                   encode_route_request({kMeshPumpId, RouteSequence{2}}));
+  mesh.run_for(20ms);
+  const auto requests = mesh.find_sent_frames(FrameType::kRouteRequest, relay.id);
+  ASSERT_GT(requests.size(), 1U);
+  for (const FrameBuffer& frame : requests)
+    EXPECT_NE(parse_frame(frame).value().header.destination, distant.id);
+}
+
+TEST_F(RouterTest, OnlyRequestsForOtherPumpsHaveARateLimit) {
+  ScriptedDevice& parent = add_parent(relay, kParentRank);
+  advertise_route(parent, relay, kParentRank, kParentRank, kOtherPumpId);
+  const auto count_forwarded_requests = [&](NodeId pump_id) {
+    mesh.sent_frames.clear();
+    for (std::uint64_t sequence = 2; sequence < 52; ++sequence) {
+      child.send_frame(relay, FrameType::kRouteRequest,
+                       encode_route_request({pump_id, RouteSequence{sequence}}));
+      mesh.run_for(10ms);
+    }
+    return count_relay_frames(FrameType::kRouteRequest);
+  };
+  EXPECT_EQ(count_forwarded_requests(kOtherPumpId), 32U);
+  EXPECT_EQ(count_forwarded_requests(kMeshPumpId), 50U);
+}
+
 TEST(RouteRenewal, OnlyABeaconThatStartsAtASampleClaimsAPhase) {
   RelayMesh test(PowerMode::kLow);
   NodeDevice& pump = test.mesh.add_device<NodeDevice>(kMeshPumpId, {kRelayId});
