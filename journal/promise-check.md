@@ -517,8 +517,8 @@ and then added two schedules for what real processes had not covered.
 | `orders`, seed 1745 | The same after the controller had lost its disk | Fixed in ab6def2 |
 | 6 of 8 `pumps`, seeds 1613 to 1674 | A valve command that was acknowledged just before a move stayed `stored`, because its report went to the other pump. | Fixed in ab6def2: it becomes `unknown`. |
 | `disks`, seed 1741 | A restored pump showed `opening` at the end of the run. | Not traced. It has not recurred since ab6def2. |
-| 8 of 8 `pumps` | A pump acknowledges the readings of borrowed controllers, they return, and it is then revoked. Those readings reach no honest pump, although the controllers still hold them. The same follows if it loses its disk. | **Not fixed.** `docs/pumps.md` states the limit, and the check exempts that case for a revoked borrower. |
-| `pumps`, seed 1673 | A command for a borrowed controller stays queued if the loan ends before the pump has heard that controller. | **Not fixed.** Stated and exempted likewise. |
+| 8 of 8 `pumps` | A pump acknowledges the readings of borrowed controllers, they return, and it is then revoked. Those readings reach no honest pump, although the controllers still hold them. The same follows if it loses its disk. | Fixed for a revocation in 3639078, and exempt until then. **Not fixed for a lost disk.** |
+| `pumps`, seed 1673 | A command for a borrowed controller stays queued if the loan ends before the pump has heard that controller. | Fixed in 3639078. The check still exempts a command that is sent after the order that ends the loan. |
 | 2 of 9 `capacity` | An outbox that settles while it fills refused at 1,236 readings; the docs said at least 1,240. | The docs now give 1,150 for that case. |
 | Power loss on four hosts, seed 1661 | `cluster merge` corrected a send by 11 ms, past the node's previous one. | Fixed in afb5ceb |
 | A review of 55bec33 | A node whose flash had refused a large order took a key for its older state after 15 s. | Withdrawn in b7ffcc8 |
@@ -551,6 +551,32 @@ allows `stored` only in that case.
   checkers passed, and all 8,435 readings and 313 commands were acknowledged.
 - **Scenarios.** Both checkers passed `split_and_heal.toml`, `three_way_partition.toml` and `strip_with_thief.toml`
   on real processes (seed 1991), 40 runs of ten scenarios in `sim` (seeds 1996 to 1999), and 120 random seeds.
+
+### Repeated on 9b10d56
+
+This follows the backfill of 3639078. The check now requires a revoked borrower's readings at an honest pump. It and
+the harness allow them to be unordered if a former pump is stolen, or after 8 moves. Seed 2051 has 157 such readings.
+
+| Faults | Runs among seeds 2001 to 2074 | Accepted messages | Kills | Slowest adoption | Result |
+| --- | --- | --- | --- | --- | --- |
+| `capacity` | 3 | 49,250 | 28 | 2.0 s | Passed |
+| `disks` | 6 | 33,790 | 414 | 1.75 s | Passed |
+| `headers` | 3 | 26,337 | 304 | 1.75 s | Passed |
+| `orders` | 6 | 38,369 | 171 | 1.5 s | Passed |
+| `pumps` | 21 | 131,800 | 924 | 2.5 s | **`traffic_flows` failed on 2051** |
+| `relays` | 3 | 6,262 | 72 | 1.5 s | Passed |
+
+**Seed 2051 is an error of the check.** A pump was killed 6 ms after a request, between its commit and its reply.
+The command was delivered once, but the client had no id with which to see it settle. Such a send no longer needs an
+acknowledgement. Nobody else has reviewed this round's corrections of the checks.
+
+- **Power loss, seed 2061.** The four hosts lost power when an order had reached 105, 13, 450 and 124 nodes. Both
+  checkers passed, and all 8,404 readings and 369 commands were acknowledged.
+- **Simulations.** Both checkers passed 30 scenario runs and 300 random seeds.
+- **Open: a former borrower that loses its disk.** In an uncommitted variant of `pumps`, restarts also use old and empty
+  disks (seeds 2081 to 2088). Three runs failed `pump_refill` for 5 to 20 readings, all acknowledged by a borrower that
+  then lost its disk. No other check failed. `docs/pumps.md` says to lend the controllers again or to replace the pump;
+  nothing does so automatically.
 
 Real processes still do not cover blocks, the station's HTTP and MQTT interfaces under these faults, orders of several
 chunks on a failing disk, or valves across a real power loss. A full disk is a file size limit, not ENOSPC.

@@ -135,6 +135,8 @@ def check_traffic(history: History, final_disks: dict[int, Disk]) -> Iterator[Vi
     routed = {event["node"] for event in history.by_type["route"] if event["reachable"]}
     read_times = {event["message"]: event["t"] for event in history.by_type["deliver"][::-1]}
     acknowledged = {event["message"] for event in history.by_type["ack"]}
+    # These were delivered, but their sender was killed before it returned an id to await.
+    acknowledged |= {send["message"] for send in history.by_type["send"] if send.get("unconfirmed")}
     failed = {event["message"] for event in history.by_type["fail"]}
     honest_disks = (final_disks[node] for node in final_disks.keys() - history.final.stolen)
     stored = {message for disk in honest_disks for message in disk.inbox}
