@@ -578,5 +578,8 @@ acknowledgement. Nobody else has reviewed this round's corrections of the checks
   then lost its disk. No other check failed. `docs/pumps.md` says to lend the controllers again or to replace the pump;
   nothing does so automatically.
 
+c5c59f8 then bounded route requests. It got one run of each schedule on one host (seeds 2101 to 2106, 39,345
+messages, 284 kills), and all passed.
+
 Real processes still do not cover blocks, the station's HTTP and MQTT interfaces under these faults, orders of several
 chunks on a failing disk, or valves across a real power loss. A full disk is a file size limit, not ENOSPC.
