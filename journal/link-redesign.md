@@ -89,8 +89,10 @@ Change in the worst time plus 1 s, in percent, with its standard error, at 17329
 | A route request shortens the suspicion timeout | -2.4 (1.1) | -3.7 | +2.6 (4.6) | Kept |
 | A new request target is asked at once | -1.4 (1.0) | -6.4 | +2.6 (2.0) | Kept |
 | Two delays for a changed cost's beacon | +0.3 (1.3) | +0.5 | +2.8 (8.2) | Deleted |
-| Shortcut updates | 0.0 (0.7) | -1.0 | -3.2 (3.3) | Deleted |
+| Shortcut updates | 0.0 (0.7) | -1.0 | -3.2 (3.3) | Kept |
 | Weak fallbacks | -0.2 (0.9) | -0.9 | 0 | Kept: the slowest reading rose by 1.5 (0.7) |
 
 With all four deleted, `relay_killed` took 0.93 s instead of 0.95 s on 64 seeds. But five children of a dead relay
-that have only a long bypass then took 8.1 s instead of under 1.5 s, so the first two returned.
+that have only a long bypass then took 8.1 s instead of under 1.5 s, so the first two returned. Without shortcut
+updates, a relay of `lossy_chain_full_load` missed every beacon under load and stayed on a marginal link for 22 s, on
+1 of 160 seeds. Means over 1,000 seeds cannot justify deleting a rule for such a tail.

@@ -568,7 +568,7 @@ the harness allow them to be unordered if a former pump is stolen, or after 8 mo
 
 **Seed 2051 is an error of the check.** A pump was killed 6 ms after a request, between its commit and its reply.
 The command was delivered once, but the client had no id with which to see it settle. Such a send no longer needs an
-acknowledgement. Nobody else has reviewed this round's corrections of the checks.
+acknowledgement. The corrections since 861918b were accepted in a second review, by an author of the routing layer.
 
 - **Power loss, seed 2061.** The four hosts lost power when an order had reached 105, 13, 450 and 124 nodes. Both
   checkers passed, and all 8,404 readings and 369 commands were acknowledged.

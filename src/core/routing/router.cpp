@@ -7,6 +7,8 @@ namespace {
 /// A new sequence number resets ranks, which makes more neighbours feasible again.
 constexpr Duration kSequenceRefreshInterval = 10min;
 constexpr std::size_t kMaxUnicastNeighborCount = 10;
+/// Half the cost of a marginal link. A route that falls by this much has left one.
+constexpr Cost kMarginalCost = 64 * kUnitCost;
 
 bool is_sequence_odd(Distance distance) { return to_underlying(distance.get_sequence()) % 2 == 1; }
 
@@ -250,6 +252,7 @@ void Router::follow_assignment() {
 void Router::update_route(Route& route) {
   if (is_own(route)) return;
   const bool was_reachable = route.is_reachable();
+  const Cost previous_cost = route.cost;
   const RouteSequence previous_sequence = route.distance.get_sequence();
   table_.select_next_hop(route);
 
@@ -257,6 +260,8 @@ void Router::update_route(Route& route) {
     route.request_count = 0;
     announce_reachability(route);
     if (&route == &get_home_route()) environment_.observer.on_route_changed(route.is_reachable());
+  } else if (route.cost + kMarginalCost < previous_cost) {
+    announce_shortcut(route);
   }
   if (route.is_reachable() &&
       (!was_reachable || route.distance.get_sequence() > previous_sequence)) {
@@ -276,6 +281,15 @@ void Router::announce_reachability(const Route& route) {
   for (const NeighborIndex index :
        route.is_reachable() ? links_.neighbors.get_sessions() - advertisers : advertisers) {
     advertiser_.send_update(index);
+  }
+}
+
+void Router::announce_shortcut(const Route& route) {
+  if (!is_active(route) || links_.neighbors.get_sessions().size() > kMaxUnicastNeighborCount)
+    return;
+  for (const NeighborIndex index : table_.find_advertisers(route)) {
+    if (table_.get_cost_via(route, index) > route.cost + kMarginalCost)
+      advertiser_.send_update(index);
   }
 }
 

@@ -71,6 +71,8 @@ class Router final : public FrameSource {
   /// True if the cheapest advert of a reachable route has changed since the node's last request.
   bool has_new_request_target(const Route& route) const;
   void announce_reachability(const Route& route);
+  /// Sends updates to the neighbours whose routes still cross a marginal link.
+  void announce_shortcut(const Route& route);
   /// Passes on the flood with which a pump replaces the routes of earlier epochs.
   void announce_renewal(const Route& route);
   void announce_change(const Route& route);

@@ -62,12 +62,15 @@ TEST_F(LastResortLinkTest, CommandsForANeighborWithAFullDiskCauseNoBackpressure)
   EXPECT_EQ(measure_refusal_share(), 0);
 }
 
-TEST_F(LastResortLinkTest, RouteLeavesAMarginalLink) {
+TEST_F(LastResortLinkTest, RouteLeavesAMarginalLinkWithoutABeacon) {
   NodeDevice& leaf = *leaves[0];
   mesh.connect_devices(pump.id, leaf.id, kMinSnrDb);
   mesh.run_for(60s);
   ASSERT_EQ(leaf.get_status().routes.size(), 1U);
   ASSERT_EQ(leaf.get_status().routes[0].next_hop, pump.id);
+  mesh.should_drop = [&](const FrameHeader& header) {
+    return header.type == FrameType::kBeacon && header.source != pump.id;
+  };
   mesh.connect_devices(pump.id, relay.id);
   mesh.run_for(12s);
   EXPECT_EQ(leaf.get_status().routes[0].next_hop, relay.id);
