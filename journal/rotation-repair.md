@@ -15,8 +15,12 @@ A node's neighbours join a wave at different times, so each need cover only a pa
 | 1 | 0.60 (1.11) | 35.4 ms |
 | 6 / its own link count | 0.60 (1.07) | 24.5 ms |
 | 4 / its own link count | 0.80 (1.47) | 20.6 ms |
-| **4 / the lowest link count of a neighbour** | 0.58 (0.90) | 24.4 ms |
+| 4 / the lowest link count of a neighbour | 0.58 (0.90) | 24.4 ms |
 | 3 / the same (16 rotations, 1 ms less for statuses) | 0.83 (2.48) | 20.8 ms |
+
+The strip suggested 4, but it has too few nodes to show who sleeps through a wave. On 40,000 nodes the last adoption
+took 1.32 s (1.68) with 4 and **1.21 s (1.32) with 8**, for 7 ms more airtime, in 9 and 8 shortened runs. Sending the late
+statuses below after 0.1 s instead gave 1.25 s (1.47), and slowed the traffic.
 
 Listening, not sending, makes most of the charge. An awake time of 2 reply timeouts instead of 5 gave 3.4 mC instead
 of 6.5 mC, but raised the canal's worst case from 13 s to 25 s. The renewal of routes also needs that time.

@@ -197,7 +197,7 @@ inline constexpr RateLimit kToneScanRate{32, 2s};
 /// Wake periods that no unused token justifies, since the last useful one: 0.02 mA.
 inline constexpr RateLimit kWakeRate{3, 4min};
 /// The wake strobes that a node's neighbours together send, in sample intervals.
-inline constexpr unsigned kStrobeRedundancy = 4;
+inline constexpr unsigned kStrobeRedundancy = 8;
 /// A woken node waits this long for the key: 6 s, or 170 hops that verify before they relay.
 inline constexpr int kKeyWaitReplyTimeouts = 28;
 /// Competing keys that are kept for one state.
