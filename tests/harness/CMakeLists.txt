@@ -1,1 +1,1 @@
-fieldmesh_add_test(harness LINK fieldmesh::harness)
+fieldmesh_add_test(harness LINK fieldmesh::cluster fieldmesh::harness)
