@@ -55,6 +55,8 @@ OUTAGE = [
 REVOKE = dict(t=10, event="fault", action="revoke", nodes=[3])
 REPLACE = REVOKE | {"pump_id": 1}
 HELD_ACK = ACK | dict(t=15, destination=3, message=1)
+THIEF_READ = DELIVER | dict(t=5, node=3, message=1)
+UNORDERED_AT_SUCCESSOR = [READING_TO_THIEF | {"t": 4}, UNORDERED | dict(t=14, message=1)]
 REFUSAL = SEND | dict(t=30, event="refuse", message=1, reason="storage_failure")
 FILL_DISK = dict(t=29, event="fault", action="fill_disk", nodes=[2])
 POSITION = dict(t=23, event="valve_position", node=1, controller=2, position="open")
@@ -83,6 +85,17 @@ def create_close(time_s, read_s, state="applied"):
         OPEN | dict(t=time_s, command="c", action="close"),
         OPEN_READ | dict(t=read_s, command="c"),
         OUTCOME | dict(command="c", state=state),
+    ]
+
+
+def create_late_thief_read(disk_loss_s):
+    """Both honest nodes lose their disks at `disk_loss_s`, and learn the revocation again."""
+    return [
+        READING_TO_THIEF | {"t": 5},
+        THIEF_READ | {"t": 30},
+        RESTART | dict(t=disk_loss_s, nodes=[1, 2]),
+        *(dict(t=40, event="revocation", node=node, revoked=[3]) for node in (1, 2)),
+        *(ADOPTION | dict(t=41, node=node) for node in (1, 2)),
     ]
 
 
@@ -153,6 +166,10 @@ def create_close(time_s, read_s, state="applied"):
             ],
             {"revoked_forwarded"},
         ),
+        ([REVOKE], [REPLACE, *UNORDERED_AT_SUCCESSOR, HELD_ACK], {"once_in_order"}),
+        ([REVOKE], [REPLACE, *UNORDERED_AT_SUCCESSOR, THIEF_READ, HELD_ACK | {"t": 6}], set()),
+        ([], create_late_thief_read(disk_loss_s=25), set()),
+        ([], create_late_thief_read(disk_loss_s=35), {"revoked_forwarded"}),
         ([], [REFUSAL], {"traffic_flows"}),
         ([], [REFUSAL, FILL_DISK], set()),
         ([], [REFUSAL | dict(reason="outbox_full", queued_count=1000)], {"traffic_flows"}),

@@ -61,6 +61,16 @@ TEST(Assignment, OnlyARevokedPumpsReadingMayArriveUnordered) {
   EXPECT_THAT(list_failed_checks("revoke"), IsEmpty());
 }
 
+TEST(Assignment, QueuedReadingMustReachASuccessorInOrder) {
+  ScriptedRun run(make_move_scenario("revoke"));
+  Offer queued_reading = run.send_message(19, 3);
+  deliver_at_new_pump(run, 21, run.send_message(20, 3));
+  queued_reading.destination = run.get_index(2);
+  run.deliver_message(22, queued_reading, MessageKind::kUnordered);
+  run.settle_message(23, queued_reading);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("send_order"));
+}
+
 TEST(Assignment, RefillMayFollowAStolenPumpsAcknowledgement) {
   ScriptedRun run(make_move_scenario("revoke", format_event(0, "steal", "nodes = [1]")));
   deliver_at_new_pump(run, 11, run.exchange_message(1, 3));

@@ -62,7 +62,11 @@ bool may_be_backfilled(const Evidence& evidence, const MessageRecord& message, S
   const std::vector<NodeIndex> pumps =
       evidence.truth.list_former_pumps(message.source, message.send_time - kAdoptionLimit, time);
   const auto is_stolen = [&](NodeIndex pump) { return !evidence.truth.is_honest(pump, time); };
-  return message.kind == TrafficKind::kReading &&
+  // A client can miss the acknowledgement of a node that stops.
+  const bool may_be_settled =
+      message.ack_time < time ||
+      !evidence.truth.is_active_throughout(message.source, message.send_time, time);
+  return message.kind == TrafficKind::kReading && may_be_settled &&
          (pumps.size() >= PumpHistory::capacity() || std::ranges::any_of(pumps, is_stolen));
 }
 

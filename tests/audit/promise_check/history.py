@@ -1,6 +1,7 @@
 """Reads history.jsonl, and derives each node's condition from the `fault` events."""
 
 import json
+import math
 from collections import defaultdict
 from itertools import takewhile
 from pathlib import Path
@@ -82,6 +83,7 @@ class History:
             self.by_type[event["event"]].append(event)
         self.end_s: float = self.events[-1]["t"]
         self.sends = {event["message"]: event for event in self.by_type["send"]}
+        self.ack_times = {event["message"]: event["t"] for event in self.by_type["ack"][::-1]}
         readings = (send for send in self.by_type["send"] if send["kind"] == "reading")
         self.identity_pumps = {send["node"]: send["destination"] for send in readings}
         self.moves = [fault for fault in self.by_type["fault"] if "pump_id" in fault]
@@ -102,9 +104,9 @@ class History:
             return send["node"] not in self.final.stolen
         return self.has_honest_ends(send)
 
-    def has_lost_disk(self, node: int, after_s: float = float("-inf")) -> bool:
+    def has_lost_disk(self, node: int, after_s: float = -math.inf, end_s: float = math.inf) -> bool:
         return any(
-            fault.get("disk", "keep") != "keep" and fault["t"] >= after_s
+            fault.get("disk", "keep") != "keep" and after_s <= fault["t"] <= end_s
             for fault in self.node_faults[node]
         )
 
@@ -148,6 +150,9 @@ class History:
 
     def may_be_backfilled(self, send: Event, delivery_s: float) -> bool:
         """An earlier pump of the reading is revoked, or is too far back for its sender to know."""
+        is_queued = self.ack_times.get(send["message"], delivery_s) >= delivery_s
+        if is_queued and not self.is_interrupted(send["node"], send["t"], delivery_s):
+            return False
         known_s = send["t"] - ADOPTION_DEADLINE_S
         earlier_pumps = self.list_destinations(send, delivery_s)[:-1]
         earlier_pumps = earlier_pumps[len(self.list_destinations(send, known_s)) - 1:]

@@ -60,13 +60,15 @@ def check_late_deliveries(
 ) -> Iterator[Violation]:
     """A revoked node stores nothing new once every running honest node on its side knows."""
     nodes = {event["node"] for event in history.by_type["epoch"]} - history.final.stolen
-    if all(history.has_lost_disk(node, time_s) for node, time_s in learned_times.items()):
-        return  # The order may exist nowhere.
     first_reads: dict[object, Event] = {}
     for event in history.by_type["deliver"] + history.by_type["valve_deliver"]:
         if event["node"] == revoked and event.get("source") not in history.final.stolen:
             first_reads.setdefault(event.get("command") or event["message"], event)
     for read in first_reads.values():
+        if all(
+            history.has_lost_disk(node, time_s, read["t"]) for node, time_s in learned_times.items()
+        ):
+            continue  # The order may exist nowhere.
         stored_s = read["t"] - READ_LAG_S
         cuts = [history.get_conditions(time_s).partitions for time_s in (stored_s, read["t"])]
         lasting_cuts = [cut for cut in cuts[0] if cut in cuts[1]]
