@@ -295,3 +295,22 @@ pump, routes, searches and packets, but not those to medium access and link sche
 | Relay tests have bursts of 8, the replay window has 512 counters, and a phase acknowledgement has one more byte. | New values, still exact or bounded on both sides. |
 | `FlashMessageStore` may grow by `sizeof(RevokedPumpIds)`. | Exactly the new state. |
 | Forgeries with a genuine token are counted at a near and at a distant relay. | The near count is unchanged. |
+
+## The loosened checks of round 12
+
+A second reviewer, who had written none of them, compared each with its promise.
+
+| Change | Verdict |
+| --- | --- |
+| Seed 1974: a command may stay `stored` | Accepted. The command must be in the controller's inbox, and the controller must have left by 10 s after that and not returned. The valve's samples are still checked. |
+| Seed 2051: an unconfirmed send needs no acknowledgement | Accepted. Its client has no id to await. The deadline, order and uniqueness still apply, and `pump_refill` now does too. |
+| 53b238c: a valve's duration ends after the last sample | Accepted. `closed` follows from the sample's own remaining time. |
+| 53b238c: the report may omit what only a stolen node saw | Accepted. The upper bound and the count for honest nodes are unchanged. |
+| 53b238c: a revocation is lost with every disk | **Tightened.** Disk losses at the end of a run excused every earlier delivery to the thief. They must now precede the delivery. |
+| A withdrawn open may be `expired` | Accepted. The withdrawal must precede the arrival, and an expired open explains no open valve. |
+| An outbox may refuse at 1,150 readings | As strict as `docs/storage.md`, and `FullOutboxTest` still requires 1,240 if none settles. **But the promise was lowered:** ea10695 stated 1,240 queued readings without that condition, and 1,236 were measured. The refusal is explicit and loses nothing. |
+| 9b10d56: a backfilled reading may be unordered | **Tightened in both checkers.** It also excused queued readings, even those sent up to 60 s after the revocation, which must arrive in order. The reading must now have been acknowledged earlier, unless its sender was interrupted and the client may have missed that. |
+
+Each tightening has a test. The recorded history of seed 2051, with 157 backfilled readings, still passes. Both
+checkers pass four simulations of a revoked borrower (779 backfilled readings), `--random 189839` and 75 fresh
+random seeds, the random fields with `--no-deadlines`.
