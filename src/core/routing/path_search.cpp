@@ -12,6 +12,8 @@ constexpr unsigned kRadiusStep = 5;
 /// Enough to pass a single link.
 constexpr unsigned kMinRadius = 2;
 constexpr std::size_t kFanOut = 2;
+/// A search and its answer take about this long.
+constexpr int kSearchReplyTimeouts = 4;
 
 }  // namespace
 
@@ -20,7 +22,7 @@ bool PathSearch::start_search(const Packet& packet, Instant now) {
       std::ranges::find(recent_searches_, packet.destination, &RecentSearch::destination);
   if (recent == recent_searches_.end()) {
     recent = std::ranges::min_element(recent_searches_, {}, &RecentSearch::started_at);
-  } else if (now - recent->started_at < 4 * environment_.get_reply_timeout()) {
+  } else if (now - recent->started_at < kSearchReplyTimeouts * environment_.get_reply_timeout()) {
     return true;
   }
   if (is_busy() || packet.hop_count + kSearchHopWeight >= kMaxHopCount) return false;
