@@ -118,9 +118,14 @@ The last column is an instrumented merge of the branches that became cbcaa70, wi
 
 One of the 6 is 788745. The others are late messages on strips of 440 nodes: 781707, 783766, 785268, 787101 and 789283.
 
+At a504637, seeds 1 to 2,000 pass. Of 1200000 to 1219999, 14 have late messages and none has another
+violation: 1200380, 1202003, 1202376, 1204795, 1206483, 1206579, 1206848, 1208057, 1208201, 1210657, 1211128,
+1211461, 1215491 and 1218963.
+
 ## Open
 
-- That rate is about 11 late runs in 20,000, and the target is 2. Seed 826 fails 1 of 5 jitters.
+- At 861918b, seed 1112016 missed an adoption, the only one of 17,514.
+- There are 14 late runs in 20,000, and the target is 2. Seed 826 fails 1 of 5 jitters.
 - The hardest yards (745109, 763171, 767521) miss an adoption in about 2% of jitters.
 - Always-on `oqpsk-250k` yards with several revoked thieves are marginal (763178, 769577).
 - A loop on an unused route can last if the child sees neither a packet nor a restart. The longest in the fresh seeds was 20 s (782646).
