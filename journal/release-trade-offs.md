@@ -10,7 +10,7 @@ Both programs ran the cases of `make bench` on seeds 801 to 810, or 801 to 803. 
 | Reading p99, `double_load_low_power` | 0.59 s | 0.83 s | The same |
 | Reading p99, `full_load_gfsk_1m_low_power` | 0.84 s | 1.37 s | The same |
 | Reading p99, `uneven_pumps_low_power` | 0.81 s | 1.28 s | The same |
-| The higher p99 during `rotation_lossy` | 1.65 s | 2.02 s | The same |
+| The higher p99 during `rotation_lossy` | 1.65 s | 2.03 s | The same |
 | Reading p99, `synchronized_low_power` | 6.9 s | 20 s | The p99 current of a synchronized farm fell from 1.3 to 0.26 mA |
 | Rotation frames per node, `full_40000` | 2.6 | 12.1 | Adoption in 1.18 s instead of 6.08 s. The old count omits announcements. |
 | Last adoption, `full_40000_always_on` | 0.86 s | 1.36 s | One dissemination mechanism, tuned for the default power mode |
