@@ -62,8 +62,7 @@ void Mesh::handle_sealed_frame(const Frame& frame, std::int8_t snr_db) {
     monitor_.report_evidence(*sender, Evidence::kInconsistency);
   if (opened.error() == DropReason::kUnknownKey) {
     confirmer_.record_deferred_frame(*sender);
-    if (deferred_frames_.full()) deferred_frames_.erase(deferred_frames_.begin());
-    deferred_frames_.push_back(FrameBuffer(frame.bytes));
+    deferred_frames_.push_back_evicting(FrameBuffer(frame.bytes));
   }
 }
 

@@ -19,8 +19,7 @@ class CloneDetector {
   [[nodiscard]] bool record_boot(std::uint32_t boot_id, std::uint32_t previous_id) {
     if (boot_id == previous_id) return false;
     const bool has_returned = std::ranges::count(replaced_ids_, boot_id) > 0;
-    if (replaced_ids_.full()) replaced_ids_.erase(replaced_ids_.begin());
-    replaced_ids_.push_back(previous_id);
+    replaced_ids_.push_back_evicting(previous_id);
     return has_returned;
   }
 

@@ -73,7 +73,7 @@ Duration Advertiser::draw_renewal_jitter() {
 
 void Advertiser::send_probe_beacon() {
   beacon_at_ = {};
-  next_audience_ = BroadcastMode::kCongested;
+  next_broadcast_mode_ = BroadcastMode::kCongested;
 }
 
 void Advertiser::handle_state_change() {
@@ -93,7 +93,7 @@ void Advertiser::send_update(NeighborIndex neighbor) {
 
 Instant Advertiser::get_transmit_deadline() const {
   if (links_.keys.has_key()) return std::min({beacon_at_, renewal_at_, updates_.get_deadline()});
-  return next_audience_ == BroadcastMode::kCongested ? beacon_at_ : kNever;
+  return next_broadcast_mode_ == BroadcastMode::kCongested ? beacon_at_ : kNever;
 }
 
 void Advertiser::transmit_next(Instant now) {
@@ -131,7 +131,7 @@ void Advertiser::transmit_beacon(Instant now) {
     if (route.is_reachable() && route.cost > 0) links_.neighbors[route.next_hop].used_at = now;
   }
   if (beacon.is_renewal) {
-    next_audience_ = BroadcastMode::kAwake;
+    next_broadcast_mode_ = BroadcastMode::kAwake;
   } else {
     trigger_budget_.consume_token(now);
   }
@@ -141,7 +141,7 @@ void Advertiser::transmit_beacon(Instant now) {
   const EpochKey key = has_key ? links_.keys.get_adopted_key() : EpochKey{};
   links_.transmitter.send_broadcast(
       encode_beacon(environment_.crypto, environment_.own_id, key, beacon),
-      std::exchange(next_audience_, BroadcastMode::kAllInPhase));
+      std::exchange(next_broadcast_mode_, BroadcastMode::kAllInPhase));
 }
 
 bool Advertiser::is_settled(Instant now) const {

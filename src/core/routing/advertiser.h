@@ -50,7 +50,7 @@ class Advertiser final : public FrameSource {
   RouteAdverts select_adverts(Instant now);
 
   bool is_enabled_ = false;
-  BroadcastMode next_audience_ = BroadcastMode::kAllInPhase;
+  BroadcastMode next_broadcast_mode_ = BroadcastMode::kAllInPhase;
   Instant beacon_at_;
   /// Renewals leave the Trickle timer alone, which they would synchronize.
   Instant renewal_at_ = kNever;

@@ -35,8 +35,7 @@ NextHop NextHops::choose_next_hop(const Packet& packet, Instant now,
   }
   if (!packet.is_downward()) return choose_upward(packet, now, allows_longer_path);
   Neighbor* neighbor = find_downward_neighbor(packet.destination);
-  return allows_longer_path ? choose_direct_or_detour(neighbor, flow, now)
-                            : choose_direct(neighbor, flow, now);
+  return choose_direct_or_detour(neighbor, flow, now, allows_longer_path);
 }
 
 NextHop NextHops::choose_receipt_hop(NodeId controller_id, Instant now) const {
@@ -75,8 +74,7 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
   // Two nodes that have both lost the target would pass the packet back and forth.
   if (packet.detour_source) return {nullptr, retry_at};
   Neighbor* selected = &neighbors_[route->next_hop];
-  NextHop hop = allows_longer_path ? choose_direct_or_detour(selected, flow, now)
-                                   : choose_direct(selected, flow, now);
+  NextHop hop = choose_direct_or_detour(selected, flow, now, allows_longer_path);
   hop.retry_at = retry_at;
   return hop;
 }
@@ -94,9 +92,10 @@ NextHop NextHops::choose_direct(Neighbor* neighbor, Flow flow, Instant now) cons
           neighbor->quality.get_retry_time(flow), std::nullopt, &neighbor->quality};
 }
 
-NextHop NextHops::choose_direct_or_detour(Neighbor* neighbor, Flow flow, Instant now) const {
+NextHop NextHops::choose_direct_or_detour(Neighbor* neighbor, Flow flow, Instant now,
+                                          bool allows_detour) const {
   const NextHop direct = choose_direct(neighbor, flow, now);
-  if (!direct.exists() || !needs_detour(*neighbor, flow, now)) return direct;
+  if (!allows_detour || !direct.exists() || !needs_detour(*neighbor, flow, now)) return direct;
   NeighborSet common;
   for (const NeighborIndex index : neighbors_.get_sessions()) {
     const Neighbor& other = neighbors_[index];

@@ -60,7 +60,8 @@ class NextHops {
  private:
   NextHop choose_upward(const Packet& packet, Instant now, bool allows_longer_path) const;
   NextHop choose_direct(Neighbor* neighbor, Flow flow, Instant now) const;
-  NextHop choose_direct_or_detour(Neighbor* neighbor, Flow flow, Instant now) const;
+  NextHop choose_direct_or_detour(Neighbor* neighbor, Flow flow, Instant now,
+                                  bool allows_detour) const;
 
   Environment& environment_;
   Links& links_;

@@ -38,8 +38,8 @@ Duration get_spread_interval(const TransportContext& context) {
 
 void ControllerSession::record_state() {
   reset_retry_priority();  // A partition or a thief may have used up the promotions.
-  if (state_prefixes_.full()) state_prefixes_.erase(state_prefixes_.begin());
-  state_prefixes_.push_back(take_prefix<Bytes<4>>(context_.revocations.get_state().digest));
+  state_prefixes_.push_back_evicting(
+      take_prefix<Bytes<4>>(context_.revocations.get_state().digest));
 }
 
 void ControllerSession::close_session() {
