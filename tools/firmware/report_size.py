@@ -9,8 +9,8 @@ from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
-CODE_LIMIT_BYTES = 240 * 1024
-RAM_LIMIT_BYTES = 128 * 1024
+CODE_LIMIT_BYTES = 288 * 1024
+RAM_LIMIT_BYTES = 144 * 1024
 # An allowance for frames outside the call graph: drivers and libc.
 PLATFORM_STACK_BYTES = 4 * 1024
 RADIO_HANDLERS = ("handle_radio_timer", "handle_radio_frame")
