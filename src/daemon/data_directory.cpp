@@ -12,11 +12,14 @@ namespace {
 namespace fs = std::filesystem;
 using client::Json;
 
-constexpr DocumentFormat kManifestFormat{"fieldmesh-node", 1};
+/// The version covers the whole directory. It rises with that of the flash pages, so that an older
+/// daemon refuses to start instead of running without the records that it cannot read.
+constexpr DocumentFormat kManifestFormat{"fieldmesh-node", 2};
 constexpr std::size_t kMaxBootCount = 256;
 
 Manifest parse_manifest(Json& document) {
-  Manifest manifest{.node = document.at("node"),
+  Manifest manifest{.version = document.at("version"),
+                    .node = document.at("node"),
                     .public_key = parse_hex_field<PublicKey>(document, "public_key"),
                     .root_key = parse_hex_field<RootPublicKey>(document, "root_key")};
   for (const Json& boot : document.at("boots")) {
@@ -61,7 +64,19 @@ Result<DataDirectory> DataDirectory::open_directory(const fs::path& path,
   FIELDMESH_TRY(sync_directory(path));
   // A controller needs no such check: it sends no payload until its pump has confirmed its state.
   if (identity.is_pump()) FIELDMESH_TRY(directory.detect_restore());
+  FIELDMESH_TRY(directory.upgrade_manifest());
   return directory;
+}
+
+/// Only one byte changes, so overwriting the file is atomic.
+Result<> DataDirectory::upgrade_manifest() {
+  if (manifest_.version == kManifestFormat.version) return {};
+  FIELDMESH_TRY_ASSIGN(std::string text, read_file(get_manifest_path()));
+  const std::string field = fmt::format("\"version\": {}", manifest_.version);
+  const std::size_t offset = text.find(field);
+  if (offset == std::string::npos) return save_manifest();
+  text.replace(offset, field.size(), fmt::format("\"version\": {}", kManifestFormat.version));
+  return overwrite_file(get_manifest_path(), text);
 }
 
 Result<> DataDirectory::detect_restore() {
@@ -108,7 +123,8 @@ Result<> DataDirectory::create_manifest(const Identity& identity) {
         "{} is missing, so the owner of {} is unknown; restore it or use another data directory",
         get_manifest_path().native(), files.front().native());
   }
-  manifest_ = {identity.get_id(), identity.certificate.public_key, identity.root_key};
+  manifest_ = {kManifestFormat.version, identity.get_id(), identity.certificate.public_key,
+               identity.root_key};
   return save_manifest();
 }
 

@@ -8,6 +8,7 @@ namespace fieldmesh::daemon {
 
 /// The contents of node.json.
 struct Manifest {
+  int version = 0;  // Of the file when it was loaded.
   NodeId node{};
   PublicKey public_key{};
   RootPublicKey root_key{};
@@ -41,6 +42,7 @@ class DataDirectory {
 
   std::filesystem::path get_manifest_path() const { return path_ / "node.json"; }
   std::filesystem::path get_anchor_path() const { return path_ / "anchor"; }
+  Result<> upgrade_manifest();
   Result<> detect_restore();
   std::vector<std::filesystem::path> list_store_files() const;
   Result<> create_manifest(const Identity& identity);

@@ -77,6 +77,16 @@ Result<> write_file_atomically(const fs::path& path, std::string_view contents,
   return options.sync ? sync_directory(get_parent_directory(path)) : Result<>{};
 }
 
+Result<> overwrite_file(const fs::path& path, std::string_view contents) {
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (file.is_open() && write_contents(file, contents) &&
+      ::ftruncate(file.get(), static_cast<off_t>(contents.size())) == 0 &&
+      ::fsync(file.get()) == 0) {
+    return {};
+  }
+  return make_failure("cannot write {}: {}", path.native(), describe_errno());
+}
+
 Result<> ensure_directory(const fs::path& path, mode_t mode) {
   std::error_code ignored_error;
   if (path.empty() || fs::is_directory(path, ignored_error)) return {};

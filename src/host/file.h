@@ -51,6 +51,10 @@ struct WriteOptions {
 [[nodiscard]] Result<> write_file_atomically(const std::filesystem::path& path,
                                              std::string_view contents, WriteOptions options = {});
 
+/// Durably replaces the contents of the existing file `path` in its allocated blocks, so a full
+/// disk does not prevent it. After a crash, each sector has its previous or its new contents.
+[[nodiscard]] Result<> overwrite_file(const std::filesystem::path& path, std::string_view contents);
+
 /// Durably creates `path` and its missing parents. `mode` applies to `path` alone, if it is new.
 [[nodiscard]] Result<> ensure_directory(const std::filesystem::path& path, mode_t mode = 0755);
 

@@ -1,4 +1,4 @@
-"""Everything that the programs of commit ea10695 stored opens whole."""
+"""Everything that the programs of the releases ea10695 and 2455fc9 stored opens whole."""
 
 import json
 import shutil
@@ -10,13 +10,17 @@ import released_data
 from local_mesh import LEAF, PUMP, RELAY, wait_until
 from local_station import LocalStation
 
-ARCHIVE_PATH = Path(__file__).with_name("released_ea10695.tar.xz")
 STORED_EPOCH = len(released_data.REVOKED_IDS) + 1
 
 
+@pytest.fixture(params=["ea10695", "2455fc9"])
+def release(request):
+    return request.param
+
+
 @pytest.fixture
-def provisioned_network(tmp_path, monkeypatch):
-    with tarfile.open(ARCHIVE_PATH) as archive:
+def provisioned_network(release, tmp_path, monkeypatch):
+    with tarfile.open(Path(__file__).with_name(f"released_{release}.tar.xz")) as archive:
         archive.extractall(tmp_path)
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("FIELDMESH_PASSPHRASE", released_data.PASSPHRASE)
@@ -28,16 +32,23 @@ def provisioned_network(tmp_path, monkeypatch):
 def mesh(local_mesh):
     for node_id in (PUMP, RELAY):
         shutil.copytree(local_mesh.network / str(node_id), local_mesh.get_data_directory(node_id))
+    # The pump is upgraded in place, so its anchor is the one that its manifest names.
+    directory = local_mesh.get_data_directory(PUMP)
+    if (directory / "anchor").exists():
+        manifest = json.loads((directory / "node.json").read_text())
+        manifest["anchor_time_ns"] = (directory / "anchor").stat().st_ctime_ns
+        (directory / "node.json").write_text(json.dumps(manifest, indent=2))
     return local_mesh
 
 
-def test_authority_keeps_its_ledger_sites_and_keys(provisioned_network, run_fieldmesh):
+def test_authority_keeps_its_ledger_sites_and_keys(release, provisioned_network, run_fieldmesh):
     def run_json(command):
         return json.loads(run_fieldmesh(*command.split(), "--json").stdout)
 
     certificate = run_json("inspect identities/2.identity")["certificate"]
     assert run_json("inspect revoke.order")["revoked_ids"] == released_data.REVOKED_IDS
-    assert "not authenticated" in run_fieldmesh("provision", "roster.csv").stderr
+    warnings = run_fieldmesh("provision", "roster.csv").stderr
+    assert ("not authenticated" in warnings) == (release == "ea10695")
     assert "not authenticated" not in run_fieldmesh("rotate").stderr
     assert run_json("inspect identities/2.identity")["certificate"] == certificate
     status = run_json("authority status")
@@ -86,3 +97,16 @@ def test_old_and_new_orders_reach_a_node_with_an_empty_disk(mesh, run_fieldmesh,
     wait_until(lambda: mesh.get_status(LEAF)["epoch"] == STORED_EPOCH + 1)
     run_on_node(PUMP, "submit", run_fieldmesh("rotate").stdout)
     wait_until(lambda: mesh.get_status(LEAF)["epoch"] == STORED_EPOCH + 2)
+
+
+def test_released_programs_cannot_take_new_records_for_their_own(mesh):
+    payload = b"after the upgrade"
+    directory = mesh.get_data_directory(RELAY)
+    mesh.start_nodes(RELAY)
+    mesh.connect_client(RELAY).send_message(payload)
+    mesh.stop_node(RELAY)
+    image = (directory / "flash.bin").read_bytes()
+    page_begin = image.index(payload) // 4096 * 4096
+    assert image[page_begin + 2] == 3, "the format version in the page header"
+    # Both releases refuse a directory whose manifest has a version above 1.
+    assert json.loads((directory / "node.json").read_text())["version"] == 2

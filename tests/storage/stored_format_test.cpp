@@ -29,7 +29,7 @@ TEST(StoredFormatTest, EpochKey) {
   ASSERT_TRUE(KeyStore(flash).save_key(stored));
   EXPECT_EQ(dump_region(flash, kKeyRegion).size() / 2, kPageHeaderBytes + kKeyRecordBytes);
   EXPECT_EQ(dump_region(flash, kKeyRegion),
-            "0105020000000000e7fd788b"
+            "0105030000000000da9d513b"
             "0266aa000000000000000000000000000000000007bb000000000000000000000000000000"
             "0000060100000000000000000000000000000000000000000000000000000000000000"
             "0102030405060708000000000000000000000000000000000000000000000000e4b175bf");
@@ -54,7 +54,7 @@ TEST(StoredFormatTest, OrderChunks) {
   const LogPosition head = append_order_chunk(log, std::nullopt, to_bytes("head")).value();
   ASSERT_TRUE(append_order_chunk(log, head, to_bytes("next")));
   EXPECT_EQ(dump_region(flash, kOrderRegion),
-            "0105020000000000396f7b8c"
+            "0105030000000000040f523c"
             "0304686561640000f8143d01"
             "04086e6578740000000c0000b9a4bd98");
 }
@@ -70,11 +70,11 @@ TEST(StoredFormatTest, Messages) {
   ASSERT_TRUE(store.append_inbox(NodeId{3}, kId, MessageKind::kValve, to_bytes("hi")));
   ASSERT_TRUE(store.save_valve_record(ValveRecord(to_bytes("v"))));
   EXPECT_EQ(dump_region(flash, kOutboxRegion),
-            "01050200000000005bcfabfe"
+            "010503000000000066af824e"
             "0519010203040506070800000000e8bc00001abc01020304056869001566d25f"
             "060a00000000020a0b0c0d0e29d47938");
   EXPECT_EQ(dump_region(flash, kInboxRegion),
-            "0105020000000000dbb360f5"
+            "0105030000000000e6d34945"
             "081500000000000000000101020304050607080000000500fef39ca6"
             "071a0000000000000001000003010203040506070800000005016869684f2c45"
             "081600000000000000010101020304050607080000000676f08caed1");
@@ -103,8 +103,25 @@ TEST(StoredFormatTest, MessagesOfVersion1) {
   EXPECT_EQ(to_string_view(store.get_valve_record()), "v");
 }
 
+TEST(StoredFormatTest, PageOfAnOlderVersionTakesNoRecord) {
+  for (const std::string header : {"01050100000000007ecf015c", "0105020000000000396f7b8c"}) {
+    const std::string page = header + "0304686561640000f8143d01";
+    MemoryFlash flash;
+    ASSERT_TRUE(
+        flash.write_bytes(kOrderRegion.first_page * kFlashPageBytes, decode_hex(page).value()));
+    for (const std::size_t record_index : {0, 1}) {
+      RecordLog log(flash, kOrderRegion, 1);
+      EXPECT_EQ(log.append_record(RecordType::kOrderHead, {}),
+                get_page_begin(1) + kPageHeaderBytes + record_index * get_record_bytes(0));
+      EXPECT_EQ(to_string_view(log.find_record(0).value().payload), "head");
+    }
+    EXPECT_EQ(dump_region(flash, {kOrderRegion.first_page, 1}), page);
+    EXPECT_TRUE(dump_region(flash, {kOrderRegion.first_page + 1, 1}).starts_with("010503"));
+  }
+}
+
 TEST(StoredFormatTest, RegionWithUnknownVersionIsNeverChanged) {
-  constexpr Bytes<11> kAddressAndHeader{0, 0, 0, 0, 1, 5, /*version=*/3, 0, 0, 0, 0};
+  constexpr Bytes<11> kAddressAndHeader{0, 0, 0, 0, 1, 5, /*version=*/4, 0, 0, 0, 0};
   ByteBuffer<kPageHeaderBytes> header(ByteView(kAddressAndHeader).subspan(4));
   Writer(header).write_u8(0).write_u32(compute_crc32(kAddressAndHeader));
   MemoryFlash flash;

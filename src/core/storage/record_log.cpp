@@ -11,8 +11,8 @@ namespace {
 
 using Word = Bytes<kFlashWordBytes>;
 
-/// Each version can read the records of the earlier ones.
-constexpr std::uint8_t kFormatVersion = 2;
+/// Each version can read the records of the earlier ones. The version of node.json rises with it.
+constexpr std::uint8_t kFormatVersion = 3;
 constexpr std::size_t kPageHeaderPayloadBytes = 5;
 static_assert(get_record_bytes(kPageHeaderPayloadBytes) == kPageHeaderBytes);
 
@@ -152,7 +152,10 @@ RecordLog::RecordLog(Flash& flash, FlashRegion region, std::size_t spare_page_co
   if (next_page_ == 0) return;
   recover_end();
   // A page that looks discarded is lost once it is the oldest, so it takes no further records.
-  if (is_unused_page(flash_, get_page_index(next_page_ - 1))) end_ = get_page_begin(next_page_);
+  // Nor does a page of an older version, whose programs would misread them.
+  if (is_unused_page(flash_, get_page_index(next_page_ - 1)) || has_older_version(next_page_ - 1)) {
+    end_ = get_page_begin(next_page_);
+  }
 }
 
 std::optional<Record> RecordLog::read_record(LogPosition position) const {
@@ -352,8 +355,9 @@ bool RecordLog::has_opened_next_page() const {
                                 version <= kFormatVersion;
   if (is_prefix_intact && !is_damaged_page(next_page_ + 1) && get_free_page_count() > 1)
     return true;
-  // Only the last page of a log has room for a record.
-  return is_full_page(next_page_ - 1) && (next_page_ < page_count || !is_full_page(next_page_));
+  // Only the last page of a log, or of a format version, has room for a record.
+  return (is_full_page(next_page_ - 1) || has_older_version(next_page_ - 1)) &&
+         (next_page_ < page_count || !is_full_page(next_page_));
 }
 
 bool RecordLog::is_damaged_page(std::uint32_t page) const {
@@ -380,16 +384,29 @@ bool RecordLog::is_full_page(std::uint32_t page) const {
          get_record_bytes(kMaxRecordPayloadBytes);
 }
 
-int RecordLog::score_page_header(std::uint32_t page) const {
+bool RecordLog::has_older_version(std::uint32_t page) const {
+  Bytes<1> version_field;
+  flash_.read_bytes(get_address(get_page_begin(page)) + kRecordHeaderBytes, version_field);
+  const std::uint8_t version = find_checksum_version(page).value_or(version_field[0]);
+  return version >= 1 && version < kFormatVersion;
+}
+
+std::optional<std::uint8_t> RecordLog::find_checksum_version(std::uint32_t page) const {
   const std::size_t address = get_address(get_page_begin(page));
-  Bytes<kPageHeaderBytes> header;
-  flash_.read_bytes(address, header);
+  Word checksum;
+  flash_.read_bytes(address + kPageHeaderBytes - checksum.size(), checksum);
   for (std::uint8_t version = 1; version <= kFormatVersion; ++version) {
     const auto payload = encode_page_header(page, version);
-    const Word checksum = compute_checksum(address, RecordType::kPageHeader, payload);
-    if (std::ranges::equal(ByteView(header).last(checksum.size()), checksum)) return 2;
+    if (checksum == compute_checksum(address, RecordType::kPageHeader, payload)) return version;
   }
-  return Reader(ByteView(header).subspan(kRecordHeaderBytes + 1)).read_u32() == page ? 1 : 0;
+  return std::nullopt;
+}
+
+int RecordLog::score_page_header(std::uint32_t page) const {
+  if (find_checksum_version(page)) return 2;
+  Word stored_page;
+  flash_.read_bytes(get_address(get_page_begin(page)) + kRecordHeaderBytes + 1, stored_page);
+  return Reader(stored_page).read_u32() == page ? 1 : 0;
 }
 
 void RecordLog::recover_end() {

@@ -163,6 +163,9 @@ class RecordLog {
   /// page of the log.
   bool is_newer_page(std::uint32_t page) const;
   bool is_full_page(std::uint32_t page) const;
+  bool has_older_version(std::uint32_t page) const;
+  /// Returns the format version for which the stored checksum is that of `page`'s header.
+  std::optional<std::uint8_t> find_checksum_version(std::uint32_t page) const;
   /// Returns 2 if the stored checksum is that of `page`, 1 if only the sequence number is, or 0.
   int score_page_header(std::uint32_t page) const;
   void recover_end();
