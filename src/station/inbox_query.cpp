@@ -57,7 +57,8 @@ std::vector<StoredMessage> query_inbox(const Database& database, const InboxFilt
 
   std::vector<StoredMessage> messages;
   while (messages.size() < filter.max_count && query.fetch_row()) {
-    messages.push_back(read_message(query));
+    StoredMessage& stored = messages.emplace_back(read_message(query));
+    stored.reading_cursor = to_reading_cursor(database, stored.message.cursor);
   }
   return messages;
 }

@@ -5,13 +5,14 @@
 #include <vector>
 
 #include "core/message.h"
-#include "station/database.h"
+#include "station/reading_cursor.h"
 
 namespace fieldmesh::station {
 
 struct StoredMessage {
   InboxMessage message;
   WallTime received_at;
+  ReadingCursor reading_cursor{};
 };
 
 /// The half-open interval [begin, end).

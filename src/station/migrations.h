@@ -78,7 +78,24 @@ CREATE TABLE gaps (
 CREATE TABLE borrowed_ids (id INTEGER PRIMARY KEY) STRICT;
 )sql";
 
+inline constexpr const char* kMigrationToVersion3 = R"sql(
+-- A message's reading cursor is its cursor plus the offset of the last range that starts before it.
+CREATE TABLE cursor_ranges (
+  after_cursor  INTEGER PRIMARY KEY,
+  cursor_offset INTEGER NOT NULL
+) STRICT;
+
+-- One row for each run of messages received in one boot of the host, with no step of its clock.
+CREATE TABLE clock_runs (
+  first_cursor         INTEGER PRIMARY KEY,
+  first_received_at_ms INTEGER NOT NULL,
+  host_boot            INTEGER NOT NULL,
+  host_started_at_ms   INTEGER NOT NULL
+) STRICT;
+)sql";
+
 /// The script at index N migrates version N to version N + 1.
-inline constexpr std::array kMigrations{kMigrationToVersion1, kMigrationToVersion2};
+inline constexpr std::array kMigrations{kMigrationToVersion1, kMigrationToVersion2,
+                                        kMigrationToVersion3};
 
 }  // namespace fieldmesh::station

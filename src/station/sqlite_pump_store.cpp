@@ -1,7 +1,9 @@
 #include "station/sqlite_pump_store.h"
 
 #include "host/text.h"
+#include "station/clock_runs.h"
 #include "station/inbox_query.h"
+#include "station/reading_cursor.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -43,6 +45,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
   try {
     if (!batch.messages.empty()) check_available_space();
     database_.run_transaction([&] {
+      if (is_cursor_range_due_) insert_cursor_range(database_, last_cursor_);
       if (!batch.messages.empty()) insert_messages(batch.messages);
       for (const auto& [id, bytes] : batch.controllers) {
         database_.execute_statement("REPLACE INTO controllers VALUES (?, ?)", id, bytes);
@@ -66,8 +69,14 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
     commit_error_ = error.what();
     return false;
   }
+  is_cursor_range_due_ = false;
   if (!batch.messages.empty()) last_cursor_ = batch.messages.back().cursor;
   return true;
+}
+
+void SqlitePumpStore::start_cursor_range() {
+  is_cursor_range_due_ = true;
+  std::ignore = commit_batch({});
 }
 
 void SqlitePumpStore::check_available_space() {
@@ -97,6 +106,7 @@ void SqlitePumpStore::check_log_size(std::uintmax_t available_bytes) {
 
 void SqlitePumpStore::insert_messages(const std::vector<InboxMessage>& messages) {
   const WallTime now = clock_.get_wall_time();
+  record_clock_run(database_, messages.front().cursor, now);
   database_.execute_statement(
       "INSERT INTO inbox_minutes SELECT ?1, ?2 "
       "WHERE ?2 IS NOT (SELECT minute_ms FROM inbox_minutes ORDER BY first_cursor DESC LIMIT 1)",

@@ -38,6 +38,10 @@ class SqlitePumpStore final : public PumpStore {
   /// the time that the node waits. Returns the number deleted. Later messages reuse the space.
   [[nodiscard]] Result<std::size_t> prune_inbox(InboxCursor last, std::uint32_t max_count);
 
+  /// Call it if another database may have used the cursors after the last one. If the disk refuses
+  /// the new range, it is part of the next successful commit.
+  void start_cursor_range();
+
   /// The reason for the latest failure of commit_batch().
   const std::string& get_commit_error() const { return commit_error_; }
 
@@ -54,6 +58,7 @@ class SqlitePumpStore final : public PumpStore {
   WallClock& clock_;
   std::uintmax_t reserved_bytes_;
   InboxCursor last_cursor_;
+  bool is_cursor_range_due_ = false;
   std::string commit_error_;
 };
 
