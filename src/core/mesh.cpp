@@ -138,6 +138,11 @@ std::uint32_t Mesh::get_route_cost(NodeId pump) const {
   return route != nullptr && route->is_reachable() ? route->cost / kUnitCost : 0;
 }
 
+BootTag Mesh::get_boot_tag(NodeId pump) const {
+  const Route* route = routes_.find_route(pump);
+  return route != nullptr ? route->boot_tag : BootTag{};
+}
+
 Duration Mesh::estimate_round_trip(NodeId pump) const {
   return get_route_cost(pump) *
              (kLossDelayPerHop + kRoundTripHopTimes * environment_.get_hop_time()) +

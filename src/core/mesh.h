@@ -28,6 +28,7 @@ class Mesh final : public Network, private EpochListener {
 
   bool is_reachable(NodeId destination) const override;
   std::uint32_t get_route_cost(NodeId pump) const override;
+  BootTag get_boot_tag(NodeId pump) const override;
   LinkReport get_uplink(NodeId pump) const override;
   LinkReports list_links() const override;
   NodeId get_key_suspect() const override { return key_manager_.get_key_suspect(); }

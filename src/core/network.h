@@ -23,6 +23,9 @@ inline constexpr std::size_t kReplicaCount = 2;
 /// Unrevoked neighbours that have stored the node's revocation state.
 using Replicas = StaticVector<NodeId, kReplicaCount>;
 
+/// Random for each boot of a pump. Zero is unknown.
+enum class BootTag : std::uint16_t {};
+
 enum class SegmentPriority : std::uint8_t {
   kNormal,
   kDiscardable,  // Probably redundant, so a congested relay may drop it on its way to a pump.
@@ -36,6 +39,8 @@ class Network {
   virtual bool is_reachable(NodeId destination) const = 0;
   /// Returns the expected transmissions to `pump`, or 0 if there is no route.
   virtual std::uint32_t get_route_cost(NodeId pump) const = 0;
+  /// Returns the tag in the route to `pump`. Any insider can forge it.
+  virtual BootTag get_boot_tag(NodeId pump) const = 0;
   /// Returns the next hop to `pump` with the cost of the whole route; kNoNode if there is none.
   virtual LinkReport get_uplink(NodeId pump) const = 0;
   /// Returns the links to the live neighbours.

@@ -70,7 +70,9 @@ class PumpRole final : public NodeRole {
         node_(context.platform, context.identity, context.settings, store_, wall_clock_,
               context.observer) {
     node_.get_quarantine().set_active(context.directory.is_restored());
-    if (context.directory.is_restored()) close_valves_in_doubt();
+    if (!context.directory.is_restored()) return;
+    node_.handle_restore();
+    close_valves_in_doubt();
   }
 
   Node& get_node() override { return node_; }

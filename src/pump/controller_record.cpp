@@ -10,7 +10,7 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint8_t kVersion = 2;
+constexpr std::uint8_t kVersion = 3;
 
 }  // namespace
 
@@ -39,6 +39,9 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
   ControllerRow row{id, {bytes.begin(), bytes.end()}};
   for (const MessageRange& range : record.stored_ranges)
     std::ranges::copy(encode_message_range(range), std::back_inserter(row.bytes));
+  bytes = {};
+  Writer(bytes).write_u32(to_underlying(record.disk_generation)).write_u8(record.has_session);
+  std::ranges::copy(bytes, std::back_inserter(row.bytes));
   return row;
 }
 
@@ -65,6 +68,10 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
     record.cloned_at = read_pump_time(reader);
     record.stored_ranges.resize(reader.read_u16());
     for (MessageRange& range : record.stored_ranges) range = read_message_range(reader);
+  }
+  if (version >= 3) {
+    record.disk_generation = DiskGeneration{reader.read_u32()};
+    record.has_session = reader.read_u8() != 0;
   }
   if (version == 0 || version > kVersion || !reader.is_complete()) {
     throw std::runtime_error("the stored record of controller " +

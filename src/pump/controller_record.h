@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "core/epoch/state_floor.h"
-#include "core/transport/segment.h"
+#include "core/transport/session_handshake.h"
 #include "pump/pump_store.h"
 
 namespace fieldmesh {
@@ -38,6 +38,10 @@ struct ControllerRecord {
   PumpTime cloned_at{};
   /// Stored messages that the StreamBounds do not cover: those before a skip, and backfilled ones.
   std::vector<MessageRange> stored_ranges;
+
+  DiskGeneration disk_generation{};
+  /// False from a restore until the next handshake. `keys` must not be used meanwhile.
+  bool has_session = true;
 };
 
 ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record);

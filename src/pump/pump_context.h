@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/transport/segment.h"
+#include "core/transport/session_handshake.h"
 #include "core/transport/stream_control.h"
 #include "core/transport/transport_context.h"
 #include "pump/demand_meter.h"
@@ -14,6 +14,8 @@ struct PumpContext : TransportContext {
 
   /// Replaces `stream` with a greater id.
   void start_stream();
+  /// Returns the generation of the controller records that this boot creates or finds restored.
+  DiskGeneration get_boot_generation() const { return static_cast<DiskGeneration>(boot_stream); }
   PumpTime get_pump_time() const;
   /// Returns DownHeader::timestamp for the present.
   std::uint32_t get_timestamp() const;

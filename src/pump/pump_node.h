@@ -18,6 +18,9 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
             },
             find_highest_state(store)) {}
 
+  /// Reports that the store is a backup or another copy. Call it before any other method.
+  void handle_restore() { get_transport().handle_restore(); }
+
   /// As send_message(), but the message is durable, with `request_id`, only once
   /// CommandBatch::await_commit() says so.
   [[nodiscard]] tl::expected<MessageId, SendError> stage_message(NodeId destination,

@@ -17,17 +17,27 @@ bool PumpSession::is_cloned() const {
          to_wall_time(record_->cloned_at) > context_.wall_clock.get_wall_time() - kCloneHoldTime;
 }
 
+void PumpSession::handle_restore() {
+  if (!record_) return;
+  record_->disk_generation = context_.get_boot_generation();
+  record_->has_session = false;
+  writes_.stage_controller(controller_, *record_);
+}
+
 void PumpSession::handle_hello(const SessionHello& hello) {
   if (hello == last_hello_) {
     if (handshake_) handshake_->is_reply_due = true;
     return;
   }
-  const ControllerRecord record = record_.value_or(ControllerRecord{});
+  const ControllerRecord record =
+      record_.value_or(ControllerRecord{.disk_generation = context_.get_boot_generation()});
   const StreamRequest request = sender_.make_request(record);
   const RevocationState& state = context_.revocations.get_state();
-  const SessionOffer offer{
-      state.epoch,      record.position, record.last_stored, context_.get_pump_time(),
-      record.opened_at, request.first,   request.anchor,     take_prefix<Bytes<4>>(state.digest)};
+  const SessionOffer offer{state.epoch,           record.position,
+                           record.last_stored,    context_.get_pump_time(),
+                           record.opened_at,      request.first,
+                           request.anchor,        take_prefix<Bytes<4>>(state.digest),
+                           record.disk_generation};
   const auto response =
       respond_to_hello(context_.crypto, context_.entropy, context_.identity, hello, offer);
   if (!response) return;
@@ -84,7 +94,7 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
 
 bool PumpSession::process_backfill_message(const UpHeader& header, ByteView segment,
                                            const RevocationState& state) {
-  const auto id = record_ ? receiver_.find_backfill_id(header, *record_) : std::nullopt;
+  const auto id = has_session() ? receiver_.find_backfill_id(header, *record_) : std::nullopt;
   if (!id) return false;
   const auto payload =
       open_up_segment(context_.crypto, record_->keys, {state.digest, *id}, segment);
@@ -131,12 +141,13 @@ MessageId PumpSession::get_expected_id(const UpHeader& header) const {
 
 std::optional<Payload> PumpSession::open_segment(const UpBinding& binding, ByteView segment) {
   std::optional<Payload> payload;
-  if (record_) payload = open_up_segment(context_.crypto, record_->keys, binding, segment);
+  if (has_session()) payload = open_up_segment(context_.crypto, record_->keys, binding, segment);
   if (payload || !handshake_) return payload;
   payload = open_up_segment(context_.crypto, handshake_->response.keys, binding, segment);
   if (!payload) return payload;
 
-  if (!record_) record_.emplace();
+  if (!record_) record_ = {.disk_generation = context_.get_boot_generation()};
+  record_->has_session = true;
   record_->keys = handshake_->response.keys;
   record_->highest_counter = report_counter_ = 0;
   sender_.start_session(context_.clock.get_time() - handshake_->replied_at);

@@ -26,6 +26,10 @@ class PumpSession {
   void restore_record(const ControllerRecord& record) { record_ = record; }
   /// Empty until a handshake has completed on this disk.
   const std::optional<ControllerRecord>& get_record() const { return record_; }
+  /// True if get_record() has usable keys.
+  bool has_session() const { return record_ && record_->has_session; }
+  /// Starts a new DiskGeneration, and ends the stored session so that the controller learns of it.
+  void handle_restore();
   CommandSender& get_sender() { return sender_; }
   const CommandSender& get_sender() const { return sender_; }
   /// The latest one, or nullptr.

@@ -76,6 +76,10 @@ void PumpTransport::handle_state_change() {
   }
 }
 
+void PumpTransport::handle_restore() {
+  for (auto& [controller, session] : sessions_) session.handle_restore();
+}
+
 void PumpTransport::run_timers() {
   if (new_commands_.get_deadline() <= context_.clock.get_time()) commit_commands();
   if (writes_.get_deadline() <= context_.clock.get_time()) std::ignore = writes_.commit_writes();
@@ -164,9 +168,10 @@ bool PumpTransport::send_ping(NodeId controller) {
   const auto session = sessions_.find(controller);
   if (session == sessions_.end() || context_.is_either_revoked(controller)) return false;
   const auto& record = session->second.get_record();
-  return record && context_.network.send_segment(
-                       controller, context_.seal_control(record->keys, {.is_ping = true}),
-                       SegmentPriority::kNormal);
+  return session->second.has_session() &&
+         context_.network.send_segment(controller,
+                                       context_.seal_control(record->keys, {.is_ping = true}),
+                                       SegmentPriority::kNormal);
 }
 
 std::optional<PingResult> PumpTransport::find_ping_result(NodeId controller) const {
@@ -316,8 +321,8 @@ void PumpTransport::send_due_commands() {
     const NodeId controller = schedule_.begin()->second;
     if (!quarantine_.is_active() && context_.network.is_reachable(controller)) {
       PumpSession& session = sessions_.at(controller);
-      if (const auto& record = session.get_record()) {
-        session.get_sender().send_next_segment(*record);
+      if (session.has_session()) {
+        session.get_sender().send_next_segment(*session.get_record());
         schedule_sender(controller, now);
       } else {
         std::ignore = context_.network.send_segment(

@@ -48,6 +48,7 @@ class PumpTransport {
   Instant get_deadline() const;
 
   // As in Node and PumpNode.
+  void handle_restore();
   [[nodiscard]] tl::expected<MessageId, SendError> send_message(NodeId destination,
                                                                 ByteView payload,
                                                                 std::string_view request_id = {}) {

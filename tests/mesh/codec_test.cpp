@@ -30,8 +30,9 @@ std::string repeat_digit(char digit, std::size_t byte_count) {
   return std::string(2 * byte_count, digit);
 }
 
-const RouteAdvert kAdvert{kLowerId, {RouteSequence{0x000007'000008}, 0x0020}, 0x0030};
-const std::string kAdvertFields = "010203 000007 000008 0020 0030";
+const RouteAdvert kAdvert{
+    kLowerId, {RouteSequence{0x000007'000008}, 0x0020}, 0x0030, BootTag{0x0A0B}};
+const std::string kAdvertFields = "010203 000007 000008 0020 0030 0a0b";
 
 TEST(Codec, FrameHeader) {
   const auto parse_header = [](ByteView bytes) {
@@ -39,17 +40,18 @@ TEST(Codec, FrameHeader) {
     return frame ? std::optional(frame->header) : std::nullopt;
   };
   check_codec(FrameHeader{FrameType::kStatus, kLowerId, kHigherId, KeyId{0xABCD}},
-              encode_frame_header, parse_header, "50 010203 040506 abcd", 9);
+              encode_frame_header, parse_header, "70 010203 040506 abcd", 9);
   check_codec(FrameHeader{FrameType::kBeacon, kLowerId, kNoNode, KeyId{0xABCD}},
-              encode_frame_header, parse_header, "48 010203 abcd", 6);
+              encode_frame_header, parse_header, "68 010203 abcd", 6);
 }
 
 TEST(Codec, InvalidFramesAreRejected) {
   EXPECT_FALSE(parse_frame(parse_hex_fields("30 010203 040506 abcd"))) << "version 1";
-  EXPECT_FALSE(parse_frame(parse_hex_fields("43 010203 040506 abcd"))) << "the radio's own type";
-  EXPECT_FALSE(parse_frame(parse_hex_fields("50 000000 040506 abcd"))) << "source 0";
-  EXPECT_TRUE(parse_frame(ByteVector(248, 0x50)));
-  EXPECT_FALSE(parse_frame(ByteVector(249, 0x50)));
+  EXPECT_FALSE(parse_frame(parse_hex_fields("50 010203 040506 abcd"))) << "version 2";
+  EXPECT_FALSE(parse_frame(parse_hex_fields("63 010203 040506 abcd"))) << "the radio's own type";
+  EXPECT_FALSE(parse_frame(parse_hex_fields("70 000000 040506 abcd"))) << "source 0";
+  EXPECT_TRUE(parse_frame(ByteVector(248, 0x70)));
+  EXPECT_FALSE(parse_frame(ByteVector(249, 0x70)));
 }
 
 TEST(Codec, KeyOffer) {
@@ -60,7 +62,7 @@ TEST(Codec, KeyOffer) {
     return frame ? parse_key_offer(*frame) : std::nullopt;
   };
   check_codec(offer, std::bind_front(encode_key_offer, kLowerId), parse_offer,
-              "49 010203 cccc 000007" + repeat_digit('c', 16) + "0506" + repeat_digit('d', 16), 25);
+              "69 010203 cccc 000007" + repeat_digit('c', 16) + "0506" + repeat_digit('d', 16), 25);
 }
 
 TEST(Codec, Status) {
@@ -96,7 +98,7 @@ TEST(Codec, Beacon) {
   beacon.live_neighbors.fill(0xEE);
   beacon.adverts.push_back(kAdvert);
   const std::string fields =
-      "48 010203 cccc 00000005 00000006 020304 09 0a 8c 0b" + repeat_digit('e', 24) + kAdvertFields;
+      "68 010203 cccc 00000005 00000006 020304 09 0a 8c 0b" + repeat_digit('e', 24) + kAdvertFields;
   const auto tag = take_prefix<Tag>(
       crypto.compute_prf(key.key, {to_bytes("fieldmesh1 beacon"), parse_hex_fields(fields)}));
   const auto encode = [&](const Beacon& value) {
@@ -107,7 +109,7 @@ TEST(Codec, Beacon) {
     const auto parsed = frame ? parse_beacon(*frame) : std::nullopt;
     return parsed && verify_beacon(crypto, key, *frame) ? parsed : std::nullopt;
   };
-  check_codec(beacon, encode, open_beacon, fields + encode_hex(tag), 66);
+  check_codec(beacon, encode, open_beacon, fields + encode_hex(tag), 68);
 
   while (!beacon.adverts.full()) beacon.adverts.push_back(kAdvert);
   FrameBuffer frame = encode(beacon);

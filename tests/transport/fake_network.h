@@ -66,6 +66,7 @@ class FakePath {
   std::multimap<Instant, Datagram> in_flight;
   /// Everything sent, including what was dropped.
   std::vector<Datagram> history;
+  std::map<NodeId, BootTag> boot_tags;
 
  private:
   Clock& clock_;
@@ -79,6 +80,7 @@ class FakeNetwork final : public Network {
 
   bool is_reachable(NodeId /*destination*/) const override { return path_.settings.is_reachable; }
   std::uint32_t get_route_cost(NodeId /*pump*/) const override { return path_.settings.route_cost; }
+  BootTag get_boot_tag(NodeId pump) const override { return path_.boot_tags[pump]; }
   LinkReport get_uplink(NodeId /*pump*/) const override { return path_.settings.uplink; }
   LinkReports list_links() const override { return LinkReports({&path_.settings.uplink, 1}); }
   NodeId get_key_suspect() const override { return path_.settings.key_suspect; }

@@ -6,7 +6,7 @@ local CAPTURE_HEADER_BYTES = 5
 local TAG_BYTES = 8
 local SIGNATURE_BYTES = 64
 local CERTIFICATE_BYTES = 101
-local ADVERT_BYTES = 13
+local ADVERT_BYTES = 15
 local WRAP_BYTES = 18
 local RETRACTED_COST = 0xFFFF
 local COST_PER_TRANSMISSION = 16
@@ -85,6 +85,7 @@ local function read_advert(reader)
   reader:read_field("advert.counter", 3)
   reader:read_field("advert.rank", 2)
   local cost = reader:read_field("advert.cost", 2):uint()
+  reader:read_field("advert.boot_tag", 2)
   if cost == RETRACTED_COST then return ("pump %d retracted"):format(pump) end
   return ("pump %d at %.1f transmissions"):format(pump, cost / COST_PER_TRANSMISSION)
 end
@@ -197,26 +198,26 @@ end
 
 -- The radio's own frames have no header.
 local FRAME_TYPES = {
-  [0x40] = { name = "link_ack", read_body = read_answer },
-  [0x41] = { name = "link_ack_sampled", read_body = read_phase_ack },
-  [0x42] = { name = "link_busy", read_body = read_answer },
-  [0x43] = { name = "strobe", read_body = read_strobe },
-  [0x44] = { name = "broadcast_strobe", read_body = read_broadcast_strobe },
-  [0x48] = { name = "beacon", header = "broadcast", read_body = read_beacon },
-  [0x49] = { name = "key_offer", header = "broadcast", read_body = read_key_offer },
-  [0x4A] = { name = "order_broadcast", header = "broadcast", read_body = read_order_broadcast },
-  [0x4B] = { name = "wake", header = "broadcast", read_body = read_wake },
-  [0x4C] = { name = "hello", header = "unicast", read_body = read_hello },
-  [0x4D] = { name = "hello_reply", header = "unicast", read_body = read_hello_reply },
-  [0x4E] = { name = "hello_confirm", header = "unicast", read_body = read_hello_confirm },
-  [0x50] = { name = "status", header = "unicast", read_body = read_sealed_body },
-  [0x51] = { name = "order_request", header = "unicast", read_body = read_sealed_body },
-  [0x53] = { name = "order_chunk", header = "unicast", read_body = read_sealed_body },
-  [0x55] = { name = "confirmation", header = "unicast", read_body = read_sealed_body },
-  [0x58] = { name = "packet", header = "unicast", read_body = read_sealed_body },
-  [0x59] = { name = "receipts", header = "unicast", read_body = read_sealed_body },
-  [0x5A] = { name = "route_update", header = "unicast", read_body = read_sealed_body },
-  [0x5B] = { name = "route_request", header = "unicast", read_body = read_sealed_body },
+  [0x60] = { name = "link_ack", read_body = read_answer },
+  [0x61] = { name = "link_ack_sampled", read_body = read_phase_ack },
+  [0x62] = { name = "link_busy", read_body = read_answer },
+  [0x63] = { name = "strobe", read_body = read_strobe },
+  [0x64] = { name = "broadcast_strobe", read_body = read_broadcast_strobe },
+  [0x68] = { name = "beacon", header = "broadcast", read_body = read_beacon },
+  [0x69] = { name = "key_offer", header = "broadcast", read_body = read_key_offer },
+  [0x6A] = { name = "order_broadcast", header = "broadcast", read_body = read_order_broadcast },
+  [0x6B] = { name = "wake", header = "broadcast", read_body = read_wake },
+  [0x6C] = { name = "hello", header = "unicast", read_body = read_hello },
+  [0x6D] = { name = "hello_reply", header = "unicast", read_body = read_hello_reply },
+  [0x6E] = { name = "hello_confirm", header = "unicast", read_body = read_hello_confirm },
+  [0x70] = { name = "status", header = "unicast", read_body = read_sealed_body },
+  [0x71] = { name = "order_request", header = "unicast", read_body = read_sealed_body },
+  [0x73] = { name = "order_chunk", header = "unicast", read_body = read_sealed_body },
+  [0x75] = { name = "confirmation", header = "unicast", read_body = read_sealed_body },
+  [0x78] = { name = "packet", header = "unicast", read_body = read_sealed_body },
+  [0x79] = { name = "receipts", header = "unicast", read_body = read_sealed_body },
+  [0x7A] = { name = "route_update", header = "unicast", read_body = read_sealed_body },
+  [0x7B] = { name = "route_request", header = "unicast", read_body = read_sealed_body },
 }
 
 local type_names = {}
@@ -252,6 +253,7 @@ define_field("uint24", "advert.epoch", "Sequence epoch")
 define_field("uint24", "advert.counter", "Sequence counter")
 define_field("uint16", "advert.rank", "Rank")
 define_field("uint16", "advert.cost", "Cost")
+define_field("uint16", "advert.boot_tag", "Boot tag")
 define_field("uint32", "epoch", "Epoch")
 define_field("bytes", "commitment", "Key commitment")
 define_field("uint16", "token.index", "Token index")

@@ -222,6 +222,9 @@ void ControllerTransport::handle_reply(ByteView segment) {
   const bool has_yielded = session_.has_idle_hello_timed_out();
   const auto offer = session_.handle_reply(segment);
   if (!offer) return;
+  // The pump's lost disk may have held an undelivered close.
+  if (std::exchange(pump_disk_generation_, offer->disk_generation) != offer->disk_generation)
+    valve_.abandon_opening();
   // The streams of other pumps supersede none of this one's.
   std::optional<StreamId> anchor = offer->command_anchor;
   if (anchor && *anchor < offer->first_command.stream && outbox_.is_anchor_current(*anchor))

@@ -23,7 +23,7 @@ bool has_new_reachability(const Route& route) {
 void add_advert(const Route& route, RouteAdverts& adverts) {
   if (!adverts.full() && route.distance != Distance{} &&
       std::ranges::count(adverts, route.pump_id, &RouteAdvert::pump_id) == 0)
-    adverts.push_back({route.pump_id, route.distance, route.cost});
+    adverts.push_back({route.pump_id, route.distance, route.cost, route.boot_tag});
 }
 
 }  // namespace

@@ -21,7 +21,8 @@ LinkPayload encode_route_adverts(const RouteAdverts& adverts) {
         .write_node_id(advert.pump_id)
         .write_bytes(encode_sequence(advert.distance.get_sequence()))
         .write_u16(advert.distance.get_rank())
-        .write_u16(advert.cost);
+        .write_u16(advert.cost)
+        .write_u16(to_underlying(advert.boot_tag));
   }
   return payload;
 }
@@ -37,7 +38,8 @@ std::optional<RouteAdverts> parse_route_adverts(ByteView bytes) {
   RouteAdverts adverts;
   while (reader.get_remaining_size() > 0 && !adverts.full()) {
     const RouteAdvert advert{reader.read_node_id(),
-                             Distance{read_sequence(reader), reader.read_u16()}, reader.read_u16()};
+                             Distance{read_sequence(reader), reader.read_u16()}, reader.read_u16(),
+                             BootTag{reader.read_u16()}};
     if (advert.pump_id == kNoNode) return std::nullopt;
     adverts.push_back(advert);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/link/link_keys.h"
+#include "core/network.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
@@ -44,9 +45,10 @@ struct RouteAdvert {
   Distance distance;
   /// The current cost, which may exceed the rank. kInfiniteCost retracts the route.
   Cost cost = kInfiniteCost;
+  BootTag boot_tag{};
 };
 
-inline constexpr std::size_t kRouteAdvertBytes = 13;
+inline constexpr std::size_t kRouteAdvertBytes = 15;
 inline constexpr std::size_t kMaxAdvertsPerFrame = 13;
 using RouteAdverts = StaticVector<RouteAdvert, kMaxAdvertsPerFrame>;
 

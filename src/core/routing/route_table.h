@@ -18,6 +18,8 @@ struct Route {
   /// In the node's last beacon.
   Epoch advertised_epoch{};
   Cost advertised_cost = kInfiniteCost;
+  /// From the last advert of `next_hop`.
+  BootTag boot_tag{};
   std::uint8_t request_count = 0;
   /// A beacon in the name of `next_hop` has retracted the route.
   bool is_retraction_unverified = false;

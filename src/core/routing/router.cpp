@@ -28,6 +28,7 @@ Router::Router(Environment& environment, Links& links, NeighborMonitor& monitor,
   home.active_until = kNever;
   if (identity.is_pump()) {
     home.cost = 0;
+    home.boot_tag = static_cast<BootTag>(1 + links.boot_id % UINT16_MAX);
     schedule_sequence(get_first_sequence(revocations.get_state().epoch));
   }
   follow_assignment();
@@ -89,10 +90,18 @@ void Router::handle_adverts(const Neighbor& sender, const RouteAdverts& adverts)
           discard_weak_fallbacks(*route);
         update_route(*route);
       }
+      if (route->is_reachable() && route->next_hop == sender.index)
+        adopt_boot_tag(*route, advert.boot_tag);
     } else if (advert.distance.get_sequence() > route->distance.get_sequence()) {
       schedule_sequence(get_next(advert.distance.get_sequence()));  // From before a restart.
     }
   }
+}
+
+void Router::adopt_boot_tag(Route& route, BootTag tag) {
+  if (tag == BootTag{} || tag == route.boot_tag) return;
+  if (route.boot_tag != BootTag{}) advertiser_.trigger_beacon(kInactiveDelay);
+  route.boot_tag = tag;
 }
 
 void Router::discard_weak_fallbacks(Route& route) {

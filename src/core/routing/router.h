@@ -60,6 +60,7 @@ class Router final : public FrameSource {
   /// After a retraction by the next hop, discards the feasible adverts if all are from weak links.
   /// They are probably stale too, and their retractions can take seconds.
   void discard_weak_fallbacks(Route& route);
+  void adopt_boot_tag(Route& route, BootTag tag);
   void update_route(Route& route);
   /// The advertisers that a starved node may ask.
   NeighborSet find_request_targets(const Route& route) const;

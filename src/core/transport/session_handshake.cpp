@@ -5,9 +5,12 @@
 namespace fieldmesh {
 namespace {
 
-/// Epoch 3, three message ids 36, two times 10, anchor flag 1, anchor 8, state prefix 4.
-constexpr std::size_t kOfferBytes = 62;
-static_assert(1 + sizeof(PublicKey) + kCertificateBytes + kOfferBytes + 2 * kTagBytes <=
+/// Epoch 3, three message ids 36, two times 10, anchor flag 1, anchor 8, state prefix 4,
+/// disk generation 4.
+constexpr std::size_t kOfferBytes = 66;
+/// The controller knows the other fields of its pump's certificate.
+constexpr std::size_t kPumpCredentialBytes = sizeof(PublicKey) + sizeof(Signature);
+static_assert(1 + sizeof(PublicKey) + kPumpCredentialBytes + kOfferBytes + 2 * kTagBytes <=
                   kMaxSegmentBytes,
               "a reply must fit in one segment");
 
@@ -82,7 +85,8 @@ ByteBuffer<kOfferBytes> encode_offer(const SessionOffer& offer) {
       .write_bytes(encode_message_id(offer.first_command))
       .write_u8(offer.command_anchor.has_value())
       .write_u64(to_underlying(offer.command_anchor.value_or(StreamId{})))
-      .write_bytes(offer.state_prefix);
+      .write_bytes(offer.state_prefix)
+      .write_u32(to_underlying(offer.disk_generation));
   return bytes;
 }
 
@@ -94,6 +98,7 @@ SessionOffer parse_offer(const Bytes<kOfferBytes>& bytes) {
   const StreamId anchor{reader.read_u64()};
   if (has_anchor) offer.command_anchor = anchor;
   offer.state_prefix = reader.read_array<Bytes<4>>();
+  offer.disk_generation = DiskGeneration{reader.read_u32()};
   return offer;
 }
 
@@ -114,24 +119,25 @@ std::optional<SessionInitiator::Result> SessionInitiator::open_reply(ByteView re
   Reader reader(reply);
   const SegmentType type{reader.read_u8()};
   const auto pump_ephemeral_key = reader.read_array<PublicKey>();
-  const ByteView sealed_certificate = reader.read_view(kCertificateBytes + kTagBytes);
+  const ByteView sealed_certificate = reader.read_view(kPumpCredentialBytes + kTagBytes);
   const ByteView sealed_offer = reader.read_view(kOfferBytes + kTagBytes);
   if (type != SegmentType::kHelloReply || !reader.is_complete()) return std::nullopt;
 
   SymmetricState state(crypto_, identity_.root_key, encode_hello(), pump_ephemeral_key);  // e
-  Bytes<kCertificateBytes> certificate_bytes{};
+  Bytes<kPumpCredentialBytes> certificate_bytes{};
   if (!state.mix_shared_secret(ephemeral_private_key_, pump_ephemeral_key) ||  // ee
       !state.mix_shared_secret(identity_.private_key, pump_ephemeral_key) ||   // se
       !state.decrypt_and_hash(sealed_certificate, certificate_bytes)) {        // s
     return std::nullopt;
   }
-  const auto certificate = parse_certificate(certificate_bytes);
-  if (!certificate || certificate->id != pump_id || certificate->role != Role::kPump ||
-      !verify_certificate(crypto_, identity_.root_key, *certificate)) {
-    return std::nullopt;
-  }
+  Reader certificate_reader(certificate_bytes);
+  const Certificate certificate{.id = pump_id,
+                                .role = Role::kPump,
+                                .public_key = certificate_reader.read_array<PublicKey>(),
+                                .signature = certificate_reader.read_array<Signature>()};
+  if (!verify_certificate(crypto_, identity_.root_key, certificate)) return std::nullopt;
   Bytes<kOfferBytes> offer_bytes{};
-  if (!state.mix_shared_secret(ephemeral_private_key_, certificate->public_key) ||  // es
+  if (!state.mix_shared_secret(ephemeral_private_key_, certificate.public_key) ||  // es
       !state.decrypt_and_hash(sealed_offer, offer_bytes)) {
     return std::nullopt;
   }
@@ -164,7 +170,11 @@ std::optional<SessionResponse> respond_to_hello(Crypto& crypto, Entropy& entropy
       !state.mix_shared_secret(ephemeral_private_key, hello.certificate.public_key)) {  // se
     return std::nullopt;
   }
-  state.encrypt_and_hash(encode_certificate(identity.certificate), reply);    // s
+  ByteBuffer<kPumpCredentialBytes> credentials;
+  Writer(credentials)
+      .write_bytes(identity.certificate.public_key)
+      .write_bytes(identity.certificate.signature);
+  state.encrypt_and_hash(credentials, reply);                                 // s
   if (!state.mix_shared_secret(identity.private_key, hello.ephemeral_key)) {  // es
     return std::nullopt;
   }

@@ -15,6 +15,10 @@
 
 namespace fieldmesh {
 
+/// Changes whenever a pump may have lost what it stored about a controller: when it starts from an
+/// empty disk, or from one that its host knows to be restored.
+enum class DiskGeneration : std::uint32_t {};
+
 /// The encrypted payload of a reply.
 struct SessionOffer {
   /// The controller sends nothing until it has reached this epoch.
@@ -30,6 +34,7 @@ struct SessionOffer {
   std::optional<StreamId> command_anchor;
   /// The first bytes of the pump's state digest.
   Bytes<4> state_prefix{};
+  DiskGeneration disk_generation{};
 };
 
 /// The controller's side of one handshake.

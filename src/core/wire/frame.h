@@ -10,33 +10,33 @@
 
 namespace fieldmesh {
 
-/// The first byte of a frame: the wire version (2) in the top 3 bits, then the type.
+/// The first byte of a frame: the wire version (3) in the top 3 bits, then the type.
 enum class FrameType : std::uint8_t {
   // Built and consumed by the radio; see platform/radio.h.
-  kLinkAck = 0x40,
-  kPhaseAck = 0x41,
-  kLinkBusy = 0x42,
-  kStrobe = 0x43,
-  kBroadcastStrobe = 0x44,
+  kLinkAck = 0x60,
+  kPhaseAck = 0x61,
+  kLinkBusy = 0x62,
+  kStrobe = 0x63,
+  kBroadcastStrobe = 0x64,
   // Broadcast.
-  kBeacon = 0x48,          // State summary and route advert, MACed under the epoch key.
-  kKeyOffer = 0x49,        // Key wraps for several neighbours.
-  kOrderBroadcast = 0x4A,  // One chunk of an order.
-  kWake = 0x4B,            // The token that wakes the mesh for an order.
+  kBeacon = 0x68,          // State summary and route advert, MACed under the epoch key.
+  kKeyOffer = 0x69,        // Key wraps for several neighbours.
+  kOrderBroadcast = 0x6A,  // One chunk of an order.
+  kWake = 0x6B,            // The token that wakes the mesh for an order.
   // Neighbour handshake.
-  kHello = 0x4C,
-  kHelloReply = 0x4D,
-  kHelloConfirm = 0x4E,
+  kHello = 0x6C,
+  kHelloReply = 0x6D,
+  kHelloConfirm = 0x6E,
   // Encrypted under the pairwise key alone, so they work across any number of epochs.
-  kStatus = 0x50,
-  kOrderRequest = 0x51,
-  kOrderChunk = 0x53,
-  kConfirmation = 0x55,
+  kStatus = 0x70,
+  kOrderRequest = 0x71,
+  kOrderChunk = 0x73,
+  kConfirmation = 0x75,
   // Encrypted under the pairwise key mixed with the epoch key.
-  kPacket = 0x58,
-  kReceipts = 0x59,
-  kRouteUpdate = 0x5A,
-  kRouteRequest = 0x5B,
+  kPacket = 0x78,
+  kReceipts = 0x79,
+  kRouteUpdate = 0x7A,
+  kRouteRequest = 0x7B,
 };
 
 /// Returns the name used in reports, or "unknown".
