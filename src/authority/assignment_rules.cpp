@@ -18,33 +18,37 @@ Result<> check_destination(const SiteRegistry& registry, const OrderLedger& ledg
       id, table.at(id));
 }
 
+bool is_revoked(const SiteRegistry& registry, const OrderLedger& ledger, NodeId id, Role role) {
+  const Site* const site = registry.find_site(id);
+  return ledger.get_revoked_ids().contains(id) && site != nullptr && site->role == role;
+}
+
 }  // namespace
 
 Result<AssignmentMap> plan_move(const SiteRegistry& registry, const OrderLedger& ledger,
                                 const NodeIdSet& ids, NodeId pump_id) {
   FIELDMESH_TRY(check_destination(registry, ledger, pump_id));
-  const auto is_revoked_controller = [&](NodeId id) {
-    const Site* const site = registry.find_site(id);
-    return ledger.get_revoked_ids().contains(id) && site != nullptr && site->role != Role::kPump;
-  };
+  // The entry of a revoked controller stays, because its replacement inherits it.
   AssignmentMap table = ledger.get_assignments().table;
-  std::erase_if(table, [&](const auto& entry) { return is_revoked_controller(entry.first); });
   for (const NodeId id : ids) {
     if (id == pump_id) return make_input_error("pump {} cannot be moved to itself", id);
     if (const Site* const site = registry.find_site(id); site != nullptr && site->id != id) {
       return make_input_error("id {} was replaced by id {}", id, site->id);
     }
-    if (is_revoked_controller(id)) return make_input_error("controller {} is revoked", id);
+    if (is_revoked(registry, ledger, id, Role::kController))
+      return make_input_error("controller {} is revoked", id);
     table[id] = pump_id;
   }
   return table;
 }
 
-Result<AssignmentMap> plan_return(const OrderLedger& ledger, const NodeIdSet& ids) {
+Result<AssignmentMap> plan_return(const SiteRegistry& registry, const OrderLedger& ledger,
+                                  const NodeIdSet& ids) {
   AssignmentMap table = ledger.get_assignments().table;
   for (const NodeId id : ids) {
-    if (ledger.get_revoked_ids().contains(id)) return make_input_error("id {} is revoked", id);
-    if (table.erase(id) == 0) {
+    if (is_revoked(registry, ledger, id, Role::kPump))
+      return make_input_error("id {} is revoked", id);
+    if (table.erase(id) == 0 && !ledger.get_assignments().returned_ids.contains(id)) {
       return make_input_error(
           "no move names id {}; `fieldmesh authority status` lists the moves, and `fieldmesh "
           "rotate --cumulative` signs them again",
@@ -55,16 +59,20 @@ Result<AssignmentMap> plan_return(const OrderLedger& ledger, const NodeIdSet& id
 }
 
 std::optional<AssignmentMap> plan_succession(const OrderLedger& ledger,
-                                             const Replacement& replacement, Role role) {
+                                             const Replacement& replacement, Role role,
+                                             bool is_repeated) {
   const NodeId old_id = replacement.old_id;
   const NodeId new_id = replacement.new_id;
   AssignmentMap table = ledger.get_assignments().table;
+  // A spare's own move does not apply to the site that it takes over.
+  if (!is_repeated) table.erase(new_id);
   if (role == Role::kController) {
     if (const auto entry = table.extract(old_id)) table[new_id] = entry.mapped();
-    return table.contains(new_id) ? std::optional(table) : std::nullopt;
+    const AssignmentRecord& last = ledger.get_assignments();
+    const bool has_table = table != last.table || table.contains(new_id) ||
+                           (is_repeated && last.order_ids.contains(old_id));
+    return has_table ? std::optional(table) : std::nullopt;
   }
-  const bool is_repeated = ledger.get_revoked_ids().contains(old_id) && table[old_id] == new_id;
-  if (!is_repeated) table.erase(new_id);
   for (auto& [id, pump] : table) {
     if (pump == old_id) pump = new_id;
   }

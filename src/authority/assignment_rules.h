@@ -12,12 +12,16 @@ namespace fieldmesh {
                                               const OrderLedger& ledger, const NodeIdSet& ids,
                                               NodeId pump_id);
 
-/// Returns the ledger's table without the moves of `ids`.
-[[nodiscard]] Result<AssignmentMap> plan_return(const OrderLedger& ledger, const NodeIdSet& ids);
+/// Returns the ledger's table without the moves of `ids`. Repeating the last return changes
+/// nothing.
+[[nodiscard]] Result<AssignmentMap> plan_return(const SiteRegistry& registry,
+                                                const OrderLedger& ledger, const NodeIdSet& ids);
 
 /// Returns the table in which the new device takes over from the old one, or nullopt if the
-/// replacement concerns no assignment. `role` is that of both devices.
+/// replacement concerns no assignment. `role` is that of both devices. `is_repeated` says that the
+/// replacement was signed before.
 std::optional<AssignmentMap> plan_succession(const OrderLedger& ledger,
-                                             const Replacement& replacement, Role role);
+                                             const Replacement& replacement, Role role,
+                                             bool is_repeated);
 
 }  // namespace fieldmesh

@@ -74,10 +74,11 @@ Result<SignedOrder> Authority::sign_rotation(std::optional<std::uint32_t> rotati
 
 Result<SignedOrder> Authority::sign_cumulative_rotation(
     std::optional<std::uint32_t> rotation_count) {
-  FIELDMESH_TRY(ledger_.record_rotation(rotation_count.value_or(ledger_.get_rotation_count() + 1)));
-  const bool has_table = ledger_.record_cumulative_order();
-  return sign_order(ledger_.get_revoked_ids(),
-                    has_table ? ledger_.get_assignments() : AssignmentRecord{});
+  OrderLedger next = ledger_;
+  FIELDMESH_TRY(next.record_rotation(rotation_count.value_or(next.get_rotation_count() + 1)));
+  FIELDMESH_TRY(next.record_cumulative_order());
+  ledger_ = std::move(next);
+  return sign_order(ledger_.get_revoked_ids(), ledger_.get_assignments());
 }
 
 Signature Authority::sign_message(ByteView message) const {

@@ -9,10 +9,10 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
 
-constexpr DocumentFormat kAuthorityFormat{"fieldmesh-authority", 2};
+constexpr DocumentFormat kAuthorityFormat{"fieldmesh-authority", 3};
 constexpr std::string_view kChecksumLabel = "fieldmesh authority checksum:";
 constexpr std::string_view kFileKeyLabel = "fieldmesh authority file key:";
-constexpr std::size_t kMinPassphraseBytes = 8;
+constexpr std::size_t kMinPassphraseLength = 8;
 
 Digest compute_checksum(const Json& document) {
   return HostCrypto().compute_hash({to_bytes(kChecksumLabel), to_bytes(document.dump())});
@@ -36,12 +36,13 @@ Json encode_record(const AssignmentRecord& record) {
   return {{"table", encode_assignments(record.table)},
           {"version", record.version},
           {"skipped_version_count", record.skipped_version_count},
-          {"order_ids", record.order_ids}};
+          {"order_ids", record.order_ids},
+          {"returned_ids", record.returned_ids}};
 }
 
 AssignmentRecord convert_record(const Json& json) {
   return {parse_assignments(json.at("table")), json.at("version"), json.at("skipped_version_count"),
-          json.at("order_ids")};
+          json.at("order_ids"), json.value("returned_ids", NodeIdSet{})};
 }
 
 std::string format_state(const AuthorityState& state) {
@@ -53,9 +54,10 @@ std::string format_state(const AuthorityState& state) {
   document["live_orders"] = state.ledger.get_live_orders();
   document["assignments"] = encode_record(state.ledger.get_assignments());
   document["sites"] = state.sites;
-  for (const auto& [id, key] : state.retired_keys) {
-    document["retired_keys"].push_back({{"id", id}, {"public_key", encode_hex(key)}});
-  }
+  document["retired_keys"] = encode_retired_keys(state.retired_keys);
+  document["site_revision"] = state.site_revision;
+  document["unreported_reassigned_ids"] = state.unreported_reassigned_ids;
+  document["restored"] = state.is_restored;
   const Digest checksum = compute_checksum(document);
   document["checksum"] = encode_hex(checksum);
   document["mac"] = encode_hex(compute_mac(state.file_key.value(), checksum));
@@ -82,18 +84,35 @@ AuthorityState convert_state(Json& document) {
   state.ledger =
       OrderLedger(document.at("rotation_count"), document.at("live_orders"),
                   document.at("token_index"), convert_record(document.at("assignments")));
-  for (const Json& entry : document.value("retired_keys", Json::array())) {
-    state.retired_keys[entry.at("id").get<NodeId>()] =
-        parse_hex_field<PublicKey>(entry, "public_key");
-  }
+  state.retired_keys = parse_retired_keys(document.value("retired_keys", Json::array()));
+  state.site_revision = document.value("site_revision", std::uint64_t{0});
+  state.unreported_reassigned_ids = document.value("unreported_reassigned_ids", NodeIdSet{});
+  // In version 2, skipped table versions are the only trace of a restore.
+  state.is_restored =
+      document.value("restored", state.ledger.get_assignments().skipped_version_count != 0);
   return state;
 }
 
 }  // namespace
 
+Json encode_retired_keys(const std::map<NodeId, PublicKey>& keys) {
+  Json json = Json::array();
+  for (const auto& [id, key] : keys) json.push_back({{"id", id}, {"public_key", encode_hex(key)}});
+  return json;
+}
+
+std::map<NodeId, PublicKey> parse_retired_keys(const Json& json) {
+  std::map<NodeId, PublicKey> keys;
+  for (const Json& entry : json) {
+    keys[entry.at("id").get<NodeId>()] = parse_hex_field<PublicKey>(entry, "public_key");
+  }
+  return keys;
+}
+
 Result<AuthorityState> create_authority_state(std::string_view passphrase, Entropy& entropy) {
-  if (passphrase.size() < kMinPassphraseBytes) {
-    return make_input_error("the passphrase must have at least {} characters", kMinPassphraseBytes);
+  if (count_characters(passphrase) < kMinPassphraseLength) {
+    return make_input_error("the passphrase must have at least {} characters",
+                            kMinPassphraseLength);
   }
   const auto secret = entropy.generate_array<RootSecret>();
   AuthorityState state{.root_key = Authority(secret, {}).get_root_key(),

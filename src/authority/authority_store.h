@@ -21,11 +21,23 @@ struct AuthorityState {
   std::vector<Site> sites;
   /// The keys that replaced devices had generated themselves.
   std::map<NodeId, PublicKey> retired_keys;
+  /// Counts the changes of `sites`, so that two site lists can be ordered. It is 0 until this
+  /// authority has written an authenticated list.
+  std::uint64_t site_revision = 0;
+  /// The controllers whose change of pump no run of `provision` has reported yet.
+  NodeIdSet unreported_reassigned_ids;
+  /// The state comes from a backup, and may lack later changes.
+  bool is_restored = false;
   /// Set from loading until unlock_authority() has verified it.
   std::optional<FileAuthenticator> unverified;
   /// Set by creating or unlocking the state. Saving requires it.
   std::optional<Secret<32>> file_key;
 };
+
+/// The JSON form is an array of {"id", "public_key"}.
+nlohmann::ordered_json encode_retired_keys(const std::map<NodeId, PublicKey>& keys);
+/// Throws on invalid input.
+std::map<NodeId, PublicKey> parse_retired_keys(const nlohmann::ordered_json& json);
 
 /// Creates the state of a new network.
 [[nodiscard]] Result<AuthorityState> create_authority_state(std::string_view passphrase,

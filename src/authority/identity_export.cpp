@@ -1,9 +1,9 @@
 #include "authority/identity_export.h"
 
+#include "authority/site_records.h"
 #include "host/credential.h"
 #include "host/file.h"
 #include "host/identity_file.h"
-#include "host/site_list.h"
 
 namespace fieldmesh {
 namespace {
@@ -49,8 +49,7 @@ Result<std::vector<Identity>> prepare_identities(const fs::path& directory,
 }
 
 Result<> export_identities(const fs::path& directory, std::span<const Identity> identities,
-                           const std::vector<Site>& sites,
-                           const ProgressCallback& report_progress) {
+                           const AuthorityState& state, const ProgressCallback& report_progress) {
   for (std::size_t index = 0; index < identities.size(); ++index) {
     const Identity& identity = identities[index];
     FIELDMESH_TRY(write_file_atomically(directory / get_identity_file_name(identity),
@@ -58,8 +57,9 @@ Result<> export_identities(const fs::path& directory, std::span<const Identity> 
                                         {.mode = kSecretFileMode, .sync = false}));
     report_progress(index + 1, identities.size());
   }
-  if (!identities.empty()) FIELDMESH_TRY(sync_file_system(directory));
-  return save_site_list(directory / kSiteListFileName, sites);
+  // Even without a write: an interrupted run may have left files that are not durable.
+  FIELDMESH_TRY(sync_file_system(directory));
+  return save_site_records(directory / kSiteListFileName, state);
 }
 
 }  // namespace fieldmesh

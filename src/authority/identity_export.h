@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "authority/authority.h"
+#include "authority/authority_store.h"
 #include "authority/site_registry.h"
 
 namespace fieldmesh {
@@ -25,7 +25,7 @@ std::string get_identity_file_name(const Identity& identity);
 /// All files are durable on return. After a crash, a repeated export completes the directory.
 [[nodiscard]] Result<> export_identities(const std::filesystem::path& directory,
                                          std::span<const Identity> identities,
-                                         const std::vector<Site>& sites,
+                                         const AuthorityState& state,
                                          const ProgressCallback& report_progress);
 
 }  // namespace fieldmesh

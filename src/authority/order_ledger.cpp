@@ -28,6 +28,15 @@ bool has_common_id(const NodeIdSet& left, const NodeIdSet& right) {
   return std::ranges::any_of(left, [&](NodeId id) { return right.contains(id); });
 }
 
+Result<> check_order_size(const AssignmentMap& table, const NodeIdSet& ids) {
+  const std::size_t word_count = ids.size() + encode_table_words(table).size();
+  if (word_count <= OrderLayout::kMaxWordCount) return {};
+  return make_input_error(
+      "an order with {} moves and {} revoked ids exceeds the size limit by {} ids; move whole "
+      "pumps, or move some controllers back",
+      table.size(), ids.size(), word_count - OrderLayout::kMaxWordCount);
+}
+
 }  // namespace
 
 OrderLedger::OrderLedger(std::uint32_t rotation_count, std::vector<NodeIdSet> live_orders,
@@ -59,24 +68,33 @@ Result<NodeIdSet> OrderLedger::record_revocation(const NodeIdSet& ids) {
                             new_id_count, revoked_ids_.size(), kMaxRevokedCount);
   }
 
-  // Repeating all of each overlapping order keeps live orders disjoint, which bounds their size.
-  const auto is_overlapping = [&](const NodeIdSet& order) { return has_common_id(order, ids); };
-  NodeIdSet listed_ids = ids;
-  for (const NodeIdSet& order : live_orders_) {
-    if (is_overlapping(order)) listed_ids.insert(order.begin(), order.end());
-  }
+  NodeIdSet listed_ids = add_overlapping_orders(ids);
   if (new_id_count == 0) return listed_ids;  // Up-to-date nodes will not store this order.
 
-  std::erase_if(live_orders_, is_overlapping);
+  std::erase_if(live_orders_, [&](const NodeIdSet& order) { return has_common_id(order, ids); });
   for (std::size_t count = count_orders_to_merge(listed_ids.size()); count > 0; --count) {
     listed_ids.merge(live_orders_.front());
     live_orders_.erase(live_orders_.begin());
   }
-  live_orders_.insert(
-      std::ranges::upper_bound(live_orders_, listed_ids.size(), {}, std::ranges::size), listed_ids);
-  revoked_ids_.insert(ids.begin(), ids.end());
+  insert_live_order(listed_ids);
   advance_token_index();
   return listed_ids;
+}
+
+// Repeating all of each overlapping order keeps live orders disjoint, which bounds their size.
+NodeIdSet OrderLedger::add_overlapping_orders(const NodeIdSet& ids) const {
+  NodeIdSet all_ids = ids;
+  for (const NodeIdSet& order : live_orders_) {
+    if (has_common_id(order, ids)) all_ids.insert(order.begin(), order.end());
+  }
+  return all_ids;
+}
+
+void OrderLedger::insert_live_order(const NodeIdSet& ids) {
+  std::erase_if(live_orders_, [&](const NodeIdSet& order) { return has_common_id(order, ids); });
+  live_orders_.insert(std::ranges::upper_bound(live_orders_, ids.size(), {}, std::ranges::size),
+                      ids);
+  revoked_ids_.insert(ids.begin(), ids.end());
 }
 
 Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table,
@@ -87,19 +105,16 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table,
     FIELDMESH_TRY_ASSIGN(listed_ids, next.record_revocation(ids));
   }
   listed_ids.insert(assignments_.order_ids.begin(), assignments_.order_ids.end());
-  const std::size_t word_count = listed_ids.size() + encode_table_words(table).size();
-  if (word_count > OrderLayout::kMaxWordCount) {
-    return make_input_error(
-        "an order with {} moves and {} revoked ids exceeds the size limit by {} ids; move whole "
-        "pumps, or move some controllers back",
-        table.size(), listed_ids.size(), word_count - OrderLayout::kMaxWordCount);
-  }
+  FIELDMESH_TRY(check_order_size(table, listed_ids));
   if (table != assignments_.table || assignments_.skipped_version_count != 0) {
     const std::uint32_t version = assignments_.version + assignments_.skipped_version_count + 1;
     if (version > UINT16_MAX || rotation_count_ > get_max_rotation_count(version)) {
       return make_input_error("assignment version {} exceeds the range of epochs", version);
     }
     next.assignments_ = {.table = table, .version = static_cast<std::uint16_t>(version)};
+    for (const auto& [id, pump] : assignments_.table) {
+      if (!table.contains(id)) next.assignments_.returned_ids.insert(id);
+    }
     if (next.token_index_ == token_index_) next.advance_token_index();
   }
   next.assignments_.order_ids = listed_ids;
@@ -128,13 +143,11 @@ Result<> OrderLedger::record_rotation(std::uint32_t rotation_count) {
   return {};
 }
 
-bool OrderLedger::record_cumulative_order() {
+Result<> OrderLedger::record_cumulative_order() {
+  FIELDMESH_TRY(check_order_size(assignments_.table, revoked_ids_));
   if (!revoked_ids_.empty()) live_orders_ = {revoked_ids_};
-  const std::size_t word_count =
-      revoked_ids_.size() + encode_table_words(assignments_.table).size();
-  if (assignments_.version == 0 || word_count > OrderLayout::kMaxWordCount) return false;
-  assignments_.order_ids = revoked_ids_;
-  return true;
+  if (assignments_.version != 0) assignments_.order_ids = revoked_ids_;
+  return {};
 }
 
 std::optional<std::uint16_t> OrderLedger::get_order_token_index() const {
@@ -149,8 +162,27 @@ void OrderLedger::advance_token_index() {
 
 void OrderLedger::record_restore() {
   for (int count = 0; count < kRestoreSkipCount; ++count) advance_token_index();
-  assignments_.skipped_version_count += kRestoreSkipCount;
 }
+
+void OrderLedger::merge_order(const OrderHead& head, ByteView order) {
+  NodeIdSet ids;
+  for (std::size_t index = 0; index < head.id_count; ++index) {
+    ids.insert(read_revoked_id(order, head.get_layout(), index));
+  }
+  merge_revocation(ids);
+  rotation_count_ = std::max(rotation_count_, head.rotation_count);
+  if (head.token) token_index_ = std::max(token_index_, head.token->index);
+  if (head.table_id.version == 0 || head.table_id.version < assignments_.version) return;
+  assignments_ = {.table = read_assignments(StoredOrder(head, order)),
+                  .version = head.table_id.version,
+                  .order_ids = std::move(ids)};
+}
+
+void OrderLedger::merge_revocation(const NodeIdSet& ids) {
+  if (!ids.empty()) insert_live_order(add_overlapping_orders(ids));
+}
+
+void OrderLedger::skip_table_versions() { assignments_.skipped_version_count = kRestoreSkipCount; }
 
 /// Returns how many of the smallest live orders an order of `new_id_count` ids should absorb.
 std::size_t OrderLedger::count_orders_to_merge(std::size_t new_id_count) const {

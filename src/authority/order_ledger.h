@@ -26,6 +26,8 @@ struct AssignmentRecord {
   /// The ids that its order lists. The next table's order repeats them, so that nodes drop this
   /// one.
   NodeIdSet order_ids;
+  /// The ids whose moves it has ended, so that a lost order can be signed again.
+  NodeIdSet returned_ids;
 };
 
 class OrderLedger {
@@ -60,15 +62,24 @@ class OrderLedger {
   [[nodiscard]] Result<> withdraw_revocation(NodeId id);
   /// `rotation_count` must exceed the current count.
   [[nodiscard]] Result<> record_rotation(std::uint32_t rotation_count);
-  /// Records an order that lists every revoked id. Returns true if it also carries the assignment
-  /// table, which it does if there is one and it fits.
-  bool record_cumulative_order();
-  /// Skips the token indexes and table versions that orders signed after the backup have probably
-  /// used.
+  /// Records an order that lists every revoked id and the assignment table, if there is one.
+  /// Changes nothing if they do not fit in one order.
+  [[nodiscard]] Result<> record_cumulative_order();
+  /// Skips the token indexes that orders signed after the backup have probably used.
   void record_restore();
+  /// Adds a verified order, which an earlier copy of this authority may have signed.
+  void merge_order(const OrderHead& head, ByteView order);
+  /// Adds ids that an earlier copy of this authority has revoked in one order.
+  void merge_revocation(const NodeIdSet& ids);
+  /// Skips the table versions that unsubmitted orders signed after the backup have probably used.
+  void skip_table_versions();
 
  private:
   void advance_token_index();
+  /// Returns `ids` and the ids of each live order that lists one of them.
+  NodeIdSet add_overlapping_orders(const NodeIdSet& ids) const;
+  /// Replaces the live orders that overlap `ids`, which includes all of their ids.
+  void insert_live_order(const NodeIdSet& ids);
   std::size_t count_orders_to_merge(std::size_t new_id_count) const;
 
   std::uint32_t rotation_count_ = 0;

@@ -147,6 +147,9 @@ Result<std::vector<NodeId>> SiteRegistry::replace_device(const Replacement& repl
     FIELDMESH_TRY(install_replacement(replacement));
   } else if (site->id != replacement.new_id) {
     return make_input_error("id {} was already replaced by id {}", replacement.old_id, site->id);
+  } else if (replacement.public_key && replacement.public_key != site->public_key) {
+    return make_input_error(
+        "id {} is already provisioned with another key; a new key needs a new id", site->id);
   }
 
   std::vector<NodeId> changed_ids{replacement.new_id};

@@ -52,10 +52,11 @@ class SiteRegistry {
   /// Repeating a replacement changes nothing. The caller revokes `old_id`.
   [[nodiscard]] Result<std::vector<NodeId>> replace_device(const Replacement& replacement);
 
+  [[nodiscard]] Result<> check_pump_count() const;
+
  private:
   Result<> merge_entry(const RosterEntry& entry);
   Result<> check_replacements(const Roster& roster) const;
-  Result<> check_pump_count() const;
   Result<std::optional<PublicKey>> release_spare(const Replacement& replacement);
   Result<> install_replacement(const Replacement& replacement);
   Result<> record_relocation(Site& site);

@@ -1,10 +1,13 @@
-// fieldmesh authority init, status, backup, restore and withdraw.
+// fieldmesh authority init, status, backup, restore, recover and withdraw.
 
 #include <iostream>
 
 #include "authority/device_selector.h"
+#include "authority/order_list.h"
+#include "authority/site_records.h"
 #include "cli/authority_options.h"
 #include "cli/commands.h"
+#include "cli/terminal.h"
 
 namespace fieldmesh {
 namespace {
@@ -12,6 +15,14 @@ namespace {
 struct BackupOptions {
   AuthorityOptions authority;
   std::string backup_file;
+};
+
+struct RecoverOptions {
+  AuthorityOptions authority;
+  std::string site_list_file;
+  std::string order_list_file;
+  bool is_assumed_current = false;
+  bool is_confirmed = false;
 };
 
 struct WithdrawOptions {
@@ -44,6 +55,12 @@ void print_state(Output& output, std::string_view heading, const AuthorityState&
           moves);
 }
 
+void warn_if_restored(const AuthorityState& state) {
+  if (const Result<> checked = check_state_current(state); !checked) {
+    std::cerr << "Note: " << checked.error().message << ".\n";
+  }
+}
+
 Result<> run_init(const AuthorityOptions& options, Output& output) {
   FIELDMESH_TRY(AuthorityStore::check_unused(options.directory));
   FIELDMESH_TRY_ASSIGN(const auto passphrase, options.read_passphrase(PassphraseUse::kCreate));
@@ -60,6 +77,7 @@ Result<> run_init(const AuthorityOptions& options, Output& output) {
 Result<> run_authority_status(const AuthorityOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.open_store());
   print_state(output, fmt::format("Authority in {}", options.directory), store.get_state());
+  warn_if_restored(store.get_state());
   return {};
 }
 
@@ -67,7 +85,9 @@ Result<> run_backup(const BackupOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
   // Unlocking proves that the operator will be able to use the backup.
   FIELDMESH_TRY(options.authority.unlock_state(store.get_state()));
-  FIELDMESH_TRY(create_authority_file(options.backup_file, store.get_state()));
+  AuthorityState backup = store.get_state();
+  backup.is_restored = true;  // Also if the file is later copied into a directory by hand.
+  FIELDMESH_TRY(create_authority_file(options.backup_file, backup));
   print_state(output, fmt::format("Wrote the backup {}", options.backup_file), store.get_state());
   return {};
 }
@@ -78,12 +98,66 @@ Result<> run_restore(const BackupOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(AuthorityState state, load_authority_file(options.backup_file));
   FIELDMESH_TRY(options.authority.unlock_state(state));
   state.ledger.record_restore();
+  state.is_restored = true;
   FIELDMESH_TRY(AuthorityStore::create_directory(directory, state));
   print_state(output, fmt::format("Restored the authority to {}", directory), state);
-  std::cerr
-      << "If `fieldmesh status` shows a higher epoch on a node, orders were signed after this "
-         "backup:\nrepeat those revocations, replacements and moves, and use `fieldmesh rotate "
-         "--count N`.\n";
+  warn_if_restored(state);
+  return {};
+}
+
+/// Names each device whose record `state` adds or changes, and each id that it newly revokes.
+std::string describe_recovery(const AuthorityState& backup, const AuthorityState& state) {
+  const SiteRegistry known(backup.sites, {});
+  std::string text;
+  for (const Site& site : state.sites) {
+    const Site* const previous = known.find_site(site.id);
+    if (previous != nullptr && *previous == site) continue;
+    text += fmt::format("{} {} {} at site {:?}{}\n",
+                        previous != nullptr ? "Changed:" : "Added:", get_role_name(site.role),
+                        site.id, site.name, site.public_key ? ", with its own key" : "");
+  }
+  for (const NodeId id : state.ledger.get_revoked_ids()) {
+    if (!backup.ledger.get_revoked_ids().contains(id)) text += fmt::format("Revoked: id {}\n", id);
+  }
+  return text;
+}
+
+Result<> run_recover(const RecoverOptions& options, Output& output) {
+  if ((options.site_list_file.empty() || options.order_list_file.empty()) &&
+      !options.is_assumed_current) {
+    return make_input_error(
+        "both --sites and --orders are required; pass --assume-current only if the backup is known "
+        "to hold everything that the missing file would add");
+  }
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
+  AuthorityState& state = store.get_state();
+  FIELDMESH_TRY(options.authority.unlock_state(state));
+  const AuthorityState backup = state;
+  if (!options.site_list_file.empty()) {
+    FIELDMESH_TRY(adopt_site_records(options.site_list_file, state));
+  }
+  std::vector<NodeId> unsubmitted_ids;
+  if (!options.order_list_file.empty()) {
+    FIELDMESH_TRY_ASSIGN(const NodeIdSet node_ids,
+                         adopt_order_list(options.order_list_file, state));
+    std::ranges::set_difference(state.ledger.get_revoked_ids(), node_ids,
+                                std::back_inserter(unsubmitted_ids));
+  }
+  const std::string changes = describe_recovery(backup, state);
+  std::cerr << changes;
+  if (!changes.empty() && !options.is_confirmed) {
+    FIELDMESH_TRY(request_confirmation("The authority takes over these records."));
+  }
+  state.ledger.skip_table_versions();
+  state.is_restored = false;
+  FIELDMESH_TRY(store.save_state());
+  print_state(output, "Recovered the authority. Make a new backup.", state);
+  if (!unsubmitted_ids.empty()) {
+    std::cerr << fmt::format(
+        "WARNING: the node has no order that revokes ids {}. Revoke them again and submit the "
+        "order, or withdraw them.\n",
+        fmt::join(unsubmitted_ids, ", "));
+  }
   return {};
 }
 
@@ -102,6 +176,7 @@ Result<> run_withdraw(const WithdrawOptions& options, Output& output) {
     }
     FIELDMESH_TRY(state.ledger.withdraw_revocation(id));
   }
+  FIELDMESH_TRY(SiteRegistry(state.sites, state.ledger.get_revoked_ids()).check_pump_count());
   FIELDMESH_TRY(store.save_state());
   print_state(output,
               "No later order will list these ids. Destroy the orders that do: they stay valid.",
@@ -111,6 +186,20 @@ Result<> run_withdraw(const WithdrawOptions& options, Output& output) {
 
 void add_backup_options(CLI::App& command, BackupOptions& options) {
   command.add_option("file", options.backup_file, "The backup file")->required();
+  options.authority.add_options(command);
+}
+
+void add_recover_command(CLI::App& group) {
+  CLI::App& command = *group.add_subcommand(
+      "recover", "Add to a restored backup the changes that were made after it");
+  RecoverOptions& options = bind_action(command, run_recover);
+  command.add_option("--sites", options.site_list_file, "The newest sites.json of the farm")
+      ->type_name("FILE");
+  command.add_option("--orders", options.order_list_file, "The output of `fieldmesh orders`")
+      ->type_name("FILE");
+  command.add_flag("--assume-current", options.is_assumed_current,
+                   "Declare that an omitted file would add nothing, as before any node runs");
+  command.add_flag("-y,--yes", options.is_confirmed, "Do not ask for confirmation");
   options.authority.add_options(command);
 }
 
@@ -129,6 +218,7 @@ void add_authority_commands(CLI::App& parent) {
   add_backup_options(backup, bind_action(backup, run_backup));
   CLI::App& restore = *group.add_subcommand("restore", "Restore a backup into a new directory");
   add_backup_options(restore, bind_action(restore, run_restore));
+  add_recover_command(group);
   CLI::App& withdraw =
       *group.add_subcommand("withdraw", "Forget a revocation whose order was never submitted");
   WithdrawOptions& withdraw_options = bind_action(withdraw, run_withdraw);

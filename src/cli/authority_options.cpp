@@ -12,6 +12,14 @@ constexpr std::size_t kMaxPassphraseFileBytes = 4096;
 
 }  // namespace
 
+Result<> check_state_current(const AuthorityState& state) {
+  if (!state.is_restored) return {};
+  return make_input_error(
+      "this authority was restored from a backup, which may lack later devices, replacements and "
+      "moves; first {}. `revoke --id` and `rotate` work meanwhile",
+      kRecoveryAdvice);
+}
+
 void AuthorityOptions::add_directory_option(CLI::App& command) {
   command.add_option("--authority", directory, "The authority's directory")
       ->type_name("DIR")
@@ -29,6 +37,12 @@ void AuthorityOptions::add_options(CLI::App& command) {
 
 Result<AuthorityStore> AuthorityOptions::open_store() const {
   return AuthorityStore::open_directory(directory);
+}
+
+Result<AuthorityStore> AuthorityOptions::open_current_store() const {
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, open_store());
+  FIELDMESH_TRY(check_state_current(store.get_state()));
+  return store;
 }
 
 Result<std::string> AuthorityOptions::read_passphrase(PassphraseUse use) const {

@@ -8,6 +8,13 @@ namespace fieldmesh {
 
 enum class PassphraseUse { kUnlock, kCreate };
 
+inline constexpr std::string_view kRecoveryAdvice =
+    "run `fieldmesh authority recover --sites FILE --orders FILE` with the newest sites.json of a "
+    "pump and the output of `fieldmesh orders`";
+
+/// Fails if `state` comes from a backup and may lack later changes.
+[[nodiscard]] Result<> check_state_current(const AuthorityState& state);
+
 struct AuthorityOptions {
   std::string directory = "authority";
   std::string passphrase_file;
@@ -17,6 +24,8 @@ struct AuthorityOptions {
   void add_options(CLI::App& command);
 
   [[nodiscard]] Result<AuthorityStore> open_store() const;
+  /// As open_store(), for a command that depends on the farm's present devices and moves.
+  [[nodiscard]] Result<AuthorityStore> open_current_store() const;
   /// Uses the first of --passphrase-file, FIELDMESH_PASSPHRASE and the terminal.
   [[nodiscard]] Result<std::string> read_passphrase(PassphraseUse use) const;
   [[nodiscard]] Result<Authority> unlock_state(AuthorityState& state) const;

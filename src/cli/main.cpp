@@ -16,6 +16,7 @@ void add_commands(CLI::App& app) {
   add_inspect_command(app);
   for (const HarnessCommand& command : kHarnessCommands) command.add_to(app);
   add_submit_command(app);
+  add_order_list_command(app);
   add_lockout_command(app);
   add_confirm_restore_command(app);
   add_status_command(app);

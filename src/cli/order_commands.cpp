@@ -54,11 +54,18 @@ Result<std::vector<DeviceSelector>> collect_selectors(const SelectionOptions& op
   return selectors;
 }
 
-Result<NodeIdSet> resolve_ids(const SelectionOptions& options, const SiteRegistry& registry) {
+Result<NodeIdSet> resolve_ids(const SelectionOptions& options, const AuthorityState& state,
+                              const SiteRegistry& registry) {
   FIELDMESH_TRY_ASSIGN(const std::vector<DeviceSelector> selectors, collect_selectors(options));
   NodeIdSet ids;
   for (const DeviceSelector& selector : selectors) {
-    FIELDMESH_TRY_ASSIGN(NodeId id, resolve_selector(registry, selector, options.allow_unknown));
+    const Result<NodeId> resolved = resolve_selector(registry, selector, options.allow_unknown);
+    // Another device may have taken over a site since a backup, whereas an id keeps its meaning.
+    if (selector.kind == DeviceSelector::Kind::kSiteName || !parse_node_id(selector.text) ||
+        (resolved && *resolved != parse_node_id(selector.text))) {
+      FIELDMESH_TRY(check_state_current(state));
+    }
+    FIELDMESH_TRY_ASSIGN(const NodeId id, resolved);
     ids.insert(id);
   }
   return ids;
@@ -93,7 +100,7 @@ Result<> run_revoke(const SelectionOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
   const AuthorityState& state = store.get_state();
   const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
-  FIELDMESH_TRY_ASSIGN(const NodeIdSet ids, resolve_ids(options, registry));
+  FIELDMESH_TRY_ASSIGN(const NodeIdSet ids, resolve_ids(options, state, registry));
   return issue_order(options, store, registry, {.revoked_ids = ids}, output);
 }
 
@@ -101,13 +108,13 @@ Result<> run_move(const MoveOptions& options, Output& output) {
   if (options.pump.empty() && !options.is_return) {
     return make_input_error("no destination is given; pass --to PUMP or --back");
   }
-  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_current_store());
   const AuthorityState& state = store.get_state();
   const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
-  FIELDMESH_TRY_ASSIGN(const NodeIdSet ids, resolve_ids(options, registry));
+  FIELDMESH_TRY_ASSIGN(const NodeIdSet ids, resolve_ids(options, state, registry));
   OrderIntent intent;
   if (options.is_return) {
-    FIELDMESH_TRY_ASSIGN(intent.table, plan_return(state.ledger, ids));
+    FIELDMESH_TRY_ASSIGN(intent.table, plan_return(registry, state.ledger, ids));
   } else {
     FIELDMESH_TRY_ASSIGN(const NodeId pump_id, resolve_selector(registry, {options.pump}));
     FIELDMESH_TRY_ASSIGN(intent.table, plan_move(registry, state.ledger, ids, pump_id));
@@ -121,7 +128,13 @@ Result<> run_rotate(const RotateOptions& options, Output& output) {
   AuthorityState& state = store.get_state();
   if (options.is_cumulative) {
     const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
-    const std::string preview = preview_cumulative_order(registry, state.ledger);
+    FIELDMESH_TRY_ASSIGN(std::string preview, preview_cumulative_order(registry, state.ledger));
+    if (state.is_restored) {
+      preview += fmt::format(
+          "\nThe order replaces only the orders that the restored backup knows. To include later "
+          "ones, first {}.",
+          kRecoveryAdvice);
+    }
     if (!preview.empty()) FIELDMESH_TRY(confirm_order(preview, options.is_confirmed));
   }
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));

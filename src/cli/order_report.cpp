@@ -86,9 +86,11 @@ Result<OrderPreview> preview_order(const SiteRegistry& registry, const OrderLedg
   return OrderPreview{format_preview(registry, ledger, intent, listed_ids), listed_ids};
 }
 
-std::string preview_cumulative_order(const SiteRegistry& registry, const OrderLedger& ledger) {
+Result<std::string> preview_cumulative_order(const SiteRegistry& registry,
+                                             const OrderLedger& ledger) {
+  FIELDMESH_TRY(OrderLedger(ledger).record_cumulative_order());
   OrderIntent intent;
-  if (OrderLedger(ledger).record_cumulative_order()) intent.table = ledger.get_assignments().table;
+  if (ledger.get_assignments().version != 0) intent.table = ledger.get_assignments().table;
   return format_preview(registry, ledger, intent, ledger.get_revoked_ids());
 }
 

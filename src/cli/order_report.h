@@ -24,8 +24,9 @@ struct OrderPreview {
 [[nodiscard]] Result<OrderPreview> preview_order(const SiteRegistry& registry,
                                                  const OrderLedger& ledger,
                                                  const OrderIntent& intent);
-/// Returns an empty text if the order only rotates the key.
-std::string preview_cumulative_order(const SiteRegistry& registry, const OrderLedger& ledger);
+/// Returns an empty text if the order only rotates the key. Fails if it would exceed a limit.
+[[nodiscard]] Result<std::string> preview_cumulative_order(const SiteRegistry& registry,
+                                                           const OrderLedger& ledger);
 [[nodiscard]] Result<SignedOrder> sign_intent(Authority& authority, const OrderIntent& intent);
 
 [[nodiscard]] Result<> report_dry_run(Output& output, const std::string& preview,

@@ -6,6 +6,7 @@
 #include "authority/device_selector.h"
 #include "authority/identity_export.h"
 #include "authority/key_reuse.h"
+#include "authority/site_records.h"
 #include "cli/authority_options.h"
 #include "cli/commands.h"
 #include "cli/order_report.h"
@@ -43,12 +44,7 @@ Result<std::size_t> commit_and_export(AuthorityStore& store, const Authority& au
                                       const SiteRegistry& registry, std::span<const NodeId> ids,
                                       const std::filesystem::path& directory) {
   AuthorityState& state = store.get_state();
-  for (const Site& site : state.sites) {
-    if (site.public_key && registry.find_site(site.id)->id != site.id) {
-      state.retired_keys[site.id] = *site.public_key;
-    }
-  }
-  state.sites = registry.get_sites();
+  replace_sites(state, registry.get_sites());
   state.ledger = authority.get_ledger();
   recover_retired_keys(directory, state);
   FIELDMESH_TRY(check_key_reuse(authority, state));
@@ -57,8 +53,7 @@ Result<std::size_t> commit_and_export(AuthorityStore& store, const Authority& au
       prepare_identities(directory, authority, registry, ids, ProgressBar("Signing")));
   FIELDMESH_TRY(ensure_directory(directory, kSecretDirectoryMode));
   FIELDMESH_TRY(store.save_state());
-  FIELDMESH_TRY(
-      export_identities(directory, identities, registry.get_sites(), ProgressBar("Writing")));
+  FIELDMESH_TRY(export_identities(directory, identities, state, ProgressBar("Writing")));
   return identities.size();
 }
 
@@ -99,11 +94,14 @@ Result<> run_provision(const ProvisionOptions& options, Output& output) {
   const RosterOptions roster_options{
       .require_positions = false, .encoding = options.encoding, .on_note = print_note};
   FIELDMESH_TRY_ASSIGN(const Roster roster, read_roster(options.roster_file, roster_options));
-  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_current_store());
   AuthorityState& state = store.get_state();
   SiteRegistry registry(state.sites, state.ledger.get_revoked_ids(), options.relocation_time);
-  FIELDMESH_TRY_ASSIGN(const RosterChanges changes,
+  FIELDMESH_TRY_ASSIGN(RosterChanges changes,
                        add_context(options.roster_file, registry.apply_roster(roster)));
+  NodeIdSet& unreported_ids = state.unreported_reassigned_ids;
+  unreported_ids.insert(changes.reassigned_ids.begin(), changes.reassigned_ids.end());
+  changes.reassigned_ids.assign(unreported_ids.begin(), unreported_ids.end());
   const std::string text =
       format_changes(changes) + format_relocations(registry, options.relocation_time);
 
@@ -128,7 +126,9 @@ Result<> run_provision(const ProvisionOptions& options, Output& output) {
   output.print_result(
       json, fmt::format("{}Wrote {} secret identity file(s) and the public {} to {}", text,
                         written_count, kSiteListFileName, options.output_directory));
-  return {};
+  if (unreported_ids.empty() || !std::cout) return {};
+  unreported_ids.clear();
+  return store.save_state();
 }
 
 Result<Replacement> resolve_replacement(const ReplaceOptions& options,
@@ -157,13 +157,15 @@ Result<Replacement> resolve_replacement(const ReplaceOptions& options,
 }
 
 Result<> run_replace(const ReplaceOptions& options, Output& output) {
-  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_current_store());
   AuthorityState& state = store.get_state();
   SiteRegistry registry(state.sites, state.ledger.get_revoked_ids(), options.relocation_time);
   FIELDMESH_TRY_ASSIGN(const Replacement replacement, resolve_replacement(options, registry));
+  const bool is_repeated = registry.find_site(replacement.old_id)->id == replacement.new_id;
   FIELDMESH_TRY_ASSIGN(const std::vector<NodeId> changed_ids, registry.replace_device(replacement));
   const Role role = registry.find_site(replacement.new_id)->role;
-  const OrderIntent intent{{replacement.old_id}, plan_succession(state.ledger, replacement, role)};
+  const OrderIntent intent{{replacement.old_id},
+                           plan_succession(state.ledger, replacement, role, is_repeated)};
   FIELDMESH_TRY_ASSIGN(OrderPreview preview, preview_order(registry, state.ledger, intent));
   preview.text += fmt::format("\n{}Id {} replaces id {}. Install its identity file from {}.",
                               format_relocations(registry, options.relocation_time),

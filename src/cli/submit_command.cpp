@@ -34,8 +34,9 @@ std::string describe_result(NodeId node, const client::SubmitResult& result) {
   }
   return fmt::format(
       "The order changed nothing: node {} already covers it at {}.\n{}\n"
-      "Any ids in it are already revoked. To force a new key, as after restoring the authority\n"
-      "from a backup, run `fieldmesh rotate --count {}` and submit that order.",
+      "Any ids in it are already revoked, and a later order may have replaced its moves.\n"
+      "To force a new key, as after restoring the authority from a backup,\n"
+      "run `fieldmesh rotate --count {}` and submit that order.",
       node, state, replicas, result.rotation_count + 1);
 }
 

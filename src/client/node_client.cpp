@@ -77,6 +77,12 @@ void NodeClient::submit_order(ByteView order, std::chrono::seconds timeout,
       make_handlers(std::move(on_reply)));
 }
 
+void NodeClient::read_orders(ItemHandler<Json> on_item, ReplyHandler<Json> on_reply) {
+  auto handlers = make_handlers(std::move(on_reply));
+  handlers.decode_item = make_decoder<Json>(std::move(on_item));
+  connection_->start_request({{"method", "orders"}}, std::move(handlers));
+}
+
 void NodeClient::get_status(ReplyHandler<Status> on_reply) {
   connection_->start_request({{"method", "status"}}, make_handlers(std::move(on_reply)));
 }

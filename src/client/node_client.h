@@ -45,6 +45,9 @@ class NodeClient {
   /// `timeout` of zero it replies once this node has.
   void submit_order(ByteView order, std::chrono::seconds timeout,
                     ReplyHandler<SubmitResult> on_reply);
+  /// Each item has an `order` in hex.
+  void read_orders(ItemHandler<nlohmann::ordered_json> on_item,
+                   ReplyHandler<nlohmann::ordered_json> on_reply);
   void get_status(ReplyHandler<Status> on_reply);
   /// Streams the events after `after` until the connection ends, which `on_end` reports.
   void subscribe_events(const EventPosition& after, ItemHandler<Event> on_event,

@@ -45,6 +45,7 @@ class BasicNode : public Node, private NetworkClient {
   std::optional<StoredOrder> find_assignment_order() const final {
     return revocations_.find_assignment_order();
   }
+  const RevocationLog* find_revocation_log() const final { return &revocations_; }
   const RevocationLog& get_revocation_log() const { return revocations_; }
 
  protected:

@@ -51,6 +51,8 @@ class Node {
   virtual NodeStatus get_status() const = 0;
   /// As in RevocationLog.
   virtual std::optional<StoredOrder> find_assignment_order() const { return std::nullopt; }
+  /// Returns nullptr if the node stores no orders.
+  virtual const RevocationLog* find_revocation_log() const { return nullptr; }
 
  protected:
   ~Node() = default;

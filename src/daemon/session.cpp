@@ -1,6 +1,7 @@
 #include "daemon/session.h"
 
 #include "daemon/methods.h"
+#include "daemon/order_stream.h"
 #include "daemon/ping.h"
 #include "daemon/submission.h"
 
@@ -81,6 +82,7 @@ void Session::dispatch_request(std::uint64_t request_id, Request& request) {
   if (method == "inbox") return add_stream(request_id, open_inbox_stream, request);
   if (method == "subscribe") return add_stream(request_id, open_event_stream, request);
   if (method == "submit") return add_stream(request_id, submit_order, request);
+  if (method == "orders") return add_stream(request_id, open_order_stream, request);
   if (method == "ping") return add_stream(request_id, start_ping, request);
   role.await_commit([this, self = shared_from_this(), request_id, method,
                      result = execute_method(host_, method, request)](bool is_stored) {

@@ -1,5 +1,7 @@
 #include "daemon/submission.h"
 
+#include "daemon/move_checks.h"
+
 namespace fieldmesh::daemon {
 namespace {
 
@@ -70,7 +72,7 @@ class Submission final : public Stream {
 client::SubmitResult apply_order(NodeHost& host, ByteView order) {
   const client::Timestamp time = get_timestamp();
   const auto known_count = std::ssize(host.get_event_log().list_revoked_ids());
-  const auto outcome = host.get_node().submit_order(order);
+  const auto outcome = submit_checked_order(host, order);
   if (!outcome) {
     const bool is_unstored = outcome.error() == OrderError::kStorageFailure;
     throw RequestFailure(

@@ -1,4 +1,4 @@
-// fold_name() of text.h. It is apart from the rest so that only its callers load ICU.
+// The functions of text.h that need ICU. They are apart so that only their callers load it.
 #include <unicode/normalizer2.h>
 #include <unicode/uchar.h>
 
@@ -40,6 +40,13 @@ std::wstring transliterate_letter(wchar_t letter) {
 }
 
 }  // namespace
+
+std::size_t count_characters(std::string_view text) {
+  UErrorCode error = U_ZERO_ERROR;
+  return icu::Normalizer2::getNFCInstance(error)
+      ->normalize(icu::UnicodeString::fromUTF8(text), error)
+      .countChar32();
+}
 
 std::wstring fold_name(std::string_view name) {
   const icu::UnicodeString text = decompose_name(name);

@@ -259,9 +259,7 @@ class RosterParser {
                              fmt::format("must be a number of metres up to {:.0f}, such as 1234{}5",
                                          kMaxCoordinateMetres, decimal_separator_.value_or('.')));
     }
-    // Locales that delimit with semicolons group digits with periods.
-    const char* const ambiguous_separators = table_.delimiter == ';' ? ".," : ",";
-    if (!decimal_separator_ && cell.find_first_of(ambiguous_separators) != cell.npos) {
+    if (!decimal_separator_ && cell.find_first_of(".,") != cell.npos) {
       return make_cell_error(row, column,
                              "is ambiguous; remove the thousands separator or use 2 decimals");
     }

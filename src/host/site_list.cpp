@@ -1,13 +1,9 @@
 #include "host/site_list.h"
 
-#include "host/json_document.h"
-
 namespace fieldmesh {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-constexpr DocumentFormat kSiteListFormat{"fieldmesh-sites", 1};
 
 NodeId convert_node_id(const Json& json) {
   if (const std::optional<NodeId> id = parse_node_id(json.dump())) return *id;
@@ -68,8 +64,10 @@ void from_json(const Json& json, Site& site) {
   if (json.contains("public_key")) site.public_key = parse_hex_field<PublicKey>(json, "public_key");
 }
 
-Result<> save_site_list(const std::filesystem::path& path, const std::vector<Site>& sites) {
+Result<> save_site_list(const std::filesystem::path& path, const std::vector<Site>& sites,
+                        const Json& authority_fields) {
   Json document = create_document(kSiteListFormat);
+  document.update(authority_fields);
   document["sites"] = sites;
   return write_file_atomically(path, document.dump(1) + '\n');
 }

@@ -2,19 +2,22 @@
 #pragma once
 
 #include <filesystem>
-#include <nlohmann/json_fwd.hpp>
 
-#include "host/result.h"
+#include "host/json_document.h"
 #include "host/site.h"
 
 namespace fieldmesh {
+
+inline constexpr DocumentFormat kSiteListFormat{"fieldmesh-sites", 2};
 
 /// The conversions that nlohmann::json finds by name. from_json() throws on invalid input.
 void to_json(nlohmann::ordered_json& json, const Site& site);
 void from_json(const nlohmann::ordered_json& json, Site& site);
 
-[[nodiscard]] Result<> save_site_list(const std::filesystem::path& path,
-                                      const std::vector<Site>& sites);
+/// `authority_fields` is an object whose fields only the authority reads.
+[[nodiscard]] Result<> save_site_list(
+    const std::filesystem::path& path, const std::vector<Site>& sites,
+    const nlohmann::ordered_json& authority_fields = nlohmann::ordered_json::object());
 [[nodiscard]] Result<std::vector<Site>> load_site_list(const std::filesystem::path& path);
 
 }  // namespace fieldmesh

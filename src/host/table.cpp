@@ -157,7 +157,7 @@ Result<Table> build_table(std::string_view text, const HeaderRow& header_row,
   const char delimiter = header_row.delimiter;
   FIELDMESH_TRY_ASSIGN(const FieldIndices field_indices, map_columns(header, columns));
 
-  Table table{.delimiter = delimiter};
+  Table table;
   for (const auto index : field_indices) table.headers.push_back(index ? header[*index] : "");
   for (std::size_t index = 0; index < header.size(); ++index) {
     if (!header[index].empty() &&

@@ -25,7 +25,6 @@ struct TableRow {
 };
 
 struct Table {
-  char delimiter = ',';
   /// The header of each requested column; empty if the table lacks that column.
   std::vector<std::string> headers;
   std::vector<TableRow> rows;

@@ -1,0 +1,48 @@
+#include "authority/order_list.h"
+
+#include "host/credential.h"
+#include "host/json_document.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr DocumentFormat kOrderListFormat{"fieldmesh-orders", 1};
+
+std::vector<std::string> convert_order_list(nlohmann::ordered_json& document) {
+  return document.at("orders");
+}
+
+}  // namespace
+
+nlohmann::ordered_json encode_order_list(const std::vector<ByteVector>& orders) {
+  nlohmann::ordered_json document = create_document(kOrderListFormat);
+  document["orders"] = nlohmann::ordered_json::array();
+  for (const ByteVector& order : orders) {
+    document["orders"].push_back(format_credential(CredentialKind::kOrder, order));
+  }
+  return document;
+}
+
+Result<NodeIdSet> adopt_order_list(const std::filesystem::path& path, AuthorityState& state) {
+  FIELDMESH_TRY_ASSIGN(const std::vector<std::string> lines,
+                       load_document(path, kOrderListFormat, convert_order_list));
+  HostCrypto crypto;
+  std::multimap<AssignmentTableId, ByteVector> orders;  // The table in force comes last.
+  for (const std::string& line : lines) {
+    FIELDMESH_TRY_ASSIGN(
+        ByteVector order,
+        add_context(path.native(), parse_credential(CredentialKind::kOrder, line)));
+    const auto head = verify_order(crypto, state.root_key, order);
+    if (!head) return make_input_error("{}: {}", path.native(), describe_order_error(head.error()));
+    orders.emplace(head->table_id, std::move(order));
+  }
+  OrderLedger node_ledger;
+  for (const auto& [table_id, order] : orders) {
+    const OrderHead head = parse_order(order).value();
+    state.ledger.merge_order(head, order);
+    node_ledger.merge_order(head, order);
+  }
+  return node_ledger.get_revoked_ids();
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,20 @@
+// The authority's device records in the site list. Every station has a copy of that list, so it
+// outlives the authority's computer. It is authenticated, because a stolen pump has one too.
+#pragma once
+
+#include "authority/authority_store.h"
+
+namespace fieldmesh {
+
+/// Replaces the sites of `state`, and keeps the keys of the devices that `sites` has replaced.
+void replace_sites(AuthorityState& state, const std::vector<Site>& sites);
+
+/// Writes the site list of the unlocked `state`.
+[[nodiscard]] Result<> save_site_records(const std::filesystem::path& path,
+                                         const AuthorityState& state);
+
+/// Takes over the records of the site list at `path`. Fails if it was edited, belongs to another
+/// network or is older than the unlocked `state`. Discard `state` after an error.
+[[nodiscard]] Result<> adopt_site_records(const std::filesystem::path& path, AuthorityState& state);
+
+}  // namespace fieldmesh

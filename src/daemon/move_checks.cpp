@@ -1,0 +1,56 @@
+#include "daemon/move_checks.h"
+
+#include "crypto/host_crypto.h"
+#include "host/assignment_map.h"
+
+namespace fieldmesh::daemon {
+namespace {
+
+constexpr std::string_view kOutdatedAuthorityAdvice =
+    "If the authority was restored or copied, run `fieldmesh authority recover`, and sign the "
+    "order again";
+
+bool has_new_revocation(const RevocationLog& log, const StoredOrder& order) {
+  for (std::size_t index = 0; index < order.get_id_count(); ++index) {
+    if (!log.is_revoked(decode_id(order.read_id(index)))) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+RevocationLog::Result submit_checked_order(NodeHost& host, ByteView order) {
+  Node& node = host.get_node();
+  HostCrypto crypto;
+  const auto head = verify_order(crypto, host.get_identity().root_key, order);
+  const std::optional<StoredOrder> current = node.find_assignment_order();
+  if (!head || head->table_id.version == 0 || !current) return node.submit_order(order);
+
+  const StoredOrder submitted(*head, order);
+  const std::uint16_t current_version = current->get_table_id().version;
+  const AssignmentMap current_table = read_assignments(*current);
+  const AssignmentMap table = read_assignments(submitted);
+  const bool is_conflict = head->table_id.version == current_version && table != current_table;
+  if (is_conflict && !has_new_revocation(*node.find_revocation_log(), submitted)) {
+    throw RequestFailure(
+        "order_conflict",
+        fmt::format("other moves with the same version {} are in force, which the order would "
+                    "end. {}",
+                    current_version, kOutdatedAuthorityAdvice));
+  }
+  const RevocationLog::Result outcome = node.submit_order(order);
+  // A later order of the same authority repeats the moves that are still in force.
+  const bool is_repeated =
+      outcome == OrderOutcome::kRedundant && std::ranges::includes(current_table, table);
+  const bool is_ignored =
+      head->table_id.version < current_version && table != current_table && !is_repeated;
+  if (!outcome || !(is_conflict || is_ignored)) return outcome;
+  throw RequestFailure(
+      "moves_superseded",
+      fmt::format("the order's revocations are in force, but its moves, of version {}, {} those "
+                  "of version {}. {}",
+                  head->table_id.version, is_conflict ? "conflict with" : "are overridden by",
+                  current_version, kOutdatedAuthorityAdvice));
+}
+
+}  // namespace fieldmesh::daemon

@@ -1,0 +1,174 @@
+"""An authority that comes from an older backup, or from a copy of its directory."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from local_mesh import SCENARIO, wait_until
+
+ROSTER = """id,role,site,x_m,y_m
+1,pump,Weir,0,0
+2,controller,Orchard,50,30
+3,controller,Long Acre,60,0
+4,controller,Moor,0,60
+5,pump,Sluice,200,0
+"""
+SITE_LIST = Path("identities/sites.json")
+RECOVER = "authority recover --sites farm.json --orders orders.json --yes"
+
+
+@pytest.fixture(autouse=True)
+def provisioned_network(run_fieldmesh, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("FIELDMESH_PASSPHRASE", "passphrase of the test network")
+    monkeypatch.delenv("FIELDMESH_AUTHORITY", raising=False)
+    Path("scenario.toml").write_text(SCENARIO)
+    Path("roster.csv").write_text(ROSTER)
+    for command in ("authority init", "provision roster.csv", "authority backup backup.json"):
+        run_fieldmesh(*command.split())
+    return tmp_path
+
+
+@pytest.fixture
+def run_json(run_fieldmesh):
+    def run_command(command, *arguments, **options):
+        result = run_fieldmesh(*command.split(), *arguments, "--json", input="", **options)
+        return json.loads(result.stdout)
+
+    return run_command
+
+
+@pytest.fixture
+def submit_order(local_mesh, run_json, run_on_node):
+    """Signs an order with `command` and submits it to pump 1."""
+    local_mesh.start_nodes(1, 2)
+
+    def run_command(command, *arguments, **options):
+        order = run_json(command, *arguments)["order"]
+        return run_on_node(1, "submit", order, **options)
+
+    return run_command
+
+
+def restore_backup(run_json):
+    """Loses the authority's computer. The farm keeps the last site list."""
+    shutil.copy(SITE_LIST, "farm.json")
+    for name in ("authority", "identities"):
+        shutil.move(name, f"lost-{name}")
+    run_json("authority restore backup.json")
+
+
+def read_moves(local_mesh):
+    moves = local_mesh.connect_client(1).call_method("revocations")["assignments"]
+    return {move["id"]: move["pump"] for move in moves}
+
+
+@pytest.mark.parametrize("is_copied_by_hand", [False, True])
+def test_restored_authority_signs_only_what_needs_no_records(run_json, is_copied_by_hand):
+    run_json("replace 3 --with 20 --yes")
+    restore_backup(run_json)
+    if is_copied_by_hand:
+        shutil.copy("backup.json", "authority/authority.json")
+    Path("names.txt").write_text("Moor\n")
+    for command in (
+        "revoke Moor --yes",
+        "revoke --site Moor --yes",
+        "revoke --file names.txt --yes",
+        "revoke Moor --dry-run",
+        "replace 2 --with 20 --yes",
+        "provision roster.csv",
+        "move 2 --to 5 --yes",
+    ):
+        assert "authority recover" in run_json(command, expected_status=2)["error"], command
+    assert not SITE_LIST.exists()
+    assert run_json("revoke 4 20 --allow-unknown --yes")["revoked_ids"] == [4, 20]
+    assert run_json("rotate")["rotation_count"] == 1
+
+
+def test_recovery_gives_back_devices_keys_pumps_and_orders(
+    local_mesh, run_json, run_on_node, submit_order
+):
+    keys = [run_json(f"device keygen --key {name}")["public_key"] for name in "ab"]
+    roster = f"{ROSTER}20,controller,Far Field,90,90\n"
+    Path("roster.csv").write_text(roster)
+    run_json("provision roster.csv")
+    submit_order("replace 20 --with 21 --yes --public-key", keys[0])
+    submit_order("replace 21 --with 22 --yes --public-key", keys[1])
+    submit_order("replace 3 --with 4 --spare --yes --moved-at 2024-05-01")
+    roster = roster.replace("20,c", "22,c").replace("4,controller,Moor,0,60\n", "")
+    Path("roster.csv").write_text(roster.replace("3,c", "4,c") + "6,pump,Nearer,91,91\n")
+    run_json("provision roster.csv")
+    for command in ("move 22 --to 5 --yes", "move 1 --to 5 --yes", "move 1 --back --yes", "rotate"):
+        submit_order(command)
+    expected_status = run_json("authority status")
+    wait_until(lambda: local_mesh.get_status(1)["reconciled"])
+    Path("orders.json").write_text(run_on_node(1, "orders").stdout)
+
+    restore_backup(run_json)
+    assert run_json(RECOVER) == expected_status
+    assert run_json("provision roster.csv")["updated_count"] == 0
+    for path in Path("identities").iterdir():
+        assert path.read_bytes() == (Path("lost-identities") / path.name).read_bytes()
+    assert not Path("identities/22.identity").exists()
+    assert run_json("revoke --dry-run", "Far Field")["revoked_ids"] == [22]
+    for command, argument, message in (
+        ("replace 2 --yes --with", 22, "already provisioned"),
+        ("replace 2 --yes --with", 21, "cannot be reused"),
+        ("replace 2 --with 30 --yes --public-key", keys[0], "the same key"),
+    ):
+        assert message in run_json(command, argument, expected_status=2)["error"]
+    submit_order("replace 6 --with 9 --yes")
+    assert read_moves(local_mesh) == {22: 5, 6: 9}
+
+
+def test_recovery_refuses_untrustworthy_files(run_json):
+    shutil.copy(SITE_LIST, "older.json")
+    run_json("replace 3 --with 20 --yes")
+    Path("backup.json").unlink()
+    run_json("authority backup backup.json")
+    run_json("authority init --authority other")
+    run_json("provision roster.csv --authority other --output other")
+    foreign_order = run_json("rotate --authority other")["order"]
+    order_list = {"format": "fieldmesh-orders", "version": 1, "orders": [foreign_order]}
+    Path("orders.json").write_text(json.dumps(order_list))
+    document = json.loads(SITE_LIST.read_text())
+    document["sites"].append({"id": 66, "role": "pump", "site": "", "public_key": "09" * 32})
+    Path("edited.json").write_text(json.dumps(document))
+    del document["revision"]
+    Path("unauthenticated.json").write_text(json.dumps(document))
+    restore_backup(run_json)
+
+    for options, message in (
+        ("--sites farm.json", "both --sites and --orders"),
+        ("--sites farm.json --orders orders.json", "signature"),
+        ("--assume-current --sites older.json", "use the newest copy"),
+        ("--assume-current --sites edited.json", "edited"),
+        ("--assume-current --sites unauthenticated.json", "use the newest copy"),
+        ("--assume-current --sites other/sites.json", "another network"),
+    ):
+        assert message in run_json(f"authority recover -y {options}", expected_status=2)["error"]
+    run_json("provision roster.csv", expected_status=2)
+    run_json("authority recover --assume-current --sites farm.json")
+    assert run_json("revoke --dry-run", "Long Acre")["revoked_ids"] == [20]
+
+
+def test_moves_of_a_copied_authority_are_never_reported_as_applied(local_mesh, submit_order):
+    for name in ("first", "second"):
+        shutil.copytree("authority", name)
+    submit_order("move 3 --to 5 --yes")
+    result = submit_order("move 4 --to 5 --yes --authority first", expected_status=2)
+    assert "which the order would end" in result.stderr
+    assert read_moves(local_mesh) == {3: 5}
+
+    submit_order("move 4 --to 5 --yes")
+    for _ in range(2):
+        result = submit_order("replace 5 --with 9 --yes --authority second", expected_status=1)
+        assert "overridden" in result.stderr
+    assert local_mesh.get_status(1)["revoked_count"] == 1
+
+
+def test_orders_with_moves_may_be_submitted_in_reverse(run_json, run_on_node, submit_order):
+    earlier_order = run_json("move 3 --to 5 --yes")["order"]
+    submit_order("move 4 --to 5 --yes")
+    assert "changed nothing" in run_on_node(1, "submit", earlier_order).stdout

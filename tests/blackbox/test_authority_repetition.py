@@ -1,0 +1,112 @@
+"""Offline commands sign all that they say, also when they are interrupted or repeated."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+ROSTER = "id,role,pump_id\n1,pump,\n2,pump,\n10,controller,1\n11,controller,1\n12,controller,1\n"
+
+
+@pytest.fixture
+def run_json(run_fieldmesh, tmp_path, monkeypatch):
+    def run_command(command, *arguments, **options):
+        result = run_fieldmesh(*command.split(), *arguments, "--json", input="", **options)
+        return json.loads(result.stdout)
+
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("FIELDMESH_PASSPHRASE", "passphrase of the test network")
+    monkeypatch.delenv("FIELDMESH_AUTHORITY", raising=False)
+    Path("roster.csv").write_text(ROSTER)
+    run_command("authority init")
+    run_command("provision roster.csv")
+    return run_command
+
+
+def add_devices(run_json, rows):
+    Path("more.csv").write_text("id,role,pump_id\n1,pump,\n" + "".join(rows))
+    run_json("provision more.csv")
+
+
+def sign_moves(run_json, command):
+    order = run_json("inspect", run_json(f"{command} --yes")["order"])
+    return {move["id"]: move["pump"] for move in order["assignments"]}
+
+
+def test_cumulative_order_is_refused_if_its_moves_do_not_fit(run_json):
+    add_devices(run_json, (f"{node_id},controller,1\n" for node_id in range(100, 400)))
+    run_json("move --to 2 --yes", *range(100, 400))
+    run_json("revoke --allow-unknown --yes", *range(1000, 9000))
+    expected = run_json("authority status")
+    assert "size limit" in run_json("rotate --cumulative --yes", expected_status=2)["error"]
+    assert run_json("authority status") == expected
+
+
+def test_spare_does_not_keep_its_own_move(run_json):
+    sign_moves(run_json, "move 11 12 --to 2")
+    for _ in range(2):
+        assert sign_moves(run_json, "replace 10 --with 11 --spare") == {12: 2}
+
+
+def test_replacement_inherits_the_move_of_a_device_that_was_revoked_earlier(run_json):
+    sign_moves(run_json, "move 10 --to 2")
+    run_json("revoke 10 --yes")
+    sign_moves(run_json, "move 11 --to 2")
+    assert sign_moves(run_json, "replace 10 --with 20") == {11: 2, 20: 2}
+
+
+def test_repeated_replacement_refuses_another_key(run_json):
+    key = run_json("device keygen")["public_key"]
+    run_json("replace 10 --with 20 --yes")
+    result = run_json("replace 10 --with 20 --yes --public-key", key, expected_status=2)
+    assert "another key" in result["error"]
+
+
+def test_return_can_be_signed_again(run_json):
+    sign_moves(run_json, "move 1 10 --to 2")
+    assert run_json("move 1 --back --yes") == run_json("move 1 --back --yes")
+    assert "no move names" in run_json("move 11 --back --yes", expected_status=2)["error"]
+
+
+def test_withdrawal_does_not_exceed_the_pump_limit(run_json):
+    run_json("revoke 2 --yes")
+    add_devices(run_json, (f"{node_id},pump,\n" for node_id in range(100, 131)))
+    assert "33 pumps" in run_json("authority withdraw 2", expected_status=2)["error"]
+    assert run_json("authority status")["revoked_ids"] == [2]
+
+
+@pytest.mark.parametrize(
+    ("passphrase", "status"), [("€€€", 2), ("e\u0301" * 7, 2), ("€" * 8, 0)], ids=ascii
+)
+def test_passphrase_length_counts_characters(run_json, passphrase, status):
+    environment = {"FIELDMESH_PASSPHRASE": passphrase}
+    run_json("authority init --authority new", env=environment, expected_status=status)
+
+
+def test_rerun_reports_the_change_of_pump_of_a_failed_run(run_json):
+    Path("roster.csv").write_text(ROSTER.replace("10,controller,1", "10,controller,2"))
+    site_list = Path("identities/sites.json")
+    site_list.unlink()
+    site_list.mkdir()
+    run_json("provision roster.csv", expected_status=1)
+    site_list.rmdir()
+    assert run_json("provision roster.csv")["reassigned_ids"] == [10]
+    assert run_json("provision roster.csv")["reassigned_ids"] == []
+
+
+def test_rerun_syncs_the_files_of_an_interrupted_run(run_json, bin_directory):
+    command = ["strace", "--trace=syncfs", bin_directory / "fieldmesh", "provision", "roster.csv"]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert "Wrote 0 secret" in result.stdout
+    assert "syncfs(" in result.stderr
+
+
+@pytest.mark.parametrize("delimiter", ",;\t", ids=ascii)
+def test_ambiguous_metres_are_refused_with_any_delimiter(run_json, delimiter):
+    roster = "id,role,x_m,y_m\n1,pump,900,0\n10,controller,4.900,{}\n".replace(",", delimiter)
+    Path("roster.csv").write_text(roster.format(40))
+    error = run_json("provision roster.csv --dry-run", expected_status=2)["error"]
+    assert "4.900" in error and "ambiguous" in error
+    Path("roster.csv").write_text(roster.format(40.5))
+    assert run_json("provision roster.csv --dry-run")["sites"][2]["x_m"] == 4.9
