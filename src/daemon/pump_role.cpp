@@ -1,5 +1,6 @@
 #include "daemon/pump_role.h"
 
+#include "daemon/database_origin.h"
 #include "daemon/host_clock.h"
 #include "daemon/summary_methods.h"
 #include "station/schema.h"
@@ -64,11 +65,12 @@ class ExpiryConverter {
 
 class PumpRole final : public NodeRole {
  public:
-  PumpRole(const RoleContext& context, station::Database database)
+  PumpRole(const RoleContext& context, station::Database database, bool is_replaced)
       : directory_(context.directory),
         store_(std::move(database), wall_clock_),
         node_(context.platform, context.identity, context.settings, store_, wall_clock_,
               context.observer) {
+    if (is_replaced) store_.start_cursor_range();
     node_.get_quarantine().set_active(context.directory.is_restored());
     if (!context.directory.is_restored()) return;
     node_.handle_restore();
@@ -272,9 +274,10 @@ class PumpRole final : public NodeRole {
 }  // namespace
 
 Result<std::unique_ptr<NodeRole>> create_pump_role(const RoleContext& context) {
+  const bool is_replaced = is_database_replaced(context.directory);
   FIELDMESH_TRY_ASSIGN(station::Database database,
                        station::open_station_database(context.directory.get_database_path()));
-  return std::make_unique<PumpRole>(context, std::move(database));
+  return std::make_unique<PumpRole>(context, std::move(database), is_replaced);
 }
 
 }  // namespace fieldmesh::daemon

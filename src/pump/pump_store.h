@@ -68,6 +68,8 @@ struct PumpBatch {
   std::vector<MessageGap> gaps;
   /// If set, it replaces the stored ids. See LoanTracker.
   std::optional<std::set<NodeId>> borrowed_ids;
+  /// A controller has shown that the store lacks messages that this pump has acknowledged.
+  bool has_lost_messages = false;
 };
 
 /// PumpNode groups its writes in memory, so a store holds only committed state. A read that fails

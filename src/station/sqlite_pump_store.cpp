@@ -42,10 +42,12 @@ SqlitePumpStore::SqlitePumpStore(Database database, WallClock& clock, std::uintm
           "FROM inbox_pruning")) {}
 
 bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
+  is_cursor_range_due_ |= batch.has_lost_messages;
   try {
     if (!batch.messages.empty()) check_available_space();
     database_.run_transaction([&] {
-      if (is_cursor_range_due_) insert_cursor_range(database_, last_cursor_);
+      if (is_cursor_range_due_ && !has_cursor_range_)
+        insert_cursor_range(database_, initial_cursor_);
       if (!batch.messages.empty()) insert_messages(batch.messages);
       for (const auto& [id, bytes] : batch.controllers) {
         database_.execute_statement("REPLACE INTO controllers VALUES (?, ?)", id, bytes);
@@ -69,7 +71,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
     commit_error_ = error.what();
     return false;
   }
-  is_cursor_range_due_ = false;
+  has_cursor_range_ = is_cursor_range_due_;
   if (!batch.messages.empty()) last_cursor_ = batch.messages.back().cursor;
   return true;
 }

@@ -38,8 +38,8 @@ class SqlitePumpStore final : public PumpStore {
   /// the time that the node waits. Returns the number deleted. Later messages reuse the space.
   [[nodiscard]] Result<std::size_t> prune_inbox(InboxCursor last, std::uint32_t max_count);
 
-  /// Call it if another database may have used the cursors after the last one. If the disk refuses
-  /// the new range, it is part of the next successful commit.
+  /// Call it if another database may have used the cursors after the initial one. If the disk
+  /// refuses the new range, it is part of the next successful commit.
   void start_cursor_range();
 
   /// The reason for the latest failure of commit_batch().
@@ -58,7 +58,10 @@ class SqlitePumpStore final : public PumpStore {
   WallClock& clock_;
   std::uintmax_t reserved_bytes_;
   InboxCursor last_cursor_;
+  InboxCursor initial_cursor_ = last_cursor_;
+  /// Each boot starts at most one range, at `initial_cursor_`.
   bool is_cursor_range_due_ = false;
+  bool has_cursor_range_ = false;
   std::string commit_error_;
 };
 

@@ -170,7 +170,9 @@ def test_replaced_database_rewinds_the_cursor(local_mesh, station, broker):
     local_mesh.start_nodes(PUMP)
     station.deliver_readings(b"new history")
     broker.start_bridge()
-    assert broker.read_uplinks_until("new history")[-1]["cursor"] == 1
+    event = broker.read_uplinks_until("new history")[-1]
+    assert [event] == station.get_json("readings")["readings"]
+    broker.wait_for_bridge(1)
 
 
 def test_denied_readings_are_neither_skipped_nor_pruned(local_mesh, station, broker, tmp_path):

@@ -15,13 +15,13 @@ struct ExportOptions {
 void run_export(const ExportOptions& options, const PumpDirectory& directory, Output& output) {
   if (output.is_json()) throw ServiceError(kBadRequest, "for JSON, use `fieldmesh inbox --json`");
   const std::string path = options.site_list_path.value_or(directory.get_site_list_path());
-  const auto [sites, error] = SiteListCache(path).get_snapshot();
+  const auto [sites, error] = SiteListCache(path, directory).get_snapshot();
   if (error && (options.site_list_path || std::filesystem::exists(path))) {
     throw ServiceError(kBadRequest, "{}", *error);
   }
   if (error) std::cerr << "warning: without --sites, site names and replaced devices are unknown\n";
 
-  CsvExport csv(directory.open_database(), sites, parse_reading_query(options.parameters, *sites));
+  CsvExport csv(directory.open_database(), sites, options.parameters);
   const std::uint64_t cursor_count = csv.get_remaining_cursor_count();
   ProgressBar report_progress("Exporting");
   for (std::string chunk; std::cout && !(chunk = csv.read_chunk()).empty();) {

@@ -9,7 +9,7 @@ namespace {
 
 struct PruneOptions {
   std::string cutoff;
-  bool includes_unpublished = false;
+  PruneOverrides overrides;
   bool is_dry_run = false;
   bool is_confirmed = false;
 };
@@ -17,7 +17,7 @@ struct PruneOptions {
 void run_prune(const PruneOptions& options, const PumpDirectory& directory, Output& output) {
   const WallTime cutoff = parse_time("--before", options.cutoff);
   if (cutoff > get_system_time()) throw ServiceError(kBadRequest, "--before is in the future");
-  Pruning pruning(directory, cutoff, !options.includes_unpublished);
+  Pruning pruning(directory, cutoff, options.overrides);
   const auto describe_selection = [&] {
     return fmt::format("{} messages received before {}", pruning.get_selected_count(),
                        format_time(cutoff));
@@ -39,9 +39,16 @@ void run_prune(const PruneOptions& options, const PumpDirectory& directory, Outp
     text += fmt::format("\n{} more are kept for the MQTT bridge; see --include-unpublished.",
                         pruning.get_unpublished_count());
   }
+  if (pruning.get_doubtful_count() > 0) {
+    text += fmt::format(
+        "\n{} more are kept, because the clock may have been behind when they arrived; see "
+        "--trust-clock.",
+        pruning.get_doubtful_count());
+  }
   output.print_result({{"selected_count", pruning.get_selected_count()},
                        {"deleted_count", pruning.get_deleted_count()},
-                       {"unpublished_count", pruning.get_unpublished_count()}},
+                       {"unpublished_count", pruning.get_unpublished_count()},
+                       {"doubtful_count", pruning.get_doubtful_count()}},
                       text);
 }
 
@@ -54,8 +61,11 @@ void add_prune_command(CLI::App& parent) {
       .add_option("--before", options.cutoff, "Such as 2027-01-08 (UTC) or 2027-01-08T06:00:00Z")
       ->type_name("TIME")
       ->required();
-  command.add_flag("--include-unpublished", options.includes_unpublished,
+  command.add_flag("--include-unpublished", options.overrides.includes_unpublished,
                    "Also delete readings that the MQTT bridge has not published");
+  command.add_flag(
+      "--trust-clock", options.overrides.trusts_clock,
+      "Also delete readings whose dates a step of the clock or a reboot puts in doubt");
   command.add_flag("--dry-run", options.is_dry_run, "Only count the readings");
   command.add_flag("-y,--yes", options.is_confirmed, "Do not ask for confirmation");
 }

@@ -24,8 +24,7 @@ void sleep_unless_stopped(seconds duration, const std::stop_token& stop_token) {
 
 void apply_retention(StationContext& station, std::chrono::days max_age,
                      const std::stop_token& stop_token) {
-  Pruning pruning(station.directory, max_age,
-                  /*keeps_unpublished=*/station.bridge_status.get_value().has_value());
+  Pruning pruning(station.directory, max_age);
   while (!pruning.is_complete() && !stop_token.stop_requested()) pruning.delete_next_batch();
 }
 

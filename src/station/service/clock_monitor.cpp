@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "core/base/time.h"
+#include "station/clock_runs.h"
 #include "station/service/time_text.h"
 
 namespace fieldmesh::station {
@@ -19,7 +22,29 @@ std::string describe_step(WallTime before, WallTime after) {
       format_time(before), format_time(after));
 }
 
-/// Also finds a step that occurred while the pump or the station was off.
+/// Finds a step within one boot of the host, whether or not the station was running.
+std::optional<std::string> find_recorded_step(const Database& database) {
+  const WallTime now = get_system_time();
+  ClockRun later{{}, now, read_host_boot(now)};
+  // A step after the last message counts from that message.
+  Query last =
+      database.start_query("SELECT minute_ms FROM inbox_minutes ORDER BY first_cursor DESC");
+  if (!last.fetch_row()) return std::nullopt;
+  bool is_last_run = true;
+  for (const ClockRun& run : load_clock_runs(database, kAlarmDuration.count())) {
+    if (now - later.first_received_at > kAlarmDuration) break;
+    const auto step = later.boot.started_at - run.boot.started_at;
+    const bool is_expired =
+        std::exchange(is_last_run, false) && now - step - last.get_time(0) > kAlarmDuration;
+    if (run.boot.id == later.boot.id && std::chrono::abs(step) > kMaxCorrection && !is_expired) {
+      return describe_step(later.first_received_at - step, later.first_received_at);
+    }
+    later = run;
+  }
+  return std::nullopt;
+}
+
+/// Also finds a step that occurred while the host was off.
 std::optional<std::string> find_stored_step(const Database& database) {
   Query minutes =
       database.start_query("SELECT minute_ms FROM inbox_minutes ORDER BY first_cursor DESC LIMIT ?",
@@ -40,6 +65,7 @@ std::optional<std::string> ClockMonitor::find_fault(const Database& database) {
     return fmt::format("the clock reads {}; set it", format_time(now));
   }
   if (auto step = find_observed_step()) return step;
+  if (auto step = find_recorded_step(database)) return step;
   return find_stored_step(database);
 }
 

@@ -24,10 +24,14 @@ std::optional<InboxCursor> find_first_cursor(const Database& database, const Sit
 
 }  // namespace
 
-CsvExport::CsvExport(Database database, std::shared_ptr<const SiteIndex> sites, ReadingQuery query)
-    : database_(std::move(database)), sites_(std::move(sites)), query_(std::move(query)) {
+CsvExport::CsvExport(Database database, std::shared_ptr<const SiteIndex> sites,
+                     const QueryParameters& parameters)
+    : database_(std::move(database)),
+      sites_(std::move(sites)),
+      query_(parse_reading_query(parameters, *sites_, database_)) {
   const auto oldest = find_first_cursor(database_, *sites_, query_, /*is_newest_first=*/false);
   const auto newest = find_first_cursor(database_, *sites_, query_, /*is_newest_first=*/true);
+  check_resume_cursor(database_, query_);
   const bool has_match = oldest && newest;
   query_.filter.after = InboxCursor{has_match ? to_underlying(*oldest) - 1 : 0};
   query_.filter.before = InboxCursor{has_match ? to_underlying(*newest) + 1 : 1};
@@ -62,7 +66,7 @@ void CsvExport::append_row(const StoredMessage& reading, std::string& chunk) con
   const auto text = get_payload_text(message.payload);
   const std::optional<WallTime> sent_at = to_wall_time(message.sent_at);
   fmt::format_to(std::back_inserter(chunk), FMT_COMPILE("{},{},{},{},{},0x{},{},{:d},{}\r\n"),
-                 to_underlying(message.cursor), format_time(reading.received_at),
+                 to_underlying(reading.reading_cursor), format_time(reading.received_at),
                  quote_csv_text(get_site_name(reading, *sites_)), to_underlying(message.source),
                  client::format_message_id(message.id), encode_hex(message.payload),
                  text ? quote_csv_text(*text) : "", message.kind == MessageKind::kUnordered,

@@ -8,8 +8,9 @@ namespace fieldmesh::station {
 /// between chunks, so a slow consumer cannot make the write-ahead log grow.
 class CsvExport {
  public:
-  /// Ignores the `max_count` of `query`.
-  CsvExport(Database database, std::shared_ptr<const SiteIndex> sites, ReadingQuery query);
+  /// `parameters` are as for parse_reading_query(), but `limit` is ignored.
+  CsvExport(Database database, std::shared_ptr<const SiteIndex> sites,
+            const QueryParameters& parameters);
 
   /// Returns the header, then whole rows, then an empty string. Throws ServiceError if rows that
   /// were still to be exported may have been pruned.

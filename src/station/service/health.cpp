@@ -84,9 +84,8 @@ Message check_write_ahead_log(const Health& health) {
 }
 
 Message check_site_list(const Health& health) {
-  if (health.sites.error) return "cannot load the site list: " + *health.sites.error;
-  if (!health.node || health.sites.index->find_site(health.node->node)) return std::nullopt;
-  return fmt::format("the site list does not contain pump {}", health.node->node);
+  if (!health.sites.error) return std::nullopt;
+  return "cannot load the site list: " + *health.sites.error;
 }
 
 Message check_replaced_devices(const Health& health) {

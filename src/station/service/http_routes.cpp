@@ -110,10 +110,12 @@ void serve_valves(StationContext& station, const Request& request, Response& res
 
 void serve_readings(StationContext& station, const Request& request, Response& response) {
   const auto sites = station.sites.get_snapshot().index;
-  ReadingQuery query = parse_reading_query(request.params, *sites);
+  const Database database = station.directory.open_database();
+  ReadingQuery query = parse_reading_query(request.params, *sites, database);
   const std::size_t page_size = query.filter.max_count;
   query.filter.max_count = page_size + 1;
-  const auto readings = query_readings(station.directory.open_database(), *sites, query);
+  const auto readings = query_readings(database, *sites, query);
+  check_resume_cursor(database, query);
   Json page = Json::array();
   for (const StoredMessage& reading : readings) {
     if (page.size() < page_size) page.push_back(encode_reading(reading, *sites));
@@ -144,8 +146,8 @@ void serve_csv(StationContext& station, const std::shared_ptr<Semaphore>& export
                const Request& request, Response& response) {
   if (request.has_param("limit")) throw ServiceError(kBadRequest, "an export takes no limit");
   const auto sites = station.sites.get_snapshot().index;
-  const auto csv = std::make_shared<CsvExport>(station.directory.open_database(), sites,
-                                               parse_reading_query(request.params, *sites));
+  const auto csv =
+      std::make_shared<CsvExport>(station.directory.open_database(), sites, request.params);
   if (!export_permits->try_acquire()) {
     throw ServiceError(kLimitExceeded, "{} exports are already running", kMaxExportCount);
   }

@@ -43,4 +43,35 @@ InboxCursor find_last_prunable_cursor(const Database& database, const PruneCutof
   return std::visit([&](auto limit) { return find_last_cursor(database, limit); }, cutoff);
 }
 
+std::optional<InboxCursor> find_first_doubtful_cursor(const Database& database, WallTime cutoff,
+                                                      const HostBoot& boot, WallTime now) {
+  std::optional<InboxCursor> first_doubtful;
+  std::vector<ClockRun> runs = load_clock_runs(database);
+  // The messages before the first run get its correction.
+  if (!runs.empty()) runs.push_back({InboxCursor{1}, {}, runs.back().boot});
+  ClockRun later{InboxCursor{INT64_MAX}, now, boot};
+  // The most by which the clock was behind during the run.
+  WallTime::duration correction{};
+  for (const ClockRun& run : runs) {
+    if (run.boot.id == later.boot.id) {
+      correction += later.boot.started_at - run.boot.started_at;
+    } else {
+      const auto last = query_inbox(
+          database, {.before = later.first_cursor, .is_newest_first = true, .max_count = 1});
+      if (last.empty()) break;
+      correction += later.first_received_at - last.front().received_at;
+    }
+    if (correction > kClockJitter) {
+      const auto doubtful =
+          query_inbox(database, {.after = InboxCursor{to_underlying(run.first_cursor) - 1},
+                                 .before = later.first_cursor,
+                                 .received = TimeRange{cutoff - correction},
+                                 .max_count = 1});
+      if (!doubtful.empty()) first_doubtful = doubtful.front().message.cursor;
+    }
+    later = run;
+  }
+  return first_doubtful;
+}
+
 }  // namespace fieldmesh::station

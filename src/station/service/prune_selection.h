@@ -1,17 +1,22 @@
 // Selects the messages to delete, from receive times that a wrong clock may have produced.
 #pragma once
 
+#include <optional>
 #include <variant>
 
-#include "core/message.h"
-#include "station/database.h"
+#include "station/clock_runs.h"
 
 namespace fieldmesh::station {
 
 /// A time before which, or an age above which, messages are deleted.
 using PruneCutoff = std::variant<WallTime, std::chrono::days>;
 
-/// Returns the end of the longest prefix of the inbox that is certainly beyond `cutoff`.
+/// Returns the end of the longest prefix of the inbox whose receive times are beyond `cutoff`.
 InboxCursor find_last_prunable_cursor(const Database& database, const PruneCutoff& cutoff);
+
+/// Returns the first message that may have arrived at or after `cutoff` if the clock was behind
+/// then and reads `now` correctly. Neither a step nor the time between two boots counts as age.
+std::optional<InboxCursor> find_first_doubtful_cursor(const Database& database, WallTime cutoff,
+                                                      const HostBoot& boot, WallTime now);
 
 }  // namespace fieldmesh::station

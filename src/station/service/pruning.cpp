@@ -3,18 +3,31 @@
 #include <thread>
 
 #include "station/service/service_state.h"
+#include "station/system_wall_clock.h"
 
 namespace fieldmesh::station {
 
-Pruning::Pruning(const PumpDirectory& directory, const PruneCutoff& cutoff, bool keeps_unpublished)
+Pruning::Pruning(const PumpDirectory& directory, const PruneCutoff& cutoff,
+                 PruneOverrides overrides)
     : pump_(directory), database_(directory.open_database()) {
   last_cursor_ = to_underlying(find_last_prunable_cursor(database_, cutoff));
   const auto pruned_cursor =
       database_.query_integer<std::uint64_t>("SELECT last_pruned_cursor FROM inbox_pruning");
   const auto count_selected = [&] { return last_cursor_ - std::min(last_cursor_, pruned_cursor); };
-  const std::uint64_t expired_count = count_selected();
+  const std::uint64_t dated_count = count_selected();
 
-  if (keeps_unpublished && std::filesystem::exists(directory.get_service_state_path())) {
+  if (const auto* time = std::get_if<WallTime>(&cutoff);
+      time != nullptr && !overrides.trusts_clock) {
+    const WallTime now = get_system_time();
+    if (const auto first = find_first_doubtful_cursor(database_, *time, read_host_boot(now), now)) {
+      last_cursor_ = std::min(last_cursor_, to_underlying(*first) - 1);
+    }
+  }
+  const std::uint64_t expired_count = count_selected();
+  doubtful_count_ = dated_count - expired_count;
+
+  if (!overrides.includes_unpublished &&
+      std::filesystem::exists(directory.get_service_state_path())) {
     if (const auto position = ServiceState(directory).load_publish_position()) {
       const InboxCursor published_cursor = pump_.translate_cursor(position->boot, position->cursor);
       last_cursor_ = std::min(last_cursor_, to_underlying(published_cursor));

@@ -5,16 +5,25 @@
 
 namespace fieldmesh::station {
 
+struct PruneOverrides {
+  /// Also selects messages after the saved position of the MQTT bridge.
+  bool includes_unpublished = false;
+  /// Also selects messages from find_first_doubtful_cursor() on.
+  bool trusts_clock = false;
+};
+
 /// Deletes the oldest messages through the node, which is the database's only writer.
 class Pruning {
  public:
-  /// Selects the messages up to find_last_prunable_cursor(). With
-  /// `keeps_unpublished`, it also stops at the saved position of the MQTT bridge, if there is one.
-  Pruning(const PumpDirectory& directory, const PruneCutoff& cutoff, bool keeps_unpublished);
+  /// Selects the messages up to find_last_prunable_cursor() that are certainly that old and, if
+  /// the pump has ever had an MQTT bridge, published.
+  Pruning(const PumpDirectory& directory, const PruneCutoff& cutoff, PruneOverrides overrides = {});
 
   std::uint64_t get_selected_count() const { return selected_count_; }
   /// Messages that are old enough, but are kept for the MQTT bridge.
   std::uint64_t get_unpublished_count() const { return unpublished_count_; }
+  /// Messages that are dated before the cutoff, but may be newer.
+  std::uint64_t get_doubtful_count() const { return doubtful_count_; }
   std::uint64_t get_deleted_count() const { return deleted_count_; }
   bool is_complete() const { return deleted_count_ >= selected_count_; }
 
@@ -27,6 +36,7 @@ class Pruning {
   std::uint64_t last_cursor_ = 0;
   std::uint64_t selected_count_ = 0;
   std::uint64_t unpublished_count_ = 0;
+  std::uint64_t doubtful_count_ = 0;
   std::uint64_t deleted_count_ = 0;
 };
 

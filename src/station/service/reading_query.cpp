@@ -26,6 +26,26 @@ SiteSelection resolve_site(std::string_view text, const SiteIndex& sites) {
   return *std::move(site);
 }
 
+CursorTranslation translate_cursor(const Database& database, std::string_view name,
+                                   std::uint64_t value) {
+  if (const auto result = translate_reading_cursor(database, ReadingCursor{value})) return *result;
+  throw ServiceError(
+      "cursor_unknown",
+      "{}={} is from a database that a restore has replaced; select by time, or start at 0", name,
+      value);
+}
+
+InboxCursor find_resume_cursor(const Database& database, std::uint64_t after) {
+  const InboxCursor cursor = translate_cursor(database, "after", after).cursor;
+  const auto last = database.query_integer<InboxCursor>(
+      "SELECT coalesce((SELECT max(cursor) FROM inbox), last_pruned_cursor) FROM inbox_pruning");
+  if (cursor <= last) return cursor;
+  throw ServiceError("cursor_ahead",
+                     "after={} is past the last cursor {}; if the database was replaced or "
+                     "restored, select by time, or start at 0",
+                     after, to_underlying(to_reading_cursor(database, last)));
+}
+
 /// Returns the first `max_count` messages of any kind.
 std::vector<StoredMessage> query_messages(const Database& database, const ReadingQuery& query) {
   if (!query.site) return query_inbox(database, query.filter);
@@ -46,7 +66,8 @@ std::vector<StoredMessage> query_messages(const Database& database, const Readin
 
 }  // namespace
 
-ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIndex& sites) {
+ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIndex& sites,
+                                 const Database& database) {
   ReadingQuery query;
   TimeRange times;
   for (const auto& [name, text] : parameters) {
@@ -56,9 +77,14 @@ ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIn
     } else if (name == "from" || name == "to") {
       (name == "from" ? times.begin : times.end) = parse_time(name, text);
       query.filter.received = times;
-    } else if (name == "after" || name == "before") {
-      (name == "after" ? query.filter.after : query.filter.before) =
-          InboxCursor{parse_integer(name, text, 0, INT64_MAX)};
+    } else if (name == "after") {
+      if (const std::uint64_t after = parse_integer(name, text, 0, INT64_MAX); after > 0) {
+        query.resume_cursor = query.filter.after = find_resume_cursor(database, after);
+      }
+    } else if (name == "before") {
+      const auto [cursor, is_exact] =
+          translate_cursor(database, name, parse_integer(name, text, 0, INT64_MAX));
+      query.filter.before = InboxCursor{to_underlying(cursor) + (is_exact ? 0 : 1)};
     } else if (name == "limit") {
       query.filter.max_count = parse_integer(name, text, 1, kMaxPageSize);
     } else if (name == "order") {
@@ -72,6 +98,16 @@ ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIn
   }
   if (times.begin >= times.end) throw ServiceError(kBadRequest, "from must be earlier than to");
   return query;
+}
+
+void check_resume_cursor(const Database& database, const ReadingQuery& query) {
+  const auto last_pruned =
+      database.query_integer<InboxCursor>("SELECT last_pruned_cursor FROM inbox_pruning");
+  if (query.resume_cursor.value_or(last_pruned) >= last_pruned) return;
+  throw ServiceError("cursor_pruned",
+                     "{} messages after that cursor have been pruned; continue with after={}",
+                     to_underlying(last_pruned) - to_underlying(*query.resume_cursor),
+                     to_underlying(to_reading_cursor(database, last_pruned)));
 }
 
 std::vector<StoredMessage> query_readings(const Database& database, const SiteIndex& sites,
@@ -103,7 +139,7 @@ std::optional<std::string_view> get_payload_text(const Payload& payload) {
 Json encode_reading(const StoredMessage& reading, const SiteIndex& sites) {
   const InboxMessage& message = reading.message;
   const auto text = get_payload_text(message.payload);
-  return {{"cursor", message.cursor},
+  return {{"cursor", reading.reading_cursor},
           {"received_us", client::to_microseconds(reading.received_at)},
           {"sent_us", client::encode_time(message.sent_at)},
           {"site", get_site_name(reading, sites)},

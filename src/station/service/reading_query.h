@@ -13,6 +13,8 @@ struct ReadingQuery {
   /// Its `source` is unused.
   InboxFilter filter{.max_count = 100};
   std::optional<SiteSelection> site;
+  /// Set if the client continues after this message, and therefore expects every later one.
+  std::optional<InboxCursor> resume_cursor;
 
   /// Excludes `cursor` and everything before it in the query's order.
   void advance_past(InboxCursor cursor) {
@@ -22,8 +24,14 @@ struct ReadingQuery {
 
 using QueryParameters = std::multimap<std::string, std::string>;
 
-/// Throws ServiceError for an unknown, repeated or invalid parameter.
-ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIndex& sites);
+/// Throws ServiceError for an unknown, repeated or invalid parameter, and for a cursor that
+/// `database` cannot translate.
+ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIndex& sites,
+                                 const Database& database);
+
+/// Throws ServiceError if messages after `query.resume_cursor` have been pruned. Call it after
+/// query_readings(), because pruning may run concurrently.
+void check_resume_cursor(const Database& database, const ReadingQuery& query);
 
 /// Skips valve reports. Returns fewer than `max_count` readings only if no more match.
 std::vector<StoredMessage> query_readings(const Database& database, const SiteIndex& sites,

@@ -63,13 +63,26 @@ SiteListCache::Snapshot SiteListCache::get_snapshot() {
     version = {static_cast<std::int64_t>(file.st_ino), file.st_size, file.st_ctim.tv_sec,
                file.st_ctim.tv_nsec};
   }
-  if (std::exchange(version_, version) == version) return snapshot_;
-  if (auto sites = load_site_list(path_)) {
-    snapshot_ = {std::make_shared<SiteIndex>(*std::move(sites))};
+  const auto start_time = std::chrono::steady_clock::now();
+  const bool is_retry_due = snapshot_.error && start_time >= retry_time_;
+  if (std::exchange(version_, version) == version && !is_retry_due) return snapshot_;
+  if (auto index = load_index()) {
+    snapshot_ = {*std::move(index)};
   } else {
-    snapshot_.error = sites.error().message;
+    snapshot_.error = index.error().message;
+    // A large invalid list takes at most a tenth of the time. A failed open() is retried at once.
+    retry_time_ = start_time + 10 * (std::chrono::steady_clock::now() - start_time);
   }
   return snapshot_;
+}
+
+Result<std::shared_ptr<const SiteIndex>> SiteListCache::load_index() const {
+  FIELDMESH_TRY_ASSIGN(std::vector<Site> sites, load_site_list(path_));
+  FIELDMESH_TRY_ASSIGN(const NodeId pump_id, directory_.read_pump_id());
+  auto index = std::make_shared<const SiteIndex>(std::move(sites));
+  const Site* site = index->find_site(pump_id);
+  if (site != nullptr && site->role == Role::kPump) return index;
+  return make_input_error("{} does not contain pump {}", path_.native(), pump_id);
 }
 
 }  // namespace fieldmesh::station

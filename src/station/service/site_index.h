@@ -7,7 +7,7 @@
 #include <unordered_map>
 
 #include "host/site.h"
-#include "pump/wall_clock.h"
+#include "station/service/pump_directory.h"
 
 namespace fieldmesh::station {
 
@@ -36,7 +36,8 @@ class SiteIndex {
   std::unordered_map<NodeId, std::size_t> site_indexes_;
 };
 
-/// A site list file, which is loaded again whenever it changes. Thread-safe.
+/// A site list file, which is loaded again whenever it changes, and after a failure. A list that
+/// lacks the pump of `directory` is unusable. Thread-safe.
 class SiteListCache {
  public:
   struct Snapshot {
@@ -46,7 +47,8 @@ class SiteListCache {
     std::optional<std::string> error;
   };
 
-  explicit SiteListCache(std::filesystem::path path) : path_(std::move(path)) {}
+  SiteListCache(std::filesystem::path path, PumpDirectory directory)
+      : path_(std::move(path)), directory_(std::move(directory)) {}
 
   Snapshot get_snapshot();
 
@@ -54,10 +56,14 @@ class SiteListCache {
   /// The inode number, the size and the status change time.
   using FileVersion = std::array<std::int64_t, 4>;
 
+  Result<std::shared_ptr<const SiteIndex>> load_index() const;
+
   std::filesystem::path path_;
+  PumpDirectory directory_;
   std::mutex mutex_;
   std::optional<FileVersion> version_;
   Snapshot snapshot_;
+  std::chrono::steady_clock::time_point retry_time_;
 };
 
 }  // namespace fieldmesh::station

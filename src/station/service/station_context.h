@@ -32,7 +32,7 @@ struct BridgeStatus {
 /// What the threads of a running station share.
 struct StationContext {
   StationContext(PumpDirectory pump_directory, std::filesystem::path site_list_path)
-      : directory(std::move(pump_directory)), sites(std::move(site_list_path)) {}
+      : directory(std::move(pump_directory)), sites(std::move(site_list_path), directory) {}
 
   const PumpDirectory directory;
   SiteListCache sites;

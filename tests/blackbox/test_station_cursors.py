@@ -1,0 +1,86 @@
+"""An incremental export misses no reading, or is refused."""
+
+import shutil
+import signal
+import time
+
+import pytest
+from local_mesh import PUMP, find_free_port, wait_until
+from test_station_data import parse_csv
+
+
+def restore_pump(station, backup, loss):
+    station.mesh.stop_node(PUMP, signal.SIGTERM)
+    if loss in ("restored directory", "empty directory"):
+        shutil.rmtree(station.directory)
+    for path in station.directory.glob("station.db*"):
+        path.unlink()
+    if loss == "restored directory":
+        shutil.copytree(backup, station.directory)
+    if loss == "restored database":
+        shutil.copy(backup / "station.db", station.directory)
+    station.mesh.start_nodes(PUMP)
+    station.mesh.connect_client(PUMP).call_method("confirm_restore")
+
+
+def read_pages(station, cursor):
+    readings = []
+    while page := station.get_json(f"readings?after={cursor}&limit=2")["readings"]:
+        readings += page
+        cursor = page[-1]["cursor"]
+    return readings
+
+
+@pytest.mark.parametrize("loss", ["restored directory", "restored database", "deleted database"])
+def test_cursor_from_before_a_loss_skips_nothing(station, tmp_path, loss):
+    station.deliver_readings(b"saved")
+    station.run_command("backup", tmp_path / "backup")
+    station.deliver_readings(b"lost 1", b"lost 2")
+    cursor = parse_csv(station.run_command("export").stdout)[-1][0]
+    restore_pump(station, tmp_path / "backup", loss)
+    station.deliver_readings(b"new")
+    station.start_server()
+
+    expected = ["saved"] * loss.startswith(("deleted", "empty")) + ["lost 1", "lost 2", "new"]
+    rows = parse_csv(station.run_command("export", "--after", cursor).stdout)
+    assert [row[6] for row in rows] == expected
+    assert [str(entry["cursor"]) for entry in read_pages(station, cursor)] == [r[0] for r in rows]
+    assert station.get_reading_texts(f"before={rows[-1][0]}&order=newest&limit=1") == ["lost 2"]
+
+
+def test_cursor_from_another_restore_of_the_backup_skips_nothing(station, tmp_path):
+    station.deliver_readings(b"saved")
+    station.run_command("backup", tmp_path / "backup")
+    station.start_server()
+    restore_pump(station, tmp_path / "backup", "restored database")
+    station.deliver_readings(b"first restore")
+    cursor = read_pages(station, 0)[-1]["cursor"]
+    restore_pump(station, tmp_path / "backup", "restored database")
+    station.deliver_readings(b"second restore")
+    error = station.get_json(f"readings?after={cursor}", 400)["error"]
+    assert error["code"] in ("cursor_unknown", "cursor_ahead")
+
+
+def test_pruned_and_future_cursors_are_refused(station):
+    station.insert_old_readings(10)
+    station.start_server()
+    station.run_command("prune", "--before=2020-01-01T00:00:06Z", "--yes")
+    for cursor, code in ((4, "cursor_pruned"), (11, "cursor_ahead")):
+        for path in ("readings", "readings.csv"):
+            assert station.get_json(f"{path}?after={cursor}", 400)["error"]["code"] == code
+    assert "after=5" in station.run_command("export", "--after=4", expected_status=1).stderr
+    for cursor in (0, 5):
+        assert [entry["cursor"] for entry in read_pages(station, cursor)] == [6, 7, 8, 9, 10]
+
+
+def test_retention_without_the_broker_options_keeps_unpublished_readings(station):
+    station.insert_old_readings(1000, interval_s=600)
+    station.start_server("--mqtt-host=127.0.0.1", f"--mqtt-port={find_free_port()}")
+    station.stop_server()
+    station.start_server("--retain-days=1")
+    time.sleep(3)
+    assert station.get_json("readings")["readings"][0]["cursor"] == 1
+    station.stop_server()
+    (station.directory / "service.db").unlink()
+    station.start_server("--retain-days=1")
+    wait_until(lambda: station.get_json("readings")["readings"][0]["cursor"] == 850)

@@ -1,0 +1,46 @@
+"""Which site list the station uses."""
+
+import json
+import os
+import resource
+
+import pytest
+from local_mesh import PUMP, RELAY, wait_until
+
+
+@pytest.mark.parametrize("has_controller_with_the_id", [False, True])
+def test_list_without_this_pump_is_not_used(station, has_controller_with_the_id):
+    station.update_site(RELAY, site="Ford", block="North")
+    station.start_server()
+    station.deliver_readings(b"first")
+    document = json.loads(station.site_list_path.read_text())
+    sites = {site["id"]: site for site in document["sites"]}
+    controller = sites[RELAY] | {"site": "Other", "block": "South", "pump_id": 9}
+    document["sites"] = [controller, sites[PUMP] | {"id": 9}]
+    if has_controller_with_the_id:
+        document["sites"].insert(0, controller | {"id": PUMP})
+    station.site_list_path.write_text(json.dumps(document))
+
+    assert f"does not contain pump {PUMP}" in station.get_alarms()["site_list_unusable"]
+    assert station.get_json("readings")["readings"][0]["site"] == "Ford"
+    for _ in range(2):
+        station.post_json("valves", 404, action="open", duration_s=60, block="South")
+        station.stop_server()
+        station.start_server()
+    assert station.get_valve_commands() == []
+
+
+def test_list_is_loaded_again_after_the_descriptor_limit(station):
+    station.start_server()
+    station.update_site(RELAY, block="North")
+    pid = station.process.pid
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    used = {int(name) for name in os.listdir(f"/proc/{pid}/fd")}
+    # Leaves one descriptor, which the connection takes.
+    limit = min(set(range(len(used) + 1)) - used) + 1
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (limit, limits[1]))
+    assert "site_list_unusable" in station.get_alarms()
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+    wait_until(lambda: "site_list_unusable" not in station.get_alarms(), 10)
+    result = station.post_json("valves", action="close", block="North")
+    assert [valve["controller"] for valve in result["valves"]] == [RELAY]
