@@ -11,7 +11,7 @@ namespace {
 
 /// A new name alone is a renaming, and a new position alone is a correction.
 bool is_move(const Site& site, const RosterEntry& entry) {
-  if (entry.name.empty() || entry.name == site.name) return false;
+  if (site.name.empty() || entry.name.empty() || entry.name == site.name) return false;
   if (site.geo_position && entry.geo_position) return site.geo_position != entry.geo_position;
   return site.position && entry.position && site.position != entry.position;
 }
@@ -73,6 +73,10 @@ Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
     if (sites_[index].pump_id != previous_sites[index].pump_id)
       changes.reassigned_ids.push_back(id);
   }
+  // A site keeps its history through a new name or a corrected position.
+  update_former_sites(find_former_site_keys(previous_sites),
+                      {relocated_ids_.begin(), relocated_ids_.end()});
+  update_former_sites(find_former_site_keys(sites_), {});
   return changes;
 }
 
@@ -191,20 +195,38 @@ Result<std::optional<PublicKey>> SiteRegistry::release_spare(const Replacement& 
     return make_input_error("id {} is not a spare: it replaced id {} at site {:?}", spare.id,
                             spare.replaced_ids.back(), spare.name);
   }
-  std::erase(sites_, spare);
+  const bool was_installed = !spare.name.empty() || (spare.position && !spare.is_spare);
+  if (was_installed) FIELDMESH_TRY(record_relocation(spare));
+  std::erase_if(sites_, [&](const Site& site) { return site.id == spare.id; });
   rebuild_indices();
-  FIELDMESH_TRY(record_relocation(spare));
   std::ranges::copy(spare.former_sites,
                     std::back_inserter(sites_[site_indices_.at(replacement.old_id)].former_sites));
   return spare.public_key;
 }
 
 Result<> SiteRegistry::record_relocation(Site& site) {
-  if (site.name.empty() || site.role == Role::kPump) return {};
+  if (site.role == Role::kPump) return {};
   if (relocated_ids_.empty()) FIELDMESH_TRY(relocation_time_.check_clock(sites_));
-  record_move(site, relocation_time_.get_time());
+  record_move(site, relocation_time_.get_time(), is_name_shared(site));
   relocated_ids_.push_back(site.id);
   return {};
+}
+
+bool SiteRegistry::is_name_shared(const Site& site) const {
+  return find_ids_by_name(site.name).size() != 1;
+}
+
+void SiteRegistry::update_former_sites(const FormerSiteKeys& keys, const NodeIdSet& moved_ids) {
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    for (std::size_t former_index = 0; former_index < keys[index].size(); ++former_index) {
+      const SiteKey key = keys[index][former_index];
+      if (key >= keys.size() || moved_ids.contains(sites_[key].id)) continue;
+      const Site& site = sites_[key];
+      FormerSite& former = sites_[index].former_sites[former_index];
+      former = {former.device, site.name,         former.moved_at,
+                site.position, site.geo_position, is_name_shared(site)};
+    }
+  }
 }
 
 void SiteRegistry::rebuild_indices() {

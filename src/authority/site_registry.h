@@ -7,6 +7,7 @@
 #include "authority/order_ledger.h"
 #include "authority/relocation_time.h"
 #include "host/roster.h"
+#include "host/site_history.h"
 
 namespace fieldmesh {
 
@@ -60,6 +61,10 @@ class SiteRegistry {
   Result<std::optional<PublicKey>> release_spare(const Replacement& replacement);
   Result<> install_replacement(const Replacement& replacement);
   Result<> record_relocation(Site& site);
+  bool is_name_shared(const Site& site) const;
+  /// Copies the name and position of each site to the entries that `keys` links to it, unless its
+  /// device is in `moved_ids`.
+  void update_former_sites(const FormerSiteKeys& keys, const NodeIdSet& moved_ids);
   void rebuild_indices();
 
   std::vector<Site> sites_;

@@ -20,9 +20,13 @@ void project_geo_positions(std::vector<Site*> sites) {
   }
 }
 
-void record_move(Site& site, CalendarTime time) {
-  for (const NodeId id : site.replaced_ids) site.former_sites.push_back({id, site.name, time});
-  site.former_sites.push_back({site.id, site.name, time});
+void record_move(Site& site, CalendarTime time, bool is_name_shared) {
+  const auto add_device = [&](NodeId id) {
+    site.former_sites.push_back(
+        {id, site.name, time, site.position, site.geo_position, is_name_shared});
+  };
+  std::ranges::for_each(site.replaced_ids, add_device);
+  add_device(site.id);
 }
 
 bool is_site_name(std::string_view text) {

@@ -32,6 +32,10 @@ struct FormerSite {
   NodeId device{};
   std::string name;
   CalendarTime moved_at;
+  /// These tell the site apart from others of its name. A site list of version 1 lacks them.
+  std::optional<SitePosition> position;
+  std::optional<GeoPosition> geo_position;
+  bool is_name_shared = false;
 
   bool operator==(const FormerSite&) const = default;
 };
@@ -64,7 +68,7 @@ struct Site {
 };
 
 /// Records in `site.former_sites` that its devices left `site.name` at `time`.
-void record_move(Site& site, CalendarTime time);
+void record_move(Site& site, CalendarTime time, bool is_name_shared);
 
 /// Sets the position of each site that has a geo_position, by an equirectangular projection whose
 /// origin is the south-west corner of those sites.

@@ -17,12 +17,8 @@ Role convert_role(const std::string& name) {
   throw std::invalid_argument(fmt::format("{:?} is not a valid role", name));
 }
 
-std::vector<Site> convert_sites(Json& document) { return document.at("sites"); }
-
-}  // namespace
-
-void to_json(Json& json, const Site& site) {
-  json = {{"id", site.id}, {"role", get_role_name(site.role)}, {"site", site.name}};
+/// `site` is a Site or a FormerSite.
+void write_positions(const auto& site, Json& json) {
   if (site.position) {
     json["x_m"] = site.position->x_m;
     json["y_m"] = site.position->y_m;
@@ -31,15 +27,33 @@ void to_json(Json& json, const Site& site) {
     json["latitude"] = site.geo_position->latitude;
     json["longitude"] = site.geo_position->longitude;
   }
+}
+
+void read_positions(const Json& json, auto& site) {
+  if (json.contains("x_m")) site.position = {json.at("x_m"), json.at("y_m")};
+  if (json.contains("latitude")) site.geo_position = {json.at("latitude"), json.at("longitude")};
+}
+
+std::vector<Site> convert_sites(Json& document) { return document.at("sites"); }
+
+}  // namespace
+
+void to_json(Json& json, const Site& site) {
+  json = {{"id", site.id}, {"role", get_role_name(site.role)}, {"site", site.name}};
+  write_positions(site, json);
   if (site.pump_id != kNoNode) json["pump_id"] = site.pump_id;
   if (!site.replaced_ids.empty()) json["replaced_ids"] = site.replaced_ids;
   if (site.public_key) json["public_key"] = encode_hex(*site.public_key);
   if (!site.block.empty()) json["block"] = site.block;
   if (site.is_solar) json["solar"] = true;
   if (site.is_spare) json["spare"] = true;
-  for (const auto& [device, name, moved_at] : site.former_sites) {
-    json["former_sites"].push_back(
-        {{"id", device}, {"site", name}, {"moved_ms", moved_at.time_since_epoch().count()}});
+  for (const FormerSite& former : site.former_sites) {
+    Json entry{{"id", former.device},
+               {"site", former.name},
+               {"moved_ms", former.moved_at.time_since_epoch().count()}};
+    write_positions(former, entry);
+    if (former.is_name_shared) entry["name_shared"] = true;
+    json["former_sites"].push_back(std::move(entry));
   }
 }
 
@@ -50,8 +64,7 @@ void from_json(const Json& json, Site& site) {
           .block = json.value("block", ""),
           .is_solar = json.value("solar", false),
           .is_spare = json.value("spare", false)};
-  if (json.contains("x_m")) site.position = {json.at("x_m"), json.at("y_m")};
-  if (json.contains("latitude")) site.geo_position = {json.at("latitude"), json.at("longitude")};
+  read_positions(json, site);
   if (json.contains("pump_id")) site.pump_id = convert_node_id(json.at("pump_id"));
   for (const Json& id : json.value("replaced_ids", Json::array())) {
     site.replaced_ids.push_back(convert_node_id(id));
@@ -60,6 +73,8 @@ void from_json(const Json& json, Site& site) {
     const std::chrono::milliseconds moved_at{former.at("moved_ms").get<std::int64_t>()};
     site.former_sites.push_back(
         {convert_node_id(former.at("id")), former.at("site"), std::chrono::sys_days{} + moved_at});
+    read_positions(former, site.former_sites.back());
+    site.former_sites.back().is_name_shared = former.value("name_shared", false);
   }
   if (json.contains("public_key")) site.public_key = parse_hex_field<PublicKey>(json, "public_key");
 }
