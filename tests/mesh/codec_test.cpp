@@ -85,8 +85,9 @@ TEST(Codec, OrderMessages) {
   const ExpectedChunk position{repeat_byte<OrderId>(0xAA), 2};
   check_codec(OrderChunkMessage{Epoch{7}, position, to_bytes("ab"), 5}, encode_order_chunk_message,
               parse_order_chunk_message, "000007" + repeat_digit('a', 8) + "02 05 6162", 13);
-  check_codec(OrderRequest{position, 3, OrderFilter(4, to_bytes("a"))}, encode_order_request,
-              parse_order_request, repeat_digit('a', 8) + "02 0003 04 61", 13);
+  check_codec(OrderRequest{position, repeat_byte<OrderId>(0xBB), OrderFilter(4, to_bytes("a"))},
+              encode_order_request, parse_order_request,
+              repeat_digit('a', 8) + "02" + repeat_digit('b', 8) + "04 61", 19);
 }
 
 TEST(Codec, Beacon) {

@@ -17,7 +17,7 @@ Dissemination::Dissemination(Environment& environment, Links& links, KeyManager&
       wave(environment, links, tokens_),
       flood(environment, links, key_manager.get_revocations(), receiver_, wave),
       key_disseminator(environment, links, key_manager, monitor, wave, flood),
-      server(environment, links, key_manager, receiver_, reconciler) {
+      server(environment, links, key_manager, receiver_, reconciler, fetcher) {
   restore_tokens();
 }
 
@@ -115,9 +115,15 @@ void Dissemination::handle_order_chunk(const AuthenticatedFrame& frame) {
     relay_new_chunks(message->position.order_id,
                      message->position.chunk_index == 0 ? message->chunk : ByteView{});
   } else if (relation == ChunkRelation::kUnknownHead || relation == ChunkRelation::kExpected) {
-    fetcher_.skip_order(frame.sender);
+    const auto head = parse_order_head(message->chunk);
+    fetcher_.skip_order(message->position.order_id,
+                        relation == ChunkRelation::kUnknownHead && head &&
+                            !key_manager_.get_revocations().proves_new_state(*head));
   }
   fetcher_.handle_answer(outcome);
+  // The chunks were only searched, and have a new id. The next order would displace that finding.
+  if (outcome == OrderOutcome::kIncomplete && !key_manager_.get_revocations().get_expected_chunk())
+    fetcher_.repeat_request();
 }
 
 void Dissemination::relay_new_chunks(const OrderId& order_id, ByteView head_bytes) {

@@ -6,6 +6,8 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxWastedCount = 16;
+/// Three passes over a full log, because the filter's false positives hide some orders from each.
+constexpr unsigned kMaxScanCount = 3 * kMaxStoredOrderCount / (kMaxBurstFrameCount - 1);
 constexpr unsigned kMaxBackoffExponent = 5;
 constexpr Duration kMaxRequestInterval = 4s;
 
@@ -13,11 +15,7 @@ constexpr Duration kMaxRequestInterval = 4s;
 
 void OrderFetcher::handle_status(const Neighbor& sender, const StatusMessage& status) {
   const RevocationState& state = revocations_.get_state();
-  if (is_awaiting_answer(sender)) {
-    requested_.reset();
-    sources_[sender.index].skip_count = 0;
-    request_at_ = environment_.get_time();
-  }
+  if (is_awaiting_answer(sender)) repeat_request();
   // The node with the lower epoch fetches first; that raises its epoch to at least the other's.
   if (status.digest == state.digest || status.epoch < state.epoch) {
     remove_source(sender.index);
@@ -61,6 +59,7 @@ void OrderFetcher::handle_answer(std::optional<OrderOutcome> outcome) {
   Source& source = sources_[*requested_];
   if (outcome) refund_request(*requested_);
   if (outcome) confirmed_.insert(*requested_);
+  if (outcome == OrderOutcome::kApplied) source.scan_count = 0;
   // The rest of the burst postpones the next request, but useless chunks do so only once.
   const Duration contention_time = environment_.get_contention_time();
   const Instant now = environment_.get_time();
@@ -68,8 +67,27 @@ void OrderFetcher::handle_answer(std::optional<OrderOutcome> outcome) {
                         : std::min(request_at_, now + source.wasted_count * 2 * contention_time);
 }
 
+void OrderFetcher::skip_order(const OrderId& order_id, bool is_covered) {
+  if (!requested_) return;
+  Source& source = sources_[*requested_];
+  source.cursor = order_id;
+  if (!is_covered || is_refunded_ || !confirmed_.contains(*requested_) ||
+      source.scan_count == kMaxScanCount)
+    return;
+  ++source.scan_count;
+  refund_request(*requested_);
+}
+
+void OrderFetcher::repeat_request() {
+  requested_.reset();
+  request_at_ = environment_.get_time();
+}
+
 void OrderFetcher::handle_key_adoption() {
-  for (Source& source : sources_) source.wasted_count = 0;
+  for (Source& source : sources_) {
+    source.wasted_count = 0;
+    source.scan_count = 0;
+  }
   for (const NeighborIndex index : confirmed_ | hinted_) {
     if (sources_[index].epoch <= revocations_.get_state().epoch) remove_source(index);
   }
@@ -91,7 +109,7 @@ void OrderFetcher::add_source(NeighborSet& set, const Neighbor& neighbor, Epoch 
 void OrderFetcher::remove_source(NeighborIndex index) {
   confirmed_.erase(index);
   hinted_.erase(index);
-  sources_[index].skip_count = 0;
+  sources_[index].cursor = {};
   if (requested_ == index) requested_.reset();
   if ((confirmed_ | hinted_).empty()) request_at_ = kNever;
 }
@@ -99,7 +117,7 @@ void OrderFetcher::remove_source(NeighborIndex index) {
 OrderRequest OrderFetcher::build_request(const Source& source) {
   const std::size_t order_count = revocations_.get_order_count();
   OrderRequest request{
-      revocations_.get_expected_chunk(), source.skip_count,
+      revocations_.get_expected_chunk(), source.cursor,
       OrderFilter(static_cast<std::uint8_t>(environment_.draw_index(256)), order_count)};
   for (std::size_t order_index = 0; order_index < order_count; ++order_index) {
     request.known_orders.insert_id(revocations_.get_order_id(order_index));
@@ -126,8 +144,9 @@ void OrderFetcher::transmit_next(Instant now) {
   };
   const auto index = (confirmed_ | hinted_).find_minimum([&](NeighborIndex candidate) {
     const LinkQuality& quality = links_.neighbors[candidate].quality;
+    const Source& source = sources_[candidate];
     return std::tuple(get_due_time(candidate),
-                      sources_[candidate].wasted_count + quality.get_failure_count(),
+                      source.wasted_count + source.scan_count + quality.get_failure_count(),
                       quality.get_cost());
   });
   request_at_ = index ? get_due_time(*index) : kNever;

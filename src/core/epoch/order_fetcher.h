@@ -3,6 +3,9 @@
 // Each request goes to the source that has wasted the fewest since the node last got a key. Nothing
 // that a source sends lowers its count, except a useful order, so one that only poses as a source
 // gets a single turn for each turn of an honest one.
+//
+// A source may hold hundreds of orders that the node's state covers. The node scans past them with
+// a cursor, and a limited number of such requests cause no backoff.
 #pragma once
 
 #include "core/epoch/order_messages.h"
@@ -35,8 +38,11 @@ class OrderFetcher final : public FrameSource {
   void handle_flood_progress(const Neighbor* sender, Epoch epoch);
   /// `outcome` is that of a chunk from the neighbour whose answer is awaited.
   void handle_answer(std::optional<OrderOutcome> outcome);
-  /// `source` has sent an order that adds nothing or does not fit.
-  void skip_order(const Neighbor& source) { ++sources_[source.index].skip_count; }
+  /// The awaited neighbour has sent an order that the node has not stored. `is_covered` is false
+  /// if the order may be useful later, because it was refused for another reason.
+  void skip_order(const OrderId& order_id, bool is_covered);
+  /// Ignores the rest of the answer, because the node needs its last order again from the head.
+  void repeat_request();
   void handle_key_adoption();
   void remove_source(NeighborIndex index);
 
@@ -48,7 +54,9 @@ class OrderFetcher final : public FrameSource {
   struct Source {
     Instant due_at{};
     Epoch epoch{};
-    std::uint16_t skip_count = 0;
+    OrderId cursor{};
+    /// The requests that have brought covered orders.
+    std::uint16_t scan_count = 0;
     std::uint8_t wasted_count = 0;
   };
 

@@ -10,6 +10,8 @@ namespace {
 static_assert(3 + sizeof(OrderId) + 2 + kMaxOrderChunkBytes <= kMaxLinkPayloadBytes);
 static_assert(OrderLayout(OrderLayout::kMaxWordCount, OrderLayout::kMaxHeaderBytes)
                   .get_chunk_count() <= UINT8_MAX);
+/// Order id, chunk index 1, cursor, salt 1.
+static_assert(2 * sizeof(OrderId) + 2 + OrderFilter::Bits::capacity() <= kMaxLinkPayloadBytes);
 /// 1 false positive in 270, until the filter reaches its largest size at 46 orders.
 constexpr std::size_t kFilterBytesPerOrder = 4;
 constexpr std::size_t kMinFilterBytes = 16;
@@ -68,7 +70,7 @@ LinkPayload encode_order_request(const OrderRequest& request) {
   Writer writer(payload);
   // A partly received order has its head, so chunk index 0 stands for none.
   write_position(writer, request.position.value_or(ExpectedChunk{}));
-  writer.write_u16(request.skip_count)
+  writer.write_bytes(request.cursor)
       .write_u8(request.known_orders.get_salt())
       .write_bytes(request.known_orders.get_bits());
   return payload;
@@ -86,13 +88,13 @@ std::optional<OrderChunkMessage> parse_order_chunk_message(ByteView payload) {
 std::optional<OrderRequest> parse_order_request(ByteView payload) {
   Reader reader(payload);
   const ExpectedChunk position = read_position(reader);
-  const std::uint16_t skip_count = reader.read_u16();
+  const auto cursor = reader.read_array<OrderId>();
   const std::uint8_t salt = reader.read_u8();
   const ByteView bits = reader.read_remaining();
   if (!reader.is_valid() || bits.empty() || bits.size() > OrderFilter::Bits::capacity()) {
     return std::nullopt;
   }
-  return OrderRequest{position.chunk_index > 0 ? std::optional(position) : std::nullopt, skip_count,
+  return OrderRequest{position.chunk_index > 0 ? std::optional(position) : std::nullopt, cursor,
                       OrderFilter(salt, bits)};
 }
 

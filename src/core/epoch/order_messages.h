@@ -44,8 +44,9 @@ class OrderFilter {
 struct OrderRequest {
   /// The next chunk of a partly received order.
   std::optional<ExpectedChunk> position;
-  /// Of the orders outside `known_orders`, newest first, this many have proved useless.
-  std::uint16_t skip_count = 0;
+  /// The last order of this source that has proved useless, or all zero. The answer continues with
+  /// the one before it in the source's log, and wraps around to the newest.
+  OrderId cursor{};
   OrderFilter known_orders{0, std::size_t{0}};
 };
 

@@ -7,6 +7,12 @@ void OrderServer::handle_request(const AuthenticatedFrame& frame) {
   if (!request) return environment_.count_drop(DropReason::kMalformed);
   if (PendingRequest* replaced = find_request(frame.sender)) pending_.erase(replaced);
   pending_.push_back_evicting({frame.sender.index, *request});
+  // The requester has an order that covers some of this log, or cannot store what it gets. In
+  // both cases it may have something new, even if its epoch is lower.
+  if (request->cursor != OrderId{}) {
+    fetcher_.handle_hint(&frame.sender, key_manager_.get_state().epoch,
+                         environment_.get_reply_timeout());
+  }
 }
 
 OrderServer::PendingRequest* OrderServer::find_request(const Neighbor& requester) {
@@ -53,10 +59,11 @@ void OrderServer::handle_transmit_result(Neighbor* neighbor, const TransmitResul
 bool OrderServer::add_missing_chunks(Neighbor& requester, const OrderRequest& request,
                                      Burst& frames) {
   const RevocationLog& revocations = key_manager_.get_revocations();
+  const std::size_t max_chunk_count = Burst::capacity() - (request.cursor != OrderId{} ? 1 : 0);
   bool is_intact = true;
   const auto add_order = [&](std::size_t order_index, ExpectedChunk position) {
     const std::size_t first_index = position.chunk_index;
-    for (; !frames.full(); ++position.chunk_index) {
+    for (; frames.size() < max_chunk_count; ++position.chunk_index) {
       const auto chunk = revocations.read_chunk(order_index, position.chunk_index);
       if (!chunk) {
         is_intact &=
@@ -71,13 +78,13 @@ bool OrderServer::add_missing_chunks(Neighbor& requester, const OrderRequest& re
   const ExpectedChunk partial = request.position.value_or(ExpectedChunk{});
   if (const auto index = revocations.find_readable_order(partial.order_id))
     add_order(*index, partial);
-  std::size_t missing_count = 0;
-  for (std::size_t index = receiver_.get_shared_order_count(); index-- > 0;) {
+  const std::size_t order_count = receiver_.get_shared_order_count();
+  const std::size_t cursor_index = revocations.find_order(request.cursor).value_or(0);
+  for (std::size_t offset = order_count; offset-- > 0 && frames.size() < max_chunk_count;) {
+    const std::size_t index = (cursor_index + offset) % order_count;
     const OrderId id = revocations.get_order_id(index);
-    if (id != partial.order_id && !request.known_orders.may_contain_id(id) &&
-        ++missing_count > request.skip_count) {
+    if (id != partial.order_id && !request.known_orders.may_contain_id(id))
       add_order(index, {id, 0});
-    }
   }
   return is_intact;
 }

@@ -1,5 +1,6 @@
 // Answers each request with one burst: the chunks that the requester lacks, newest order first, and
-// after the last of them a status, which carries the key.
+// after the last of them a status, which carries the key. The requester's state may cover orders
+// that it has never stored, so it passes a cursor over them, and then every burst has a status.
 #pragma once
 
 #include "core/epoch/order_receiver.h"
@@ -10,12 +11,13 @@ namespace fieldmesh {
 class OrderServer final : public FrameSource {
  public:
   OrderServer(Environment& environment, Links& links, KeyManager& key_manager,
-              const OrderReceiver& receiver, Reconciler& reconciler)
+              const OrderReceiver& receiver, Reconciler& reconciler, OrderFetcher& fetcher)
       : environment_(environment),
         links_(links),
         key_manager_(key_manager),
         receiver_(receiver),
-        reconciler_(reconciler) {}
+        reconciler_(reconciler),
+        fetcher_(fetcher) {}
 
   void handle_request(const AuthenticatedFrame& frame);
 
@@ -42,6 +44,7 @@ class OrderServer final : public FrameSource {
   KeyManager& key_manager_;
   const OrderReceiver& receiver_;
   Reconciler& reconciler_;
+  OrderFetcher& fetcher_;
   StaticVector<PendingRequest, 4> pending_;  // Oldest first, and one for each requester.
   PendingRequest answered_;
 };
