@@ -28,9 +28,13 @@ void ReplicaTracker::handle_status(const AuthenticatedFrame& frame) {
   if (status && status->digest == revocations_.get_state().digest) replicas_.push_back(sender.id);
 }
 
-void ReplicaTracker::handle_state_change() {
+void ReplicaTracker::clear_replicas() {
   replicas_.clear();
   queried_.clear();
+}
+
+void ReplicaTracker::handle_state_change() {
+  clear_replicas();
   // By then the key has left the neighbourhood, so the queries do not compete with it.
   query_at_ = environment_.get_time() + environment_.get_reply_timeout();
 }

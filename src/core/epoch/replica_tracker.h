@@ -20,6 +20,9 @@ class ReplicaTracker {
   /// neighbours, at most once per reply timeout.
   Replicas poll_replicas();
 
+  /// A neighbour may have lost its disk since its last status, so each hand-over starts with this.
+  void clear_replicas();
+
   /// Call it after any order in the status has been merged.
   void handle_status(const AuthenticatedFrame& frame);
   void handle_state_change();
