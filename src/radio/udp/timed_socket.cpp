@@ -14,6 +14,14 @@ TimedSocket::TimedSocket(asio::ip::udp::socket socket, Handler& handler)
   start_receive();
 }
 
+bool TimedSocket::connect_socket(const Endpoint& peer) {
+  asio::ip::udp::socket socket(socket_.get_executor());
+  std::error_code error;
+  if (socket.connect(peer, error) || socket.non_blocking(true, error)) return false;
+  socket_ = std::move(socket);  // The handler of the aborted receive starts the next one.
+  return true;
+}
+
 void TimedSocket::send_datagram(const Datagram& datagram, const Endpoint& destination) {
   std::error_code ignored_error;
   socket_.send_to(asio::buffer(datagram.data(), datagram.size()), destination, 0, ignored_error);

@@ -25,10 +25,13 @@ class TimedSocket {
     ~Handler() = default;
   };
 
-  /// `socket` is bound or connected.
+  /// `socket` is open.
   TimedSocket(asio::ip::udp::socket socket, Handler& handler);
 
   Endpoint get_endpoint() const { return socket_.local_endpoint(); }
+  /// Replaces the socket with one that has a new local address. Returns false, and keeps the old
+  /// socket, if there is no route to `peer`.
+  [[nodiscard]] bool connect_socket(const Endpoint& peer);
   /// A failure to send is a lost datagram. Only this method may be called from any thread.
   void send_datagram(const Datagram& datagram, const Endpoint& destination);
   /// Ensures a call of handle_timer() no later than `deadline`. That call clears all deadlines.

@@ -14,20 +14,14 @@ constexpr Duration kConnectInterval = 250ms;
 /// deadline so that a pause of this process does not look like a failure of the medium.
 constexpr int kMaxUnansweredCount = 20;
 
-asio::ip::udp::socket open_socket(asio::io_context& io_context,
-                                  const asio::ip::udp::endpoint& medium_endpoint) {
-  asio::ip::udp::socket socket(io_context);
-  socket.connect(medium_endpoint);
-  return socket;
-}
-
 }  // namespace
 
 class UdpRadio::Client final : private TimedSocket::Handler {
  public:
   Client(asio::io_context& io_context, const TimedSocket::Endpoint& medium_endpoint, NodeId node_id,
          Clock& clock, Handlers handlers)
-      : socket_(open_socket(io_context, medium_endpoint), *this),
+      : socket_({io_context, medium_endpoint.protocol()}, *this),
+        is_socket_connected_(socket_.connect_socket(medium_endpoint)),
         medium_endpoint_(medium_endpoint),
         clock_(clock),
         handlers_(std::move(handlers)),
@@ -69,6 +63,12 @@ class UdpRadio::Client final : private TimedSocket::Handler {
         message->acknowledged_sequence < acknowledged_sequence_) {
       return;
     }
+    // An earlier attachment had ended before the node learned of this one, so it cannot have
+    // acknowledged a message that was sent since.
+    if (message->attachment_id != state_.attachment_id &&
+        message->acknowledged_sequence < attached_sequence_) {
+      return;
+    }
     acknowledged_sequence_ = message->acknowledged_sequence;
     unanswered_count_ = 0;
     if (acknowledged_sequence_ >= polled_sequence_) retransmit_interval_ = kRetransmitInterval;
@@ -88,7 +88,12 @@ class UdpRadio::Client final : private TimedSocket::Handler {
   }
 
   void handle_timer() override {
-    if (is_connected() && ++unanswered_count_ > kMaxUnansweredCount) {
+    const bool is_medium_lost = ++unanswered_count_ > kMaxUnansweredCount;
+    if (is_medium_lost) unanswered_count_ = 0;
+    // Connecting fixes the local address, which the host may not have yet, or may since have lost.
+    if (is_medium_lost || !is_socket_connected_)
+      is_socket_connected_ = socket_.connect_socket(medium_endpoint_);
+    if (is_medium_lost && is_connected()) {
       spdlog::warn("the medium at {} does not answer; reconnecting",
                    format_endpoint(medium_endpoint_));
       // A new session makes a medium that is only slow discard the request that fails here.
@@ -106,6 +111,7 @@ class UdpRadio::Client final : private TimedSocket::Handler {
   void change_attachment(std::uint64_t attachment_id) {
     const bool was_connected = std::exchange(state_.attachment_id, attachment_id) != 0;
     state_.received_frame_count = 0;
+    attached_sequence_ = state_.sequence + 1;
     // The previous attachment may have sent the frames, so the request must not run again.
     if (was_connected) finish_request({.status = TransmitStatus::kChannelBusy});
     publish_change();
@@ -156,6 +162,7 @@ class UdpRadio::Client final : private TimedSocket::Handler {
   }
 
   TimedSocket socket_;
+  bool is_socket_connected_;
   TimedSocket::Endpoint medium_endpoint_;
   Clock& clock_;
   Handlers handlers_;
@@ -165,6 +172,8 @@ class UdpRadio::Client final : private TimedSocket::Handler {
   std::uint64_t changed_sequence_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;
   std::uint64_t polled_sequence_ = 0;
+  /// The first message that carries the current attachment id.
+  std::uint64_t attached_sequence_ = 0;
   Duration retransmit_interval_ = kRetransmitInterval;
   int unanswered_count_ = 0;
   bool has_request_ = false;
