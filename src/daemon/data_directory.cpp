@@ -16,6 +16,14 @@ using client::Json;
 /// daemon refuses to start instead of running without the records that it cannot read.
 constexpr DocumentFormat kManifestFormat{"fieldmesh-node", 2};
 constexpr std::size_t kMaxBootCount = 256;
+constexpr std::size_t kMaxManifestBytes = 512 + 88 * kMaxBootCount;
+constexpr auto kSaveRetryInterval = 1s;
+constexpr auto kFileTimeResolution = 2s;
+
+/// A full or failing disk must not keep the node from closing a valve or taking a new key.
+void log_failure(const Result<>& result) {
+  if (!result) spdlog::warn("{}", result.error().message);
+}
 
 Manifest parse_manifest(Json& document) {
   Manifest manifest{.version = document.at("version"),
@@ -47,7 +55,7 @@ Result<> remove_access_tokens(const fs::path& directory) {
       return make_failure("cannot delete {}: {}", path.native(), describe_errno());
     }
   }
-  return sync_directory(directory);
+  return {};
 }
 
 }  // namespace
@@ -59,12 +67,11 @@ Result<DataDirectory> DataDirectory::open_directory(const fs::path& path,
   DataDirectory directory(path, std::move(lock));
   FIELDMESH_TRY(fs::exists(directory.get_manifest_path()) ? directory.load_manifest(identity)
                                                           : directory.create_manifest(identity));
-  // A killed process may have left unsynced writes, which the stores are about to treat as durable.
-  for (const fs::path& file : directory.list_store_files()) FIELDMESH_TRY(sync_file(file));
-  FIELDMESH_TRY(sync_directory(path));
   // A controller needs no such check: it sends no payload until its pump has confirmed its state.
   if (identity.is_pump()) FIELDMESH_TRY(directory.detect_restore());
-  FIELDMESH_TRY(directory.upgrade_manifest());
+  log_failure(directory.upgrade_manifest());
+  // A killed process may have left unsynced entries. The stores make their own contents durable.
+  log_failure(sync_directory(path));
   return directory;
 }
 
@@ -80,27 +87,68 @@ Result<> DataDirectory::upgrade_manifest() {
 }
 
 Result<> DataDirectory::detect_restore() {
-  const std::int64_t anchor_time_ns = manifest_.anchor_time_ns.value_or(0);
-  const bool is_new_copy =
-      anchor_time_ns != 0 && anchor_time_ns != read_change_time_ns(get_anchor_path());
-  if (is_new_copy || (fs::exists(get_database_path()) && !fs::exists(get_flash_path()))) {
-    FIELDMESH_TRY(remove_access_tokens(path_));
+  const bool has_database = fs::exists(get_database_path());
+  if (has_database && !fs::exists(get_flash_path())) {
+    FIELDMESH_TRY(mark_restored());
     // Recorded before the flash image is created, which would hide the loss from the next start.
-    manifest_.anchor_time_ns = 0;
-    FIELDMESH_TRY(save_manifest());
+    return save_manifest();
   }
   if (manifest_.anchor_time_ns) {
     is_restored_ = manifest_.anchor_time_ns == 0;
-  } else if (const Result<> result = mark_current(); !result) {
-    spdlog::warn("{}", result.error().message);  // A full disk must not stop the node.
+    if (is_restored_ || manifest_.anchor_time_ns == read_change_time_ns(get_anchor_path()))
+      return {};
+    FIELDMESH_TRY(mark_restored());
+    log_failure(save_manifest());
+  } else if (has_database) {
+    const auto read_time = [](const fs::path& path) {
+      return std::chrono::nanoseconds{read_change_time_ns(path).value_or(0)};
+    };
+    unanchored_run_ = {
+        read_time(get_manifest_path()),
+        std::max(read_time(get_database_path()), read_time(get_database_path() += "-wal"))};
+  } else {
+    log_failure(mark_current());
   }
   return {};
 }
 
+Result<> DataDirectory::detect_unanchored_restore(WallTime last_contact_at) {
+  const auto run = std::exchange(unanchored_run_, std::nullopt);
+  if (!run) return {};
+  // Copying gives node.json a change time after every contact. If the clock was behind then, it
+  // gives the database one before the last contact.
+  const auto contact_time = last_contact_at.time_since_epoch();
+  if (run->begin < contact_time && contact_time < run->end + kFileTimeResolution) {
+    log_failure(mark_current());
+    return {};
+  }
+  FIELDMESH_TRY(mark_restored());
+  log_failure(save_manifest());
+  return {};
+}
+
+Result<> DataDirectory::mark_restored() {
+  FIELDMESH_TRY(remove_access_tokens(path_));
+  log_failure(sync_directory(path_));
+  manifest_.anchor_time_ns = 0;
+  is_restored_ = true;
+  return {};
+}
+
+void DataDirectory::retry_failed_save(Instant now) {
+  if (!is_save_due_ || now < next_save_at_) return;
+  next_save_at_ = now + kSaveRetryInterval;
+  std::ignore = save_manifest();  // The first failure has been reported.
+}
+
 Result<> DataDirectory::mark_current() {
   FIELDMESH_TRY(write_file_atomically(get_anchor_path(), ""));
-  manifest_.anchor_time_ns = read_change_time_ns(get_anchor_path());
-  FIELDMESH_TRY(save_manifest());
+  const auto previous_time_ns =
+      std::exchange(manifest_.anchor_time_ns, read_change_time_ns(get_anchor_path()));
+  if (Result<> result = save_manifest(); !result) {
+    if (is_restored_) manifest_.anchor_time_ns = previous_time_ns;
+    return result;
+  }
   is_restored_ = false;
   return {};
 }
@@ -144,7 +192,7 @@ Result<> DataDirectory::load_manifest(const Identity& identity) {
   return {};
 }
 
-Result<> DataDirectory::save_manifest() const {
+Result<> DataDirectory::save_manifest() {
   Json document = create_document(kManifestFormat);
   document["node"] = manifest_.node;
   document["public_key"] = encode_hex(manifest_.public_key);
@@ -154,7 +202,11 @@ Result<> DataDirectory::save_manifest() const {
   for (const auto& [id, initial_cursor] : manifest_.boots) {
     boots.push_back({{"id", client::format_boot_id(id)}, {"initial_cursor", initial_cursor}});
   }
-  return write_file_atomically(get_manifest_path(), document.dump(2) + '\n');
+  Result<> result =
+      write_file_with_spare(get_manifest_path(), document.dump(2) + '\n', kMaxManifestBytes);
+  is_save_due_ = !result;
+  if (result) manifest_.version = kManifestFormat.version;
+  return result;
 }
 
 }  // namespace fieldmesh::daemon

@@ -3,12 +3,13 @@
 #include "core/identity/identity.h"
 #include "daemon/boot_history.h"
 #include "host/file.h"
+#include "pump/wall_clock.h"
 
 namespace fieldmesh::daemon {
 
 /// The contents of node.json.
 struct Manifest {
-  int version = 0;  // Of the file when it was loaded.
+  int version = 0;  // Of the file.
   NodeId node{};
   PublicKey public_key{};
   RootPublicKey root_key{};
@@ -29,12 +30,17 @@ class DataDirectory {
 
   /// True if the directory is a backup or another copy, until mark_current() succeeds.
   bool is_restored() const { return is_restored_; }
+  /// Decides is_restored() for a directory of version 0.1.0, which has no anchor. It is the
+  /// original only if its last run has recorded a contact with a controller, at `last_contact_at`.
+  [[nodiscard]] Result<> detect_unanchored_restore(WallTime last_contact_at);
   /// Records that the stored revocation state is not older than the mesh's.
   [[nodiscard]] Result<> mark_current();
 
   const BootHistory& get_boots() const { return manifest_.boots; }
   /// get_boots() includes `boot` even if saving it fails.
   [[nodiscard]] Result<> record_boot(const BootRecord& boot);
+  /// Saves node.json if the last attempt has failed, at most once a second.
+  void retry_failed_save(Instant now);
 
  private:
   DataDirectory(std::filesystem::path path, FileDescriptor lock)
@@ -44,15 +50,24 @@ class DataDirectory {
   std::filesystem::path get_anchor_path() const { return path_ / "anchor"; }
   Result<> upgrade_manifest();
   Result<> detect_restore();
+  Result<> mark_restored();
   std::vector<std::filesystem::path> list_store_files() const;
   Result<> create_manifest(const Identity& identity);
   Result<> load_manifest(const Identity& identity);
-  Result<> save_manifest() const;
+  Result<> save_manifest();
 
   std::filesystem::path path_;
   FileDescriptor lock_;
   Manifest manifest_;
   bool is_restored_ = false;
+  /// The change times of node.json and the database, as found in a directory without an anchor.
+  struct RunInterval {
+    std::chrono::nanoseconds begin;
+    std::chrono::nanoseconds end;
+  };
+  std::optional<RunInterval> unanchored_run_;
+  bool is_save_due_ = false;
+  Instant next_save_at_{};
 };
 
 }  // namespace fieldmesh::daemon

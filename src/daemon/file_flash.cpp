@@ -5,11 +5,13 @@
 
 #include <algorithm>
 #include <cassert>
+#include <tuple>
 
 namespace fieldmesh::daemon {
 
 Result<FileFlash> FileFlash::open_image(const std::filesystem::path& path) {
-  if (!std::filesystem::exists(path)) {
+  const bool is_new = !std::filesystem::exists(path);
+  if (is_new) {
     FIELDMESH_TRY(write_file_atomically(path, std::string(kImageBytes, '\xFF'),
                                         {.mode = kSecretFileMode, .overwrite = false}));
   }
@@ -22,6 +24,9 @@ Result<FileFlash> FileFlash::open_image(const std::filesystem::path& path) {
       ::read(flash.file_.get(), flash.image_.data(), kImageBytes) != ssize_t{kImageBytes}) {
     return make_failure("cannot load {}: {}", path.native(), describe_errno());
   }
+  // The page cache may hold writes of an earlier process that were never synced, or whose sync
+  // failed. If writing them again fails too, each sync_writes() retries it.
+  if (!is_new && flash.write_range(0, kImageBytes)) std::ignore = flash.sync_writes();
   return flash;
 }
 

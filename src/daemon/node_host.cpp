@@ -49,8 +49,7 @@ Result<> NodeHost::start_node(const MeshSettings& settings, const RoleFactory& c
   restate_revocations();
   const Platform platform{clock_, entropy_, crypto_, flash_, radio_};
   FIELDMESH_TRY_ASSIGN(role_, create_role({platform, identity_, settings, recorder_, directory_}));
-  // A full disk must not keep the node out of a key rotation. Without the record, a client that
-  // resumes from this boot rereads the inbox.
+  // A failing disk must not keep the node out of a key rotation, so run_timers() retries it.
   if (auto result = directory_.record_boot({boot_id_, get_node().get_status().last_inbox_cursor});
       !result) {
     spdlog::warn("{}", result.error().message);
@@ -75,6 +74,7 @@ void NodeHost::restate_revocations() {
 void NodeHost::run_timers() {
   schedule_timer(get_node().run_timers());
   update_storage_error();
+  directory_.retry_failed_save(clock_.get_time());
   update_quarantine();
   const std::optional<Changes> changes = recorder_.take_changes();
   if (changes && change_handler_) change_handler_(*changes);

@@ -70,7 +70,12 @@ class PumpRole final : public NodeRole {
         store_(std::move(database), wall_clock_),
         node_(context.platform, context.identity, context.settings, store_, wall_clock_,
               context.observer) {
-    if (is_replaced) store_.start_cursor_range();
+    WallTime last_contact_at{};
+    for (const ControllerStatus& controller : node_.list_controllers())
+      last_contact_at = std::max(last_contact_at, controller.last_seen_at);
+    if (const Result<> result = directory_.detect_unanchored_restore(last_contact_at); !result)
+      throw std::runtime_error(result.error().message);
+    if (is_replaced || directory_.is_restored()) store_.start_cursor_range();
     node_.get_quarantine().set_active(context.directory.is_restored());
     if (!context.directory.is_restored()) return;
     node_.handle_restore();
@@ -79,7 +84,7 @@ class PumpRole final : public NodeRole {
 
   Node& get_node() override { return node_; }
   std::optional<std::string> get_storage_error() const override {
-    if (!node_.has_storage_failure()) return std::nullopt;
+    if (!node_.has_storage_failure()) return store_.find_damage();
     return store_.get_commit_error();
   }
   bool is_quarantined() override { return node_.get_quarantine().is_active(); }
@@ -149,7 +154,8 @@ class PumpRole final : public NodeRole {
     const auto controller = request.take_required<NodeId>("controller");
     const std::string request_id = take_request_id(request);
     request.reject_unknown_fields();
-    if (const auto first = find_request(request_id)) {
+    const bool is_close = command.action == ValveAction::kClose;
+    if (const auto first = is_close ? find_close_request(request_id) : find_request(request_id)) {
       const ValveCommand stored = make_valve_status(*first).command;
       check_retry(*first, controller, MessageKind::kValve,
                   stored.action == command.action && stored.duration == command.duration);
@@ -162,15 +168,21 @@ class PumpRole final : public NodeRole {
   }
 
   std::optional<Command> find_request(const std::string& request_id) {
+    if (request_id.empty()) return std::nullopt;
+    // The answer to a retry must not depend on the commit of other commands.
+    if (!node_.get_staged_commands().contains_request(request_id) &&
+        !store_.find_request(request_id))
+      return std::nullopt;
+    node_.commit_commands();
+    return store_.find_request(request_id);
+  }
+
+  /// A repeated close is safer than none.
+  std::optional<Command> find_close_request(const std::string& request_id) {
     try {
-      // The answer to a retry must not depend on the commit of other commands.
-      if (!node_.get_staged_commands().contains_request(request_id) &&
-          !store_.find_request(request_id))
-        return std::nullopt;
-      node_.commit_commands();
-      return store_.find_request(request_id);
-    } catch (const station::DatabaseError& error) {
-      throw RequestFailure(kStorageFailure, error.what());
+      return find_request(request_id);
+    } catch (const StoreError&) {
+      return std::nullopt;
     }
   }
 
@@ -197,9 +209,17 @@ class PumpRole final : public NodeRole {
   /// The disk that a backup replaces may have held a close that was never delivered.
   void close_valves_in_doubt() {
     for (const ControllerStatus& controller : node_.list_controllers()) {
-      if (get_valve_state(controller.id).position == ValvePosition::kClosed) continue;
+      if (is_known_closed(controller.id)) continue;
       // A close is sent even if it cannot be stored, and a revoked controller needs none.
       std::ignore = node_.stage_valve_command(controller.id, kCloseCommand);
+    }
+  }
+
+  bool is_known_closed(NodeId controller) const {
+    try {
+      return get_valve_state(controller).position == ValvePosition::kClosed;
+    } catch (const StoreError&) {
+      return false;
     }
   }
 

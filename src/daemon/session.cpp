@@ -4,6 +4,7 @@
 #include "daemon/order_stream.h"
 #include "daemon/ping.h"
 #include "daemon/submission.h"
+#include "pump/store_error.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -18,6 +19,13 @@ void check_open_count(std::size_t open_count, std::size_t limit, std::string_vie
   if (open_count < limit) return;
   throw RequestFailure(kLimitExceeded,
                        fmt::format("a connection may have at most {} open {}", limit, kind));
+}
+
+/// No failure of one request ends the daemon.
+RequestFailure convert_exception(const std::exception& exception) {
+  if (const auto* failure = dynamic_cast<const RequestFailure*>(&exception)) return *failure;
+  const bool is_store_error = dynamic_cast<const StoreError*>(&exception) != nullptr;
+  return {is_store_error ? kStorageFailure : "internal_error", exception.what()};
 }
 
 /// A controller's message may be settled by another pump than the one that it was sent to.
@@ -50,9 +58,9 @@ void Session::handle_line(std::string_view line) {
     Request request(line);
     request_id = request.take_required<std::uint64_t>("id");
     dispatch_request(request_id, request);
-  } catch (const RequestFailure& failure) {
+  } catch (const std::exception& exception) {
     host_.get_role().commit_batch();  // Earlier requests are answered first.
-    write_error(request_id, failure);
+    write_error(request_id, convert_exception(exception));
   }
   host_.run_timers();
   is_input_paused_ = !has_output_capacity();
@@ -89,8 +97,8 @@ void Session::dispatch_request(std::uint64_t request_id, Request& request) {
     try {
       if (!is_stored) throw RequestFailure(SendError::kStorageFailure);
       write_result(request_id, host_.get_role().complete_result(method, result));
-    } catch (const RequestFailure& failure) {
-      write_error(request_id, failure);
+    } catch (const std::exception& exception) {
+      write_error(request_id, convert_exception(exception));
     }
   });
 }
@@ -130,8 +138,8 @@ bool Session::write_items(const OpenStream& entry) {
       write_line({{"id", entry.request_id}, {"item", *item}});
       if (!has_output_capacity()) return false;
     }
-  } catch (const RequestFailure& failure) {
-    write_error(entry.request_id, failure);
+  } catch (const std::exception& exception) {
+    write_error(entry.request_id, convert_exception(exception));
     return true;
   }
   const std::optional<Json> result = entry.stream->get_result();

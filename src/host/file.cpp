@@ -79,12 +79,36 @@ Result<> write_file_atomically(const fs::path& path, std::string_view contents,
 
 Result<> overwrite_file(const fs::path& path, std::string_view contents) {
   const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  const auto size = static_cast<off_t>(contents.size());
+  // Truncation frees the blocks that are allocated beyond the end.
   if (file.is_open() && write_contents(file, contents) &&
-      ::ftruncate(file.get(), static_cast<off_t>(contents.size())) == 0 &&
+      (::lseek(file.get(), 0, SEEK_END) == size || ::ftruncate(file.get(), size) == 0) &&
       ::fsync(file.get()) == 0) {
     return {};
   }
   return make_failure("cannot write {}: {}", path.native(), describe_errno());
+}
+
+Result<> write_file_with_spare(const fs::path& path, std::string_view contents,
+                               std::size_t max_size) {
+  const fs::path spare_path = path.native() + ".spare";
+  Result<> result = write_file_atomically(path, contents);
+  if (result) {
+    for (const fs::path& allocated_path : {path, spare_path}) {
+      const FileDescriptor file(
+          ::open(allocated_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, kPublicFileMode));
+      // After a failure, the next call depends on free space.
+      ::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(max_size));
+    }
+    return result;
+  }
+  // An earlier exchange may not be durable yet, and the disk may still name the spare `path`.
+  const fs::path directory = get_parent_directory(path);
+  if (!sync_directory(directory) || !overwrite_file(spare_path, contents) ||
+      ::renameat2(AT_FDCWD, spare_path.c_str(), AT_FDCWD, path.c_str(), RENAME_EXCHANGE) != 0) {
+    return result;
+  }
+  return sync_directory(directory);
 }
 
 Result<> ensure_directory(const fs::path& path, mode_t mode) {

@@ -55,6 +55,11 @@ struct WriteOptions {
 /// disk does not prevent it. After a crash, each sector has its previous or its new contents.
 [[nodiscard]] Result<> overwrite_file(const std::filesystem::path& path, std::string_view contents);
 
+/// As write_file_atomically(), but it keeps the file `path`.spare with `max_size` bytes allocated,
+/// and exchanges the two if the disk is full.
+[[nodiscard]] Result<> write_file_with_spare(const std::filesystem::path& path,
+                                             std::string_view contents, std::size_t max_size);
+
 /// Durably creates `path` and its missing parents. `mode` applies to `path` alone, if it is new.
 [[nodiscard]] Result<> ensure_directory(const std::filesystem::path& path, mode_t mode = 0755);
 

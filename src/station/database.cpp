@@ -2,11 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "station/database_files.h"
+
 namespace fieldmesh::station {
 namespace {
-
-/// Another connection holds an exclusive lock while it recovers the write-ahead log.
-constexpr int kBusyTimeoutMs = 2000;
 
 template <typename Exception>
 [[noreturn]] void throw_error(sqlite3* connection, std::string_view reason) {
@@ -17,6 +16,10 @@ void check_status(sqlite3* connection, int status) {
   if (status == SQLITE_OK || status == SQLITE_ROW || status == SQLITE_DONE) return;
   if (status == SQLITE_CORRUPT || status == SQLITE_NOTADB) {
     throw_error<CorruptDatabaseError>(connection, sqlite3_errmsg(connection));
+  }
+  if (status == SQLITE_FULL ||
+      (status == SQLITE_IOERR && sqlite3_system_errno(connection) == EDQUOT)) {
+    throw_error<DiskFullError>(connection, sqlite3_errmsg(connection));
   }
   throw_error<DatabaseError>(connection, sqlite3_errmsg(connection));
 }
@@ -38,7 +41,12 @@ void Query::bind_integer(std::int64_t value) {
 
 bool Query::fetch_row() {
   const int status = sqlite3_step(statement_.get());
-  check_status(sqlite3_db_handle(statement_.get()), status);
+  try {
+    check_status(sqlite3_db_handle(statement_.get()), status);
+  } catch (const CorruptDatabaseError& error) {
+    *damage_ = error.what();
+    throw;
+  }
   return status == SQLITE_ROW;
 }
 
@@ -59,6 +67,7 @@ ByteView Query::get_blob(int column, std::size_t max_size) const {
 }
 
 Database::Database(const std::filesystem::path& path, Access access) {
+  install_truncation_hook();
   sqlite3* connection = nullptr;
   const int status =
       sqlite3_open_v2(path.c_str(), &connection,
@@ -72,6 +81,95 @@ Database::Database(const std::filesystem::path& path, Access access) {
 
 void Database::execute_script(const std::string& sql) {
   check_status(get_handle(), sqlite3_exec(get_handle(), sql.c_str(), nullptr, nullptr, nullptr));
+}
+
+void Database::run_transaction(const std::function<void()>& write_rows) {
+  try {
+    try {
+      attempt_transaction(write_rows);
+    } catch (const DiskFullError&) {
+      // An empty log starts again in the blocks that it already has.
+      if (!files_ || !files_->empty_log()) throw;
+      attempt_transaction(write_rows);
+    }
+  } catch (...) {
+    if (!deferred_script_.empty()) apply_deferred_script();
+    throw;
+  }
+}
+
+void Database::commit_or_defer_script(std::string sql) {
+  deferred_script_ = std::move(sql);
+  execute_script("PRAGMA cache_spill = OFF");  // The changed pages may have to stay in memory.
+  try {
+    run_transaction([] {});
+  } catch (const DatabaseError&) {
+    if (sqlite3_get_autocommit(get_handle()) != 0) throw;  // The script itself has failed.
+  }
+}
+
+void Database::manage_files() {
+  query_integer<int>("PRAGMA user_version");  // Opens the log.
+  files_ = std::make_shared<DatabaseFiles>(get_handle());
+  try {
+    run_transaction([] {});
+  } catch (const DatabaseError&) {  // NOLINT(bugprone-empty-catch)
+    // Each later transaction repeats the repair, and fails until it succeeds.
+  }
+}
+
+/// Leaves a transaction open, in which reads see the effect of the script.
+void Database::apply_deferred_script() {
+  execute_statement("BEGIN IMMEDIATE");
+  try {
+    execute_script(deferred_script_);
+  } catch (...) {
+    roll_back_transaction();
+    throw;
+  }
+}
+
+void Database::attempt_transaction(const std::function<void()>& write_rows) {
+  const auto count_pages = [this] { return query_integer<std::uintmax_t>("PRAGMA page_count"); };
+  // The deferred script runs again, because the repair must precede every write to the log.
+  roll_back_transaction();
+  execute_statement("BEGIN IMMEDIATE");
+  bool is_committing = false;
+  try {
+    if (files_) files_->repair_log();
+    const std::uintmax_t old_page_count = count_pages();
+    if (!deferred_script_.empty()) execute_script(deferred_script_);
+    write_rows();
+    // A page that only the log has room for would prevent every checkpoint, and so all pruning.
+    if (const std::uintmax_t page_count = count_pages();
+        files_ && !files_->reserve_space(page_count) && page_count > old_page_count) {
+      throw_error<DiskFullError>(get_handle(), "the disk is full");
+    }
+    is_committing = true;
+    execute_statement("COMMIT");
+    deferred_script_.clear();
+  } catch (...) {
+    roll_back_transaction();
+    if (is_committing && files_) revoke_failed_commit();
+    throw;
+  }
+}
+
+/// Keeps a crash from completing a commit that has been reported as failed.
+void Database::revoke_failed_commit() {
+  files_->record_failed_commit();
+  try {
+    execute_statement("BEGIN IMMEDIATE");
+    files_->repair_log();
+  } catch (const DatabaseError&) {  // NOLINT(bugprone-empty-catch)
+    // The caller reports the commit's error, and the next transaction repeats the repair.
+  }
+  roll_back_transaction();
+}
+
+void Database::roll_back_transaction() {
+  // After some errors, SQLite has already rolled back.
+  if (sqlite3_get_autocommit(get_handle()) == 0) execute_statement("ROLLBACK");
 }
 
 std::uintmax_t Database::measure_log_bytes() const {

@@ -4,20 +4,33 @@
 #include <sqlite3.h>
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
-#include <stdexcept>
+#include <optional>
 #include <string>
 
 #include "core/base/bytes.h"
+#include "pump/store_error.h"
 #include "pump/wall_clock.h"
 
 namespace fieldmesh::station {
 
+inline constexpr std::uintmax_t kDatabasePageBytes = 4096;
+/// Another connection holds an exclusive lock while it recovers the write-ahead log.
+inline constexpr int kBusyTimeoutMs = 2000;
+
+class DatabaseFiles;
+
 /// Thrown by every method in this file. The message names the database file.
-class DatabaseError : public std::runtime_error {
+class DatabaseError : public StoreError {
  public:
-  using std::runtime_error::runtime_error;
+  using StoreError::StoreError;
+};
+
+class DiskFullError : public DatabaseError {
+ public:
+  using DatabaseError::DatabaseError;
 };
 
 /// The file's contents are invalid, as opposed to inaccessible.
@@ -32,7 +45,9 @@ concept IntegerColumn = std::is_integral_v<T> || std::is_enum_v<T>;
 /// One execution of a prepared statement. Unsigned 64-bit values are stored in two's complement.
 class Query {
  public:
-  explicit Query(sqlite3_stmt* statement) : statement_(statement, sqlite3_reset) {}
+  /// `damage` receives the message of a CorruptDatabaseError.
+  Query(sqlite3_stmt* statement, std::optional<std::string>& damage)
+      : statement_(statement, sqlite3_reset), damage_(&damage) {}
 
   template <IntegerColumn T>
   void bind_value(T value) {
@@ -56,6 +71,7 @@ class Query {
   void bind_integer(std::int64_t value);
 
   std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> statement_;
+  std::optional<std::string>* damage_;
   int bound_count_ = 0;
 };
 
@@ -69,7 +85,7 @@ class Database {
   /// The statement is cached, so only one Query with the same `sql` may exist at a time.
   template <typename... Values>
   Query start_query(std::string_view sql, const Values&... values) const {
-    Query query(prepare_statement(sql));
+    Query query(prepare_statement(sql), damage_);
     (query.bind_value(values), ...);
     return query;
   }
@@ -90,22 +106,24 @@ class Database {
 
   void execute_script(const std::string& sql);
 
-  /// Commits the statements that `write_rows` executes, or rolls them back and rethrows.
-  template <typename Function>
-  void run_transaction(Function write_rows) {
-    execute_statement("BEGIN IMMEDIATE");
-    try {
-      write_rows();
-      execute_statement("COMMIT");
-    } catch (...) {
-      // After some errors, SQLite has already rolled back.
-      if (sqlite3_get_autocommit(get_handle()) == 0) execute_statement("ROLLBACK");
-      throw;
-    }
-  }
+  /// Commits the statements that `write_rows` executes, or rolls them back and rethrows. On a full
+  /// disk it can call `write_rows` a second time.
+  void run_transaction(const std::function<void()>& write_rows);
+
+  /// Commits `sql` in one transaction. If the disk refuses that, only this connection sees its
+  /// effect, until the next successful run_transaction() commits it too.
+  void commit_or_defer_script(std::string sql);
+
+  /// Makes run_transaction() safe on a full or failing disk; see DatabaseFiles. Requires WAL mode.
+  void manage_files();
+  /// Requires manage_files().
+  DatabaseFiles& get_files() { return *files_; }
 
   /// The size of the write-ahead log, or 0 if there is none.
   std::uintmax_t measure_log_bytes() const;
+
+  /// Returns the message of the latest CorruptDatabaseError of this connection.
+  std::optional<std::string> find_damage() const { return damage_; }
 
   sqlite3* get_handle() const { return connection_.get(); }
 
@@ -113,7 +131,14 @@ class Database {
   using Statement = std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>;
 
   sqlite3_stmt* prepare_statement(std::string_view sql) const;
+  void apply_deferred_script();
+  void revoke_failed_commit();
+  void attempt_transaction(const std::function<void()>& write_rows);
+  void roll_back_transaction();
 
+  std::shared_ptr<DatabaseFiles> files_;  // Declared first, because it must outlive connection_.
+  std::string deferred_script_;
+  mutable std::optional<std::string> damage_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_{nullptr, sqlite3_close};
   mutable std::map<std::string, Statement, std::less<>> statements_;
 };

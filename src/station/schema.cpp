@@ -1,6 +1,7 @@
 #include "station/schema.h"
 
 #include "host/file.h"
+#include "station/database_files.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -8,28 +9,24 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kApplicationId = 0x464D5348;  // "FMSH"
-constexpr std::uintmax_t kPageBytes = 4096;
 
-/// One transaction, so that a crash or a full disk leaves the database at `version`.
+/// One transaction, so that a crash leaves the database at `version`. A full disk defers it.
 void migrate_schema(Database& database, int version) {
   if (version == kSchemaVersion) return;
-  database.run_transaction([&] {
-    for (const char* script : std::span(kMigrations).subspan(version)) {
-      database.execute_script(script);
-    }
-    database.execute_script(fmt::format("PRAGMA user_version = {}", kSchemaVersion));
-  });
+  std::string sql;
+  for (const char* script : std::span(kMigrations).subspan(version)) sql += script;
+  database.commit_or_defer_script(fmt::format("{} PRAGMA user_version = {}", sql, kSchemaVersion));
 }
 
 /// The file appears atomically with its schema, so an existing file without one is damaged.
 Result<> create_database(const fs::path& path) {
-  if (const fs::path log = path.native() + "-wal"; fs::exists(log) && !fs::is_empty(log)) {
+  if (!is_empty_log(path.native() + "-wal")) {
     throw CorruptDatabaseError(path.native() +
                                ": the file is missing, but its write-ahead log exists");
   }
   Database memory(":memory:", Database::Access::kReadWrite);
-  memory.execute_script(
-      fmt::format("PRAGMA page_size = {}; PRAGMA application_id = {}", kPageBytes, kApplicationId));
+  memory.execute_script(fmt::format("PRAGMA page_size = {}; PRAGMA application_id = {}",
+                                    kDatabasePageBytes, kApplicationId));
   migrate_schema(memory, 0);
   sqlite3_int64 size = 0;
   const std::unique_ptr<void, void (*)(void*)> image(
@@ -46,7 +43,7 @@ void set_checkpoint_on_close(Database& database, bool is_enabled) {
 
 Result<Database> open_existing_database(const fs::path& path) {
   // SQLite would treat an empty file as a new database and delete its write-ahead log.
-  if (fs::file_size(path) < kPageBytes)
+  if (fs::file_size(path) < kDatabasePageBytes)
     throw CorruptDatabaseError(path.native() + ": the file is truncated");
 
   Database database(path, Database::Access::kReadWrite);
@@ -59,14 +56,17 @@ Result<Database> open_existing_database(const fs::path& path) {
     return make_failure("{} has schema version {}, but this program supports versions 1 to {}",
                         path.native(), version, kSchemaVersion);
   }
+  check_file_size(database);
   // Reads the pages that the next commit extends. A full check would take minutes on a large file.
   database.query_integer<std::int64_t>("SELECT max(cursor) FROM inbox");
   database.execute_script(
       "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 16777216;"
       "PRAGMA secure_delete = FAST; PRAGMA cell_size_check = ON;");
-  // Keeping the -shm file keeps its disk space, without which a full disk would prevent a restart.
+  // Keeping the -shm and -wal files keeps their space, without which a full disk would prevent a
+  // restart.
   int is_persistent = 1;
   sqlite3_file_control(database.get_handle(), "main", SQLITE_FCNTL_PERSIST_WAL, &is_persistent);
+  database.manage_files();
   migrate_schema(database, version);
   set_checkpoint_on_close(database, true);
   return database;

@@ -2,15 +2,19 @@
 
 #include "host/text.h"
 #include "station/clock_runs.h"
+#include "station/database_files.h"
 #include "station/inbox_query.h"
 #include "station/reading_cursor.h"
+#include "station/schema.h"
 
 namespace fieldmesh::station {
 namespace {
 
+bool is_reading(const InboxMessage& message) { return message.kind != MessageKind::kValve; }
+
 template <typename... Values>
-std::vector<Command> select_commands(const Database& database, std::string_view clauses,
-                                     const Values&... values) {
+std::vector<Command> query_commands(const Database& database, std::string_view clauses,
+                                    const Values&... values) {
   Query row = database.start_query(
       fmt::format("SELECT destination, stream, sequence, kind, payload, created_at_ms, state, "
                   "valve_outcome, updated_at_ms, request_id FROM commands {}",
@@ -31,6 +35,17 @@ std::vector<Command> select_commands(const Database& database, std::string_view 
   return commands;
 }
 
+template <typename... Values>
+std::vector<Command> select_commands(const Database& database, std::string_view clauses,
+                                     const Values&... values) {
+  try {
+    return query_commands(database, clauses, values...);
+  } catch (const CorruptDatabaseError&) {
+    // If the damage is in an index, the table still has the answer.
+    return query_commands(database, fmt::format("NOT INDEXED {}", clauses), values...);
+  }
+}
+
 }  // namespace
 
 SqlitePumpStore::SqlitePumpStore(Database database, WallClock& clock, std::uintmax_t reserved_bytes)
@@ -44,8 +59,11 @@ SqlitePumpStore::SqlitePumpStore(Database database, WallClock& clock, std::uintm
 bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
   is_cursor_range_due_ |= batch.has_lost_messages;
   try {
-    if (!batch.messages.empty()) check_available_space();
+    if (std::ranges::any_of(batch.messages, is_reading)) check_available_space();
     database_.run_transaction([&] {
+      // Only a transaction that writes a page shows that the disk has recovered.
+      if (has_failed_)
+        database_.execute_script(fmt::format("PRAGMA user_version = {}", kSchemaVersion));
       if (is_cursor_range_due_ && !has_cursor_range_)
         insert_cursor_range(database_, initial_cursor_);
       if (!batch.messages.empty()) insert_messages(batch.messages);
@@ -69,8 +87,10 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
     });
   } catch (const std::runtime_error& error) {
     commit_error_ = error.what();
+    has_failed_ = true;
     return false;
   }
+  has_failed_ = false;
   has_cursor_range_ = is_cursor_range_due_;
   if (!batch.messages.empty()) last_cursor_ = batch.messages.back().cursor;
   return true;
@@ -86,6 +106,9 @@ void SqlitePumpStore::check_available_space() {
   std::uintmax_t available_bytes = std::filesystem::space(path).available;
   check_log_size(available_bytes);
   if (available_bytes >= reserved_bytes_) return;
+  // A log that has grown under a reader may hold the missing space.
+  if (database_.measure_log_bytes() > kReservedLogBytes && database_.get_files().empty_log())
+    available_bytes = std::filesystem::space(path).available;
   available_bytes += database_.query_integer<std::uintmax_t>(
       "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size");
   if (available_bytes >= reserved_bytes_) return;
@@ -97,10 +120,7 @@ void SqlitePumpStore::check_available_space() {
 void SqlitePumpStore::check_log_size(std::uintmax_t available_bytes) {
   const std::uintmax_t log_bytes = database_.measure_log_bytes();
   if (log_bytes <= std::clamp(available_bytes, kMaxNormalLogBytes, kMaxLogBytes)) return;
-  // After a complete checkpoint, the next commit truncates the log.
-  Query checkpoint = database_.start_query("PRAGMA wal_checkpoint(PASSIVE)");
-  if (checkpoint.fetch_row() && checkpoint.get_integer<int>(1) == checkpoint.get_integer<int>(2))
-    return;
+  if (database_.get_files().empty_log()) return;
   throw DatabaseError(fmt::format(
       "the write-ahead log has reached {} MB; end the program that holds a read transaction",
       log_bytes / 1'000'000));

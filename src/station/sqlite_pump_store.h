@@ -9,7 +9,7 @@ namespace fieldmesh::station {
 /// The PumpStore of fieldmeshd, and the database's only writer. A failed read throws DatabaseError.
 class SqlitePumpStore final : public PumpStore {
  public:
-  /// Pruning needs space for its write-ahead log, so it could not run on a completely full disk.
+  /// Readings leave this much space for commands, and for the other programs of the host.
   static constexpr std::uintmax_t kDefaultReservedBytes = std::uintmax_t{32} << 20U;
 
   /// Nothing can evict another program's read transaction, during which the write-ahead log grows.
@@ -19,7 +19,7 @@ class SqlitePumpStore final : public PumpStore {
   static constexpr std::uintmax_t kMaxNormalLogBytes = std::uintmax_t{64} << 20U;
 
   /// `database` comes from open_station_database(), and `clock` gives the receive times. Batches
-  /// with messages are refused while less than `reserved_bytes` of space is available.
+  /// with readings are refused while less than `reserved_bytes` of space is available.
   SqlitePumpStore(Database database, WallClock& clock,
                   std::uintmax_t reserved_bytes = kDefaultReservedBytes);
 
@@ -45,6 +45,9 @@ class SqlitePumpStore final : public PumpStore {
   /// The reason for the latest failure of commit_batch().
   const std::string& get_commit_error() const { return commit_error_; }
 
+  /// Set once any statement has found a damaged page.
+  std::optional<std::string> find_damage() const { return database_.find_damage(); }
+
   /// Returns the command with this Command::request_id, or nullopt if that is empty or unknown.
   std::optional<Command> find_request(std::string_view request_id) const;
 
@@ -63,6 +66,7 @@ class SqlitePumpStore final : public PumpStore {
   bool is_cursor_range_due_ = false;
   bool has_cursor_range_ = false;
   std::string commit_error_;
+  bool has_failed_ = false;
 };
 
 }  // namespace fieldmesh::station

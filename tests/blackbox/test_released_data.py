@@ -79,9 +79,12 @@ def test_station_keeps_its_readings_valves_and_controllers(mesh):
     assert row[table["columns"].index("state")] == "current"
 
 
-def test_queued_messages_arrive_once_and_in_order(mesh):
+def test_queued_messages_arrive_once_and_in_order(release, mesh):
     mesh.start_nodes(PUMP, RELAY)
     pump, controller = mesh.connect_client(PUMP), mesh.connect_client(RELAY)
+    # The change times in a directory without an anchor show that it is a copy.
+    assert mesh.get_status(PUMP)["quarantined"] == (release == "ea10695")
+    pump.call_method("confirm_restore")
     assert controller.await_message(controller.send_message(b"new")) == "acknowledged"
     assert pump.await_message(pump.send_message(b"new", RELAY), RELAY) == "acknowledged"
 

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 
 #include "host/file.h"
-#include "station/database.h"
+#include "station/database_files.h"
 #include "station/service/service_error.h"
 
 namespace fieldmesh::station {
@@ -20,6 +20,11 @@ std::vector<std::string> query_texts(const Database& database, std::string_view 
     texts.emplace_back(to_string_view(row.get_blob(0)));
   }
   return texts;
+}
+
+std::vector<std::string> list_tables_except_inbox(const Database& database) {
+  return query_texts(
+      database, "SELECT name FROM main.sqlite_schema WHERE type = 'table' AND name != 'inbox'");
 }
 
 void attach_source(Database& database, const std::filesystem::path& path) {
@@ -49,9 +54,7 @@ std::size_t copy_messages(Database& database, std::size_t max_count) {
 void copy_last_step(Database& database) {
   database.execute_statement("BEGIN");
   copy_messages(database, INT64_MAX);
-  for (const std::string& table : query_texts(
-           database,
-           "SELECT name FROM main.sqlite_schema WHERE type = 'table' AND name != 'inbox'")) {
+  for (const std::string& table : list_tables_except_inbox(database)) {
     database.execute_script(
         fmt::format(R"(INSERT INTO main."{0}" SELECT * FROM source."{0}")", table));
   }
@@ -80,6 +83,7 @@ void reload_page_cache(const std::filesystem::path& path,
 
 void copy_station_database(const std::filesystem::path& source, const std::filesystem::path& target,
                            const CopyProgress& report_progress) {
+  check_file_size(Database(source, Database::Access::kReadOnly));
   unwrap_result(write_file_atomically(target, "", {.mode = kSecretFileMode}));
   Database database(target, Database::Access::kReadWrite);
   database.execute_script(
@@ -108,10 +112,13 @@ void verify_station_database(const std::filesystem::path& path,
       database.get_handle(), 100'000,
       [](void* function) { return (*static_cast<std::function<bool()>*>(function))() ? 1 : 0; },
       &is_cancelled);
-  // The copy has built its own indexes, so they need no comparison with their tables.
-  if (const std::string result = query_texts(database, "PRAGMA quick_check(1)").at(0);
-      result != "ok") {
-    throw CorruptDatabaseError(fmt::format("{}: {}", path.native(), result));
+  // The copy has built the index of the inbox. SQLite copies those of a whole table as they are.
+  std::vector<std::string> checks{"PRAGMA quick_check(1)"};
+  for (const std::string& table : list_tables_except_inbox(database))
+    checks.push_back(fmt::format(R"(PRAGMA integrity_check("{}"))", table));
+  for (const std::string& check : checks) {
+    if (const std::string result = query_texts(database, check).at(0); result != "ok")
+      throw CorruptDatabaseError(fmt::format("{}: {}", path.native(), result));
   }
   const std::size_t expected_count = count_expected_messages(database, "main");
   if (const auto count = database.query_integer<std::size_t>("SELECT count(*) FROM inbox");

@@ -1,0 +1,236 @@
+#include "station/database_files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <mutex>
+#include <set>
+
+#include "core/wire/codec.h"
+
+namespace fieldmesh::station {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kLogHeaderBytes = 32;
+constexpr std::size_t kFrameHeaderBytes = 24;
+/// The page that SQLite uses for its locks, and never writes.
+constexpr std::uint32_t kLockBytePage = (1U << 30U) / kDatabasePageBytes + 1;
+/// SQLite's default.
+constexpr int kCheckpointFrameCount = 1000;
+/// The database file has at least half of this allocated beyond its last page.
+constexpr std::uintmax_t kGrowthBytes = std::uintmax_t{1} << 20U;
+/// A failed sync can have affected only the last transactions of a log.
+constexpr off_t kMaxRewrittenLogBytes = off_t{64} << 20U;
+
+/// The beginning of the `-shm` file.
+struct LogIndex {
+  std::uint32_t unused_header[4];
+  std::uint32_t frame_count;  // mxFrame
+  std::uint32_t unused_middle[3];
+  std::uint64_t salt;
+  std::uint32_t unused_rest[14];
+  std::uint32_t checkpointed_count;  // nBackfill
+};
+
+/// Requires a connection in WAL mode that has read the database.
+volatile LogIndex& map_log_index(sqlite3* connection) {
+  constexpr int kRegionBytes = 32768;
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(connection, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
+  volatile void* region = nullptr;
+  file->pMethods->xShmMap(file, 0, kRegionBytes, 0, &region);
+  if (region == nullptr) {
+    throw DatabaseError(fmt::format("cannot map {}-shm", sqlite3_db_filename(connection, "main")));
+  }
+  return *static_cast<volatile LogIndex*>(region);
+}
+
+constexpr off_t get_frame_offset(std::uint32_t frame_index) {
+  return static_cast<off_t>(kLogHeaderBytes +
+                            frame_index * (kFrameHeaderBytes + kDatabasePageBytes));
+}
+
+fs::path get_log_path(sqlite3* connection) {
+  return sqlite3_filename_wal(sqlite3_db_filename(connection, "main"));
+}
+
+off_t get_file_size(int descriptor) {
+  struct stat status {};
+  return ::fstat(descriptor, &status) == 0 ? status.st_size : 0;
+}
+
+bool write_zeros(int descriptor, off_t offset, off_t size) {
+  const std::vector<char> zeros(size);
+  return ::pwrite(descriptor, zeros.data(), zeros.size(), offset) == size;
+}
+
+/// Invalidates the frames from `frame_index` on that belong to the present log.
+bool wipe_frames(int descriptor, std::uint32_t frame_index, std::uint64_t salt) {
+  for (;; ++frame_index) {
+    std::array<std::uint64_t, 2> header{};  // The page number and commit mark, and the salt.
+    const off_t offset = get_frame_offset(frame_index);
+    if (::pread(descriptor, header.data(), sizeof header, offset) < 0) return false;
+    if (header[0] == 0 || header[1] != salt) return true;
+    if (!write_zeros(descriptor, offset, sizeof header)) return false;
+  }
+}
+
+bool rewrite_range(int descriptor, off_t begin, off_t end) {
+  std::vector<char> buffer(std::size_t{1} << 20U);
+  while (begin < end) {
+    const ssize_t size =
+        ::pread(descriptor, buffer.data(), std::min(std::ssize(buffer), end - begin), begin);
+    if (size <= 0 || ::pwrite(descriptor, buffer.data(), size, begin) != size) return false;
+    begin += size;
+  }
+  return true;
+}
+
+int truncate_in_place(int descriptor, off_t size) {
+  const off_t old_size = get_file_size(descriptor);
+  if (size == old_size) return 0;  // It would free the blocks beyond the end.
+  std::error_code error;
+  const std::string path = fs::read_symlink(fmt::format("/proc/self/fd/{}", descriptor), error);
+  if (path.ends_with("-shm") && size < old_size)
+    return write_zeros(descriptor, 0, old_size) ? 0 : -1;
+  if (!path.ends_with("-wal") || size != 0) return ::ftruncate(descriptor, size);
+  // After a power loss, a shortened log with a valid header would undo its later transactions.
+  if (!write_zeros(descriptor, 0, kLogHeaderBytes) || ::fdatasync(descriptor) != 0) return -1;
+  return old_size > off_t{kReservedLogBytes} ? ::ftruncate(descriptor, kReservedLogBytes) : 0;
+}
+
+/// Returns false only if the disk is full. Not every file system can allocate ahead.
+bool allocate_range(int descriptor, std::uintmax_t begin, std::uintmax_t end) {
+  return begin >= end ||
+         ::fallocate(descriptor, FALLOC_FL_KEEP_SIZE, static_cast<off_t>(begin),
+                     static_cast<off_t>(end - begin)) == 0 ||
+         (errno != ENOSPC && errno != EDQUOT);
+}
+
+/// Returns the pages of the frames that no checkpoint has copied.
+std::set<std::uint32_t> list_logged_pages(sqlite3* connection) {
+  const volatile LogIndex& index = map_log_index(connection);
+  const FileDescriptor log(::open(get_log_path(connection).c_str(), O_RDONLY | O_CLOEXEC));
+  std::set<std::uint32_t> pages;
+  for (std::uint32_t frame = index.checkpointed_count; frame < index.frame_count; ++frame) {
+    Bytes<4> page{};
+    if (::pread(log.get(), page.data(), page.size(), get_frame_offset(frame)) <= 0) break;
+    pages.insert(Reader(page).read_u32());
+  }
+  return pages;
+}
+
+}  // namespace
+
+void install_truncation_hook() {
+  static std::once_flag flag;
+  std::call_once(flag, [] {
+    sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+    vfs->xSetSystemCall(vfs, "ftruncate", reinterpret_cast<sqlite3_syscall_ptr>(truncate_in_place));
+  });
+}
+
+bool is_empty_log(const fs::path& path) {
+  const FileDescriptor log(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!log.is_open()) return errno == ENOENT;
+  Bytes<kLogHeaderBytes> header{};
+  return ::read(log.get(), header.data(), header.size()) >= 0 && header == Bytes<kLogHeaderBytes>{};
+}
+
+void check_file_size(const Database& database) {
+  // The open query is a read transaction, during which a writer can only move pages to the file.
+  Query row = database.start_query(
+      "SELECT page_count, journal_mode = 'wal' FROM pragma_page_count, pragma_journal_mode, "
+      "(SELECT count(*) FROM sqlite_schema)");
+  row.fetch_row();
+  const auto page_count = row.get_integer<std::uint32_t>(0);
+  const fs::path path = sqlite3_db_filename(database.get_handle(), "main");
+  if (fs::file_size(path) / kDatabasePageBytes >= page_count) return;
+  std::set<std::uint32_t> logged_pages;
+  if (row.get_integer<bool>(1)) logged_pages = list_logged_pages(database.get_handle());
+  const std::uintmax_t size = fs::file_size(path);
+  for (std::uintmax_t page = size / kDatabasePageBytes + 1; page <= page_count; ++page) {
+    if (page == kLockBytePage || logged_pages.contains(static_cast<std::uint32_t>(page))) continue;
+    throw CorruptDatabaseError(
+        fmt::format("{}: the file is truncated to {} bytes, and lacks page {} of {}", path.native(),
+                    size, page, page_count));
+  }
+}
+
+DatabaseFiles::DatabaseFiles(sqlite3* connection)
+    : connection_(connection),
+      log_path_(get_log_path(connection)),
+      file_(::open(sqlite3_db_filename(connection, "main"), O_RDWR | O_CLOEXEC)) {
+  forget_partial_checkpoint();
+  sqlite3_wal_hook(
+      connection,
+      [](void* files, sqlite3* /*connection*/, const char* /*schema*/, int frame_count) {
+        if (frame_count >= kCheckpointFrameCount)
+          static_cast<DatabaseFiles*>(files)->run_checkpoint(SQLITE_CHECKPOINT_PASSIVE);
+        return SQLITE_OK;
+      },
+      this);
+}
+
+void DatabaseFiles::repair_log() {
+  if (!is_log_in_doubt_) return;
+  const FileDescriptor log(::open(log_path_.c_str(), O_RDWR | O_CLOEXEC));
+  const volatile LogIndex& index = map_log_index(connection_);
+  const off_t end = std::min(get_file_size(log.get()), get_frame_offset(index.frame_count));
+  // Recovery would accept the frames of a commit whose sync has failed.
+  const bool is_ended = wipe_frames(log.get(), index.frame_count, index.salt);
+  // After a failed sync, Linux keeps the pages in its cache but never writes them. Recovery has
+  // read them from there, and after a power loss it would stop at the hole.
+  const off_t begin = is_log_rewritten_ ? end : std::max(off_t{0}, end - kMaxRewrittenLogBytes);
+  if (!is_ended || !rewrite_range(log.get(), begin, end) || ::fdatasync(log.get()) != 0) {
+    throw DatabaseError(fmt::format("cannot write {}: {}", log_path_.native(), describe_errno()));
+  }
+  is_log_rewritten_ = true;
+  is_log_in_doubt_ = false;
+}
+
+bool DatabaseFiles::reserve_space(std::uintmax_t page_count) {
+  if (!is_log_reserved_) {
+    const FileDescriptor log(::open(log_path_.c_str(), O_RDWR | O_CLOEXEC));
+    is_log_reserved_ = allocate_range(log.get(), get_file_size(log.get()), kReservedLogBytes);
+  }
+  const std::uintmax_t required_bytes = page_count * kDatabasePageBytes;
+  if (required_bytes + kGrowthBytes / 2 <= allocated_bytes_) return true;
+  allocated_bytes_ = std::max<std::uintmax_t>(allocated_bytes_, get_file_size(file_.get()));
+  for (const std::uintmax_t end : {required_bytes + kGrowthBytes, required_bytes}) {
+    if (!allocate_range(file_.get(), allocated_bytes_, end)) continue;
+    allocated_bytes_ = std::max(allocated_bytes_, end);
+    return true;
+  }
+  return false;
+}
+
+bool DatabaseFiles::empty_log() {
+  sqlite3_busy_timeout(connection_, 0);
+  const bool is_copied = run_checkpoint(SQLITE_CHECKPOINT_TRUNCATE);
+  sqlite3_busy_timeout(connection_, kBusyTimeoutMs);
+  return is_copied;
+}
+
+bool DatabaseFiles::run_checkpoint(int mode) {
+  int frame_count = 0;
+  int copied_count = 0;
+  const int status =
+      sqlite3_wal_checkpoint_v2(connection_, "main", mode, &frame_count, &copied_count);
+  if (status == SQLITE_OK || status == SQLITE_BUSY)
+    return copied_count >= 0 && copied_count == frame_count;
+  forget_partial_checkpoint();
+  return false;
+}
+
+/// A checkpoint that a reader cuts short does not sync, and the next one continues after it. If
+/// that one's sync fails, the pages of both must be written again.
+void DatabaseFiles::forget_partial_checkpoint() {
+  volatile LogIndex& index = map_log_index(connection_);
+  if (index.checkpointed_count < index.frame_count) index.checkpointed_count = 0;
+}
+
+}  // namespace fieldmesh::station

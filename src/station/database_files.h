@@ -1,0 +1,60 @@
+// What SQLite leaves to the application when a disk fills up or fails: reserved space, and the
+// state of the files after a failed sync. It relies on https://www.sqlite.org/walformat.html.
+#pragma once
+
+#include "host/file.h"
+#include "station/database.h"
+
+namespace fieldmesh::station {
+
+/// The write-ahead log keeps this much space, so that commands and pruning need no free space.
+inline constexpr std::uintmax_t kReservedLogBytes = std::uintmax_t{2} << 20U;
+
+/// Makes SQLite empty `-wal` and `-shm` files by overwriting them, in this process. Truncation
+/// would free their blocks, which a full disk does not give back.
+void install_truncation_hook();
+
+/// True if the write-ahead log `path` is missing or has been emptied.
+bool is_empty_log(const std::filesystem::path& path);
+
+/// Throws CorruptDatabaseError if a page is in neither the file nor its write-ahead log. SQLite
+/// would read the missing bytes as zeros.
+void check_file_size(const Database& database);
+
+/// The files of a connection in WAL mode that is their only writer. Methods throw DatabaseError.
+class DatabaseFiles {
+ public:
+  /// Takes over the automatic checkpoints. It must outlive `connection`, because closing the file
+  /// would release that connection's locks.
+  explicit DatabaseFiles(sqlite3* connection);
+  DatabaseFiles(const DatabaseFiles&) = delete;
+  DatabaseFiles& operator=(const DatabaseFiles&) = delete;
+
+  /// Makes the log on the disk hold exactly the committed transactions, if an earlier process or a
+  /// failed commit has left that in doubt. The caller holds the write lock.
+  void repair_log();
+  void record_failed_commit() { is_log_in_doubt_ = true; }
+  bool is_log_in_doubt() const { return is_log_in_doubt_; }
+
+  /// Allocates the log's reserve, and the blocks that a checkpoint of `page_count` pages needs.
+  /// Returns false if the disk is too full for the latter.
+  bool reserve_space(std::uintmax_t page_count);
+
+  /// Copies the log to the database and empties it, unless a reader prevents that. It waits for no
+  /// reader. Returns false if a part of the log is not copied.
+  bool empty_log();
+
+ private:
+  bool run_checkpoint(int mode);
+  void forget_partial_checkpoint();
+
+  sqlite3* connection_;
+  std::filesystem::path log_path_;
+  FileDescriptor file_;
+  std::uintmax_t allocated_bytes_ = 0;
+  bool is_log_reserved_ = false;
+  bool is_log_rewritten_ = false;
+  bool is_log_in_doubt_ = true;
+};
+
+}  // namespace fieldmesh::station
