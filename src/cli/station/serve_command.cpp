@@ -67,9 +67,9 @@ void run_serve(const ServeOptions& options, const PumpDirectory& directory, Outp
   std::stop_source stop_source;
   std::vector<std::future<void>> tasks;
   if (!broker.host.empty()) {
-    register_mqtt_bridge(station);
+    const PublishPosition position = register_mqtt_bridge(station);
     tasks.push_back(std::async(std::launch::async, run_mqtt_bridge, std::ref(station), broker,
-                               mqtt_token, stop_source.get_token()));
+                               mqtt_token, position, stop_source.get_token()));
   }
   if (options.retained_day_count) {
     tasks.push_back(std::async(std::launch::async, run_retention, std::ref(station),

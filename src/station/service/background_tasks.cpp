@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
+#include <utility>
 
 #include "station/service/mqtt_session.h"
 #include "station/service/pruning.h"
@@ -15,6 +16,8 @@ using std::chrono::seconds;
 constexpr seconds kMinReconnectDelay{1};
 constexpr seconds kMaxReconnectDelay{8};
 constexpr seconds kRetentionInterval{60};
+/// Bounds the rate of fsync calls.
+constexpr seconds kSaveInterval{1};
 
 void sleep_unless_stopped(seconds duration, const std::stop_token& stop_token) {
   std::mutex mutex;
@@ -24,40 +27,86 @@ void sleep_unless_stopped(seconds duration, const std::stop_token& stop_token) {
 
 void apply_retention(StationContext& station, std::chrono::days max_age,
                      const std::stop_token& stop_token) {
+  // The registration may have failed, or a restore may have removed it.
+  if (station.bridge_status.get_value()) std::ignore = ServiceState(station.directory);
   Pruning pruning(station.directory, max_age);
   while (!pruning.is_complete() && !stop_token.stop_requested()) pruning.delete_next_batch();
 }
 
+/// A position that is lost only repeats readings, so a failed save does not stop the bridge.
+class PositionWriter {
+ public:
+  explicit PositionWriter(const PumpDirectory& directory) : directory_(directory) {}
+
+  void save_position(const PublishPosition& position) {
+    if (saved_position_ == position) return;
+    try {
+      ServiceState(directory_).save_publish_position(position);
+      saved_position_ = position;
+      error_.clear();
+    } catch (const std::exception& exception) {
+      saved_position_.reset();
+      if (std::exchange(error_, exception.what()) != exception.what()) {
+        spdlog::warn("cannot save the MQTT position: {}", error_);
+      }
+    }
+    next_save_time_ = std::chrono::steady_clock::now() + kSaveInterval;
+  }
+
+  bool is_save_due() const { return std::chrono::steady_clock::now() >= next_save_time_; }
+
+ private:
+  const PumpDirectory& directory_;
+  std::optional<PublishPosition> saved_position_;
+  std::string error_;
+  SteadyTime next_save_time_;
+};
+
+void report_bridge_status(StationContext& station, const PublishPosition& position,
+                          const std::optional<std::string>& error) {
+  if (station.bridge_status.get_value().value().error != error) {
+    spdlog::log(error ? spdlog::level::warn : spdlog::level::info, "MQTT bridge: {}",
+                error.value_or("connected"));
+  }
+  station.bridge_status.set_value(BridgeStatus{position.acknowledged_cursor, position.boot, error});
+}
+
 }  // namespace
 
-void register_mqtt_bridge(StationContext& station) {
-  ServiceState state(station.directory);
-  const auto position = state.load_publish_position();
-  if (!position) state.save_publish_position({});
-  station.bridge_status.set_value(BridgeStatus{position.value_or(PublishPosition{}).cursor});
+PublishPosition register_mqtt_bridge(StationContext& station) {
+  PublishPosition position;
+  try {
+    position = ServiceState(station.directory).load_publish_position();
+  } catch (const CorruptDatabaseError& error) {
+    spdlog::warn("{}; the MQTT bridge starts at the oldest reading", error.what());
+    std::error_code ignored_error;
+    std::filesystem::resize_file(station.directory.get_service_state_path(), 0, ignored_error);
+  } catch (const std::exception& error) {
+    spdlog::warn("{}; the MQTT bridge starts at the oldest reading", error.what());
+  }
+  station.bridge_status.set_value(BridgeStatus{position.acknowledged_cursor, position.boot});
+  return position;
 }
 
 void run_mqtt_bridge(StationContext& station, const BrokerOptions& broker, const AccessToken& token,
-                     const std::stop_token& stop_token) {
-  BridgeStatus status = station.bridge_status.get_value().value();
+                     const PublishPosition& position, const std::stop_token& stop_token) {
+  PublishProgress progress(position);
+  PositionWriter writer(station.directory);
   seconds delay = kMinReconnectDelay;
   while (!stop_token.stop_requested()) {
     const auto start_time = std::chrono::steady_clock::now();
     try {
-      MqttSession session(station, broker, token);
+      MqttSession session(station, broker, token, progress);
       while (!stop_token.stop_requested()) {
         session.exchange_messages();
-        if (!session.is_established()) continue;
-        if (status.error) spdlog::info("the MQTT bridge is connected");
-        status = {session.get_published_cursor(), std::nullopt};
-        station.bridge_status.set_value(status);
+        if (writer.is_save_due()) writer.save_position(progress.get_position());
+        if (!session.is_starting())
+          report_bridge_status(station, progress.get_position(), session.get_error());
       }
-      return session.save_position();
     } catch (const std::exception& exception) {
-      if (status.error != exception.what()) spdlog::warn("MQTT bridge: {}", exception.what());
-      status.error = exception.what();
-      station.bridge_status.set_value(status);
+      report_bridge_status(station, progress.get_position(), exception.what());
     }
+    writer.save_position(progress.get_position());
     if (std::chrono::steady_clock::now() - start_time > delay) delay = kMinReconnectDelay;
     sleep_unless_stopped(delay, stop_token);
     delay = std::min(2 * delay, kMaxReconnectDelay);

@@ -6,18 +6,20 @@
 
 #include "station/service/access_token.h"
 #include "station/service/mqtt_client.h"
+#include "station/service/service_state.h"
 #include "station/service/station_context.h"
 
 namespace fieldmesh::station {
 
 /// Records that a bridge exists, so that pruning keeps unpublished messages even before the first
-/// connection. Call it before any task starts.
-void register_mqtt_bridge(StationContext& station);
+/// connection. Call it before any task starts. Returns the position from which to resume.
+PublishPosition register_mqtt_bridge(StationContext& station);
 
 void run_mqtt_bridge(StationContext& station, const BrokerOptions& broker, const AccessToken& token,
-                     const std::stop_token& stop_token);
+                     const PublishPosition& position, const std::stop_token& stop_token);
 
-/// Deletes the messages that are older than `max_age` and, if a bridge is registered, published.
+/// Deletes the messages that are older than `max_age` and, if a bridge was ever registered,
+/// published.
 void run_retention(StationContext& station, std::chrono::days max_age,
                    const std::stop_token& stop_token);
 

@@ -21,8 +21,7 @@ void copy_files(const PumpDirectory& source, const PumpDirectory& target,
   }
   // First, so that the position is within the copied inbox.
   if (fs::exists(source.get_service_state_path())) {
-    const auto position = ServiceState(source).load_publish_position();
-    if (position) ServiceState(target).save_publish_position(*position);
+    ServiceState(target).save_publish_position(ServiceState(source).load_publish_position());
   }
   copy_station_database(source.get_database_path(), target.get_database_path(), report_progress);
 }

@@ -33,32 +33,47 @@ void add_request_id(const std::optional<std::string>& id, Json& request) {
   if (id && method != "valve_cancel" && method != "valve_status") request["request_id"] = *id;
 }
 
+std::vector<NodeId> list_members(const std::optional<std::string>& block, const SiteIndex& sites) {
+  const auto key = fold_name(block.value_or(""));
+  std::vector<NodeId> ids;
+  for (const Site& site : sites.get_sites()) {
+    if (!block || fold_name(site.block) == key) ids.push_back(site.id);
+  }
+  return ids;
+}
+
 [[noreturn]] void throw_request_error(const client::RequestError& error) {
   throw ServiceError(error.code, "{}", error.message);
 }
 
 }  // namespace
 
-Json CommandExecutor::execute_command(MessageKind kind, NodeId controller,
+Json CommandExecutor::execute_command(CommandChannel& channel, MessageKind kind, NodeId controller,
                                       const std::optional<std::string>& id, client::Request& body) {
   Json request =
       kind == MessageKind::kValve ? parse_valve_body(body) : parse_message_body(controller, body);
   if (kind == MessageKind::kValve) request["controller"] = controller;
   body.reject_unknown_fields();
   add_request_id(id, request);
-  return send_to_controller(controller, request);
+  Json result = send_to_controller(controller, request, &channel);
+  channel.record_command(result);
+  return result;
 }
 
-Json CommandExecutor::send_to_controller(NodeId controller, const Json& request) {
+Json CommandExecutor::send_to_controller(NodeId controller, Json request,
+                                         const CommandChannel* channel) {
   PumpClient pump(directory_);
   const auto sites = sites_.get_snapshot().index;
   pump.create_valve_client(sites->get_sites())
       .check_controller(controller, request)
       .or_else(throw_request_error);
+  if (channel && channel->is_delayed(request))
+    channel->apply_delay(directory_.open_store(), {controller}, request);
   return pump.call_method(request);
 }
 
-Json CommandExecutor::execute_group_command(const std::optional<std::string>& id,
+Json CommandExecutor::execute_group_command(CommandChannel& channel,
+                                            const std::optional<std::string>& id,
                                             client::Request& body) {
   Json request = parse_valve_body(body);
   const auto block = body.take_optional<std::string>("block");
@@ -70,12 +85,19 @@ Json CommandExecutor::execute_group_command(const std::optional<std::string>& id
   }
   add_request_id(id, request);
   const std::scoped_lock lock(group_mutex_);
-  return send_to_group(block, request);
+  Json result = send_to_group(block, request, &channel);
+  for (const Json& valve : result.at("valves")) {
+    if (valve.contains("command")) channel.record_command(valve["command"]);
+  }
+  return result;
 }
 
-Json CommandExecutor::send_to_group(const std::optional<std::string>& block, const Json& request) {
+Json CommandExecutor::send_to_group(const std::optional<std::string>& block, Json request,
+                                    const CommandChannel* channel) {
   PumpClient pump(directory_);
   const auto sites = sites_.get_snapshot().index;
+  if (channel && channel->is_delayed(request))
+    channel->apply_delay(directory_.open_store(), list_members(block, *sites), request);
   return *pump.create_valve_client(sites->get_sites())
               .send_to_group(block, request)
               .or_else(throw_request_error);

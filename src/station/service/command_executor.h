@@ -1,7 +1,6 @@
 #pragma once
 
-#include "station/service/pump_directory.h"
-#include "station/service/service_error.h"
+#include "station/service/command_delay.h"
 #include "station/service/site_index.h"
 
 namespace fieldmesh::station {
@@ -14,15 +13,18 @@ class CommandExecutor {
       : directory_(directory), sites_(sites) {}
 
   /// `body` has the parameters other than `id`. Returns the node's response.
-  Json execute_command(MessageKind kind, NodeId controller, const std::optional<std::string>& id,
-                       client::Request& body);
-  /// Passes `request` to the node, unless `controller` belongs to another pump.
-  Json send_to_controller(NodeId controller, const Json& request);
+  Json execute_command(CommandChannel& channel, MessageKind kind, NodeId controller,
+                       const std::optional<std::string>& id, client::Request& body);
+  /// Passes `request` to the node, unless `controller` belongs to another pump. `channel` is null
+  /// for a request that changes nothing.
+  Json send_to_controller(NodeId controller, Json request, const CommandChannel* channel = nullptr);
 
   /// As a valve command, but `body` also has `block` or `all`.
-  Json execute_group_command(const std::optional<std::string>& id, client::Request& body);
+  Json execute_group_command(CommandChannel& channel, const std::optional<std::string>& id,
+                             client::Request& body);
   /// `request` is as for ValveClient::send_to_group().
-  Json send_to_group(const std::optional<std::string>& block, const Json& request);
+  Json send_to_group(const std::optional<std::string>& block, Json request,
+                     const CommandChannel* channel = nullptr);
 
  private:
   const PumpDirectory& directory_;

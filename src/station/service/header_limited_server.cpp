@@ -1,47 +1,28 @@
 #include "station/service/header_limited_server.h"
 
-#include "host/file.h"
 #include "station/service/service_error.h"
 
 namespace fieldmesh::station {
 namespace {
 
-/// Fails every read and write once the header has exceeded the limit.
-class HeaderLimitedStream final : public httplib::Stream {
- public:
-  explicit HeaderLimitedStream(httplib::Stream& stream) : stream_(stream) {}
+constexpr std::size_t kThreadCount = 64;
+constexpr const char* kArrivalHeader = "Fieldmesh-Arrival";
 
-  void end_header() { is_in_header_ = false; }
-  bool is_over_limit() const { return header_bytes_ > HeaderLimitedServer::kMaxHeaderBytes; }
-
-  ssize_t read(char* data, std::size_t size) override {
-    const ssize_t count = is_over_limit() ? -1 : stream_.read(data, size);
-    if (is_in_header_ && count > 0) header_bytes_ += count;
-    return is_over_limit() ? -1 : count;
-  }
-  ssize_t write(const char* data, std::size_t size) override {
-    return is_over_limit() ? -1 : stream_.write(data, size);
-  }
-  bool is_readable() const override { return stream_.is_readable(); }
-  bool is_writable() const override { return stream_.is_writable(); }
-  void get_remote_ip_and_port(std::string& address, int& port) const override {
-    stream_.get_remote_ip_and_port(address, port);
-  }
-  void get_local_ip_and_port(std::string& address, int& port) const override {
-    stream_.get_local_ip_and_port(address, port);
-  }
-  socket_t socket() const override { return stream_.socket(); }
-
- private:
-  httplib::Stream& stream_;
-  std::size_t header_bytes_ = 0;
-  bool is_in_header_ = true;
-};
+/// Orders and pings wait for the mesh, so they must not delay commands.
+bool is_command(const RequestBuffer& request) {
+  const std::string& text = request.get_text();
+  std::istringstream line(text.substr(0, text.find('\n')));
+  std::string method;
+  std::string target;
+  line >> method >> target;
+  return method == "POST" && target != "/api/v1/orders" &&
+         !(target.ends_with("/ping") && target.find_first_of("?#") == std::string::npos);
+}
 
 std::string encode_header_refusal() {
   const client::RequestError error{
       "header_too_large", fmt::format("the request line and headers may have at most {} bytes",
-                                      HeaderLimitedServer::kMaxHeaderBytes)};
+                                      RequestBuffer::kMaxHeaderBytes)};
   const std::string body = serialize_json({{"error", error}});
   return fmt::format(
       "HTTP/1.1 431 Request Header Fields Too Large\r\nConnection: close\r\n"
@@ -51,19 +32,40 @@ std::string encode_header_refusal() {
 
 }  // namespace
 
-bool HeaderLimitedServer::process_and_close_socket(socket_t socket) {
-  const FileDescriptor descriptor(socket);
-  // Despite its name, this only wraps the socket in the library's stream.
-  return httplib::detail::process_client_socket(
-      socket, read_timeout_sec_, read_timeout_usec_, write_timeout_sec_, write_timeout_usec_,
-      [this](httplib::Stream& socket_stream) {
-        HeaderLimitedStream stream(socket_stream);
-        bool is_closed = false;
-        const bool is_served = process_request(stream, /*close_connection=*/true, is_closed,
-                                               [&](httplib::Request&) { stream.end_header(); });
-        if (stream.is_over_limit()) socket_stream.write(encode_header_refusal());
-        return is_served;
-      });
+void HeaderLimitedServer::serve_connections() {
+  ConnectionLoop loop;
+  httplib::ThreadPool command_thread(1);
+  httplib::ThreadPool other_threads(kThreadCount);
+  loop.serve_connections(svr_sock_, [&](const ConnectionLoop::Connection& connection) {
+    (is_command(connection->get_request()) ? command_thread : other_threads)
+        .enqueue([this, &loop, connection] {
+          write_response(*connection);
+          loop.return_connection(connection);
+        });
+  });
+  command_thread.shutdown();
+  other_threads.shutdown();
+}
+
+HttpConnection::SteadyTime HeaderLimitedServer::get_arrival_time(const httplib::Request& request) {
+  using SteadyTime = HttpConnection::SteadyTime;
+  return SteadyTime{SteadyTime::duration{std::stoll(request.get_header_value(kArrivalHeader))}};
+}
+
+void HeaderLimitedServer::write_response(HttpConnection& connection) {
+  if (connection.get_request().is_header_too_large()) {
+    connection.Stream::write(encode_header_refusal());
+    return;
+  }
+  bool is_closed = false;
+  process_request(connection, /*close_connection=*/true, is_closed, [&](httplib::Request& request) {
+    request.headers.erase("Expect");
+    request.headers.erase(kArrivalHeader);
+    request.set_header(kArrivalHeader,
+                       std::to_string(connection.get_arrival_time().time_since_epoch().count()));
+    // The route limits the number of exports.
+    if (request.path == "/api/v1/readings.csv") connection.enable_streaming();
+  });
 }
 
 }  // namespace fieldmesh::station

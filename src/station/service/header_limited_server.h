@@ -1,19 +1,21 @@
 #pragma once
 
-#include <httplib.h>
+#include "station/service/connection_loop.h"
 
 namespace fieldmesh::station {
 
-/// Answers a request whose request line and headers exceed kMaxHeaderBytes with status 431. The
-/// library alone buffers a line of any length, and any number of lines. Serves one request for each
-/// connection: an idle one would occupy a thread, and the unread body of a refused request would be
-/// parsed as the next request.
+/// Gives the library only whole requests within RequestBuffer's limits. The library alone buffers a
+/// header of any length, and occupies a thread for as long as a client takes. Serves one request
+/// for each connection. Commands run one at a time in order of arrival, on a thread of their own.
 class HeaderLimitedServer final : public httplib::Server {
  public:
-  static constexpr std::size_t kMaxHeaderBytes = std::size_t{32} * 1024;
+  /// Replaces listen_after_bind(). Returns only after a failure.
+  void serve_connections();
+
+  static HttpConnection::SteadyTime get_arrival_time(const httplib::Request& request);
 
  private:
-  bool process_and_close_socket(socket_t socket) override;
+  void write_response(HttpConnection& connection);
 };
 
 }  // namespace fieldmesh::station

@@ -28,6 +28,9 @@ void query_node(StationContext& station, Health& health) {
   const PumpDirectory& directory = station.directory;
   PumpClient pump(directory);
   health.node = pump.get_status();
+  if (auto& bridge = health.bridge) {
+    bridge->published_cursor = pump.translate_cursor(bridge->boot, bridge->published_cursor);
+  }
   if (health.node->storage_error) {
     health.storage_error =
         "readings are not acknowledged until they can be stored: " + *health.node->storage_error;

@@ -7,6 +7,7 @@
 #include "host/credential.h"
 #include "station/service/controller_json.h"
 #include "station/service/csv_export.h"
+#include "station/service/header_limited_server.h"
 #include "station/service/metrics.h"
 #include "station/service/web_assets.h"
 
@@ -189,17 +190,23 @@ Json ping_controller(StationContext& station, const Request& request) {
                    client::kDefaultPingTimeout);
 }
 
+CommandChannel& start_command(StationContext& station, const Request& request) {
+  station.http_commands.start_command(HeaderLimitedServer::get_arrival_time(request));
+  return station.http_commands;
+}
+
 template <MessageKind kKind>
 Json submit_command(StationContext& station, const Request& request) {
   client::Request body(request.body);
   const auto id = body.take_optional<std::string>("id");
-  return station.commands.execute_command(kKind, get_path_controller(request), id, body);
+  return station.commands.execute_command(start_command(station, request), kKind,
+                                          get_path_controller(request), id, body);
 }
 
 Json submit_group_command(StationContext& station, const Request& request) {
   client::Request body(request.body);
   const auto id = body.take_optional<std::string>("id");
-  return station.commands.execute_group_command(id, body);
+  return station.commands.execute_group_command(start_command(station, request), id, body);
 }
 
 }  // namespace

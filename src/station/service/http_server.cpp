@@ -12,18 +12,17 @@ namespace {
 using httplib::Request;
 using httplib::Response;
 
-constexpr std::size_t kThreadCount = 64;
-constexpr std::size_t kMaxBodyBytes = std::size_t{128} * 1024;
-constexpr std::chrono::seconds kWriteTimeout{60};
+constexpr std::size_t kMaxBodyBytes = RequestBuffer::kMaxBodyBytes;
 
 int get_http_status(std::string_view code) {
   static const std::map<std::string_view, int> statuses{
-      {"unauthorized", 401},       {"forbidden", 403},       {"not_found", 404},
-      {"unknown_controller", 404}, {"unknown_block", 404},   {"id_conflict", 409},
-      {"body_too_large", 413},     {"internal_error", 500},  {"not_connected", 503},
-      {"storage_failure", 503},    {"outbox_full", 503},     {"limit_exceeded", 503},
-      {"timed_out", 504},          {"connection_lost", 504}, {"no_answer", 504},
-      {"not_replicated", 504},     {"identity_cloned", 409}, {"moves_superseded", 409}};
+      {"unauthorized", 401},       {"forbidden", 403},        {"not_found", 404},
+      {"unknown_controller", 404}, {"unknown_block", 404},    {"id_conflict", 409},
+      {"body_too_large", 413},     {"header_too_large", 431}, {"internal_error", 500},
+      {"not_connected", 503},      {"storage_failure", 503},  {"outbox_full", 503},
+      {"limit_exceeded", 503},     {"timed_out", 504},        {"connection_lost", 504},
+      {"no_answer", 504},          {"not_replicated", 504},   {"superseded", 409},
+      {"identity_cloned", 409},    {"moves_superseded", 409}};
   const auto entry = statuses.find(code);
   return entry == statuses.end() ? 400 : entry->second;
 }
@@ -53,6 +52,10 @@ void handle_error_status(const Request& request, Response& response) {
     set_error(response, {"body_too_large",
                          fmt::format("the body must be application/json of at most {} bytes",
                                      kMaxBodyBytes)});
+  } else if (response.status == 414) {
+    set_error(response,
+              {"header_too_large", fmt::format("the request line may have at most {} bytes",
+                                               CPPHTTPLIB_REQUEST_URI_MAX_LENGTH)});
   } else {
     set_error(response, {kBadRequest, "the HTTP request is malformed"});
   }
@@ -70,9 +73,7 @@ void disable_compression_and_ranges(const Request& request) {
 
 HttpServer::HttpServer(StationContext& station, const AccessToken& token,
                        const HttpOptions& options) {
-  server_.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
   server_.set_payload_max_length(kMaxBodyBytes);
-  server_.set_write_timeout(kWriteTimeout);
   server_.set_tcp_nodelay(true);
   server_.set_default_headers(
       {{"Cache-Control", "no-store"},

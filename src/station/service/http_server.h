@@ -19,7 +19,7 @@ class HttpServer {
   /// Has no trailing slash.
   const std::string& get_url() const { return url_; }
   /// Returns only if the listening socket fails.
-  void serve_requests() { server_.listen_after_bind(); }
+  void serve_requests() { server_.serve_connections(); }
 
  private:
   void bind_socket(const std::string& address);

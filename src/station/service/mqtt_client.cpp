@@ -13,6 +13,26 @@ namespace {
 
 constexpr const char* kSystemCertificateDirectory = "/etc/ssl/certs";
 constexpr int kQos = 1;
+constexpr const char* kConnectionProperty = "connection";
+/// CONNECT has no packet id, and no other packet has this one.
+constexpr PacketId kConnectPacket{0};
+/// The library does not report the answer to its pings. Unsubscribing from this filter has no
+/// effect, needs no permission, and is answered.
+constexpr const char* kProbeFilter = "fieldmesh/probe";
+constexpr std::chrono::milliseconds kProbeInterval{500};
+/// 111 readings a second at a round trip of 2 s. The broker may set a lower limit.
+constexpr std::uint16_t kMaxPublicationCount = 250;
+constexpr std::size_t kMaxPacketsPerReceive = 1000;
+
+std::string read_connection_property(const mosquitto_property* properties) {
+  char* name = nullptr;
+  char* value = nullptr;
+  mosquitto_property_read_string_pair(properties, MQTT_PROP_USER_PROPERTY, &name, &value,
+                                      /*skip_first=*/false);
+  const std::unique_ptr<char, void (*)(void*)> owned_name(name, std::free);
+  const std::unique_ptr<char, void (*)(void*)> owned_value(value, std::free);
+  return name && value && std::string_view(name) == kConnectionProperty ? value : "";
+}
 
 mosquitto* create_handle(const std::string& client_id, MqttClient* owner) {
   static std::once_flag initialization;
@@ -42,8 +62,14 @@ MqttClient::MqttClient(const BrokerOptions& broker, const std::string& client_id
   // Version 3.1.1 acknowledges a publication that it denies, and hides the publisher's retain flag.
   check_status(mosquitto_int_option(handle, MOSQ_OPT_PROTOCOL_VERSION, MQTT_PROTOCOL_V5));
   check_status(mosquitto_int_option(handle, MOSQ_OPT_TCP_NODELAY, 1));
-  check_status(mosquitto_will_set(handle, will.topic.c_str(), static_cast<int>(will.payload.size()),
-                                  will.payload.data(), kQos, will.is_retained));
+  // A message that the broker held back could be older than the acknowledgements before it.
+  check_status(mosquitto_int_option(handle, MOSQ_OPT_RECEIVE_MAXIMUM, UINT16_MAX));
+  mosquitto_property* properties = nullptr;  // The library owns them once it has the will.
+  check_status(mosquitto_property_add_string_pair(&properties, MQTT_PROP_USER_PROPERTY,
+                                                  kConnectionProperty, will.connection.c_str()));
+  check_status(mosquitto_will_set_v5(handle, will.topic.c_str(),
+                                     static_cast<int>(will.payload.size()), will.payload.data(),
+                                     kQos, will.is_retained, properties));
   if (broker.username) {
     check_status(mosquitto_username_pw_set(handle, broker.username->c_str(),
                                            broker.password ? broker.password->c_str() : nullptr));
@@ -56,51 +82,101 @@ MqttClient::MqttClient(const BrokerOptions& broker, const std::string& client_id
         mosquitto_tls_set(handle, nullptr, kSystemCertificateDirectory, nullptr, nullptr, nullptr));
   }
   check_status(mosquitto_connect(handle, broker.host.c_str(), port, kKeepaliveInterval.count()));
-  while (!is_idle()) check_status(mosquitto_loop(handle, /*timeout=*/-1, /*max_packets=*/1));
+  requests_[kConnectPacket] = {last_request_time_};
+  while (!is_acknowledged(kConnectPacket))
+    check_status(mosquitto_loop(handle, /*timeout=*/-1, /*max_packets=*/1));
 }
 
-void MqttClient::subscribe_topics(const std::string& filter) {
-  ++unacknowledged_count_;
-  check_status(mosquitto_subscribe_v5(handle_.get(), nullptr, filter.c_str(), kQos,
-                                      MQTT_SUB_OPT_RETAIN_AS_PUBLISHED, nullptr));
+template <typename Function>
+PacketId MqttClient::send_request(Function send_packet, bool is_optional) {
+  last_request_time_ = std::chrono::steady_clock::now();
+  int id = 0;
+  check_status(send_packet(&id));
+  requests_[PacketId{id}] = {last_request_time_, is_optional};
+  return PacketId{id};
 }
 
-void MqttClient::publish_message(const MqttMessage& message) {
-  ++unacknowledged_count_;
-  check_status(mosquitto_publish(handle_.get(), nullptr, message.topic.c_str(),
-                                 static_cast<int>(message.payload.size()), message.payload.data(),
-                                 kQos, message.is_retained));
+PacketId MqttClient::subscribe_topics(const std::string& filter, bool is_optional) {
+  return send_request(
+      [&](int* id) {
+        return mosquitto_subscribe_v5(handle_.get(), id, filter.c_str(), kQos,
+                                      MQTT_SUB_OPT_RETAIN_AS_PUBLISHED, nullptr);
+      },
+      is_optional);
+}
+
+PacketId MqttClient::unsubscribe_topics(const std::string& filter) {
+  return send_request(
+      [&](int* id) { return mosquitto_unsubscribe(handle_.get(), id, filter.c_str()); });
+}
+
+PacketId MqttClient::publish_message(const MqttMessage& message) {
+  ++publication_count_;
+  return send_request([&](int* id) {
+    return mosquitto_publish(handle_.get(), id, message.topic.c_str(),
+                             static_cast<int>(message.payload.size()), message.payload.data(), kQos,
+                             message.is_retained);
+  });
 }
 
 std::vector<MqttMessage> MqttClient::receive_messages(std::chrono::milliseconds timeout) {
-  check_status(mosquitto_loop(handle_.get(), static_cast<int>(timeout.count()), /*max_packets=*/1));
+  if (std::chrono::steady_clock::now() - last_request_time_ >= kProbeInterval)
+    unsubscribe_topics(kProbeFilter);
+  received_packet_count_ = 0;
+  for (std::size_t count = SIZE_MAX;
+       received_packet_count_ != count && received_packet_count_ < kMaxPacketsPerReceive;
+       timeout = {}) {
+    count = received_packet_count_;
+    check_status(
+        mosquitto_loop(handle_.get(), static_cast<int>(timeout.count()), /*max_packets=*/1));
+  }
   return std::exchange(received_messages_, {});
 }
 
 void MqttClient::set_callbacks() {
-  mosquitto_connect_callback_set(handle_.get(), [](mosquitto*, void* owner, int reason_code) {
-    static_cast<MqttClient*>(owner)->handle_acknowledgement("CONNECT", reason_code);
+  mosquitto_connect_v5_callback_set(handle_.get(), [](mosquitto*, void* owner, int reason_code, int,
+                                                      const mosquitto_property* properties) {
+    auto& client = *static_cast<MqttClient*>(owner);
+    std::uint16_t limit = kMaxPublicationCount;
+    mosquitto_property_read_int16(properties, MQTT_PROP_RECEIVE_MAXIMUM, &limit,
+                                  /*skip_first=*/false);
+    client.max_publication_count_ = std::min(limit, kMaxPublicationCount);
+    client.handle_acknowledgement("CONNECT", kConnectPacket, reason_code);
   });
   mosquitto_subscribe_callback_set(
-      handle_.get(), [](mosquitto*, void* owner, int, int, const int* reason_codes) {
-        static_cast<MqttClient*>(owner)->handle_acknowledgement("SUBSCRIBE", reason_codes[0]);
+      handle_.get(), [](mosquitto*, void* owner, int id, int, const int* reason_codes) {
+        static_cast<MqttClient*>(owner)->handle_acknowledgement("SUBSCRIBE", PacketId{id},
+                                                                reason_codes[0]);
       });
-  mosquitto_publish_v5_callback_set(
-      handle_.get(), [](mosquitto*, void* owner, int, int reason_code, const mosquitto_property*) {
-        static_cast<MqttClient*>(owner)->handle_acknowledgement("PUBLISH", reason_code);
-      });
-  mosquitto_message_callback_set(
-      handle_.get(), [](mosquitto*, void* owner, const mosquitto_message* message) {
+  mosquitto_unsubscribe_callback_set(handle_.get(), [](mosquitto*, void* owner, int id) {
+    static_cast<MqttClient*>(owner)->handle_acknowledgement("UNSUBSCRIBE", PacketId{id}, 0);
+  });
+  mosquitto_publish_v5_callback_set(handle_.get(), [](mosquitto*, void* owner, int id,
+                                                      int reason_code, const mosquitto_property*) {
+    auto& client = *static_cast<MqttClient*>(owner);
+    --client.publication_count_;
+    client.handle_acknowledgement("PUBLISH", PacketId{id}, reason_code);
+  });
+  mosquitto_message_v5_callback_set(
+      handle_.get(), [](mosquitto*, void* owner, const mosquitto_message* message,
+                        const mosquitto_property* properties) {
+        auto& client = *static_cast<MqttClient*>(owner);
+        ++client.received_packet_count_;
         const std::string_view payload(static_cast<char*>(message->payload), message->payloadlen);
-        static_cast<MqttClient*>(owner)->received_messages_.push_back(
-            {message->topic, std::string(payload), message->retain});
+        client.received_messages_.push_back({message->topic, std::string(payload), message->retain,
+                                             read_connection_property(properties),
+                                             client.confirmed_time_});
       });
 }
 
 // An exception must not pass through the C library, so check_status() throws it afterwards.
-void MqttClient::handle_acknowledgement(const char* packet_name, int reason_code) {
-  if (reason_code < MQTT_RC_UNSPECIFIED) {
-    --unacknowledged_count_;
+void MqttClient::handle_acknowledgement(const char* packet_name, PacketId packet, int reason_code) {
+  ++received_packet_count_;
+  const auto request = requests_.find(packet);
+  if (request == requests_.end()) return;
+  if (reason_code < MQTT_RC_UNSPECIFIED || request->second.is_optional) {
+    confirmed_time_ = std::max(confirmed_time_, request->second.sent_at);
+    requests_.erase(request);
   } else {
     refusal_ = fmt::format("{} refused: {}", packet_name, mosquitto_reason_string(reason_code));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -26,7 +27,14 @@ struct MqttMessage {
   std::string topic;
   std::string payload;
   bool is_retained = false;
+  /// The user property `connection`; empty if there is none.
+  std::string connection;
+  /// The broker forwarded a received message at or after this time.
+  std::chrono::steady_clock::time_point earliest_time;
 };
+
+/// Names a request until the broker has acknowledged it.
+enum class PacketId : int {};
 
 /// One MQTT 5 connection with a clean session, for one thread. It sends everything at QoS 1.
 /// Methods throw if the connection fails or the broker refuses a packet.
@@ -40,20 +48,40 @@ class MqttClient {
   MqttClient(const MqttClient&) = delete;
   MqttClient& operator=(const MqttClient&) = delete;
 
-  void subscribe_topics(const std::string& filter);
-  void publish_message(const MqttMessage& message);
+  /// A refusal of an optional subscription does not end the connection.
+  PacketId subscribe_topics(const std::string& filter, bool is_optional = false);
+  PacketId unsubscribe_topics(const std::string& filter);
+  PacketId publish_message(const MqttMessage& message);
   /// Waits for network activity, for at most `timeout`. `is_retained` is the publisher's flag.
   std::vector<MqttMessage> receive_messages(std::chrono::milliseconds timeout);
-  /// True if the broker has acknowledged every subscription and publication.
-  bool is_idle() const { return unacknowledged_count_ == 0; }
+
+  bool is_acknowledged(PacketId packet) const { return !requests_.contains(packet); }
+  /// False if a further publication would have to wait for an acknowledgement.
+  bool has_send_quota() const { return publication_count_ < max_publication_count_; }
+  /// When the last request that the broker has answered was sent. While the connection works, this
+  /// is at most half a second and a round trip ago.
+  std::chrono::steady_clock::time_point get_confirmed_time() const { return confirmed_time_; }
 
  private:
+  struct PendingRequest {
+    std::chrono::steady_clock::time_point sent_at;
+    bool is_optional = false;
+  };
+
+  /// `send_packet` takes the address at which to store the packet's id, and returns a status.
+  template <typename Function>
+  PacketId send_request(Function send_packet, bool is_optional = false);
   void set_callbacks();
-  void handle_acknowledgement(const char* packet_name, int reason_code);
+  void handle_acknowledgement(const char* packet_name, PacketId packet, int reason_code);
   void check_status(int status) const;
 
   std::string address_;
-  std::size_t unacknowledged_count_ = 1;  // CONNECT
+  std::map<PacketId, PendingRequest> requests_;
+  std::size_t publication_count_ = 0;
+  std::size_t max_publication_count_ = 0;
+  std::size_t received_packet_count_ = 0;
+  std::chrono::steady_clock::time_point last_request_time_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point confirmed_time_ = last_request_time_;
   std::optional<std::string> refusal_;
   std::vector<MqttMessage> received_messages_;
   std::unique_ptr<mosquitto, void (*)(mosquitto*)> handle_;

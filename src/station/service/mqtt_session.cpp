@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <charconv>
 #include <regex>
+#include <utility>
 
+#include "crypto/host_crypto.h"
 #include "station/service/reading_query.h"
 #include "station/valve_json.h"
 
@@ -13,11 +16,47 @@ namespace {
 constexpr std::size_t kBatchMessageCount = 200;
 constexpr std::size_t kMaxCommandBytes = 4096;
 constexpr std::chrono::milliseconds kPollInterval{100};
-/// Bounds the rate of fsync calls.
-constexpr std::chrono::seconds kSaveInterval{1};
-/// Mosquitto acknowledges a message before writing it, so a new connection repeats the messages of
-/// this last interval: twice the autosave_interval in packaging/config/mosquitto.conf.
-constexpr std::chrono::seconds kBrokerWriteDelay{60};
+constexpr std::chrono::seconds kRetryInterval{1};
+/// Commands leave the thread to readings after this time.
+constexpr std::chrono::milliseconds kCommandTimeSlice{50};
+/// Three commands for each controller of a full pump.
+constexpr std::size_t kMaxQueuedCount = 10'000;
+/// A longer interval between two answers may be a pause of the broker.
+constexpr std::chrono::seconds kMaxCountedUptime{3};
+
+SteadyTime get_steady_time() { return std::chrono::steady_clock::now(); }
+
+void push_bounded(std::deque<MqttMessage>& queue, MqttMessage message) {
+  if (queue.size() == kMaxQueuedCount) {
+    spdlog::warn("{} messages are waiting; discarding the oldest, of {}", kMaxQueuedCount,
+                 queue.front().topic);
+    queue.pop_front();
+  }
+  queue.push_back(std::move(message));
+}
+
+ConnectionId generate_connection_id() {
+  return ConnectionId{Reader(SystemEntropy().generate_array<Bytes<8>>()).read_u64()};
+}
+
+std::optional<ConnectionId> parse_connection_id(std::string_view text) {
+  std::uint64_t id = 0;
+  if (std::from_chars(text.begin(), text.end(), id).ec != std::errc{}) return std::nullopt;
+  return ConnectionId{id};
+}
+
+/// Has only what the report itself says.
+Json encode_unknown_command(const StoredMessage& stored, const ValveReport& report) {
+  Json status = encode_valve_status({.destination = stored.message.source,
+                                     .id = report.command_id,
+                                     .kind = MessageKind::kValve,
+                                     .state = MessageState::kAcknowledged,
+                                     .valve_outcome = report.outcome,
+                                     .updated_at = stored.received_at});
+  status["action"] = report.action == ValveAction::kOpen ? "open" : "close";
+  for (const char* name : {"duration_s", "created_us", "expires_us"}) status[name] = nullptr;
+  return status;
+}
 
 MessageKind parse_command_kind(const std::string& name) {
   if (name == "down") return MessageKind::kApplication;
@@ -28,91 +67,158 @@ MessageKind parse_command_kind(const std::string& name) {
 }  // namespace
 
 MqttSession::MqttSession(StationContext& station, const BrokerOptions& broker,
-                         const AccessToken& token)
+                         const AccessToken& token, PublishProgress& progress)
     : station_(station),
       token_(token),
-      pump_(station.directory),
-      state_(station.directory),
-      topic_prefix_(fmt::format("application/{}", pump_.get_greeting().node)),
-      saved_cursor_(find_resume_cursor()),
-      client_(broker, fmt::format("fieldmesh-pump-{}", pump_.get_greeting().node),
-              make_state_message("offline")) {
+      progress_(progress),
+      pump_id_(unwrap_result(station.directory.read_pump_id())),
+      topic_prefix_(fmt::format("application/{}", pump_id_)),
+      id_(generate_connection_id()),
+      client_(broker, fmt::format("fieldmesh-pump-{}", pump_id_), make_state_message("offline")) {
+  const std::optional<MqttMessage> state = read_retained_state();
+  progress_.start_connection(id_, state ? parse_connection_id(state->connection) : std::nullopt);
+  connect_to_pump();
+  // A broker that has crashed restores `online`, but not the will that would have replaced it.
+  if (!pump_ && (!state || state->payload != "offline"))
+    client_.publish_message(make_state_message("offline"));
+}
+
+std::optional<MqttMessage> MqttSession::read_retained_state() {
+  const std::string topic = make_state_message("").topic;
+  client_.subscribe_topics(topic, /*is_optional=*/true);
+  std::optional<MqttMessage> state;
+  for (const PacketId last = client_.unsubscribe_topics(topic); !client_.is_acknowledged(last);) {
+    for (MqttMessage& message : client_.receive_messages(kPollInterval)) state = std::move(message);
+  }
+  return state;
+}
+
+void MqttSession::connect_to_pump() {
+  try {
+    const PublishPosition& position = progress_.get_position();
+    pump_.emplace(station_.directory);
+    loaded_cursor_ = pump_->translate_cursor(position.boot, position.acknowledged_cursor);
+  } catch (const ServiceError& error) {
+    pump_.reset();
+    error_ = error.what();
+    poll_time_ = get_steady_time() + kRetryInterval;
+    return;
+  }
+  if (pump_->get_greeting().node != pump_id_) {
+    throw ServiceError(kInternalError, "the node is no longer pump {}", pump_id_);
+  }
+  error_.reset();
+  progress_.change_boot(pump_->get_greeting().boot, loaded_cursor_);
   client_.subscribe_topics(topic_prefix_ + "/device/+/command/+");
-  client_.publish_message(make_state_message("online"));
+  online_packet_ = client_.publish_message(make_state_message("online"));
 }
 
 void MqttSession::exchange_messages() {
-  for (const MqttMessage& message : client_.receive_messages(kPollInterval)) {
+  const bool has_work =
+      can_execute_command() || (pump_ && events_.empty() && get_steady_time() >= poll_time_);
+  for (MqttMessage& message : client_.receive_messages(has_work ? 0ms : kPollInterval)) {
     // An empty message only deletes a retained one.
-    if (!message.payload.empty()) handle_command(message);
+    if (message.payload.empty()) continue;
+    if (message.payload.size() > kMaxCommandBytes)
+      message.payload = message.payload.substr(0, kMaxCommandBytes + 1);
+    // A publisher repeats a command that gets no response.
+    push_bounded(commands_, std::move(message));
   }
-  if (client_.is_idle()) {
-    is_established_ = true;
-    acknowledged_cursor_ = sent_cursor_;
-    publish_next_batch();
+  record_progress();
+  if (!pump_) {
+    if (get_steady_time() >= poll_time_) connect_to_pump();
+    return;
   }
-  save_durable_position();
+  for (const SteadyTime end = get_steady_time() + kCommandTimeSlice;
+       can_execute_command() && get_steady_time() < end; commands_.pop_front()) {
+    handle_command(commands_.front());
+  }
+  if (events_.empty() && get_steady_time() >= poll_time_) load_events();
+  publish_queued_messages();
 }
 
-void MqttSession::save_durable_position() {
-  const auto now = std::chrono::steady_clock::now();
-  if (!acknowledgements_.empty() && now < acknowledgements_.back().time + kSaveInterval) return;
-  acknowledgements_.push_back({now, acknowledged_cursor_});
-  InboxCursor cursor = saved_cursor_;
-  // The connection can outlive the broker by two keepalive intervals.
-  const auto durable_time = now - kBrokerWriteDelay - 2 * MqttClient::kKeepaliveInterval;
-  for (; acknowledgements_.front().time < durable_time; acknowledgements_.pop_front()) {
-    cursor = acknowledgements_.front().cursor;
+// After a longer silence, the broker may have ended the connection and published `offline`.
+bool MqttSession::can_execute_command() const {
+  return pump_ && !commands_.empty() &&
+         get_steady_time() - client_.get_confirmed_time() < MqttClient::kKeepaliveInterval;
+}
+
+void MqttSession::record_progress() {
+  if (const SteadyTime confirmed = client_.get_confirmed_time(); confirmed > counted_time_) {
+    const SteadyTime now = get_steady_time();
+    // A broker that resumes answers old requests in a burst, which the second term discounts.
+    progress_.add_broker_uptime(std::min<PublishProgress::Duration>(
+        {confirmed - counted_time_, now - counted_at_, kMaxCountedUptime}));
+    counted_time_ = confirmed;
+    counted_at_ = now;
   }
-  save_cursor(cursor);
-}
-
-void MqttSession::save_cursor(InboxCursor cursor) {
-  if (cursor == saved_cursor_) return;
-  state_.save_publish_position({pump_.get_greeting().boot, cursor});
-  saved_cursor_ = cursor;
-}
-
-InboxCursor MqttSession::find_resume_cursor() {
-  const PublishPosition saved = state_.load_publish_position().value_or(PublishPosition{});
-  const InboxCursor cursor = pump_.translate_cursor(saved.boot, saved.cursor);
-  // Keeps the saved boot among those that the node remembers.
-  if (saved.boot != pump_.get_greeting().boot) {
-    state_.save_publish_position({pump_.get_greeting().boot, cursor});
-  }
-  return cursor;
-}
-
-void MqttSession::publish_next_batch() {
-  const std::vector<StoredMessage> batch = query_inbox(
-      station_.directory.open_database(), {.after = sent_cursor_, .max_count = kBatchMessageCount});
-  // Throws if the node has restarted, in which case `batch` may be from another history.
-  pump_.get_status();
-  const auto sites = station_.sites.get_snapshot().index;
-  for (const StoredMessage& stored : batch) {
-    publish_stored_message(stored, *sites);
-    sent_cursor_ = stored.message.cursor;
+  if (online_packet_ && client_.is_acknowledged(*online_packet_)) online_packet_.reset();
+  for (; !sent_events_.empty(); sent_events_.pop_front()) {
+    const auto& [cursor, packet] = sent_events_.front();
+    if (packet && !client_.is_acknowledged(*packet)) break;
+    progress_.record_acknowledgement(cursor);
   }
 }
 
-void MqttSession::publish_stored_message(const StoredMessage& stored, const SiteIndex& sites) {
+void MqttSession::load_events() {
+  try {
+    const std::vector<StoredMessage> batch =
+        query_inbox(station_.directory.open_database(),
+                    {.after = loaded_cursor_, .max_count = kBatchMessageCount});
+    const auto sites = station_.sites.get_snapshot().index;
+    for (const StoredMessage& stored : batch) {
+      events_.push_back({stored.message.cursor, encode_event(stored, *sites)});
+      loaded_cursor_ = stored.message.cursor;
+    }
+    error_.reset();
+    if (batch.size() < kBatchMessageCount) poll_time_ = get_steady_time() + kPollInterval;
+  } catch (const DatabaseError& error) {
+    // Commands continue, because a close needs no readable database.
+    error_ = error.what();
+    poll_time_ = get_steady_time() + kRetryInterval;
+  }
+  // Throws if the node has restarted, in which case the events may be from another history.
+  pump_.value().get_status();
+}
+
+std::optional<MqttMessage> MqttSession::encode_event(const StoredMessage& stored,
+                                                     const SiteIndex& sites) const {
   const InboxMessage& message = stored.message;
   const std::string device = fmt::to_string(message.source);
   if (message.kind != MessageKind::kValve) {
     const char* event = message.kind == MessageKind::kUnordered ? "unordered" : "up";
-    return publish_event(device, event, encode_reading(stored, sites));
+    return make_event(device, event, encode_reading(stored, sites));
   }
   const auto report = parse_valve_report(message.payload);
-  if (!report) return;
+  if (!report) return std::nullopt;
   const auto command =
       station_.directory.open_store().find_command(message.source, report->command_id);
-  if (command) publish_event(device, "valve", encode_valve_status(*command));
+  return make_event(
+      device, "valve",
+      command ? encode_valve_status(*command) : encode_unknown_command(stored, *report));
 }
 
-void MqttSession::publish_event(std::string_view device, std::string_view event,
-                                const Json& payload) {
-  client_.publish_message({fmt::format("{}/device/{}/event/{}", topic_prefix_, device, event),
-                           serialize_json(payload)});
+// Responses and events alternate, so neither can starve the other.
+void MqttSession::publish_queued_messages() {
+  while (client_.has_send_quota() && !(responses_.empty() && events_.empty())) {
+    if (!responses_.empty() && (events_.empty() || is_response_next_)) {
+      client_.publish_message(responses_.front());
+      responses_.pop_front();
+      is_response_next_ = false;
+    } else {
+      const auto& [cursor, message] = events_.front();
+      sent_events_.push_back(
+          {cursor, message ? std::optional(client_.publish_message(*message)) : std::nullopt});
+      events_.pop_front();
+      is_response_next_ = true;
+    }
+  }
+}
+
+MqttMessage MqttSession::make_event(std::string_view device, std::string_view event,
+                                    const Json& payload) const {
+  return {fmt::format("{}/device/{}/event/{}", topic_prefix_, device, event),
+          serialize_json(payload)};
 }
 
 void MqttSession::handle_command(const MqttMessage& message) {
@@ -138,18 +244,22 @@ void MqttSession::handle_command(const MqttMessage& message) {
       throw ServiceError(kBadRequest,
                          "the topic's device must be a controller id, or group for valves");
     }
-    Json result = controller ? station_.commands.execute_command(kind, *controller, id, body)
-                             : station_.commands.execute_group_command(id, body);
+    CommandChannel& channel = station_.mqtt_commands;
+    channel.start_command(message.earliest_time);
+    Json result = controller
+                      ? station_.commands.execute_command(channel, kind, *controller, id, body)
+                      : station_.commands.execute_group_command(channel, id, body);
     spdlog::info("{}: {}", message.topic, result.value("counts", result).dump());
     response["result"] = std::move(result);
   } catch (const std::exception& exception) {
     response["error"] = describe_exception(exception);
   }
-  publish_event(levels.str(1), "response", response);
+  push_bounded(responses_, make_event(levels.str(1), "response", response));
 }
 
 MqttMessage MqttSession::make_state_message(const char* state) const {
-  return {topic_prefix_ + "/state/conn", state, /*is_retained=*/true};
+  return {topic_prefix_ + "/state/conn", state, /*is_retained=*/true,
+          fmt::to_string(to_underlying(id_))};
 }
 
 }  // namespace fieldmesh::station

@@ -5,56 +5,71 @@
 #include "station/inbox_query.h"
 #include "station/service/access_token.h"
 #include "station/service/mqtt_client.h"
+#include "station/service/publish_progress.h"
 #include "station/service/pump_client.h"
-#include "station/service/service_state.h"
 #include "station/service/station_context.h"
 
 namespace fieldmesh::station {
 
-/// Relays between one boot of the node and one connection to the broker. Methods throw once
-/// either has ended.
+/// Relays between one connection to the broker and one boot of the node, for which it waits.
+/// Methods throw once either has ended.
 class MqttSession {
  public:
-  MqttSession(StationContext& station, const BrokerOptions& broker, const AccessToken& token);
+  MqttSession(StationContext& station, const BrokerOptions& broker, const AccessToken& token,
+              PublishProgress& progress);
 
   /// Waits briefly for activity, executes received commands, and publishes new messages.
   void exchange_messages();
-  /// The broker has acknowledged every message up to this one.
-  InboxCursor get_published_cursor() const { return acknowledged_cursor_; }
-  /// False until the broker has accepted the subscription and a publication.
-  bool is_established() const { return is_established_; }
-  /// For a clean stop, after which no message is repeated.
-  void save_position() { save_cursor(acknowledged_cursor_); }
+  /// True while the broker has yet to accept the subscription and the state `online`.
+  bool is_starting() const { return pump_ && online_packet_; }
+  /// Why no readings are being published.
+  const std::optional<std::string>& get_error() const { return error_; }
 
  private:
-  struct Acknowledgement {
-    std::chrono::steady_clock::time_point time;
+  struct Event {
     InboxCursor cursor;
+    /// Empty for a malformed valve report.
+    std::optional<MqttMessage> message;
+  };
+  struct SentEvent {
+    InboxCursor cursor;
+    std::optional<PacketId> packet;
   };
 
-  /// Saves the cursor that the broker has had time to write to its disk.
-  void save_durable_position();
-  void save_cursor(InboxCursor cursor);
-  InboxCursor find_resume_cursor();
-  void publish_next_batch();
-  void publish_stored_message(const StoredMessage& stored, const SiteIndex& sites);
-  void publish_event(std::string_view device, std::string_view event, const Json& payload);
+  std::optional<MqttMessage> read_retained_state();
+  void connect_to_pump();
+  void record_progress();
+  void load_events();
+  std::optional<MqttMessage> encode_event(const StoredMessage& stored,
+                                          const SiteIndex& sites) const;
+  void publish_queued_messages();
+  bool can_execute_command() const;
   void handle_command(const MqttMessage& message);
+  MqttMessage make_event(std::string_view device, std::string_view event,
+                         const Json& payload) const;
   MqttMessage make_state_message(const char* state) const;
 
   StationContext& station_;
   const AccessToken& token_;
-  PumpClient pump_;
-  ServiceState state_;
+  PublishProgress& progress_;
+  const NodeId pump_id_;
   const std::string topic_prefix_;
-  // saved_cursor_ <= acknowledged_cursor_ <= sent_cursor_
-  InboxCursor saved_cursor_;
-  InboxCursor acknowledged_cursor_ = saved_cursor_;
-  InboxCursor sent_cursor_ = saved_cursor_;
-  /// Recent values of `acknowledged_cursor_`, oldest first.
-  std::deque<Acknowledgement> acknowledgements_;
-  bool is_established_ = false;
+  const ConnectionId id_;
   MqttClient client_;
+  std::optional<PumpClient> pump_;
+  std::optional<PacketId> online_packet_;
+  std::optional<std::string> error_;
+  /// When to connect to the node or to query the inbox again.
+  SteadyTime poll_time_;
+  /// The client's confirmed time at the last addition to the broker's uptime, and when that was.
+  SteadyTime counted_time_ = client_.get_confirmed_time();
+  SteadyTime counted_at_ = counted_time_;
+  InboxCursor loaded_cursor_{};
+  std::deque<Event> events_;
+  std::deque<SentEvent> sent_events_;
+  std::deque<MqttMessage> commands_;
+  std::deque<MqttMessage> responses_;
+  bool is_response_next_ = true;
 };
 
 }  // namespace fieldmesh::station

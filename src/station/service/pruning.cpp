@@ -28,10 +28,9 @@ Pruning::Pruning(const PumpDirectory& directory, const PruneCutoff& cutoff,
 
   if (!overrides.includes_unpublished &&
       std::filesystem::exists(directory.get_service_state_path())) {
-    if (const auto position = ServiceState(directory).load_publish_position()) {
-      const InboxCursor published_cursor = pump_.translate_cursor(position->boot, position->cursor);
-      last_cursor_ = std::min(last_cursor_, to_underlying(published_cursor));
-    }
+    const PublishPosition position = ServiceState(directory).load_publish_position();
+    const InboxCursor published_cursor = pump_.translate_cursor(position.boot, position.cursor);
+    last_cursor_ = std::min(last_cursor_, to_underlying(published_cursor));
   }
   selected_count_ = count_selected();
   unpublished_count_ = expired_count - selected_count_;

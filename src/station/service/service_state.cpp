@@ -5,10 +5,17 @@
 namespace fieldmesh::station {
 namespace {
 
-constexpr int kStateVersion = 1;
+constexpr int kStateVersion = 2;
 
+/// Rewrites every page, because after a failed fsync a page can be in the cache and not on disk.
 constexpr const char* kSchema = R"sql(
-CREATE TABLE IF NOT EXISTS publish_position (boot INTEGER NOT NULL, cursor INTEGER NOT NULL) STRICT;
+DROP TABLE IF EXISTS publish_position;
+CREATE TABLE publish_position (
+  boot                INTEGER NOT NULL,
+  cursor              INTEGER NOT NULL,
+  acknowledged_cursor INTEGER NOT NULL,
+  connection          INTEGER NOT NULL
+) STRICT;
 )sql";
 
 Database open_state_database(const std::filesystem::path& path) {
@@ -21,13 +28,10 @@ Database open_state_database(const std::filesystem::path& path) {
   Database database(path, Database::Access::kReadWrite);
   // With a rollback journal, FULL can lose the last transaction on power loss.
   database.execute_script("PRAGMA synchronous = EXTRA");
-  const int version = database.query_integer<int>("PRAGMA user_version");
-  if (version == 0) {
-    database.execute_script(fmt::format("BEGIN IMMEDIATE; {} PRAGMA user_version = {}; COMMIT",
-                                        kSchema, kStateVersion));
-  } else if (version != kStateVersion) {
-    throw DatabaseError(fmt::format("{} has schema version {}, expected {}", path.native(), version,
-                                    kStateVersion));
+  if (const int version = database.query_integer<int>("PRAGMA user_version");
+      version > kStateVersion) {
+    throw DatabaseError(fmt::format("{} has schema version {}, expected at most {}", path.native(),
+                                    version, kStateVersion));
   }
   return database;
 }
@@ -37,16 +41,23 @@ Database open_state_database(const std::filesystem::path& path) {
 ServiceState::ServiceState(const PumpDirectory& directory)
     : database_(open_state_database(directory.get_service_state_path())) {}
 
-std::optional<PublishPosition> ServiceState::load_publish_position() const {
-  Query row = database_.start_query("SELECT boot, cursor FROM publish_position");
-  if (!row.fetch_row()) return std::nullopt;
-  return PublishPosition{row.get_integer<client::BootId>(0), row.get_integer<InboxCursor>(1)};
+PublishPosition ServiceState::load_publish_position() const {
+  const int version = database_.query_integer<int>("PRAGMA user_version");
+  if (version == 0) return {};
+  Query row =
+      database_.start_query(version == 1 ? "SELECT boot, cursor, cursor, 0 FROM publish_position"
+                                         : "SELECT * FROM publish_position");
+  if (!row.fetch_row()) return {};
+  return {row.get_integer<client::BootId>(0), row.get_integer<InboxCursor>(1),
+          row.get_integer<InboxCursor>(2), row.get_integer<ConnectionId>(3)};
 }
 
 void ServiceState::save_publish_position(const PublishPosition& position) {
-  database_.execute_statement(
-      "REPLACE INTO publish_position (rowid, boot, cursor) VALUES (1, ?, ?)", position.boot,
-      position.cursor);
+  database_.run_transaction([&] {
+    database_.execute_script(fmt::format("{} PRAGMA user_version = {}", kSchema, kStateVersion));
+    database_.execute_statement("INSERT INTO publish_position VALUES (?, ?, ?, ?)", position.boot,
+                                position.cursor, position.acknowledged_cursor, position.connection);
+  });
 }
 
 }  // namespace fieldmesh::station

@@ -5,20 +5,31 @@
 
 namespace fieldmesh::station {
 
-/// The broker has acknowledged every message up to `cursor`, as numbered during `boot`.
+/// Random for each connection to the broker.
+enum class ConnectionId : std::uint64_t {};
+
+/// The cursors are as numbered during `boot`. Every earlier position is also true.
 struct PublishPosition {
   client::BootId boot{};
+  /// The broker has had time to write every message up to this one to its disk.
   InboxCursor cursor{};
+  /// During `connection`, the broker held every message up to this one.
+  InboxCursor acknowledged_cursor = cursor;
+  ConnectionId connection{};
+
+  bool operator==(const PublishPosition&) const = default;
 };
 
-/// A connection to service.db, the only database that the station writes. Each change is durable
-/// when its method returns.
+/// A connection to service.db, the only database that the station writes. The file exists if the
+/// pump has ever had an MQTT bridge.
 class ServiceState {
  public:
-  /// Creates the file if it does not exist.
+  /// Creates the file if it does not exist. Needs no free disk space.
   explicit ServiceState(const PumpDirectory& directory);
 
-  std::optional<PublishPosition> load_publish_position() const;
+  /// Returns the start of the inbox if no position has been saved.
+  PublishPosition load_publish_position() const;
+  /// The position is durable when this returns.
   void save_publish_position(const PublishPosition& position);
 
  private:

@@ -24,7 +24,9 @@ class Synchronized {
 };
 
 struct BridgeStatus {
+  /// As numbered during `boot`.
   InboxCursor published_cursor{};
+  client::BootId boot{};
   /// Empty while the bridge is connected.
   std::optional<std::string> error = "not connected yet";
 };
@@ -37,6 +39,8 @@ struct StationContext {
   const PumpDirectory directory;
   SiteListCache sites;
   CommandExecutor commands{directory, sites};
+  CommandChannel http_commands;
+  CommandChannel mqtt_commands;
   ClockMonitor clock;
   /// Empty without a broker.
   Synchronized<std::optional<BridgeStatus>> bridge_status;

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+
+#include "station/service/service_state.h"
+
+namespace fieldmesh::station {
+
+/// Tracks which messages the broker has, across connections. Mosquitto acknowledges a message
+/// before writing it, and writes its whole state at once. It does not store wills, so a retained
+/// will shows that the broker still has everything that it acknowledged on that connection.
+class PublishProgress {
+ public:
+  using Duration = std::chrono::steady_clock::duration;
+
+  /// Three times the autosave_interval in packaging/config/mosquitto.conf.
+  static constexpr std::chrono::seconds kBrokerWriteDelay{90};
+
+  explicit PublishProgress(const PublishPosition& position);
+
+  const PublishPosition& get_position() const { return position_; }
+
+  /// `will_id` names the connection whose will the broker retains. Unless that is the previous
+  /// connection, the messages that may not have been written count as unacknowledged again.
+  void start_connection(ConnectionId id, std::optional<ConnectionId> will_id);
+  /// `last_shared` is the acknowledged cursor, translated to `boot`.
+  void change_boot(client::BootId boot, InboxCursor last_shared);
+  void record_acknowledgement(InboxCursor cursor);
+  /// Counts time during which the broker was answering on the current connection.
+  void add_broker_uptime(Duration duration);
+
+ private:
+  struct Acknowledgement {
+    /// The value of `broker_uptime_` from which `cursor` is durable.
+    std::chrono::seconds durable_uptime;
+    InboxCursor cursor;
+  };
+
+  void rewind_to(InboxCursor cursor);
+
+  PublishPosition position_;
+  Duration broker_uptime_{};
+  /// Oldest first.
+  std::deque<Acknowledgement> acknowledgements_;
+};
+
+}  // namespace fieldmesh::station

@@ -1,0 +1,188 @@
+"""The MQTT bridge across crashes, pauses, slow links and a full disk."""
+
+import json
+import signal
+import sqlite3
+import time
+from contextlib import closing
+
+import pytest
+import test_station_mqtt
+from delayed_link import DelayedLink
+from local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
+from test_broker_configuration import ShippedBroker
+from test_station_http import get_metrics
+from test_station_mqtt import DEVICE_TOPIC
+
+broker = test_station_mqtt.broker
+
+
+def start_delayed_bridge(station, broker, round_trip_s):
+    link = station.mesh.resources.enter_context(DelayedLink(broker.port, round_trip_s))
+    station.start_server("--mqtt-host=127.0.0.1", f"--mqtt-port={link.port}")
+    return link
+
+
+def publish_valve_command(station, broker, **fields):
+    token = (station.directory / "mqtt.token").read_text().strip()
+    payload = json.dumps({"token": token} | fields)
+    broker.client.publish(f"{DEVICE_TOPIC}/command/valve", payload, qos=1).wait_for_publish()
+
+
+def wait_for_state(broker, state):
+    wait_until(lambda: broker.queues["conn"].get(timeout=TIMEOUT_S).payload == state)
+
+
+def save_broker_state(broker):
+    broker.stop_server()
+    broker.start_server()
+
+
+def get_published_cursor(station):
+    return station.get_json("status")["mqtt"]["published_cursor"]
+
+
+@pytest.mark.parametrize("is_station_running", [False, True])
+def test_broker_crash_after_a_clean_station_restart_loses_nothing(
+    station, broker, is_station_running
+):
+    broker.client.disconnect()
+    broker.client.loop_stop()
+    save_broker_state(broker)
+    station.deliver_readings(b"acknowledged, not written")
+    for _ in range(2):
+        if station.process:
+            station.stop_server()
+        broker.start_bridge()
+        broker.wait_for_bridge(1)
+    if not is_station_running:
+        station.stop_server()
+    broker.stop_server(signal.SIGKILL)
+    broker.start_server()
+    if not is_station_running:
+        broker.start_bridge()
+    station.deliver_readings(b"last")
+    broker.client.reconnect()
+    broker.client.loop_start()
+    assert broker.read_event("up")["text"] == "acknowledged, not written"
+
+
+def test_backlog_drains_once_over_short_connections(station, broker):
+    station.insert_old_readings(600)
+    link = start_delayed_bridge(station, broker, 0.2)
+    for cursor in (100, 200, 300, 400, 500):
+        wait_until(lambda: get_published_cursor(station) >= cursor)
+        link.reset_connections()
+        wait_for_state(broker, b"offline")
+        wait_for_state(broker, b"online")
+    events = broker.read_uplinks_until(f"{600:0200d}")
+    assert [event["cursor"] for event in events].count(1) == 1
+    assert {event["cursor"] for event in events} == set(range(1, 601))
+
+
+def test_readings_are_published_while_commands_saturate_the_link(station, broker):
+    start_delayed_bridge(station, broker, 0.3)
+    broker.wait_for_bridge()
+    for _ in range(1500):  # Their responses take over 20 s.
+        publish_valve_command(station, broker, action="status")
+    station.deliver_readings(b"during")
+    assert broker.read_event("up")["text"] == "during"
+    assert broker.queues["response"].qsize() < 1400
+
+
+def test_shipped_configuration_carries_a_full_pump_over_a_slow_link(station, tmp_path):
+    station.insert_old_readings(3000)
+    shipped = ShippedBroker(station, tmp_path)
+    shipped.port = station.mesh.resources.enter_context(DelayedLink(shipped.port, 0.3)).port
+    shipped.start_bridge()
+    wait_until(lambda: get_published_cursor(station) == 3000, timeout_s=3000 / 111)
+
+
+def test_bridge_works_while_its_position_cannot_be_saved(local_mesh, station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    with closing(sqlite3.connect(station.directory / "service.db")) as database:
+        database.execute("BEGIN EXCLUSIVE")
+        local_mesh.stop_node(PUMP)
+        local_mesh.start_nodes(PUMP)
+        station.deliver_readings(b"unsaved")
+        assert broker.read_event("up")["text"] == "unsaved"
+        assert broker.send_command("valve", action="close")["result"]["action"] == "close"
+        database.rollback()
+        query = "SELECT acknowledged_cursor FROM publish_position"
+        wait_until(lambda: database.execute(query).fetchone()[0] > 0)
+
+
+def test_damaged_position_repeats_readings_and_is_replaced(station, broker):
+    station.insert_old_readings(3)
+    (station.directory / "service.db").write_bytes(b"damaged" * 1000)
+    broker.start_bridge()
+    broker.wait_for_bridge(3)
+    result = station.run_command("prune", "--before=2021-01-01", "--yes", "--json")
+    assert json.loads(result.stdout)["unpublished_count"] == 3
+
+
+def test_open_that_waited_for_a_paused_station_expires_or_is_superseded(station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    for fields, has_later_close, code in (({"expiry_s": 2}, False, "expired"),
+                                          ({}, True, "superseded")):
+        station.process.send_signal(signal.SIGSTOP)
+        publish_valve_command(station, broker, action="open", duration_s=600, **fields)
+        if has_later_close:
+            station.mesh.connect_client(PUMP).call_method("valve_close", controller=RELAY)
+        time.sleep(2.5)
+        station.process.send_signal(signal.SIGCONT)
+        assert broker.read_event("response")["error"]["code"] == code
+    assert [command["action"] for command in station.get_valve_commands()] == ["close"]
+
+
+def test_open_on_a_connection_that_the_broker_has_ended_is_discarded(station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    station.process.send_signal(signal.SIGSTOP)
+    publish_valve_command(station, broker, action="open", duration_s=600)
+    wait_for_state(broker, b"offline")
+    station.process.send_signal(signal.SIGCONT)
+    wait_for_state(broker, b"online")
+    assert broker.send_command("valve", id="last", action="status")["result"]["commands"] == []
+
+
+def test_state_is_offline_while_the_node_is_down_after_a_power_loss(local_mesh, station, broker):
+    broker.client.publish(f"application/{PUMP}/state/conn", "online", qos=1, retain=True)
+    wait_for_state(broker, b"online")
+    local_mesh.stop_node(PUMP)
+    broker.start_bridge()
+    wait_for_state(broker, b"offline")
+    local_mesh.start_nodes(PUMP)
+    wait_for_state(broker, b"online")
+
+
+def replace_database(station):
+    station.mesh.stop_node(PUMP)
+    for path in station.directory.glob("station.db*"):
+        path.unlink()
+    station.mesh.start_nodes(PUMP)
+
+
+def test_backlog_metric_counts_the_readings_of_a_new_database(station, broker):
+    station.insert_old_readings(50)
+    broker.start_bridge()
+    broker.wait_for_bridge(50)
+    broker.stop_server()
+    replace_database(station)
+    station.deliver_readings(b"one", b"two")
+    assert get_metrics(station)["mqtt_backlog_messages"] == 2
+
+
+def test_report_of_a_command_that_the_database_lacks_is_published(local_mesh, station, broker):
+    station.start_server()
+    command = station.post_json(f"controllers/{RELAY}/valve", action="open", duration_s=600)
+    wait_until(lambda: station.get_valve_commands()[0]["state"] == "applied")
+    station.stop_server()
+    replace_database(station)
+    station.deliver_readings(b"refilled")
+    broker.start_bridge()
+    event = broker.read_event("valve")
+    assert (event["message_id"], event["action"]) == (command["message_id"], "open")
+    assert (event["state"], event["duration_s"]) == ("applied", None)
