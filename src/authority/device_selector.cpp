@@ -9,13 +9,19 @@ namespace fieldmesh {
 
 using Kind = DeviceSelector::Kind;
 
-Result<std::vector<DeviceSelector>> parse_selectors(std::string_view text) {
+Result<std::vector<DeviceSelector>> parse_selectors(std::string_view text,
+                                                    const SiteRegistry& registry) {
   std::vector<DeviceSelector> selectors;
   for (const auto& [names, kind] :
        {std::pair{get_id_headers(), Kind::kId}, std::pair{get_site_headers(), Kind::kSiteName}}) {
     const TableColumn columns[] = {{.names = names, .is_required = true}};
     if (!has_table_header(text, columns)) continue;
     FIELDMESH_TRY_ASSIGN(const Table table, parse_table(text, columns));
+    for (const TableRow& row : table.title_rows) {
+      const bool is_device = kind == Kind::kId ? parse_node_id(row.cells[0]).has_value()
+                                               : !registry.find_ids_by_name(row.cells[0]).empty();
+      if (is_device) return make_misplaced_row_error(row.row_number);
+    }
     for (const TableRow& row : table.rows) {
       if (row.cells[0].empty())
         return make_input_error("row {}: {} is empty", row.row_number, names[0]);

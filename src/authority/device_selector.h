@@ -13,7 +13,8 @@ struct DeviceSelector {
 };
 
 /// Parses a table with an id or site column, or else a list with one id or site name per line.
-[[nodiscard]] Result<std::vector<DeviceSelector>> parse_selectors(std::string_view text);
+[[nodiscard]] Result<std::vector<DeviceSelector>> parse_selectors(std::string_view text,
+                                                                  const SiteRegistry& registry);
 
 /// Refuses a selector that matches several devices. An id that was never provisioned is probably
 /// mistyped, and is refused unless `allow_unknown_id` is set.

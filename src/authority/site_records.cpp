@@ -36,8 +36,9 @@ Result<> check_devices_kept(const std::vector<Site>& known_sites, const std::vec
     const Site* const site = registry.find_site(known.id);
     if (site == nullptr || site->role != known.role ||
         (site->id == known.id && site->public_key != known.public_key) ||
-        !std::ranges::all_of(known.replaced_ids,
-                             [&](NodeId id) { return registry.find_site(id) == site; })) {
+        !std::ranges::all_of(known.replaced_ids, [&](NodeId id) {
+          return known.is_spare || registry.find_site(id) == site;
+        })) {
       return make_input_error(
           "it lacks the backup's record of id {}, so it is older or belongs to another network",
           known.id);
@@ -76,7 +77,8 @@ void replace_sites(AuthorityState& state, const std::vector<Site>& sites) {
 Result<> save_site_records(const std::filesystem::path& path, const AuthorityState& state) {
   const SiteRecords records{state.site_revision, state.retired_keys, state.sites};
   return save_site_list(path, records.sites,
-                        {{"revision", records.revision},
+                        {{"root_key", encode_hex(state.root_key)},
+                         {"revision", records.revision},
                          {"retired_keys", encode_retired_keys(records.retired_keys)},
                          {"mac", encode_hex(compute_records_mac(records, state))}});
 }

@@ -93,6 +93,8 @@ Result<> SiteRegistry::merge_entry(const RosterEntry& entry) {
     return make_input_error(
         "id {} is already provisioned with another key; a new key needs a new id", entry.id);
   }
+  const bool was_spare = site.is_spare;
+  const bool has_new_position = entry.position && entry.position != site.position;
   if (is_move(site, entry)) FIELDMESH_TRY(record_relocation(site));
   if (entry.position && !site.position) site.is_spare = false;
   if (!entry.name.empty()) site.name = entry.name;
@@ -101,10 +103,12 @@ Result<> SiteRegistry::merge_entry(const RosterEntry& entry) {
   if (entry.has_block_column) site.block = entry.block;
   if (entry.has_solar_column) site.is_solar = entry.is_solar;
   // A lockout does not wait for a spare, so the flag must not outlast an installation.
-  if (entry.has_spare_column) site.is_spare = entry.is_spare && site.replaced_ids.empty();
+  if (entry.has_spare_column)
+    site.is_spare = entry.is_spare && (was_spare || site.replaced_ids.empty());
 
   // Adding a nearer pump must not silently reassign a controller that is already installed.
-  if (site.role == Role::kPump || (!is_new && !entry.has_explicit_pump)) return {};
+  const bool is_installed_now = is_new || (was_spare && !site.is_spare && has_new_position);
+  if (site.role == Role::kPump || (!is_installed_now && !entry.has_explicit_pump)) return {};
   const Site* const pump = find_site(entry.pump_id);  // Resolves the id of a replaced pump.
   const NodeId pump_id = pump != nullptr ? pump->id : entry.pump_id;
   if (pump_id != site.pump_id && revoked_ids_.contains(pump_id)) {
@@ -191,9 +195,20 @@ Result<std::optional<PublicKey>> SiteRegistry::release_spare(const Replacement& 
     return make_input_error("id {} is a {}, unlike id {}", spare.id, get_role_name(spare.role),
                             replacement.old_id);
   }
-  if (!spare.replaced_ids.empty()) {
+  if (!spare.replaced_ids.empty() && !spare.is_spare) {
     return make_input_error("id {} is not a spare: it replaced id {} at site {:?}", spare.id,
                             spare.replaced_ids.back(), spare.name);
+  }
+  if (!spare.replaced_ids.empty()) {
+    // The spare has replaced another in storage, whose record stays.
+    Site& previous = sites_[site_indices_.at(spare.id)];
+    previous.id = previous.replaced_ids.back();
+    previous.replaced_ids.pop_back();
+    previous.public_key.reset();
+    spare.replaced_ids.clear();
+    const auto is_own = [&](const FormerSite& former) { return former.device == spare.id; };
+    std::erase_if(previous.former_sites, is_own);
+    std::erase_if(spare.former_sites, std::not_fn(is_own));
   }
   const bool was_installed = !spare.name.empty() || (spare.position && !spare.is_spare);
   if (was_installed) FIELDMESH_TRY(record_relocation(spare));

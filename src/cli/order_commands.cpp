@@ -38,12 +38,14 @@ struct RotateOptions {
   bool is_confirmed = false;
 };
 
-Result<std::vector<DeviceSelector>> collect_selectors(const SelectionOptions& options) {
+Result<std::vector<DeviceSelector>> collect_selectors(const SelectionOptions& options,
+                                                      const SiteRegistry& registry) {
   using Kind = DeviceSelector::Kind;
   std::vector<DeviceSelector> selectors;
   if (!options.list_file.empty()) {
     FIELDMESH_TRY_ASSIGN(const std::string bytes, read_file(options.list_file));
-    auto listed = decode_text(bytes).and_then(parse_selectors);
+    auto listed = decode_text(bytes).and_then(
+        [&](const std::string& text) { return parse_selectors(text, registry); });
     FIELDMESH_TRY_ASSIGN(selectors, add_context(options.list_file, std::move(listed)));
   }
   for (const std::string& text : options.devices) selectors.push_back({text, Kind::kIdOrSiteName});
@@ -56,7 +58,8 @@ Result<std::vector<DeviceSelector>> collect_selectors(const SelectionOptions& op
 
 Result<NodeIdSet> resolve_ids(const SelectionOptions& options, const AuthorityState& state,
                               const SiteRegistry& registry) {
-  FIELDMESH_TRY_ASSIGN(const std::vector<DeviceSelector> selectors, collect_selectors(options));
+  FIELDMESH_TRY_ASSIGN(const std::vector<DeviceSelector> selectors,
+                       collect_selectors(options, registry));
   NodeIdSet ids;
   for (const DeviceSelector& selector : selectors) {
     const Result<NodeId> resolved = resolve_selector(registry, selector, options.allow_unknown);

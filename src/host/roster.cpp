@@ -142,6 +142,9 @@ class RosterParser {
         roster_(table.rows.size()) {}
 
   Result<Roster> parse_rows() {
+    for (const TableRow& row : table_.title_rows) {
+      if (parse_role(row)) return make_misplaced_row_error(row.row_number);
+    }
     FIELDMESH_TRY(apply_to_rows(&RosterParser::parse_row));
     std::vector<Site*> sites;
     sites.reserve(roster_.size());

@@ -1,5 +1,6 @@
 #include "host/site_history.h"
 
+#include <algorithm>
 #include <cmath>
 #include <limits>
 #include <map>

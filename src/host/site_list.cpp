@@ -34,7 +34,17 @@ void read_positions(const Json& json, auto& site) {
   if (json.contains("latitude")) site.geo_position = {json.at("latitude"), json.at("longitude")};
 }
 
-std::vector<Site> convert_sites(Json& document) { return document.at("sites"); }
+struct SiteList {
+  std::vector<Site> sites;
+  std::optional<RootPublicKey> root_key;
+};
+
+SiteList convert_sites(Json& document) {
+  SiteList list{document.at("sites")};
+  if (document.contains("root_key"))
+    list.root_key = parse_hex_field<RootPublicKey>(document, "root_key");
+  return list;
+}
 
 }  // namespace
 
@@ -87,8 +97,13 @@ Result<> save_site_list(const std::filesystem::path& path, const std::vector<Sit
   return write_file_atomically(path, document.dump(1) + '\n');
 }
 
-Result<std::vector<Site>> load_site_list(const std::filesystem::path& path) {
-  return load_document(path, kSiteListFormat, convert_sites);
+Result<std::vector<Site>> load_site_list(const std::filesystem::path& path,
+                                         const std::optional<RootPublicKey>& root_key) {
+  FIELDMESH_TRY_ASSIGN(SiteList list, load_document(path, kSiteListFormat, convert_sites));
+  if (root_key && list.root_key && list.root_key != root_key) {
+    return make_input_error("{} belongs to another network", path.native());
+  }
+  return std::move(list.sites);
 }
 
 }  // namespace fieldmesh

@@ -14,10 +14,12 @@ inline constexpr DocumentFormat kSiteListFormat{"fieldmesh-sites", 2};
 void to_json(nlohmann::ordered_json& json, const Site& site);
 void from_json(const nlohmann::ordered_json& json, Site& site);
 
-/// `authority_fields` is an object whose fields only the authority reads.
+/// `authority_fields` is an object with the fields that only the authority knows.
 [[nodiscard]] Result<> save_site_list(
     const std::filesystem::path& path, const std::vector<Site>& sites,
     const nlohmann::ordered_json& authority_fields = nlohmann::ordered_json::object());
-[[nodiscard]] Result<std::vector<Site>> load_site_list(const std::filesystem::path& path);
+/// With `root_key`, refuses a list that names another one.
+[[nodiscard]] Result<std::vector<Site>> load_site_list(
+    const std::filesystem::path& path, const std::optional<RootPublicKey>& root_key = {});
 
 }  // namespace fieldmesh

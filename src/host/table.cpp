@@ -166,16 +166,18 @@ Result<Table> build_table(std::string_view text, const HeaderRow& header_row,
     }
   }
   const auto append_row = [&](const Record& record, std::size_t row_number) -> Result<> {
-    if (row_number < header_row.row_number || record == header) return {};
+    if (record == header) return {};
+    const bool is_title = row_number < header_row.row_number;
     if (table.rows.size() == kMaxRowCount) {
       return make_input_error("the table has more than {} rows", kMaxRowCount);
     }
-    if (record.size() > header.size()) {
+    if (!is_title && record.size() > header.size()) {
       return make_input_error(
           "row {}: cell {:?} has no header; name its column, or quote the cell that contains {:?}",
           row_number, record.back(), delimiter);
     }
-    TableRow& row = table.rows.emplace_back(TableRow{.row_number = row_number});
+    TableRow& row =
+        (is_title ? table.title_rows : table.rows).emplace_back(TableRow{.row_number = row_number});
     row.cells.reserve(field_indices.size());
     for (const std::optional<std::size_t> field_index : field_indices) {
       row.cells.push_back(field_index && *field_index < record.size() ? record[*field_index] : "");
@@ -231,6 +233,11 @@ Result<std::string> decode_text(std::string_view bytes, const std::string& encod
         "page, pass --encoding");
   }
   return convert_to_utf8(bytes, "windows-1252");
+}
+
+tl::unexpected<Error> make_misplaced_row_error(std::size_t row_number) {
+  return make_input_error(
+      "row {} names a device, but is above the header; move the header to the top", row_number);
 }
 
 bool has_table_header(std::string_view text, std::span<const TableColumn> columns) {

@@ -28,6 +28,8 @@ struct Table {
   /// The header of each requested column; empty if the table lacks that column.
   std::vector<std::string> headers;
   std::vector<TableRow> rows;
+  /// The rows above the header. They are data if the sheet was sorted together with its header.
+  std::vector<TableRow> title_rows;
   /// The headers that match no requested column.
   std::vector<std::string> ignored_headers;
 };
@@ -40,6 +42,9 @@ using NoteHandler = std::function<void(const std::string&)>;
 [[nodiscard]] Result<std::string> decode_text(std::string_view bytes,
                                               const std::string& encoding = {},
                                               const NoteHandler& on_note = {});
+
+/// The error for a row of `title_rows` that holds data.
+tl::unexpected<Error> make_misplaced_row_error(std::size_t row_number);
 
 /// True if a row of `text` names every required column.
 bool has_table_header(std::string_view text, std::span<const TableColumn> columns);

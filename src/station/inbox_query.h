@@ -12,6 +12,8 @@ namespace fieldmesh::station {
 struct StoredMessage {
   InboxMessage message;
   WallTime received_at;
+  /// If the send time is unknown, a time that it is not before. query_inbox() leaves it empty.
+  std::optional<WallTime> earliest_sent_at;
   ReadingCursor reading_cursor{};
 };
 

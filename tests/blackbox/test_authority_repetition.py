@@ -110,3 +110,43 @@ def test_ambiguous_metres_are_refused_with_any_delimiter(run_json, delimiter):
     assert "4.900" in error and "ambiguous" in error
     Path("roster.csv").write_text(roster.format(40.5))
     assert run_json("provision roster.csv --dry-run")["sites"][2]["x_m"] == 4.9
+
+
+def test_installed_spare_gets_the_nearest_pump(run_json):
+    roster = "id,role,x_m,y_m,spare\n1,pump,0,0,\n2,pump,5000,0,\n30,controller,{}\n"
+    for cells in (",,yes", "5050,0,"):
+        Path("roster.csv").write_text(roster.format(cells))
+        result = run_json("provision roster.csv")
+    assert result["reassigned_ids"] == [30]
+    assert run_json("inspect identities/30.identity")["pump_id"] == 2
+
+
+def test_replacement_of_a_spare_is_a_spare(run_json):
+    roster = "id,role,site,spare\n1,pump,,\n{},controller,Store,yes\n"
+    Path("roster.csv").write_text(roster.format(30))
+    run_json("provision roster.csv")
+    run_json("replace 30 --with 31 --yes")
+    Path("roster.csv").write_text(roster.format(31))
+    assert run_json("provision roster.csv --dry-run")["sites"][-1]["spare"]
+    run_json("authority backup backup.json")
+    run_json("replace 10 --with 31 --spare --yes")
+    sites = json.loads(Path("identities/sites.json").read_text())["sites"]
+    replaced_ids = {site["id"]: site.get("replaced_ids") for site in sites}
+    assert (replaced_ids[31], replaced_ids[30]) == ([10], None)
+    run_json("authority restore backup.json --authority new")
+    run_json("authority recover --authority new --assume-current -y --sites identities/sites.json")
+
+
+@pytest.mark.parametrize(
+    ("command", "text"),
+    [
+        ("provision", "Devices\n20,controller,1\nid,role,pump\n1,pump\n"),
+        ("revoke --yes --file", "Lost,\n10,gate\nid,note\n11,ditch\n"),
+        ("revoke --yes --file", "Lost\nAsh\nSite\nYew\n"),
+    ],
+)
+def test_device_above_the_header_is_refused(run_json, command, text):
+    Path("roster.csv").write_text("id,role,site\n1,pump,\n10,controller,Ash\n11,controller,Yew\n")
+    run_json("provision roster.csv")
+    Path("sorted.csv").write_text(text)
+    assert "row 2 names a device" in run_json(command, "sorted.csv", expected_status=2)["error"]

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import resource
 import signal
 import time
@@ -90,8 +91,9 @@ def test_site_keeps_its_history_across_a_replacement(local_mesh, station):
 
 
 def test_moved_controller_leaves_its_history_with_the_old_site(station, run_fieldmesh, tmp_path):
-    options = {"cwd": tmp_path, "env": os.environ | {"FIELDMESH_PASSPHRASE": "a test passphrase"}}
-    run_fieldmesh("authority", "init", "--authority=own", **options)
+    environment = os.environ | {"FIELDMESH_PASSPHRASE": "passphrase of the test network"}
+    options = {"cwd": tmp_path, "env": environment}
+    shutil.copytree(station.mesh.network / "own", tmp_path / "own")
     station.site_list_path = tmp_path / "identities/sites.json"
     for name, x_m in (("Frod", 100), ("Ford", 100), ("Ford", 105), ("Orchard", 180)):
         roster = f"id,role,site,x_m,y_m\n{PUMP},pump,Weir,0,0\n{RELAY},controller,{name},{x_m},0\n"

@@ -13,7 +13,7 @@ namespace {
 
 void run_roster_input(ByteView input) {
   const std::string_view text = to_string_view(input);
-  std::ignore = parse_selectors(text);
+  std::ignore = parse_selectors(text, SiteRegistry({}, {}));
   for (const bool require_positions : {false, true}) {
     const Roster roster =
         parse_roster(text, {.require_positions = require_positions}).value_or(Roster{});

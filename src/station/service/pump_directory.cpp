@@ -1,19 +1,36 @@
 #include "station/service/pump_directory.h"
 
 #include "client/protocol_json.h"
-#include "host/file.h"
+#include "host/json_document.h"
 #include "station/schema.h"
 #include "station/system_wall_clock.h"
 
 namespace fieldmesh::station {
+namespace {
+
+template <typename T>
+Result<T> read_manifest_field(const std::filesystem::path& path,
+                              T (*convert)(const client::Json&)) {
+  FIELDMESH_TRY_ASSIGN(const std::string text, read_file(path));
+  try {
+    return convert(client::Json::parse(text));
+  } catch (const std::exception& exception) {
+    return make_failure("{} is invalid: {}", path.native(), exception.what());
+  }
+}
+
+}  // namespace
 
 Result<NodeId> PumpDirectory::read_pump_id() const {
-  FIELDMESH_TRY_ASSIGN(const std::string text, read_file(get_manifest_path()));
-  try {
-    return client::Json::parse(text).at("node").get<NodeId>();
-  } catch (const std::exception& exception) {
-    return make_failure("{} is invalid: {}", get_manifest_path().native(), exception.what());
-  }
+  return read_manifest_field<NodeId>(get_manifest_path(), [](const client::Json& manifest) {
+    return manifest.at("node").get<NodeId>();
+  });
+}
+
+Result<RootPublicKey> PumpDirectory::read_root_key() const {
+  return read_manifest_field<RootPublicKey>(get_manifest_path(), [](const client::Json& manifest) {
+    return parse_hex_field<RootPublicKey>(manifest, "root_key");
+  });
 }
 
 Database PumpDirectory::open_database() const {

@@ -20,8 +20,9 @@ class PumpDirectory {
   Path get_mqtt_token_path() const { return root_ / "mqtt.token"; }
   Path get_site_list_path() const { return root_ / "sites.json"; }
 
-  /// Does not need the running node.
+  /// Neither needs the running node.
   [[nodiscard]] Result<NodeId> read_pump_id() const;
+  [[nodiscard]] Result<RootPublicKey> read_root_key() const;
 
   /// Both are read-only.
   Database open_database() const;

@@ -64,6 +64,19 @@ std::vector<StoredMessage> query_messages(const Database& database, const Readin
   return messages;
 }
 
+/// If the controller may have taken `reading` before its last move, returns the site where it was
+/// last known to be, without a name.
+Installation find_installation(const StoredMessage& reading, const SiteIndex& sites) {
+  const NodeId device = reading.message.source;
+  if (const auto sent_at = to_wall_time(reading.message.sent_at)) {
+    return sites.find_installation(device, *sent_at);
+  }
+  const Installation latest = sites.find_installation(device, reading.received_at);
+  if (reading.earliest_sent_at.value_or(WallTime::min()) >= latest.begin) return latest;
+  const WallTime time = reading.earliest_sent_at.value_or(latest.begin - WallTime::duration{1});
+  return {.key = sites.find_installation(device, time).key};
+}
+
 }  // namespace
 
 ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIndex& sites,
@@ -114,9 +127,10 @@ std::vector<StoredMessage> query_readings(const Database& database, const SiteIn
                                           ReadingQuery query) {
   std::vector<StoredMessage> readings;
   while (true) {
-    const std::vector<StoredMessage> messages = query_messages(database, query);
-    for (const StoredMessage& stored : messages) {
-      if (query.site && get_site_name(stored, sites) != query.site->name) continue;
+    std::vector<StoredMessage> messages = query_messages(database, query);
+    for (StoredMessage& stored : messages) {
+      bound_send_time(database, sites, stored);
+      if (query.site && find_installation(stored, sites).key != query.site->key) continue;
       if (stored.message.kind != MessageKind::kValve) readings.push_back(stored);
       if (readings.size() == query.filter.max_count) return readings;
     }
@@ -125,9 +139,21 @@ std::vector<StoredMessage> query_readings(const Database& database, const SiteIn
   }
 }
 
+void bound_send_time(const Database& database, const SiteIndex& sites, StoredMessage& reading) {
+  const InboxMessage& message = reading.message;
+  if (to_wall_time(message.sent_at) || message.kind != MessageKind::kApplication ||
+      sites.find_installation(message.source, reading.received_at).begin == WallTime::min()) {
+    return;
+  }
+  Query query = database.start_query(
+      "SELECT sent_at_ms FROM inbox WHERE source = ? AND cursor < ? AND kind = ? "
+      "AND sent_at_ms IS NOT NULL ORDER BY cursor DESC LIMIT 1",
+      message.source, message.cursor, MessageKind::kApplication);
+  if (query.fetch_row()) reading.earliest_sent_at = query.get_time(0);
+}
+
 std::string_view get_site_name(const StoredMessage& reading, const SiteIndex& sites) {
-  return sites.get_site_name(reading.message.source,
-                             to_wall_time(reading.message.sent_at).value_or(reading.received_at));
+  return find_installation(reading, sites).site_name;
 }
 
 std::optional<std::string_view> get_payload_text(const Payload& payload) {

@@ -37,7 +37,11 @@ void check_resume_cursor(const Database& database, const ReadingQuery& query);
 std::vector<StoredMessage> query_readings(const Database& database, const SiteIndex& sites,
                                           ReadingQuery query);
 
-/// The site at which `reading` was taken.
+/// Sets `reading.earliest_sent_at` from the controller's previous reading, if its site depends on
+/// it.
+void bound_send_time(const Database& database, const SiteIndex& sites, StoredMessage& reading);
+
+/// The site at which `reading` was taken; empty if that is unknown.
 std::string_view get_site_name(const StoredMessage& reading, const SiteIndex& sites);
 
 /// Returns nullopt unless `payload` is printable ASCII.

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <map>
 #include <utility>
 
 #include "host/site_list.h"
@@ -9,7 +11,8 @@
 
 namespace fieldmesh::station {
 
-SiteIndex::SiteIndex(std::vector<Site> sites) : sites_(std::move(sites)) {
+SiteIndex::SiteIndex(std::vector<Site> sites)
+    : sites_(std::move(sites)), former_site_keys_(find_former_site_keys(sites_)) {
   for (std::size_t index = 0; index < sites_.size(); ++index) {
     site_indexes_[sites_[index].id] = index;
     for (const NodeId id : sites_[index].replaced_ids) site_indexes_.emplace(id, index);
@@ -27,32 +30,83 @@ std::string_view SiteIndex::get_site_name(NodeId device) const {
 }
 
 std::string_view SiteIndex::get_site_name(NodeId device, WallTime time) const {
-  const Site* site = find_site(device);
-  if (!site) return {};
-  for (const FormerSite& former : site->former_sites) {
-    if (former.device == device && time < former.moved_at) return former.name;
+  return find_installation(device, time).site_name;
+}
+
+Installation SiteIndex::find_installation(NodeId device, WallTime time) const {
+  const std::vector<Installation> installations = list_installations(device);
+  return *std::find_if(installations.begin(), installations.end() - 1,
+                       [&](const Installation& installation) { return time < installation.end; });
+}
+
+std::vector<Installation> SiteIndex::list_installations(NodeId device) const {
+  const auto entry = site_indexes_.find(device);
+  if (entry == site_indexes_.end()) return {Installation{}};
+  const Site& site = sites_[entry->second];
+  const std::vector<FormerSite>& former_sites = site.former_sites;
+  std::vector<Installation> installations;
+  WallTime begin = WallTime::min();
+  for (std::size_t index = 0; index < former_sites.size(); ++index) {
+    const FormerSite& former = former_sites[index];
+    if (former.device != device) continue;
+    Installation& installation = installations.emplace_back(
+        Installation{former_site_keys_[entry->second][index], former.name, begin});
+    // A replaced device did not follow its successor to the next site.
+    if (index + 1 < former_sites.size() && former_sites[index + 1].device != device &&
+        device != site.id && is_same_departure(former, former_sites[index + 1])) {
+      return installations;
+    }
+    begin = installation.end = former.moved_at;
   }
-  return site->name;
+  installations.push_back({entry->second, site.name, begin});
+  return installations;
+}
+
+Result<SiteKey> SiteIndex::find_named_site(std::string_view name) const {
+  const std::wstring folded_name = fold_name(name);
+  const auto is_match = [&](const std::string& other) {
+    return !other.empty() && fold_name(other) == folded_name;
+  };
+  std::map<SiteKey, NodeId> matches;
+  for (std::size_t index = 0; index < sites_.size(); ++index) {
+    const Site& site = sites_[index];
+    if (is_match(site.name)) matches[index] = site.id;
+    for (std::size_t former_index = 0; former_index < site.former_sites.size(); ++former_index) {
+      if (!is_match(site.former_sites[former_index].name)) continue;
+      matches.emplace(former_site_keys_[index][former_index], kNoNode);
+    }
+  }
+  if (matches.size() == 1) return matches.begin()->first;
+  if (matches.empty()) return make_input_error("{:?} is not a node id or a site name", name);
+  std::vector<NodeId> ids;
+  for (const auto& [key, id] : matches) {
+    if (id != kNoNode) ids.push_back(id);
+  }
+  return make_input_error(
+      "site name {:?} is ambiguous: {} sites have it; give one of the ids [{}], or omit the site "
+      "for the readings of one that has no device now",
+      name, matches.size(), fmt::join(ids, ", "));
 }
 
 Result<SiteSelection> SiteIndex::select_site(std::string_view text) const {
   SiteSelection selection;
-  const Result<NodeId> id = resolve_device(text, sites_);
-  if (id) {
-    const Site* site = find_site(*id);
-    if (!site) return SiteSelection{.devices = {*id}};
-    selection = {site->name, {site->replaced_ids.begin(), site->replaced_ids.end()}};
-    selection.devices.insert(site->id);
+  if (is_site_name(text)) {
+    FIELDMESH_TRY_ASSIGN(selection.key, find_named_site(text));
+  } else {
+    FIELDMESH_TRY_ASSIGN(const NodeId id, resolve_device(text, sites_));
+    selection = {list_installations(id).back().key, {id}};
   }
-  const std::wstring key = fold_name(id ? selection.name : text);
-  for (const Site& site : sites_) {
-    for (const FormerSite& former : site.former_sites) {
-      if (fold_name(former.name) != key) continue;
-      if (!id) selection.name = former.name;
-      selection.devices.insert(former.device);
+  for (std::size_t index = 0; index < sites_.size(); ++index) {
+    const Site& site = sites_[index];
+    if (selection.key == index) {
+      selection.devices.insert(site.replaced_ids.begin(), site.replaced_ids.end());
+      selection.devices.insert(site.id);
+    }
+    for (std::size_t former_index = 0; former_index < site.former_sites.size(); ++former_index) {
+      if (selection.key != former_site_keys_[index][former_index]) continue;
+      selection.devices.insert(site.former_sites[former_index].device);
     }
   }
-  if (selection.devices.empty()) return tl::unexpected(id.error());
   return selection;
 }
 
@@ -77,7 +131,8 @@ SiteListCache::Snapshot SiteListCache::get_snapshot() {
 }
 
 Result<std::shared_ptr<const SiteIndex>> SiteListCache::load_index() const {
-  FIELDMESH_TRY_ASSIGN(std::vector<Site> sites, load_site_list(path_));
+  FIELDMESH_TRY_ASSIGN(const RootPublicKey root_key, directory_.read_root_key());
+  FIELDMESH_TRY_ASSIGN(std::vector<Site> sites, load_site_list(path_, root_key));
   FIELDMESH_TRY_ASSIGN(const NodeId pump_id, directory_.read_pump_id());
   auto index = std::make_shared<const SiteIndex>(std::move(sites));
   const Site* site = index->find_site(pump_id);

@@ -6,15 +6,24 @@
 #include <set>
 #include <unordered_map>
 
-#include "host/site.h"
+#include "host/site_history.h"
 #include "station/service/pump_directory.h"
 
 namespace fieldmesh::station {
 
 struct SiteSelection {
-  std::string name;
+  /// Empty for a device that the list lacks.
+  std::optional<SiteKey> key;
   /// Every device that is or was installed there.
   std::set<NodeId> devices;
+};
+
+/// The time that one device spent at one site.
+struct Installation {
+  std::optional<SiteKey> key;
+  std::string_view site_name;
+  WallTime begin = WallTime::min();
+  WallTime end = WallTime::max();
 };
 
 /// Finds a site by the id of any device that is or was installed there.
@@ -28,16 +37,22 @@ class SiteIndex {
   std::string_view get_site_name(NodeId device) const;
   /// The site at which `device` was installed at `time`.
   std::string_view get_site_name(NodeId device, WallTime time) const;
+  Installation find_installation(NodeId device, WallTime time) const;
   /// `text` is a device id, or the name of one present or former site.
   [[nodiscard]] Result<SiteSelection> select_site(std::string_view text) const;
 
  private:
+  /// Oldest first, and never empty.
+  std::vector<Installation> list_installations(NodeId device) const;
+  Result<SiteKey> find_named_site(std::string_view name) const;
+
   std::vector<Site> sites_;
+  FormerSiteKeys former_site_keys_;
   std::unordered_map<NodeId, std::size_t> site_indexes_;
 };
 
 /// A site list file, which is loaded again whenever it changes, and after a failure. A list that
-/// lacks the pump of `directory` is unusable. Thread-safe.
+/// lacks the pump of `directory`, or is another network's, is unusable. Thread-safe.
 class SiteListCache {
  public:
   struct Snapshot {
