@@ -5,6 +5,7 @@
 
 #include "client/protocol_json.h"
 #include "host/json_document.h"
+#include "station/token_file.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -18,6 +19,7 @@ constexpr DocumentFormat kManifestFormat{"fieldmesh-node", 2};
 constexpr std::size_t kMaxBootCount = 256;
 constexpr std::size_t kMaxManifestBytes = 512 + 88 * kMaxBootCount;
 constexpr auto kSaveRetryInterval = 1s;
+constexpr auto kAnchorLifetime = 60s;
 constexpr auto kFileTimeResolution = 2s;
 
 /// A full or failing disk must not keep the node from closing a valve or taking a new key.
@@ -36,6 +38,7 @@ Manifest parse_manifest(Json& document) {
   }
   if (document.contains("anchor_time_ns"))
     manifest.anchor_time_ns = document.at("anchor_time_ns").get<std::int64_t>();
+  manifest.anchor_serial = document.value("anchor_serial", std::uint64_t{0});
   return manifest;
 }
 
@@ -45,12 +48,12 @@ std::optional<std::int64_t> read_change_time_ns(const fs::path& path) {
   return status.st_ctim.tv_sec * std::nano::den + status.st_ctim.tv_nsec;
 }
 
-/// A restored token may have been replaced since. The station generates new ones.
-Result<> remove_access_tokens(const fs::path& directory) {
+/// A restored token may have been replaced since.
+Result<> replace_access_tokens(const fs::path& directory) {
   for (const fs::path& path : {directory / "http.token", directory / "mqtt.token"}) {
     if (::unlink(path.c_str()) == 0) {
-      spdlog::warn("deleted the restored {}; the station's next start generates a new one",
-                   path.native());
+      spdlog::warn("replacing the restored {}", path.native());
+      log_failure(station::create_token_file(path));  // The station creates a missing one.
     } else if (errno != ENOENT) {
       return make_failure("cannot delete {}: {}", path.native(), describe_errno());
     }
@@ -68,6 +71,7 @@ Result<DataDirectory> DataDirectory::open_directory(const fs::path& path,
   FIELDMESH_TRY(fs::exists(directory.get_manifest_path()) ? directory.load_manifest(identity)
                                                           : directory.create_manifest(identity));
   // A controller needs no such check: it sends no payload until its pump has confirmed its state.
+  directory.is_pump_ = identity.is_pump();
   if (identity.is_pump()) FIELDMESH_TRY(directory.detect_restore());
   log_failure(directory.upgrade_manifest());
   // A killed process may have left unsynced entries. The stores make their own contents durable.
@@ -128,29 +132,55 @@ Result<> DataDirectory::detect_unanchored_restore(WallTime last_contact_at) {
 }
 
 Result<> DataDirectory::mark_restored() {
-  FIELDMESH_TRY(remove_access_tokens(path_));
+  FIELDMESH_TRY(replace_access_tokens(path_));
   log_failure(sync_directory(path_));
   manifest_.anchor_time_ns = 0;
   is_restored_ = true;
   return {};
 }
 
-void DataDirectory::retry_failed_save(Instant now) {
+void DataDirectory::maintain_files(Instant now, Epoch epoch) {
+  if (std::exchange(anchor_epoch_, epoch) != epoch || now >= next_anchor_at_) {
+    next_anchor_at_ = now + kAnchorLifetime;
+    renew_anchor();
+  }
   if (!is_save_due_ || now < next_save_at_) return;
   next_save_at_ = now + kSaveRetryInterval;
   std::ignore = save_manifest();  // The first failure has been reported.
 }
 
+void DataDirectory::renew_anchor() {
+  // After a failure the previous anchor is still valid.
+  if (is_pump_ && !is_restored_) std::ignore = mark_current();
+}
+
+/// The new anchor has a new name, so node.json names a valid one whenever a crash interrupts this.
 Result<> DataDirectory::mark_current() {
-  FIELDMESH_TRY(write_file_atomically(get_anchor_path(), ""));
-  const auto previous_time_ns =
-      std::exchange(manifest_.anchor_time_ns, read_change_time_ns(get_anchor_path()));
-  if (Result<> result = save_manifest(); !result) {
-    if (is_restored_) manifest_.anchor_time_ns = previous_time_ns;
+  Manifest previous = manifest_;
+  // A save that has failed may have reached the disk, with the anchor that it names.
+  last_anchor_serial_ = std::max(last_anchor_serial_, manifest_.anchor_serial) + 1;
+  manifest_.anchor_serial = last_anchor_serial_;
+  const fs::path anchor_path = get_anchor_path();
+  Result<> result = write_file_atomically(anchor_path, "").and_then([&] {
+    manifest_.anchor_time_ns = read_change_time_ns(anchor_path);
+    return save_manifest();
+  });
+  if (!result) {
+    manifest_ = std::move(previous);
     return result;
   }
   is_restored_ = false;
+  std::error_code ignored_error;
+  for (const auto& entry : fs::directory_iterator(path_, ignored_error)) {
+    if (entry.path().filename().native().starts_with("anchor") && entry.path() != anchor_path)
+      fs::remove(entry.path(), ignored_error);
+  }
   return {};
+}
+
+fs::path DataDirectory::get_anchor_path() const {
+  return path_ / (manifest_.anchor_serial == 0 ? "anchor"
+                                               : fmt::format("anchor.{}", manifest_.anchor_serial));
 }
 
 Result<> DataDirectory::record_boot(const BootRecord& boot) {
@@ -198,6 +228,7 @@ Result<> DataDirectory::save_manifest() {
   document["public_key"] = encode_hex(manifest_.public_key);
   document["root_key"] = encode_hex(manifest_.root_key);
   if (manifest_.anchor_time_ns) document["anchor_time_ns"] = *manifest_.anchor_time_ns;
+  if (manifest_.anchor_serial != 0) document["anchor_serial"] = manifest_.anchor_serial;
   Json& boots = document["boots"] = Json::array();
   for (const auto& [id, initial_cursor] : manifest_.boots) {
     boots.push_back({{"id", client::format_boot_id(id)}, {"initial_cursor", initial_cursor}});

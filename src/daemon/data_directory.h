@@ -14,8 +14,10 @@ struct Manifest {
   PublicKey public_key{};
   RootPublicKey root_key{};
   BootHistory boots;
-  /// The status change time of the file `anchor`, which no copy of the directory preserves.
+  /// The status change time of the anchor file, which no copy of the directory preserves.
   std::optional<std::int64_t> anchor_time_ns;
+  /// Part of the anchor's file name.
+  std::uint64_t anchor_serial = 0;
 };
 
 /// A node's data directory, locked for the lifetime of the object.
@@ -39,15 +41,18 @@ class DataDirectory {
   const BootHistory& get_boots() const { return manifest_.boots; }
   /// get_boots() includes `boot` even if saving it fails.
   [[nodiscard]] Result<> record_boot(const BootRecord& boot);
-  /// Saves node.json if the last attempt has failed, at most once a second.
-  void retry_failed_save(Instant now);
+  /// Retries a failed save of node.json. Renews the anchor each minute, and if `epoch` has changed.
+  void maintain_files(Instant now, Epoch epoch);
+  /// Replaces a pump's anchor. A tool that skips unchanged files must then create the previous one
+  /// again to restore an earlier copy in place.
+  void renew_anchor();
 
  private:
   DataDirectory(std::filesystem::path path, FileDescriptor lock)
       : path_(std::move(path)), lock_(std::move(lock)) {}
 
   std::filesystem::path get_manifest_path() const { return path_ / "node.json"; }
-  std::filesystem::path get_anchor_path() const { return path_ / "anchor"; }
+  std::filesystem::path get_anchor_path() const;
   Result<> upgrade_manifest();
   Result<> detect_restore();
   Result<> mark_restored();
@@ -66,6 +71,10 @@ class DataDirectory {
     std::chrono::nanoseconds end;
   };
   std::optional<RunInterval> unanchored_run_;
+  bool is_pump_ = false;
+  std::uint64_t last_anchor_serial_ = 0;
+  Epoch anchor_epoch_{};
+  Instant next_anchor_at_{};
   bool is_save_due_ = false;
   Instant next_save_at_{};
 };

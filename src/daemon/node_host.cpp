@@ -74,7 +74,8 @@ void NodeHost::restate_revocations() {
 void NodeHost::run_timers() {
   schedule_timer(get_node().run_timers());
   update_storage_error();
-  directory_.retry_failed_save(clock_.get_time());
+  if (const RevocationLog* revocations = get_node().find_revocation_log())
+    directory_.maintain_files(clock_.get_time(), revocations->get_state().epoch);
   update_quarantine();
   const std::optional<Changes> changes = recorder_.take_changes();
   if (changes && change_handler_) change_handler_(*changes);

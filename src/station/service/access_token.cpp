@@ -3,6 +3,7 @@
 #include "crypto/host_crypto.h"
 #include "host/file.h"
 #include "station/service/service_error.h"
+#include "station/token_file.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -15,12 +16,7 @@ constexpr std::size_t kMaxTokenBytes = 1024;
 AccessToken::AccessToken(std::filesystem::path path) : path_(std::move(path)) { load_text(); }
 
 std::string AccessToken::load_text() const {
-  if (!std::filesystem::exists(path_)) {
-    Bytes<16> random_bytes{};
-    SystemEntropy().fill_random(random_bytes);
-    unwrap_result(write_file_atomically(path_, encode_hex(random_bytes) + '\n',
-                                        {.mode = kSecretFileMode, .overwrite = false}));
-  }
+  if (!std::filesystem::exists(path_)) unwrap_result(create_token_file(path_));
   std::string text(trim_whitespace(unwrap_result(read_file(path_, kMaxTokenBytes))));
   if (text.size() < kMinTokenBytes) {
     throw ServiceError(kBadRequest, "{} has fewer than {} characters; delete it to get a new token",

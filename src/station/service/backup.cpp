@@ -1,6 +1,7 @@
 #include "station/service/backup.h"
 
 #include "host/file.h"
+#include "station/service/node_files_copy.h"
 #include "station/service/service_error.h"
 #include "station/service/service_state.h"
 
@@ -14,16 +15,12 @@ constexpr std::uintmax_t kSpareBytes = 4 * SqlitePumpStore::kDefaultReservedByte
 
 void copy_files(const PumpDirectory& source, const PumpDirectory& target,
                 const CopyProgress& report_progress) {
-  for (const fs::path& path : {source.get_manifest_path(), source.get_site_list_path()}) {
-    if (!fs::exists(path)) continue;
-    unwrap_result(write_file_atomically(target.get_root() / path.filename(),
-                                        unwrap_result(read_file(path)), {.mode = kSecretFileMode}));
-  }
   // First, so that the position is within the copied inbox.
   if (fs::exists(source.get_service_state_path())) {
     ServiceState(target).save_publish_position(ServiceState(source).load_publish_position());
   }
   copy_station_database(source.get_database_path(), target.get_database_path(), report_progress);
+  copy_node_files(source, target);
 }
 
 std::uintmax_t measure_used_bytes(const PumpDirectory& source) {

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "station/service/pump_directory.h"
+
+namespace fieldmesh::station {
+
+/// Copies the manifest, the orders in the flash image and the site list of a running pump to a
+/// backup. Call it after copying the database, so that the orders cover every state in that.
+void copy_node_files(const PumpDirectory& source, const PumpDirectory& target);
+
+}  // namespace fieldmesh::station
