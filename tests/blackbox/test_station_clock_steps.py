@@ -37,3 +37,17 @@ def test_clock_alarm_lasts_across_a_restart_of_the_station(station, has_later_re
     station.stop_server()
     clock.start_server()
     assert "clock_wrong" in station.get_alarms()
+
+
+def test_prune_reports_the_readings_behind_one_that_is_dated_in_the_future(station):
+    clock = FakeClock(station)
+    clock.set_offset(3650 * DAY_S)
+    clock.start_pump()
+    station.deliver_readings(b"future")
+    clock.set_offset(0)
+    station.deliver_readings(b"present")
+    time.sleep(1.5)
+    cutoff = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    assert "2 more are kept" in station.run_command("prune", "--before", cutoff, "-y").stdout
+    result = station.run_command("prune", "--before", cutoff, "-y", "--trust-clock")
+    assert "Deleted 2 " in result.stdout

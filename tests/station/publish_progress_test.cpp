@@ -12,6 +12,13 @@ struct PublishProgressTest : testing::Test {
     return {static_cast<int>(position.cursor), static_cast<int>(position.acknowledged_cursor)};
   }
 
+  void answer_for(std::chrono::seconds duration) {
+    for (const auto end = now + duration; now < end; now += 1s)
+      progress.record_confirmation(now, now);
+    progress.record_confirmation(now, now);
+  }
+
+  PublishProgress::Clock::time_point now;
   PublishProgress progress{{{}, InboxCursor{10}, InboxCursor{20}, ConnectionId{1}}};
 };
 
@@ -20,7 +27,7 @@ TEST_F(PublishProgressTest, UptimeAccumulatesAcrossShortConnections) {
     EXPECT_EQ(get_cursors().first, 10);
     progress.start_connection(ConnectionId{id}, ConnectionId{id - 1});
     progress.record_acknowledgement(InboxCursor{20 + id});
-    progress.add_broker_uptime(20s);
+    answer_for(20s);
   }
   EXPECT_EQ(get_cursors(), std::pair(22, 26));
 }
@@ -28,16 +35,27 @@ TEST_F(PublishProgressTest, UptimeAccumulatesAcrossShortConnections) {
 TEST_F(PublishProgressTest, MissingOrOlderWillDiscardsTheAcknowledgements) {
   for (const auto will_id : {std::optional<ConnectionId>(), std::optional(ConnectionId{1})}) {
     progress.record_acknowledgement(InboxCursor{20});
-    progress.add_broker_uptime(89s);
+    answer_for(89s);
     progress.start_connection(ConnectionId{2}, will_id);
-    progress.add_broker_uptime(90s);
+    answer_for(90s);
     EXPECT_EQ(get_cursors(), std::pair(10, 10));
   }
 }
 
+TEST_F(PublishProgressTest, TimeWithoutAnswersDoesNotCount) {
+  answer_for(1s);
+  progress.record_confirmation(now, now + 1h);
+  for (auto age = 1s; age < 1h; ++age) progress.record_confirmation(now + age, now + 1h);
+  now += 2h;
+  answer_for(80s);
+  EXPECT_EQ(get_cursors().first, 10);
+  answer_for(10s);
+  EXPECT_EQ(get_cursors().first, 20);
+}
+
 TEST_F(PublishProgressTest, RestoreDiscardsTheAcknowledgementsOfReusedCursors) {
   progress.change_boot(client::BootId{2}, InboxCursor{15});
-  progress.add_broker_uptime(90s);
+  answer_for(90s);
   EXPECT_EQ(get_cursors(), std::pair(15, 15));
 }
 

@@ -41,7 +41,7 @@ void run_prune(const PruneOptions& options, const PumpDirectory& directory, Outp
   }
   if (pruning.get_doubtful_count() > 0) {
     text += fmt::format(
-        "\n{} more are kept, because the clock may have been behind when they arrived; see "
+        "\n{} more are kept, because the clock may have been wrong when they arrived; see "
         "--trust-clock.",
         pruning.get_doubtful_count());
   }

@@ -40,11 +40,15 @@ Incidents load_incidents(const Database& database, WallTime now) {
   }
   static_assert(to_underlying(ValveOutcome::kInterrupted) == 5,
                 "see the index interrupted_commands");
+  // A command from before the restart that had no effect does not clear the alarm.
   for (Query row = database.start_query(
-           "SELECT destination FROM commands AS last WHERE valve_outcome = 5 AND updated_at_ms > ? "
-           "AND position = (SELECT max(position) FROM commands "
-           "                WHERE destination = last.destination AND kind = last.kind)",
-           now - kIncidentAlarmDuration);
+           "SELECT DISTINCT destination FROM commands AS last "
+           "WHERE valve_outcome = 5 AND updated_at_ms > ? AND NOT EXISTS ("
+           "  SELECT 1 FROM commands WHERE destination = last.destination AND kind = last.kind"
+           "  AND position > last.position"
+           "  AND (created_at_ms >= last.updated_at_ms OR valve_outcome NOT IN (?, ?, ?, ?)))",
+           now - kIncidentAlarmDuration, ValveOutcome::kExpired, ValveOutcome::kRefused,
+           ValveOutcome::kCancelled, ValveOutcome::kDuplicate);
        row.fetch_row();) {
     incidents.interrupted_ids.push_back(row.get_integer<NodeId>(0));
   }

@@ -5,7 +5,8 @@
 namespace fieldmesh::station {
 namespace {
 
-constexpr std::size_t kThreadCount = 64;
+/// Each may hold one of the node's 64 connections, and commands and the operator need some too.
+constexpr std::size_t kThreadCount = 48;
 constexpr const char* kArrivalHeader = "Fieldmesh-Arrival";
 
 /// Orders and pings wait for the mesh, so they must not delay commands.

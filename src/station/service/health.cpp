@@ -132,38 +132,57 @@ Health collect_health(StationContext& station) {
       health.storage_error = error.what();
     }
   }
+  health.last_alarms = station.last_alarms.get_value();
+  AlarmMessages active_alarms;
+  for (const Alarm& alarm : evaluate_alarms(health)) {
+    if (alarm.message) active_alarms[alarm.code] = *alarm.message;
+  }
+  station.last_alarms.set_value(std::move(active_alarms));
   return health;
 }
 
 std::vector<Alarm> evaluate_alarms(const Health& health) {
   static const ControllerTable no_controllers;
   const ControllerTable& controllers = health.controllers ? *health.controllers : no_controllers;
-  return {{"node_down", "critical", health.node_error},
-          {"storage_failure", "critical", health.storage_error},
-          {"pump_revoked", "critical", check_pump_revocation(health)},
-          {"orders_missing", "critical", check_orders(health)},
-          {"restore_unconfirmed", "critical", check_quarantine(health)},
-          {"no_neighbors", "critical", check_neighbors(health)},
-          {"key_contested", "critical",
-           check_key_suspects(controllers, health.node ? health.node->key_suspect : kNoNode)},
-          {"identity_cloned", "critical", check_clones(controllers, health.time)},
-          {"readings_lost", "warning", check_lost_readings(health.incidents)},
-          {"refill_in_progress", "warning", check_refill(controllers)},
-          {"outbox_filling", "warning", check_outboxes(controllers, health.time)},
-          {"irrigation_interrupted", "warning", check_interruptions(health.incidents)},
-          {"clock_wrong", "warning", check_clocks(health)},
-          {"disk_low", "warning", check_available_space(health)},
-          {"database_reader_stalled", "warning", check_write_ahead_log(health)},
-          {"site_list_unusable", "warning", check_site_list(health)},
-          {"replaced_not_revoked", "warning", check_replaced_devices(health)},
-          {"moves_pending", "warning", check_pending_moves(health)},
-          {"mqtt_down", "warning", check_bridge(health)},
-          {"retention_failed", "warning", health.retention_error}};
+  const bool has_node = health.node.has_value();
+  const bool has_table = health.controllers.has_value();
+  const bool has_database = health.available_bytes.has_value();
+  std::vector<Alarm> alarms{
+      {"node_down", "critical", health.node_error},
+      {"storage_failure", "critical", health.storage_error, has_node},
+      {"pump_revoked", "critical", check_pump_revocation(health), has_table},
+      {"orders_missing", "critical", check_orders(health), has_node},
+      {"restore_unconfirmed", "critical", check_quarantine(health), has_node},
+      {"no_neighbors", "critical", check_neighbors(health), has_node},
+      {"key_contested", "critical",
+       check_key_suspects(controllers, health.node ? health.node->key_suspect : kNoNode),
+       has_table},
+      {"identity_cloned", "critical", check_clones(controllers, health.time), has_table},
+      {"readings_lost", "warning", check_lost_readings(health.incidents), has_database},
+      {"refill_in_progress", "warning", check_refill(controllers), has_table},
+      {"outbox_filling", "warning", check_outboxes(controllers, health.time), has_table},
+      {"irrigation_interrupted", "warning", check_interruptions(health.incidents), has_database},
+      {"clock_wrong", "warning", check_clocks(health), has_database},
+      {"disk_low", "warning", check_available_space(health), has_database},
+      {"database_reader_stalled", "warning", check_write_ahead_log(health), has_database},
+      {"site_list_unusable", "warning", check_site_list(health)},
+      {"replaced_not_revoked", "warning", check_replaced_devices(health), has_table},
+      {"moves_pending", "warning", check_pending_moves(health), has_table},
+      {"mqtt_down", "warning", check_bridge(health)},
+      {"retention_failed", "warning", health.retention_error}};
+  for (Alarm& alarm : alarms) {
+    const auto last = health.last_alarms.find(alarm.code);
+    if (!alarm.is_known && !alarm.message && last != health.last_alarms.end())
+      alarm.message = last->second;
+  }
+  return alarms;
 }
 
 Json encode_status(const Health& health) {
   Json alarms = Json::array();
-  for (const auto& [code, severity, message] : evaluate_alarms(health)) {
+  Json unknown_alarms = Json::array();
+  for (const auto& [code, severity, message, is_known] : evaluate_alarms(health)) {
+    if (!is_known && !message) unknown_alarms.push_back(code);
     if (message) alarms.push_back({{"code", code}, {"severity", severity}, {"message", *message}});
   }
   Json mqtt;
@@ -177,7 +196,8 @@ Json encode_status(const Health& health) {
            {{"database_bytes", health.database_bytes},
             {"available_bytes", health.available_bytes ? Json(*health.available_bytes) : Json()}}},
           {"mqtt", mqtt},
-          {"alarms", alarms}};
+          {"alarms", alarms},
+          {"unknown_alarms", unknown_alarms}};
 }
 
 }  // namespace fieldmesh::station

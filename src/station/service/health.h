@@ -22,6 +22,8 @@ struct Health {
   std::optional<BridgeStatus> bridge;
   std::optional<std::string> retention_error;
   std::optional<std::string> clock_fault;
+  /// From the previous collect_health().
+  AlarmMessages last_alarms;
 };
 
 struct Alarm {
@@ -29,6 +31,9 @@ struct Alarm {
   const char* severity;
   /// Empty unless the alarm is active.
   std::optional<std::string> message;
+  /// False if the node or the database that would tell is unavailable. The alarm then stays as it
+  /// was last seen.
+  bool is_known = true;
 };
 
 /// A failure of the node or of the database is part of the result.

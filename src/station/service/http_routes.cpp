@@ -20,6 +20,9 @@ using Semaphore = std::counting_semaphore<>;
 
 /// An export occupies a thread for as long as its client takes.
 constexpr int kMaxExportCount = 4;
+/// A ping or an order occupies a thread while it waits for the mesh.
+constexpr int kMaxPingCount = 24;
+constexpr int kMaxOrderCount = 8;
 /// Early in a rotation, the whole list of unconfirmed controllers takes megabytes.
 constexpr std::size_t kListedControllerCount = 1000;
 
@@ -88,6 +91,8 @@ void serve_rotation(StationContext& station, const Request& /*request*/, Respons
 }
 
 void serve_lockout(StationContext& station, const Request& request, Response& response) {
+  if (request.params.size() > request.params.count("all"))
+    throw ServiceError(kBadRequest, "the only parameter is all");
   set_json_content(response, client::encode_lockout(
                                  query_lockout(station),
                                  request.has_param("all") ? SIZE_MAX : kListedControllerCount));
@@ -209,6 +214,25 @@ Json submit_group_command(StationContext& station, const Request& request) {
   return station.commands.execute_group_command(start_command(station, request), id, body);
 }
 
+/// Refuses a request while `max_count` others are in `handler`.
+auto limit_concurrency(Json (*handler)(StationContext&, const Request&), int max_count) {
+  return [=, permits = std::make_shared<Semaphore>(max_count)](StationContext& station,
+                                                               const Request& request) {
+    if (!permits->try_acquire())
+      throw ServiceError(kLimitExceeded, "{} such requests are already running", max_count);
+    const std::shared_ptr<Semaphore> permit(permits.get(),
+                                            [](Semaphore* semaphore) { semaphore->release(); });
+    return handler(station, request);
+  };
+}
+
+template <void (*kHandler)(StationContext&, const Request&, Response&)>
+void serve_without_parameters(StationContext& station, const Request& request, Response& response) {
+  if (!request.params.empty())
+    throw ServiceError(kBadRequest, "unknown parameter {}", request.params.begin()->first);
+  kHandler(station, request, response);
+}
+
 }  // namespace
 
 void add_http_routes(httplib::Server& server, StationContext& station, const AccessToken& token) {
@@ -227,22 +251,22 @@ void add_http_routes(httplib::Server& server, StationContext& station, const Acc
   // Repetitions are bounded because std::regex recurses for each character.
   const std::string controller_pattern = R"(/api/v1/controllers/(\d{1,20}))";
 
-  add_query("/api/v1/status", serve_status);
-  add_query("/api/v1/controllers", serve_controllers);
-  add_query(R"(/api/v1/map\.geojson)", serve_map);
+  add_query("/api/v1/status", serve_without_parameters<serve_status>);
+  add_query("/api/v1/controllers", serve_without_parameters<serve_controllers>);
+  add_query(R"(/api/v1/map\.geojson)", serve_without_parameters<serve_map>);
   add_query("/api/v1/lockout", serve_lockout);
-  add_query("/api/v1/rotation", serve_rotation);
-  add_query(controller_pattern + "/valve", serve_valve_status);
+  add_query("/api/v1/rotation", serve_without_parameters<serve_rotation>);
+  add_query(controller_pattern + "/valve", serve_without_parameters<serve_valve_status>);
   add_query("/api/v1/valves", serve_valves);
   add_query("/api/v1/readings", serve_readings);
   add_query(R"(/api/v1/readings\.csv)", serve_csv, std::make_shared<Semaphore>(kMaxExportCount));
-  add_query("/api/v1/gaps", serve_gaps);
+  add_query("/api/v1/gaps", serve_without_parameters<serve_gaps>);
   add_query("/metrics", serve_metrics);
   add_mutation("/api/v1/valves", submit_group_command);
-  add_mutation("/api/v1/orders", submit_order);
+  add_mutation("/api/v1/orders", limit_concurrency(submit_order, kMaxOrderCount));
   add_mutation(controller_pattern + "/valve", submit_command<MessageKind::kValve>);
   add_mutation(controller_pattern + "/messages", submit_command<MessageKind::kApplication>);
-  add_mutation(controller_pattern + "/ping", ping_controller);
+  add_mutation(controller_pattern + "/ping", limit_concurrency(ping_controller, kMaxPingCount));
   server.Get("/.{0,100}", serve_asset);
 }
 

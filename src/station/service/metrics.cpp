@@ -68,7 +68,8 @@ std::string format_metrics(const Health& health) {
   MetricWriter writer;
   writer.start_family("alarm", "1 while the alarm is active.");
   for (const Alarm& alarm : evaluate_alarms(health)) {
-    writer.add_sample("code", alarm.code, alarm.message ? 1 : 0);
+    if (alarm.is_known || alarm.message)
+      writer.add_sample("code", alarm.code, alarm.message ? 1 : 0);
   }
   if (health.available_bytes) {
     writer.add_metric("lost_messages_total", "Messages that could not be refilled.",

@@ -21,8 +21,6 @@ constexpr std::chrono::seconds kRetryInterval{1};
 constexpr std::chrono::milliseconds kCommandTimeSlice{50};
 /// Three commands for each controller of a full pump.
 constexpr std::size_t kMaxQueuedCount = 10'000;
-/// A longer interval between two answers may be a pause of the broker.
-constexpr std::chrono::seconds kMaxCountedUptime{3};
 
 SteadyTime get_steady_time() { return std::chrono::steady_clock::now(); }
 
@@ -144,14 +142,7 @@ bool MqttSession::can_execute_command() const {
 }
 
 void MqttSession::record_progress() {
-  if (const SteadyTime confirmed = client_.get_confirmed_time(); confirmed > counted_time_) {
-    const SteadyTime now = get_steady_time();
-    // A broker that resumes answers old requests in a burst, which the second term discounts.
-    progress_.add_broker_uptime(std::min<PublishProgress::Duration>(
-        {confirmed - counted_time_, now - counted_at_, kMaxCountedUptime}));
-    counted_time_ = confirmed;
-    counted_at_ = now;
-  }
+  progress_.record_confirmation(client_.get_confirmed_time(), get_steady_time());
   if (online_packet_ && client_.is_acknowledged(*online_packet_)) online_packet_.reset();
   for (; !sent_events_.empty(); sent_events_.pop_front()) {
     const auto& [cursor, packet] = sent_events_.front();
@@ -162,11 +153,12 @@ void MqttSession::record_progress() {
 
 void MqttSession::load_events() {
   try {
-    const std::vector<StoredMessage> batch =
-        query_inbox(station_.directory.open_database(),
-                    {.after = loaded_cursor_, .max_count = kBatchMessageCount});
+    const Database database = station_.directory.open_database();
+    std::vector<StoredMessage> batch =
+        query_inbox(database, {.after = loaded_cursor_, .max_count = kBatchMessageCount});
     const auto sites = station_.sites.get_snapshot().index;
-    for (const StoredMessage& stored : batch) {
+    for (StoredMessage& stored : batch) {
+      bound_send_time(database, *sites, stored);
       events_.push_back({stored.message.cursor, encode_event(stored, *sites)});
       loaded_cursor_ = stored.message.cursor;
     }

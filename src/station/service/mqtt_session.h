@@ -61,9 +61,6 @@ class MqttSession {
   std::optional<std::string> error_;
   /// When to connect to the node or to query the inbox again.
   SteadyTime poll_time_;
-  /// The client's confirmed time at the last addition to the broker's uptime, and when that was.
-  SteadyTime counted_time_ = client_.get_confirmed_time();
-  SteadyTime counted_at_ = counted_time_;
   InboxCursor loaded_cursor_{};
   std::deque<Event> events_;
   std::deque<SentEvent> sent_events_;

@@ -9,10 +9,11 @@ namespace {
 /// An age must also exceed its limit by this much, which covers a shorter step.
 constexpr auto kMaxCountedInterval = 1h;
 
-InboxCursor find_last_cursor(const Database& database, WallTime cutoff) {
+InboxCursor find_last_cursor(const Database& database, WallTime cutoff, WallTime now) {
   // Read first, so that a message that arrives after the query below is never selected.
   auto end = database.query_integer<InboxCursor>("SELECT max(cursor) + 1 FROM inbox");
-  const auto kept = query_inbox(database, {.received = TimeRange{cutoff}, .max_count = 1});
+  const auto kept = query_inbox(
+      database, {.received = TimeRange{cutoff, now + kMaxCountedInterval}, .max_count = 1});
   if (!kept.empty()) end = std::min(end, kept.front().message.cursor);
   // A message from an unset clock is old only if a later message is.
   const auto last = query_inbox(database, {.before = end,
@@ -22,7 +23,8 @@ InboxCursor find_last_cursor(const Database& database, WallTime cutoff) {
   return last.empty() ? InboxCursor{} : last.front().message.cursor;
 }
 
-InboxCursor find_last_cursor(const Database& database, std::chrono::days max_age) {
+InboxCursor find_last_cursor(const Database& database, std::chrono::days max_age,
+                             WallTime /*now*/) {
   Query minutes = database.start_query(
       "SELECT minute_ms, first_cursor - 1 FROM inbox_minutes ORDER BY first_cursor DESC");
   WallTime::duration age{};
@@ -39,8 +41,9 @@ InboxCursor find_last_cursor(const Database& database, std::chrono::days max_age
 
 }  // namespace
 
-InboxCursor find_last_prunable_cursor(const Database& database, const PruneCutoff& cutoff) {
-  return std::visit([&](auto limit) { return find_last_cursor(database, limit); }, cutoff);
+InboxCursor find_last_prunable_cursor(const Database& database, const PruneCutoff& cutoff,
+                                      WallTime now) {
+  return std::visit([&](auto limit) { return find_last_cursor(database, limit, now); }, cutoff);
 }
 
 std::optional<InboxCursor> find_first_doubtful_cursor(const Database& database, WallTime cutoff,
@@ -71,7 +74,11 @@ std::optional<InboxCursor> find_first_doubtful_cursor(const Database& database, 
     }
     later = run;
   }
-  return first_doubtful;
+  const auto future =
+      query_inbox(database, {.before = first_doubtful.value_or(InboxCursor{INT64_MAX}),
+                             .received = TimeRange{now + kMaxCountedInterval},
+                             .max_count = 1});
+  return future.empty() ? first_doubtful : future.front().message.cursor;
 }
 
 }  // namespace fieldmesh::station

@@ -10,7 +10,8 @@ namespace fieldmesh::station {
 Pruning::Pruning(const PumpDirectory& directory, const PruneCutoff& cutoff,
                  PruneOverrides overrides)
     : pump_(directory), database_(directory.open_database()) {
-  last_cursor_ = to_underlying(find_last_prunable_cursor(database_, cutoff));
+  const WallTime now = get_system_time();
+  last_cursor_ = to_underlying(find_last_prunable_cursor(database_, cutoff, now));
   const auto pruned_cursor =
       database_.query_integer<std::uint64_t>("SELECT last_pruned_cursor FROM inbox_pruning");
   const auto count_selected = [&] { return last_cursor_ - std::min(last_cursor_, pruned_cursor); };
@@ -18,7 +19,6 @@ Pruning::Pruning(const PumpDirectory& directory, const PruneCutoff& cutoff,
 
   if (const auto* time = std::get_if<WallTime>(&cutoff);
       time != nullptr && !overrides.trusts_clock) {
-    const WallTime now = get_system_time();
     if (const auto first = find_first_doubtful_cursor(database_, *time, read_host_boot(now), now)) {
       last_cursor_ = std::min(last_cursor_, to_underlying(*first) - 1);
     }

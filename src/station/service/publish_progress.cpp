@@ -1,6 +1,12 @@
 #include "station/service/publish_progress.h"
 
 namespace fieldmesh::station {
+namespace {
+
+/// A longer interval between two answers may be a pause of the broker.
+constexpr std::chrono::seconds kMaxAnswerInterval{3};
+
+}  // namespace
 
 PublishProgress::PublishProgress(const PublishPosition& position) : position_(position) {
   record_acknowledgement(position.acknowledged_cursor);
@@ -9,6 +15,7 @@ PublishProgress::PublishProgress(const PublishPosition& position) : position_(po
 void PublishProgress::start_connection(ConnectionId id, std::optional<ConnectionId> will_id) {
   if (will_id != position_.connection) rewind_to(position_.cursor);
   position_.connection = id;
+  last_confirmation_.reset();
 }
 
 void PublishProgress::change_boot(client::BootId boot, InboxCursor last_shared) {
@@ -25,8 +32,15 @@ void PublishProgress::record_acknowledgement(InboxCursor cursor) {
   acknowledgements_.push_back({uptime, cursor});
 }
 
-void PublishProgress::add_broker_uptime(Duration duration) {
-  broker_uptime_ += duration;
+void PublishProgress::record_confirmation(Clock::time_point confirmed_time, Clock::time_point now) {
+  if (last_confirmation_) {
+    const auto [last_confirmed_time, last_now] = *last_confirmation_;
+    if (confirmed_time <= last_confirmed_time) return;
+    // A broker that resumes answers old requests in a burst, which the second term discounts.
+    broker_uptime_ += std::min<Clock::duration>(
+        {confirmed_time - last_confirmed_time, now - last_now, kMaxAnswerInterval});
+  }
+  last_confirmation_ = {confirmed_time, now};
   while (!acknowledgements_.empty() && acknowledgements_.front().durable_uptime <= broker_uptime_) {
     position_.cursor = acknowledgements_.front().cursor;
     acknowledgements_.pop_front();

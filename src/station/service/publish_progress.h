@@ -11,7 +11,7 @@ namespace fieldmesh::station {
 /// will shows that the broker still has everything that it acknowledged on that connection.
 class PublishProgress {
  public:
-  using Duration = std::chrono::steady_clock::duration;
+  using Clock = std::chrono::steady_clock;
 
   /// Three times the autosave_interval in packaging/config/mosquitto.conf.
   static constexpr std::chrono::seconds kBrokerWriteDelay{90};
@@ -26,8 +26,9 @@ class PublishProgress {
   /// `last_shared` is the acknowledged cursor, translated to `boot`.
   void change_boot(client::BootId boot, InboxCursor last_shared);
   void record_acknowledgement(InboxCursor cursor);
-  /// Counts time during which the broker was answering on the current connection.
-  void add_broker_uptime(Duration duration);
+  /// By `now`, the broker has answered a request that was sent at `confirmed_time` on the current
+  /// connection. Only time during which it keeps answering counts towards kBrokerWriteDelay.
+  void record_confirmation(Clock::time_point confirmed_time, Clock::time_point now);
 
  private:
   struct Acknowledgement {
@@ -39,7 +40,9 @@ class PublishProgress {
   void rewind_to(InboxCursor cursor);
 
   PublishPosition position_;
-  Duration broker_uptime_{};
+  Clock::duration broker_uptime_{};
+  /// The arguments of the last record_confirmation() that counted.
+  std::optional<std::pair<Clock::time_point, Clock::time_point>> last_confirmation_;
   /// Oldest first.
   std::deque<Acknowledgement> acknowledgements_;
 };

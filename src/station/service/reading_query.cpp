@@ -51,6 +51,9 @@ std::vector<StoredMessage> query_messages(const Database& database, const Readin
   if (!query.site) return query_inbox(database, query.filter);
   std::vector<StoredMessage> messages;
   InboxFilter filter = query.filter;
+  // Each device has its own query, and a message that arrives between two would be skipped.
+  filter.before = std::min(
+      filter.before, database.query_integer<InboxCursor>("SELECT max(cursor) + 1 FROM inbox"));
   for (const NodeId device : query.site->devices) {
     filter.source = device;
     const std::vector<StoredMessage> device_messages = query_inbox(database, filter);

@@ -31,6 +31,9 @@ struct BridgeStatus {
   std::optional<std::string> error = "not connected yet";
 };
 
+/// The messages of the active alarms, by code.
+using AlarmMessages = std::map<std::string, std::string>;
+
 /// What the threads of a running station share.
 struct StationContext {
   StationContext(PumpDirectory pump_directory, std::filesystem::path site_list_path)
@@ -45,6 +48,7 @@ struct StationContext {
   /// Empty without a broker.
   Synchronized<std::optional<BridgeStatus>> bridge_status;
   Synchronized<std::optional<std::string>> retention_error;
+  Synchronized<AlarmMessages> last_alarms;
 };
 
 }  // namespace fieldmesh::station
