@@ -30,12 +30,15 @@ std::string take_request_id(Request& request) {
   return id.value_or("");
 }
 
+RequestFailure make_id_conflict(const std::string& request_id) {
+  return {"id_conflict",
+          fmt::format("request id {:?} was already used for a different command", request_id)};
+}
+
 void check_retry(const Command& first, NodeId destination, MessageKind kind,
                  bool has_same_content) {
   if (first.destination == destination && first.kind == kind && has_same_content) return;
-  throw RequestFailure(
-      "id_conflict",
-      fmt::format("request id {:?} was already used for a different command", first.request_id));
+  throw make_id_conflict(first.request_id);
 }
 
 Json mark_duplicate(Json result) {
@@ -43,13 +46,17 @@ Json mark_duplicate(Json result) {
   return result;
 }
 
-/// Converts an absolute expiry. Of two readings of a clock that was set back, the later one counts.
-class ExpiryConverter {
+/// The system's clock, which also converts an absolute expiry. Of two readings of a clock that was
+/// set back, the later one counts.
+class ExpiryConverter final : public WallClock {
  public:
+  WallTime get_wall_time() override {
+    update_latest_time();
+    return station::get_system_time();
+  }
+
   seconds convert_expiry(std::uint64_t expires_us) {
-    const client::Timestamp now =
-        std::max(get_timestamp(), started_at_ + uptime_.get_time().time_since_epoch());
-    const std::uint64_t now_us = client::to_microseconds(now);
+    const std::uint64_t now_us = client::to_microseconds(update_latest_time());
     const seconds expiry{(std::max(expires_us, now_us) - now_us) / std::micro::den};
     if (expiry > 0s) return expiry;
     throw RequestFailure(
@@ -59,6 +66,14 @@ class ExpiryConverter {
   }
 
  private:
+  /// Returns the time that the clock would show without its steps back.
+  client::Timestamp update_latest_time() {
+    const client::Timestamp now = get_timestamp();
+    const Duration uptime = uptime_.get_time().time_since_epoch();
+    started_at_ = std::max(started_at_, now - uptime);
+    return started_at_ + uptime;
+  }
+
   client::Timestamp started_at_ = get_timestamp();
   HostClock uptime_;
 };
@@ -99,9 +114,8 @@ class PumpRole final : public NodeRole {
   }
   Json complete_result(const std::string& method, const Json& result) const override {
     if (method != "valve_cancel") return result;
-    // A full disk may take new commands and still refuse the states of the cancelled ones.
-    if (node_.has_storage_failure()) throw RequestFailure(SendError::kStorageFailure);
-    return encode_valve(result.at("controller"), std::nullopt);
+    const Json valve = encode_valve(result.at("controller"), std::nullopt);
+    return result.contains("duplicate") ? mark_duplicate(valve) : valve;
   }
 
   std::optional<Json> execute_method(const std::string& method, Request& request) override {
@@ -161,20 +175,32 @@ class PumpRole final : public NodeRole {
                   stored.action == command.action && stored.duration == command.duration);
       return mark_duplicate(encode_new_command(*first));
     }
-    if (expires_us) command.expiry = expiry_converter_.convert_expiry(*expires_us);
+    if (expires_us) command.expiry = wall_clock_.convert_expiry(*expires_us);
     const auto id = node_.stage_valve_command(controller, command, request_id);
     if (!id) throw RequestFailure(id.error());
     return encode_new_command(node_.get_staged_commands().get_last_command());
   }
 
+  /// What the first request with some id has stored.
+  struct Retry {
+    std::optional<Command> command;
+    std::optional<NodeId> cancelled_controller;
+  };
+
   std::optional<Command> find_request(const std::string& request_id) {
-    if (request_id.empty()) return std::nullopt;
+    const Retry retry = find_retry(request_id);
+    if (retry.cancelled_controller) throw make_id_conflict(request_id);
+    return retry.command;
+  }
+
+  Retry find_retry(const std::string& request_id) {
+    if (request_id.empty()) return {};
     // The answer to a retry must not depend on the commit of other commands.
     if (!node_.get_staged_commands().contains_request(request_id) &&
-        !store_.find_request(request_id))
-      return std::nullopt;
+        !store_.find_request(request_id) && !store_.find_cancel(request_id))
+      return {};
     node_.commit_commands();
-    return store_.find_request(request_id);
+    return {store_.find_request(request_id), store_.find_cancel(request_id)};
   }
 
   /// A repeated close is safer than none.
@@ -217,7 +243,8 @@ class PumpRole final : public NodeRole {
 
   bool is_known_closed(NodeId controller) const {
     try {
-      return get_valve_state(controller).position == ValvePosition::kClosed;
+      return infer_commanded_state(store_, controller, station::get_system_time()).position ==
+             ValvePosition::kClosed;
     } catch (const StoreError&) {
       return false;
     }
@@ -225,8 +252,13 @@ class PumpRole final : public NodeRole {
 
   Json cancel_valve_commands(Request& request) {
     const auto controller = request.take_required<NodeId>("controller");
+    const std::string request_id = take_request_id(request);
     request.reject_unknown_fields();
-    if (const auto result = node_.stage_valve_cancel(controller); !result) {
+    const Retry retry = find_retry(request_id);
+    if (retry.cancelled_controller == controller)
+      return mark_duplicate({{"controller", controller}});
+    if (retry.command || retry.cancelled_controller) throw make_id_conflict(request_id);
+    if (const auto result = node_.stage_valve_cancel(controller, request_id); !result) {
       throw RequestFailure(result.error());
     }
     return {{"controller", controller}};
@@ -285,8 +317,7 @@ class PumpRole final : public NodeRole {
   }
 
   DataDirectory& directory_;
-  ExpiryConverter expiry_converter_;
-  station::SystemWallClock wall_clock_;
+  ExpiryConverter wall_clock_;
   station::SqlitePumpStore store_;
   PumpNode node_;
 };

@@ -8,7 +8,7 @@
 
 namespace fieldmesh {
 
-/// The new commands that share the next commit. None is transmitted or confirmed before it.
+/// The new commands and cancels that share the next commit. None takes effect before it.
 class CommandBatch {
  public:
   /// Its argument is false if the commit has failed. It must not call the node.
@@ -18,10 +18,12 @@ class CommandBatch {
 
   void add_command(const Command& command) {
     commands_.push_back(command);
-    require_commit();
+    is_commit_required_ = true;
   }
-  /// Makes the commit due even without a command, for writes that are staged in the GroupCommit.
-  void require_commit() { is_commit_required_ = true; }
+  /// `cancelled_commands` replace their stored rows.
+  void add_cancel(const CancelRequest& request, const std::vector<Command>& cancelled_commands);
+  bool has_valve_command(NodeId destination) const;
+  bool has_cancel(NodeId destination) const;
   /// Requires size() > 0.
   const Command& get_last_command() const { return commands_.back(); }
   std::size_t size() const { return commands_.size(); }
@@ -34,6 +36,7 @@ class CommandBatch {
   Instant get_deadline() const { return is_commit_required_ ? earliest_commit_at_ : kNever; }
   struct Outcome {
     std::vector<Command> commands;
+    std::vector<CancelRequest> cancels;
     bool is_stored = true;
   };
   [[nodiscard]] Outcome commit_commands();
@@ -42,6 +45,8 @@ class CommandBatch {
   Clock& clock_;
   GroupCommit& writes_;
   std::vector<Command> commands_;
+  std::vector<CancelRequest> cancels_;
+  std::vector<Command> cancelled_commands_;
   std::vector<CommitHandler> handlers_;
   Instant earliest_commit_at_{};
   bool is_commit_required_ = false;

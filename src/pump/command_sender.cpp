@@ -6,12 +6,20 @@
 #include "pump/valve_status.h"
 
 namespace fieldmesh {
+namespace {
+
+/// On a slow path, one transmission of an open is valid for 1.5 round trips instead.
+constexpr Duration kMinOpenTransmissionLifetime = 2500ms;
+
+}  // namespace
 
 void CommandSender::restore_command(const Command& command, bool may_have_arrived) {
   QueuedCommand& queued = queue_.emplace_back(QueuedCommand{command});
-  queued.may_have_arrived = may_have_arrived;
-  if (command.kind == MessageKind::kValve)
-    queued.action = make_valve_status(command).command.action;
+  queued.may_have_arrived = may_have_arrived || command.valve_outcome != ValveOutcome::kNone;
+  if (const auto valve = parse_valve_command(command.payload);
+      valve && command.kind == MessageKind::kValve) {
+    queued.action = valve->action;
+  }
   if (queued.action == ValveAction::kClose) unconfirmed_close_ = command.id;
 }
 
@@ -29,14 +37,58 @@ void CommandSender::enqueue_command(const Command& command) {
   }
 }
 
-bool CommandSender::cancel_valve_commands() {
-  if (withdraw_opens()) return !ends_with_close();
+void CommandSender::handle_restore(bool has_record) {
+  for (QueuedCommand& command : queue_) {
+    command.may_have_arrived = true;
+    // Without a record, neither the next boot nor handle_disk_change() would know of this doubt.
+    if (!has_record) writes_.stage_valve_outcome(controller_, command.id, ValveOutcome::kUncertain);
+  }
+}
+
+void CommandSender::handle_disk_change() {
+  for (QueuedCommand& command : queue_) {
+    if (command.action != ValveAction::kOpen || !command.may_have_arrived) continue;
+    command.expires_at = Instant{};
+    writes_.stage_valve_outcome(controller_, command.id, ValveOutcome::kUncertain);
+  }
+}
+
+CommandSender::CancelPlan CommandSender::plan_cancel() const {
+  CancelPlan plan;
+  const bool keeps_closes = has_transmitted_open();
+  for (const QueuedCommand& command : queue_) {
+    if (!command.action) continue;
+    const bool is_open = command.action == ValveAction::kOpen;
+    if (command.may_have_arrived || (!is_open && keeps_closes)) {
+      plan.needs_close = is_open;
+      continue;
+    }
+    Command& cancelled = plan.cancelled_commands.emplace_back(static_cast<const Command&>(command));
+    cancelled.state = MessageState::kFailed;
+    cancelled.valve_outcome = advance_outcome(command.valve_outcome, ValveOutcome::kCancelled);
+    cancelled.updated_at = context_.wall_clock.get_wall_time();
+  }
+  return plan;
+}
+
+void CommandSender::cancel_valve_commands() {
+  if (withdraw_opens()) return;
   cancel_unsent_commands(ValveAction::kClose);
   unconfirmed_close_.reset();
   for (const QueuedCommand& command : queue_) {
     if (command.action == ValveAction::kClose) unconfirmed_close_ = command.id;
   }
-  return false;
+}
+
+bool CommandSender::has_valve_command() const {
+  return std::ranges::any_of(
+      queue_, [](const QueuedCommand& command) { return command.action.has_value(); });
+}
+
+bool CommandSender::has_transmitted_open() const {
+  return std::ranges::any_of(queue_, [](const QueuedCommand& command) {
+    return command.action == ValveAction::kOpen && command.may_have_arrived;
+  });
 }
 
 bool CommandSender::ends_with_close() const {
@@ -64,6 +116,7 @@ void CommandSender::start_session(Duration handshake_round_trip) {
   position_.reset();
   status_counter_ = 0;
   controller_clock_ = {};
+  is_disk_confirmed_ = false;
   // An idle controller may have confirmed the session only with its next keepalive.
   window_.record_round_trip(std::min(handshake_round_trip, kMinHelloTimeout));
   window_.clear_in_flight();
@@ -87,14 +140,23 @@ void CommandSender::handle_status(const StreamStatus& status, std::uint16_t coun
     window_.record_round_trip(round_trip);
   }
 
+  if (status.closed_end && status.closed_end->stream == context_.stream) is_stream_closed_ = true;
   std::size_t settled_count = 0;
   for (; !queue_.empty(); ++settled_count) {
     const MessageState state = status.get_message_state(get_head());
     const bool is_closed = status.closed_end && status.closed_end->stream == get_head().stream;
     if (state == MessageState::kQueued && !is_closed) break;
     if (status.position.stream == get_head().stream) record.command_position = status.position;
-    settle_head(state == MessageState::kQueued ? MessageState::kFailed : state);
+    const bool is_acknowledged = state == MessageState::kAcknowledged;
+    if (const QueuedCommand& head = queue_.front(); head.action && is_acknowledged) {
+      is_close_owed_ = false;
+    } else if (head.action) {
+      is_close_owed_ |= unconfirmed_close_ == head.id;
+      writes_.record_valve_conflict(controller_);
+    }
+    settle_head(is_acknowledged ? MessageState::kAcknowledged : MessageState::kFailed);
   }
+  if (is_close_owed_ && has_valve_command()) is_close_owed_ = false;
   if (status.position == get_head()) record.command_position = status.position;
   if (settled_count > 0) window_.record_progress(settled_count);
   // The answer to a probe shows that the commands sent well before it are lost.
@@ -184,7 +246,7 @@ void CommandSender::cancel_unsent_commands(ValveAction action) {
 bool CommandSender::withdraw_opens() {
   cancel_unsent_commands(ValveAction::kOpen);
   for (QueuedCommand& command : queue_) command.expires_at = Instant{};
-  return std::ranges::count(queue_, ValveAction::kOpen, &QueuedCommand::action) > 0;
+  return has_transmitted_open();
 }
 
 bool CommandSender::is_sendable(const QueuedCommand& command) const {
@@ -193,7 +255,7 @@ bool CommandSender::is_sendable(const QueuedCommand& command) const {
 
 bool CommandSender::can_seal(const QueuedCommand& command) const {
   return command.action != ValveAction::kOpen ||
-         controller_clock_.is_fresh(context_.clock.get_time());
+         (is_disk_confirmed_ && controller_clock_.is_fresh(context_.clock.get_time()));
 }
 
 bool CommandSender::has_unsent_segment() const {
@@ -231,7 +293,10 @@ Instant CommandSender::compute_valve_deadline(const QueuedCommand& command) cons
   // The boot clock stops while the host is suspended, so the wall clock may end an open early.
   if (make_valve_status(command).expires_at <= context_.wall_clock.get_wall_time())
     return Instant{};
-  return controller_clock_.get_lower_bound(command.expires_at);
+  // A relay can hold the segment, and the pump cannot withdraw it there.
+  const Instant valid_until =
+      context_.clock.get_time() + window_.scale_interval(kMinOpenTransmissionLifetime);
+  return controller_clock_.get_lower_bound(std::min(command.expires_at, valid_until));
 }
 
 }  // namespace fieldmesh

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <utility>
 
 #include "core/transport/send_window.h"
 #include "pump/clock_bound.h"
@@ -24,9 +25,25 @@ class CommandSender {
   void restore_command(const Command& command, bool may_have_arrived);
   /// Takes a new command that is durable, or is a close.
   void enqueue_command(const Command& command);
-  /// Cancels the valve commands that were never transmitted, and revokes the deadline of other
-  /// opens. Returns true if one of those may have opened the valve and no close follows it.
-  [[nodiscard]] bool cancel_valve_commands();
+  /// The disk is a backup, so each queued command may have been transmitted since it was made.
+  void handle_restore(bool has_record);
+  /// The controller's disk was replaced or restored, so it cannot tell what it did with the opens
+  /// that may have arrived. They are withdrawn, so that none runs twice.
+  void handle_disk_change();
+  /// Called after each DeviceReport, and after handle_disk_change() if that is due.
+  void confirm_disk() { is_disk_confirmed_ = true; }
+
+  struct CancelPlan {
+    /// The valve commands that were never transmitted, in their final state.
+    std::vector<Command> cancelled_commands;
+    /// An open may have arrived, and no close follows it.
+    bool needs_close = false;
+  };
+  /// Changes nothing. The result is valid until the next non-const call.
+  CancelPlan plan_cancel() const;
+  /// Removes CancelPlan::cancelled_commands, and revokes the deadline of the other opens.
+  void cancel_valve_commands();
+  bool has_valve_command() const;
   /// True if the last queued valve command is a close.
   bool ends_with_close() const;
   std::size_t get_queued_count() const { return queue_.size(); }
@@ -37,6 +54,10 @@ class CommandSender {
   void start_session(Duration handshake_round_trip);
   /// `counter` is that of the segment that carried `status`.
   void handle_status(const StreamStatus& status, std::uint16_t counter, ControllerRecord& record);
+  /// True, once, if the controller has closed the stream that new commands are appended to.
+  [[nodiscard]] bool take_stream_closure() { return std::exchange(is_stream_closed_, false); }
+  /// True, once, if a close has failed unconfirmed, and no later valve command replaces it.
+  [[nodiscard]] bool take_owed_close() { return std::exchange(is_close_owed_, false); }
   /// Takes StreamControl::close_id.
   void confirm_close(MessageId id);
   void reset_backoff();
@@ -51,7 +72,7 @@ class CommandSender {
 
  private:
   struct QueuedCommand : Command {
-    /// Empty for an application message.
+    /// Empty for an application message or a malformed command.
     std::optional<ValveAction> action;
     /// An open's deadline on the pump's boot clock.
     Instant expires_at{};
@@ -60,13 +81,14 @@ class CommandSender {
 
   MessageId get_head() const { return queue_.empty() ? get_next_id() : queue_.front().id; }
   const QueuedCommand& get_command(std::size_t index) const;
+  bool has_transmitted_open() const;
   /// Removes the commands with `action` that cannot have arrived. A request skips their ids.
   void cancel_unsent_commands(ValveAction action);
   /// True if a close waits behind other commands.
   bool has_blocked_close() const { return unconfirmed_close_ && unconfirmed_close_ != get_head(); }
   /// True if `command` can be sent without a request and its answer first.
   bool is_sendable(const QueuedCommand& command) const;
-  /// False for an open whose deadline needs a new sample of the controller's clock.
+  /// False for an open that needs a new sample of the controller's clock, or its DeviceReport.
   bool can_seal(const QueuedCommand& command) const;
   bool has_unsent_segment() const;
   void settle_head(MessageState state);
@@ -94,6 +116,10 @@ class CommandSender {
   std::uint16_t status_counter_ = 0;
   unsigned unanswered_count_ = 0;  // Timeouts since the last status.
   ClockBound controller_clock_;
+  /// False from a handshake until the controller has stated which disk it has.
+  bool is_disk_confirmed_ = true;
+  bool is_stream_closed_ = false;
+  bool is_close_owed_ = false;
 };
 
 }  // namespace fieldmesh

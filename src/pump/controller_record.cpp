@@ -40,7 +40,10 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
   for (const MessageRange& range : record.stored_ranges)
     std::ranges::copy(encode_message_range(range), std::back_inserter(row.bytes));
   bytes = {};
-  Writer(bytes).write_u32(to_underlying(record.disk_generation)).write_u8(record.has_session);
+  Writer(bytes)
+      .write_u32(to_underlying(record.disk_generation))
+      .write_u8(record.has_session)
+      .write_u8(record.is_valve_in_doubt);
   std::ranges::copy(bytes, std::back_inserter(row.bytes));
   return row;
 }
@@ -72,6 +75,7 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
   if (version >= 3) {
     record.disk_generation = DiskGeneration{reader.read_u32()};
     record.has_session = reader.read_u8() != 0;
+    record.is_valve_in_doubt = reader.read_u8() != 0;
   }
   if (version == 0 || version > kVersion || !reader.is_complete()) {
     throw std::runtime_error("the stored record of controller " +

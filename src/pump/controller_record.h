@@ -42,6 +42,8 @@ struct ControllerRecord {
   DiskGeneration disk_generation{};
   /// False from a restore until the next handshake. `keys` must not be used meanwhile.
   bool has_session = true;
+  /// Since the last contact, a lost disk or another pump may have opened the valve.
+  bool is_valve_in_doubt = false;
 };
 
 ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record);

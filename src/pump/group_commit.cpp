@@ -85,58 +85,58 @@ void GroupCommit::stage_valve_report(NodeId source, ByteView payload) {
   if (!report) return;
   if (stage_command(source, report->command_id) != nullptr) {
     stage_valve_outcome(source, report->command_id, report->outcome);
-  } else if (report->action == ValveAction::kClose && report->outcome == ValveOutcome::kApplied) {
-    stage_abandoned_opening(source);  // A close is sent even if the disk refuses it.
+  } else {
+    // It is from a lost disk or another pump, or is a close that the disk has refused.
+    record_valve_conflict(source);
   }
 }
 
 void GroupCommit::stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome) {
   CommandUpdate* update = stage_command(destination, id);
   if (!update || update->command.kind != MessageKind::kValve) return;
-  update->command.valve_outcome = outcome;
+  const ValveOutcome next = advance_outcome(update->command.valve_outcome, outcome);
+  if (next != outcome) record_valve_conflict(destination);
+  if (std::exchange(update->command.valve_outcome, next) == next) return;
   update->command.updated_at = wall_clock_.get_wall_time();
-  update->is_reported = true;
-}
-
-void GroupCommit::stage_missing_reports(NodeId controller) {
-  for (const ValveCommandStatus& status : list_valve_statuses(controller)) {
-    if (status.state == ValveCommandState::kStored)
-      stage_valve_outcome(controller, status.id, ValveOutcome::kUnreported);
-  }
-  stage_abandoned_opening(controller);
-}
-
-void GroupCommit::stage_abandoned_opening(NodeId controller) {
-  const auto statuses = list_valve_statuses(controller);
-  const auto last =
-      std::ranges::find(statuses, ValveCommandState::kApplied, &ValveCommandStatus::state);
-  if (last != statuses.end() && last->command.action == ValveAction::kOpen &&
-      last->outcome == ValveOutcome::kApplied) {
-    stage_valve_outcome(controller, last->id, ValveOutcome::kAbandoned);
-  }
+  update->is_reported |= !is_outcome_pending(next);
 }
 
 std::vector<ValveCommandStatus> GroupCommit::list_valve_statuses(NodeId controller) const {
-  std::vector<ValveCommandStatus> statuses;
-  for (const Command& command : store_.list_valve_commands(controller, kMaxSearchedCommandCount)) {
-    const auto update = command_updates_.find({controller, command.id});
-    statuses.push_back(
-        make_valve_status(update == command_updates_.end() ? command : update->second.command));
-  }
+  std::vector<Command> commands = store_.list_valve_commands(controller, kMaxSearchedCommandCount);
+  apply_staged_updates(commands);
+  std::vector<ValveCommandStatus> statuses(commands.size());
+  std::ranges::transform(commands, statuses.begin(), make_valve_status);
   return statuses;
+}
+
+std::vector<Command> GroupCommit::list_unreported_commands(NodeId controller) const {
+  std::vector<Command> commands = store_.list_unreported_commands(controller);
+  apply_staged_updates(commands);
+  std::erase_if(commands,
+                [](const Command& command) { return !is_outcome_pending(command.valve_outcome); });
+  return commands;
+}
+
+void GroupCommit::apply_staged_updates(std::vector<Command>& commands) const {
+  for (Command& command : commands) {
+    const auto update = command_updates_.find({command.destination, command.id});
+    if (update != command_updates_.end()) command = update->second.command;
+  }
 }
 
 void GroupCommit::schedule_commit() {
   if (deadline_ == kNever) deadline_ = context_.clock.get_time() + kGroupCommitDelay;
 }
 
-bool GroupCommit::commit_with_commands(std::vector<Command> new_commands) {
+bool GroupCommit::commit_with_commands(std::vector<Command> new_commands,
+                                       std::vector<CancelRequest> cancels) {
   // An order that is verified but not stored may revoke the source of a staged message.
   if (context_.revocations.has_lost_orders() && !batch_.messages.empty()) {
     deadline_ = context_.clock.get_time() + kCommitRetryInterval;
     return false;
   }
   batch_.commands = std::move(new_commands);
+  batch_.cancels = std::move(cancels);
   for (const auto& [key, update] : command_updates_) batch_.commands.push_back(update.command);
   batch_.controllers.clear();
   for (const auto& [id, record] : controllers_) {

@@ -25,24 +25,32 @@ class GroupCommit {
   void stage_controller(NodeId id, const ControllerRecord& record);
   void stage_closed_stream(const ClosedStream& closed);
   void stage_command_state(NodeId destination, MessageId id, MessageState state);
-  /// Does nothing unless the command is of kind kValve.
+  /// Does nothing unless the command is of kind kValve. See advance_outcome().
   void stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome);
-  /// The controller has been with another pump or has lost its disk. Either has closed its valve,
-  /// and its outstanding reports will not arrive.
-  void stage_missing_reports(NodeId controller);
+  /// The stored commands of `controller` may not explain its valve's position. It is not stored.
+  void record_valve_conflict(NodeId controller) { valve_conflicts_.insert(controller); }
+  [[nodiscard]] bool take_valve_conflict(NodeId controller) {
+    return valve_conflicts_.erase(controller) > 0;
+  }
   /// Discards the staged messages of revoked controllers. None of them has been acknowledged.
   void discard_revoked_messages();
 
   /// Searches both the staged and the committed streams.
   std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const;
+  /// The last kMaxSearchedCommandCount, newest first, with the staged updates.
+  std::vector<ValveCommandStatus> list_valve_statuses(NodeId controller) const;
+  /// As in PumpStore, with the staged updates.
+  std::vector<Command> list_unreported_commands(NodeId controller) const;
 
   /// When commit_writes() is due; kNever if nothing is staged.
   Instant get_deadline() const { return deadline_; }
-  [[nodiscard]] bool commit_writes() { return commit_with_commands({}); }
-  /// Inserts `commands`, with the staged writes if possible. They are discarded on failure.
-  [[nodiscard]] bool commit_new_commands(const std::vector<Command>& commands) {
+  [[nodiscard]] bool commit_writes() { return commit_with_commands({}, {}); }
+  /// Writes the arguments, with the staged writes if possible. They are discarded on failure.
+  [[nodiscard]] bool commit_new_commands(const std::vector<Command>& commands,
+                                         const std::vector<CancelRequest>& cancels) {
     // A store that is too full for readings may have reserved space for closing a valve.
-    return commit_with_commands(commands) || store_.commit_batch({.commands = commands});
+    return commit_with_commands(commands, cancels) ||
+           store_.commit_batch({.commands = commands, .cancels = cancels});
   }
   bool has_failed() const { return has_failed_; }
 
@@ -56,11 +64,10 @@ class GroupCommit {
   /// Returns nullptr if this disk does not have the command.
   CommandUpdate* stage_command(NodeId destination, MessageId id);
   void stage_valve_report(NodeId source, ByteView payload);
-  void stage_abandoned_opening(NodeId controller);
-  /// Newest first, with the staged updates.
-  std::vector<ValveCommandStatus> list_valve_statuses(NodeId controller) const;
+  void apply_staged_updates(std::vector<Command>& commands) const;
   void schedule_commit();
-  [[nodiscard]] bool commit_with_commands(std::vector<Command> new_commands);
+  [[nodiscard]] bool commit_with_commands(std::vector<Command> new_commands,
+                                          std::vector<CancelRequest> cancels);
   void notify_observer() const;
 
   const TransportContext& context_;
@@ -69,6 +76,7 @@ class GroupCommit {
   PumpBatch batch_;
   std::map<NodeId, const ControllerRecord*> controllers_;
   std::map<std::pair<NodeId, MessageId>, CommandUpdate> command_updates_;
+  std::set<NodeId> valve_conflicts_;
   InboxCursor last_cursor_;
   Instant deadline_ = kNever;
   bool has_failed_ = false;

@@ -4,15 +4,28 @@
 
 namespace fieldmesh {
 
-void LoanTracker::update_loans(const std::function<bool(NodeId)>& is_controller) {
+void LoanTracker::update_loans() {
+  if (context_.revocations.has_lost_orders()) return;
+  const std::set<NodeId> assigned_ids = read_assigned_ids();
+  const std::size_t previous_count = borrowed_ids_.size();
+  borrowed_ids_.insert(assigned_ids.begin(), assigned_ids.end());
+  if (borrowed_ids_.size() != previous_count) writes_.stage_borrowed_ids(borrowed_ids_);
   returned_ids_ = borrowed_ids_;
-  if (!context_.revocations.has_lost_orders()) borrowed_ids_ = read_borrowed_ids();
-  if (borrowed_ids_ != returned_ids_) writes_.stage_borrowed_ids(borrowed_ids_);
-  std::erase_if(returned_ids_, [this](NodeId id) { return borrowed_ids_.contains(id); });
-  has_pump_returned_ = !std::ranges::all_of(returned_ids_, is_controller);
+  std::erase_if(returned_ids_, [&](NodeId id) { return assigned_ids.contains(id); });
 }
 
-std::set<NodeId> LoanTracker::read_borrowed_ids() const {
+bool LoanTracker::has_returned(NodeId controller, const SummaryExchange& summaries) const {
+  if (returned_ids_.contains(controller)) return true;
+  if (returned_ids_.empty() || borrowed_ids_.contains(controller)) return false;
+  return std::ranges::any_of(summaries.list_reports(), [&](const PumpReport* report) {
+    const auto entry = report->summary.controllers.find(controller);
+    return returned_ids_.contains(report->pump_id) &&
+           report->summary.digest == context_.revocations.get_state().digest &&
+           entry != report->summary.controllers.end() && !entry->second;
+  });
+}
+
+std::set<NodeId> LoanTracker::read_assigned_ids() const {
   std::set<NodeId> ids;
   const auto order = context_.revocations.find_assignment_order();
   if (!order) return ids;

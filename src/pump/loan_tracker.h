@@ -1,9 +1,9 @@
 #pragma once
 
-#include <functional>
 #include <set>
 
 #include "pump/group_commit.h"
+#include "pump/summary_exchange.h"
 
 namespace fieldmesh {
 
@@ -14,24 +14,21 @@ class LoanTracker {
   LoanTracker(const TransportContext& context, const PumpStore& store, GroupCommit& writes)
       : context_(context), writes_(writes), borrowed_ids_(store.load_borrowed_ids()) {}
 
-  /// Compares the assignment table with that of the previous call, in any boot. A table does not
-  /// show the role of an id, so one for which `is_controller` returns false counts as a pump.
-  void update_loans(const std::function<bool(NodeId)>& is_controller);
-  /// True if the last update has ended a loan that may have included `controller`.
-  bool may_have_left(NodeId controller) const {
-    return returned_ids_.contains(controller) ||
-           (has_pump_returned_ && !borrowed_ids_.contains(controller));
-  }
+  /// Reads the assignment table.
+  void update_loans();
+  /// True if the table no longer assigns `controller` to this pump, or if `controller` has
+  /// confirmed the present state to a pump whose controllers this one no longer borrows.
+  bool has_returned(NodeId controller, const SummaryExchange& summaries) const;
 
  private:
-  std::set<NodeId> read_borrowed_ids() const;
+  std::set<NodeId> read_assigned_ids() const;
 
   const TransportContext& context_;
   GroupCommit& writes_;
-  /// The controllers and pumps that the table assigns to this pump.
+  /// The controllers and pumps that any table has assigned to this pump.
   std::set<NodeId> borrowed_ids_;
+  /// Those of `borrowed_ids_` that the table in force does not assign to it.
   std::set<NodeId> returned_ids_;
-  bool has_pump_returned_ = false;
 };
 
 }  // namespace fieldmesh

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "pump/valve_status.h"
+
 namespace fieldmesh {
 
 bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
@@ -37,6 +39,12 @@ std::vector<Command> MemoryPumpStore::load_queued_commands() const {
   return queued;
 }
 
+std::optional<ControllerRow> MemoryPumpStore::find_controller(NodeId id) const {
+  const auto entry = controllers_.find(id);
+  if (entry == controllers_.end()) return std::nullopt;
+  return entry->second;
+}
+
 std::optional<ClosedStream> MemoryPumpStore::find_closed_stream(NodeId source,
                                                                 StreamId stream) const {
   const auto entry = closed_streams_.find({source, stream});
@@ -58,6 +66,17 @@ std::vector<Command> MemoryPumpStore::list_valve_commands(NodeId destination,
     if (command->destination == destination && command->kind == MessageKind::kValve) {
       matches.push_back(*command);
     }
+  }
+  return matches;
+}
+
+std::vector<Command> MemoryPumpStore::list_unreported_commands(NodeId destination) const {
+  std::vector<Command> matches;
+  for (auto entry = command_indexes_.lower_bound({destination, {}});
+       entry != command_indexes_.end() && entry->first.first == destination; ++entry) {
+    const Command& command = commands_[entry->second];
+    if (command.kind == MessageKind::kValve && is_outcome_pending(command.valve_outcome))
+      matches.push_back(command);
   }
   return matches;
 }

@@ -22,10 +22,12 @@ class MemoryPumpStore : public PumpStore {
   std::vector<ControllerRow> load_controllers() const override;
   std::vector<Command> load_queued_commands() const override;
   std::set<NodeId> load_borrowed_ids() const override { return borrowed_ids_; }
+  std::optional<ControllerRow> find_controller(NodeId id) const override;
   std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const override;
   std::optional<Command> find_command(NodeId destination, MessageId id) const override;
   std::vector<Command> list_valve_commands(NodeId destination,
                                            std::size_t max_count) const override;
+  std::vector<Command> list_unreported_commands(NodeId destination) const override;
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const override;
   InboxCursor get_last_inbox_cursor() const override;
 

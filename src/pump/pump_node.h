@@ -37,10 +37,11 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
   /// Commits the staged commands before run_timers() would.
   void commit_commands() { get_transport().commit_commands(); }
   /// Cancels the queued valve commands for `destination`. An open that may have arrived is followed
-  /// by a close, and a close that may have arrived stays queued. The cancel is durable after
-  /// CommandBatch::await_commit(), unless has_storage_failure().
-  [[nodiscard]] tl::expected<void, SendError> stage_valve_cancel(NodeId destination) {
-    return get_transport().stage_valve_cancel(destination);
+  /// by a close, and a close that may have arrived stays queued. Except for that close, the cancel
+  /// has an effect only if CommandBatch::await_commit() says that it is stored, with `request_id`.
+  [[nodiscard]] tl::expected<void, SendError> stage_valve_cancel(NodeId destination,
+                                                                 std::string_view request_id) {
+    return get_transport().stage_valve_cancel(destination, request_id);
   }
   /// Returns the controllers that have ever completed a handshake with this disk, ordered by id.
   std::vector<ControllerStatus> list_controllers() const {

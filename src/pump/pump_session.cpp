@@ -17,7 +17,24 @@ bool PumpSession::is_cloned() const {
          to_wall_time(record_->cloned_at) > context_.wall_clock.get_wall_time() - kCloneHoldTime;
 }
 
+void PumpSession::handle_departure() {
+  sender_.fail_queued_commands();
+  valve_.handle_departure();
+}
+
+void PumpSession::record_valve_doubt() {
+  if (record_ && !std::exchange(record_->is_valve_in_doubt, true))
+    writes_.stage_controller(controller_, *record_);
+}
+
+bool PumpSession::take_owed_close() {
+  const bool has_failed_close = sender_.take_owed_close();
+  return std::exchange(is_close_owed_, false) || has_failed_close;
+}
+
 void PumpSession::handle_restore() {
+  sender_.handle_restore(record_.has_value());
+  record_valve_doubt();
   if (!record_) return;
   record_->disk_generation = context_.get_boot_generation();
   record_->has_session = false;
@@ -85,7 +102,7 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
   } else if (header.type == SegmentType::kPingReply) {
     handle_ping_reply(header, *payload);
   } else {
-    handle_control(header, *payload);
+    handle_control(header, id, *payload);
   }
   if (!header.has_message_id()) return true;
   if (header.type != SegmentType::kKeepalive || id != record_->position) is_receipt_due_ = true;
@@ -127,6 +144,10 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
                                                     context_.demand.get_feedback()}));
   }
   is_status_due_ = is_receipt_due_ = is_receipt_loss_suspected_ = false;
+  if (!handshake_ && has_session() && valve_.take_query()) {
+    replies.push_segment(controller_,
+                         context_.seal_control(record_->keys, {.is_valve_query = true}));
+  }
   if (const auto id = std::exchange(unanswered_backfill_, std::nullopt)) {
     const StreamControl answer{.backfill = receiver_.find_stored_range(*id, *record_)};
     replies.push_segment(controller_, context_.seal_control(record_->keys, answer));
@@ -151,6 +172,7 @@ std::optional<Payload> PumpSession::open_segment(const UpBinding& binding, ByteV
   record_->keys = handshake_->response.keys;
   record_->highest_counter = report_counter_ = 0;
   sender_.start_session(context_.clock.get_time() - handshake_->replied_at);
+  valve_.start_session();
   handshake_.reset();
   return payload;
 }
@@ -161,33 +183,45 @@ void PumpSession::record_contact(const UpHeader& header, const RevocationState& 
   if (!header.is_message()) record_->battery_percent = header.battery_percent;
   record_->epoch = state.epoch;
   record_->state_digest = state.digest;
+  // A controller closes its valve before it contacts a pump that it has returned to.
+  if (state.digest == context_.revocations.get_state().digest) record_->is_valve_in_doubt = false;
   writes_.stage_controller(controller_, *record_);
   sender_.reset_backoff();
 }
 
-void PumpSession::handle_control(const UpHeader& header, ByteView payload) {
+void PumpSession::handle_control(const UpHeader& header, MessageId id, ByteView payload) {
   const auto control = parse_stream_control(payload);
   if (!control) return;
+  const bool is_newest = header.counter == record_->highest_counter;
+  if (control->report) record_report(*control->report, header.counter);
   if (control->close_id) sender_.confirm_close(*control->close_id);
   if (control->status) {
     sender_.handle_status(*control->status, header.counter, *record_);
     writes_.stage_controller(controller_, *record_);
   }
-  if (control->report) record_report(*control->report, header.counter);
-  const StreamClock clock = control->clock.value_or(StreamClock{});
-  if (control->backfill) {
-    unanswered_backfill_ = control->backfill->first;
-    return receiver_.start_backfill(control->backfill->first, clock);
+  handle_stream_control(*control);
+  // At the head, the pump has every earlier report and none that is newer than the statement.
+  const MessageId head = control->request ? control->request->first : id;
+  if (control->valve_statement && is_newest && head != MessageId{} && head == record_->position)
+    is_close_owed_ |=
+        valve_.handle_statement(*control->valve_statement, sender_.has_valve_command());
+}
+
+void PumpSession::handle_stream_control(const StreamControl& control) {
+  const StreamClock clock = control.clock.value_or(StreamClock{});
+  if (control.backfill) {
+    unanswered_backfill_ = control.backfill->first;
+    return receiver_.start_backfill(control.backfill->first, clock);
   }
-  if (!control->request) {
+  if (!control.request) {
     if (receiver_.handle_clock(clock, *record_)) is_status_due_ = is_origin_due_ = true;
     return;
   }
-  closed_stream_ = receiver_.handle_request(*control->request, clock, *record_);
+  closed_stream_ = receiver_.handle_request(*control.request, clock, *record_);
   // Many controllers send requests at once, so a poor origin waits for the next report.
-  if (record_->position.stream == control->request->first.stream)
+  if (record_->position.stream == control.request->first.stream)
     receiver_.handle_clock(clock, *record_);
-  if (control->accepts_receipt && record_->position == control->request->first) {
+  if (control.accepts_receipt && record_->position == control.request->first) {
     is_receipt_due_ = true;
   } else {
     is_status_due_ = true;
@@ -213,6 +247,11 @@ void PumpSession::record_report(const DeviceReport& report, std::uint16_t counte
     cloned_until_ = context_.clock.get_time() + kCloneHoldTime;
     sender_.withdraw_opens();
   }
+  // A boot increments the count, unless that is at its maximum or the write fails.
+  const DeviceReport& previous = record_->report;
+  if (report.boot_id != previous.boot_id && report.boot_count <= previous.boot_count)
+    sender_.handle_disk_change();
+  sender_.confirm_disk();
   record_->report = report;
   writes_.stage_controller(controller_, *record_);
 }

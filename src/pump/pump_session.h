@@ -8,6 +8,7 @@
 #include "pump/command_sender.h"
 #include "pump/reading_receiver.h"
 #include "pump/reply_queue.h"
+#include "pump/valve_reconciler.h"
 
 namespace fieldmesh {
 
@@ -30,6 +31,12 @@ class PumpSession {
   bool has_session() const { return record_ && record_->has_session; }
   /// Starts a new DiskGeneration, and ends the stored session so that the controller learns of it.
   void handle_restore();
+  /// The controller is revoked or moved away. Gives each of its commands a final state.
+  void handle_departure();
+  /// Another pump may command the valve, or may have done so since the last contact.
+  void record_valve_doubt();
+  /// True, once, if the caller must queue a close.
+  [[nodiscard]] bool take_owed_close();
   CommandSender& get_sender() { return sender_; }
   const CommandSender& get_sender() const { return sender_; }
   /// The latest one, or nullptr.
@@ -78,7 +85,9 @@ class PumpSession {
   MessageId get_expected_id(const UpHeader& header) const;
   std::optional<Payload> open_segment(const UpBinding& binding, ByteView segment);
   void record_contact(const UpHeader& header, const RevocationState& state);
-  void handle_control(const UpHeader& header, ByteView payload);
+  /// `id` is the one that the segment is bound to.
+  void handle_control(const UpHeader& header, MessageId id, ByteView payload);
+  void handle_stream_control(const StreamControl& control);
   void handle_ping_reply(const UpHeader& header, ByteView payload);
   void record_report(const DeviceReport& report, std::uint16_t counter);
 
@@ -91,12 +100,14 @@ class PumpSession {
   std::vector<EarlyMessage> early_messages_;
   ReadingReceiver receiver_;
   CommandSender sender_;
+  ValveReconciler valve_{context_, writes_, controller_};
   CloneDetector clones_;
   Instant cloned_until_{};
   std::unique_ptr<PingResult> ping_result_;
   /// UpHeader::counter of the latest report.
   std::uint16_t report_counter_ = 0;
   unsigned solicitation_count_ = 0;
+  bool is_close_owed_ = false;
   bool is_receipt_due_ = false;
   bool is_status_due_ = false;
   bool is_origin_due_ = false;

@@ -54,6 +54,13 @@ struct Command {
   Instant accepted_at{};
 };
 
+/// A client's request to withdraw the valve commands for `destination`.
+struct CancelRequest {
+  NodeId destination{};
+  /// As in Command.
+  std::string request_id;
+};
+
 /// The writes of one transaction.
 struct PumpBatch {
   /// Appended. The cursors continue from get_last_inbox_cursor().
@@ -64,6 +71,8 @@ struct PumpBatch {
   std::vector<ClosedStream> closed_streams;
   /// Inserted, or updated by (destination, id) without changing the insertion order.
   std::vector<Command> commands;
+  /// Those with a request id are inserted.
+  std::vector<CancelRequest> cancels;
   /// Appended.
   std::vector<MessageGap> gaps;
   /// If set, it replaces the stored ids. See LoanTracker.
@@ -85,11 +94,14 @@ class PumpStore {
   virtual std::vector<Command> load_queued_commands() const = 0;
   virtual std::set<NodeId> load_borrowed_ids() const = 0;
 
+  virtual std::optional<ControllerRow> find_controller(NodeId id) const = 0;
   virtual std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const = 0;
   virtual std::optional<Command> find_command(NodeId destination, MessageId id) const = 0;
   /// Returns the last `max_count` commands of kind kValve for `destination`, newest first.
   virtual std::vector<Command> list_valve_commands(NodeId destination,
                                                    std::size_t max_count) const = 0;
+  /// Returns the commands of kind kValve for `destination` for which is_outcome_pending().
+  virtual std::vector<Command> list_unreported_commands(NodeId destination) const = 0;
 
   /// Returns the first message after `cursor`.
   virtual std::optional<InboxMessage> read_inbox(InboxCursor cursor) const = 0;

@@ -53,26 +53,22 @@ void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
 
 void PumpTransport::handle_state_change() {
   const RevocationState& state = context_.revocations.get_state();
+  const AssignmentTableId table = state.assignments.get_table_in_force();
+  const AssignmentTableId previous_table =
+      recent_states_.empty() ? table : recent_states_.front().assignments.get_table_in_force();
   // A controller that returns from another pump has closed this pump's stream.
-  if (!recent_states_.empty() && recent_states_.front().assignments.get_table_in_force() !=
-                                     state.assignments.get_table_in_force()) {
-    context_.start_stream();
-  }
+  if (table != previous_table) context_.start_stream();
   recent_states_.push_front(state);
   if (recent_states_.size() > kRecentStateCount) recent_states_.pop_back();
   writes_.discard_revoked_messages();
   commit_commands();
-  loans_.update_loans([this](NodeId id) { return sessions_.contains(id); });
+  loans_.update_loans();
   for (auto& [controller, session] : sessions_) {
     session.get_sender().handle_state_change();
+    const bool is_moved = is_moved_away(controller);
+    if (is_moved || table.may_skip_table(previous_table)) session.record_valve_doubt();
+    if (is_moved || context_.is_either_revoked(controller)) session.handle_departure();
     schedule_sender(controller, context_.clock.get_time());
-    const bool may_have_left = !session.get_record() && loans_.may_have_left(controller);
-    if (!context_.is_either_revoked(controller) && !is_moved_away(controller) && !may_have_left)
-      continue;
-    if (session.get_sender().get_queued_count() > 0) {
-      session.get_sender().fail_queued_commands();
-      schedule_sender(controller, kNever);
-    }
   }
 }
 
@@ -123,15 +119,19 @@ tl::expected<MessageId, SendError> PumpTransport::stage_valve_command(NodeId des
   return stage_command(destination, MessageKind::kValve, encode_valve_command(tagged), request_id);
 }
 
-tl::expected<void, SendError> PumpTransport::stage_valve_cancel(NodeId destination) {
-  if (new_commands_.count_commands(destination) > 0) commit_commands();
+tl::expected<void, SendError> PumpTransport::stage_valve_cancel(NodeId destination,
+                                                                std::string_view request_id) {
+  if (new_commands_.count_commands(destination) > 0 || new_commands_.has_cancel(destination))
+    commit_commands();
   const auto session = sessions_.find(destination);
-  if (session == sessions_.end()) return {};
-  const bool needs_close = session->second.get_sender().cancel_valve_commands();
-  schedule_sender(destination, context_.clock.get_time());
-  new_commands_.require_commit();
-  if (!needs_close) return {};
-  return stage_valve_command(destination, kCloseCommand).map([](MessageId) {});
+  CommandSender::CancelPlan plan;
+  if (session != sessions_.end()) plan = session->second.get_sender().plan_cancel();
+  if (plan.needs_close) {
+    if (const auto id = stage_valve_command(destination, kCloseCommand); !id)
+      return tl::unexpected(id.error());
+  }
+  new_commands_.add_cancel({destination, std::string(request_id)}, plan.cancelled_commands);
+  return {};
 }
 
 MessageState PumpTransport::get_message_state(NodeId destination, MessageId id) const {
@@ -189,6 +189,7 @@ bool PumpTransport::is_moved_away(NodeId controller) const {
     const auto& record = session->second.get_record();
     if (record) provisioned_pump = record->report.provisioned_pump_id;
   }
+  if (provisioned_pump == kNoNode && loans_.has_returned(controller, summaries_)) return true;
   return context_.revocations.resolve_pump(
              controller, provisioned_pump == kNoNode ? own_id : provisioned_pump) != own_id;
 }
@@ -208,8 +209,9 @@ tl::expected<MessageId, SendError> PumpTransport::stage_command(NodeId destinati
   if (is_near_limit(destination)) commit_commands();
   // A full queue still takes one close for each controller that may have an open valve.
   const auto session = sessions_.find(destination);
-  const bool is_exempt = is_close_command(kind, payload) && session != sessions_.end() &&
-                         !session->second.get_sender().ends_with_close();
+  const bool is_exempt =
+      is_close_command(kind, payload) &&
+      (session == sessions_.end() || !session->second.get_sender().ends_with_close());
   if (!is_exempt && get_queued_count() >= kMaxQueuedCommandCount) {
     return tl::unexpected(SendError::kOutboxFull);
   }
@@ -247,7 +249,13 @@ bool PumpTransport::is_near_limit(NodeId destination) const {
 }
 
 bool PumpTransport::commit_commands() {
-  const auto [commands, is_stored] = new_commands_.commit_commands();
+  const auto [commands, cancels, is_stored] = new_commands_.commit_commands();
+  for (const CancelRequest& cancel : cancels) {
+    const auto session = sessions_.find(cancel.destination);
+    if (!is_stored || session == sessions_.end()) continue;
+    session->second.get_sender().cancel_valve_commands();
+    schedule_sender(cancel.destination, context_.clock.get_time());
+  }
   for (const Command& command : commands) {
     if (!is_stored && !is_close_command(command.kind, command.payload)) continue;
     get_or_create_session(command.destination).get_sender().enqueue_command(command);
@@ -278,19 +286,34 @@ void PumpTransport::handle_hello(NodeId origin, const SessionHello& hello) {
 
 void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header,
                                            ByteView segment) {
+  if (new_commands_.has_cancel(origin)) commit_commands();  // Its plan requires an unchanged queue.
   const auto session = sessions_.find(origin);
+  const bool had_record = session != sessions_.end() && session->second.get_record();
   bool is_state_known = false;
   for (const RevocationState& state : recent_states_) {
     if (state.digest[0] != header.state_hint) continue;
     is_state_known = true;
     if (session != sessions_.end() && session->second.handle_segment(header, segment, state)) {
       unanswered_.insert(origin);
+      // After a restart, a missing record must prove that no command was transmitted.
+      if (!had_record && has_queued_command(origin)) std::ignore = writes_.commit_writes();
+      reconcile_commands(origin, session->second);
       return schedule_sender(origin, context_.clock.get_time());
     }
   }
   // A state that the pump has never held is transient, and says nothing about the session.
   if (is_state_known)
     replies_.push_segment(origin, encode_reject(make_reject(segment)), has_queued_command(origin));
+}
+
+void PumpTransport::reconcile_commands(NodeId controller, PumpSession& session) {
+  if (session.get_sender().take_stream_closure()) {
+    commit_commands();
+    context_.start_stream();
+  }
+  // A staged open would replace the close, which must not withdraw it.
+  if (session.take_owed_close() && !new_commands_.has_valve_command(controller))
+    std::ignore = stage_valve_command(controller, kCloseCommand);
 }
 
 void PumpTransport::handle_quarantined_segment(NodeId origin, ByteView segment) {
@@ -319,8 +342,13 @@ void PumpTransport::send_due_commands() {
   while (!schedule_.empty() && schedule_.begin()->first <= now &&
          context_.network.has_segment_capacity()) {
     const NodeId controller = schedule_.begin()->second;
-    if (!quarantine_.is_active() && context_.network.is_reachable(controller)) {
-      PumpSession& session = sessions_.at(controller);
+    PumpSession& session = sessions_.at(controller);
+    if (new_commands_.has_cancel(controller)) {
+      commit_commands();
+    } else if (!session.get_record() && loans_.has_returned(controller, summaries_)) {
+      session.handle_departure();
+      schedule_sender(controller, kNever);
+    } else if (!quarantine_.is_active() && context_.network.is_reachable(controller)) {
       if (session.has_session()) {
         session.get_sender().send_next_segment(*session.get_record());
         schedule_sender(controller, now);

@@ -68,7 +68,8 @@ class PumpTransport {
   CommandBatch& get_staged_commands() { return new_commands_; }
   /// Returns false if the commit has failed.
   bool commit_commands();
-  [[nodiscard]] tl::expected<void, SendError> stage_valve_cancel(NodeId destination);
+  [[nodiscard]] tl::expected<void, SendError> stage_valve_cancel(NodeId destination,
+                                                                 std::string_view request_id = {});
   MessageState get_message_state(NodeId destination, MessageId id) const;
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const {
     return store_.read_inbox(cursor);
@@ -95,6 +96,8 @@ class PumpTransport {
   bool is_near_limit(NodeId destination) const;
   void handle_hello(NodeId origin, const SessionHello& hello);
   void handle_session_segment(NodeId origin, const UpHeader& header, ByteView segment);
+  /// Repairs what the last segment of `controller` has shown about its commands.
+  void reconcile_commands(NodeId controller, PumpSession& session);
   /// Uses `segment` only as evidence of its origin's state.
   void handle_quarantined_segment(NodeId origin, ByteView segment);
   ConfirmationTable build_confirmation_table() const;

@@ -65,9 +65,6 @@ std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest&
   const std::size_t skipped_count = count_skipped_messages(first, record.position, closed);
   if (skipped_count > 0 && request.follows_gap)
     writes_.stage_gap({controller_, first, skipped_count});
-  const bool has_returned = skipped_count > 0 && !request.follows_gap;
-  const bool is_other_disk = first.sequence < record.position.sequence;
-  if (has_returned || is_other_disk) writes_.stage_missing_reports(controller_);
   StreamBounds& bounds = record.open_bounds;
   if (!is_open) {
     if (record.position != MessageId{}) {

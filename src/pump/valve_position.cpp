@@ -1,43 +1,64 @@
 #include "pump/valve_position.h"
 
+#include <algorithm>
+
+#include "pump/controller_record.h"
+
 namespace fieldmesh {
 namespace {
 
 constexpr auto kMaxReportDelay = 30s;
 
-/// Returns nullopt if the command had no effect.
-std::optional<ValveState> infer_effect(const ValveCommandStatus& status, WallTime now) {
-  const bool is_open = status.command.action == ValveAction::kOpen;
-  if (status.state == ValveCommandState::kQueued || status.state == ValveCommandState::kStored) {
-    return ValveState{.position = is_open ? ValvePosition::kOpening : ValvePosition::kClosing,
-                      .is_overdue = now > status.expires_at};
-  }
-  if (status.state == ValveCommandState::kUnknown) return ValveState{ValvePosition::kUnknown};
-  if (status.state != ValveCommandState::kApplied) return std::nullopt;
-  if (!is_open || status.outcome != ValveOutcome::kApplied) return ValveState{};
+/// `status` is final, and may have had an effect.
+ValveState infer_effect(const ValveCommandStatus& status, WallTime now) {
+  if (status.outcome == ValveOutcome::kUnreported) return {ValvePosition::kUnknown};
+  if (status.command.action != ValveAction::kOpen || status.outcome != ValveOutcome::kApplied)
+    return {};
   const WallTime closes_at =
       std::min(status.updated_at, status.expires_at) + status.command.duration;
   const bool is_overdue = now > closes_at + kMaxReportDelay;
-  return ValveState{is_overdue ? ValvePosition::kUnknown : ValvePosition::kOpen, closes_at,
-                    is_overdue};
+  return {is_overdue ? ValvePosition::kUnknown : ValvePosition::kOpen, closes_at, is_overdue};
 }
 
 }  // namespace
 
-ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_revoked,
-                             WallTime now) {
+// The newest pending command gives the position, but ends no wait for a confirmation.
+ValveState infer_commanded_state(const PumpStore& store, NodeId controller, WallTime now) {
+  std::optional<ValvePosition> pending_position;
+  bool is_command_overdue = false;
+  ValveState confirmed{ValvePosition::kUnknown};
   // The last command nearly always decides.
   for (const std::size_t count : {std::size_t{1}, kMaxSearchedCommandCount}) {
     const std::vector<Command> commands = store.list_valve_commands(controller, count);
-    for (const Command& command : commands) {
-      auto state = infer_effect(make_valve_status(command), now);
-      if (!state) continue;
-      if (!is_revoked || state->position == ValvePosition::kClosed) return *state;
-      return {ValvePosition::kUnknown, state->closes_at};
-    }
-    if (commands.size() < count) return {};
+    const auto last_final = std::ranges::find_if(commands, [&](const Command& command) {
+      const ValveCommandStatus status = make_valve_status(command);
+      if (!is_outcome_pending(status.outcome)) return !is_without_effect(status.state);
+      const bool is_open = status.command.action == ValveAction::kOpen;
+      if (!pending_position)
+        pending_position = is_open ? ValvePosition::kOpening : ValvePosition::kClosing;
+      is_command_overdue |= now > status.expires_at;
+      return false;
+    });
+    if (last_final == commands.end() && commands.size() == count) continue;
+    confirmed = last_final == commands.end() ? ValveState{}
+                                             : infer_effect(make_valve_status(*last_final), now);
+    break;
   }
-  return {ValvePosition::kUnknown};
+  if (!pending_position) return confirmed;
+  return {.position = *pending_position, .is_overdue = is_command_overdue || confirmed.is_overdue};
+}
+
+ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_revoked,
+                             WallTime now) {
+  const ValveState state = infer_commanded_state(store, controller, now);
+  if (is_revoked && state.position != ValvePosition::kClosed)
+    return {ValvePosition::kUnknown, state.closes_at};
+  if (state.position != ValvePosition::kClosed && state.position != ValvePosition::kOpen)
+    return state;
+  // A lost disk or another pump may have held a later command.
+  const auto row = store.find_controller(controller);
+  const bool is_in_doubt = !row || parse_controller_row(*row).is_valve_in_doubt;
+  return is_in_doubt ? ValveState{ValvePosition::kUnknown} : state;
 }
 
 }  // namespace fieldmesh

@@ -19,6 +19,8 @@ struct ValveState {
   bool is_overdue = false;
 };
 
+/// Assumes that `store` has every command that the controller has received.
+ValveState infer_commanded_state(const PumpStore& store, NodeId controller, WallTime now);
 /// `is_revoked` means that the controller will send no more reports.
 ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_revoked,
                              WallTime now);

@@ -5,16 +5,22 @@
 namespace fieldmesh {
 namespace {
 
+/// Requires a final `outcome`.
+ValveCommandState get_final_state(ValveOutcome outcome) {
+  if (outcome == ValveOutcome::kExpired) return ValveCommandState::kExpired;
+  if (outcome == ValveOutcome::kRefused) return ValveCommandState::kRefused;
+  if (outcome == ValveOutcome::kCancelled) return ValveCommandState::kCancelled;
+  if (outcome == ValveOutcome::kDuplicate) return ValveCommandState::kDuplicate;
+  if (outcome == ValveOutcome::kUnreported || outcome == ValveOutcome::kUnreportedClosed)
+    return ValveCommandState::kUnknown;
+  return ValveCommandState::kApplied;
+}
+
 ValveCommandState get_command_state(const Command& command) {
-  if (command.valve_outcome == ValveOutcome::kExpired) return ValveCommandState::kExpired;
-  if (command.valve_outcome == ValveOutcome::kRefused) return ValveCommandState::kRefused;
-  if (command.valve_outcome == ValveOutcome::kCancelled) return ValveCommandState::kCancelled;
-  if (command.valve_outcome == ValveOutcome::kDuplicate) return ValveCommandState::kDuplicate;
-  if (command.valve_outcome == ValveOutcome::kUnreported) return ValveCommandState::kUnknown;
-  if (command.valve_outcome != ValveOutcome::kNone) return ValveCommandState::kApplied;
-  if (command.state == MessageState::kFailed) return ValveCommandState::kUnknown;
-  if (command.state == MessageState::kAcknowledged) return ValveCommandState::kStored;
-  return ValveCommandState::kQueued;
+  if (!is_outcome_pending(command.valve_outcome)) return get_final_state(command.valve_outcome);
+  // The report of a failed message may still arrive. ValveReconciler ends the wait.
+  return command.state == MessageState::kAcknowledged ? ValveCommandState::kStored
+                                                      : ValveCommandState::kQueued;
 }
 
 }  // namespace
@@ -23,6 +29,24 @@ std::string_view get_valve_command_state_name(ValveCommandState state) {
   constexpr std::array<std::string_view, 8> kNames{"queued",  "stored",    "applied",   "expired",
                                                    "refused", "cancelled", "duplicate", "unknown"};
   return kNames.at(to_underlying(state));
+}
+
+bool is_without_effect(ValveCommandState state) {
+  return state == ValveCommandState::kExpired || state == ValveCommandState::kRefused ||
+         state == ValveCommandState::kCancelled || state == ValveCommandState::kDuplicate;
+}
+
+ValveOutcome advance_outcome(ValveOutcome current, ValveOutcome reported) {
+  if (current == ValveOutcome::kNone) return reported;
+  if (current == ValveOutcome::kUncertain)
+    return is_without_effect(get_final_state(reported)) ? ValveOutcome::kUnreported : reported;
+  const bool ends_opening =
+      current == ValveOutcome::kApplied &&
+      (reported == ValveOutcome::kElapsed || reported == ValveOutcome::kInterrupted ||
+       reported == ValveOutcome::kAbandoned);
+  const bool proves_closure =
+      current == ValveOutcome::kUnreported && reported == ValveOutcome::kUnreportedClosed;
+  return ends_opening || proves_closure ? reported : current;
 }
 
 ValveCommandStatus make_valve_status(const Command& command) {

@@ -22,6 +22,15 @@ enum class ValveCommandState : std::uint8_t {
 inline constexpr ValveCommand kCloseCommand{.action = ValveAction::kClose, .expiry = 2min};
 
 std::string_view get_valve_command_state_name(ValveCommandState state);
+/// True if `state` proves that the command has not moved the valve and never will.
+bool is_without_effect(ValveCommandState state);
+/// True if a command with `outcome` has no final state yet.
+constexpr bool is_outcome_pending(ValveOutcome outcome) {
+  return outcome == ValveOutcome::kNone || outcome == ValveOutcome::kUncertain;
+}
+/// Returns the outcome of a command that had `current` when the pump learned `reported`. This
+/// defines the allowed transitions: a final state and the end of an opening never change.
+ValveOutcome advance_outcome(ValveOutcome current, ValveOutcome reported);
 
 struct ValveCommandStatus {
   MessageId id;

@@ -92,6 +92,16 @@ CREATE TABLE clock_runs (
   host_boot            INTEGER NOT NULL,
   host_started_at_ms   INTEGER NOT NULL
 ) STRICT;
+
+-- Until this version, a valve command that had failed without an outcome was final as `unknown`.
+UPDATE commands SET valve_outcome = 9 WHERE state = 3 AND kind = 1 AND valve_outcome = 0;
+CREATE INDEX unreported_commands ON commands (destination)
+  WHERE kind = 1 AND valve_outcome IN (0, 10);
+
+CREATE TABLE cancel_requests (
+  request_id  BLOB PRIMARY KEY,
+  destination INTEGER NOT NULL
+) STRICT, WITHOUT ROWID;
 )sql";
 
 /// The script at index N migrates version N to version N + 1.

@@ -79,6 +79,11 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
                                     next.sequence, message_count, clock_.get_wall_time());
       }
       for (const Command& command : batch.commands) upsert_command(command);
+      for (const auto& [destination, request_id] : batch.cancels) {
+        if (request_id.empty()) continue;
+        database_.execute_statement("REPLACE INTO cancel_requests VALUES (?, ?)",
+                                    to_bytes(request_id), destination);
+      }
       if (batch.borrowed_ids) {
         database_.execute_statement("DELETE FROM borrowed_ids");
         for (const NodeId id : *batch.borrowed_ids)
@@ -171,6 +176,13 @@ std::vector<Command> SqlitePumpStore::load_queued_commands() const {
   return select_commands(database_, "WHERE state = ? ORDER BY position", MessageState::kQueued);
 }
 
+std::optional<ControllerRow> SqlitePumpStore::find_controller(NodeId id) const {
+  Query query = database_.start_query("SELECT state FROM controllers WHERE id = ?", id);
+  if (!query.fetch_row()) return std::nullopt;
+  const ByteView state = query.get_blob(0);
+  return ControllerRow{id, {state.begin(), state.end()}};
+}
+
 std::optional<ClosedStream> SqlitePumpStore::find_closed_stream(NodeId source,
                                                                 StreamId stream) const {
   Query query = database_.start_query(
@@ -202,6 +214,21 @@ std::vector<Command> SqlitePumpStore::list_valve_commands(NodeId destination,
   return select_commands(database_,
                          "WHERE destination = ? AND kind = ? ORDER BY position DESC LIMIT ?",
                          destination, MessageKind::kValve, max_count);
+}
+
+std::vector<Command> SqlitePumpStore::list_unreported_commands(NodeId destination) const {
+  static_assert(to_underlying(ValveOutcome::kUncertain) == 10, "see the index unreported_commands");
+  return select_commands(database_,
+                         "INDEXED BY unreported_commands "
+                         "WHERE destination = ? AND kind = 1 AND valve_outcome IN (0, 10)",
+                         destination);
+}
+
+std::optional<NodeId> SqlitePumpStore::find_cancel(std::string_view request_id) const {
+  Query query = database_.start_query(
+      "SELECT destination FROM cancel_requests WHERE request_id = ?", to_bytes(request_id));
+  if (!query.fetch_row()) return std::nullopt;
+  return query.get_integer<NodeId>(0);
 }
 
 std::optional<InboxMessage> SqlitePumpStore::read_inbox(InboxCursor cursor) const {

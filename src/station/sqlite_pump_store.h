@@ -27,10 +27,12 @@ class SqlitePumpStore final : public PumpStore {
   std::vector<ControllerRow> load_controllers() const override;
   std::vector<Command> load_queued_commands() const override;
   std::set<NodeId> load_borrowed_ids() const override;
+  std::optional<ControllerRow> find_controller(NodeId id) const override;
   std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const override;
   std::optional<Command> find_command(NodeId destination, MessageId id) const override;
   std::vector<Command> list_valve_commands(NodeId destination,
                                            std::size_t max_count) const override;
+  std::vector<Command> list_unreported_commands(NodeId destination) const override;
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const override;
   InboxCursor get_last_inbox_cursor() const override { return last_cursor_; }
 
@@ -50,6 +52,8 @@ class SqlitePumpStore final : public PumpStore {
 
   /// Returns the command with this Command::request_id, or nullopt if that is empty or unknown.
   std::optional<Command> find_request(std::string_view request_id) const;
+  /// Returns the destination of the cancel with this CancelRequest::request_id, if there is one.
+  std::optional<NodeId> find_cancel(std::string_view request_id) const;
 
  private:
   void check_available_space();

@@ -82,10 +82,11 @@ def test_cancel_of_a_block_is_durable(station, run_on_node):
         return json.loads(run_on_node(PUMP, "valve", *arguments, *options).stdout)["counts"]
 
     assert count_valves("open", "--duration=1h") == {"queued": 200}
-    assert count_valves("cancel") == {"closed": 200}
+    assert count_valves("cancel") == {"unknown": 200}  # None of them was ever heard.
     station.mesh.stop_node(PUMP)
     station.mesh.start_nodes(PUMP)
-    assert count_valves("status") == {"closed": 200}
+    assert count_valves("status") == {"unknown": 200}
+    assert station.mesh.get_status(PUMP)["queued_message_count"] == 0
 
 
 def test_mqtt_commands_a_block(list_open_valves, station, broker):
@@ -133,4 +134,4 @@ def test_console_marks_ended_and_overdue_opens_and_cancels(station, browser):
     browser.wait_for_text("#commands .badge[data-tone=critical]", "overdue")
     browser.click_element("#cancel-commands")
     browser.wait_for_text("#commands .badge", "cancelled")
-    browser.wait_for_text("#valve-state", "Closed")
+    browser.wait_for_text("#valve-state", "Unknown")

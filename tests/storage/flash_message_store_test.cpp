@@ -6,7 +6,8 @@
 namespace fieldmesh {
 namespace {
 
-static_assert(sizeof(FlashMessageStore) <= 1024 + sizeof(PumpHistory) + sizeof(RevokedPumpIds));
+static_assert(sizeof(FlashMessageStore) <= 1024 + sizeof(PumpHistory) + sizeof(RevokedPumpIds) +
+                                               kRequestTagCount * sizeof(RequestTag));
 
 /// A flash image and the model of its contents.
 struct Image {

@@ -66,7 +66,7 @@ TEST(StoredFormatTest, Messages) {
   ASSERT_TRUE(store.append_outbox(kId.stream, MessageKind::kApplication, to_bytes("hi"),
                                   {0xABC, TimeAnchor{Uptime{0x1ABC}, PumpTime{0x0102030405}}}));
   ASSERT_TRUE(store.settle_outbox(MessageState::kAcknowledged, PumpTime{0x0A0B0C0D0E}));
-  ASSERT_TRUE(store.save_inbox_marks(InboxMarks(std::array{kId})));
+  ASSERT_TRUE(store.save_inbox_marks(InboxMarks(std::array{InboxMark{kId}})));
   ASSERT_TRUE(store.append_inbox(NodeId{3}, kId, MessageKind::kValve, to_bytes("hi")));
   ASSERT_TRUE(store.save_valve_record(ValveRecord(to_bytes("v"))));
   EXPECT_EQ(dump_region(flash, kOutboxRegion),

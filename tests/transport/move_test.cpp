@@ -186,15 +186,30 @@ TEST_F(MoveTest, BorrowingPumpFailsCommandsWhenTheLoanEnds) {
 }
 
 TEST_F(MoveTest, EndOfALoanFailsCommandsForAControllerThatNeverConnected) {
-  for (const NodeId lent_id : {kPumpId, kControllerId}) {
-    assign_pumps({{lent_id, kNewPumpId}});
-    const MessageId id = new_pump.send_message().value();
-    new_pump.restart_node();
-    assign_pumps({});
-    if (lent_id == kPumpId) new_pump.restart_node();  // The failure is not committed yet.
-    run_for(1s);
-    EXPECT_EQ(new_pump.transport->get_message_state(kControllerId, id), MessageState::kFailed);
-  }
+  assign_pumps({{kControllerId, kNewPumpId}});
+  const MessageId id = new_pump.send_message().value();
+  new_pump.restart_node();
+  assign_pumps({});
+  new_pump.restart_node();  // The failure is not committed yet.
+  run_for(1s);
+  EXPECT_EQ(new_pump.transport->get_message_state(kControllerId, id), MessageState::kFailed);
+  EXPECT_EQ(new_pump.send_message(), tl::unexpected(SendError::kInvalidDestination));
+}
+
+TEST_F(MoveTest, EndOfAPumpsLoanFailsOnlyCommandsForTheControllersThatItReports) {
+  constexpr NodeId kOwnControllerId{40};
+  pump.get_network().other_pump_ids.push_back(kNewPumpId);
+  new_pump.get_network().other_pump_ids.push_back(kPumpId);
+  assign_pumps({{kPumpId, kNewPumpId}});
+  const MessageId id = new_pump.send_message().value();
+  const MessageId own_id = new_pump.transport->send_message(kOwnControllerId, {}).value();
+  new_pump.restart_node();
+  assign_pumps({});
+  new_pump.restart_node();
+  deliver_readings(1);
+  EXPECT_EQ(new_pump.transport->get_message_state(kControllerId, id), MessageState::kFailed);
+  EXPECT_EQ(new_pump.send_message(), tl::unexpected(SendError::kInvalidDestination));
+  EXPECT_EQ(new_pump.transport->get_message_state(kOwnControllerId, own_id), MessageState::kQueued);
 }
 
 TEST_F(MoveTest, EndOfAnotherLoanKeepsCommandsForAnAssignedController) {

@@ -102,6 +102,7 @@ class TestNode final : public Clock, private Observer {
     }
   }
 
+  FakeNetwork& get_network() { return network_; }
   TransportContext make_context() {
     return {*this,        environment_, environment_.crypto, identity,
             *revocations, network_,     get_observer()};

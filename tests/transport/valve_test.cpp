@@ -1,29 +1,7 @@
-#include "pump/valve_position.h"
-#include "transport/testbed.h"
+#include "transport/valve_fixture.h"
 
 namespace fieldmesh::test {
 namespace {
-
-struct ValveTest : SessionTest {
-  MessageId open_valve(std::chrono::seconds duration, std::chrono::seconds expiry = 60s,
-                       std::string_view request_id = {}) {
-    return pump.transport
-        ->send_valve_command(kControllerId, {ValveAction::kOpen, duration, expiry}, request_id)
-        .value();
-  }
-  MessageId close_valve() {
-    return pump.transport->send_valve_command(kControllerId, {ValveAction::kClose, 0s, 60s})
-        .value();
-  }
-  ValveCommandStatus get_status(MessageId id) const {
-    return make_valve_status(pump.disk.pump_store.find_command(kControllerId, id).value());
-  }
-  ValvePosition get_position() {
-    return infer_valve_state(pump.disk.pump_store, kControllerId, /*is_revoked=*/false,
-                             environment.get_wall_time())
-        .position;
-  }
-};
 
 TEST_F(ValveTest, CloseThatThePumpCouldNotStoreEndsTheReportedOpening) {
   open_valve(1h);
@@ -119,18 +97,18 @@ TEST_F(ValveTest, ExpiredCommandBlocksNothing) {
 }
 
 TEST_F(ValveTest, CommandDelayedByARelayIsAppliedOnlyBeforeItsExpiry) {
-  for (const Duration delay : {29'900ms, 30'001ms}) {
+  for (const Duration delay : {1'900ms, 2'001ms}) {
     path.history.clear();
     path.settings.drop_filter = drop_all;
-    const MessageId id = open_valve(5s, 30s);
+    const MessageId id = open_valve(5s, 2s);
     run_for(delay);
     ASSERT_TRUE(path.history.front().has_type(SegmentType::kDownValve));
     deliver_datagram(path.history.front());
-    EXPECT_EQ(controller.is_valve_open, delay < 30s);
+    EXPECT_EQ(controller.is_valve_open, delay < 2s);
     path.settings.drop_filter = nullptr;
     run_for(10s);
     EXPECT_EQ(get_status(id).state,
-              delay < 30s ? ValveCommandState::kApplied : ValveCommandState::kExpired);
+              delay < 2s ? ValveCommandState::kApplied : ValveCommandState::kExpired);
   }
 }
 

@@ -6,9 +6,8 @@
 namespace fieldmesh {
 namespace {
 
-const MessageId* find_mark(const InboxMarks& marks, StreamId stream) {
-  const MessageId* mark = std::find_if(marks.begin(), marks.end(),
-                                       [&](const MessageId& id) { return id.stream == stream; });
+const InboxMark* find_mark(const InboxMarks& marks, StreamId stream) {
+  const InboxMark* mark = std::ranges::find(marks, stream, &InboxMark::stream);
   return mark == marks.end() ? nullptr : mark;
 }
 
@@ -16,7 +15,21 @@ const MessageId* find_mark(const InboxMarks& marks, StreamId stream) {
 
 MessageId CommandReceiver::get_position() const {
   const InboxMarks& marks = store_.get_inbox_marks();
-  return marks.empty() ? MessageId{} : marks[marks.size() - 1];
+  return marks.empty() ? InboxMark{} : marks[marks.size() - 1];
+}
+
+void CommandReceiver::start_session(MessageId first, std::optional<StreamId> anchor,
+                                    bool may_reopen) {
+  valve_.start_session();
+  InboxMarks marks = store_.get_inbox_marks();
+  const InboxMark* mark = find_mark(marks, first.stream);
+  if (may_reopen && mark != nullptr && first.stream != get_position().stream) {
+    InboxMark* reopened = marks.begin() + (mark - marks.begin());
+    std::rotate(reopened, reopened + 1, marks.end());
+    if (!store_.save_inbox_marks(marks)) return;
+  }
+  // The reply is newer than the position, which cannot change without a session.
+  handle_request({first, get_position(), anchor}, 0);
 }
 
 void CommandReceiver::handle_request(const StreamRequest& request, std::uint32_t timestamp) {
@@ -31,6 +44,9 @@ void CommandReceiver::handle_request(const StreamRequest& request, std::uint32_t
 void CommandReceiver::handle_close(MessageId id, const StreamRequest& request) {
   // Any open moves the position, so a delayed or replayed request cannot end a later opening.
   if (request.expected_position != get_position()) return;
+  // A pump that has not committed the acknowledgement names a close that later opens may follow.
+  const MessageId* mark = find_mark(store_.get_inbox_marks(), id.stream);
+  if (mark != nullptr && id < *mark) return;
   valve_.apply_close(id);
   is_status_due_ = true;
 }
@@ -39,7 +55,10 @@ void CommandReceiver::handle_message(const DownHeader& header, MessageId id,
                                      const Payload& payload) {
   const MessageId position = get_position();
   const std::optional<MessageId> unstored_close = valve_.get_unstored_close();
-  if (id > position || (id == position && !store_message(header, id, payload))) {
+  // The pump may have withdrawn a delayed open. It sends it again, with a new deadline or none.
+  const bool is_stale =
+      header.deadline != Instant{} && header.deadline <= context_.clock.get_time();
+  if (id > position || (id == position && !is_stale && !store_message(header, id, payload))) {
     is_status_due_ |= valve_.get_unstored_close() != unstored_close;
     return;
   }
@@ -49,28 +68,36 @@ void CommandReceiver::handle_message(const DownHeader& header, MessageId id,
 
 StreamControl CommandReceiver::take_status() {
   is_status_due_ = false;
-  const StreamStatus status{get_position(), std::exchange(echo_, 0), context_.clock.get_time(),
-                            std::exchange(closed_end_, std::nullopt)};
-  return {.status = status, .close_id = valve_.get_unstored_close()};
+  StreamStatus status{get_position(), std::exchange(echo_, 0), context_.clock.get_time()};
+  if (const InboxMark* mark = find_mark(store_.get_inbox_marks(), status.position.stream))
+    status.open_bounds.begin = mark->begin;
+  if (const auto mark = std::exchange(closed_end_, std::nullopt)) {
+    status.closed_end = *mark;
+    status.closed_bounds.begin = mark->begin;
+  }
+  const std::optional<ValveStatement> statement = valve_.make_statement();
+  if (statement) is_statement_due_ = false;
+  return {.status = status, .close_id = valve_.get_unstored_close(), .valve_statement = statement};
 }
 
-std::optional<MessageId> CommandReceiver::find_closed_end(const StreamRequest& request) const {
+std::optional<InboxMark> CommandReceiver::find_closed_end(const StreamRequest& request) const {
   const StreamId open_stream = get_position().stream;
   if (request.first.stream == open_stream) return std::nullopt;
   const InboxMarks& marks = store_.get_inbox_marks();
-  if (const MessageId* mark = find_mark(marks, request.first.stream)) return *mark;
+  if (const InboxMark* mark = find_mark(marks, request.first.stream)) return *mark;
   if (!request.anchor || *request.anchor == open_stream) return std::nullopt;
   // One of the two disks has been restored or replaced. Failing the stream's commands is safer
   // than applying them a second time or after later ones.
   const bool is_superseded = request.first.stream < open_stream;
   const bool may_be_evicted = marks.full() && request.first < std::ranges::max(marks);
-  if (is_superseded || may_be_evicted) return MessageId{request.first.stream, {}};
+  if (is_superseded || may_be_evicted) return InboxMark{{request.first.stream, {}}};
   return std::nullopt;
 }
 
 bool CommandReceiver::move_position(MessageId position) {
   InboxMarks marks = store_.get_inbox_marks();
   move_last_mark(marks, position);
+  marks[marks.size() - 1].begin = position.sequence;
   return store_.save_inbox_marks(marks);
 }
 

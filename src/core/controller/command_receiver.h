@@ -15,6 +15,9 @@ class CommandReceiver {
       : context_(context), store_(store), valve_(valve) {}
 
   MessageId get_position() const;
+  /// Takes the request in a handshake reply. If `may_reopen`, its pump has opened no later stream
+  /// on this disk, so a stream that another pump's has closed continues from its end.
+  void start_session(MessageId first, std::optional<StreamId> anchor, bool may_reopen);
   /// `timestamp` is echoed in the next status.
   void handle_request(const StreamRequest& request, std::uint32_t timestamp);
   /// Takes StreamControl::close_id, before the `request` that it came with is handled.
@@ -23,13 +26,17 @@ class CommandReceiver {
   void handle_message(const DownHeader& header, MessageId id, const Payload& payload);
 
   void schedule_status() { is_status_due_ = true; }
-  bool is_status_due() const { return is_status_due_; }
+  /// Makes a status due once it can carry a ValveStatement.
+  void schedule_statement() { is_statement_due_ = true; }
+  bool is_status_due() const {
+    return is_status_due_ || (is_statement_due_ && valve_.make_statement());
+  }
   /// Returns the status, and any close that it does not acknowledge, for the caller to send.
   StreamControl take_status();
 
  private:
   /// Returns the end of the requested stream if it is closed, or may have been.
-  std::optional<MessageId> find_closed_end(const StreamRequest& request) const;
+  std::optional<InboxMark> find_closed_end(const StreamRequest& request) const;
   [[nodiscard]] bool move_position(MessageId position);
   [[nodiscard]] bool store_message(const DownHeader& header, MessageId id, const Payload& payload);
 
@@ -37,8 +44,9 @@ class CommandReceiver {
   MessageStore& store_;
   Valve& valve_;
   bool is_status_due_ = false;
+  bool is_statement_due_ = false;
   std::uint32_t echo_ = 0;
-  std::optional<MessageId> closed_end_;
+  std::optional<InboxMark> closed_end_;
 };
 
 }  // namespace fieldmesh

@@ -81,7 +81,15 @@ void ControllerTransport::apply_assignment() {
   if (context_.revocations.has_lost_orders()) return;  // The last move may be among them.
   const NodeId pump_id =
       context_.revocations.resolve_pump(context_.identity.get_id(), context_.identity.pump_id);
-  if (std::exchange(context_.pump_id, pump_id) == pump_id) return;
+  const AssignmentTableId table = context_.revocations.get_state().assignments.get_table_in_force();
+  // A table that the controller never held may have lent it to a pump that accepted a close.
+  const bool has_missed_table = table.may_skip_table(std::exchange(assignment_table_, table));
+  if (std::exchange(context_.pump_id, pump_id) == pump_id) {
+    if (!has_missed_table) return;
+    valve_.abandon_opening();
+    if (session_.is_open()) session_.close_session();
+    return;
+  }
   session_.reset_session();
   valve_.abandon_opening();  // The previous pump may hold an undelivered close.
   // Thousands of controllers move at once, so they spread their handshakes as after a long outage.
@@ -229,12 +237,13 @@ void ControllerTransport::handle_reply(ByteView segment) {
   std::optional<StreamId> anchor = offer->command_anchor;
   if (anchor && *anchor < offer->first_command.stream && outbox_.is_anchor_current(*anchor))
     anchor.reset();
+  const bool may_reopen =
+      !offer->command_anchor || outbox_.is_anchor_current(offer->first_command.stream);
   if (!outbox_.record_pump(receiver_.get_position().stream)) return session_.close_session();
   // Other handshakes probably congest the path, so the request replaces the first keepalive.
   if (has_yielded)
     request_deferred_until_ = context_.clock.get_time() + context_.add_jitter(kKeepaliveInterval);
-  // The reply is newer than the position, which cannot change without a session.
-  receiver_.handle_request({offer->first_command, receiver_.get_position(), anchor}, 0);
+  receiver_.start_session(offer->first_command, anchor, may_reopen);
   if (const auto origin = session_.estimate_clock_origin(*offer)) outbox_.set_clock_origin(*origin);
   sender_.start_session(*offer);
   backfill_.restart_scan();
@@ -258,6 +267,7 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
     receiver_.handle_close(*control->close_id, *control->request);
   }
   if (control->request) receiver_.handle_request(*control->request, header.timestamp);
+  if (control->is_valve_query) receiver_.schedule_statement();
   if (control->is_ping) ping_timestamp_ = header.timestamp;
   if (control->backfill) backfill_.handle_answer(*control->backfill);
   if (!control->status) return;

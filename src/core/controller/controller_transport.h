@@ -85,6 +85,8 @@ class ControllerTransport {
   /// Empty while the pump is reachable.
   std::optional<Instant> unreachable_since_;
   Epoch epoch_;
+  /// The one that apply_assignment() last followed.
+  AssignmentTableId assignment_table_;
   Instant resume_at_{};
   /// Set while a new session waits for a message, a segment from the pump or this time.
   std::optional<Instant> request_deferred_until_;

@@ -18,6 +18,10 @@ struct AssignmentTableId {
   std::uint16_t version = 0;  // 0 if there is no table.
   std::uint32_t hash = 0;
 
+  /// True if another table may have been in force between `previous` and this one.
+  bool may_skip_table(AssignmentTableId previous) const {
+    return *this != previous && version != previous.version + 1;
+  }
   auto operator<=>(const AssignmentTableId&) const = default;
 };
 

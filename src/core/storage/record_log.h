@@ -67,7 +67,8 @@ enum class RecordType : std::uint8_t {
   kInboxRelativeMessage = 9,
   kBootCount = 10,
   kRevokedPumps = 11,
-  kLast = kRevokedPumps,
+  kRequestTags = 12,
+  kLast = kRequestTags,
 };
 
 struct Record {

@@ -16,15 +16,27 @@ constexpr std::size_t kBaseMessageCount = 2;
 constexpr int kRevokedPumpsCopyCount = 4;
 /// Set in a checkpoint's mark count if a pump history follows the marks.
 constexpr std::uint8_t kHasPumpHistory = 0x40;
+/// Set there if each mark is followed by its InboxMark::begin, which is otherwise 0.
+constexpr std::uint8_t kHasBegins = 0x80;
+static_assert(9 + 16 * kInboxMarkCount + 1 + 11 * PumpHistory::capacity() +
+                      ValveRecord::capacity() <=
+                  kMaxRecordPayloadBytes,
+              "a checkpoint must fit in one record");
 
 Record encode_checkpoint(const InboxCheckpoint& checkpoint) {
   Record record{.type = RecordType::kInboxCheckpoint};
   Writer writer(record.payload);
   writer.write_u64(to_underlying(checkpoint.last_cursor));
   const PumpHistory& history = checkpoint.pump_history;
+  const bool has_begins = std::ranges::any_of(
+      checkpoint.marks, [](const InboxMark& mark) { return mark.begin != SequenceNumber{}; });
   writer.write_u8(static_cast<std::uint8_t>(checkpoint.marks.size() |
+                                            (has_begins ? kHasBegins : 0U) |
                                             (history.empty() ? 0U : kHasPumpHistory)));
-  for (const MessageId mark : checkpoint.marks) writer.write_bytes(encode_message_id(mark));
+  for (const InboxMark& mark : checkpoint.marks) {
+    writer.write_bytes(encode_message_id(mark));
+    if (has_begins) writer.write_u32(to_underlying(mark.begin));
+  }
   if (!history.empty()) writer.write_u8(static_cast<std::uint8_t>(history.size()));
   for (const auto& [pump_id, begin, command_stream_bits] : history) {
     writer.write_node_id(pump_id).write_u32(to_underlying(begin)).write_u32(command_stream_bits);
@@ -43,7 +55,10 @@ std::optional<InboxCheckpoint> decode_checkpoint(const Record& record) {
     return std::nullopt;
   }
   checkpoint.marks.resize(mark_count);
-  for (MessageId& mark : checkpoint.marks) mark = read_message_id(reader);
+  for (InboxMark& mark : checkpoint.marks) {
+    mark = {read_message_id(reader),
+            SequenceNumber{count_byte & kHasBegins ? reader.read_u32() : 0}};
+  }
   const std::size_t interval_count = count_byte & kHasPumpHistory ? reader.read_u8() : 0;
   if (interval_count > PumpHistory::capacity()) return std::nullopt;
   checkpoint.pump_history.resize(interval_count);
@@ -155,6 +170,11 @@ tl::expected<LogPosition, LogError> append_record(RecordLog& log, const Record& 
   return log.append_record(record.type, record.payload);
 }
 
+RequestTag get_request_tag(const InboxMessage& message) {
+  if (message.kind != MessageKind::kValve) return {};
+  return parse_valve_report(message.payload).value_or(ValveReport{}).request_tag;
+}
+
 bool is_earlier(const std::optional<InboxMessage>& left, const std::optional<InboxMessage>& right) {
   return left && (!right || left->cursor < right->cursor);
 }
@@ -174,6 +194,12 @@ InboxLog::InboxLog(Flash& flash)
       for (Reader reader(record->payload); reader.get_remaining_size() > 0;)
         revoked_pump_ids_.push_back_evicting(reader.read_node_id());
     }
+    if (record->type == RecordType::kRequestTags) {
+      for (Reader reader(record->payload); reader.get_remaining_size() >= sizeof(RequestTag);)
+        remember_request_tag(RequestTag{reader.read_u64()});
+    }
+    if (const auto message = decode_message(control_log_, *record))
+      remember_request_tag(get_request_tag(*message));
     auto checkpoint = decode_checkpoint(*record);
     if (!checkpoint) continue;
     checkpoint->boot_count = checkpoint_.boot_count;
@@ -234,6 +260,7 @@ bool InboxLog::write_message(NodeId source, MessageId id, MessageKind kind, Byte
   RecordLog& log = kind == MessageKind::kApplication ? application_log_ : control_log_;
   if (!append_record(log, encode_message(log, message))) return false;
   apply_message(message);
+  remember_request_tag(get_request_tag(message));
   return true;
 }
 
@@ -243,14 +270,11 @@ std::optional<InboxMessage> InboxLog::read_message_after(InboxCursor cursor) con
                   find_message_after(application_log_, cursor), is_earlier);
 }
 
-bool InboxLog::has_valve_message(ByteView suffix) const {
+bool InboxLog::has_request_tag(RequestTag tag) const {
+  if (std::ranges::count(request_tags_, tag) > 0) return true;
   LogPosition position = 0;
   while (const auto message = scan_messages(control_log_, position, InboxCursor{0})) {
-    const ByteView payload = message->payload;
-    if (payload.size() >= suffix.size() &&
-        std::ranges::equal(payload.last(suffix.size()), suffix)) {
-      return true;
-    }
+    if (get_request_tag(*message) == tag) return true;
   }
   return false;
 }
@@ -280,6 +304,7 @@ void InboxLog::apply_messages_after_checkpoint() {
 void InboxLog::apply_message(const InboxMessage& message) {
   checkpoint_.last_cursor = message.cursor;
   // The stream has no mark yet if the checkpoint that opened it is corrupt.
+  move_last_mark(checkpoint_.marks, message.id);
   move_last_mark(checkpoint_.marks, {message.id.stream, message.id.sequence + 1});
 }
 
@@ -297,12 +322,26 @@ bool InboxLog::save_revoked_pumps() {
   return true;
 }
 
+void InboxLog::remember_request_tag(RequestTag tag) {
+  if (tag == RequestTag{}) return;
+  if (RequestTag* known = std::ranges::find(request_tags_, tag); known != request_tags_.end())
+    request_tags_.erase(known);
+  request_tags_.push_back_evicting(tag);
+}
+
+bool InboxLog::save_request_tags() {
+  Record record{.type = RecordType::kRequestTags};
+  for (const RequestTag tag : request_tags_) Writer(record.payload).write_u64(to_underlying(tag));
+  return append_record(control_log_, record).has_value();
+}
+
 /// Keeps one page of each log free, for step_maintenance() to erase.
 void InboxLog::evict_oldest_pages() {
   if (control_log_.get_free_page_count() == 0) {
     // These records may be in the oldest page.
     if (checkpoint_.boot_count > 0) save_boot_count();
     if (!revoked_pump_ids_.empty()) save_revoked_pumps();
+    if (!request_tags_.empty()) save_request_tags();
     control_log_.release_pages_before(
         std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
   }

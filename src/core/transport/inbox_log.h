@@ -41,7 +41,7 @@ class InboxLog {
   [[nodiscard]] bool append_message(NodeId source, MessageId id, MessageKind kind,
                                     ByteView payload);
   std::optional<InboxMessage> read_message_after(InboxCursor cursor) const;
-  bool has_valve_message(ByteView suffix) const;
+  bool has_request_tag(RequestTag tag) const;
   void release_messages(InboxCursor cursor);
   [[nodiscard]] bool wipe_failed_appends() {
     return control_log_.wipe_failed_append() && application_log_.wipe_failed_append();
@@ -57,6 +57,8 @@ class InboxLog {
   void apply_message(const InboxMessage& message);
   void save_boot_count();
   bool save_revoked_pumps();
+  void remember_request_tag(RequestTag tag);
+  bool save_request_tags();
   void evict_oldest_pages();
 
   RecordLog control_log_;
@@ -64,6 +66,8 @@ class InboxLog {
   InboxCursor released_cursor_{};
   InboxCheckpoint checkpoint_;
   RevokedPumpIds revoked_pump_ids_;
+  /// Oldest first.
+  StaticVector<RequestTag, kRequestTagCount> request_tags_;
   LogPosition checkpoint_position_ = 0;
   LogPosition checkpointed_application_end_ = 0;
 };

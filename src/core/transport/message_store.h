@@ -6,6 +6,7 @@
 #include <tl/expected.hpp>
 
 #include "core/transport/pump_history.h"
+#include "core/valve/valve_message.h"
 
 namespace fieldmesh {
 
@@ -44,24 +45,31 @@ struct OutboxMessage {
   std::optional<SendTime> send_time;
 };
 
-/// The next expected message of each recent stream from the pump, oldest stream first. The last
-/// stream is open and the others are closed.
-using InboxMarks = StaticVector<MessageId, kInboxMarkCount>;
+/// The next expected message of a stream from a pump.
+struct InboxMark : MessageId {
+  /// See StreamBounds::begin.
+  SequenceNumber begin{};
+};
+
+/// Those of the recent streams, oldest first. The last stream is open and the others are closed.
+using InboxMarks = StaticVector<InboxMark, kInboxMarkCount>;
 
 /// Makes `position` the last mark. If `marks` is full, it evicts the oldest mark other than the one
 /// with the greatest stream id, which therefore exceeds the id of every evicted stream.
 inline void move_last_mark(InboxMarks& marks, MessageId position) {
   if (!marks.empty() && marks[marks.size() - 1].stream == position.stream) {
-    marks.erase(marks.end() - 1);
-  } else if (marks.full()) {
+    marks[marks.size() - 1].sequence = position.sequence;
+    return;
+  }
+  if (marks.full()) {
     const bool is_oldest_greatest = std::max_element(marks.begin(), marks.end()) == marks.begin();
     marks.erase(marks.begin() + (is_oldest_greatest ? 1 : 0));
   }
-  marks.push_back(position);
+  marks.push_back({position, position.sequence});
 }
 
 /// Opaque to the store; empty on a new disk.
-using ValveRecord = ByteBuffer<32>;
+using ValveRecord = ByteBuffer<24>;
 
 /// Unless stated otherwise, a write is atomic and is durable when it returns. A write that returns
 /// false or an error leaves the state that the other methods report unchanged.
@@ -97,8 +105,9 @@ class MessageStore {
   /// Does not read flash.
   virtual InboxCursor get_last_inbox_cursor() const = 0;
 
-  /// True if the inbox still holds a valve message whose payload ends with `suffix`.
-  virtual bool has_valve_message(ByteView suffix) const = 0;
+  /// True if `tag` is among the last kRequestTagCount of the valve messages, or the inbox still
+  /// holds a valve message with it.
+  virtual bool has_request_tag(RequestTag tag) const = 0;
   virtual const ValveRecord& get_valve_record() const = 0;
   [[nodiscard]] virtual bool save_valve_record(const ValveRecord& record) = 0;
 

@@ -1,6 +1,7 @@
 #include "core/transport/outbox.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace fieldmesh {
@@ -87,9 +88,13 @@ bool Outbox::is_anchor_current(StreamId anchor) const {
 }
 
 bool Outbox::record_pump(StreamId command_stream) {
-  if (get_recorded_pump() == context_.pump_id) return true;
   PumpHistory history = store_.get_pump_history();
   if (history.empty()) history.push_back({context_.identity.pump_id});
+  if (get_recorded_pump() == context_.pump_id) {
+    // A failing flash must not prevent the session, which a close needs.
+    if (store_.get_pump_history().empty()) std::ignore = store_.save_pump_history(history);
+    return true;
+  }
   // Each interval of the pump gets the value, because any of them may be evicted.
   for (PumpInterval& interval : history) {
     if (interval.pump_id == get_recorded_pump())
@@ -131,8 +136,7 @@ void Outbox::start_session(const SessionOffer& offer) {
                        : std::min(find_in_stream(last_stored).value_or(end_at_boot_), end_at_boot_);
   const OutboxRange range = store_.get_outbox_range();
   // While the controller had another pump, the log may have wrapped past all that this one holds.
-  if (!store_.get_pump_history().empty() && last_stored.sequence < range.oldest)
-    ordered_begin_ = {};
+  if (has_moved() && last_stored.sequence < range.oldest) ordered_begin_ = {};
   const bool is_in_log = get_message_state(last_stored) != MessageState::kUnknown;
   seek_to(is_in_log ? std::min(last_stored.sequence + 1, range.first_queued) : range.oldest);
 }

@@ -46,9 +46,10 @@ class Outbox {
   NodeId get_recorded_pump() const;
   /// True if only other pumps can have opened a command stream on this disk after `anchor`.
   bool is_anchor_current(StreamId anchor) const;
-  /// Must succeed before the current pump settles a message or replaces `command_stream`.
+  /// Must succeed before the current pump settles a message or replaces `command_stream`. It also
+  /// records a first pump, so that a new identity file with another pump counts as a move.
   [[nodiscard]] bool record_pump(StreamId command_stream);
-  bool has_moved() const { return !store_.get_pump_history().empty(); }
+  bool has_moved() const { return store_.get_pump_history().size() > 1; }
   /// Returns how many intervals of the PumpHistory belong to revoked pumps.
   std::size_t count_revoked_intervals() const;
   /// Returns the first message at or after `sequence` that a revoked pump has acknowledged, or a

@@ -15,7 +15,7 @@ struct PumpInterval {
   std::uint32_t command_stream_bits = 0;
 };
 
-/// Oldest first. It is empty on a controller that has only had the pump in its identity.
+/// Oldest first. It is empty until the first session.
 using PumpHistory = StaticVector<PumpInterval, 8>;
 
 /// Returns kNoNode if `history` does not reach back to `sequence`.

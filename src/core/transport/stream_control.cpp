@@ -12,11 +12,13 @@ constexpr std::uint16_t kHasAnchor = 0x08;
 constexpr std::uint16_t kAcceptsReceipt = 0x10;
 constexpr std::uint16_t kIsUnordered = 0x20;
 constexpr std::uint16_t kHasCloseId = 0x40;
+constexpr std::uint16_t kHasValveStatement = 0x80;
 constexpr std::uint16_t kFollowsGap = 0x100;
 constexpr std::uint16_t kHasClock = 0x200;
 constexpr std::uint16_t kHasReport = 0x400;
 constexpr std::uint16_t kIsPing = 0x800;
 constexpr std::uint16_t kHasBackfill = 0x1000;
+constexpr std::uint16_t kIsValveQuery = 0x8000;
 
 }  // namespace
 
@@ -57,6 +59,7 @@ Payload encode_stream_control(const StreamControl& control) {
   Writer writer(bytes);
   std::uint16_t flags = control.accepts_receipt ? kAcceptsReceipt : 0;
   if (control.is_ping) flags |= kIsPing;
+  if (control.is_valve_query) flags |= kIsValveQuery;
   writer.write_u16(0);
   if (const auto& status = control.status) {
     flags |= kHasStatus;
@@ -84,6 +87,11 @@ Payload encode_stream_control(const StreamControl& control) {
   if (control.close_id) {
     flags |= kHasCloseId;
     writer.write_bytes(encode_message_id(*control.close_id));
+  }
+  if (const auto& statement = control.valve_statement) {
+    flags |= kHasValveStatement;
+    writer.write_u8(statement->open_command.has_value());
+    if (statement->open_command) writer.write_bytes(encode_message_id(*statement->open_command));
   }
   if (const auto& clock = control.clock) {
     flags |= kHasClock;
@@ -123,6 +131,11 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
     if (flags & kHasAnchor) control.request->anchor = StreamId{reader.read_u64()};
   }
   if (flags & kHasCloseId) control.close_id = read_message_id(reader);
+  if (flags & kHasValveStatement) {
+    control.valve_statement =
+        reader.read_u8() != 0 ? ValveStatement{read_message_id(reader)} : ValveStatement{};
+  }
+  control.is_valve_query = (flags & kIsValveQuery) != 0;
   if (flags & kHasClock) {
     control.clock =
         StreamClock{Uptime{reader.read_u32()}, read_pump_time(reader), read_instant(reader)};

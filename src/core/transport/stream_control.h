@@ -1,8 +1,8 @@
 // The payload of control segments, with which a sender moves a receiver to another stream.
 //
 // A receiver has one position: the id of the only message that it will store next. A request moves
-// the position by compare-and-swap and closes the stream that it leaves. A pump reopens a closed
-// stream only from its end on, and a controller never does, so no request causes a duplicate.
+// the position by compare-and-swap and closes the stream that it leaves. A closed stream reopens
+// only from its end on, so no request causes a duplicate.
 #pragma once
 
 #include <optional>
@@ -35,7 +35,7 @@ struct StreamRequest {
   }
 };
 
-/// How a pump has stored the messages before its position in one stream.
+/// How a receiver has stored the messages before its position in one stream.
 struct StreamBounds {
   /// Earlier messages may have been skipped, so they are not acknowledged.
   SequenceNumber begin{};
@@ -79,6 +79,12 @@ struct StreamStatus {
   MessageState get_message_state(MessageId id) const;
 };
 
+/// From a controller that has no valve report from its outbox's head on.
+struct ValveStatement {
+  /// The command that holds the valve open; empty if the valve is closed.
+  std::optional<MessageId> open_command;
+};
+
 struct StreamControl {
   std::optional<StreamStatus> status;
   std::optional<StreamRequest> request;
@@ -88,6 +94,10 @@ struct StreamControl {
   /// is at the expected position. With a controller's status: a close that it has applied but not
   /// stored.
   std::optional<MessageId> close_id;
+  /// With a controller's status, whenever it can make one.
+  std::optional<ValveStatement> valve_statement;
+  /// From a pump: asks for a status as soon as it can have a `valve_statement`.
+  bool is_valve_query = false;
   /// From a controller: that of the stream of its outbox's head. From a pump: the origin of the
   /// stream of its position.
   std::optional<StreamClock> clock;

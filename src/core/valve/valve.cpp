@@ -13,7 +13,13 @@ Valve::Valve(const TransportContext& context, MessageStore& store, Outbox& outbo
     : context_(context),
       store_(store),
       outbox_(outbox),
-      progress_(parse_progress(store.get_valve_record())) {}
+      progress_(parse_progress(store.get_valve_record())),
+      report_end_(store.get_outbox_range().end) {}
+
+std::optional<ValveStatement> Valve::make_statement() const {
+  if (report_deadline_ != kNever || outbox_.get_head().sequence < report_end_) return std::nullopt;
+  return ValveStatement{close_at_ ? opened_by_ : std::nullopt};
+}
 
 bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
   const auto command = parse_valve_command(payload);
@@ -41,7 +47,7 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
 }
 
 void Valve::apply_close(MessageId id) {
-  unstored_close_ = id;
+  unstored_close_ = std::max(unstored_close_.value_or(id), id);
   set_close_time(std::nullopt);
 }
 
@@ -75,13 +81,9 @@ Valve::ReportProgress Valve::parse_progress(ByteView record) {
 
 ValveOutcome Valve::judge_open(MessageId id, const ValveCommand& command, Instant deadline) const {
   // The pump deduplicates requests too, but only on one disk.
-  if (command.request_tag != RequestTag{} &&
-      store_.has_valve_message(encode_request_tag(command.request_tag))) {
+  if (command.request_tag != RequestTag{} && store_.has_request_tag(command.request_tag))
     return ValveOutcome::kDuplicate;
-  }
-  if (unstored_close_ && unstored_close_->stream == id.stream && id < *unstored_close_) {
-    return ValveOutcome::kCancelled;
-  }
+  if (unstored_close_ && id < *unstored_close_) return ValveOutcome::kCancelled;
   return context_.clock.get_time() < deadline ? ValveOutcome::kApplied : ValveOutcome::kExpired;
 }
 
@@ -119,6 +121,7 @@ bool Valve::queue_reports() {
 
 bool Valve::queue_report(const ValveReport& report, const ReportProgress& progress) {
   if (!outbox_.append_message(MessageKind::kValve, encode_valve_report(report))) return false;
+  report_end_ = store_.get_outbox_range().end;
   progress_ = progress;
   ValveRecord record;
   Writer writer(record);

@@ -17,13 +17,19 @@ class Valve {
   /// Returns when the valve closes, or nullopt if it is closed.
   std::optional<Instant> get_close_time() const { return close_at_; }
 
+  /// Returns nullopt while a report is not yet before the outbox's head.
+  std::optional<ValveStatement> make_statement() const;
+
   /// Appends the outcome of the command `payload` to the inbox, and acts on it. Returns false
   /// if the write fails, in which case only a close has taken effect.
   [[nodiscard]] bool store_command(MessageId id, ByteView payload, Instant deadline);
-  /// Closes the valve for the command `id`, and cancels the opens before it in its stream.
+  /// Closes the valve for the command `id`, and cancels the earlier opens of every stream.
   void apply_close(MessageId id);
-  /// The argument of the last apply_close(), until that command is in the inbox.
+  /// The greatest argument of apply_close() in this session, until that command is in the inbox.
   std::optional<MessageId> get_unstored_close() const { return unstored_close_; }
+  /// No segment that was sealed before a close opens in a later session, and the ids of another
+  /// pump or pump disk are not comparable with that of the close.
+  void start_session() { unstored_close_.reset(); }
   /// Closes the valve because a close may have been lost, or can no longer arrive.
   void abandon_opening() { end_opening(ValveOutcome::kAbandoned); }
   /// The controller or its pump is revoked: closes the valve and stops reporting.
@@ -64,6 +70,8 @@ class Valve {
   std::optional<MessageId> unstored_close_;
   ReportProgress progress_;
   Instant report_deadline_{};
+  /// The outbox has no report from here on.
+  SequenceNumber report_end_;
 };
 
 }  // namespace fieldmesh

@@ -21,11 +21,17 @@ enum class ValveOutcome : std::uint8_t {
   kAbandoned = 6,    // An applied open, which Valve::abandon_opening() ended.
   kCancelled = 7,    // Withdrawn by a client, or an open that a later close has overtaken.
   kDuplicate = 8,    // An open whose request id the controller had already handled.
-  kUnreported = 9,   // Only on a pump: the report went to another pump, or was lost with a disk.
+  // The others exist only on a pump.
+  kUnreported = 9,         // The report went to another pump, or was lost with a disk.
+  kUncertain = 10,         // None yet, but it may have run under a disk that is now lost.
+  kUnreportedClosed = 11,  // kUnreported, and the controller has since stated a closed valve.
 };
 
 /// A hash of the client's request id, or 0 if there is none.
 enum class RequestTag : std::uint64_t {};
+
+/// A controller remembers this many, whatever else its log evicts.
+inline constexpr std::size_t kRequestTagCount = 16;
 
 /// The last field of a command and of a report.
 ByteBuffer<8> encode_request_tag(RequestTag tag);

@@ -1,0 +1,217 @@
+// A close overrides earlier opens and stays owed, and a withdrawn open does not run.
+#include "transport/valve_fixture.h"
+
+namespace fieldmesh::test {
+namespace {
+
+constexpr NodeId kBorrowerId{9};
+
+struct ValveSafetyTest : ValveTest {
+  /// Sends an open that a relay holds, and returns its first transmission.
+  Datagram hold_open(MessageId& id) {
+    path.history.clear();
+    path.settings.drop_filter = drop_all;
+    id = open_valve(1h, 1h);
+    run_for(10ms);
+    return *std::ranges::find_if(path.history, [](const Datagram& datagram) {
+      return datagram.has_type(SegmentType::kDownValve);
+    });
+  }
+  SignedOrder sign_table(const AssignmentMap& table) {
+    return environment.authority.sign_assignments(table, {}).value();
+  }
+  /// Restarts the controller with an identity file that names `pump_id`.
+  void install_identity(NodeId pump_id) {
+    controller.identity.pump_id = pump_id;
+    controller.restart_node();
+  }
+  TestNode<PumpTransport>& start_second_pump() {
+    second_pump.emplace(environment, kBorrowerId);
+    second_pump->acknowledgement_check = pump.acknowledgement_check;
+    return *second_pump;
+  }
+};
+
+TEST_F(ValveSafetyTest, ConfirmedCloseOverridesAnOpenOfAnEarlierStream) {
+  MessageId open_id;
+  const Datagram open = hold_open(open_id);
+  pump.restart_node();
+  const MessageId close_id = close_valve();
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kDownValve);
+  };
+  run_for(500ms);
+  ASSERT_EQ(get_status(close_id).state, ValveCommandState::kApplied);
+  deliver_datagram(open);
+  path.settings.drop_filter = nullptr;
+  run_for(30s);
+  EXPECT_EQ(controller.valve_open_count, 0);
+  EXPECT_EQ(get_status(open_id).state, ValveCommandState::kCancelled);
+}
+
+TEST_F(ValveSafetyTest, EarlierCloseDoesNotLiftALaterOne) {
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kDownValve);
+  };
+  close_valve();
+  open_valve(1h);
+  run_for(10ms);
+  const std::vector<Datagram> held = path.history;
+  const MessageId close_id = close_valve();
+  run_for(500ms);
+  ASSERT_EQ(get_status(close_id).state, ValveCommandState::kApplied);
+  for (const Datagram& datagram : held) deliver_datagram(datagram);
+  EXPECT_EQ(controller.valve_open_count, 0);
+}
+
+TEST_F(ValveSafetyTest, StoredCloseIsNotAppliedAgain) {
+  close_valve();
+  const Disk disk_with_queued_close = pump.disk;
+  run_for(5s);
+  pump.restart_node();
+  open_valve(1h);
+  run_for(5s);
+  // The request has the controller's position, which the pump learns from any status.
+  pump.restart_node(disk_with_queued_close);
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.is_receipt || datagram.has_type(SegmentType::kReject);
+  };
+  run_for(2s);
+  const auto record = parse_controller_row(pump.disk.pump_store.load_controllers().at(0));
+  const MessageId close_id = pump.disk.pump_store.list_valve_commands(kControllerId, 1).at(0).id;
+  MessageId position = controller.read_messages(MessageKind::kValve).back().id;
+  position.sequence = position.sequence + 1;
+  const StreamControl control{.request = StreamRequest{close_id, position}, .close_id = close_id};
+  deliver_datagram(
+      {kPumpId, kControllerId, false,
+       seal_down_segment(environment.crypto, record.keys, {.type = SegmentType::kDownControl}, {},
+                         encode_stream_control(control))});
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
+TEST_F(ValveSafetyTest, OpenThatARelayHoldsRunsOnlyIfThePumpRepeatsIt) {
+  const std::vector<std::function<void()>> withdrawals{[this] { close_valve(); },
+                                                       [this] { pump.restart_node(); }, [] {}};
+  for (const auto& withdraw_open : withdrawals) {
+    MessageId id;
+    const Datagram open = hold_open(id);
+    withdraw_open();
+    run_for(3s);
+    deliver_datagram(open);
+    EXPECT_EQ(controller.valve_open_count, 0);
+    path.settings.drop_filter = nullptr;
+    run_for(30s);
+    EXPECT_EQ(is_without_effect(get_status(id).state), &withdraw_open != &withdrawals.back());
+  }
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
+TEST_F(ValveSafetyTest, OpenRunsOnAPathThatHasBecomeSlow) {
+  path.settings.latency = 8s;
+  const MessageId id = open_valve(1h, 5min);
+  run_for(2min);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
+}
+
+TEST_F(ValveSafetyTest, ControllerThatMissedALoanClosesItsValve) {
+  open_valve(1h);
+  run_for(5s);
+  path.settings.is_reachable = false;
+  const MessageId close_id = close_valve();
+  pump.apply_order(sign_table({{kPumpId, kBorrowerId}}));
+  const SignedOrder return_order = sign_table({});
+  pump.apply_order(return_order);
+  run_for(1s);
+  EXPECT_EQ(get_position(), ValvePosition::kUnknown);
+  controller.apply_order(return_order);
+  EXPECT_FALSE(controller.is_valve_open);
+  path.settings.is_reachable = true;
+  run_for(1min);
+  EXPECT_EQ(get_status(close_id).state, ValveCommandState::kRefused);
+  EXPECT_EQ(get_position(), ValvePosition::kClosed);
+}
+
+TEST_F(ValveSafetyTest, MovesOfOtherControllersLeaveTheValveOpen) {
+  open_valve(1h);
+  run_for(5s);
+  for (const NodeId id : {NodeId{50}, NodeId{51}}) {
+    const SignedOrder order = sign_table({{id, kBorrowerId}});
+    pump.apply_order(order);
+    controller.apply_order(order);
+    run_for(1s);
+    EXPECT_EQ(get_position(), ValvePosition::kOpen);
+  }
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
+TEST_F(ValveSafetyTest, PumpClosesAValveThatItsDiskCannotExplain) {
+  const Disk image = pump.disk;
+  path.settings.drop_filter = drop_upward;
+  open_valve(1h);
+  run_for(1s);
+  ASSERT_TRUE(controller.is_valve_open);
+  pump.restart_node(image);
+  path.settings.drop_filter = nullptr;
+  run_for(20s);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(ValveSafetyTest, CommandsArriveAfterAChangeOfIdentityFileAndBack) {
+  start_second_pump();
+  for (const bool restarts_pump : {false, true}) {
+    pump.send_messages(1);
+    run_for(10s);
+    install_identity(kBorrowerId);
+    run_for(1min);
+    pump.send_messages(1);
+    if (restarts_pump) pump.restart_node();
+    install_identity(kPumpId);
+    pump.send_messages(1);
+    run_for(2min);
+  }
+  EXPECT_EQ(controller.read_numbers(), make_numbers(0, 6));
+  EXPECT_THAT(pump.failed, testing::IsEmpty());
+}
+
+TEST_F(ValveSafetyTest, CommandThatWaitsForANewIdentityFileSurvivesARestart) {
+  TestNode<PumpTransport>& new_pump = start_second_pump();
+  run_for(1s);
+  for (std::size_t count = 0; count < kInboxMarkCount; ++count) {
+    pump.restart_node();
+    close_valve();
+    run_for(10s);
+  }
+  new_pump.send_messages(1);
+  new_pump.restart_node();
+  install_identity(kBorrowerId);
+  run_for(2min);
+  EXPECT_THAT(new_pump.acknowledged, testing::ElementsAre(0));
+}
+
+TEST_F(ValveSafetyTest, ControllerRemembersARequestIdThatItsLogHasEvicted) {
+  open_valve(1s, 1min, "monday");
+  for (int round = 0; round < 400; ++round) {
+    run_for(3s);
+    close_valve();
+  }
+  controller.restart_node();
+  pump.restart_node(Disk{});
+  const MessageId id = open_valve(1s, 5min, "monday");
+  run_for(3min);
+  EXPECT_EQ(controller.valve_open_count, 1);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kDuplicate);
+}
+
+TEST_F(ValveSafetyTest, FullQueueTakesTheFirstCloseOfAnUnheardController) {
+  for (std::size_t index = 0; index < kMaxQueuedCommandCount; ++index) {
+    const NodeId destination{static_cast<std::uint32_t>(100 + index / 1024)};
+    ASSERT_TRUE(pump.transport->send_message(destination, {}));
+  }
+  constexpr NodeId kUnheardId{99};
+  ASSERT_FALSE(pump.transport->send_message(kUnheardId, {}));
+  EXPECT_TRUE(pump.transport->send_valve_command(kUnheardId, kCloseCommand));
+  EXPECT_FALSE(pump.transport->send_valve_command(kUnheardId, kCloseCommand));
+}
+
+}  // namespace
+}  // namespace fieldmesh::test

@@ -1,0 +1,204 @@
+// What a pump says about a command and a valve is true, or else is `unknown`.
+#include "transport/valve_fixture.h"
+
+namespace fieldmesh::test {
+namespace {
+
+constexpr NodeId kBorrowerId{9};
+
+bool drop_reports(const Datagram& datagram) { return datagram.has_type(SegmentType::kUpValve); }
+
+struct ValveStateTest : ValveTest {
+  void restore_pump(const Disk& backup) {
+    pump.restart_node(backup);
+    pump.transport->handle_restore();
+  }
+  void assign_pumps(const AssignmentMap& table) {
+    const SignedOrder order = environment.authority.sign_assignments(table, {}).value();
+    pump.apply_order(order);
+    controller.apply_order(order);
+    if (second_pump) second_pump->apply_order(order);
+  }
+  bool cancel_commands() {
+    return pump.transport->stage_valve_cancel(kControllerId) && pump.transport->commit_commands();
+  }
+};
+
+TEST_F(ValveStateTest, RestoredPumpDoesNotAcknowledgeASkippedOpen) {
+  const MessageId id = open_valve(1h);
+  const Disk backup = pump.disk;
+  close_valve();
+  run_for(10s);
+  controller.restart_node();
+  // The stream is open at the first restore, and closed at the second.
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    restore_pump(backup);
+    run_for(1min);
+    EXPECT_EQ(pump.transport->get_message_state(kControllerId, id), MessageState::kFailed);
+    EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
+    EXPECT_EQ(get_position(), ValvePosition::kClosed);
+    pump.send_messages(1);
+    run_for(10s);
+  }
+}
+
+TEST_F(ValveStateTest, OpenThatRanUnderALostControllerDiskIsUnknownAndRunsOnce) {
+  for (const bool restarts_pump : {false, true}) {
+    controller.valve_open_count = 0;
+    path.settings.drop_filter = drop_upward;
+    const MessageId id = open_valve(1h, 1h);
+    run_for(1s);
+    if (restarts_pump) pump.restart_node();
+    controller.restart_node(Disk{});
+    path.settings.drop_filter = nullptr;
+    run_for(2min);
+    EXPECT_EQ(controller.valve_open_count, 1);
+    EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
+    EXPECT_EQ(get_position(), ValvePosition::kClosed);
+  }
+}
+
+TEST_F(ValveStateTest, BackupWithoutARecordDoesNotProveThatAnOpenWasUnsent) {
+  pump.restart_node(Disk{});
+  const MessageId id = open_valve(1h, 5min);
+  const Disk backup = pump.disk;
+  run_for(1min);
+  ASSERT_TRUE(controller.is_valve_open);
+  path.settings.is_reachable = false;
+  restore_pump(backup);
+  run_for(1s);
+  pump.restart_node();
+  ASSERT_TRUE(cancel_commands());
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kQueued);
+  EXPECT_EQ(get_position(), ValvePosition::kClosing);
+}
+
+TEST_F(ValveStateTest, ValveIsUnknownFromALostDiskOrALoanUntilTheNextContact) {
+  const Disk backup = pump.disk;
+  const std::vector<std::function<void()>> faults{[&] { restore_pump(backup); },
+                                                  [this] { pump.restart_node(Disk{}); },
+                                                  [this] {
+                                                    assign_pumps({{kPumpId, kBorrowerId}});
+                                                    assign_pumps({});
+                                                  }};
+  for (const auto& inject_fault : faults) {
+    path.settings.is_reachable = false;
+    inject_fault();
+    run_for(1min);
+    EXPECT_EQ(get_position(), ValvePosition::kUnknown);
+    path.settings.is_reachable = true;
+    run_for(2min);
+    EXPECT_EQ(get_position(), ValvePosition::kClosed);
+  }
+}
+
+TEST_F(ValveStateTest, StoredOpenIsNotUnknownWhileARefillDelaysItsReport) {
+  second_pump.emplace(environment, kBorrowerId);
+  for (const AssignmentMap& table :
+       {AssignmentMap{}, AssignmentMap{{kPumpId, kBorrowerId}}, AssignmentMap{}}) {
+    assign_pumps(table);
+    controller.send_messages(200);
+    run_for(3min);
+  }
+  pump.restart_node(Disk{});
+  assign_pumps({});
+  const MessageId id = open_valve(1h, 5min);
+  for (int step = 0; step < 1000; ++step) {
+    run_for(100ms);
+    ASSERT_NE(get_status(id).state, ValveCommandState::kUnknown);
+  }
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
+}
+
+TEST_F(ValveStateTest, RestoredControllerDoesNotChangeHowAnOpeningEnded) {
+  const MessageId id = open_valve(10s);
+  run_for(5s);
+  const Disk backup = controller.disk;
+  run_for(20s);
+  controller.restart_node(backup);
+  run_for(1min);
+  EXPECT_EQ(get_status(id).outcome, ValveOutcome::kElapsed);
+}
+
+TEST_F(ValveStateTest, StoredCommandBecomesUnknownWhenItsControllerMovesOrIsRevoked) {
+  path.settings.drop_filter = drop_reports;
+  const MessageId moved_id = open_valve(1h);
+  run_for(1s);
+  assign_pumps({{kPumpId, kBorrowerId}});
+  run_for(1s);
+  EXPECT_EQ(get_status(moved_id).state, ValveCommandState::kUnknown);
+
+  assign_pumps({});
+  const MessageId revoked_id = open_valve(1h);
+  run_for(1min);
+  ASSERT_EQ(get_status(revoked_id).state, ValveCommandState::kStored);
+  revoke_node(kControllerId);
+  run_for(1s);
+  EXPECT_EQ(get_status(revoked_id).state, ValveCommandState::kUnknown);
+}
+
+TEST_F(ValveStateTest, StoredCommandBecomesUnknownWhenItsReportIsLostWithADisk) {
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return drop_reports(datagram) || datagram.has_type(SegmentType::kUpApplication);
+  };
+  controller.send_messages(100);
+  const Disk backup = controller.disk;
+  std::vector<MessageId> ids;
+  while (ids.size() < 2 * kMaxSearchedCommandCount) ids.push_back(open_valve(1h, 1h));
+  run_for(1min);
+  ASSERT_EQ(get_status(ids.back()).state, ValveCommandState::kStored);
+  controller.restart_node(backup);
+  path.settings.drop_filter = nullptr;
+  run_for(1min);
+  for (const MessageId id : ids) EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
+  EXPECT_EQ(get_position(), ValvePosition::kClosed);
+}
+
+TEST_F(ValveStateTest, CancelThatCannotBeStoredHasNoEffect) {
+  path.settings.is_reachable = false;
+  const MessageId id = open_valve(1h);
+  pump.disk.pump_store.set_disk_full(true);
+  ASSERT_FALSE(cancel_commands());
+  pump.disk.pump_store.set_disk_full(false);
+  path.settings.is_reachable = true;
+  run_for(10s);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
+}
+
+TEST_F(ValveStateTest, LaterCommandDoesNotClearOverdue) {
+  open_valve(5s);
+  run_for(2s);
+  path.settings.is_reachable = false;
+  run_for(1min);
+  close_valve();
+  EXPECT_TRUE(get_valve_state().is_overdue);
+  path.settings.is_reachable = true;
+  run_for(30s);
+  EXPECT_FALSE(get_valve_state().is_overdue);
+
+  path.settings.is_reachable = false;
+  close_valve();
+  run_for(2min);
+  close_valve();
+  EXPECT_TRUE(get_valve_state().is_overdue);
+}
+
+TEST(ValveOutcomeTest, FinalStateAndEndOfAnOpeningNeverChange) {
+  const auto get_state = [](ValveOutcome outcome) {
+    return make_valve_status({.valve_outcome = outcome}).state;
+  };
+  constexpr std::uint8_t kOutcomeCount = to_underlying(ValveOutcome::kUnreportedClosed) + 1;
+  for (std::uint8_t current_value = 0; current_value < kOutcomeCount; ++current_value) {
+    const ValveOutcome current{current_value};
+    if (is_outcome_pending(current)) continue;
+    for (std::uint8_t reported = 0; reported < kOutcomeCount; ++reported) {
+      const ValveOutcome next = advance_outcome(current, ValveOutcome{reported});
+      EXPECT_EQ(get_state(next), get_state(current));
+      EXPECT_TRUE(next == current || current == ValveOutcome::kApplied ||
+                  current == ValveOutcome::kUnreported);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
