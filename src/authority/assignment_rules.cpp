@@ -48,14 +48,41 @@ Result<AssignmentMap> plan_return(const SiteRegistry& registry, const OrderLedge
   for (const NodeId id : ids) {
     if (is_revoked(registry, ledger, id, Role::kPump))
       return make_input_error("id {} is revoked", id);
-    if (table.erase(id) == 0 && !ledger.get_assignments().returned_ids.contains(id)) {
+    if (table.erase(id) == 0 && !ledger.get_assignments().previous_table.contains(id)) {
       return make_input_error(
           "no move names id {}; `fieldmesh authority status` lists the moves, and `fieldmesh "
           "rotate --cumulative` signs them again",
           id);
     }
   }
+  for (const NodeId id : ids) {
+    const Site* const site = registry.find_site(id);
+    if (site == nullptr || site->role == Role::kPump || ledger.get_revoked_ids().contains(id))
+      continue;
+    if (const NodeId pump = resolve_pump(table, id, site->pump_id);
+        ledger.get_revoked_ids().contains(pump)) {
+      return make_input_error("id {} would return to pump {}, which is revoked", id, pump);
+    }
+  }
   return table;
+}
+
+Result<> withdraw_succession(OrderLedger& ledger, const Replacement& replacement, Role role) {
+  const AssignmentRecord& last = ledger.get_assignments();
+  const OrderLedger previous(0, {}, 0, {.table = last.previous_table});
+  if (last.order_ids.contains(replacement.old_id) &&
+      plan_succession(previous, replacement, role, /*is_repeated=*/false) == last.table) {
+    ledger.withdraw_table();
+    return {};
+  }
+  const auto names_new_id = [&](const auto& entry) {
+    return entry.first == replacement.new_id || entry.second == replacement.new_id;
+  };
+  if (std::ranges::none_of(last.table, names_new_id)) return {};
+  return make_input_error(
+      "a later order with moves builds on the replacement of id {} by id {}, so it stays revoked; "
+      "give the device a new id",
+      replacement.old_id, replacement.new_id);
 }
 
 std::optional<AssignmentMap> plan_succession(const OrderLedger& ledger,

@@ -24,4 +24,8 @@ std::optional<AssignmentMap> plan_succession(const OrderLedger& ledger,
                                              const Replacement& replacement, Role role,
                                              bool is_repeated);
 
+/// Undoes what plan_succession() changed. Fails if a later table depends on that.
+[[nodiscard]] Result<> withdraw_succession(OrderLedger& ledger, const Replacement& replacement,
+                                           Role role);
+
 }  // namespace fieldmesh

@@ -37,12 +37,12 @@ Json encode_record(const AssignmentRecord& record) {
           {"version", record.version},
           {"skipped_version_count", record.skipped_version_count},
           {"order_ids", record.order_ids},
-          {"returned_ids", record.returned_ids}};
+          {"previous_table", encode_assignments(record.previous_table)}};
 }
 
 AssignmentRecord convert_record(const Json& json) {
   return {parse_assignments(json.at("table")), json.at("version"), json.at("skipped_version_count"),
-          json.at("order_ids"), json.value("returned_ids", NodeIdSet{})};
+          json.at("order_ids"), parse_assignments(json.value("previous_table", Json::array()))};
 }
 
 std::string format_state(const AuthorityState& state) {

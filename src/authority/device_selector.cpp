@@ -14,7 +14,8 @@ Result<std::vector<DeviceSelector>> parse_selectors(std::string_view text,
   std::vector<DeviceSelector> selectors;
   for (const auto& [names, kind] :
        {std::pair{get_id_headers(), Kind::kId}, std::pair{get_site_headers(), Kind::kSiteName}}) {
-    const TableColumn columns[] = {{.names = names, .is_required = true}};
+    const TableColumn columns[] = {
+        {.names = names, .is_required = true, .is_exclusive = kind == Kind::kId}};
     if (!has_table_header(text, columns)) continue;
     FIELDMESH_TRY_ASSIGN(const Table table, parse_table(text, columns));
     for (const TableRow& row : table.title_rows) {

@@ -112,9 +112,7 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table,
       return make_input_error("assignment version {} exceeds the range of epochs", version);
     }
     next.assignments_ = {.table = table, .version = static_cast<std::uint16_t>(version)};
-    for (const auto& [id, pump] : assignments_.table) {
-      if (!table.contains(id)) next.assignments_.returned_ids.insert(id);
-    }
+    next.assignments_.previous_table = assignments_.table;
     if (next.token_index_ == token_index_) next.advance_token_index();
   }
   next.assignments_.order_ids = listed_ids;
@@ -130,6 +128,8 @@ Result<> OrderLedger::withdraw_revocation(NodeId id) {
   std::ranges::stable_sort(live_orders_, {}, std::ranges::size);
   return {};
 }
+
+void OrderLedger::withdraw_table() { assignments_.table = assignments_.previous_table; }
 
 Result<> OrderLedger::record_rotation(std::uint32_t rotation_count) {
   const std::uint32_t max_count =

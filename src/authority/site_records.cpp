@@ -29,7 +29,7 @@ SiteRecords convert_site_records(nlohmann::ordered_json& document) {
           document.at("sites"), parse_hex_field<Digest>(document, "mac")};
 }
 
-/// An id never leaves the records, and keeps its role and its key. A replacement is final.
+/// An id never leaves the records, and keeps its role and its key.
 Result<> check_devices_kept(const std::vector<Site>& known_sites, const std::vector<Site>& sites) {
   const SiteRegistry registry(sites, {});
   for (const Site& known : known_sites) {
@@ -57,6 +57,8 @@ Result<> check_site_records(const SiteRecords& records, const AuthorityState& st
         "it has revision {}, and the backup has the later revision {}; use the newest copy",
         records.revision, state.site_revision);
   }
+  // A later revision may have withdrawn a replacement.
+  if (state.site_revision != 0 && records.revision > state.site_revision) return {};
   return check_devices_kept(state.sites, records.sites);
 }
 

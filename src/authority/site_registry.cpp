@@ -199,17 +199,8 @@ Result<std::optional<PublicKey>> SiteRegistry::release_spare(const Replacement& 
     return make_input_error("id {} is not a spare: it replaced id {} at site {:?}", spare.id,
                             spare.replaced_ids.back(), spare.name);
   }
-  if (!spare.replaced_ids.empty()) {
-    // The spare has replaced another in storage, whose record stays.
-    Site& previous = sites_[site_indices_.at(spare.id)];
-    previous.id = previous.replaced_ids.back();
-    previous.replaced_ids.pop_back();
-    previous.public_key.reset();
-    spare.replaced_ids.clear();
-    const auto is_own = [&](const FormerSite& former) { return former.device == spare.id; };
-    std::erase_if(previous.former_sites, is_own);
-    std::erase_if(spare.former_sites, std::not_fn(is_own));
-  }
+  // If the spare has replaced another in storage, that one's record stays.
+  if (!spare.replaced_ids.empty()) spare = remove_last_device(sites_[site_indices_.at(spare.id)]);
   const bool was_installed = !spare.name.empty() || (spare.position && !spare.is_spare);
   if (was_installed) FIELDMESH_TRY(record_relocation(spare));
   std::erase_if(sites_, [&](const Site& site) { return site.id == spare.id; });
@@ -217,6 +208,40 @@ Result<std::optional<PublicKey>> SiteRegistry::release_spare(const Replacement& 
   std::ranges::copy(spare.former_sites,
                     std::back_inserter(sites_[site_indices_.at(replacement.old_id)].former_sites));
   return spare.public_key;
+}
+
+Site SiteRegistry::remove_last_device(Site& site) {
+  Site removed = site;
+  removed.replaced_ids.clear();
+  site.id = site.replaced_ids.back();
+  site.replaced_ids.pop_back();
+  site.public_key.reset();
+  const auto is_removed = [&](const FormerSite& former) { return former.device == removed.id; };
+  std::erase_if(site.former_sites, is_removed);
+  std::erase_if(removed.former_sites, std::not_fn(is_removed));
+  return removed;
+}
+
+Result<Replacement> SiteRegistry::withdraw_replacement(NodeId old_id,
+                                                       const std::optional<PublicKey>& public_key) {
+  Site& site = sites_[site_indices_.at(old_id)];
+  if (site.replaced_ids.back() != old_id) {
+    return make_input_error("the replacement of id {} was itself replaced; first withdraw id {}",
+                            old_id, site.replaced_ids.back());
+  }
+  Site spare = remove_last_device(site);
+  site.public_key = public_key;
+  for (Site& controller : sites_) {
+    if (controller.pump_id == spare.id) controller.pump_id = old_id;
+  }
+  spare.name.clear();
+  spare.block.clear();
+  spare.position.reset();
+  spare.geo_position.reset();
+  spare.is_spare = true;
+  sites_.push_back(spare);
+  rebuild_indices();
+  return Replacement{.old_id = old_id, .new_id = spare.id};
 }
 
 Result<> SiteRegistry::record_relocation(Site& site) {

@@ -53,6 +53,11 @@ class SiteRegistry {
   /// Repeating a replacement changes nothing. The caller revokes `old_id`.
   [[nodiscard]] Result<std::vector<NodeId>> replace_device(const Replacement& replacement);
 
+  /// Gives its site back to `old_id`, whose own key was `public_key`, and makes the device that
+  /// has replaced it a spare. The caller withdraws the revocation.
+  [[nodiscard]] Result<Replacement> withdraw_replacement(
+      NodeId old_id, const std::optional<PublicKey>& public_key);
+
   [[nodiscard]] Result<> check_pump_count() const;
 
  private:
@@ -60,6 +65,8 @@ class SiteRegistry {
   Result<> check_replacements(const Roster& roster) const;
   Result<std::optional<PublicKey>> release_spare(const Replacement& replacement);
   Result<> install_replacement(const Replacement& replacement);
+  /// Puts the last replaced device back, and returns a site with the one that had replaced it.
+  static Site remove_last_device(Site& site);
   Result<> record_relocation(Site& site);
   bool is_name_shared(const Site& site) const;
   /// Copies the name and position of each site to the entries that `keys` links to it, unless its

@@ -2,6 +2,7 @@
 
 #include <iostream>
 
+#include "authority/assignment_rules.h"
 #include "authority/device_selector.h"
 #include "authority/order_list.h"
 #include "authority/site_records.h"
@@ -161,26 +162,40 @@ Result<> run_recover(const RecoverOptions& options, Output& output) {
   return {};
 }
 
+/// Returns the id that had replaced `old_id`.
+Result<NodeId> withdraw_replacement(AuthorityState& state, SiteRegistry& registry, NodeId old_id) {
+  FIELDMESH_TRY(check_state_current(state));
+  const auto key = state.retired_keys.extract(old_id);
+  FIELDMESH_TRY_ASSIGN(
+      const Replacement replacement,
+      registry.withdraw_replacement(old_id, key ? std::optional(key.mapped()) : std::nullopt));
+  FIELDMESH_TRY(withdraw_succession(state.ledger, replacement, registry.find_site(old_id)->role));
+  replace_sites(state, registry.get_sites());
+  return replacement.new_id;
+}
+
 Result<> run_withdraw(const WithdrawOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
   AuthorityState& state = store.get_state();
   FIELDMESH_TRY(options.authority.unlock_state(state));
-  const SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
-  for (const std::string& text : options.ids) {
-    const DeviceSelector selector{text, DeviceSelector::Kind::kId};
+  std::string text =
+      "No later order will list these ids. Destroy the orders that do: they stay valid.";
+  for (const std::string& id_text : options.ids) {
+    SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
+    const DeviceSelector selector{id_text, DeviceSelector::Kind::kId};
     FIELDMESH_TRY_ASSIGN(const NodeId id, resolve_selector(registry, selector, true));
     if (const Site* const site = registry.find_site(id); site != nullptr && site->id != id) {
-      return make_input_error(
-          "id {} was replaced by id {}, so it stays revoked; give the device a new id", id,
-          site->id);
+      FIELDMESH_TRY_ASSIGN(const NodeId new_id, withdraw_replacement(state, registry, id));
+      text += fmt::format(
+          "\nId {} has its site again, and id {} is a spare. Run `provision` for the new "
+          "sites.json.",
+          id, new_id);
     }
     FIELDMESH_TRY(state.ledger.withdraw_revocation(id));
   }
   FIELDMESH_TRY(SiteRegistry(state.sites, state.ledger.get_revoked_ids()).check_pump_count());
   FIELDMESH_TRY(store.save_state());
-  print_state(output,
-              "No later order will list these ids. Destroy the orders that do: they stay valid.",
-              state);
+  print_state(output, text, state);
   return {};
 }
 

@@ -29,6 +29,14 @@ bool write_contents(const FileDescriptor& file, std::string_view contents) {
   return true;
 }
 
+bool rename_file(const fs::path& source, const fs::path& target, bool overwrite) {
+  const unsigned flags = overwrite ? 0 : RENAME_NOREPLACE;
+  if (::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), flags) == 0) return true;
+  // NTFS and NFS lack the flag, and FAT lacks links, so neither call is enough by itself.
+  return errno == EINVAL && ::link(source.c_str(), target.c_str()) == 0 &&
+         ::unlink(source.c_str()) == 0;
+}
+
 Result<> sync_path(const fs::path& path, int (*sync_function)(int)) {
   const FileDescriptor file = open_read_only(path);
   if (file.is_open() && sync_function(file.get()) == 0) return {};
@@ -65,8 +73,7 @@ Result<> write_file_atomically(const fs::path& path, std::string_view contents,
   const bool is_written = ::fchmod(file.get(), options.mode) == 0 &&
                           write_contents(file, contents) &&
                           (!options.sync || ::fsync(file.get()) == 0) &&
-                          ::renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(),
-                                      options.overwrite ? 0 : RENAME_NOREPLACE) == 0;
+                          rename_file(temporary_path, path, options.overwrite);
   if (!is_written) {
     auto error = errno == EEXIST
                      ? make_input_error("{} already exists and is not overwritten", path.native())

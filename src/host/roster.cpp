@@ -62,7 +62,7 @@ std::span<const TableColumn> get_columns() {
                        "latitude longitude", "gps", "gps position", "gps location", "wkt"},
                       "");
   static const TableColumn columns[] = {
-      {get_id_headers(), true},
+      {get_id_headers(), true, true},
       {{"role", "type", "device type"}, true},
       {get_site_headers()},
       {{"x_m", "x", "x metres", "x meters", "easting", "easting m", "eastings", "utm easting",

@@ -147,6 +147,13 @@ Result<FieldIndices> map_columns(const Record& header, std::span<const TableColu
         std::ranges::count(header, normalize_header(header[*index]), normalize_header) > 1) {
       return make_input_error("the header has more than one column {:?}", header[*index]);
     }
+    if (!index || !column.is_exclusive) continue;
+    Record other_headers = header;
+    other_headers[*index].clear();
+    if (const auto other = find_field_index(other_headers, column)) {
+      return make_input_error("columns {:?} and {:?} could both hold the {}; rename one",
+                              header[*index], header[*other], column.names.front());
+    }
   }
   return indices;
 }

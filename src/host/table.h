@@ -15,6 +15,8 @@ struct TableColumn {
   /// Accepted headers; the first is used in messages. Case, spaces and punctuation are ignored.
   std::vector<std::string_view> names;
   bool is_required = false;
+  /// If set, a table with two of the accepted headers is ambiguous. Otherwise the first one counts.
+  bool is_exclusive = false;
 };
 
 struct TableRow {

@@ -150,3 +150,42 @@ def test_device_above_the_header_is_refused(run_json, command, text):
     run_json("provision roster.csv")
     Path("sorted.csv").write_text(text)
     assert "row 2 names a device" in run_json(command, "sorted.csv", expected_status=2)["error"]
+
+
+@pytest.mark.parametrize("old_id", [1, 10, 11])
+def test_unsubmitted_replacement_can_be_withdrawn(run_json, old_id):
+    sign_moves(run_json, "move 1 10 --to 2")
+    expected = {path: path.read_bytes() for path in Path("identities").glob("*.identity")}
+    run_json(f"replace {old_id} --with 20 --yes")
+    assert run_json("authority withdraw", old_id)["revoked_ids"] == []
+    assert run_json("provision roster.csv")["updated_count"] == 0
+    assert {path: path.read_bytes() for path in expected} == expected
+    assert run_json("move 12 --to 2 --dry-run")["listed_ids"] == []
+    assert sign_moves(run_json, "move 12 --to 2") == {1: 2, 10: 2, 12: 2}
+    assert "--spare" in run_json("replace 12 --with 20 --yes", expected_status=2)["error"]
+
+
+def test_replacement_that_a_later_move_repeats_cannot_be_withdrawn(run_json):
+    run_json("replace 1 --with 20 --yes")
+    sign_moves(run_json, "move 12 --to 2")
+    assert "builds on" in run_json("authority withdraw 1", expected_status=2)["error"]
+
+
+def test_controller_does_not_return_to_a_revoked_pump(run_json):
+    sign_moves(run_json, "move 10 --to 2")
+    run_json("revoke 1 --yes")
+    assert "which is revoked" in run_json("move 10 --back --yes", expected_status=2)["error"]
+
+
+def test_two_id_columns_are_ambiguous(run_json):
+    Path("lost.csv").write_text("ID,Device ID\n1,12\n")
+    assert "could both" in run_json("revoke --file lost.csv --yes", expected_status=2)["error"]
+
+
+def test_backup_is_written_on_a_file_system_without_exclusive_renames(run_json, bin_directory):
+    injection = ["strace", "--trace=renameat2", "--inject=renameat2:error=EINVAL"]
+    command = [*injection, bin_directory / "fieldmesh", "authority", "backup", "backup.json"]
+    assert subprocess.run(command, capture_output=True).returncode == 0
+    assert "already exists" in subprocess.run(command, capture_output=True, text=True).stderr
+    assert [path.name for path in Path().glob("backup*")] == ["backup.json"]
+    run_json("authority restore backup.json --authority new")

@@ -139,3 +139,12 @@ def test_systemd_unit_is_valid_and_sandboxed(package_prefix, name):
     assert run_program(*analyze, "verify", "--man=no", "--recursive-errors=no", unit) == ""
     # The exposure ranges from 0 to 100.
     run_program(*analyze, "security", "--offline=yes", "--threshold=20", unit)
+
+
+def test_upgrade_restarts_services_without_their_dependencies(tmp_path):
+    (tmp_path / "run/systemd/system").mkdir(parents=True)
+    (tmp_path / "systemctl").symlink_to("/bin/echo")
+    environment = {"PATH": str(tmp_path), "DPKG_ROOT": str(tmp_path)}
+    script = REPOSITORY_ROOT / "packaging/debian/postinst"
+    restart_call = run_program("/bin/sh", script, "configure", env=environment).splitlines()[-1]
+    assert {"try-restart", "--job-mode=ignore-requirements"} <= set(restart_call.split())
