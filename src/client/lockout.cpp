@@ -3,6 +3,7 @@
 #include <set>
 #include <thread>
 
+#include "client/revocations.h"
 #include "host/assignment_map.h"
 #include "host/text.h"
 
@@ -194,7 +195,7 @@ Verdict make_verdict(const Lockout& lockout) {
 
 Result<Lockout> query_lockout(const RequestSender& send_request, const std::vector<Site>& sites,
                               const LockoutQuery& query) {
-  FIELDMESH_TRY_ASSIGN(const Json revocations, send_request({{"method", "revocations"}}));
+  FIELDMESH_TRY_ASSIGN(const Json revocations, fetch_revocations(send_request));
   // In this order, the state of the summaries includes every listed revocation.
   FIELDMESH_TRY_ASSIGN(const Json state, fetch_summaries(send_request, query));
   const std::set<NodeId> revoked_ids = revocations.at("revoked");

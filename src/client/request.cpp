@@ -41,6 +41,9 @@ T parse_string_field(const char* name, const Json& field,
 
 }  // namespace
 
+RequestFailure::RequestFailure(const char* code, std::string_view message)
+    : std::runtime_error(fmt::format("{:.4096}", message)), code_(code) {}
+
 RequestFailure::RequestFailure(SendError error)
     : RequestFailure(get_error_code(error), describe_send_error(error)) {}
 

@@ -11,8 +11,8 @@ namespace fieldmesh::client {
 /// Thrown to answer the current request with an error.
 class RequestFailure : public std::runtime_error {
  public:
-  RequestFailure(const char* code, std::string_view message)
-      : std::runtime_error(std::string(message)), code_(code) {}
+  /// Shortens a `message` that quotes much of the request, so that the reply fits in one line.
+  RequestFailure(const char* code, std::string_view message);
   explicit RequestFailure(SendError error);
 
   const char* get_code() const { return code_; }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <utility>
+#include "client/revocations.h"
 
 #include "host/text.h"
 
@@ -161,15 +162,15 @@ NodeId ValveClient::find_pump(const Site& site) const {
 }
 
 Reply<std::set<NodeId>> ValveClient::list_own_controllers() {
-  const Json state_request{{"method", "revocations"}};
-  FIELDMESH_TRY_ASSIGN(const Json state, client_.call_method<Json>(
-                                             timeout_, &NodeClient::send_request, state_request));
+  const auto send_request = [this](const Json& request) {
+    return client_.call_method<Json>(timeout_, &NodeClient::send_request, request);
+  };
+  FIELDMESH_TRY_ASSIGN(const Json state, fetch_revocations(send_request));
   assignments_ = parse_assignments(state.at("assignments"));
   revoked_ids_ = state.at("revoked").get<std::set<NodeId>>();
   std::set<NodeId> ids;
   for (Json request{{"method", "controllers"}};; request["after"] = *ids.rbegin()) {
-    FIELDMESH_TRY_ASSIGN(const Json page,
-                         client_.call_method<Json>(timeout_, &NodeClient::send_request, request));
+    FIELDMESH_TRY_ASSIGN(const Json page, send_request(request));
     if (page.at("controllers").empty()) break;
     ids.merge(page.at("controllers").get<std::set<NodeId>>());
   }

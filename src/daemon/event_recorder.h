@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <utility>
 
 #include "core/observer.h"
@@ -40,6 +41,7 @@ class EventRecorder final : public Observer {
   /// Consecutive revocations become one event.
   std::vector<NodeId> revoked_ids_;
   client::Timestamp revoked_at_;
+  std::set<NodeId> reported_ids_;
   Changes changes_;
   bool has_changes_ = false;
 };

@@ -5,6 +5,9 @@
 namespace fieldmesh::daemon {
 namespace {
 
+/// The reply's envelope with the longest request id, and the fields that a page gets last.
+constexpr std::size_t kReplyOverheadBytes = 80;
+
 client::Status get_status(NodeHost& host, const Request& request) {
   request.reject_unknown_fields();
 
@@ -38,15 +41,27 @@ client::Status get_status(NodeHost& host, const Request& request) {
 }
 
 // Enumerating the RevocationLog instead would search every stored order for each id.
-Json list_revocations(NodeHost& host, const Request& request) {
+Json list_revocations(NodeHost& host, Request& request) {
+  const auto first_id = request.take_optional<NodeId>("first");
   request.reject_unknown_fields();
 
   const RevocationState state = host.get_node().get_status().mesh.state;
+  Json result{{"epoch", state.epoch}, {"state_digest", encode_hex(state.digest)}, {"next", Json()}};
+  if (!first_id) result["revoked"] = host.get_event_log().list_revoked_ids();
   const auto order = host.get_node().find_assignment_order();
-  return {{"epoch", state.epoch},
-          {"state_digest", encode_hex(state.digest)},
-          {"revoked", host.get_event_log().list_revoked_ids()},
-          {"assignments", encode_assignments(order ? read_assignments(*order) : AssignmentMap{})}};
+  AssignmentMap table = order ? read_assignments(*order) : AssignmentMap{};
+  table.erase(table.begin(), table.lower_bound(first_id.value_or(kNoNode)));
+  std::size_t line_size = kReplyOverheadBytes + result.dump().size();
+  Json& page = result["assignments"] = Json::array();
+  for (Json& entry : encode_assignments(table)) {
+    line_size += entry.dump().size() + 1;
+    if (line_size > client::kMaxLineBytes) {
+      result.at("next") = entry.at("id");
+      break;
+    }
+    page.push_back(std::move(entry));
+  }
+  return result;
 }
 
 }  // namespace

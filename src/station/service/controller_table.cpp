@@ -1,5 +1,6 @@
 #include "station/service/controller_table.h"
 
+#include "client/revocations.h"
 #include "host/json_document.h"
 #include "pump/controller_record.h"
 
@@ -52,7 +53,8 @@ ControllerTable load_controller_table(PumpClient& pump, const PumpStore& store,
                                       const SiteIndex& sites) {
   // In this order, no row can be of a later state than `state`.
   const std::vector<ControllerRow> rows = store.load_controllers();
-  const Json state = pump.call_method({{"method", "revocations"}});
+  const Json state = *client::fetch_revocations(
+      [&pump](const Json& request) -> Result<Json> { return pump.call_method(request); });
   const auto digest = parse_hex_field<StateDigest>(state, "state_digest");
 
   ControllerTable table{pump.get_greeting().node, state.at("epoch"), state.at("revoked"),
