@@ -93,6 +93,16 @@ CREATE TABLE clock_runs (
   host_started_at_ms   INTEGER NOT NULL
 ) STRICT;
 
+-- One row for each outcome of a valve command that no message in the inbox reports.
+CREATE TABLE valve_changes (
+  serial       INTEGER PRIMARY KEY,
+  after_cursor INTEGER NOT NULL,
+  destination  INTEGER NOT NULL,
+  stream       INTEGER NOT NULL,
+  sequence     INTEGER NOT NULL
+) STRICT;
+CREATE INDEX valve_changes_by_cursor ON valve_changes (after_cursor);
+
 -- Until this version, a valve command that had failed without an outcome was final as `unknown`.
 UPDATE commands SET valve_outcome = 9 WHERE state = 3 AND kind = 1 AND valve_outcome = 0;
 CREATE INDEX unreported_commands ON commands (destination)

@@ -41,6 +41,10 @@ void set_checkpoint_on_close(Database& database, bool is_enabled) {
                     nullptr);
 }
 
+bool is_outside_wal_mode(const Database& database) {
+  return database.query_integer<bool>("SELECT journal_mode != 'wal' FROM pragma_journal_mode");
+}
+
 Result<Database> open_existing_database(const fs::path& path) {
   // SQLite would treat an empty file as a new database and delete its write-ahead log.
   if (fs::file_size(path) < kDatabasePageBytes)
@@ -59,6 +63,8 @@ Result<Database> open_existing_database(const fs::path& path) {
   check_file_size(database);
   // Reads the pages that the next commit extends. A full check would take minutes on a large file.
   database.query_integer<std::int64_t>("SELECT max(cursor) FROM inbox");
+  // A reader of the database that this one replaces may still be using the -shm file.
+  if (is_outside_wal_mode(database)) fs::remove(path.native() + "-shm");
   database.execute_script(
       "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 16777216;"
       "PRAGMA secure_delete = FAST; PRAGMA cell_size_check = ON;");

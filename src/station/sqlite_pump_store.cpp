@@ -6,6 +6,7 @@
 #include "station/inbox_query.h"
 #include "station/reading_cursor.h"
 #include "station/schema.h"
+#include "station/valve_changes.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -78,6 +79,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
         database_.execute_statement("INSERT INTO gaps VALUES (?, ?, ?, ?, ?)", source, next.stream,
                                     next.sequence, message_count, clock_.get_wall_time());
       }
+      record_valve_changes(database_, batch, last_cursor_);
       for (const Command& command : batch.commands) upsert_command(command);
       for (const auto& [destination, request_id] : batch.cancels) {
         if (request_id.empty()) continue;

@@ -186,3 +186,34 @@ def test_report_of_a_command_that_the_database_lacks_is_published(local_mesh, st
     event = broker.read_event("valve")
     assert (event["message_id"], event["action"]) == (command["message_id"], "open")
     assert (event["state"], event["duration_s"]) == ("applied", None)
+
+
+@pytest.mark.parametrize("is_bridge_running", [False, True])
+def test_outcome_without_a_report_is_published(local_mesh, station, broker, is_bridge_running):
+    local_mesh.stop_node(RELAY)
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP)
+    if is_bridge_running:
+        broker.start_bridge()
+        broker.wait_for_bridge()
+    pump = local_mesh.connect_client(PUMP)
+    command = pump.call_method("valve_open", controller=RELAY, duration_s=600)
+    pump.call_method("valve_cancel", controller=RELAY)
+    if not is_bridge_running:
+        broker.start_bridge()
+    event = broker.read_event("valve")
+    assert (event["message_id"], event["state"]) == (command["message_id"], "cancelled")
+
+
+def test_repeated_cancel_withdraws_no_later_close(local_mesh, station, broker):
+    local_mesh.stop_node(RELAY)
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP)
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    cancel = {"id": "cancel-1", "action": "cancel"}
+    for command in (cancel, {"action": "close"}):
+        assert "result" in broker.send_command("valve", **command)
+    assert broker.send_command("valve", **cancel)["result"]["duplicate"]
+    assert station.post_json(f"controllers/{RELAY}/valve", **cancel)["duplicate"]
+    assert [command["state"] for command in station.get_valve_commands()] == ["queued"]

@@ -6,7 +6,7 @@ import time
 
 import pytest
 from local_mesh import PUMP, find_free_port, wait_until
-from test_station_data import parse_csv
+from test_station_data import parse_csv, start_export
 
 
 def restore_pump(station, backup, loss):
@@ -59,6 +59,19 @@ def test_cursor_from_another_restore_of_the_backup_skips_nothing(station, tmp_pa
     station.deliver_readings(b"second restore")
     error = station.get_json(f"readings?after={cursor}", 400)["error"]
     assert error["code"] in ("cursor_unknown", "cursor_ahead")
+
+
+def test_stalled_export_does_not_block_a_new_database(local_mesh, station):
+    station.insert_old_readings(40_000)
+    station.deliver_readings(b"in the log")
+    station.start_server()
+    assert start_export(station).status == 200
+    local_mesh.stop_node(PUMP)
+    for name in ("station.db", "station.db-wal"):
+        (station.directory / name).rename(station.directory / f"old.{name}")
+    local_mesh.start_nodes(PUMP)
+    station.deliver_readings(b"new")
+    assert station.get_reading_texts() == ["in the log", "new"]
 
 
 def test_pruned_and_future_cursors_are_refused(station):

@@ -34,9 +34,9 @@ void CommandChannel::apply_delay(const SqlitePumpStore& store,
   bool is_retry = false;
   std::optional<NodeId> superseded;
   for (const NodeId controller : controllers) {
-    is_retry = is_retry || store.find_request(request.contains("controller")
-                                                  ? id
-                                                  : fmt::format("{}/{}", id, controller));
+    const std::string stored_id =
+        request.contains("controller") ? id : fmt::format("{}/{}", id, controller);
+    is_retry = is_retry || store.find_request(stored_id) || store.find_cancel(stored_id);
     for (const Command& command : store.list_valve_commands(controller, kMaxComparedCommandCount)) {
       if (command.created_at >= now - delay && command.created_at <= now + kMinDelay &&
           !own_commands_.contains({controller, client::format_message_id(command.id)})) {

@@ -27,10 +27,9 @@ Json parse_valve_body(client::Request& body) {
   return request;
 }
 
-/// A cancel or a status stores no command, so its `id` only labels the response.
+/// A status changes nothing, so its `id` only labels the response.
 void add_request_id(const std::optional<std::string>& id, Json& request) {
-  const Json& method = request.at("method");
-  if (id && method != "valve_cancel" && method != "valve_status") request["request_id"] = *id;
+  if (id && request.at("method") != "valve_status") request["request_id"] = *id;
 }
 
 std::vector<NodeId> list_members(const std::optional<std::string>& block, const SiteIndex& sites) {

@@ -8,6 +8,7 @@
 
 #include "crypto/host_crypto.h"
 #include "station/service/reading_query.h"
+#include "station/valve_changes.h"
 #include "station/valve_json.h"
 
 namespace fieldmesh::station {
@@ -153,15 +154,11 @@ void MqttSession::record_progress() {
 
 void MqttSession::load_events() {
   try {
+    const InboxCursor last_cursor = station_.directory.open_store().get_last_inbox_cursor();
     const Database database = station_.directory.open_database();
     std::vector<StoredMessage> batch =
         query_inbox(database, {.after = loaded_cursor_, .max_count = kBatchMessageCount});
-    const auto sites = station_.sites.get_snapshot().index;
-    for (StoredMessage& stored : batch) {
-      bound_send_time(database, *sites, stored);
-      events_.push_back({stored.message.cursor, encode_event(stored, *sites)});
-      loaded_cursor_ = stored.message.cursor;
-    }
+    append_events(database, batch, batch.empty() ? last_cursor : batch.back().message.cursor);
     error_.reset();
     if (batch.size() < kBatchMessageCount) poll_time_ = get_steady_time() + kPollInterval;
   } catch (const DatabaseError& error) {
@@ -171,6 +168,31 @@ void MqttSession::load_events() {
   }
   // Throws if the node has restarted, in which case the events may be from another history.
   pump_.value().get_status();
+}
+
+// Each change precedes the next message, so the cursor of that message stands for it too.
+void MqttSession::append_events(const Database& database, std::vector<StoredMessage>& batch,
+                                InboxCursor last) {
+  const auto changes = query_valve_changes(database, loaded_change_serial_, loaded_cursor_, last);
+  const auto sites = station_.sites.get_snapshot().index;
+  auto change = changes.begin();
+  const auto append_changes_before = [&](InboxCursor cursor) {
+    for (; change != changes.end() && change->after_cursor < cursor; ++change) {
+      const auto command =
+          station_.directory.open_store().find_command(change->controller, change->command_id);
+      if (command)
+        events_.push_back({loaded_cursor_, make_event(fmt::to_string(change->controller), "valve",
+                                                      encode_valve_status(*command))});
+      loaded_change_serial_ = change->serial;
+    }
+  };
+  for (StoredMessage& stored : batch) {
+    append_changes_before(stored.message.cursor);
+    bound_send_time(database, *sites, stored);
+    events_.push_back({stored.message.cursor, encode_event(stored, *sites)});
+    loaded_cursor_ = stored.message.cursor;
+  }
+  append_changes_before(InboxCursor{UINT64_MAX});
 }
 
 std::optional<MqttMessage> MqttSession::encode_event(const StoredMessage& stored,

@@ -27,6 +27,7 @@ class MqttSession {
 
  private:
   struct Event {
+    /// The last message that this event or an earlier one publishes.
     InboxCursor cursor;
     /// Empty for a malformed valve report.
     std::optional<MqttMessage> message;
@@ -40,6 +41,7 @@ class MqttSession {
   void connect_to_pump();
   void record_progress();
   void load_events();
+  void append_events(const Database& database, std::vector<StoredMessage>& batch, InboxCursor last);
   std::optional<MqttMessage> encode_event(const StoredMessage& stored,
                                           const SiteIndex& sites) const;
   void publish_queued_messages();
@@ -62,6 +64,7 @@ class MqttSession {
   /// When to connect to the node or to query the inbox again.
   SteadyTime poll_time_;
   InboxCursor loaded_cursor_{};
+  std::uint64_t loaded_change_serial_ = 0;
   std::deque<Event> events_;
   std::deque<SentEvent> sent_events_;
   std::deque<MqttMessage> commands_;

@@ -1,0 +1,26 @@
+// The outcomes of valve commands that no message in the inbox reports, such as a cancellation.
+#pragma once
+
+#include "pump/pump_store.h"
+#include "station/database.h"
+
+namespace fieldmesh::station {
+
+struct ValveChange {
+  /// Increases with each change.
+  std::uint64_t serial;
+  /// The last message in the inbox at the time.
+  InboxCursor after_cursor;
+  NodeId controller;
+  MessageId command_id;
+};
+
+/// Call it before the commands of `batch` are written. `last_cursor` excludes its messages.
+void record_valve_changes(Database& database, const PumpBatch& batch, InboxCursor last_cursor);
+
+/// Returns the changes after `after_serial` whose `after_cursor` is from `first` to `last`, in
+/// order.
+std::vector<ValveChange> query_valve_changes(const Database& database, std::uint64_t after_serial,
+                                             InboxCursor first, InboxCursor last);
+
+}  // namespace fieldmesh::station
