@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
+#include "station/system_wall_clock.h"
 #include "support/temporary_directory.h"
 
 namespace fieldmesh::daemon {
@@ -57,6 +60,41 @@ TEST_F(DataDirectoryTest, BootHistoryBoundsCursorsFromEarlierBoots) {
   EXPECT_EQ(find_shared_cursor(boots, BootId{1}, InboxCursor{10}), InboxCursor{10});
   EXPECT_EQ(find_shared_cursor(boots, BootId{1}, InboxCursor{40}), InboxCursor{20});
   EXPECT_EQ(find_shared_cursor(boots, BootId{9}, InboxCursor{10}), InboxCursor{0});
+}
+
+struct UnanchoredDirectoryTest : DataDirectoryTest {
+  /// Writes a pump's files as version 0.1.0 leaves them, and returns a time during its last run.
+  WallTime write_released_files() {
+    EXPECT_TRUE(open_directory());  // A controller's directory has no anchor either.
+    identity.certificate.role = Role::kPump;
+    std::this_thread::sleep_for(20ms);
+    const WallTime contact_time = station::get_system_time();
+    for (const char* name : {"flash.bin", "station.db", "http.token"})
+      EXPECT_TRUE(write_file_atomically(path / name, "old"));
+    return contact_time;
+  }
+  bool is_restored(WallTime last_contact_at) {
+    DataDirectory directory = open_directory().value();
+    EXPECT_TRUE(directory.detect_unanchored_restore(last_contact_at));
+    return directory.is_restored();
+  }
+};
+
+TEST_F(UnanchoredDirectoryTest, OriginalIsCurrentAndKeepsItsToken) {
+  EXPECT_FALSE(is_restored(write_released_files()));
+  EXPECT_FALSE(is_restored(WallTime{}));
+  EXPECT_EQ(read_file(path / "http.token").value(), "old");
+}
+
+TEST_F(UnanchoredDirectoryTest, CopyIsRestoredAndGetsANewToken) {
+  const WallTime now = write_released_files();
+  EXPECT_TRUE(is_restored(now - 1h));
+  EXPECT_TRUE(is_restored(now));
+  EXPECT_NE(read_file(path / "http.token").value(), "old");
+}
+
+TEST_F(UnanchoredDirectoryTest, CopyUnderASlowClockIsRestored) {
+  EXPECT_TRUE(is_restored(write_released_files() + 1h));
 }
 
 }  // namespace

@@ -1,0 +1,104 @@
+"""A pump whose station.db is truncated, or has a damaged page."""
+
+import os
+import signal
+import sqlite3
+import subprocess
+from contextlib import closing
+
+import pytest
+from local_mesh import PUMP, RELAY, wait_until
+
+PAGE_BYTES = 4096
+
+
+def find_root_offset(path, name):
+    with closing(sqlite3.connect(f"file:{path}?immutable=1", uri=True)) as database:
+        query = "SELECT rootpage FROM sqlite_schema WHERE name = ?"
+        return (database.execute(query, (name,)).fetchone()[0] - 1) * PAGE_BYTES
+
+
+def write_bytes_at(path, offset, data):
+    with open(path, "r+b") as file:
+        file.seek(offset)
+        file.write(data)
+
+
+@pytest.mark.parametrize(
+    ("stop_signal", "lost_byte_count"), [(signal.SIGTERM, 100), (signal.SIGKILL, 3 * PAGE_BYTES)]
+)
+def test_truncated_database_is_refused(local_mesh, station, tmp_path, stop_signal, lost_byte_count):
+    station.deliver_readings(*[b"x" * 200] * 150)
+    local_mesh.stop_node(PUMP, signal.SIGTERM)
+    local_mesh.start_nodes(PUMP)
+    station.deliver_readings(*[b"y" * 200] * 30)
+    local_mesh.stop_node(PUMP, stop_signal)
+    path = station.directory / "station.db"
+    os.truncate(path, path.stat().st_size - lost_byte_count)
+    contents = path.read_bytes()
+    command = local_mesh.get_daemon_command(PUMP)
+    result = subprocess.run(command, capture_output=True, text=True, timeout=10)
+    assert result.returncode == 1 and "truncated" in result.stderr
+    assert path.read_bytes() == contents
+    assert "truncated" in station.run_command("backup", tmp_path / "b", expected_status=1).stderr
+
+
+def test_backup_of_a_damaged_index_fails(local_mesh, station, tmp_path):
+    request_id = "an id that is found once in its index"
+    pump = local_mesh.connect_client(PUMP)
+    pump.call_method("send", destination=RELAY, payload="00", request_id=request_id)
+    local_mesh.stop_node(PUMP, signal.SIGTERM)
+    path = station.directory / "station.db"
+    page_offset = find_root_offset(path, "commands_by_request")
+    write_bytes_at(path, path.read_bytes().index(request_id.encode(), page_offset), b"A")
+    result = station.run_command("backup", tmp_path / "backup", expected_status=1)
+    assert "commands_by_request" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "commands",
+        "commands_by_request",
+        "commands_by_state",
+        "commands_by_kind",
+        "sqlite_autoindex_commands_1",
+        "closed_streams",
+        "inbox_by_source",
+        "inbox_minutes",
+    ],
+)
+def test_damaged_page_stops_no_close_and_no_request_ends_the_daemon(
+    local_mesh, station, run_on_node, name
+):
+    station.deliver_readings(b"first")
+    run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", "--wait")
+    pump = local_mesh.connect_client(PUMP)
+    message_id = pump.send_message(b"message", RELAY)
+    assert pump.await_message(message_id, RELAY) == "acknowledged"
+    local_mesh.stop_node(PUMP, signal.SIGTERM)
+    path = station.directory / "station.db"
+    write_bytes_at(path, find_root_offset(path, name), bytes(PAGE_BYTES))
+    local_mesh.start_nodes(PUMP)
+
+    pump, controller = local_mesh.connect_client(PUMP), local_mesh.connect_client(RELAY)
+
+    def send_request(method, **parameters):
+        pump.write_request(method, **parameters)
+        reply = pump.read_object()
+        assert "result" in reply or reply["error"]["code"] == "storage_failure"
+
+    assert controller.call_method("valve_state")["open"]
+    send_request("await", destination=RELAY, message_id=message_id)
+    send_request("valve_close", controller=RELAY, request_id="close")
+    wait_until(lambda: not controller.call_method("valve_state")["open"])
+    # The next boot of the controller opens a new stream.
+    local_mesh.stop_node(RELAY)
+    local_mesh.start_nodes(RELAY)
+    local_mesh.connect_client(RELAY).send_message(b"second")
+    assert "malformed" in wait_until(lambda: local_mesh.get_status(PUMP)["storage_error"])
+    for method in ("valve_status", "valve_cancel"):
+        send_request(method, controller=RELAY)
+    send_request("controllers")
+    with pytest.raises(subprocess.TimeoutExpired):
+        local_mesh.nodes[PUMP].wait(2)

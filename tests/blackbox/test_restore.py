@@ -1,0 +1,73 @@
+"""A pump that starts from a backup, or from another copy of its directory."""
+
+import filecmp
+import shutil
+import signal
+
+import pytest
+from local_mesh import PUMP, RELAY, THIEF, wait_until
+
+SOCKET_PATTERN = shutil.ignore_patterns("node.sock")
+
+
+def restore_changed_files(copy, directory):
+    """Like rsync --inplace --checksum --delete."""
+    for path in directory.iterdir():
+        if not (copy / path.name).exists():
+            path.unlink()
+    for path in copy.iterdir():
+        target = directory / path.name
+        if not target.exists() or not filecmp.cmp(path, target, shallow=False):
+            shutil.copyfile(path, target)
+
+
+@pytest.mark.parametrize("later_event", ["restart", "revocation", "stop"])
+def test_restore_in_place_is_detected(local_mesh, station, run_on_node, tmp_path, later_event):
+    station.deliver_readings(b"first")
+    local_mesh.nodes[PUMP].send_signal(signal.SIGSTOP)
+    shutil.copytree(station.directory, tmp_path / "copy", ignore=SOCKET_PATTERN)
+    local_mesh.nodes[PUMP].send_signal(signal.SIGCONT)
+    if later_event == "restart":
+        local_mesh.stop_node(PUMP)
+        local_mesh.start_nodes(PUMP)
+        assert not local_mesh.get_status(PUMP)["quarantined"]
+    elif later_event == "revocation":
+        run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")
+    local_mesh.stop_node(PUMP, signal.SIGTERM if later_event == "stop" else signal.SIGKILL)
+    local_mesh.stop_node(RELAY)
+    restore_changed_files(tmp_path / "copy", station.directory)
+    local_mesh.start_nodes(PUMP)
+    assert local_mesh.get_status(PUMP)["quarantined"]
+
+
+def test_backup_has_the_orders_but_no_key_and_no_current_site_list(
+    local_mesh, station, run_on_node, tmp_path
+):
+    run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")
+    wait_until(lambda: local_mesh.get_status(PUMP)["key_id"])
+    shutil.copy(station.site_list_path, station.directory)
+    backup = tmp_path / "backup"
+    station.run_command("backup", backup)
+    local_mesh.stop_node(RELAY)
+    local_mesh.stop_node(PUMP)
+    image = (backup / "flash.bin").read_bytes()
+    # One order takes one page, and a key would take another.
+    assert sum(image[offset] != 0xFF for offset in range(0, len(image), 4096)) == 1
+    assert not (backup / "sites.json").exists()
+    assert filecmp.cmp(backup / "sites.backup.json", station.site_list_path)
+    shutil.rmtree(station.directory)
+    shutil.copytree(backup, station.directory)
+    local_mesh.start_nodes(PUMP)
+    assert local_mesh.get_status(PUMP)["quarantined"]
+    assert local_mesh.connect_client(PUMP).call_method("revocations")["revoked"] == [THIEF]
+
+
+def test_station_that_starts_before_the_restored_node_has_tokens(local_mesh, station, tmp_path):
+    station.run_command("backup", tmp_path / "backup")
+    local_mesh.stop_node(PUMP)
+    shutil.rmtree(station.directory)
+    shutil.copytree(tmp_path / "backup", station.directory)
+    station.start_server()
+    local_mesh.start_nodes(PUMP)
+    station.token = (station.directory / "http.token").read_text().strip()
+    station.post_json("orders", order=(local_mesh.network / "rotate.order").read_text())
