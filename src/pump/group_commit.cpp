@@ -46,18 +46,24 @@ void GroupCommit::stage_closed_stream(const ClosedStream& closed) {
 }
 
 void GroupCommit::stage_command_state(NodeId destination, MessageId id, MessageState state) {
-  if (CommandUpdate* update = stage_command(destination, id)) {
+  run_or_defer({destination, id}, [this, destination, id, state] {
+    CommandUpdate* update = stage_command(destination, id);
+    if (!update) return;
     update->command.state = state;
     update->command.updated_at = wall_clock_.get_wall_time();
     update->is_settled = true;
-  }
+  });
 }
 
 void GroupCommit::discard_revoked_messages() {
-  std::uint64_t cursor = to_underlying(last_cursor_) - batch_.messages.size();
   std::erase_if(batch_.messages, [this](const InboxMessage& message) {
     return context_.revocations.is_revoked(message.source);
   });
+  assign_cursors();
+}
+
+void GroupCommit::assign_cursors() {
+  std::uint64_t cursor = to_underlying(store_.get_last_inbox_cursor());
   for (InboxMessage& message : batch_.messages) message.cursor = InboxCursor{++cursor};
   last_cursor_ = InboxCursor{cursor};
 }
@@ -83,22 +89,33 @@ GroupCommit::CommandUpdate* GroupCommit::stage_command(NodeId destination, Messa
 void GroupCommit::stage_valve_report(NodeId source, ByteView payload) {
   const auto report = parse_valve_report(payload);
   if (!report) return;
-  if (stage_command(source, report->command_id) != nullptr) {
-    stage_valve_outcome(source, report->command_id, report->outcome);
-  } else {
-    // It is from a lost disk or another pump, or is a close that the disk has refused.
-    record_valve_conflict(source);
-  }
+  stage_valve_outcome(source, report->command_id, report->outcome);
+  // It is from a lost disk or another pump, or is a close that the disk has refused.
+  if (!command_updates_.contains({source, report->command_id})) record_valve_conflict(source);
 }
 
 void GroupCommit::stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome) {
-  CommandUpdate* update = stage_command(destination, id);
-  if (!update || update->command.kind != MessageKind::kValve) return;
-  const ValveOutcome next = advance_outcome(update->command.valve_outcome, outcome);
-  if (next != outcome) record_valve_conflict(destination);
-  if (std::exchange(update->command.valve_outcome, next) == next) return;
-  update->command.updated_at = wall_clock_.get_wall_time();
-  update->is_reported |= !is_outcome_pending(next);
+  run_or_defer({destination, id}, [this, destination, id, outcome] {
+    CommandUpdate* update = stage_command(destination, id);
+    if (!update || update->command.kind != MessageKind::kValve) return;
+    const ValveOutcome next = advance_outcome(update->command.valve_outcome, outcome);
+    if (next != outcome) record_valve_conflict(destination);
+    if (std::exchange(update->command.valve_outcome, next) == next) return;
+    update->command.updated_at = wall_clock_.get_wall_time();
+    update->is_reported |= !is_outcome_pending(next);
+  });
+}
+
+void GroupCommit::run_or_defer(const CommandKey& key, const std::function<void()>& update) {
+  const bool is_applied = !deferred_updates_.contains(key) && try_store_access(update);
+  if (!is_applied && deferred_updates_.size() < kMaxDeferredUpdateCount)
+    deferred_updates_.emplace(key, update);
+}
+
+void GroupCommit::retry_deferred_updates() {
+  if (deferred_updates_.empty() || context_.clock.get_time() < deferred_retry_at_) return;
+  deferred_retry_at_ = context_.clock.get_time() + kCommitRetryInterval;
+  for (const auto& [key, update] : std::exchange(deferred_updates_, {})) run_or_defer(key, update);
 }
 
 std::vector<ValveCommandStatus> GroupCommit::list_valve_statuses(NodeId controller) const {
@@ -128,31 +145,75 @@ void GroupCommit::schedule_commit() {
   if (deadline_ == kNever) deadline_ = context_.clock.get_time() + kGroupCommitDelay;
 }
 
-bool GroupCommit::commit_with_commands(std::vector<Command> new_commands,
-                                       std::vector<CancelRequest> cancels) {
+bool GroupCommit::commit_writes() { return commit_with_commands({}, {}) && deadline_ == kNever; }
+
+bool GroupCommit::commit_new_commands(const std::vector<Command>& commands,
+                                      const std::vector<CancelRequest>& cancels) {
+  // A damaged page may stop only the staged writes.
+  return commit_with_commands(commands, cancels) ||
+         store_.commit_batch({.commands = commands, .cancels = cancels});
+}
+
+bool GroupCommit::commit_with_commands(const std::vector<Command>& commands,
+                                       const std::vector<CancelRequest>& cancels) {
+  retry_deferred_updates();
+  deadline_ = context_.clock.get_time() + kCommitRetryInterval;
   // An order that is verified but not stored may revoke the source of a staged message.
-  if (context_.revocations.has_lost_orders() && !batch_.messages.empty()) {
-    deadline_ = context_.clock.get_time() + kCommitRetryInterval;
-    return false;
+  if (context_.revocations.has_lost_orders() && !batch_.messages.empty()) return false;
+  has_failed_ = !commit_except({}, commands, cancels);
+  if (!has_failed_) {
+    deadline_ = kNever;
+    return true;
   }
-  batch_.commands = std::move(new_commands);
-  batch_.cancels = std::move(cancels);
+  // A store that is too full for readings has reserved space for everything else.
+  std::set<NodeId> held_ids;
+  for (const InboxMessage& message : batch_.messages) {
+    if (message.kind != MessageKind::kValve) held_ids.insert(message.source);
+  }
+  const bool has_other_writes = !commands.empty() || !cancels.empty() ||
+                                !command_updates_.empty() || batch_.borrowed_ids ||
+                                controllers_.size() > held_ids.size();
+  return !held_ids.empty() && has_other_writes && commit_except(held_ids, commands, cancels);
+}
+
+bool GroupCommit::commit_except(const std::set<NodeId>& held_ids,
+                                const std::vector<Command>& commands,
+                                const std::vector<CancelRequest>& cancels) {
+  std::optional<PumpBatch> whole_batch;
+  if (!held_ids.empty()) whole_batch = batch_;
+  PumpBatch held_rows = take_rows(held_ids);
+  assign_cursors();
+  batch_.commands = commands;
+  batch_.cancels = cancels;
   for (const auto& [key, update] : command_updates_) batch_.commands.push_back(update.command);
   batch_.controllers.clear();
   for (const auto& [id, record] : controllers_) {
-    batch_.controllers.push_back(encode_controller_row(id, *record));
+    if (!held_ids.contains(id)) batch_.controllers.push_back(encode_controller_row(id, *record));
   }
-  has_failed_ = !store_.commit_batch(batch_);
-  if (has_failed_) {
-    deadline_ = context_.clock.get_time() + kCommitRetryInterval;
-    return false;
+  const bool is_stored = store_.commit_batch(batch_);
+  if (is_stored) {
+    notify_observer();
+    batch_ = std::move(held_rows);
+    std::erase_if(controllers_, [&](const auto& entry) { return !held_ids.contains(entry.first); });
+    command_updates_.clear();
+  } else if (whole_batch) {
+    batch_ = std::move(*whole_batch);
   }
-  notify_observer();
-  batch_ = {};
-  controllers_.clear();
-  command_updates_.clear();
-  deadline_ = kNever;
-  return true;
+  assign_cursors();
+  return is_stored;
+}
+
+PumpBatch GroupCommit::take_rows(const std::set<NodeId>& sources) {
+  PumpBatch taken;
+  const auto move_rows = [&](auto& rows, auto& taken_rows) {
+    const auto has_source = [&](const auto& row) { return sources.contains(row.source); };
+    std::ranges::copy_if(rows, std::back_inserter(taken_rows), has_source);
+    std::erase_if(rows, has_source);
+  };
+  move_rows(batch_.messages, taken.messages);
+  move_rows(batch_.closed_streams, taken.closed_streams);
+  move_rows(batch_.gaps, taken.gaps);
+  return taken;
 }
 
 void GroupCommit::notify_observer() const {

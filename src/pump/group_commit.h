@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <utility>
 
 #include "core/transport/transport_context.h"
 #include "pump/controller_record.h"
 #include "pump/pump_store.h"
+#include "pump/store_error.h"
 #include "pump/valve_status.h"
 
 namespace fieldmesh {
@@ -44,17 +46,19 @@ class GroupCommit {
 
   /// When commit_writes() is due; kNever if nothing is staged.
   Instant get_deadline() const { return deadline_; }
-  [[nodiscard]] bool commit_writes() { return commit_with_commands({}, {}); }
+  /// If the store refuses the writes, commits those that do not depend on a staged reading. Returns
+  /// true if nothing remains staged.
+  [[nodiscard]] bool commit_writes();
   /// Writes the arguments, with the staged writes if possible. They are discarded on failure.
   [[nodiscard]] bool commit_new_commands(const std::vector<Command>& commands,
-                                         const std::vector<CancelRequest>& cancels) {
-    // A store that is too full for readings may have reserved space for closing a valve.
-    return commit_with_commands(commands, cancels) ||
-           store_.commit_batch({.commands = commands, .cancels = cancels});
-  }
+                                         const std::vector<CancelRequest>& cancels);
+  /// True if the store has refused some of the staged writes.
   bool has_failed() const { return has_failed_; }
+  /// True if the record and every message of `controller` are durable.
+  bool is_committed(NodeId controller) const { return !controllers_.contains(controller); }
 
  private:
+  using CommandKey = std::pair<NodeId, MessageId>;
   struct CommandUpdate {
     Command command;
     bool is_settled = false;
@@ -66,8 +70,19 @@ class GroupCommit {
   void stage_valve_report(NodeId source, ByteView payload);
   void apply_staged_updates(std::vector<Command>& commands) const;
   void schedule_commit();
-  [[nodiscard]] bool commit_with_commands(std::vector<Command> new_commands,
-                                          std::vector<CancelRequest> cancels);
+  /// Returns true if `commands` and `cancels` are stored.
+  [[nodiscard]] bool commit_with_commands(const std::vector<Command>& commands,
+                                          const std::vector<CancelRequest>& cancels);
+  /// Leaves out the records and messages of `held_ids`.
+  [[nodiscard]] bool commit_except(const std::set<NodeId>& held_ids,
+                                   const std::vector<Command>& commands,
+                                   const std::vector<CancelRequest>& cancels);
+  /// Moves the staged rows of `sources` to the result.
+  PumpBatch take_rows(const std::set<NodeId>& sources);
+  void assign_cursors();
+  /// Keeps `update` for a later commit if the store cannot read the command that it changes.
+  void run_or_defer(const CommandKey& key, const std::function<void()>& update);
+  void retry_deferred_updates();
   void notify_observer() const;
 
   const TransportContext& context_;
@@ -75,7 +90,9 @@ class GroupCommit {
   WallClock& wall_clock_;
   PumpBatch batch_;
   std::map<NodeId, const ControllerRecord*> controllers_;
-  std::map<std::pair<NodeId, MessageId>, CommandUpdate> command_updates_;
+  std::map<CommandKey, CommandUpdate> command_updates_;
+  std::multimap<CommandKey, std::function<void()>> deferred_updates_;
+  Instant deferred_retry_at_{};
   std::set<NodeId> valve_conflicts_;
   InboxCursor last_cursor_;
   Instant deadline_ = kNever;

@@ -12,6 +12,8 @@ inline constexpr Duration kGroupCommitDelay = 25ms;
 inline constexpr Duration kCommitRetryInterval = 1s;
 /// While commits fail, further messages are dropped unacknowledged.
 inline constexpr std::size_t kMaxUncommittedMessageCount = 1024;
+/// Bounds the changes that wait for commands on a damaged page.
+inline constexpr std::size_t kMaxDeferredUpdateCount = 1024;
 /// Handshake replies, statuses and rejects that wait for the mesh. Further ones are dropped.
 inline constexpr std::size_t kMaxQueuedReplyCount = 1024;
 /// Control segments that answer a probe or a retry; receipts answer the others. Each takes a call

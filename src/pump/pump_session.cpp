@@ -19,7 +19,7 @@ bool PumpSession::is_cloned() const {
 
 void PumpSession::handle_departure() {
   sender_.fail_queued_commands();
-  valve_.handle_departure();
+  try_store_access([this] { valve_.handle_departure(); });  // The next state or boot repeats it.
 }
 
 void PumpSession::record_valve_doubt() {
@@ -46,19 +46,25 @@ void PumpSession::handle_hello(const SessionHello& hello) {
     if (handshake_) handshake_->is_reply_due = true;
     return;
   }
+  start_handshake(hello, writes_.has_failed());
+}
+
+void PumpSession::start_handshake(const SessionHello& hello, bool is_durable) {
   const ControllerRecord record =
       record_.value_or(ControllerRecord{.disk_generation = context_.get_boot_generation()});
+  const ControllerRecord& stored = is_durable ? stated_record_ : record;
   const StreamRequest request = sender_.make_request(record);
   const RevocationState& state = context_.revocations.get_state();
-  const SessionOffer offer{state.epoch,           record.position,
-                           record.last_stored,    context_.get_pump_time(),
-                           record.opened_at,      request.first,
+  const SessionOffer offer{state.epoch,           stored.position,
+                           stored.last_stored,    context_.get_pump_time(),
+                           stored.opened_at,      request.first,
                            request.anchor,        take_prefix<Bytes<4>>(state.digest),
                            record.disk_generation};
   const auto response =
       respond_to_hello(context_.crypto, context_.entropy, context_.identity, hello, offer);
   if (!response) return;
-  handshake_ = std::make_unique<Handshake>(Handshake{*response});
+  handshake_ =
+      std::make_unique<Handshake>(Handshake{.response = *response, .is_offer_durable = is_durable});
   last_hello_ = hello;
 }
 
@@ -122,11 +128,19 @@ bool PumpSession::process_backfill_message(const UpHeader& header, ByteView segm
   return true;
 }
 
+void PumpSession::queue_hello_reply(ReplyQueue& replies) {
+  if (!handshake_ || !handshake_->is_reply_due) return;
+  if (!handshake_->is_offer_durable) start_handshake(last_hello_, /*is_durable=*/true);
+  if (!handshake_->is_offer_durable) return;
+  handshake_->is_reply_due = false;
+  handshake_->replied_at = context_.clock.get_time();
+  replies.push_segment(controller_, handshake_->response.reply, sender_.get_queued_count() > 0);
+}
+
 void PumpSession::queue_replies(ReplyQueue& replies) {
-  if (handshake_ && std::exchange(handshake_->is_reply_due, false)) {
-    handshake_->replied_at = context_.clock.get_time();
-    replies.push_segment(controller_, handshake_->response.reply, sender_.get_queued_count() > 0);
-  }
+  if (record_) stated_record_ = *record_;
+  if (handshake_) handshake_->is_offer_durable = true;
+  queue_hello_reply(replies);
   if (is_status_due_ || (is_receipt_loss_suspected_ && replies.try_reserve_optional_status())) {
     StreamStatus status{.position = record_->position,
                         .echo = record_->highest_counter,

@@ -24,7 +24,7 @@ class PumpSession {
  public:
   PumpSession(const PumpContext& context, GroupCommit& writes, NodeId controller);
 
-  void restore_record(const ControllerRecord& record) { record_ = record; }
+  void restore_record(const ControllerRecord& record) { record_ = stated_record_ = record; }
   /// Empty until a handshake has completed on this disk.
   const std::optional<ControllerRecord>& get_record() const { return record_; }
   /// True if get_record() has usable keys.
@@ -60,6 +60,8 @@ class PumpSession {
   bool is_handshake_answer(ByteView segment, const RevocationState& state) const;
   /// Queues the answers to what was handled. They state the position, so the caller first commits.
   void queue_replies(ReplyQueue& replies);
+  /// Queues only the answer to a hello, with a position that is durable even if the commit fails.
+  void queue_hello_reply(ReplyQueue& replies);
 
  private:
   /// A handshake that the controller has not confirmed. It leaves the stored session usable.
@@ -67,6 +69,7 @@ class PumpSession {
     SessionResponse response;
     Instant replied_at{};
     bool is_reply_due = true;
+    bool is_offer_durable = false;
   };
 
   /// A message that could not be opened, perhaps because it has overtaken the request for its
@@ -77,6 +80,8 @@ class PumpSession {
     RevocationState state;
   };
 
+  /// With `is_durable`, the offer has the position of `stated_record_`.
+  void start_handshake(const SessionHello& hello, bool is_durable);
   /// As handle_segment(), but without holding or retrying early messages.
   bool process_segment(const UpHeader& header, ByteView segment, const RevocationState& state);
   bool process_backfill_message(const UpHeader& header, ByteView segment,
@@ -95,6 +100,8 @@ class PumpSession {
   GroupCommit& writes_;
   NodeId controller_;
   std::optional<ControllerRecord> record_;
+  /// `record_` as of the last replies, which is durable and covers every acknowledgement.
+  ControllerRecord stated_record_;
   std::unique_ptr<Handshake> handshake_;
   SessionHello last_hello_;
   std::vector<EarlyMessage> early_messages_;

@@ -79,15 +79,26 @@ void PumpTransport::handle_restore() {
 void PumpTransport::run_timers() {
   if (new_commands_.get_deadline() <= context_.clock.get_time()) commit_commands();
   if (writes_.get_deadline() <= context_.clock.get_time()) std::ignore = writes_.commit_writes();
-  const bool is_committed = writes_.get_deadline() == kNever;
-  if (is_committed) {
-    for (const NodeId controller : unanswered_) sessions_.at(controller).queue_replies(replies_);
-    unanswered_.clear();
-  }
+  // Each attempt to commit moves the deadline.
+  const Instant deadline = writes_.get_deadline();
+  const bool has_attempted = std::exchange(last_commit_deadline_, deadline) != deadline;
+  if (deadline == kNever || (has_attempted && writes_.has_failed())) queue_replies();
   quarantine_.run_timers();
   summaries_.run_timers();
   send_due_commands();
   replies_.send_replies();
+}
+
+void PumpTransport::queue_replies() {
+  std::erase_if(unanswered_, [this](NodeId controller) {
+    PumpSession& session = sessions_.at(controller);
+    if (!writes_.is_committed(controller)) {
+      session.queue_hello_reply(replies_);
+      return false;
+    }
+    try_store_access([&] { session.queue_replies(replies_); });  // The controller asks again.
+    return true;
+  });
 }
 
 Instant PumpTransport::get_deadline() const {
@@ -281,6 +292,7 @@ void PumpTransport::handle_hello(NodeId origin, const SessionHello& hello) {
     unanswered_.erase(origin);
   } else {
     unanswered_.insert(origin);
+    if (writes_.has_failed()) session.queue_hello_reply(replies_);
   }
 }
 
@@ -293,7 +305,11 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
   for (const RevocationState& state : recent_states_) {
     if (state.digest[0] != header.state_hint) continue;
     is_state_known = true;
-    if (session != sessions_.end() && session->second.handle_segment(header, segment, state)) {
+    if (session == sessions_.end()) continue;
+    // Only an authenticated segment causes a read. If that fails, the rest of it counts as lost.
+    bool is_opened = true;
+    try_store_access([&] { is_opened = session->second.handle_segment(header, segment, state); });
+    if (is_opened) {
       unanswered_.insert(origin);
       // After a restart, a missing record must prove that no command was transmitted.
       if (!had_record && has_queued_command(origin)) std::ignore = writes_.commit_writes();

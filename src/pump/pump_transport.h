@@ -101,6 +101,8 @@ class PumpTransport {
   /// Uses `segment` only as evidence of its origin's state.
   void handle_quarantined_segment(NodeId origin, ByteView segment);
   ConfirmationTable build_confirmation_table() const;
+  /// Answers the controllers whose writes are durable. The others get only their handshakes.
+  void queue_replies();
   void send_due_commands();
   /// Puts `controller` in the schedule, no earlier than `earliest`, if it has a segment to send.
   void schedule_sender(NodeId controller, Instant earliest);
@@ -119,6 +121,7 @@ class PumpTransport {
   std::deque<RevocationState> recent_states_;
   /// The sessions whose replies wait for the next commit.
   std::set<NodeId> unanswered_;
+  Instant last_commit_deadline_ = kNever;
   /// The deadline of each CommandSender, ordered by time and indexed by controller.
   std::multimap<Instant, NodeId> schedule_;
   std::map<NodeId, std::multimap<Instant, NodeId>::iterator> schedule_entries_;

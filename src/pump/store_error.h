@@ -10,4 +10,15 @@ class StoreError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// Returns false if `access` has thrown a StoreError. The store itself reports a damaged page.
+template <typename Function>
+bool try_store_access(const Function& access) {
+  try {
+    access();
+    return true;
+  } catch (const StoreError&) {
+    return false;
+  }
+}
+
 }  // namespace fieldmesh
