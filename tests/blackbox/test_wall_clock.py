@@ -1,6 +1,7 @@
 """A pump whose wall clock is wrong. Its monotonic clock stays correct."""
 
 import os
+import shutil
 import time
 from unittest.mock import patch
 
@@ -107,7 +108,8 @@ def test_readings_dated_1970_are_not_taken_for_old(clock, station):
 def test_wrong_clock_of_the_authority_does_not_date_a_relocation(
     clock, station, run_fieldmesh, tmp_path
 ):
-    environment = os.environ | clock.environment | {"FIELDMESH_PASSPHRASE": "a test passphrase"}
+    passphrase = "passphrase of the test network"
+    environment = os.environ | clock.environment | {"FIELDMESH_PASSPHRASE": passphrase}
 
     def run_offline(*arguments, **options):
         options |= {"cwd": tmp_path, "env": environment}
@@ -118,7 +120,7 @@ def test_wrong_clock_of_the_authority_does_not_date_a_relocation(
         (tmp_path / "roster.csv").write_text(roster)
         return run_offline("provision", "roster.csv", *arguments, **options)
 
-    run_offline("authority", "init")
+    shutil.copytree(station.mesh.network / "own", tmp_path / "own")
     provision_site("Ford", 100)
     clock.reset_to_1970()
     assert "clock reads 1970" in provision_site("Orchard", 180, expected_status=2).stderr
