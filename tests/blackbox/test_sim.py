@@ -15,6 +15,12 @@ duration_s = 30
 field = { node_count = 12, pump_count = 1, width_m = 450, height_m = 450 }
 event = [{ at_s = 10, action = "revoke", nodes = [3], via = [2] }]
 """
+# The direct effects of a scenario's faults. Overload and key disagreement are not among them.
+PERMITTED_EXEMPTIONS = {
+    "messages late or refused during a cold start, a fault, a disconnection or an insider's attack",
+    "messages unacknowledged because their ends are not connected",
+    "messages unacknowledged because their sender lost its disk",
+}
 PCAP_FILE_HEADER_BYTES = 24
 PCAP_RECORD_HEADER_BYTES = 16
 
@@ -96,7 +102,20 @@ def test_program_that_opens_the_root_key_has_no_simulator(
     assert f"cannot run {tmp_path}/fieldmesh-harness" in result.stderr
 
 
+def test_rotation_without_faults_needs_no_exemption(
+    run_fieldmesh: RunFieldmesh, scenario_path: Path
+) -> None:
+    assert run_fieldmesh("sim", scenario_path).stdout.splitlines()[-1] == "every promise held"
+
+
 # A quick sample of the campaign, and seeds whose bugs journal/bugs-random-campaign.md describes.
 @pytest.mark.parametrize("seed", [1, 2, 3, 4, 5, 7, 27, 134, 11320])
 def test_random_scenario_keeps_every_promise(run_fieldmesh: RunFieldmesh, seed: int) -> None:
-    assert "every promise held" in run_fieldmesh("sim", "--random", seed).stdout
+    report = json.loads(run_fieldmesh("sim", "--random", seed, "--json").stdout)
+    exemptions = report["exemptions"]
+    assert {exemption["description"] for exemption in exemptions} <= PERMITTED_EXEMPTIONS
+    exempt_count = sum(exemption["count"] for exemption in exemptions)
+    assert report["verdict"] == (
+        f"every promise held where it applies; exempt cases: {exempt_count}"
+        if exemptions else "every promise held"
+    )
