@@ -214,14 +214,24 @@ void Forwarder::transmit_next(Instant now) {
 
   QueuedPacket* first = nullptr;
   Neighbor* next_hop = nullptr;
+  Instant first_due_at{};
   for (QueuedPacket& queued : queue_) {
-    if (queued.state != State::kReady ||
-        (first != nullptr && get_priority(queued.packet) <= get_priority(first->packet)))
+    const int precedence =
+        first == nullptr ? 1 : get_priority(queued.packet) - get_priority(first->packet);
+    if (queued.state != State::kReady || precedence < 0 ||
+        (precedence == 0 && queued.queued_at >= first_due_at))
       continue;
-    if (Neighbor* neighbor = choose_next_hop(queued.packet, now).neighbor) {
-      first = &queued;
-      next_hop = neighbor;
-    }
+    Neighbor* neighbor = choose_next_hop(queued.packet, now).neighbor;
+    if (neighbor == nullptr) continue;
+    // A downward packet has no other next hop. After a failure it waits behind those for other
+    // links, or else the retries for a few dead neighbours would take all of the radio's time.
+    const Instant due_at = queued.packet.is_downward()
+                               ? std::max(queued.queued_at, neighbor->quality.get_retry_time())
+                               : queued.queued_at;
+    if (precedence == 0 && due_at >= first_due_at) continue;
+    first = &queued;
+    next_hop = neighbor;
+    first_due_at = due_at;
   }
   if (first != nullptr) transmit_burst(*first, *next_hop, now);
 }

@@ -97,6 +97,18 @@ TEST_F(ForwarderTest, BacklogWaitsForAFailingLink) {
   EXPECT_EQ(forwarder.get_transmit_deadline(), child.quality.get_retry_time());
 }
 
+TEST_F(ForwarderTest, RetryOnAFailingLinkWaitsBehindPacketsForOtherLinks) {
+  queue_packets(1);
+  mesh.run_for(1ms);
+  forwarder.send_packet(PacketKind::kDownward, common.id, to_bytes("close"));
+  child.quality.record_result({.status = TransmitStatus::kNoAcknowledgement}, kControlFlow,
+                              relay.get_time(), 10ms);
+  mesh.run_for(20ms);
+  forwarder.transmit_next(relay.get_time());
+  ASSERT_FALSE(links.transmitter.is_idle());
+  EXPECT_EQ(relay.get_last_request().destination, common.id);
+}
+
 TEST_F(ForwarderTest, QueuesNoCopyOfAQueuedOwnPacket) {
   queue_packets(2);
   command_count = 0;
