@@ -171,8 +171,9 @@ tl::expected<LogPosition, LogError> append_record(RecordLog& log, const Record& 
 }
 
 RequestTag get_request_tag(const InboxMessage& message) {
-  if (message.kind != MessageKind::kValve) return {};
-  return parse_valve_report(message.payload).value_or(ValveReport{}).request_tag;
+  const ByteView payload = message.payload;
+  if (message.kind != MessageKind::kValve || payload.size() < sizeof(RequestTag)) return {};
+  return RequestTag{Reader(payload.last(sizeof(RequestTag))).read_u64()};
 }
 
 bool is_earlier(const std::optional<InboxMessage>& left, const std::optional<InboxMessage>& right) {

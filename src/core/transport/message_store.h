@@ -6,7 +6,7 @@
 #include <tl/expected.hpp>
 
 #include "core/transport/pump_history.h"
-#include "core/valve/valve_message.h"
+#include "core/transport/request_tag.h"
 
 namespace fieldmesh {
 

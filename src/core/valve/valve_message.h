@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/message.h"
+#include "core/transport/request_tag.h"
 
 namespace fieldmesh {
 
@@ -26,12 +27,6 @@ enum class ValveOutcome : std::uint8_t {
   kUncertain = 10,         // None yet, but it may have run under a disk that is now lost.
   kUnreportedClosed = 11,  // kUnreported, and the controller has since stated a closed valve.
 };
-
-/// A hash of the client's request id, or 0 if there is none.
-enum class RequestTag : std::uint64_t {};
-
-/// A controller remembers this many, whatever else its log evicts.
-inline constexpr std::size_t kRequestTagCount = 16;
 
 /// The last field of a command and of a report.
 ByteBuffer<8> encode_request_tag(RequestTag tag);
