@@ -9,11 +9,14 @@ hangs, and when this program starts or stops.
 import argparse
 import json
 import logging
+import queue
 import signal
 import socket
 import sys
+import threading
 import time
-from contextlib import suppress
+from collections import deque
+from logging.handlers import QueueHandler, QueueListener
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +24,11 @@ PROTOCOL_VERSION = 1
 POLL_INTERVAL_S = 0.5
 REPLY_TIMEOUT_S = 2.0
 RECONNECT_DELAY_S = 1.0
+# The signals that another process or the terminal sends, and that end or suspend a program.
+STOP_SIGNALS = (
+    signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGTSTP, signal.SIGABRT,
+    signal.SIGUSR1, signal.SIGUSR2, signal.SIGALRM, signal.SIGXCPU, signal.SIGPWR,
+)
 
 JsonObject = dict[str, Any]
 
@@ -70,13 +78,33 @@ class Actuator:
         logging.info("valve %s", "open" if is_open else "closed")
 
 
-def report_battery(node: NodeConnection, path: Path) -> None:
-    """Reports the level as unknown unless `path` holds a percentage."""
+def read_device(path: Path) -> bytes | None:
     try:
-        node.call_method("set_battery", percent=int(path.read_text()))
-    except (ConnectionError, TimeoutError):
-        raise
-    except (OSError, ValueError, RequestError) as error:
+        return path.read_bytes().strip()
+    except OSError as error:
+        logging.warning("cannot read %s: %s", path, error)
+        return None
+
+
+class PolledFile:
+    """Reads a device at a fixed interval on a thread of its own, because a read can block."""
+
+    def __init__(self, path: Path, interval_s: float) -> None:
+        # Only the newest contents wait for the node.
+        self.contents: deque[bytes | None] = deque(maxlen=1)
+        threading.Thread(target=self._poll_file, args=(path, interval_s), daemon=True).start()
+
+    def _poll_file(self, path: Path, interval_s: float) -> None:
+        while True:
+            self.contents.append(read_device(path))
+            time.sleep(interval_s)
+
+
+def report_battery(node: NodeConnection, contents: bytes | None) -> None:
+    """Reports the level as unknown unless `contents` is a percentage."""
+    try:
+        node.call_method("set_battery", percent=int(contents or b""))
+    except (ValueError, RequestError) as error:
         logging.warning("cannot report the battery level: %s", error)
         node.call_method("set_battery")
 
@@ -85,21 +113,14 @@ class Sensor:
     """Sends the contents of a file, and the battery level, to the pump at a fixed interval."""
 
     def __init__(self, path: Path, battery_path: Path | None, interval_s: float) -> None:
-        self._path = path
-        self._battery_path = battery_path
-        self._interval_s = interval_s
-        self._due_time = time.monotonic()
+        self._battery = PolledFile(battery_path, interval_s) if battery_path else None
+        self._readings = PolledFile(path, interval_s)
 
     def send_due_reading(self, node: NodeConnection) -> None:
-        if time.monotonic() < self._due_time:
-            return
-        self._due_time = time.monotonic() + self._interval_s
-        if self._battery_path:
-            report_battery(node, self._battery_path)
-        try:
-            payload = self._path.read_bytes().strip()
-        except OSError as error:
-            logging.warning("cannot read the sensor: %s", error)
+        if self._battery and self._battery.contents:
+            report_battery(node, self._battery.contents.pop())
+        payload = self._readings.contents.pop() if self._readings.contents else None
+        if payload is None:
             return
         try:
             node.call_method("send", payload=payload.hex())
@@ -130,14 +151,28 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def start_logging() -> None:
+    """Logs from a thread, because a write to a terminal or a pipe can block."""
+    records: queue.Queue[logging.LogRecord] = queue.Queue()
+    QueueListener(records, logging.StreamHandler()).start()
+    logging.basicConfig(
+        level=logging.INFO, format="%(asctime)s %(message)s", handlers=[QueueHandler(records)]
+    )
+
+
 def main() -> None:
     arguments = parse_arguments()
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    for stop_signal in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(stop_signal, signal.default_int_handler)
-    sensor = Sensor(arguments.sensor, arguments.battery, arguments.interval)
+    start_logging()
     actuator = Actuator(arguments.actuator)
+
+    def stop_program(_signal: int, _frame: object) -> None:
+        actuator.set_position(is_open=False)
+        sys.exit()
+
+    for stop_signal in STOP_SIGNALS:
+        signal.signal(stop_signal, stop_program)
     actuator.set_position(is_open=False)
+    sensor = Sensor(arguments.sensor, arguments.battery, arguments.interval)
     while True:
         try:
             serve_node(arguments.socket, sensor, actuator)
@@ -151,5 +186,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    with suppress(KeyboardInterrupt):
-        main()
+    main()

@@ -57,6 +57,9 @@ int run_command_line(const char* program_name, const char* description,
   try {
     app.set_version_flag("--version", app.get_name() + " " FIELDMESH_VERSION);
     app.require_subcommand(0, 1);
+    app.failure_message([](const CLI::App* command, const CLI::Error& error) {
+      return escape_control_characters(CLI::FailureMessage::simple(command, error));
+    });
     add_commands(app);
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

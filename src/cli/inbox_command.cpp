@@ -1,3 +1,5 @@
+#include <iostream>
+
 #include "cli/commands.h"
 #include "cli/node_connection.h"
 #include "host/text.h"
@@ -50,14 +52,25 @@ Result<> run_inbox(const InboxOptions& options, Output& output) {
                                  .limit = options.limit,
                                  .follow = options.follow,
                                  .peek = options.last_count.has_value()};
-  const auto print_item = [&output](const client::InboxItem& item) {
+  const auto print_item = [&](const client::InboxItem& item) {
+    // Without a cursor, the listing starts at the oldest message that the inbox still has.
+    if (item.skipped_count > 0 && to_underlying(item.message.cursor) > item.skipped_count + 1) {
+      std::cerr << fmt::format(
+          "fieldmesh: warning: the inbox no longer has the {} message(s) "
+          "before cursor {}\n",
+          item.skipped_count, to_underlying(item.message.cursor));
+    }
     client::Json json = item;
     json.erase("time_us");  // The time of this read could be mistaken for the receive time.
     output.print_result(json, describe_message(item.message));
+    if (!std::cout) connection.disconnect();
+    connection.restart_timeout();
   };
-  connection.disable_timeout();
-  FIELDMESH_TRY(
-      connection.call_method<client::InboxResult>(&NodeClient::read_inbox, query, print_item));
+  if (options.follow) connection.disable_timeout();
+  const auto result =
+      connection.call_method<client::InboxResult>(&NodeClient::read_inbox, query, print_item);
+  if (!std::cout) return make_failure("cannot write to standard output");
+  FIELDMESH_TRY(result);
   return {};
 }
 

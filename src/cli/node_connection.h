@@ -45,8 +45,10 @@ class NodeConnection {
         .map_error(convert_error);
   }
 
-  /// For streams, whose length has no bound.
+  /// For streams that wait for new items.
   void disable_timeout() { timeout_.reset(); }
+  void restart_timeout() { client_.restart_timeout(); }
+  void disconnect() { client_.disconnect(); }
 
   client::ValveClient create_valve_client(NodeId pump_id, const std::vector<Site>& sites) {
     return {client_, timeout_, pump_id, sites};

@@ -44,13 +44,20 @@ class BlockingClient {
     return replies;
   }
 
+  /// From an item handler: the timeout of the current call starts again.
+  void restart_timeout() { waiting_since_ = SteadyClock::now(); }
+  /// From an item handler: the current call fails, and no further item is delivered.
+  void disconnect() { client_.disconnect(); }
+
  private:
+  using SteadyClock = std::chrono::steady_clock;
+
   template <typename T>
   Reply<T> await_reply(Timeout timeout, std::optional<Reply<T>>& reply) {
-    using SteadyClock = std::chrono::steady_clock;
-    const auto deadline = timeout ? SteadyClock::now() + *timeout : SteadyClock::time_point::max();
+    restart_timeout();
     io_context_.restart();
     while (!reply) {
+      const auto deadline = timeout ? waiting_since_ + *timeout : SteadyClock::time_point::max();
       if (io_context_.run_one_until(deadline) == 0) {
         return tl::unexpected(RequestError{kTimedOut, "timed out waiting for the node's reply"});
       }
@@ -60,6 +67,7 @@ class BlockingClient {
 
   asio::io_context io_context_{1};
   NodeClient client_{io_context_};
+  SteadyClock::time_point waiting_since_;
 };
 
 }  // namespace fieldmesh::client

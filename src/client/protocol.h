@@ -74,7 +74,9 @@ inline constexpr std::chrono::seconds kDefaultPingTimeout{10};
 
 struct InboxItem {
   InboxMessage message;
-  Timestamp time;  // When the node read the message for this client.
+  Timestamp time{};  // When the node read the message for this client.
+  /// The messages between the client's cursor and this one, which the inbox no longer has.
+  std::uint64_t skipped_count = 0;
 };
 
 struct InboxResult {

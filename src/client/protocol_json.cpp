@@ -161,6 +161,7 @@ void to_json(Json& json, const InboxItem& item) {
           {"payload", encode_hex(item.message.payload)},
           {"sent_us", encode_time(item.message.sent_at)},
           {"time_us", to_microseconds(item.time)}};
+  if (item.skipped_count > 0) json["skipped_count"] = item.skipped_count;
 }
 
 void from_json(const Json& json, InboxItem& item) {
@@ -175,6 +176,7 @@ void from_json(const Json& json, InboxItem& item) {
     item.message.sent_at = to_pump_time(Duration{sent_us.get<std::int64_t>()});
   }
   item.time = parse_time(json);
+  item.skipped_count = json.value("skipped_count", std::uint64_t{0});
 }
 
 void to_json(Json& json, const InboxResult& result) { json = {{"cursor", result.cursor}}; }

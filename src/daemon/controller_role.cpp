@@ -2,6 +2,7 @@
 
 #include "core/controller_node.h"
 #include "daemon/host_clock.h"
+#include "daemon/inbox_archive.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -11,12 +12,20 @@ class ControllerRole final : public NodeRole {
   ControllerRole(const RoleContext& context, bool is_solar)
       : clock_(context.platform.clock),
         identity_pump_id_(context.identity.pump_id),
-        node_(context.platform, context.identity, context.settings, context.observer) {
+        node_(context.platform, context.identity, context.settings, context.observer),
+        archive_(context.directory.get_inbox_archive_path(), node_) {
     node_.set_solar(is_solar);
   }
 
   Node& get_node() override { return node_; }
   std::optional<NodeId> get_pump_id() const override { return node_.get_pump_id(); }
+  std::optional<std::string> get_storage_error() const override { return archive_.get_error(); }
+
+  std::optional<InboxMessage> read_inbox(InboxCursor after) override {
+    return archive_.read_message(after);
+  }
+  void release_inbox(InboxCursor cursor) override { archive_.release_messages(cursor); }
+  void archive_inbox() override { archive_.archive_messages(clock_.get_time()); }
 
   std::optional<Json> execute_method(const std::string& method, Request& request) override {
     if (method == "send") return send_message(request);
@@ -59,6 +68,7 @@ class ControllerRole final : public NodeRole {
   Clock& clock_;
   NodeId identity_pump_id_;
   ControllerNode node_;
+  InboxArchive archive_;
 };
 
 }  // namespace

@@ -29,6 +29,7 @@ class DataDirectory {
 
   std::filesystem::path get_flash_path() const { return path_ / "flash.bin"; }
   std::filesystem::path get_database_path() const { return path_ / "station.db"; }
+  std::filesystem::path get_inbox_archive_path() const { return path_ / "inbox"; }
 
   /// True if the directory is a backup or another copy, until mark_current() succeeds.
   bool is_restored() const { return is_restored_; }

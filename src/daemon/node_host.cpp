@@ -73,6 +73,7 @@ void NodeHost::restate_revocations() {
 
 void NodeHost::run_timers() {
   schedule_timer(get_node().run_timers());
+  role_->archive_inbox();
   update_storage_error();
   if (const RevocationLog* revocations = get_node().find_revocation_log())
     directory_.maintain_files(clock_.get_time(), revocations->get_state().epoch);

@@ -24,6 +24,13 @@ class NodeRole {
   virtual Node& get_node() = 0;
   /// Executes a local socket method of this role, or returns nullopt if there is no such method.
   virtual std::optional<Json> execute_method(const std::string& method, Request& request) = 0;
+  /// As the node's methods, for the clients of the local socket.
+  virtual std::optional<InboxMessage> read_inbox(InboxCursor after) {
+    return get_node().read_inbox(after);
+  }
+  virtual void release_inbox(InboxCursor cursor) { get_node().release_inbox(cursor); }
+  /// Follows every non-const call of the node.
+  virtual void archive_inbox() {}
   /// A controller's current pump.
   virtual std::optional<NodeId> get_pump_id() const { return std::nullopt; }
   /// True if the effect of `method` may wait for a commit that it shares with later requests.

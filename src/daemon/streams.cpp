@@ -5,16 +5,31 @@ namespace {
 
 class InboxStream final : public Stream {
  public:
-  InboxStream(Node& node, InboxCursor after, std::uint64_t limit, bool follow, bool peek)
-      : node_(node), cursor_(after), remaining_count_(limit), follow_(follow), peek_(peek) {}
+  /// With `resumed_after`, the stream fails instead of skipping a message after that cursor.
+  InboxStream(NodeRole& role, InboxCursor after, std::optional<InboxCursor> resumed_after,
+              std::uint64_t limit, bool follow, bool peek)
+      : role_(role),
+        cursor_(after),
+        resumed_after_(resumed_after),
+        remaining_count_(limit),
+        follow_(follow),
+        peek_(peek) {}
 
   std::optional<Json> read_item() override {
-    if (!peek_) node_.release_inbox(cursor_);
+    if (!peek_) role_.release_inbox(cursor_);
     const auto message = remaining_count_ > 0 ? read_message() : std::nullopt;
     if (!message) return std::nullopt;
+    const std::uint64_t last_skipped = to_underlying(message->cursor) - 1;
+    const std::uint64_t skipped_count = last_skipped - to_underlying(cursor_);
+    if (skipped_count > 0 && resumed_after_ && InboxCursor{last_skipped} > *resumed_after_) {
+      throw RequestFailure("messages_missing",
+                           fmt::format("the inbox no longer has cursors {} to {}; to continue "
+                                       "without them, repeat the request without boot",
+                                       to_underlying(cursor_) + 1, last_skipped));
+    }
     cursor_ = message->cursor;
     --remaining_count_;
-    return Json(client::InboxItem{*message, get_timestamp()});
+    return Json(client::InboxItem{*message, get_timestamp(), skipped_count});
   }
 
   std::optional<Json> get_result() const override {
@@ -26,14 +41,15 @@ class InboxStream final : public Stream {
   /// A damaged page of old messages fails this request, while the node continues.
   std::optional<InboxMessage> read_message() const {
     try {
-      return node_.read_inbox(cursor_);
+      return role_.read_inbox(cursor_);
     } catch (const std::runtime_error& error) {
       throw RequestFailure(kStorageFailure, error.what());
     }
   }
 
-  Node& node_;
+  NodeRole& role_;
   InboxCursor cursor_;
+  std::optional<InboxCursor> resumed_after_;
   std::uint64_t remaining_count_;
   bool follow_;
   bool peek_;
@@ -67,6 +83,8 @@ std::unique_ptr<Stream> open_inbox_stream(NodeHost& host, Request& request) {
   const bool peek = request.take_optional<bool>("peek").value_or(false);
   request.reject_unknown_fields();
 
+  // Cursor 0 asks for the oldest message that the inbox still has.
+  const auto resumed_after = boot && after > InboxCursor{} ? std::optional(after) : std::nullopt;
   if (boot) after = find_shared_cursor(host.get_boots(), *boot, after);
   if (const InboxCursor last = host.get_node().get_status().last_inbox_cursor; after > last) {
     throw RequestFailure("cursor_ahead",
@@ -74,7 +92,7 @@ std::unique_ptr<Stream> open_inbox_stream(NodeHost& host, Request& request) {
                                      "directory was replaced or restored, read from cursor 0",
                                      to_underlying(after), to_underlying(last)));
   }
-  return std::make_unique<InboxStream>(host.get_node(), after, limit, follow, peek);
+  return std::make_unique<InboxStream>(host.get_role(), after, resumed_after, limit, follow, peek);
 }
 
 std::unique_ptr<Stream> open_event_stream(NodeHost& host, Request& request) {

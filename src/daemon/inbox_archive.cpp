@@ -1,0 +1,159 @@
+#include "daemon/inbox_archive.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+
+#include "client/protocol_json.h"
+#include "core/storage/crc32.h"
+#include "host/file.h"
+#include "host/text.h"
+
+namespace fieldmesh::daemon {
+namespace {
+
+/// Below the number of valve commands that the flash keeps, so that a restart loses none.
+constexpr std::size_t kSegmentMessageCount = 16;
+constexpr std::size_t kMaxSegmentCount = 512;
+constexpr int kSegmentVersion = 1;
+constexpr Duration kSegmentRetryInterval = 1s;
+
+std::uint32_t compute_json_checksum(const client::Json& json) {
+  const std::string text = json.dump();
+  return compute_crc32(ByteVector(text.begin(), text.end()));
+}
+
+std::string encode_segment(const std::vector<InboxMessage>& messages) {
+  client::Json items = client::Json::array();
+  for (const InboxMessage& message : messages) items.push_back(client::InboxItem{message});
+  return client::Json{
+      {"version", kSegmentVersion}, {"crc32", compute_json_checksum(items)}, {"items", items}}
+      .dump();
+}
+
+Result<std::vector<InboxMessage>> decode_segment(const std::string& text) try {
+  const client::Json json = client::Json::parse(text);
+  if (json.at("version") != kSegmentVersion ||
+      json.at("crc32") != compute_json_checksum(json.at("items"))) {
+    return make_failure("its version or checksum does not match");
+  }
+  std::vector<InboxMessage> messages;
+  for (const client::Json& item : json.at("items"))
+    messages.push_back(item.get<client::InboxItem>().message);
+  return messages;
+} catch (const std::exception& exception) {
+  return make_failure("{}", exception.what());
+}
+
+/// Returns 0 unless `text` starts with a number.
+InboxCursor parse_cursor_prefix(std::string_view text) {
+  std::uint64_t cursor = 0;
+  std::from_chars(text.data(), text.data() + text.size(), cursor);
+  return InboxCursor{cursor};
+}
+
+std::optional<InboxMessage> find_next_message(const std::vector<InboxMessage>& messages,
+                                              InboxCursor after) {
+  const auto next = std::ranges::upper_bound(messages, after, {}, &InboxMessage::cursor);
+  return next == messages.end() ? std::nullopt : std::optional(*next);
+}
+
+}  // namespace
+
+InboxArchive::InboxArchive(std::filesystem::path directory, Node& node)
+    : directory_(std::move(directory)), node_(node) {
+  const InboxCursor inbox_end = node_.get_status().last_inbox_cursor;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(directory_, ignored)) {
+    const InboxCursor last = parse_cursor_prefix(entry.path().filename().native());
+    if (entry.path() != get_segment_path(last)) continue;
+    if (last <= inbox_end) {
+      segment_ends_.insert(last);
+    } else if (std::filesystem::remove(entry.path(), ignored)) {
+      std::ignore = sync_directory(directory_);
+    }
+  }
+  saved_read_cursor_ = parse_cursor_prefix(read_file(get_read_cursor_path()).value_or(""));
+  release_messages(std::min(saved_read_cursor_, inbox_end));
+}
+
+void InboxArchive::archive_messages(Instant now) {
+  while (true) {
+    if (open_segment_.size() == kSegmentMessageCount) {
+      if (now < next_save_at_) return;
+      if (const Result<> result = save_open_segment(); !result) {
+        error_ = result.error().message;
+        next_save_at_ = now + kSegmentRetryInterval;
+        return;
+      }
+      error_.reset();
+    }
+    const auto message =
+        node_.read_inbox(open_segment_.empty() ? get_saved_cursor() : open_segment_.back().cursor);
+    if (!message) return;
+    open_segment_.push_back(*message);
+  }
+}
+
+std::optional<InboxMessage> InboxArchive::read_message(InboxCursor after) {
+  const auto stored = node_.read_inbox(after);
+  if (stored && to_underlying(stored->cursor) == to_underlying(after) + 1) return stored;
+  const auto archived = find_archived_message(after);
+  return archived && (!stored || archived->cursor < stored->cursor) ? archived : stored;
+}
+
+void InboxArchive::release_messages(InboxCursor cursor) {
+  read_cursor_ = std::max(read_cursor_, cursor);
+  node_.release_inbox(std::min(read_cursor_, get_saved_cursor()));
+  if (read_cursor_ != saved_read_cursor_) save_read_cursor();
+}
+
+// If this write fails or is lost, messages that were read count as unread until the next read.
+void InboxArchive::save_read_cursor() {
+  saved_read_cursor_ = read_cursor_;
+  std::ignore =
+      write_file_atomically(get_read_cursor_path(), std::to_string(to_underlying(read_cursor_)),
+                            {.mode = kSecretFileMode, .sync = false});
+}
+
+std::filesystem::path InboxArchive::get_segment_path(InboxCursor last) const {
+  return directory_ / fmt::format("{}.json", to_underlying(last));
+}
+
+InboxCursor InboxArchive::get_saved_cursor() const {
+  return segment_ends_.empty() ? InboxCursor{} : *segment_ends_.rbegin();
+}
+
+Result<> InboxArchive::save_open_segment() {
+  const InboxCursor last = open_segment_.back().cursor;
+  FIELDMESH_TRY(ensure_directory(directory_, kSecretDirectoryMode));
+  FIELDMESH_TRY(write_file_atomically(get_segment_path(last), encode_segment(open_segment_),
+                                      {.mode = kSecretFileMode}));
+  segment_ends_.insert(last);
+  open_segment_.clear();
+  release_messages(read_cursor_);
+  save_read_cursor();  // The directory did not exist before the first segment.
+  for (std::error_code ignored; segment_ends_.size() > kMaxSegmentCount;) {
+    std::filesystem::remove(get_segment_path(*segment_ends_.begin()), ignored);
+    segment_ends_.erase(segment_ends_.begin());
+  }
+  return {};
+}
+
+const InboxArchive::Segment& InboxArchive::load_segment(InboxCursor last) {
+  if (!loaded_segment_.empty() && loaded_segment_.back().cursor == last) return loaded_segment_;
+  const std::filesystem::path path = get_segment_path(last);
+  const auto messages = read_file(path).and_then(decode_segment);
+  if (!messages) spdlog::warn("cannot use {}: {}", path.native(), messages.error().message);
+  loaded_segment_ = messages.value_or(Segment{});
+  return loaded_segment_;
+}
+
+std::optional<InboxMessage> InboxArchive::find_archived_message(InboxCursor after) {
+  for (auto last = segment_ends_.upper_bound(after); last != segment_ends_.end(); ++last) {
+    if (const auto message = find_next_message(load_segment(*last), after)) return message;
+  }
+  return find_next_message(open_segment_, after);
+}
+
+}  // namespace fieldmesh::daemon
