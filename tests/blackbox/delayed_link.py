@@ -12,6 +12,7 @@ class DelayedLink:
         self.target_port = target_port
         self.delay_s = round_trip_s / 2
         self.writers = []
+        self.half_open_writers = []
         self.is_listening = threading.Event()
         self.thread = threading.Thread(target=lambda: asyncio.run(self.serve_clients()))
 
@@ -28,6 +29,13 @@ class DelayedLink:
     def reset_connections(self):
         while self.writers:
             self.loop.call_soon_threadsafe(self.writers.pop().transport.abort)
+
+    def reset_clients(self):
+        """The server's ends of the connections stay open."""
+        clients, servers = self.writers[::2], self.writers[1::2]
+        self.half_open_writers += servers
+        for writer in clients:
+            self.loop.call_soon_threadsafe(writer.transport.abort)
 
     async def serve_clients(self):
         self.loop = asyncio.get_running_loop()
@@ -56,4 +64,5 @@ class DelayedLink:
         with suppress(OSError):
             while data := await reader.read(1 << 16):
                 self.loop.call_later(self.delay_s, write_data, data)
-        self.loop.call_later(self.delay_s, writer.close)
+        if writer not in self.half_open_writers:
+            self.loop.call_later(self.delay_s, writer.close)

@@ -80,6 +80,16 @@ def test_backlog_drains_once_over_short_connections(station, broker):
     assert {event["cursor"] for event in events} == set(range(1, 601))
 
 
+def test_connection_that_only_the_bridge_saw_end_repeats_nothing(station, broker):
+    station.deliver_readings(b"first")
+    link = start_delayed_bridge(station, broker, 0)
+    broker.wait_for_bridge(1)
+    link.reset_clients()
+    wait_for_state(broker, b"offline")
+    station.deliver_readings(b"second")
+    assert [event["text"] for event in broker.read_uplinks_until("second")] == ["first", "second"]
+
+
 def test_readings_are_published_while_commands_saturate_the_link(station, broker):
     start_delayed_bridge(station, broker, 0.3)
     broker.wait_for_bridge()
