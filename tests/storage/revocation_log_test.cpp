@@ -7,7 +7,7 @@ namespace {
 
 using testing::ElementsAre;
 
-static_assert(sizeof(RevocationLog) <= 3900);
+static_assert(sizeof(RevocationLog) <= 3900 + sizeof(WideIdChecksum));
 
 class RevocationLogTest : public testing::Test {
  protected:

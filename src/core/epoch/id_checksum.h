@@ -11,17 +11,24 @@
 
 namespace fieldmesh {
 
-struct IdChecksum {
-  static constexpr std::size_t kBucketCount = 4;
+template <std::size_t BucketCount>
+struct BasicIdChecksum {
+  static constexpr std::size_t kBucketCount = BucketCount;
 
   /// A second hash, because a roster's ids may all have one remainder.
   static std::size_t get_bucket(NodeId id) {
     return mix_bits(mix_bits(to_underlying(id))) % kBucketCount;
   }
   void add_id(NodeId id) { sums[get_bucket(id)] ^= mix_bits(to_underlying(id)); }
+  std::uint64_t get_sum(NodeId id) const { return sums[get_bucket(id)]; }
 
   std::array<std::uint64_t, kBucketCount> sums{};
 };
+
+/// Small enough to be written with each key. It discriminates among up to about 190 ids.
+using IdChecksum = BasicIdChecksum<4>;
+/// Written after the rotation. A bucket has 32 of the most ids that a state can have.
+using WideIdChecksum = BasicIdChecksum<256>;
 
 /// The sums of all subsets of the ids of one bucket, by Gaussian elimination.
 class IdSpan {

@@ -28,7 +28,11 @@ KeyManager::KeyManager(Environment& environment, Flash& flash, RevocationLog& re
 void KeyManager::load_key() {
   const RevocationState& state = get_state();
   std::optional<StoredKey> stored = key_store_.load_key();
-  if (stored) revocations_.raise_floor(stored->get_floor(), stored->id_checksum);
+  load_count_ = revocations_.get_load_count();
+  if (stored) {
+    revocations_.raise_floor(stored->get_floor(), stored->id_checksum);
+    revocations_.await_ids(key_store_.load_checksum(), stored->state_digest == state.digest);
+  }
   if (revocations_.has_lost_orders()) return;
   // The provisioned key is not in the store, but it is the last one that the node had.
   if (state.epoch == Epoch{0} || !stored) {
@@ -99,6 +103,8 @@ RevocationLog::Result KeyManager::finish_merge(RevocationLog::Result result, Epo
 }
 
 bool KeyManager::enter_state() {
+  if (std::exchange(load_count_, revocations_.get_load_count()) != revocations_.get_load_count())
+    revocations_.await_ids(key_store_.load_checksum(), false);
   const std::uint32_t revision = revocations_.get_revision();
   if (std::exchange(entered_revision_, revision) == revision) return false;
   entered_at_ = environment_.get_time();
@@ -178,7 +184,8 @@ Instant KeyManager::run_timers(Instant now) {
   if (now >= generate_at_) generate_own_key();
   if (now >= replace_at_) adopt_key(EpochKey(*replacement_));
   if (now >= maintain_at_) {
-    const bool has_worked = key_store_.step_maintenance() || revocations_.step_maintenance();
+    const bool has_worked =
+        key_store_.step_maintenance() || save_checksum() || revocations_.step_maintenance();
     maintain_at_ = has_worked ? now + kMaintenanceStepInterval : kNever;
     enter_state();  // Compaction may have found a corrupt order.
   }
@@ -224,10 +231,19 @@ void KeyManager::adopt_key(const EpochKey& key) {
     return;
   }
   std::swap(keys[0], links_.keys.insert_key(key));
+  needs_checksum_ = true;
+  // The previous checksum was the only record of the ids of an abandoned order.
+  if (revocations_.has_awaited_ids()) save_checksum();
   generate_at_ = kNever;
   maintain_at_ = environment_.get_time() + kKeyOverlap;
   environment_.observer.on_epoch_adopted(key.epoch, key.commitment);
   listener_.handle_key_adoption();
+}
+
+bool KeyManager::save_checksum() {
+  if (!needs_checksum_ || !links_.keys.has_key()) return false;
+  needs_checksum_ = !key_store_.save_checksum(revocations_.compute_wide_checksum());
+  return !needs_checksum_;
 }
 
 void KeyManager::retire_previous_keys() {

@@ -64,6 +64,8 @@ class KeyManager {
   void generate_own_key();
   void adopt_key(const EpochKey& key);
   void retire_previous_keys();
+  /// Returns false if there was nothing to do or it failed.
+  bool save_checksum();
 
   Instant generate_at_ = kNever;
   Instant replace_at_ = kNever;
@@ -80,6 +82,8 @@ class KeyManager {
   std::optional<EpochKey> replacement_;
   ReplacementLimiter replacement_limiter_;
   std::uint32_t entered_revision_ = 0;
+  std::uint32_t load_count_ = 0;  // That of the log when it was last checked against the key store.
+  bool needs_checksum_ = true;
   RateLimiter<kOrderCheckRate> check_budget_;
   KeyStore key_store_;
   OrderRetry order_retry_;

@@ -13,6 +13,15 @@ constexpr std::size_t kKeyPayloadBytes = sizeof(SymmetricKey) + 3 + sizeof(State
 /// The key comes first in its record, so that wiping it takes as few words as possible.
 constexpr std::size_t kSecretPrefixBytes =
     round_up_to_word(kRecordHeaderBytes + sizeof(SymmetricKey));
+/// A bucket index and its sum.
+constexpr std::size_t kSumEntryBytes = 9;
+constexpr std::size_t kSumsPerRecord = kMaxRecordPayloadBytes / kSumEntryBytes;
+static_assert(WideIdChecksum::kBucketCount <= UINT8_MAX + 1);
+
+std::size_t count_record_bytes(const WideIdChecksum& checksum) {
+  const std::size_t sum_count = checksum.sums.size() - std::ranges::count(checksum.sums, 0U);
+  return sum_count * kSumEntryBytes + (sum_count / kSumsPerRecord + 1) * 2 * kFlashWordBytes;
+}
 
 }  // namespace
 
@@ -20,6 +29,9 @@ KeyStore::KeyStore(Flash& flash) : log_(flash, kKeyRegion, kSparePageCount) {
   for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
     if (record->type == RecordType::kEpochKey) {
       key_position_ = record->position;
+      key_end_ = record->get_end();
+    } else if (key_position_ && record->type == RecordType::kIdSums &&
+               record->position == key_end_) {
       key_end_ = record->get_end();
     }
     wipe_bytes(record->payload);
@@ -66,6 +78,43 @@ bool KeyStore::save_key(const StoredKey& key) {
   return true;
 }
 
+WideIdChecksum KeyStore::load_checksum() const {
+  WideIdChecksum checksum;
+  for (auto record = log_.find_record(key_position_.value_or(log_.get_end()));
+       record && record->position < key_end_; record = log_.find_record(record->get_end())) {
+    for (Reader reader(record->payload);
+         record->type == RecordType::kIdSums && reader.get_remaining_size() >= kSumEntryBytes;) {
+      const std::uint8_t bucket = reader.read_u8();
+      checksum.sums[bucket] = reader.read_u64();
+    }
+    wipe_bytes(record->payload);
+  }
+  return checksum;
+}
+
+bool KeyStore::save_checksum(const WideIdChecksum& checksum) {
+  if (!key_position_ || load_checksum().sums == checksum.sums) return true;
+  const LogPosition page_end = get_page_begin(get_page(*key_position_) + 1);
+  const bool can_append = log_.get_end() == key_end_ &&
+                          key_end_ <= *key_position_ + get_record_bytes(kKeyPayloadBytes) &&
+                          key_end_ + count_record_bytes(checksum) <= page_end;
+  if (has_unwiped_keys_ || !can_append) {
+    has_unwiped_keys_ = !(wipe_other_keys() && log_.open_page() && move_key(false));
+    if (has_unwiped_keys_ || !key_position_) return false;
+    log_.release_pages_before(*key_position_);
+  }
+  ByteBuffer<kSumsPerRecord * kSumEntryBytes> payload;
+  for (std::size_t bucket = 0; bucket < checksum.sums.size(); ++bucket) {
+    if (checksum.sums[bucket] != 0)
+      Writer(payload).write_u8(static_cast<std::uint8_t>(bucket)).write_u64(checksum.sums[bucket]);
+    if (payload.empty() || (!payload.full() && bucket + 1 < checksum.sums.size())) continue;
+    if (!log_.append_record(RecordType::kIdSums, payload)) return false;
+    key_end_ = log_.get_end();
+    payload.clear();
+  }
+  return true;
+}
+
 bool KeyStore::step_maintenance() { return log_.step_maintenance(); }
 
 /// Leaves nothing in the log but the current key. What a power loss left of another key may have
@@ -75,13 +124,14 @@ bool KeyStore::wipe_other_keys() {
   // An interrupted erase must find no intact key, which could return to the log.
   for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
     wipe_bytes(record->payload);
-    if (record->position != key_position_ && !log_.wipe_range(record->position, record->get_end()))
-      return false;
+    const bool is_current =
+        key_position_ && record->position >= *key_position_ && record->position < key_end_;
+    if (!is_current && !log_.wipe_range(record->position, record->get_end())) return false;
   }
   if (log_.get_end() == 0) return true;
   if (!log_.erase_other_pages(key_position_.value_or(log_.get_end() - 1))) return false;
   return !has_remnants() ||
-         (log_.open_page() && move_key() && log_.erase_other_pages(log_.get_end() - 1));
+         (log_.open_page() && move_key(true) && log_.erase_other_pages(log_.get_end() - 1));
 }
 
 bool KeyStore::has_remnants() const {
@@ -92,7 +142,7 @@ bool KeyStore::has_remnants() const {
 }
 
 /// Copies the current key, if it is intact, to the end of the log, and wipes the original.
-bool KeyStore::move_key() {
+bool KeyStore::move_key(bool keeps_checksum) {
   std::optional<Record> record = key_position_ ? log_.read_record(*key_position_) : std::nullopt;
   if (!record) {
     key_position_.reset();
@@ -102,7 +152,13 @@ bool KeyStore::move_key() {
   wipe_bytes(record->payload);
   if (!position) return false;
   key_position_ = *position;
-  key_end_ = log_.get_end();
+  const LogPosition original_end = std::exchange(key_end_, log_.get_end());
+  for (auto sums = log_.read_record(record->get_end());
+       keeps_checksum && sums && sums->position < original_end;
+       sums = log_.read_record(sums->get_end())) {
+    if (!log_.append_record(sums->type, sums->payload)) return false;
+    key_end_ = log_.get_end();
+  }
   return log_.wipe_range(record->position, record->get_end());
 }
 

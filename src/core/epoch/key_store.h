@@ -30,16 +30,21 @@ class KeyStore {
   std::optional<StoredKey> load_key() const;
   /// Makes `key` durable, then overwrites its predecessor. Returns false on an I/O error.
   [[nodiscard]] bool save_key(const StoredKey& key);
+  /// Returns the sums that follow the current key. Those that are missing or corrupt are zero.
+  WideIdChecksum load_checksum() const;
+  /// Writes `checksum` after the current key, unless it is there. Returns false on an I/O error.
+  [[nodiscard]] bool save_checksum(const WideIdChecksum& checksum);
   /// As RevocationLog::step_maintenance().
   bool step_maintenance();
 
  private:
   bool wipe_other_keys();
   bool has_remnants() const;
-  bool move_key();
+  bool move_key(bool keeps_checksum);
 
   RecordLog log_;
   std::optional<LogPosition> key_position_;
+  /// Includes the records of the checksum, which follow the key in its page without a gap.
   LogPosition key_end_ = 0;
   bool has_unwiped_keys_ = false;
 };

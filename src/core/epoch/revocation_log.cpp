@@ -56,6 +56,31 @@ void visit_id_blocks(const OrderStore& store, const StoredOrder* new_order, Visi
   }
 }
 
+template <typename Checksum>
+IdSpan span_bucket(const OrderStore& store, std::size_t bucket) {
+  IdSpan span;
+  for (std::size_t order_index = 0; order_index < store.get_order_count(); ++order_index) {
+    const StoredOrder order = store.get_order(order_index);
+    for (std::size_t id_index = 0; id_index < order.get_id_count(); ++id_index) {
+      const NodeId id = decode_id(order.read_id(id_index));
+      if (Checksum::get_bucket(id) == bucket) span.add_id(id);
+    }
+  }
+  return span;
+}
+
+/// Clears each sum of `awaited` whose ids are stored. Returns true if none remains.
+template <typename Checksum>
+bool verify_checksum(const OrderStore& store, Checksum& awaited) {
+  bool is_verified = true;
+  for (std::size_t bucket = 0; bucket < Checksum::kBucketCount; ++bucket) {
+    std::uint64_t& sum = awaited.sums[bucket];
+    if (sum != 0 && span_bucket<Checksum>(store, bucket).contains_sum(sum)) sum = 0;
+    is_verified &= sum == 0;
+  }
+  return is_verified;
+}
+
 }  // namespace
 
 RevocationLog::RevocationLog(Flash& flash, Crypto& crypto, const RootPublicKey& root_key,
@@ -72,7 +97,7 @@ void RevocationLog::raise_floor(const StateFloor& floor, const IdChecksum& id_ch
 
 void RevocationLog::abandon_corrupt_orders(NodeId witness) {
   if (state_.epoch < floor_.epoch || summary_.get_count(witness) < floor_.get_count(witness) ||
-      awaited_checksum_.sums[IdChecksum::get_bucket(witness)] != 0)
+      awaited_checksum_.get_sum(witness) != 0 || is_in_awaited_bucket(witness))
     return;
   awaited_checksum_ = {};
   floor_ = summary_;
@@ -80,25 +105,44 @@ void RevocationLog::abandon_corrupt_orders(NodeId witness) {
   update_lost_orders();
 }
 
-bool RevocationLog::verify_awaited_checksum() {
-  for (std::size_t bucket = 0; bucket < IdChecksum::kBucketCount; ++bucket) {
-    std::uint64_t& sum = awaited_checksum_.sums[bucket];
-    if (sum == 0) continue;
-    IdSpan span;
-    for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
-      const StoredOrder order = store_.get_order(order_index);
-      for (std::size_t id_index = 0; id_index < order.get_id_count(); ++id_index) {
-        const NodeId id = decode_id(order.read_id(id_index));
-        if (IdChecksum::get_bucket(id) == bucket) span.add_id(id);
-      }
+WideIdChecksum RevocationLog::compute_wide_checksum() const {
+  WideIdChecksum checksum = awaited_wide_checksum_;
+  visit_id_blocks(store_, nullptr, [&](const IdBlock& block) {
+    for (const EncodedId& id : block) {
+      if (!is_in_awaited_bucket(decode_id(id))) checksum.add_id(decode_id(id));
     }
-    if (span.contains_sum(sum)) sum = 0;
-  }
-  return awaited_checksum_.sums == IdChecksum{}.sums;
+  });
+  return checksum;
+}
+
+void RevocationLog::await_ids(const WideIdChecksum& checksum, bool is_abandoned) {
+  // Most buckets are unchanged, and need no elimination.
+  awaited_wide_checksum_ = checksum;
+  visit_id_blocks(store_, nullptr, [&](const IdBlock& block) {
+    for (const EncodedId& id : block) awaited_wide_checksum_.add_id(decode_id(id));
+  });
+  std::ranges::transform(
+      awaited_wide_checksum_.sums, checksum.sums, awaited_wide_checksum_.sums.begin(),
+      [](std::uint64_t difference, std::uint64_t sum) { return difference == 0 ? 0 : sum; });
+  has_awaited_ids_ = true;
+  is_loss_abandoned_ = is_abandoned;
+  update_lost_orders();
+}
+
+bool RevocationLog::may_have_lost_id(NodeId id) const {
+  if (has_lost_ids_ && filter_.may_contain_id(id)) return true;
+  if (!is_in_awaited_bucket(id)) return false;
+  // While it waits, the node must hear the other ids of the bucket, which may have the order.
+  if (is_loss_abandoned_) return true;
+  IdSpan span = span_bucket<WideIdChecksum>(store_, WideIdChecksum::get_bucket(id));
+  span.add_id(id);
+  return span.contains_sum(awaited_wide_checksum_.get_sum(id));
 }
 
 void RevocationLog::update_lost_orders() {
-  const bool is_below = !verify_awaited_checksum() || (has_lost_ids_ && !is_loss_abandoned_) ||
+  has_awaited_ids_ = has_awaited_ids_ && !verify_checksum(store_, awaited_wide_checksum_);
+  const bool is_below = !verify_checksum(store_, awaited_checksum_) ||
+                        ((has_lost_ids_ || has_awaited_ids_) && !is_loss_abandoned_) ||
                         !floor_.is_reached_by(summary_) || !has_stored_all(unstored_);
   if (std::exchange(has_lost_orders_, is_below) != is_below) ++revision_;
 }

@@ -46,8 +46,11 @@ class RevocationLog {
   /// True while the state lacks an order that the node has verified: one that is corrupt, or that
   /// could not be stored. The node must then hold no key, and only fetch orders.
   bool has_lost_orders() const { return has_lost_orders_; }
-  /// True if such an order may revoke `id`. Ids that were lost before construction are unknown.
-  bool may_have_lost_id(NodeId id) const { return has_lost_ids_ && filter_.may_contain_id(id); }
+  /// True if such an order may revoke `id`. An id that was lost before construction is known only
+  /// if it is the only lost one of its bucket, or once the loss is abandoned.
+  bool may_have_lost_id(NodeId id) const;
+  /// Increases whenever the orders are loaded again, because one is corrupt.
+  std::uint32_t get_load_count() const { return load_count_; }
   /// Increases whenever get_state(), has_lost_orders() or is_revoked() changes.
   std::uint32_t get_revision() const { return revision_; }
   /// Bounds every state that the node has stored. It describes get_state() unless orders are lost.
@@ -56,6 +59,12 @@ class RevocationLog {
   const IdChecksum& get_id_checksum() const { return id_checksum_; }
   /// Reports a state that another store proves the node to have had.
   void raise_floor(const StateFloor& floor, const IdChecksum& id_checksum);
+  /// Covers the stored ids, and keeps the sums of the buckets that have lost one.
+  WideIdChecksum compute_wide_checksum() const;
+  /// Reports a result of compute_wide_checksum(). `is_abandoned` says that the node has had a key
+  /// for its present state, and so has already stopped waiting for any id that is missing.
+  void await_ids(const WideIdChecksum& checksum, bool is_abandoned);
+  bool has_awaited_ids() const { return has_awaited_ids_; }
   /// Stops waiting for the corrupt orders, because `witness` lacks them too. Their known ids stay
   /// excluded. Does nothing if they may revoke `witness`, or if the epoch would have fallen.
   void abandon_corrupt_orders(NodeId witness);
@@ -65,7 +74,7 @@ class RevocationLog {
   /// True for every id that has been revoked since construction, even if its order is corrupt, and
   /// for the false positives of BloomFilter. Does not read flash.
   bool may_be_revoked(NodeId id) const {
-    return filter_.may_contain_id(id) || unstored_.contains_id(id);
+    return filter_.may_contain_id(id) || unstored_.contains_id(id) || is_in_awaited_bucket(id);
   }
   /// Returns the smallest stored id above `after`. Start an enumeration with kNoNode.
   std::optional<NodeId> find_next_revoked(NodeId after) const;
@@ -131,8 +140,9 @@ class RevocationLog {
   bool is_worth_storing(const StoredOrder& order, const RevocationState& next) const;
   Result search_verified_ids(ByteView ids);
   void set_state(const RevocationState& state);
-  /// Clears each sum of awaited_checksum_ whose ids are stored. Returns true if none remains.
-  bool verify_awaited_checksum();
+  bool is_in_awaited_bucket(NodeId id) const {
+    return has_awaited_ids_ && awaited_wide_checksum_.get_sum(id) != 0;
+  }
   void update_lost_orders();
   bool has_stored_all(const UnstoredState& unstored) const {
     return unstored.ids.empty() && unstored.floor.is_reached_by(summary_);
@@ -160,7 +170,9 @@ class RevocationLog {
   StateFloor summary_;         // Describes state_ exactly.
   StateFloor floor_;
   IdChecksum id_checksum_;
-  IdChecksum awaited_checksum_;  // Zero in each bucket whose ids are all stored.
+  IdChecksum awaited_checksum_;           // Zero in each bucket whose ids are all stored.
+  WideIdChecksum awaited_wide_checksum_;  // The same.
+  bool has_awaited_ids_ = false;          // It has a sum that is not zero.
   bool is_loss_abandoned_ = false;
   UnstoredState unstored_;
   /// Orders written since the last change of state although their heads added nothing.

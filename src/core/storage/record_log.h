@@ -68,7 +68,8 @@ enum class RecordType : std::uint8_t {
   kBootCount = 10,
   kRevokedPumps = 11,
   kRequestTags = 12,
-  kLast = kRequestTags,
+  kIdSums = 13,
+  kLast = kIdSums,
 };
 
 struct Record {

@@ -92,7 +92,9 @@ TEST_F(StateFloorTest, NewerOrdersDoNotHideTheCorruptOne) {
 TEST_F(StateFloorTest, ThiefWithNewerOrdersCannotVouchForTheState) {
   corrupt_revocation_of_thief();
   for (const std::uint32_t id : {100, 101}) {
-    ASSERT_TRUE(thief.get_node().submit_order(mesh.sign_revocation(NodeId{id})));
+    const ByteVector order = mesh.sign_revocation(NodeId{id});
+    ASSERT_TRUE(thief.get_node().submit_order(order));
+    ASSERT_TRUE(relay.get_node().submit_order(order));
   }
   mesh.run_for(200s);
   ASSERT_EQ(relay.get_status().state.epoch, Epoch{3});
@@ -113,6 +115,54 @@ TEST_F(StateFloorTest, NewerIdsWithEveryRemainderDoNotHideTheCorruptOrder) {
     relay.restart_node();
   }
   expect_recovery(relay);
+}
+
+TEST_F(StateFloorTest, ThousandsOfOtherIdsDoNotHideTheCorruptOrder) {
+  const auto sign_id_range = [this](std::uint32_t first_id) {
+    std::vector<NodeId> ids;
+    while (ids.size() < 4000) ids.push_back(static_cast<NodeId>(first_id + ids.size()));
+    return mesh.authority.sign_revocation(ids)->bytes;
+  };
+  submit_at_pump(sign_id_range(10'000));
+  mesh.run_for(30s);
+  corrupt_revocation_of_thief();
+  const ByteVector order = sign_id_range(20'000);
+  ASSERT_TRUE(thief.get_node().submit_order(order));
+  ASSERT_TRUE(relay.get_node().submit_order(order));
+  for (int boot = 0; boot < 3; ++boot) {
+    mesh.run_for(100s);
+    EXPECT_FALSE(relay.get_status().key_commitment);
+    relay.restart_node();
+  }
+  expect_recovery(relay);
+}
+
+TEST_F(StateFloorTest, CorruptOrderStillExcludesAfterARestart) {
+  corrupt_revocation_of_thief();
+  mesh.run_for(60s);
+  EXPECT_EQ(relay.get_status().neighbor_count, 0U);
+}
+
+TEST_F(StateFloorTest, AbandonedOrderStillExcludesAfterARestart) {
+  isolate_thief();
+  mesh.disconnect_devices(pump.id, relay.id);
+  const ByteVector order = mesh.sign_revocation(thief.id);
+  ASSERT_TRUE(relay.get_node().submit_order(order));
+  mesh.run_for(10s);
+  corrupt_relay_record(order);
+  relay.restart_node();
+  for (const std::uint32_t id : {100, 101}) submit_at_pump(mesh.sign_revocation(NodeId{id}));
+  mesh.connect_devices(pump.id, relay.id);
+  mesh.run_for(300s);
+  ASSERT_EQ(relay.get_status().key_commitment, pump.get_status().key_commitment);
+
+  mesh.connect_devices(thief.id, relay.id);
+  for (int boot = 0; boot < 2; ++boot) {
+    relay.restart_node();
+    EXPECT_TRUE(relay.get_status().key_commitment);
+    mesh.run_for(100s);
+    EXPECT_EQ(thief.get_status().state.epoch, Epoch{0});
+  }
 }
 
 TEST_F(StateFloorTest, RevokedPumpGetsNoReadingAfterTheLossOfItsOrderAndOfTheKey) {
