@@ -82,6 +82,7 @@ Result<> save_site_records(const std::filesystem::path& path, const AuthoritySta
                         {{"root_key", encode_hex(state.root_key)},
                          {"revision", records.revision},
                          {"retired_keys", encode_retired_keys(records.retired_keys)},
+                         {"revoked_ids", state.ledger.get_revoked_ids()},
                          {"mac", encode_hex(compute_records_mac(records, state))}});
 }
 

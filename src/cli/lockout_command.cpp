@@ -79,14 +79,8 @@ Result<> run_lockout(const LockoutOptions& options, Output& output) {
       std::chrono::steady_clock::now() +
       std::chrono::duration<double>(options.wait ? options.connection.timeout_s : 0);
   for (;; std::this_thread::sleep_for(kPollInterval)) {
-    FIELDMESH_TRY_ASSIGN(Lockout lockout,
+    FIELDMESH_TRY_ASSIGN(const Lockout lockout,
                          client::query_lockout(send_request, *sites, {options.required_ids}));
-    // A pump that has just been cut off may have missed an order.
-    if (lockout.is_complete()) {
-      FIELDMESH_TRY_ASSIGN(lockout, client::query_lockout(send_request, *sites,
-                                                          {.required_ids = options.required_ids,
-                                                           .probes_pumps = true}));
-    }
     if (!lockout.is_complete() && std::chrono::steady_clock::now() < deadline) continue;
     output.print_result(client::encode_lockout(lockout), describe_lockout(lockout));
     if (lockout.is_complete()) return {};

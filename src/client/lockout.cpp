@@ -18,6 +18,7 @@ constexpr std::array kReasonNames{"never_seen", "other_state", "unreported",
 constexpr int kMaxSilenceSeconds = 60;
 /// A round trip across the largest farm.
 constexpr int kProbeTimeoutSeconds = 7;
+constexpr auto kProbePollInterval = 100ms;
 
 Timestamp parse_timestamp(const Json& json) {
   return Timestamp{Timestamp::duration{json.get<std::int64_t>()}};
@@ -55,18 +56,36 @@ class Tally {
   std::map<NodeId, std::optional<UnconfirmedDevice>> devices_;
 };
 
-bool is_silent(const Json& pump, const LockoutQuery& query) {
-  if (query.probes_pumps) return !pump.at("unanswered_s").is_null();
-  return pump.at("silent_s").is_null() || pump.at("silent_s") >= kMaxSilenceSeconds;
-}
+/// Decides which pumps of a `summaries` result are out of contact.
+class ContactCheck {
+ public:
+  /// Accepts a pump that has answered within kMaxSilenceSeconds.
+  ContactCheck() = default;
+  /// Accepts a pump only if it has answered since `probe`, the result that started the probes.
+  explicit ContactCheck(const Json& probe) : answer_counts_(std::in_place) {
+    for (const Json& pump : probe.at("pumps"))
+      answer_counts_->emplace(pump.at("pump"), pump.at("answer_count"));
+  }
+
+  bool is_silent(const Json& pump) const {
+    if (pump.at("silent_s").is_null()) return true;
+    if (!answer_counts_) return pump.at("silent_s") >= kMaxSilenceSeconds;
+    // Another client may have started the next probe already.
+    const auto entry = answer_counts_->find(pump.at("pump"));
+    return !pump.at("unanswered_s").is_null() && entry != answer_counts_->end() &&
+           pump.at("answer_count") == entry->second;
+  }
+
+ private:
+  std::optional<std::map<NodeId, std::uint64_t>> answer_counts_;
+};
 
 /// The first request after a pause starts the probes, so it waits for their answers.
-Result<Json> fetch_summaries(const RequestSender& send_request, const LockoutQuery& query) {
-  const auto is_answer_due = [&query](const Json& pump) {
-    return is_silent(pump, query) && pump.at("unanswered_s") < kProbeTimeoutSeconds;
+Result<Json> fetch_summaries(const RequestSender& send_request, const ContactCheck& contact) {
+  const auto is_answer_due = [&contact](const Json& pump) {
+    return contact.is_silent(pump) && pump.at("unanswered_s") < kProbeTimeoutSeconds;
   };
-  if (query.probes_pumps) FIELDMESH_TRY(send_request({{"method", "summaries"}, {"probe", true}}));
-  for (;; std::this_thread::sleep_for(200ms)) {
+  for (;; std::this_thread::sleep_for(kProbePollInterval)) {
     FIELDMESH_TRY_ASSIGN(Json state, send_request({{"method", "summaries"}}));
     if (std::ranges::none_of(state.at("pumps"), is_answer_due)) return state;
   }
@@ -78,11 +97,11 @@ std::optional<Timestamp> find_contact_time(const Json& state, const Json& pump) 
 }
 
 /// `state` is the result of `summaries`, and `pump` is one of its pumps.
-void count_pump(const Json& state, const Json& pump, const LockoutQuery& query, Tally& pumps) {
+void count_pump(const Json& state, const Json& pump, const ContactCheck& contact, Tally& pumps) {
   const NodeId id = pump.at("pump");
   const Json& digest = state.at("state_digest");
   const std::optional<Timestamp> heard_at = find_contact_time(state, pump);
-  if (is_silent(pump, query)) {
+  if (contact.is_silent(pump)) {
     pumps.add_unconfirmed({{id}, Reason::kUnreachable, heard_at});
   } else if (pump.at("pump") == state.at("pump") && state.at("may_be_behind").get<bool>()) {
     pumps.add_unconfirmed({{id}, Reason::kRestored});
@@ -121,6 +140,90 @@ Result<> count_controllers(const RequestSender& send_request, const Json& state,
     first_id = page.at("next");
   }
   return {};
+}
+
+/// Adds the devices that the pump remembers and that no summary lists any more.
+Result<> count_heard_devices(const RequestSender& send_request, const std::vector<Site>& sites,
+                             Tally& pumps, Tally& controllers) {
+  std::map<NodeId, Role> listed_roles;
+  std::set<NodeId> replaced_ids;
+  for (const Site& site : sites) {
+    listed_roles[site.id] = site.role;
+    replaced_ids.insert(site.replaced_ids.begin(), site.replaced_ids.end());
+  }
+  for (Json first_id = 1; !first_id.is_null();) {
+    const Json request{{"method", "heard_devices"}, {"first", first_id}};
+    FIELDMESH_TRY_ASSIGN(const Json page, send_request(request));
+    for (const Json& entry : page.at("devices")) {
+      const NodeId id = entry.at(0);
+      const NodeId reporter = entry.at(1).is_null() ? kNoNode : entry.at(1).get<NodeId>();
+      const auto listed = listed_roles.find(id);
+      if (listed != listed_roles.end() && listed->second == Role::kPump) {
+        pumps.add_unconfirmed({{id}, Reason::kUnreachable});
+      } else if (listed != listed_roles.end() ||
+                 (reporter != kNoNode && !replaced_ids.contains(reporter))) {
+        // A stolen pump may have invented any other id. A list that has replaced the reporter is
+        // newer than the report, so it has every genuine one.
+        controllers.add_unconfirmed({{id}, Reason::kUnreported, std::nullopt, reporter});
+      }
+    }
+    first_id = page.at("next");
+  }
+  return {};
+}
+
+Result<Lockout> count_devices(const RequestSender& send_request, const std::vector<Site>& sites,
+                              const LockoutQuery& query, const ContactCheck& contact) {
+  FIELDMESH_TRY_ASSIGN(const Json revocations, fetch_revocations(send_request));
+  // In this order, the state of the summaries includes every listed revocation.
+  FIELDMESH_TRY_ASSIGN(const Json state, fetch_summaries(send_request, contact));
+  const std::set<NodeId> revoked_ids = revocations.at("revoked");
+  Tally pumps(revoked_ids);
+  Tally controllers(revoked_ids);
+  for (const Json& pump : state.at("pumps")) {
+    count_pump(state, pump, contact, pumps);
+    FIELDMESH_TRY(count_controllers(send_request, state, pump, controllers));
+  }
+  FIELDMESH_TRY(count_heard_devices(send_request, sites, pumps, controllers));
+
+  const NodeId own_id = state.at("pump");
+  Lockout lockout{.time = parse_timestamp(state.at("time_us")),
+                  .epoch = revocations.at("epoch"),
+                  .is_pump_revoked = revoked_ids.contains(own_id)};
+  const AssignmentMap assignments = parse_assignments(revocations.at("assignments"));
+  std::map<NodeId, std::string> names;
+  for (const Site& site : sites) {
+    names[site.id] = site.name;
+    for (const NodeId id : site.replaced_ids) {
+      names.emplace(id, site.name);
+      if (!revoked_ids.contains(id)) lockout.replaced_not_revoked.push_back({id, site.name});
+    }
+    Tally& tally = site.role == Role::kPump ? pumps : controllers;
+    if (site.is_spare && !tally.contains(site.id) && !revoked_ids.contains(site.id)) {
+      ++lockout.spare_count;
+    } else {
+      tally.add_unconfirmed(
+          {{site.id},
+           Reason::kNeverSeen,
+           std::nullopt,
+           site.role == Role::kPump ? kNoNode : resolve_pump(assignments, site.id, site.pump_id)});
+    }
+  }
+  lockout.has_site_list = names.contains(own_id);
+  lockout.pump_count = pumps.size();
+  lockout.controller_count = controllers.size();
+  lockout.unconfirmed_pumps = pumps.list_unconfirmed();
+  lockout.unconfirmed_controllers = controllers.list_unconfirmed();
+  for (auto* devices : {&lockout.unconfirmed_pumps, &lockout.unconfirmed_controllers}) {
+    for (UnconfirmedDevice& device : *devices) device.site = names[device.id];
+  }
+  for (const NodeId id : revocations.at("revoked").get<std::vector<NodeId>>())
+    lockout.revoked.push_back({id, names[id]});
+  std::ranges::reverse(lockout.revoked);
+  for (const NodeId id : query.required_ids) {
+    if (!revoked_ids.contains(id)) lockout.required_not_revoked.push_back({id, names[id]});
+  }
+  return lockout;
 }
 
 /// Names the first device.
@@ -195,55 +298,11 @@ Verdict make_verdict(const Lockout& lockout) {
 
 Result<Lockout> query_lockout(const RequestSender& send_request, const std::vector<Site>& sites,
                               const LockoutQuery& query) {
-  FIELDMESH_TRY_ASSIGN(const Json revocations, fetch_revocations(send_request));
-  // In this order, the state of the summaries includes every listed revocation.
-  FIELDMESH_TRY_ASSIGN(const Json state, fetch_summaries(send_request, query));
-  const std::set<NodeId> revoked_ids = revocations.at("revoked");
-  Tally pumps(revoked_ids);
-  Tally controllers(revoked_ids);
-  for (const Json& pump : state.at("pumps")) {
-    count_pump(state, pump, query, pumps);
-    FIELDMESH_TRY(count_controllers(send_request, state, pump, controllers));
-  }
-
-  const NodeId own_id = state.at("pump");
-  Lockout lockout{.time = parse_timestamp(state.at("time_us")),
-                  .epoch = revocations.at("epoch"),
-                  .is_pump_revoked = revoked_ids.contains(own_id)};
-  const AssignmentMap assignments = parse_assignments(revocations.at("assignments"));
-  std::map<NodeId, std::string> names;
-  for (const Site& site : sites) {
-    names[site.id] = site.name;
-    for (const NodeId id : site.replaced_ids) {
-      names.emplace(id, site.name);
-      if (!revoked_ids.contains(id)) lockout.replaced_not_revoked.push_back({id, site.name});
-    }
-    Tally& tally = site.role == Role::kPump ? pumps : controllers;
-    if (site.is_spare && !tally.contains(site.id) && !revoked_ids.contains(site.id)) {
-      ++lockout.spare_count;
-    } else {
-      tally.add_unconfirmed(
-          {{site.id},
-           Reason::kNeverSeen,
-           std::nullopt,
-           site.role == Role::kPump ? kNoNode : resolve_pump(assignments, site.id, site.pump_id)});
-    }
-  }
-  lockout.has_site_list = names.contains(own_id);
-  lockout.pump_count = pumps.size();
-  lockout.controller_count = controllers.size();
-  lockout.unconfirmed_pumps = pumps.list_unconfirmed();
-  lockout.unconfirmed_controllers = controllers.list_unconfirmed();
-  for (auto* devices : {&lockout.unconfirmed_pumps, &lockout.unconfirmed_controllers}) {
-    for (UnconfirmedDevice& device : *devices) device.site = names[device.id];
-  }
-  for (const NodeId id : revocations.at("revoked").get<std::vector<NodeId>>())
-    lockout.revoked.push_back({id, names[id]});
-  std::ranges::reverse(lockout.revoked);
-  for (const NodeId id : query.required_ids) {
-    if (!revoked_ids.contains(id)) lockout.required_not_revoked.push_back({id, names[id]});
-  }
-  return lockout;
+  FIELDMESH_TRY_ASSIGN(Lockout lockout, count_devices(send_request, sites, query, {}));
+  if (!lockout.is_complete() || lockout.pump_count == 1) return lockout;
+  // A pump that has just been cut off may have missed an order.
+  FIELDMESH_TRY_ASSIGN(const Json probe, send_request({{"method", "summaries"}, {"probe", true}}));
+  return count_devices(send_request, sites, query, ContactCheck(probe));
 }
 
 Json encode_lockout(const Lockout& lockout, std::size_t max_controller_count) {

@@ -68,10 +68,9 @@ using RequestSender = std::function<Result<Json>(const Json& request)>;
 struct LockoutQuery {
   /// Devices that must be among the revoked ones.
   std::vector<NodeId> required_ids;
-  /// Counts a pump only if it answers during this query. That costs a round trip to each.
-  bool probes_pumps = false;
 };
 
+/// The result is complete only if every other pump has answered during this call.
 [[nodiscard]] Result<Lockout> query_lockout(const RequestSender& send_request,
                                             const std::vector<Site>& sites,
                                             const LockoutQuery& query = {});

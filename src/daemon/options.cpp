@@ -49,6 +49,9 @@ tl::expected<DaemonOptions, int> parse_options(int argument_count, char** argume
       ->required();
   app.add_option("--socket", options.socket_path, "Local socket (default: DIR/node.sock)")
       ->type_name("PATH");
+  app.add_option("--sites", options.site_list_path,
+                 "A pump checks its revocations against this site list (default: DIR/sites.json)")
+      ->type_name("FILE");
   add_mesh_options(app, options.settings);
   app.add_flag("--solar", options.is_solar,
                "This controller has a solar panel, so neighbours prefer it as a relay");
@@ -63,6 +66,8 @@ tl::expected<DaemonOptions, int> parse_options(int argument_count, char** argume
   if (options.socket_path.empty()) {
     options.socket_path = options.data_directory / client::kSocketFileName;
   }
+  if (options.site_list_path.empty())
+    options.site_list_path = options.data_directory / "sites.json";
   return options;
 }
 

@@ -12,6 +12,7 @@ struct DaemonOptions {
   std::filesystem::path identity_path;
   std::filesystem::path data_directory;
   std::filesystem::path socket_path;
+  std::filesystem::path site_list_path;
   std::string medium_address;
   MeshSettings settings;
   bool is_solar = false;

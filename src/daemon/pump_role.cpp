@@ -1,6 +1,7 @@
 #include "daemon/pump_role.h"
 
 #include "daemon/database_origin.h"
+#include "daemon/farm_records.h"
 #include "daemon/host_clock.h"
 #include "daemon/summary_methods.h"
 #include "station/schema.h"
@@ -80,7 +81,8 @@ class ExpiryConverter final : public WallClock {
 
 class PumpRole final : public NodeRole {
  public:
-  PumpRole(const RoleContext& context, station::Database database, bool is_replaced)
+  PumpRole(const RoleContext& context, station::Database database, bool is_replaced,
+           FarmRecords records)
       : directory_(context.directory),
         store_(std::move(database), wall_clock_),
         node_(context.platform, context.identity, context.settings, store_, wall_clock_,
@@ -91,7 +93,7 @@ class PumpRole final : public NodeRole {
     if (const Result<> result = directory_.detect_unanchored_restore(last_contact_at); !result)
       throw std::runtime_error(result.error().message);
     if (is_replaced || directory_.is_restored()) store_.start_cursor_range();
-    node_.get_quarantine().set_active(context.directory.is_restored());
+    node_.get_quarantine().start_quarantine(directory_.is_restored(), std::move(records));
     if (!context.directory.is_restored()) return;
     node_.handle_restore();
     close_valves_in_doubt();
@@ -128,6 +130,7 @@ class PumpRole final : public NodeRole {
     if (method == "controllers") return list_controllers(request);
     if (method == "summaries") return list_summaries(node_, request);
     if (method == "summary") return read_summary_page(node_, request);
+    if (method == "heard_devices") return read_heard_devices(node_, request);
     if (method == "confirm_restore") return confirm_restore(request);
     if (method == "prune") return prune_inbox(request);
     return std::nullopt;
@@ -304,7 +307,7 @@ class PumpRole final : public NodeRole {
       throw RequestFailure("orders_missing", client::kMissingOrdersNotice);
     if (const Result<> result = directory_.mark_current(); !result)
       throw RequestFailure(kStorageFailure, result.error().message);
-    node_.get_quarantine().set_active(false);
+    node_.get_quarantine().end_quarantine();
     return {{"epoch", revocations.get_state().epoch}};
   }
 
@@ -324,11 +327,13 @@ class PumpRole final : public NodeRole {
 
 }  // namespace
 
-Result<std::unique_ptr<NodeRole>> create_pump_role(const RoleContext& context) {
+Result<std::unique_ptr<NodeRole>> create_pump_role(const RoleContext& context,
+                                                   const std::filesystem::path& site_list_path) {
   const bool is_replaced = is_database_replaced(context.directory);
   FIELDMESH_TRY_ASSIGN(station::Database database,
                        station::open_station_database(context.directory.get_database_path()));
-  return std::make_unique<PumpRole>(context, std::move(database), is_replaced);
+  return std::make_unique<PumpRole>(context, std::move(database), is_replaced,
+                                    load_farm_records(site_list_path));
 }
 
 }  // namespace fieldmesh::daemon

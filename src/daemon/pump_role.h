@@ -4,6 +4,7 @@
 
 namespace fieldmesh::daemon {
 
-[[nodiscard]] Result<std::unique_ptr<NodeRole>> create_pump_role(const RoleContext& context);
+[[nodiscard]] Result<std::unique_ptr<NodeRole>> create_pump_role(
+    const RoleContext& context, const std::filesystem::path& site_list_path);
 
 }  // namespace fieldmesh::daemon

@@ -16,7 +16,8 @@ Json encode_report(const PumpReport& report, Instant now) {
           {"state_digest", report.digest ? Json(encode_hex(*report.digest)) : Json()},
           {"summary_digest", encode_hex(report.summary.digest)},
           {"silent_s", encode_age(report.heard_at)},
-          {"unanswered_s", encode_age(report.probed_at)}};
+          {"unanswered_s", encode_age(report.probed_at)},
+          {"answer_count", report.answer_count}};
 }
 
 }  // namespace
@@ -36,6 +37,21 @@ Json list_summaries(PumpNode& node, Request& request) {
           {"state_digest", encode_hex(revocations.get_state().digest)},
           {"may_be_behind", revocations.has_lost_orders() || node.get_quarantine().is_active()},
           {"pumps", pumps}};
+}
+
+Json read_heard_devices(PumpNode& node, Request& request) {
+  const NodeId first_id = request.take_optional<NodeId>("first").value_or(kNoNode);
+  request.reject_unknown_fields();
+
+  const HeardDeviceMap& reporters = node.get_summary_exchange().get_heard_devices().get_reporters();
+  Json devices = Json::array();
+  auto entry = reporters.lower_bound(first_id);
+  for (; devices.size() < kPageEntryCount && entry != reporters.end(); ++entry) {
+    const auto [id, reporter] = *entry;
+    if (reporter != id) devices.push_back({id, reporter == kNoNode ? Json() : Json(reporter)});
+  }
+  return {{"devices", std::move(devices)},
+          {"next", entry == reporters.end() ? Json() : Json(entry->first)}};
 }
 
 Json read_summary_page(PumpNode& node, Request& request) {

@@ -6,8 +6,9 @@
 
 namespace fieldmesh::daemon {
 
-/// Both throw RequestFailure if `request` is invalid.
+/// Each throws RequestFailure if `request` is invalid.
 Json list_summaries(PumpNode& node, Request& request);
+Json read_heard_devices(PumpNode& node, Request& request);
 Json read_summary_page(PumpNode& node, Request& request);
 
 }  // namespace fieldmesh::daemon

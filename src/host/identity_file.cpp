@@ -14,6 +14,9 @@ constexpr std::uint8_t kIdentityVersion = 2;
 constexpr std::size_t kCommonFieldBytes =
     kCertificateBytes + sizeof(PrivateKey) + sizeof(RootPublicKey) + sizeof(SymmetricKey) + 3;
 constexpr std::size_t kIdentityBytes = 1 + sizeof(OrderToken::Value) + kCommonFieldBytes;
+/// Version 3 has Identity::revoked_count_at_issue before the anchor. It is used unless that is 0.
+constexpr std::uint8_t kCountingIdentityVersion = 3;
+constexpr std::size_t kCountingIdentityBytes = kIdentityBytes + 2;
 
 }  // namespace
 
@@ -22,8 +25,13 @@ bool has_private_key(const Identity& identity) {
 }
 
 std::string format_identity(const Identity& identity) {
-  ByteBuffer<kIdentityBytes> payload;
-  if (identity.token_anchor) {
+  ByteBuffer<kCountingIdentityBytes> payload;
+  if (identity.token_anchor && identity.revoked_count_at_issue != 0) {
+    Writer(payload)
+        .write_u8(kCountingIdentityVersion)
+        .write_u16(identity.revoked_count_at_issue)
+        .write_bytes(identity.token_anchor->value);
+  } else if (identity.token_anchor) {
     Writer(payload).write_u8(kIdentityVersion).write_bytes(identity.token_anchor->value);
   }
   Writer(payload)
@@ -40,7 +48,10 @@ std::string format_identity(const Identity& identity) {
 Result<Identity> parse_identity(ByteView payload) {
   Reader reader(payload);
   std::optional<OrderToken> token_anchor;
-  if (payload.size() == kIdentityBytes && reader.read_u8() == kIdentityVersion) {
+  const bool has_count =
+      payload.size() == kCountingIdentityBytes && reader.read_u8() == kCountingIdentityVersion;
+  const std::uint16_t revoked_count = has_count ? reader.read_u16() : 0;
+  if (has_count || (payload.size() == kIdentityBytes && reader.read_u8() == kIdentityVersion)) {
     token_anchor = OrderToken{.value = reader.read_array<OrderToken::Value>()};
   }
   const bool has_expected_size = reader.get_remaining_size() == kCommonFieldBytes;
@@ -53,7 +64,8 @@ Result<Identity> parse_identity(ByteView payload) {
                     .root_key = reader.read_array<RootPublicKey>(),
                     .initial_epoch_key = reader.read_array<SymmetricKey>(),
                     .pump_id = reader.read_node_id(),
-                    .token_anchor = token_anchor};
+                    .token_anchor = token_anchor,
+                    .revoked_count_at_issue = revoked_count};
   HostCrypto crypto;
   if (!verify_certificate(crypto, identity.root_key, *certificate)) {
     return make_input_error("the certificate of id {} has an invalid signature", certificate->id);

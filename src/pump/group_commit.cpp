@@ -32,6 +32,11 @@ void GroupCommit::stage_borrowed_ids(const std::set<NodeId>& ids) {
   schedule_commit();
 }
 
+void GroupCommit::stage_heard_device(NodeId id, NodeId reporter) {
+  batch_.heard_devices[id] = reporter;
+  schedule_commit();
+}
+
 void GroupCommit::stage_controller(NodeId id, const ControllerRecord& record) {
   controllers_[id] = &record;
   schedule_commit();

@@ -23,6 +23,7 @@ class GroupCommit {
   void stage_message(InboxMessage message);
   void stage_gap(const MessageGap& gap);
   void stage_borrowed_ids(const std::set<NodeId>& ids);
+  void stage_heard_device(NodeId id, NodeId reporter);
   /// `record` is read at the commit, so it must outlive it.
   void stage_controller(NodeId id, const ControllerRecord& record);
   void stage_closed_stream(const ClosedStream& closed);

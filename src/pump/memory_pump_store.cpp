@@ -12,6 +12,7 @@ bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
   messages_.insert(messages_.end(), batch.messages.begin(), batch.messages.end());
   gaps_.insert(gaps_.end(), batch.gaps.begin(), batch.gaps.end());
   if (batch.borrowed_ids) borrowed_ids_ = *batch.borrowed_ids;
+  for (const auto& [id, reporter] : batch.heard_devices) heard_devices_[id] = reporter;
   for (const ControllerRow& row : batch.controllers) controllers_[row.id] = row;
   for (const ClosedStream& closed : batch.closed_streams) {
     closed_streams_[{closed.source, closed.end.stream}] = closed;

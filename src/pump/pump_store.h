@@ -8,6 +8,7 @@
 
 #include "core/transport/stream_control.h"
 #include "core/valve/valve_message.h"
+#include "pump/heard_devices.h"
 #include "pump/wall_clock.h"
 
 namespace fieldmesh {
@@ -77,6 +78,8 @@ struct PumpBatch {
   std::vector<MessageGap> gaps;
   /// If set, it replaces the stored ids. See LoanTracker.
   std::optional<std::set<NodeId>> borrowed_ids;
+  /// Inserted or replaced by id.
+  HeardDeviceMap heard_devices;
   /// A controller has shown that the store lacks messages that this pump has acknowledged.
   bool has_lost_messages = false;
 };
@@ -93,6 +96,7 @@ class PumpStore {
   /// Returns the commands in state kQueued, in insertion order.
   virtual std::vector<Command> load_queued_commands() const = 0;
   virtual std::set<NodeId> load_borrowed_ids() const = 0;
+  virtual HeardDeviceMap load_heard_devices() const = 0;
 
   virtual std::optional<ControllerRow> find_controller(NodeId id) const = 0;
   virtual std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const = 0;

@@ -41,7 +41,7 @@ void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
   if (context_.is_either_revoked(origin)) return;
   if (const auto header = parse_up_header(segment)) {
     if (quarantine_.is_active()) handle_quarantined_segment(origin, segment);
-    if (!quarantine_.is_active()) handle_session_segment(origin, *header, segment);
+    if (!quarantine_.blocks_payloads(origin)) handle_session_segment(origin, *header, segment);
   } else if (const auto hello = parse_session_hello(segment)) {
     handle_hello(origin, *hello);
   } else if (get_segment_type(segment) == SegmentType::kPacingRequest) {
@@ -342,6 +342,14 @@ void PumpTransport::handle_quarantined_segment(NodeId origin, ByteView segment) 
   }
 }
 
+std::set<NodeId> PumpTransport::list_own_controllers() const {
+  std::set<NodeId> ids;
+  for (const ControllerStatus& controller : list_controllers()) {
+    if (!controller.is_moved_away) ids.insert(controller.id);
+  }
+  return ids;
+}
+
 ConfirmationTable PumpTransport::build_confirmation_table() const {
   ConfirmationTable table;
   for (const ControllerStatus& controller : list_controllers()) {
@@ -364,7 +372,8 @@ void PumpTransport::send_due_commands() {
     } else if (!session.get_record() && loans_.has_returned(controller, summaries_)) {
       session.handle_departure();
       schedule_sender(controller, kNever);
-    } else if (!quarantine_.is_active() && context_.network.is_reachable(controller)) {
+    } else if (!quarantine_.blocks_payloads(controller) &&
+               context_.network.is_reachable(controller)) {
       if (session.has_session()) {
         session.get_sender().send_next_segment(*session.get_record());
         schedule_sender(controller, now);

@@ -100,6 +100,7 @@ class PumpTransport {
   void reconcile_commands(NodeId controller, PumpSession& session);
   /// Uses `segment` only as evidence of its origin's state.
   void handle_quarantined_segment(NodeId origin, ByteView segment);
+  std::set<NodeId> list_own_controllers() const;
   ConfirmationTable build_confirmation_table() const;
   /// Answers the controllers whose writes are durable. The others get only their handshakes.
   void queue_replies();
@@ -113,9 +114,12 @@ class PumpTransport {
   GroupCommit writes_;
   CommandBatch new_commands_;
   ReplyQueue replies_;
-  Quarantine quarantine_{context_};
+  Quarantine quarantine_{context_, [this] { return list_own_controllers(); }};
   LoanTracker loans_{context_, store_, writes_};
-  SummaryExchange summaries_{context_, [this] { return build_confirmation_table(); }};
+  SummaryExchange summaries_{
+      context_,
+      [this] { return build_confirmation_table(); },
+      {store_.load_heard_devices(), std::bind_front(&GroupCommit::stage_heard_device, &writes_)}};
   std::map<NodeId, PumpSession> sessions_;
   /// Newest first.
   std::deque<RevocationState> recent_states_;

@@ -1,20 +1,91 @@
 #include "pump/quarantine.h"
 
+#include <utility>
+
+#include "core/transport/segment.h"
 #include "pump/pump_limits.h"
 
 namespace fieldmesh {
+namespace {
+
+/// A solicitation may cause a path search, so the pause after each round over the awaited
+/// controllers doubles.
+constexpr Duration kSolicitationInterval = 1s;
+constexpr Duration kMaxSolicitationPause = 32s;
+
+}  // namespace
+
+void Quarantine::start_quarantine(bool is_restored, FarmRecords records) {
+  records_ = std::move(records);
+  is_restored_ = is_restored;
+  started_at_ = context_.clock.get_time();
+  digest_.reset();
+  // A pump that has served a controller from this store is most likely waiting for a new order.
+  is_active_ = is_restored || (list_controllers_().empty() && lacks_known_revocation());
+}
 
 void Quarantine::add_witness(NodeId id) {
-  std::set<NodeId>& ids = witnesses_[context_.revocations.get_state().digest];
-  ids.insert(id);
-  if (ids.size() >= kReplicaCount) is_active_ = false;
+  refresh_state();
+  witness_ids_.insert(id);
+  awaited_ids_.erase(id);
+  evaluate_witnesses();
 }
 
 void Quarantine::run_timers() {
   const Instant now = context_.clock.get_time();
   if (now < get_deadline()) return;
   poll_at_ = now + kReachabilityPollInterval;
+  refresh_state();
   for (const NodeId id : context_.network.poll_replicas()) add_witness(id);
+  evaluate_witnesses();
+  if (is_active_ && !is_outdated_ && now >= solicit_at_) solicit_next_controller(now);
+}
+
+void Quarantine::refresh_state() {
+  const RevocationLog& revocations = context_.revocations;
+  if (std::exchange(digest_, revocations.get_state().digest) == revocations.get_state().digest)
+    return;
+  is_outdated_ = lacks_known_revocation();
+  witness_ids_.clear();
+  awaited_ids_ = list_controllers_();
+  for (const auto& [id, pump_id] : records_.provisioned_pumps) {
+    if (revocations.resolve_pump(id, pump_id) == context_.identity.get_id())
+      awaited_ids_.insert(id);
+  }
+  std::erase_if(awaited_ids_, [&](NodeId id) { return revocations.is_revoked(id); });
+  solicitation_round_count_ = 0;
+  solicit_at_ = {};
+}
+
+bool Quarantine::lacks_known_revocation() const {
+  const RevocationLog& revocations = context_.revocations;
+  return revocations.get_state().revoked_count < context_.identity.revoked_count_at_issue ||
+         !std::ranges::all_of(records_.revoked_ids,
+                              [&](NodeId id) { return revocations.is_revoked(id); });
+}
+
+void Quarantine::evaluate_witnesses() {
+  const bool has_majority = witness_ids_.size() > awaited_ids_.size() &&
+                            context_.clock.get_time() >= started_at_ + kMajorityDelay;
+  const bool has_quorum =
+      witness_ids_.size() >= kReplicaCount && (awaited_ids_.empty() || has_majority);
+  if (!is_outdated_ && !context_.revocations.has_lost_orders() && (has_quorum || !is_restored_))
+    is_active_ = false;
+}
+
+/// A controller with nothing to send would otherwise stay silent for minutes.
+void Quarantine::solicit_next_controller(Instant now) {
+  const auto next = awaited_ids_.upper_bound(solicited_id_);
+  if (next == awaited_ids_.end()) {
+    solicited_id_ = kNoNode;
+    solicit_at_ = now + compute_backoff(kSolicitationInterval, solicitation_round_count_++,
+                                        kMaxSolicitationPause);
+  } else if (context_.network.send_segment(*next,
+                                           Bytes<1>{to_underlying(SegmentType::kSolicitation)},
+                                           SegmentPriority::kExpedited)) {
+    solicited_id_ = *next;
+    solicit_at_ = now + kSolicitationInterval / 2;
+  }
 }
 
 }  // namespace fieldmesh

@@ -1,8 +1,11 @@
-// Keeps a pump that started from a backup from exchanging payloads. Its state may predate the
-// revocation of the only node that it hears, so the quarantine lasts until two different nodes
-// have shown, since this start, that they hold the same state.
+// Keeps a pump whose revocation state may be outdated from exchanging payloads.
+//
+// A revoked node is as convincing as an honest one to a pump that lacks its revocation. So the pump
+// compares its state with what it knows from outside its stores, and after a restore it needs more
+// witnesses than a thief is likely to hold: a majority of its controllers.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -10,13 +13,32 @@
 
 namespace fieldmesh {
 
+/// The farm's site list, which may outlive the pump's stores.
+struct FarmRecords {
+  std::set<NodeId> revoked_ids;
+  /// The pump in the identity of each installed controller.
+  std::map<NodeId, NodeId> provisioned_pumps;
+};
+
 class Quarantine {
  public:
-  explicit Quarantine(const TransportContext& context) : context_(context) {}
+  /// A majority suffices only this long after the start, so that the others can still object.
+  static constexpr Duration kMajorityDelay = 30s;
+
+  /// Returns the controllers that the pump's store knows, and that are not moved away.
+  using ControllerLister = std::function<std::set<NodeId>()>;
+
+  Quarantine(const TransportContext& context, ControllerLister list_controllers)
+      : context_(context), list_controllers_(std::move(list_controllers)) {}
+
+  /// The host calls it before the node's first call. `is_restored` is true for a copied store.
+  void start_quarantine(bool is_restored, FarmRecords records = {});
+  /// On the operator's word.
+  void end_quarantine() { is_active_ = false; }
 
   bool is_active() const { return is_active_; }
-  /// The host starts it before the node's first call, and ends it on the operator's word.
-  void set_active(bool is_active) { is_active_ = is_active; }
+  /// The pump serves no device that the site list has revoked, even if it lacks the order.
+  bool blocks_payloads(NodeId id) const { return is_active_ || records_.revoked_ids.contains(id); }
 
   /// `id` has authenticated the pump's current state under a key of this boot.
   void add_witness(NodeId id);
@@ -24,10 +46,29 @@ class Quarantine {
   Instant get_deadline() const { return is_active_ ? poll_at_ : kNever; }
 
  private:
+  /// Starts the count again if the revocation state has changed.
+  void refresh_state();
+  bool lacks_known_revocation() const;
+  void evaluate_witnesses();
+  void solicit_next_controller(Instant now);
+
   const TransportContext& context_;
+  ControllerLister list_controllers_;
+  FarmRecords records_;
   bool is_active_ = false;
-  std::map<StateDigest, std::set<NodeId>> witnesses_;
+  bool is_restored_ = false;
+  Instant started_at_{};
   Instant poll_at_{};
+
+  // For the state with `digest_`.
+  std::optional<StateDigest> digest_;
+  bool is_outdated_ = false;
+  std::set<NodeId> witness_ids_;
+  /// The pump's unrevoked controllers that are not witnesses yet.
+  std::set<NodeId> awaited_ids_;
+  NodeId solicited_id_{};
+  unsigned solicitation_round_count_ = 0;
+  Instant solicit_at_{};
 };
 
 }  // namespace fieldmesh

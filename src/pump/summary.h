@@ -14,11 +14,14 @@ namespace fieldmesh {
 /// has confirmed the pump's state, and is otherwise the time of its last segment.
 using ConfirmationTable = std::map<NodeId, std::optional<WallTime>>;
 
+/// Any one missing device withholds the answer, so a summary names only the lowest ids.
+inline constexpr std::size_t kMaxMissingIdCount = 16;
+
 struct Summary {
   StateDigest digest{};
   ConfirmationTable controllers;
-
-  bool operator==(const Summary&) const = default;
+  /// Some of the devices that the pump has heard of, and of which it sees no sign in this state.
+  std::vector<NodeId> missing_ids;
 };
 
 /// Applies to `id_count` consecutive ids.

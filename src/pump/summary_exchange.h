@@ -14,7 +14,7 @@ class SummaryExchange {
   using TableBuilder = std::function<ConfirmationTable()>;
 
   /// `build_table` returns the pump's own table for its current state.
-  SummaryExchange(const PumpContext& context, TableBuilder build_table);
+  SummaryExchange(const PumpContext& context, TableBuilder build_table, HeardDevices heard_devices);
 
   static bool is_summary_segment(ByteView segment);
   void handle_segment(NodeId origin, ByteView segment);
@@ -22,17 +22,23 @@ class SummaryExchange {
   Instant get_deadline() const { return peers_.empty() ? kNever : publish_at_; }
 
   /// Returns the pump's own report, followed by those of the unrevoked pumps that it has
-  /// authenticated. They are valid until the next non-const call.
+  /// ever authenticated. They are valid until the next non-const call.
   std::vector<const PumpReport*> list_reports() const;
   /// Brings the own report up to date, and probes the pumps not heard within `max_age`.
   void refresh_reports(Duration max_age = kPumpProbeInterval);
+  const HeardDevices& get_heard_devices() const { return heard_devices_; }
   Instant get_time() const { return context_.clock.get_time(); }
 
  private:
+  SummaryPeer& get_or_create_peer(NodeId id);
+  bool is_missing(NodeId id, NodeId reporter, const Summary& summary) const;
+  std::vector<NodeId> list_missing_ids(const Summary& summary) const;
   void refresh_own_summary();
 
   const PumpContext& context_;
   TableBuilder build_table_;
+  HeardDevices heard_devices_;
+  bool has_new_update_ = false;
   PumpReport own_report_;
   Instant changed_at_{};
   Instant publish_at_{};

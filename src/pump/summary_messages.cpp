@@ -12,6 +12,8 @@ constexpr std::string_view kKeyLabel = "fieldmesh summary key:";
 constexpr std::string_view kTagLabel = "fieldmesh summary tag:";
 constexpr unsigned kResetFlag = 0x01;
 constexpr unsigned kCompleteFlag = 0x02;
+/// The rest of the flags byte is the number of missing ids.
+constexpr unsigned kMissingCountShift = 2;
 /// Type, update id, flags and digest.
 constexpr std::size_t kUpdateHeaderBytes = 1 + 12 + 1 + sizeof(StateDigest);
 constexpr std::size_t kMaxChangeBytes = kMaxSegmentBytes - kUpdateHeaderBytes - kTagBytes;
@@ -87,9 +89,11 @@ std::optional<PumpIntroduction> parse_introduction(ByteView segment) {
   return PumpIntroduction{is_request, *certificate};
 }
 
-std::size_t count_fitting_changes(const std::vector<SummaryChange>& changes) {
+std::size_t count_fitting_changes(const SummaryUpdate& update) {
+  const std::vector<SummaryChange>& changes = update.changes;
   Segment bytes;
   Writer writer(bytes);
+  for (const NodeId id : update.missing_ids) writer.write_node_id(id);
   for (std::size_t index = 0; index < changes.size(); ++index) {
     write_change(writer, changes[index], index == 0 ? 0 : changes[index - 1].get_end(), {});
     if (bytes.size() > kMaxChangeBytes) return index;
@@ -116,9 +120,11 @@ std::optional<SummaryCodec> SummaryCodec::create_codec(Crypto& crypto, const Ide
 Segment SummaryCodec::seal_update(const SummaryUpdate& update, WallTime now) const {
   Segment segment = start_segment(SegmentType::kSummaryUpdate, update.id);
   Writer writer(segment);
-  const unsigned flags =
-      (update.is_reset ? kResetFlag : 0) | (update.is_complete ? kCompleteFlag : 0);
+  const std::size_t flags = (update.is_reset ? kResetFlag : 0) |
+                            (update.is_complete ? kCompleteFlag : 0) |
+                            update.missing_ids.size() << kMissingCountShift;
   writer.write_u8(static_cast<std::uint8_t>(flags)).write_bytes(update.digest);
+  for (const NodeId id : update.missing_ids) writer.write_node_id(id);
   std::uint32_t end = 0;
   for (const SummaryChange& change : update.changes) {
     write_change(writer, change, end, now);
@@ -134,6 +140,8 @@ std::optional<SummaryUpdate> SummaryCodec::open_update(ByteView segment, WallTim
   const unsigned flags = reader.read_u8();
   SummaryUpdate update{id, (flags & kResetFlag) != 0, (flags & kCompleteFlag) != 0,
                        reader.read_array<StateDigest>()};
+  update.missing_ids.resize(flags >> kMissingCountShift);
+  for (NodeId& missing_id : update.missing_ids) missing_id = reader.read_node_id();
   for (std::uint32_t end = 0; reader.is_valid() && !reader.is_complete();) {
     const SummaryChange& change = update.changes.emplace_back(read_change(reader, end, now));
     end = change.get_end();

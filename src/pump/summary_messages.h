@@ -28,6 +28,7 @@ struct SummaryUpdate {
   bool is_complete = false;
   StateDigest digest{};
   std::vector<SummaryChange> changes;
+  std::vector<NodeId> missing_ids;  // As in Summary.
 };
 
 struct SummaryAcknowledgement {
@@ -38,8 +39,8 @@ struct SummaryAcknowledgement {
 Segment encode_introduction(const PumpIntroduction& introduction);
 [[nodiscard]] std::optional<PumpIntroduction> parse_introduction(ByteView segment);
 
-/// Returns how many of the first `changes` fit in one update.
-std::size_t count_fitting_changes(const std::vector<SummaryChange>& changes);
+/// Returns how many of the first changes of `update` fit in one segment.
+std::size_t count_fitting_changes(const SummaryUpdate& update);
 
 /// Encodes and authenticates the segments between this pump and one other. Its keys are static, and
 /// only ever key a MAC, so no restart or restored disk can repeat a nonce.

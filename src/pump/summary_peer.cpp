@@ -6,8 +6,9 @@
 
 namespace fieldmesh {
 
-SummaryPeer::SummaryPeer(const PumpContext& context, NodeId pump_id)
+SummaryPeer::SummaryPeer(const PumpContext& context, HeardDevices& heard_devices, NodeId pump_id)
     : context_(context),
+      heard_devices_(heard_devices),
       report_{pump_id},
       sent_id_{context.generate_u64()},
       outdated_since_(context.clock.get_time()) {}
@@ -56,6 +57,7 @@ void SummaryPeer::handle_introduction(const PumpIntroduction& introduction) {
     codec_ =
         SummaryCodec::create_codec(context_.crypto, context_.identity, introduction.certificate);
     if (!codec_) return;
+    heard_devices_.add_pump(report_.pump_id);
     retry_at_ = {};
   }
   if (!introduction.is_request) return;
@@ -83,11 +85,26 @@ bool SummaryPeer::apply_update(const SummaryUpdate& update) {
 
   if (update.is_reset) received_table_.clear();
   apply_changes(update.changes, received_table_);
+  record_heard_devices(update);
   received_id_ = update.id;
   // A new state at the peer often means that a partition has healed.
   if (std::exchange(report_.digest, update.digest) != update.digest) retry_at_ = {};
   if (update.is_complete) report_.summary = {update.digest, received_table_};
   return true;
+}
+
+void SummaryPeer::record_heard_devices(const SummaryUpdate& update) {
+  for (const NodeId id : update.missing_ids) {
+    if (id != context_.identity.get_id()) heard_devices_.add_missing_device(id);
+  }
+  for (const SummaryChange& change : update.changes) {
+    if (change.kind == SummaryChange::Kind::kRemoved) continue;
+    for (std::uint32_t id = to_underlying(change.first_id); id < change.get_end(); ++id) {
+      if (NodeId{id} == report_.pump_id || NodeId{id} == context_.identity.get_id()) continue;
+      heard_devices_.add_controller(NodeId{id}, report_.pump_id,
+                                    change.kind == SummaryChange::Kind::kConfirmed);
+    }
+  }
 }
 
 void SummaryPeer::handle_acknowledgement(const SummaryAcknowledgement& acknowledgement) {
@@ -103,15 +120,17 @@ void SummaryPeer::handle_acknowledgement(const SummaryAcknowledgement& acknowled
   unacknowledged_.reset();
   report_.heard_at = context_.clock.get_time();
   report_.probed_at.reset();
+  ++report_.answer_count;
   retry_at_ = {};
   attempt_count_ = 0;
 }
 
 std::optional<SummaryUpdate> SummaryPeer::prepare_update(const Summary& summary, bool is_stable) {
-  SummaryUpdate update{.is_reset = !acknowledged_, .digest = summary.digest};
+  SummaryUpdate update{
+      .is_reset = !acknowledged_, .digest = summary.digest, .missing_ids = summary.missing_ids};
   update.changes = acknowledged_ ? compute_changes(acknowledged_->controllers, summary.controllers)
                                  : compute_changes({}, summary.controllers);
-  const std::size_t fitting_count = count_fitting_changes(update.changes);
+  const std::size_t fitting_count = count_fitting_changes(update);
   update.is_complete = fitting_count == update.changes.size();
   const bool is_deferred = !update.is_complete && !is_stable &&
                            context_.clock.get_time() < *outdated_since_ + kMaxSummaryDelay;

@@ -5,6 +5,7 @@
 // without changes: one when the pump has the new state, and one when its table is complete again.
 #pragma once
 
+#include "pump/heard_devices.h"
 #include "pump/pump_context.h"
 #include "pump/summary_messages.h"
 
@@ -23,14 +24,17 @@ struct PumpReport {
   std::optional<Instant> heard_at;
   /// Set from a request for an acknowledgement until it arrives.
   std::optional<Instant> probed_at;
+  /// Counts its acknowledgements.
+  std::uint64_t answer_count = 0;
 };
 
 class SummaryPeer {
  public:
-  SummaryPeer(const PumpContext& context, NodeId pump_id);
+  SummaryPeer(const PumpContext& context, HeardDevices& heard_devices, NodeId pump_id);
 
-  bool is_authenticated() const { return codec_.has_value(); }
   const PumpReport& get_report() const { return report_; }
+  /// Also searches the part of a table that is still arriving.
+  bool has_controller(NodeId id) const { return received_table_.contains(id); }
 
   void handle_segment(ByteView segment);
   /// The own summary differs from that of the previous call of send_summary().
@@ -48,10 +52,12 @@ class SummaryPeer {
   void handle_update(const SummaryUpdate& update);
   [[nodiscard]] bool apply_update(const SummaryUpdate& update);
   void handle_acknowledgement(const SummaryAcknowledgement& acknowledgement);
+  void record_heard_devices(const SummaryUpdate& update);
   std::optional<SummaryUpdate> prepare_update(const Summary& summary, bool is_stable);
   bool send_segment(ByteView segment) const;
 
   const PumpContext& context_;
+  HeardDevices& heard_devices_;
   std::optional<SummaryCodec> codec_;
 
   // Receiving.

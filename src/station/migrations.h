@@ -112,6 +112,9 @@ CREATE TABLE cancel_requests (
   request_id  BLOB PRIMARY KEY,
   destination INTEGER NOT NULL
 ) STRICT, WITHOUT ROWID;
+
+-- The devices that other pumps have reported. `reporter` is `id` for a pump, and 0 if unknown.
+CREATE TABLE heard_devices (id INTEGER PRIMARY KEY, reporter INTEGER NOT NULL) STRICT;
 )sql";
 
 /// The script at index N migrates version N to version N + 1.

@@ -86,6 +86,9 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
         database_.execute_statement("REPLACE INTO cancel_requests VALUES (?, ?)",
                                     to_bytes(request_id), destination);
       }
+      for (const auto& [id, reporter] : batch.heard_devices)
+        database_.execute_statement("INSERT OR REPLACE INTO heard_devices VALUES (?, ?)", id,
+                                    reporter);
       if (batch.borrowed_ids) {
         database_.execute_statement("DELETE FROM borrowed_ids");
         for (const NodeId id : *batch.borrowed_ids)
@@ -165,6 +168,14 @@ std::vector<ControllerRow> SqlitePumpStore::load_controllers() const {
     rows.push_back({query.get_integer<NodeId>(0), {state.begin(), state.end()}});
   }
   return rows;
+}
+
+HeardDeviceMap SqlitePumpStore::load_heard_devices() const {
+  HeardDeviceMap devices;
+  for (Query row = database_.start_query("SELECT id, reporter FROM heard_devices");
+       row.fetch_row();)
+    devices.emplace(row.get_integer<NodeId>(0), row.get_integer<NodeId>(1));
+  return devices;
 }
 
 std::set<NodeId> SqlitePumpStore::load_borrowed_ids() const {

@@ -27,6 +27,7 @@ class SqlitePumpStore final : public PumpStore {
   std::vector<ControllerRow> load_controllers() const override;
   std::vector<Command> load_queued_commands() const override;
   std::set<NodeId> load_borrowed_ids() const override;
+  HeardDeviceMap load_heard_devices() const override;
   std::optional<ControllerRow> find_controller(NodeId id) const override;
   std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const override;
   std::optional<Command> find_command(NodeId destination, MessageId id) const override;

@@ -24,7 +24,10 @@ struct TestPump {
   }
 
   void restart_exchange() {
-    exchange.emplace(context, [this] { return table; });
+    exchange.emplace(
+        context, [this] { return table; },
+        HeardDevices(stored_devices,
+                     [this](NodeId id, NodeId reporter) { stored_devices[id] = reporter; }));
   }
 
   struct : Observer {
@@ -36,6 +39,7 @@ struct TestPump {
   DemandMeter demand;
   PumpContext context;
   ConfirmationTable table;
+  HeardDeviceMap stored_devices;
   std::optional<SummaryExchange> exchange;
 };
 
@@ -181,6 +185,17 @@ TEST_P(SummaryExchangeTest, AlteredAndReplayedSegmentsConfirmNothing) {
     deliver_datagram(datagram);
     expect_no_false_confirmation();
   }
+}
+
+TEST_P(SummaryExchangeTest, PumpThatHasLostItsDiskLearnsOfItsFormerControllers) {
+  sender.table = {{NodeId{7}, {}}, {NodeId{8}, {}}};
+  run_for(20s);
+  sender.table.erase(NodeId{8});
+  sender.stored_devices.clear();
+  sender.restart_exchange();
+  run_for(20s);
+  EXPECT_EQ(sender.stored_devices,
+            (HeardDeviceMap{{kOtherPumpId, kOtherPumpId}, {NodeId{8}, kNoNode}}));
 }
 
 TEST_P(SummaryExchangeTest, ControllerAndRevokedPumpAreNotBelieved) {

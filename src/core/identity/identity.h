@@ -15,6 +15,8 @@ struct Identity {
   NodeId pump_id{};
   /// Element 0 of the authority's token chain. Empty in an identity of version 1.
   std::optional<OrderToken> token_anchor;
+  /// Pumps only: the number of ids that the authority had revoked when it wrote this identity.
+  std::uint16_t revoked_count_at_issue = 0;
 
   NodeId get_id() const { return certificate.id; }
   bool is_pump() const { return certificate.role == Role::kPump; }

@@ -11,9 +11,9 @@ class QuarantineTest : public testing::Test {
  protected:
   QuarantineTest() { mesh.run_for(30s); }
 
-  void restore_pump() {
+  void restore_pump(FarmRecords records = {}) {
     pump.restart_node();
-    pump.get_pump().get_quarantine().set_active(true);
+    pump.get_pump().get_quarantine().start_quarantine(true, std::move(records));
   }
   void exchange_payloads_with_relay() {
     ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("reading")));
@@ -50,6 +50,87 @@ TEST_F(QuarantineTest, WitnessOfAnEarlierStateDoesNotCount) {
   mesh.run_for(120s);
   ASSERT_EQ(pump.get_status().state.epoch, Epoch{1});
   EXPECT_TRUE(pump.get_pump().get_quarantine().is_active());
+}
+
+/// Five controllers that the pump has served.
+class QuorumTest : public testing::Test {
+ protected:
+  QuorumTest() {
+    for (std::uint32_t id = 2; id <= 6; ++id)
+      controllers.push_back(&mesh.add_device<NodeDevice>(NodeId{id}, {pump.id}));
+    mesh.run_for(60s);
+  }
+  /// Switches off the honest controllers, which alone hold the order, and restores the pump.
+  void restore_pump_beside_thieves(std::size_t thief_count) {
+    std::vector<NodeId> thief_ids;
+    for (std::size_t index = 0; index < thief_count; ++index)
+      thief_ids.push_back(controllers[index]->id);
+    const ByteVector order = mesh.authority.sign_revocation(thief_ids).value().bytes;
+    for (NodeDevice* honest : std::span(controllers).subspan(thief_count)) {
+      mesh.disconnect_devices(pump.id, honest->id);
+      ASSERT_TRUE(honest->get_node().submit_order(order));
+    }
+    restore_pump();
+    for (NodeDevice* thief : std::span(controllers).first(thief_count))
+      ASSERT_TRUE(thief->get_node().send_message(pump.id, to_bytes("stolen")));
+  }
+  void restore_pump() {
+    pump.restart_node();
+    pump.get_pump().get_quarantine().start_quarantine(true);
+  }
+  void start_controllers_from(std::size_t first_index) {
+    for (NodeDevice* honest : std::span(controllers).subspan(first_index)) {
+      mesh.connect_devices(pump.id, honest->id);
+      honest->restart_node();
+    }
+  }
+  bool is_quarantined() { return pump.get_pump().get_quarantine().is_active(); }
+
+  TestMesh mesh;
+  NodeDevice& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
+  std::vector<NodeDevice*> controllers;
+};
+
+TEST_F(QuorumTest, MinorityOfRevokedControllersNeverConfirms) {
+  restore_pump_beside_thieves(2);
+  mesh.run_for(30min);
+  EXPECT_TRUE(is_quarantined());
+  start_controllers_from(2);
+  mesh.run_for(15s);
+  EXPECT_FALSE(is_quarantined());
+  EXPECT_FALSE(pump.get_node().read_inbox({}));
+}
+
+TEST_F(QuorumTest, MajorityOfRevokedControllersLeavesTheOthersTimeToObject) {
+  restore_pump_beside_thieves(3);
+  mesh.run_for(20s);
+  start_controllers_from(3);
+  mesh.run_for(20s);
+  EXPECT_FALSE(is_quarantined());
+  EXPECT_FALSE(pump.get_node().read_inbox({}));
+}
+
+TEST_F(QuorumTest, IdleMajorityConfirmsWithoutTheDeadControllers) {
+  for (NodeDevice* dead : std::span(controllers).first(2))
+    mesh.disconnect_devices(pump.id, dead->id);
+  restore_pump();
+  mesh.run_for(Quarantine::kMajorityDelay + 5s);
+  EXPECT_FALSE(is_quarantined());
+}
+
+TEST_F(QuarantineTest, ListedControllersCountAlthoughTheBackupHasNotHeardThem) {
+  restore_pump({.provisioned_pumps = {{NodeId{8}, pump.id}, {NodeId{9}, pump.id}}});
+  exchange_payloads_with_relay();
+  EXPECT_TRUE(pump.get_pump().get_quarantine().is_active());
+}
+
+TEST_F(QuarantineTest, NoQuorumOutweighsARevocationInTheSiteList) {
+  restore_pump({.revoked_ids = {NodeId{9}}});
+  exchange_payloads_with_relay();
+  EXPECT_FALSE(pump.get_node().read_inbox({}));
+  ASSERT_TRUE(leaf.get_node().submit_order(mesh.sign_revocation(NodeId{9})));
+  mesh.run_for(60s);
+  EXPECT_TRUE(pump.get_node().read_inbox({}));
 }
 
 }  // namespace

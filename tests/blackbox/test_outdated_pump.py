@@ -1,0 +1,73 @@
+"""A pump whose disk predates a revocation uses every other record of it."""
+
+import os
+import shutil
+
+import pytest
+from local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
+
+
+@pytest.fixture
+def later_export(local_mesh, run_fieldmesh, tmp_path):
+    """The identities and the site list as the authority writes them after the revocation."""
+    shutil.copytree(local_mesh.network / "own", tmp_path / "own")
+    run_fieldmesh(
+        *("provision", local_mesh.network / "roster.csv", "--authority=own", "--output=later"),
+        cwd=tmp_path,
+        env=os.environ | {"FIELDMESH_PASSPHRASE": "passphrase of the test network"},
+    )
+    return tmp_path / "later"
+
+
+def start_pump(mesh, **options):
+    mesh.nodes[PUMP] = mesh.start_process(*mesh.get_daemon_command(PUMP, **options))
+    return mesh.connect_client(PUMP)
+
+
+def expect_only_honest_readings(mesh, run_on_node, pump):
+    mesh.start_nodes(THIEF)
+    wait_until(lambda: mesh.get_status(THIEF)["routes"])
+    pump.send_message(b"command", THIEF)
+    run_on_node(THIEF, "send", "stolen", "--wait", "--timeout=6", expected_status=1)
+
+    mesh.start_nodes(RELAY)
+    run_on_node(RELAY, "send", "honest", "--wait", "--timeout=90")
+    assert pump.read_inbox() == [b"honest"]
+    assert mesh.connect_client(THIEF).read_inbox() == []
+
+
+def give_order_to_relay(mesh, run_on_node):
+    mesh.start_nodes(RELAY, LEAF)
+    run_on_node(RELAY, "submit", mesh.network / "revoke.order")
+    for node_id in (RELAY, LEAF):
+        mesh.stop_node(node_id)
+
+
+@pytest.mark.parametrize("option,name", [("identity", "1.identity"), ("sites", "sites.json")])
+def test_empty_pump_waits_for_a_known_revocation(
+    local_mesh, run_on_node, later_export, option, name
+):
+    give_order_to_relay(local_mesh, run_on_node)
+    start_pump(local_mesh, **{option: later_export / name})
+    local_mesh.stop_node(PUMP)  # Its directory is no longer empty at the next start.
+    pump = start_pump(local_mesh, **{option: later_export / name})
+
+    assert local_mesh.get_status(PUMP)["quarantined"]
+    expect_only_honest_readings(local_mesh, run_on_node, pump)
+
+
+def test_pump_that_seems_current_refuses_only_the_listed_thief(
+    local_mesh, run_on_node, later_export
+):
+    local_mesh.start_nodes(PUMP, RELAY)
+    run_on_node(RELAY, "send", "honest", "--wait", "--timeout=90")
+    for node_id in (PUMP, RELAY):
+        local_mesh.stop_node(node_id)
+    shutil.copy(later_export / "sites.json", local_mesh.get_data_directory(PUMP))
+    pump = start_pump(local_mesh)
+
+    assert not local_mesh.get_status(PUMP)["quarantined"]
+    local_mesh.start_nodes(THIEF, RELAY)
+    run_on_node(RELAY, "send", "later", "--wait", "--timeout=90")
+    run_on_node(THIEF, "send", "stolen", "--wait", "--timeout=6", expected_status=1)
+    assert pump.read_inbox() == [b"honest", b"later"]
