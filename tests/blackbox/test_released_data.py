@@ -2,11 +2,14 @@
 
 import json
 import shutil
+import sqlite3
 import tarfile
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 import released_data
+from faulty_disk import FaultyDisk
 from local_mesh import LEAF, PUMP, RELAY, wait_until
 from local_station import LocalStation
 
@@ -113,3 +116,27 @@ def test_released_programs_cannot_take_new_records_for_their_own(mesh):
     assert image[page_begin + 2] == 3, "the format version in the page header"
     # Both releases refuse a directory whose manifest has a version above 1.
     assert json.loads((directory / "node.json").read_text())["version"] == 2
+
+
+def test_upgrade_on_a_full_disk(mesh):
+    def read_schema_version():
+        uri = f"file:{disk.directory}/station.db?mode=ro"
+        with closing(sqlite3.connect(uri, uri=True)) as database:
+            return database.execute("PRAGMA user_version").fetchone()[0]
+
+    disk = FaultyDisk(mesh, PUMP)
+    disk.set_capacity(0)
+    disk.start_node()
+    pump = mesh.connect_client(PUMP)
+    assert pump.read_inbox()[:2] == released_data.DELIVERED_READINGS
+    assert pump.call_method("valve_status", controller=RELAY)["commands"]
+    assert json.loads((disk.directory / "node.json").read_text())["version"] == 2
+    assert read_schema_version() < 3
+
+    disk.clear_faults()
+    pump.call_method("confirm_restore")
+    mesh.start_nodes(RELAY)
+    wait_until(lambda: released_data.QUEUED_READINGS[-1] in pump.read_inbox())
+    assert read_schema_version() >= 3
+    boots = json.loads((disk.directory / "node.json").read_text())["boots"]
+    assert boots[-1]["id"] == pump.greeting["boot"]
