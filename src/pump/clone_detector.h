@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "core/base/static_vector.h"
+#include "core/wire/codec.h"
 
 namespace fieldmesh {
 
@@ -21,6 +22,18 @@ class CloneDetector {
     const bool has_returned = std::ranges::count(replaced_ids_, boot_id) > 0;
     replaced_ids_.push_back_evicting(previous_id);
     return has_returned;
+  }
+
+  template <std::size_t Capacity>
+  void write_state(ByteBuffer<Capacity>& bytes) const {
+    Writer writer(bytes);
+    writer.write_u8(static_cast<std::uint8_t>(replaced_ids_.size()));
+    for (const std::uint32_t id : replaced_ids_) writer.write_u32(id);
+  }
+  void read_state(Reader& reader) {
+    for (int count = reader.read_u8(); count > 0; --count) {
+      replaced_ids_.push_back_evicting(reader.read_u32());
+    }
   }
 
  private:

@@ -44,6 +44,7 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
       .write_u32(to_underlying(record.disk_generation))
       .write_u8(record.has_session)
       .write_u8(record.is_valve_in_doubt);
+  record.clones.write_state(bytes);
   std::ranges::copy(bytes, std::back_inserter(row.bytes));
   return row;
 }
@@ -76,6 +77,7 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
     record.disk_generation = DiskGeneration{reader.read_u32()};
     record.has_session = reader.read_u8() != 0;
     record.is_valve_in_doubt = reader.read_u8() != 0;
+    record.clones.read_state(reader);
   }
   if (version == 0 || version > kVersion || !reader.is_complete()) {
     throw std::runtime_error("the stored record of controller " +

@@ -5,6 +5,7 @@
 
 #include "core/epoch/state_floor.h"
 #include "core/transport/session_handshake.h"
+#include "pump/clone_detector.h"
 #include "pump/pump_store.h"
 
 namespace fieldmesh {
@@ -34,6 +35,7 @@ struct ControllerRecord {
   /// The latest one. Its `boot_id` is 0 if there is none.
   DeviceReport report;
   PumpTime reported_at{};
+  CloneDetector clones;
   /// When the CloneDetector last saw two devices.
   PumpTime cloned_at{};
   /// Stored messages that the StreamBounds do not cover: those before a skip, and backfilled ones.

@@ -150,6 +150,7 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
       status.closed_bounds = closed_stream_->bounds;
     }
     StreamControl control{.status = status};
+    control.accepts_receipt = std::exchange(is_report_unconfirmed_, false);
     if (std::exchange(is_origin_due_, false)) control.clock = {.origin = record_->clock_origin};
     replies.push_segment(controller_, context_.seal_control(record_->keys, control));
   } else if (is_receipt_due_) {
@@ -228,6 +229,7 @@ void PumpSession::handle_stream_control(const StreamControl& control) {
     return receiver_.start_backfill(control.backfill->first, clock);
   }
   if (!control.request) {
+    if (control.accepts_receipt) is_status_due_ = is_report_unconfirmed_ = true;
     if (receiver_.handle_clock(clock, *record_)) is_status_due_ = is_origin_due_ = true;
     return;
   }
@@ -256,7 +258,7 @@ void PumpSession::record_report(const DeviceReport& report, std::uint16_t counte
   if (counter <= report_counter_) return;
   report_counter_ = counter;
   record_->reported_at = context_.get_pump_time();
-  if (clones_.record_boot(report.boot_id, record_->report.boot_id)) {
+  if (record_->clones.record_boot(report.boot_id, record_->report.boot_id)) {
     record_->cloned_at = record_->reported_at;
     cloned_until_ = context_.clock.get_time() + kCloneHoldTime;
     sender_.withdraw_opens();

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "core/transport/session_handshake.h"
-#include "pump/clone_detector.h"
 #include "pump/command_sender.h"
 #include "pump/reading_receiver.h"
 #include "pump/reply_queue.h"
@@ -108,7 +107,6 @@ class PumpSession {
   ReadingReceiver receiver_;
   CommandSender sender_;
   ValveReconciler valve_{context_, writes_, controller_};
-  CloneDetector clones_;
   Instant cloned_until_{};
   std::unique_ptr<PingResult> ping_result_;
   /// UpHeader::counter of the latest report.
@@ -118,6 +116,7 @@ class PumpSession {
   bool is_receipt_due_ = false;
   bool is_status_due_ = false;
   bool is_origin_due_ = false;
+  bool is_report_unconfirmed_ = false;
   bool is_receipt_loss_suspected_ = false;
   std::optional<ClosedStream> closed_stream_;
   /// The id in a backfill query or message that is to be answered.

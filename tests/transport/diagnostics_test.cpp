@@ -45,6 +45,33 @@ TEST_F(DiagnosticsTest, ConstantChangeCostsFarControllerFewSegments) {
   EXPECT_LT(path.count_segments(SegmentType::kKeepalive), change_count * 4 / 100);
 }
 
+TEST_F(DiagnosticsTest, BusyControllerRepeatsALostBatteryReportUntilItIsConfirmed) {
+  path.settings.uplink.cost = 10 * LinkReport::kUnitCost;
+  send_readings_for(5min, [] {});
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kKeepalive);
+  };
+  controller.transport->set_battery_percent(5);
+  send_readings_for(30s, [] {});
+  ASSERT_NE(load_record().battery_percent, 5);
+  path.settings.drop_filter = {};
+  send_readings_for(2min, [] {});
+  EXPECT_EQ(load_record().battery_percent, 5);
+  const auto keepalive_count = path.count_segments(SegmentType::kKeepalive);
+  send_readings_for(1h, [] {});
+  EXPECT_EQ(path.count_segments(SegmentType::kKeepalive), keepalive_count);
+}
+
+TEST_F(DiagnosticsTest, ReplacedBootsAreStored) {
+  const std::uint32_t first_boot_id = load_record().report.boot_id;
+  controller.restart_node();
+  run_for(1min);
+  pump.restart_node();
+  run_for(1min);
+  ControllerRecord record = load_record();
+  EXPECT_TRUE(record.clones.record_boot(first_boot_id, record.report.boot_id));
+}
+
 TEST_F(DiagnosticsTest, ReportsTheOutboxLevel) {
   path.settings.drop_filter = [](const Datagram& datagram) {
     return datagram.has_type(SegmentType::kUpApplication);

@@ -203,7 +203,7 @@ void ControllerTransport::send_next_segment() {
   } else if (const auto echo = std::exchange(ping_timestamp_, std::nullopt)) {
     session_.send_segment(
         SegmentType::kPingReply, {},
-        encode_ping_reply({*echo, reporter_.take_report(), context_.network.list_links()}));
+        encode_ping_reply({*echo, sender_.take_report(), context_.network.list_links()}));
   } else if (is_keepalive_due() && !sender_.is_request_due()) {
     sender_.send_keepalive(SegmentPriority::kNormal);
   } else if (get_backfill_deadline() <= now && sender_.get_deadline() > now) {
@@ -276,6 +276,7 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
     outbox_.set_clock_origin(control->clock->origin);
   }
   sender_.handle_status(*control->status);
+  if (control->status && control->accepts_receipt) sender_.confirm_report(control->status->echo);
 }
 
 }  // namespace fieldmesh

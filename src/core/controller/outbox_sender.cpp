@@ -144,7 +144,8 @@ void OutboxSender::send_next_segment() {
 void OutboxSender::send_keepalive(SegmentPriority priority) {
   StreamControl control = receiver_.is_status_due() ? receiver_.take_status() : StreamControl{};
   if (reporter_.is_report_due() || reporter_.is_report_outdated()) {
-    control.report = reporter_.take_report();
+    control.report = take_report();
+    control.accepts_receipt = reporter_.is_unconfirmed();
     if (is_stream_open()) control.clock = outbox_.get_head_clock();
   }
   const Payload payload =
@@ -154,6 +155,15 @@ void OutboxSender::send_keepalive(SegmentPriority priority) {
   if (!is_stream_open())
     return session_.send_segment(SegmentType::kUpControl, {}, payload, priority);
   session_.send_segment(SegmentType::kKeepalive, outbox_.get_head(), payload, priority);
+}
+
+DeviceReport OutboxSender::take_report() {
+  report_counter_ = session_.get_next_counter();
+  return reporter_.take_report();
+}
+
+void OutboxSender::confirm_report(std::uint32_t echo) {
+  if (echo >= report_counter_) reporter_.confirm_report();
 }
 
 Instant OutboxSender::get_send_time() const {
@@ -180,7 +190,7 @@ void OutboxSender::send_request(SegmentPriority priority) {
   control.request = request;
   control.accepts_receipt = request_accepts_receipt_;
   control.clock = outbox_.get_head_clock();
-  control.report = reporter_.take_report();
+  control.report = take_report();
   session_.send_segment(SegmentType::kUpControl, {}, encode_stream_control(control), priority);
 }
 

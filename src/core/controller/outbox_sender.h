@@ -39,6 +39,10 @@ class OutboxSender {
   void send_next_segment();
   /// Sends a keepalive with the receiver's status if that is due, and with any new report.
   void send_keepalive(SegmentPriority priority);
+  /// Returns a report for the session's next segment.
+  DeviceReport take_report();
+  /// Ignores a confirmation whose `echo` precedes the last report.
+  void confirm_report(std::uint32_t echo);
 
  private:
   /// The messages from the head on that have been sent.
@@ -74,6 +78,7 @@ class OutboxSender {
   /// The message after those in flight is in another stream or unreadable, so it has to wait.
   bool is_stream_exhausted_ = false;
   std::uint32_t highest_echo_ = 0;
+  std::uint32_t report_counter_ = 0;
   /// The messages that have followed the request in flight, without waiting for its answer.
   std::uint8_t early_count_ = 0;
   bool request_accepts_receipt_ = false;

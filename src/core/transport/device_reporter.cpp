@@ -1,6 +1,7 @@
 #include "core/transport/device_reporter.h"
 
 #include <cstdlib>
+#include <utility>
 
 #include "core/base/mix_bits.h"
 
@@ -21,6 +22,11 @@ DeviceReporter::DeviceReporter(const TransportContext& context, const MessageSto
               .provisioned_pump_id = context.identity.pump_id} {}
 
 DeviceReport DeviceReporter::take_report() {
+  if (retry_interval_) {
+    retry_interval_ = std::min(2 * *retry_interval_, kMaxReportInterval);
+  } else if (has_battery_changed_ || has_suspect_changed()) {
+    retry_interval_ = kMinReportInterval;
+  }
   is_report_due_ = has_battery_changed_ = false;
   reported_at_ = context_.clock.get_time();
   const OutboxRange range = store_.get_outbox_range();
@@ -35,11 +41,15 @@ DeviceReport DeviceReporter::take_report() {
 }
 
 bool DeviceReporter::is_report_outdated() const {
-  return has_battery_changed_ || has_suspect_changed() ||
+  return is_unconfirmed() || has_battery_changed_ || has_suspect_changed() ||
          context_.clock.get_time() - reported_at_ > kReportRefreshInterval ||
          context_.network.get_uplink(context_.pump_id).neighbor != report_.uplink.neighbor ||
          std::abs(store_.get_outbox_percent() - report_.outbox_percent) >=
              kReportedOutboxChangePercent;
+}
+
+void DeviceReporter::confirm_report() {
+  if (std::exchange(retry_interval_, std::nullopt)) schedule_check();
 }
 
 void DeviceReporter::run_timers() {
@@ -57,8 +67,9 @@ void DeviceReporter::run_timers() {
 
 void DeviceReporter::schedule_check() {
   const std::int64_t cost = report_.uplink.cost / LinkReport::kUnitCost;
-  const Duration interval = std::clamp(cost * cost * kReportIntervalPerSquaredCost,
-                                       kMinReportInterval, kMaxReportInterval);
+  const Duration interval =
+      std::clamp(cost * cost * kReportIntervalPerSquaredCost, kMinReportInterval,
+                 retry_interval_.value_or(kMaxReportInterval));
   const Duration jitter{mix_bits(report_.boot_id + next_check_at_.time_since_epoch().count()) %
                         interval.count()};
   next_check_at_ = context_.clock.get_time() + interval / 2 + jitter;

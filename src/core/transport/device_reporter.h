@@ -15,7 +15,12 @@ class DeviceReporter {
 
   /// Returns the report for the caller to send.
   DeviceReport take_report();
-  /// True if the last report is old, or has another next hop or outbox level.
+  /// True from the report of a new battery level or key suspect until confirm_report(). Alarms
+  /// depend on those, so they are repeated.
+  bool is_unconfirmed() const { return retry_interval_.has_value(); }
+  /// The pump has stored the last report.
+  void confirm_report();
+  /// True if the last report is old or unconfirmed, or has another next hop or outbox level.
   bool is_report_outdated() const;
   bool is_report_due() const { return is_report_due_; }
 
@@ -35,6 +40,7 @@ class DeviceReporter {
   bool is_report_due_ = false;
   bool has_battery_changed_ = false;
   RateLimiter<kBatteryReportRate> immediate_reports_;
+  std::optional<Duration> retry_interval_;
   Instant reported_at_{};
   DeviceReport report_;
 };

@@ -89,6 +89,7 @@ struct StreamControl {
   std::optional<StreamStatus> status;
   std::optional<StreamRequest> request;
   /// No message waits for the request, so a pump may confirm it with a receipt, which is cheaper.
+  /// Without a request, it asks the pump to confirm the report, which sets it in its answer.
   bool accepts_receipt = false;
   /// With a pump's request: a queued close, which the controller applies ahead of the stream if it
   /// is at the expected position. With a controller's status: a close that it has applied but not
