@@ -45,7 +45,7 @@ void DutyCycle::aim_unicast(const Neighbor& neighbor, TransmitRequest& request) 
   // neighbours are awake then, and every second attempt reaches the others.
   const bool contends = scheduler_.is_saturated() && neighbor.quality.get_failure_count() % 2 == 0;
   if (!neighbor.is_pump && !is_receiver_assumed_awake_ && !contends) {
-    aim_at_sample(neighbor.drift, neighbor.sampled_at, get_sample_interval(neighbor.load.level),
+    aim_at_sample(neighbor.drift, choose_phase(neighbor), get_sample_interval(neighbor.load.level),
                   neighbor.quality.get_failure_count(), request);
   }
   if ((request.start || request.frames.size() >= kMaxBurstFrameCount) &&
@@ -118,9 +118,24 @@ Instant DutyCycle::get_call_time(const Neighbor& neighbor) const {
   const Instant now = environment_.get_time();
   if (neighbor.is_pump || now < neighbor.awake_until) return now;
   TransmitRequest request;
-  aim_at_sample(neighbor.drift, neighbor.sampled_at, get_sample_interval(neighbor.load.level),
+  aim_at_sample(neighbor.drift, choose_phase(neighbor), get_sample_interval(neighbor.load.level),
                 neighbor.quality.get_failure_count(), request);
   return request.start ? request.start->get_next(now) : now;
+}
+
+bool DutyCycle::is_same_phase(Instant first, Instant second) const {
+  const Duration elapsed = std::chrono::abs(second - first);
+  return std::chrono::abs(wrap_offset(elapsed, environment_.get_sample_interval())) <=
+         get_max_drift(elapsed) +
+             kMaxPhaseStepPeriods * environment_.settings.profile.get_max_strobe_period();
+}
+
+std::optional<Instant> DutyCycle::choose_phase(const Neighbor& neighbor) const {
+  const bool uses_answered_phase =
+      environment_.is_low_power() &&
+      neighbor.quality.get_failure_count() % kSearchAttemptPeriod == 1 && neighbor.sampled_at &&
+      neighbor.answered_phase && !is_same_phase(*neighbor.sampled_at, *neighbor.answered_phase);
+  return uses_answered_phase ? neighbor.answered_phase : neighbor.sampled_at;
 }
 
 void DutyCycle::aim_at_sample(const DriftEstimator& drift, std::optional<Instant> sampled_at,
@@ -165,12 +180,11 @@ void DutyCycle::record_report(Neighbor& neighbor, const ReceiverReport& report) 
   if (!environment_.is_low_power()) return;
   // Anyone can answer a strobe. A phase that moved further than the retries search would leave the
   // neighbour unreachable until its next beacon.
-  const Duration elapsed = report.sampled_at - neighbor.sampled_at.value_or(report.sampled_at);
-  if (std::chrono::abs(wrap_offset(elapsed, environment_.get_sample_interval())) >
-      get_max_drift(elapsed) +
-          kMaxPhaseStepPeriods * environment_.settings.profile.get_max_strobe_period()) {
+  if (neighbor.sampled_at && !is_same_phase(*neighbor.sampled_at, report.sampled_at) &&
+      !(neighbor.answered_phase && is_same_phase(*neighbor.answered_phase, report.sampled_at))) {
     return;
   }
+  neighbor.answered_phase = report.sampled_at;
   record_phase(neighbor, report.sampled_at);
   neighbor.load = report.load;
 }

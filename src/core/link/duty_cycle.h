@@ -57,6 +57,11 @@ class DutyCycle {
   void record_phase(Neighbor& neighbor, Instant sampled_at) const;
 
  private:
+  /// True if two samples differ by no more than the drift and what the retries search.
+  bool is_same_phase(Instant first, Instant second) const;
+  /// If a beacon has contradicted the phase of the last answer, one attempt in four uses the
+  /// latter.
+  std::optional<Instant> choose_phase(const Neighbor& neighbor) const;
   /// Strobes around the neighbour's next sample if its phase is known.
   void aim_at_sample(const DriftEstimator& drift, std::optional<Instant> sampled_at,
                      Duration interval, unsigned failure_count, TransmitRequest& request) const;

@@ -135,11 +135,30 @@ void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db, Instant rec
   }
 
   const Neighbor& neighbor = find_or_add_neighbor(id);
-  peers_[neighbor.index].pending_nonce = peer_nonce;
-  peers_[neighbor.index].needs_weak_link = demand != LinkDemand::kOptional && snr_db < kRobustSnrDb;
-  peers_[neighbor.index].sampled_at = links_.duty_cycle.decode_phase(phase_offset, received_at);
-  peers_[neighbor.index].reserved_until = received_at + 4 * environment_.get_reply_timeout();
+  Peer& peer = peers_[neighbor.index];
+  peer.reserved_until = received_at + 4 * environment_.get_reply_timeout();
+  const Hello hello{peer_nonce, links_.duty_cycle.decode_phase(phase_offset, received_at),
+                    demand != LinkDemand::kOptional && snr_db < kRobustSnrDb};
+  if (peer.is_answer_pending && peer_nonce != peer.pending_nonce) {
+    peer.queued_hello = hello;
+  } else {
+    schedule_reply(neighbor, hello);
+  }
+}
+
+void Handshake::schedule_reply(const Neighbor& neighbor, const Hello& hello) {
+  Peer& peer = peers_[neighbor.index];
+  peer.pending_nonce = hello.nonce;
+  peer.needs_weak_link = hello.needs_weak_link;
+  peer.sampled_at = hello.sampled_at;
   schedule_frame(neighbor, FrameType::kHelloReply);
+}
+
+void Handshake::finish_answer(const Neighbor& neighbor) {
+  Peer& peer = peers_[neighbor.index];
+  peer.is_answer_pending = false;
+  if (const auto hello = std::exchange(peer.queued_hello, std::nullopt))
+    schedule_reply(neighbor, *hello);
 }
 
 void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
@@ -181,6 +200,8 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   throttle_.record_session();
   weak_reply_budget_ = {};
   schedule_.cancel_timer(neighbor->index);
+  peer.is_answer_pending = false;
+  peer.queued_hello.reset();
   if (is_reply) schedule_frame(*neighbor, FrameType::kHelloConfirm);
   if (peer.sampled_at) neighbor->sampled_at = peer.sampled_at;
   neighbors_.start_session(*neighbor, session, snr_db, environment_.get_time());
@@ -206,7 +227,7 @@ void Handshake::transmit_next(Instant now) {
         .write_bytes(compute_session_name(neighbor));
     writer.write_bytes(compute_handshake_tag(crypto, session, frame));
   } else if (peer.pending_type == FrameType::kHelloConfirm) {
-    if (!neighbor.has_session()) return;
+    if (!neighbor.has_session()) return finish_answer(neighbor);
     writer.write_bytes(peer.pending_nonce);
     writer.write_bytes(compute_handshake_tag(crypto, neighbor.session, frame));
   }
@@ -244,7 +265,10 @@ void Handshake::handle_transmit_result(Neighbor* neighbor, const TransmitResult&
       !neighbor->has_session()) {
     throttle_.record_delivered_hello();
   }
-  if (schedule_.get_attempt_count(neighbor->index) >= get_attempt_limit(peer)) return;
+  if (schedule_.get_attempt_count(neighbor->index) >= get_attempt_limit(peer) ||
+      (result.status == TransmitStatus::kSent && peer.pending_type != FrameType::kHello)) {
+    return finish_answer(*neighbor);
+  }
   const Duration reply_timeout = environment_.get_reply_timeout();
   const Instant now = environment_.get_time();
   if (result.status != TransmitStatus::kSent && peer.is_weak_answer()) {
@@ -275,7 +299,7 @@ bool Handshake::meets_snr_threshold(std::int8_t snr_db, LinkDemand demand) const
   if (snr_db >= kGoodSnrDb) return true;
   if (snr_db < kMinSnrDb || environment_.get_time() < Instant{kWeakLinkDelay}) return false;
   return demand != LinkDemand::kOptional ||
-         (snr_db > kMinSnrDb && neighbors_.get_sessions().size() < kSparseSessionCount);
+         (snr_db > kMinSnrDb && neighbors_.count_current_sessions() < kSparseSessionCount);
 }
 
 bool Handshake::has_capacity(NodeId id, LinkDemand demand) const {
@@ -285,7 +309,8 @@ bool Handshake::has_capacity(NodeId id, LinkDemand demand) const {
   std::size_t count = 0;
   for (NeighborIndex index = 0; index < kNeighborCapacity; ++index) {
     const Neighbor& neighbor = neighbors_[index];
-    if (neighbor.has_session() || (neighbor.id != id && now < peers_[index].reserved_until))
+    if (neighbors_.get_current_sessions().contains(index) ||
+        (neighbor.id != id && now < peers_[index].reserved_until))
       ++count;
   }
   if (demand == LinkDemand::kOptional) return count < kOptionalSessionCount;
@@ -352,6 +377,7 @@ void Handshake::record_certificate(Neighbor& neighbor, ByteView certificate_byte
 
 void Handshake::schedule_frame(const Neighbor& neighbor, FrameType type, Duration delay) {
   peers_[neighbor.index].pending_type = type;
+  peers_[neighbor.index].is_answer_pending = type != FrameType::kHello;
   schedule_.schedule_first(neighbor.index, environment_.get_time() + delay);
 }
 

@@ -59,6 +59,13 @@ class Handshake final : public FrameSource {
     Instant next_hello_at{};
   };
 
+  /// What the reply to a hello depends on.
+  struct Hello {
+    HandshakeNonce nonce{};
+    std::optional<Instant> sampled_at;
+    bool needs_weak_link = false;
+  };
+
   struct Peer {
     /// Unauthenticated, so it replaces Neighbor::sampled_at only with a new session.
     std::optional<Instant> sampled_at;
@@ -71,7 +78,11 @@ class Handshake final : public FrameSource {
     HandshakeNonce own_nonce{};
     /// What the pending frame needs: the peer's nonce for a reply, ours as used for a confirmation.
     HandshakeNonce pending_nonce{};
+    /// The last hello that arrived during another answer. Anyone can forge one, so it waits.
+    std::optional<Hello> queued_hello;
     FrameType pending_type = FrameType::kHello;
+    /// A reply or confirmation is scheduled or being sent.
+    bool is_answer_pending = false;
     LinkDemand demand = LinkDemand::kOptional;
     /// The node has sent a hello, so one answer needs no budget, which a flood may have used up.
     bool is_solicited = false;
@@ -84,6 +95,9 @@ class Handshake final : public FrameSource {
 
   void handle_hello(const Frame& frame, std::int8_t snr_db, Instant received_at);
   void handle_proof(const Frame& frame, std::int8_t snr_db);
+  void schedule_reply(const Neighbor& neighbor, const Hello& hello);
+  /// Ends the attempts of a reply or confirmation, and answers the queued hello.
+  void finish_answer(const Neighbor& neighbor);
   void send_hello(const Neighbor& neighbor, std::optional<Instant> strobe_at, StrobeLength length);
   unsigned get_attempt_limit(const Peer& peer) const;
   bool meets_snr_threshold(std::int8_t snr_db, LinkDemand demand) const;

@@ -255,7 +255,7 @@ void NeighborMonitor::sweep_links(Instant now) {
       links_.neighbors.set_state(neighbor, LinkState::kUnauthenticated);
     } else if (now - neighbor.heard_at >
                kSilenceTimeout + 4 * links_.scheduler.get_beacon_delay()) {
-      links_.neighbors.set_state(neighbor, LinkState::kSilent);
+      links_.neighbors.expire_session(neighbor);
     } else if (mismatched_.contains(index)) {
       neighbor.quality.set_stalled(true);
       links_.neighbors.queue_event(neighbor, LinkEvent::Type::kStall);

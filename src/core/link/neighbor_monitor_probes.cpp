@@ -51,7 +51,7 @@ void NeighborMonitor::set_has_route(bool has_route) {
 }
 
 bool NeighborMonitor::has_few_links() const {
-  return links_.neighbors.get_sessions().size() < kSparseSessionCount ||
+  return links_.neighbors.count_current_sessions() < kSparseSessionCount ||
          links_.neighbors.count_working() == 0;
 }
 

@@ -91,6 +91,7 @@ void NeighborTable::start_session(Neighbor& neighbor, const LinkSession& session
   neighbor.quality = {};
   neighbor.quality.set_signal(snr_db);
   neighbor.live_neighbors = {};
+  neighbor.answered_phase = neighbor.sampled_at;
   neighbor.heard_at = now;
   neighbor.used_at = now;
   set_state(neighbor, LinkState::kMismatched);
@@ -99,6 +100,7 @@ void NeighborTable::start_session(Neighbor& neighbor, const LinkSession& session
 void NeighborTable::set_state(Neighbor& neighbor, LinkState state) {
   const LinkState previous_state = std::exchange(neighbor.state, state);
   if (state == previous_state) return;
+  expired_.erase(neighbor.index);
   if (neighbor.has_session()) {
     sessions_.insert(neighbor.index);
   } else {
@@ -106,6 +108,11 @@ void NeighborTable::set_state(Neighbor& neighbor, LinkState state) {
     neighbor.session = {};
   }
   queue_event({LinkEvent::Type::kStateChange, neighbor.index, previous_state, state, neighbor.id});
+}
+
+void NeighborTable::expire_session(Neighbor& neighbor) {
+  set_state(neighbor, LinkState::kSilent);
+  expired_.insert(neighbor.index);
 }
 
 std::optional<LinkEvent> NeighborTable::pop_event() {

@@ -54,6 +54,9 @@ struct Neighbor {
   LinkQuality quality;
   /// The middle of one of the neighbour's samples, exactly or as a handshake estimated it.
   std::optional<Instant> sampled_at;
+  /// The phase at which it last answered a strobe. A holder of the epoch key can forge the beacons
+  /// that also set `sampled_at`.
+  std::optional<Instant> answered_phase;
   DriftEstimator drift;
   /// Its receiver is probably on until this instant.
   Instant awake_until{};
@@ -98,6 +101,10 @@ class NeighborTable {
   /// Returns null if `id` is nullopt or matches no live neighbour.
   Neighbor* find_alive(std::optional<ShortId> id);
   NeighborSet get_sessions() const { return sessions_; }
+  /// The sessions that have not expired. An expired one is kept for a link that may heal, but does
+  /// not count against new links.
+  NeighborSet get_current_sessions() const { return sessions_ - expired_; }
+  std::size_t count_current_sessions() const { return get_current_sessions().size(); }
   /// Counts the neighbours that are alive and have answered one of the last few transmissions.
   std::size_t count_working() const;
   /// Returns the neighbours that are alive.
@@ -118,6 +125,8 @@ class NeighborTable {
                      Instant now);
   /// Outside this class, only the NeighborMonitor changes states and queues events.
   void set_state(Neighbor& neighbor, LinkState state);
+  /// Makes the link silent, and its session expired until the state changes again.
+  void expire_session(Neighbor& neighbor);
   void queue_event(const LinkEvent& event) { events_.push_back(event); }
   void queue_event(const Neighbor& neighbor, LinkEvent::Type type) {
     queue_event({type, neighbor.index, neighbor.state, neighbor.state, neighbor.id});
@@ -130,6 +139,7 @@ class NeighborTable {
   void evict_session(NodeId new_id);
 
   NeighborSet sessions_;
+  NeighborSet expired_;
   Instant evicted_at_{};
   PerNeighbor<NodeId> ids_{};  // A dense copy of the ids, for the lookup that every frame needs.
   /// Drained after each frame, result and round of timers, none of which changes every link thrice.

@@ -91,6 +91,11 @@ void Advertiser::send_update(NeighborIndex neighbor) {
   if (is_enabled_) updates_.schedule_first(neighbor, environment_.get_time());
 }
 
+void Advertiser::send_retraction(NeighborIndex neighbor, NodeId pump_id) {
+  retracted_pump_ids_[neighbor] = pump_id;
+  send_update(neighbor);
+}
+
 Instant Advertiser::get_transmit_deadline() const {
   if (links_.keys.has_key()) return std::min({beacon_at_, renewal_at_, updates_.get_deadline()});
   return next_broadcast_mode_ == BroadcastMode::kCongested ? beacon_at_ : kNever;
@@ -114,7 +119,7 @@ void Advertiser::transmit_beacon(Instant now) {
       .boot_id = links_.boot_id,
       .counter = ++links_.beacon_counter,
       .epoch = revocations_.get_state().epoch,
-      .session_count = static_cast<std::uint8_t>(links_.neighbors.get_sessions().size()),
+      .session_count = static_cast<std::uint8_t>(links_.neighbors.count_current_sessions()),
       .load = build_load_report(links_, table_, now),
       .density = links_.scheduler.get_reported_density(),
       .live_neighbors = links_.neighbors.build_filter(),
@@ -204,11 +209,20 @@ void Advertiser::transmit_update(Neighbor& neighbor) {
     frames.push_back(
         links_.cipher.seal_frame(neighbor, FrameType::kRouteUpdate, encode_route_adverts(adverts)));
   }
+  const NodeId retracted_id = retracted_pump_ids_[neighbor.index];
+  if (retracted_id != kNoNode && table_.find_route(retracted_id) == nullptr) {
+    const RouteAdverts retraction(std::array{RouteAdvert{.pump_id = retracted_id}});
+    frames.push_back(links_.cipher.seal_frame(neighbor, FrameType::kRouteUpdate,
+                                              encode_route_adverts(retraction)));
+  }
   if (!frames.empty()) links_.transmitter.send_unicast(neighbor, frames);
 }
 
 void Advertiser::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
-  if (neighbor != nullptr && result.status != TransmitStatus::kSent) {
+  if (neighbor == nullptr) return;
+  if (result.status == TransmitStatus::kSent) {
+    retracted_pump_ids_[neighbor->index] = kNoNode;
+  } else {
     updates_.schedule_first(neighbor->index, neighbor->quality.get_retry_time());
   }
 }

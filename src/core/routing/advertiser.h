@@ -27,6 +27,8 @@ class Advertiser final : public FrameSource {
   /// During that time, sends beacons with short strobes from `delay` on. Afterwards, triggers one.
   void announce_renewal(Duration delay);
   void send_update(NeighborIndex neighbor);
+  /// Sends an update that also retracts the route to `pump_id`, which is not in the table.
+  void send_retraction(NeighborIndex neighbor, NodeId pump_id);
 
   Instant get_transmit_deadline() const override;
   void transmit_next(Instant now) override;
@@ -68,6 +70,8 @@ class Advertiser final : public FrameSource {
   int renewal_count_ = 0;
   std::size_t next_route_index_ = 0;
   RateLimiter<kTriggerRate> trigger_budget_;
+  /// Kept until the update is acknowledged; kNoNode if no retraction is due.
+  PerNeighbor<NodeId> retracted_pump_ids_{};
 };
 
 }  // namespace fieldmesh

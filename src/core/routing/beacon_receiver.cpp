@@ -65,8 +65,15 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
                                received.received_at);
   }
   if (shows_restart) return monitor_.report_evidence(*sender, Evidence::kRestart);
-  monitor_.report_evidence(*sender,
-                           has_newer_state ? Evidence::kNewerState : Evidence::kInconsistency);
+  // After a long partition the counter is too far ahead, and other hints wait for up to 10 minutes.
+  const bool shows_route = is_authentic && beacon->counter > sender->session.beacon_counter &&
+                           is_lost_link_useful(*sender, *beacon);
+  monitor_.report_evidence(
+      *sender, has_newer_state || shows_route ? Evidence::kNewerState : Evidence::kInconsistency);
+}
+
+bool BeaconReceiver::is_lost_link_useful(const Neighbor& sender, const Beacon& beacon) const {
+  return !sender.is_alive() && router_.is_improved_by(beacon.adverts, sender.quality.get_signal());
 }
 
 void BeaconReceiver::handle_renewal(Neighbor& sender, const Beacon& beacon, bool is_authentic) {
@@ -99,7 +106,7 @@ void BeaconReceiver::report_candidate(const Candidate& candidate, const Neighbor
 void BeaconReceiver::consider_link(NodeId id, const Beacon& beacon, bool is_authentic,
                                    const ReceivedFrame& received) {
   LinkDemand demand = LinkDemand::kOptional;
-  const std::size_t session_count = links_.neighbors.get_sessions().size();
+  const std::size_t session_count = links_.neighbors.count_current_sessions();
   if (!is_authentic || router_.is_improved_by(beacon.adverts, received.snr_db) ||
       needs_own_route(id, beacon)) {
     // In a dense layout, a common neighbour will bring the key or route without an eviction.
@@ -152,8 +159,7 @@ void BeaconReceiver::accept_beacon(Neighbor& sender, const Beacon& beacon) {
   sender.live_neighbors = beacon.live_neighbors;
   const bool is_listed = sender.live_neighbors.contains(environment_.own_id);
   monitor_.report_evidence(sender, is_listed ? Evidence::kBeacon : Evidence::kOmission);
-  if (!sender.is_alive() && router_.is_improved_by(beacon.adverts, sender.quality.get_signal()))
-    monitor_.report_evidence(sender, Evidence::kNewerState);
+  if (is_lost_link_useful(sender, beacon)) monitor_.report_evidence(sender, Evidence::kNewerState);
   if (!sender.is_alive() || !is_listed) return;
 
   environment_.observer.on_frame_accepted(sender.id, links_.keys.get_adopted_key().epoch);

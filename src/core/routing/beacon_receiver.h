@@ -31,6 +31,8 @@ class BeaconReceiver {
   /// True if the sender has few links and has lost the route to this node's pump, which this node
   /// has. On a weak link, the sender may not hear this node's beacons for half a minute.
   bool needs_own_route(NodeId id, const Beacon& beacon) const;
+  /// True if the link to `sender` is silent, and `beacon` shows a route that this node needs.
+  bool is_lost_link_useful(const Neighbor& sender, const Beacon& beacon) const;
   void consider_link(NodeId id, const Beacon& beacon, bool is_authentic,
                      const ReceivedFrame& received);
   /// Decides whether this node is one of the few of a dense layout that answer `beacon`.

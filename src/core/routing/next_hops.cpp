@@ -49,7 +49,8 @@ NextHop NextHops::choose_upward(const Packet& packet, Instant now, bool allows_l
   const Flow flow = packet.get_flow();
   Instant retry_at = kNever;
   NeighborSet available;
-  const bool is_sparse = links_.neighbors.get_sessions().size() < kSufficientSessionCount * 3 / 4;
+  const bool is_sparse =
+      links_.neighbors.count_current_sessions() < kSufficientSessionCount * 3 / 4;
   const Cost loaded_cost = is_sparse ? kMaxSparseAlternateCost : kSpreadCost;
   const Cost alternate_cost = allows_longer_path ? kMaxAlternateCost : loaded_cost;
   for (const NeighborIndex index : routes_.find_feasible(*route, route->distance)) {

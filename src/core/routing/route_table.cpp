@@ -22,11 +22,19 @@ Route* RouteTable::find_route(NodeId pump_id) {
   return const_cast<Route*>(std::as_const(*this).find_route(pump_id));
 }
 
+std::size_t RouteTable::count_routes() const {
+  return routes_.size() - std::ranges::count(routes_, kNoNode, &Route::pump_id);
+}
+
 Route* RouteTable::add_route(NodeId pump_id) {
-  if (!routes_.full()) return &routes_.push_back({.pump_id = pump_id});
-  Route* route = std::find_if(routes_.begin() + 1, routes_.end(), [](const Route& entry) {
-    return !entry.is_reachable() && entry.advertised_cost == kInfiniteCost;
-  });
+  if (routes_.empty()) return &routes_.push_back({.pump_id = pump_id});
+  Route* route = std::ranges::find(routes_.begin() + 1, routes_.end(), kNoNode, &Route::pump_id);
+  if (route == routes_.end()) {
+    if (!routes_.full()) return &routes_.push_back({.pump_id = pump_id});
+    route = std::find_if(routes_.begin() + 1, routes_.end(), [](const Route& entry) {
+      return !entry.is_reachable() && entry.advertised_cost == kInfiniteCost;
+    });
+  }
   if (route == routes_.end()) return nullptr;
   remove_route(*route);
   route->pump_id = pump_id;

@@ -47,7 +47,10 @@ class RouteTable {
   std::size_t get_index(const Route& route) const { return &route - routes_.begin(); }
   Route* find_route(NodeId pump_id);
   const Route* find_route(NodeId pump_id) const;
-  /// A full table replaces an unreachable route other than the first, or else returns null.
+  /// Does not count free entries.
+  std::size_t count_routes() const;
+  /// Takes a free entry or, in a full table, that of an unreachable route, but never the first.
+  /// Returns null if there is none.
   Route* add_route(NodeId pump_id);
   void remove_route(Route& route);
   /// Exchanges the indexes of two routes.

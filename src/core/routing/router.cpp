@@ -166,7 +166,7 @@ void Router::stamp_rank(Packet& packet) const {
 
 void Router::validate_hop(const Neighbor& sender, const Packet& packet) {
   Route* route = table_.find_route(packet.destination);
-  if (route == nullptr) return;
+  if (route == nullptr) return advertiser_.send_retraction(sender.index, packet.destination);
   const Instant now = environment_.get_time();
   if (!is_active(*route) && !route->is_reachable()) schedule_request(*route, now);
   route->active_until = std::max(route->active_until, now + kActivityTimeout);
@@ -221,6 +221,7 @@ void Router::handle_link_change(const LinkEvent& event) {
 
 void Router::handle_state_change() {
   transit_request_budget_ = {};
+  sequence_jump_budget_ = kSequenceJumpBudget;
   for (Route& route : table_.get_routes()) {
     // The packets that have used it may have been a thief's.
     if (&route != &get_home_route()) route.active_until = {};
@@ -283,7 +284,7 @@ void Router::update_route(Route& route) {
 
 void Router::announce_reachability(const Route& route) {
   // Few neighbours means few other beacons to make up for a lost one.
-  if (links_.neighbors.get_sessions().size() > kMaxUnicastNeighborCount) return;
+  if (links_.neighbors.count_current_sessions() > kMaxUnicastNeighborCount) return;
   // A gained route cannot be in use yet by the distant controllers that wait for it.
   if (!is_active(route) && !route.is_reachable()) return;
   const NeighborSet advertisers = table_.find_advertisers(route);
@@ -294,7 +295,7 @@ void Router::announce_reachability(const Route& route) {
 }
 
 void Router::announce_shortcut(const Route& route) {
-  if (!is_active(route) || links_.neighbors.get_sessions().size() > kMaxUnicastNeighborCount)
+  if (!is_active(route) || links_.neighbors.count_current_sessions() > kMaxUnicastNeighborCount)
     return;
   for (const NeighborIndex index : table_.find_advertisers(route)) {
     if (table_.get_cost_via(route, index) > route.cost + kMarginalCost)

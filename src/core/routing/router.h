@@ -44,6 +44,8 @@ class Router final : public FrameSource {
   /// How long a change waits if no traffic uses the route.
   static constexpr Duration kInactiveDelay = 4s;
   static constexpr Cost kSwitchThreshold = 4 * kUnitCost;
+  /// The numbers that requests can make a pump skip, per state: a sixteenth of the counter's range.
+  static constexpr std::uint32_t kSequenceJumpBudget = 16 * kMaxSequenceJump;
 
   /// The first route: a controller's to its pump, or a pump's to itself.
   Route& get_home_route() { return table_.get_routes()[0]; }
@@ -80,6 +82,9 @@ class Router final : public FrameSource {
   void notify_requesters(Route& route);
   void schedule_request(const Route& route, Instant deadline);
   void schedule_sequence(RouteSequence sequence);
+  /// Returns the number up to `sequence` that a pump grants. Only after its restart does an honest
+  /// node request more than the next one.
+  RouteSequence limit_requested_sequence(RouteSequence sequence);
   void advance_sequence(Instant now);
   /// Keeps the pump ids that an insider invented from outliving it.
   void expire_unused_routes(Instant now);
@@ -96,6 +101,7 @@ class Router final : public FrameSource {
   Advertiser& advertiser_;
   NeighborSet awaiting_first_update_;
   RateLimiter<kTransitRequestRate> transit_request_budget_;
+  std::uint32_t sequence_jump_budget_ = kSequenceJumpBudget;
   std::size_t requesting_route_index_ = 0;
   std::array<Instant, kMaxPumpCount> request_deadlines_;
 };

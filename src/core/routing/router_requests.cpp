@@ -4,16 +4,23 @@
 #include "core/routing/router.h"
 
 namespace fieldmesh {
+namespace {
+
+/// Leaves half of a repair's 60 s for the detection of the fault and for the answer.
+constexpr Duration kMaxRequestDelay = 32s;
+
+}  // namespace
 
 void Router::handle_request(const Neighbor& sender, const RouteRequest& request) {
   Route* route = table_.find_route(request.pump_id);
-  if (route == nullptr || get_epoch(request.sequence) > revocations_.get_state().epoch) return;
+  if (route == nullptr) return advertiser_.send_retraction(sender.index, request.pump_id);
+  if (get_epoch(request.sequence) > revocations_.get_state().epoch) return;
   if (request.sequence == RouteSequence{} ||
       (route->is_reachable() && route->distance.get_sequence() >= request.sequence)) {
     return advertiser_.send_update(sender.index);
   }
   route->requesters.insert(sender.index);
-  if (is_own(*route)) return schedule_sequence(request.sequence);
+  if (is_own(*route)) return schedule_sequence(limit_requested_sequence(request.sequence));
   // The children of a dead relay ask each other, and each would otherwise wait its own timeout.
   report_next_hop_failures(route->pump_id, Evidence::kRouteRequest);
 
@@ -28,6 +35,17 @@ void Router::handle_request(const Neighbor& sender, const RouteRequest& request)
   } else if (!is_forwarded) {
     schedule_request(*route, now);
   }
+}
+
+RouteSequence Router::limit_requested_sequence(RouteSequence sequence) {
+  const Route& own = get_home_route();
+  const RouteSequence next =
+      std::max(own.requested_sequence, get_next(own.distance.get_sequence()));
+  if (sequence <= next) return sequence;
+  const auto jump = static_cast<std::uint32_t>(std::min<std::uint64_t>(
+      {to_underlying(sequence) - to_underlying(next), kMaxSequenceJump, sequence_jump_budget_}));
+  sequence_jump_budget_ -= jump;
+  return RouteSequence{to_underlying(next) + jump};
 }
 
 void Router::schedule_starvation_request(Route& route, bool was_reachable) {
@@ -56,7 +74,7 @@ Duration Router::get_request_delay(const Route& route) const {
   if (is_active(route) || !route.requesters.empty() || environment_.identity.is_pump()) return {};
   // An unused route may be the only path of distant controllers, which have no advertiser to ask.
   // The total rate of these requests is bounded, because they can sustain a route storm.
-  return kBeaconInterval / 2 * static_cast<int>(table_.get_routes().size());
+  return std::min(kBeaconInterval / 2 * static_cast<int>(table_.count_routes()), kMaxRequestDelay);
 }
 
 NeighborSet Router::find_request_targets(const Route& route) const {
