@@ -111,10 +111,13 @@ void KeyDisseminator::broadcast_offer() {
 }
 
 void KeyDisseminator::send_statuses(std::size_t max_common_count) {
-  for (const NeighborIndex index : find_unserved(UINT8_MAX)) {
+  // Anyone can send an offer in a neighbour's name, so the last repair ignores the coverage.
+  const NeighborSet candidates =
+      phase_ == Phase::kRepairAll ? links_.neighbors.get_sessions() : find_unserved(UINT8_MAX);
+  for (const NeighborIndex index : candidates) {
     const Neighbor& neighbor = links_.neighbors[index];
     const bool has_shown_key = links_.keys.current.size() == 1 && neighbor.heard_at > adopted_at_;
-    if (has_shown_key) continue;
+    if (has_shown_key || !neighbor.is_alive()) continue;
     // The common neighbours draw too, and across a bridge there are none.
     const NeighborSet common = links_.neighbors.find_matching(neighbor.live_neighbors);
     if (common.size() <= max_common_count &&

@@ -102,6 +102,13 @@ void OrderReceiver::record_forgery(const OrderHead& head, const Neighbor* source
   }
 }
 
+RateLimiter<kForgeryRate>& OrderReceiver::get_forgery_budget(const Neighbor* source) {
+  if (source == nullptr) return broadcast_forgery_budget_;
+  SourceBudget& budget = source_forgery_budgets_[source->index];
+  if (budget.source_id != source->id) budget = {.source_id = source->id};
+  return budget.limiter;
+}
+
 ChunkHash OrderReceiver::hash_head(const OrderHead& head) const {
   return take_prefix<ChunkHash>(environment_.crypto.compute_hash({head.bytes}));
 }

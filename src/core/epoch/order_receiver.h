@@ -50,15 +50,19 @@ class OrderReceiver {
     bool is_first_arrival = false;
   };
 
+  /// A table index can pass to another neighbour, which starts with a full budget.
+  struct SourceBudget {
+    NodeId source_id{};
+    RateLimiter<kForgeryRate> limiter;
+  };
+
   bool is_partial_order_growing() const;
   bool may_start_partial_order(const OrderHead& head, bool is_requested) const;
   void start_partial_order(const OrderHead& head);
   bool has_seen_head(const OrderId& id) const;
   void record_forgery(const OrderHead& head, const Neighbor* source);
   ChunkHash hash_head(const OrderHead& head) const;
-  RateLimiter<kForgeryRate>& get_forgery_budget(const Neighbor* source) {
-    return source != nullptr ? source_forgery_budgets_[source->index] : broadcast_forgery_budget_;
-  }
+  RateLimiter<kForgeryRate>& get_forgery_budget(const Neighbor* source);
 
   Environment& environment_;
   KeyManager& key_manager_;
@@ -68,7 +72,7 @@ class OrderReceiver {
   StaticVector<ChunkHash, 4> recent_forgeries_;
   int forgery_credit_ = 0;
   RateLimiter<kForgeryRate> broadcast_forgery_budget_;
-  PerNeighbor<RateLimiter<kForgeryRate>> source_forgery_budgets_{};
+  PerNeighbor<SourceBudget> source_forgery_budgets_{};
   /// The id prefixes of the multi-chunk heads that have been verified since the boot.
   StaticVector<std::uint32_t, 64> seen_heads_;
 };
