@@ -16,10 +16,12 @@ void LoanTracker::update_loans() {
 
 bool LoanTracker::has_returned(NodeId controller, const SummaryExchange& summaries) const {
   if (returned_ids_.contains(controller)) return true;
-  if (returned_ids_.empty() || borrowed_ids_.contains(controller)) return false;
+  const bool is_any_lender = possibly_borrowed_ids_.contains(controller);
+  if ((returned_ids_.empty() && !is_any_lender) || borrowed_ids_.contains(controller)) return false;
   return std::ranges::any_of(summaries.list_reports(), [&](const PumpReport* report) {
     const auto entry = report->summary.controllers.find(controller);
-    return returned_ids_.contains(report->pump_id) &&
+    return report->pump_id != context_.identity.get_id() &&
+           (is_any_lender || returned_ids_.contains(report->pump_id)) &&
            report->summary.digest == context_.revocations.get_state().digest &&
            entry != report->summary.controllers.end() && !entry->second;
   });

@@ -16,6 +16,8 @@ class LoanTracker {
 
   /// Reads the assignment table.
   void update_loans();
+  /// A table that this pump never held may have lent it `controller`, from any other pump.
+  void record_possible_loan(NodeId controller) { possibly_borrowed_ids_.insert(controller); }
   /// True if the table no longer assigns `controller` to this pump, or if `controller` has
   /// confirmed the present state to a pump whose controllers this one no longer borrows.
   bool has_returned(NodeId controller, const SummaryExchange& summaries) const;
@@ -29,6 +31,7 @@ class LoanTracker {
   std::set<NodeId> borrowed_ids_;
   /// Those of `borrowed_ids_` that the table in force does not assign to it.
   std::set<NodeId> returned_ids_;
+  std::set<NodeId> possibly_borrowed_ids_;
 };
 
 }  // namespace fieldmesh

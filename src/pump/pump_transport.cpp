@@ -66,7 +66,10 @@ void PumpTransport::handle_state_change() {
   for (auto& [controller, session] : sessions_) {
     session.get_sender().handle_state_change();
     const bool is_moved = is_moved_away(controller);
-    if (is_moved || table.may_skip_table(previous_table)) session.record_valve_doubt();
+    const bool has_missed_table = table.may_skip_table(previous_table);
+    if (is_moved || has_missed_table) session.record_valve_doubt();
+    if (has_missed_table && !session.get_record() && has_queued_command(controller))
+      loans_.record_possible_loan(controller);
     if (is_moved || context_.is_either_revoked(controller)) session.handle_departure();
     schedule_sender(controller, context_.clock.get_time());
   }

@@ -64,6 +64,19 @@ def test_close_queued_in_1970_is_applied_after_the_correction(
     assert run_on_node(RELAY, "valve", "status").stdout == "closed\n"
 
 
+def test_step_back_extends_no_expiry_after_a_start_with_a_slow_clock(clock, station):
+    clock.set_offset(-DAY_S)
+    clock.start_pump()
+    clock.start_server()
+    clock.set_offset(0)
+    station.deliver_readings(b"after the correction")
+    clock.set_offset(-3600)
+    expires_us = round((time.time() - 1800) * 1e6)
+    station.post_json(
+        f"controllers/{RELAY}/valve", 400, action="open", duration_s=60, expires_us=expires_us
+    )
+
+
 def test_clock_that_is_set_back_extends_no_expiry(clock, station, local_mesh, run_on_node):
     clock.start_pump()
     clock.start_server()

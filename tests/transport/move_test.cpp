@@ -212,6 +212,16 @@ TEST_F(MoveTest, EndOfAPumpsLoanFailsOnlyCommandsForTheControllersThatItReports)
   EXPECT_EQ(new_pump.transport->get_message_state(kOwnControllerId, own_id), MessageState::kQueued);
 }
 
+TEST_F(MoveTest, BorrowerThatMissedTheLoanFailsItsCommandsAfterTheReturn) {
+  pump.get_network().other_pump_ids.push_back(kNewPumpId);
+  new_pump.get_network().other_pump_ids.push_back(kPumpId);
+  ASSERT_TRUE(environment.authority.sign_assignments({{kPumpId, kNewPumpId}}, {}));
+  new_pump.send_messages(1);
+  assign_pumps({});
+  deliver_readings(1);
+  EXPECT_THAT(new_pump.failed, testing::ElementsAre(0));
+}
+
 TEST_F(MoveTest, EndOfAnotherLoanKeepsCommandsForAnAssignedController) {
   assign_pumps({{kControllerId, kNewPumpId}, {NodeId{5}, kNewPumpId}});
   new_pump.send_messages(1);

@@ -48,7 +48,7 @@ class ValveChecker:
                 yield Violation("valve_position", "the samples contradict the pump", report)
 
     def is_position_true(self, report: Event) -> bool:
-        """Once all messages have settled, a pump shows a recent position, or says `unknown`."""
+        """Once all messages have settled, the controller's pump shows a recent position."""
         positions = {
             "open" if sample["open"] and time_s <= sample["t"] + sample["remaining_s"] else "closed"
             for sample in self.history.by_type["valve_sample"]
@@ -58,7 +58,9 @@ class ValveChecker:
         is_exempt = not self.history.final.stolen.isdisjoint((report["node"], report["controller"]))
         if self.commands[report["controller"]][-1]["node"] != report["node"]:
             positions = {"closed"}  # A move has ended this pump's opening.
-        return is_exempt or report["position"] in {*positions, "unknown"}
+        if self.history.is_moved(report["controller"], report["node"], 0, report["t"]):
+            positions.add("unknown")
+        return is_exempt or report["position"] in positions
 
     def knows_own_revocation(self, sample: Event) -> bool:
         return any(
@@ -143,8 +145,6 @@ class ValveChecker:
         deadline_s = compute_deadline(self.history, send)
         if state in ("unknown", "refused") and self.is_moved(command, deadline_s):
             return "refused, but it arrived" if state == "refused" and read_s < math.inf else None
-        if state == "stored" and read_s < math.inf and self.is_report_due_elsewhere(command):
-            return None
         if state not in FINAL_STATES[command["action"]]:
             return f"the final state is {state}"
         if state == "cancelled" and (close_s == math.inf or close_s > read_s):
@@ -169,13 +169,6 @@ class ValveChecker:
 
     def is_moved(self, command: Event, end_s: float) -> bool:
         return self.history.is_moved(command["controller"], command["node"], command["t"], end_s)
-
-    def is_report_due_elsewhere(self, command: Event) -> bool:
-        """The controller's last move took it from the pump before its report was due."""
-        moves = [move for move in self.history.moves if command["controller"] in move["nodes"]]
-        return any(
-            move["pump_id"] != command["node"] for move in moves[-1:]
-        ) and self.is_moved(command, self.read_times[command["command"]] + REPORT_LAG_S)
 
     def may_expire(self, command: Event, read_s: float) -> bool:
         """An open expires at a pump restart or a close, or early by a clock report's latency."""
