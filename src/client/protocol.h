@@ -128,9 +128,10 @@ inline constexpr std::string_view kMissingOrdersNotice =
     "the node lacks an order that it has had, and carries no traffic until it gets that order from "
     "a neighbour or from `fieldmesh submit`";
 inline constexpr std::string_view kQuarantineNotice =
-    "the pump started from a backup, and exchanges no readings or commands until other nodes "
-    "confirm its revocation state. If it hears too few, submit an order from `fieldmesh rotate "
-    "--cumulative`, then run `fieldmesh confirm-restore`";
+    "the pump's revocation state may be outdated, so it exchanges no readings or commands. It "
+    "waits for each revocation that its identity or site list shows, and after a restore for most "
+    "of its controllers. If that does not end, submit an order from `fieldmesh rotate --cumulative`, "
+    "then run `fieldmesh confirm-restore`";
 
 struct EpochEvent {
   Epoch epoch{};

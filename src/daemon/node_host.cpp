@@ -43,7 +43,8 @@ NodeHost::NodeHost(asio::io_context& io_context, const Identity& identity, DataD
                 run_timers();
               }}),
       timer_(io_context),
-      poll_timer_(io_context) {}
+      poll_timer_(io_context),
+      retry_timer_(io_context) {}
 
 Result<> NodeHost::start_node(const MeshSettings& settings, const RoleFactory& create_role) {
   restate_revocations();
@@ -89,6 +90,24 @@ void NodeHost::schedule_poll() {
     if (error) return;
     is_poll_scheduled_ = false;
     if (change_handler_) change_handler_({});
+    run_timers();
+  });
+}
+
+void NodeHost::retry_order(const ByteVector& order) {
+  if (refused_orders_.empty()) schedule_order_retry();
+  refused_orders_.insert(order);
+}
+
+void NodeHost::schedule_order_retry() {
+  retry_timer_.expires_after(kOrderRetryInterval);
+  retry_timer_.async_wait([this](std::error_code error) {
+    if (error) return;
+    while (!refused_orders_.empty() && get_node().submit_order(*refused_orders_.begin()) !=
+                                           tl::unexpected(OrderError::kStorageFailure)) {
+      refused_orders_.erase(refused_orders_.begin());
+    }
+    if (!refused_orders_.empty()) schedule_order_retry();
     run_timers();
   });
 }

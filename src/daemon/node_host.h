@@ -1,6 +1,7 @@
 #pragma once
 
 #include <asio/steady_timer.hpp>
+#include <set>
 
 #include "crypto/host_crypto.h"
 #include "daemon/event_recorder.h"
@@ -28,6 +29,10 @@ class NodeHost {
   /// Calls the change handler shortly, for a client that waits for something other than an event.
   void schedule_poll();
 
+  /// Submits a verified `order` again until the flash takes it. The node itself has RAM only for
+  /// small orders, and holds no key meanwhile.
+  void retry_order(const ByteVector& order);
+
   NodeRole& get_role() { return *role_; }
   Node& get_node() { return role_->get_node(); }
   const Identity& get_identity() const { return identity_; }
@@ -40,6 +45,7 @@ class NodeHost {
  private:
   void restate_revocations();
   void schedule_timer(Instant deadline);
+  void schedule_order_retry();
   void update_storage_error();
   void update_quarantine();
 
@@ -57,6 +63,8 @@ class NodeHost {
   Instant timer_deadline_ = kNever;
   asio::steady_timer poll_timer_;
   bool is_poll_scheduled_ = false;
+  std::set<ByteVector> refused_orders_;
+  asio::steady_timer retry_timer_;
   ChangeHandler change_handler_;
   std::optional<std::string> storage_error_;
   bool is_quarantined_ = false;

@@ -74,12 +74,17 @@ client::SubmitResult apply_order(NodeHost& host, ByteView order) {
   const auto known_count = std::ssize(host.get_event_log().list_revoked_ids());
   const auto outcome = submit_checked_order(host, order);
   if (!outcome) {
-    const bool is_unstored = outcome.error() == OrderError::kStorageFailure;
-    throw RequestFailure(
-        get_error_code(outcome.error()),
-        fmt::format(
-            "{}{}", describe_order_error(outcome.error()),
-            is_unstored ? ", so this node cannot pass it on. Submit it to another node" : ""));
+    std::string message(describe_order_error(outcome.error()));
+    if (outcome.error() == OrderError::kStorageFailure) {
+      host.retry_order(ByteVector(order.begin(), order.end()));
+      message += ", so this node cannot pass it on. Submit it to another node";
+    } else if (outcome.error() == OrderError::kLimitExceeded &&
+               host.get_node().get_status().mesh.is_missing_orders) {
+      message +=
+          ". This node's order log is full, and it holds no key until it has stored the order's "
+          "revocations. Submit an order from `fieldmesh rotate --cumulative`";
+    }
+    throw RequestFailure(get_error_code(outcome.error()), message);
   }
   host.run_timers();
   const RevocationState state = host.get_node().get_status().mesh.state;

@@ -27,6 +27,18 @@ class DisseminationAttackTest : public testing::Test {
     mesh.run_for(duration);
     return mesh.find_sent_frames(type, source).size();
   }
+  /// Returns keys that all beat the pump's, the best first.
+  std::vector<EpochKey> generate_better_keys(std::size_t key_count) {
+  const RevocationState state = relay.get_status().state;
+  std::vector<EpochKey> keys;
+  while (keys.size() < key_count) {
+    const EpochKey key =
+        generate_key(mesh.crypto, mesh.entropy, state, KeyOrigin::kHandOver, kNoKeyId);
+    if (has_better_rank(key.commitment, *pump.get_status().key_commitment)) keys.push_back(key);
+  }
+  std::ranges::sort(keys, has_better_rank, &EpochKey::commitment);
+    return keys;
+  }
   void expect_common_key() {
     ASSERT_TRUE(pump.get_status().key_commitment);
     EXPECT_EQ(relay.get_status().key_commitment, pump.get_status().key_commitment);
@@ -168,13 +180,7 @@ TEST_F(DisseminationAttackTest, KeysOfEverBetterRankCauseBoundedReplacements) {
   mesh.run_for(1s);
   EXPECT_EQ(relay.get_status().key_suspect, kNoNode);
   const RevocationState state = relay.get_status().state;
-  std::vector<EpochKey> keys;
-  while (keys.size() < 300) {
-    const EpochKey key =
-        generate_key(mesh.crypto, mesh.entropy, state, KeyOrigin::kHandOver, kNoKeyId);
-    if (has_better_rank(key.commitment, *pump.get_status().key_commitment)) keys.push_back(key);
-  }
-  std::ranges::sort(keys, has_better_rank, &EpochKey::commitment);
+  std::vector<EpochKey> keys = generate_better_keys(300);
 
   std::optional<KeyCommitment> agreed;
   for (int second = 0; !keys.empty(); ++second, keys.pop_back()) {
@@ -186,6 +192,35 @@ TEST_F(DisseminationAttackTest, KeysOfEverBetterRankCauseBoundedReplacements) {
     ASSERT_EQ(pump.get_status().key_commitment, agreed) << "after " << second << " s";
   }
   EXPECT_EQ(relay.get_status().key_suspect, insider.id);
+}
+
+TEST_F(DisseminationAttackTest, HonestLinkAgreesAlthoughInsidersHaveUsedUpItsQuota) {
+  ScriptedDevice& accomplice = mesh.add_device<ScriptedDevice>(NodeId{5}, {relay.id});
+  accomplice.request_session(relay.id);
+  mesh.run_for(10s);
+  ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{99})));
+  mesh.run_for(1s);
+  const RevocationState state = relay.get_status().state;
+  std::vector<EpochKey> keys = generate_better_keys(2 * kLateKeyQuota);
+  for (; !keys.empty(); keys.pop_back()) {
+    for (int offer_count = 0; offer_count < 2; ++offer_count) {
+      (keys.size() % 2 == 0 ? insider : accomplice).offer_key(relay, state, keys.back());
+      mesh.run_for(kKeySettlingTime + 500ms);
+    }
+    ASSERT_EQ(relay.get_status().key_commitment, keys.back().commitment);
+  }
+  mesh.run_for(60s);
+  expect_common_key();
+}
+
+// Expected to fail; tests/blackbox/test_known_issues_revocation.py runs it.
+TEST_F(DisseminationAttackTest, DISABLED_KeyIsFinalAfterTheAdoptionDeadline) {
+  ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{99})));
+  mesh.run_for(61s);
+  const auto agreed = relay.get_status().key_commitment;
+  insider.offer_key(relay, relay.get_status().state, generate_better_keys(1).front());
+  mesh.run_for(10s);
+  EXPECT_EQ(relay.get_status().key_commitment, agreed) << "the insider has replaced the key";
 }
 
 TEST_F(DisseminationAttackTest, FalseSourceDoesNotStallAFetch) {

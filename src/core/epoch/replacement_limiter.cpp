@@ -4,6 +4,8 @@ namespace fieldmesh {
 namespace {
 
 constexpr std::uint8_t kSuspectKeyCount = 8;
+/// Gives a settling time of 24 days.
+constexpr int kMaxDoublingCount = 20;
 
 }  // namespace
 
@@ -16,16 +18,17 @@ bool ReplacementLimiter::admit_key(NodeId sender_id, const KeyCommitment& commit
   }
 
   Sender& sender = find_or_add_sender(sender_id);
+  const int doubling_count = std::max(sender.admitted_count + 1 - kLateKeyQuota, 0);
   if (sender.commitment != commitment) {
     sender.commitment = commitment;
-    sender.settles_at = now + kKeySettlingTime;
-    sender.needs_query = sender.admitted_count < kLateKeyQuota;
+    sender.settles_at = now + kKeySettlingTime * (1 << doubling_count);
+    sender.needs_query = true;
     if (sender.unsettled_count < kSuspectKeyCount) ++sender.unsettled_count;
   }
   const bool has_settled =
-      now >= sender.settles_at || std::ranges::count(senders_, commitment, &Sender::commitment) > 1;
-  if (!has_settled || sender.admitted_count == kLateKeyQuota) return false;
-  ++sender.admitted_count;
+      now >= sender.settles_at || (doubling_count == 0 && std::ranges::count(senders_, commitment, &Sender::commitment) > 1);
+  if (!has_settled) return false;
+  if (doubling_count < kMaxDoublingCount) ++sender.admitted_count;
   for (Sender& other : senders_) {
     if (other.commitment != commitment) continue;
     other.needs_query = false;

@@ -4,7 +4,8 @@
 // compete for a few seconds, so a node replaces its key freely during one short period. A later key
 // must have settled: two neighbours show it, or one still does after a while. An honest key always
 // gets there, so the mesh agrees, whereas an insider that keeps changing its key never does. One
-// that waits each time runs into a quota.
+// that waits each time runs into a quota, beyond which each further key must last twice as long as
+// the one before. The quota may be that of an honest relay, so it must not end the replacements.
 #pragma once
 
 #include "core/base/static_vector.h"

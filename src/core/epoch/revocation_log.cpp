@@ -206,6 +206,7 @@ RevocationLog::Result RevocationLog::add_order(ByteView order) {
 
 RevocationLog::Result RevocationLog::add_head(const OrderHead& head) {
   if (is_known_redundant(head)) return OrderOutcome::kRedundant;
+  if (is_known_oversized(head)) return tl::unexpected(OrderError::kLimitExceeded);
   if (!verify_order_head(crypto_, root_key_, head)) {
     return tl::unexpected(OrderError::kBadSignature);
   }
@@ -237,6 +238,8 @@ RevocationLog::Result RevocationLog::add_chunk(ByteView chunk) {
       partial_order_->is_written ? store_verified_chunk(chunk) : search_verified_ids(*verified);
   if (result != OrderOutcome::kIncomplete) {
     if (result == OrderOutcome::kRedundant) last_redundant_order_ = partial_order_->id;
+    if (result == tl::unexpected(OrderError::kLimitExceeded))
+      oversized_orders_.push_back_evicting(Reader(partial_order_->id).read_u32());
     partial_order_.reset();
     store_.abandon_order();
   }
@@ -298,6 +301,7 @@ void RevocationLog::refresh_state() {
   if (load_count_ == store_.get_load_count()) return;
   load_count_ = store_.get_load_count();
   last_redundant_order_.reset();
+  oversized_orders_.clear();
   summary_.id_counts = {};
   id_checksum_ = {};
   visit_id_blocks(store_, nullptr, [this](const IdBlock& block) {
@@ -398,6 +402,13 @@ bool RevocationLog::is_known_redundant(const OrderHead& head) const {
   return !proves_new_state(head);
 }
 
+bool RevocationLog::is_known_oversized(const OrderHead& head) const {
+  // After so many refusals, only an order that may replace the whole log gets an attempt.
+  return head.chunk_count > 1 &&
+         (std::ranges::count(oversized_orders_, Reader(head.id).read_u32()) != 0 ||
+          (oversized_orders_.full() && head.id_count < state_.revoked_count));
+}
+
 /// Searching first means receiving a useful order twice, so a few are written without evidence.
 bool RevocationLog::should_write_order(const OrderHead& head) {
   if (proves_new_state(head) || head.id == last_useful_order_) return true;
@@ -492,6 +503,7 @@ OrderOutcome RevocationLog::apply_order(const StoredOrder& order, const Revocati
     }
   });
   store_.finish_order();
+  oversized_orders_.clear();
   if (next.epoch == state_.epoch) return OrderOutcome::kRedundant;
   set_state(next);
   return OrderOutcome::kApplied;

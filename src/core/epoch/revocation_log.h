@@ -136,6 +136,7 @@ class RevocationLog {
   bool is_stored_id(NodeId id) const;
   bool has_new_id(ByteView ids) const;
   bool is_known_redundant(const OrderHead& head) const;
+  bool is_known_oversized(const OrderHead& head) const;
   bool should_write_order(const OrderHead& head);
   bool is_worth_storing(const StoredOrder& order, const RevocationState& next) const;
   Result search_verified_ids(ByteView ids);
@@ -182,6 +183,9 @@ class RevocationLog {
   std::optional<PartialOrder> partial_order_;
   /// A multi-chunk order that added nothing. Remembering it saves receiving it again.
   std::optional<OrderId> last_redundant_order_;
+  /// The id prefixes of the multi-chunk orders that have exceeded a limit since the last stored one.
+  /// A neighbour offers them for ever, and each attempt would write them again.
+  StaticVector<std::uint32_t, 16> oversized_orders_;
 };
 
 }  // namespace fieldmesh

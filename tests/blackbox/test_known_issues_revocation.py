@@ -1,0 +1,46 @@
+"""Open issues of revocation. Each test states the behaviour that the system lacks."""
+
+import shutil
+import subprocess
+
+import pytest
+from local_mesh import PUMP, RELAY, THIEF
+
+
+class KnownIssueError(Exception):
+    """Distinguishes the issue from a failure of the test's set-up."""
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownIssueError,
+    reason="nothing that the pump has or hears shows the revocation",
+)
+def test_empty_pump_refuses_a_thief_that_no_record_names(local_mesh, run_on_node):
+    local_mesh.start_nodes(PUMP, RELAY)
+    run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")
+    for node_id in (PUMP, RELAY):
+        local_mesh.stop_node(node_id)
+    shutil.rmtree(local_mesh.get_data_directory(PUMP))
+
+    local_mesh.start_nodes(PUMP, THIEF)
+    thief = local_mesh.connect_client(THIEF)
+    try:
+        state = thief.await_message(thief.send_message(b"stolen"))
+    except TimeoutError:
+        return
+    raise KnownIssueError(f"the thief's reading is {state}")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownIssueError,
+    reason="an unreported insider looks like a relay with a better key",
+)
+def test_insider_cannot_replace_the_key_after_the_deadline(bin_directory):
+    command = [bin_directory.parent / "test_bin/mesh_test", "--gtest_also_run_disabled_tests"]
+    command.append("--gtest_filter=*.DISABLED_KeyIsFinalAfterTheAdoptionDeadline")
+    output = subprocess.run(command, capture_output=True, text=True, timeout=120).stdout
+    if "the insider has replaced the key" in output:
+        raise KnownIssueError(output)
+    assert "[  PASSED  ] 1 test" in output
