@@ -314,8 +314,11 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
     try_store_access([&] { is_opened = session->second.handle_segment(header, segment, state); });
     if (is_opened) {
       unanswered_.insert(origin);
-      // After a restart, a missing record must prove that no command was transmitted.
-      if (!had_record && has_queued_command(origin)) std::ignore = writes_.commit_writes();
+      // After a restart, a missing record must prove that no open was transmitted.
+      if (!had_record && has_queued_command(origin) && !writes_.commit_writes() &&
+          !writes_.is_committed(origin)) {
+        session->second.get_sender().withdraw_opens();
+      }
       reconcile_commands(origin, session->second);
       return schedule_sender(origin, context_.clock.get_time());
     }

@@ -120,6 +120,37 @@ TEST_F(ValveStateTest, RestoredControllerDoesNotChangeHowAnOpeningEnded) {
   EXPECT_EQ(get_status(id).outcome, ValveOutcome::kElapsed);
 }
 
+TEST_F(ValveStateTest, EndOfAnOpeningSurvivesARestartWithAFullOutbox) {
+  for (const bool opens_again : {false, true}) {
+    path.settings.drop_filter = [](const Datagram& datagram) {
+      return datagram.has_type(SegmentType::kUpApplication);
+    };
+    while (controller.transport->send_message(kPumpId, {})) {
+    }
+    MessageId id = open_valve(5s);
+    run_for(20s);
+    if (opens_again) id = open_valve(1h);
+    run_for(10s);
+    controller.restart_node();
+    path.settings.drop_filter = nullptr;
+    run_for(20min);
+    EXPECT_EQ(get_status(id).outcome,
+              opens_again ? ValveOutcome::kInterrupted : ValveOutcome::kElapsed);
+  }
+}
+
+TEST_F(ValveStateTest, OpenIsNotSentUnderARecordThatTheDiskHasRefused) {
+  pump.restart_node(Disk{});
+  open_valve(1h);
+  pump.disk.pump_store.set_disk_full(true);
+  run_for(1min);
+  pump.disk.pump_store.set_disk_full(false);
+  path.settings.is_reachable = false;
+  pump.restart_node();
+  ASSERT_TRUE(cancel_commands());
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
 TEST_F(ValveStateTest, StoredCommandBecomesUnknownWhenItsControllerMovesOrIsRevoked) {
   path.settings.drop_filter = drop_reports;
   const MessageId moved_id = open_valve(1h);

@@ -1,5 +1,7 @@
 #include "core/valve/valve.h"
 
+#include <tuple>
+
 #include "core/transport/field_codec.h"
 
 namespace fieldmesh {
@@ -30,6 +32,9 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
   } else if (command) {
     report = {id, ValveAction::kOpen, judge_open(id, *command, deadline), command->request_tag};
   }
+  const bool opens =
+      report.action == ValveAction::kOpen && report.outcome == ValveOutcome::kApplied;
+  if (opens && !save_unqueued_end(ValveOutcome::kNone)) return false;
   const Instant now = context_.clock.get_time();
   if (!store_.append_inbox(context_.pump_id, id, MessageKind::kValve,
                            encode_valve_report(report))) {
@@ -37,7 +42,7 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
   }
   report_deadline_ = now;
   if (unstored_close_ == id) unstored_close_.reset();
-  if (command && report.action == ValveAction::kOpen && report.outcome == ValveOutcome::kApplied) {
+  if (command && opens) {
     opened_by_ = id;
     first_queued_at_open_ = store_.get_outbox_range().first_queued;
     opening_end_ = ValveOutcome::kNone;
@@ -69,13 +74,17 @@ void Valve::run_timers() {
   if (now < get_deadline()) return;
   if (close_at_ && now >= *close_at_) end_opening(ValveOutcome::kElapsed);
   report_deadline_ = queue_reports() ? kNever : now + kValveReportRetryInterval;
+  // The next boot would report a restart instead. A failed write is repeated with the report.
+  if (report_deadline_ != kNever && opening_end_ != ValveOutcome::kNone)
+    std::ignore = save_unqueued_end(opening_end_);
 }
 
 Valve::ReportProgress Valve::parse_progress(ByteView record) {
   Reader reader(record);
   if (reader.read_u8() != kRecordVersion) return {};
   ReportProgress progress{InboxCursor{reader.read_u64()}};
-  if (reader.get_remaining_size() > 0) progress.open_command = read_message_id(reader);
+  if (reader.get_remaining_size() > 1) progress.open_command = read_message_id(reader);
+  if (reader.get_remaining_size() > 0) progress.unqueued_end = ValveOutcome{reader.read_u8()};
   return progress;
 }
 
@@ -100,7 +109,7 @@ void Valve::set_close_time(std::optional<Instant> close_at) {
 
 bool Valve::queue_reports() {
   while (const auto message = store_.read_inbox(progress_.cursor)) {
-    ReportProgress progress{message->cursor, progress_.open_command};
+    ReportProgress progress{message->cursor, progress_.open_command, progress_.unqueued_end};
     const auto report = parse_valve_report(message->payload);
     if (message->kind != MessageKind::kValve || !report) {
       progress_ = progress;
@@ -113,8 +122,10 @@ bool Valve::queue_reports() {
     if (!queue_report(*report, progress)) return false;
   }
   if (close_at_ || !progress_.open_command) return true;
-  const ValveOutcome outcome =
-      progress_.open_command == opened_by_ ? opening_end_ : ValveOutcome::kInterrupted;
+  const ValveOutcome earlier_end = progress_.unqueued_end == ValveOutcome::kNone
+                                       ? ValveOutcome::kInterrupted
+                                       : progress_.unqueued_end;
+  const ValveOutcome outcome = progress_.open_command == opened_by_ ? opening_end_ : earlier_end;
   if (outcome == ValveOutcome::kNone) return true;
   return queue_report({*progress_.open_command, ValveAction::kOpen, outcome}, {progress_.cursor});
 }
@@ -123,10 +134,23 @@ bool Valve::queue_report(const ValveReport& report, const ReportProgress& progre
   if (!outbox_.append_message(MessageKind::kValve, encode_valve_report(report))) return false;
   report_end_ = store_.get_outbox_range().end;
   progress_ = progress;
+  return save_progress(progress);
+}
+
+bool Valve::save_unqueued_end(ValveOutcome outcome) {
+  if (progress_.unqueued_end == outcome) return true;
+  if (!save_progress({progress_.cursor, progress_.open_command, outcome})) return false;
+  progress_.unqueued_end = outcome;
+  return true;
+}
+
+bool Valve::save_progress(const ReportProgress& progress) {
   ValveRecord record;
   Writer writer(record);
   writer.write_u8(kRecordVersion).write_u64(to_underlying(progress.cursor));
   if (progress.open_command) writer.write_bytes(encode_message_id(*progress.open_command));
+  if (progress.unqueued_end != ValveOutcome::kNone)
+    writer.write_u8(to_underlying(progress.unqueued_end));
   return store_.save_valve_record(record);
 }
 

@@ -45,6 +45,8 @@ class Valve {
     InboxCursor cursor{};
     /// The command that, according to the reports so far, holds the valve open.
     std::optional<MessageId> open_command;
+    /// How the last opening has ended, if the outbox has refused that report.
+    ValveOutcome unqueued_end = ValveOutcome::kNone;
   };
 
   static ReportProgress parse_progress(ByteView record);
@@ -56,6 +58,8 @@ class Valve {
   /// Returns false if a write failed and reports remain.
   [[nodiscard]] bool queue_reports();
   [[nodiscard]] bool queue_report(const ValveReport& report, const ReportProgress& progress);
+  [[nodiscard]] bool save_unqueued_end(ValveOutcome outcome);
+  [[nodiscard]] bool save_progress(const ReportProgress& progress);
 
   const TransportContext& context_;
   MessageStore& store_;
