@@ -5,12 +5,13 @@ commanded it, as long as it heard no honest node.
 
 **Cause.** The pump knew revocations only from its flash.
 
-**Fix.** Two records outlive that disk. A pump's identity file now has the number of ids that were revoked when it was written, and
+**Fix.** Two records outlive that disk. A pump's identity file now has the number of ids that were revoked before its id was issued, and
 `sites.json` lists them, besides its replaced ids. A pump that has served no controller from its disk exchanges no payload until its
 state has all of them. Any pump refuses the listed ids.
 
-The count is of revoked ids and not the epoch, so that a move or a rotation that was signed but not submitted stops nothing. An existing
-identity file is not rewritten for a new count.
+The count is of revoked ids and not the epoch, so that a move or a rotation that was signed but not submitted stops nothing.
+
+**Failed attempt.** Taking the count whenever the file is written knows more, but a recovered authority then no longer wrote identical files.
 
 **What cannot be fixed.** Take a farm with one pump and one controller, and an order that revokes the controller and is newer than the
 pump's identity and site list. A pump with an empty disk then has exactly the files, and receives exactly the frames, that it would

@@ -19,12 +19,7 @@ Result<bool> is_write_needed(const fs::path& path, const Identity& identity) {
 
   const Result<Identity> existing = parse_credential(text).and_then(
       [](const Credential& credential) { return parse_identity(credential.payload); });
-  if (existing && existing->certificate == identity.certificate) {
-    // A later revocation is no reason to install the pump's identity again.
-    Identity unchanged = identity;
-    unchanged.revoked_count_at_issue = existing->revoked_count_at_issue;
-    return text != format_identity(unchanged);
-  }
+  if (existing && existing->certificate == identity.certificate) return true;
   return make_input_error(
       "{} exists and is not this network's identity of id {}; choose another --output",
       path.native(), identity.get_id());
@@ -44,11 +39,7 @@ Result<std::vector<Identity>> prepare_identities(const fs::path& directory,
                                                  const ProgressCallback& report_progress) {
   std::vector<Identity> identities;
   for (std::size_t index = 0; index < ids.size(); ++index) {
-    Identity identity = authority.derive_identity(*registry.find_site(ids[index]));
-    if (identity.is_pump()) {
-      identity.revoked_count_at_issue =
-          static_cast<std::uint16_t>(authority.get_ledger().get_revoked_ids().size());
-    }
+    const Identity identity = authority.derive_identity(*registry.find_site(ids[index]));
     const fs::path path = directory / get_identity_file_name(identity);
     FIELDMESH_TRY_ASSIGN(const bool is_needed, is_write_needed(path, identity));
     if (is_needed) identities.push_back(identity);

@@ -16,6 +16,11 @@ bool is_move(const Site& site, const RosterEntry& entry) {
   return site.position && entry.position && site.position != entry.position;
 }
 
+void record_revoked_count(const NodeIdSet& revoked_ids, Site& site) {
+  if (site.role == Role::kPump)
+    site.revoked_count_at_issue = static_cast<std::uint16_t>(revoked_ids.size());
+}
+
 }  // namespace
 
 SiteRegistry::SiteRegistry(std::vector<Site> sites, NodeIdSet revoked_ids,
@@ -82,8 +87,10 @@ Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
 
 Result<> SiteRegistry::merge_entry(const RosterEntry& entry) {
   const auto [index, is_new] = site_indices_.emplace(entry.id, sites_.size());
-  if (is_new)
+  if (is_new) {
     sites_.push_back({.id = entry.id, .role = entry.role, .public_key = entry.public_key});
+    record_revoked_count(revoked_ids_, sites_.back());
+  }
   Site& site = sites_[index->second];
   if (entry.role != site.role) {
     return make_input_error("id {} is already provisioned as a {}; a new role needs a new id",
@@ -179,6 +186,7 @@ Result<> SiteRegistry::install_replacement(const Replacement& replacement) {
   site.replaced_ids.push_back(replacement.old_id);
   site.id = replacement.new_id;
   site.public_key = public_key;
+  record_revoked_count(revoked_ids_, site);
   revoked_ids_.insert(replacement.old_id);
   rebuild_indices();
   return check_pump_count();
@@ -216,6 +224,7 @@ Site SiteRegistry::remove_last_device(Site& site) {
   site.id = site.replaced_ids.back();
   site.replaced_ids.pop_back();
   site.public_key.reset();
+  site.revoked_count_at_issue = 0;  // That of the earlier device is unknown.
   const auto is_removed = [&](const FormerSite& former) { return former.device == removed.id; };
   std::erase_if(site.former_sites, is_removed);
   std::erase_if(removed.former_sites, std::not_fn(is_removed));

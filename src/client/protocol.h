@@ -130,7 +130,8 @@ inline constexpr std::string_view kMissingOrdersNotice =
 inline constexpr std::string_view kQuarantineNotice =
     "the pump's revocation state may be outdated, so it exchanges no readings or commands. It "
     "waits for each revocation that its identity or site list shows, and after a restore for most "
-    "of its controllers. If that does not end, submit an order from `fieldmesh rotate --cumulative`, "
+    "of its controllers. If that does not end, submit an order from `fieldmesh rotate "
+    "--cumulative`, "
     "then run `fieldmesh confirm-restore`";
 
 struct EpochEvent {

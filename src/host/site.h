@@ -63,6 +63,8 @@ struct Site {
   bool is_spare = false;
   /// Where the devices in `id` and `replaced_ids` were before they were moved, oldest first.
   std::vector<FormerSite> former_sites;
+  /// Pumps only: the number of ids that were revoked before `id` was issued.
+  std::uint16_t revoked_count_at_issue = 0;
 
   bool operator==(const Site&) const = default;
 };

@@ -1,5 +1,6 @@
 """A pump whose disk predates a revocation uses every other record of it."""
 
+import base64
 import os
 import shutil
 
@@ -43,17 +44,34 @@ def give_order_to_relay(mesh, run_on_node):
         mesh.stop_node(node_id)
 
 
-@pytest.mark.parametrize("option,name", [("identity", "1.identity"), ("sites", "sites.json")])
-def test_empty_pump_waits_for_a_known_revocation(
-    local_mesh, run_on_node, later_export, option, name
+def test_empty_pump_waits_for_the_revocations_of_its_site_list(
+    local_mesh, run_on_node, later_export
 ):
     give_order_to_relay(local_mesh, run_on_node)
-    start_pump(local_mesh, **{option: later_export / name})
+    start_pump(local_mesh, sites=later_export / "sites.json")
     local_mesh.stop_node(PUMP)  # Its directory is no longer empty at the next start.
-    pump = start_pump(local_mesh, **{option: later_export / name})
+    pump = start_pump(local_mesh, sites=later_export / "sites.json")
 
     assert local_mesh.get_status(PUMP)["quarantined"]
     expect_only_honest_readings(local_mesh, run_on_node, pump)
+
+
+def test_new_pump_waits_for_the_revocations_before_its_issue(
+    local_mesh, run_fieldmesh, tmp_path
+):
+    shutil.copytree(local_mesh.network / "own", tmp_path / "own")
+    run_fieldmesh(
+        *("replace", PUMP, "--with=9", "--yes", "--authority=own", "--output=later"),
+        cwd=tmp_path,
+        env=os.environ | {"FIELDMESH_PASSPHRASE": "passphrase of the test network"},
+    )
+    start_pump(local_mesh, identity=tmp_path / "later/9.identity")
+    assert local_mesh.get_status(PUMP)["quarantined"]
+
+    client = local_mesh.connect_client(PUMP)
+    order = base64.b64decode((local_mesh.network / "revoke.order").read_text().partition(":")[2])
+    client.call_method("submit", order=order.hex(), timeout_s=0)
+    wait_until(lambda: not local_mesh.get_status(PUMP)["quarantined"])
 
 
 def test_pump_that_seems_current_refuses_only_the_listed_thief(

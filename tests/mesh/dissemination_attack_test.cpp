@@ -29,14 +29,14 @@ class DisseminationAttackTest : public testing::Test {
   }
   /// Returns keys that all beat the pump's, the best first.
   std::vector<EpochKey> generate_better_keys(std::size_t key_count) {
-  const RevocationState state = relay.get_status().state;
-  std::vector<EpochKey> keys;
-  while (keys.size() < key_count) {
-    const EpochKey key =
-        generate_key(mesh.crypto, mesh.entropy, state, KeyOrigin::kHandOver, kNoKeyId);
-    if (has_better_rank(key.commitment, *pump.get_status().key_commitment)) keys.push_back(key);
-  }
-  std::ranges::sort(keys, has_better_rank, &EpochKey::commitment);
+    const RevocationState state = relay.get_status().state;
+    std::vector<EpochKey> keys;
+    while (keys.size() < key_count) {
+      const EpochKey key =
+          generate_key(mesh.crypto, mesh.entropy, state, KeyOrigin::kHandOver, kNoKeyId);
+      if (has_better_rank(key.commitment, *pump.get_status().key_commitment)) keys.push_back(key);
+    }
+    std::ranges::sort(keys, has_better_rank, &EpochKey::commitment);
     return keys;
   }
   void expect_common_key() {
@@ -201,7 +201,7 @@ TEST_F(DisseminationAttackTest, HonestLinkAgreesAlthoughInsidersHaveUsedUpItsQuo
   ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{99})));
   mesh.run_for(1s);
   const RevocationState state = relay.get_status().state;
-  std::vector<EpochKey> keys = generate_better_keys(2 * kLateKeyQuota);
+  std::vector<EpochKey> keys = generate_better_keys(std::size_t{2} * kLateKeyQuota);
   for (; !keys.empty(); keys.pop_back()) {
     for (int offer_count = 0; offer_count < 2; ++offer_count) {
       (keys.size() % 2 == 0 ? insider : accomplice).offer_key(relay, state, keys.back());

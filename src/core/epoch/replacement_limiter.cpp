@@ -26,7 +26,8 @@ bool ReplacementLimiter::admit_key(NodeId sender_id, const KeyCommitment& commit
     if (sender.unsettled_count < kSuspectKeyCount) ++sender.unsettled_count;
   }
   const bool has_settled =
-      now >= sender.settles_at || (doubling_count == 0 && std::ranges::count(senders_, commitment, &Sender::commitment) > 1);
+      now >= sender.settles_at ||
+      (doubling_count == 0 && std::ranges::count(senders_, commitment, &Sender::commitment) > 1);
   if (!has_settled) return false;
   if (doubling_count < kMaxDoublingCount) ++sender.admitted_count;
   for (Sender& other : senders_) {

@@ -183,8 +183,8 @@ class RevocationLog {
   std::optional<PartialOrder> partial_order_;
   /// A multi-chunk order that added nothing. Remembering it saves receiving it again.
   std::optional<OrderId> last_redundant_order_;
-  /// The id prefixes of the multi-chunk orders that have exceeded a limit since the last stored one.
-  /// A neighbour offers them for ever, and each attempt would write them again.
+  /// The id prefixes of the multi-chunk orders that have exceeded a limit since the last stored
+  /// one. A neighbour offers them for ever, and each attempt would write them again.
   StaticVector<std::uint32_t, 16> oversized_orders_;
 };
 
