@@ -1,7 +1,5 @@
 #include "pump/controller_record.h"
 
-#include <algorithm>
-#include <iterator>
 #include <stdexcept>
 #include <string>
 
@@ -11,6 +9,44 @@ namespace fieldmesh {
 namespace {
 
 constexpr std::uint8_t kVersion = 3;
+
+void append_bytes(ByteView bytes, ControllerRow& row) {
+  row.bytes.insert(row.bytes.end(), bytes.begin(), bytes.end());
+}
+
+void append_range_set(const MessageRangeSet& set, ControllerRow& row) {
+  append_bytes(encode_integer<2>(set.get_ranges().size()), row);
+  for (const MessageRange& range : set.get_ranges()) append_bytes(encode_message_range(range), row);
+}
+
+MessageRangeSet read_range_set(Reader& reader) {
+  MessageRangeSet set;
+  for (std::size_t count = reader.read_u16(); count > 0 && reader.is_valid(); --count)
+    set.add_range(read_message_range(reader));
+  return set;
+}
+
+void append_reading_state(const ControllerRecord& record, ControllerRow& row) {
+  append_bytes(encode_integer<1>(record.is_backfill_only), row);
+  append_bytes(encode_integer<4>(to_underlying(record.position_disk_id)), row);
+  append_bytes(encode_integer<4>(to_underlying(record.last_stored_disk_id)), row);
+  append_bytes(encode_pump_time(record.last_stored_origin), row);
+  append_range_set(record.unordered_ranges, row);
+  append_bytes(encode_disk_state(record.losses.disk), row);
+  append_range_set(record.losses.accounted, row);
+  append_range_set(record.losses.expected, row);
+}
+
+void read_reading_state(Reader& reader, ControllerRecord& record) {
+  record.is_backfill_only = reader.read_u8() != 0;
+  record.position_disk_id = DiskId{reader.read_u32()};
+  record.last_stored_disk_id = DiskId{reader.read_u32()};
+  record.last_stored_origin = read_pump_time(reader);
+  record.unordered_ranges = read_range_set(reader);
+  record.losses.disk = read_disk_state(reader);
+  record.losses.accounted = read_range_set(reader);
+  record.losses.expected = read_range_set(reader);
+}
 
 }  // namespace
 
@@ -34,18 +70,17 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
       .write_bytes(encode_pump_time(record.clock_origin))
       .write_bytes(encode_device_report(record.report))
       .write_bytes(encode_pump_time(record.reported_at))
-      .write_bytes(encode_pump_time(record.cloned_at))
-      .write_u16(static_cast<std::uint16_t>(record.stored_ranges.size()));
+      .write_bytes(encode_pump_time(record.cloned_at));
   ControllerRow row{id, {bytes.begin(), bytes.end()}};
-  for (const MessageRange& range : record.stored_ranges)
-    std::ranges::copy(encode_message_range(range), std::back_inserter(row.bytes));
+  append_range_set(record.stored_ranges, row);
   bytes = {};
   Writer(bytes)
       .write_u32(to_underlying(record.disk_generation))
       .write_u8(record.has_session)
       .write_u8(record.is_valve_in_doubt);
   record.clones.write_state(bytes);
-  std::ranges::copy(bytes, std::back_inserter(row.bytes));
+  append_bytes(bytes, row);
+  append_reading_state(record, row);
   return row;
 }
 
@@ -70,14 +105,14 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
     record.report = read_device_report(reader);
     record.reported_at = read_pump_time(reader);
     record.cloned_at = read_pump_time(reader);
-    record.stored_ranges.resize(reader.read_u16());
-    for (MessageRange& range : record.stored_ranges) range = read_message_range(reader);
+    record.stored_ranges = read_range_set(reader);
   }
   if (version >= 3) {
     record.disk_generation = DiskGeneration{reader.read_u32()};
     record.has_session = reader.read_u8() != 0;
     record.is_valve_in_doubt = reader.read_u8() != 0;
     record.clones.read_state(reader);
+    read_reading_state(reader, record);
   }
   if (version == 0 || version > kVersion || !reader.is_complete()) {
     throw std::runtime_error("the stored record of controller " +

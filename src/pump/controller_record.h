@@ -6,6 +6,7 @@
 #include "core/epoch/state_floor.h"
 #include "core/transport/session_handshake.h"
 #include "pump/clone_detector.h"
+#include "pump/loss_account.h"
 #include "pump/pump_store.h"
 
 namespace fieldmesh {
@@ -39,13 +40,24 @@ struct ControllerRecord {
   /// When the CloneDetector last saw two devices.
   PumpTime cloned_at{};
   /// Stored messages that the StreamBounds do not cover: those before a skip, and backfilled ones.
-  std::vector<MessageRange> stored_ranges;
+  MessageRangeSet stored_ranges;
 
   DiskGeneration disk_generation{};
   /// False from a restore until the next handshake. `keys` must not be used meanwhile.
   bool has_session = true;
   /// Since the last contact, a lost disk or another pump may have opened the valve.
   bool is_valve_in_doubt = false;
+
+  /// No status has arrived in this session, so the controller may only be auditing a former pump.
+  bool is_backfill_only = false;
+  /// The controller's disks that `position` and `last_stored` are from.
+  DiskId position_disk_id{};
+  DiskId last_stored_disk_id{};
+  /// Not before the start of the boot that sent `last_stored`.
+  PumpTime last_stored_origin{};
+  /// The messages that are stored as MessageKind::kUnordered.
+  MessageRangeSet unordered_ranges;
+  LossAccount losses;
 };
 
 ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record);

@@ -11,7 +11,9 @@ void OriginEstimator::add_sample(Instant controller_time, Instant now) {
     origin_ = origin;
     sampled_at_ = now;
   }
-  if (!is_settled()) ++sample_count_;
+  if (is_settled() || (sample_count_ > 0 && now - counted_at_ < kMinClockSampleInterval)) return;
+  ++sample_count_;
+  counted_at_ = now;
 }
 
 bool OriginEstimator::is_settled() const { return sample_count_ == kSettledClockSampleCount; }

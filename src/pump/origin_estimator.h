@@ -19,6 +19,8 @@ class OriginEstimator {
  private:
   Instant origin_{};
   Instant sampled_at_{};
+  /// When `sample_count_` last rose.
+  Instant counted_at_{};
   unsigned sample_count_ = 0;
 };
 

@@ -50,6 +50,8 @@ inline constexpr std::size_t kMaxSummaryEntryCount = 200'000;
 /// Until a controller's clock has this many samples, an origin that is up to kMaxTransitTime later
 /// than the stored one is put down to queueing, and not to a change of the wall clock.
 inline constexpr unsigned kSettledClockSampleCount = 8;
+/// Samples that arrive within this time count as one, because they may have waited in one queue.
+inline constexpr Duration kMinClockSampleInterval = 20s;
 inline constexpr Duration kMaxTransitTime = 10min;
 /// A pump corrects a controller's copy of the origin if it differs by more.
 inline constexpr Duration kMaxOriginError = 1s;

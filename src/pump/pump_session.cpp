@@ -110,6 +110,9 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
   } else {
     handle_control(header, id, *payload);
   }
+  // A controller closes its valve before it sends its status to a pump that it has returned to.
+  if (is_newest && has_session() && state.digest == context_.revocations.get_state().digest)
+    record_->is_valve_in_doubt = false;
   if (!header.has_message_id()) return true;
   if (header.type != SegmentType::kKeepalive || id != record_->position) is_receipt_due_ = true;
   return true;
@@ -117,14 +120,16 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
 
 bool PumpSession::process_backfill_message(const UpHeader& header, ByteView segment,
                                            const RevocationState& state) {
-  const auto id = has_session() ? receiver_.find_backfill_id(header, *record_) : std::nullopt;
+  // An earlier segment with the same id was meant for the open stream.
+  const bool follows_query = has_keys() && header.counter > request_counter_;
+  const auto id = follows_query ? receiver_.find_backfill_id(header) : std::nullopt;
   if (!id) return false;
   const auto payload =
       open_up_segment(context_.crypto, record_->keys, {state.digest, *id}, segment);
   if (!payload) return false;
   if (header.counter > record_->highest_counter) record_contact(header, state);
   receiver_.handle_backfill_message(header, *payload, *record_);
-  unanswered_backfill_ = id;
+  unanswered_backfill_ = {*id, header.counter};
   return true;
 }
 
@@ -141,6 +146,7 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
   if (record_) stated_record_ = *record_;
   if (handshake_) handshake_->is_offer_durable = true;
   queue_hello_reply(replies);
+  StreamControl control;
   if (is_status_due_ || (is_receipt_loss_suspected_ && replies.try_reserve_optional_status())) {
     StreamStatus status{.position = record_->position,
                         .echo = record_->highest_counter,
@@ -149,24 +155,30 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
       status.closed_end = closed_stream_->end;
       status.closed_bounds = closed_stream_->bounds;
     }
-    StreamControl control{.status = status};
+    control.status = status;
     control.accepts_receipt = std::exchange(is_report_unconfirmed_, false);
     if (std::exchange(is_origin_due_, false)) control.clock = {.origin = record_->clock_origin};
-    replies.push_segment(controller_, context_.seal_control(record_->keys, control));
   } else if (is_receipt_due_) {
     replies.push_receipt(controller_, seal_receipt(context_.crypto, record_->keys,
                                                    {record_->position, record_->highest_counter,
                                                     context_.demand.get_feedback()}));
   }
   is_status_due_ = is_receipt_due_ = is_receipt_loss_suspected_ = false;
-  if (!handshake_ && has_session() && valve_.take_query()) {
-    replies.push_segment(controller_,
-                         context_.seal_control(record_->keys, {.is_valve_query = true}));
+  // The ReplyQueue keeps only one control segment for each controller.
+  control.is_valve_query = !handshake_ && has_session() && valve_.take_query();
+  control.backfill_answer = take_backfill_answer();
+  if (control.status || control.is_valve_query || control.backfill_answer) {
+    replies.push_segment(controller_, context_.seal_control(record_->keys, control));
   }
-  if (const auto id = std::exchange(unanswered_backfill_, std::nullopt)) {
-    const StreamControl answer{.backfill = receiver_.find_stored_range(*id, *record_)};
-    replies.push_segment(controller_, context_.seal_control(record_->keys, answer));
-  }
+}
+
+std::optional<BackfillAnswer> PumpSession::take_backfill_answer() {
+  if (!unanswered_backfill_) return std::nullopt;
+  const auto [id, counter] = *std::exchange(unanswered_backfill_, std::nullopt);
+  const bool is_unordered = record_->unordered_ranges.contains_message(id);
+  return BackfillAnswer{receiver_.find_stored_range(id, *record_),
+                        is_unordered ? MessageState::kUnordered : MessageState::kAcknowledged,
+                        counter};
 }
 
 MessageId PumpSession::get_expected_id(const UpHeader& header) const {
@@ -177,15 +189,17 @@ MessageId PumpSession::get_expected_id(const UpHeader& header) const {
 
 std::optional<Payload> PumpSession::open_segment(const UpBinding& binding, ByteView segment) {
   std::optional<Payload> payload;
-  if (has_session()) payload = open_up_segment(context_.crypto, record_->keys, binding, segment);
+  if (has_keys()) payload = open_up_segment(context_.crypto, record_->keys, binding, segment);
   if (payload || !handshake_) return payload;
   payload = open_up_segment(context_.crypto, handshake_->response.keys, binding, segment);
   if (!payload) return payload;
 
   if (!record_) record_ = {.disk_generation = context_.get_boot_generation()};
   record_->has_session = true;
+  record_->is_backfill_only = true;
   record_->keys = handshake_->response.keys;
-  record_->highest_counter = report_counter_ = 0;
+  record_->highest_counter = report_counter_ = request_counter_ = 0;
+  unanswered_backfill_.reset();
   sender_.start_session(context_.clock.get_time() - handshake_->replied_at);
   valve_.start_session();
   handshake_.reset();
@@ -198,8 +212,6 @@ void PumpSession::record_contact(const UpHeader& header, const RevocationState& 
   if (!header.is_message()) record_->battery_percent = header.battery_percent;
   record_->epoch = state.epoch;
   record_->state_digest = state.digest;
-  // A controller closes its valve before it contacts a pump that it has returned to.
-  if (state.digest == context_.revocations.get_state().digest) record_->is_valve_in_doubt = false;
   writes_.stage_controller(controller_, *record_);
   sender_.reset_backoff();
 }
@@ -208,13 +220,18 @@ void PumpSession::handle_control(const UpHeader& header, MessageId id, ByteView 
   const auto control = parse_stream_control(payload);
   if (!control) return;
   const bool is_newest = header.counter == record_->highest_counter;
+  if (control->disk && record_->losses.disk.id != DiskId{} &&
+      record_->losses.disk.id != control->disk->id) {
+    sender_.handle_disk_change();
+  }
   if (control->report) record_report(*control->report, header.counter);
   if (control->close_id) sender_.confirm_close(*control->close_id);
   if (control->status) {
+    record_->is_backfill_only = false;
     sender_.handle_status(*control->status, header.counter, *record_);
     writes_.stage_controller(controller_, *record_);
   }
-  handle_stream_control(*control);
+  handle_stream_control(*control, header.counter);
   // At the head, the pump has every earlier report and none that is newer than the statement.
   const MessageId head = control->request ? control->request->first : id;
   if (control->valve_statement && is_newest && head != MessageId{} && head == record_->position)
@@ -222,17 +239,26 @@ void PumpSession::handle_control(const UpHeader& header, MessageId id, ByteView 
         valve_.handle_statement(*control->valve_statement, sender_.has_valve_command());
 }
 
-void PumpSession::handle_stream_control(const StreamControl& control) {
+void PumpSession::handle_stream_control(const StreamControl& control, std::uint16_t counter) {
   const StreamClock clock = control.clock.value_or(StreamClock{});
-  if (control.backfill) {
-    unanswered_backfill_ = control.backfill->first;
-    return receiver_.start_backfill(control.backfill->first, clock);
+  if (const auto& query = control.backfill_query) {
+    if (!control.disk || counter <= request_counter_) return;
+    request_counter_ = counter;
+    unanswered_backfill_ = {query->first, counter};
+    receiver_.handle_disk(*control.disk, query->first, *record_);
+    receiver_.handle_query(*query, clock, *record_);
+    // The position shows the controller whether a refill can send the message in order.
+    is_status_due_ |=
+        !receiver_.find_stored_range(query->first, *record_).contains_message(query->first);
+    return;
   }
   if (!control.request) {
     if (control.accepts_receipt) is_status_due_ = is_report_unconfirmed_ = true;
     if (receiver_.handle_clock(clock, *record_)) is_status_due_ = is_origin_due_ = true;
     return;
   }
+  request_counter_ = std::max(request_counter_, counter);
+  if (control.disk) receiver_.handle_disk(*control.disk, control.request->first, *record_);
   closed_stream_ = receiver_.handle_request(*control.request, clock, *record_);
   // Many controllers send requests at once, so a poor origin waits for the next report.
   if (record_->position.stream == control.request->first.stream)

@@ -26,8 +26,8 @@ class PumpSession {
   void restore_record(const ControllerRecord& record) { record_ = stated_record_ = record; }
   /// Empty until a handshake has completed on this disk.
   const std::optional<ControllerRecord>& get_record() const { return record_; }
-  /// True if get_record() has usable keys.
-  bool has_session() const { return record_ && record_->has_session; }
+  /// True if get_record() has keys under which the controller takes commands.
+  bool has_session() const { return has_keys() && !record_->is_backfill_only; }
   /// Starts a new DiskGeneration, and ends the stored session so that the controller learns of it.
   void handle_restore();
   /// The controller is revoked or moved away. Gives each of its commands a final state.
@@ -81,6 +81,7 @@ class PumpSession {
 
   /// With `is_durable`, the offer has the position of `stated_record_`.
   void start_handshake(const SessionHello& hello, bool is_durable);
+  bool has_keys() const { return record_ && record_->has_session; }
   /// As handle_segment(), but without holding or retrying early messages.
   bool process_segment(const UpHeader& header, ByteView segment, const RevocationState& state);
   bool process_backfill_message(const UpHeader& header, ByteView segment,
@@ -91,7 +92,8 @@ class PumpSession {
   void record_contact(const UpHeader& header, const RevocationState& state);
   /// `id` is the one that the segment is bound to.
   void handle_control(const UpHeader& header, MessageId id, ByteView payload);
-  void handle_stream_control(const StreamControl& control);
+  void handle_stream_control(const StreamControl& control, std::uint16_t counter);
+  std::optional<BackfillAnswer> take_backfill_answer();
   void handle_ping_reply(const UpHeader& header, ByteView payload);
   void record_report(const DeviceReport& report, std::uint16_t counter);
 
@@ -119,8 +121,10 @@ class PumpSession {
   bool is_report_unconfirmed_ = false;
   bool is_receipt_loss_suspected_ = false;
   std::optional<ClosedStream> closed_stream_;
-  /// The id in a backfill query or message that is to be answered.
-  std::optional<MessageId> unanswered_backfill_;
+  /// The id and the UpHeader::counter of a backfill query or message that is to be answered.
+  std::optional<std::pair<MessageId, std::uint16_t>> unanswered_backfill_;
+  /// UpHeader::counter of the latest request or backfill query.
+  std::uint16_t request_counter_ = 0;
 };
 
 }  // namespace fieldmesh

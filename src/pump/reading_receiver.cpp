@@ -7,30 +7,12 @@
 namespace fieldmesh {
 namespace {
 
-/// A disk numbers its messages consecutively across streams, and a new disk starts at 0.
-std::size_t count_skipped_messages(MessageId first, MessageId position,
-                                   const std::optional<ClosedStream>& closed) {
-  if (closed && first.stream != position.stream) return first.sequence - closed->end.sequence;
-  return first.sequence -
-         (first.sequence < position.sequence ? SequenceNumber{} : position.sequence);
-}
-
-const MessageRange* find_range(const std::vector<MessageRange>& ranges, MessageId id) {
-  const auto range = std::ranges::find_if(
-      ranges, [id](const MessageRange& candidate) { return candidate.contains_message(id); });
-  return range == ranges.end() ? nullptr : &*range;
-}
-
-/// Extends a range that ends at `added.first`, or else appends `added` and may evict the oldest.
-void add_range(std::vector<MessageRange>& ranges, MessageRange added) {
-  if (added.end <= added.first.sequence) return;
-  for (MessageRange& range : ranges) {
-    if (MessageId{range.first.stream, range.end} != added.first) continue;
-    range.end = added.end;
-    return;
-  }
-  if (ranges.size() >= kMaxStoredRangeCount) ranges.erase(ranges.begin());
-  ranges.push_back(added);
+/// True if the requested message is later in the same log than the last ordered one. A restored
+/// copy reuses sequence numbers, so it must also have been sent after that one's boot began.
+bool follows_last_stored(const StreamRequest& request, const ControllerRecord& record) {
+  return request.earliest_send_time != PumpTime{} &&
+         record.losses.disk.id == record.last_stored_disk_id &&
+         request.earliest_send_time >= record.last_stored_origin;
 }
 
 MessageRange make_range(StreamBounds bounds, MessageId end) {
@@ -52,19 +34,35 @@ void ReadingReceiver::handle_message(const UpHeader& header, SequenceNumber sequ
   }
 }
 
+void ReadingReceiver::handle_disk(const DiskState& disk, MessageId next, ControllerRecord& record) {
+  // A record of version 2 or earlier names no disk.
+  if (record.position_disk_id == DiskId{} && is_younger_than_log(disk.id)) {
+    record.position_disk_id = record.last_stored_disk_id = disk.id;
+    record.last_stored_origin = record.opened_at;
+  }
+  stage_gap(next, record.losses.record_disk(disk, record.position.sequence));
+  writes_.stage_controller(controller_, record);
+}
+
+void ReadingReceiver::stage_gap(MessageId next, std::size_t message_count) {
+  if (message_count > 0) writes_.stage_gap({controller_, next, message_count});
+}
+
 std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest& request,
                                                             const StreamClock& clock,
                                                             ControllerRecord& record) {
   const MessageId first = request.first;
+  backfill_ = {};  // A refill may send the same messages in order.
   auto closed = writes_.find_closed_stream(controller_, first.stream);
   // The row of a reopened stream is stale until the stream is closed again.
   const bool is_open = first.stream == record.position.stream;
   if (!is_open && closed && first < closed->end) return closed;
-  if (!request.is_applicable(record.position)) return std::nullopt;
+  const bool is_applicable = request.is_applicable(record.position);
+  if (!is_applicable && first != record.position) return std::nullopt;
+  record.position_disk_id = record.losses.disk.id;
+  if (request.is_refill) writes_.stage_message_loss();
+  if (!is_applicable) return std::nullopt;
 
-  const std::size_t skipped_count = count_skipped_messages(first, record.position, closed);
-  if (skipped_count > 0 && request.follows_gap)
-    writes_.stage_gap({controller_, first, skipped_count});
   StreamBounds& bounds = record.open_bounds;
   if (!is_open) {
     if (record.position != MessageId{}) {
@@ -73,7 +71,7 @@ std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest&
     origin_ = {};
     record.clock_origin = clock.origin;
     bounds = closed ? closed->bounds : StreamBounds{};
-    if (request.is_unordered) {
+    if (request.is_unordered && !follows_last_stored(request, record)) {
       bounds.ordered_end = std::min(bounds.ordered_end, first.sequence);
     } else {
       record.opened_at = std::max(get_successor(record.opened_at), context_.get_pump_time());
@@ -81,9 +79,9 @@ std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest&
   }
   if (is_open || !closed || first != closed->end) {
     if (is_open) {
-      add_range(record.stored_ranges, make_range(bounds, record.position));
+      record.stored_ranges.add_range(make_range(bounds, record.position));
     } else if (closed) {
-      add_range(record.stored_ranges, make_range(bounds, closed->end));
+      record.stored_ranges.add_range(make_range(bounds, closed->end));
     }
     bounds.begin = first.sequence;
   }
@@ -102,11 +100,22 @@ bool ReadingReceiver::handle_clock(const StreamClock& clock, ControllerRecord& r
          kMaxOriginError;
 }
 
-std::optional<MessageId> ReadingReceiver::find_backfill_id(const UpHeader& header,
-                                                           const ControllerRecord& record) const {
+void ReadingReceiver::handle_query(const BackfillQuery& query, const StreamClock& clock,
+                                   ControllerRecord& record) {
+  LossAccount& losses = record.losses;
+  const SequenceNumber stored_end = find_stored_range(query.first, record).end;
+  losses.record_stored(losses.disk.id, query.first.sequence, stored_end);
+  const std::size_t lost_count = losses.record_query(query);
+  stage_gap(query.first, lost_count);
+  if (query.is_refill && lost_count > 0) writes_.stage_message_loss();
+  backfill_ = {};
+  if (query.offers_messages) backfill_ = {query.first, query.end, clock, query.is_refill};
+  writes_.stage_controller(controller_, record);
+}
+
+std::optional<MessageId> ReadingReceiver::find_backfill_id(const UpHeader& header) const {
   const MessageId id = backfill_.position;
-  const bool is_in_open_stream = id.stream == record.position.stream && id >= record.position;
-  if (id == MessageId{} || is_in_open_stream || !header.is_message() ||
+  if (id.sequence >= backfill_.end || !header.is_message() ||
       header.sequence_bits != truncate_sequence(id.sequence)) {
     return std::nullopt;
   }
@@ -120,7 +129,10 @@ void ReadingReceiver::handle_backfill_message(const UpHeader& header, const Payl
   StreamClock& clock = backfill_.clock;
   backfill_.position.sequence = id.sequence + 1;
   clock.head_time = expand_send_time(header.send_time_bits, clock.head_time);
+  record.losses.record_stored(record.losses.disk.id, id.sequence, id.sequence + 1);
+  writes_.stage_controller(controller_, record);
   if (find_stored_range(id, record).contains_message(id)) return;
+  if (backfill_.is_refill) writes_.stage_message_loss();
   // An old valve report says nothing about the valve's present position.
   if (header.type != SegmentType::kUpValve) {
     writes_.stage_message({.source = controller_,
@@ -129,19 +141,17 @@ void ReadingReceiver::handle_backfill_message(const UpHeader& header, const Payl
                            .payload = payload,
                            .sent_at = convert_send_time(clock.origin, clock.head_time)});
   }
-  add_range(record.stored_ranges, {id, id.sequence + 1});
-  writes_.stage_controller(controller_, record);
+  record.stored_ranges.add_range({id, id.sequence + 1});
+  record.unordered_ranges.add_range({id, id.sequence + 1});
 }
 
 MessageRange ReadingReceiver::find_stored_range(MessageId first,
                                                 const ControllerRecord& record) const {
-  std::vector<MessageRange> ranges = record.stored_ranges;
-  ranges.push_back(make_range(record.open_bounds, record.position));
+  MessageRangeSet ranges = record.stored_ranges;
+  ranges.add_range(make_range(record.open_bounds, record.position));
   if (const auto closed = writes_.find_closed_stream(controller_, first.stream))
-    ranges.push_back(make_range(closed->bounds, closed->end));
-  MessageId end = first;
-  while (const MessageRange* range = find_range(ranges, end)) end.sequence = range->end;
-  return {first, end.sequence};
+    ranges.add_range(make_range(closed->bounds, closed->end));
+  return {first, ranges.find_end(first)};
 }
 
 void ReadingReceiver::store_message(const BufferedMessage& message, ControllerRecord& record) {
@@ -155,15 +165,23 @@ void ReadingReceiver::store_message(const BufferedMessage& message, ControllerRe
                                    std::chrono::floor<std::chrono::seconds>(to_unix_time(sent_at)),
                                    to_unix_time(context_.get_pump_time()) - to_unix_time(sent_at));
   // A refill can reopen a stream before its backfilled messages.
-  if (find_range(record.stored_ranges, record.position) == nullptr) {
+  const SequenceNumber next = record.position.sequence + 1;
+  if (!record.stored_ranges.contains_message(record.position)) {
+    if (!is_ordered) record.unordered_ranges.add_range({record.position, next});
     writes_.stage_message({.source = controller_,
                            .id = record.position,
                            .kind = kind,
                            .payload = message.payload,
                            .sent_at = sent_at});
   }
-  if (is_ordered) record.last_stored = record.position;
-  record.position.sequence = record.position.sequence + 1;
+  if (is_ordered) {
+    record.last_stored = record.position;
+    record.last_stored_disk_id = record.position_disk_id;
+    record.last_stored_origin =
+        record.clock_origin != PumpTime{} ? record.clock_origin : record.opened_at;
+  }
+  record.losses.record_stored(record.position_disk_id, record.position.sequence, next);
+  record.position.sequence = next;
   writes_.stage_controller(controller_, record);
 }
 

@@ -18,17 +18,18 @@ class ReadingReceiver {
   /// Takes an authenticated message of the open stream.
   void handle_message(const UpHeader& header, SequenceNumber sequence, const Payload& payload,
                       ControllerRecord& record);
+  /// Takes StreamControl::disk, before the request or query for `next` that it came with.
+  void handle_disk(const DiskState& disk, MessageId next, ControllerRecord& record);
   /// Returns the requested stream if it is closed and ends after `request.first`.
   std::optional<ClosedStream> handle_request(const StreamRequest& request, const StreamClock& clock,
                                              ControllerRecord& record);
   /// Takes the clock of the open stream. Returns true if the controller needs a better origin.
   bool handle_clock(const StreamClock& clock, ControllerRecord& record);
 
-  /// Prepares for the message `first` outside the open stream. See BackfillSender.
-  void start_backfill(MessageId first, const StreamClock& clock) { backfill_ = {first, clock}; }
+  /// Records the lost messages, and prepares for the offered ones. See BackfillSender.
+  void handle_query(const BackfillQuery& query, const StreamClock& clock, ControllerRecord& record);
   /// Returns the id of the next backfilled message, if the segment with `header` may be that one.
-  std::optional<MessageId> find_backfill_id(const UpHeader& header,
-                                            const ControllerRecord& record) const;
+  std::optional<MessageId> find_backfill_id(const UpHeader& header) const;
   /// Takes a message that is authenticated with the id from find_backfill_id().
   void handle_backfill_message(const UpHeader& header, const Payload& payload,
                                ControllerRecord& record);
@@ -38,7 +39,9 @@ class ReadingReceiver {
  private:
   struct Backfill {
     MessageId position;
+    SequenceNumber end{};
     StreamClock clock;
+    bool is_refill = false;
   };
 
   struct BufferedMessage {
@@ -46,6 +49,7 @@ class ReadingReceiver {
     Payload payload;
   };
 
+  void stage_gap(MessageId next, std::size_t message_count);
   /// Stages the message at the position, and advances the position.
   void store_message(const BufferedMessage& message, ControllerRecord& record);
   PumpTime compute_send_time(const UpHeader& header, ControllerRecord& record);

@@ -17,9 +17,8 @@ std::optional<Diagnostics> make_diagnostics(const ControllerRecord& record) {
       .report = record.report, .reported_at = record.reported_at, .cloned_at = record.cloned_at};
   DeviceReport& report = diagnostics.report;
   const SequenceNumber position = record.position.sequence;
-  if (position < report.first_queued) {
-    diagnostics.refill_count = report.first_queued - position;
-  } else if (report.queued_count > 0) {
+  diagnostics.refill_count = record.losses.count_expected();
+  if (position >= report.first_queued && report.queued_count > 0) {
     const std::size_t remaining_count =
         report.queued_count -
         std::min<std::size_t>(position - report.first_queued, report.queued_count);

@@ -230,7 +230,7 @@ TEST_F(DiskFaultTest, CommandOfAReplacementPumpDiskSurvivesARestartBeforeItsFirs
   EXPECT_EQ(controller.read_numbers(), make_numbers(0, kInboxMarkCount + 1));
 }
 
-TEST_F(DiskFaultTest, SkippedCorruptReadingIsNotAcknowledgedAfterARestore) {
+TEST_F(DiskFaultTest, SkippedCorruptReadingIsStoredAsUnorderedAfterARestore) {
   controller.send_messages(2);
   const Disk snapshot = controller.disk;
   const std::size_t first_record = kOutboxRegion.first_page * kFlashPageBytes + kPageHeaderBytes;
@@ -241,11 +241,14 @@ TEST_F(DiskFaultTest, SkippedCorruptReadingIsNotAcknowledgedAfterARestore) {
   // The stream is open at the first restore, and closed at the second.
   for (int restore_count = 0; restore_count < 2; ++restore_count) {
     controller.failed.clear();
+    controller.unordered.clear();
     controller.restart_node(snapshot);
     run_for(10s);
     EXPECT_THAT(pump.read_numbers(), ElementsAre(1));
     EXPECT_THAT(controller.acknowledged, ElementsAre(1));
-    EXPECT_THAT(controller.failed, ElementsAre(0));
+    EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), ElementsAre(0));
+    EXPECT_THAT(controller.unordered, ElementsAre(0));
+    EXPECT_THAT(controller.failed, IsEmpty());
   }
 }
 

@@ -4,8 +4,8 @@ namespace fieldmesh::test {
 
 Testbed::Testbed(std::uint64_t seed) : environment(seed) {
   controller.acknowledgement_check = [this](MessageNumber number, MessageKind kind) {
-    EXPECT_TRUE(pump.has_stored(number, kind) ||
-                (second_pump && second_pump->has_stored(number, kind)))
+    EXPECT_TRUE(std::ranges::any_of(list_pumps(),
+                                    [&](auto* node) { return node->has_stored(number, kind); }))
         << "reading " << number << " is acknowledged, not stored";
   };
   pump.acknowledgement_check = [this](MessageNumber number, MessageKind kind) {
@@ -14,14 +14,21 @@ Testbed::Testbed(std::uint64_t seed) : environment(seed) {
   };
 }
 
+std::vector<TestNode<PumpTransport>*> Testbed::list_pumps() {
+  std::vector pumps{&pump};
+  if (second_pump) pumps.push_back(&*second_pump);
+  for (auto& node : further_pumps) pumps.push_back(&node);
+  return pumps;
+}
+
 void Testbed::run_for(Duration duration) {
   Instant& now = environment.now;
   const Instant end = now + duration;
   for (int idle_step_count = 0;; ++idle_step_count) {
     ASSERT_LT(idle_step_count, 100) << "a deadline stays in the past";
-    const Instant pump_deadline = pump.run_timers();
-    const Instant second_deadline = second_pump ? second_pump->run_timers() : kNever;
-    const Instant deadline = std::min({pump_deadline, second_deadline, controller.run_timers()});
+    Instant deadline = kNever;
+    for (auto* node : list_pumps()) deadline = std::min(deadline, node->run_timers());
+    deadline = std::min(deadline, controller.run_timers());
     const Instant arrival = path.in_flight.empty() ? kNever : path.in_flight.begin()->first;
     if (std::min(deadline, arrival) > end) break;
     if (arrival <= deadline) {
@@ -37,10 +44,9 @@ void Testbed::run_for(Duration duration) {
 }
 
 void Testbed::deliver_datagram(const Datagram& datagram) {
-  if (datagram.destination == kPumpId) pump.handle_datagram(datagram);
   if (datagram.destination == kControllerId) controller.handle_datagram(datagram);
-  if (second_pump && datagram.destination == second_pump->identity.get_id()) {
-    second_pump->handle_datagram(datagram);
+  for (auto* node : list_pumps()) {
+    if (datagram.destination == node->identity.get_id()) node->handle_datagram(datagram);
   }
 }
 

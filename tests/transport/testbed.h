@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <list>
 #include <memory>
 #include <numeric>
 #include <set>
@@ -96,6 +97,7 @@ class TestNode final : public Clock, private Observer {
     is_valve_open = false;
     revocations.emplace(disk.flash, environment_.crypto, identity.root_key, get_observer());
     if constexpr (kIsPump) {
+      environment_.path.boot_tags[identity.get_id()] = BootTag{++boot_count_};
       transport.emplace(make_context(), disk.pump_store, environment_);
     } else {
       transport.emplace(make_context(), disk.flash);
@@ -217,6 +219,7 @@ class TestNode final : public Clock, private Observer {
   TestEnvironment& environment_;
   FakeNetwork network_;
   Instant booted_at_{};
+  std::uint16_t boot_count_ = 0;
   MessageNumber next_number_ = 0;
   std::set<std::pair<MessageNumber, MessageKind>> stored_;
   InboxCursor recorded_cursor_{};
@@ -227,6 +230,7 @@ struct Testbed {
   explicit Testbed(std::uint64_t seed = 1);
 
   void run_for(Duration duration);
+  std::vector<TestNode<PumpTransport>*> list_pumps();
   void deliver_datagram(const Datagram& datagram);
   /// Hands a new order for `id` to both nodes.
   void revoke_node(NodeId id);
@@ -236,6 +240,7 @@ struct Testbed {
   TestNode<PumpTransport> pump{environment};
   TestNode<ControllerTransport> controller{environment};
   std::optional<TestNode<PumpTransport>> second_pump;
+  std::list<TestNode<PumpTransport>> further_pumps;
 };
 
 /// Starts with an open session and an empty history.

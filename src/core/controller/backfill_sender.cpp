@@ -1,7 +1,7 @@
 #include "core/controller/backfill_sender.h"
 
 #include <algorithm>
-#include <utility>
+#include <tuple>
 
 namespace fieldmesh {
 namespace {
@@ -13,54 +13,109 @@ constexpr Duration kMaxPause = 10s;
 
 }  // namespace
 
-void BackfillSender::restart_scan() {
+void BackfillSender::restart_audit(Instant start_time) {
+  boot_tag_ = context_.network.get_boot_tag(context_.pump_id);
   position_ = {};
+  end_ = outbox_.get_first_queued();
+  const bool needs_list = is_refilling() || outbox_.get_ledger().needs_audits();
+  phase_ = needs_list ? Phase::kListing : Phase::kScanning;
+  if (end_ == SequenceNumber{}) phase_ = Phase::kComplete;
+  deadline_ = start_time;
   unanswered_count_ = 0;
-  is_pump_ready_ = false;
-  revoked_interval_count_ = outbox_.count_revoked_intervals();
-  deadline_ = outbox_.has_moved() ? Instant{} : kNever;
+  expected_id_.reset();
+  is_first_query_ = true;
 }
 
-void BackfillSender::handle_state_change() {
-  if (outbox_.count_revoked_intervals() != revoked_interval_count_) restart_scan();
-}
-
-void BackfillSender::handle_answer(MessageRange stored) {
-  const bool is_missing = stored.end <= position_.sequence;
-  if (unanswered_count_ == 0 || stored.first != position_ || (is_missing && is_pump_ready_)) return;
-  const SequenceNumber successor = position_.sequence + 1;
-  is_pump_ready_ = is_missing || (is_pump_ready_ && stored.end == successor);
-  if (!is_missing) {
-    // On a restored disk, another stream can have reused the sequence numbers of `stored`.
-    const MessageId last{position_.stream, SequenceNumber{to_underlying(stored.end) - 1}};
-    const bool is_in_log = outbox_.get_message_state(last) != MessageState::kUnknown;
-    position_.sequence = is_in_log ? stored.end : successor;
+bool BackfillSender::handle_answer(const BackfillAnswer& answer) {
+  const MessageId first = query_.first;
+  const bool is_stored = answer.stored.contains_message(first);
+  // An answer to an earlier segment may describe a disk that the pump has since lost.
+  if (unanswered_count_ == 0 || answer.echo < first_counter_ || answer.stored.first != first ||
+      (!is_stored && expected_id_ == first)) {
+    return false;
   }
   unanswered_count_ = 0;
   const Instant now = context_.clock.get_time();
-  deadline_ = now + std::min(kPauseFactor * (now - sent_at_), kMaxPause);
+  deadline_ = now;
+  if (!is_stored) {
+    expected_id_ = first;
+  } else if (expected_id_ == first) {
+    expected_id_->sequence = first.sequence + 1;
+    if (answer.stored.end != expected_id_->sequence) expected_id_.reset();
+  } else {
+    expected_id_.reset();
+  }
+  if (is_head_skipped() && first == outbox_.get_head()) {
+    if (is_stored) outbox_.settle_skipped_head(answer.state);
+  } else if (query_.begin < end_) {
+    advance_position(answer);
+    deadline_ += std::min(kPauseFactor * (now - sent_at_), kMaxPause);
+  }
+  return true;
+}
+
+void BackfillSender::advance_position(const BackfillAnswer& answer) {
+  is_first_query_ = false;
+  const bool has_message = query_.first.sequence < query_.end;
+  SequenceNumber audited_end = std::min(query_.first.sequence, query_.end);
+  if (has_message && answer.stored.contains_message(query_.first)) {
+    // On a restored disk, another stream can have reused the sequence numbers of the answer.
+    audited_end = outbox_.find_stream_end(query_.first, std::min(answer.stored.end, query_.end));
+  }
+  outbox_.get_ledger().assign_range(query_.begin, audited_end, context_.pump_id);
+  position_ = phase_ == Phase::kListing ? query_.end : audited_end;
+  if (phase_ == Phase::kListing || !has_message) expected_id_.reset();
+}
+
+Instant BackfillSender::get_deadline() const {
+  if (is_head_skipped()) return unanswered_count_ > 0 ? deadline_ : Instant{};
+  const bool is_due = phase_ == Phase::kListing || (phase_ == Phase::kScanning && !is_refilling());
+  return is_due ? deadline_ : kNever;
+}
+
+std::optional<BackfillQuery> BackfillSender::find_next_query() {
+  if (is_head_skipped()) return outbox_.make_skipped_head_query();
+  auto query = outbox_.find_backfill_query(context_.pump_id, position_, end_);
+  if (query) {
+    query->is_first = is_first_query_;
+    query->offers_messages = phase_ == Phase::kScanning;
+    return query;
+  }
+  phase_ = phase_ == Phase::kListing ? Phase::kScanning : Phase::kComplete;
+  position_ = {};
+  unanswered_count_ = 0;
+  // After a failed write, the next settlement tries again.
+  if (is_complete()) std::ignore = outbox_.get_ledger().save_changes();
+  return std::nullopt;
 }
 
 void BackfillSender::send_next_segment() {
-  const auto message = outbox_.find_backfill_message(position_.sequence);
-  if (!message) {
-    deadline_ = kNever;
-    return;
-  }
+  const auto query = find_next_query();
+  if (!query) return;
+  const Instant now = context_.clock.get_time();
   const bool is_retry = unanswered_count_ > 0;
-  // A pump that has restarted needs a new query.
-  if (std::exchange(position_, message->id) != message->id || is_retry) is_pump_ready_ = false;
-  if (is_pump_ready_) {
+  if (!is_retry || query->first != query_.first || query->begin != query_.begin)
+    first_counter_ = session_.get_next_counter();
+  if (!is_retry) sent_at_ = now;
+  // A pump that has restarted needs a new query, and so does each range.
+  if (is_retry || query->end != query_.end || query->begin != query->first.sequence ||
+      query->first != expected_id_) {
+    expected_id_.reset();
+  }
+  query_ = *query;
+  const auto message = expected_id_ ? outbox_.read_message_at(query_.first.sequence) : std::nullopt;
+  if (message) {
+    outbox_.get_ledger().require_audits();
     session_.send_message(*message, /*is_fresh=*/false, SegmentPriority::kNormal);
     session_.ignore_last_reject();
   } else {
-    const StreamControl query{.clock = outbox_.get_message_clock(position_),
-                              .backfill = MessageRange{position_, position_.sequence}};
-    session_.send_segment(SegmentType::kUpControl, {}, encode_stream_control(query),
+    StreamControl control{.clock = outbox_.get_message_clock(query_.first),
+                          .disk = outbox_.get_disk_state(),
+                          .backfill_query = query_};
+    if (reporter_ != nullptr) control.report = reporter_->build_report();
+    session_.send_segment(SegmentType::kUpControl, {}, encode_stream_control(control),
                           is_retry ? SegmentPriority::kDiscardable : SegmentPriority::kNormal);
   }
-  const Instant now = context_.clock.get_time();
-  if (!is_retry) sent_at_ = now;
   deadline_ = now + context_.add_jitter(compute_backoff(context_.get_max_timeout(),
                                                         unanswered_count_++, kKeepaliveInterval));
 }

@@ -1,43 +1,65 @@
 #pragma once
 
 #include "core/transport/controller_session.h"
+#include "core/transport/device_reporter.h"
 #include "core/transport/outbox.h"
 
 namespace fieldmesh {
 
-/// Sends the current pump the messages behind the outbox's head that a revoked pump acknowledged,
-/// one at a time and beside the open stream.
-///
-/// It stores nothing. Each session asks the pump which of them its disk lacks.
+/// Audits the pump of `context`: tells it which settled messages it is responsible for, and sends
+/// those that it lacks, one at a time and beside the open stream. The pump counts the others as
+/// lost.
 class BackfillSender {
  public:
-  BackfillSender(const TransportContext& context, ControllerSession& session, const Outbox& outbox)
-      : context_(context), session_(session), outbox_(outbox) {}
+  /// Each query has a report from `reporter`, unless that is null.
+  BackfillSender(const TransportContext& context, ControllerSession& session, Outbox& outbox,
+                 const DeviceReporter* reporter = nullptr)
+      : context_(context), session_(session), outbox_(outbox), reporter_(reporter) {}
 
-  /// Starts again at the oldest message.
-  void restart_scan();
-  void handle_state_change();
-  /// Takes the pump's StreamControl::backfill.
-  void handle_answer(MessageRange stored);
+  /// Starts again at the oldest message, no earlier than `start_time`.
+  void restart_audit(Instant start_time = {});
+  /// Returns true if `answer` was the expected one.
+  bool handle_answer(const BackfillAnswer& answer);
 
+  bool is_complete() const { return phase_ == Phase::kComplete; }
+  /// The pump's tag when the audit started. A later boot may have had another disk.
+  BootTag get_boot_tag() const { return boot_tag_; }
   /// When send_next_segment() is due.
-  Instant get_deadline() const { return deadline_; }
+  Instant get_deadline() const;
   /// Sends at most one segment: a query or a message.
   void send_next_segment();
 
  private:
+  /// While listing, queries only state the ranges, so that the pump knows all that it lacks.
+  enum class Phase : std::uint8_t { kListing, kScanning, kComplete };
+
+  bool is_current_pump() const { return context_.pump_id == outbox_.get_pump_id(); }
+  /// A refill sends the same messages in order, so scanning waits for it.
+  bool is_refilling() const { return is_current_pump() && outbox_.is_refilling(); }
+  bool is_head_skipped() const { return is_current_pump() && outbox_.is_head_skipped(); }
+  /// Advances the phase if it has no further query.
+  std::optional<BackfillQuery> find_next_query();
+  void advance_position(const BackfillAnswer& answer);
+
   const TransportContext& context_;
   ControllerSession& session_;
-  const Outbox& outbox_;
-  /// No earlier message remains to be sent.
-  MessageId position_;
-  Instant deadline_ = kNever;
+  Outbox& outbox_;
+  const DeviceReporter* reporter_;
+  Phase phase_ = Phase::kComplete;
+  BootTag boot_tag_{};
+  /// The phase covers the messages before `end_`, and has finished those before `position_`.
+  SequenceNumber position_{};
+  SequenceNumber end_{};
+  /// The subject of the last segment, and the UpHeader::counter of its first transmission.
+  BackfillQuery query_;
+  std::uint32_t first_counter_ = 0;
+  Instant deadline_{};
   /// The time of the first unanswered segment.
   Instant sent_at_{};
   unsigned unanswered_count_ = 0;
-  std::size_t revoked_interval_count_ = 0;
-  /// The pump expects the message at `position_`, so no query is needed.
-  bool is_pump_ready_ = false;
+  /// The message that the pump expects, for which no query is needed.
+  std::optional<MessageId> expected_id_;
+  bool is_first_query_ = false;
 };
 
 }  // namespace fieldmesh

@@ -31,7 +31,8 @@ bool ControllerTransport::is_segment_early(ByteView segment) const {
 }
 
 void ControllerTransport::handle_segment(NodeId origin, ByteView segment) {
-  if (is_revoked_ || origin != context_.pump_id) return;
+  if (origin != context_.pump_id) return former_pumps_.handle_segment(origin, segment);
+  if (is_revoked_) return;
   const SegmentType type = get_segment_type(segment);
   if (type == SegmentType::kHelloReply) return handle_reply(segment);
   request_deferred_until_.reset();
@@ -56,7 +57,6 @@ void ControllerTransport::handle_receipt(NodeId origin, const Receipt& receipt) 
 void ControllerTransport::handle_state_change() {
   session_.record_state();
   sender_.handle_state_change();
-  backfill_.handle_state_change();
   exclusion_.clear_suspicion(context_.clock.get_time());
   const Epoch epoch = context_.revocations.get_state().epoch;
   if (to_underlying(epoch) > to_underlying(std::exchange(epoch_, epoch)) + kMaxSearchedBreakCount)
@@ -64,6 +64,10 @@ void ControllerTransport::handle_state_change() {
   record_revoked_pumps();
   apply_assignment();
   apply_revocations();
+  former_pumps_.handle_state_change();
+  if (outbox_.get_ledger().has_holder(
+          [this](NodeId id) { return context_.revocations.is_revoked(id); }))
+    backfill_.restart_audit();
 }
 
 void ControllerTransport::record_revoked_pumps() {
@@ -84,12 +88,18 @@ void ControllerTransport::apply_assignment() {
   const AssignmentTableId table = context_.revocations.get_state().assignments.get_table_in_force();
   // A table that the controller never held may have lent it to a pump that accepted a close.
   const bool has_missed_table = table.may_skip_table(std::exchange(assignment_table_, table));
-  if (std::exchange(context_.pump_id, pump_id) == pump_id) {
+  if (context_.pump_id == pump_id) {
     if (!has_missed_table) return;
     valve_.abandon_opening();
     if (session_.is_open()) session_.close_session();
     return;
   }
+  if (sender_.is_stream_open() && session_.is_open() && backfill_.is_complete()) {
+    former_pumps_.record_audit(context_.pump_id, backfill_.get_boot_tag());
+  } else {
+    former_pumps_.forget_audit(context_.pump_id);
+  }
+  context_.pump_id = pump_id;
   session_.reset_session();
   valve_.abandon_opening();  // The previous pump may hold an undelivered close.
   // Thousands of controllers move at once, so they spread their handshakes as after a long outage.
@@ -114,16 +124,16 @@ void ControllerTransport::run_timers() {
   if (outbox_.get_backlog_count() > 0) session_.expedite_hello();
   if (outbox_.get_backlog_count() > 0 || request_deferred_until_ <= context_.clock.get_time())
     request_deferred_until_.reset();
-  // The pump may have lost backfilled messages too.
-  if (outbox_.is_refilling()) backfill_.restart_scan();
+  check_audit();
   while (get_send_deadline() <= context_.clock.get_time()) send_next_segment();
+  former_pumps_.run_timers();
   maintain_store();
 }
 
 Instant ControllerTransport::get_deadline() const {
   if (is_pump_reachable() == unreachable_since_.has_value()) return Instant{};
   return std::min({valve_.get_deadline(), exclusion_.get_deadline(), get_send_deadline(),
-                   next_maintenance_at_.value_or(kNever)});
+                   former_pumps_.get_deadline(), next_maintenance_at_.value_or(kNever)});
 }
 
 tl::expected<MessageId, SendError> ControllerTransport::send_message(NodeId destination,
@@ -159,6 +169,16 @@ void ControllerTransport::track_reachability() {
   sender_.handle_route_restored(outage);
 }
 
+void ControllerTransport::check_audit() {
+  if (outbox_.take_discontinuity()) {
+    backfill_.restart_audit();
+  } else if (outbox_.get_ledger().needs_audits() && backfill_.is_complete() &&
+             backfill_.get_boot_tag() != context_.network.get_boot_tag(context_.pump_id)) {
+    backfill_.restart_audit(context_.clock.get_time() +
+                            context_.generate_delay(get_spread_interval(context_)));
+  }
+}
+
 void ControllerTransport::check_exclusion() {
   const Instant now = context_.clock.get_time();
   if (exclusion_.is_excluded(now)) valve_.abandon_opening();
@@ -191,7 +211,7 @@ Instant ControllerTransport::get_send_deadline() const {
 }
 
 Instant ControllerTransport::get_backfill_deadline() const {
-  return sender_.is_stream_open() && !outbox_.is_refilling() ? backfill_.get_deadline() : kNever;
+  return sender_.is_stream_open() || outbox_.is_head_skipped() ? backfill_.get_deadline() : kNever;
 }
 
 void ControllerTransport::send_next_segment() {
@@ -246,7 +266,11 @@ void ControllerTransport::handle_reply(ByteView segment) {
   receiver_.start_session(offer->first_command, anchor, may_reopen);
   if (const auto origin = session_.estimate_clock_origin(*offer)) outbox_.set_clock_origin(*origin);
   sender_.start_session(*offer);
-  backfill_.restart_scan();
+  // Otherwise the pump's position shows all that it holds, and only a gap can be outstanding.
+  const bool is_audit_urgent =
+      outbox_.get_ledger().needs_audits() ||
+      outbox_.get_ledger().has_holder([this](NodeId id) { return id != context_.pump_id; });
+  backfill_.restart_audit(context_.clock.get_time() + (is_audit_urgent ? 0s : kKeepaliveInterval));
 }
 
 void ControllerTransport::handle_session_segment(const DownHeader& header, ByteView segment) {
@@ -269,7 +293,10 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
   if (control->request) receiver_.handle_request(*control->request, header.timestamp);
   if (control->is_valve_query) receiver_.schedule_statement();
   if (control->is_ping) ping_timestamp_ = header.timestamp;
-  if (control->backfill) backfill_.handle_answer(*control->backfill);
+  if (control->backfill_answer) {
+    backfill_.handle_answer(*control->backfill_answer);
+    if (outbox_.has_unsettled_message()) return session_.close_session();
+  }
   if (!control->status) return;
   if (control->clock && outbox_.is_head_of_this_boot() &&
       control->status->position.stream == outbox_.get_head().stream) {

@@ -2,6 +2,7 @@
 
 #include "core/controller/backfill_sender.h"
 #include "core/controller/command_receiver.h"
+#include "core/controller/former_pump_auditor.h"
 #include "core/controller/outbox_sender.h"
 #include "core/transport/controller_session.h"
 #include "core/transport/flash_message_store.h"
@@ -41,6 +42,7 @@ class ControllerTransport {
 
   void set_battery_percent(std::optional<std::uint8_t> percent) {
     if (session_.set_battery_percent(percent)) reporter_.handle_battery_change();
+    former_pumps_.set_battery_percent(percent);
   }
   NodeId get_pump_id() const { return context_.pump_id; }
   const Valve& get_valve() const { return valve_; }
@@ -56,7 +58,8 @@ class ControllerTransport {
   void check_exclusion();
   void maintain_store();
   Instant get_send_deadline() const;
-  /// A backfill waits for a refill, which sends the same messages in order if it can.
+  /// Restarts the audit of the current pump if it may have lost messages.
+  void check_audit();
   Instant get_backfill_deadline() const;
   bool is_keepalive_due() const { return receiver_.is_status_due() || reporter_.is_report_due(); }
   void send_next_segment();
@@ -76,6 +79,7 @@ class ControllerTransport {
   DeviceReporter reporter_;
   OutboxSender sender_;
   BackfillSender backfill_{context_, session_, outbox_};
+  FormerPumpAuditor former_pumps_{context_, store_, outbox_, reporter_};
   /// DownHeader::timestamp of a ping that has not been answered.
   std::optional<std::uint32_t> ping_timestamp_;
   /// That of the last session of this boot.

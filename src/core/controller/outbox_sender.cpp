@@ -55,7 +55,7 @@ void OutboxSender::handle_status(const StreamStatus& status) {
   }
 
   const bool was_stream_open = is_stream_open();
-  is_confirmed_ = true;
+  is_confirmed_ = !is_rolled_back;
   pump_position_ = status.position;
   pump_bounds_ = status.open_bounds;
   if (is_rolled_back && !is_other_stream) outbox_.seek_to(status.position.sequence);
@@ -64,7 +64,8 @@ void OutboxSender::handle_status(const StreamStatus& status) {
 
   const bool is_lost = is_resuming_ || (echo_age && window_.is_loss_proven(*echo_age));
   const bool is_request_answered = !was_stream_open && settled_count > 0;
-  if (is_rolled_back || is_lost || is_request_answered || is_stream_open() != was_stream_open) {
+  if (is_rolled_back || is_lost || is_request_answered || outbox_.is_head_skipped() ||
+      is_stream_open() != was_stream_open) {
     const bool keeps_early_messages =
         is_stream_open() && !is_lost && status.position.stream == head.stream;
     const std::size_t sent_count = keeps_early_messages ? early_count_ : 0;
@@ -172,22 +173,21 @@ Instant OutboxSender::get_send_time() const {
 }
 
 bool OutboxSender::has_unsent_segment() const {
+  if (outbox_.is_head_skipped()) return false;
   const std::size_t in_flight_count = window_.get_in_flight_count();
   if (in_flight_count == 0) return !is_stream_open() || outbox_.get_backlog_count() > 0;
-  const bool has_room = is_stream_open() ? window_.has_room() && !is_resuming_
-                                         : early_count_ < kMaxEarlyMessageCount &&
-                                               (is_confirmed_ || session_.has_pump_state());
+  const bool has_room = is_stream_open()
+                            ? window_.has_room() && !is_resuming_
+                            : early_count_ < kMaxEarlyMessageCount && !outbox_.is_refilling() &&
+                                  (is_confirmed_ || session_.has_pump_state());
   return has_room && !is_stream_exhausted_ && get_sent_count() < outbox_.get_backlog_count();
 }
 
 void OutboxSender::send_request(SegmentPriority priority) {
-  const StreamRequest request{.first = outbox_.get_head(),
-                              .expected_position = pump_position_,
-                              .is_unordered = !outbox_.is_head_ordered(),
-                              .follows_gap = outbox_.has_gap_before_head()};
   request_accepts_receipt_ = outbox_.get_backlog_count() == 0;
   StreamControl control = receiver_.take_status();
-  control.request = request;
+  control.request = outbox_.make_request(pump_position_);
+  control.disk = outbox_.get_disk_state();
   control.accepts_receipt = request_accepts_receipt_;
   control.clock = outbox_.get_head_clock();
   control.report = take_report();

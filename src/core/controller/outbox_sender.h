@@ -29,7 +29,9 @@ class OutboxSender {
   /// True if the pump expects the outbox's head next.
   bool is_stream_open() const { return is_confirmed_ && pump_position_ == outbox_.get_head(); }
   /// True if the next segment is a stream request, which also carries the receiver's status.
-  bool is_request_due() const { return !is_stream_open() && window_.get_in_flight_count() == 0; }
+  bool is_request_due() const {
+    return !is_stream_open() && window_.get_in_flight_count() == 0 && !outbox_.is_head_skipped();
+  }
   /// True from the end of a long outage until the pump answers. It may have lost its disk and would
   /// reject every message, so only probes are sent.
   bool is_resuming() const { return is_resuming_; }
@@ -72,7 +74,8 @@ class OutboxSender {
 
   MessageId pump_position_;
   StreamBounds pump_bounds_;
-  /// The pump has answered a segment of this session, so it has stored the keys.
+  /// The pump has answered a segment of this session, so it has stored the keys. A rollback of its
+  /// disk clears this, so that each refill starts with a request.
   bool is_confirmed_ = false;
   bool is_resuming_ = false;
   /// The message after those in flight is in another stream or unreadable, so it has to wait.

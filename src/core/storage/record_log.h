@@ -69,7 +69,8 @@ enum class RecordType : std::uint8_t {
   kRevokedPumps = 11,
   kRequestTags = 12,
   kIdSums = 13,
-  kLast = kIdSums,
+  kHolderLedger = 14,
+  kLast = kHolderLedger,
 };
 
 struct Record {

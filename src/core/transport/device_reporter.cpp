@@ -21,6 +21,18 @@ DeviceReporter::DeviceReporter(const TransportContext& context, const MessageSto
               .software_version = {FIELDMESH_VERSION_PARTS},
               .provisioned_pump_id = context.identity.pump_id} {}
 
+DeviceReport DeviceReporter::build_report() const {
+  const OutboxRange range = store_.get_outbox_range();
+  DeviceReport report = report_;
+  report.boot_count = store_.get_boot_count();
+  report.uplink = context_.network.get_uplink(context_.pump_id);
+  report.key_suspect = context_.network.get_key_suspect();
+  report.first_queued = range.first_queued;
+  report.queued_count = static_cast<std::uint16_t>(range.end - range.first_queued);
+  report.outbox_percent = store_.get_outbox_percent();
+  return report;
+}
+
 DeviceReport DeviceReporter::take_report() {
   if (retry_interval_) {
     retry_interval_ = std::min(2 * *retry_interval_, kMaxReportInterval);
@@ -29,13 +41,7 @@ DeviceReport DeviceReporter::take_report() {
   }
   is_report_due_ = has_battery_changed_ = false;
   reported_at_ = context_.clock.get_time();
-  const OutboxRange range = store_.get_outbox_range();
-  report_.boot_count = store_.get_boot_count();
-  report_.uplink = context_.network.get_uplink(context_.pump_id);
-  report_.key_suspect = context_.network.get_key_suspect();
-  report_.first_queued = range.first_queued;
-  report_.queued_count = static_cast<std::uint16_t>(range.end - range.first_queued);
-  report_.outbox_percent = store_.get_outbox_percent();
+  report_ = build_report();
   schedule_check();
   return report_;
 }

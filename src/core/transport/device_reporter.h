@@ -13,6 +13,7 @@ class DeviceReporter {
   /// `first_stream` is random for each boot.
   DeviceReporter(const TransportContext& context, const MessageStore& store, StreamId first_stream);
 
+  DeviceReport build_report() const;
   /// Returns the report for the caller to send.
   DeviceReport take_report();
   /// True from the report of a new battery level or key suspect until confirm_report(). Alarms

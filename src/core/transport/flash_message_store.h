@@ -59,6 +59,13 @@ class FlashMessageStore final : public MessageStore {
            inbox_.save_checkpoint(get_inbox_marks(), get_valve_record(), history);
   }
 
+  std::optional<LedgerRecord> read_ledger_record() const override {
+    return inbox_.read_ledger_record();
+  }
+  bool save_ledger_record(const LedgerRecord& record) override {
+    return wipe_failed_appends() && inbox_.save_ledger_record(record);
+  }
+
   /// Increments the boot count. If the write fails, later boots do not count this one.
   void record_boot() { inbox_.record_boot(); }
   std::uint16_t get_boot_count() const override { return inbox_.get_boot_count(); }

@@ -14,6 +14,7 @@ constexpr std::size_t kCheckpointIntervalBytes = kFlashPageBytes;
 constexpr std::size_t kBaseMessageCount = 2;
 /// The record is only needed on a flash with several other corrupt records.
 constexpr int kRevokedPumpsCopyCount = 4;
+constexpr int kLedgerCopyCount = 2;
 /// Set in a checkpoint's mark count if a pump history follows the marks.
 constexpr std::uint8_t kHasPumpHistory = 0x40;
 /// Set there if each mark is followed by its InboxMark::begin, which is otherwise 0.
@@ -228,12 +229,36 @@ void InboxLog::record_boot() {
   // At its maximum the count is not written, so a restart loop cannot wear out the flash.
   if (checkpoint_.boot_count == UINT16_MAX) return;
   ++checkpoint_.boot_count;
-  if (control_log_.get_end() - checkpoint_position_ > kCheckpointIntervalBytes &&
-      !save_checkpoint(checkpoint_.marks, checkpoint_.valve_record, checkpoint_.pump_history)) {
-    return;
-  }
+  if (!refresh_checkpoint()) return;
   save_boot_count();
   evict_oldest_pages();
+}
+
+bool InboxLog::refresh_checkpoint() {
+  return control_log_.get_end() - checkpoint_position_ <= kCheckpointIntervalBytes ||
+         save_checkpoint(checkpoint_.marks, checkpoint_.valve_record, checkpoint_.pump_history);
+}
+
+std::optional<LedgerRecord> InboxLog::read_ledger_record() const {
+  std::optional<LedgerRecord> last;
+  for (auto record = control_log_.find_record(0); record;
+       record = control_log_.find_record(record->get_end())) {
+    if (record->type == RecordType::kHolderLedger) last = record->payload;
+  }
+  return last;
+}
+
+bool InboxLog::save_ledger_record(const LedgerRecord& record) {
+  const bool is_saved = refresh_checkpoint() && append_ledger_copies(record);
+  evict_oldest_pages();
+  return is_saved;
+}
+
+bool InboxLog::append_ledger_copies(const LedgerRecord& record) {
+  for (int copy_index = 0; copy_index < kLedgerCopyCount; ++copy_index) {
+    if (!control_log_.append_record(RecordType::kHolderLedger, record)) return false;
+  }
+  return true;
 }
 
 void InboxLog::record_revoked_pump(NodeId pump_id) {
@@ -343,8 +368,11 @@ void InboxLog::evict_oldest_pages() {
     if (checkpoint_.boot_count > 0) save_boot_count();
     if (!revoked_pump_ids_.empty()) save_revoked_pumps();
     if (!request_tags_.empty()) save_request_tags();
-    control_log_.release_pages_before(
-        std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
+    const auto ledger = read_ledger_record();
+    if (!ledger || append_ledger_copies(*ledger)) {
+      control_log_.release_pages_before(
+          std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
+    }
   }
   if (application_log_.get_free_page_count() != 0) return;
   const LogPosition page_end = application_log_.get_begin() + kFlashPageBytes;

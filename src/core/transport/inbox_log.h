@@ -34,6 +34,8 @@ class InboxLog {
                                      const PumpHistory& pump_history);
   void record_boot();
   std::uint16_t get_boot_count() const { return checkpoint_.boot_count; }
+  std::optional<LedgerRecord> read_ledger_record() const;
+  [[nodiscard]] bool save_ledger_record(const LedgerRecord& record);
   void record_revoked_pump(NodeId pump_id);
   bool is_pump_revoked(NodeId pump_id) const {
     return std::ranges::count(revoked_pump_ids_, pump_id) != 0;
@@ -55,6 +57,9 @@ class InboxLog {
   bool write_message(NodeId source, MessageId id, MessageKind kind, ByteView payload);
   void apply_messages_after_checkpoint();
   void apply_message(const InboxMessage& message);
+  /// Repeats the checkpoint if it is kCheckpointIntervalBytes behind the end of its log.
+  bool refresh_checkpoint();
+  bool append_ledger_copies(const LedgerRecord& record);
   void save_boot_count();
   bool save_revoked_pumps();
   void remember_request_tag(RequestTag tag);

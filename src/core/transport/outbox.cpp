@@ -10,7 +10,11 @@ Outbox::Outbox(const TransportContext& context, MessageStore& store)
     : context_(context),
       store_(store),
       stream_{context.generate_u64()},
-      end_at_boot_(store.get_outbox_range().end) {
+      boot_id_(static_cast<std::uint32_t>(stream_)),
+      end_at_boot_(store.get_outbox_range().end),
+      ledger_(store, static_cast<std::uint32_t>(to_underlying(stream_) >> 32U),
+              context.identity.pump_id) {
+  std::ignore = ledger_.save_changes();  // The first settlement tries again.
   seek_to(store_.get_outbox_range().first_queued);
 }
 
@@ -59,10 +63,30 @@ bool Outbox::is_head_ordered() const {
   return message && message->boot_time == session_time_;
 }
 
-bool Outbox::has_gap_before_head() const {
-  if (head_.sequence == SequenceNumber{}) return false;
-  const auto previous = store_.read_outbox(SequenceNumber{to_underlying(head_.sequence) - 1});
-  return !previous || previous->state == MessageState::kFailed;
+PumpTime Outbox::find_earliest_send_time() const {
+  const SequenceNumber oldest = store_.get_outbox_range().oldest;
+  std::optional<StreamId> later_stream;
+  for (std::size_t count = head_.sequence + 1 - std::min(oldest, head_.sequence); count > 0;
+       --count) {
+    const auto message = store_.read_outbox(oldest + (count - 1));
+    if (!message || std::exchange(later_stream, message->id.stream) == message->id.stream) continue;
+    const StreamClock clock = get_message_clock(message->id);
+    if (clock.origin != PumpTime{})
+      return to_pump_time(to_unix_time(clock.origin) + clock.head_time);
+  }
+  return {};
+}
+
+StreamRequest Outbox::make_request(MessageId pump_position) const {
+  StreamRequest request{
+      .first = head_,
+      .expected_position = pump_position,
+      .is_unordered = !is_head_ordered(),
+      .is_refill =
+          is_refilling() && ledger_.find_interval(head_.sequence).pump_id == get_pump_id()};
+  if (request.is_unordered && is_last_stored_evicted_)
+    request.earliest_send_time = find_earliest_send_time();
+  return request;
 }
 
 StreamClock Outbox::get_message_clock(MessageId id) const {
@@ -104,28 +128,48 @@ bool Outbox::record_pump(StreamId command_stream) {
   return store_.save_pump_history(history);
 }
 
-std::size_t Outbox::count_revoked_intervals() const {
-  return std::ranges::count_if(store_.get_pump_history(), [this](const PumpInterval& interval) {
-    return context_.revocations.is_revoked(interval.pump_id);
-  });
-}
-
-std::optional<OutboxMessage> Outbox::find_backfill_message(SequenceNumber sequence) const {
-  const OutboxRange range = store_.get_outbox_range();
-  const PumpHistory& history = store_.get_pump_history();
-  sequence = std::max(sequence, range.oldest);
-  NodeId holder = kNoNode;
-  for (const PumpInterval& next : history) {
-    const SequenceNumber end = std::min(next.begin, range.first_queued);
-    if (holder != kNoNode && !context_.revocations.is_revoked(holder))
-      sequence = std::max(sequence, end);
-    for (; sequence < end; sequence = sequence + 1) {
-      const auto message = store_.read_outbox(sequence);
-      if (message && message->state != MessageState::kFailed) return message;
+std::optional<BackfillQuery> Outbox::find_backfill_query(NodeId pump_id, SequenceNumber begin,
+                                                         SequenceNumber end) const {
+  const SequenceNumber oldest = store_.get_outbox_range().oldest;
+  while (begin < end) {
+    const auto [holder, holder_end] = ledger_.find_interval(begin);
+    // An unknown pump probably still holds its messages, so the evicted ones are not lost.
+    if (holder == kNoNode) begin = std::max(begin, std::min(oldest, holder_end));
+    if (begin < std::min(holder_end, end) && is_responsible(pump_id, holder)) {
+      return BackfillQuery{.begin = begin,
+                           .first = find_held_message(std::max(begin, oldest)),
+                           .end = std::min(holder_end, end),
+                           .is_refill = holder == pump_id};
     }
-    holder = next.pump_id;
+    begin = holder_end;
   }
   return std::nullopt;
+}
+
+SequenceNumber Outbox::find_stream_end(MessageId first, SequenceNumber limit) const {
+  SequenceNumber end = first.sequence + 1;
+  // The first step usually succeeds. The others bisect, because a stream's messages are adjacent.
+  for (std::size_t step = limit - end; step > 0; step = (limit - end + 1) / 2) {
+    const MessageId last{first.stream, end + (step - 1)};
+    const auto message = store_.read_outbox(last.sequence);
+    if (message && message->id == last) {
+      end = last.sequence + 1;
+    } else {
+      limit = last.sequence;
+    }
+  }
+  return end;
+}
+
+BackfillQuery Outbox::make_skipped_head_query() const {
+  return {.begin = head_.sequence,
+          .first = head_,
+          .end = std::min(skipped_end_.sequence, store_.get_outbox_range().end)};
+}
+
+void Outbox::settle_skipped_head(MessageState state) {
+  settle_message(head_.sequence, state);
+  seek_to(head_.sequence + 1);
 }
 
 void Outbox::start_session(const SessionOffer& offer) {
@@ -135,17 +179,19 @@ void Outbox::start_session(const SessionOffer& offer) {
                        ? SequenceNumber{}
                        : std::min(find_in_stream(last_stored).value_or(end_at_boot_), end_at_boot_);
   const OutboxRange range = store_.get_outbox_range();
-  // While the controller had another pump, the log may have wrapped past all that this one holds.
-  if (has_moved() && last_stored.sequence < range.oldest) ordered_begin_ = {};
+  is_last_stored_evicted_ = last_stored.sequence < range.oldest;
+  skipped_end_ = {};
   const bool is_in_log = get_message_state(last_stored) != MessageState::kUnknown;
   seek_to(is_in_log ? std::min(last_stored.sequence + 1, range.first_queued) : range.oldest);
 }
 
 void Outbox::seek_to(SequenceNumber sequence) {
   const OutboxRange range = store_.get_outbox_range();
+  has_discontinuity_ |= sequence < head_.sequence;
   for (sequence = std::max(sequence, range.oldest); sequence < range.end; sequence = sequence + 1) {
     const auto message = store_.read_outbox(sequence);
     if (!message) {
+      has_discontinuity_ = true;
       settle_message(sequence, MessageState::kFailed);
     } else if (is_sendable(*message)) {
       head_ = message->id;
@@ -164,6 +210,11 @@ std::size_t Outbox::apply_status(const StreamStatus& status) {
   for (; get_backlog_count() > 0; ++count) {
     const MessageState state = status.get_message_state(head_);
     if (state == MessageState::kQueued) break;
+    if (state == MessageState::kFailed && !is_refilling()) {
+      const bool is_open = status.position.stream == head_.stream;
+      skipped_end_ = {head_.stream, (is_open ? status.open_bounds : status.closed_bounds).begin};
+      break;
+    }
     settle_message(head_.sequence, state);
     seek_to(head_.sequence + 1);
   }
@@ -210,8 +261,21 @@ std::optional<TimeAnchor> Outbox::expand_message_time(MessageId id) const {
 bool Outbox::is_sendable(const OutboxMessage& message) const {
   if (message.state == MessageState::kQueued) return true;
   if (message.state == MessageState::kFailed) return false;
-  const NodeId holder = find_settling_pump(store_.get_pump_history(), message.id.sequence);
-  return holder == kNoNode || holder == context_.pump_id || context_.revocations.is_revoked(holder);
+  return is_responsible(get_pump_id(), ledger_.find_interval(message.id.sequence).pump_id);
+}
+
+bool Outbox::is_responsible(NodeId pump_id, NodeId holder) const {
+  return holder == pump_id || (pump_id == get_pump_id() &&
+                               (holder == kNoNode || context_.revocations.is_revoked(holder)));
+}
+
+MessageId Outbox::find_held_message(SequenceNumber sequence) const {
+  const SequenceNumber end = store_.get_outbox_range().end;
+  for (; sequence < end; sequence = sequence + 1) {
+    const auto message = store_.read_outbox(sequence);
+    if (message && message->state != MessageState::kFailed) return message->id;
+  }
+  return {stream_, end};
 }
 
 std::optional<SequenceNumber> Outbox::find_in_stream(MessageId id) const {
@@ -225,7 +289,14 @@ std::optional<SequenceNumber> Outbox::find_in_stream(MessageId id) const {
 }
 
 void Outbox::settle_message(SequenceNumber sequence, MessageState state) {
-  if (sequence != store_.get_outbox_range().first_queued) return;
+  const bool is_stored = state != MessageState::kFailed;
+  if (is_stored && sequence < get_first_queued())
+    ledger_.assign_range(sequence, sequence + 1, get_pump_id());
+  if (sequence != get_first_queued()) return;
+  // A message that fails belongs to the pump of its predecessor, which counts it as lost.
+  if (is_stored || ledger_.find_interval(sequence).pump_id == kNoNode)
+    ledger_.assign_range(sequence, HolderLedger::kNoEnd, get_pump_id());
+  if (!ledger_.save_changes()) return;
   const auto message = store_.read_outbox(sequence);
   const PumpTime boot_time = sequence >= end_at_boot_ ? session_time_ : PumpTime{};
   if (store_.settle_outbox(state, boot_time) && message &&

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "core/transport/message_store.h"
+#include <utility>
+
+#include "core/transport/holder_ledger.h"
 #include "core/transport/session_handshake.h"
 #include "core/transport/stream_control.h"
 #include "core/transport/transport_context.h"
@@ -9,7 +11,7 @@ namespace fieldmesh {
 
 /// A controller's log of sent messages, with a head: the oldest message that the pump's disk is not
 /// known to hold. The head moves back over acknowledged messages if the pump has lost them,
-/// except those that another unrevoked pump has acknowledged.
+/// except those that the HolderLedger assigns to another unrevoked pump.
 class Outbox {
  public:
   Outbox(const TransportContext& context, MessageStore& store);
@@ -28,10 +30,14 @@ class Outbox {
   /// Returns the message `offset` after the head, if it is in the head's stream.
   std::optional<OutboxMessage> read_message(std::size_t offset) const;
 
-  /// True if the head was certainly sent after every ordered message on the pump's disk.
-  bool is_head_ordered() const;
-  /// See StreamRequest::follows_gap.
-  bool has_gap_before_head() const;
+  std::optional<OutboxMessage> read_message_at(SequenceNumber sequence) const {
+    return store_.read_outbox(sequence);
+  }
+  SequenceNumber get_first_queued() const { return store_.get_outbox_range().first_queued; }
+
+  /// Returns the request that moves a pump at `pump_position` to the head.
+  StreamRequest make_request(MessageId pump_position) const;
+  DiskState get_disk_state() const { return {ledger_.get_disk_id(), boot_id_, end_at_boot_}; }
   /// See UpHeader::is_fresh.
   bool is_fresh(SequenceNumber sequence) const {
     return sequence >= fresh_begin_ && last_append_time_ == to_uptime(context_.clock.get_time());
@@ -49,12 +55,26 @@ class Outbox {
   /// Must succeed before the current pump settles a message or replaces `command_stream`. It also
   /// records a first pump, so that a new identity file with another pump counts as a move.
   [[nodiscard]] bool record_pump(StreamId command_stream);
-  bool has_moved() const { return store_.get_pump_history().size() > 1; }
-  /// Returns how many intervals of the PumpHistory belong to revoked pumps.
-  std::size_t count_revoked_intervals() const;
-  /// Returns the first message at or after `sequence` that a revoked pump has acknowledged, or a
-  /// pump that the PumpHistory has evicted. Requires has_moved().
-  std::optional<OutboxMessage> find_backfill_message(SequenceNumber sequence) const;
+
+  NodeId get_pump_id() const { return context_.pump_id; }
+  HolderLedger& get_ledger() { return ledger_; }
+  /// Returns the first range in [begin, end) for which `pump_id` is responsible. The current pump
+  /// is also responsible for the messages of revoked and unknown ones.
+  std::optional<BackfillQuery> find_backfill_query(NodeId pump_id, SequenceNumber begin,
+                                                   SequenceNumber end) const;
+  /// Returns a sequence number in (first, limit] before which the log continues `first`'s stream.
+  SequenceNumber find_stream_end(MessageId first, SequenceNumber limit) const;
+  /// Returns true if the head has moved back or skipped a lost message since the last call.
+  bool take_discontinuity() { return std::exchange(has_discontinuity_, false); }
+  /// True if the head is queued, and the pump's position has passed it without a request for it.
+  /// It can then only be backfilled.
+  bool is_head_skipped() const {
+    return head_.stream == skipped_end_.stream && head_ < skipped_end_ &&
+           head_.sequence == get_first_queued() && get_backlog_count() > 0;
+  }
+  /// These two require is_head_skipped().
+  BackfillQuery make_skipped_head_query() const;
+  void settle_skipped_head(MessageState state);
   /// True while the head is at a settled message.
   bool is_refilling() const { return head_.sequence < store_.get_outbox_range().first_queued; }
 
@@ -72,20 +92,34 @@ class Outbox {
   void fail_queued_messages();
 
  private:
+  /// True if the head was certainly sent after every ordered message on the pump's disk.
+  bool is_head_ordered() const;
+  /// Returns the latest known send time of the head or an earlier message. May read every record.
+  PumpTime find_earliest_send_time() const;
+  bool is_responsible(NodeId pump_id, NodeId holder) const;
+  /// Returns the first message at or after `sequence` that has not failed, or the next id.
+  MessageId find_held_message(SequenceNumber sequence) const;
   bool is_sendable(const OutboxMessage& message) const;
   void start_stream();
   /// Returns the message of the stream of `id` that is nearest to `id`. May read every record.
   std::optional<SequenceNumber> find_in_stream(MessageId id) const;
   /// Expands the send time of `id` from an anchor in its stream. May read every record.
   std::optional<TimeAnchor> expand_message_time(MessageId id) const;
-  /// Does nothing unless `sequence` is the first queued message.
+  /// Records the holder, and the state if `sequence` is the first queued message.
   void settle_message(SequenceNumber sequence, MessageState state);
 
   const TransportContext& context_;
   MessageStore& store_;
   StreamId stream_;
+  std::uint32_t boot_id_;
   SequenceNumber end_at_boot_;
+  HolderLedger ledger_;
   MessageId head_;
+  /// StreamBounds::begin, if the pump has shown it to be after a queued message.
+  MessageId skipped_end_;
+  bool has_discontinuity_ = false;
+  /// The log has evicted the sequence number of SessionOffer::last_stored.
+  bool is_last_stored_evicted_ = false;
   Uptime last_append_time_{};
   /// The first message that was appended at `last_append_time_`.
   SequenceNumber fresh_begin_ = end_at_boot_;

@@ -18,15 +18,6 @@ struct PumpInterval {
 /// Oldest first. It is empty until the first session.
 using PumpHistory = StaticVector<PumpInterval, 8>;
 
-/// Returns kNoNode if `history` does not reach back to `sequence`.
-inline NodeId find_settling_pump(const PumpHistory& history, SequenceNumber sequence) {
-  NodeId pump_id = kNoNode;
-  for (const PumpInterval& interval : history) {
-    if (interval.begin <= sequence) pump_id = interval.pump_id;
-  }
-  return pump_id;
-}
-
 /// A full history evicts an empty interval, or else the oldest.
 inline void append_interval(PumpHistory& history, PumpInterval interval) {
   if (history.full()) {

@@ -13,12 +13,41 @@ constexpr std::uint16_t kAcceptsReceipt = 0x10;
 constexpr std::uint16_t kIsUnordered = 0x20;
 constexpr std::uint16_t kHasCloseId = 0x40;
 constexpr std::uint16_t kHasValveStatement = 0x80;
-constexpr std::uint16_t kFollowsGap = 0x100;
+constexpr std::uint16_t kIsRefill = 0x100;
 constexpr std::uint16_t kHasClock = 0x200;
 constexpr std::uint16_t kHasReport = 0x400;
 constexpr std::uint16_t kIsPing = 0x800;
-constexpr std::uint16_t kHasBackfill = 0x1000;
+constexpr std::uint16_t kHasBackfillQuery = 0x1000;
+constexpr std::uint16_t kHasBackfillAnswer = 0x2000;
+constexpr std::uint16_t kHasDisk = 0x4000;
 constexpr std::uint16_t kIsValveQuery = 0x8000;
+
+constexpr unsigned kIsRefillQuery = 0x01;
+constexpr unsigned kIsFirstQuery = 0x02;
+constexpr unsigned kOffersMessages = 0x04;
+
+ByteBuffer<21> encode_backfill_query(const BackfillQuery& query) {
+  ByteBuffer<21> bytes;
+  Writer(bytes)
+      .write_u32(to_underlying(query.begin))
+      .write_bytes(encode_message_range({query.first, query.end}))
+      .write_u8(static_cast<std::uint8_t>((query.is_refill ? kIsRefillQuery : 0) |
+                                          (query.is_first ? kIsFirstQuery : 0) |
+                                          (query.offers_messages ? kOffersMessages : 0)));
+  return bytes;
+}
+
+BackfillQuery read_backfill_query(Reader& reader) {
+  const SequenceNumber begin{reader.read_u32()};
+  const auto [first, end] = read_message_range(reader);
+  const std::uint8_t flags = reader.read_u8();
+  return {.begin = begin,
+          .first = first,
+          .end = end,
+          .is_refill = (flags & kIsRefillQuery) != 0,
+          .is_first = (flags & kIsFirstQuery) != 0,
+          .offers_messages = (flags & kOffersMessages) != 0};
+}
 
 }  // namespace
 
@@ -45,6 +74,19 @@ ByteBuffer<16> encode_message_range(MessageRange range) {
 
 MessageRange read_message_range(Reader& reader) {
   return {read_message_id(reader), SequenceNumber{reader.read_u32()}};
+}
+
+ByteBuffer<12> encode_disk_state(const DiskState& disk) {
+  ByteBuffer<12> bytes;
+  Writer(bytes)
+      .write_u32(to_underlying(disk.id))
+      .write_u32(disk.boot_id)
+      .write_u32(to_underlying(disk.boot_begin));
+  return bytes;
+}
+
+DiskState read_disk_state(Reader& reader) {
+  return {DiskId{reader.read_u32()}, reader.read_u32(), SequenceNumber{reader.read_u32()}};
 }
 
 MessageState StreamStatus::get_message_state(MessageId id) const {
@@ -76,9 +118,10 @@ Payload encode_stream_control(const StreamControl& control) {
   if (const auto& request = control.request) {
     flags |= kHasRequest;
     if (request->is_unordered) flags |= kIsUnordered;
-    if (request->follows_gap) flags |= kFollowsGap;
+    if (request->is_refill) flags |= kIsRefill;
     writer.write_bytes(encode_message_id(request->first))
         .write_bytes(encode_message_id(request->expected_position));
+    if (request->is_unordered) writer.write_bytes(encode_pump_time(request->earliest_send_time));
     if (request->anchor) {
       flags |= kHasAnchor;
       writer.write_u64(to_underlying(*request->anchor));
@@ -103,9 +146,19 @@ Payload encode_stream_control(const StreamControl& control) {
     flags |= kHasReport;
     writer.write_bytes(encode_device_report(*control.report));
   }
-  if (control.backfill) {
-    flags |= kHasBackfill;
-    writer.write_bytes(encode_message_range(*control.backfill));
+  if (control.backfill_query) {
+    flags |= kHasBackfillQuery;
+    writer.write_bytes(encode_backfill_query(*control.backfill_query));
+  }
+  if (const auto& answer = control.backfill_answer) {
+    flags |= kHasBackfillAnswer;
+    writer.write_bytes(encode_message_range(answer->stored))
+        .write_u8(answer->state == MessageState::kUnordered)
+        .write_u16(answer->echo);
+  }
+  if (control.disk) {
+    flags |= kHasDisk;
+    writer.write_bytes(encode_disk_state(*control.disk));
   }
   std::ranges::copy(encode_integer<2>(flags), bytes.begin());
   return bytes;
@@ -127,7 +180,8 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
   if (flags & kHasRequest) {
     control.request = StreamRequest{read_message_id(reader), read_message_id(reader)};
     control.request->is_unordered = (flags & kIsUnordered) != 0;
-    control.request->follows_gap = (flags & kFollowsGap) != 0;
+    control.request->is_refill = (flags & kIsRefill) != 0;
+    if (flags & kIsUnordered) control.request->earliest_send_time = read_pump_time(reader);
     if (flags & kHasAnchor) control.request->anchor = StreamId{reader.read_u64()};
   }
   if (flags & kHasCloseId) control.close_id = read_message_id(reader);
@@ -141,7 +195,14 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
         StreamClock{Uptime{reader.read_u32()}, read_pump_time(reader), read_instant(reader)};
   }
   if (flags & kHasReport) control.report = read_device_report(reader);
-  if (flags & kHasBackfill) control.backfill = read_message_range(reader);
+  if (flags & kHasBackfillQuery) control.backfill_query = read_backfill_query(reader);
+  if (flags & kHasBackfillAnswer) {
+    control.backfill_answer = BackfillAnswer{
+        read_message_range(reader),
+        reader.read_u8() != 0 ? MessageState::kUnordered : MessageState::kAcknowledged,
+        reader.read_u16()};
+  }
+  if (flags & kHasDisk) control.disk = read_disk_state(reader);
   if (!reader.is_complete()) return std::nullopt;
   return control;
 }

@@ -25,8 +25,11 @@ struct StreamRequest {
   /// Set by a controller if the stream may be older than a message that the pump has stored. The
   /// pump then stores the rest of the stream as MessageKind::kUnordered.
   bool is_unordered = false;
-  /// Set by a controller that can no longer send the message before `first`.
-  bool follows_gap = false;
+  /// Set by a controller if this pump has acknowledged `first` before.
+  bool is_refill = false;
+  /// With `is_unordered`, if the log has evicted the sequence number of the pump's last ordered
+  /// message: a time at or after which `first` was sent. Otherwise zero.
+  PumpTime earliest_send_time{};
 
   /// True if a receiver at `position` must move to `first`, unless that is in a closed stream.
   bool is_applicable(MessageId position) const {
@@ -85,6 +88,50 @@ struct ValveStatement {
   std::optional<MessageId> open_command;
 };
 
+/// Names a controller's sequence numbers. It is random for each empty disk; a copy has the same.
+enum class DiskId : std::uint32_t {};
+
+constexpr DiskId make_disk_id(std::uint32_t random_bits, bool has_messages) {
+  return DiskId{random_bits << 2U | 2U | (has_messages ? 1U : 0U)};
+}
+/// True if the disk already had messages when it got the id, so a pump may hold some of them.
+constexpr bool is_younger_than_log(DiskId id) { return to_underlying(id) % 2 == 1; }
+
+/// The disk that a controller has booted from.
+struct DiskState {
+  DiskId id{};
+  /// Random for each boot.
+  std::uint32_t boot_id = 0;
+  /// The sequence number of the first message of this boot.
+  SequenceNumber boot_begin{};
+};
+
+ByteBuffer<12> encode_disk_state(const DiskState& disk);
+DiskState read_disk_state(Reader& reader);
+
+/// The pump is responsible for the messages from `begin` to just before `end`. The controller no
+/// longer holds those before `first`, which may be at or after `end`.
+struct BackfillQuery {
+  SequenceNumber begin{};
+  MessageId first;
+  SequenceNumber end{};
+  /// This pump has acknowledged them before.
+  bool is_refill = false;
+  /// It starts an audit, so it replaces the ranges of earlier ones.
+  bool is_first = false;
+  /// If the pump lacks `first`, the controller will send it and its successors.
+  bool offers_messages = true;
+};
+
+struct BackfillAnswer {
+  /// What the pump holds from the queried or backfilled message on.
+  MessageRange stored;
+  /// How the first of those is stored: kAcknowledged or kUnordered.
+  MessageState state = MessageState::kAcknowledged;
+  /// UpHeader::counter of the query or message.
+  std::uint16_t echo = 0;
+};
+
 struct StreamControl {
   std::optional<StreamStatus> status;
   std::optional<StreamRequest> request;
@@ -105,9 +152,11 @@ struct StreamControl {
   std::optional<DeviceReport> report;
   /// From a pump: asks for a PingReply.
   bool is_ping = false;
-  /// From a controller: a query for the message `first`, to which `clock` then belongs. From a
-  /// pump: the messages from there on that it holds. If there are none, it expects `first`.
-  std::optional<MessageRange> backfill;
+  /// With a controller's request or query.
+  std::optional<DiskState> disk;
+  /// `clock` then belongs to its message `first`.
+  std::optional<BackfillQuery> backfill_query;
+  std::optional<BackfillAnswer> backfill_answer;
 };
 
 Payload encode_stream_control(const StreamControl& control);

@@ -1,0 +1,257 @@
+#include "transport/holder_testbed.h"
+
+namespace fieldmesh::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct HolderTest : testing::Test, HolderTestbed {
+  void lend_controller(std::size_t reading_count) {
+    move_controller(borrower);
+    deliver_readings(reading_count);
+    move_controller(pump);
+  }
+  void queue_readings(std::size_t count) {
+    path.settings.is_reachable = false;
+    controller.send_messages(count);
+    run_for(5s);
+    path.settings.is_reachable = true;
+  }
+
+  Pump& borrower = *pumps[1];
+  Pump& third_pump = *pumps[2];
+};
+
+TEST_F(HolderTest, FormerBorrowerWithAnEmptyDiskGetsItsReadingsBack) {
+  deliver_readings(1);
+  lend_controller(5);
+  deliver_readings(1);
+  replace_disk(borrower);
+  run_for(1min);
+  EXPECT_EQ(read_sorted_numbers(borrower), make_numbers(1, 6));
+  EXPECT_THAT(read_sorted_numbers(pump), ElementsAre(0, 6));
+}
+
+TEST_F(HolderTest, RolledBackPumpGetsTheReadingsOfAControllerThatHasLeft) {
+  deliver_readings(1);
+  const Disk backup = pump.disk;
+  deliver_readings(5);
+  move_controller(borrower);
+  deliver_readings(1);
+  replace_disk(pump, backup);
+  run_for(1min);
+  EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 6));
+}
+
+TEST_F(HolderTest, FormerPumpThatDoesNotAnswerDelaysNoOther) {
+  deliver_readings(1);
+  move_controller(borrower);
+  deliver_readings(1);
+  move_controller(third_pump);
+  deliver_readings(1);
+  path.settings.drop_filter = drop_upward;
+  replace_disk(pump);
+  replace_disk(borrower);
+  run_for(2min);
+  EXPECT_THAT(read_sorted_numbers(borrower), ElementsAre(1));
+  path.settings = {};
+  run_for(2min);
+  EXPECT_THAT(read_sorted_numbers(pump), ElementsAre(0));
+}
+
+TEST_F(HolderTest, MoveWithoutAFaultSendsNothingToTheFormerPump) {
+  deliver_readings(1);
+  path.history.clear();
+  move_controller(borrower);
+  run_for(1h);
+  EXPECT_EQ(std::ranges::count_if(path.history, drop_upward), 0);
+}
+
+TEST_F(HolderTest, RollbackToTheSamePositionRepeatsTheBackfill) {
+  lend_controller(2);
+  deliver_readings(1);
+  const Disk backup = pump.disk;
+  revoke_pump(borrower);
+  run_for(1min);
+  replace_disk(pump, backup);
+  run_for(1min);
+  EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 3));
+}
+
+TEST_F(HolderTest, SuccessorKeepsTheRefilledReadingsAtTheNextMove) {
+  deliver_readings(20);
+  revoke_pump(pump);
+  move_controller(third_pump);
+  run_for(1min);
+  controller.restart_node();
+  move_controller(borrower);
+  deliver_readings(1);
+  EXPECT_EQ(third_pump.read_numbers(), make_numbers(0, 20));
+  EXPECT_THAT(read_sorted_numbers(borrower), ElementsAre(20));
+}
+
+TEST_F(HolderTest, FiftyLoansCopyNoReading) {
+  for (int loan_index = 0; loan_index < 50; ++loan_index) {
+    deliver_readings(1);
+    lend_controller(1);
+    controller.restart_node();
+  }
+  run_for(1h);
+  EXPECT_EQ(read_sorted_numbers(pump).size(), 50U);
+  EXPECT_EQ(read_sorted_numbers(borrower).size(), 50U);
+}
+
+TEST_F(HolderTest, ReadingsOfLoansThatOverflowTheLedgerAreNotLost) {
+  for (int loan_index = 0; loan_index < 70; ++loan_index) {
+    lend_controller(1);
+    deliver_readings(1);
+  }
+  controller.restart_node();
+  revoke_pump(borrower);
+  run_for(1h);
+  EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 140));
+  EXPECT_EQ(count_lost_messages(pump), 0U);
+}
+
+TEST_F(HolderTest, ChangeOfPumpByIdentityCopiesNoReading) {
+  deliver_readings(5);
+  controller.identity.pump_id = borrower.identity.get_id();
+  controller.restart_node();
+  ASSERT_TRUE(controller.transport->send_message(borrower.identity.get_id(), make_payload(5)));
+  run_for(5min);
+  EXPECT_THAT(read_sorted_numbers(borrower), ElementsAre(5));
+}
+
+TEST_F(HolderTest, GapCountsOnlyOwnReadingsIfTheLogBeginsInsideALoan) {
+  deliver_readings(100);
+  move_controller(borrower);
+  deliver_readings(1500);
+  replace_disk(pump);
+  move_controller(pump);
+  deliver_readings(1);
+  controller.restart_node();
+  run_for(5min);
+  EXPECT_EQ(count_lost_messages(pump), 100U);
+  EXPECT_EQ(count_lost_messages(borrower), 0U);
+}
+
+TEST_F(HolderTest, EvictedReadingsOfARevokedBorrowerAreAGap) {
+  lend_controller(30);
+  deliver_readings(1500);
+  revoke_pump(borrower);
+  run_for(1min);
+  EXPECT_EQ(count_lost_messages(pump), 30U);
+}
+
+TEST_F(HolderTest, FormerPumpCountsItsEvictedReadings) {
+  lend_controller(30);
+  deliver_readings(1500);
+  replace_disk(borrower);
+  run_for(1min);
+  EXPECT_EQ(count_lost_messages(borrower), 30U);
+}
+
+TEST_F(HolderTest, RefillThatALostControllerDiskInterruptsLeavesAGap) {
+  deliver_readings(100);
+  const Disk controller_backup = controller.disk;
+  deliver_readings(900);
+  const Disk full_disk = controller.disk;
+  for (const Disk& disk : {Disk{}, controller_backup}) {
+    replace_disk(pump);
+    replace_disk(controller, full_disk);
+    while (pump.read_numbers().size() < 200) run_for(100ms);
+    replace_disk(controller, disk);
+    run_for(5min);
+    EXPECT_GT(count_lost_messages(pump), 0U);
+    EXPECT_EQ(read_sorted_numbers(pump).size() + count_lost_messages(pump), 1000U);
+  }
+}
+
+TEST_F(HolderTest, GapOfAReplacementDiskIsCountedFromItsFirstMessage) {
+  deliver_readings(100);
+  const Disk backup = pump.disk;
+  replace_disk(controller);
+  deliver_readings(1800);
+  replace_disk(pump, backup);
+  run_for(10min);
+  EXPECT_EQ(read_sorted_numbers(pump).size() + count_lost_messages(pump), 1900U);
+}
+
+TEST_F(HolderTest, PumpRefilledFromMidStreamTakesEarlierReadingsFromABackup) {
+  deliver_readings(5);
+  controller.send_messages(5);
+  const Disk backup = controller.disk;
+  deliver_readings(1500);
+  replace_disk(pump);
+  run_for(10min);
+  controller.failed.clear();
+  replace_disk(controller, backup);
+  run_for(5min);
+  EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered),
+              testing::UnorderedElementsAreArray(make_numbers(0, 10)));
+  EXPECT_THAT(controller.failed, IsEmpty());
+}
+
+TEST_F(HolderTest, RestoredQueuedReadingThatPrecedesALoanIsAcknowledged) {
+  controller.send_messages(1);
+  const Disk backup = controller.disk;
+  run_for(1min);
+  lend_controller(1);
+  deliver_readings(1);
+  controller.acknowledged.clear();
+  replace_disk(controller, backup);
+  run_for(1min);
+  EXPECT_THAT(controller.acknowledged, ElementsAre(0));
+}
+
+TEST_F(HolderTest, WrappedLogThatIsOlderThanTheLastReadingIsUnordered) {
+  const Disk early_copy = controller.disk;
+  lend_controller(1);
+  deliver_readings(1500);
+  queue_readings(2);
+  const Disk wrapped_disk = controller.disk;
+  for (const Disk& disk : {Disk{}, early_copy}) {
+    const Disk pump_backup = pump.disk;
+    replace_disk(controller, disk);
+    deliver_readings(2);
+    replace_disk(controller, wrapped_disk);
+    run_for(5min);
+    EXPECT_PRED1(is_strictly_increasing, pump.read_numbers());
+    EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), ElementsAre(1501, 1502));
+    replace_disk(pump, pump_backup);
+  }
+}
+
+TEST_F(HolderTest, RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered) {
+  deliver_readings(3);
+  const Disk backup = pump.disk;
+  for (const std::size_t count : {3, 1500}) {
+    controller.restart_node();
+    deliver_readings(count);
+  }
+  queue_readings(5);
+  controller.restart_node();
+  replace_disk(pump, backup);
+  run_for(10min);
+  EXPECT_EQ(controller.acknowledged.size(), 1511U);
+  EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), IsEmpty());
+}
+
+TEST_F(HolderTest, ReadingsThatWaitedInOneQueueDoNotMoveTheClockOrigin) {
+  deliver_readings(1);
+  pump.restart_node();
+  path.settings.latency = 15s;
+  const WallTime sent_at = environment.get_wall_time();
+  controller.send_messages(8);
+  run_for(1s);
+  path.settings = {};
+  path.settings.drop_filter = drop_upward;
+  run_for(20s);
+  const auto messages = pump.read_messages();
+  ASSERT_EQ(messages.size(), 9U);
+  EXPECT_LE(std::chrono::abs(to_wall_time(messages.back().sent_at).value() - sent_at), 1s);
+}
+
+}  // namespace
+}  // namespace fieldmesh::test

@@ -1,0 +1,161 @@
+// Seeded mixes of moves, revocations, outages and lost disks, then a phase without faults.
+// For a longer campaign, run with --gtest_shuffle --gtest_repeat=N: each iteration has new seeds.
+#include "transport/holder_testbed.h"
+
+namespace fieldmesh::test {
+namespace {
+
+class HolderCampaign : HolderTestbed {
+ public:
+  explicit HolderCampaign(std::uint64_t seed) : HolderTestbed(seed), backups_(pumps.size()) {}
+
+  void run_campaign() {
+    const std::vector<std::function<void()>> actions = make_actions();
+    std::vector<double> weights(actions.size());
+    for (double& weight : weights) weight = std::array{0, 1, 1, 4}[draw_index(4)];
+    weights[0] = 10;
+    weights[1] = draw_index(4) == 0 ? 2 : 0;
+    std::discrete_distribution<std::size_t> distribution(weights.begin(), weights.end());
+    for (int step = 0; step < 100 && !testing::Test::HasFailure(); ++step) {
+      actions[distribution(environment.random)]();
+      run_for(1ms * (64U << draw_index(11)));
+    }
+    path.settings = {};
+    run_for(2h);
+    check_pumps();
+    check_readings();
+  }
+
+ private:
+  std::size_t draw_index(std::size_t count) { return environment.random() % count; }
+
+  std::vector<std::function<void()>> make_actions() {
+    return {
+        [this] { send_readings(1 + draw_index(3)); },
+        [this] { send_readings(400); },
+        [this] { move_to_random_pump(); },
+        [this] { revoke_random_pump(); },
+        [this] { controller.restart_node(); },
+        [this] { pumps[draw_index(pumps.size())]->restart_node(); },
+        [this] { back_up_pumps(); },
+        [this] { replace_pump_disk(/*is_empty=*/true); },
+        [this] { replace_pump_disk(/*is_empty=*/false); },
+        [this] { controller_backup_ = copy_disk(controller.disk); },
+        [this] { replace_controller_disk(); },
+        [this] { randomize_path(); },
+    };
+  }
+
+  void send_readings(std::size_t count) {
+    while (count-- > 0) std::ignore = controller.send_message();
+  }
+
+  void move_to_random_pump() {
+    const Pump& destination = *pumps[draw_index(pumps.size())];
+    if (is_revoked(destination)) return;
+    for (const auto& [id, number] : controller.accepted) {
+      if (!controller.acknowledged.contains(number)) queued_at_a_move_.insert(number);
+    }
+    move_controller(destination);
+  }
+
+  void revoke_random_pump() {
+    const Pump& revoked = *pumps[draw_index(pumps.size() - 1)];
+    if (is_revoked(revoked)) return;
+    has_lost_pump_ = true;
+    revoke_pump(revoked);
+    if (revoked.identity.get_id() == current_pump_id) move_controller(*pumps.back());
+  }
+
+  Disk copy_disk(Disk disk) {
+    disk.flash.cycle_power(environment.random());
+    return disk;
+  }
+
+  void back_up_pumps() {
+    for (std::size_t index = 0; index < pumps.size(); ++index)
+      backups_[index] = copy_disk(pumps[index]->disk);
+  }
+
+  void replace_pump_disk(bool is_empty) {
+    const std::size_t index = draw_index(pumps.size());
+    has_lost_pump_ = true;
+    replace_disk(*pumps[index], is_empty ? Disk{} : backups_[index]);
+    // The host does not notice a rollback of the whole disk image.
+    if (draw_index(2) == 0) pumps[index]->transport->handle_restore();
+  }
+
+  /// The backup and the present disk change places, so that either can be the older one.
+  void replace_controller_disk() {
+    has_lost_controller_disk_ = true;
+    const Disk previous = copy_disk(controller.disk);
+    replace_disk(controller, draw_index(3) == 0 ? Disk{} : controller_backup_);
+    if (draw_index(2) == 0) controller_backup_ = previous;
+  }
+
+  void randomize_path() {
+    path.settings = {.is_reachable = draw_index(4) != 0,
+                     .jitter = 1ms * (1U << draw_index(13)),
+                     .loss_probability = std::array{0.0, 0.05, 0.3}[draw_index(3)],
+                     .duplicate_probability = std::array{0.0, 0.3}[draw_index(2)]};
+  }
+
+  void check_pumps() {
+    for (const Pump* node : pumps) {
+      SCOPED_TRACE("pump " + std::to_string(to_underlying(node->identity.get_id())));
+      EXPECT_PRED1(is_strictly_increasing, node->read_numbers());
+      EXPECT_PRED1(is_strictly_increasing, read_sorted_numbers(*node));
+      if (has_lost_pump_ || has_lost_controller_disk_) continue;
+      EXPECT_THAT(node->read_numbers(MessageKind::kUnordered), testing::IsEmpty());
+      EXPECT_EQ(count_lost_messages(*node), 0U);
+    }
+  }
+
+  void check_readings() {
+    EXPECT_EQ(controller.transport->get_queued_count(), 0U);
+    EXPECT_THAT(controller.failed, testing::IsEmpty());
+    std::multiset<MessageNumber> stored;
+    std::size_t gap_count = 0;
+    for (const Pump* node : pumps) {
+      if (is_revoked(*node)) continue;
+      for (const MessageNumber number : read_sorted_numbers(*node)) stored.insert(number);
+      gap_count += count_lost_messages(*node);
+    }
+    std::size_t missing_count = 0;
+    std::size_t evicted_count = 0;
+    for (const auto& [id, number] : controller.accepted) {
+      const bool is_held =
+          controller.transport->get_message_state(kPumpId, id) != MessageState::kUnknown;
+      ASSERT_TRUE(!is_held || stored.contains(number)) << "reading " << number << " is lost";
+      evicted_count += !is_held;
+      missing_count += !stored.contains(number);
+      if (has_lost_pump_ || has_lost_controller_disk_ || queued_at_a_move_.contains(number))
+        continue;
+      ASSERT_EQ(stored.count(number), 1U) << "reading " << number;
+    }
+    if (has_lost_controller_disk_) return;
+    EXPECT_GE(gap_count, missing_count);
+    if (evicted_count == 0) {
+      EXPECT_EQ(gap_count, 0U);
+    }
+  }
+
+  std::vector<Disk> backups_;
+  Disk controller_backup_;
+  std::set<MessageNumber> queued_at_a_move_;
+  bool has_lost_pump_ = false;
+  bool has_lost_controller_disk_ = false;
+};
+
+TEST(RandomHolderTest, EachReadingIsOnAnUnrevokedPumpOrInAGap) {
+  constexpr std::uint64_t kSeedCount = 60;
+  const std::uint64_t first_seed =
+      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kSeedCount : 0;
+  for (std::uint64_t seed = first_seed; seed < first_seed + kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    HolderCampaign(seed).run_campaign();
+  }
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
