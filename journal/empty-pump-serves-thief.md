@@ -7,11 +7,15 @@ commanded it, as long as it heard no honest node.
 
 **Fix.** Two records outlive that disk. A pump's identity file now has the number of ids that were revoked before its id was issued, and
 `sites.json` lists them, besides its replaced ids. A pump that has served no controller from its disk exchanges no payload until its
-state has all of them. Any pump refuses the listed ids.
+state has all of them. Any other pump refuses the listed ids until an unlisted neighbour shows the same state.
 
 The count is of revoked ids and not the epoch, so that a move or a rotation that was signed but not submitted stops nothing.
 
 **Failed attempt.** Taking the count whenever the file is written knows more, but a recovered authority then no longer wrote identical files.
+
+**Two bugs of the first version**, found by an independent test of the fix, came from a revocation that was signed by mistake and withdrawn.
+A pump refused the listed controller for as long as it ran, and a pump that was issued in between waited for ever. Hence the unlisted neighbour,
+and `withdraw` now lowers each pump's count.
 
 **What cannot be fixed.** Take a farm with one pump and one controller, and an order that revokes the controller and is newer than the
 pump's identity and site list. A pump with an empty disk then has exactly the files, and receives exactly the frames, that it would

@@ -192,6 +192,15 @@ Result<> run_withdraw(const WithdrawOptions& options, Output& output) {
           id, new_id);
     }
     FIELDMESH_TRY(state.ledger.withdraw_revocation(id));
+    // A pump's count may include `id`, and is only a lower bound.
+    std::vector<Site> sites = state.sites;
+    for (Site& site : sites) {
+      if (site.revoked_count_at_issue == 0) continue;
+      --site.revoked_count_at_issue;
+      text += fmt::format("\nIf pump {} is not running yet, run `provision` for its new identity.",
+                          site.id);
+    }
+    replace_sites(state, sites);
   }
   FIELDMESH_TRY(SiteRegistry(state.sites, state.ledger.get_revoked_ids()).check_pump_count());
   FIELDMESH_TRY(store.save_state());

@@ -36,6 +36,12 @@ void Quarantine::run_timers() {
   if (now < get_deadline()) return;
   poll_at_ = now + kReachabilityPollInterval;
   refresh_state();
+  if (!is_active_) {
+    const auto is_unlisted = [this](NodeId id) { return !records_.revoked_ids.contains(id); };
+    if (!is_outdated_ || std::ranges::any_of(context_.network.poll_replicas(), is_unlisted))
+      end_quarantine();
+    return;
+  }
   for (const NodeId id : context_.network.poll_replicas()) add_witness(id);
   evaluate_witnesses();
   if (is_active_ && !is_outdated_ && now >= solicit_at_) solicit_next_controller(now);
@@ -70,7 +76,7 @@ void Quarantine::evaluate_witnesses() {
   const bool has_quorum =
       witness_ids_.size() >= kReplicaCount && (awaited_ids_.empty() || has_majority);
   if (!is_outdated_ && !context_.revocations.has_lost_orders() && (has_quorum || !is_restored_))
-    is_active_ = false;
+    end_quarantine();
 }
 
 /// A controller with nothing to send would otherwise stay silent for minutes.

@@ -34,16 +34,22 @@ class Quarantine {
   /// The host calls it before the node's first call. `is_restored` is true for a copied store.
   void start_quarantine(bool is_restored, FarmRecords records = {});
   /// On the operator's word.
-  void end_quarantine() { is_active_ = false; }
+  void end_quarantine() {
+    is_active_ = false;
+    records_ = {};
+  }
 
   bool is_active() const { return is_active_; }
-  /// The pump serves no device that the site list has revoked, even if it lacks the order.
+  /// The pump serves no device that the site list has revoked, until a neighbour that the list has
+  /// not revoked shows the same state. That order was then never submitted, or was withdrawn.
   bool blocks_payloads(NodeId id) const { return is_active_ || records_.revoked_ids.contains(id); }
 
   /// `id` has authenticated the pump's current state under a key of this boot.
   void add_witness(NodeId id);
   void run_timers();
-  Instant get_deadline() const { return is_active_ ? poll_at_ : kNever; }
+  Instant get_deadline() const {
+    return is_active_ || !records_.revoked_ids.empty() ? poll_at_ : kNever;
+  }
 
  private:
   /// Starts the count again if the revocation state has changed.

@@ -5,7 +5,7 @@ import os
 import shutil
 
 import pytest
-from local_mesh import LEAF, PUMP, RELAY, THIEF, wait_until
+from local_mesh import LEAF, PUMP, RELAY, ROSTER, THIEF, wait_until
 
 
 @pytest.fixture
@@ -74,7 +74,7 @@ def test_new_pump_waits_for_the_revocations_before_its_issue(
     wait_until(lambda: not local_mesh.get_status(PUMP)["quarantined"])
 
 
-def test_pump_that_seems_current_refuses_only_the_listed_thief(
+def test_pump_that_seems_current_refuses_a_listed_id_while_it_hears_no_other(
     local_mesh, run_on_node, later_export
 ):
     local_mesh.start_nodes(PUMP, RELAY)
@@ -85,7 +85,21 @@ def test_pump_that_seems_current_refuses_only_the_listed_thief(
     pump = start_pump(local_mesh)
 
     assert not local_mesh.get_status(PUMP)["quarantined"]
-    local_mesh.start_nodes(THIEF, RELAY)
-    run_on_node(RELAY, "send", "later", "--wait", "--timeout=90")
-    run_on_node(THIEF, "send", "stolen", "--wait", "--timeout=6", expected_status=1)
-    assert pump.read_inbox() == [b"honest", b"later"]
+    local_mesh.start_nodes(THIEF)
+    wait_until(lambda: local_mesh.get_status(THIEF)["routes"])
+    run_on_node(THIEF, "send", "listed", "--wait", "--timeout=6", expected_status=1)
+
+    local_mesh.start_nodes(RELAY)  # It lacks the order too, so nobody has submitted that.
+    wait_until(lambda: pump.read_inbox() == [b"honest", b"listed"])
+
+
+def test_withdrawn_revocation_does_not_hold_up_a_new_pump(local_mesh, run_fieldmesh, tmp_path):
+    shutil.copytree(local_mesh.network / "own", tmp_path / "own")
+    (tmp_path / "roster.csv").write_text(ROSTER + "9,pump,0,50,\n")
+    environment = os.environ | {"FIELDMESH_PASSPHRASE": "passphrase of the test network"}
+    for command in ("provision roster.csv", f"authority withdraw {THIEF}", "provision roster.csv"):
+        run_fieldmesh(*command.split(), "--authority=own", cwd=tmp_path, env=environment)
+
+    start_pump(local_mesh, identity=tmp_path / "identities/9.identity")
+
+    assert not local_mesh.get_status(PUMP)["quarantined"]
