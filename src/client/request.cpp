@@ -48,6 +48,8 @@ RequestFailure::RequestFailure(SendError error)
     : RequestFailure(get_error_code(error), describe_send_error(error)) {}
 
 Request::Request(std::string_view line) {
+  // The parser takes a NUL byte for the end of its input.
+  if (line.find('\0') != std::string_view::npos) reject_field("a request", "valid JSON");
   // Checking the shape during the parse bounds the time and memory that one line can take.
   std::size_t field_count = 0;
   const auto check_shape = [&field_count](int depth, Json::parse_event_t event, Json& /*value*/) {
