@@ -12,6 +12,8 @@ namespace {
 /// Lets a script run a command directly after it starts the daemon in the background.
 constexpr int kConnectAttemptCount = 20;
 constexpr auto kConnectRetryDelay = 50ms;
+constexpr const char* kPackageStateDirectory = "/var/lib/fieldmesh";
+constexpr const char* kPackageConfigurationDirectory = "/etc/fieldmesh";
 
 }  // namespace
 
@@ -64,7 +66,12 @@ Result<client::Greeting> NodeConnection::connect_socket() {
 }
 
 std::filesystem::path NodeConnection::get_site_list_path() const {
-  return socket_path_.parent_path() / kSiteListFileName;
+  const std::filesystem::path directory = socket_path_.parent_path();
+  std::error_code ignored;
+  const bool is_packaged =
+      std::filesystem::equivalent(directory / "..", kPackageStateDirectory, ignored) &&
+      !std::filesystem::exists(directory / kSiteListFileName, ignored);
+  return (is_packaged ? kPackageConfigurationDirectory : directory) / kSiteListFileName;
 }
 
 Result<std::optional<NodeId>> NodeConnection::find_device(const SelectorOptions& options) const {

@@ -33,7 +33,7 @@ class NodeConnection {
 
   [[nodiscard]] Result<client::Greeting> connect_socket();
 
-  /// Returns the path of the site list beside the socket.
+  /// Returns the path of the site list beside the socket, or else that of the systemd units.
   std::filesystem::path get_site_list_path() const;
   /// Returns nullopt without a selector. Reads the site list only for a site name, by default from
   /// the directory of the socket.

@@ -35,7 +35,7 @@ struct ValveOptions {
   bool should_wait = false;
 };
 
-/// One progress bar for the commands of all pumps. Thread-safe.
+/// The progress of the commands of all pumps, and its bar. Thread-safe.
 class OutcomeProgress {
  public:
   void add_counts(std::size_t done_count, std::size_t total_count) {
@@ -45,8 +45,25 @@ class OutcomeProgress {
     if (total_count_ > 1 && done_count + total_count > 0) report_(done_count_, total_count_);
   }
 
+  /// Returns how many commands of one pump's `result` are pending. A valve whose pump is in doubt
+  /// gets a command from two, and only one of them can arrive.
+  std::size_t record_outcomes(const Json& result) {
+    const std::scoped_lock lock(mutex_);
+    std::size_t pending_count = 0;
+    for (const Json& valve : result.at("valves")) {
+      const NodeId id = valve.at("controller");
+      if (client::is_applied(valve)) applied_ids_.insert(id);
+      if (valve.contains("command") && client::is_pending(valve["command"]) &&
+          !applied_ids_.contains(id)) {
+        ++pending_count;
+      }
+    }
+    return pending_count;
+  }
+
  private:
   std::mutex mutex_;
+  std::set<NodeId> applied_ids_;
   ProgressBar report_{"Confirmed"};
   std::size_t done_count_ = 0;
   std::size_t total_count_ = 0;
@@ -69,13 +86,17 @@ Json build_request(const ValveOptions& options) {
   return request;
 }
 
-/// A missing or damaged default site list must not prevent a close.
-Result<std::vector<Site>> load_sites(const ValveOptions& options,
-                                     const NodeConnection& connection) {
-  const auto& path = options.controller.site_list_path;
-  auto sites = load_site_list(path.value_or(connection.get_site_list_path()));
-  if (sites || path) return sites;
-  if (options.block) return make_input_error("{}; pass --sites", sites.error().message);
+/// A missing or damaged default site list, or another farm's, must not prevent a close by id or of
+/// all valves.
+Result<std::vector<Site>> load_sites(const ValveOptions& options, const NodeConnection& connection,
+                                     NodeId pump_id) {
+  const auto& [selector, given_path] = options.controller;
+  const std::string path = given_path.value_or(connection.get_site_list_path());
+  auto sites = load_site_list(path);
+  if (sites ? client::contains_pump(*sites, pump_id) : given_path.has_value()) return sites;
+  if (sites) sites = make_input_error("{} does not contain pump {}", path, pump_id);
+  if (options.block || (selector && is_site_name(*selector)))
+    return make_input_error("{}; pass --sites", sites.error().message);
   return std::vector<Site>{};
 }
 
@@ -87,9 +108,10 @@ void wait_for_outcomes(client::ValveClient& valves, double timeout_s, OutcomePro
   progress.add_counts(0, pending_count);
   while (pending_count > 0) {
     std::this_thread::sleep_for(kPollInterval + pending_count * kPollIntervalPerValve);
+    const bool is_connected = valves.update_outcomes(result).has_value();
     const std::size_t previous_count =
-        std::exchange(pending_count, valves.update_outcomes(result).value_or(0));
-    if (std::chrono::steady_clock::now() >= deadline) pending_count = 0;
+        std::exchange(pending_count, progress.record_outcomes(result));
+    if (!is_connected || std::chrono::steady_clock::now() >= deadline) pending_count = 0;
     progress.add_counts(previous_count - pending_count, 0);
   }
 }
@@ -99,7 +121,8 @@ Result<Json> command_pump_group(const ValveOptions& options, const std::string& 
   NodeConnection connection({socket_path, options.timeout_s});
   FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
   FIELDMESH_TRY(check_pump_role(greeting));
-  FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites, load_sites(options, connection));
+  FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites,
+                       load_sites(options, connection, greeting.node));
   client::ValveClient valves = connection.create_valve_client(greeting.node, sites);
   FIELDMESH_TRY_ASSIGN(Json result, valves.send_to_group(options.block, build_request(options))
                                         .map_error(NodeConnection::convert_error));
@@ -116,7 +139,11 @@ Result<> check_group_result(const ValveOptions& options, const Json& result) {
     return make_failure("{} of {} valves failed or have not confirmed; see the list", failed_count,
                         total_count);
   }
-  if (!counts.contains("remaining") || options.method == "valve_status") return {};
+  if (options.method == "valve_status") return {};
+  if (!result.at("has_site_list")) {
+    return make_failure("no usable sites.json shows whether further valves remain; pass --sites");
+  }
+  if (!counts.contains("remaining")) return {};
   return make_failure("{} valve(s) belong to other pumps; give a --socket for each pump",
                       counts.at("remaining").dump());
 }
@@ -210,7 +237,8 @@ Result<> run_valve_command(const ValveOptions& options, Output& output) {
   if (!controller) {
     return make_input_error("on a pump, give the controller's id or site name, or --block");
   }
-  FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites, load_sites(options, connection));
+  FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites,
+                       load_sites(options, connection, greeting.node));
   client::ValveClient valves = connection.create_valve_client(greeting.node, sites);
   Json request = build_request(options);
   request["controller"] = *controller;
@@ -280,9 +308,23 @@ ValveOptions& add_valve_options(CLI::App& command) {
   return options;
 }
 
+void add_request_id_option(CLI::App& command, ValveOptions& options) {
+  // JSON would replace invalid bytes, and so make different ids equal.
+  const auto check_encoding = [](const std::string& id) {
+    try {
+      std::ignore = Json(id).dump();
+      return "";
+    } catch (const Json::type_error&) {
+      return "the id must be valid UTF-8";
+    }
+  };
+  command.add_option("--request-id", options.request_id, "A retry with the same id sends nothing")
+      ->check(check_encoding);
+}
+
 ValveOptions& add_action_options(CLI::App& command) {
   ValveOptions& options = add_valve_options(command);
-  command.add_option("--request-id", options.request_id, "A retry with the same id sends nothing");
+  add_request_id_option(command, options);
   command.add_flag("--wait", options.should_wait, "Wait until each controller reports the outcome");
   return options;
 }
@@ -304,7 +346,8 @@ void add_valve_command(CLI::App& parent) {
 
   add_action_options(*valve.add_subcommand("close", "Close a valve, a block or all valves"));
 
-  add_valve_options(*valve.add_subcommand("cancel", "Withdraw a valve's queued commands"));
+  CLI::App& cancel = *valve.add_subcommand("cancel", "Withdraw a valve's queued commands");
+  add_request_id_option(cancel, add_valve_options(cancel));
   add_valve_options(*valve.add_subcommand(
       "status", "Show a valve's position, and on a pump its recent commands"));
 }

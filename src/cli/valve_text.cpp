@@ -2,6 +2,8 @@
 
 #include <fmt/chrono.h>
 
+#include <set>
+
 namespace fieldmesh {
 namespace {
 
@@ -43,7 +45,9 @@ std::string describe_valve_state(const Json& state) {
 
 std::string describe_valve_group(const Json& result) {
   std::string text;
+  std::set<NodeId> ids;
   for (const Json& valve : result.at("valves")) {
+    ids.insert(valve.at("controller").get<NodeId>());
     text += format_device(valve.at("controller"), valve.at("site")) + ": ";
     if (valve.contains("error")) text += "error: " + valve["error"].value("message", "");
     if (valve.contains("command")) text += valve["command"].value("state", "");
@@ -51,12 +55,13 @@ std::string describe_valve_group(const Json& result) {
     text += '\n';
   }
   for (const Json& pump : result.at("remaining_pumps")) {
+    ids.merge(pump.at("controllers").get<std::set<NodeId>>());
     text +=
         fmt::format("Remaining on pump {}: {} valve(s)\n",
                     format_device(pump.at("pump"), pump.at("site")), pump.at("controllers").size());
   }
-  text += fmt::format("Valves: {}",
-                      result.at("valves").size() + result.at("counts").value("remaining", 0U));
+  if (!result.at("has_site_list")) text += "No site list: further valves may remain\n";
+  text += fmt::format("Valves: {}", ids.size());
   for (const auto& [name, count] : result.at("counts").items()) {
     text += fmt::format(", {} {}", count.dump(), name);
   }

@@ -9,7 +9,7 @@
 namespace fieldmesh::client {
 namespace {
 
-/// Leaves room for a slash and a controller's id.
+/// Leaves room for a separator and a controller's id.
 constexpr std::size_t kMaxGroupRequestIdBytes = 119;
 constexpr std::size_t kMaxSuggestedBlockCount = 20;
 
@@ -31,13 +31,16 @@ struct RemainingPump {
 };
 using RemainingPumps = std::map<NodeId, RemainingPump>;
 
-Json make_group_result(const Json& block, const RemainingPumps& remaining) {
+Json make_group_result(const Json& block, const RemainingPumps& remaining, bool has_site_list) {
   Json pumps = Json::array();
   for (const auto& [id, pump] : remaining) {
     pumps.push_back({{"pump", id}, {"site", pump.site}, {"controllers", pump.controllers}});
   }
-  return {
-      {"block", block}, {"counts", nullptr}, {"valves", Json::array()}, {"remaining_pumps", pumps}};
+  return {{"block", block},
+          {"counts", nullptr},
+          {"valves", Json::array()},
+          {"remaining_pumps", pumps},
+          {"has_site_list", has_site_list}};
 }
 
 void count_valves(Json& result) {
@@ -56,30 +59,78 @@ void count_valves(Json& result) {
   result["counts"] = counts;
 }
 
+/// Of two pumps' entries for one valve, the one with the higher rank describes it.
+std::pair<bool, bool> rank_valve(const Json& valve) {
+  const bool is_open =
+      valve.contains("valve_state") && valve["valve_state"].at("position") == "open";
+  return {is_applied(valve) || is_open, !valve.contains("assigned_pump")};
+}
+
 }  // namespace
 
+bool contains_pump(const std::vector<Site>& sites, NodeId pump_id) {
+  return std::ranges::any_of(sites, [pump_id](const Site& site) {
+    return site.role == Role::kPump &&
+           (site.id == pump_id || std::ranges::count(site.replaced_ids, pump_id) > 0);
+  });
+}
+
+Reply<std::vector<const Site*>> select_group_sites(const ValveGroup& group,
+                                                   const std::vector<Site>& sites) {
+  const auto search_key = fold_name(group.value_or(""));
+  std::map<std::wstring, std::vector<const Site*>> blocks;
+  for (const Site& site : sites) {
+    if (site.role != Role::kController) continue;
+    if (!group) {
+      blocks[{}].push_back(&site);
+    } else if (!site.block.empty() && fold_name(site.block) == search_key) {
+      blocks[fold_block_name(site.block)].push_back(&site);
+    }
+  }
+  if (!group) return blocks[{}];
+  if (blocks.size() == 1) return blocks.begin()->second;
+  if (const auto block = blocks.find(fold_block_name(*group)); block != blocks.end())
+    return block->second;
+  return tl::unexpected(describe_unknown_block(*group, sites));
+}
+
+// The ASCII unit separator keeps these ids apart from those that clients give to single commands.
+std::string make_member_request_id(std::string_view group_id, NodeId controller) {
+  return fmt::format("{}\x1f{}", group_id, controller);
+}
+
 Json merge_group_results(const std::vector<Json>& results) {
-  std::multimap<NodeId, const Json*> valves;
+  std::map<NodeId, const Json*> valves;
+  std::set<NodeId> covered_ids;
+  bool has_site_list = false;
   for (const Json& result : results) {
+    has_site_list = has_site_list || result.at("has_site_list").get<bool>();
     for (const Json& valve : result.at("valves")) {
-      valves.emplace(valve.at("controller").get<NodeId>(), &valve);
+      const NodeId id = valve.at("controller");
+      const Json*& entry = valves[id];
+      if (entry == nullptr || rank_valve(valve) > rank_valve(*entry)) entry = &valve;
+      if (is_applied(valve) || !valve.contains("assigned_pump")) covered_ids.insert(id);
     }
   }
   RemainingPumps remaining;
   for (const Json& result : results) {
     for (const Json& pump : result.at("remaining_pumps")) {
       for (const NodeId id : pump.at("controllers").get<std::vector<NodeId>>()) {
-        if (valves.contains(id)) continue;
+        if (covered_ids.contains(id)) continue;
         RemainingPump& entry = remaining[pump.at("pump").get<NodeId>()];
         entry.site = pump.at("site");
         entry.controllers.insert(id);
       }
     }
   }
-  Json merged = make_group_result(results.front().at("block"), remaining);
+  Json merged = make_group_result(results.front().at("block"), remaining, has_site_list);
   for (const auto& [id, valve] : valves) merged["valves"].push_back(*valve);
   count_valves(merged);
   return merged;
+}
+
+bool is_applied(const Json& valve) {
+  return valve.contains("command") && valve["command"].at("state") == "applied";
 }
 
 bool is_pending(const Json& command) {
@@ -89,9 +140,10 @@ bool is_pending(const Json& command) {
 Reply<void> ValveClient::check_controller(NodeId controller, const Json& request) {
   const auto site = std::ranges::find(sites_, controller, &Site::id);
   if (site != sites_.end() && site->pump_id == pump_id_) return {};
-  if (site == sites_.end() && request.at("method") == "valve_status") return {};
+  const bool is_unlisted_status = site == sites_.end() && request.at("method") == "valve_status";
+  if (is_unlisted_status && sites_.empty()) return {};
   FIELDMESH_TRY_ASSIGN(const std::set<NodeId> own_ids, list_own_controllers());
-  if (own_ids.contains(controller)) return {};
+  if (own_ids.contains(controller) || (is_unlisted_status && has_history(controller))) return {};
   return tl::unexpected(
       describe_foreign_controller(controller, site == sites_.end() ? nullptr : &*site));
 }
@@ -111,7 +163,7 @@ Reply<Json> ValveClient::send_to_group(const ValveGroup& group, const Json& requ
     const NodeId controller = valve.at("controller");
     requests.emplace_back(request)["controller"] = controller;
     if (!request_id.empty())
-      requests.back()["request_id"] = fmt::format("{}/{}", request_id, controller);
+      requests.back()["request_id"] = make_member_request_id(request_id, controller);
   }
 
   std::vector<Reply<Json>> replies = client_.send_requests(timeout_, requests);
@@ -135,7 +187,7 @@ Reply<Json> ValveClient::send_to_group(const ValveGroup& group, const Json& requ
   return result;
 }
 
-Reply<std::size_t> ValveClient::update_outcomes(Json& result) {
+Reply<void> ValveClient::update_outcomes(Json& result) {
   std::vector<Json*> commands;
   std::vector<Json> requests;
   for (Json& valve : result.at("valves")) {
@@ -146,15 +198,13 @@ Reply<std::size_t> ValveClient::update_outcomes(Json& result) {
                         {"message_id", commands.back()->at("message_id")}});
   }
   std::vector<Reply<Json>> replies = client_.send_requests(timeout_, requests);
-  Reply<std::size_t> pending_count = 0;
-  for (std::size_t index = 0; pending_count && index < replies.size(); ++index) {
-    pending_count = replies[index].map([&](const Json& status) {
-      *commands[index] = status.at("commands").at(0);
-      return *pending_count + (is_pending(*commands[index]) ? 1 : 0);
-    });
+  Reply<void> outcome;
+  for (std::size_t index = 0; outcome && index < replies.size(); ++index) {
+    outcome = replies[index].map(
+        [&](const Json& status) { *commands[index] = status.at("commands").at(0); });
   }
   count_valves(result);
-  return pending_count;
+  return outcome;
 }
 
 NodeId ValveClient::find_pump(const Site& site) const {
@@ -180,35 +230,62 @@ Reply<std::set<NodeId>> ValveClient::list_own_controllers() {
   return ids;
 }
 
-Reply<Json> ValveClient::select_valves(const ValveGroup& group) {
-  FIELDMESH_TRY_ASSIGN(const std::set<NodeId> own_ids, list_own_controllers());
-  std::map<NodeId, const Site*> members;
-  if (!group) {
-    for (const NodeId id : own_ids) members[id] = nullptr;
+Reply<std::map<NodeId, NodeId>> ValveClient::list_foreign_controllers() {
+  std::map<NodeId, NodeId> pump_ids;
+  for (Json first_id = 1; !first_id.is_null();) {
+    const Json request{{"method", "heard_devices"}, {"first", first_id}};
+    FIELDMESH_TRY_ASSIGN(const Json page,
+                         client_.call_method<Json>(timeout_, &NodeClient::send_request, request));
+    for (const Json& device : page.at("devices")) {
+      if (!device.at(1).is_null() && device.at(1).get<NodeId>() != pump_id_)
+        pump_ids.emplace(device.at(0), device.at(1));
+    }
+    first_id = page.at("next");
   }
-  const auto block_key = fold_name(group.value_or(""));
+  return pump_ids;
+}
+
+bool ValveClient::has_history(NodeId controller) {
+  if (revoked_ids_.contains(controller)) return true;
+  const Json request{{"method", "valve_status"}, {"controller", controller}};
+  const auto status = client_.call_method<Json>(timeout_, &NodeClient::send_request, request);
+  return !status || !status->at("commands").empty();
+}
+
+Reply<Json> ValveClient::select_valves(const ValveGroup& group) {
+  FIELDMESH_TRY_ASSIGN(const auto group_sites, select_group_sites(group, sites_));
+  FIELDMESH_TRY_ASSIGN(const std::set<NodeId> own_ids, list_own_controllers());
+  // These cover an installed spare and an outdated site list. A failure must not prevent a close.
+  auto foreign_ids = list_foreign_controllers().value_or(std::map<NodeId, NodeId>{});
+  std::map<NodeId, Json> members;
+  if (!group) {
+    for (const NodeId id : own_ids) members[id] = {{"controller", id}, {"site", ""}};
+  }
   RemainingPumps remaining;
-  bool is_known_block = false;
-  for (const Site& site : sites_) {
-    if (site.role != Role::kController) continue;
-    if (group && (site.block.empty() || fold_name(site.block) != block_key)) continue;
-    is_known_block = true;
-    if (own_ids.contains(site.id)) {
-      members[site.id] = &site;
-    } else if (!site.is_spare && !revoked_ids_.contains(site.id)) {
-      remaining[find_pump(site)].controllers.insert(site.id);
+  for (const Site* site : group_sites) {
+    const bool is_own = own_ids.contains(site->id);
+    if (is_own) members[site->id] = {{"controller", site->id}, {"site", site->name}};
+    const auto foreign = foreign_ids.extract(site->id);
+    if (revoked_ids_.contains(site->id)) continue;
+    if (site->is_spare) {
+      if (foreign && !is_own) remaining[foreign.mapped()].controllers.insert(site->id);
+    } else if (const NodeId pump_id = find_pump(*site); pump_id != pump_id_) {
+      remaining[pump_id].controllers.insert(site->id);
+      if (is_own) members[site->id]["assigned_pump"] = pump_id;
     }
   }
-  if (group && !is_known_block) return tl::unexpected(describe_unknown_block(*group, sites_));
+  for (const auto& [id, pump_id] : foreign_ids) {
+    if (!group && !own_ids.contains(id) && !revoked_ids_.contains(id))
+      remaining[pump_id].controllers.insert(id);
+  }
   for (auto& [id, pump] : remaining) {
     const auto site = std::ranges::find(sites_, id, &Site::id);
     if (site != sites_.end()) pump.site = site->name;
   }
 
-  Json result = make_group_result(group ? Json(*group) : Json(), remaining);
-  for (const auto& [id, site] : members) {
-    result["valves"].push_back({{"controller", id}, {"site", site ? site->name : ""}});
-  }
+  Json result =
+      make_group_result(group ? Json(*group) : Json(), remaining, contains_pump(sites_, pump_id_));
+  for (auto& [id, member] : members) result["valves"].push_back(std::move(member));
   return result;
 }
 

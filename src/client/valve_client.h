@@ -14,7 +14,7 @@ namespace fieldmesh::client {
 using ValveGroup = std::optional<std::string>;
 
 /// Each valve gets an ordinary command of its own, so a group has no state on the pump. A group's
-/// result is {"block", "counts", "valves", "remaining_pumps"}, as docs/valves.md specifies.
+/// result is {"block", "counts", "valves", "remaining_pumps", "has_site_list"}; see docs/valves.md.
 class ValveClient {
  public:
   /// `client` is connected to the pump `pump_id`. It and `sites` must outlive this object.
@@ -23,21 +23,25 @@ class ValveClient {
       : client_(client), timeout_(timeout), pump_id_(pump_id), sites_(sites) {}
 
   /// Fails unless the site list or a move gives `controller` to this pump, or the pump has heard
-  /// from it. The node itself would queue a command for any id forever, and report another pump's
-  /// open valve as closed. A status `request` may also name an id that the site list lacks.
+  /// from it. The node itself would queue a command for any id forever. A status `request` may also
+  /// name an id that is revoked or has commands, or any id if there is no site list.
   [[nodiscard]] Reply<void> check_controller(NodeId controller, const Json& request);
   /// Sends `request`, which names no controller, for each valve. A `request_id` covers them all.
   [[nodiscard]] Reply<Json> send_to_group(const ValveGroup& group, const Json& request);
-  /// Reloads the commands in `result` that have no outcome yet, and returns how many remain.
-  [[nodiscard]] Reply<std::size_t> update_outcomes(Json& result);
+  /// Reloads the commands in `result` that have no outcome yet.
+  [[nodiscard]] Reply<void> update_outcomes(Json& result);
 
  private:
   /// Returns the pump that the site list and `assignments_` give `site`; kNoNode for a pump's site.
   NodeId find_pump(const Site& site) const;
   /// Also loads `assignments_` and `revoked_ids_`.
   Reply<std::set<NodeId>> list_own_controllers();
+  /// Maps each controller that another pump has heard to that pump.
+  Reply<std::map<NodeId, NodeId>> list_foreign_controllers();
+  bool has_history(NodeId controller);
   /// Returns a result without outcomes: this pump's members in "valves", and the other unrevoked
-  /// ones in "remaining_pumps".
+  /// ones in "remaining_pumps". A valve that this pump has heard and the site list gives to another
+  /// may be at either, so it is in both, with "assigned_pump".
   Reply<Json> select_valves(const ValveGroup& group);
   RequestError describe_foreign_controller(NodeId controller, const Site* site) const;
 
@@ -49,9 +53,24 @@ class ValveClient {
   std::set<NodeId> revoked_ids_;
 };
 
-/// Combines the results of one request on several pumps. A valve remains unless some pump has
-/// listed it, even if the pumps disagree on its owner. Requires a non-empty `results`.
+/// True if `sites` is a list of the farm of `pump_id`.
+bool contains_pump(const std::vector<Site>& sites, NodeId pump_id);
+
+/// Returns the controllers' sites in `group`. A name may omit accents and apostrophes, unless that
+/// makes it match several blocks.
+Reply<std::vector<const Site*>> select_group_sites(const ValveGroup& group,
+                                                   const std::vector<Site>& sites);
+
+/// Returns the request id of one valve's command in a group.
+std::string make_member_request_id(std::string_view group_id, NodeId controller);
+
+/// Combines the results of one request on several pumps, with one entry for each valve. A valve
+/// remains unless its own pump has listed it or it has applied the command. Requires a non-empty
+/// `results`.
 Json merge_group_results(const std::vector<Json>& results);
+
+/// True if `valve`, an entry of a group's result, has applied its command.
+bool is_applied(const Json& valve);
 
 /// True until a valve command has an outcome.
 bool is_pending(const Json& command);

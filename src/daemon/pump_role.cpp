@@ -229,7 +229,13 @@ class PumpRole final : public NodeRole {
     for (const ControllerStatus& controller : node_.list_controllers()) {
       if (!controller.is_moved_away) ids.insert(controller.id);
     }
-    for (const Command& command : store_.load_queued_commands()) ids.insert(command.destination);
+    for (const Command& command : store_.load_queued_commands()) {
+      // A close of all valves must withdraw every open, even one for a controller never heard.
+      if (command.kind == MessageKind::kValve &&
+          make_valve_status(command).command.action == ValveAction::kOpen) {
+        ids.insert(command.destination);
+      }
+    }
     ids.erase(ids.begin(), ids.upper_bound(after));
     while (ids.size() > kControllerPageSize) ids.erase(std::prev(ids.end()));
     return {{"controllers", ids}};

@@ -12,10 +12,10 @@ namespace {
 constexpr std::u16string_view kApostrophes = u"'`´ʻʼ‘’′";
 constexpr std::wstring_view kQuotationMarks = L"\"“”„";
 
-icu::UnicodeString decompose_name(std::string_view name) {
+icu::UnicodeString decompose_name(std::string_view name, const icu::UnicodeString& replacement) {
   auto text = icu::UnicodeString::fromUTF8(name);
   for (const char16_t apostrophe : kApostrophes)
-    text.findAndReplace(icu::UnicodeString(apostrophe), {});
+    text.findAndReplace(icu::UnicodeString(apostrophe), replacement);
   UErrorCode error = U_ZERO_ERROR;
   return icu::Normalizer2::getNFKDInstance(error)->normalize(text, error);
 }
@@ -39,6 +39,21 @@ std::wstring transliterate_letter(wchar_t letter) {
   return spelling == kSpellings.end() ? std::wstring(1, letter) : spelling->second;
 }
 
+/// Joins the words of `text` with single spaces, and passes their characters through `convert`.
+std::wstring build_key(const icu::UnicodeString& text, std::wstring (*convert)(UChar32)) {
+  std::wstring key;
+  for (std::int32_t index = 0; index < text.length(); index = text.moveIndex32(index, 1)) {
+    const UChar32 character = text.char32At(index);
+    if (!is_separator(character)) {
+      key += convert(character);
+    } else if (!key.empty() && !key.ends_with(L' ')) {
+      key += L' ';
+    }
+  }
+  if (key.ends_with(L' ')) key.pop_back();
+  return key;
+}
+
 }  // namespace
 
 std::size_t count_characters(std::string_view text) {
@@ -49,18 +64,15 @@ std::size_t count_characters(std::string_view text) {
 }
 
 std::wstring fold_name(std::string_view name) {
-  const icu::UnicodeString text = decompose_name(name);
-  std::wstring key;
-  for (std::int32_t index = 0; index < text.length(); index = text.moveIndex32(index, 1)) {
-    const UChar32 character = text.char32At(index);
-    if (is_separator(character)) {
-      if (!key.empty() && !key.ends_with(L' ')) key += L' ';
-    } else if (!is_ignored(character)) {
-      key += transliterate_letter(u_tolower(character));
-    }
-  }
-  if (key.ends_with(L' ')) key.pop_back();
-  return key;
+  return build_key(decompose_name(name, {}), [](UChar32 character) {
+    return is_ignored(character) ? L"" : transliterate_letter(u_tolower(character));
+  });
+}
+
+std::wstring fold_block_name(std::string_view name) {
+  return build_key(decompose_name(name, u"'").foldCase(), [](UChar32 character) {
+    return u_charType(character) == U_FORMAT_CHAR ? L"" : std::wstring(1, character);
+  });
 }
 
 }  // namespace fieldmesh

@@ -202,7 +202,8 @@ def test_cancel_empties_the_queue_across_a_restart(local_mesh, run_on_node):
 def test_close_of_all_valves_supersedes_an_open_for_an_unseen_controller(local_mesh, run_on_node):
     local_mesh.start_nodes(PUMP)
     local_mesh.connect_client(PUMP).call_method("valve_open", controller=RELAY, duration_s=60)
-    run_on_node(PUMP, "valve", "close", "--all")
+    result = run_on_node(PUMP, "valve", "close", "--all", expected_status=1)
+    assert f"{RELAY}: queued\nNo site list" in result.stdout
     wait_until(lambda: "60 s: cancelled" in run_on_node(PUMP, "valve", "status", RELAY).stdout)
 
 

@@ -1,5 +1,6 @@
 #include "station/service/command_delay.h"
 
+#include "client/valve_client.h"
 #include "station/system_wall_clock.h"
 
 namespace fieldmesh::station {
@@ -35,7 +36,7 @@ void CommandChannel::apply_delay(const SqlitePumpStore& store,
   std::optional<NodeId> superseded;
   for (const NodeId controller : controllers) {
     const std::string stored_id =
-        request.contains("controller") ? id : fmt::format("{}/{}", id, controller);
+        request.contains("controller") ? id : client::make_member_request_id(id, controller);
     is_retry = is_retry || store.find_request(stored_id) || store.find_cancel(stored_id);
     for (const Command& command : store.list_valve_commands(controller, kMaxComparedCommandCount)) {
       if (command.created_at >= now - delay && command.created_at <= now + kMinDelay &&

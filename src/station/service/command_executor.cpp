@@ -32,17 +32,16 @@ void add_request_id(const std::optional<std::string>& id, Json& request) {
   if (id && request.at("method") != "valve_status") request["request_id"] = *id;
 }
 
-std::vector<NodeId> list_members(const std::optional<std::string>& block, const SiteIndex& sites) {
-  const auto key = fold_name(block.value_or(""));
-  std::vector<NodeId> ids;
-  for (const Site& site : sites.get_sites()) {
-    if (!block || fold_name(site.block) == key) ids.push_back(site.id);
-  }
-  return ids;
-}
-
 [[noreturn]] void throw_request_error(const client::RequestError& error) {
   throw ServiceError(error.code, "{}", error.message);
+}
+
+std::vector<NodeId> list_members(const std::optional<std::string>& block, const SiteIndex& sites) {
+  const auto members = client::select_group_sites(block, sites.get_sites());
+  if (!members) throw_request_error(members.error());
+  std::vector<NodeId> ids;
+  for (const Site* site : *members) ids.push_back(site->id);
+  return ids;
 }
 
 }  // namespace
@@ -94,12 +93,15 @@ Json CommandExecutor::execute_group_command(CommandChannel& channel,
 Json CommandExecutor::send_to_group(const std::optional<std::string>& block, Json request,
                                     const CommandChannel* channel) {
   PumpClient pump(directory_);
-  const auto sites = sites_.get_snapshot().index;
+  const auto [sites, error] = sites_.get_snapshot();
   if (channel && channel->is_delayed(request))
     channel->apply_delay(directory_.open_store(), list_members(block, *sites), request);
-  return *pump.create_valve_client(sites->get_sites())
-              .send_to_group(block, request)
-              .or_else(throw_request_error);
+  Json result = *pump.create_valve_client(sites->get_sites())
+                     .send_to_group(block, request)
+                     .or_else(throw_request_error);
+  // An unreadable newer list may have further valves.
+  if (error) result["has_site_list"] = false;
+  return result;
 }
 
 }  // namespace fieldmesh::station

@@ -1,0 +1,14 @@
+# A close was dropped as a duplicate of a block's command
+
+**Found by** an independent test of the clients and connectors.
+
+**Symptom.** After a block's close with the id `night` and an open, a close of valve 2 with the new id `night/2` was
+answered as a duplicate, and the valve stayed open.
+
+**Cause.** A member's id was the group's, a slash and the controller, which clients also write.
+
+**Fix.** The separator is the control character U+001F, and is documented.
+
+**Cost.** A group's command from before the upgrade is not recognised when it is repeated after it.
+
+**Test.** `test_single_id_never_equals_that_of_a_group_member` in `tests/blackbox/test_group_coverage.py`.
