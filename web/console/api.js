@@ -4,12 +4,12 @@ import { loadToken, promptForToken } from "./token.js";
 
 const READ_TIMEOUT_MS = 8000;
 const WRITE_TIMEOUT_MS = 25000;
-const REPEAT_INTERVAL_MS = 2000;
 // A pump sends a close even if it cannot store it.
-const UNKNOWN_OUTCOME_CODES =
-  ["unreachable", "timed_out", "connection_lost", "internal_error", "storage_failure"];
+const UNKNOWN_OUTCOME_CODES = [
+  "unreachable", "timed_out", "connection_lost", "internal_error", "storage_failure", "unconfirmed",
+];
 
-class ApiError extends Error {
+export class ApiError extends Error {
   /** @param {{code: string, message: string}} error */
   constructor({ code, message }) {
     super(code === "not_connected" ? "the pump’s fieldmeshd does not answer" : message);
@@ -52,14 +52,24 @@ async function fetchJson(path, options = {}, timeoutMs = READ_TIMEOUT_MS) {
   return body;
 }
 
+/** @type {Promise<string> | undefined} */
+let tokenPrompt;
+
+/** @param {string} errorMessage Concurrent requests share the first one's prompt. */
+function requestToken(errorMessage) {
+  tokenPrompt =
+    tokenPrompt || promptForToken(errorMessage).finally(() => (tokenPrompt = undefined));
+  return tokenPrompt;
+}
+
 /**
  * Prompts for the token until the station accepts one or the user cancels.
  * @param {string} path
  * @param {object} parameters
  */
-async function postJson(path, parameters) {
+export async function postJson(path, parameters) {
   const body = JSON.stringify(parameters);
-  let token = loadToken() || (await promptForToken(""));
+  let token = loadToken() || (await requestToken(""));
   while (token) {
     const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
     try {
@@ -67,7 +77,7 @@ async function postJson(path, parameters) {
     } catch (error) {
       if (!hasErrorCode(error, "unauthorized")) throw error;
     }
-    token = await promptForToken("The station refused that token.");
+    token = await requestToken("The station refused that token.");
   }
   throw new ApiError({ code: "unauthorized", message: "it needs the station token" });
 }
@@ -110,44 +120,6 @@ export async function fetchValveCommands(controllerId) {
  */
 export async function fetchLatestReadings(controllerId, limit) {
   return (await fetchJson(`readings?site=${controllerId}&order=newest&limit=${limit}`)).readings;
-}
-
-let lastCommand = { key: "", id: "", repeatsUntilMs: 0 };
-
-/**
- * The station deduplicates by id. A command keeps its id if it is repeated at once, as by a double
- * click or by the browser after a connection reset.
- * @param {string} path
- * @param {object} request
- */
-async function postCommand(path, request) {
-  const key = JSON.stringify([path, request]);
-  if (key !== lastCommand.key || performance.now() > lastCommand.repeatsUntilMs) {
-    const id = crypto.getRandomValues(new Uint32Array(4)).join("-");
-    lastCommand = { key, id, repeatsUntilMs: Infinity };
-  }
-  const command = lastCommand;
-  try {
-    return await postJson(path, { ...request, id: command.id });
-  } finally {
-    command.repeatsUntilMs = performance.now() + REPEAT_INTERVAL_MS;
-  }
-}
-
-/**
- * @param {number} controllerId
- * @param {import("./types").ValveRequest} request
- */
-export async function sendValveCommand(controllerId, request) {
-  await postCommand(`controllers/${controllerId}/valve`, request);
-}
-
-/**
- * @param {import("./types").GroupRequest} request
- * @returns {Promise<import("./types").GroupResult>}
- */
-export function sendGroupCommand(request) {
-  return postCommand("valves", request);
 }
 
 /**

@@ -1,22 +1,37 @@
 // Opens or closes a block, or closes every valve, and follows each valve's outcome.
 
 import { getElement } from "../shared/elements.js";
-import { foldName } from "../shared/search.js";
-import { isRefusal, sendGroupCommand } from "./api.js";
+import { foldBlockName } from "../shared/search.js";
+import { ApiError } from "./api.js";
 import { addClickListener, addSubmitListener, renderItems, setText, setTextById } from "./dom.js";
-import { formatCount, formatError, formatName, formatNumber } from "./format.js";
+import { formatCount, formatName, formatNumber } from "./format.js";
+import { describeFailure, sendValveCommand } from "./valve_commands.js";
 import { COMMAND_TONES, describeValve } from "./valves.js";
 
 /** @typedef {import("./types").Controller} Controller */
 /** @typedef {import("./types").GroupMember} GroupMember */
+
+/** @type {{title: string, status: string} & import("./types").GroupResult} */
+const NO_COMMAND = { title: "", status: "", valves: [], remaining_pumps: [], has_site_list: true };
+
+/**
+ * @param {string} title
+ * @param {import("./types").GroupResult} result
+ */
+function describeIncompleteResult(title, { valves, has_site_list }) {
+  const failedCount = valves.filter(({ error }) => error).length;
+  if (failedCount > 0) return `“${title}” failed for ${formatCount(failedCount, "valve")}.`;
+  return has_site_list ? "" : `“${title}” may have missed valves: sites.json is unusable.`;
+}
 
 /**
  * @param {GroupMember} member
  * @param {Controller | undefined} controller
  * @returns {{label: string, tone: import("./types").Tone, isConfirmed?: boolean}}
  */
-function describeOutcome({ command, error }, controller) {
-  if (error) return { label: error.message, tone: "critical" };
+function describeOutcome({ command, error, assigned_pump }, controller) {
+  if (error) return { label: `Command ${describeFailure(new ApiError(error))}`, tone: "critical" };
+  if (assigned_pump) return { label: `Assigned to pump ${assigned_pump}`, tone: "warning" };
   const latest = controller && controller.valve;
   if (!controller || !command || !latest) return { label: "Waiting…", tone: "neutral" };
   const position = describeValve(controller.valve_state);
@@ -33,13 +48,18 @@ export class BlockDialog {
     this.onSent = onSent;
     /** @type {Map<number, Controller>} */
     this.controllers = new Map();
-    /** @type {{title: string} & import("./types").GroupResult} */
-    this.lastCommand = { title: "", valves: [], remaining_pumps: [] };
+    this.lastCommand = NO_COMMAND;
+    /** @type {Map<string, {message: string}>} By block; the empty key is for all valves. */
+    this.failures = new Map();
     this.select = getElement("blocks", HTMLSelectElement);
 
     const dialog = getElement("block-dialog", HTMLDialogElement);
     const duration = getElement("block-duration", HTMLInputElement);
-    addClickListener("show-block-dialog", () => dialog.showModal());
+    addClickListener("show-block-dialog", () => {
+      dialog.showModal();
+      this.renderFailures();
+    });
+    dialog.addEventListener("close", () => this.renderFailures());
     addClickListener("hide-block-dialog", () => dialog.close());
     addSubmitListener("block-form", () => this.sendCommand(`Open ${this.select.value}`,
       { action: "open", duration_s: duration.valueAsNumber * 60, block: this.select.value }));
@@ -61,8 +81,8 @@ export class BlockDialog {
     const blocks = new Map();
     for (const { block: name, state } of this.controllers.values()) {
       if (!name || state === "revoked") continue;
-      const block = blocks.get(foldName(name)) || { name, count: 0 };
-      blocks.set(foldName(name), { ...block, count: block.count + 1 });
+      const block = blocks.get(foldBlockName(name)) || { name, count: 0 };
+      blocks.set(foldBlockName(name), { ...block, count: block.count + 1 });
     }
     const options = [...blocks.values()]
       .sort((left, right) => left.name.localeCompare(right.name, undefined, { numeric: true }))
@@ -78,7 +98,7 @@ export class BlockDialog {
   }
 
   renderOutcomes() {
-    const { title, valves: members, remaining_pumps: pumps } = this.lastCommand;
+    const { title, status, valves: members, remaining_pumps: pumps } = this.lastCommand;
     const outcomes = members.map((member) => ({
       id: member.controller,
       site: member.site,
@@ -92,12 +112,20 @@ export class BlockDialog {
     });
     Object.assign(getElement("block-progress", HTMLProgressElement),
       { hidden: !title, max: members.length, value: confirmed.length });
-    setTextById("block-summary", title && `${title}: ${formatNumber(confirmed.length)} of ` +
-      `${formatCount(members.length, "valve")} confirmed on this pump.`);
+    const summary = title && `${title}: ${formatNumber(confirmed.length)} of ` +
+      `${formatCount(members.length, "valve")} confirmed on this pump.`;
+    setTextById("block-summary", `${summary} ${status}`.trim());
     const remaining = pumps.map(({ pump, site, controllers }) =>
       `${site || `pump ${pump}`} (${formatCount(controllers.length, "valve")})`).join(", ");
     setTextById("block-remaining", remaining &&
       `Other pumps’ valves got no command. Repeat “${title}” on: ${remaining}.`);
+  }
+
+  /** A failure stays in view until the next command for its block, also outside the dialog. */
+  renderFailures() {
+    const text = [...this.failures.values()].map(({ message }) => message).join(" ").trim();
+    setTextById("block-error", text);
+    setTextById("block-failures", getElement("block-dialog", HTMLDialogElement).open ? "" : text);
   }
 
   /**
@@ -105,14 +133,29 @@ export class BlockDialog {
    * @param {import("./types").GroupRequest} request
    */
   async sendCommand(title, request) {
-    setTextById("block-error", "");
+    const key = "block" in request ? foldBlockName(request.block) : "";
+    const controllerIds = [...this.controllers.values()]
+      .filter(({ block }) => !key || foldBlockName(block) === key).map(({ id }) => id);
+    const command = { ...NO_COMMAND, status: `${title}: sending…` };
+    const failure = { message: "" };
+    this.lastCommand = command;
+    this.failures.set(key, failure);
+    this.renderOutcomes();
+    this.renderFailures();
     try {
-      this.lastCommand = { title, ...await sendGroupCommand(request) };
+      const { isRetry, ...result } =
+        await sendValveCommand({ path: "valves", request, controllerIds });
+      Object.assign(command, result, { title, status: "" });
+      if (isRetry && command.valves.some((valve) => valve.command && valve.command.duplicate)) {
+        command.status = "The first attempt had been sent, and was not repeated.";
+      }
+      failure.message = describeIncompleteResult(title, command);
     } catch (error) {
-      const outcome = isRefusal(error) ? "was not sent" : "may or may not have been sent";
-      setTextById("block-error", `“${title}” ${outcome}: ${formatError(error)}.`);
+      command.status = "";
+      failure.message = `“${title}” ${describeFailure(error)}.`;
     }
     this.renderOutcomes();
+    this.renderFailures();
     this.onSent();
   }
 }

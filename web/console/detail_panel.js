@@ -1,9 +1,10 @@
 // The selected controller: its valve, recent commands and latest readings.
 
 import { getElement } from "../shared/elements.js";
-import { fetchLatestReadings, fetchValveCommands, isRefusal, sendValveCommand } from "./api.js";
+import { fetchLatestReadings, fetchValveCommands } from "./api.js";
 import { addClickListener, addSubmitListener, renderItems, setText, setTextById } from "./dom.js";
 import { formatAge, formatDuration, formatError, formatName, formatTime } from "./format.js";
+import { describeFailure, sendValveCommand } from "./valve_commands.js";
 import { COMMAND_TONES, describeValve } from "./valves.js";
 
 /** @typedef {import("./types").ValveCommand} ValveCommand */
@@ -82,7 +83,8 @@ export class DetailPanel {
     this.selectedId = 0;
     this.requestSequence = 0;
     this.renderedSequence = 0;
-    this.isSending = false;
+    /** @type {Map<number, {progress: string, error: string}>} Of each one's latest command. */
+    this.notices = new Map();
 
     const duration = getElement("duration", HTMLInputElement);
     addSubmitListener("valve-form", () =>
@@ -107,7 +109,7 @@ export class DetailPanel {
     this.renderedSequence = this.requestSequence;
     renderCommands([], this.nowUs);
     renderReadings([]);
-    setTextById("valve-error", "");
+    this.renderNotices();
     getElement("detail", HTMLElement).hidden = false;
     this.refreshPanel();
     getElement("detail-name", HTMLElement).focus();
@@ -120,7 +122,7 @@ export class DetailPanel {
   refreshPanel() {
     const controller = this.findController();
     getElement("valve-controls", HTMLFieldSetElement).disabled =
-      this.isSending || !controller || controller.state === "revoked";
+      !controller || controller.state === "revoked";
     if (!controller) {
       setTextById("detail-summary", `This pump no longer lists id ${this.selectedId}.`);
       return;
@@ -153,20 +155,28 @@ export class DetailPanel {
   async sendCommand(request) {
     const controller = this.findController();
     if (!controller) return;
-    const focused = document.activeElement;
-    setTextById("valve-error", "");
-    this.isSending = true;
-    this.refreshPanel();
+    const { id } = controller;
+    const subject = `The ${request.action} command for ${formatName(controller)}`;
+    const notice = { progress: `${subject} is being sent…`, error: "" };
+    this.notices.set(id, notice);
+    this.renderNotices();
     try {
-      await sendValveCommand(controller.id, request);
+      const { isRetry, duplicate } =
+        await sendValveCommand({ path: `controllers/${id}/valve`, request, controllerIds: [id] });
+      notice.progress =
+        isRetry && duplicate ? `${subject} had been sent, and was not repeated.` : "";
     } catch (error) {
-      const outcome = isRefusal(error) ? "was not sent" : "may or may not have been sent";
-      setTextById("valve-error", `The ${request.action} command for ${formatName(controller)} ` +
-        `${outcome}: ${formatError(error)}.`);
+      Object.assign(notice, { progress: "", error: `${subject} ${describeFailure(error)}.` });
     }
-    this.isSending = false;
+    this.renderNotices();
     this.refreshPanel();
-    // Disabling the controls took the focus from them.
-    if (focused instanceof HTMLElement && this.selectedId === controller.id) focused.focus();
+  }
+
+  /** A failure stays in view, under any controller, until the next command for its own. */
+  renderNotices() {
+    const errors = [...this.notices.values()].map(({ error }) => error).filter(Boolean);
+    setTextById("valve-error", errors.join(" "));
+    const notice = this.notices.get(this.selectedId);
+    setTextById("valve-progress", notice ? notice.progress : "");
   }
 }

@@ -12,6 +12,7 @@ import { formatCount, formatError, formatTime } from "./format.js";
 import { LockoutPanel } from "./lockout_panel.js";
 import { initializeOrderDialog } from "./order_dialog.js";
 import { initializeToken } from "./token.js";
+import { recordStationTime } from "./valve_commands.js";
 
 const POLL_INTERVAL_MS = 1500;
 
@@ -42,6 +43,7 @@ function renderTable(table) {
   const { pump, controllers, time_us } = table;
   const name = pump.site || `Pump ${pump.id}`;
   lastUpdateUs = time_us;
+  recordStationTime(time_us);
   document.title = `${name} · Fieldmesh`;
   setTextById("pump-name", name);
   setTextById("pump-summary", `Pump ${pump.id} · ${formatCount(controllers.length, "controller")}` +

@@ -87,6 +87,17 @@ export interface OrderResult {
 export type ValveRequest = { action: "open"; duration_s: number } | { action: "close" | "cancel" };
 export type GroupRequest = ValveRequest & ({ block: string } | { all: true });
 
+export interface Command {
+  path: string;
+  request: ValveRequest | GroupRequest;
+  /** The valves that the command is expected to reach. */
+  controllerIds: number[];
+  /** Set on an open that a close or a cancel has followed. */
+  isWithdrawn?: boolean;
+}
+
+export type CommandResult = Partial<GroupResult> & { duplicate?: boolean };
+
 export interface ValveState {
   position: "closed" | "open" | "opening" | "closing" | "unknown";
   closes_us: number | null;
@@ -97,12 +108,14 @@ export interface GroupMember {
   controller: number;
   site: string;
   command?: ValveCommand;
-  error?: { message: string };
+  error?: { code: string; message: string };
+  assigned_pump?: number;
 }
 
 export interface GroupResult {
   valves: GroupMember[];
   remaining_pumps: { pump: number; site: string; controllers: number[] }[];
+  has_site_list: boolean;
 }
 
 export interface ValveCommand {
@@ -115,6 +128,7 @@ export interface ValveCommand {
   created_us: number;
   expires_us: number;
   updated_us: number;
+  duplicate?: boolean;
 }
 
 export interface Reading {

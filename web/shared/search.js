@@ -24,6 +24,15 @@ export function foldName(name) {
 }
 
 /**
+ * As foldName(), but accents and apostrophes count, as in fold_block_name().
+ * @param {string} name
+ */
+export function foldBlockName(name) {
+  return name.replace(APOSTROPHES, "'").normalize("NFKD").toUpperCase().toLowerCase()
+    .replace(/\p{Cf}/gu, "").replace(SEPARATORS, " ").trim();
+}
+
+/**
  * Returns a predicate that is true if each word of `query` is in `text`, or is one of `ids`.
  * @param {string} query
  * @returns {(text: string, ids?: number[]) => boolean}

@@ -1,0 +1,203 @@
+"""The console's valve commands when requests are delayed, reordered or left without a reply."""
+
+import signal
+import socket
+import threading
+from contextlib import suppress
+from socketserver import StreamRequestHandler, ThreadingUnixStreamServer
+
+import pytest
+import test_console
+from local_mesh import LEAF, PUMP, RELAY, TIMEOUT_S, wait_until
+from test_console import get_row_selector, is_valve_open, open_console
+
+browser = test_console.browser
+
+# Applies the fault in `nextFault` to the next open, between the page and the network.
+NETWORK_FAULT_SCRIPT = """
+const sendRequest = window.fetch;
+window.fetch = async (url, options) => {
+  const fault = options.body?.includes('"open"') && window.nextFault;
+  if (!fault) return sendRequest(url, options);
+  window.nextFault = null;
+  window.deliverRequest = () => sendRequest(url, { ...options, signal: null });
+  if (fault === "lost_reply") await window.deliverRequest();
+  throw new TypeError("Failed to fetch");
+};
+window.nextFault = arguments[0];"""
+
+
+class FatalOpenProxy(StreamRequestHandler):
+    """Forwards a connection to the daemon, and kills the daemon in place of an open's reply."""
+
+    def handle(self):
+        with socket.socket(socket.AF_UNIX) as connection, suppress(OSError):
+            connection.connect(str(self.server.daemon_path))
+            replies = connection.makefile("rb")
+            self.wfile.write(replies.readline())
+            for request in self.rfile:
+                connection.sendall(request)
+                reply = replies.readline()
+                if b"valve_open" in request:
+                    self.server.daemon.kill()
+                if b"valve_open" in request or not reply:
+                    return
+                self.wfile.write(reply)
+
+
+@pytest.fixture
+def console(browser, station):
+    station.update_site(RELAY, block="North")
+    station.deliver_readings(b"first contact")
+    open_console(browser, station)
+    browser.click_element(get_row_selector(RELAY))
+    return browser
+
+
+def click_command(console, selector):
+    """Clicks a button of the selected controller or of the block dialog."""
+    if selector.endswith("-valve"):
+        console.click_element(selector)
+    else:
+        console.click_element("#show-block-dialog")
+        console.click_element(selector)
+        console.click_element("#hide-block-dialog")
+
+
+def wait_for_failure(console, expected):
+    wait_until(lambda: expected in "".join(console.get_texts("#valve-error, #block-failures")))
+
+
+def advance_page_clock(console, duration_s):
+    console.driver.execute_script(
+        """const getTime = performance.now.bind(performance), offsetMs = arguments[0] * 1000;
+           performance.now = () => getTime() + offsetMs;""",
+        duration_s,
+    )
+
+
+def deliver_held_request(console):
+    return console.driver.execute_script("return deliverRequest().then((reply) => reply.json())")
+
+
+def list_actions(station):
+    """Returns the actions of RELAY's commands, oldest first, once all have an outcome."""
+    wait_until(lambda: all(
+        command["state"] not in ("queued", "stored") for command in station.get_valve_commands()
+    ))
+    return [command["action"] for command in reversed(station.get_valve_commands())]
+
+
+@pytest.mark.parametrize("button", ["#open-valve", "#open-block"])
+def test_retry_after_an_unknown_outcome_opens_once(console, station, button):
+    console.driver.execute_script(NETWORK_FAULT_SCRIPT, "lost_reply")
+    click_command(console, button)
+    wait_for_failure(console, "may or may not have been sent")
+    console.driver.refresh()
+    console.click_element(get_row_selector(RELAY))
+    click_command(console, button)
+    wait_until(lambda: "was not repeated" in console.driver.page_source)
+    assert list_actions(station) == ["open"]
+
+    advance_page_clock(console, 3)
+    click_command(console, button)
+    wait_until(lambda: list_actions(station) == ["open", "open"])
+
+
+@pytest.mark.parametrize(
+    ("open_button", "close_button"),
+    [
+        ("#open-valve", "#close-valve"),
+        ("#open-valve", "#close-all"),
+        ("#open-block", "#close-valve"),
+        ("#open-block", "#close-block"),
+    ],
+)
+def test_open_that_arrives_after_a_later_close_never_runs(
+    console, station, open_button, close_button
+):
+    console.driver.execute_script(NETWORK_FAULT_SCRIPT, "held_request")
+    click_command(console, open_button)
+    wait_for_failure(console, "may or may not have been sent")
+    click_command(console, close_button)
+    wait_until(lambda: len(station.get_valve_commands()) == 2)
+    assert "id_conflict" in str(deliver_held_request(console))
+    assert "open" not in list_actions(station)
+
+    click_command(console, open_button)
+    wait_until(lambda: is_valve_open(station.mesh))
+
+
+def test_close_follows_an_open_across_a_station_pause(console, station):
+    station.process.send_signal(signal.SIGSTOP)
+    click_command(console, "#open-block")
+    click_command(console, "#close-block")
+    station.process.send_signal(signal.SIGCONT)
+    console.click_element("#show-block-dialog")
+    console.wait_for_text("#block-summary", "Close North: 1 of 1 valve confirmed")
+    assert list_actions(station)[-1] == "close"
+    assert not is_valve_open(station.mesh)
+
+
+def test_delay_of_an_open_counts_towards_its_expiry(console, station):
+    console.driver.execute_script(NETWORK_FAULT_SCRIPT, "held_request")
+    station.process.send_signal(signal.SIGSTOP)
+    click_command(console, "#open-valve")
+    console.wait_for_text("#connection-error", "unreachable")  # After at least 6 s.
+    station.process.send_signal(signal.SIGCONT)
+    command = deliver_held_request(console)
+    assert command["expires_us"] - command["created_us"] < 295_000_000
+
+
+def test_open_works_after_the_clock_of_the_pump_was_set_back(console, station):
+    station.process.send_signal(signal.SIGSTOP)
+    console.driver.execute_async_script(
+        """import("./valve_commands.js").then((module) => {
+             module.recordStationTime(Date.now() * 1000 - 3600e6);
+             document.getElementById("open-valve").click();
+           }).then(arguments[0]);"""
+    )
+    station.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: is_valve_open(station.mesh))
+
+
+def test_daemon_that_dies_in_mid_request_leaves_the_outcome_unknown(console, station, local_mesh):
+    socket_path = station.directory / "node.sock"
+    daemon_path = socket_path.rename(socket_path.with_name("daemon.sock"))
+    with ThreadingUnixStreamServer(str(socket_path), FatalOpenProxy) as proxy:
+        proxy.daemon_path, proxy.daemon = daemon_path, local_mesh.nodes[PUMP]
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            click_command(console, "#open-valve")
+            local_mesh.nodes.pop(PUMP).wait(TIMEOUT_S)
+        finally:
+            proxy.shutdown()
+    wait_for_failure(console, "may or may not have been sent")
+    click_command(console, "#open-valve")
+    wait_for_failure(console, "may or may not have been sent: the pump’s fieldmeshd does not")
+    local_mesh.start_nodes(PUMP)
+    click_command(console, "#open-valve")
+    console.wait_for_text("#valve-progress", "was not repeated")
+    assert list_actions(station) == ["open"]
+
+
+def test_failed_close_of_all_replaces_the_success_and_stays_in_view(console, station, local_mesh):
+    console.click_element("#show-block-dialog")
+    console.click_element("#open-block")
+    console.wait_for_text("#block-summary", "Open North: 1 of 1 valve confirmed")
+    local_mesh.stop_node(PUMP)
+    console.click_element("#close-all")
+    console.wait_for_text("#block-error", "“Close all” was not sent")
+    assert "confirmed" not in "".join(console.get_texts("#block-summary"))
+    console.click_element("#hide-block-dialog")
+    console.wait_for_text("#block-failures", "“Close all” was not sent")
+
+
+def test_pending_command_does_not_disable_a_close(console, station):
+    station.process.send_signal(signal.SIGSTOP)
+    console.click_element("#open-valve")
+    console.click_element(get_row_selector(LEAF))
+    console.click_element("#close-valve")
+    station.process.send_signal(signal.SIGCONT)
+    (command,) = wait_until(lambda: station.get_valve_commands(LEAF))
+    assert command["action"] == "close"
