@@ -46,6 +46,27 @@ class Browser:
     def press_keys(self, *keys: str) -> None:
         webdriver.ActionChains(self.driver).send_keys(*keys).perform()
 
+    def leave_and_return(self) -> None:
+        """Opens a blank page and goes back in the history.
+
+        ChromeDriver's own Back probes the document that is being replaced, and the navigation can
+        abort the probe. So a second window starts the navigation and waits for the new document.
+        """
+        window, title = self.driver.current_window_handle, self.driver.title
+        self.driver.get("about:blank")
+        self.driver.execute_script("window.open()")
+        (observer,) = wait_until(lambda: set(self.driver.window_handles) - {window})
+        self.driver.switch_to.window(observer)
+        self.driver.execute_script("opener.history.back()")
+
+        def get_title() -> str:
+            reply = self.driver.execute_cdp_cmd("Target.getTargetInfo", {"targetId": window})
+            return reply["targetInfo"]["title"]
+
+        wait_until(lambda: get_title() == title)
+        self.driver.close()
+        self.driver.switch_to.window(window)
+
     def get_texts(self, selector: str) -> list[str]:
         """Returns the text of each visible match."""
         return self.driver.execute_script(

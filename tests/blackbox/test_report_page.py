@@ -146,8 +146,7 @@ def test_map_tells_rotations_apart_and_agrees_with_the_table(page):
 def test_controls_match_the_map_after_back(page):
     page.find_element("#layer").send_keys("Maximum latency")
     assert "Epoch" not in page.get_texts("#legend")[0]
-    page.driver.get("about:blank")
-    page.driver.back()
+    page.leave_and_return()
     shows_keys = Select(page.find_element("#layer")).first_selected_option.text == "Network key"
     assert ("Epoch" in page.get_texts("#legend")[0]) == shows_keys
 
