@@ -31,7 +31,9 @@ def read_pages(station, cursor):
     return readings
 
 
-@pytest.mark.parametrize("loss", ["restored directory", "restored database", "deleted database"])
+@pytest.mark.parametrize(
+    "loss", ["restored directory", "restored database", "deleted database", "empty directory"]
+)
 def test_cursor_from_before_a_loss_skips_nothing(station, tmp_path, loss):
     station.deliver_readings(b"saved")
     station.run_command("backup", tmp_path / "backup")
