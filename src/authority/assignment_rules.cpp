@@ -18,6 +18,12 @@ Result<> check_destination(const SiteRegistry& registry, const OrderLedger& ledg
       id, table.at(id));
 }
 
+Result<> check_not_replaced(const SiteRegistry& registry, NodeId id) {
+  const Site* const site = registry.find_site(id);
+  if (site == nullptr || site->id == id) return {};
+  return make_input_error("id {} was replaced by id {}", id, site->id);
+}
+
 bool is_revoked(const SiteRegistry& registry, const OrderLedger& ledger, NodeId id, Role role) {
   const Site* const site = registry.find_site(id);
   return ledger.get_revoked_ids().contains(id) && site != nullptr && site->role == role;
@@ -32,9 +38,7 @@ Result<AssignmentMap> plan_move(const SiteRegistry& registry, const OrderLedger&
   AssignmentMap table = ledger.get_assignments().table;
   for (const NodeId id : ids) {
     if (id == pump_id) return make_input_error("pump {} cannot be moved to itself", id);
-    if (const Site* const site = registry.find_site(id); site != nullptr && site->id != id) {
-      return make_input_error("id {} was replaced by id {}", id, site->id);
-    }
+    FIELDMESH_TRY(check_not_replaced(registry, id));
     if (is_revoked(registry, ledger, id, Role::kController))
       return make_input_error("controller {} is revoked", id);
     table[id] = pump_id;
@@ -48,6 +52,7 @@ Result<AssignmentMap> plan_return(const SiteRegistry& registry, const OrderLedge
   for (const NodeId id : ids) {
     if (is_revoked(registry, ledger, id, Role::kPump))
       return make_input_error("id {} is revoked", id);
+    FIELDMESH_TRY(check_not_replaced(registry, id));
     if (table.erase(id) == 0 && !ledger.get_assignments().previous_table.contains(id)) {
       return make_input_error(
           "no move names id {}; `fieldmesh authority status` lists the moves, and `fieldmesh "
@@ -70,7 +75,8 @@ Result<AssignmentMap> plan_return(const SiteRegistry& registry, const OrderLedge
 Result<> withdraw_succession(OrderLedger& ledger, const Replacement& replacement, Role role) {
   const AssignmentRecord& last = ledger.get_assignments();
   const OrderLedger previous(0, {}, 0, {.table = last.previous_table});
-  if (last.order_ids.contains(replacement.old_id) &&
+  // After a withdrawal, the table before the previous one is unknown.
+  if (last.order_ids.contains(replacement.old_id) && last.table != last.previous_table &&
       plan_succession(previous, replacement, role, /*is_repeated=*/false) == last.table) {
     ledger.withdraw_table();
     return {};

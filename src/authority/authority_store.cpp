@@ -55,6 +55,7 @@ std::string format_state(const AuthorityState& state) {
   document["assignments"] = encode_record(state.ledger.get_assignments());
   document["sites"] = state.sites;
   document["retired_keys"] = encode_retired_keys(state.retired_keys);
+  document["spare_records"] = encode_spare_records(state.spare_records);
   document["site_revision"] = state.site_revision;
   document["unreported_reassigned_ids"] = state.unreported_reassigned_ids;
   document["restored"] = state.is_restored;
@@ -85,6 +86,7 @@ AuthorityState convert_state(Json& document) {
       OrderLedger(document.at("rotation_count"), document.at("live_orders"),
                   document.at("token_index"), convert_record(document.at("assignments")));
   state.retired_keys = parse_retired_keys(document.value("retired_keys", Json::array()));
+  state.spare_records = parse_spare_records(document.value("spare_records", Json::array()));
   state.site_revision = document.value("site_revision", std::uint64_t{0});
   state.unreported_reassigned_ids = document.value("unreported_reassigned_ids", NodeIdSet{});
   // In version 2, skipped table versions are the only trace of a restore.
@@ -107,6 +109,23 @@ std::map<NodeId, PublicKey> parse_retired_keys(const Json& json) {
     keys[entry.at("id").get<NodeId>()] = parse_hex_field<PublicKey>(entry, "public_key");
   }
   return keys;
+}
+
+Json encode_spare_records(const std::map<NodeId, SpareRecord>& records) {
+  Json json = Json::array();
+  for (const auto& [id, record] : records) {
+    json.push_back(
+        {{"replaced_id", id}, {"site", record.site}, {"controller_ids", record.controller_ids}});
+  }
+  return json;
+}
+
+std::map<NodeId, SpareRecord> parse_spare_records(const Json& json) {
+  std::map<NodeId, SpareRecord> records;
+  for (const Json& entry : json) {
+    records[entry.at("replaced_id").get<NodeId>()] = {entry.at("site"), entry.at("controller_ids")};
+  }
+  return records;
 }
 
 Result<AuthorityState> create_authority_state(std::string_view passphrase, Entropy& entropy) {

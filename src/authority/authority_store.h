@@ -3,6 +3,7 @@
 #pragma once
 
 #include "authority/sealed_secret.h"
+#include "authority/site_registry.h"
 #include "host/file.h"
 
 namespace fieldmesh {
@@ -21,6 +22,8 @@ struct AuthorityState {
   std::vector<Site> sites;
   /// The keys that replaced devices had generated themselves.
   std::map<NodeId, PublicKey> retired_keys;
+  /// By the id that the device has replaced.
+  std::map<NodeId, SpareRecord> spare_records;
   /// Counts the changes of `sites`, so that two site lists can be ordered. It is 0 until this
   /// authority has written an authenticated list.
   std::uint64_t site_revision = 0;
@@ -38,6 +41,11 @@ struct AuthorityState {
 nlohmann::ordered_json encode_retired_keys(const std::map<NodeId, PublicKey>& keys);
 /// Throws on invalid input.
 std::map<NodeId, PublicKey> parse_retired_keys(const nlohmann::ordered_json& json);
+
+/// The JSON form is an array of {"replaced_id", "site", "controller_ids"}.
+nlohmann::ordered_json encode_spare_records(const std::map<NodeId, SpareRecord>& records);
+/// Throws on invalid input.
+std::map<NodeId, SpareRecord> parse_spare_records(const nlohmann::ordered_json& json);
 
 /// Creates the state of a new network.
 [[nodiscard]] Result<AuthorityState> create_authority_state(std::string_view passphrase,

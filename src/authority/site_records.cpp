@@ -1,6 +1,6 @@
 #include "authority/site_records.h"
 
-#include "authority/site_registry.h"
+#include "authority/assignment_rules.h"
 #include "host/site_list.h"
 
 namespace fieldmesh {
@@ -13,12 +13,14 @@ struct SiteRecords {
   std::uint64_t revision = 0;
   std::map<NodeId, PublicKey> retired_keys;
   std::vector<Site> sites;
+  std::map<NodeId, SpareRecord> spare_records;
   Digest mac{};
 };
 
 Secret<32> compute_records_mac(const SiteRecords& records, const AuthorityState& state) {
-  const auto fields = nlohmann::ordered_json::array(
-      {records.revision, encode_retired_keys(records.retired_keys), records.sites});
+  const auto fields =
+      nlohmann::ordered_json::array({records.revision, encode_retired_keys(records.retired_keys),
+                                     records.sites, encode_spare_records(records.spare_records)});
   return HostCrypto().compute_prf(state.file_key.value(),
                                   {to_bytes(kSiteListLabel), to_bytes(fields.dump())});
 }
@@ -26,7 +28,8 @@ Secret<32> compute_records_mac(const SiteRecords& records, const AuthorityState&
 SiteRecords convert_site_records(nlohmann::ordered_json& document) {
   if (!document.contains("revision")) return {.sites = document.at("sites")};
   return {document.at("revision"), parse_retired_keys(document.at("retired_keys")),
-          document.at("sites"), parse_hex_field<Digest>(document, "mac")};
+          document.at("sites"), parse_spare_records(document.at("spare_records")),
+          parse_hex_field<Digest>(document, "mac")};
 }
 
 /// An id never leaves the records, and keeps its role and its key.
@@ -36,12 +39,55 @@ Result<> check_devices_kept(const std::vector<Site>& known_sites, const std::vec
     const Site* const site = registry.find_site(known.id);
     if (site == nullptr || site->role != known.role ||
         (site->id == known.id && site->public_key != known.public_key) ||
+        (!known.is_spare && site->former_sites.size() < known.former_sites.size()) ||
         !std::ranges::all_of(known.replaced_ids, [&](NodeId id) {
           return known.is_spare || registry.find_site(id) == site;
         })) {
       return make_input_error(
           "it lacks the backup's record of id {}, so it is older or belongs to another network",
           known.id);
+    }
+  }
+  return {};
+}
+
+/// Counts the records that no later list lacks.
+std::size_t count_permanent_records(const std::vector<Site>& sites) {
+  std::size_t count = 0;
+  for (const Site& site : sites)
+    count += 1 + 2 * site.replaced_ids.size() + site.former_sites.size();
+  return count;
+}
+
+/// Without revisions, only an added device, replacement or change of site shows which list is
+/// newer.
+Result<> check_order_known(const std::vector<Site>& known_sites, const std::vector<Site>& sites) {
+  if (count_permanent_records(sites) > count_permanent_records(known_sites)) return {};
+  const SiteRegistry registry(sites, {});
+  for (const Site& known : known_sites) {
+    if (*registry.find_site(known.id) == known) continue;
+    return make_input_error(
+        "its record of id {} differs from the backup's, and neither file says which is newer. It "
+        "adds no device, so replace --sites with --assume-current, and then provision the current "
+        "spreadsheet",
+        known.id);
+  }
+  return {};
+}
+
+/// Repeats in the ledger each withdrawal of a replacement that `sites` shows.
+Result<> adopt_withdrawals(const std::vector<Site>& sites, AuthorityState& state) {
+  const SiteRegistry registry(sites, {});
+  for (const Site& known : state.sites) {
+    NodeId new_id = known.id;
+    for (std::size_t count = known.replaced_ids.size(); count > 0; --count) {
+      const NodeId old_id = known.replaced_ids[count - 1];
+      // An id that was replaced in storage also has a site of its own again.
+      if (known.is_spare || registry.find_site(old_id) == registry.find_site(new_id)) break;
+      FIELDMESH_TRY(withdraw_succession(state.ledger, {old_id, new_id}, known.role));
+      FIELDMESH_TRY(state.ledger.withdraw_revocation(old_id));
+      state.retired_keys.erase(old_id);
+      new_id = old_id;
     }
   }
   return {};
@@ -59,7 +105,8 @@ Result<> check_site_records(const SiteRecords& records, const AuthorityState& st
   }
   // A later revision may have withdrawn a replacement.
   if (state.site_revision != 0 && records.revision > state.site_revision) return {};
-  return check_devices_kept(state.sites, records.sites);
+  FIELDMESH_TRY(check_devices_kept(state.sites, records.sites));
+  return records.revision == 0 ? check_order_known(state.sites, records.sites) : Result<>();
 }
 
 }  // namespace
@@ -77,11 +124,13 @@ void replace_sites(AuthorityState& state, const std::vector<Site>& sites) {
 }
 
 Result<> save_site_records(const std::filesystem::path& path, const AuthorityState& state) {
-  const SiteRecords records{state.site_revision, state.retired_keys, state.sites};
+  const SiteRecords records{state.site_revision, state.retired_keys, state.sites,
+                            state.spare_records};
   return save_site_list(path, records.sites,
                         {{"root_key", encode_hex(state.root_key)},
                          {"revision", records.revision},
                          {"retired_keys", encode_retired_keys(records.retired_keys)},
+                         {"spare_records", encode_spare_records(records.spare_records)},
                          {"revoked_ids", state.ledger.get_revoked_ids()},
                          {"mac", encode_hex(compute_records_mac(records, state))}});
 }
@@ -90,7 +139,9 @@ Result<> adopt_site_records(const std::filesystem::path& path, AuthorityState& s
   FIELDMESH_TRY_ASSIGN(SiteRecords records,
                        load_document(path, kSiteListFormat, convert_site_records));
   FIELDMESH_TRY(add_context(path.native(), check_site_records(records, state)));
+  FIELDMESH_TRY(adopt_withdrawals(records.sites, state));
   replace_sites(state, records.sites);
+  state.spare_records = std::move(records.spare_records);
   state.site_revision = records.revision;
   state.retired_keys.merge(records.retired_keys);
   for (const Site& site : state.sites) {

@@ -78,10 +78,7 @@ Result<RosterChanges> SiteRegistry::apply_roster(const Roster& roster) {
     if (sites_[index].pump_id != previous_sites[index].pump_id)
       changes.reassigned_ids.push_back(id);
   }
-  // A site keeps its history through a new name or a corrected position.
-  update_former_sites(find_former_site_keys(previous_sites),
-                      {relocated_ids_.begin(), relocated_ids_.end()});
-  update_former_sites(find_former_site_keys(sites_), {});
+  update_former_sites(previous_sites);
   return changes;
 }
 
@@ -231,8 +228,19 @@ Site SiteRegistry::remove_last_device(Site& site) {
   return removed;
 }
 
-Result<Replacement> SiteRegistry::withdraw_replacement(NodeId old_id,
-                                                       const std::optional<PublicKey>& public_key) {
+std::optional<SpareRecord> SiteRegistry::find_spare_record(NodeId id) const {
+  const Site* const site = find_site(id);
+  if (site == nullptr || !site->replaced_ids.empty()) return std::nullopt;
+  SpareRecord record{*site};
+  for (const Site& controller : sites_) {
+    if (controller.pump_id == id) record.controller_ids.insert(controller.id);
+  }
+  return record;
+}
+
+Result<Replacement> SiteRegistry::withdraw_replacement(
+    NodeId old_id, const std::optional<PublicKey>& public_key,
+    const std::optional<SpareRecord>& spare_record) {
   Site& site = sites_[site_indices_.at(old_id)];
   if (site.replaced_ids.back() != old_id) {
     return make_input_error("the replacement of id {} was itself replaced; first withdraw id {}",
@@ -240,14 +248,25 @@ Result<Replacement> SiteRegistry::withdraw_replacement(NodeId old_id,
   }
   Site spare = remove_last_device(site);
   site.public_key = public_key;
+  const auto is_own_controller = [&](NodeId id) {
+    return spare_record && spare_record->controller_ids.contains(id);
+  };
   for (Site& controller : sites_) {
-    if (controller.pump_id == spare.id) controller.pump_id = old_id;
+    if (controller.pump_id == spare.id && !is_own_controller(controller.id) &&
+        std::ranges::none_of(controller.replaced_ids, is_own_controller)) {
+      controller.pump_id = old_id;
+    }
   }
-  spare.name.clear();
-  spare.block.clear();
-  spare.position.reset();
-  spare.geo_position.reset();
-  spare.is_spare = true;
+  if (spare_record) {
+    spare = spare_record->site;
+    if (const Site* const pump = find_site(spare.pump_id)) spare.pump_id = pump->id;
+  } else {
+    spare.name.clear();
+    spare.block.clear();
+    spare.position.reset();
+    spare.geo_position.reset();
+    spare.is_spare = true;
+  }
   sites_.push_back(spare);
   rebuild_indices();
   return Replacement{.old_id = old_id, .new_id = spare.id};
@@ -265,17 +284,44 @@ bool SiteRegistry::is_name_shared(const Site& site) const {
   return find_ids_by_name(site.name).size() != 1;
 }
 
-void SiteRegistry::update_former_sites(const FormerSiteKeys& keys, const NodeIdSet& moved_ids) {
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    for (std::size_t former_index = 0; former_index < keys[index].size(); ++former_index) {
-      const SiteKey key = keys[index][former_index];
-      if (key >= keys.size() || moved_ids.contains(sites_[key].id)) continue;
-      const Site& site = sites_[key];
-      FormerSite& former = sites_[index].former_sites[former_index];
-      former = {former.device, site.name,         former.moved_at,
-                site.position, site.geo_position, is_name_shared(site)};
+void SiteRegistry::update_former_sites(const std::vector<Site>& previous_sites) {
+  const NodeIdSet moved_ids(relocated_ids_.begin(), relocated_ids_.end());
+  const auto has_stayed = [&](SiteKey key) {
+    return key < previous_sites.size() && !moved_ids.contains(sites_[key].id);
+  };
+  const FormerSiteKeys previous_keys = find_former_site_keys(previous_sites);
+  const auto get_previous_key = [&](std::size_t index, std::size_t former_index) {
+    const bool is_old = index < previous_keys.size() && former_index < previous_keys[index].size();
+    return is_old ? previous_keys[index][former_index] : sites_.size();
+  };
+  const auto visit_entries = [&](const auto& visit) {
+    for (std::size_t index = 0; index < sites_.size(); ++index) {
+      for (std::size_t entry = 0; entry < sites_[index].former_sites.size(); ++entry)
+        visit(sites_[index].former_sites[entry], index, entry);
     }
-  }
+  };
+  // A site keeps its history through a new name or a corrected position.
+  visit_entries([&](FormerSite& former, std::size_t index, std::size_t former_index) {
+    const SiteKey key = get_previous_key(index, former_index);
+    if (!has_stayed(key)) return;
+    const Site& site = sites_[key];
+    const Site& previous = previous_sites[key];
+    // Only its name links an entry to a distant site, so a corrected name ends the link.
+    if (is_distant(former, previous) && fold_name(site.name) != fold_name(previous.name)) return;
+    if (is_distant(former, previous) && !is_name_shared(site)) return;
+    former = {former.device, site.name,         former.moved_at,
+              site.position, site.geo_position, is_name_shared(site)};
+  });
+  // A site that only takes the name of a vacant one does not take its history.
+  const FormerSiteKeys keys = find_former_site_keys(sites_);
+  visit_entries([&](FormerSite& former, std::size_t index, std::size_t former_index) {
+    const SiteKey key = keys[index][former_index];
+    if (has_stayed(key) && key != get_previous_key(index, former_index) &&
+        !previous_sites[key].name.empty() && !previous_sites[key].is_spare &&
+        is_distant(former, sites_[key])) {
+      former.is_name_shared = true;
+    }
+  });
 }
 
 void SiteRegistry::rebuild_indices() {

@@ -30,6 +30,13 @@ struct Replacement {
   bool is_spare = false;
 };
 
+/// What a provisioned device was before it replaced another, so that a withdrawal can restore it.
+struct SpareRecord {
+  Site site;
+  /// Of a pump: its own controllers.
+  NodeIdSet controller_ids;
+};
+
 /// A working copy of the sites. Discard it after an error, which may leave a partial change.
 class SiteRegistry {
  public:
@@ -53,10 +60,14 @@ class SiteRegistry {
   /// Repeating a replacement changes nothing. The caller revokes `old_id`.
   [[nodiscard]] Result<std::vector<NodeId>> replace_device(const Replacement& replacement);
 
-  /// Gives its site back to `old_id`, whose own key was `public_key`, and makes the device that
-  /// has replaced it a spare. The caller withdraws the revocation.
+  /// Returns nullopt unless `id` is provisioned and has replaced no device.
+  std::optional<SpareRecord> find_spare_record(NodeId id) const;
+
+  /// Gives its site back to `old_id`, whose own key was `public_key`. The device that has replaced
+  /// it gets `spare_record` back, or else becomes a spare. The caller withdraws the revocation.
   [[nodiscard]] Result<Replacement> withdraw_replacement(
-      NodeId old_id, const std::optional<PublicKey>& public_key);
+      NodeId old_id, const std::optional<PublicKey>& public_key,
+      const std::optional<SpareRecord>& spare_record);
 
   [[nodiscard]] Result<> check_pump_count() const;
 
@@ -69,9 +80,8 @@ class SiteRegistry {
   static Site remove_last_device(Site& site);
   Result<> record_relocation(Site& site);
   bool is_name_shared(const Site& site) const;
-  /// Copies the name and position of each site to the entries that `keys` links to it, unless its
-  /// device is in `moved_ids`.
-  void update_former_sites(const FormerSiteKeys& keys, const NodeIdSet& moved_ids);
+  /// Keeps each entry of `former_sites` with the site that it meant in `previous_sites`.
+  void update_former_sites(const std::vector<Site>& previous_sites);
   void rebuild_indices();
 
   std::vector<Site> sites_;

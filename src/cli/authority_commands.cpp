@@ -123,6 +123,20 @@ std::string describe_recovery(const AuthorityState& backup, const AuthorityState
   return text;
 }
 
+/// A device that runs without a record shows that the site list is outdated.
+Result<> check_ids_recorded(const NodeIdSet& heard_ids, const AuthorityState& state) {
+  const SiteRegistry registry(state.sites, {});
+  std::vector<NodeId> ids;
+  std::ranges::copy_if(heard_ids, std::back_inserter(ids), [&](NodeId id) {
+    return registry.find_site(id) == nullptr && !state.ledger.get_revoked_ids().contains(id);
+  });
+  if (ids.empty()) return {};
+  return make_input_error(
+      "the farm has heard ids {}, of which there is no record; use a newer sites.json. If none "
+      "exists, revoke them with --allow-unknown, and after the recovery give those devices new ids",
+      fmt::join(ids, ", "));
+}
+
 Result<> run_recover(const RecoverOptions& options, Output& output) {
   if ((options.site_list_file.empty() || options.order_list_file.empty()) &&
       !options.is_assumed_current) {
@@ -139,9 +153,9 @@ Result<> run_recover(const RecoverOptions& options, Output& output) {
   }
   std::vector<NodeId> unsubmitted_ids;
   if (!options.order_list_file.empty()) {
-    FIELDMESH_TRY_ASSIGN(const NodeIdSet node_ids,
-                         adopt_order_list(options.order_list_file, state));
-    std::ranges::set_difference(state.ledger.get_revoked_ids(), node_ids,
+    FIELDMESH_TRY_ASSIGN(const NodeRecords node, adopt_order_list(options.order_list_file, state));
+    FIELDMESH_TRY(check_ids_recorded(node.heard_ids, state));
+    std::ranges::set_difference(state.ledger.get_revoked_ids(), node.revoked_ids,
                                 std::back_inserter(unsubmitted_ids));
   }
   const std::string changes = describe_recovery(backup, state);
@@ -166,9 +180,11 @@ Result<> run_recover(const RecoverOptions& options, Output& output) {
 Result<NodeId> withdraw_replacement(AuthorityState& state, SiteRegistry& registry, NodeId old_id) {
   FIELDMESH_TRY(check_state_current(state));
   const auto key = state.retired_keys.extract(old_id);
+  const auto spare = state.spare_records.extract(old_id);
   FIELDMESH_TRY_ASSIGN(
       const Replacement replacement,
-      registry.withdraw_replacement(old_id, key ? std::optional(key.mapped()) : std::nullopt));
+      registry.withdraw_replacement(old_id, key ? std::optional(key.mapped()) : std::nullopt,
+                                    spare ? std::optional(spare.mapped()) : std::nullopt));
   FIELDMESH_TRY(withdraw_succession(state.ledger, replacement, registry.find_site(old_id)->role));
   replace_sites(state, registry.get_sites());
   return replacement.new_id;
@@ -187,9 +203,8 @@ Result<> run_withdraw(const WithdrawOptions& options, Output& output) {
     if (const Site* const site = registry.find_site(id); site != nullptr && site->id != id) {
       FIELDMESH_TRY_ASSIGN(const NodeId new_id, withdraw_replacement(state, registry, id));
       text += fmt::format(
-          "\nId {} has its site again, and id {} is a spare. Run `provision` for the new "
-          "sites.json.",
-          id, new_id);
+          "\nId {} has its site again, and id {} {}. Run `provision` for the new sites.json.", id,
+          new_id, registry.find_site(new_id)->is_spare ? "is a spare" : "has its own");
     }
     FIELDMESH_TRY(state.ledger.withdraw_revocation(id));
     // A pump's count may include `id`, and is only a lower bound.

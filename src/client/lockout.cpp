@@ -1,6 +1,5 @@
 #include "client/lockout.h"
 
-#include <set>
 #include <thread>
 
 #include "client/revocations.h"
@@ -31,6 +30,11 @@ class Tally {
 
   bool contains(NodeId id) const { return devices_.contains(id); }
   std::size_t size() const { return devices_.size(); }
+  std::set<NodeId> list_ids() const {
+    std::set<NodeId> ids;
+    for (const auto& [id, device] : devices_) ids.insert(id);
+    return ids;
+  }
   void add_confirmed(NodeId id) {
     if (!revoked_ids_.contains(id)) devices_[id].reset();
   }
@@ -303,6 +307,18 @@ Result<Lockout> query_lockout(const RequestSender& send_request, const std::vect
   // A pump that has just been cut off may have missed an order.
   FIELDMESH_TRY_ASSIGN(const Json probe, send_request({{"method", "summaries"}, {"probe", true}}));
   return count_devices(send_request, sites, query, ContactCheck(probe));
+}
+
+Result<std::set<NodeId>> list_heard_ids(const RequestSender& send_request) {
+  FIELDMESH_TRY_ASSIGN(const Json state, fetch_summaries(send_request, {}));
+  const std::set<NodeId> revoked_ids;
+  Tally devices(revoked_ids);
+  for (const Json& pump : state.at("pumps")) {
+    devices.add_confirmed(pump.at("pump"));
+    FIELDMESH_TRY(count_controllers(send_request, state, pump, devices));
+  }
+  FIELDMESH_TRY(count_heard_devices(send_request, {}, devices, devices));
+  return devices.list_ids();
 }
 
 Json encode_lockout(const Lockout& lockout, std::size_t max_controller_count) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "client/protocol_json.h"
 #include "host/site.h"
@@ -74,6 +75,9 @@ struct LockoutQuery {
 [[nodiscard]] Result<Lockout> query_lockout(const RequestSender& send_request,
                                             const std::vector<Site>& sites,
                                             const LockoutQuery& query = {});
+
+/// Returns the pumps and controllers that this pump has heard, or that other pumps have reported.
+[[nodiscard]] Result<std::set<NodeId>> list_heard_ids(const RequestSender& send_request);
 
 /// Lists at most `max_controller_count` of the unconfirmed controllers.
 Json encode_lockout(const Lockout& lockout, std::size_t max_controller_count = SIZE_MAX);

@@ -77,6 +77,12 @@ FormerSiteKeys find_former_site_keys(const std::vector<Site>& sites) {
   return keys;
 }
 
+bool is_distant(const FormerSite& former, const Site& site) {
+  const double distance =
+      measure_distance(former, {.position = site.position, .geo_position = site.geo_position});
+  return std::isfinite(distance) && distance > kMaxSameSiteMetres;
+}
+
 bool is_same_departure(const FormerSite& left, const FormerSite& right) {
   return left.moved_at == right.moved_at && left.name == right.name;
 }

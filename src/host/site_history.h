@@ -17,6 +17,9 @@ using FormerSiteKeys = std::vector<std::vector<SiteKey>>;
 /// unique, it is otherwise the only site of that name.
 FormerSiteKeys find_former_site_keys(const std::vector<Site>& sites);
 
+/// Returns true if both have a position, and a GPS receiver's error does not explain the distance.
+bool is_distant(const FormerSite& former, const Site& site);
+
 /// Compares two entries of one site. A move adds one for its device, and one for each that this
 /// device has replaced.
 bool is_same_departure(const FormerSite& left, const FormerSite& right);

@@ -2,9 +2,11 @@
 
 import json
 import shutil
+import tarfile
 from pathlib import Path
 
 import pytest
+import released_data
 from local_mesh import SCENARIO, wait_until
 
 ROSTER = """id,role,site,x_m,y_m
@@ -172,3 +174,44 @@ def test_orders_with_moves_may_be_submitted_in_reverse(run_json, run_on_node, su
     earlier_order = run_json("move 3 --to 5 --yes")["order"]
     submit_order("move 4 --to 5 --yes")
     assert "changed nothing" in run_on_node(1, "submit", earlier_order).stdout
+
+
+def test_recovery_repeats_the_withdrawal_of_a_replacement(run_json):
+    run_json("replace 5 --with 9 --yes")
+    Path("backup.json").unlink()
+    run_json("authority backup backup.json")
+    run_json("authority withdraw 5")
+    run_json("provision roster.csv")
+    restore_backup(run_json)
+    status = run_json("authority recover --assume-current --sites farm.json --yes")
+    assert (status["revoked_ids"], status["assignments"]) == ([], [])
+
+
+def test_recovery_refuses_a_site_list_that_lacks_a_running_device(request, run_json):
+    Path("roster.csv").write_text(ROSTER.replace("3,c", "20,c"))  # The medium reads it.
+    local_mesh, run_on_node = map(request.getfixturevalue, ("local_mesh", "run_on_node"))
+    shutil.copy(SITE_LIST, "stale.json")
+    order = run_json("replace 3 --with 20 --yes")["order"]
+    local_mesh.start_nodes(1, 2, 20)
+    run_on_node(1, "submit", order)
+    run_on_node(20, "send", "--wait", "reading")
+    Path("orders.json").write_text(run_on_node(1, "orders").stdout)
+    restore_backup(run_json)
+    error = run_json(RECOVER.replace("farm.json", "stale.json"), expected_status=2)["error"]
+    assert "heard ids 20" in error
+    run_json(RECOVER)
+    assert run_json("revoke --dry-run", "Long Acre")["revoked_ids"] == [20]
+
+
+def test_recovery_refuses_a_released_site_list_of_unknown_age(run_json, monkeypatch):
+    with tarfile.open(Path(__file__).with_name("released_2455fc9.tar.xz")) as archive:
+        archive.extractall("released")
+    monkeypatch.chdir("released")
+    monkeypatch.setenv("FIELDMESH_PASSPHRASE", released_data.PASSPHRASE)
+    run_json("authority restore authority/authority.json --authority new")
+    document = json.loads(SITE_LIST.read_text())
+    document["sites"][1]["site"] = "Earlier Name"
+    Path("older.json").write_text(json.dumps(document))
+    command = "authority recover --authority new --assume-current --yes --sites"
+    assert "which is newer" in run_json(command, "older.json", expected_status=2)["error"]
+    run_json(command, SITE_LIST)

@@ -189,3 +189,31 @@ def test_backup_is_written_on_a_file_system_without_exclusive_renames(run_json, 
     assert "already exists" in subprocess.run(command, capture_output=True, text=True).stderr
     assert [path.name for path in Path().glob("backup*")] == ["backup.json"]
     run_json("authority restore backup.json --authority new")
+
+
+@pytest.mark.parametrize(("old_id", "new_id"), [(1, 2), (10, 13)])
+def test_withdrawal_restores_a_running_device_that_was_taken_as_a_spare(run_json, old_id, new_id):
+    def read_sites():
+        sites = run_json("provision one_pump.csv --dry-run")["sites"]
+        return sorted(sites, key=lambda site: site["id"])
+
+    Path("one_pump.csv").write_text("id,role\n1,pump\n")
+    Path("more.csv").write_text("id,role,site,pump_id\n2,pump,Sluice,\n13,controller,Ash,2\n")
+    run_json("provision more.csv")
+    expected = read_sites()
+    run_json(f"replace {old_id} --with {new_id} --spare --yes")
+    run_json("authority withdraw", old_id)
+    assert read_sites() == expected
+
+
+def test_return_of_a_replaced_id_is_refused(run_json):
+    sign_moves(run_json, "move 10 11 --to 2")
+    run_json("replace 10 --with 20 --yes")
+    assert "replaced by id 20" in run_json("move 10 11 --back --yes", expected_status=2)["error"]
+
+
+def test_second_withdrawal_does_not_leave_the_move_of_a_replaced_pump(run_json):
+    run_json("replace 1 --with 20 --yes")
+    run_json("replace 2 --with 21 --yes")
+    run_json("authority withdraw 2")
+    assert "builds on" in run_json("authority withdraw 1", expected_status=2)["error"]

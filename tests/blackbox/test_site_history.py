@@ -131,3 +131,16 @@ def test_site_list_of_another_network_is_refused(farm, run_fieldmesh):
     run_fieldmesh("provision", "roster.csv", "--authority", "other", "--output", "other")
     result = farm.station.run_command("export", "--sites", "other/sites.json", expected_status=2)
     assert "another network" in result.stderr
+
+
+@pytest.mark.parametrize("node_id", [4, 5], ids=["renamed site", "new site"])
+def test_corrected_name_does_not_take_the_history_of_a_vacant_site(farm, node_id):
+    farm.store_reading(1, 2)
+    farm.provision_sites(2, {2: "Ford,20,190"})
+    farm.provision_sites(3, {node_id: "Long Acre,110,-90"})
+    farm.store_reading(4, node_id)
+    if node_id == 4:
+        assert farm.select_readings(4) == [("Long Acre", "4 on 4")]
+    farm.provision_sites(5, {node_id: "Long Acre East,110,-90"})
+    assert farm.select_readings("Long Acre East") == [("Long Acre East", f"{node_id} on 4")]
+    assert farm.select_readings("Long Acre") == [("Long Acre", "2 on 1")]
