@@ -8,11 +8,11 @@ tries.
 
 **Fix.** HTTP commands run on one thread in the order of the kernel's receive times. An MQTT command is dated by the
 last request that the broker answered before it, and runs only while the broker has answered in the last 15 s.
-`CommandChannel` deducts the wait from the expiry, and refuses an open or a cancel that another interface has overtaken.
+The wait is deducted from the expiry, and an open or a cancel that another interface has overtaken is refused. The station
+did this at first, which [was not enough](delayed-open-overrides-close.md).
 
 **Rejected, and limits.** An absolute expiry for the daemon would refuse every open after the clock is set back. A close
-always runs, because over MQTT it may be the later command. A pause of less than a second, or one between the check and
-the daemon's read, is not seen.
+always runs, because over MQTT it may be the later command.
 
 **Cost.** HTTP commands are no longer committed in parallel. Over a slow link an open's expiry is shorter by up to a
 round trip and half a second.

@@ -55,8 +55,10 @@ NodeConnection::NodeConnection(const ConnectionOptions& options)
 
 Result<client::Greeting> NodeConnection::connect_socket() {
   for (int attempt_count = 1;; ++attempt_count) {
+    accept_time_.earliest = std::chrono::steady_clock::now();
     const auto greeting =
         client_.call_method<client::Greeting>(timeout_, &client::NodeClient::connect, socket_path_);
+    accept_time_.latest = std::chrono::steady_clock::now();
     if (greeting) return *greeting;
     if (greeting.error().code != client::kNotConnected || attempt_count == kConnectAttemptCount) {
       return make_failure("{}; check that fieldmeshd is running", greeting.error().message);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
+#include "client/command_timing.h"
 #include "client/valve_client.h"
 
 namespace fieldmesh {
@@ -32,6 +33,8 @@ class NodeConnection {
   explicit NodeConnection(const ConnectionOptions& options);
 
   [[nodiscard]] Result<client::Greeting> connect_socket();
+  /// When the node accepted the connection.
+  const client::TimeBounds& get_accept_time() const { return accept_time_; }
 
   /// Returns the path of the site list beside the socket, or else that of the systemd units.
   std::filesystem::path get_site_list_path() const;
@@ -59,6 +62,7 @@ class NodeConnection {
   std::filesystem::path socket_path_;
   client::BlockingClient::Timeout timeout_;
   client::BlockingClient client_;
+  client::TimeBounds accept_time_;
 };
 
 }  // namespace fieldmesh

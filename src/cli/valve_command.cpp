@@ -78,11 +78,13 @@ Result<Json> send_request(NodeConnection& connection, const Json& request) {
   return connection.call_method<Json>(&client::NodeClient::send_request, request);
 }
 
-Json build_request(const ValveOptions& options) {
+Json build_request(const ValveOptions& options, const NodeConnection& connection) {
   Json request{{"method", options.method}};
   if (options.duration_s) request["duration_s"] = *options.duration_s;
   if (options.expiry_s) request["expiry_s"] = *options.expiry_s;
   if (options.request_id) request["request_id"] = *options.request_id;
+  const client::TimeBounds& accepted = connection.get_accept_time();
+  client::add_wait_time({accepted.earliest, accepted.earliest}, accepted, request);
   return request;
 }
 
@@ -124,8 +126,9 @@ Result<Json> command_pump_group(const ValveOptions& options, const std::string& 
   FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites,
                        load_sites(options, connection, greeting.node));
   client::ValveClient valves = connection.create_valve_client(greeting.node, sites);
-  FIELDMESH_TRY_ASSIGN(Json result, valves.send_to_group(options.block, build_request(options))
-                                        .map_error(NodeConnection::convert_error));
+  FIELDMESH_TRY_ASSIGN(Json result,
+                       valves.send_to_group(options.block, build_request(options, connection))
+                           .map_error(NodeConnection::convert_error));
   if (options.should_wait) wait_for_outcomes(valves, options.timeout_s, progress, result);
   return result;
 }
@@ -240,7 +243,7 @@ Result<> run_valve_command(const ValveOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(const std::vector<Site> sites,
                        load_sites(options, connection, greeting.node));
   client::ValveClient valves = connection.create_valve_client(greeting.node, sites);
-  Json request = build_request(options);
+  Json request = build_request(options, connection);
   request["controller"] = *controller;
   FIELDMESH_TRY(
       valves.check_controller(*controller, request).map_error(NodeConnection::convert_error));

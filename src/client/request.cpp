@@ -47,7 +47,8 @@ RequestFailure::RequestFailure(const char* code, std::string_view message)
 RequestFailure::RequestFailure(SendError error)
     : RequestFailure(get_error_code(error), describe_send_error(error)) {}
 
-Request::Request(std::string_view line) {
+Request::Request(std::string_view line, std::chrono::steady_clock::time_point connection_time)
+    : connection_time_(connection_time) {
   // The parser takes a NUL byte for the end of its input.
   if (line.find('\0') != std::string_view::npos) reject_field("a request", "valid JSON");
   // Checking the shape during the parse bounds the time and memory that one line can take.

@@ -24,12 +24,17 @@ class RequestFailure : public std::runtime_error {
 inline constexpr const char* kBadRequest = "bad_request";
 inline constexpr const char* kLimitExceeded = "limit_exceeded";
 inline constexpr const char* kStorageFailure = "storage_failure";
+inline constexpr const char* kSuperseded = "superseded";
 
 /// The fields of one request. Every method throws RequestFailure on bad input. T is bool,
 /// std::uint64_t, seconds, std::string, ByteVector, NodeId, MessageId or BootId.
 class Request {
  public:
-  explicit Request(std::string_view line);
+  explicit Request(std::string_view line,
+                   std::chrono::steady_clock::time_point connection_time = {});
+
+  /// When the node accepted the local socket connection that carries the request.
+  std::chrono::steady_clock::time_point get_connection_time() const { return connection_time_; }
 
   template <typename T>
   std::optional<T> take_optional(const char* name) {
@@ -62,6 +67,7 @@ class Request {
   static void convert_field(const char* name, const Json& field, BootId& value);
 
   Json fields_;
+  std::chrono::steady_clock::time_point connection_time_;
 };
 
 }  // namespace fieldmesh::client

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <utility>
+#include "client/request.h"
 #include "client/revocations.h"
 
 #include "host/text.h"
@@ -167,6 +168,10 @@ Reply<Json> ValveClient::send_to_group(const ValveGroup& group, const Json& requ
   }
 
   std::vector<Reply<Json>> replies = client_.send_requests(timeout_, requests);
+  const auto is_superseded = [](const Reply<Json>& reply) {
+    return !reply && reply.error().code == kSuperseded;
+  };
+  if (!replies.empty() && std::ranges::all_of(replies, is_superseded)) return replies.front();
   auto next_reply = replies.begin();
   for (Json& valve : valves) {
     Reply<Json>& reply = *next_reply++;

@@ -1,5 +1,6 @@
 #include "daemon/pump_role.h"
 
+#include "daemon/command_order.h"
 #include "daemon/database_origin.h"
 #include "daemon/farm_records.h"
 #include "daemon/host_clock.h"
@@ -170,6 +171,7 @@ class PumpRole final : public NodeRole {
                           std::optional<std::uint64_t> expires_us = {}) {
     const auto controller = request.take_required<NodeId>("controller");
     const std::string request_id = take_request_id(request);
+    const CommandOrigin origin = take_command_origin(request);
     request.reject_unknown_fields();
     const bool is_close = command.action == ValveAction::kClose;
     if (const auto first = is_close ? find_close_request(request_id) : find_request(request_id)) {
@@ -178,9 +180,20 @@ class PumpRole final : public NodeRole {
                   stored.action == command.action && stored.duration == command.duration);
       return mark_duplicate(encode_new_command(*first));
     }
-    if (expires_us) command.expiry = wall_clock_.convert_expiry(*expires_us);
+    if (is_close) {
+      // A close counts even if it cannot be stored, because it is still sent.
+      order_.record_command(controller, CommandOrder::Kind::kClose, origin);
+    } else {
+      order_.check_command(controller, origin);
+      if (expires_us) {
+        command.expiry = wall_clock_.convert_expiry(*expires_us);
+      } else {
+        deduct_wait(origin, command);
+      }
+    }
     const auto id = node_.stage_valve_command(controller, command, request_id);
     if (!id) throw RequestFailure(id.error());
+    if (!is_close) order_.record_command(controller, CommandOrder::Kind::kOpen, origin);
     return encode_new_command(node_.get_staged_commands().get_last_command());
   }
 
@@ -262,11 +275,14 @@ class PumpRole final : public NodeRole {
   Json cancel_valve_commands(Request& request) {
     const auto controller = request.take_required<NodeId>("controller");
     const std::string request_id = take_request_id(request);
+    const CommandOrigin origin = take_command_origin(request);
     request.reject_unknown_fields();
     const Retry retry = find_retry(request_id);
     if (retry.cancelled_controller == controller)
       return mark_duplicate({{"controller", controller}});
     if (retry.command || retry.cancelled_controller) throw make_id_conflict(request_id);
+    order_.check_command(controller, origin);
+    order_.record_command(controller, CommandOrder::Kind::kCancel, origin);
     if (const auto result = node_.stage_valve_cancel(controller, request_id); !result) {
       throw RequestFailure(result.error());
     }
@@ -326,6 +342,7 @@ class PumpRole final : public NodeRole {
   }
 
   DataDirectory& directory_;
+  CommandOrder order_;
   ExpiryConverter wall_clock_;
   station::SqlitePumpStore store_;
   PumpNode node_;

@@ -55,7 +55,7 @@ void Session::handle_changes(const Changes& changes) {
 void Session::handle_line(std::string_view line) {
   Json request_id;
   try {
-    Request request(line);
+    Request request(line, accepted_at_);
     request_id = request.take_required<std::uint64_t>("id");
     dispatch_request(request_id, request);
   } catch (const std::exception& exception) {

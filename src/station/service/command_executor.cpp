@@ -1,7 +1,5 @@
 #include "station/service/command_executor.h"
 
-#include "station/service/pump_client.h"
-
 namespace fieldmesh::station {
 namespace {
 
@@ -36,41 +34,31 @@ void add_request_id(const std::optional<std::string>& id, Json& request) {
   throw ServiceError(error.code, "{}", error.message);
 }
 
-std::vector<NodeId> list_members(const std::optional<std::string>& block, const SiteIndex& sites) {
-  const auto members = client::select_group_sites(block, sites.get_sites());
-  if (!members) throw_request_error(members.error());
-  std::vector<NodeId> ids;
-  for (const Site* site : *members) ids.push_back(site->id);
-  return ids;
-}
-
 }  // namespace
 
-Json CommandExecutor::execute_command(CommandChannel& channel, MessageKind kind, NodeId controller,
-                                      const std::optional<std::string>& id, client::Request& body) {
+Json CommandExecutor::execute_command(const CommandSource& source, MessageKind kind,
+                                      NodeId controller, const std::optional<std::string>& id,
+                                      client::Request& body) {
   Json request =
       kind == MessageKind::kValve ? parse_valve_body(body) : parse_message_body(controller, body);
   if (kind == MessageKind::kValve) request["controller"] = controller;
   body.reject_unknown_fields();
   add_request_id(id, request);
-  Json result = send_to_controller(controller, request, &channel);
-  channel.record_command(result);
-  return result;
+  return send_to_controller(controller, request, &source);
 }
 
 Json CommandExecutor::send_to_controller(NodeId controller, Json request,
-                                         const CommandChannel* channel) {
+                                         const CommandSource* source) {
   PumpClient pump(directory_);
   const auto sites = sites_.get_snapshot().index;
   pump.create_valve_client(sites->get_sites())
       .check_controller(controller, request)
       .or_else(throw_request_error);
-  if (channel && channel->is_delayed(request))
-    channel->apply_delay(directory_.open_store(), {controller}, request);
+  if (source) add_source(*source, pump, request);
   return pump.call_method(request);
 }
 
-Json CommandExecutor::execute_group_command(CommandChannel& channel,
+Json CommandExecutor::execute_group_command(const CommandSource& source,
                                             const std::optional<std::string>& id,
                                             client::Request& body) {
   Json request = parse_valve_body(body);
@@ -83,25 +71,27 @@ Json CommandExecutor::execute_group_command(CommandChannel& channel,
   }
   add_request_id(id, request);
   const std::scoped_lock lock(group_mutex_);
-  Json result = send_to_group(block, request, &channel);
-  for (const Json& valve : result.at("valves")) {
-    if (valve.contains("command")) channel.record_command(valve["command"]);
-  }
-  return result;
+  return send_to_group(block, request, &source);
 }
 
 Json CommandExecutor::send_to_group(const std::optional<std::string>& block, Json request,
-                                    const CommandChannel* channel) {
+                                    const CommandSource* source) {
   PumpClient pump(directory_);
   const auto [sites, error] = sites_.get_snapshot();
-  if (channel && channel->is_delayed(request))
-    channel->apply_delay(directory_.open_store(), list_members(block, *sites), request);
+  if (source) add_source(*source, pump, request);
   Json result = *pump.create_valve_client(sites->get_sites())
                      .send_to_group(block, request)
                      .or_else(throw_request_error);
   // An unreadable newer list may have further valves.
   if (error) result["has_site_list"] = false;
   return result;
+}
+
+void CommandExecutor::add_source(const CommandSource& source, const PumpClient& pump,
+                                 Json& request) const {
+  client::add_wait_time(source.issued, pump.get_accept_time(), request);
+  if (request.contains("waited_ms"))
+    request["channel"] = first_channel_id_ + to_underlying(source.channel);
 }
 
 }  // namespace fieldmesh::station

@@ -1,9 +1,22 @@
 #pragma once
 
-#include "station/service/command_delay.h"
+#include "client/command_timing.h"
+#include "crypto/host_crypto.h"
+#include "station/service/pump_client.h"
 #include "station/service/site_index.h"
 
 namespace fieldmesh::station {
+
+using SteadyTime = std::chrono::steady_clock::time_point;
+
+/// Each channel executes its commands in order of arrival, on one thread.
+enum class CommandChannel : std::uint8_t { kHttp, kMqtt };
+
+/// A command can wait in a socket or a queue for any time, such as while the station is paused.
+struct CommandSource {
+  CommandChannel channel;
+  client::TimeBounds issued;
+};
 
 /// Passes the commands of HTTP and MQTT clients to the node, at most once for each `id`.
 /// Thread-safe.
@@ -13,20 +26,25 @@ class CommandExecutor {
       : directory_(directory), sites_(sites) {}
 
   /// `body` has the parameters other than `id`. Returns the node's response.
-  Json execute_command(CommandChannel& channel, MessageKind kind, NodeId controller,
+  Json execute_command(const CommandSource& source, MessageKind kind, NodeId controller,
                        const std::optional<std::string>& id, client::Request& body);
-  /// Passes `request` to the node, unless `controller` belongs to another pump. `channel` is null
+  /// Passes `request` to the node, unless `controller` belongs to another pump. `source` is null
   /// for a request that changes nothing.
-  Json send_to_controller(NodeId controller, Json request, const CommandChannel* channel = nullptr);
+  Json send_to_controller(NodeId controller, Json request, const CommandSource* source = nullptr);
 
   /// As a valve command, but `body` also has `block` or `all`.
-  Json execute_group_command(CommandChannel& channel, const std::optional<std::string>& id,
+  Json execute_group_command(const CommandSource& source, const std::optional<std::string>& id,
                              client::Request& body);
   /// `request` is as for ValveClient::send_to_group().
   Json send_to_group(const std::optional<std::string>& block, Json request,
-                     const CommandChannel* channel = nullptr);
+                     const CommandSource* source = nullptr);
 
  private:
+  void add_source(const CommandSource& source, const PumpClient& pump, Json& request) const;
+
+  /// Tells the channels of this station from those of another one.
+  const std::uint64_t first_channel_id_ =
+      Reader(SystemEntropy().generate_array<Bytes<8>>()).read_u64();
   const PumpDirectory& directory_;
   SiteListCache& sites_;
   /// Keeps a close of all valves from being interleaved with the opens of an earlier block.

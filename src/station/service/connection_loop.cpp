@@ -3,6 +3,8 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 
+#include "station/service/receive_time.h"
+
 namespace fieldmesh::station {
 namespace {
 
@@ -11,8 +13,6 @@ constexpr std::size_t kMaxConnectionCount = 256;
 constexpr std::size_t kMaxUnsentBytes = std::size_t{128} << 20U;
 /// Lets a client send its request during a flood of connections.
 constexpr std::chrono::milliseconds kMinEvictionAge{250};
-/// Requests that arrive within this time keep the order in which their connections were accepted.
-constexpr std::chrono::milliseconds kArrivalResolution{20};
 constexpr int kPollTimeoutMs = 100;
 
 }  // namespace
@@ -85,6 +85,7 @@ void ConnectionLoop::accept_connections(int listener) {
 void ConnectionLoop::receive_requests(SteadyTime now) {
   receiving_.remove_if([&](const Connection& connection) {
     if (!connection->receive_request()) return connection->is_timed_out(now);
+    // Requests that arrive together keep the order in which their connections were accepted.
     const auto previous =
         std::find_if(received_.rbegin(), received_.rend(), [&](const Connection& other) {
           return other->get_arrival_time() <= connection->get_arrival_time() + kArrivalResolution;

@@ -1,9 +1,10 @@
 #include "station/service/http_connection.h"
 
-#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <asio/ip/tcp.hpp>
+
+#include "station/service/receive_time.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -32,11 +33,7 @@ bool HttpConnection::receive_request() {
     request_.append_bytes({buffer.data(), static_cast<std::size_t>(size)});
     if (request_.take_continue_request()) Stream::write("HTTP/1.1 100 Continue\r\n\r\n");
   }
-  const SteadyTime now = std::chrono::steady_clock::now();
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(socket(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  arrival_time_ = now - std::chrono::milliseconds(info.tcpi_last_data_recv);
+  arrival_time_ = get_receive_time(socket());
   return true;
 }
 

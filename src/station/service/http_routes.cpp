@@ -9,6 +9,7 @@
 #include "station/service/csv_export.h"
 #include "station/service/header_limited_server.h"
 #include "station/service/metrics.h"
+#include "station/service/receive_time.h"
 #include "station/service/web_assets.h"
 
 namespace fieldmesh::station {
@@ -195,23 +196,23 @@ Json ping_controller(StationContext& station, const Request& request) {
                    client::kDefaultPingTimeout);
 }
 
-CommandChannel& start_command(StationContext& station, const Request& request) {
-  station.http_commands.start_command(HeaderLimitedServer::get_arrival_time(request));
-  return station.http_commands;
+CommandSource get_command_source(const Request& request) {
+  const SteadyTime time = HeaderLimitedServer::get_arrival_time(request);
+  return {CommandChannel::kHttp, {time, time + kArrivalResolution}};
 }
 
 template <MessageKind kKind>
 Json submit_command(StationContext& station, const Request& request) {
   client::Request body(request.body);
   const auto id = body.take_optional<std::string>("id");
-  return station.commands.execute_command(start_command(station, request), kKind,
+  return station.commands.execute_command(get_command_source(request), kKind,
                                           get_path_controller(request), id, body);
 }
 
 Json submit_group_command(StationContext& station, const Request& request) {
   client::Request body(request.body);
   const auto id = body.take_optional<std::string>("id");
-  return station.commands.execute_group_command(start_command(station, request), id, body);
+  return station.commands.execute_group_command(get_command_source(request), id, body);
 }
 
 /// Refuses a request while `max_count` others are in `handler`.

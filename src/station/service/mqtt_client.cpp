@@ -8,6 +8,8 @@
 #include <mutex>
 #include <utility>
 
+#include "station/service/receive_time.h"
+
 namespace fieldmesh::station {
 namespace {
 
@@ -20,6 +22,10 @@ constexpr PacketId kConnectPacket{0};
 /// effect, needs no permission, and is answered.
 constexpr const char* kProbeFilter = "fieldmesh/probe";
 constexpr std::chrono::milliseconds kProbeInterval{500};
+/// After a stall, a broker reads its clients in turn. For `kBacklogDuration`, it may therefore
+/// answer a request before it forwards an older message of another client.
+constexpr std::chrono::seconds kMinStallDuration{1};
+constexpr std::chrono::seconds kBacklogDuration{2};
 /// 111 readings a second at a round trip of 2 s. The broker may set a lower limit.
 constexpr std::uint16_t kMaxPublicationCount = 250;
 constexpr std::size_t kMaxPacketsPerReceive = 1000;
@@ -122,6 +128,7 @@ PacketId MqttClient::publish_message(const MqttMessage& message) {
 std::vector<MqttMessage> MqttClient::receive_messages(std::chrono::milliseconds timeout) {
   if (std::chrono::steady_clock::now() - last_request_time_ >= kProbeInterval)
     unsubscribe_topics(kProbeFilter);
+  const std::chrono::milliseconds poll_duration = timeout;
   received_packet_count_ = 0;
   for (std::size_t count = SIZE_MAX;
        received_packet_count_ != count && received_packet_count_ < kMaxPacketsPerReceive;
@@ -130,6 +137,7 @@ std::vector<MqttMessage> MqttClient::receive_messages(std::chrono::milliseconds 
     check_status(
         mosquitto_loop(handle_.get(), static_cast<int>(timeout.count()), /*max_packets=*/1));
   }
+  if (received_packet_count_ == 0 && !requests_.empty()) unanswered_duration_ += poll_duration;
   return std::exchange(received_messages_, {});
 }
 
@@ -158,14 +166,15 @@ void MqttClient::set_callbacks() {
     client.handle_acknowledgement("PUBLISH", PacketId{id}, reason_code);
   });
   mosquitto_message_v5_callback_set(
-      handle_.get(), [](mosquitto*, void* owner, const mosquitto_message* message,
+      handle_.get(), [](mosquitto* handle, void* owner, const mosquitto_message* message,
                         const mosquitto_property* properties) {
         auto& client = *static_cast<MqttClient*>(owner);
         ++client.received_packet_count_;
         const std::string_view payload(static_cast<char*>(message->payload), message->payloadlen);
-        client.received_messages_.push_back({message->topic, std::string(payload), message->retain,
-                                             read_connection_property(properties),
-                                             client.confirmed_time_});
+        client.received_messages_.push_back(
+            {message->topic, std::string(payload), message->retain,
+             read_connection_property(properties), client.earliest_message_time_,
+             get_receive_time(mosquitto_socket(handle)) + kArrivalResolution});
       });
 }
 
@@ -176,6 +185,9 @@ void MqttClient::handle_acknowledgement(const char* packet_name, PacketId packet
   if (request == requests_.end()) return;
   if (reason_code < MQTT_RC_UNSPECIFIED || request->second.is_optional) {
     confirmed_time_ = std::max(confirmed_time_, request->second.sent_at);
+    if (std::exchange(unanswered_duration_, {}) >= kMinStallDuration)
+      backlog_end_ = std::chrono::steady_clock::now() + kBacklogDuration;
+    if (request->second.sent_at >= backlog_end_) earliest_message_time_ = confirmed_time_;
     requests_.erase(request);
   } else {
     refusal_ = fmt::format("{} refused: {}", packet_name, mosquitto_reason_string(reason_code));

@@ -31,6 +31,8 @@ struct MqttMessage {
   std::string connection;
   /// The broker forwarded a received message at or after this time.
   std::chrono::steady_clock::time_point earliest_time;
+  /// It arrived at or before this time.
+  std::chrono::steady_clock::time_point latest_time;
 };
 
 /// Names a request until the broker has acknowledged it.
@@ -82,6 +84,12 @@ class MqttClient {
   std::size_t received_packet_count_ = 0;
   std::chrono::steady_clock::time_point last_request_time_ = std::chrono::steady_clock::now();
   std::chrono::steady_clock::time_point confirmed_time_ = last_request_time_;
+  /// As `confirmed_time_`, but it ignores the requests that were sent before `backlog_end_`.
+  std::chrono::steady_clock::time_point earliest_message_time_ = last_request_time_;
+  std::chrono::steady_clock::time_point backlog_end_;
+  /// For how long this process has polled for an answer since the last one. Its own pauses do not
+  /// count.
+  std::chrono::milliseconds unanswered_duration_{};
   std::optional<std::string> refusal_;
   std::vector<MqttMessage> received_messages_;
   std::unique_ptr<mosquitto, void (*)(mosquitto*)> handle_;

@@ -258,11 +258,10 @@ void MqttSession::handle_command(const MqttMessage& message) {
       throw ServiceError(kBadRequest,
                          "the topic's device must be a controller id, or group for valves");
     }
-    CommandChannel& channel = station_.mqtt_commands;
-    channel.start_command(message.earliest_time);
+    const CommandSource source{CommandChannel::kMqtt, {message.earliest_time, message.latest_time}};
     Json result = controller
-                      ? station_.commands.execute_command(channel, kind, *controller, id, body)
-                      : station_.commands.execute_group_command(channel, id, body);
+                      ? station_.commands.execute_command(source, kind, *controller, id, body)
+                      : station_.commands.execute_group_command(source, id, body);
     spdlog::info("{}: {}", message.topic, result.value("counts", result).dump());
     response["result"] = std::move(result);
   } catch (const std::exception& exception) {

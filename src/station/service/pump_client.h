@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/command_timing.h"
 #include "client/lockout.h"
 #include "client/valve_client.h"
 #include "station/service/pump_directory.h"
@@ -13,6 +14,8 @@ class PumpClient {
   explicit PumpClient(const PumpDirectory& directory);
 
   const client::Greeting& get_greeting() const { return greeting_; }
+  /// When the node accepted the connection.
+  const client::TimeBounds& get_accept_time() const { return accept_time_; }
   /// `request` has `method` and its parameters. The node may delay its reply by `wait_time`.
   Json call_method(const Json& request, std::chrono::seconds wait_time = {});
   client::Lockout query_lockout(const std::vector<Site>& sites);
@@ -25,6 +28,7 @@ class PumpClient {
  private:
   client::BlockingClient client_;
   client::Greeting greeting_;
+  client::TimeBounds accept_time_;
 };
 
 }  // namespace fieldmesh::station

@@ -42,8 +42,6 @@ struct StationContext {
   const PumpDirectory directory;
   SiteListCache sites;
   CommandExecutor commands{directory, sites};
-  CommandChannel http_commands;
-  CommandChannel mqtt_commands;
   ClockMonitor clock;
   /// Empty without a broker.
   Synchronized<std::optional<BridgeStatus>> bridge_status;

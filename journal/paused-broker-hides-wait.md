@@ -1,0 +1,15 @@
+# An open that waited in a paused broker ran after its expiry
+
+**Found by** an independent test of the fix for [commands that waited](commands-that-waited-in-the-station.md). Mosquitto
+was paused for 10 s, and the 41st command of a publisher ran with its whole expiry of 3 s, after a confirmed close.
+
+**Cause.** A command was dated by the last probe that the broker had answered. Mosquitto reads its clients in turn, so it
+answered the newest probe before it read the rest of the publisher's backlog.
+
+**Fix.** After a second without an answer, the date advances only with requests that are sent 2 s after the next answer.
+
+**Limits.** MQTT carries no time of publication, so a backlog that takes the broker longer than that is dated too late.
+
+**Cost.** A new open in those 2 s counts as delayed, and is refused if its valve had a close during the stall.
+
+**Test.** `test_open_behind_a_backlog_in_a_paused_broker_expires` in `tests/blackbox/test_delayed_commands.py`.

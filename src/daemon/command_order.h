@@ -1,0 +1,47 @@
+// A valve command can wait for any time on its way to the pump, such as in a paused station. Only
+// the daemon can compare it with the commands of other clients and store it in one step.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "client/request.h"
+#include "core/valve/valve_message.h"
+
+namespace fieldmesh::daemon {
+
+using SteadyTime = std::chrono::steady_clock::time_point;
+
+struct CommandOrigin {
+  /// Nullopt for a command that is issued now.
+  std::optional<SteadyTime> issued_at;
+  /// The commands of one channel were issued in the order of their connections.
+  std::optional<std::uint64_t> channel;
+  SteadyTime connected_at;
+};
+
+/// Takes `waited_ms` and `channel`.
+CommandOrigin take_command_origin(client::Request& request);
+
+/// Deducts the wait from `command.expiry`. Throws RequestFailure if none is left.
+void deduct_wait(const CommandOrigin& origin, ValveCommand& command);
+
+/// The latest valve commands of each controller since the daemon's start.
+class CommandOrder {
+ public:
+  enum class Kind : std::uint8_t { kOpen, kClose, kCancel };
+
+  /// Throws RequestFailure if a later command may have overtaken this open or cancel.
+  void check_command(NodeId controller, const CommandOrigin& origin) const;
+  void record_command(NodeId controller, Kind kind, CommandOrigin origin);
+
+ private:
+  bool has_later_command(NodeId controller, Kind kind, const CommandOrigin& origin) const;
+
+  SteadyTime started_at_ = std::chrono::steady_clock::now();
+  /// The latest command of each of the two latest channels, newest first. One of them is the latest
+  /// from outside any given channel.
+  std::map<std::pair<NodeId, Kind>, std::vector<CommandOrigin>> entries_;
+};
+
+}  // namespace fieldmesh::daemon

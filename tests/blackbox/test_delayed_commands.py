@@ -1,0 +1,162 @@
+"""An open that is delayed anywhere before the pump stores it overrides no later command."""
+
+import json
+import signal
+import socket
+import subprocess
+import threading
+import time
+from contextlib import suppress
+from socketserver import StreamRequestHandler, ThreadingUnixStreamServer
+
+import pytest
+import test_station_mqtt
+from local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
+from test_station_bridge_faults import publish_valve_command
+from test_station_http_delays import OPEN, VALVE_PATH, read_response, start_post
+
+broker = test_station_mqtt.broker
+
+
+class OpenHoldingHandler(StreamRequestHandler):
+    """Forwards a connection to the daemon, and holds each open until `is_released` is set."""
+
+    def handle(self):
+        with socket.socket(socket.AF_UNIX) as connection, suppress(OSError):
+            connection.connect(str(self.server.daemon_path))
+            replies = connection.makefile("rb")
+            self.wfile.write(replies.readline())
+            for request in self.rfile:
+                is_open = b"valve_open" in request
+                if is_open:
+                    self.server.is_holding.set()
+                    self.server.is_released.wait(TIMEOUT_S)
+                connection.sendall(request)
+                reply = replies.readline()
+                if is_open:
+                    self.server.open_replies.append(json.loads(reply))
+                self.wfile.write(reply)
+
+
+@pytest.fixture
+def proxy(station):
+    station.update_site(RELAY, block="North")
+    socket_path = station.directory / "node.sock"
+    daemon_path = socket_path.rename(socket_path.with_name("daemon.sock"))
+    with ThreadingUnixStreamServer(str(socket_path), OpenHoldingHandler) as server:
+        server.daemon_threads, server.daemon_path, server.open_replies = True, daemon_path, []
+        server.is_holding, server.is_released = threading.Event(), threading.Event()
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def start_command(proxy, station, broker, bin_directory):
+    """Starts an action for RELAY or its block through "http", "mqtt" or "cli"."""
+    broker.start_bridge()
+    broker.wait_for_bridge()
+
+    def send_command(interface, target, action, expiry_s=300):
+        body = OPEN | {"expiry_s": expiry_s} if action == "open" else {"action": action}
+        group = {"valve": {}, "block": {"block": "North"}, "all": {"all": True}}[target]
+        if interface == "http":
+            start_post(station, "valves" if group else VALVE_PATH, **body, **group)
+        elif interface == "mqtt":
+            token = (station.directory / "mqtt.token").read_text().strip()
+            topic = f"application/{PUMP}/device/{'group' if group else RELAY}/command/valve"
+            broker.client.publish(topic, json.dumps({"token": token} | body | group), qos=1)
+        else:
+            selector = {"valve": str(RELAY), "block": "--block=North", "all": "--all"}[target]
+            times = ["--duration=1h", f"--expiry={expiry_s}s"] if action == "open" else []
+            station.mesh.resources.enter_context(subprocess.Popen([
+                bin_directory / "fieldmesh", "valve", action, selector, *times,
+                "-s", station.directory, "--sites", station.site_list_path,
+            ]))
+
+    return send_command
+
+
+def release_open(proxy):
+    """Returns the code of the daemon's refusal, or None."""
+    proxy.is_released.set()
+    (reply,) = wait_until(lambda: proxy.open_replies)
+    return reply.get("error", {}).get("code")
+
+
+def list_actions(station):
+    return [command["action"] for command in reversed(station.get_valve_commands())]
+
+
+@pytest.mark.parametrize("open_route, close_route", [
+    ("mqtt block", "http valve"),
+    ("http valve", "mqtt block"),
+    ("mqtt valve", "cli all"),
+    ("cli block", "http all"),
+    ("cli valve", "cli valve"),
+    ("http block", "http valve"),  # The close runs once the open has timed out.
+])
+def test_held_open_is_superseded_by_a_close(station, proxy, start_command, open_route, close_route):
+    start_command(*open_route.split(), "open")
+    assert proxy.is_holding.wait(TIMEOUT_S)
+    start_command(*close_route.split(), "close")
+    wait_until(lambda: list_actions(station) == ["close"])
+    assert release_open(proxy) == "superseded"
+    assert list_actions(station) == ["close"]
+
+
+def test_held_open_is_superseded_by_a_cancel(station, proxy, start_command, run_on_node):
+    start_command("http", "valve", "open")
+    assert proxy.is_holding.wait(TIMEOUT_S)
+    run_on_node(PUMP, "valve", "cancel", RELAY, "--sites", station.site_list_path)
+    assert release_open(proxy) == "superseded"
+
+
+@pytest.mark.parametrize("interface", ["http", "cli"])
+def test_held_open_expires(proxy, start_command, interface):
+    start_command(interface, "valve", "open", expiry_s=3)
+    assert proxy.is_holding.wait(TIMEOUT_S)
+    time.sleep(3)
+    assert release_open(proxy) == "expired"
+
+
+def test_open_that_waited_for_a_restart_of_the_pump_is_refused(station, local_mesh):
+    station.start_server()
+    station.process.send_signal(signal.SIGSTOP)
+    connection = start_post(station, VALVE_PATH, **OPEN)
+    time.sleep(1)
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP)
+    station.process.send_signal(signal.SIGCONT)
+    assert read_response(connection)["error"]["code"] == "superseded"
+
+
+def test_open_is_not_superseded_by_earlier_commands_of_its_interface(station):
+    station.start_server()
+    station.post_json(VALVE_PATH, **OPEN)
+    station.process.send_signal(signal.SIGSTOP)
+    bodies = ({"action": "cancel"}, {"action": "close"}, OPEN)
+    connections = [start_post(station, VALVE_PATH, **body) for body in bodies]
+    time.sleep(1.5)
+    station.process.send_signal(signal.SIGCONT)
+    assert not any("error" in read_response(connection) for connection in connections)
+
+
+def test_open_behind_a_backlog_in_a_paused_broker_expires(station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    token = (station.directory / "mqtt.token").read_text().strip()
+    topic = f"{test_station_mqtt.DEVICE_TOPIC}/command/valve"
+    broker.process.send_signal(signal.SIGSTOP)
+    for _ in range(100):
+        broker.client.publish("other/topic", "backlog")
+    broker.client.publish(topic, json.dumps(OPEN | {"token": token, "expiry_s": 3}))
+    time.sleep(4)
+    broker.process.send_signal(signal.SIGCONT)
+    assert broker.read_event("response")["error"]["code"] == "expired"
+
+    def is_open_accepted():
+        publish_valve_command(station, broker, **OPEN, expiry_s=3)
+        return "result" in broker.read_event("response")
+
+    wait_until(is_open_accepted)
