@@ -42,6 +42,10 @@ class GroupCommit {
 
   /// Searches both the staged and the committed streams.
   std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const;
+  /// As in PumpStore, without the staged ones.
+  std::vector<MessageRange> list_closed_ranges(NodeId source) const {
+    return store_.list_closed_ranges(source);
+  }
   /// The last kMaxSearchedCommandCount, newest first, with the staged updates.
   std::vector<ValveCommandStatus> list_valve_statuses(NodeId controller) const;
   /// As in PumpStore, with the staged updates.

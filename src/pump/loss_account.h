@@ -10,8 +10,13 @@ namespace fieldmesh {
 /// numbers of a disk, with the DiskId in place of the stream.
 struct LossAccount {
   /// Takes the disk that the controller now runs on. Returns the number of expected messages that
-  /// were lost with its previous disk. `position` is the pump's.
-  [[nodiscard]] std::size_t record_disk(const DiskState& new_disk, SequenceNumber position);
+  /// were lost with its previous disk.
+  [[nodiscard]] std::size_t record_disk(const DiskState& new_disk);
+  /// True if the pump may have stored messages of that disk before the disk had its id.
+  bool is_history_unknown(DiskId disk_id) const;
+  /// Takes what the pump has stored or counted of `disk` before it had its id, and the pump's
+  /// position.
+  void inherit_history(const std::vector<MessageRange>& ranges, SequenceNumber position);
   /// Takes a query from `disk`. Returns the number of messages that it shows to be lost.
   [[nodiscard]] std::size_t record_query(const BackfillQuery& query);
   void record_stored(DiskId disk_id, SequenceNumber begin, SequenceNumber end);
@@ -23,6 +28,9 @@ struct LossAccount {
   MessageRangeSet accounted;
   /// Settled messages for which the pump is responsible, and which `disk` holds.
   MessageRangeSet expected;
+  /// The pump's own messages before this one count as accounted. Version 0.1.0 kept no record of
+  /// the messages before a skip.
+  SequenceNumber inherited_end{};
 
  private:
   std::size_t count_as_lost(MessageRange range);

@@ -53,6 +53,20 @@ std::optional<ClosedStream> MemoryPumpStore::find_closed_stream(NodeId source,
   return entry->second;
 }
 
+std::vector<MessageRange> MemoryPumpStore::list_closed_ranges(NodeId source) const {
+  std::vector<MessageRange> ranges;
+  for (const auto& [key, closed] : closed_streams_) {
+    if (closed.source == source)
+      ranges.push_back({{closed.end.stream, closed.bounds.begin}, closed.end.sequence});
+  }
+  for (const auto& [gap_source, next, message_count] : gaps_) {
+    const std::size_t end = to_underlying(next.sequence);
+    const SequenceNumber begin = SequenceNumber{} + (end - std::min(end, message_count));
+    if (gap_source == source) ranges.push_back({{next.stream, begin}, next.sequence});
+  }
+  return ranges;
+}
+
 std::optional<Command> MemoryPumpStore::find_command(NodeId destination, MessageId id) const {
   const auto entry = command_indexes_.find({destination, id});
   if (entry == command_indexes_.end()) return std::nullopt;

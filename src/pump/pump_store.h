@@ -100,6 +100,8 @@ class PumpStore {
 
   virtual std::optional<ControllerRow> find_controller(NodeId id) const = 0;
   virtual std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const = 0;
+  /// Returns the messages of the closed streams and of the gaps of `source`, in any order.
+  virtual std::vector<MessageRange> list_closed_ranges(NodeId source) const = 0;
   virtual std::optional<Command> find_command(NodeId destination, MessageId id) const = 0;
   /// Returns the last `max_count` commands of kind kValve for `destination`, newest first.
   virtual std::vector<Command> list_valve_commands(NodeId destination,

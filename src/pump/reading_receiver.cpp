@@ -35,12 +35,19 @@ void ReadingReceiver::handle_message(const UpHeader& header, SequenceNumber sequ
 }
 
 void ReadingReceiver::handle_disk(const DiskState& disk, MessageId next, ControllerRecord& record) {
+  std::optional<std::vector<MessageRange>> history;
+  if (record.losses.is_history_unknown(disk.id)) {
+    history = writes_.list_closed_ranges(controller_);
+    std::ranges::copy(record.stored_ranges.get_ranges(), std::back_inserter(*history));
+    history->push_back(make_range(record.open_bounds, record.position));
+  }
   // A record of version 2 or earlier names no disk.
   if (record.position_disk_id == DiskId{} && is_younger_than_log(disk.id)) {
     record.position_disk_id = record.last_stored_disk_id = disk.id;
     record.last_stored_origin = record.opened_at;
   }
-  stage_gap(next, record.losses.record_disk(disk, record.position.sequence));
+  stage_gap(next, record.losses.record_disk(disk));
+  if (history) record.losses.inherit_history(*history, record.position.sequence);
   writes_.stage_controller(controller_, record);
 }
 

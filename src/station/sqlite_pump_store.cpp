@@ -208,6 +208,19 @@ std::optional<ClosedStream> SqlitePumpStore::find_closed_stream(NodeId source,
                       {query.get_integer<SequenceNumber>(1), query.get_integer<SequenceNumber>(2)}};
 }
 
+std::vector<MessageRange> SqlitePumpStore::list_closed_ranges(NodeId source) const {
+  Query query = database_.start_query(
+      "SELECT stream, begin_sequence, end_sequence FROM closed_streams WHERE source = ?1 UNION ALL "
+      "SELECT stream, max(sequence - message_count, 0), sequence FROM gaps WHERE source = ?1",
+      source);
+  std::vector<MessageRange> ranges;
+  while (query.fetch_row()) {
+    ranges.push_back({{query.get_integer<StreamId>(0), query.get_integer<SequenceNumber>(1)},
+                      query.get_integer<SequenceNumber>(2)});
+  }
+  return ranges;
+}
+
 std::optional<Command> SqlitePumpStore::find_command(NodeId destination, MessageId id) const {
   const auto commands =
       select_commands(database_, "WHERE destination = ? AND stream = ? AND sequence = ?",

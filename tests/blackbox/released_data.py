@@ -3,13 +3,17 @@
     python3 tests/blackbox/released_data.py BIN_DIRECTORY ARCHIVE
 """
 
+import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
 import tarfile
 import tempfile
+from collections.abc import Callable
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 from local_mesh import PUMP, RELAY, ROSTER, SCENARIO, THIEF, LocalMesh, wait_until
@@ -23,12 +27,14 @@ DELIVERED_COMMAND = b"delivered command"
 QUEUED_COMMAND = b"queued command"
 
 
-def record_network(bin_directory: Path, directory: Path, resources: ExitStack) -> None:
-    def run_command(command: str) -> None:
-        environment = os.environ | {"FIELDMESH_PASSPHRASE": PASSPHRASE}
-        arguments = [bin_directory / "fieldmesh", *command.split()]
-        subprocess.run(arguments, cwd=directory, env=environment, check=True)
+def run_released_command(bin_directory: Path, directory: Path, command: str) -> str:
+    environment = os.environ | {"FIELDMESH_PASSPHRASE": PASSPHRASE}
+    arguments = [bin_directory / "fieldmesh", *command.split()]
+    return subprocess.check_output(arguments, cwd=directory, env=environment, text=True)
 
+
+def record_network(bin_directory: Path, directory: Path, resources: ExitStack) -> None:
+    run_command = partial(run_released_command, bin_directory, directory)
     (directory / "roster.csv").write_text(ROSTER)
     (directory / "scenario.toml").write_text(SCENARIO)
     run_command("authority init")
@@ -59,12 +65,29 @@ def record_network(bin_directory: Path, directory: Path, resources: ExitStack) -
         mesh.stop_node(node_id, signal.SIGTERM)
 
 
-def write_archive(bin_directory: Path, archive_path: Path) -> None:
+def write_archive(
+    record: Callable[[Path, Path, ExitStack], None], bin_directory: Path, archive_path: Path
+) -> None:
     with tempfile.TemporaryDirectory() as directory, ExitStack() as resources:
-        record_network(bin_directory, Path(directory), resources)
+        record(bin_directory, Path(directory), resources)
         with tarfile.open(archive_path, "w:xz") as archive:
             archive.add(directory, ".")
 
 
+def extract_archive(name: str, directory: Path) -> None:
+    with tarfile.open(Path(__file__).with_name(f"released_{name}.tar.xz")) as archive:
+        archive.extractall(directory)
+
+
+def install_data_directory(mesh: LocalMesh, node_id: int) -> None:
+    """The node is upgraded in place, so its anchor is the one that its manifest names."""
+    directory = mesh.get_data_directory(node_id)
+    shutil.copytree(mesh.network / str(node_id), directory)
+    if (directory / "anchor").exists():
+        manifest = json.loads((directory / "node.json").read_text())
+        manifest["anchor_time_ns"] = (directory / "anchor").stat().st_ctime_ns
+        (directory / "node.json").write_text(json.dumps(manifest, indent=2))
+
+
 if __name__ == "__main__":
-    write_archive(Path(sys.argv[1]).resolve(), Path(sys.argv[2]))
+    write_archive(record_network, Path(sys.argv[1]).resolve(), Path(sys.argv[2]))

@@ -1,9 +1,7 @@
 """Everything that the programs of the releases ea10695 and 2455fc9 stored opens whole."""
 
 import json
-import shutil
 import sqlite3
-import tarfile
 from contextlib import closing
 from pathlib import Path
 
@@ -23,8 +21,7 @@ def release(request):
 
 @pytest.fixture
 def provisioned_network(release, tmp_path, monkeypatch):
-    with tarfile.open(Path(__file__).with_name(f"released_{release}.tar.xz")) as archive:
-        archive.extractall(tmp_path)
+    released_data.extract_archive(release, tmp_path)
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("FIELDMESH_PASSPHRASE", released_data.PASSPHRASE)
     monkeypatch.delenv("FIELDMESH_AUTHORITY", raising=False)
@@ -34,13 +31,7 @@ def provisioned_network(release, tmp_path, monkeypatch):
 @pytest.fixture
 def mesh(local_mesh):
     for node_id in (PUMP, RELAY):
-        shutil.copytree(local_mesh.network / str(node_id), local_mesh.get_data_directory(node_id))
-    # The pump is upgraded in place, so its anchor is the one that its manifest names.
-    directory = local_mesh.get_data_directory(PUMP)
-    if (directory / "anchor").exists():
-        manifest = json.loads((directory / "node.json").read_text())
-        manifest["anchor_time_ns"] = (directory / "anchor").stat().st_ctime_ns
-        (directory / "node.json").write_text(json.dumps(manifest, indent=2))
+        released_data.install_data_directory(local_mesh, node_id)
     return local_mesh
 
 

@@ -94,6 +94,19 @@ TYPED_TEST(PumpStoreContract, FindsClosedStreamsBySourceAndStream) {
   EXPECT_FALSE(this->store->find_closed_stream(NodeId{7}, StreamId{1}));
 }
 
+TYPED_TEST(PumpStoreContract, ListsTheClosedStreamsAndGapsOfOneSource) {
+  const MessageId end{kStream, SequenceNumber{5}};
+  const MessageId next{kStream, SequenceNumber{9}};
+  ASSERT_TRUE(this->store->commit_batch(
+      {.closed_streams = {{NodeId{7}, end, {SequenceNumber{2}}}, {NodeId{8}, end, {}}},
+       .gaps = {{NodeId{7}, next, 3}, {NodeId{7}, end, 6}, {NodeId{8}, next, 1}}}));
+  this->reopen_store();
+  std::set<std::pair<std::uint32_t, std::uint32_t>> ranges;
+  for (const MessageRange& range : this->store->list_closed_ranges(NodeId{7}))
+    ranges.emplace(to_underlying(range.first.sequence), to_underlying(range.end));
+  EXPECT_THAT(ranges, ElementsAre(std::pair(0U, 5U), std::pair(2U, 5U), std::pair(6U, 9U)));
+}
+
 TYPED_TEST(PumpStoreContract, UpdatesCommandsWithoutReorderingThem) {
   ASSERT_TRUE(this->store->commit_batch(
       {.commands = {make_command(9, 30), make_command(7, 20), make_command(8, 10)}}));

@@ -205,6 +205,19 @@ TEST_F(HolderTest, RestoredQueuedReadingThatPrecedesALoanIsAcknowledged) {
   EXPECT_THAT(controller.acknowledged, ElementsAre(0));
 }
 
+TEST_F(HolderTest, BackupFromBeforeALoanRaisesNoGap) {
+  deliver_readings(2);
+  controller.send_messages(2);
+  const Disk backup = controller.disk;
+  lend_controller(30);
+  deliver_readings(2);
+  replace_disk(controller, backup);
+  deliver_readings(1500);
+  lend_controller(2);
+  run_for(5min);
+  EXPECT_EQ(count_lost_messages(pump) + count_lost_messages(borrower), 0U);
+}
+
 TEST_F(HolderTest, WrappedLogThatIsOlderThanTheLastReadingIsUnordered) {
   const Disk early_copy = controller.disk;
   lend_controller(1);

@@ -105,9 +105,10 @@ class HolderCampaign : HolderTestbed {
       SCOPED_TRACE("pump " + std::to_string(to_underlying(node->identity.get_id())));
       EXPECT_PRED1(is_strictly_increasing, node->read_numbers());
       EXPECT_PRED1(is_strictly_increasing, read_sorted_numbers(*node));
-      if (has_lost_pump_ || has_lost_controller_disk_) continue;
-      EXPECT_THAT(node->read_numbers(MessageKind::kUnordered), testing::IsEmpty());
+      if (has_lost_pump_) continue;
       EXPECT_EQ(count_lost_messages(*node), 0U);
+      if (has_lost_controller_disk_) continue;
+      EXPECT_THAT(node->read_numbers(MessageKind::kUnordered), testing::IsEmpty());
     }
   }
 

@@ -1,0 +1,21 @@
+# A pump never got back the readings of a controller that had left it
+
+**Found by** the project's own promise check, which lost 5 to 20 readings in 3 of 8 runs after a loan, and by an
+independent check of recorded histories, which showed the same after a plain move. The pump lost its disk, the
+controller still held the readings, and neither a refill nor a gap followed. The docs gave a manual remedy.
+
+**Cause.** A controller talked only to its current pump, and skipped what another unrevoked pump had acknowledged.
+
+**Fix.** A ledger in flash names the holder of each sequence number. Route adverts carry a tag of the pump's
+boot. When the tag of a former pump changes, and after its own boot, the controller opens a second session,
+names that pump's ranges and sends what it lacks.
+
+**Cost.** Radio protocol 3 and flash record 14. Each restart of a pump costs a handshake and two queries or more
+for each controller that has left it. The readings return as `unordered`.
+
+**Other approaches.** Sending them to the current pump would need no second session, but the controller cannot
+tell which of them a restored backup still has, so it would copy readings to a second pump.
+
+**Test.** `tests/transport/holder_test.cpp`: `FormerBorrowerWithAnEmptyDiskGetsItsReadingsBack`,
+`RolledBackPumpGetsTheReadingsOfAControllerThatHasLeft`, `FormerPumpThatDoesNotAnswerDelaysNoOther`;
+`RandomHolderTest`.

@@ -1,0 +1,23 @@
+# Lost readings had no gap, or too small a count
+
+**Found by** independent tests of the pumps and of the connectors. A pump with an empty disk reported no gap if
+the controller's log began inside a loan. A refill that ended with the loss of the controller's disk left none either.
+
+**Cause.** The pump inferred a gap from a skip and one flag, which described only the message before the skip.
+It kept no record of what a refill still had to bring.
+
+**Fix.** The controller's ledger outlives the messages. Each audit names the pump's ranges and where the log
+begins in them. The pump keeps the sequence numbers that it has stored, counted or been promised, for each
+controller disk, and counts each missing one once.
+
+**Cost.** Up to three more sets of ranges in a controller's row. Without moves, a gap appears up to a minute
+after the session opens.
+
+**Limit.** If the pump and the controller lose their disks before the first audit, no node knows the count.
+
+**Test.** `tests/transport/holder_test.cpp`: `GapCountsOnlyOwnReadingsIfTheLogBeginsInsideALoan`,
+`RefillThatALostControllerDiskInterruptsLeavesAGap`, `GapOfAReplacementDiskIsCountedFromItsFirstMessage`,
+`FormerPumpCountsItsEvictedReadings`.
+
+A review suspected that a controller's backup from before a loan raises a false gap.
+`BackupFromBeforeALoanRaisesNoGap` and `RandomHolderTest` show none now.

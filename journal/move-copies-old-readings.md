@@ -1,0 +1,19 @@
+# A move copied old readings to another pump
+
+**Found by** an independent check of recorded histories: after a pump's replacement, each later move sent the
+refilled readings again, and five loans copied 11 readings with no fault at all. An independent test of the
+operator's tools saw the same after a change of pump by identity file.
+
+**Cause.** The controller inferred the holder from its last 8 moves. It recorded no acknowledgement of a refill or a
+backfill, treated a forgotten pump as a revoked one, and did not record a first pump.
+
+**Fix.** The ledger records the holder at every acknowledgement, in 250 bytes: about 120 short intervals, or 80
+of up to 5 days each.
+
+**Limit.** Beyond that it forgets the oldest. If the log still holds those readings, they go to the current pump,
+since a copy is better than a loss. That takes over 50 loans within one log.
+
+**Cost.** Two records in the inbox log for each change of holder.
+
+**Test.** `tests/transport/holder_test.cpp`: `SuccessorKeepsTheRefilledReadingsAtTheNextMove`,
+`FiftyLoansCopyNoReading`, `ChangeOfPumpByIdentityCopiesNoReading`, `ReadingsOfLoansThatOverflowTheLedgerAreNotLost`.

@@ -1,0 +1,19 @@
+# A revoked borrower's evicted readings raised no alarm
+
+**Found by** a review at the end of the work on backfills.
+
+**Cause.** A backfill looked only at the messages in the log. The current pump had taken the skip over the others
+for a loan.
+
+**Fix.** The controller's ledger keeps the holder of evicted messages. A revoked holder's ranges pass to the
+current pump, which [counts](lost-readings-without-gap.md) those that the log no longer has.
+
+**The first fix missed upgraded pumps.** It took every sequence number below a 0.2.0 pump's position as stored,
+the loans included. A test on files that 0.2.0 had written showed that. The pump now starts from its closed
+streams, stored ranges and gaps. Only its own ranges still count as stored up to the position, because 0.1.0
+forgot the messages before a skip, and would otherwise raise false gaps.
+
+**Cost.** One query of the database for each controller after the upgrade.
+
+**Test.** `tests/transport/holder_test.cpp`: `EvictedReadingsOfARevokedBorrowerAreAGap`;
+`tests/blackbox/test_released_loans.py`: `test_revoked_borrowers_readings_are_backfilled_or_counted`.

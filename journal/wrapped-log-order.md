@@ -1,0 +1,16 @@
+# The order of a wrapped log was guessed
+
+**Found by** an independent test of the pumps. After one past move, older readings from a controller's first disk
+were stored as ordered behind newer ones. Without a move, a plain refill of 1,150 readings was stored as `unordered`.
+
+**Cause.** Once its log had evicted the pump's last ordered reading, a controller could not tell whether that
+reading came from the same disk. It assumed so if it had ever moved, and otherwise not.
+
+**Fix.** Each empty disk draws a random id. The pump keeps the id and the boot time of its last ordered reading,
+and the controller states an earliest send time. The stream is ordered if the id is the same and that time is no
+earlier. The id alone is no proof, because a restored copy has it too.
+
+**Cost.** 12 bytes in each request, and 5 more in an unordered one.
+
+**Test.** `tests/transport/holder_test.cpp`: `WrappedLogThatIsOlderThanTheLastReadingIsUnordered`,
+`RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered`.
