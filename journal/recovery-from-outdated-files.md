@@ -16,4 +16,5 @@ each withdrawal that the list shows.
 
 **What remains.** A device that was provisioned after both files, and that no pump has heard, leaves no trace to check.
 
-**Tests.** The last three in `tests/blackbox/test_authority_recovery.py`.
+**Tests.** `test_recovery_repeats_the_withdrawal_of_a_replacement` and the two after it in
+`tests/blackbox/test_authority_recovery.py`.

@@ -18,7 +18,9 @@ or a later command may have used another directory, and neither can be detected.
 refusal: `--yes` and scripts pass it by.
 
 **Cost.** One more step after every restore, also of a current backup. The authority file is version 3 and
-the site list version 2. A directory that is copied instead of restored is not detected.
+the site list version 2. A directory that is copied instead of restored is detected only if it finds a newer `sites.json` where it
+writes that file. Tying the authority to its inode, as a pump does, was rejected: it is kept on removable media, whose
+inode numbers change.
 
 **Tests.** `test_restored_authority_signs_only_what_needs_no_records` and
 `test_recovery_refuses_untrustworthy_files` in `tests/blackbox/test_authority_recovery.py`.

@@ -36,7 +36,7 @@ install(TARGETS fieldmesh_core EXPORT fieldmesh-targets
 install(DIRECTORY ../src/core DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/fieldmesh
         FILES_MATCHING PATTERN *.h)
 install(EXPORT fieldmesh-targets NAMESPACE fieldmesh:: DESTINATION ${config_directory})
-write_basic_package_version_file(fieldmesh-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(fieldmesh-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES fieldmesh-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/fieldmesh-config-version.cmake
         DESTINATION ${config_directory})
 

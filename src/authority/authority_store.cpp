@@ -57,6 +57,7 @@ std::string format_state(const AuthorityState& state) {
   document["retired_keys"] = encode_retired_keys(state.retired_keys);
   document["spare_records"] = encode_spare_records(state.spare_records);
   document["site_revision"] = state.site_revision;
+  document["site_list_path"] = state.site_list_path;
   document["unreported_reassigned_ids"] = state.unreported_reassigned_ids;
   document["restored"] = state.is_restored;
   const Digest checksum = compute_checksum(document);
@@ -88,6 +89,7 @@ AuthorityState convert_state(Json& document) {
   state.retired_keys = parse_retired_keys(document.value("retired_keys", Json::array()));
   state.spare_records = parse_spare_records(document.value("spare_records", Json::array()));
   state.site_revision = document.value("site_revision", std::uint64_t{0});
+  state.site_list_path = document.value("site_list_path", "");
   state.unreported_reassigned_ids = document.value("unreported_reassigned_ids", NodeIdSet{});
   // In version 2, skipped table versions are the only trace of a restore.
   state.is_restored =

@@ -73,7 +73,7 @@ class OrderLedger {
   void merge_order(const OrderHead& head, ByteView order);
   /// Adds ids that an earlier copy of this authority has revoked in one order.
   void merge_revocation(const NodeIdSet& ids);
-  /// Skips the table versions that unsubmitted orders signed after the backup have probably used.
+  /// Skips the table versions that orders signed after the backup have probably used.
   void skip_table_versions();
 
  private:

@@ -32,6 +32,10 @@ SiteRecords convert_site_records(nlohmann::ordered_json& document) {
           parse_hex_field<Digest>(document, "mac")};
 }
 
+std::pair<std::string, std::uint64_t> convert_site_revision(nlohmann::ordered_json& document) {
+  return {document.at("root_key"), document.at("revision")};
+}
+
 /// An id never leaves the records, and keeps its role and its key.
 Result<> check_devices_kept(const std::vector<Site>& known_sites, const std::vector<Site>& sites) {
   const SiteRegistry registry(sites, {});
@@ -133,6 +137,11 @@ Result<> save_site_records(const std::filesystem::path& path, const AuthoritySta
                          {"spare_records", encode_spare_records(records.spare_records)},
                          {"revoked_ids", state.ledger.get_revoked_ids()},
                          {"mac", encode_hex(compute_records_mac(records, state))}});
+}
+
+bool is_newer_site_list(const std::filesystem::path& path, const AuthorityState& state) {
+  const auto list = load_document(path, kSiteListFormat, convert_site_revision);
+  return list && list->first == encode_hex(state.root_key) && list->second > state.site_revision;
 }
 
 Result<> adopt_site_records(const std::filesystem::path& path, AuthorityState& state) {

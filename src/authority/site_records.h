@@ -13,6 +13,9 @@ void replace_sites(AuthorityState& state, const std::vector<Site>& sites);
 [[nodiscard]] Result<> save_site_records(const std::filesystem::path& path,
                                          const AuthorityState& state);
 
+/// Returns true if `path` is a site list of this network with a later revision than `state`.
+bool is_newer_site_list(const std::filesystem::path& path, const AuthorityState& state);
+
 /// Takes over the records of the site list at `path`. Fails if it was edited, belongs to another
 /// network or is older than the unlocked `state`. Discard `state` after an error.
 [[nodiscard]] Result<> adopt_site_records(const std::filesystem::path& path, AuthorityState& state);

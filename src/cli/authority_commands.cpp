@@ -123,6 +123,13 @@ std::string describe_recovery(const AuthorityState& backup, const AuthorityState
   return text;
 }
 
+/// Only `replace` passes on a device's moves and controllers.
+std::string format_revoking_command(const SiteRegistry& registry, NodeId id) {
+  const Site* const site = registry.find_site(id);
+  if (site == nullptr || site->id == id) return fmt::format("revoke {}", id);
+  return fmt::format("replace {} --with {}", id, site->id);
+}
+
 /// A device that runs without a record shows that the site list is outdated.
 Result<> check_ids_recorded(const NodeIdSet& heard_ids, const AuthorityState& state) {
   const SiteRegistry registry(state.sites, {});
@@ -163,15 +170,17 @@ Result<> run_recover(const RecoverOptions& options, Output& output) {
   if (!changes.empty() && !options.is_confirmed) {
     FIELDMESH_TRY(request_confirmation("The authority takes over these records."));
   }
-  state.ledger.skip_table_versions();
+  // A gap in the versions closes every valve, so it is left only if the last one is unknown.
+  if (options.order_list_file.empty()) state.ledger.skip_table_versions();
   state.is_restored = false;
   FIELDMESH_TRY(store.save_state());
   print_state(output, "Recovered the authority. Make a new backup.", state);
-  if (!unsubmitted_ids.empty()) {
+  const SiteRegistry registry(state.sites, {});
+  for (const NodeId id : unsubmitted_ids) {
     std::cerr << fmt::format(
-        "WARNING: the node has no order that revokes ids {}. Revoke them again and submit the "
-        "order, or withdraw them.\n",
-        fmt::join(unsubmitted_ids, ", "));
+        "WARNING: the node has no order that revokes id {}. Repeat `fieldmesh {}` and submit the "
+        "order, or withdraw the id.\n",
+        id, format_revoking_command(registry, id));
   }
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <iostream>
 
+#include "authority/site_records.h"
 #include "cli/terminal.h"
 
 namespace fieldmesh {
@@ -20,6 +21,13 @@ Result<> check_state_current(const AuthorityState& state) {
       kRecoveryAdvice);
 }
 
+void detect_outdated_state(const std::filesystem::path& site_list_path, AuthorityState& state) {
+  if (state.is_restored || !is_newer_site_list(site_list_path, state)) return;
+  std::cerr << fmt::format("Note: {} is newer than this authority, so the authority is a copy.\n",
+                           site_list_path.lexically_normal().native());
+  state.is_restored = true;
+}
+
 void AuthorityOptions::add_directory_option(CLI::App& command) {
   command.add_option("--authority", directory, "The authority's directory")
       ->type_name("DIR")
@@ -36,7 +44,10 @@ void AuthorityOptions::add_options(CLI::App& command) {
 }
 
 Result<AuthorityStore> AuthorityOptions::open_store() const {
-  return AuthorityStore::open_directory(directory);
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, AuthorityStore::open_directory(directory));
+  AuthorityState& state = store.get_state();
+  detect_outdated_state(std::filesystem::path(directory) / state.site_list_path, state);
+  return store;
 }
 
 Result<AuthorityStore> AuthorityOptions::open_current_store() const {

@@ -15,6 +15,9 @@ inline constexpr std::string_view kRecoveryAdvice =
 /// Fails if `state` comes from a backup and may lack later changes.
 [[nodiscard]] Result<> check_state_current(const AuthorityState& state);
 
+/// Marks `state` as restored if the site list at `site_list_path` is newer.
+void detect_outdated_state(const std::filesystem::path& site_list_path, AuthorityState& state);
+
 struct AuthorityOptions {
   std::string directory = "authority";
   std::string passphrase_file;

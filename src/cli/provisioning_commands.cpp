@@ -38,6 +38,19 @@ struct ReplaceOptions : ExportOptions {
   bool is_confirmed = false;
 };
 
+/// Fails if the authority may be outdated, as a newer site list in the output directory shows.
+Result<AuthorityStore> open_store_for_export(const ExportOptions& options) {
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_store());
+  AuthorityState& state = store.get_state();
+  const auto path = std::filesystem::path(options.output_directory) / kSiteListFileName;
+  detect_outdated_state(path, state);
+  FIELDMESH_TRY(check_state_current(state));
+  std::error_code error;  // The path is then empty, and the export reports the cause.
+  state.site_list_path = std::filesystem::relative(std::filesystem::absolute(path, error),
+                                                   options.authority.directory, error);
+  return store;
+}
+
 /// Saves the authority before it writes an identity, so that no device exists without a record.
 /// Returns the number of identity files written.
 Result<std::size_t> commit_and_export(AuthorityStore& store, const Authority& authority,
@@ -94,7 +107,7 @@ Result<> run_provision(const ProvisionOptions& options, Output& output) {
   const RosterOptions roster_options{
       .require_positions = false, .encoding = options.encoding, .on_note = print_note};
   FIELDMESH_TRY_ASSIGN(const Roster roster, read_roster(options.roster_file, roster_options));
-  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_current_store());
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, open_store_for_export(options));
   AuthorityState& state = store.get_state();
   SiteRegistry registry(state.sites, state.ledger.get_revoked_ids(), options.relocation_time);
   FIELDMESH_TRY_ASSIGN(RosterChanges changes,
@@ -157,7 +170,7 @@ Result<Replacement> resolve_replacement(const ReplaceOptions& options,
 }
 
 Result<> run_replace(const ReplaceOptions& options, Output& output) {
-  FIELDMESH_TRY_ASSIGN(AuthorityStore store, options.authority.open_current_store());
+  FIELDMESH_TRY_ASSIGN(AuthorityStore store, open_store_for_export(options));
   AuthorityState& state = store.get_state();
   SiteRegistry registry(state.sites, state.ledger.get_revoked_ids(), options.relocation_time);
   FIELDMESH_TRY_ASSIGN(const Replacement replacement, resolve_replacement(options, registry));

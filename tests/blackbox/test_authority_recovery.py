@@ -215,3 +215,40 @@ def test_recovery_refuses_a_released_site_list_of_unknown_age(run_json, monkeypa
     command = "authority recover --authority new --assume-current --yes --sites"
     assert "which is newer" in run_json(command, "older.json", expected_status=2)["error"]
     run_json(command, SITE_LIST)
+
+
+@pytest.mark.parametrize(
+    "command", ["revoke Moor", "move 2 --to 5", "replace 2 --with 20 --output ../identities"]
+)
+def test_copied_authority_notices_a_newer_site_list(run_json, monkeypatch, command):
+    directory = Path("elsewhere/copy" if "--output" in command else "copy")
+    shutil.copytree("authority", directory)
+    run_json("replace 4 --with 20 --yes")
+    site_list = SITE_LIST.resolve()
+    monkeypatch.chdir(directory.parent)
+    monkeypatch.setenv("FIELDMESH_AUTHORITY", "copy")
+    assert "authority recover" in run_json(f"{command} --yes", expected_status=2)["error"]
+    run_json("authority recover --assume-current --yes --sites", site_list)
+    assert run_json("revoke Moor --yes")["revoked_ids"] == [20]
+
+
+def test_first_move_after_a_recovery_closes_no_other_valve(
+    local_mesh, run_json, run_on_node, submit_order
+):
+    run_on_node(1, "valve", "open", 2, "--duration", "1h", "--wait", "--sites", SITE_LIST)
+    Path("orders.json").write_text(run_on_node(1, "orders").stdout)
+    restore_backup(run_json)
+    run_json(RECOVER)
+    submit_order("move 3 --to 5 --yes")
+    run_on_node(2, "send", "--wait", "after the move")
+    assert local_mesh.connect_client(2).call_method("valve_state")["open"]
+
+
+def test_recovery_names_the_command_of_an_unsubmitted_replacement(run_json, run_fieldmesh):
+    run_json("replace 5 --with 9 --yes")
+    order_list = {"format": "fieldmesh-orders", "version": 1, "orders": []}
+    Path("orders.json").write_text(json.dumps(order_list))
+    restore_backup(run_json)
+    assert "fieldmesh replace 5 --with 9" in run_fieldmesh(*RECOVER.split()).stderr
+    run_json("replace 5 --with 9 --yes")
+    assert run_json("authority status")["assignments"] == [{"id": 5, "pump": 9}]
