@@ -107,7 +107,7 @@ void Dissemination::handle_order_chunk(const AuthenticatedFrame& frame) {
   const auto message = parse_order_chunk_message(frame.payload);
   if (!message) return environment_.count_drop(DropReason::kMalformed);
   verify_held_head();
-  if (!fetcher_.is_awaiting_answer(frame.sender)) return;
+  if (!fetcher_.is_awaiting_answer(frame.sender)) return merge_late_answer(frame.sender, *message);
   links_.duty_cycle.record_exchange(frame.sender);
   const ChunkRelation relation = receiver_.classify_chunk(message->position);
   const auto outcome = receiver_.merge_chunk(*message, &frame.sender);
@@ -124,6 +124,14 @@ void Dissemination::handle_order_chunk(const AuthenticatedFrame& frame) {
   // The chunks were only searched, and have a new id. The next order would displace that finding.
   if (outcome == OrderOutcome::kIncomplete && !key_manager_.get_revocations().get_expected_chunk())
     fetcher_.repeat_request();
+}
+
+void Dissemination::merge_late_answer(const Neighbor& sender, const OrderChunkMessage& message) {
+  const ByteView head_bytes = message.position.chunk_index == 0 ? message.chunk : ByteView{};
+  const auto head = parse_order_head(head_bytes);
+  // Only the awaited source may displace a partial order, so a longer one counts as a broadcast.
+  if (receiver_.merge_chunk(message, head && head->chunk_count == 1 ? &sender : nullptr))
+    relay_new_chunks(message.position.order_id, head_bytes);
 }
 
 void Dissemination::relay_new_chunks(const OrderId& order_id, ByteView head_bytes) {

@@ -49,6 +49,8 @@ class Dissemination {
   void hold_head(NodeId sender, const OrderChunkMessage& message, const OrderHead& head);
   void verify_held_head();
   void merge_broadcast(NodeId sender, const OrderChunkMessage& message);
+  /// On a saturated channel, most answers arrive after the next request has gone to another source.
+  void merge_late_answer(const Neighbor& sender, const OrderChunkMessage& message);
   /// `head` is empty unless the new chunks include the order's head.
   void relay_new_chunks(const OrderId& order_id, ByteView head);
 
