@@ -168,6 +168,9 @@ void Router::handle_transmit_result(Neighbor* neighbor, const TransmitResult& re
   if (neighbor != nullptr && !route.requesters.empty())
     report_failure(*neighbor, Evidence::kRouteRequest);
   if (route.request_count > 0) --route.request_count;
+  // The retries on one dead link would otherwise use up the budget, and delay its own detection.
+  if (&route != &get_home_route() && !links_.scheduler.is_congested())
+    transit_request_budget_.refund_tokens(1);
   // Requests precede packets, so immediate retries would block the queue on a busy channel.
   const Duration delay = links_.scheduler.get_queueing_delay() / 2;
   schedule_request(route,

@@ -81,6 +81,27 @@ TEST_F(StaleRouteTest, RequestForAnUnknownRouteIsAnsweredWithARetraction) {
   EXPECT_EQ(list_retracted_pumps(), std::vector{kTransitPumpId});
 }
 
+TEST_F(StaleRouteTest, UnacknowledgedRequestsDoNotDelayTheRepairOfATransitRoute) {
+  advertise_route(parent, relay, kParentRank, kParentRank, kTransitPumpId);
+  mesh.disconnect_devices(relay.id, parent.id);
+  child.send_frame(relay, FrameType::kRouteRequest,
+                   encode_route_request({kTransitPumpId, RouteSequence{2}}));
+  mesh.run_for(2 * kLinkFailureTimeout);
+  ASSERT_EQ(relay.get_status().neighbor_count, 1U);
+  ASSERT_GT(count_relay_frames(FrameType::kRouteRequest), 20U);
+
+  ScriptedDevice& new_parent = add_neighbor(relay);
+  advertise_route(new_parent, relay, kParentRank, kParentRank, kTransitPumpId);
+  mesh.sent_frames.clear();
+  constexpr std::uint64_t kRequestCount = 24;
+  for (std::uint64_t index = 0; index < kRequestCount; ++index) {
+    child.send_frame(relay, FrameType::kRouteRequest,
+                     encode_route_request({kTransitPumpId, RouteSequence{3 + index}}));
+    mesh.run_for(10ms);
+  }
+  EXPECT_GE(count_relay_frames(FrameType::kRouteRequest), kRequestCount);
+}
+
 /// The child has a session and no longer shares the relay's key.
 TEST_F(StaleRouteTest, ReceiptsForAMismatchedNeighborDoNotBlockOtherReceipts) {
   Beacon beacon{.counter = 1};
