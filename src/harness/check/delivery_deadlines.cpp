@@ -18,6 +18,10 @@ constexpr double kLowPowerChannelShare = 0.125;
 /// gfsk profiles must carry it at up to kDesignLoss, in either power mode.
 constexpr double kRequiredMessagesPerS = 180;
 constexpr double kDesignLoss = 0.2;
+/// Three times the average load of a pump, with its commands. gfsk-2m must carry it at up to
+/// kOrdinaryLoss, in either power mode.
+constexpr double kSustainedMessagesPerS = 335;
+constexpr double kOrdinaryLoss = 0.05;
 
 double compute_capacity_per_s(const Scenario& scenario) {
   const bool is_low_power = scenario.mesh.power_mode == PowerMode::kLow;
@@ -26,6 +30,8 @@ double compute_capacity_per_s(const Scenario& scenario) {
                           availability /
                           to_seconds(scenario.mesh.profile.get_airtime(kMaxAirFrameBytes));
   if (scenario.mesh.profile == kOqpsk250k) return estimate;
+  if (scenario.mesh.profile == kGfsk2m && scenario.loss <= kOrdinaryLoss)
+    return std::max(estimate, kSustainedMessagesPerS);
   return std::max(estimate,
                   kRequiredMessagesPerS * std::min(availability / (1 - kDesignLoss), 1.0));
 }

@@ -12,7 +12,7 @@ namespace fieldmesh::harness {
 using Component = NodeIndex;
 inline constexpr Component kInactive = kUnreached;
 
-/// An attacking node and an active node that hears it.
+/// A stolen node that falsifies routes, and an active node that hears it.
 struct Exposure {
   NodeIndex attacker;
   NodeIndex receiver;

@@ -1,5 +1,6 @@
 // Liveness of traffic between connected honest nodes.
 #include <algorithm>
+#include <deque>
 
 #include "harness/check/checks.h"
 #include "harness/check/delivery_deadlines.h"
@@ -37,11 +38,54 @@ bool is_unread(const Evidence& evidence, const MessageRecord& message) {
          !evidence.truth.loses_disk_after(message.destination, message.send_time);
 }
 
+/// The unsettled readings and commands of each controller. Calls must be in send order.
+class BacklogTracker {
+ public:
+  void add_message(const MessageRecord& message) {
+    if (message.is_accepted()) queues_[get_key(message)].push_back(&message);
+  }
+  /// Returns null if all earlier messages between the ends of `message` were settled at its send.
+  const MessageRecord* find_oldest_unsettled(const MessageRecord& message) {
+    std::deque<const MessageRecord*>& queue = queues_[get_key(message)];
+    while (!queue.empty() &&
+           std::min(queue.front()->ack_time, queue.front()->failure_time) <= message.send_time) {
+      queue.pop_front();
+    }
+    return queue.empty() ? nullptr : queue.front();
+  }
+
+ private:
+  using Key = std::pair<NodeIndex, TrafficKind>;
+  static Key get_key(const MessageRecord& message) {
+    return {message.get_controller(), message.kind};
+  }
+
+  std::map<Key, std::deque<const MessageRecord*>> queues_;
+};
+
+/// True if the ends of `message` are cut off, or if a delay that the deadlines permit has left a
+/// backlog between them. `oldest_unsettled` may be null.
+bool is_refusal_permitted(const Evidence& evidence, const DeliveryDeadlines& deadlines,
+                          const MessageRecord& message, const MessageRecord* oldest_unsettled) {
+  const ScenarioTime time = message.send_time;
+  const NodeIndex controller = message.get_controller();
+  const bool is_reading = message.kind == TrafficKind::kReading;
+  const NodeIndex pump = is_reading ? evidence.truth.get_pump(controller, time) : message.source;
+  if (has_stolen_end(evidence, message) ||
+      !evidence.truth.get_phase(time).are_connected(controller, pump)) {
+    return true;
+  }
+  return oldest_unsettled != nullptr && deadlines.get_base_deadline(*oldest_unsettled) < time &&
+         time <= deadlines.get_deadline(*oldest_unsettled);
+}
+
 }  // namespace
 
 void check_traffic_flows(const Evidence& evidence, ViolationList& violations) {
   const DeliveryDeadlines deadlines(evidence);
+  BacklogTracker backlogs;
   for (const MessageRecord& message : evidence.messages) {
+    backlogs.add_message(message);
     const bool is_refused = message.outcome == SendOutcome::kRefused;
     if (!is_refused && !(message.is_accepted() && message.is_delivered())) continue;
     const ScenarioTime base_deadline = deadlines.get_base_deadline(message);
@@ -56,7 +100,8 @@ void check_traffic_flows(const Evidence& evidence, ViolationList& violations) {
     const ScenarioTime deadline = deadlines.get_deadline(message);
     const NodeId source = evidence.field.get_id(message.source);
     const NodeId destination = evidence.field.get_id(message.destination);
-    if (is_refused && deadline == base_deadline) {
+    if (is_refused && !is_refusal_permitted(evidence, deadlines, message,
+                                            backlogs.find_oldest_unsettled(message))) {
       violations.add_violation("traffic_flows", message.send_time, source,
                                "refused message {} to connected node {} without overload",
                                message.number, destination);
