@@ -5,11 +5,13 @@ deleted nothing and gave no reason.
 
 **Cause.** Pruning deletes a prefix, which ended at the first date after the cutoff.
 
-**Fix.** `prune` counts and reports what it keeps, and `--trust-clock` deletes it.
+**Fix.** Such a reading is deleted with the first later one that is old without doubt.
 
-**Rejected, and limits.** Deleting them by default was rejected: a clock that is wrongly set back leaves exactly the
-same data, and then new readings would be deleted.
+**Failed attempt.** At first `prune` only reported these readings and needed `--trust-clock`, because a clock that is
+wrongly set back leaves the same data. But `prune` refuses a cutoff after the clock's time, so a true date is refused
+under such a clock, and one that is computed from that clock still gives a true age.
 
-**Cost.** None.
+**Limit.** If a clock stays behind until it has passed a true cutoff, the readings that it has dated are deleted early,
+and now the earlier ones with them. No stored time can show that.
 
 **Test.** `tests/blackbox/test_station_clock_steps.py`.

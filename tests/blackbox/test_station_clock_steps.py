@@ -39,15 +39,19 @@ def test_clock_alarm_lasts_across_a_restart_of_the_station(station, has_later_re
     assert "clock_wrong" in station.get_alarms()
 
 
-def test_prune_reports_the_readings_behind_one_that_is_dated_in_the_future(station):
+def test_reading_that_is_dated_in_the_future_is_pruned_with_a_later_one(station):
+    def prune_before(offset_s):
+        cutoff = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + offset_s))
+        result = json.loads(station.run_command("prune", "--before", cutoff, "-y", "--json").stdout)
+        return result["deleted_count"], result["doubtful_count"]
+
     clock = FakeClock(station)
     clock.set_offset(3650 * DAY_S)
     clock.start_pump()
     station.deliver_readings(b"future")
+    assert prune_before(0) == (0, 0)
     clock.set_offset(0)
     station.deliver_readings(b"present")
     time.sleep(1.5)
-    cutoff = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
-    assert "2 more are kept" in station.run_command("prune", "--before", cutoff, "-y").stdout
-    result = station.run_command("prune", "--before", cutoff, "-y", "--trust-clock")
-    assert "Deleted 2 " in result.stdout
+    assert prune_before(-DAY_S) == (0, 0)
+    assert prune_before(0) == (2, 0)

@@ -9,18 +9,22 @@ namespace {
 /// An age must also exceed its limit by this much, which covers a shorter step.
 constexpr auto kMaxCountedInterval = 1h;
 
+/// A message from an unset clock is old only if a later message is. `end` is exclusive.
+InboxCursor find_last_old_cursor(const Database& database, WallTime cutoff, InboxCursor end) {
+  const auto last = query_inbox(database, {.before = end,
+                                           .received = TimeRange{kEarliestValidWallTime, cutoff},
+                                           .is_newest_first = true,
+                                           .max_count = 1});
+  return last.empty() ? InboxCursor{} : last.front().message.cursor;
+}
+
 InboxCursor find_last_cursor(const Database& database, WallTime cutoff, WallTime now) {
   // Read first, so that a message that arrives after the query below is never selected.
   auto end = database.query_integer<InboxCursor>("SELECT max(cursor) + 1 FROM inbox");
   const auto kept = query_inbox(
       database, {.received = TimeRange{cutoff, now + kMaxCountedInterval}, .max_count = 1});
   if (!kept.empty()) end = std::min(end, kept.front().message.cursor);
-  // A message from an unset clock is old only if a later message is.
-  const auto last = query_inbox(database, {.before = end,
-                                           .received = TimeRange{kEarliestValidWallTime, cutoff},
-                                           .is_newest_first = true,
-                                           .max_count = 1});
-  return last.empty() ? InboxCursor{} : last.front().message.cursor;
+  return find_last_old_cursor(database, cutoff, end);
 }
 
 InboxCursor find_last_cursor(const Database& database, std::chrono::days max_age,
@@ -65,19 +69,22 @@ std::optional<InboxCursor> find_first_doubtful_cursor(const Database& database, 
       correction += later.first_received_at - last.front().received_at;
     }
     if (correction > kClockJitter) {
-      const auto doubtful =
-          query_inbox(database, {.after = InboxCursor{to_underlying(run.first_cursor) - 1},
-                                 .before = later.first_cursor,
-                                 .received = TimeRange{cutoff - correction},
-                                 .max_count = 1});
+      const auto doubtful = query_inbox(
+          database, {.after = InboxCursor{to_underlying(run.first_cursor) - 1},
+                     .before = later.first_cursor,
+                     .received = TimeRange{cutoff - correction, now + kMaxCountedInterval},
+                     .max_count = 1});
       if (!doubtful.empty()) first_doubtful = doubtful.front().message.cursor;
     }
     later = run;
   }
-  const auto future =
-      query_inbox(database, {.before = first_doubtful.value_or(InboxCursor{INT64_MAX}),
-                             .received = TimeRange{now + kMaxCountedInterval},
-                             .max_count = 1});
+  const InboxCursor end = first_doubtful.value_or(InboxCursor{INT64_MAX});
+  // A message is older than a later one, whatever its date.
+  const InboxCursor last_old = find_last_old_cursor(database, cutoff, end);
+  const auto future = query_inbox(database, {.after = last_old,
+                                             .before = end,
+                                             .received = TimeRange{now + kMaxCountedInterval},
+                                             .max_count = 1});
   return future.empty() ? first_doubtful : future.front().message.cursor;
 }
 

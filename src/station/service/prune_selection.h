@@ -18,7 +18,7 @@ InboxCursor find_last_prunable_cursor(const Database& database, const PruneCutof
 
 /// Returns the first message that may have arrived at or after `cutoff` if the clock was behind
 /// then and reads `now` correctly. Neither a step nor the time between two boots counts as age.
-/// A message that is dated after `now` is doubtful too, because `now` may be what is wrong.
+/// A message that is dated after `now` is doubtful too, unless a later one is old without doubt.
 std::optional<InboxCursor> find_first_doubtful_cursor(const Database& database, WallTime cutoff,
                                                       const HostBoot& boot, WallTime now);
 
