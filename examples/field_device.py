@@ -77,6 +77,15 @@ class Actuator:
         self._is_open = is_open
         logging.info("valve %s", "open" if is_open else "closed")
 
+    def force_closed(self) -> None:
+        """Retries until the write succeeds, because nothing else would turn the actuator off."""
+        while True:
+            try:
+                return self.set_position(is_open=False)
+            except OSError as error:
+                logging.warning("cannot turn off %s: %s", self._path, error)
+                time.sleep(POLL_INTERVAL_S)
+
 
 def read_device(path: Path) -> bytes | None:
     try:
@@ -166,7 +175,7 @@ def main() -> None:
     actuator = Actuator(arguments.actuator)
 
     def stop_program(_signal: int, _frame: object) -> None:
-        actuator.set_position(is_open=False)
+        actuator.force_closed()
         sys.exit()
 
     for stop_signal in STOP_SIGNALS:
@@ -181,7 +190,7 @@ def main() -> None:
         except RequestError as error:
             sys.exit(f"{arguments.socket}: {error}")
         finally:
-            actuator.set_position(is_open=False)
+            actuator.force_closed()
         time.sleep(RECONNECT_DELAY_S)
 
 

@@ -2,9 +2,10 @@
 
 import os
 import signal
+import time
 
 import test_valves
-from local_mesh import RELAY, TIMEOUT_S
+from local_mesh import PUMP, RELAY, TIMEOUT_S
 from test_valves import open_valve
 
 device = test_valves.device
@@ -31,3 +32,15 @@ def test_actuator_is_off_after_each_stop_signal(local_mesh, run_on_node, device)
         assert device.actuator_path.read_text() == "0\n", stop_signal
         device.process = local_mesh.start_process(*device.process.args)
         device.wait_for_position(is_open=True)
+
+
+def test_close_is_repeated_after_a_write_error(run_on_node, device):
+    open_valve(run_on_node, device, "20m")
+    path = device.actuator_path
+    saved_path = path.rename(path.with_suffix(".saved"))
+    path.symlink_to("/dev/full")
+    run_on_node(PUMP, "valve", "close", RELAY, "--wait")
+    time.sleep(2)
+    saved_path.replace(path)
+    device.wait_for_position(is_open=False)
+    open_valve(run_on_node, device, "20m")
