@@ -3,6 +3,8 @@
 import json
 import shutil
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_mesh import PUMP, SCENARIO, TIMEOUT_S, wait_until
@@ -142,3 +144,16 @@ def test_single_id_never_equals_that_of_a_group_member(run_valve):
 
 def test_status_of_an_unknown_id_is_refused(run_valve):
     run_valve("status", 999, expected_status=2)
+
+
+def test_waiting_rotation_requests_leave_a_connection_for_a_close(station, local_mesh, run_valve):
+    station.update_site(SPARE, spare=True)
+    station.start_server()
+    wait_until(lambda: station.get_json("lockout")["complete"])
+    local_mesh.stop_node(OTHER_PUMP)
+    with ThreadPoolExecutor(40) as pool:
+        responses = [pool.submit(station.get_json, "rotation") for _ in range(40)]
+        while not all(response.done() for response in responses):
+            run_valve("close", OWN)
+            time.sleep(0.5)
+    assert not any(response.result()["complete"] for response in responses)

@@ -76,17 +76,18 @@ void serve_map(StationContext& station, const Request& /*request*/, Response& re
                    "application/geo+json");
 }
 
-client::Lockout query_lockout(StationContext& station) {
+client::Lockout query_lockout(StationContext& station, PumpClient& pump) {
   const auto [sites, error] = station.sites.get_snapshot();
-  client::Lockout lockout = PumpClient(station.directory).query_lockout(sites->get_sites());
+  client::Lockout lockout = pump.query_lockout(sites->get_sites());
   // An unreadable newer list may have further devices.
   if (error) lockout.has_site_list = false;
   return lockout;
 }
 
 void serve_rotation(StationContext& station, const Request& /*request*/, Response& response) {
-  const ControllerSnapshot snapshot(station);
-  const client::Lockout lockout = query_lockout(station);
+  // HeaderLimitedServer allows for one connection to the node in each request.
+  ControllerSnapshot snapshot(station);
+  const client::Lockout lockout = query_lockout(station, snapshot.pump);
   set_json_content(response,
                    encode_rotation(snapshot.table, *snapshot.sites, lockout.is_complete()));
 }
@@ -94,8 +95,9 @@ void serve_rotation(StationContext& station, const Request& /*request*/, Respons
 void serve_lockout(StationContext& station, const Request& request, Response& response) {
   if (request.params.size() > request.params.count("all"))
     throw ServiceError(kBadRequest, "the only parameter is all");
+  PumpClient pump(station.directory);
   set_json_content(response, client::encode_lockout(
-                                 query_lockout(station),
+                                 query_lockout(station, pump),
                                  request.has_param("all") ? SIZE_MAX : kListedControllerCount));
 }
 
