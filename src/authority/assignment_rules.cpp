@@ -49,11 +49,12 @@ Result<AssignmentMap> plan_move(const SiteRegistry& registry, const OrderLedger&
 Result<AssignmentMap> plan_return(const SiteRegistry& registry, const OrderLedger& ledger,
                                   const NodeIdSet& ids) {
   AssignmentMap table = ledger.get_assignments().table;
+  const std::vector<AssignmentMap>& previous_tables = ledger.get_assignments().previous_tables;
   for (const NodeId id : ids) {
     if (is_revoked(registry, ledger, id, Role::kPump))
       return make_input_error("id {} is revoked", id);
     FIELDMESH_TRY(check_not_replaced(registry, id));
-    if (table.erase(id) == 0 && !ledger.get_assignments().previous_table.contains(id)) {
+    if (table.erase(id) == 0 && (previous_tables.empty() || !previous_tables.back().contains(id))) {
       return make_input_error(
           "no move names id {}; `fieldmesh authority status` lists the moves, and `fieldmesh "
           "rotate --cumulative` signs them again",
@@ -74,12 +75,13 @@ Result<AssignmentMap> plan_return(const SiteRegistry& registry, const OrderLedge
 
 Result<> withdraw_succession(OrderLedger& ledger, const Replacement& replacement, Role role) {
   const AssignmentRecord& last = ledger.get_assignments();
-  const OrderLedger previous(0, {}, 0, {.table = last.previous_table});
-  // After a withdrawal, the table before the previous one is unknown.
-  if (last.order_ids.contains(replacement.old_id) && last.table != last.previous_table &&
-      plan_succession(previous, replacement, role, /*is_repeated=*/false) == last.table) {
-    ledger.withdraw_table();
-    return {};
+  if (last.order_ids.contains(replacement.old_id) && !last.previous_tables.empty()) {
+    const OrderLedger previous(0, {}, 0, {.table = last.previous_tables.back()});
+    if (previous.get_assignments().table != last.table &&
+        plan_succession(previous, replacement, role, /*is_repeated=*/false) == last.table) {
+      ledger.withdraw_table();
+      return {};
+    }
   }
   const auto names_new_id = [&](const auto& entry) {
     return entry.first == replacement.new_id || entry.second == replacement.new_id;

@@ -33,16 +33,22 @@ std::string label_passphrase(std::string_view passphrase) {
 }
 
 Json encode_record(const AssignmentRecord& record) {
+  Json previous_tables = Json::array();
+  for (const AssignmentMap& table : record.previous_tables)
+    previous_tables.push_back(encode_assignments(table));
   return {{"table", encode_assignments(record.table)},
           {"version", record.version},
           {"skipped_version_count", record.skipped_version_count},
           {"order_ids", record.order_ids},
-          {"previous_table", encode_assignments(record.previous_table)}};
+          {"previous_tables", previous_tables}};
 }
 
 AssignmentRecord convert_record(const Json& json) {
-  return {parse_assignments(json.at("table")), json.at("version"), json.at("skipped_version_count"),
-          json.at("order_ids"), parse_assignments(json.value("previous_table", Json::array()))};
+  AssignmentRecord record{parse_assignments(json.at("table")), json.at("version"),
+                          json.at("skipped_version_count"), json.at("order_ids")};
+  for (const Json& table : json.value("previous_tables", Json::array()))
+    record.previous_tables.push_back(parse_assignments(table));
+  return record;
 }
 
 std::string format_state(const AuthorityState& state) {

@@ -16,6 +16,8 @@ constexpr std::size_t kOverflowMergeCount = 16;
 constexpr std::uint32_t kMaxRotationStep = 10000;
 /// The orders that a restore assumes to be missing. A reused token only slows its order down.
 constexpr int kRestoreSkipCount = 4;
+/// The number of consecutive replacements with moves that can be withdrawn.
+constexpr std::size_t kMaxPreviousTableCount = 4;
 
 /// Rotations and assignment tables share the range of epochs.
 std::uint32_t get_max_rotation_count(std::uint32_t table_version) {
@@ -112,7 +114,10 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table,
       return make_input_error("assignment version {} exceeds the range of epochs", version);
     }
     next.assignments_ = {.table = table, .version = static_cast<std::uint16_t>(version)};
-    next.assignments_.previous_table = assignments_.table;
+    std::vector<AssignmentMap>& tables = next.assignments_.previous_tables;
+    tables = assignments_.previous_tables;
+    if (tables.size() == kMaxPreviousTableCount) tables.erase(tables.begin());
+    tables.push_back(assignments_.table);
     if (next.token_index_ == token_index_) next.advance_token_index();
   }
   next.assignments_.order_ids = listed_ids;
@@ -129,7 +134,10 @@ Result<> OrderLedger::withdraw_revocation(NodeId id) {
   return {};
 }
 
-void OrderLedger::withdraw_table() { assignments_.table = assignments_.previous_table; }
+void OrderLedger::withdraw_table() {
+  assignments_.table = assignments_.previous_tables.back();
+  assignments_.previous_tables.pop_back();
+}
 
 Result<> OrderLedger::record_rotation(std::uint32_t rotation_count) {
   const std::uint32_t max_count =

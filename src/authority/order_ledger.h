@@ -26,8 +26,8 @@ struct AssignmentRecord {
   /// The ids that its order lists. The next table's order repeats them, so that nodes drop this
   /// one.
   NodeIdSet order_ids;
-  /// The table that it has replaced, so that its order can be signed again or withdrawn.
-  AssignmentMap previous_table;
+  /// The last tables before it, oldest first, so that its order can be signed again or withdrawn.
+  std::vector<AssignmentMap> previous_tables;
 };
 
 class OrderLedger {
@@ -60,7 +60,7 @@ class OrderLedger {
                                                      const NodeIdSet& ids);
   /// Forgets the revocation of `id`, so that no later order repeats it.
   [[nodiscard]] Result<> withdraw_revocation(NodeId id);
-  /// Forgets the last table, so that later orders build on the one before.
+  /// Forgets the last table, so that later orders build on the one before, which must be known.
   void withdraw_table();
   /// `rotation_count` must exceed the current count.
   [[nodiscard]] Result<> record_rotation(std::uint32_t rotation_count);

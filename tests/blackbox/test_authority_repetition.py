@@ -215,5 +215,4 @@ def test_return_of_a_replaced_id_is_refused(run_json):
 def test_second_withdrawal_does_not_leave_the_move_of_a_replaced_pump(run_json):
     run_json("replace 1 --with 20 --yes")
     run_json("replace 2 --with 21 --yes")
-    run_json("authority withdraw 2")
-    assert "builds on" in run_json("authority withdraw 1", expected_status=2)["error"]
+    assert run_json("authority withdraw 2 1")["assignments"] == []

@@ -3,19 +3,11 @@
 import shutil
 import subprocess
 
-import pytest
+from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import PUMP, RELAY, THIEF
 
 
-class KnownIssueError(Exception):
-    """Distinguishes the issue from a failure of the test's set-up."""
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownIssueError,
-    reason="nothing that the pump has or hears shows the revocation",
-)
+@mark_known_issue("nothing that the pump has or hears shows the revocation")
 def test_empty_pump_refuses_a_thief_that_no_record_names(local_mesh, run_on_node):
     local_mesh.start_nodes(PUMP, RELAY)
     run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")
@@ -32,11 +24,7 @@ def test_empty_pump_refuses_a_thief_that_no_record_names(local_mesh, run_on_node
     raise KnownIssueError(f"the thief's reading is {state}")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownIssueError,
-    reason="an unreported insider looks like a relay with a better key",
-)
+@mark_known_issue("an unreported insider looks like a relay with a better key")
 def test_insider_cannot_replace_the_key_after_the_deadline(bin_directory):
     command = [bin_directory.parent / "test_bin/mesh_test", "--gtest_also_run_disabled_tests"]
     command.append("--gtest_filter=*.DISABLED_KeyIsFinalAfterTheAdoptionDeadline")
