@@ -15,7 +15,7 @@ def sign_move(local_mesh, run_fieldmesh, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("FIELDMESH_PASSPHRASE", "passphrase of the test network")
     shutil.copytree(local_mesh.network / "own", "authority")
-    (tmp_path / "roster.csv").write_text(f"{ROSTER}9,pump,Sluice,900,0\n")
+    (tmp_path / "roster.csv").write_text(f"{ROSTER}9,pump,900,0,\n")
     run_fieldmesh("provision", "roster.csv")
     local_mesh.start_nodes(PUMP, RELAY)
     return run_command
