@@ -17,7 +17,7 @@ request fails with `messages_missing`, and any other gets `skipped_count`. The c
 them. An empty socket buffer shows only that the client's library has the bytes. Holding unread valve commands would stop
 irrigation on a controller whose host only polls `valve_state`.
 
-**Cost.** Up to 4 MiB of disk on a controller's host, and one synced file for 16 messages. While that file cannot be
-written, the inbox fills as if nobody read it; closes still pass.
+**Cost.** Up to 4 MiB of disk on a controller's host, and one synced file for 16 messages. A full disk
+[is a special case](full-host-disk-stops-opens.md).
 
 **Test.** `tests/blackbox/test_inbox_resume.py`.

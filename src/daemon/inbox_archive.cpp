@@ -78,21 +78,20 @@ InboxArchive::InboxArchive(std::filesystem::path directory, Node& node)
 }
 
 void InboxArchive::archive_messages(Instant now) {
-  while (true) {
-    if (open_segment_.size() == kSegmentMessageCount) {
-      if (now < next_save_at_) return;
-      if (const Result<> result = save_open_segment(); !result) {
-        error_ = result.error().message;
-        next_save_at_ = now + kSegmentRetryInterval;
-        return;
-      }
-      error_.reset();
-    }
-    const auto message =
-        node_.read_inbox(open_segment_.empty() ? get_saved_cursor() : open_segment_.back().cursor);
-    if (!message) return;
+  while (const auto message = node_.read_inbox(get_copied_cursor())) {
+    if (open_segment_.size() == kMaxSegmentCount * kSegmentMessageCount)
+      open_segment_.erase(open_segment_.begin());
     open_segment_.push_back(*message);
   }
+  while (open_segment_.size() >= kSegmentMessageCount && now >= next_save_at_) {
+    if (const Result<> result = save_open_segment(); result) {
+      error_.reset();
+    } else {
+      error_ = result.error().message;
+      next_save_at_ = now + kSegmentRetryInterval;
+    }
+  }
+  if (error_) release_messages(read_cursor_);
 }
 
 std::optional<InboxMessage> InboxArchive::read_message(InboxCursor after) {
@@ -104,7 +103,7 @@ std::optional<InboxMessage> InboxArchive::read_message(InboxCursor after) {
 
 void InboxArchive::release_messages(InboxCursor cursor) {
   read_cursor_ = std::max(read_cursor_, cursor);
-  node_.release_inbox(std::min(read_cursor_, get_saved_cursor()));
+  node_.release_inbox(std::min(read_cursor_, error_ ? get_copied_cursor() : get_saved_cursor()));
   if (read_cursor_ != saved_read_cursor_) save_read_cursor();
 }
 
@@ -124,13 +123,18 @@ InboxCursor InboxArchive::get_saved_cursor() const {
   return segment_ends_.empty() ? InboxCursor{} : *segment_ends_.rbegin();
 }
 
+InboxCursor InboxArchive::get_copied_cursor() const {
+  return open_segment_.empty() ? get_saved_cursor() : open_segment_.back().cursor;
+}
+
 Result<> InboxArchive::save_open_segment() {
-  const InboxCursor last = open_segment_.back().cursor;
+  const Segment segment(open_segment_.begin(), open_segment_.begin() + kSegmentMessageCount);
+  const InboxCursor last = segment.back().cursor;
   FIELDMESH_TRY(ensure_directory(directory_, kSecretDirectoryMode));
-  FIELDMESH_TRY(write_file_atomically(get_segment_path(last), encode_segment(open_segment_),
+  FIELDMESH_TRY(write_file_atomically(get_segment_path(last), encode_segment(segment),
                                       {.mode = kSecretFileMode}));
   segment_ends_.insert(last);
-  open_segment_.clear();
+  open_segment_.erase(open_segment_.begin(), open_segment_.begin() + kSegmentMessageCount);
   release_messages(read_cursor_);
   save_read_cursor();  // The directory did not exist before the first segment.
   for (std::error_code ignored; segment_ends_.size() > kMaxSegmentCount;) {

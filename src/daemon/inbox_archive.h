@@ -22,6 +22,7 @@ class InboxArchive {
   /// As Node::read_inbox(), including the archived messages.
   std::optional<InboxMessage> read_message(InboxCursor after);
   /// As Node::release_inbox(), but the flash keeps each message until its segment is durable.
+  /// While none can be written, a copy in memory suffices, because a full inbox would stop opens.
   /// A restart keeps `cursor`.
   void release_messages(InboxCursor cursor);
   const std::optional<std::string>& get_error() const { return error_; }
@@ -33,6 +34,8 @@ class InboxArchive {
   std::filesystem::path get_read_cursor_path() const { return directory_ / "read_cursor"; }
   void save_read_cursor();
   InboxCursor get_saved_cursor() const;
+  InboxCursor get_copied_cursor() const;
+  /// Saves one segment from the start of `open_segment_`.
   Result<> save_open_segment();
   /// A segment that is unreadable or damaged is empty.
   const Segment& load_segment(InboxCursor last);

@@ -62,17 +62,15 @@ def test_damaged_segment_is_reported(local_mesh, pump, run_on_node):
     assert "16 message(s) before cursor 33" in run_on_node(RELAY, "inbox").stderr
 
 
-def test_message_stays_in_the_flash_until_it_is_archived(local_mesh, pump):
+def test_unwritable_archive_stops_no_message_and_is_completed_later(local_mesh, pump):
     obstacle = local_mesh.get_data_directory(RELAY) / "inbox"
     obstacle.touch()
-    follower = local_mesh.connect_client(RELAY)
-    follower.write_request("inbox", follow=True)
-    message_ids = [pump.send_message(payload, RELAY) for payload in PAYLOADS]
-    wait_until(lambda: local_mesh.get_status(RELAY)["last_inbox_cursor"] >= 152)
+    overflow_flash(local_mesh, pump)
     assert "inbox" in local_mesh.get_status(RELAY)["storage_error"]
-    obstacle.unlink()
-    assert pump.await_message(message_ids[-1], RELAY) == "acknowledged"
     assert local_mesh.connect_client(RELAY).read_inbox() == PAYLOADS
+    obstacle.unlink()
+    wait_until(lambda: local_mesh.get_status(RELAY)["storage_error"] is None)
+    assert restart_controller(local_mesh).read_inbox() == PAYLOADS
 
 
 def test_archive_of_a_lost_flash_is_discarded(local_mesh, pump):
