@@ -180,6 +180,18 @@ def test_bad_input_is_refused_and_changes_nothing(local_mesh, station):
     assert (node["epoch"], node["queued_message_count"], station.get_valve_commands()) == (0, 0, [])
 
 
+def test_unreadable_token_file_keeps_its_token_and_a_changed_one_does_not(station):
+    station.start_server()
+    path = station.directory / "http.token"
+    path.unlink()
+    path.symlink_to(path.name)  # Every access fails, as on a failed disk.
+    assert station.post_json(VALVE_PATH, action="close")["action"] == "close"
+    assert station.send_request(f"/api/v1/{VALVE_PATH}", b'{"action":"close"}')[0] == 401
+    path.unlink()
+    path.touch()
+    station.post_json(VALVE_PATH, 400, action="close")
+
+
 def test_token_host_and_origin_are_checked(station):
     station.start_server("--allow-host=Pump1.example")
     body = b'{"action":"close"}'

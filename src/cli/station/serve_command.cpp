@@ -69,7 +69,7 @@ void run_serve(const ServeOptions& options, const PumpDirectory& directory, Outp
   if (!broker.host.empty()) {
     const PublishPosition position = register_mqtt_bridge(station);
     tasks.push_back(std::async(std::launch::async, run_mqtt_bridge, std::ref(station), broker,
-                               mqtt_token, position, stop_source.get_token()));
+                               std::cref(mqtt_token), position, stop_source.get_token()));
   }
   if (options.retained_day_count) {
     tasks.push_back(std::async(std::launch::async, run_retention, std::ref(station),

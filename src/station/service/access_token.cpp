@@ -13,7 +13,7 @@ constexpr std::size_t kMaxTokenBytes = 1024;
 
 }  // namespace
 
-AccessToken::AccessToken(std::filesystem::path path) : path_(std::move(path)) { load_text(); }
+AccessToken::AccessToken(std::filesystem::path path) : path_(std::move(path)) { reload_text(); }
 
 std::string AccessToken::load_text() const {
   if (!std::filesystem::exists(path_)) unwrap_result(create_token_file(path_));
@@ -25,8 +25,23 @@ std::string AccessToken::load_text() const {
   return text;
 }
 
+std::string AccessToken::reload_text() const {
+  const std::scoped_lock lock(mutex_);
+  std::error_code error;
+  try {
+    last_text_ = load_text();
+    last_write_time_ = std::filesystem::last_write_time(path_, error);
+  } catch (const std::exception&) {
+    const auto write_time = std::filesystem::last_write_time(path_, error);
+    if (error ? error == std::errc::no_such_file_or_directory : write_time != last_write_time_)
+      last_text_.clear();
+    if (last_text_.empty()) throw;
+  }
+  return last_text_;
+}
+
 void AccessToken::check_candidate(std::string_view candidate) const {
-  if (is_equal_constant_time(to_bytes(candidate), to_bytes(load_text()))) return;
+  if (is_equal_constant_time(to_bytes(candidate), to_bytes(reload_text()))) return;
   throw ServiceError("unauthorized", "the token is missing or wrong; use the one in the pump's {}",
                      path_.filename().native());
 }

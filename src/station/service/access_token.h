@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <mutex>
 #include <string>
 
 namespace fieldmesh::station {
@@ -12,11 +13,17 @@ class AccessToken {
 
   /// Reads the file, after writing a random token to it if it does not exist.
   std::string load_text() const;
-  /// Throws ServiceError unless `candidate` is the token.
+  /// Throws ServiceError unless `candidate` is the token. While the file is unreadable, but neither
+  /// deleted nor changed, that is the last one read, so that a failed disk prevents no close.
   void check_candidate(std::string_view candidate) const;
 
  private:
+  std::string reload_text() const;
+
   std::filesystem::path path_;
+  mutable std::mutex mutex_;
+  mutable std::string last_text_;
+  mutable std::filesystem::file_time_type last_write_time_;
 };
 
 }  // namespace fieldmesh::station
