@@ -8,7 +8,7 @@ from socketserver import StreamRequestHandler, ThreadingUnixStreamServer
 
 import pytest
 import test_console
-from local_mesh import LEAF, PUMP, RELAY, TIMEOUT_S, wait_until
+from local_mesh import LEAF, PUMP, RELAY, THIEF, TIMEOUT_S, wait_until
 from test_console import get_row_selector, is_valve_open, open_console
 
 browser = test_console.browser
@@ -101,6 +101,29 @@ def test_retry_after_an_unknown_outcome_opens_once(console, station, button):
 
     advance_page_clock(console, 3)
     click_command(console, button)
+    wait_until(lambda: list_actions(station) == ["open", "open"])
+
+
+def test_open_on_the_next_day_is_no_retry(console, station):
+    console.driver.execute_script(NETWORK_FAULT_SCRIPT, "lost_reply")
+    click_command(console, "#open-valve")
+    wait_for_failure(console, "may or may not have been sent")
+    advance_page_clock(console, 3)
+    console.driver.execute_script("const time = Date.now() + 86400e3; Date.now = () => time")
+    click_command(console, "#open-valve")
+    wait_until(lambda: list_actions(station) == ["open", "open"])
+
+
+def test_refused_member_does_not_make_every_later_open_a_retry(console, station, run_on_node):
+    station.update_site(THIEF, block="North")
+    run_on_node(PUMP, "submit", station.mesh.network / "revoke.order")
+    console.driver.execute_script(NETWORK_FAULT_SCRIPT, "lost_reply")
+    click_command(console, "#open-block")
+    wait_for_failure(console, "may or may not have been sent")
+    click_command(console, "#open-block")
+    wait_for_failure(console, "failed for 1 valve")
+    advance_page_clock(console, 3)
+    click_command(console, "#open-block")
     wait_until(lambda: list_actions(station) == ["open", "open"])
 
 

@@ -47,6 +47,7 @@ async function describeRevocations(ids) {
 function describeFailure(error) {
   if (hasErrorCode(error, "not_replicated")) return `Not passed on: ${formatError(error)}.`;
   if (hasErrorCode(error, "storage_failure")) return `Not stored: ${formatError(error)}.`;
+  if (hasErrorCode(error, "moves_superseded")) return `Partly applied: ${formatError(error)}.`;
   return isRefusal(error)
     ? `Refused: ${formatError(error)}. Nothing was stored.`
     : `No confirmation: ${formatError(error)}. It is safe to hand it over again.`;

@@ -94,6 +94,8 @@ export interface Command {
   controllerIds: number[];
   /** Set on an open that a close or a cancel has followed. */
   isWithdrawn?: boolean;
+  /** The browser's time of an open's last attempt. */
+  sentAtMs?: number;
 }
 
 export type CommandResult = Partial<GroupResult> & { duplicate?: boolean };

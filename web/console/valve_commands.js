@@ -10,6 +10,8 @@ import { formatError } from "./format.js";
 
 const REPEAT_INTERVAL_MS = 2000;
 const EXPIRY_S = 300;
+/** After this time and its duration, an equal open is a new command, not a retry. */
+const RETRY_WINDOW_S = 3600;
 const STORAGE_KEY = "fieldmesh-unresolved-opens";
 /** Joins the id of a group's command to a controller's id (docs/valves.md, Blocks). */
 const MEMBER_ID_SEPARATOR = "\x1f";
@@ -59,6 +61,12 @@ function hasCommonValve(left, right) {
   return right.controllerIds.some((id) => ids.has(id));
 }
 
+/** @param {Command} open */
+function isRetryable({ request, isWithdrawn, sentAtMs = 0 }) {
+  return request.action === "open" && !isWithdrawn &&
+    Date.now() - sentAtMs < (RETRY_WINDOW_S + request.duration_s) * 1000;
+}
+
 /** @param {CommandResult} result */
 function listMemberErrors({ valves = [] }) {
   return valves.flatMap(({ error }) => (error ? [new ApiError(error)] : []));
@@ -92,12 +100,13 @@ async function postOpen(open) {
  * @param {boolean} isRetry
  */
 async function sendOpen(open, isRetry) {
-  saveOpenState(open, true);
+  saveOpenState({ ...open, sentAtMs: Date.now() }, true);
   try {
     const result = await postOpen(open);
-    // The refusal of a retry says nothing about the first attempt.
-    const errors = listMemberErrors(result);
-    if (isRetry ? errors.length === 0 : errors.every(isRefusal)) saveOpenState(open, false);
+    // The pump answers a stored id as a duplicate, so its own refusal settles a first attempt too.
+    const isSettled = listMemberErrors(result)
+      .every((error) => isRefusal(error) && !(isRetry && error.code === "not_connected"));
+    if (isSettled) saveOpenState(open, false);
     return result;
   } catch (error) {
     if (hasErrorCode(error, "id_conflict")) {
@@ -164,7 +173,7 @@ async function sendStop(stop) {
 export async function sendValveCommand(command) {
   const key = getCommandKey(command);
   const firstAttempt =
-    loadUnresolvedOpens().find((open) => !open.isWithdrawn && getCommandKey(open) === key);
+    loadUnresolvedOpens().find((open) => isRetryable(open) && getCommandKey(open) === key);
   const isRepeat = key === lastCommand.key && performance.now() <= lastCommand.repeatsUntilMs;
   const isDoubleClick = isRepeat && lastCommand.repeatsUntilMs === Infinity;
   const newId = isRepeat ? lastCommand.id : generateId();
