@@ -20,6 +20,8 @@ struct DraftEvent {
   std::string keys;
   /// The preferred recipients of an order.
   IdSet via;
+  /// The destination of a move, as in `keys`.
+  NodeId pump_id{};
 };
 
 std::string format_ids(std::string_view key, const IdSet& ids) {
@@ -45,6 +47,22 @@ class FaultGenerator {
     // The only holder of an order may have lost its disk, so the operator repeats the revocations.
     add_event(end_s_ + 1, {.action = Action::kRevoke, .nodes = stolen_, .via = list_pumps()});
     if (field_.pump_count > 1 && sampler_.draw_boolean(0.5)) add_assignment();
+    return format_events();
+  }
+
+  /// No thief attacks, so every lost reading is due to the moves and the disks.
+  std::string draw_move_events() {
+    using Self = FaultGenerator;
+    for (int remaining = sampler_.draw_integer(6, 24); remaining > 0; --remaining) {
+      const auto add_fault = sampler_.draw_choice(
+          {&Self::add_loan, &Self::add_loan, &Self::add_controller_move, &Self::add_crash,
+           &Self::add_pump_disk_loss, &Self::add_pump_disk_loss, &Self::add_controller_disk_loss,
+           &Self::add_plain_partition});
+      (this->*add_fault)(draw_start_time());
+    }
+    if (sampler_.draw_boolean(0.4)) replace_last_pump(draw_start_time());
+    // The only holder of a table may have lost its disk, so the operator signs a last one.
+    add_move(end_s_ + 1, Action::kAssign, {draw_controller().id}, field_.nodes[0].id);
     return format_events();
   }
 
@@ -265,6 +283,59 @@ class FaultGenerator {
     add_event(end_s_ + 1 + sampler_.draw_real(0.01, 10), std::move(event));
   }
 
+  // ---- Moves ----
+
+  void add_move(double time_s, Action action, const IdSet& nodes, NodeId pump_id) {
+    // No later order repeats a revocation, so every running node gets that one.
+    const IdSet via =
+        action == Action::kRevoke ? list_nearest({}, 0, field_.nodes.size()) : draw_via();
+    add_event(time_s, {action, nodes, fmt::format("pump_id = {}\n", pump_id), via, pump_id});
+  }
+
+  void add_loan(double time_s) {
+    const int index = sampler_.draw_integer(0, field_.pump_count - 1);
+    const int offset = sampler_.draw_integer(1, field_.pump_count - 1);
+    const NodeId lender_id = field_.nodes[index].id;
+    add_move(time_s, Action::kAssign, {lender_id},
+             field_.nodes[(index + offset) % field_.pump_count].id);
+    // Any move to a pump also returns the controllers that it has lent.
+    if (sampler_.draw_boolean(0.8))
+      add_move(draw_time_after(time_s, 2, 60), Action::kAssign, {draw_controller().id}, lender_id);
+  }
+
+  void add_controller_move(double time_s) {
+    const IdSet controllers{draw_controller().id, draw_controller().id, draw_controller().id};
+    add_move(time_s, Action::kAssign, controllers, draw_pump().id);
+  }
+
+  void add_old_or_empty_disk(double time_s, const IdSet& nodes) {
+    const DiskMode disk = sampler_.draw_choice({DiskMode::kEmpty, DiskMode::kSnapshot});
+    if (disk == DiskMode::kSnapshot)
+      add_event(sampler_.draw_real(0, time_s), {Action::kSnapshot, nodes});
+    add_outage(time_s, nodes, disk);
+  }
+
+  void add_pump_disk_loss(double time_s) { add_old_or_empty_disk(time_s, {draw_pump().id}); }
+  void add_controller_disk_loss(double time_s) {
+    add_old_or_empty_disk(time_s, {draw_controller().id, draw_controller().id});
+  }
+
+  void add_plain_partition(double time_s) {
+    add_event(time_s, {Action::kPartition, draw_region(0.7)});
+    add_event(draw_time_after(time_s, 5, 120), {Action::kHeal});
+  }
+
+  /// Drops the later moves from and to that pump.
+  void replace_last_pump(double time_s) {
+    const NodeId revoked_id = field_.nodes[field_.pump_count - 1].id;
+    std::erase_if(events_, [&](const auto& entry) {
+      const DraftEvent& event = entry.second;
+      return entry.first >= time_s && event.action == Action::kAssign &&
+             (event.pump_id == revoked_id || event.nodes.contains(revoked_id));
+    });
+    add_move(time_s, Action::kRevoke, {revoked_id}, field_.nodes[0].id);
+  }
+
   // ---- Output ----
 
   /// Returns the running nodes of `via`, or else any running node, or else nothing.
@@ -309,6 +380,10 @@ class FaultGenerator {
 
 std::string draw_fault_events(Sampler& sampler, const RandomField& field, double end_s) {
   return FaultGenerator(sampler, field, end_s).draw_events();
+}
+
+std::string draw_move_events(Sampler& sampler, const RandomField& field, double end_s) {
+  return FaultGenerator(sampler, field, end_s).draw_move_events();
 }
 
 }  // namespace fieldmesh::harness

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "harness/graph.h"
 #include "harness/random_faults.h"
 #include "harness/random_field.h"
 #include "radio/profile_names.h"
@@ -12,6 +13,9 @@ namespace {
 /// Bounds the cost of a run: messages per second times their mean hop count.
 constexpr double kMaxHopsPerSecond = 250;
 constexpr double kFaultFreeTrafficS = 30;
+/// Backfills do not prolong the drain, so they must end while there is traffic.
+constexpr double kBackfillTrafficS = 420;
+constexpr std::size_t kMaxMoveFieldSize = 60;
 constexpr double kDrainS = 400;
 
 std::string_view draw_power(Sampler& sampler) {
@@ -39,6 +43,14 @@ std::string draw_traffic(Sampler& sampler, const RandomField& field, const Radio
       interval_s, reading_bytes, is_synchronized, command_rate / field.pump_count, zipf_exponent);
 }
 
+/// True if `field` is small, and each of its controllers can reach each of several pumps.
+bool allows_moves(const RandomField& field, std::uint64_t seed) {
+  if (field.pump_count < 2 || field.nodes.size() > kMaxMoveFieldSize) return false;
+  const std::vector<NodeIndex> components = label_components(
+      Field(field.nodes, kRandomRangeM, seed), [](NodeIndex, NodeIndex) { return true; });
+  return std::ranges::max(components) == 0;
+}
+
 }  // namespace
 
 std::string generate_random_scenario(std::uint64_t seed) {
@@ -60,6 +72,25 @@ std::string generate_random_scenario(std::uint64_t seed) {
   text += draw_traffic(sampler, field, profile);
   text += draw_fault_events(sampler, field, fault_phase_s);
   return text + '\n' + format_field(field);
+}
+
+std::string generate_move_scenario(std::uint64_t seed) {
+  seed &= INT64_MAX;
+  Sampler sampler(seed);
+  RandomField field = draw_field(sampler, seed);
+  while (!allows_moves(field, seed)) field = draw_field(sampler, seed);
+  const double loss = sampler.draw_choice({0.0, 0.05, 0.1});
+  const std::string_view power = draw_power(sampler);
+  const int fault_phase_s = sampler.draw_integer(60, 240);
+  const int reading_interval_s = sampler.draw_choice({10, 30});
+  const std::string settings = fmt::format(
+      "# Random scenario {0} with moves: {1} layout, faults until {2} s.\n"
+      "seed = {0}\nwarmup_s = 20\nduration_s = {3}\ndrain_s = {4}\n\n"
+      "[radio]\nrange_m = {5}\nloss = {6}\npower = \"{7}\"\n\n"
+      "[traffic]\nreading_interval_s = {8}\ncommands_per_s = 0.05\n",
+      seed, field.layout_name, fault_phase_s, fault_phase_s + kBackfillTrafficS, kDrainS,
+      kRandomRangeM, loss, power, reading_interval_s);
+  return settings + draw_move_events(sampler, field, fault_phase_s) + '\n' + format_field(field);
 }
 
 }  // namespace fieldmesh::harness

@@ -109,9 +109,12 @@ def test_rotation_without_faults_needs_no_exemption(
 
 
 # A quick sample of the campaign, and seeds whose bugs journal/bugs-random-campaign.md describes.
-@pytest.mark.parametrize("seed", [1, 2, 3, 4, 5, 7, 27, 134, 11320])
-def test_random_scenario_keeps_every_promise(run_fieldmesh: RunFieldmesh, seed: int) -> None:
-    report = json.loads(run_fieldmesh("sim", "--random", seed, "--json").stdout)
+@pytest.mark.parametrize(
+    "arguments",
+    [*map(str, [1, 2, 3, 4, 5, 7, 27, 134, 11320]), *(f"{seed} --moves" for seed in range(1, 13))],
+)
+def test_random_scenario_keeps_every_promise(run_fieldmesh: RunFieldmesh, arguments: str) -> None:
+    report = json.loads(run_fieldmesh("sim", "--random", *arguments.split(), "--json").stdout)
     exemptions = report["exemptions"]
     assert {exemption["description"] for exemption in exemptions} <= PERMITTED_EXEMPTIONS
     exempt_count = sum(exemption["count"] for exemption in exemptions)

@@ -44,8 +44,19 @@ TEST(Assignment, OnlyASuccessorMustGetTheOldPumpsReadings) {
     return run.list_failed_checks();
   };
   EXPECT_THAT(list_failed_checks("assign", false), IsEmpty());
+  EXPECT_THAT(list_failed_checks("assign", true), ElementsAre("exactly_once"));
   EXPECT_THAT(list_failed_checks("revoke", false), ElementsAre("pump_refill"));
   EXPECT_THAT(list_failed_checks("revoke", true), IsEmpty());
+}
+
+TEST(Assignment, FormerPumpMustGetItsLostReadingsBack) {
+  ScriptedRun run(
+      make_move_scenario("assign", format_event(15, "restart", "nodes = [1]\ndisk = 'empty'")));
+  run.adopt_key(16, {1, 2, 3}, run.get_run().get_steps().front().table_increment);
+  const Offer lost = run.exchange_message(1, 3);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("pump_refill"));
+  run.deliver_message(30, lost, MessageKind::kUnordered);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
 }
 
 TEST(Assignment, OnlyARevokedPumpsReadingMayArriveUnordered) {
@@ -102,6 +113,19 @@ TEST(Assignment, ReadingIsDueBeforeItOnlyIfTheOldPumpIsConnected) {
   EXPECT_THAT(list_failed_checks("nodes = [4]"), testing::Contains("traffic_flows"));
 }
 
+TEST(Assignment, ReadingIsDueOnlyOnceTheOrderCanReachItsController) {
+  const auto list_failed_checks = [](std::string_view via) {
+    ScriptedRun run(R"(field.nodes = [[1, "pump", 0, 0], [2, "pump", 50, 0],
+      [3, "controller", 10, 0]]
+      )" + format_event(5, "partition", "nodes = [1]") +
+                    format_event(10, "assign", fmt::format("nodes = [1]\npump_id = 2\n{}", via)));
+    run.send_message(11, 3);
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks("via = [1]"), IsEmpty());
+  EXPECT_THAT(list_failed_checks("via = [2]"), ElementsAre("eventual_delivery"));
+}
+
 TEST(Assignment, ExcusesNoCommandThatFailedBeforeIt) {
   const auto list_failed_checks = [](double failure_s) {
     ScriptedRun run(make_move_scenario("assign"));
@@ -110,6 +134,15 @@ TEST(Assignment, ExcusesNoCommandThatFailedBeforeIt) {
   };
   EXPECT_THAT(list_failed_checks(9), ElementsAre("no_loss"));
   EXPECT_THAT(list_failed_checks(11), IsEmpty());
+}
+
+TEST(Assignment, ExcusesNoSkippedCommand) {
+  ScriptedRun run(make_move_scenario("assign"));
+  run.send_message(1, 1, 3);
+  const Offer later_command = run.send_message(2, 1, 3);
+  run.deliver_message(3, later_command);
+  run.settle_message(3, later_command);
+  EXPECT_THAT(run.list_failed_checks(), testing::Contains("no_loss"));
 }
 
 TEST(Assignment, ExcusesNoFailedCommandOfTheNewPump) {

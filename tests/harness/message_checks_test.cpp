@@ -140,6 +140,15 @@ TEST(NoLoss, ExemptsOnlyMessagesSentBeforeADiskLoss) {
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("no_loss"));
 }
 
+TEST(NoLoss, DiskLossExcusesNoEarlierSkip) {
+  for (const int node_id : {1, 2}) {
+    ScriptedRun run(make_line_scenario(format_restart(5, node_id, "empty")));
+    run.send_message(1, 2);
+    run.exchange_message(2, 2);
+    EXPECT_THAT(run.list_failed_checks(), testing::Contains("no_loss")) << node_id;
+  }
+}
+
 TEST(NoLoss, FailsOnAFailedReadingOfAReplacementDisk) {
   ScriptedRun run(
       make_line_scenario(format_restart(5, 2, "empty") + format_restart(10, 2, "keep")));
@@ -155,6 +164,25 @@ TEST(PumpRefill, FailsUnlessEarlierReadingsAreDeliveredAgain) {
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("pump_refill"));
   run.deliver_message(20, lost);
   EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+}
+
+TEST(PumpRefill, RequiresTheReadingsThatARestoredControllerHolds) {
+  const auto list_failed_checks = [](double send_s) {
+    ScriptedRun run(make_line_scenario(format_event(3, "snapshot", "nodes = [2]") +
+                                       format_restart(6, 2, "snapshot") +
+                                       format_restart(7, 1, "empty")));
+    run.exchange_message(send_s, 2);
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks(1), ElementsAre("pump_refill"));
+  EXPECT_THAT(list_failed_checks(4), IsEmpty());
+}
+
+TEST(PumpRefill, CoversAWholeLog) {
+  ScriptedRun run(make_line_scenario(format_restart(5, 1, "empty")));
+  run.exchange_message(1, 2);
+  for (int index = 0; index < 1000; ++index) run.exchange_message(10 + index * 0.01, 2);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("pump_refill"));
 }
 
 TEST(TrafficFlows, FailsIfTrafficWaitsForARotation) {

@@ -8,10 +8,15 @@
 namespace fieldmesh {
 namespace {
 
+std::string generate_scenario(const RunOptions& options) {
+  const std::uint64_t seed = options.random_seed.value_or(0);
+  return options.has_moves ? harness::generate_move_scenario(seed)
+                           : harness::generate_random_scenario(seed);
+}
+
 Result<harness::Scenario> read_scenario(const RunOptions& options) {
   if (options.random_seed) {
-    return harness::parse_scenario(harness::generate_random_scenario(*options.random_seed),
-                                   "random");
+    return harness::parse_scenario(generate_scenario(options), "random");
   }
   if (options.scenario_path.empty()) return make_input_error("SCENARIO or --random is required");
   return harness::load_scenario(options.scenario_path);
@@ -23,7 +28,7 @@ Result<> prepare_output_directory(const RunOptions& options) {
   FIELDMESH_TRY(ensure_directory(options.output_directory));
   if (!options.random_seed) return {};
   return write_file_atomically(options.output_directory / "scenario.toml",
-                               harness::generate_random_scenario(*options.random_seed));
+                               generate_scenario(options));
 }
 
 }  // namespace
@@ -50,9 +55,13 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       ->type_name("DIR");
   CLI::Option* seed =
       add_seed_option(command, "--seed", options.seed, "Override the scenario's seed");
-  add_seed_option(command, "--random", options.random_seed, "Generate the scenario from a seed")
-      ->excludes(path)
-      ->excludes(seed);
+  CLI::Option* random =
+      add_seed_option(command, "--random", options.random_seed, "Generate the scenario from a seed")
+          ->excludes(path)
+          ->excludes(seed);
+  command
+      .add_flag("--moves", options.has_moves, "With --random: move controllers among the faults")
+      ->needs(random);
 }
 
 Result<std::unique_ptr<harness::ScenarioRun>> prepare_run(const RunOptions& options) {
@@ -72,14 +81,14 @@ Result<> conclude_run(harness::ScenarioRun& run, const harness::Measurements& me
   FIELDMESH_TRY_ASSIGN(const harness::Outcome outcome,
                        harness::finish_run(run, measurements, options.output_directory));
   if (options.random_seed && !outcome.violations.empty()) {
-    fmt::print(stderr, "{}\n", harness::generate_random_scenario(*options.random_seed));
+    fmt::print(stderr, "{}\n", generate_scenario(options));
   }
   output.print_result(outcome.report, outcome.summary);
   if (outcome.violations.empty()) return {};
   FIELDMESH_TRY(harness::check_conclusive(outcome));
   const std::string arguments =
       options.random_seed
-          ? fmt::format("--random {}", *options.random_seed)
+          ? fmt::format("--random {}{}", *options.random_seed, options.has_moves ? " --moves" : "")
           : fmt::format("{} --seed {}", options.scenario_path.native(), run.get_scenario().seed);
   return make_failure("a promise was violated; to reproduce: fieldmesh {} {}",
                       measurements.backend == "cluster" ? "cluster run" : "sim", arguments);

@@ -13,13 +13,14 @@ struct RunOptions {
   std::optional<std::uint64_t> seed;
   /// Replaces `scenario_path` with a generated scenario.
   std::optional<std::uint64_t> random_seed;
+  bool has_moves = false;
 };
 
 /// Adds an option that takes a decimal integer from 0 to INT64_MAX, the range of a scenario's seed.
 CLI::Option* add_seed_option(CLI::App& command, const std::string& name,
                              std::optional<std::uint64_t>& seed, const std::string& description);
 
-/// Adds SCENARIO, --output, --seed and --random.
+/// Adds SCENARIO, --output, --seed, --random and --moves.
 void add_run_options(CLI::App& command, RunOptions& options);
 
 /// Loads or generates the scenario, and creates the output directory.

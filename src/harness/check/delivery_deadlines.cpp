@@ -49,6 +49,18 @@ Duration get_backlog_time(Duration outage, double load) {
   return from_seconds(2 * to_seconds(outage) * load / (1 - load));
 }
 
+/// As Evidence::find_hold_times() for the order of `assignment`; empty if that is null.
+std::vector<ScenarioTime> find_table_hold_times(const Evidence& evidence, const Phase& phase,
+                                                const Step* assignment) {
+  if (assignment == nullptr) return {};
+  std::vector<ScenarioTime> times = evidence.find_hold_times(phase, assignment->order);
+  for (const NodeIndex node : assignment->via) {
+    if (phase.step == assignment && phase.is_active(node))
+      times[phase.components[node]] = phase.start;
+  }
+  return times;
+}
+
 }  // namespace
 
 DeliveryDeadlines::DeliveryDeadlines(const Evidence& evidence)
@@ -62,7 +74,10 @@ DeliveryDeadlines::DeliveryDeadlines(const Evidence& evidence)
     final_loads[evidence.truth.get_final_pump(node)] += rate / capacity_per_s_;
   }
   for (auto& [pump, load] : loads_) load = std::max(load, final_loads[pump]);
+  const Step* assignment = nullptr;
   for (const Phase& phase : evidence.truth.get_phases()) {
+    if (phase.step != nullptr && !phase.step->pumps.empty()) assignment = phase.step;
+    table_hold_times_.push_back(find_table_hold_times(evidence, phase, assignment));
     insider_end_times_.push_back(evidence.find_insider_end_times(phase));
     reassigned_pumps_.emplace_back();
     if (phase.step != nullptr)
@@ -85,6 +100,15 @@ ScenarioTime DeliveryDeadlines::get_base_deadline(const MessageRecord& message) 
   return deadline + from_seconds(load * to_seconds(traffic.reading_interval));
 }
 
+std::optional<ScenarioTime> DeliveryDeadlines::find_late_hold_time(std::size_t phase_index,
+                                                                   NodeIndex controller) const {
+  const Phase& phase = evidence_.truth.get_phases()[phase_index];
+  const std::vector<ScenarioTime>& times = table_hold_times_[phase_index];
+  if (times.empty() || !evidence_.truth.is_ever_moved(controller)) return std::nullopt;
+  const ScenarioTime time = times[phase.components[controller]];
+  return time > phase.start ? std::optional(time) : std::nullopt;
+}
+
 ScenarioTime DeliveryDeadlines::get_deadline(const MessageRecord& message) const {
   const std::vector<Phase>& phases = evidence_.truth.get_phases();
   ScenarioTime deadline = get_base_deadline(message);
@@ -105,6 +129,8 @@ ScenarioTime DeliveryDeadlines::get_deadline(const MessageRecord& message) const
       outage_end = phase.end;
     } else if (insider != insider_end_times_[index].end()) {
       outage_end = insider->second;
+    } else if (const auto hold_time = find_late_hold_time(index, message.get_controller())) {
+      outage_end = std::min(*hold_time, phase.end);
     } else if (phase.restarts_node(pump)) {
       outage_end = phase.start;
     }

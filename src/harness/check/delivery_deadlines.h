@@ -18,12 +18,18 @@ class DeliveryDeadlines {
   std::string describe_overload(NodeIndex pump) const;
 
  private:
+  /// Returns when the component of `controller`, which is active, first holds the last assignment
+  /// table. Returns nullopt if it did at the start of the phase, or if `controller` never moves.
+  std::optional<ScenarioTime> find_late_hold_time(std::size_t phase_index,
+                                                  NodeIndex controller) const;
+
   const Evidence& evidence_;
   double capacity_per_s_;
   /// By pump: offered load divided by capacity.
   std::map<NodeIndex, double> loads_;
   /// By phase.
   std::vector<std::map<Component, ScenarioTime>> insider_end_times_;
+  std::vector<std::vector<ScenarioTime>> table_hold_times_;
   std::vector<std::set<NodeIndex>> reassigned_pumps_;
 };
 

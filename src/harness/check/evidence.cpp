@@ -47,4 +47,12 @@ std::map<Component, ScenarioTime> Evidence::find_insider_end_times(const Phase& 
   return end_times;
 }
 
+bool Evidence::may_see_move(const MessageRecord& command, ScenarioTime time) const {
+  const ObservedState held = keys.get_entry(command.source, command.send_time).held;
+  return std::ranges::any_of(run.get_steps(), [&](const Step& step) {
+    return !step.pumps.empty() && step.table_increment >= held.table_increment &&
+           step.time <= time && step.pumps[command.destination] != command.source;
+  });
+}
+
 }  // namespace fieldmesh::harness

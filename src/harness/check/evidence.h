@@ -18,6 +18,9 @@ struct Evidence {
   /// Returns, for each component that hears an attacker in `phase`, when the last of its nodes
   /// that hear one learns of the revocation; at the latest, the end of the phase.
   std::map<Component, ScenarioTime> find_insider_end_times(const Phase& phase) const;
+  /// True if the table that the sender of `command` held at the send, or a later one that was
+  /// signed by `time`, gives the controller to another pump.
+  bool may_see_move(const MessageRecord& command, ScenarioTime time) const;
   /// Never negative. An `until` of kMaxTime counts as the end of the run.
   double get_elapsed_s(ScenarioTime from, ScenarioTime until) const {
     return to_seconds(std::max(until == kMaxTime ? end_time : until, from) - from);

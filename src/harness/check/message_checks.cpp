@@ -1,16 +1,18 @@
 // Safety of messages: intact, stored before the acknowledgement, once, in order and never lost.
+#include <map>
 #include <unordered_map>
 #include <unordered_set>
 
-#include "core/transport/pump_history.h"
 #include "harness/check/checks.h"
 #include "harness/check/disk_model.h"
 
 namespace fieldmesh::harness {
 namespace {
 
-/// A controller's log holds at least its last this many readings and commands.
-constexpr std::size_t kMinRetainedMessageCount = 256;
+/// A controller's log holds at least its last this many readings.
+constexpr std::size_t kMinRetainedMessageCount = 1150;
+/// A backfill starts this soon after the last fault, and then stores a reading at least as often.
+constexpr Duration kBackfillTimeout = 180s;
 
 struct InboxContents {
   std::unordered_set<MessageNumber> numbers;
@@ -56,18 +58,34 @@ std::size_t count_restarts(const Evidence& evidence, NodeIndex node, DiskMode di
   });
 }
 
-/// True if a pump that the sender has left may have acknowledged `message`, and at `time` that pump
-/// is stolen or no longer in the sender's PumpHistory.
-bool may_be_backfilled(const Evidence& evidence, const MessageRecord& message, ScenarioTime time) {
+/// True if the sender of `message`, which `pump` stores at `time`, has moved, and a lost disk or a
+/// stolen pump can have left a hole behind the position of `pump`.
+bool may_be_backfilled(const Evidence& evidence, const MessageRecord& message, NodeIndex pump,
+                       ScenarioTime time) {
+  const GroundTruth& truth = evidence.truth;
   const std::vector<NodeIndex> pumps =
-      evidence.truth.list_former_pumps(message.source, message.send_time - kAdoptionLimit, time);
-  const auto is_stolen = [&](NodeIndex pump) { return !evidence.truth.is_honest(pump, time); };
+      truth.list_former_pumps(message.source, ScenarioTime::min(), time);
+  if (message.kind != TrafficKind::kReading || pumps.empty()) return false;
+  if (truth.count_disk_losses(message.source, message.send_time, time) > 0) return true;
+  const auto is_stolen = [&](NodeIndex former_pump) { return !truth.is_honest(former_pump, time); };
   // A client can miss the acknowledgement of a node that stops.
-  const bool may_be_settled =
-      message.ack_time < time ||
-      !evidence.truth.is_active_throughout(message.source, message.send_time, time);
-  return message.kind == TrafficKind::kReading && may_be_settled &&
-         (pumps.size() >= PumpHistory::capacity() || std::ranges::any_of(pumps, is_stolen));
+  const bool may_be_settled = message.ack_time < time ||
+                              !truth.is_active_throughout(message.source, message.send_time, time);
+  return may_be_settled && (truth.count_disk_losses(pump, message.send_time, time) > 0 ||
+                            std::ranges::any_of(pumps, is_stolen));
+}
+
+/// True if `pump` stores a reading that was acknowledged before it was ever the sender's pump,
+/// although the sender has kept its disk and none of its pumps is stolen.
+bool is_needless_copy(const Evidence& evidence, const MessageRecord& message, NodeIndex pump,
+                      ScenarioTime time) {
+  const GroundTruth& truth = evidence.truth;
+  const auto is_honest = [&](NodeIndex former_pump) { return truth.is_honest(former_pump, time); };
+  return message.kind == TrafficKind::kReading && message.ack_time < time &&
+         !truth.has_had_pump(message.source, pump, message.ack_time) &&
+         truth.count_disk_losses(message.source, message.send_time, time) == 0 &&
+         std::ranges::all_of(truth.list_former_pumps(message.source, ScenarioTime::min(), time),
+                             is_honest);
 }
 
 /// True if the nodes may be unable to tell whether `message`, delivered at `time`, is older than
@@ -102,34 +120,66 @@ bool may_be_unordered(const Evidence& evidence, const MessageRecord& message, Sc
          std::ranges::none_of(evidence.messages, proves_order);
 }
 
-/// Returns, by MessageNumber, whether the message is on the last disk of its destination.
-std::vector<bool> find_finally_stored(const Evidence& evidence) {
-  DiskModel<std::vector<MessageNumber>> inboxes(evidence.field.get_node_count());
+/// Returns, by MessageNumber, whether the last disk of a node has an event of `type` for it.
+std::vector<bool> find_on_last_disks(const Evidence& evidence, EventType type) {
+  DiskModel<std::vector<MessageNumber>> disks(evidence.field.get_node_count());
   for (const HistoryEvent& event : evidence.events) {
-    if (event.type == EventType::kDeliver) inboxes[event.node].push_back(event.value);
+    if (event.type == type && !event.is_unconfirmed) disks[event.node].push_back(event.value);
     if (event.type != EventType::kFault) continue;
     // The history does not show which messages a corruption destroyed.
     const Step& step = evidence.run.get_steps()[event.value];
-    if (step.disk != DiskMode::kCorrupt) inboxes.apply_step(step);
+    if (step.disk != DiskMode::kCorrupt || type == EventType::kSend) disks.apply_step(step);
   }
-  std::vector<bool> is_stored(evidence.messages.size());
+  std::vector<bool> is_on_disk(evidence.messages.size());
   for (NodeIndex node = 0; node < evidence.field.get_node_count(); ++node) {
     if (evidence.truth.has_successor(node)) continue;
-    for (const MessageNumber number : inboxes[node]) {
-      if (number < is_stored.size()) is_stored[number] = true;
+    for (const MessageNumber number : disks[node]) {
+      if (number < is_on_disk.size()) is_on_disk[number] = true;
     }
   }
-  return is_stored;
+  return is_on_disk;
 }
 
-/// True if the controller's final pump must get `reading` again, should no disk have it. A pump
-/// that only lost the controller to another is not refilled.
-bool needs_refill(const Evidence& evidence, const MessageRecord& reading) {
+/// Returns the pump that must get `reading` again, should no pump's disk have it.
+std::optional<NodeIndex> find_refill_pump(const Evidence& evidence, const MessageRecord& reading) {
   const GroundTruth& truth = evidence.truth;
-  const NodeIndex final_pump = truth.get_final_pump(reading.source);
-  if (truth.is_ever_stolen(reading.source) || truth.is_ever_stolen(final_pump)) return false;
-  return truth.has_successor(reading.destination) ||
-         (reading.is_delivered() && reading.destination == final_pump);
+  const bool is_replaced = truth.has_successor(reading.destination);
+  const NodeIndex pump = is_replaced ? truth.get_final_pump(reading.source) : reading.destination;
+  if (truth.is_ever_stolen(reading.source) || truth.is_ever_stolen(pump)) return std::nullopt;
+  // A sender's lost disk exempts a queued reading from the other checks.
+  const bool is_due = is_replaced || reading.is_delivered() ||
+                      truth.loses_disk_after(reading.source, reading.send_time);
+  return is_due ? std::optional(pump) : std::nullopt;
+}
+
+/// True if `message` may fail, or be skipped, at `time`.
+bool is_loss_explained(const Evidence& evidence, const MessageRecord& message, ScenarioTime time) {
+  const GroundTruth& truth = evidence.truth;
+  // A controller keeps its readings for a revoked pump's successor.
+  if (message.kind == TrafficKind::kReading && message.has_failed()) {
+    return !truth.is_honest(message.source, evidence.end_time) ||
+           count_restarts(evidence, message.source, DiskMode::kCorrupt, message.send_time, time) >
+               0;
+  }
+  const auto has_lost_disk = [&](NodeIndex node) {
+    return truth.count_disk_losses(node, message.send_time, time) > 0;
+  };
+  return !are_ends_honest(evidence, message, evidence.end_time) || has_lost_disk(message.source) ||
+         (message.kind == TrafficKind::kCommand &&
+          (has_lost_disk(message.destination) ||
+           (message.has_failed() && evidence.may_see_move(message, time))));
+}
+
+/// Returns, for each controller, when a pump last stored one of its readings again.
+std::vector<ScenarioTime> find_last_refill_times(const Evidence& evidence) {
+  std::vector<ScenarioTime> times(evidence.field.get_node_count(), ScenarioTime::min());
+  for (const HistoryEvent& event : evidence.events) {
+    if (event.type != EventType::kDeliver || event.value >= evidence.messages.size()) continue;
+    const MessageRecord& message = evidence.messages[event.value];
+    if (event.is_unordered || message.delivery_time < event.time)
+      times[message.get_controller()] = event.time;
+  }
+  return times;
 }
 
 }  // namespace
@@ -180,9 +230,14 @@ void check_once_and_in_order(const Evidence& evidence, ViolationList& violations
       violations.add_violation("exactly_once", event.time, node,
                                "message {} from node {} was delivered again", event.value,
                                event.peer);
+    } else if (!event.is_unordered &&
+               is_needless_copy(evidence, evidence.messages[event.value], event.node, event.time)) {
+      violations.add_violation("exactly_once", event.time, node,
+                               "message {} from node {} had been acknowledged by another pump",
+                               event.value, event.peer);
     } else if (event.is_unordered) {
       const MessageRecord& message = evidence.messages[event.value];
-      if (may_be_backfilled(evidence, message, event.time) ||
+      if (may_be_backfilled(evidence, message, event.node, event.time) ||
           may_be_unordered(evidence, message, event.time))
         continue;
       violations.add_violation("send_order", event.time, node,
@@ -199,62 +254,60 @@ void check_once_and_in_order(const Evidence& evidence, ViolationList& violations
 }
 
 void check_no_loss(const Evidence& evidence, ViolationList& violations) {
-  // By controller and TrafficKind.
-  std::vector<std::array<MessageNumber, 2>> last_delivered(evidence.field.get_node_count());
-  const auto get_last_delivered = [&](const MessageRecord& message) -> MessageNumber& {
-    return last_delivered[message.get_controller()][to_underlying(message.kind)];
-  };
-  for (const MessageRecord& message : evidence.messages) {
-    if (message.is_delivered()) get_last_delivered(message) = message.number;
-  }
-  for (const MessageRecord& message : evidence.messages) {
-    // A controller keeps its readings for a revoked pump's successor.
-    const bool is_failed_reading = message.kind == TrafficKind::kReading && message.has_failed();
-    const bool is_covered = is_failed_reading
-                                ? evidence.truth.is_honest(message.source, evidence.end_time)
-                                : are_ends_honest(evidence, message, evidence.end_time);
-    if (!message.is_accepted() || !is_covered) continue;
-    if (evidence.truth.loses_disk_after(message.source, message.send_time) ||
-        evidence.truth.loses_disk_after(message.destination, message.send_time)) {
-      continue;
-    }
-    // A pump fails its commands for a controller when it learns that the controller has moved.
-    if (message.kind == TrafficKind::kCommand &&
-        std::ranges::count(
-            evidence.truth.list_former_pumps(
-                message.destination, message.send_time - kAdoptionLimit, message.failure_time),
-            message.source) > 0)
-      continue;
-    const bool was_skipped =
-        !message.is_delivered() && message.number < get_last_delivered(message);
-    if (!message.has_failed() && !was_skipped) continue;
-    violations.add_violation("no_loss", message.send_time, evidence.field.get_id(message.source),
-                             "message {} to node {} {}, although both nodes kept their disks",
-                             message.number, evidence.field.get_id(message.destination),
-                             message.has_failed() ? "failed" : "was skipped");
+  // By source and controller: the first delivery of any later message.
+  std::map<std::pair<NodeIndex, NodeIndex>, ScenarioTime> later_delivery_times;
+  for (auto message = evidence.messages.rbegin(); message != evidence.messages.rend(); ++message) {
+    if (!message->is_accepted()) continue;
+    ScenarioTime& later_delivery_time =
+        later_delivery_times.try_emplace({message->source, message->get_controller()}, kMaxTime)
+            .first->second;
+    later_delivery_time = std::min(later_delivery_time, message->delivery_time);
+    const ScenarioTime skip_time = message->is_delivered() ? kMaxTime : later_delivery_time;
+    const ScenarioTime loss_time = message->has_failed() ? message->failure_time : skip_time;
+    if (loss_time == kMaxTime || is_loss_explained(evidence, *message, loss_time)) continue;
+    violations.add_violation("no_loss", message->send_time, evidence.field.get_id(message->source),
+                             "message {} to node {} {}, although no lost disk or move explains it",
+                             message->number, evidence.field.get_id(message->destination),
+                             message->has_failed() ? "failed" : "was skipped");
   }
 }
 
 void check_pump_refill(const Evidence& evidence, ViolationList& violations) {
-  const std::vector<bool> is_stored = find_finally_stored(evidence);
-  std::vector<std::size_t> later_message_counts(evidence.field.get_node_count());
-  // Delivery is in order, so a later reading on the pump's last disk means that the refill is over.
+  const std::vector<bool> is_stored = find_on_last_disks(evidence, EventType::kDeliver);
+  const std::vector<bool> is_in_outbox = find_on_last_disks(evidence, EventType::kSend);
+  const std::vector<ScenarioTime> last_refill_times = find_last_refill_times(evidence);
+  const GroundTruth& truth = evidence.truth;
+  const Phase& last_phase = truth.get_phases().back();
+  std::vector<std::size_t> later_reading_counts(evidence.field.get_node_count());
   std::vector<bool> has_later_reading_stored(evidence.field.get_node_count());
   for (auto message = evidence.messages.rbegin(); message != evidence.messages.rend(); ++message) {
     const NodeIndex controller = message->get_controller();
-    if (!message->is_accepted() || ++later_message_counts[controller] > kMinRetainedMessageCount ||
-        message->kind != TrafficKind::kReading) {
+    if (!message->is_accepted() || message->kind != TrafficKind::kReading ||
+        ++later_reading_counts[controller] > kMinRetainedMessageCount) {
       continue;
     }
     if (is_stored[message->number]) {
       has_later_reading_stored[controller] = true;
-    } else if (has_later_reading_stored[controller] && needs_refill(evidence, *message) &&
-               !evidence.truth.loses_disk_after(controller, message->send_time)) {
-      violations.add_violation(
-          "pump_refill", evidence.end_time, evidence.field.get_id(message->destination),
-          "message {} was lost with the pump's disk, and node {} did not refill it",
-          message->number, evidence.field.get_id(controller));
+      continue;
     }
+    const std::optional<NodeIndex> pump = find_refill_pump(evidence, *message);
+    if (!pump || !is_in_outbox[message->number]) continue;
+    // A refill is in order, so a later reading on the pump's last disk means that it is over. After
+    // a second move or a restore of the controller, a backfill may follow it.
+    const bool is_refill_over =
+        has_later_reading_stored[controller] && pump == truth.get_final_pump(controller) &&
+        truth.list_former_pumps(controller, ScenarioTime::min(), kMaxTime).size() <= 1 &&
+        !truth.loses_disk_after(controller, message->send_time);
+    const bool is_backfill_over =
+        last_phase.are_connected(controller, *pump) &&
+        last_phase.are_connected(controller, truth.get_final_pump(controller)) &&
+        std::max(last_phase.start, last_refill_times[controller]) + kBackfillTimeout <
+            evidence.end_time;
+    if (!is_refill_over && !is_backfill_over) continue;
+    violations.add_violation(
+        "pump_refill", evidence.end_time, evidence.field.get_id(message->destination),
+        "message {} is on no pump's last disk, and node {} did not send it again", message->number,
+        evidence.field.get_id(controller));
   }
 }
 

@@ -63,15 +63,23 @@ class BacklogTracker {
   std::map<Key, std::deque<const MessageRecord*>> queues_;
 };
 
-/// True if the ends of `message` are cut off, or if a delay that the deadlines permit has left a
-/// backlog between them. `oldest_unsettled` may be null.
+/// True if the sender of `command` may not know yet that the controller is now its own.
+bool is_table_outdated(const Evidence& evidence, const MessageRecord& command) {
+  const ObservedState held = evidence.keys.get_entry(command.source, command.send_time).held;
+  return evidence.may_see_move(command, command.send_time) ||
+         (held.table_increment == 0 &&
+          evidence.field.get_pump(command.destination) != command.source);
+}
+
+/// True if the ends of `message` are cut off, if its pump lacks a move, or if a delay that the
+/// deadlines permit has left a backlog between them. `oldest_unsettled` may be null.
 bool is_refusal_permitted(const Evidence& evidence, const DeliveryDeadlines& deadlines,
                           const MessageRecord& message, const MessageRecord* oldest_unsettled) {
   const ScenarioTime time = message.send_time;
   const NodeIndex controller = message.get_controller();
   const bool is_reading = message.kind == TrafficKind::kReading;
   const NodeIndex pump = is_reading ? evidence.truth.get_pump(controller, time) : message.source;
-  if (has_stolen_end(evidence, message) ||
+  if (has_stolen_end(evidence, message) || (!is_reading && is_table_outdated(evidence, message)) ||
       !evidence.truth.get_phase(time).are_connected(controller, pump)) {
     return true;
   }
