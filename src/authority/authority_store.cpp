@@ -61,6 +61,7 @@ std::string format_state(const AuthorityState& state) {
   document["assignments"] = encode_record(state.ledger.get_assignments());
   document["sites"] = state.sites;
   document["retired_keys"] = encode_retired_keys(state.retired_keys);
+  document["revoked_by_replacement"] = state.revoked_by_replacement;
   document["spare_records"] = encode_spare_records(state.spare_records);
   document["site_revision"] = state.site_revision;
   document["site_list_path"] = state.site_list_path;
@@ -93,6 +94,7 @@ AuthorityState convert_state(Json& document) {
       OrderLedger(document.at("rotation_count"), document.at("live_orders"),
                   document.at("token_index"), convert_record(document.at("assignments")));
   state.retired_keys = parse_retired_keys(document.value("retired_keys", Json::array()));
+  state.revoked_by_replacement = document.value("revoked_by_replacement", NodeIdSet{});
   state.spare_records = parse_spare_records(document.value("spare_records", Json::array()));
   state.site_revision = document.value("site_revision", std::uint64_t{0});
   state.site_list_path = document.value("site_list_path", "");

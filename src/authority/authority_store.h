@@ -22,6 +22,8 @@ struct AuthorityState {
   std::vector<Site> sites;
   /// The keys that replaced devices had generated themselves.
   std::map<NodeId, PublicKey> retired_keys;
+  /// The ids that only their replacement has revoked, so that withdrawing it ends the revocation.
+  NodeIdSet revoked_by_replacement;
   /// By the id that the device has replaced.
   std::map<NodeId, SpareRecord> spare_records;
   /// Counts the changes of `sites`, so that two site lists can be ordered. It is 0 until this

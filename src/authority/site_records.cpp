@@ -86,10 +86,13 @@ Result<> adopt_withdrawals(const std::vector<Site>& sites, AuthorityState& state
     NodeId new_id = known.id;
     for (std::size_t count = known.replaced_ids.size(); count > 0; --count) {
       const NodeId old_id = known.replaced_ids[count - 1];
-      // An id that was replaced in storage also has a site of its own again.
-      if (known.is_spare || registry.find_site(old_id) == registry.find_site(new_id)) break;
+      const Site* const site = registry.find_site(new_id);
+      if (site == nullptr || site == registry.find_site(old_id)) break;
+      // An id that was replaced in storage also gets its site back when its successor is installed.
+      if (known.is_spare && !site->replaced_ids.empty()) break;
       FIELDMESH_TRY(withdraw_succession(state.ledger, {old_id, new_id}, known.role));
-      FIELDMESH_TRY(state.ledger.withdraw_revocation(old_id));
+      if (state.revoked_by_replacement.erase(old_id) != 0)
+        FIELDMESH_TRY(state.ledger.withdraw_revocation(old_id));
       state.retired_keys.erase(old_id);
       new_id = old_id;
     }

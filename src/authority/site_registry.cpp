@@ -230,7 +230,7 @@ Site SiteRegistry::remove_last_device(Site& site) {
 
 std::optional<SpareRecord> SiteRegistry::find_spare_record(NodeId id) const {
   const Site* const site = find_site(id);
-  if (site == nullptr || !site->replaced_ids.empty()) return std::nullopt;
+  if (site == nullptr) return std::nullopt;
   SpareRecord record{*site};
   for (const Site& controller : sites_) {
     if (controller.pump_id == id) record.controller_ids.insert(controller.id);
@@ -259,6 +259,11 @@ Result<Replacement> SiteRegistry::withdraw_replacement(
   }
   if (spare_record) {
     spare = spare_record->site;
+    // release_spare() has split off the device that the spare had replaced in storage.
+    if (!spare.replaced_ids.empty())
+      std::erase_if(sites_,
+                    [&](const Site& other) { return other.id == spare.replaced_ids.back(); });
+    rebuild_indices();
     if (const Site* const pump = find_site(spare.pump_id)) spare.pump_id = pump->id;
   } else {
     spare.name.clear();

@@ -60,7 +60,7 @@ class SiteRegistry {
   /// Repeating a replacement changes nothing. The caller revokes `old_id`.
   [[nodiscard]] Result<std::vector<NodeId>> replace_device(const Replacement& replacement);
 
-  /// Returns nullopt unless `id` is provisioned and has replaced no device.
+  /// Returns nullopt unless `id` is provisioned.
   std::optional<SpareRecord> find_spare_record(NodeId id) const;
 
   /// Gives its site back to `old_id`, whose own key was `public_key`. The device that has replaced

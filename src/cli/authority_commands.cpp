@@ -162,6 +162,7 @@ Result<> run_recover(const RecoverOptions& options, Output& output) {
   if (!options.order_list_file.empty()) {
     FIELDMESH_TRY_ASSIGN(const NodeRecords node, adopt_order_list(options.order_list_file, state));
     FIELDMESH_TRY(check_ids_recorded(node.heard_ids, state));
+    for (const NodeId id : node.revoked_ids) state.revoked_by_replacement.erase(id);
     std::ranges::set_difference(state.ledger.get_revoked_ids(), node.revoked_ids,
                                 std::back_inserter(unsubmitted_ids));
   }
@@ -204,7 +205,7 @@ Result<> run_withdraw(const WithdrawOptions& options, Output& output) {
   AuthorityState& state = store.get_state();
   FIELDMESH_TRY(options.authority.unlock_state(state));
   std::string text =
-      "No later order will list these ids. Destroy the orders that do: they stay valid.";
+      "Withdrawn: no later order repeats these orders. Destroy them, because they stay valid.";
   for (const std::string& id_text : options.ids) {
     SiteRegistry registry(state.sites, state.ledger.get_revoked_ids());
     const DeviceSelector selector{id_text, DeviceSelector::Kind::kId};
@@ -214,6 +215,13 @@ Result<> run_withdraw(const WithdrawOptions& options, Output& output) {
       text += fmt::format(
           "\nId {} has its site again, and id {} {}. Run `provision` for the new sites.json.", id,
           new_id, registry.find_site(new_id)->is_spare ? "is a spare" : "has its own");
+      if (state.revoked_by_replacement.erase(id) == 0) {
+        text += fmt::format(
+            "\nId {} STAYS REVOKED, because another order may list it. If none of those was "
+            "submitted either, repeat this command.",
+            id);
+        continue;
+      }
     }
     FIELDMESH_TRY(state.ledger.withdraw_revocation(id));
     // A pump's count may include `id`, and is only a lower bound.

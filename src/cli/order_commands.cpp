@@ -90,6 +90,7 @@ Result<> issue_order(const SelectionOptions& options, AuthorityStore& store,
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
   FIELDMESH_TRY_ASSIGN(const SignedOrder order, sign_intent(authority, intent));
   state.ledger = authority.get_ledger();
+  for (const NodeId id : intent.revoked_ids) state.revoked_by_replacement.erase(id);
   FIELDMESH_TRY(store.save_state());
   FIELDMESH_TRY(emit_order(output, order, state.ledger, options.order_file, json));
   // An authority of version 1 may have certified a key twice. That must not delay a revocation.

@@ -175,8 +175,10 @@ Result<> run_replace(const ReplaceOptions& options, Output& output) {
   SiteRegistry registry(state.sites, state.ledger.get_revoked_ids(), options.relocation_time);
   FIELDMESH_TRY_ASSIGN(const Replacement replacement, resolve_replacement(options, registry));
   const bool is_repeated = registry.find_site(replacement.old_id)->id == replacement.new_id;
-  if (const auto record = registry.find_spare_record(replacement.new_id))
+  if (const auto record = registry.find_spare_record(replacement.new_id); record && !is_repeated)
     state.spare_records[replacement.old_id] = *record;
+  if (!state.ledger.get_revoked_ids().contains(replacement.old_id))
+    state.revoked_by_replacement.insert(replacement.old_id);
   FIELDMESH_TRY_ASSIGN(const std::vector<NodeId> changed_ids, registry.replace_device(replacement));
   const Role role = registry.find_site(replacement.new_id)->role;
   const OrderIntent intent{{replacement.old_id},

@@ -216,3 +216,26 @@ def test_second_withdrawal_does_not_leave_the_move_of_a_replaced_pump(run_json):
     run_json("replace 1 --with 20 --yes")
     run_json("replace 2 --with 21 --yes")
     assert run_json("authority withdraw 2 1")["assignments"] == []
+
+
+@pytest.mark.parametrize("is_revoked_first", [True, False])
+def test_withdrawn_replacement_keeps_a_separate_revocation(run_json, is_revoked_first):
+    commands = ["replace 10 --with 20 --yes", "revoke 10 --yes"]
+    for command in reversed(commands) if is_revoked_first else commands:
+        run_json(command)
+    assert run_json("authority withdraw 10")["revoked_ids"] == [10]
+    run_json("replace 10 --with 21 --yes")
+    assert run_json("authority withdraw 10")["revoked_ids"] == [10]
+    assert run_json("authority withdraw 10")["revoked_ids"] == []
+
+
+def test_withdrawal_restores_a_spare_that_had_replaced_another(run_json):
+    for rows in ("3,pump,,\n13,controller,3,", "3,pump,,yes"):
+        Path("more.csv").write_text(f"id,role,pump_id,spare\n1,pump,,\n{rows}\n")
+        run_json("provision more.csv")
+    run_json("replace 3 --with 4 --yes")
+    expected = run_json("provision roster.csv --dry-run")["sites"]
+    run_json("replace 1 --with 4 --spare --yes")
+    run_json("authority withdraw 1")
+    sites = run_json("provision roster.csv --dry-run")["sites"]
+    assert sorted(sites, key=str) == sorted(expected, key=str)
