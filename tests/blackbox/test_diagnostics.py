@@ -127,4 +127,8 @@ def test_cloned_identity_raises_an_alarm_and_gets_no_open(local_mesh, station, r
         assert "several devices" in result.stderr
         run_on_node(PUMP, "valve", "close", RELAY)
         local_mesh.stop_node(PUMP)
+        assert "identity_cloned" in station.get_alarms()
+        station.stop_server()
         local_mesh.start_nodes(PUMP)
+        station.start_server()
+        assert "identity_cloned" in station.get_alarms()

@@ -85,6 +85,12 @@ def test_dead_pump_lends_its_controllers_and_gets_them_back(local_mesh, run_fiel
     open_valve(run_on_node, PUMP)
     run_on_node(PUMP, "valve", "close", RELAY, "--wait")
     assert f"({LEAF})" in station.get_alarms()["moves_pending"]
+    local_mesh.stop_node(PUMP)
+    assert f"({LEAF})" in station.get_alarms()["moves_pending"]
+    station.stop_server()
+    local_mesh.start_nodes(PUMP)
+    station.start_server()
+    assert f"({LEAF})" in station.get_alarms()["moves_pending"]
     station.post_json(f"controllers/{LEAF}/valve", action="close")
     local_mesh.start_nodes(LEAF)
     run_on_node(LEAF, "send", "was off", "--wait")
