@@ -20,7 +20,7 @@ valve's latest commands. It has none from before its start, so it refuses an old
 of a closed connection would drop closes too. Within the first second, an MQTT open is dated by the last data on its socket,
 because the earlier bound would refuse an open that directly follows a confirmed close.
 
-**Cost.** An open that runs concurrently with another client's close can be refused. `fieldmesh valve` needs a daemon of
-this version for every action.
+**Cost.** An open that runs concurrently with another client's close can be refused. An open or a cancel by `fieldmesh valve`
+needs a daemon of this version. At first a close did too, which a further test found.
 
 **Test.** `tests/blackbox/test_delayed_commands.py`.

@@ -84,7 +84,9 @@ Json build_request(const ValveOptions& options, const NodeConnection& connection
   if (options.expiry_s) request["expiry_s"] = *options.expiry_s;
   if (options.request_id) request["request_id"] = *options.request_id;
   const client::TimeBounds& accepted = connection.get_accept_time();
-  client::add_wait_time({accepted.earliest, accepted.earliest}, accepted, request);
+  // A close needs no date, and must also reach a pump that is not upgraded yet.
+  if (options.method != "valve_close")
+    client::add_wait_time({accepted.earliest, accepted.earliest}, accepted, request);
   return request;
 }
 

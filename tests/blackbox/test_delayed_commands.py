@@ -12,10 +12,12 @@ from socketserver import StreamRequestHandler, ThreadingUnixStreamServer
 import pytest
 import test_station_mqtt
 from local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
+from paho.mqtt.client import Client as MqttClient
 from test_station_bridge_faults import publish_valve_command
 from test_station_http_delays import OPEN, VALVE_PATH, read_response, start_post
 
 broker = test_station_mqtt.broker
+VALVE_TOPIC = f"{test_station_mqtt.DEVICE_TOPIC}/command/valve"
 
 
 class OpenHoldingHandler(StreamRequestHandler):
@@ -27,6 +29,7 @@ class OpenHoldingHandler(StreamRequestHandler):
             replies = connection.makefile("rb")
             self.wfile.write(replies.readline())
             for request in self.rfile:
+                self.server.requests.append(json.loads(request))
                 is_open = b"valve_open" in request
                 if is_open:
                     self.server.is_holding.set()
@@ -45,6 +48,7 @@ def proxy(station):
     daemon_path = socket_path.rename(socket_path.with_name("daemon.sock"))
     with ThreadingUnixStreamServer(str(socket_path), OpenHoldingHandler) as server:
         server.daemon_threads, server.daemon_path, server.open_replies = True, daemon_path, []
+        server.requests = []
         server.is_holding, server.is_released = threading.Event(), threading.Event()
         threading.Thread(target=server.serve_forever).start()
         yield server
@@ -105,6 +109,11 @@ def test_held_open_is_superseded_by_a_close(station, proxy, start_command, open_
     assert list_actions(station) == ["close"]
 
 
+def test_close_has_only_the_parameters_that_a_released_pump_takes(station, proxy, run_on_node):
+    run_on_node(PUMP, "valve", "close", RELAY, "--sites", station.site_list_path)
+    assert proxy.requests[-1].keys() == {"id", "method", "controller"}
+
+
 def test_held_open_is_superseded_by_a_cancel(station, proxy, start_command, run_on_node):
     start_command("http", "valve", "open")
     assert proxy.is_holding.wait(TIMEOUT_S)
@@ -142,17 +151,25 @@ def test_open_is_not_superseded_by_earlier_commands_of_its_interface(station):
     assert not any("error" in read_response(connection) for connection in connections)
 
 
-def test_open_behind_a_backlog_in_a_paused_broker_expires(station, broker):
+def publish_behind_backlog(station, client, **fields):
+    token = (station.directory / "mqtt.token").read_text().strip()
+    for _ in range(100):
+        client.publish("other/topic", "backlog")
+    client.publish(VALVE_TOPIC, json.dumps(fields | {"token": token}))
+
+
+@pytest.mark.parametrize("is_station_paused", [False, True])
+def test_open_behind_a_backlog_in_a_paused_broker_expires(station, broker, is_station_paused):
     broker.start_bridge()
     broker.wait_for_bridge()
-    token = (station.directory / "mqtt.token").read_text().strip()
-    topic = f"{test_station_mqtt.DEVICE_TOPIC}/command/valve"
-    broker.process.send_signal(signal.SIGSTOP)
-    for _ in range(100):
-        broker.client.publish("other/topic", "backlog")
-    broker.client.publish(topic, json.dumps(OPEN | {"token": token, "expiry_s": 3}))
+    processes = [station.process] * is_station_paused + [broker.process]
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
+    publish_behind_backlog(station, broker.client, **OPEN, expiry_s=3)
     time.sleep(4)
-    broker.process.send_signal(signal.SIGCONT)
+    for process in processes:
+        process.send_signal(signal.SIGCONT)
+        time.sleep(0.3)
     assert broker.read_event("response")["error"]["code"] == "expired"
 
     def is_open_accepted():
@@ -160,3 +177,32 @@ def test_open_behind_a_backlog_in_a_paused_broker_expires(station, broker):
         return "result" in broker.read_event("response")
 
     wait_until(is_open_accepted)
+
+
+def test_close_of_another_publisher_supersedes_an_open_in_a_paused_broker(station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    operator = MqttClient()
+    operator.connect("127.0.0.1", broker.port)
+    wait_until(lambda: operator.loop() == 0 and operator.is_connected())
+    station.mesh.resources.callback(operator.disconnect)
+    broker.process.send_signal(signal.SIGSTOP)
+    publish_behind_backlog(station, broker.client, **OPEN)
+    time.sleep(3)
+    token = (station.directory / "mqtt.token").read_text().strip()
+    operator.publish(VALVE_TOPIC, json.dumps({"action": "close", "token": token}))
+    broker.process.send_signal(signal.SIGCONT)
+    for _ in range(2):
+        broker.read_event("response")
+    assert list_actions(station)[-1] == "close"
+
+
+def test_repeated_stalls_of_the_broker_do_not_add_up(station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    for _ in range(8):
+        broker.process.send_signal(signal.SIGSTOP)
+        time.sleep(1.7)
+        broker.process.send_signal(signal.SIGCONT)
+        time.sleep(1.3)
+    assert "result" in broker.send_command("valve", **OPEN, expiry_s=20)

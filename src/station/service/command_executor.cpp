@@ -90,8 +90,11 @@ Json CommandExecutor::send_to_group(const std::optional<std::string>& block, Jso
 void CommandExecutor::add_source(const CommandSource& source, const PumpClient& pump,
                                  Json& request) const {
   client::add_wait_time(source.issued, pump.get_accept_time(), request);
-  if (request.contains("waited_ms"))
-    request["channel"] = first_channel_id_ + to_underlying(source.channel);
+  if (!request.contains("waited_ms")) return;
+  const bool is_backlog_close =
+      source.channel == CommandChannel::kMqttBacklog && request.at("method") == "valve_close";
+  request["channel"] =
+      first_channel_id_ + to_underlying(is_backlog_close ? CommandChannel::kMqtt : source.channel);
 }
 
 }  // namespace fieldmesh::station

@@ -9,8 +9,9 @@ namespace fieldmesh::station {
 
 using SteadyTime = std::chrono::steady_clock::time_point;
 
-/// Each channel executes its commands in order of arrival, on one thread.
-enum class CommandChannel : std::uint8_t { kHttp, kMqtt };
+/// Each channel executes its commands in order of arrival, on one thread. The opens and cancels of
+/// a broker's backlog have their own, so that they yield to any close in it.
+enum class CommandChannel : std::uint8_t { kHttp, kMqtt, kMqttBacklog };
 
 /// A command can wait in a socket or a queue for any time, such as while the station is paused.
 struct CommandSource {

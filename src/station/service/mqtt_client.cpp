@@ -26,6 +26,8 @@ constexpr std::chrono::milliseconds kProbeInterval{500};
 /// answer a request before it forwards an older message of another client.
 constexpr std::chrono::seconds kMinStallDuration{1};
 constexpr std::chrono::seconds kBacklogDuration{2};
+/// The same after a pause of this process alone, which the broker may have shared.
+constexpr std::chrono::milliseconds kMinBacklogDuration{200};
 /// 111 readings a second at a round trip of 2 s. The broker may set a lower limit.
 constexpr std::uint16_t kMaxPublicationCount = 250;
 constexpr std::size_t kMaxPacketsPerReceive = 1000;
@@ -169,25 +171,38 @@ void MqttClient::set_callbacks() {
       handle_.get(), [](mosquitto* handle, void* owner, const mosquitto_message* message,
                         const mosquitto_property* properties) {
         auto& client = *static_cast<MqttClient*>(owner);
-        ++client.received_packet_count_;
+        client.record_packet();
         const std::string_view payload(static_cast<char*>(message->payload), message->payloadlen);
         client.received_messages_.push_back(
             {message->topic, std::string(payload), message->retain,
              read_connection_property(properties), client.earliest_message_time_,
-             get_receive_time(mosquitto_socket(handle)) + kArrivalResolution});
+             get_receive_time(mosquitto_socket(handle)) + kArrivalResolution, client.has_backlog_});
       });
+}
+
+void MqttClient::record_packet() {
+  ++received_packet_count_;
+  const auto now = std::chrono::steady_clock::now();
+  const auto unanswered_duration = std::exchange(unanswered_duration_, {});
+  if (now - std::exchange(last_packet_time_, now) < kProbeInterval + kMinStallDuration) return;
+  // Repeated stalls must not keep the same time for ever.
+  if (confirmed_time_ >= stall_end_ + kMinBacklogDuration) earliest_message_time_ = confirmed_time_;
+  stall_end_ = now;
+  has_backlog_ = has_backlog_ || unanswered_duration >= kMinBacklogDuration;
+  backlog_end_ = now + (has_backlog_ ? kBacklogDuration : kMinBacklogDuration);
 }
 
 // An exception must not pass through the C library, so check_status() throws it afterwards.
 void MqttClient::handle_acknowledgement(const char* packet_name, PacketId packet, int reason_code) {
-  ++received_packet_count_;
+  record_packet();
   const auto request = requests_.find(packet);
   if (request == requests_.end()) return;
   if (reason_code < MQTT_RC_UNSPECIFIED || request->second.is_optional) {
     confirmed_time_ = std::max(confirmed_time_, request->second.sent_at);
-    if (std::exchange(unanswered_duration_, {}) >= kMinStallDuration)
-      backlog_end_ = std::chrono::steady_clock::now() + kBacklogDuration;
-    if (request->second.sent_at >= backlog_end_) earliest_message_time_ = confirmed_time_;
+    if (request->second.sent_at >= backlog_end_) {
+      earliest_message_time_ = confirmed_time_;
+      has_backlog_ = false;
+    }
     requests_.erase(request);
   } else {
     refusal_ = fmt::format("{} refused: {}", packet_name, mosquitto_reason_string(reason_code));

@@ -33,6 +33,8 @@ struct MqttMessage {
   std::chrono::steady_clock::time_point earliest_time;
   /// It arrived at or before this time.
   std::chrono::steady_clock::time_point latest_time;
+  /// After a stall, the broker may forward it after a later message of another publisher.
+  bool is_from_backlog = false;
 };
 
 /// Names a request until the broker has acknowledged it.
@@ -74,6 +76,8 @@ class MqttClient {
   template <typename Function>
   PacketId send_request(Function send_packet, bool is_optional = false);
   void set_callbacks();
+  /// Also detects the end of a stall.
+  void record_packet();
   void handle_acknowledgement(const char* packet_name, PacketId packet, int reason_code);
   void check_status(int status) const;
 
@@ -87,6 +91,9 @@ class MqttClient {
   /// As `confirmed_time_`, but it ignores the requests that were sent before `backlog_end_`.
   std::chrono::steady_clock::time_point earliest_message_time_ = last_request_time_;
   std::chrono::steady_clock::time_point backlog_end_;
+  std::chrono::steady_clock::time_point stall_end_;
+  bool has_backlog_ = false;
+  std::chrono::steady_clock::time_point last_packet_time_ = last_request_time_;
   /// For how long this process has polled for an answer since the last one. Its own pauses do not
   /// count.
   std::chrono::milliseconds unanswered_duration_{};

@@ -258,7 +258,9 @@ void MqttSession::handle_command(const MqttMessage& message) {
       throw ServiceError(kBadRequest,
                          "the topic's device must be a controller id, or group for valves");
     }
-    const CommandSource source{CommandChannel::kMqtt, {message.earliest_time, message.latest_time}};
+    const CommandSource source{
+        message.is_from_backlog ? CommandChannel::kMqttBacklog : CommandChannel::kMqtt,
+        {message.earliest_time, message.latest_time}};
     Json result = controller
                       ? station_.commands.execute_command(source, kind, *controller, id, body)
                       : station_.commands.execute_group_command(source, id, body);
