@@ -27,6 +27,9 @@ class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTr
   }
   /// Neighbours prefer a relay with a solar panel to one that would drain its battery.
   void set_solar(bool is_solar) { get_power_supply().is_solar = is_solar; }
+  /// A host whose flash can be copied calls it before run_timers(). `id` must stay the same across
+  /// restarts and change with each restore, so that the pump repeats no open that may have run.
+  void set_disk_copy_id(std::uint32_t id) { get_transport().set_disk_copy_id(id); }
   /// Returns when the valve closes by itself, or nullopt if it is closed.
   std::optional<Instant> get_valve_close_time() const {
     return get_transport().get_valve().get_close_time();

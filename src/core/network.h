@@ -72,7 +72,9 @@ class Network {
   /// The airtime of a full frame.
   virtual Duration get_frame_time() const = 0;
   virtual bool is_low_power() const = 0;
-  /// When a beacon last claimed an epoch above this node's. The claim is not authenticated.
+  /// When a beacon last claimed an epoch above this node's. So does any other state, once its
+  /// holders have kept a route to the pump from this node for kExclusionTimeout. The claim is not
+  /// authenticated.
   virtual std::optional<Instant> get_later_epoch_time() const = 0;
 
  protected:

@@ -11,10 +11,12 @@ class ControllerRole final : public NodeRole {
  public:
   ControllerRole(const RoleContext& context, bool is_solar)
       : clock_(context.platform.clock),
+        directory_(context.directory),
         identity_pump_id_(context.identity.pump_id),
         node_(context.platform, context.identity, context.settings, context.observer),
         archive_(context.directory.get_inbox_archive_path(), node_) {
     node_.set_solar(is_solar);
+    node_.set_disk_copy_id(directory_.read_copy_id(node_.get_status().last_inbox_cursor));
   }
 
   Node& get_node() override { return node_; }
@@ -25,7 +27,12 @@ class ControllerRole final : public NodeRole {
     return archive_.read_message(after);
   }
   void release_inbox(InboxCursor cursor) override { archive_.release_messages(cursor); }
-  void archive_inbox() override { archive_.archive_messages(clock_.get_time()); }
+  void archive_inbox() override {
+    const std::optional<Instant> close_time = node_.get_valve_close_time();
+    if (close_time && std::exchange(recorded_close_time_, close_time) != close_time)
+      directory_.record_opening(node_.get_status().last_inbox_cursor);
+    archive_.archive_messages(clock_.get_time());
+  }
 
   std::optional<Json> execute_method(const std::string& method, Request& request) override {
     if (method == "send") return send_message(request);
@@ -66,9 +73,12 @@ class ControllerRole final : public NodeRole {
   }
 
   Clock& clock_;
+  DataDirectory& directory_;
   NodeId identity_pump_id_;
   ControllerNode node_;
   InboxArchive archive_;
+  /// That of the opening which `directory_` has recorded last.
+  std::optional<Instant> recorded_close_time_;
 };
 
 }  // namespace

@@ -1,9 +1,11 @@
 #include "daemon/data_directory.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include "client/protocol_json.h"
+#include "core/base/mix_bits.h"
 #include "host/json_document.h"
 #include "station/token_file.h"
 
@@ -176,6 +178,26 @@ Result<> DataDirectory::mark_current() {
       fs::remove(entry.path(), ignored_error);
   }
   return {};
+}
+
+void DataDirectory::record_opening(InboxCursor inbox_end) {
+  // A power loss may take the file, which then only fails to reveal an overwritten flash.
+  log_failure(write_file_atomically(get_opening_path(), std::to_string(to_underlying(inbox_end)), {.sync = false}));
+}
+
+std::uint32_t DataDirectory::read_copy_id(InboxCursor inbox_end) {
+  const std::string opening = read_file(get_opening_path()).value_or("");
+  if (std::strtoull(opening.c_str(), nullptr, 10) > to_underlying(inbox_end) || !fs::exists(get_anchor_path())) {
+    log_failure(write_file_atomically(get_anchor_path(), ""));
+    record_opening(inbox_end);
+  }
+  // A new file can reuse an inode number, and some file systems store no birth time.
+  struct statx flash {};
+  ::statx(AT_FDCWD, get_flash_path().c_str(), 0, STATX_INO | STATX_BTIME, &flash);
+  std::uint64_t hash = mix_bits(flash.stx_ino);
+  hash = mix_bits(hash + flash.stx_btime.tv_sec * std::nano::den + flash.stx_btime.tv_nsec);
+  return static_cast<std::uint32_t>(
+      mix_bits(hash + read_change_time_ns(get_anchor_path()).value_or(0)));
 }
 
 fs::path DataDirectory::get_anchor_path() const {

@@ -39,6 +39,13 @@ class DataDirectory {
   /// Records that the stored revocation state is not older than the mesh's.
   [[nodiscard]] Result<> mark_current();
 
+  /// Returns a value that restarts keep, and that changes if the directory is copied or overwritten
+  /// or the flash image is replaced. So does a flash whose `inbox_end` is before the last opening.
+  /// Requires a controller's directory with a flash image.
+  std::uint32_t read_copy_id(InboxCursor inbox_end);
+  /// A controller's valve has opened, and its flash holds the messages up to `inbox_end`.
+  void record_opening(InboxCursor inbox_end);
+
   const BootHistory& get_boots() const { return manifest_.boots; }
   /// get_boots() includes `boot` even if saving it fails.
   [[nodiscard]] Result<> record_boot(const BootRecord& boot);
@@ -54,6 +61,7 @@ class DataDirectory {
 
   std::filesystem::path get_manifest_path() const { return path_ / "node.json"; }
   std::filesystem::path get_anchor_path() const;
+  std::filesystem::path get_opening_path() const { return path_ / "last_opening"; }
   Result<> upgrade_manifest();
   Result<> detect_restore();
   Result<> mark_restored();

@@ -221,7 +221,7 @@ Segment CommandSender::seal_request(const ControllerRecord& record) {
     std::ranges::find(queue_, *unconfirmed_close_, &Command::id)->may_have_arrived = true;
   }
   return context_.seal_control(record.keys,
-                               {.request = make_request(record), .close_id = unconfirmed_close_});
+                               {.request = make_request(record), .accepts_receipt = !is_disk_confirmed_ && get_command(0).action.has_value(), .close_id = unconfirmed_close_});
 }
 
 void CommandSender::send_segment(const Segment& segment) const {
@@ -233,9 +233,9 @@ const CommandSender::QueuedCommand& CommandSender::get_command(std::size_t index
   return *std::next(queue_.begin(), static_cast<std::ptrdiff_t>(index));
 }
 
-void CommandSender::cancel_unsent_commands(ValveAction action) {
+void CommandSender::cancel_unsent_commands(ValveAction action, StreamId end) {
   const std::size_t cancelled_count = queue_.remove_if([&](const QueuedCommand& command) {
-    if (command.action != action || command.may_have_arrived) return false;
+    if (command.action != action || command.may_have_arrived || command.id.stream >= end) return false;
     writes_.stage_command_state(controller_, command.id, MessageState::kFailed);
     writes_.stage_valve_outcome(controller_, command.id, ValveOutcome::kCancelled);
     return true;
@@ -243,9 +243,11 @@ void CommandSender::cancel_unsent_commands(ValveAction action) {
   if (cancelled_count > 0) window_.clear_in_flight();
 }
 
-bool CommandSender::withdraw_opens() {
-  cancel_unsent_commands(ValveAction::kOpen);
-  for (QueuedCommand& command : queue_) command.expires_at = Instant{};
+bool CommandSender::withdraw_opens(StreamId end) {
+  cancel_unsent_commands(ValveAction::kOpen, end);
+  for (QueuedCommand& command : queue_) {
+    if (command.id.stream < end) command.expires_at = Instant{};
+  }
   return has_transmitted_open();
 }
 
@@ -254,8 +256,8 @@ bool CommandSender::is_sendable(const QueuedCommand& command) const {
 }
 
 bool CommandSender::can_seal(const QueuedCommand& command) const {
-  return command.action != ValveAction::kOpen ||
-         (is_disk_confirmed_ && controller_clock_.is_fresh(context_.clock.get_time()));
+  if (command.action && !is_disk_confirmed_) return false;
+  return command.action != ValveAction::kOpen || controller_clock_.is_fresh(context_.clock.get_time());
 }
 
 bool CommandSender::has_unsent_segment() const {

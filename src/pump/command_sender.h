@@ -17,6 +17,8 @@ namespace fieldmesh {
 /// A close does not wait for its turn: every request names it until the controller confirms it.
 class CommandSender {
  public:
+  static constexpr StreamId kEndOfStreams{UINT64_MAX};
+
   CommandSender(const PumpContext& context, GroupCommit& writes, NodeId controller)
       : context_(context), writes_(writes), controller_(controller), window_(context) {}
 
@@ -30,7 +32,7 @@ class CommandSender {
   /// The controller's disk was replaced or restored, so it cannot tell what it did with the opens
   /// that may have arrived. They are withdrawn, so that none runs twice.
   void handle_disk_change();
-  /// Called after each DeviceReport, and after handle_disk_change() if that is due.
+  /// Called after a DeviceReport with a DiskState, and after handle_disk_change() if that is due.
   void confirm_disk() { is_disk_confirmed_ = true; }
 
   struct CancelPlan {
@@ -67,8 +69,9 @@ class CommandSender {
   /// When send_next_segment() is due.
   Instant get_deadline() const;
   void send_next_segment(const ControllerRecord& record);
-  /// Returns true if an open that may have arrived remains queued.
-  bool withdraw_opens();
+  /// Withdraws those of the streams before `end`. Returns true if an open that may have arrived
+  /// remains queued.
+  bool withdraw_opens(StreamId end = kEndOfStreams);
 
  private:
   struct QueuedCommand : Command {
@@ -83,12 +86,13 @@ class CommandSender {
   const QueuedCommand& get_command(std::size_t index) const;
   bool has_transmitted_open() const;
   /// Removes the commands with `action` that cannot have arrived. A request skips their ids.
-  void cancel_unsent_commands(ValveAction action);
+  void cancel_unsent_commands(ValveAction action, StreamId end = kEndOfStreams);
   /// True if a close waits behind other commands.
   bool has_blocked_close() const { return unconfirmed_close_ && unconfirmed_close_ != get_head(); }
   /// True if `command` can be sent without a request and its answer first.
   bool is_sendable(const QueuedCommand& command) const;
-  /// False for an open that needs a new sample of the controller's clock, or its DeviceReport.
+  /// False for a valve command before confirm_disk(), and for an open that needs a new sample of
+  /// the controller's clock. A request applies a close meanwhile.
   bool can_seal(const QueuedCommand& command) const;
   bool has_unsent_segment() const;
   void settle_head(MessageState state);
@@ -116,8 +120,8 @@ class CommandSender {
   std::uint16_t status_counter_ = 0;
   unsigned unanswered_count_ = 0;  // Timeouts since the last status.
   ClockBound controller_clock_;
-  /// False from a handshake until the controller has stated which disk it has.
-  bool is_disk_confirmed_ = true;
+  /// False until the controller has stated its disk and its identity's pump in this session.
+  bool is_disk_confirmed_ = false;
   bool is_stream_closed_ = false;
   bool is_close_owed_ = false;
 };

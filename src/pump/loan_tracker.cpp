@@ -12,6 +12,9 @@ void LoanTracker::update_loans() {
   if (borrowed_ids_.size() != previous_count) writes_.stage_borrowed_ids(borrowed_ids_);
   returned_ids_ = borrowed_ids_;
   std::erase_if(returned_ids_, [&](NodeId id) { return assigned_ids.contains(id); });
+  ever_returned_ids_.insert(returned_ids_.begin(), returned_ids_.end());
+  for (const NodeId id : returned_ids_) loan_streams_.erase(id);
+  for (const NodeId id : assigned_ids) loan_streams_.try_emplace(id, context_.stream);
 }
 
 bool LoanTracker::has_returned(NodeId controller, const SummaryExchange& summaries) const {
@@ -25,6 +28,16 @@ bool LoanTracker::has_returned(NodeId controller, const SummaryExchange& summari
            report->summary.digest == context_.revocations.get_state().digest &&
            entry != report->summary.controllers.end() && !entry->second;
   });
+}
+
+std::optional<StreamId> LoanTracker::find_renewal_stream(NodeId controller, NodeId lender) const {
+  std::optional<StreamId> stream;
+  if (!ever_returned_ids_.contains(lender)) return stream;
+  for (const NodeId id : {controller, lender}) {
+    if (const auto entry = loan_streams_.find(id); entry != loan_streams_.end())
+      stream = std::min(stream.value_or(entry->second), entry->second);
+  }
+  return stream;
 }
 
 std::set<NodeId> LoanTracker::read_assigned_ids() const {

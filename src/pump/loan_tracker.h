@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "pump/group_commit.h"
@@ -11,7 +12,7 @@ namespace fieldmesh {
 /// therefore does not know the pump in their identities.
 class LoanTracker {
  public:
-  LoanTracker(const TransportContext& context, const PumpStore& store, GroupCommit& writes)
+  LoanTracker(const PumpContext& context, const PumpStore& store, GroupCommit& writes)
       : context_(context), writes_(writes), borrowed_ids_(store.load_borrowed_ids()) {}
 
   /// Reads the assignment table.
@@ -21,17 +22,24 @@ class LoanTracker {
   /// True if the table no longer assigns `controller` to this pump, or if `controller` has
   /// confirmed the present state to a pump whose controllers this one no longer borrows.
   bool has_returned(NodeId controller, const SummaryExchange& summaries) const;
+  /// If an earlier loan from `lender` has ended, returns the command stream from which on
+  /// `controller` has been assigned to this pump without interruption.
+  std::optional<StreamId> find_renewal_stream(NodeId controller, NodeId lender) const;
 
  private:
   std::set<NodeId> read_assigned_ids() const;
 
-  const TransportContext& context_;
+  const PumpContext& context_;
   GroupCommit& writes_;
   /// The controllers and pumps that any table has assigned to this pump.
   std::set<NodeId> borrowed_ids_;
   /// Those of `borrowed_ids_` that the table in force does not assign to it.
   std::set<NodeId> returned_ids_;
   std::set<NodeId> possibly_borrowed_ids_;
+  /// Each id that `returned_ids_` has held in this boot.
+  std::set<NodeId> ever_returned_ids_;
+  /// For each id that the table assigns to this pump, the command stream at the start of that loan.
+  std::map<NodeId, StreamId> loan_streams_;
 };
 
 }  // namespace fieldmesh

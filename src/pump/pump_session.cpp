@@ -165,7 +165,7 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
   }
   is_status_due_ = is_receipt_due_ = is_receipt_loss_suspected_ = false;
   // The ReplyQueue keeps only one control segment for each controller.
-  control.is_valve_query = !handshake_ && has_session() && valve_.take_query();
+  control.is_valve_query = has_session() && valve_.take_query();
   control.backfill_answer = take_backfill_answer();
   if (control.status || control.is_valve_query || control.backfill_answer) {
     replies.push_segment(controller_, context_.seal_control(record_->keys, control));
@@ -194,7 +194,7 @@ std::optional<Payload> PumpSession::open_segment(const UpBinding& binding, ByteV
   payload = open_up_segment(context_.crypto, handshake_->response.keys, binding, segment);
   if (!payload) return payload;
 
-  if (!record_) record_ = {.disk_generation = context_.get_boot_generation()};
+  if (!record_) record_ = {.disk_generation = context_.get_boot_generation(), .is_valve_in_doubt = true};
   record_->has_session = true;
   record_->is_backfill_only = true;
   record_->keys = handshake_->response.keys;
@@ -220,11 +220,13 @@ void PumpSession::handle_control(const UpHeader& header, MessageId id, ByteView 
   const auto control = parse_stream_control(payload);
   if (!control) return;
   const bool is_newest = header.counter == record_->highest_counter;
-  if (control->disk && record_->losses.disk.id != DiskId{} &&
-      record_->losses.disk.id != control->disk->id) {
+  if (const DiskState& known = record_->losses.disk;
+      control->disk && known.id != DiskId{} &&
+      (known.id != control->disk->id || known.copy_id != control->disk->copy_id)) {
     sender_.handle_disk_change();
   }
   if (control->report) record_report(*control->report, header.counter);
+  if (control->disk && control->report) sender_.confirm_disk();
   if (control->close_id) sender_.confirm_close(*control->close_id);
   if (control->status) {
     record_->is_backfill_only = false;
@@ -293,7 +295,6 @@ void PumpSession::record_report(const DeviceReport& report, std::uint16_t counte
   const DeviceReport& previous = record_->report;
   if (report.boot_id != previous.boot_id && report.boot_count <= previous.boot_count)
     sender_.handle_disk_change();
-  sender_.confirm_disk();
   record_->report = report;
   writes_.stage_controller(controller_, *record_);
 }

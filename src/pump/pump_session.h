@@ -34,6 +34,7 @@ class PumpSession {
   void handle_departure();
   /// Another pump may command the valve, or may have done so since the last contact.
   void record_valve_doubt();
+  bool is_valve_in_doubt() const { return record_ && record_->is_valve_in_doubt; }
   /// True, once, if the caller must queue a close.
   [[nodiscard]] bool take_owed_close();
   CommandSender& get_sender() { return sender_; }

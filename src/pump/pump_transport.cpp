@@ -35,6 +35,15 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
   context_.start_stream();
   context_.boot_stream = context_.stream;
   handle_state_change();
+  const RevocationState& state = context_.revocations.get_state();
+  if (state.assignments.get_table_in_force() == AssignmentTableId{}) return;
+  // An earlier boot may have missed a loan, or the store may have refused the doubt of one.
+  for (auto& [controller, session] : sessions_) {
+    if (has_queued_command(controller)) loans_.record_possible_loan(controller);
+    const auto& record = session.get_record();
+    if (record && record->state_digest != state.digest && !context_.revocations.is_revoked(controller))
+      session.record_valve_doubt();
+  }
 }
 
 void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
@@ -68,8 +77,10 @@ void PumpTransport::handle_state_change() {
     const bool is_moved = is_moved_away(controller);
     const bool has_missed_table = table.may_skip_table(previous_table);
     if (is_moved || has_missed_table) session.record_valve_doubt();
-    if (has_missed_table && !session.get_record() && has_queued_command(controller))
-      loans_.record_possible_loan(controller);
+    if (has_missed_table && has_queued_command(controller)) {
+      if (get_provisioned_pump(controller) == kNoNode) loans_.record_possible_loan(controller);
+      session.get_sender().withdraw_opens();  // A borrower may have closed the valve since.
+    }
     if (is_moved || context_.is_either_revoked(controller)) session.handle_departure();
     schedule_sender(controller, context_.clock.get_time());
   }
@@ -195,14 +206,25 @@ std::optional<PingResult> PumpTransport::find_ping_result(NodeId controller) con
   return result ? std::optional(*result) : std::nullopt;
 }
 
+NodeId PumpTransport::get_provisioned_pump(NodeId controller) const {
+  const auto session = sessions_.find(controller);
+  if (session == sessions_.end()) return kNoNode;
+  const auto& record = session->second.get_record();
+  return record ? record->report.provisioned_pump_id : kNoNode;
+}
+
+ValveState PumpTransport::get_valve_state(NodeId controller) const {
+  if (is_moved_away(controller)) return {ValvePosition::kUnknown};
+  const auto session = sessions_.find(controller);
+  return infer_valve_state(store_, controller, context_.revocations.is_revoked(controller),
+                           context_.wall_clock.get_wall_time(),
+                           session != sessions_.end() && session->second.is_valve_in_doubt());
+}
+
 bool PumpTransport::is_moved_away(NodeId controller) const {
   if (context_.revocations.has_lost_orders()) return false;
   const NodeId own_id = context_.identity.get_id();
-  NodeId provisioned_pump = kNoNode;
-  if (const auto session = sessions_.find(controller); session != sessions_.end()) {
-    const auto& record = session->second.get_record();
-    if (record) provisioned_pump = record->report.provisioned_pump_id;
-  }
+  const NodeId provisioned_pump = get_provisioned_pump(controller);
   if (provisioned_pump == kNoNode && loans_.has_returned(controller, summaries_)) return true;
   return context_.revocations.resolve_pump(
              controller, provisioned_pump == kNoNode ? own_id : provisioned_pump) != own_id;
@@ -304,6 +326,7 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
   if (new_commands_.has_cancel(origin)) commit_commands();  // Its plan requires an unchanged queue.
   const auto session = sessions_.find(origin);
   const bool had_record = session != sessions_.end() && session->second.get_record();
+  const NodeId known_pump_id = get_provisioned_pump(origin);
   bool is_state_known = false;
   for (const RevocationState& state : recent_states_) {
     if (state.digest[0] != header.state_hint) continue;
@@ -319,6 +342,7 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
           !writes_.is_committed(origin)) {
         session->second.get_sender().withdraw_opens();
       }
+      if (get_provisioned_pump(origin) != known_pump_id) apply_loans(origin, session->second);
       reconcile_commands(origin, session->second);
       return schedule_sender(origin, context_.clock.get_time());
     }
@@ -326,6 +350,15 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
   // A state that the pump has never held is transient, and says nothing about the session.
   if (is_state_known)
     replies_.push_segment(origin, encode_reject(make_reject(segment)), has_queued_command(origin));
+}
+
+void PumpTransport::apply_loans(NodeId controller, PumpSession& session) {
+  if (is_moved_away(controller)) {
+    session.record_valve_doubt();
+    session.handle_departure();
+  } else if (const auto stream = loans_.find_renewal_stream(controller, get_provisioned_pump(controller))) {
+    session.get_sender().withdraw_opens(*stream);  // The lender may have closed the valve since.
+  }
 }
 
 void PumpTransport::reconcile_commands(NodeId controller, PumpSession& session) {
@@ -375,7 +408,7 @@ void PumpTransport::send_due_commands() {
     PumpSession& session = sessions_.at(controller);
     if (new_commands_.has_cancel(controller)) {
       commit_commands();
-    } else if (!session.get_record() && loans_.has_returned(controller, summaries_)) {
+    } else if (get_provisioned_pump(controller) == kNoNode && is_moved_away(controller)) {
       session.handle_departure();
       schedule_sender(controller, kNever);
     } else if (!quarantine_.blocks_payloads(controller) &&

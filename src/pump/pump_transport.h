@@ -10,7 +10,7 @@
 #include "pump/pump_session.h"
 #include "pump/quarantine.h"
 #include "pump/summary_exchange.h"
-#include "pump/valve_status.h"
+#include "pump/valve_position.h"
 
 namespace fieldmesh {
 
@@ -78,6 +78,7 @@ class PumpTransport {
   std::size_t get_queued_count() const;
   std::vector<ControllerStatus> list_controllers() const;
   bool is_moved_away(NodeId controller) const;
+  ValveState get_valve_state(NodeId controller) const;
   [[nodiscard]] bool send_ping(NodeId controller);
   std::optional<PingResult> find_ping_result(NodeId controller) const;
   bool has_storage_failure() const { return writes_.has_failed(); }
@@ -96,6 +97,10 @@ class PumpTransport {
   bool is_near_limit(NodeId destination) const;
   void handle_hello(NodeId origin, const SessionHello& hello);
   void handle_session_segment(NodeId origin, const UpHeader& header, ByteView segment);
+  /// Returns the pump in the identity of `controller`, or kNoNode before its first DeviceReport.
+  NodeId get_provisioned_pump(NodeId controller) const;
+  /// Applies the moves that the pump can attribute to `controller` once it knows its identity's pump.
+  void apply_loans(NodeId controller, PumpSession& session);
   /// Repairs what the last segment of `controller` has shown about its commands.
   void reconcile_commands(NodeId controller, PumpSession& session);
   /// Uses `segment` only as evidence of its origin's state.

@@ -34,6 +34,7 @@ class NodeDevice final : public TestDevice, private Observer, private WallClock 
   }
   Node& get_node() { return pump_ ? static_cast<Node&>(*pump_) : *controller_; }
   PumpNode& get_pump() { return *pump_; }
+  ControllerNode& get_controller() { return *controller_; }
   MemoryPumpStore& get_pump_store() { return pump_store_; }
   const RevocationLog& get_revocation_log() const {
     return pump_ ? pump_->get_revocation_log() : controller_->get_revocation_log();

@@ -222,6 +222,19 @@ TEST_F(MoveTest, BorrowerThatMissedTheLoanFailsItsCommandsAfterTheReturn) {
   EXPECT_THAT(new_pump.failed, testing::ElementsAre(0));
 }
 
+TEST_F(MoveTest, BorrowerThatMissedTheLoanFailsItsCommandsAfterARestart) {
+  pump.get_network().other_pump_ids.push_back(kNewPumpId);
+  new_pump.get_network().other_pump_ids.push_back(kPumpId);
+  ASSERT_TRUE(environment.authority.sign_assignments({{kPumpId, kNewPumpId}}, {}));
+  new_pump.send_messages(1);
+  path.settings.is_reachable = false;
+  assign_pumps({});
+  new_pump.restart_node();
+  path.settings.is_reachable = true;
+  deliver_readings(1);
+  EXPECT_THAT(new_pump.failed, testing::ElementsAre(0));
+}
+
 TEST_F(MoveTest, EndOfAnotherLoanKeepsCommandsForAnAssignedController) {
   assign_pumps({{kControllerId, kNewPumpId}, {NodeId{5}, kNewPumpId}});
   new_pump.send_messages(1);

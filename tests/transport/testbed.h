@@ -89,8 +89,11 @@ class TestNode final : public Clock, private Observer {
       record_stored_messages();
       recorded_cursor_ = {};
       disk = *replacement;
+      ++disk_copy_id_;
     }
     transport.reset();
+    is_paused = false;
+    held_datagrams_.clear();
     disk.flash.cycle_power(environment_.random());
     booted_at_ = environment_.now;
     first_boot_number = next_number_;
@@ -101,6 +104,7 @@ class TestNode final : public Clock, private Observer {
       transport.emplace(make_context(), disk.pump_store, environment_);
     } else {
       transport.emplace(make_context(), disk.flash);
+      transport->set_disk_copy_id(disk_copy_id_);
     }
   }
 
@@ -153,7 +157,9 @@ class TestNode final : public Clock, private Observer {
 
   void handle_datagram(const Datagram& datagram) {
     if (disk.flash.has_lost_power()) return;
-    if (datagram.is_receipt) {
+    if (is_paused) {
+      held_datagrams_.push_back(datagram);
+    } else if (datagram.is_receipt) {
       transport->handle_receipt(datagram.origin, Reader(datagram.bytes).read_array<Receipt>());
     } else {
       transport->handle_segment(datagram.origin, datagram.bytes);
@@ -161,6 +167,8 @@ class TestNode final : public Clock, private Observer {
   }
   /// Returns the next deadline on the environment's clock. Restarts after a scheduled power loss.
   Instant run_timers() {
+    if (is_paused) return kNever;
+    for (const Datagram& datagram : std::exchange(held_datagrams_, {})) handle_datagram(datagram);
     if (disk.flash.has_lost_power()) restart_node();
     if constexpr (!kIsPump) {
       if (reads_inbox) transport->release_inbox(recorded_cursor_);
@@ -187,6 +195,8 @@ class TestNode final : public Clock, private Observer {
   /// The number of the first message of this boot.
   MessageNumber first_boot_number = 0;
   bool reads_inbox = true;
+  /// No timer runs, and datagrams wait. A restart ends the pause.
+  bool is_paused = false;
   bool is_valve_open = false;
   std::size_t valve_open_count = 0;
 
@@ -220,6 +230,9 @@ class TestNode final : public Clock, private Observer {
   FakeNetwork network_;
   Instant booted_at_{};
   std::uint16_t boot_count_ = 0;
+  std::uint32_t disk_copy_id_ = 0;
+  /// What has arrived while `is_paused`.
+  std::vector<Datagram> held_datagrams_;
   MessageNumber next_number_ = 0;
   std::set<std::pair<MessageNumber, MessageKind>> stored_;
   InboxCursor recorded_cursor_{};

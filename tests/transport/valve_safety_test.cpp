@@ -131,6 +131,37 @@ TEST_F(ValveSafetyTest, ControllerThatMissedALoanClosesItsValve) {
   EXPECT_EQ(get_position(), ValvePosition::kClosed);
 }
 
+TEST_F(ValveSafetyTest, PumpThatMissedALoanWithdrawsItsOpens) {
+  path.settings.is_reachable = false;
+  const MessageId id = open_valve(1h, 1h);
+  controller.apply_order(sign_table({{kPumpId, kBorrowerId}}));
+  const SignedOrder return_order = sign_table({});
+  controller.apply_order(return_order);
+  pump.apply_order(return_order);
+  path.settings.is_reachable = true;
+  run_for(2min);
+  EXPECT_EQ(controller.valve_open_count, 0);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kCancelled);
+}
+
+TEST_F(ValveSafetyTest, OpenOfAnEndedLoanDoesNotRunInTheNextOne) {
+  TestNode<PumpTransport>& borrower = start_second_pump();
+  path.settings.is_reachable = false;
+  const auto assign_pumps = [&](const AssignmentMap& table) {
+    const SignedOrder order = sign_table(table);
+    borrower.apply_order(order);
+    controller.apply_order(order);
+  };
+  assign_pumps({{kPumpId, kBorrowerId}});
+  ASSERT_TRUE(borrower.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 1h, 1h}));
+  assign_pumps({});
+  assign_pumps({{kPumpId, kBorrowerId}});
+  path.settings.is_reachable = true;
+  run_for(2min);
+  EXPECT_EQ(controller.valve_open_count, 0);
+  EXPECT_EQ(borrower.transport->get_queued_count(), 0);
+}
+
 TEST_F(ValveSafetyTest, MovesOfOtherControllersLeaveTheValveOpen) {
   open_valve(1h);
   run_for(5s);

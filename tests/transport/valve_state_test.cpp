@@ -1,4 +1,6 @@
 // What a pump says about a command and a valve is true, or else is `unknown`.
+#include <gtest/gtest-spi.h>
+
 #include "transport/valve_fixture.h"
 
 namespace fieldmesh::test {
@@ -18,6 +20,14 @@ struct ValveStateTest : ValveTest {
     pump.apply_order(order);
     controller.apply_order(order);
     if (second_pump) second_pump->apply_order(order);
+  }
+  /// Returns the id of an open that has run, but whose acknowledgement was lost.
+  MessageId run_unacknowledged_open() {
+    path.settings.drop_filter = drop_upward;
+    const MessageId id = open_valve(1h, 1h);
+    run_for(1s);
+    path.settings.drop_filter = nullptr;
+    return id;
   }
   bool cancel_commands() {
     return pump.transport->stage_valve_cancel(kControllerId) && pump.transport->commit_commands();
@@ -56,6 +66,71 @@ TEST_F(ValveStateTest, OpenThatRanUnderALostControllerDiskIsUnknownAndRunsOnce) 
     EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
     EXPECT_EQ(get_position(), ValvePosition::kClosed);
   }
+}
+
+TEST_F(ValveStateTest, OpenThatRanAfterAControllersBackupIsUnknownAndRunsOnce) {
+  const Disk backup = controller.disk;
+  const MessageId id = run_unacknowledged_open();
+  controller.restart_node(backup);
+  run_for(2min);
+  EXPECT_EQ(controller.valve_open_count, 1);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
+}
+
+// A known issue: nothing distinguishes the image from the disk of a controller that was off.
+TEST_F(ValveStateTest, KnownIssueOpenRunsAgainOnARolledBackControllerImage) {
+  const Disk image = controller.disk;
+  run_unacknowledged_open();
+  ASSERT_EQ(controller.valve_open_count, 1);
+  controller.disk = image;
+  controller.restart_node();
+  run_for(2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(controller.valve_open_count, 1), "valve_open_count");
+}
+
+TEST_F(ValveStateTest, ValveIsUnknownAfterALoanThatAFullDiskHasNotRecorded) {
+  path.settings.is_reachable = false;
+  pump.disk.pump_store.set_disk_full(true);
+  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({});
+  for (int boot_count = 0; boot_count < 2; ++boot_count) {
+    run_for(1s);
+    EXPECT_EQ(pump.transport->get_valve_state(kControllerId).position, ValvePosition::kUnknown);
+    pump.restart_node();
+  }
+}
+
+TEST_F(ValveStateTest, AuditOfAnEmptyLenderDoesNotProveAClosedValve) {
+  second_pump.emplace(environment, kBorrowerId);
+  controller.send_messages(1);
+  run_for(10s);
+  assign_pumps({{kPumpId, kBorrowerId}});
+  pump.restart_node(Disk{});
+  assign_pumps({{kPumpId, kBorrowerId}});
+  run_for(5min);
+  ASSERT_TRUE(pump.disk.pump_store.find_controller(kControllerId));
+  path.settings.is_reachable = false;
+  assign_pumps({});
+  run_for(1s);
+  EXPECT_EQ(get_position(), ValvePosition::kUnknown);
+}
+
+TEST_F(ValveStateTest, ReplayedHelloDoesNotKeepAClosedValveOpen) {
+  controller.restart_node();
+  run_for(1min);
+  const Datagram hello = *std::ranges::find_if(path.history, [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kHello);
+  });
+  controller.restart_node();
+  open_valve(1h, 1h);
+  run_for(1min);
+  ASSERT_EQ(get_position(), ValvePosition::kOpen);
+  deliver_datagram(hello);
+  pump.disk.pump_store.set_disk_full(true);
+  ASSERT_FALSE(pump.transport->send_valve_command(kControllerId, kCloseCommand));
+  pump.disk.pump_store.set_disk_full(false);
+  run_for(5min);
+  EXPECT_EQ(get_position(), ValvePosition::kClosed);
 }
 
 TEST_F(ValveStateTest, BackupWithoutARecordDoesNotProveThatAnOpenWasUnsent) {

@@ -291,6 +291,7 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
     receiver_.handle_close(*control->close_id, *control->request);
   }
   if (control->request) receiver_.handle_request(*control->request, header.timestamp);
+  if (control->request && control->accepts_receipt) sender_.schedule_disk_report();
   if (control->is_valve_query) receiver_.schedule_statement();
   if (control->is_ping) ping_timestamp_ = header.timestamp;
   if (control->backfill_answer) {
@@ -303,7 +304,7 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
     outbox_.set_clock_origin(control->clock->origin);
   }
   sender_.handle_status(*control->status);
-  if (control->status && control->accepts_receipt) sender_.confirm_report(control->status->echo);
+  if (control->accepts_receipt) sender_.confirm_report(control->status->echo);
 }
 
 }  // namespace fieldmesh

@@ -44,6 +44,7 @@ class ControllerTransport {
     if (session_.set_battery_percent(percent)) reporter_.handle_battery_change();
     former_pumps_.set_battery_percent(percent);
   }
+  void set_disk_copy_id(std::uint32_t id) { outbox_.set_disk_copy_id(id); }
   NodeId get_pump_id() const { return context_.pump_id; }
   const Valve& get_valve() const { return valve_; }
 

@@ -144,7 +144,8 @@ void OutboxSender::send_next_segment() {
 
 void OutboxSender::send_keepalive(SegmentPriority priority) {
   StreamControl control = receiver_.is_status_due() ? receiver_.take_status() : StreamControl{};
-  if (reporter_.is_report_due() || reporter_.is_report_outdated()) {
+  if (std::exchange(is_disk_report_due_, false)) control.disk = outbox_.get_disk_state();
+  if (control.disk || reporter_.is_report_due() || reporter_.is_report_outdated()) {
     control.report = take_report();
     control.accepts_receipt = reporter_.is_unconfirmed();
     if (is_stream_open()) control.clock = outbox_.get_head_clock();
@@ -188,6 +189,7 @@ void OutboxSender::send_request(SegmentPriority priority) {
   StreamControl control = receiver_.take_status();
   control.request = outbox_.make_request(pump_position_);
   control.disk = outbox_.get_disk_state();
+  is_disk_report_due_ = false;
   control.accepts_receipt = request_accepts_receipt_;
   control.clock = outbox_.get_head_clock();
   control.report = take_report();

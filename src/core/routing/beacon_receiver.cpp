@@ -20,11 +20,11 @@ bool is_fresh_beacon(const Neighbor& sender, const Beacon& beacon) {
 void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& received) {
   const auto beacon = parse_beacon(frame);
   if (!beacon) return environment_.count_drop(DropReason::kMalformed);
-  if (links_.keys.has_key() && compare_epoch(*beacon) > 0) later_epoch_at_ = received.received_at;
   // The previous state's keys do not count, because the thief holds them.
   const bool is_authentic = std::ranges::any_of(links_.keys.current, [&](const EpochKey& key) {
     return verify_beacon(environment_.crypto, key, frame);
   });
+  record_exclusion(*beacon, is_authentic, received.received_at);
   links_.scheduler.record_beacon(frame.header.source, beacon->density, is_authentic, received);
   Neighbor* sender = links_.neighbors.find_session(frame.header.source);
   if (beacon->is_renewal) {
@@ -70,6 +70,19 @@ void BeaconReceiver::handle_beacon(const Frame& frame, const ReceivedFrame& rece
                            is_lost_link_useful(*sender, *beacon);
   monitor_.report_evidence(
       *sender, has_newer_state || shows_route ? Evidence::kNewerState : Evidence::kInconsistency);
+}
+
+void BeaconReceiver::record_exclusion(const Beacon& beacon, bool is_authentic, Instant now) {
+  const Route& home = routes_.get_routes()[0];
+  const auto* advert = std::ranges::find(beacon.adverts, home.pump_id, &RouteAdvert::pump_id);
+  if (home.is_reachable()) unlinked_since_.reset();
+  if (compare_epoch(beacon) > 0) {
+    later_epoch_at_ = now;
+  } else if (!is_authentic && !home.is_reachable() && advert != beacon.adverts.end() &&
+             advert->cost != kInfiniteCost) {
+    if (!unlinked_since_) unlinked_since_ = now;
+    if (now - *unlinked_since_ >= kExclusionTimeout) later_epoch_at_ = now;
+  }
 }
 
 bool BeaconReceiver::is_lost_link_useful(const Neighbor& sender, const Beacon& beacon) const {

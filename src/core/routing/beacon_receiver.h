@@ -24,6 +24,7 @@ class BeaconReceiver {
   std::optional<Instant> get_later_epoch_time() const { return later_epoch_at_; }
 
  private:
+  void record_exclusion(const Beacon& beacon, bool is_authentic, Instant now);
   /// Requires the link if `beacon` shows a key or a route that this node lacks. `sender` is null
   /// without a session.
   void report_candidate(const Candidate& candidate, const Neighbor* sender, const Beacon& beacon,
@@ -49,6 +50,8 @@ class BeaconReceiver {
   Router& router_;
   const RouteTable& routes_;
   std::optional<Instant> later_epoch_at_;
+  /// Since when a neighbour with another key has had the route that this node lacks.
+  std::optional<Instant> unlinked_since_;
 };
 
 }  // namespace fieldmesh

@@ -37,7 +37,8 @@ class Outbox {
 
   /// Returns the request that moves a pump at `pump_position` to the head.
   StreamRequest make_request(MessageId pump_position) const;
-  DiskState get_disk_state() const { return {ledger_.get_disk_id(), boot_id_, end_at_boot_}; }
+  DiskState get_disk_state() const { return {ledger_.get_disk_id(), boot_id_, end_at_boot_, copy_id_}; }
+  void set_disk_copy_id(std::uint32_t id) { copy_id_ = id; }
   /// See UpHeader::is_fresh.
   bool is_fresh(SequenceNumber sequence) const {
     return sequence >= fresh_begin_ && last_append_time_ == to_uptime(context_.clock.get_time());
@@ -112,6 +113,7 @@ class Outbox {
   MessageStore& store_;
   StreamId stream_;
   std::uint32_t boot_id_;
+  std::uint32_t copy_id_ = 0;
   SequenceNumber end_at_boot_;
   HolderLedger ledger_;
   MessageId head_;

@@ -104,9 +104,11 @@ struct DiskState {
   std::uint32_t boot_id = 0;
   /// The sequence number of the first message of this boot.
   SequenceNumber boot_begin{};
+  /// From the host. It differs between a disk and each copy of it.
+  std::uint32_t copy_id = 0;
 };
 
-ByteBuffer<12> encode_disk_state(const DiskState& disk);
+ByteBuffer<16> encode_disk_state(const DiskState& disk);
 DiskState read_disk_state(Reader& reader);
 
 /// The pump is responsible for the messages from `begin` to just before `end`. The controller no
@@ -137,6 +139,7 @@ struct StreamControl {
   std::optional<StreamRequest> request;
   /// No message waits for the request, so a pump may confirm it with a receipt, which is cheaper.
   /// Without a request, it asks the pump to confirm the report, which sets it in its answer.
+  /// With a pump's request, it asks for `report` and `disk`.
   bool accepts_receipt = false;
   /// With a pump's request: a queued close, which the controller applies ahead of the stream if it
   /// is at the expected position. With a controller's status: a close that it has applied but not
@@ -152,7 +155,7 @@ struct StreamControl {
   std::optional<DeviceReport> report;
   /// From a pump: asks for a PingReply.
   bool is_ping = false;
-  /// With a controller's request or query.
+  /// With a controller's request or query, and with a `report` that the pump has asked for.
   std::optional<DiskState> disk;
   /// `clock` then belongs to its message `first`.
   std::optional<BackfillQuery> backfill_query;

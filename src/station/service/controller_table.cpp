@@ -70,6 +70,7 @@ ControllerTable load_controller_table(PumpClient& pump, const PumpStore& store,
   for (auto& [id, entry] : table.entries) {
     if (table.revoked_ids.contains(id)) entry.state = ControllerState::kRevoked;
   }
+  table.has_storage_error = pump.get_status().storage_error.has_value();
   table.pending_move_ids = list_pending_moves(table, sites);
   return table;
 }

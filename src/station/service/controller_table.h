@@ -32,6 +32,8 @@ struct ControllerTable {
   std::map<NodeId, ControllerEntry> entries;
   /// Controllers that an order has moved to this pump, and that it has never heard.
   std::vector<NodeId> pending_move_ids;
+  /// The stored records may be older than the node's.
+  bool has_storage_error = false;
 
   std::size_t count_entries(ControllerState state) const;
 };

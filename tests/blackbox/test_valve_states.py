@@ -1,0 +1,84 @@
+"""Request ids and command states across restarts and restores of the daemons."""
+
+import shutil
+import signal
+
+import pytest
+from local_mesh import PUMP, RELAY, wait_until
+
+
+def get_command_state(pump, command):
+    status = pump.call_method(
+        "valve_status", controller=command["controller"], message_id=command["message_id"]
+    )
+    return status["commands"][0]["state"]
+
+
+def test_retried_cancel_has_no_effect_across_a_restart(local_mesh):
+    local_mesh.start_nodes(PUMP)
+    pump = local_mesh.connect_client(PUMP)
+    assert "duplicate" not in pump.call_method("valve_cancel", controller=RELAY, request_id="a")
+    close = pump.call_method("valve_close", controller=RELAY, request_id="b")
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP)
+
+    pump = local_mesh.connect_client(PUMP)
+    assert pump.call_method("valve_cancel", controller=RELAY, request_id="a")["duplicate"]
+    for method, controller, request_id in (
+        ("valve_cancel", RELAY, "b"),
+        ("valve_cancel", 99, "a"),
+        ("valve_close", RELAY, "a"),
+    ):
+        pump.write_request(method, controller=controller, request_id=request_id)
+        assert pump.read_object()["error"]["code"] == "id_conflict"
+    assert get_command_state(pump, close) == "queued"
+
+
+def replace_directory(backup, directory):
+    shutil.rmtree(directory)
+    shutil.copytree(backup, directory)
+
+
+def overwrite_directory(backup, directory):
+    shutil.copytree(backup, directory, dirs_exist_ok=True)
+
+
+def overwrite_flash(backup, directory):
+    shutil.copyfile(backup / "flash.bin", directory / "flash.bin")
+
+
+def keep_directory(backup, directory):
+    pass
+
+
+@pytest.mark.parametrize(
+    ("restore_backup", "expected_state"),
+    [
+        (replace_directory, "unknown"),
+        (overwrite_directory, "unknown"),
+        (overwrite_flash, "unknown"),
+        (keep_directory, "applied"),
+    ],
+)
+def test_open_that_a_restored_controller_may_have_run_is_not_repeated(
+    local_mesh, tmp_path, restore_backup, expected_state
+):
+    local_mesh.start_nodes(PUMP, RELAY)
+    pump = local_mesh.connect_client(PUMP)
+    close = pump.call_method("valve_close", controller=RELAY)
+    wait_until(lambda: get_command_state(pump, close) == "applied")
+    directory = local_mesh.get_data_directory(RELAY)
+    shutil.copytree(directory, tmp_path / "backup", ignore=shutil.ignore_patterns("*.sock"))
+    first_open = pump.call_method("valve_open", controller=RELAY, duration_s=3600)
+    wait_until(lambda: get_command_state(pump, first_open) == "applied")
+
+    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    command = pump.call_method("valve_open", controller=RELAY, duration_s=3600)
+    local_mesh.stop_node(RELAY)
+    restore_backup(tmp_path / "backup", directory)
+    local_mesh.start_nodes(RELAY)
+
+    wait_until(lambda: get_command_state(pump, command) not in ("queued", "stored"))
+    assert get_command_state(pump, command) == expected_state
+    is_open = local_mesh.connect_client(RELAY).call_method("valve_state")["open"]
+    assert is_open == (expected_state == "applied")
