@@ -10,3 +10,18 @@ also forgot that at a restart.
 that. Only a request carries a close before then, so no command is `stored` without it. After a start, each controller with a queued command may have been borrowed.
 
 **Tests.** `ValveFaultTest`, and `BorrowerThatMissedTheLoanFailsItsCommandsAfterARestart`.
+
+**Second round.** An independent test of the core found three more wrong inferences about a controller that a pump has never heard:
+
+- Only the lender's summary counted, so commands stayed queued if the lender was replaced or lent on. The pump that it now resolves to counts.
+- The end of a single move failed commands although the controller's whole pump was still lent. That inference now needs a pump that borrows nothing.
+- A former pump listed a controller that had only audited it as confirmed, and its own pump took that for a move. It now lists it as unconfirmed.
+
+The first fix assumed a missed loan after every start. That would have failed a command that waits for a new identity file, so the pump stores the fact instead.
+
+**Cost.** While a pump borrows anything, commands for a returned controller that it has never heard fail only once another pump reports it.
+
+**Left.** A pump that has never heard one of its own controllers refuses commands for it after `move ID --to` that pump and `move ID --back`, until it hears it.
+
+**Tests.** `BorrowerFailsItsCommandsWhenTheLoanPassesToAnotherPump`, `EndOfASingleMoveKeepsCommandsForAControllerWhosePumpIsLent` and
+`AuditOfAFormerPumpFailsNoCommandOfTheCurrentOne`.

@@ -182,12 +182,14 @@ Result<> DataDirectory::mark_current() {
 
 void DataDirectory::record_opening(InboxCursor inbox_end) {
   // A power loss may take the file, which then only fails to reveal an overwritten flash.
-  log_failure(write_file_atomically(get_opening_path(), std::to_string(to_underlying(inbox_end)), {.sync = false}));
+  log_failure(write_file_atomically(get_opening_path(), std::to_string(to_underlying(inbox_end)),
+                                    {.sync = false}));
 }
 
 std::uint32_t DataDirectory::read_copy_id(InboxCursor inbox_end) {
   const std::string opening = read_file(get_opening_path()).value_or("");
-  if (std::strtoull(opening.c_str(), nullptr, 10) > to_underlying(inbox_end) || !fs::exists(get_anchor_path())) {
+  if (std::strtoull(opening.c_str(), nullptr, 10) > to_underlying(inbox_end) ||
+      !fs::exists(get_anchor_path())) {
     log_failure(write_file_atomically(get_anchor_path(), ""));
     record_opening(inbox_end);
   }

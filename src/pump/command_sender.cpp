@@ -220,8 +220,10 @@ Segment CommandSender::seal_request(const ControllerRecord& record) {
   if (unconfirmed_close_) {
     std::ranges::find(queue_, *unconfirmed_close_, &Command::id)->may_have_arrived = true;
   }
-  return context_.seal_control(record.keys,
-                               {.request = make_request(record), .accepts_receipt = !is_disk_confirmed_ && get_command(0).action.has_value(), .close_id = unconfirmed_close_});
+  return context_.seal_control(
+      record.keys, {.request = make_request(record),
+                    .accepts_receipt = !is_disk_confirmed_ && get_command(0).action.has_value(),
+                    .close_id = unconfirmed_close_});
 }
 
 void CommandSender::send_segment(const Segment& segment) const {
@@ -235,7 +237,8 @@ const CommandSender::QueuedCommand& CommandSender::get_command(std::size_t index
 
 void CommandSender::cancel_unsent_commands(ValveAction action, StreamId end) {
   const std::size_t cancelled_count = queue_.remove_if([&](const QueuedCommand& command) {
-    if (command.action != action || command.may_have_arrived || command.id.stream >= end) return false;
+    if (command.action != action || command.may_have_arrived || command.id.stream >= end)
+      return false;
     writes_.stage_command_state(controller_, command.id, MessageState::kFailed);
     writes_.stage_valve_outcome(controller_, command.id, ValveOutcome::kCancelled);
     return true;
@@ -257,7 +260,8 @@ bool CommandSender::is_sendable(const QueuedCommand& command) const {
 
 bool CommandSender::can_seal(const QueuedCommand& command) const {
   if (command.action && !is_disk_confirmed_) return false;
-  return command.action != ValveAction::kOpen || controller_clock_.is_fresh(context_.clock.get_time());
+  return command.action != ValveAction::kOpen ||
+         controller_clock_.is_fresh(context_.clock.get_time());
 }
 
 bool CommandSender::has_unsent_segment() const {

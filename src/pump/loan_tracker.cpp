@@ -13,18 +13,28 @@ void LoanTracker::update_loans() {
   returned_ids_ = borrowed_ids_;
   std::erase_if(returned_ids_, [&](NodeId id) { return assigned_ids.contains(id); });
   ever_returned_ids_.insert(returned_ids_.begin(), returned_ids_.end());
-  for (const NodeId id : returned_ids_) loan_streams_.erase(id);
+  return_pump_ids_.clear();
+  for (const NodeId id : returned_ids_) {
+    loan_streams_.erase(id);
+    return_pump_ids_.insert(context_.revocations.resolve_pump(id, id));
+  }
   for (const NodeId id : assigned_ids) loan_streams_.try_emplace(id, context_.stream);
 }
 
+void LoanTracker::record_possible_loan() {
+  if (borrowed_ids_.insert(kNoNode).second) writes_.stage_borrowed_ids(borrowed_ids_);
+}
+
 bool LoanTracker::has_returned(NodeId controller, const SummaryExchange& summaries) const {
-  if (returned_ids_.contains(controller)) return true;
-  const bool is_any_lender = possibly_borrowed_ids_.contains(controller);
-  if ((returned_ids_.empty() && !is_any_lender) || borrowed_ids_.contains(controller)) return false;
+  const bool is_returned = returned_ids_.contains(controller);
+  // Any id that is still assigned may be the pump in its identity.
+  if (is_returned && loan_streams_.empty()) return true;
+  const bool is_any_lender = is_returned || borrowed_ids_.contains(kNoNode);
+  if (returned_ids_.empty() && !is_any_lender) return false;
   return std::ranges::any_of(summaries.list_reports(), [&](const PumpReport* report) {
     const auto entry = report->summary.controllers.find(controller);
     return report->pump_id != context_.identity.get_id() &&
-           (is_any_lender || returned_ids_.contains(report->pump_id)) &&
+           (is_any_lender || return_pump_ids_.contains(report->pump_id)) &&
            report->summary.digest == context_.revocations.get_state().digest &&
            entry != report->summary.controllers.end() && !entry->second;
   });
@@ -32,7 +42,8 @@ bool LoanTracker::has_returned(NodeId controller, const SummaryExchange& summari
 
 std::optional<StreamId> LoanTracker::find_renewal_stream(NodeId controller, NodeId lender) const {
   std::optional<StreamId> stream;
-  if (!ever_returned_ids_.contains(lender)) return stream;
+  if (!ever_returned_ids_.contains(lender) && !ever_returned_ids_.contains(controller))
+    return stream;
   for (const NodeId id : {controller, lender}) {
     if (const auto entry = loan_streams_.find(id); entry != loan_streams_.end())
       stream = std::min(stream.value_or(entry->second), entry->second);

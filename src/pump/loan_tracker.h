@@ -17,13 +17,13 @@ class LoanTracker {
 
   /// Reads the assignment table.
   void update_loans();
-  /// A table that this pump never held may have lent it `controller`, from any other pump.
-  void record_possible_loan(NodeId controller) { possibly_borrowed_ids_.insert(controller); }
-  /// True if the table no longer assigns `controller` to this pump, or if `controller` has
-  /// confirmed the present state to a pump whose controllers this one no longer borrows.
+  /// A table that this pump never held may have lent it controllers, from any other pump.
+  void record_possible_loan();
+  /// True if the table has assigned `controller` to this pump and now assigns it nothing, or if
+  /// `controller` has confirmed the present state to a pump that an ended loan may have left it at.
   bool has_returned(NodeId controller, const SummaryExchange& summaries) const;
-  /// If an earlier loan from `lender` has ended, returns the command stream from which on
-  /// `controller` has been assigned to this pump without interruption.
+  /// If an earlier loan of `controller` or `lender` has ended, returns the command stream from
+  /// which on `controller` has been assigned to this pump without interruption.
   std::optional<StreamId> find_renewal_stream(NodeId controller, NodeId lender) const;
 
  private:
@@ -31,11 +31,13 @@ class LoanTracker {
 
   const PumpContext& context_;
   GroupCommit& writes_;
-  /// The controllers and pumps that any table has assigned to this pump.
+  /// The controllers and pumps that any table has assigned to this pump, and kNoNode after
+  /// record_possible_loan().
   std::set<NodeId> borrowed_ids_;
   /// Those of `borrowed_ids_` that the table in force does not assign to it.
   std::set<NodeId> returned_ids_;
-  std::set<NodeId> possibly_borrowed_ids_;
+  /// The pumps to which the table leads from `returned_ids_`.
+  std::set<NodeId> return_pump_ids_;
   /// Each id that `returned_ids_` has held in this boot.
   std::set<NodeId> ever_returned_ids_;
   /// For each id that the table assigns to this pump, the command stream at the start of that loan.

@@ -50,7 +50,9 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
   /// True if an order has assigned `controller` to another pump.
   bool is_moved_away(NodeId controller) const { return get_transport().is_moved_away(controller); }
   /// Throws what the PumpStore throws.
-  ValveState get_valve_state(NodeId controller) const { return get_transport().get_valve_state(controller); }
+  ValveState get_valve_state(NodeId controller) const {
+    return get_transport().get_valve_state(controller);
+  }
   /// Sends one ping, and does not repeat it. Returns false without a session, a path or queue
   /// space.
   [[nodiscard]] bool send_ping(NodeId controller) { return get_transport().send_ping(controller); }

@@ -194,7 +194,8 @@ std::optional<Payload> PumpSession::open_segment(const UpBinding& binding, ByteV
   payload = open_up_segment(context_.crypto, handshake_->response.keys, binding, segment);
   if (!payload) return payload;
 
-  if (!record_) record_ = {.disk_generation = context_.get_boot_generation(), .is_valve_in_doubt = true};
+  if (!record_)
+    record_ = {.disk_generation = context_.get_boot_generation(), .is_valve_in_doubt = true};
   record_->has_session = true;
   record_->is_backfill_only = true;
   record_->keys = handshake_->response.keys;

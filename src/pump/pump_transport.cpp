@@ -37,11 +37,11 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
   handle_state_change();
   const RevocationState& state = context_.revocations.get_state();
   if (state.assignments.get_table_in_force() == AssignmentTableId{}) return;
-  // An earlier boot may have missed a loan, or the store may have refused the doubt of one.
+  // The store may have refused the doubt of a loan that has ended since.
   for (auto& [controller, session] : sessions_) {
-    if (has_queued_command(controller)) loans_.record_possible_loan(controller);
     const auto& record = session.get_record();
-    if (record && record->state_digest != state.digest && !context_.revocations.is_revoked(controller))
+    if (record && record->state_digest != state.digest &&
+        !context_.revocations.is_revoked(controller))
       session.record_valve_doubt();
   }
 }
@@ -78,7 +78,7 @@ void PumpTransport::handle_state_change() {
     const bool has_missed_table = table.may_skip_table(previous_table);
     if (is_moved || has_missed_table) session.record_valve_doubt();
     if (has_missed_table && has_queued_command(controller)) {
-      if (get_provisioned_pump(controller) == kNoNode) loans_.record_possible_loan(controller);
+      if (get_provisioned_pump(controller) == kNoNode) loans_.record_possible_loan();
       session.get_sender().withdraw_opens();  // A borrower may have closed the valve since.
     }
     if (is_moved || context_.is_either_revoked(controller)) session.handle_departure();
@@ -356,7 +356,8 @@ void PumpTransport::apply_loans(NodeId controller, PumpSession& session) {
   if (is_moved_away(controller)) {
     session.record_valve_doubt();
     session.handle_departure();
-  } else if (const auto stream = loans_.find_renewal_stream(controller, get_provisioned_pump(controller))) {
+  } else if (const auto stream =
+                 loans_.find_renewal_stream(controller, get_provisioned_pump(controller))) {
     session.get_sender().withdraw_opens(*stream);  // The lender may have closed the valve since.
   }
 }
@@ -393,9 +394,10 @@ ConfirmationTable PumpTransport::build_confirmation_table() const {
   ConfirmationTable table;
   for (const ControllerStatus& controller : list_controllers()) {
     if (controller.is_revoked) continue;
-    table.emplace_hint(
-        table.end(), controller.id,
-        controller.has_current_key ? std::nullopt : std::optional(controller.last_seen_at));
+    // An audit is no confirmation here: the LoanTracker of its own pump would take it for a move.
+    const bool is_confirmed = controller.has_current_key && !controller.is_moved_away;
+    table.emplace_hint(table.end(), controller.id,
+                       is_confirmed ? std::nullopt : std::optional(controller.last_seen_at));
   }
   return table;
 }

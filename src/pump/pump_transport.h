@@ -99,7 +99,8 @@ class PumpTransport {
   void handle_session_segment(NodeId origin, const UpHeader& header, ByteView segment);
   /// Returns the pump in the identity of `controller`, or kNoNode before its first DeviceReport.
   NodeId get_provisioned_pump(NodeId controller) const;
-  /// Applies the moves that the pump can attribute to `controller` once it knows its identity's pump.
+  /// Applies the moves that the pump can attribute to `controller` once it knows its identity's
+  /// pump.
   void apply_loans(NodeId controller, PumpSession& session);
   /// Repairs what the last segment of `controller` has shown about its commands.
   void reconcile_commands(NodeId controller, PumpSession& session);

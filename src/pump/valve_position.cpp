@@ -57,7 +57,8 @@ ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_
     return state;
   // A lost disk or another pump may have held a later command.
   const auto row = store.find_controller(controller);
-  const bool is_in_doubt = has_unstored_doubt || !row || parse_controller_row(*row).is_valve_in_doubt;
+  const bool is_in_doubt =
+      has_unstored_doubt || !row || parse_controller_row(*row).is_valve_in_doubt;
   return is_in_doubt ? ValveState{ValvePosition::kUnknown} : state;
 }
 

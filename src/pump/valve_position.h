@@ -21,8 +21,8 @@ struct ValveState {
 
 /// Assumes that `store` has every command that the controller has received.
 ValveState infer_commanded_state(const PumpStore& store, NodeId controller, WallTime now);
-/// `is_revoked` means that the controller will send no more reports. `has_unstored_doubt` means that
-/// the stored ControllerRecord::is_valve_in_doubt may be outdated.
+/// `is_revoked` means that the controller will send no more reports. `has_unstored_doubt` means
+/// that the stored ControllerRecord::is_valve_in_doubt may be outdated.
 ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_revoked,
                              WallTime now, bool has_unstored_doubt = false);
 

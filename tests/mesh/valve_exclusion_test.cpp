@@ -11,7 +11,8 @@ class ValveExclusionTest : public testing::TestWithParam<std::uint32_t> {
  protected:
   void SetUp() override {
     mesh.run_for(30s);
-    ASSERT_TRUE(pump.get_pump().stage_valve_command(controller.id, {ValveAction::kOpen, 10h, 1min}));
+    ASSERT_TRUE(
+        pump.get_pump().stage_valve_command(controller.id, {ValveAction::kOpen, 10h, 1min}));
     mesh.run_for(10s);
     mesh.disconnect_devices(pump.id, controller.id);
     for (std::uint32_t index = 0; index < GetParam(); ++index)

@@ -229,10 +229,56 @@ TEST_F(MoveTest, BorrowerThatMissedTheLoanFailsItsCommandsAfterARestart) {
   new_pump.send_messages(1);
   path.settings.is_reachable = false;
   assign_pumps({});
+  run_for(1s);
   new_pump.restart_node();
   path.settings.is_reachable = true;
   deliver_readings(1);
   EXPECT_THAT(new_pump.failed, testing::ElementsAre(0));
+}
+
+TEST_F(MoveTest, BorrowerFailsItsCommandsWhenTheLoanPassesToAnotherPump) {
+  constexpr NodeId kThirdPumpId{10};
+  auto& third_pump = further_pumps.emplace_back(environment, kThirdPumpId);
+  third_pump.get_network().other_pump_ids.push_back(kNewPumpId);
+  new_pump.get_network().other_pump_ids.push_back(kThirdPumpId);
+  assign_pumps({{kPumpId, kNewPumpId}});
+  new_pump.send_messages(1);
+  const SignedOrder order =
+      environment.authority.sign_assignments({{kPumpId, kThirdPumpId}}, {}).value();
+  for (auto* node : list_pumps()) node->apply_order(order);
+  controller.apply_order(order);
+  deliver_readings(1);
+  EXPECT_THAT(new_pump.failed, testing::ElementsAre(0));
+}
+
+TEST_F(MoveTest, EndOfASingleMoveKeepsCommandsForAControllerWhosePumpIsLent) {
+  assign_pumps({{kControllerId, kNewPumpId}, {kPumpId, kNewPumpId}});
+  new_pump.send_messages(1);
+  assign_pumps({{kPumpId, kNewPumpId}});
+  new_pump.send_messages(1);
+  run_for(2min);
+  EXPECT_THAT(new_pump.acknowledged, testing::ElementsAre(0, 1));
+}
+
+TEST_F(MoveTest, AuditOfAFormerPumpFailsNoCommandOfTheCurrentOne) {
+  pump.get_network().other_pump_ids.push_back(kNewPumpId);
+  new_pump.get_network().other_pump_ids.push_back(kPumpId);
+  assign_pumps({{kPumpId, kNewPumpId}});
+  deliver_readings(1);
+  const SignedOrder order = environment.authority.sign_assignments({}, {}).value();
+  for (auto* node : list_pumps()) node->apply_order(order);
+  controller.apply_order(order);
+  controller.restart_node();
+  deliver_readings(1);
+
+  controller.is_paused = true;
+  pump.restart_node(Disk{});
+  pump.send_messages(1);
+  pump.apply_order(order);
+  run_for(2min);
+  controller.is_paused = false;
+  run_for(2min);
+  EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0));
 }
 
 TEST_F(MoveTest, EndOfAnotherLoanKeepsCommandsForAnAssignedController) {

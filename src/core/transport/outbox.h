@@ -37,7 +37,9 @@ class Outbox {
 
   /// Returns the request that moves a pump at `pump_position` to the head.
   StreamRequest make_request(MessageId pump_position) const;
-  DiskState get_disk_state() const { return {ledger_.get_disk_id(), boot_id_, end_at_boot_, copy_id_}; }
+  DiskState get_disk_state() const {
+    return {ledger_.get_disk_id(), boot_id_, end_at_boot_, copy_id_};
+  }
   void set_disk_copy_id(std::uint32_t id) { copy_id_ = id; }
   /// See UpHeader::is_fresh.
   bool is_fresh(SequenceNumber sequence) const {

@@ -87,7 +87,8 @@ ByteBuffer<16> encode_disk_state(const DiskState& disk) {
 }
 
 DiskState read_disk_state(Reader& reader) {
-  return {DiskId{reader.read_u32()}, reader.read_u32(), SequenceNumber{reader.read_u32()}, reader.read_u32()};
+  return {DiskId{reader.read_u32()}, reader.read_u32(), SequenceNumber{reader.read_u32()},
+          reader.read_u32()};
 }
 
 MessageState StreamStatus::get_message_state(MessageId id) const {

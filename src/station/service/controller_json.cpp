@@ -58,7 +58,8 @@ Json encode_controller_rows(const ControllerTable& table, const SiteIndex& sites
     row.push_back(encode_last_valve_command(id, store));
     const bool is_revoked = entry.state == ControllerState::kRevoked;
     const bool may_have_moved = table.has_storage_error && entry.state == ControllerState::kBehind;
-    row.push_back(encode_valve_state(infer_valve_state(store, id, is_revoked, get_system_time(), may_have_moved)));
+    row.push_back(encode_valve_state(
+        infer_valve_state(store, id, is_revoked, get_system_time(), may_have_moved)));
     row.push_back(site && site->id == id ? site->block : "");
     row.push_back(entry.diagnostics ? encode_diagnostics(*entry.diagnostics) : Json());
   }
