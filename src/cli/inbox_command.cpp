@@ -36,6 +36,13 @@ std::string describe_message(const InboxMessage& message) {
                      kKindLabels.at(to_underlying(message.kind)), escape_payload(message.payload));
 }
 
+void warn_of_missing_messages(std::uint64_t count, std::uint64_t next_cursor) {
+  if (count == 0) return;
+  std::cerr << fmt::format(
+      "fieldmesh: warning: the inbox no longer has the {} message(s) before cursor {}\n", count,
+      next_cursor);
+}
+
 Result<InboxCursor> find_start_cursor(const InboxOptions& options, NodeConnection& connection) {
   if (!options.last_count) return InboxCursor{options.after};
   FIELDMESH_TRY_ASSIGN(const auto status,
@@ -46,20 +53,17 @@ Result<InboxCursor> find_start_cursor(const InboxOptions& options, NodeConnectio
 
 Result<> run_inbox(const InboxOptions& options, Output& output) {
   NodeConnection connection(options.connection);
-  FIELDMESH_TRY(connection.connect_socket());
+  FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
   FIELDMESH_TRY_ASSIGN(const InboxCursor after, find_start_cursor(options, connection));
   const client::InboxQuery query{.after = after,
                                  .limit = options.limit,
                                  .follow = options.follow,
                                  .peek = options.last_count.has_value()};
   const auto print_item = [&](const client::InboxItem& item) {
-    // Without a cursor, the listing starts at the oldest message that the inbox still has.
-    if (item.skipped_count > 0 && to_underlying(item.message.cursor) > item.skipped_count + 1) {
-      std::cerr << fmt::format(
-          "fieldmesh: warning: the inbox no longer has the {} message(s) "
-          "before cursor {}\n",
-          item.skipped_count, to_underlying(item.message.cursor));
-    }
+    // Without a cursor, the listing starts at the oldest message that a pump has not pruned.
+    const std::uint64_t cursor = to_underlying(item.message.cursor);
+    if (greeting.role != Role::kPump || cursor > item.skipped_count + 1)
+      warn_of_missing_messages(item.skipped_count, cursor);
     client::Json json = item;
     json.erase("time_us");  // The time of this read could be mistaken for the receive time.
     output.print_result(json, describe_message(item.message));
@@ -71,6 +75,7 @@ Result<> run_inbox(const InboxOptions& options, Output& output) {
       connection.call_method<client::InboxResult>(&NodeClient::read_inbox, query, print_item);
   if (!std::cout) return make_failure("cannot write to standard output");
   FIELDMESH_TRY(result);
+  warn_of_missing_messages(result->skipped_count, to_underlying(result->cursor) + 1);
   return {};
 }
 

@@ -63,7 +63,9 @@ Result<> run_send(const SendOptions& options, Output& output) {
                         state.error().message);
   }
   if (*state == MessageState::kAcknowledged || *state == MessageState::kUnordered) return {};
-  return make_failure("the message will not be acknowledged: a node was revoked or lost its state");
+  return make_failure(
+      "the message will not be acknowledged, because a node was revoked, moved or lost its state; "
+      "it may have been delivered");
 }
 
 }  // namespace

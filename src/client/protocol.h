@@ -81,6 +81,8 @@ struct InboxItem {
 
 struct InboxResult {
   InboxCursor cursor{};  // The `after` of the next query.
+  /// The messages at the end of a controller's inbox that are lost. `cursor` is that of the last.
+  std::uint64_t skipped_count = 0;
 };
 
 struct SubmitResult {

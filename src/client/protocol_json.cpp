@@ -179,9 +179,15 @@ void from_json(const Json& json, InboxItem& item) {
   item.skipped_count = json.value("skipped_count", std::uint64_t{0});
 }
 
-void to_json(Json& json, const InboxResult& result) { json = {{"cursor", result.cursor}}; }
+void to_json(Json& json, const InboxResult& result) {
+  json = {{"cursor", result.cursor}};
+  if (result.skipped_count > 0) json["skipped_count"] = result.skipped_count;
+}
 
-void from_json(const Json& json, InboxResult& result) { json.at("cursor").get_to(result.cursor); }
+void from_json(const Json& json, InboxResult& result) {
+  json.at("cursor").get_to(result.cursor);
+  result.skipped_count = json.value("skipped_count", std::uint64_t{0});
+}
 
 void to_json(Json& json, const SubmitResult& result) {
   json = {{"outcome", result.is_applied ? "applied" : "redundant"},

@@ -21,6 +21,8 @@ const char* get_error_code(SendError error) {
       return "identity_cloned";
     case SendError::kInvalidValveCommand:
       return kBadRequest;
+    case SendError::kOutcomeUnknown:
+      return "outcome_unknown";
     case SendError::kStorageFailure:
       break;
   }

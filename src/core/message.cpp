@@ -16,7 +16,10 @@ std::string_view describe_send_error(SendError error) {
     case SendError::kOutboxFull:
       return "the outbox is full";
     case SendError::kStorageFailure:
-      return "the storage write failed; the message may still be delivered, at most once";
+      return "the storage write failed, so nothing was accepted; only a close is sent all the same";
+    case SendError::kOutcomeUnknown:
+      return "the storage write failed and could not be undone; after a power loss the request may "
+             "take effect, at most once";
     case SendError::kInvalidValveCommand:
       return "a valve command needs an expiry, and an open also a duration, from 1 s to 24 h";
     case SendError::kIdentityCloned:

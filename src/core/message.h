@@ -72,6 +72,8 @@ enum class SendError : std::uint8_t {
   kStorageFailure,
   kInvalidValveCommand,
   kIdentityCloned,
+  /// The write failed and could not be undone, so a later boot may find the message and deliver it.
+  kOutcomeUnknown,
 };
 
 std::string_view describe_send_error(SendError error);

@@ -36,8 +36,11 @@ class NodeRole {
   /// True if the effect of `method` may wait for a commit that it shares with later requests.
   virtual bool is_batched_method(const std::string& /*method*/) const { return false; }
   virtual void commit_batch() {}
-  /// Calls `handler` once the executed methods are durable, or with false if that has failed.
-  virtual void await_commit(const std::function<void(bool)>& handler) { handler(true); }
+  /// Calls `handler` once the executed methods are durable, or with the error if that has failed.
+  using CommitHandler = std::function<void(std::optional<SendError>)>;
+  virtual void await_commit(const CommitHandler& handler) { handler(std::nullopt); }
+  /// True if the failed message `id` has certainly not reached `destination`.
+  virtual bool is_undelivered(NodeId /*destination*/, MessageId /*id*/) const { return false; }
   /// Returns the reply to `method` after its commit, given what execute_method() returned.
   virtual Json complete_result(const std::string& /*method*/, const Json& result) const {
     return result;

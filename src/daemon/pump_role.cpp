@@ -112,8 +112,20 @@ class PumpRole final : public NodeRole {
            method == "valve_cancel";
   }
   void commit_batch() override { node_.commit_commands(); }
-  void await_commit(const std::function<void(bool)>& handler) override {
-    node_.get_staged_commands().await_commit(handler);
+  void await_commit(const CommitHandler& handler) override {
+    node_.get_staged_commands().await_commit(
+        [this, handler, uncertain_count = store_.get_uncertain_batch_count()](bool is_stored) {
+          if (is_stored) return handler(std::nullopt);
+          handler(store_.get_uncertain_batch_count() == uncertain_count
+                      ? SendError::kStorageFailure
+                      : SendError::kOutcomeUnknown);
+        });
+  }
+  bool is_undelivered(NodeId destination, MessageId id) const override {
+    std::optional<Command> command;
+    try_store_access([&] { command = store_.find_command(destination, id); });
+    return command && command->kind == MessageKind::kApplication &&
+           command->valve_outcome == ValveOutcome::kRefused;
   }
   Json complete_result(const std::string& method, const Json& result) const override {
     if (method != "valve_cancel") return result;
@@ -131,7 +143,7 @@ class PumpRole final : public NodeRole {
     if (method == "controllers") return list_controllers(request);
     if (method == "summaries") return list_summaries(node_, request);
     if (method == "summary") return read_summary_page(node_, request);
-    if (method == "heard_devices") return read_heard_devices(node_, request);
+    if (method == "heard_devices") return list_heard_devices(request);
     if (method == "confirm_restore") return confirm_restore(request);
     if (method == "prune") return prune_inbox(request);
     return std::nullopt;
@@ -320,6 +332,14 @@ class PumpRole final : public NodeRole {
     } catch (const station::DatabaseError& error) {
       throw RequestFailure(kStorageFailure, error.what());
     }
+  }
+
+  /// The lockout answer must not rest on a part of them.
+  Json list_heard_devices(Request& request) {
+    if (store_.has_lost_heard_devices())
+      throw RequestFailure(kStorageFailure,
+                           "the table heard_devices of station.db is damaged; ask another pump");
+    return read_heard_devices(node_, request);
   }
 
   Json confirm_restore(const Request& request) {

@@ -46,7 +46,7 @@ void Session::handle_changes(const Changes& changes) {
   for (const auto& [destination, message_id, state, receiver] : changes.settled_messages) {
     while (const auto entry = await_request_ids_.extract(
                make_await_key(host_.get_identity(), destination, message_id))) {
-      write_state(entry.mapped(), state);
+      write_state(entry.mapped(), destination, message_id, state);
     }
   }
   resume_streams();
@@ -92,15 +92,18 @@ void Session::dispatch_request(std::uint64_t request_id, Request& request) {
   if (method == "submit") return add_stream(request_id, submit_order, request);
   if (method == "orders") return add_stream(request_id, open_order_stream, request);
   if (method == "ping") return add_stream(request_id, start_ping, request);
-  role.await_commit([this, self = shared_from_this(), request_id, method,
-                     result = execute_method(host_, method, request)](bool is_stored) {
-    try {
-      if (!is_stored) throw RequestFailure(SendError::kStorageFailure);
-      write_result(request_id, host_.get_role().complete_result(method, result));
-    } catch (const std::exception& exception) {
-      write_error(request_id, convert_exception(exception));
-    }
-  });
+  role.await_commit(
+      [this, self = shared_from_this(), request_id, method,
+       result = execute_method(host_, method, request)](std::optional<SendError> error) {
+        try {
+          // A close is sent whether or not the disk has it.
+          if (error)
+            throw RequestFailure(method == "valve_close" ? SendError::kStorageFailure : *error);
+          write_result(request_id, host_.get_role().complete_result(method, result));
+        } catch (const std::exception& exception) {
+          write_error(request_id, convert_exception(exception));
+        }
+      });
 }
 
 void Session::await_message(std::uint64_t request_id, Request& request) {
@@ -109,7 +112,8 @@ void Session::await_message(std::uint64_t request_id, Request& request) {
   request.reject_unknown_fields();
 
   const MessageState state = host_.get_node().get_message_state(destination, message_id);
-  if (state != MessageState::kQueued) return write_state(request_id, state);
+  if (state != MessageState::kQueued)
+    return write_state(request_id, destination, message_id, state);
   check_open_count(await_request_ids_.size(), kMaxAwaitCount, "await requests");
   await_request_ids_.emplace(make_await_key(host_.get_identity(), destination, message_id),
                              request_id);
@@ -153,8 +157,12 @@ void Session::write_result(std::uint64_t request_id, const Json& result) {
   write_line({{"id", request_id}, {"result", result}});
 }
 
-void Session::write_state(std::uint64_t request_id, MessageState state) {
-  write_result(request_id, {{"state", client::get_state_name(state)}});
+void Session::write_state(std::uint64_t request_id, NodeId destination, MessageId id,
+                          MessageState state) {
+  Json result{{"state", client::get_state_name(state)}};
+  if (state == MessageState::kFailed)
+    result["delivery"] = host_.get_role().is_undelivered(destination, id) ? "none" : "unknown";
+  write_result(request_id, result);
 }
 
 void Session::write_error(const Json& request_id, const RequestFailure& failure) {

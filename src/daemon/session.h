@@ -38,7 +38,7 @@ class Session final : public client::LineSocket {
   bool has_output_capacity() const;
 
   void write_result(std::uint64_t request_id, const Json& result);
-  void write_state(std::uint64_t request_id, MessageState state);
+  void write_state(std::uint64_t request_id, NodeId destination, MessageId id, MessageState state);
   void write_error(const Json& request_id, const RequestFailure& failure);
 
   NodeHost& host_;

@@ -17,27 +17,37 @@ class InboxStream final : public Stream {
 
   std::optional<Json> read_item() override {
     if (!peek_) role_.release_inbox(cursor_);
-    const auto message = remaining_count_ > 0 ? read_message() : std::nullopt;
-    if (!message) return std::nullopt;
-    const std::uint64_t last_skipped = to_underlying(message->cursor) - 1;
-    const std::uint64_t skipped_count = last_skipped - to_underlying(cursor_);
-    if (skipped_count > 0 && resumed_after_ && InboxCursor{last_skipped} > *resumed_after_) {
+    skipped_count_ = 0;
+    if (remaining_count_ == 0) return std::nullopt;
+    const auto message = read_message();
+    const std::uint64_t last_skipped =
+        message ? to_underlying(message->cursor) - 1 : find_last_lost_cursor();
+    skipped_count_ = last_skipped - to_underlying(cursor_);
+    if (skipped_count_ > 0 && resumed_after_ && InboxCursor{last_skipped} > *resumed_after_) {
       throw RequestFailure("messages_missing",
                            fmt::format("the inbox no longer has cursors {} to {}; to continue "
                                        "without them, repeat the request without boot",
                                        to_underlying(cursor_) + 1, last_skipped));
     }
+    if (!message) return std::nullopt;
     cursor_ = message->cursor;
     --remaining_count_;
-    return Json(client::InboxItem{*message, get_timestamp(), skipped_count});
+    return Json(client::InboxItem{*message, get_timestamp(), skipped_count_});
   }
 
   std::optional<Json> get_result() const override {
     if (follow_ && remaining_count_ > 0) return std::nullopt;
-    return Json(client::InboxResult{cursor_});
+    return Json(
+        client::InboxResult{InboxCursor{to_underlying(cursor_) + skipped_count_}, skipped_count_});
   }
 
  private:
+  /// Requires that no message follows `cursor_`. A controller's last messages may be corrupt.
+  std::uint64_t find_last_lost_cursor() const {
+    return to_underlying(role_.get_pump_id() ? role_.get_node().get_status().last_inbox_cursor
+                                             : cursor_);
+  }
+
   /// A damaged page of old messages fails this request, while the node continues.
   std::optional<InboxMessage> read_message() const {
     try {
@@ -51,6 +61,8 @@ class InboxStream final : public Stream {
   InboxCursor cursor_;
   std::optional<InboxCursor> resumed_after_;
   std::uint64_t remaining_count_;
+  /// The cursors after `cursor_` that the last read_item() has found missing.
+  std::uint64_t skipped_count_ = 0;
   bool follow_;
   bool peek_;
 };

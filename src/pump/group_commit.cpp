@@ -102,7 +102,11 @@ void GroupCommit::stage_valve_report(NodeId source, ByteView payload) {
 void GroupCommit::stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome) {
   run_or_defer({destination, id}, [this, destination, id, outcome] {
     CommandUpdate* update = stage_command(destination, id);
-    if (!update || update->command.kind != MessageKind::kValve) return;
+    if (!update) return;
+    if (update->command.kind != MessageKind::kValve) {
+      if (outcome == ValveOutcome::kRefused) update->command.valve_outcome = outcome;
+      return;
+    }
     const ValveOutcome next = advance_outcome(update->command.valve_outcome, outcome);
     if (next != outcome) record_valve_conflict(destination);
     if (std::exchange(update->command.valve_outcome, next) == next) return;
@@ -178,7 +182,21 @@ bool GroupCommit::commit_with_commands(const std::vector<Command>& commands,
   const bool has_other_writes = !commands.empty() || !cancels.empty() ||
                                 !command_updates_.empty() || batch_.borrowed_ids ||
                                 controllers_.size() > held_ids.size();
-  return !held_ids.empty() && has_other_writes && commit_except(held_ids, commands, cancels);
+  if (!held_ids.empty() && has_other_writes && commit_except(held_ids, commands, cancels))
+    return true;
+  // A damaged page of another table must not stop the readings.
+  if (store_.find_damage() && !controllers_.empty()) commit_controller_rows();
+  return false;
+}
+
+void GroupCommit::commit_controller_rows() {
+  auto command_updates = std::exchange(command_updates_, {});
+  auto borrowed_ids = std::exchange(batch_.borrowed_ids, std::nullopt);
+  auto heard_devices = std::exchange(batch_.heard_devices, {});
+  std::ignore = commit_except({}, {}, {});
+  command_updates_ = std::move(command_updates);
+  batch_.borrowed_ids = std::move(borrowed_ids);
+  batch_.heard_devices = std::move(heard_devices);
 }
 
 bool GroupCommit::commit_except(const std::set<NodeId>& held_ids,

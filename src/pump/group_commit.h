@@ -30,7 +30,8 @@ class GroupCommit {
   void stage_controller(NodeId id, const ControllerRecord& record);
   void stage_closed_stream(const ClosedStream& closed);
   void stage_command_state(NodeId destination, MessageId id, MessageState state);
-  /// Does nothing unless the command is of kind kValve. See advance_outcome().
+  /// Of a message, it stores only kRefused, which says that it was never transmitted. See
+  /// advance_outcome().
   void stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome);
   /// The stored commands of `controller` may not explain its valve's position. It is not stored.
   void record_valve_conflict(NodeId controller) { valve_conflicts_.insert(controller); }
@@ -84,6 +85,8 @@ class GroupCommit {
   [[nodiscard]] bool commit_except(const std::set<NodeId>& held_ids,
                                    const std::vector<Command>& commands,
                                    const std::vector<CancelRequest>& cancels);
+  /// Commits the controllers' records and messages, and keeps the other writes staged.
+  void commit_controller_rows();
   /// Moves the staged rows of `sources` to the result.
   PumpBatch take_rows(const std::set<NodeId>& sources);
   void assign_cursors();

@@ -113,6 +113,8 @@ class PumpStore {
   virtual std::optional<InboxMessage> read_inbox(InboxCursor cursor) const = 0;
   /// The highest cursor ever committed, even if that message has since been deleted.
   virtual InboxCursor get_last_inbox_cursor() const = 0;
+  /// Set once any access has found a damaged page.
+  virtual std::optional<std::string> find_damage() const { return std::nullopt; }
 
  protected:
   ~PumpStore() = default;

@@ -161,8 +161,9 @@ void Database::revoke_failed_commit() {
   try {
     execute_statement("BEGIN IMMEDIATE");
     files_->repair_log();
-  } catch (const DatabaseError&) {  // NOLINT(bugprone-empty-catch)
+  } catch (const DatabaseError&) {
     // The caller reports the commit's error, and the next transaction repeats the repair.
+    ++uncertain_commit_count_;
   }
   roll_back_transaction();
 }

@@ -125,6 +125,9 @@ class Database {
   /// Returns the message of the latest CorruptDatabaseError of this connection.
   std::optional<std::string> find_damage() const { return damage_; }
 
+  /// The failed commits that could not be wiped at once, so a power loss could have completed them.
+  std::size_t get_uncertain_commit_count() const { return uncertain_commit_count_; }
+
   sqlite3* get_handle() const { return connection_.get(); }
 
  private:
@@ -138,6 +141,7 @@ class Database {
 
   std::shared_ptr<DatabaseFiles> files_;  // Declared first, because it must outlive connection_.
   std::string deferred_script_;
+  std::size_t uncertain_commit_count_ = 0;
   mutable std::optional<std::string> damage_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_{nullptr, sqlite3_close};
   mutable std::map<std::string, Statement, std::less<>> statements_;

@@ -1,6 +1,7 @@
 #include "station/sqlite_pump_store.h"
 
 #include "host/text.h"
+#include "pump/valve_status.h"
 #include "station/clock_runs.h"
 #include "station/database_files.h"
 #include "station/inbox_query.h"
@@ -12,6 +13,15 @@ namespace fieldmesh::station {
 namespace {
 
 bool is_reading(const InboxMessage& message) { return message.kind != MessageKind::kValve; }
+
+/// True if a refusal of `batch` tells a client that its request has had no effect.
+bool has_refusable_request(const PumpBatch& batch) {
+  return !batch.cancels.empty() || std::ranges::any_of(batch.commands, [](const Command& command) {
+    return command.accepted_at != Instant{} &&
+           (command.kind != MessageKind::kValve ||
+            make_valve_status(command).command.action != ValveAction::kClose);
+  });
+}
 
 template <typename... Values>
 std::vector<Command> query_commands(const Database& database, std::string_view clauses,
@@ -54,17 +64,22 @@ SqlitePumpStore::SqlitePumpStore(Database database, WallClock& clock, std::uintm
       clock_(clock),
       reserved_bytes_(reserved_bytes),
       last_cursor_(database_.query_integer<InboxCursor>(
-          "SELECT coalesce((SELECT max(cursor) FROM inbox), last_pruned_cursor) "
-          "FROM inbox_pruning")) {}
+          "SELECT coalesce((SELECT max(cursor) FROM inbox), "
+          "(SELECT last_pruned_cursor FROM inbox_pruning))")) {}
 
 bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
   is_cursor_range_due_ |= batch.has_lost_messages;
+  std::optional<std::size_t> uncertain_count_before;
   try {
     if (std::ranges::any_of(batch.messages, is_reading)) check_available_space();
+    if (has_refusable_request(batch)) {
+      // A disk that is already failing refuses this, before it has been given the request.
+      database_.run_transaction([this] { rewrite_header(); });
+      uncertain_count_before = database_.get_uncertain_commit_count();
+    }
     database_.run_transaction([&] {
       // Only a transaction that writes a page shows that the disk has recovered.
-      if (has_failed_)
-        database_.execute_script(fmt::format("PRAGMA user_version = {}", kSchemaVersion));
+      if (has_failed_) rewrite_header();
       if (is_cursor_range_due_ && !has_cursor_range_)
         insert_cursor_range(database_, initial_cursor_);
       if (!batch.messages.empty()) insert_messages(batch.messages);
@@ -86,10 +101,12 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
         database_.execute_statement("REPLACE INTO cancel_requests VALUES (?, ?)",
                                     to_bytes(request_id), destination);
       }
-      for (const auto& [id, reporter] : batch.heard_devices)
+      for (const auto& [id, reporter] : batch.heard_devices) {
+        if (has_lost_heard_devices_) break;
         database_.execute_statement("INSERT OR REPLACE INTO heard_devices VALUES (?, ?)", id,
                                     reporter);
-      if (batch.borrowed_ids) {
+      }
+      if (batch.borrowed_ids && !has_lost_borrowed_ids_) {
         database_.execute_statement("DELETE FROM borrowed_ids");
         for (const NodeId id : *batch.borrowed_ids)
           database_.execute_statement("INSERT INTO borrowed_ids VALUES (?)", id);
@@ -98,12 +115,18 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
   } catch (const std::runtime_error& error) {
     commit_error_ = error.what();
     has_failed_ = true;
+    if (uncertain_count_before && uncertain_count_before != database_.get_uncertain_commit_count())
+      ++uncertain_batch_count_;
     return false;
   }
   has_failed_ = false;
   has_cursor_range_ = is_cursor_range_due_;
   if (!batch.messages.empty()) last_cursor_ = batch.messages.back().cursor;
   return true;
+}
+
+void SqlitePumpStore::rewrite_header() {
+  database_.execute_script(fmt::format("PRAGMA user_version = {}", kSchemaVersion));
 }
 
 void SqlitePumpStore::start_cursor_range() {
@@ -172,16 +195,20 @@ std::vector<ControllerRow> SqlitePumpStore::load_controllers() const {
 
 HeardDeviceMap SqlitePumpStore::load_heard_devices() const {
   HeardDeviceMap devices;
-  for (Query row = database_.start_query("SELECT id, reporter FROM heard_devices");
-       row.fetch_row();)
-    devices.emplace(row.get_integer<NodeId>(0), row.get_integer<NodeId>(1));
+  has_lost_heard_devices_ = !try_store_access([&] {
+    for (Query row = database_.start_query("SELECT id, reporter FROM heard_devices");
+         row.fetch_row();)
+      devices.emplace(row.get_integer<NodeId>(0), row.get_integer<NodeId>(1));
+  });
   return devices;
 }
 
 std::set<NodeId> SqlitePumpStore::load_borrowed_ids() const {
   std::set<NodeId> ids;
-  for (Query row = database_.start_query("SELECT id FROM borrowed_ids"); row.fetch_row();)
-    ids.insert(row.get_integer<NodeId>(0));
+  has_lost_borrowed_ids_ = !try_store_access([&] {
+    for (Query row = database_.start_query("SELECT id FROM borrowed_ids"); row.fetch_row();)
+      ids.insert(row.get_integer<NodeId>(0));
+  });
   return ids;
 }
 

@@ -49,8 +49,12 @@ class SqlitePumpStore final : public PumpStore {
   /// The reason for the latest failure of commit_batch().
   const std::string& get_commit_error() const { return commit_error_; }
 
-  /// Set once any statement has found a damaged page.
-  std::optional<std::string> find_damage() const { return database_.find_damage(); }
+  /// The failed batches with a new command or cancel that a power loss could have completed.
+  std::size_t get_uncertain_batch_count() const { return uncertain_batch_count_; }
+  /// True if load_heard_devices() has met a damaged page. The table is then no longer written.
+  bool has_lost_heard_devices() const { return has_lost_heard_devices_; }
+
+  std::optional<std::string> find_damage() const override { return database_.find_damage(); }
 
   /// Returns the command with this Command::request_id, or nullopt if that is empty or unknown.
   std::optional<Command> find_request(std::string_view request_id) const;
@@ -58,6 +62,8 @@ class SqlitePumpStore final : public PumpStore {
   std::optional<NodeId> find_cancel(std::string_view request_id) const;
 
  private:
+  /// Dirties one page, without changing it.
+  void rewrite_header();
   void check_available_space();
   void check_log_size(std::uintmax_t available_bytes);
   void insert_messages(const std::vector<InboxMessage>& messages);
@@ -73,6 +79,9 @@ class SqlitePumpStore final : public PumpStore {
   bool has_cursor_range_ = false;
   std::string commit_error_;
   bool has_failed_ = false;
+  std::size_t uncertain_batch_count_ = 0;
+  mutable bool has_lost_heard_devices_ = false;
+  mutable bool has_lost_borrowed_ids_ = false;
 };
 
 }  // namespace fieldmesh::station

@@ -41,7 +41,8 @@ class FaultyDisk:
     def set_capacity(self, byte_count: int) -> None:
         self.write_control_file("capacity", str(byte_count))
 
-    def fail_syncs(self, file_suffix: str, is_fatal: bool = False) -> None:
+    def fail_syncs(self, file_suffix: str, is_fatal: bool = False, skipped_count: int = 0) -> None:
+        self.write_control_file("skip_syncs", str(skipped_count))
         if is_fatal:
             self.write_control_file("kill", "")
         self.write_control_file("fail_sync", file_suffix)

@@ -102,3 +102,32 @@ def test_damaged_page_stops_no_close_and_no_request_ends_the_daemon(
     send_request("controllers")
     with pytest.raises(subprocess.TimeoutExpired):
         local_mesh.nodes[PUMP].wait(2)
+
+
+def restart_with_damaged_page(local_mesh, station, run_on_node, name):
+    """Leaves the valve of RELAY open."""
+    station.deliver_readings(b"first")
+    run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", "--wait")
+    local_mesh.stop_node(PUMP, signal.SIGTERM)
+    path = station.directory / "station.db"
+    write_bytes_at(path, find_root_offset(path, name), bytes(PAGE_BYTES))
+    local_mesh.start_nodes(PUMP)
+
+
+@pytest.mark.parametrize(
+    "name", ["heard_devices", "borrowed_ids", "inbox_pruning", "commands_by_state"]
+)
+def test_damaged_page_of_another_table_stops_no_reading(local_mesh, station, run_on_node, name):
+    restart_with_damaged_page(local_mesh, station, run_on_node, name)
+    # The report of the restart changes the stored open.
+    local_mesh.stop_node(RELAY)
+    local_mesh.start_nodes(RELAY)
+    station.deliver_readings(b"second")
+    station.deliver_readings(b"third")
+    assert local_mesh.connect_client(PUMP).read_inbox()[-2:] == [b"second", b"third"]
+
+
+def test_lockout_has_no_answer_without_the_heard_devices(local_mesh, station, run_on_node):
+    restart_with_damaged_page(local_mesh, station, run_on_node, "heard_devices")
+    result = run_on_node(PUMP, "lockout", "--sites", station.site_list_path, expected_status=1)
+    assert "heard_devices" in result.stderr

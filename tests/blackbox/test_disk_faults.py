@@ -8,7 +8,7 @@ from contextlib import closing
 
 import pytest
 from faulty_disk import MIB, FaultyDisk
-from local_mesh import LEAF, PUMP, RELAY, TIMEOUT_S, wait_until
+from local_mesh import LEAF, PUMP, RELAY, THIEF, TIMEOUT_S, wait_until
 
 
 @pytest.fixture
@@ -106,6 +106,58 @@ def test_refused_message_does_not_return_after_a_kill(local_mesh, disk):
     assert "error" in send_request(local_mesh, "send", destination=LEAF, payload="01")
     disk.restart_node()
     assert local_mesh.get_status(PUMP)["queued_message_count"] == 1
+
+
+@pytest.mark.parametrize(("node_id", "file_suffix"), [(PUMP, "-wal"), (RELAY, "flash.bin")])
+@pytest.mark.parametrize(
+    ("skipped_count", "expected_code"), [(0, "storage_failure"), (1, "outcome_unknown")]
+)
+def test_storage_failure_is_reported_only_if_the_message_cannot_return(
+    local_mesh, node_id, file_suffix, skipped_count, expected_code
+):
+    disk = FaultyDisk(local_mesh, node_id)
+    disk.start_node()
+    client = local_mesh.connect_client(node_id)
+    destination = LEAF if node_id == PUMP else PUMP
+    client.send_message(b"accepted", destination)
+    for _ in range(40):  # Each lets the node prepare a spare page, which takes syncs of its own.
+        time.sleep(0.025)
+        client.call_method("status")
+    disk.fail_syncs(file_suffix, skipped_count=skipped_count)
+    for code in (expected_code, "storage_failure"):
+        client.write_request("send", destination=destination, payload=code.encode().hex())
+        assert client.read_object()["error"]["code"] == code
+    if node_id == PUMP:
+        assert b"storage_failure" not in (disk.directory / "station.db-wal").read_bytes()
+    disk.clear_faults()
+
+
+@pytest.mark.parametrize(("is_transmitted", "delivery"), [(True, "unknown"), (False, "none")])
+def test_failed_message_says_whether_it_may_have_arrived(
+    local_mesh, station, run_on_node, is_transmitted, delivery
+):
+    pump = local_mesh.connect_client(PUMP)
+    if is_transmitted:
+        local_mesh.start_nodes(THIEF)
+        assert pump.await_message(pump.send_message(b"first", THIEF), THIEF) == "acknowledged"
+        local_mesh.stop_node(THIEF)
+    message_id = pump.send_message(b"queued", THIEF)
+    run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")
+    result = pump.call_method("await", destination=THIEF, message_id=message_id)
+    assert result == {"state": "failed", "delivery": delivery}
+
+
+def test_epoch_is_retired_after_the_flash_has_refused_an_order(local_mesh, run_on_node):
+    disk = FaultyDisk(local_mesh, RELAY)
+    disk.start_node()
+    events = local_mesh.connect_client(RELAY)
+    events.write_request("subscribe")
+    disk.fail_syncs("flash.bin")
+    run_on_node(RELAY, "submit", local_mesh.network / "rotate.order", expected_status=1)
+    assert local_mesh.get_status(RELAY)["epoch"] == 0
+    disk.clear_faults()
+    events.connection.settimeout(30)
+    assert events.read_events_until("retire")[-1]["epoch"] == 0
 
 
 def test_storage_error_lasts_until_a_write_succeeds(local_mesh, disk):

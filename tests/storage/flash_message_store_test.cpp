@@ -6,7 +6,7 @@
 namespace fieldmesh {
 namespace {
 
-static_assert(sizeof(FlashMessageStore) <= 1024 + sizeof(PumpHistory) + sizeof(RevokedPumpIds) +
+static_assert(sizeof(FlashMessageStore) <= 1056 + sizeof(PumpHistory) + sizeof(RevokedPumpIds) +
                                                kRequestTagCount * sizeof(RequestTag));
 
 /// A flash image and the model of its contents.
@@ -105,6 +105,32 @@ TEST(FlashMessageStoreTest, CorruptInboxByteLosesAtMostOneMessage) {
       }
       ASSERT_GE(count, kMessageCount - 1) << "page " << page << ", offset " << offset;
       ASSERT_TRUE(std::ranges::equal(store.get_inbox_marks(), model.marks));
+    }
+  }
+}
+
+TEST(FlashMessageStoreTest, CorruptLastMessageKeepsItsNumber) {
+  for (const auto& [action, size, region] :
+       {std::tuple{Action::kSend, kMaxPayloadBytes, kOutboxRegion},
+        {Action::kReceive, kMaxPayloadBytes, kInboxApplicationRegion},
+        {Action::kReceive, 2, kInboxControlRegion}}) {
+    auto [initial, model] = Image{};
+    FlashMessageStore initial_store(initial);
+    ASSERT_TRUE(model.apply_action(initial_store, Action::kOpenStream, 0));
+    for (std::size_t count = 1; count <= 4; ++count) {
+      const std::size_t begin =
+          std::max(kPageHeaderBytes, measure_written_bytes(initial, region.first_page));
+      ASSERT_TRUE(model.apply_action(initial_store, action, size));
+      const std::size_t end = measure_written_bytes(initial, region.first_page);
+      ASSERT_GT(end, begin);
+      for (std::size_t offset = begin; offset < end; ++offset) {
+        MemoryFlash flash = initial;
+        flash.corrupt_byte(region.first_page * kFlashPageBytes + offset,
+                           static_cast<std::uint8_t>(1U << offset % 8));
+        const FlashMessageStore store(flash);
+        ASSERT_EQ(store.get_outbox_range().end, to_sequence(model.outbox.size())) << offset;
+        ASSERT_EQ(store.get_last_inbox_cursor(), InboxCursor{model.inbox.size()}) << offset;
+      }
     }
   }
 }
@@ -232,7 +258,7 @@ RC_GTEST_PROP(FlashMessageStoreTest, MatchesModelUnderFaults, ()) {
 TEST(FlashMessageStoreTest, CorruptPageLosesOnlyItsOwnRecords) {
   Image initial = make_wrapped_image(100);
   FlashMessageStore initial_store(initial.flash);
-  for (int count = 0; count < 20; ++count) {  // Afterwards, two pages have a checkpoint.
+  for (int count = 0; count < 80; ++count) {  // Afterwards, two pages have a checkpoint.
     ASSERT_TRUE(initial.model.apply_action(initial_store, Action::kSaveValve, 20));
   }
   for (std::size_t page = 0; page < kMessageRegion.page_count; page += 3) {

@@ -277,7 +277,7 @@ INSTANTIATE_TEST_SUITE_P(Logs, MessagePageHeaderTest,
                          testing::Values(kOutboxRegion, kInboxControlRegion,
                                          kInboxApplicationRegion));
 
-TEST_P(MessagePageHeaderTest, OnlyTheOldestPageCanBeTakenForDiscarded) {
+TEST_P(MessagePageHeaderTest, OnlyAPageThatMayBeEvictedCanBeTakenForDiscarded) {
   const auto [first_page, page_count] = GetParam();
   // Each round fills the last page further, so that some rounds find it full.
   for (int round = 0; round < 20; ++round) {
@@ -293,7 +293,9 @@ TEST_P(MessagePageHeaderTest, OnlyTheOldestPageCanBeTakenForDiscarded) {
         MemoryFlash flash = initial_;
         corrupt_header(flash, page, mask);
         std::vector<LogPosition> remaining = expected;
-        if (is_oldest && mask != kLapMask && mask != kWholeMask) {
+        const bool may_be_evicted =
+            is_oldest && newest - oldest >= get_min_retained_page_count(GetParam());
+        if (may_be_evicted && mask != kLapMask && mask != kWholeMask) {
           std::erase_if(remaining, [&](LogPosition kept) { return get_page(kept) == oldest; });
         }
         ASSERT_EQ(list_positions(flash, GetParam()), remaining)
@@ -444,13 +446,46 @@ TEST(CorruptHeaderTest, KeySurvivesAPowerLossAndThenAHeaderThatLooksDiscarded) {
   }
 }
 
+/// Zeroes each header. It destroys the control log's only page, which would be recovered.
+void discard_message_pages(MemoryFlash& flash) {
+  for (const std::size_t page : list_pages(flash, true)) {
+    if (find_logical_page(flash, page, kPageHeaderBytes) == kInboxControlRegion.first_page) {
+      flash.corrupt_page(page, page);
+    } else {
+      ASSERT_TRUE(flash.write_bytes(page * kFlashPageBytes, Bytes<kFlashWordBytes>{}));
+    }
+  }
+}
+
+TEST(CorruptHeaderTest, FirstPageOfAShortLogSurvivesAnyHeader) {
+  for (const std::size_t count : {1, 18, 19, 60}) {
+    MemoryFlash initial;
+    MessageStoreModel model;
+    exchange_messages(initial, model, count);
+    for (const std::size_t page : list_pages(initial, true)) {
+      for (const HeaderMask& mask : list_misleading_masks(initial, page)) {
+        SCOPED_TRACE(testing::Message() << count << " messages, page " << page << ", mask "
+                                        << testing::PrintToString(mask));
+        MemoryFlash flash = initial;
+        corrupt_header(flash, page, mask);
+        MessageStoreModel continued = model;
+        for (const std::size_t further_count : {0, 20}) {
+          exchange_messages(flash, continued, further_count);
+          PageMap pages(flash);
+          const FlashMessageStore store(pages);
+          ASSERT_EQ(continued.find_difference(store), "");
+          ASSERT_EQ(store.get_outbox_range().oldest, SequenceNumber{0});
+        }
+      }
+    }
+  }
+}
+
 TEST(CorruptHeaderTest, DiscardedPagesDoNotReturnAfterTheirEraseFailedAtBoot) {
   MemoryFlash flash;
   MessageStoreModel lost_model;
   exchange_messages(flash, lost_model, 80);
-  for (const std::size_t page : list_pages(flash, true)) {
-    ASSERT_TRUE(flash.write_bytes(page * kFlashPageBytes, Bytes<kFlashWordBytes>{}));
-  }
+  discard_message_pages(flash);
   flash.inject_io_errors(0, kFlashPageCount);
   PageMap pages(flash);
   flash.inject_io_errors(0, 0);
@@ -465,9 +500,7 @@ TEST(CorruptHeaderTest, PagesOfTheFirstLapDoNotFollowALogThatRestartedItsNumbers
   MemoryFlash flash;
   MessageStoreModel model;
   exchange_messages(flash, model, 80);
-  for (const std::size_t page : list_pages(flash, true)) {
-    ASSERT_TRUE(flash.write_bytes(page * kFlashPageBytes, Bytes<kFlashWordBytes>{}));
-  }
+  discard_message_pages(flash);
   expect_only_new_messages(flash, 5);
 }
 

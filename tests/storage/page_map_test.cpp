@@ -67,7 +67,7 @@ MemoryFlash make_flash(std::size_t order_page_count) {
   }
   finish_maintenance(stores);
   InboxMarks marks;
-  while (!marks.full()) marks.push_back({StreamId{marks.size()}, {}});
+  while (!marks.full()) marks.push_back({{StreamId{marks.size()}, {}}});
   EXPECT_TRUE(stores.messages.save_inbox_marks(marks));
   return flash;
 }
@@ -130,7 +130,7 @@ TEST(PageMapTest, CorruptHeaderInTheMiddleOfALogLosesNoRecord) {
 
   const Stores stores(flash);
   const OutboxRange range = stores.messages.get_outbox_range();
-  EXPECT_GE(range.end - range.oldest, 1150U);
+  EXPECT_GE(range.end - range.oldest, 1240U);
   for (auto sequence = range.oldest; sequence < range.end; sequence = sequence + 1) {
     ASSERT_TRUE(stores.messages.read_outbox(sequence));
   }

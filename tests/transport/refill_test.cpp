@@ -37,12 +37,12 @@ TEST_F(RefillTest, ReportsWhatTheLogNoLongerHolds) {
   controller.restart_node();
   deliver_readings(100);
   const Disk same_boot_backup = pump.disk;
-  deliver_readings(1400);
+  deliver_readings(1500);
   for (const Disk& disk : {same_boot_backup, earlier_boot_backup, Disk{}}) {
     pump.restart_node(disk);
     run_for(10min);
     EXPECT_GT(count_lost_messages(), 200);
-    EXPECT_EQ(pump.read_numbers().size() + count_lost_messages(), 1700);
+    EXPECT_EQ(pump.read_numbers().size() + count_lost_messages(), 1800);
   }
 }
 

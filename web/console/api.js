@@ -7,6 +7,7 @@ const WRITE_TIMEOUT_MS = 25000;
 // A pump sends a close even if it cannot store it.
 const UNKNOWN_OUTCOME_CODES = [
   "unreachable", "timed_out", "connection_lost", "internal_error", "storage_failure", "unconfirmed",
+  "outcome_unknown",
 ];
 
 export class ApiError extends Error {

@@ -21,7 +21,7 @@ void run_export(const ExportOptions& options, const PumpDirectory& directory, Ou
   }
   if (error) std::cerr << "warning: without --sites, site names and replaced devices are unknown\n";
 
-  CsvExport csv(directory.open_database(), sites, options.parameters);
+  CsvExport csv(directory.open_readings(), sites, options.parameters);
   const std::uint64_t cursor_count = csv.get_remaining_cursor_count();
   ProgressBar report_progress("Exporting");
   for (std::string chunk; std::cout && !(chunk = csv.read_chunk()).empty();) {

@@ -117,6 +117,7 @@ bool KeyManager::enter_state() {
   }
   if (revocations_.has_lost_orders()) {
     // The epoch is not reported as retired, because the node may return to it.
+    if (!keys.previous.empty()) dropped_epoch_ = keys.previous[0].epoch;
     keys.previous = {};
     links_.transmitter.cancel_transmit();
   }
@@ -237,6 +238,9 @@ void KeyManager::adopt_key(const EpochKey& key) {
   generate_at_ = kNever;
   maintain_at_ = environment_.get_time() + kKeyOverlap;
   environment_.observer.on_epoch_adopted(key.epoch, key.commitment);
+  if (const auto dropped = std::exchange(dropped_epoch_, std::nullopt);
+      dropped && *dropped < key.epoch)
+    environment_.observer.on_epoch_retired(*dropped);
   listener_.handle_key_adoption();
 }
 

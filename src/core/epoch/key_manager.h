@@ -70,6 +70,8 @@ class KeyManager {
   Instant generate_at_ = kNever;
   Instant replace_at_ = kNever;
   Instant retire_at_ = kNever;
+  /// That of a key which the node has dropped below its floor, and to which it may return.
+  std::optional<Epoch> dropped_epoch_;
   Instant maintain_at_{};
   Instant shutdown_at_ = kNever;
   Environment& environment_;

@@ -69,10 +69,12 @@ void PageMap::load_newer_pages() {
   std::array<std::optional<std::uint64_t>, kNumberedRegions.size()> lowest_numbers;
   std::ranges::transform(kNumberedRegions, lowest_numbers.begin(),
                          [this](FlashRegion region) { return find_lowest_number(*this, region); });
+  PageOwners owners;
   for (std::size_t physical_page = 0; physical_page < kFlashPageCount; ++physical_page) {
     if (is_allocated_[physical_page]) continue;
     const auto page_index = find_record_owner(flash_, physical_page);
     if (!page_index) continue;
+    owners[physical_page] = static_cast<std::uint8_t>(*page_index);
     for (std::size_t index = 0; index < kNumberedRegions.size(); ++index) {
       const auto [first_page, page_count] = kNumberedRegions[index];
       if (*page_index < first_page || *page_index >= first_page + page_count) continue;
@@ -84,6 +86,32 @@ void PageMap::load_newer_pages() {
       }
     }
   }
+  for (const FlashRegion region : kNumberedRegions) load_first_page(region, owners);
+}
+
+void PageMap::load_first_page(FlashRegion region, const PageOwners& owners) {
+  const auto candidate_count = std::ranges::count_if(owners, [region](auto owner) {
+    return owner >= region.first_page && owner < region.first_page + region.page_count;
+  });
+  if (candidate_count == 0) return;
+  const RecordLog log(*this, region, /*spare_page_count=*/0);
+  const bool is_empty = log.get_end() == 0;
+  // Of a log that has lost several pages, the remaining ones may all have been discarded.
+  if (!log.may_lack_first_page() || (is_empty && candidate_count > 1)) return;
+  const std::size_t page_index =
+      region.first_page + (is_empty ? 0 : (get_page(log.get_begin()) - 1) % region.page_count);
+  if (is_mapped_[page_index]) return;
+  const auto get_number = [&](std::size_t page) {
+    return find_first_number(flash_, page, page_index);
+  };
+  std::optional<std::size_t> newest;
+  for (std::size_t page = 0; page < kFlashPageCount; ++page) {
+    if (owners[page] == page_index && (!newest || get_number(page) > get_number(*newest)))
+      newest = page;
+  }
+  if (!newest) return;
+  map_page(page_index, *newest);
+  is_stale_[*newest] = false;
 }
 
 bool PageMap::erase_stale_pages() {

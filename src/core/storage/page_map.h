@@ -30,9 +30,14 @@ class PageMap final : public Flash {
   void release_page(std::size_t page_index) override;
 
  private:
+  using PageOwners = std::array<std::optional<std::uint8_t>, kFlashPageCount>;
+
   std::size_t get_physical_address(std::size_t address) const;
   void load_pages(std::size_t end_offset);
   void load_newer_pages();
+  /// Maps the oldest page of the log in `region`, if it looks discarded but cannot be. `owners` has
+  /// the logical page of the records in each physical page that no log uses.
+  void load_first_page(FlashRegion region, const PageOwners& owners);
   [[nodiscard]] bool erase_stale_pages();
   void map_page(std::size_t page_index, std::size_t physical_page);
   void allocate_page(std::size_t page_index);

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/base/mix_bits.h"
 #include "core/storage/crc32.h"
 #include "core/storage/record_number.h"
 #include "core/wire/codec.h"
@@ -24,15 +25,31 @@ constexpr std::uint32_t kMaxPage = INT32_MAX;
 /// one page, and this many laps hold 1.5 million keys.
 constexpr std::uint32_t kMaxSearchedLapCount = 4096;
 
+/// A flag in the type byte of a record.
+constexpr std::uint8_t kHasCommitMarker = 0x80;
+
 constexpr std::uint8_t kErasedByte = 0xFF;
 constexpr Word kErasedWord{kErasedByte, kErasedByte, kErasedByte, kErasedByte};
 constexpr Word kWipedWord{};
 
 /// Covers `address`, so that a copy of a record inside a payload is not itself a record.
-Word compute_checksum(std::size_t address, RecordType type, ByteView payload) {
+Word compute_checksum(std::size_t address, std::uint8_t type_byte, ByteView payload) {
   const std::uint64_t prefix =
-      std::uint64_t{address} << 16U | std::uint64_t{to_underlying(type)} << 8U | payload.size();
+      std::uint64_t{address} << 16U | std::uint64_t{type_byte} << 8U | payload.size();
   return encode_integer<4>(compute_crc32(payload, compute_crc32(encode_integer<6>(prefix))));
+}
+
+bool is_type_byte(std::uint8_t byte) {
+  return byte % kHasCommitMarker != 0 &&
+         byte % kHasCommitMarker <= to_underlying(RecordType::kLast);
+}
+
+/// Its last two bits differ, so it is never erased or wiped.
+Word encode_marker(std::size_t address, std::uint32_t number, std::uint8_t status) {
+  Word marker =
+      encode_integer<4>((static_cast<std::uint32_t>(mix_bits(address)) + number) << 2U | 1U);
+  marker[0] = status;
+  return marker;
 }
 
 /// Returns the record at `address` if it was written for `logical_address`.
@@ -40,16 +57,15 @@ std::optional<Record> load_record(Flash& flash, std::size_t address, std::size_t
   Bytes<kRecordHeaderBytes> header;
   flash.read_bytes(address, header);
   const auto [type, size] = header;
-  if (type == 0 || type == kErasedByte || size > kMaxRecordPayloadBytes ||
-      address % kFlashPageBytes + get_record_bytes(size) > kFlashPageBytes) {
-    return std::nullopt;
-  }
-  Record record{.type = RecordType{type}};
+  if (!is_type_byte(type) || size > kMaxRecordPayloadBytes) return std::nullopt;
+  Record record{.type = static_cast<RecordType>(type % kHasCommitMarker),
+                .has_commit_marker = type >= kHasCommitMarker};
   record.payload.resize(size);
+  if (address % kFlashPageBytes + record.get_end() > kFlashPageBytes) return std::nullopt;
   flash.read_bytes(address + kRecordHeaderBytes, record.payload);
   Word checksum;
   flash.read_bytes(address + get_record_bytes(size) - checksum.size(), checksum);
-  if (checksum != compute_checksum(logical_address, record.type, record.payload)) {
+  if (checksum != compute_checksum(logical_address, type, record.payload)) {
     return std::nullopt;
   }
   return record;
@@ -86,7 +102,7 @@ std::optional<std::size_t> match_logical_page(Flash& flash, std::size_t page_ind
     const std::size_t address = page_index * kFlashPageBytes + offset;
     Bytes<1> type;
     flash.read_bytes(address, type);
-    if (type[0] == 0 || type[0] > to_underlying(RecordType::kLast)) continue;
+    if (!is_type_byte(type[0])) continue;
     for (std::size_t index = 0; index < logical_pages.page_count; ++index) {
       const std::size_t logical_page = logical_pages.first_page + index;
       if (load_record(flash, address, logical_page * kFlashPageBytes + offset)) return logical_page;
@@ -148,6 +164,7 @@ RecordLog::RecordLog(Flash& flash, FlashRegion region, std::size_t spare_page_co
     : flash_(flash), region_(region), spare_page_count_(spare_page_count) {
   load_page_headers();
   if (!has_unsupported_version_) recover_damaged_pages();
+  recover_first_page();
   first_undiscarded_page_ = first_page_;
   if (next_page_ == 0) return;
   recover_end();
@@ -159,6 +176,15 @@ RecordLog::RecordLog(Flash& flash, FlashRegion region, std::size_t spare_page_co
 }
 
 std::optional<Record> RecordLog::read_record(LogPosition position) const {
+  std::optional<Record> record = read_written_record(position);
+  if (record && record->has_commit_marker &&
+      read_word(record->get_end() - kCommitMarkerBytes) == kErasedWord) {
+    record.reset();
+  }
+  return record;
+}
+
+std::optional<Record> RecordLog::read_written_record(LogPosition position) const {
   if (position < get_begin() || position >= end_ || position % kFlashPageBytes < kPageHeaderBytes) {
     return std::nullopt;
   }
@@ -180,20 +206,72 @@ void RecordLog::read_payload(LogPosition position, std::size_t offset,
   flash_.read_bytes(get_address(position) + kRecordHeaderBytes + offset, output);
 }
 
-tl::expected<LogPosition, LogError> RecordLog::append_record(RecordType type, ByteView payload) {
+std::optional<std::uint8_t> RecordLog::read_marker_status(const Record& record,
+                                                          std::uint32_t number) const {
+  if (!record.has_commit_marker) return std::nullopt;
+  const LogPosition position = record.get_end() - kCommitMarkerBytes;
+  const Word marker = read_word(position);
+  if (marker != encode_marker(get_address(position), number, marker[0])) return std::nullopt;
+  return marker[0];
+}
+
+bool RecordLog::has_commit_marker(LogPosition position, std::uint32_t number) const {
+  for (position = std::max(position, get_begin()); position < end_; position += kFlashWordBytes) {
+    // A payload may contain the bytes of a marker.
+    if (const auto record = read_written_record(position)) {
+      position = record->get_end() - kFlashWordBytes;
+      if (!record->has_commit_marker) continue;
+    }
+    const Word word = read_word(position);
+    if (word == encode_marker(get_address(position), number, word[0])) return true;
+  }
+  return false;
+}
+
+bool RecordLog::write_marker_status(const Record& record, std::uint32_t number,
+                                    std::uint8_t status) {
+  return write_marker(record.get_end() - kCommitMarkerBytes, number, status);
+}
+
+bool RecordLog::write_marker(LogPosition position, std::uint32_t number, std::uint8_t status) {
+  const std::size_t address = get_address(position);
+  return flash_.write_bytes(address, encode_marker(address, number, status)) &&
+         flash_.sync_writes();
+}
+
+Word RecordLog::read_word(LogPosition position) const {
+  Word word;
+  flash_.read_bytes(get_address(position), word);
+  return word;
+}
+
+bool RecordLog::may_lack_first_page() const {
+  return (first_page_ != 0 || next_page_ == 0) && !has_unsupported_version_ &&
+         next_page_ - first_page_ < get_min_retained_page_count(region_);
+}
+
+tl::expected<LogPosition, LogError> RecordLog::append_record(
+    RecordType type, ByteView payload, std::optional<std::uint32_t> marker_number) {
   if (has_unsupported_version_) return tl::unexpected(LogError::kUnsupportedVersion);
   if (!wipe_failed_append()) return tl::unexpected(LogError::kIoFailure);
-  const LogPosition position = get_append_position(end_, payload.size());
+  const std::size_t size = payload.size() + (marker_number ? kCommitMarkerBytes : 0);
+  const LogPosition position = get_append_position(end_, size);
   if (get_page(position) == next_page_) {
     if (get_free_page_count() == 0) return tl::unexpected(LogError::kFull);
     if (!open_page()) return tl::unexpected(LogError::kIoFailure);
   }
-  const LogPosition record_end = position + get_record_bytes(payload.size());
-  if (!write_record(get_address(position), type, payload) || !flash_.sync_writes()) {
+  const LogPosition record_end = position + get_record_bytes(size);
+  const bool is_written =
+      write_record(get_address(position), type, payload, marker_number.has_value()) &&
+      flash_.sync_writes();
+  if (!is_written || (marker_number && !write_marker(record_end - kCommitMarkerBytes,
+                                                     *marker_number, kInitialMarkerStatus))) {
     failed_append_end_ = record_end;
+    has_failed_marker_ = is_written;
     wipe_failure_count_ = 0;
-    wipe_failed_append();  // If this fails too, maintenance and the next append retry it.
-    return tl::unexpected(LogError::kIoFailure);
+    const bool is_wiped = wipe_failed_append();  // Maintenance and the next append retry it.
+    return tl::unexpected(is_written && !is_wiped ? LogError::kOutcomeUnknown
+                                                  : LogError::kIoFailure);
   }
   end_ = record_end;
   return position;
@@ -202,8 +280,7 @@ tl::expected<LogPosition, LogError> RecordLog::append_record(RecordType type, By
 LogPosition RecordLog::find_unwiped_word(LogPosition begin, LogPosition end) const {
   for (LogPosition position = begin; position < end; position += kFlashWordBytes) {
     if (position % kFlashPageBytes < kPageHeaderBytes) continue;
-    Word word;
-    flash_.read_bytes(get_address(position), word);
+    const Word word = read_word(position);
     if (word != kErasedWord && word != kWipedWord) return position;
   }
   return end;
@@ -263,13 +340,15 @@ std::size_t RecordLog::get_address(LogPosition position) const {
          static_cast<std::size_t>(position % kFlashPageBytes);
 }
 
-bool RecordLog::write_record(std::size_t address, RecordType type, ByteView payload) {
+bool RecordLog::write_record(std::size_t address, RecordType type, ByteView payload,
+                             bool has_commit_marker) {
   ByteBuffer<get_record_bytes(kMaxRecordPayloadBytes)> bytes;
   Writer writer(bytes);
-  writer.write_u8(to_underlying(type)).write_u8(static_cast<std::uint8_t>(payload.size()));
+  const std::uint8_t type_byte = to_underlying(type) | (has_commit_marker ? kHasCommitMarker : 0);
+  writer.write_u8(type_byte).write_u8(static_cast<std::uint8_t>(payload.size()));
   writer.write_bytes(payload);
   bytes.resize(round_up_to_word(bytes.size()));
-  writer.write_bytes(compute_checksum(address, type, payload));
+  writer.write_bytes(compute_checksum(address, type_byte, payload));
   const bool is_written = flash_.write_bytes(address, bytes);
   wipe_bytes(bytes);
   return is_written;
@@ -340,6 +419,16 @@ void RecordLog::recover_only_page() {
   }
 }
 
+void RecordLog::recover_first_page() {
+  if (!may_lack_first_page()) return;
+  const std::uint32_t page = next_page_ == 0 ? 0 : first_page_ - 1;
+  const std::size_t page_index = get_page_index(page);
+  std::size_t offset = kPageHeaderBytes;
+  if (!find_page_record(flash_, page_index, page_index, offset)) return;
+  first_page_ = page;
+  next_page_ = std::max(next_page_, page + 1);
+}
+
 bool RecordLog::has_opened_next_page() const {
   const auto page_count = static_cast<std::uint32_t>(region_.page_count);
   const int score = score_page_header(next_page_);
@@ -397,7 +486,8 @@ std::optional<std::uint8_t> RecordLog::find_checksum_version(std::uint32_t page)
   flash_.read_bytes(address + kPageHeaderBytes - checksum.size(), checksum);
   for (std::uint8_t version = 1; version <= kFormatVersion; ++version) {
     const auto payload = encode_page_header(page, version);
-    if (checksum == compute_checksum(address, RecordType::kPageHeader, payload)) return version;
+    if (checksum == compute_checksum(address, to_underlying(RecordType::kPageHeader), payload))
+      return version;
   }
   return std::nullopt;
 }
@@ -413,9 +503,11 @@ void RecordLog::recover_end() {
   const LogPosition page_begin = get_page_begin(next_page_ - 1);
   end_ = page_begin +
          std::max(kPageHeaderBytes, measure_written_bytes(flash_, get_page_index(next_page_ - 1)));
-  // The last record can end in words that read as erased.
-  for (auto record = find_record(page_begin); record; record = find_record(record->get_end())) {
-    end_ = std::max(end_, record->get_end());
+  // The last record can end in words that read as erased. An unwritten commit marker must stay so.
+  for (LogPosition position = page_begin; position < end_;) {
+    const auto record = read_written_record(position);
+    position = record ? record->get_end() : position + kFlashWordBytes;
+    end_ = std::max(end_, position);
   }
 }
 
@@ -487,6 +579,11 @@ bool RecordLog::open_page() {
 
 bool RecordLog::wipe_failed_append() {
   if (failed_append_end_ == 0) return true;
+  // A marker that outlived its record would count as a lost message.
+  if (has_failed_marker_ &&
+      !wipe_range(failed_append_end_ - kCommitMarkerBytes, failed_append_end_))
+    return false;
+  has_failed_marker_ = false;
   if (!wipe_range(end_, failed_append_end_)) return false;
   end_ = std::exchange(failed_append_end_, 0);
   return true;

@@ -19,6 +19,12 @@ inline constexpr FlashRegion kInboxControlRegion{kInboxRegion.first_page, 4};
 inline constexpr FlashRegion kInboxApplicationRegion{
     kInboxRegion.first_page + kInboxControlRegion.page_count,
     kInboxRegion.page_count - kInboxControlRegion.page_count};
+/// A message log of any release discards no page unless it keeps this many. Returns 0 for the
+/// others.
+constexpr std::size_t get_min_retained_page_count(FlashRegion region) {
+  if (region.first_page < kMessageRegion.first_page) return 0;
+  return region.page_count - (region.first_page == kOutboxRegion.first_page ? 3 : 1);
+}
 /// A chunk's record ends with the low bytes of its head's position. Otherwise an abandoned order
 /// could be completed by the chunks of the one after it.
 inline constexpr std::size_t kHeadReferenceBytes = 4;
@@ -29,6 +35,10 @@ using LogPosition = std::uint64_t;
 inline constexpr std::size_t kMaxRecordPayloadBytes = 250;
 inline constexpr std::size_t kRecordHeaderBytes = 2;  // Type and payload size.
 inline constexpr std::size_t kPageHeaderBytes = 12;
+/// The word that commits a message's record. It follows the record once that is durable.
+inline constexpr std::size_t kCommitMarkerBytes = kFlashWordBytes;
+/// The value of a commit marker's status byte until RecordLog::write_marker_status().
+inline constexpr std::uint8_t kInitialMarkerStatus = 0xFF;
 inline constexpr std::size_t kPageCapacityBytes = kFlashPageBytes - kPageHeaderBytes;
 
 constexpr std::uint32_t get_page(LogPosition position) {
@@ -77,11 +87,15 @@ struct Record {
   LogPosition position = 0;
   RecordType type{};
   ByteBuffer<kMaxRecordPayloadBytes> payload;
+  bool has_commit_marker = false;
 
-  LogPosition get_end() const { return position + get_record_bytes(payload.size()); }
+  LogPosition get_end() const {
+    return position + get_record_bytes(payload.size()) +
+           (has_commit_marker ? kCommitMarkerBytes : 0);
+  }
 };
 
-enum class LogError : std::uint8_t { kFull, kIoFailure, kUnsupportedVersion };
+enum class LogError : std::uint8_t { kFull, kIoFailure, kUnsupportedVersion, kOutcomeUnknown };
 
 /// Returns the size of the shortest word-aligned prefix of a page after which all is erased.
 std::size_t measure_written_bytes(Flash& flash, std::size_t page_index);
@@ -123,10 +137,21 @@ class RecordLog {
   /// Reads part of the payload of the record at `position` without verifying its checksum.
   void read_payload(LogPosition position, std::size_t offset, MutableByteView output) const;
 
+  /// Returns the status byte of the commit marker of `record`, if it is intact and has `number`.
+  std::optional<std::uint8_t> read_marker_status(const Record& record, std::uint32_t number) const;
+  /// True if a commit marker with `number` follows `position`, even if its record is corrupt.
+  bool has_commit_marker(LogPosition position, std::uint32_t number) const;
+  /// Durably sets the status byte. Requires that read_marker_status() returns kInitialMarkerStatus.
+  [[nodiscard]] bool write_marker_status(const Record& record, std::uint32_t number,
+                                         std::uint8_t status);
+  /// True if pages before the first one must exist, or the log is empty.
+  bool may_lack_first_page() const;
+
   /// Returns once the record is durable. It erases only if no spare page is left. After a failure
-  /// the record can still appear at the next boot, unless a later append has succeeded.
-  [[nodiscard]] tl::expected<LogPosition, LogError> append_record(RecordType type,
-                                                                  ByteView payload);
+  /// the record can still appear at the next boot, unless a later append has succeeded. With
+  /// `marker_number` it gets a commit marker, and can appear only after kOutcomeUnknown.
+  [[nodiscard]] tl::expected<LogPosition, LogError> append_record(
+      RecordType type, ByteView payload, std::optional<std::uint32_t> marker_number = {});
   /// Durably zeroes the record of a failed append, if any, as the next append would.
   bool wipe_failed_append();
   /// Durably zeroes the written words in [begin, end), except page headers. Flash allows two writes
@@ -152,11 +177,19 @@ class RecordLog {
  private:
   std::size_t get_page_index(std::uint32_t page) const;
   std::size_t get_address(LogPosition position) const;
-  bool write_record(std::size_t address, RecordType type, ByteView payload);
+  bool write_record(std::size_t address, RecordType type, ByteView payload,
+                    bool has_commit_marker = false);
+  /// As read_record(), including a record whose commit marker was never written.
+  std::optional<Record> read_written_record(LogPosition position) const;
+  Bytes<kFlashWordBytes> read_word(LogPosition position) const;
+  bool write_marker(LogPosition position, std::uint32_t number, std::uint8_t status);
   void load_page_headers();
   /// Extends the log at both ends by the pages whose headers are corrupt.
   void recover_damaged_pages();
   void recover_only_page();
+  /// Adds the oldest page of a message log if it looks discarded, but the log is too short for
+  /// that.
+  void recover_first_page();
   /// Decides whether the damaged page at the index of next_page_ is that page or one of the
   /// previous lap.
   bool has_opened_next_page() const;
@@ -187,6 +220,7 @@ class RecordLog {
   std::uint32_t erased_page_count_ = 0;
   bool is_erasing_ = false;
   bool has_unsupported_version_ = false;
+  bool has_failed_marker_ = false;  // The failed append may have written its commit marker.
   LogPosition end_ = 0;
   LogPosition failed_append_end_ = 0;  // Nonzero while a failed append awaits wiping.
   unsigned wipe_failure_count_ = 0;

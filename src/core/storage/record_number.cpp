@@ -41,15 +41,20 @@ std::optional<std::uint64_t> find_number(Flash& flash, std::size_t page_index,
 
 }  // namespace
 
-std::optional<std::uint64_t> find_lowest_number(Flash& flash, FlashRegion region) {
+std::optional<std::uint64_t> find_first_number(Flash& flash, std::size_t page_index,
+                                               std::size_t logical_page) {
   // A settlement has the number of an earlier message, so discarded messages can be above it.
   const auto is_lower_bound = [](RecordType type, std::uint64_t /*number*/) {
     return type != RecordType::kOutboxSettlement;
   };
+  return find_number(flash, page_index, logical_page, is_lower_bound);
+}
+
+std::optional<std::uint64_t> find_lowest_number(Flash& flash, FlashRegion region) {
   std::optional<std::uint64_t> lowest_number;
   for (std::size_t page = region.first_page; page < region.first_page + region.page_count; ++page) {
     if (!has_intact_header(flash, page)) continue;
-    const auto number = find_number(flash, page, page, is_lower_bound);
+    const auto number = find_first_number(flash, page, page);
     if (number) lowest_number = std::min(*number, lowest_number.value_or(*number));
   }
   return lowest_number;

@@ -12,6 +12,10 @@ namespace fieldmesh {
 /// Returns the lowest record number in the pages of `region` that have an intact header.
 std::optional<std::uint64_t> find_lowest_number(Flash& flash, FlashRegion region);
 
+/// Returns the first number among the records for `logical_page` in `page_index`.
+std::optional<std::uint64_t> find_first_number(Flash& flash, std::size_t page_index,
+                                               std::size_t logical_page);
+
 /// True if `page_index` has a record for `logical_page` with a number above `lowest_number`.
 /// Without `lowest_number` only a key counts: it is wiped before its page is discarded.
 bool has_newer_record(Flash& flash, std::size_t page_index, std::size_t logical_page,

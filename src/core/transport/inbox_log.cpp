@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kSparePageCount = 1;
 /// The checkpoint is repeated at this distance, long before its page is needed again.
 constexpr std::size_t kCheckpointIntervalBytes = kFlashPageBytes;
+/// The application log keeps more pages, so its records may go this many times as far without one.
+constexpr std::size_t kApplicationIntervalFactor = 4;
 /// With two bases in a page, one corrupt record loses no other message.
 constexpr std::size_t kBaseMessageCount = 2;
 /// The record is only needed on a flash with several other corrupt records.
@@ -113,8 +115,8 @@ bool is_base_of(const std::optional<InboxMessage>& base, const InboxMessage& mes
 /// of a short command. The page's first full messages are its bases, and any one of them decodes
 /// it.
 Record encode_message(const RecordLog& log, const InboxMessage& message) {
-  LogPosition position = get_page_begin(
-      get_page(get_append_position(log.get_end(), sizeof(std::uint16_t) + message.payload.size())));
+  const std::size_t size = sizeof(std::uint16_t) + message.payload.size() + kCommitMarkerBytes;
+  LogPosition position = get_page_begin(get_page(get_append_position(log.get_end(), size)));
   for (std::size_t count = 0; count < kBaseMessageCount; ++count) {
     if (!is_base_of(scan_full_messages(log, position, log.get_end()), message)) {
       return encode_full_message(message);
@@ -167,6 +169,12 @@ std::optional<InboxMessage> find_message_after(const RecordLog& log, InboxCursor
   return find_message(log, page_begin, cursor);
 }
 
+LogPosition find_last_message_end(const RecordLog& log) {
+  LogPosition end = 0;
+  for (LogPosition position = 0; scan_messages(log, position, InboxCursor{0});) end = position;
+  return end;
+}
+
 tl::expected<LogPosition, LogError> append_record(RecordLog& log, const Record& record) {
   return log.append_record(record.type, record.payload);
 }
@@ -209,6 +217,7 @@ InboxLog::InboxLog(Flash& flash)
     checkpoint_position_ = record->position;
   }
   apply_messages_after_checkpoint();
+  skip_corrupt_cursors();
   evict_oldest_pages();
 }
 
@@ -269,8 +278,9 @@ void InboxLog::record_revoked_pump(NodeId pump_id) {
 }
 
 bool InboxLog::append_message(NodeId source, MessageId id, MessageKind kind, ByteView payload) {
-  const LogPosition distance = control_log_.get_end() - checkpoint_position_ +
-                               application_log_.get_end() - checkpointed_application_end_;
+  const LogPosition distance =
+      control_log_.get_end() - checkpoint_position_ +
+      (application_log_.get_end() - checkpointed_application_end_) / kApplicationIntervalFactor;
   if (distance > kCheckpointIntervalBytes &&
       !save_checkpoint(checkpoint_.marks, checkpoint_.valve_record, checkpoint_.pump_history)) {
     return false;
@@ -284,7 +294,9 @@ bool InboxLog::write_message(NodeId source, MessageId id, MessageKind kind, Byte
   const InboxCursor cursor{to_underlying(checkpoint_.last_cursor) + 1};
   const InboxMessage message{cursor, source, id, kind, Payload(payload)};
   RecordLog& log = kind == MessageKind::kApplication ? application_log_ : control_log_;
-  if (!append_record(log, encode_message(log, message))) return false;
+  const Record record = encode_message(log, message);
+  if (!log.append_record(record.type, record.payload, static_cast<std::uint32_t>(cursor)))
+    return false;
   apply_message(message);
   remember_request_tag(get_request_tag(message));
   return true;
@@ -324,6 +336,20 @@ void InboxLog::apply_messages_after_checkpoint() {
       apply_message(*application_message);
       application_message = scan_messages(application_log_, application_position, after);
     }
+  }
+}
+
+void InboxLog::skip_corrupt_cursors() {
+  const LogPosition control_end = find_last_message_end(control_log_);
+  const LogPosition application_end = find_last_message_end(application_log_);
+  while (true) {
+    const InboxCursor cursor{to_underlying(checkpoint_.last_cursor) + 1};
+    const auto number = static_cast<std::uint32_t>(cursor);
+    if (!control_log_.has_commit_marker(control_end, number) &&
+        !application_log_.has_commit_marker(application_end, number)) {
+      return;
+    }
+    checkpoint_.last_cursor = cursor;
   }
 }
 

@@ -56,6 +56,8 @@ class InboxLog {
   /// Separate from append_message(), so that its 1 KiB of stack is free during an eviction.
   bool write_message(NodeId source, MessageId id, MessageKind kind, ByteView payload);
   void apply_messages_after_checkpoint();
+  /// Keeps the cursors of corrupt messages at the end unused, so that a reader sees them missing.
+  void skip_corrupt_cursors();
   void apply_message(const InboxMessage& message);
   /// Repeats the checkpoint if it is kCheckpointIntervalBytes behind the end of its log.
   bool refresh_checkpoint();

@@ -82,14 +82,17 @@ class MessageStore {
   /// The share of the outbox that queued messages take. Does not read flash.
   virtual std::uint8_t get_outbox_percent() const = 0;
   /// Appends the message {stream, get_outbox_range().end}. It may evict the oldest settled
-  /// messages, never a queued one or its predecessor. The error is kOutboxFull or kStorageFailure.
+  /// messages, never a queued one or its predecessor. The error is kOutboxFull, kStorageFailure, or
+  /// kOutcomeUnknown if the next boot may find the message.
   [[nodiscard]] virtual tl::expected<MessageId, SendError> append_outbox(StreamId stream,
                                                                          MessageKind kind,
                                                                          ByteView payload,
                                                                          SendTime send_time) = 0;
   /// Returns nullopt if `sequence` is out of range or its record is corrupt.
   virtual std::optional<OutboxMessage> read_outbox(SequenceNumber sequence) const = 0;
-  /// Gives the first queued message its final `state`, even when the outbox is full.
+  /// Gives the first queued message its final `state`, even when the outbox is full. kFailed for a
+  /// corrupt message also settles the corrupt ones after it. After a failure, the next boot may
+  /// find the message settled.
   [[nodiscard]] virtual bool settle_outbox(MessageState state, PumpTime boot_time) = 0;
 
   virtual const InboxMarks& get_inbox_marks() const = 0;

@@ -31,7 +31,7 @@ tl::expected<MessageId, SendError> Outbox::append_message(MessageKind kind, Byte
     if (std::exchange(last_append_time_, now) != now) fresh_begin_ = id->sequence;
     stored_origin_ = clock_origin_;
     if (id->sequence == head_.sequence) head_ = *id;
-  } else if (id.error() == SendError::kStorageFailure) {
+  } else if (id.error() != SendError::kOutboxFull) {
     // The write may have reached the flash, or a backup of it, so its id must not be used again.
     start_stream();
   }
@@ -181,6 +181,9 @@ void Outbox::start_session(const SessionOffer& offer) {
   const OutboxRange range = store_.get_outbox_range();
   is_last_stored_evicted_ = last_stored.sequence < range.oldest;
   skipped_end_ = {};
+  // The first messages of this disk are corrupt, and only a holder counts them as lost.
+  if (!ledger_.has_holder([](NodeId /*holder*/) { return true; }))
+    ledger_.assign_range({}, range.first_queued, get_pump_id());
   const bool is_in_log = get_message_state(last_stored) != MessageState::kUnknown;
   seek_to(is_in_log ? std::min(last_stored.sequence + 1, range.first_queued) : range.oldest);
 }

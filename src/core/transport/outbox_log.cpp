@@ -6,9 +6,13 @@ namespace fieldmesh {
 namespace {
 
 constexpr std::size_t kSparePageCount = 1;
-/// Messages leave these pages free for settlements. A settlement is smaller than any message, so
-/// settling the messages of the oldest page always takes less space than it frees.
-constexpr std::size_t kReservedPageCount = 2;
+/// Messages leave this free for settlement records. One is smaller than any message, so settling
+/// the messages of the oldest page always takes less space than it frees.
+constexpr std::size_t kReservedPageCount = 1;
+static_assert(kOutboxRegion.page_count - kReservedPageCount - 1 >=
+              get_min_retained_page_count(kOutboxRegion));
+/// One message in this many has a settlement record, which gives the others their boot time.
+constexpr std::uint32_t kSettlementInterval = 64;
 /// Above any real count. It bounds the work that records with implausible numbers can cause.
 constexpr std::uint32_t kMaxMessageCount =
     kOutboxRegion.page_count * kPageCapacityBytes / get_record_bytes(sizeof(StreamId));
@@ -17,11 +21,13 @@ constexpr std::uint8_t kHasSendTime = 0x80;
 constexpr std::uint8_t kHasTimeAnchor = 0x40;
 constexpr std::uint8_t kKindCount = 4;
 
-struct Settlement {
-  SequenceNumber sequence;
-  MessageState state;
-  PumpTime boot_time;
-};
+using Settlement = OutboxLog::Settlement;
+
+/// Each status has four cleared bits, so that a torn write gives no other.
+constexpr std::uint8_t encode_marker_status(MessageState state) {
+  const unsigned bits = to_underlying(state);
+  return static_cast<std::uint8_t>(~bits << 4U | bits);
+}
 
 Record encode_settlement(const Settlement& settlement) {
   Record record{.type = RecordType::kOutboxSettlement};
@@ -76,12 +82,18 @@ std::optional<OutboxMessage> decode_message(const Record& record) {
 OutboxLog::OutboxLog(Flash& flash)
     : log_(flash, kOutboxRegion, kSparePageCount), last_indexed_page_(get_page(log_.get_begin())) {
   std::optional<SequenceNumber> oldest;
+  LogPosition last_message_end = 0;
   for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
-    if (const auto message = decode_message(*record); message && !oldest) {
-      oldest = message->id.sequence;
+    if (const auto message = decode_message(*record)) {
+      if (!oldest) oldest = message->id.sequence;
+      last_message_end = record->get_end();
     }
     index_record(*record);
   }
+  // A corrupt message at the end keeps its number, so that the pump counts it as lost.
+  while (log_.has_commit_marker(last_message_end, to_underlying(range_.end)))
+    range_.end = range_.end + 1;
+  update_summary();
   const SequenceNumber lowest{std::max(to_underlying(range_.end), kMaxMessageCount) -
                               kMaxMessageCount};
   range_.oldest = std::clamp(oldest.value_or(range_.end), lowest, range_.end);
@@ -106,54 +118,111 @@ tl::expected<MessageId, SendError> OutboxLog::append_message(StreamId stream, Me
   const MessageId id{stream, range_.end};
   Record record = encode_message(id, kind, payload, send_time);
   const bool opens_page =
-      get_append_position(log_.get_end(), record.payload.size()) != log_.get_end();
+      get_append_position(log_.get_end(), record.payload.size() + kCommitMarkerBytes) !=
+      log_.get_end();
   if (log_.get_free_page_count() < kReservedPageCount + (opens_page ? 1 : 0)) {
     return tl::unexpected(SendError::kOutboxFull);
   }
-  if (!append_record(record)) return tl::unexpected(SendError::kStorageFailure);
-  return id;
+  const auto position = append_record(record, to_underlying(id.sequence));
+  if (position) return id;
+  return tl::unexpected(position.error() == LogError::kOutcomeUnknown ? SendError::kOutcomeUnknown
+                                                                      : SendError::kStorageFailure);
 }
 
 std::optional<OutboxMessage> OutboxLog::read_message(SequenceNumber sequence) const {
-  for (auto record = seek_page(&PageSummary::end, sequence); record;
-       record = log_.find_record(record->get_end())) {
-    std::optional<OutboxMessage> message = decode_message(*record);
-    if (!message || message->id.sequence < sequence) continue;
-    if (message->id.sequence > sequence) break;
-    if (sequence < range_.first_queued) load_settlement(*message);
-    return message;
-  }
-  return std::nullopt;
+  const auto record = find_message_record(sequence);
+  std::optional<OutboxMessage> message = record ? decode_message(*record) : std::nullopt;
+  if (message && sequence < range_.first_queued) load_settlement(*record, *message);
+  return message;
 }
 
 bool OutboxLog::settle_message(MessageState state, PumpTime boot_time) {
   assert(range_.first_queued < range_.end);
-  Record record = encode_settlement({range_.first_queued, state, boot_time});
-  return append_record(record);
+  SequenceNumber sequence = range_.first_queued;
+  const auto message_record = find_message_record(sequence);
+  // One record fails a whole gap.
+  if (!message_record && state == MessageState::kFailed)
+    sequence = SequenceNumber{to_underlying(gap_.end) - 1};
+  const bool has_free_marker =
+      message_record &&
+      log_.read_marker_status(*message_record, to_underlying(sequence)) == kInitialMarkerStatus;
+  if (has_free_marker && boot_time == boot_time_ &&
+      to_underlying(sequence) % kSettlementInterval != 0)
+    return settle_in_marker(*message_record, state);
+  Record record = encode_settlement({sequence, state, boot_time});
+  const auto position = append_record(record);
+  // Failed appends have used the reserved page. The boot time of an earlier message is still true.
+  if (has_free_marker && position == tl::unexpected(LogError::kFull))
+    return settle_in_marker(*message_record, state);
+  return position.has_value();
 }
 
-bool OutboxLog::append_record(Record& record) {
-  const auto position = log_.append_record(record.type, record.payload);
+bool OutboxLog::settle_in_marker(const Record& record, MessageState state) {
+  if (!log_.write_marker_status(record, to_underlying(range_.first_queued),
+                                encode_marker_status(state)))
+    return false;
+  range_.first_queued = range_.first_queued + 1;
+  evict_settled_pages();
+  return true;
+}
+
+tl::expected<LogPosition, LogError> OutboxLog::append_record(
+    Record& record, std::optional<std::uint32_t> marker_number) {
+  const auto position = log_.append_record(record.type, record.payload, marker_number);
   if (position) {
     record.position = *position;
     index_record(record);
   }
   evict_settled_pages();  // A failed append can have opened a page too.
-  return position.has_value();
+  return position;
 }
 
 void OutboxLog::index_record(const Record& record) {
-  const auto update_summary = [this] {
-    summaries_[last_indexed_page_ % summaries_.size()] = {range_.first_queued, range_.end};
-  };
   for (; last_indexed_page_ < get_page(record.position); ++last_indexed_page_) update_summary();
   if (const auto message = decode_message(record)) {
     range_.end = message->id.sequence + 1;
+    if (read_marker_state(record, message->id.sequence) != MessageState::kQueued)
+      range_.first_queued = range_.end;
   } else if (record.type == RecordType::kOutboxSettlement) {
-    range_.first_queued = decode_settlement(record).sequence + 1;
+    const Settlement settlement = decode_settlement(record);
+    settlement_end_ = settlement.sequence + 1;
+    boot_time_ = settlement.boot_time;
+    range_.first_queued = std::max(range_.first_queued, settlement_end_);
     range_.end = std::max(range_.end, range_.first_queued);
   }
   update_summary();
+}
+
+void OutboxLog::update_summary() {
+  summaries_[last_indexed_page_ % summaries_.size()] = {settlement_end_, range_.end};
+}
+
+std::optional<Record> OutboxLog::find_message_record(SequenceNumber sequence) const {
+  if (sequence >= range_.end || (sequence >= gap_.begin && sequence < gap_.end))
+    return std::nullopt;
+  Gap gap{find_summary_value(&PageSummary::end, sequence), range_.end};
+  for (auto record = seek_page(&PageSummary::end, sequence); record;
+       record = log_.find_record(record->get_end())) {
+    const std::optional<OutboxMessage> message = decode_message(*record);
+    if (!message) continue;
+    if (message->id.sequence == sequence) return record;
+    if (message->id.sequence > sequence) {
+      gap.end = std::min(gap.end, message->id.sequence);
+      break;
+    }
+    gap.begin = message->id.sequence + 1;
+  }
+  gap_ = gap;
+  return std::nullopt;
+}
+
+MessageState OutboxLog::read_marker_state(const Record& record, SequenceNumber sequence) const {
+  const auto status = log_.read_marker_status(record, to_underlying(sequence));
+  for (const MessageState state :
+       {MessageState::kAcknowledged, MessageState::kFailed, MessageState::kUnordered}) {
+    if (status == encode_marker_status(state)) return state;
+  }
+  return MessageState::kQueued;
 }
 
 void OutboxLog::evict_settled_pages() {
@@ -179,18 +248,49 @@ std::optional<Record> OutboxLog::seek_page(SequenceNumber PageSummary::*field,
   return std::nullopt;
 }
 
-void OutboxLog::load_settlement(OutboxMessage& message) const {
-  const SequenceNumber sequence = message.id.sequence;
-  message.state = MessageState::kUnknown;
-  for (auto record = seek_page(&PageSummary::first_queued, sequence); record;
+SequenceNumber OutboxLog::find_summary_value(SequenceNumber PageSummary::*field,
+                                             SequenceNumber limit) const {
+  SequenceNumber value{};
+  for (std::uint32_t page = get_page(log_.get_begin()); page <= last_indexed_page_; ++page) {
+    const SequenceNumber next_value = summaries_[page % summaries_.size()].*field;
+    if (next_value > limit) break;
+    value = next_value;
+  }
+  return value;
+}
+
+OutboxLog::AdjacentSettlements OutboxLog::find_settlements(SequenceNumber sequence) const {
+  // The scan starts at the last page that ends with a settlement at or before `sequence`.
+  const SequenceNumber end = find_summary_value(&PageSummary::settlement_end, sequence + 1);
+  const SequenceNumber first{std::max(to_underlying(end), std::uint32_t{1}) - 1};
+  AdjacentSettlements settlements;
+  for (auto record = seek_page(&PageSummary::settlement_end, first); record;
        record = log_.find_record(record->get_end())) {
     if (record->type != RecordType::kOutboxSettlement) continue;
     const Settlement settlement = decode_settlement(*record);
-    if (settlement.sequence == sequence) {
-      message.state = settlement.state;
-      message.boot_time = settlement.boot_time;
-    }
-    if (settlement.sequence >= sequence) return;
+    (settlement.sequence <= sequence ? settlements.previous : settlements.next) = settlement;
+    if (settlement.sequence >= sequence || settlement.sequence + 1 == settlement_end_) break;
+  }
+  return settlements;
+}
+
+void OutboxLog::load_settlement(const Record& record, OutboxMessage& message) const {
+  const auto [previous, next] = find_settlements(message.id.sequence);
+  // It replaces a state in the marker, whose write had failed.
+  if (previous && previous->sequence == message.id.sequence) {
+    message.state = previous->state;
+    message.boot_time = previous->boot_time;
+    return;
+  }
+  message.state = read_marker_state(record, message.id.sequence);
+  if (message.state == MessageState::kQueued) {
+    message.state = MessageState::kUnknown;
+  } else if (previous) {
+    message.boot_time = previous->boot_time;
+  } else if (const auto later = next ? find_message_record(next->sequence) : std::nullopt) {
+    // The previous record has been evicted. A stream belongs to one boot.
+    if (StreamId{Reader(later->payload).read_u64()} == message.id.stream)
+      message.boot_time = next->boot_time;
   }
 }
 

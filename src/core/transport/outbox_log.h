@@ -1,4 +1,5 @@
-// A controller's outgoing messages, and the settlement records that give each its final state.
+// A controller's outgoing messages. The final state of each is in its commit marker, or else in a
+// settlement record.
 #pragma once
 
 #include "core/storage/record_log.h"
@@ -9,6 +10,12 @@ namespace fieldmesh {
 /// The methods behave as their counterparts in MessageStore.
 class OutboxLog {
  public:
+  struct Settlement {
+    SequenceNumber sequence;
+    MessageState state;
+    PumpTime boot_time;
+  };
+
   explicit OutboxLog(Flash& flash);
 
   OutboxRange get_range() const { return range_; }
@@ -16,32 +23,58 @@ class OutboxLog {
   [[nodiscard]] tl::expected<MessageId, SendError> append_message(StreamId stream, MessageKind kind,
                                                                   ByteView payload,
                                                                   SendTime send_time);
-  /// The state is kUnknown if the message's settlement record is corrupt.
+  /// The state is kUnknown if the message's settlement is corrupt.
   std::optional<OutboxMessage> read_message(SequenceNumber sequence) const;
   [[nodiscard]] bool settle_message(MessageState state, PumpTime boot_time);
   [[nodiscard]] bool wipe_failed_append() { return log_.wipe_failed_append(); }
   bool step_maintenance() { return log_.step_maintenance(); }
 
  private:
-  /// OutboxRange's fields as of the last record of a page.
+  /// As of the last record of a page.
   struct PageSummary {
-    SequenceNumber first_queued{};
+    SequenceNumber settlement_end{};
+    SequenceNumber end{};
+  };
+  /// The last settlement record at or before a message, and the first one after it.
+  struct AdjacentSettlements {
+    std::optional<Settlement> previous;
+    std::optional<Settlement> next;
+  };
+  /// Consecutive sequence numbers without an intact message.
+  struct Gap {
+    SequenceNumber begin{};
     SequenceNumber end{};
   };
 
-  bool append_record(Record& record);
+  tl::expected<LogPosition, LogError> append_record(
+      Record& record, std::optional<std::uint32_t> marker_number = {});
   void index_record(const Record& record);
+  void update_summary();
+  /// If there is none, `gap_` then contains `sequence`.
+  std::optional<Record> find_message_record(SequenceNumber sequence) const;
+  /// Returns kQueued unless the commit marker of `record` has a final state.
+  MessageState read_marker_state(const Record& record, SequenceNumber sequence) const;
+  bool settle_in_marker(const Record& record, MessageState state);
   void evict_settled_pages();
   /// Returns the first record of the first page whose summary has `field` above `sequence`.
   std::optional<Record> seek_page(SequenceNumber PageSummary::*field,
                                   SequenceNumber sequence) const;
-  void load_settlement(OutboxMessage& message) const;
+  /// Returns the value of `field` in the page before that of seek_page(), or 0.
+  SequenceNumber find_summary_value(SequenceNumber PageSummary::*field, SequenceNumber limit) const;
+  AdjacentSettlements find_settlements(SequenceNumber sequence) const;
+  void load_settlement(const Record& record, OutboxMessage& message) const;
 
   RecordLog log_;
   OutboxRange range_;
   /// Indexed by page sequence number, modulo the size. Valid up to last_indexed_page_.
   std::array<PageSummary, kOutboxRegion.page_count> summaries_;
   std::uint32_t last_indexed_page_;
+  /// Just after the message of the last settlement record.
+  SequenceNumber settlement_end_{};
+  /// That of the last settlement record.
+  std::optional<PumpTime> boot_time_;
+  /// Around the last number that a search has missed, so that a gap of any length costs one scan.
+  mutable Gap gap_;
 };
 
 }  // namespace fieldmesh

@@ -22,7 +22,7 @@ int get_http_status(std::string_view code) {
       {"not_connected", 503},      {"storage_failure", 503},  {"outbox_full", 503},
       {"limit_exceeded", 503},     {"timed_out", 504},        {"connection_lost", 504},
       {"no_answer", 504},          {"not_replicated", 504},   {"superseded", 409},
-      {"identity_cloned", 409},    {"moves_superseded", 409}};
+      {"identity_cloned", 409},    {"moves_superseded", 409}, {"outcome_unknown", 504}};
   const auto entry = statuses.find(code);
   return entry == statuses.end() ? 400 : entry->second;
 }

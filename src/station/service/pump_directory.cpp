@@ -45,6 +45,19 @@ Database PumpDirectory::open_database() const {
   return database;
 }
 
+Database PumpDirectory::open_readings() const {
+  Database database(get_database_path(), Database::Access::kReadOnly);
+  const int version = database.query_integer<int>("PRAGMA user_version");
+  if (version < 1 || version >= kSchemaVersion) return open_database();
+  // Temporary objects take precedence over those in the file, which stays unchanged.
+  database.execute_script(
+      "PRAGMA temp_store = MEMORY; CREATE TEMP TABLE cursor_ranges (after_cursor, cursor_offset)");
+  if (version == 1)
+    database.execute_script(
+        "CREATE TEMP VIEW inbox AS SELECT *, NULL AS sent_at_ms FROM main.inbox");
+  return database;
+}
+
 SqlitePumpStore PumpDirectory::open_store() const {
   static SystemWallClock clock;
   return {open_database(), clock};

@@ -27,6 +27,9 @@ class PumpDirectory {
   /// Both are read-only.
   Database open_database() const;
   SqlitePumpStore open_store() const;
+  /// As open_database(), for queries of readings only. It also takes an older schema, as in a
+  /// backup.
+  Database open_readings() const;
 
  private:
   Path root_;

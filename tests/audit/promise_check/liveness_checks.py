@@ -12,7 +12,7 @@ DELIVERY_DEADLINE_S = 30
 FAULT_EXTENSION_S = 60
 RECONNECTION_EXTENSION_S = 120
 SAMPLES_PER_S = 4
-MIN_OUTBOX_COUNTS = {"reading": 1150, "command": 1024}
+MIN_OUTBOX_COUNTS = {"reading": 1240, "command": 1024}
 
 
 class AdoptionChecker:

@@ -4,6 +4,7 @@
 //   capacity     The size of the disk in bytes. A write that needs a block beyond it fails.
 //   fail_sync    A sync fails for the files whose names end in this text, or for all with "*".
 //                As under Linux, their pages stay readable, and no later sync writes them.
+//   skip_syncs   This many of those syncs succeed first.
 //   kill         With it, a failed sync kills the process.
 //   durable/     Receives what each successful sync writes, for the files that exist in it.
 #include <fcntl.h>
@@ -73,6 +74,13 @@ bool begin_write(int descriptor, off_t offset, std::size_t size) {
   return true;
 }
 
+bool take_skipped_sync() {
+  int count = 0;
+  std::ifstream(get_control_path("skip_syncs")) >> count;
+  if (count > 0) std::ofstream(get_control_path("skip_syncs")) << count - 1;
+  return count > 0;
+}
+
 int sync_blocks(int descriptor) {
   const std::string name = get_file_name(descriptor);
   if (name.empty()) return 0;
@@ -80,7 +88,7 @@ int sync_blocks(int descriptor) {
   blocks.swap(get_dirty_blocks(name));
   std::string suffix;
   if (std::ifstream(get_control_path("fail_sync")) >> suffix &&
-      (suffix == "*" || name.ends_with(suffix))) {
+      (suffix == "*" || name.ends_with(suffix)) && !take_skipped_sync()) {
     if (fs::exists(get_control_path("kill"))) std::raise(SIGKILL);
     errno = EIO;
     return -1;

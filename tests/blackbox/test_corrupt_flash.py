@@ -1,0 +1,97 @@
+"""A message in a controller's damaged flash is recovered, or reported as lost."""
+
+import sqlite3
+from contextlib import closing
+
+import pytest
+from local_mesh import PUMP, RELAY, wait_until
+
+PAGE_BYTES = 4096
+PAYLOADS = [b"message %02d" % index + bytes(190) for index in range(25)]
+
+
+def damage_flash(mesh, payload, zeroes_page_header=False):
+    """Restarts the controller with a changed `payload`, or with the header of its page zeroed."""
+    mesh.stop_node(RELAY)
+    path = mesh.get_data_directory(RELAY) / "flash.bin"
+    image = bytearray(path.read_bytes())
+    offset = image.index(payload)
+    if zeroes_page_header:
+        for index in range(12):
+            image[offset - offset % PAGE_BYTES + index] = 0
+    else:
+        image[offset] ^= 0x10
+    path.write_bytes(image)
+    mesh.start_nodes(RELAY)
+
+
+def queue_readings(mesh, payloads):
+    mesh.start_nodes(RELAY)
+    controller = mesh.connect_client(RELAY)
+    for payload in payloads:
+        controller.send_message(payload)
+
+
+def deliver_last_reading(mesh):
+    """Returns the pump's earlier readings."""
+    mesh.start_nodes(PUMP)
+    controller = mesh.connect_client(RELAY)
+    assert controller.await_message(controller.send_message(b"last")) == "acknowledged"
+    return mesh.connect_client(PUMP).read_inbox()[:-1]
+
+
+def deliver_commands(mesh, payloads):
+    """Returns the controller's boot id."""
+    mesh.start_nodes(PUMP, RELAY)
+    controller, pump = mesh.connect_client(RELAY), mesh.connect_client(PUMP)
+    assert controller.await_message(controller.send_message(b"first")) == "acknowledged"
+    for payload in payloads:
+        assert pump.await_message(pump.send_message(payload, RELAY), RELAY) == "acknowledged"
+    return controller.greeting["boot"]
+
+
+def count_lost_readings(mesh):
+    uri = f"file:{mesh.get_data_directory(PUMP)}/station.db?mode=ro"
+    with closing(sqlite3.connect(uri, uri=True)) as database:
+        return database.execute("SELECT total(message_count) FROM gaps").fetchone()[0]
+
+
+@pytest.mark.parametrize(("count", "index"), [(1, 0), (3, 0), (3, 1), (3, 2), (19, 18)])
+def test_corrupt_reading_is_counted_in_a_gap(local_mesh, count, index):
+    queue_readings(local_mesh, PAYLOADS[:count])
+    damage_flash(local_mesh, PAYLOADS[index])
+    expected = [payload for payload in PAYLOADS[:count] if payload != PAYLOADS[index]]
+    assert deliver_last_reading(local_mesh) == expected
+    assert wait_until(lambda: count_lost_readings(local_mesh), timeout_s=30) == 1
+
+
+@pytest.mark.parametrize("count", [3, 25])
+def test_readings_survive_a_zeroed_header_of_the_first_page(local_mesh, count):
+    queue_readings(local_mesh, PAYLOADS[:count])
+    damage_flash(local_mesh, PAYLOADS[0], zeroes_page_header=True)
+    assert deliver_last_reading(local_mesh) == PAYLOADS[:count]
+
+
+def test_commands_survive_a_zeroed_header_of_their_only_page(local_mesh):
+    deliver_commands(local_mesh, PAYLOADS[:3])
+    damage_flash(local_mesh, PAYLOADS[0], zeroes_page_header=True)
+    assert local_mesh.connect_client(RELAY).read_inbox() == PAYLOADS[:3]
+
+
+def test_corrupt_last_command_is_reported_to_its_reader(local_mesh, run_on_node):
+    boot = deliver_commands(local_mesh, PAYLOADS[:3])
+    damage_flash(local_mesh, PAYLOADS[2])
+    client = local_mesh.connect_client(RELAY)
+    client.write_request("inbox", after=2, boot=boot, follow=True)
+    assert client.read_object()["error"]["code"] == "messages_missing"
+    assert client.call_method("inbox", after=2) == {"cursor": 3, "skipped_count": 1}
+    assert "1 message(s) before cursor 4" in run_on_node(RELAY, "inbox").stderr
+    pump = local_mesh.connect_client(PUMP)
+    assert pump.await_message(pump.send_message(b"next", RELAY), RELAY) == "acknowledged"
+    assert client.read_inbox(after=3, boot=boot) == [b"next"]
+
+
+def test_corrupt_first_command_is_reported_to_its_reader(local_mesh, run_on_node):
+    deliver_commands(local_mesh, PAYLOADS[:3])
+    damage_flash(local_mesh, PAYLOADS[0])
+    assert "1 message(s) before cursor 2" in run_on_node(RELAY, "inbox").stderr
