@@ -10,7 +10,8 @@ last table, which names its old pump.
 last one that it held. A pump also queues a new close if one fails unconfirmed, or if the controller states an
 opening that the last effective command does not explain.
 
-**Cost.** A controller that misses a table closes its valve even if that table did not move it.
+**Cost.** A controller that misses a table closes its valve, unless [the order's history](skipped-table-closes-every-valve.md)
+shows that it was not lent.
 
 **Other approaches.** The first design had the pump repeat the close at the return. That misses a close that
 the borrower accepted, which is the usual case while the owner is dead.

@@ -10,7 +10,7 @@
 **Fix.** A recovery with the node's orders continues from their version.
 
 **Cost.** An order that the lost authority signed but nobody submitted can have a higher version than the next one, so
-it must be destroyed. A move that is signed and never submitted still leaves a gap, which closes the valves once.
+it must be destroyed.
 
 The same tester found that the warning about an unsubmitted replacement advised `revoke`, which names no successor. It
 now gives the `replace` command.

@@ -117,6 +117,11 @@ SignedOrder Authority::sign_order(const NodeIdSet& ids, const AssignmentRecord& 
                          .ids = order.ids,
                          .table_version = assignments.version,
                          .table_words = table_words};
+  const std::vector<std::uint32_t> history_words = assignments.history.encode_words();
+  if (assignments.version != 0 &&
+      contents.get_word_count() + history_words.size() <= OrderLayout::kMaxWordCount) {
+    contents.history_words = history_words;
+  }
   if (const auto token_index = ledger_.get_order_token_index()) {
     contents.token = token_chain_.compute_token(*token_index);
   }

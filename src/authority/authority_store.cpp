@@ -40,7 +40,9 @@ Json encode_record(const AssignmentRecord& record) {
           {"version", record.version},
           {"skipped_version_count", record.skipped_version_count},
           {"order_ids", record.order_ids},
-          {"previous_tables", previous_tables}};
+          {"previous_tables", previous_tables},
+          {"base_version", record.history.base_version},
+          {"change_versions", record.history.change_versions}};
 }
 
 AssignmentRecord convert_record(const Json& json) {
@@ -48,6 +50,8 @@ AssignmentRecord convert_record(const Json& json) {
                           json.at("skipped_version_count"), json.at("order_ids")};
   for (const Json& table : json.value("previous_tables", Json::array()))
     record.previous_tables.push_back(parse_assignments(table));
+  record.history = {json.value("base_version", record.version),
+                    json.value("change_versions", record.history.change_versions)};
   return record;
 }
 

@@ -118,6 +118,12 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table,
     tables = assignments_.previous_tables;
     if (tables.size() == kMaxPreviousTableCount) tables.erase(tables.begin());
     tables.push_back(assignments_.table);
+    AssignmentHistory& history = next.assignments_.history;
+    history.base_version = next.assignments_.version;
+    if (assignments_.skipped_version_count == 0) {
+      history = assignments_.history;
+      history.record_table(assignments_.table, table, next.assignments_.version);
+    }
     if (next.token_index_ == token_index_) next.advance_token_index();
   }
   next.assignments_.order_ids = listed_ids;
@@ -183,7 +189,8 @@ void OrderLedger::merge_order(const OrderHead& head, ByteView order) {
   if (head.table_id.version == 0 || head.table_id.version < assignments_.version) return;
   assignments_ = {.table = read_assignments(StoredOrder(head, order)),
                   .version = head.table_id.version,
-                  .order_ids = std::move(ids)};
+                  .order_ids = std::move(ids),
+                  .history = {.base_version = head.table_id.version}};
 }
 
 void OrderLedger::merge_revocation(const NodeIdSet& ids) {

@@ -9,8 +9,8 @@
 #include <set>
 #include <vector>
 
+#include "authority/assignment_history.h"
 #include "core/base/types.h"
-#include "host/assignment_map.h"
 #include "host/result.h"
 
 namespace fieldmesh {
@@ -28,6 +28,7 @@ struct AssignmentRecord {
   NodeIdSet order_ids;
   /// The last tables before it, oldest first, so that its order can be signed again or withdrawn.
   std::vector<AssignmentMap> previous_tables;
+  AssignmentHistory history;
 };
 
 class OrderLedger {

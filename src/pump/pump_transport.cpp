@@ -75,7 +75,8 @@ void PumpTransport::handle_state_change() {
   for (auto& [controller, session] : sessions_) {
     session.get_sender().handle_state_change();
     const bool is_moved = is_moved_away(controller);
-    const bool has_missed_table = table.may_skip_table(previous_table);
+    const bool has_missed_table = context_.revocations.may_have_missed_move(
+        previous_table, controller, get_provisioned_pump(controller));
     if (is_moved || has_missed_table) session.record_valve_doubt();
     if (has_missed_table && has_queued_command(controller)) {
       if (get_provisioned_pump(controller) == kNoNode) loans_.record_possible_loan();

@@ -29,14 +29,3 @@ def test_copied_authority_ends_no_move_that_it_does_not_know(local_mesh, sign_mo
     run_on_node(PUMP, "submit", sign_move("2 --back --authority copy"))
     if not local_mesh.connect_client(PUMP).call_method("revocations")["assignments"]:
         raise KnownIssueError("the move of controller 3 has ended")
-
-
-@mark_known_issue("a controller cannot tell what a table that it has missed contained")
-def test_unsubmitted_move_closes_no_other_valve(local_mesh, sign_move, run_on_node):
-    run_on_node(RELAY, "send", "--wait", "before the move")
-    run_on_node(PUMP, "valve", "open", RELAY, "--duration", "1h", "--wait")
-    sign_move("3 --to 9")
-    run_on_node(PUMP, "submit", sign_move("3 --back"))
-    run_on_node(RELAY, "send", "--wait", "after the move")
-    if not local_mesh.connect_client(RELAY).call_method("valve_state")["open"]:
-        raise KnownIssueError("the valve has closed")

@@ -175,6 +175,24 @@ TEST_F(ValveSafetyTest, MovesOfOtherControllersLeaveTheValveOpen) {
   EXPECT_TRUE(controller.is_valve_open);
 }
 
+TEST_F(ValveSafetyTest, SkippedLoanOfOtherControllersLeavesTheValveAndItsCommands) {
+  open_valve(1h);
+  run_for(5s);
+  path.settings.is_reachable = false;
+  const MessageId open_id = open_valve(2h);
+  sign_table({{NodeId{50}, kBorrowerId}});
+  sign_table({{kBorrowerId, NodeId{60}}});
+  const SignedOrder order = sign_table({{NodeId{51}, kBorrowerId}});
+  pump.apply_order(order);
+  controller.apply_order(order);
+  run_for(1s);
+  EXPECT_TRUE(controller.is_valve_open);
+  path.settings.is_reachable = true;
+  run_for(1min);
+  EXPECT_EQ(get_status(open_id).state, ValveCommandState::kApplied);
+  EXPECT_EQ(get_position(), ValvePosition::kOpen);
+}
+
 TEST_F(ValveSafetyTest, PumpClosesAValveThatItsDiskCannotExplain) {
   const Disk image = pump.disk;
   path.settings.drop_filter = drop_upward;

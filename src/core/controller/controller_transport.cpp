@@ -87,7 +87,9 @@ void ControllerTransport::apply_assignment() {
       context_.revocations.resolve_pump(context_.identity.get_id(), context_.identity.pump_id);
   const AssignmentTableId table = context_.revocations.get_state().assignments.get_table_in_force();
   // A table that the controller never held may have lent it to a pump that accepted a close.
-  const bool has_missed_table = table.may_skip_table(std::exchange(assignment_table_, table));
+  const bool has_missed_table = context_.revocations.may_have_missed_move(
+      std::exchange(assignment_table_, table), context_.identity.get_id(),
+      context_.identity.pump_id);
   if (context_.pump_id == pump_id) {
     if (!has_missed_table) return;
     valve_.abandon_opening();

@@ -3,6 +3,8 @@
 // controllers. An order carries the whole table, and the highest version replaces all others.
 //
 // A table is encoded in 3-byte words, as one group for each pump: pump id, count, ascending ids.
+// Its history may follow as a group with pump id 0: a base version, and the ascending ids whose
+// entries may have changed a controller's pump and back since that version.
 #pragma once
 
 #include <compare>

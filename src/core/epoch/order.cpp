@@ -5,6 +5,7 @@
 namespace fieldmesh {
 namespace {
 
+constexpr std::uint8_t kHistoryOrderVersion = 3;
 constexpr std::uint8_t kOrderVersion = 2;
 constexpr std::uint8_t kTokenlessOrderVersion = 1;
 constexpr std::string_view kSignatureLabel = "fieldmesh order:";
@@ -58,16 +59,18 @@ Bytes<4> compute_table_hash(Crypto& crypto, std::span<const std::uint32_t> words
 }
 
 std::uint32_t get_word(const OrderContents& contents, std::size_t index) {
-  const std::size_t id_count = contents.ids.size();
-  return index < id_count ? to_underlying(contents.ids[index])
-                          : contents.table_words[index - id_count];
+  if (index < contents.ids.size()) return to_underlying(contents.ids[index]);
+  index -= contents.ids.size();
+  const std::size_t table_size = contents.table_words.size();
+  return index < table_size ? contents.table_words[index]
+                            : contents.history_words[index - table_size];
 }
 
 void write_header(Crypto& crypto, OrderChunk& chunk, const OrderContents& contents) {
   const bool has_table = contents.table_version != 0;
   const OrderToken token = contents.token.value_or(OrderToken{});
   Writer(chunk)
-      .write_u8(kOrderVersion)
+      .write_u8(contents.history_words.empty() ? kOrderVersion : kHistoryOrderVersion)
       .write_u24(contents.rotation_count)
       .write_u16(static_cast<std::uint16_t>(contents.ids.size() | (has_table ? kTableFlag : 0)))
       .write_u16(token.index)
@@ -76,7 +79,7 @@ void write_header(Crypto& crypto, OrderChunk& chunk, const OrderContents& conten
   Writer(chunk)
       .write_u16(contents.table_version)
       .write_bytes(compute_table_hash(crypto, contents.table_words))
-      .write_u16(static_cast<std::uint16_t>(contents.table_words.size()));
+      .write_u16(static_cast<std::uint16_t>(contents.get_word_count() - contents.ids.size()));
 }
 
 /// Parses the head at the start of `bytes` and ignores what follows it.
@@ -123,11 +126,11 @@ tl::expected<OrderHeader, OrderError> parse_order_header(ByteView bytes) {
   if (bytes.empty()) return tl::unexpected(OrderError::kTruncated);
   Reader reader(bytes);
   const std::uint8_t version = reader.read_u8();
-  if (version != kOrderVersion && version != kTokenlessOrderVersion) {
+  if (version < kTokenlessOrderVersion || version > kHistoryOrderVersion) {
     return tl::unexpected(OrderError::kUnsupportedVersion);
   }
   OrderHeader header{.rotation_count = reader.read_u24(), .id_count = reader.read_u16()};
-  if (version == kOrderVersion) {
+  if (version != kTokenlessOrderVersion) {
     const OrderToken token{reader.read_u16(), reader.read_array<OrderToken::Value>()};
     if (token.index != 0) header.token = token;
     if ((header.id_count & kTableFlag) != 0) {
@@ -215,7 +218,7 @@ tl::expected<ByteView, OrderError> ChunkVerifier::verify_chunk(Crypto& crypto, B
 
 void encode_order(Crypto& crypto, const RootSigner& signer, const OrderContents& contents,
                   MutableByteView output) {
-  std::size_t end_index = contents.ids.size() + contents.table_words.size();
+  std::size_t end_index = contents.get_word_count();
   const OrderLayout layout = contents.get_layout();
   assert(output.size() == layout.get_total_size());
 

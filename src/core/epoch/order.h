@@ -12,7 +12,8 @@
 //
 // Words have 3 bytes each: first the ids, strictly ascending, then the table. The top bit of the id
 // count announces the table. The last chunk has no next hash.
-// The header of version 1 ends after the id count.
+// The header of version 1 ends after the id count. Version 3 differs from 2 only by a table's
+// history, which the word count includes and the hash does not.
 #pragma once
 
 #include <algorithm>
@@ -199,10 +200,13 @@ struct OrderContents {
   std::optional<OrderToken> token;
   std::uint16_t table_version = 0;  // 0 if there is no assignment table.
   std::span<const std::uint32_t> table_words;
+  std::span<const std::uint32_t> history_words;
 
+  std::size_t get_word_count() const {
+    return ids.size() + table_words.size() + history_words.size();
+  }
   OrderLayout get_layout() const {
-    return OrderLayout(ids.size() + table_words.size(), table_version == 0
-                                                            ? OrderLayout::kHeaderBytes
+    return OrderLayout(get_word_count(), table_version == 0 ? OrderLayout::kHeaderBytes
                                                             : OrderLayout::kMaxHeaderBytes);
   }
 };

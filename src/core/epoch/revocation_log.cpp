@@ -188,6 +188,13 @@ NodeId RevocationLog::resolve_pump(NodeId controller, NodeId provisioned_pump) c
                             [&](NodeId id) { return order->find_assignment(id); });
 }
 
+bool RevocationLog::may_have_missed_move(AssignmentTableId previous, NodeId controller,
+                                         NodeId provisioned_pump) const {
+  if (!state_.assignments.get_table_in_force().may_skip_table(previous)) return false;
+  const std::optional<StoredOrder> order = find_assignment_order();
+  return !order || order->may_have_moved_since(previous.version, controller, provisioned_pump);
+}
+
 RevocationState RevocationLog::preview_state(const OrderHead& head) const {
   assert(head.chunk_count == 1);
   const StoredOrder order(head, head.bytes);

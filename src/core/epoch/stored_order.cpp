@@ -71,6 +71,11 @@ bool StoredOrder::contains_id(const EncodedId& id) const {
 }
 
 std::optional<AssignmentGroup> StoredOrder::read_group(std::size_t word_index) const {
+  const std::optional<AssignmentGroup> group = read_any_group(word_index);
+  return group && group->pump_id != kNoNode ? group : std::nullopt;
+}
+
+std::optional<AssignmentGroup> StoredOrder::read_any_group(std::size_t word_index) const {
   const std::size_t word_count = header_.id_count + header_.table_word_count;
   const std::size_t begin_index = word_index + 2;
   if (begin_index > word_count) return std::nullopt;
@@ -79,13 +84,37 @@ std::optional<AssignmentGroup> StoredOrder::read_group(std::size_t word_index) c
                          std::min(begin_index + id_count, word_count)};
 }
 
-std::optional<NodeId> StoredOrder::find_assignment(NodeId id) const {
+bool StoredOrder::is_in_group(const AssignmentGroup& group, NodeId id) const {
   const EncodedId encoded_id = encode_node_id(id);
+  const std::size_t index = find_upper_bound(encoded_id, group.begin_index, group.end_index);
+  return index != group.begin_index && read_id(index - 1) == encoded_id;
+}
+
+std::optional<NodeId> StoredOrder::find_assignment(NodeId id) const {
   for (auto group = read_group(get_id_count()); group; group = read_group(group->end_index)) {
-    const std::size_t index = find_upper_bound(encoded_id, group->begin_index, group->end_index);
-    if (index != group->begin_index && read_id(index - 1) == encoded_id) return group->pump_id;
+    if (is_in_group(*group, id)) return group->pump_id;
   }
   return std::nullopt;
+}
+
+bool StoredOrder::may_have_moved_since(std::uint16_t version, NodeId controller,
+                                       NodeId provisioned_pump) const {
+  std::optional<AssignmentGroup> history = read_any_group(get_id_count());
+  while (history && history->pump_id != kNoNode) history = read_any_group(history->end_index);
+  if (!history || history->begin_index == history->end_index) return true;
+  const std::uint32_t base_version = Reader(read_id(history->begin_index++)).read_u24();
+  if (version < base_version || version >= get_table_id().version) return true;
+  if (provisioned_pump == kNoNode) return history->begin_index != history->end_index;
+
+  bool has_changed = false;
+  const auto find_entry = [&](NodeId id) {
+    has_changed |= is_in_group(*history, id);
+    return find_assignment(id);
+  };
+  follow_assignments(controller, provisioned_pump, find_entry);
+  // A table without the controller's own entry has followed that of its pump.
+  follow_assignments(provisioned_pump, provisioned_pump, find_entry);
+  return has_changed;
 }
 
 bool StoredOrder::covers_order(const StoredOrder& other) const {

@@ -49,6 +49,11 @@ class StoredOrder {
   std::optional<AssignmentGroup> read_group(std::size_t word_index) const;
   /// Returns the table's entry for `id`.
   std::optional<NodeId> find_assignment(NodeId id) const;
+  /// False if the table's history shows that no table after `version` has given `controller`
+  /// another pump than both that table and this one do. `provisioned_pump` is kNoNode if it is
+  /// unknown.
+  bool may_have_moved_since(std::uint16_t version, NodeId controller,
+                            NodeId provisioned_pump) const;
   /// True if `other` adds nothing to this order.
   bool covers_order(const StoredOrder& other) const;
 
@@ -62,6 +67,9 @@ class StoredOrder {
  private:
   OrderLayout get_layout() const { return header_.get_layout(); }
   std::size_t find_upper_bound(const EncodedId& id, std::size_t low, std::size_t high) const;
+  /// As read_group(), but also returns the history.
+  std::optional<AssignmentGroup> read_any_group(std::size_t word_index) const;
+  bool is_in_group(const AssignmentGroup& group, NodeId id) const;
   std::size_t get_payload_bytes(std::size_t chunk_index) const;
   LogPosition get_chunk_position(std::size_t chunk_index) const;
 

@@ -1,0 +1,40 @@
+#include "authority/assignment_history.h"
+
+#include <set>
+
+namespace fieldmesh {
+namespace {
+
+constexpr int kMaxVersionCount = 8;
+/// Adds at most one chunk to an order.
+constexpr std::size_t kMaxIdCount = 63;
+
+}  // namespace
+
+void AssignmentHistory::record_table(const AssignmentMap& previous, const AssignmentMap& table,
+                                     std::uint16_t version) {
+  for (const auto& [id, pump] : previous) {
+    const auto entry = table.find(id);
+    if (entry == table.end() || entry->second != pump) change_versions[id] = version;
+  }
+  std::set<NodeId> destinations;
+  for (const auto& [id, pump] : table) destinations.insert(pump);
+  // A new entry undoes a move only as part of a chain.
+  for (const auto& [id, pump] : table) {
+    if (!previous.contains(id) && (destinations.contains(id) || table.contains(pump)))
+      change_versions[id] = version;
+  }
+  while (version - base_version > kMaxVersionCount || change_versions.size() > kMaxIdCount) {
+    ++base_version;
+    std::erase_if(change_versions, [&](const auto& entry) { return entry.second <= base_version; });
+  }
+}
+
+std::vector<std::uint32_t> AssignmentHistory::encode_words() const {
+  std::vector<std::uint32_t> words{
+      to_underlying(kNoNode), static_cast<std::uint32_t>(1 + change_versions.size()), base_version};
+  for (const auto& [id, version] : change_versions) words.push_back(to_underlying(id));
+  return words;
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,22 @@
+// What an order tells a node about the assignment tables that it may have skipped. Without it, the
+// node has to assume that one of them has lent it to another pump.
+#pragma once
+
+#include "host/assignment_map.h"
+
+namespace fieldmesh {
+
+struct AssignmentHistory {
+  /// Every table after this version is recorded.
+  std::uint16_t base_version = 0;
+  /// For each id, the last version whose change of its entry may have undone a move.
+  std::map<NodeId, std::uint16_t> change_versions;
+
+  /// Records that `table`, of `version`, follows `previous`. Forgets the oldest changes.
+  void record_table(const AssignmentMap& previous, const AssignmentMap& table,
+                    std::uint16_t version);
+  /// Returns OrderContents::history_words.
+  std::vector<std::uint32_t> encode_words() const;
+};
+
+}  // namespace fieldmesh
