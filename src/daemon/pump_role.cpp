@@ -1,5 +1,7 @@
 #include "daemon/pump_role.h"
 
+#include <spdlog/spdlog.h>
+
 #include "daemon/command_order.h"
 #include "daemon/database_origin.h"
 #include "daemon/farm_records.h"
@@ -254,12 +256,17 @@ class PumpRole final : public NodeRole {
     for (const ControllerStatus& controller : node_.list_controllers()) {
       if (!controller.is_moved_away) ids.insert(controller.id);
     }
-    for (const Command& command : store_.load_queued_commands()) {
-      // A close of all valves must withdraw every open, even one for a controller never heard.
-      if (command.kind == MessageKind::kValve &&
-          make_valve_status(command).command.action == ValveAction::kOpen) {
-        ids.insert(command.destination);
+    try {
+      for (const Command& command : store_.load_queued_commands()) {
+        // A close of all valves must withdraw every open, even one for a controller never heard.
+        if (command.kind == MessageKind::kValve &&
+            make_valve_status(command).command.action == ValveAction::kOpen) {
+          ids.insert(command.destination);
+        }
       }
+    } catch (const StoreError& error) {
+      // An unreadable disk must not prevent the close of the other valves.
+      spdlog::warn("cannot list the queued opens: {}", error.what());
     }
     ids.erase(ids.begin(), ids.upper_bound(after));
     while (ids.size() > kControllerPageSize) ids.erase(std::prev(ids.end()));

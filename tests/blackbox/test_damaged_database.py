@@ -131,3 +131,14 @@ def test_lockout_has_no_answer_without_the_heard_devices(local_mesh, station, ru
     restart_with_damaged_page(local_mesh, station, run_on_node, "heard_devices")
     result = run_on_node(PUMP, "lockout", "--sites", station.site_list_path, expected_status=1)
     assert "heard_devices" in result.stderr
+
+
+def test_close_of_all_valves_needs_no_readable_queue(local_mesh, station, run_on_node):
+    station.deliver_readings(b"first")
+    run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", "--wait")
+    # Another connection's commit also empties the daemon's page cache.
+    station.execute_sql("station.db", "ALTER TABLE commands RENAME TO unreadable_commands")
+    arguments = ("valve", "close", "--all", "--sites", station.site_list_path)
+    run_on_node(PUMP, *arguments, expected_status=1)
+    controller = local_mesh.connect_client(RELAY)
+    wait_until(lambda: not controller.call_method("valve_state")["open"])
