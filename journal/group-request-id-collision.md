@@ -9,6 +9,7 @@ answered as a duplicate, and the valve stayed open.
 
 **Fix.** The separator is the control character U+001F, and is documented.
 
-**Cost.** A group's command from before the upgrade is not recognised when it is repeated after it.
+**Second attempt.** A further test found that a block's open from before the upgrade then ran twice when it was repeated
+after it. The migration now gives those ids an alias (`RecognizesTheRetryOfAGroupMember` in `tests/station/migration_test.cpp`).
 
 **Test.** `test_single_id_never_equals_that_of_a_group_member` in `tests/blackbox/test_group_coverage.py`.

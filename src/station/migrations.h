@@ -115,6 +115,18 @@ CREATE TABLE cancel_requests (
 
 -- The devices that other pumps have reported. `reporter` is `id` for a pump, and 0 if unknown.
 CREATE TABLE heard_devices (id INTEGER PRIMARY KEY, reporter INTEGER NOT NULL) STRICT;
+
+-- The last pruned reading of each source. Source 0 stands for those that earlier versions pruned.
+CREATE TABLE pruned_sources (source INTEGER PRIMARY KEY, last_cursor INTEGER NOT NULL) STRICT;
+INSERT INTO pruned_sources SELECT 0, last_pruned_cursor FROM inbox_pruning;
+
+-- Until this version, a slash joined a group's request id to the controller's id.
+CREATE TABLE request_aliases (alias BLOB PRIMARY KEY, request_id BLOB NOT NULL) STRICT, WITHOUT ROWID;
+INSERT OR IGNORE INTO request_aliases
+  SELECT CAST(substr(request_id, 1, length(request_id) - length(destination) - 1)
+              || char(31) || destination AS BLOB), request_id
+  FROM commands
+  WHERE kind = 1 AND substr(request_id, -length(destination) - 1) = CAST('/' || destination AS BLOB);
 )sql";
 
 /// The script at index N migrates version N to version N + 1.

@@ -257,7 +257,10 @@ std::optional<Command> SqlitePumpStore::find_command(NodeId destination, Message
 }
 
 std::optional<Command> SqlitePumpStore::find_request(std::string_view request_id) const {
-  const auto commands = select_commands(database_, "WHERE request_id = ?", to_bytes(request_id));
+  const auto commands = select_commands(
+      database_,
+      "WHERE request_id IN (?1, (SELECT request_id FROM request_aliases WHERE alias = ?1))",
+      to_bytes(request_id));
   if (commands.empty()) return std::nullopt;
   return commands.front();
 }
@@ -298,8 +301,19 @@ Result<std::size_t> SqlitePumpStore::prune_inbox(InboxCursor last, std::uint32_t
           "UPDATE inbox_pruning SET last_pruned_cursor = min(?1, last_pruned_cursor + ?2) "
           "WHERE last_pruned_cursor < ?1",
           std::min(last, last_cursor_), max_count);
+      std::map<NodeId, InboxCursor> last_cursors;
+      for (Query row = database_.start_query(
+               "SELECT source, cursor FROM inbox WHERE kind != ? AND "
+               "cursor <= (SELECT last_pruned_cursor FROM inbox_pruning) ORDER BY cursor",
+               MessageKind::kValve);
+           row.fetch_row();) {
+        last_cursors[row.get_integer<NodeId>(0)] = row.get_integer<InboxCursor>(1);
+      }
       deleted_count = database_.execute_statement(
           "DELETE FROM inbox WHERE cursor <= (SELECT last_pruned_cursor FROM inbox_pruning)");
+      // On a full disk, these rows need the pages that the deletion has freed.
+      for (const auto& [source, cursor] : last_cursors)
+        database_.execute_statement("REPLACE INTO pruned_sources VALUES (?, ?)", source, cursor);
       database_.execute_statement(
           "DELETE FROM inbox_minutes WHERE first_cursor < (SELECT max(first_cursor) "
           "FROM inbox_minutes, inbox_pruning WHERE first_cursor <= last_pruned_cursor + 1)");

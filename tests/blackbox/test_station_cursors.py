@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from local_mesh import PUMP, find_free_port, wait_until
+from local_mesh import LEAF, PUMP, RELAY, find_free_port, wait_until
 from test_station_data import parse_csv, start_export
 
 
@@ -86,6 +86,18 @@ def test_pruned_and_future_cursors_are_refused(station):
     assert "after=5" in station.run_command("export", "--after=4", expected_status=1).stderr
     for cursor in (0, 5):
         assert [entry["cursor"] for entry in read_pages(station, cursor)] == [6, 7, 8, 9, 10]
+
+
+def test_cursor_of_a_site_is_refused_only_if_its_own_readings_are_pruned(station):
+    station.insert_old_readings(10)
+    station.execute_sql("station.db", f"UPDATE inbox SET source = {LEAF} WHERE cursor IN (2, 9)")
+    station.start_server()
+    station.run_command("prune", "--before=2020-01-01T00:00:06Z", "--yes")
+    (reading,) = station.get_json(f"readings?site={LEAF}&after=2")["readings"]
+    assert reading["cursor"] == 9
+    assert len(parse_csv(station.run_command("export", "--site", LEAF, "--after=2").stdout)) == 1
+    for query in (f"site={LEAF}&after=1", f"site={RELAY}&after=2"):
+        assert station.get_json(f"readings?{query}", 400)["error"]["code"] == "cursor_pruned"
 
 
 def test_retention_without_the_broker_options_keeps_unpublished_readings(station):

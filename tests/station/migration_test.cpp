@@ -30,6 +30,16 @@ TEST_F(MigrationTest, KeepsTheRowsOfVersion1) {
   EXPECT_TRUE(store->commit_batch({.messages = {make_message(2)}}));
 }
 
+TEST_F(MigrationTest, RecognizesTheRetryOfAGroupMember) {
+  Database(path, Database::Access::kReadWrite)
+      .execute_script(
+          "INSERT INTO commands VALUES (1, 17, 9, 0, 1, x'', 0, 1, 1, 0, CAST('é/x/17' AS BLOB))");
+  reopen_store();
+  EXPECT_TRUE(store->find_request("é/x/17"));
+  EXPECT_TRUE(store->find_request(std::string("é/x\x1f") + "17"));
+  EXPECT_FALSE(store->find_request(std::string("é\x1f") + "17"));
+}
+
 TEST_F(MigrationTest, FailedMigrationLeavesVersion1) {
   Database(path, Database::Access::kReadWrite)
       .execute_script("ALTER TABLE inbox ADD COLUMN sent_at_ms INTEGER");

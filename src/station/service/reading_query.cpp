@@ -120,6 +120,14 @@ void check_resume_cursor(const Database& database, const ReadingQuery& query) {
   const auto last_pruned =
       database.query_integer<InboxCursor>("SELECT last_pruned_cursor FROM inbox_pruning");
   if (query.resume_cursor.value_or(last_pruned) >= last_pruned) return;
+  bool has_pruned_reading = false;
+  for (Query row = database.start_query("SELECT source FROM pruned_sources WHERE last_cursor > ?",
+                                        *query.resume_cursor);
+       !has_pruned_reading && row.fetch_row();) {
+    const auto source = row.get_integer<NodeId>(0);
+    has_pruned_reading = !query.site || source == kNoNode || query.site->devices.contains(source);
+  }
+  if (!has_pruned_reading) return;
   throw ServiceError("cursor_pruned",
                      "{} messages after that cursor have been pruned; continue with after={}",
                      to_underlying(last_pruned) - to_underlying(*query.resume_cursor),

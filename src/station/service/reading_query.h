@@ -29,8 +29,8 @@ using QueryParameters = std::multimap<std::string, std::string>;
 ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIndex& sites,
                                  const Database& database);
 
-/// Throws ServiceError if messages after `query.resume_cursor` have been pruned. Call it after
-/// query_readings(), because pruning may run concurrently.
+/// Throws ServiceError if readings of the selected devices after `query.resume_cursor` have been
+/// pruned. Call it after query_readings(), because pruning may run concurrently.
 void check_resume_cursor(const Database& database, const ReadingQuery& query);
 
 /// Skips valve reports. Returns fewer than `max_count` readings only if no more match.
