@@ -218,7 +218,7 @@ inline constexpr Duration kKeySettlingTime = 2s;
 inline constexpr std::uint8_t kLateKeyQuota = 12;
 /// Failed signature checks, for all broadcasts and for each neighbour's answers.
 inline constexpr RateLimit kForgeryRate{2, 10s};
-/// Order requests that only unauthenticated frames justify, since the last wave or new chunk.
+/// Order requests that only unauthenticated frames justify, since the last new token or chunk.
 inline constexpr RateLimit kHintedRequestRate{8, 4min};
 /// A broadcast is suppressed once its receivers have had this many chances to hear its content.
 inline constexpr std::size_t kRedundancyConstant = 3;

@@ -44,6 +44,11 @@ void Dissemination::handle_order_broadcast(const Frame& frame) {
   const auto message = parse_order_chunk_message(frame.body);
   if (!message) return environment_.count_drop(DropReason::kMalformed);
   const ExpectedChunk& position = message->position;
+  if (!receiver_.can_check_signature(nullptr)) {
+    if (const auto head = parse_order_head(message->chunk); head && head->token)
+      tokens_.try_advance(*head->token);
+    refill_budgets();
+  }
   if (!held_head_ || !std::ranges::equal(held_head_->bytes, message->chunk)) {
     // A copy of a known forgery must neither end the wait of the held head nor count as its relay.
     const bool is_head = receiver_.classify_chunk(position) == ChunkRelation::kUnknownHead;
@@ -52,6 +57,12 @@ void Dissemination::handle_order_broadcast(const Frame& frame) {
   }
   flood.record_sender(links_.neighbors.find_session(frame.header.source), position);
   if (!held_head_) handle_new_broadcast(frame.header.source, *message);
+}
+
+void Dissemination::refill_budgets() {
+  if (!tokens_.take_advance()) return;
+  receiver_.expect_forgeries();
+  fetcher_.refill_hint_budget();
 }
 
 void Dissemination::handle_new_broadcast(NodeId sender, const OrderChunkMessage& message) {
@@ -166,6 +177,7 @@ void Dissemination::handle_key_adoption() {
 }
 
 Instant Dissemination::run_timers(Instant now) {
+  refill_budgets();
   if (now >= get_verification_time()) verify_held_head();
   ReplacementLimiter& limiter = key_manager_.get_replacement_limiter();
   if (now >= limiter.get_deadline()) {

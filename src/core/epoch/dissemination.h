@@ -45,6 +45,8 @@ class Dissemination {
   };
 
   void restore_tokens();
+  /// A new token proves that an order exists, so earlier forgeries must not keep it out.
+  void refill_budgets();
   void handle_new_broadcast(NodeId sender, const OrderChunkMessage& message);
   void hold_head(NodeId sender, const OrderChunkMessage& message, const OrderHead& head);
   void verify_held_head();

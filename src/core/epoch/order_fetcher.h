@@ -43,6 +43,7 @@ class OrderFetcher final : public FrameSource {
   void skip_order(const OrderId& order_id, bool is_covered);
   /// Ignores the rest of the answer, because the node needs its last order again from the head.
   void repeat_request();
+  void refill_hint_budget() { hint_budget_ = {}; }
   void handle_key_adoption();
   void remove_source(NeighborIndex index);
 

@@ -35,12 +35,17 @@ std::optional<OrderHead> OrderReceiver::admit_head(const OrderChunkMessage& mess
   const bool is_useful = head->chunk_count == 1 ? revocations_.proves_new_state(*head)
                                                 : may_start_partial_order(*head, source != nullptr);
   if (!is_useful) return std::nullopt;
-  if (environment_.get_time() < get_forgery_budget(source).get_available_time() ||
+  if (!can_check_signature(source) ||
       (!recent_forgeries_.empty() && std::ranges::count(recent_forgeries_, hash_head(*head)) > 0)) {
     environment_.count_drop(DropReason::kRateLimited);
     return std::nullopt;
   }
   return *head;
+}
+
+bool OrderReceiver::can_check_signature(const Neighbor* source) {
+  return (source == nullptr && forgery_credit_ > 0) ||
+         environment_.get_time() >= get_forgery_budget(source).get_available_time();
 }
 
 std::optional<OrderOutcome> OrderReceiver::merge_chunk(const OrderChunkMessage& message,

@@ -37,6 +37,8 @@ class OrderReceiver {
   /// An order's token is in use, so honest neighbours may relay a few forgeries before checking
   /// them. Those do not count against the budget.
   void expect_forgeries() { forgery_credit_ = kForgeryCredit; }
+  /// False while forgeries have used up the signature checks for `source`, or for broadcasts.
+  bool can_check_signature(const Neighbor* source);
 
   /// Counts the stored orders, and a partial one that is growing and arrives for the first time.
   /// Passing on any other would let two heads that nobody completes circulate for ever.

@@ -23,13 +23,22 @@ void TokenWindow::advance_to(const OrderToken& token) {
   std::fill(use_counts_.begin(), std::shift_right(use_counts_.begin(), use_counts_.end(), gap), 0);
 }
 
+bool TokenWindow::try_advance(const OrderToken& token) {
+  if (!newest_ || token.index <= newest_->index || token.index - newest_->index > kMaxGap ||
+      !is_predecessor(*newest_, token)) {
+    return false;
+  }
+  advance_to(token);
+  has_advanced_ = true;
+  return true;
+}
+
 bool TokenWindow::try_use_token(const OrderToken& token, std::uint8_t max_use_count) {
   if (!newest_) return false;
   const int age = newest_->index - token.index;
-  if (age < -kMaxGap || age >= kWindowSize) return false;
+  if (age >= kWindowSize) return false;
   if (age < 0) {
-    if (!is_predecessor(*newest_, token)) return false;
-    advance_to(token);
+    if (!try_advance(token)) return false;
   } else if (use_counts_[age] >= max_use_count || !is_predecessor(token, *newest_)) {
     return false;
   }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "core/identity/order_token.h"
 
@@ -37,6 +38,10 @@ class TokenWindow {
   void restore_token(const OrderToken& token);
   /// Adds a token from an order whose signature is verified.
   void add_signed_token(const OrderToken& token);
+  /// Returns true, and adds `token` without using it, if it is genuine and newer than all others.
+  bool try_advance(const OrderToken& token);
+  /// Returns true once after each advance to a token that no verified order has brought.
+  [[nodiscard]] bool take_advance() { return std::exchange(has_advanced_, false); }
   /// Returns true, once, if `token` is the wake token of a recent order.
   [[nodiscard]] bool try_use_wake_token(const OrderToken& token) {
     return token.index % 2 == 1 && try_use_token(token, 1);
@@ -56,6 +61,7 @@ class TokenWindow {
   Crypto& crypto_;
   const RootPublicKey& root_key_;
   std::optional<OrderToken> newest_;
+  bool has_advanced_ = false;
   /// Element n is for the token n before the newest.
   std::array<std::uint8_t, kWindowSize> use_counts_{};
 };
