@@ -17,6 +17,9 @@ constexpr int kBeaconChannelDelays = 4;
 /// The beacons of 1,000 nodes then take a tenth of the control channel.
 constexpr Duration kVeryDenseBeaconDelay = 200s;
 constexpr int kVeryDenseBackoffFactor = 16;
+/// In a dense layout, each such step of the channel delay adds one unit to the backoff of data. The
+/// retries of an overloaded pump's packets would otherwise starve keys and other pumps' traffic.
+constexpr Duration kDataBackoffDelayStep = 700ms;
 /// Divided by the squared density level, the probability of a response: 4 of 120 nodes respond.
 constexpr unsigned kResponseWeight = 200;
 
@@ -115,6 +118,8 @@ Duration TransmitScheduler::draw_backoff_unit(TrafficClass traffic_class, Transm
     unit *= kVeryDenseBackoffFactor;
   } else {
     unit /= 1 + density_.get_contender_count() / 8;  // As in an ordinary neighbourhood.
+    if (traffic_class == TrafficClass::kData && is_dense())
+      unit *= 1 + channel_.get_delay() / kDataBackoffDelayStep;
   }
   return environment_.draw_delay(unit / 2, unit * 3 / 2);
 }

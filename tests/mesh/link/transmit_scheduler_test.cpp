@@ -126,6 +126,19 @@ TEST_F(TransmitSchedulerTest, OnlyTheAuthenticBeaconsOfADepotSlowBeaconsAndRetri
   EXPECT_GT(draw_backoff_unit(), 100ms);
 }
 
+TEST_F(TransmitSchedulerTest, DataRetriesYieldToKeysInASaturatedDenseLayout) {
+  const auto sum_backoff_units = [this](TrafficClass traffic_class) {
+    Duration sum{};
+    for (int count = 0; count < 100; ++count)
+      sum += scheduler.draw_backoff_unit(traffic_class, TransmitStatus::kNoAcknowledgement, {});
+    return sum;
+  };
+  record_beacons(120);
+  EXPECT_LT(sum_backoff_units(kData), sum_backoff_units(kKey));
+  for (int count = 0; count < 40; ++count) scheduler.record_result({.was_channel_busy = true});
+  EXPECT_GT(sum_backoff_units(kData), 2 * sum_backoff_units(kKey));
+}
+
 TEST_F(TransmitSchedulerTest, FewNodesOfADenseLayoutRespondUnlessTheSenderHearsFew) {
   const auto count_responses = [this](std::uint8_t sender_density) {
     int response_count = 0;
