@@ -55,6 +55,28 @@ TEST_F(SpoofedHelloTest, DoesNotDisplaceAPendingConfirmation) {
   expect_session();
 }
 
+// An open issue, which test_known_issues_routing.py runs.
+TEST(SpoofedHelloFlood, DISABLED_OnlyNewNeighborBringsTheKeyWithinTheDeadline) {
+  TestMesh mesh;
+  auto& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
+  auto& controller = mesh.add_device<NodeDevice>(NodeId{2});
+  ASSERT_TRUE(pump.get_node().submit_order(mesh.sign_revocation(NodeId{100})));
+  mesh.run_for(30s);
+  mesh.connect_devices(pump.id, controller.id);
+  // Each genuine hello or reply follows a forged hello in the same name and at the same strength.
+  mesh.should_drop = [&](const FrameHeader& header) {
+    if (is_handshake(header.type)) {
+      NodeDevice& receiver = header.source == pump.id ? controller : pump;
+      for (int count = 0; count <= kHandshakeRate.burst_count; ++count)
+        receiver.receive_frame(harness::encode_hello({.id = header.source}, receiver.id, {1}));
+    }
+    return false;
+  };
+  mesh.run_for(60s);
+  EXPECT_EQ(controller.get_status().key_commitment, pump.get_status().key_commitment)
+      << "the flood has blocked the handshake";
+}
+
 TEST(SpoofedBeacon, FalseSamplePhaseCostsOneAttempt) {
   TestMesh mesh;
   mesh.settings.power_mode = PowerMode::kLow;

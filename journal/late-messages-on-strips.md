@@ -1,0 +1,18 @@
+# Messages are late on long lossy strips
+
+**Found by** the random campaign: 14 of 20,000 seeds, and 7301081.
+
+**Status: open.** Eight of the strips of 440 nodes on `oqpsk-250k` at 20% loss still deliver up to a minute after their
+deadline. No message is lost. Of the other seeds, one had [its own cause](failed-requests-use-budget.md) and two
+[another](overload-starves-yard.md). 1206483, 1206579, 1206848 and 1211128 now pass, but were not traced.
+
+**Cause.** After the last fault, all routes are back within 50 s. The strip then delivers only 0.5 to 5 messages a
+second, and its controllers must reopen their sessions over up to 200 hops, as
+[an earlier study](campaign-margins.md#strips) found. A fix needs a session that resumes without a round trip, for which
+there was no time.
+
+**Failed attempt.** In 1202376, the route of the new epoch fell behind the key, and then advanced by one early beacon per hop.
+False routes of a revoked thief lasted for 30 s meanwhile. Sending such late renewals as route updates
+lowered the slowest reading from 256 s to 245 s, and all 5 runs stayed late. It was not kept.
+
+**Test.** `test_long_lossy_strips_deliver_on_time`, an expected failure.
