@@ -22,6 +22,7 @@ def test_promises_hold_on_real_processes(bin_directory, tmp_path):
     assert summary["violations"] == {}
     assert summary["faults"].keys() >= {"kill", "pause", "empty", "partition", "revoke"}
     assert summary["events"].keys() >= {"ack", "valve_deliver", "retry", "altered_order"}
+    assert summary["events"]["valve_report"] > 0
 
 
 SEND = dict(t=1, event="send", node=2, destination=1, message=0, digest="aa", kind="reading")
@@ -60,12 +61,18 @@ UNORDERED_AT_SUCCESSOR = [READING_TO_THIEF | {"t": 4}, UNORDERED | dict(t=14, me
 REFUSAL = SEND | dict(t=30, event="refuse", message=1, reason="storage_failure")
 FILL_DISK = dict(t=29, event="fault", action="fill_disk", nodes=[2])
 POSITION = dict(t=23, event="valve_position", node=1, controller=2, position="open")
+RUN = OPEN_READ | {"has_opened": True}
+REPORT = POSITION | dict(event="valve_report", reply_s=23, epoch=1, commands={})
+APPLIED_REPORT = REPORT | {"commands": {"a": ["applied", "duration"]}}
+RESTART_REPORT = REPORT | {"commands": {"a": ["applied", "restart"]}}
+SNAPSHOT = dict(t=24, event="fault", action="snapshot", nodes=[2])
+RESTORE = RESTART | dict(t=28, nodes=[2], disk="snapshot")
+MOVE = dict(t=9, event="fault", action="assign", nodes=[2], pump_id=4)
 LOCKOUT = dict(t=13, event="lockout", node=1, answer="Yes", complete=True, epoch=1, revoked=[3])
 SUBMIT = REVOKE | dict(event="submit_reply", node=1, request_s=10, epoch=1, revoked=[3])
 STORED = dict(t=10.5, event="stored_revocations", node=2, epoch=0, revoked=[])
 VALID_HISTORY = [
     *(dict(t=0, event="epoch", node=node, epoch=0, key_id="00") for node in (1, 2, 3)),
-    dict(t=0, event="route", node=2, reachable=True),
     SEND,
     DELIVER,
     ACK,
@@ -78,6 +85,14 @@ VALID_HISTORY = [
     SAMPLE,
     OUTCOME,
 ]
+
+
+def check_history(directory, removed, added, *options):
+    """Returns the promises that a variant of VALID_HISTORY violates."""
+    events = [event for event in VALID_HISTORY if event not in removed] + added
+    events.sort(key=lambda event: event["t"])
+    (directory / "history.jsonl").write_text("\n".join(map(json.dumps, events)))
+    return run_promise_check("check", directory, *options)["violations"].keys()
 
 
 def create_close(time_s, read_s, state="applied"):
@@ -138,7 +153,23 @@ def create_late_thief_read(disk_loss_s):
         ([], [*OUTAGE, *create_close(20.5, 23)], {"valve_outcome"}),
         ([], create_close(23, 24, "expired"), {"valve_outcome"}),
         ([], create_close(23, 150), {"valve_outcome"}),
-        ([SAMPLE, OUTCOME], [EXPIRED], set()),
+        ([SAMPLE, OUTCOME, OPEN_READ], [EXPIRED, OPEN_READ | {"t": 25}], set()),
+        ([SAMPLE, OUTCOME], [EXPIRED], {"valve_outcome"}),
+        ([OUTCOME, OPEN_READ], [EXPIRED, RUN, SNAPSHOT, RESTORE], {"valve_outcome"}),
+        ([OUTCOME], [OUTCOME | {"state": "stored"}, SNAPSHOT, RESTORE], {"valve_outcome"}),
+        ([OPEN_READ], [RUN, SNAPSHOT, RESTORE, RUN | {"t": 29}], set()),
+        ([OPEN_READ], [SNAPSHOT | {"t": 15}, RUN, RESTORE, RUN | {"t": 29}], {"valve_once"}),
+        ([], [APPLIED_REPORT, APPLIED_REPORT | {"t": 24}], set()),
+        ([], [APPLIED_REPORT, REPORT | {"commands": {"a": ["unknown", None]}}], {"valve_final"}),
+        ([], [APPLIED_REPORT, RESTART_REPORT], {"valve_final"}),
+        (
+            [],
+            [REPORT | {"position": "closed"}, SAMPLE | dict(t=24, reply_s=24, remaining_s=7)],
+            {"valve_position"},
+        ),
+        ([], [MOVE, POSITION | {"position": "unknown"}], set()),
+        ([], [MOVE, POSITION], {"valve_position"}),
+        ([], [MOVE, MOVE | {"pump_id": 1}, POSITION | {"position": "unknown"}], {"valve_position"}),
         ([SAMPLE, OUTCOME, OPEN], [EXPIRED, OPEN | {"expires_s": 320}], {"valve_outcome"}),
         ([], [READING_TO_THIEF], set()),
         ([], [READING_TO_THIEF | {"event": "refuse"}], {"traffic_flows"}),
@@ -195,7 +226,25 @@ def create_late_thief_read(disk_loss_s):
     ],
 )
 def test_checker_reports_the_violated_promise(tmp_path, removed, added, expected):
-    events = [event for event in VALID_HISTORY if event not in removed] + added
-    events.sort(key=lambda event: event["t"])
-    (tmp_path / "history.jsonl").write_text("\n".join(map(json.dumps, events)))
-    assert run_promise_check("check", tmp_path)["violations"].keys() == expected
+    assert check_history(tmp_path, removed, added) == expected
+
+
+@pytest.mark.parametrize(
+    ("removed", "added", "expected"),
+    [
+        ([ACK, ADOPTION], [ADOPTION | {"t": 72}], set()),
+        ([], [RESTART], {"pump_refill"}),
+        ([], [ADOPTION | {"key_id": "02"}], {"key_agreement"}),
+        ([], [dict(t=10, event="submit_failure", node=1)], {"submit_available"}),
+        ([], [LOCKOUT | {"complete": False}], {"lockout_completes"}),
+    ],
+)
+def test_no_deadlines_skips_only_time_limits(tmp_path, removed, added, expected):
+    assert check_history(tmp_path, removed, added, "--no-deadlines") == expected
+
+
+def test_node_without_a_route_is_exempt_only_if_it_is_named(tmp_path):
+    added = [dict(t=0, event="epoch", node=4, epoch=0, key_id="00"), SEND | dict(node=4, message=1)]
+    expected = {"adoption_deadline", "key_agreement", "traffic_flows"}
+    assert check_history(tmp_path, [], added) == expected
+    assert check_history(tmp_path, [], added, "--disconnected", 4) == set()

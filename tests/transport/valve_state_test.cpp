@@ -243,6 +243,19 @@ TEST_F(ValveStateTest, StoredCommandBecomesUnknownWhenItsControllerMovesOrIsRevo
   EXPECT_EQ(get_status(revoked_id).state, ValveCommandState::kUnknown);
 }
 
+// A known issue: the move has made the state final before the return.
+TEST_F(ValveStateTest, KnownIssueReportAfterALoanAndItsReturnLeavesTheStateUnknown) {
+  path.settings.drop_filter = drop_reports;
+  const MessageId id = close_valve();
+  run_for(1s);
+  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({});
+  path.settings.drop_filter = nullptr;
+  run_for(2min);
+  ASSERT_EQ(pump.read_messages(MessageKind::kValve).size(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied), "kApplied");
+}
+
 TEST_F(ValveStateTest, StoredCommandBecomesUnknownWhenItsReportIsLostWithADisk) {
   path.settings.drop_filter = [](const Datagram& datagram) {
     return drop_reports(datagram) || datagram.has_type(SegmentType::kUpApplication);

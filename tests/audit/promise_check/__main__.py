@@ -15,7 +15,7 @@ from disk_fault_run import DiskFaultRun
 from format_checks import check_history_format, check_report
 from header_fault_run import HeaderFaultRun
 from history import Event, History
-from liveness_checks import AdoptionChecker, check_traffic
+from liveness_checks import AdoptionChecker, check_refill, check_traffic
 from order_checks import check_lockout_answers, check_moves, check_order_progress, check_submits
 from order_fault_run import OrderFaultRun
 from process_mesh import ProcessMesh, create_lattice, create_strip
@@ -25,6 +25,7 @@ from request_checks import check_catch_up, check_requests
 from revocation_checks import check_revoked_destinations
 from safety_checks import SafetyChecker
 from valve_checks import ValveChecker
+from valve_state_checks import check_valve_states
 
 EXAMPLES_PER_PROMISE = 3
 # By the value of --faults: the class of the run, and its default reading interval in seconds.
@@ -58,12 +59,12 @@ async def record_history(options: argparse.Namespace) -> None:
             shutil.copytree(mesh.directory / "mesh/logs", options.directory / "logs")
 
 
-def check_directory(directory: Path, checks_deadlines: bool) -> Event:
+def check_directory(directory: Path, checks_deadlines: bool, disconnected: set[int]) -> Event:
     """Prints the first violations of each promise to stderr, and returns a summary."""
     history = History(directory / "history.jsonl")
     safety, valves = SafetyChecker(history), ValveChecker(history)
     violations = [*safety.check_events(), *valves.check_events(), *check_requests(history)]
-    violations += check_revoked_destinations(history)
+    violations += [*check_revoked_destinations(history), *check_valve_states(history)]
     violations += [*check_submits(history), *check_lockout_answers(history), *check_moves(history)]
     summary: Event = {
         "events": Counter(event["event"] for event in history.events),
@@ -72,11 +73,13 @@ def check_directory(directory: Path, checks_deadlines: bool) -> Event:
         "valve_states": Counter(valves.states.values()),
         "lockout_answers": Counter(event["answer"] for event in history.by_type["lockout"]),
     }
+    adoption = AdoptionChecker(history, disconnected)
+    late_adoptions = list(adoption.check_events())
+    summary["max_adoption_s"] = adoption.max_delay_s
+    violations += [*adoption.check_keys(), *check_refill(history, safety.disks, disconnected)]
+    violations += [*check_catch_up(history), *check_order_progress(history)]
     if checks_deadlines:
-        adoption = AdoptionChecker(history)
-        violations += [*adoption.check_events(), *check_traffic(history, safety.disks)]
-        violations += [*check_catch_up(history), *check_order_progress(history)]
-        summary["max_adoption_s"] = adoption.max_delay_s
+        violations += [*late_adoptions, *check_traffic(history, disconnected)]
     if (report_path := directory / "report.json").exists():
         violations += check_history_format(history)
         violations += check_report(history, json.loads(report_path.read_text()))
@@ -100,13 +103,21 @@ def parse_options() -> argparse.Namespace:
     run.add_argument("--duration-s", type=float, default=240)
     run.add_argument("--reading-interval-s", type=float, help="the default depends on --faults")
     run.add_argument("--seed", type=int, default=1)
-    run.set_defaults(no_deadlines=False)
+    run.set_defaults(no_deadlines=False, disconnected=[])
     check = commands.add_parser("check", help="check the output of `run` or of a scenario")
     check.add_argument("directory", type=Path)
     check.add_argument(
         "--no-deadlines",
         action="store_true",
-        help="for a field that is overloaded, or that stopped or revoked nodes disconnect",
+        help="skip the time limits and refusals, for a field that is overloaded",
+    )
+    check.add_argument(
+        "--disconnected",
+        type=int,
+        nargs="+",
+        default=[],
+        metavar="ID",
+        help="nodes that the field, or its stopped and revoked nodes, leave without a path",
     )
     return parser.parse_args()
 
@@ -115,7 +126,8 @@ def main() -> int:
     options = parse_options()
     if options.command == "run":
         asyncio.run(record_history(options))
-    summary = check_directory(options.directory, not options.no_deadlines)
+    disconnected = set(options.disconnected)
+    summary = check_directory(options.directory, not options.no_deadlines, disconnected)
     print(json.dumps(summary))
     return 1 if summary["violations"] else 0
 

@@ -1,6 +1,7 @@
 """The load of one run on real processes. A subclass injects the faults."""
 
 import asyncio
+import itertools
 import random
 import time
 from abc import ABC, abstractmethod
@@ -12,6 +13,7 @@ from process_mesh import PUMPS, ProcessMesh
 FORMATION_S = 10
 MAX_THIEF_COUNT = 6
 SAMPLE_INTERVAL_S = 0.5
+SAMPLED_VALVE_COUNT = 16
 COMMANDS_PER_S = 4
 VALVE_COMMANDS_PER_S = 2
 DRAIN_TIMEOUT_S = 180
@@ -120,9 +122,14 @@ class FaultRun(ABC):
             )
 
     async def sample_nodes(self) -> None:
+        controllers = itertools.cycle(self.mesh.controllers)
         while True:
             for client in self.mesh.clients.values():
                 client.sample_state()
+            pumps = [client for client in self.mesh.clients.values() if client.is_pump]
+            for controller in itertools.islice(controllers, SAMPLED_VALVE_COUNT):
+                for pump in pumps:
+                    pump.sample_valve_status(controller)
             await asyncio.sleep(SAMPLE_INTERVAL_S)
 
     async def sample_lockout(self, pump: int) -> None:

@@ -119,6 +119,13 @@ class History:
                 destinations.append(move["pump_id"])
         return destinations
 
+    def find_last_pump(self, controller: int) -> int | None:
+        """Returns the pump of `controller` after all moves, or None if it has sent no reading."""
+        if (pump := self.identity_pumps.get(controller)) is None:
+            return None
+        reading = {"kind": "reading", "node": controller, "destination": pump}
+        return self.list_destinations(reading, self.end_s)[-1]
+
     def is_moved(self, controller: int, pump: int, start_s: float, end_s: float) -> bool:
         """Returns whether a move of `controller` away from `pump` spreads between the times."""
         return any(

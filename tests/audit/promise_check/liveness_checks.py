@@ -18,10 +18,9 @@ MIN_OUTBOX_COUNTS = {"reading": 1240, "command": 1024}
 class AdoptionChecker:
     """Measures how long a node stays below the merged state of its side of the partitions."""
 
-    def __init__(self, history: History) -> None:
+    def __init__(self, history: History, disconnected: set[int]) -> None:
         self.history = history
-        self.nodes = {e["node"] for e in history.by_type["route"] if e["reachable"]}
-        self.nodes |= {event["node"] for event in history.by_type["deliver"]}
+        self.disconnected = disconnected
         self.conditions = Conditions()
         self.adoptions: dict[int, Event] = {}
         self.revoked: dict[int, set[int]] = defaultdict(set)
@@ -35,6 +34,9 @@ class AdoptionChecker:
             for event in events:
                 self.apply_event(event)
             yield from self.check_sample(index / SAMPLES_PER_S)
+
+    def check_keys(self) -> Iterator[Violation]:
+        """Requires that check_events() has ended."""
         for side in self.list_sides():
             keys = {self.adoptions[node]["key_id"]: node for node in side}
             if len(keys) > 1:
@@ -53,7 +55,7 @@ class AdoptionChecker:
 
     def list_sides(self) -> list[list[int]]:
         sides = defaultdict(list)
-        for node in self.nodes & self.adoptions.keys():
+        for node in self.adoptions.keys() - self.disconnected:
             sides[self.conditions.get_side(node)].append(node)
         return [nodes for side, nodes in sides.items() if side is not None]
 
@@ -131,19 +133,34 @@ def is_for_unknown_id(history: History, send: Event) -> bool:
     )
 
 
-def check_traffic(history: History, final_disks: dict[int, Disk]) -> Iterator[Violation]:
-    routed = {event["node"] for event in history.by_type["route"] if event["reachable"]}
+def check_refill(
+    history: History, final_disks: dict[int, Disk], disconnected: set[int]
+) -> Iterator[Violation]:
+    """An acknowledged reading ends on an honest pump's disk, unless its sender lost its own."""
+    honest_disks = (final_disks[node] for node in final_disks.keys() - history.final.stolen)
+    stored = {message for disk in honest_disks for message in disk.inbox}
+    for send in history.by_type["send"]:
+        if (
+            send["kind"] == "reading"
+            and (send["message"] in history.ack_times or send.get("unconfirmed"))
+            and send["message"] not in stored
+            and history.has_honest_ends(send)
+            and not history.has_lost_disk(send["node"], send["t"])
+            and disconnected.isdisjoint((send["node"], send["destination"]))
+        ):
+            yield Violation("pump_refill", "not on the pump's last disk", send)
+
+
+def check_traffic(history: History, disconnected: set[int]) -> Iterator[Violation]:
     read_times = {event["message"]: event["t"] for event in history.by_type["deliver"][::-1]}
     acknowledged = {event["message"] for event in history.by_type["ack"]}
     # These were delivered, but their sender was killed before it returned an id to await.
     acknowledged |= {send["message"] for send in history.by_type["send"] if send.get("unconfirmed")}
     failed = {event["message"] for event in history.by_type["fail"]}
-    honest_disks = (final_disks[node] for node in final_disks.keys() - history.final.stolen)
-    stored = {message for disk in honest_disks for message in disk.inbox}
     refusals = history.by_type["refuse"] + history.by_type["valve_refuse"]
     for send in history.by_type["send"] + refusals:
         source, message = send["node"], send.get("message")
-        if not history.must_be_kept(send) or routed.isdisjoint((source, send["destination"])):
+        if not history.must_be_kept(send) or disconnected & {source, send["destination"]}:
             continue
         if send["event"] != "send":
             if not may_refuse(history, send):
@@ -160,5 +177,3 @@ def check_traffic(history: History, final_disks: dict[int, Disk]) -> Iterator[Vi
             yield Violation("traffic_flows", description, send)
         elif message not in acknowledged and deadline_s < history.end_s:
             yield Violation("traffic_flows", "never acknowledged", send)
-        elif send["kind"] == "reading" and message in acknowledged and message not in stored:
-            yield Violation("pump_refill", "not on the pump's last disk", send)

@@ -21,6 +21,8 @@ MESSAGE_NUMBER_BYTES = 4
 PAYLOAD_BYTES = 200
 CLOSE_EXPIRY_S = 86_400
 RETRIED_COMMAND_COUNT = 50
+# The action and the outcome in a valve report: docs/valves.md, Formats.
+APPLIED_OPEN_OFFSET, APPLIED_OPEN = 13, b"\x01\x01"
 DELIVERY_EVENTS = {"application": "deliver", "unordered": "deliver_unordered"}
 SETTLEMENT_EVENTS = {
     "acknowledged": "ack",
@@ -82,6 +84,7 @@ class NodeClient:
         self.marks_read = True  # Takes effect at the next connection.
         self.is_open = False
         self.key_id = ""
+        self.epoch = 0
         self.queued_message_count = 0
         self.next_hops: dict[int, int] = {}  # By pump.
 
@@ -96,7 +99,7 @@ class NodeClient:
         self.process_id = struct.unpack("3i", credentials)[0]
         greeting = json.loads(await reader.readline())
         self.is_pump = greeting["role"] == "pump"
-        self.writer, self.expects_exit = writer, False
+        self.writer, self.expects_exit, self.epoch = writer, False, 0
         self.reader_task = asyncio.create_task(self.read_replies(reader, writer))
         self.write_request("subscribe", self.handle_event)
         self.request_stored_state()
@@ -174,6 +177,7 @@ class NodeClient:
             self.handle_settlement(item)
             return
         self.key_id = item.get("key_id", self.key_id)
+        self.epoch = item["epoch"] if item["event"] == "epoch" else self.epoch
         fields = {k: item[k] for k in ("revoked", "epoch", "key_id", "reachable") if k in item}
         self.record_event(item["event"], t=self.recorder.get_time(item["time_us"]), **fields)
 
@@ -192,6 +196,8 @@ class NodeClient:
             self.record_event(name, t=time_s, source=item["source"], **fields)
         elif not self.is_pump:
             command = f"{self.node}/{item['message_id']}"
+            report = bytes.fromhex(item["payload"])
+            fields["has_opened"] = report.startswith(APPLIED_OPEN, APPLIED_OPEN_OFFSET)
             self.record_event("valve_deliver", t=time_s, command=command, **fields)
 
     def await_message(self, key: Event) -> None:
@@ -278,7 +284,7 @@ class NodeClient:
 
     def request_valve_outcome(self, controller: int, message_id: str) -> None:
         def handle_result(result: Event) -> None:
-            state = result["commands"][0]["state"] if result["commands"] else "unknown"
+            state = result["commands"][0]["state"] if result["commands"] else "absent"
             self.record_event("valve_outcome", command=f"{controller}/{message_id}", state=state)
 
         fields = {"controller": controller, "message_id": message_id}
@@ -287,6 +293,23 @@ class NodeClient:
     def request_valve_position(self, controller: int) -> None:
         def handle_result(result: Event) -> None:
             self.record_event("valve_position", controller=controller, **result["valve_state"])
+
+        self.write_request("valve_status", handle_result, controller=controller)
+
+    def sample_valve_status(self, controller: int) -> None:
+        fields = {"t": self.recorder.get_time(), "controller": controller, "epoch": self.epoch}
+
+        def handle_result(result: Event) -> None:
+            self.record_event(
+                "valve_report",
+                **fields,
+                reply_s=self.recorder.get_time(),
+                position=result["valve_state"]["position"],
+                commands={
+                    f"{controller}/{item['message_id']}": (item["state"], item["closed_by"])
+                    for item in result["commands"]
+                },
+            )
 
         self.write_request("valve_status", handle_result, controller=controller)
 

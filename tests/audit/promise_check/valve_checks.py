@@ -5,7 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from history import READ_LAG_S, Event, History, Violation
-from liveness_checks import RECONNECTION_EXTENSION_S, compute_deadline
+from liveness_checks import compute_deadline
+from valve_state_checks import PENDING_STATES
 
 # Covers the write between a controller's expiry check and the start of the duration.
 TOLERANCE_S = 0.1
@@ -55,12 +56,12 @@ class ValveChecker:
             if sample["node"] == report["controller"] and sample["t"] > report["t"] - REPORT_LAG_S
             for time_s in (sample["t"], report["t"])
         }
-        is_exempt = not self.history.final.stolen.isdisjoint((report["node"], report["controller"]))
-        if self.commands[report["controller"]][-1]["node"] != report["node"]:
-            positions = {"closed"}  # A move has ended this pump's opening.
-        if self.history.is_moved(report["controller"], report["node"], 0, report["t"]):
+        history, controller = self.history, report["controller"]
+        if history.find_last_pump(controller) not in (None, report["node"]):
+            positions = {"unknown"}
+        elif controller in history.final.stolen:
             positions.add("unknown")
-        return is_exempt or report["position"] in positions
+        return report["node"] in history.final.stolen or report["position"] in positions
 
     def knows_own_revocation(self, sample: Event) -> bool:
         return any(
@@ -136,15 +137,21 @@ class ValveChecker:
             command["node"], command["t"], command["t"] + FAULT_RECORD_LAG_S
         ):
             return "the pump kept running, but did not reply"
+        state = self.states.get(command["command"])
+        if state in PENDING_STATES and command["node"] not in self.history.final.stolen:
+            return f"still {state} at the end"
+        if state == "absent" and not self.history.has_lost_disk(command["node"], command["t"]):
+            return "the pump has lost it"
         if not self.has_reliable_outcome(command):
             return None
-        state = self.states.get(command["command"])
         read_s = self.read_times.get(command["command"], math.inf)
         close_s = self.find_withdrawal_time(command)
         send = command | {"destination": command["controller"], "kind": "command"}
         deadline_s = compute_deadline(self.history, send)
         if state in ("unknown", "refused") and self.is_moved(command, deadline_s):
             return "refused, but it arrived" if state == "refused" and read_s < math.inf else None
+        if state == "cancelled" and read_s == math.inf and self.is_moved(command, deadline_s):
+            return None  # A pump that has missed a move withdraws its opens.
         if state not in FINAL_STATES[command["action"]]:
             return f"the final state is {state}"
         if state == "cancelled" and (close_s == math.inf or close_s > read_s):
@@ -171,11 +178,15 @@ class ValveChecker:
         return self.history.is_moved(command["controller"], command["node"], command["t"], end_s)
 
     def may_expire(self, command: Event, read_s: float) -> bool:
-        """An open expires at a pump restart or a close, or early by a clock report's latency."""
+        """Before its time, an open expires only at a pump restart, a close, a cancel or a move."""
         return (
-            self.history.is_interrupted(command["node"], command["t"], read_s)
+            read_s > command["expires_s"] - TOLERANCE_S
             or self.find_withdrawal_time(command) < read_s
-            or read_s > command["expires_s"] - RECONNECTION_EXTENSION_S
+            or self.is_moved(command, read_s)
+            or any(
+                fault["action"] == "restart" and command["t"] <= fault["t"] <= read_s
+                for fault in self.history.node_faults[command["node"]]
+            )
         )
 
     def is_queued(self, command: Event, time_s: float) -> bool:
