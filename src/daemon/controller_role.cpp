@@ -85,6 +85,7 @@ class ControllerRole final : public NodeRole {
 
 Result<std::unique_ptr<NodeRole>> create_controller_role(const RoleContext& context,
                                                          bool is_solar) {
+  context.directory.upgrade_manifest();
   return std::make_unique<ControllerRole>(context, is_solar);
 }
 

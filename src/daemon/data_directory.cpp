@@ -19,7 +19,7 @@ using client::Json;
 /// daemon refuses to start instead of running without the records that it cannot read.
 constexpr DocumentFormat kManifestFormat{"fieldmesh-node", 2};
 constexpr std::size_t kMaxBootCount = 256;
-constexpr std::size_t kMaxManifestBytes = 512 + 88 * kMaxBootCount;
+constexpr std::size_t kMaxManifestBytes = 768 + 88 * kMaxBootCount;
 constexpr auto kSaveRetryInterval = 1s;
 constexpr auto kAnchorLifetime = 60s;
 constexpr auto kFileTimeResolution = 2s;
@@ -41,7 +41,22 @@ Manifest parse_manifest(Json& document) {
   if (document.contains("anchor_time_ns"))
     manifest.anchor_time_ns = document.at("anchor_time_ns").get<std::int64_t>();
   manifest.anchor_serial = document.value("anchor_serial", std::uint64_t{0});
+  if (document.contains("anchor_status")) {
+    const Json& status = document.at("anchor_status");
+    manifest.anchor_status = {status.at("birth_time_ns"), status.at("access"), status.at("final")};
+  }
   return manifest;
+}
+
+std::optional<AnchorStatus> read_anchor_status(const fs::path& path, bool is_final) {
+  struct statx status {};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &status) != 0 ||
+      (status.stx_mask & STATX_BTIME) == 0) {
+    return std::nullopt;
+  }
+  return AnchorStatus{status.stx_btime.tv_sec * std::nano::den + status.stx_btime.tv_nsec,
+                      {status.stx_mode, status.stx_uid, status.stx_gid},
+                      is_final};
 }
 
 std::optional<std::int64_t> read_change_time_ns(const fs::path& path) {
@@ -75,15 +90,17 @@ Result<DataDirectory> DataDirectory::open_directory(const fs::path& path,
   // A controller needs no such check: it sends no payload until its pump has confirmed its state.
   directory.is_pump_ = identity.is_pump();
   if (identity.is_pump()) FIELDMESH_TRY(directory.detect_restore());
-  log_failure(directory.upgrade_manifest());
   // A killed process may have left unsynced entries. The stores make their own contents durable.
   log_failure(sync_directory(path));
   return directory;
 }
 
+void DataDirectory::upgrade_manifest() {
+  if (manifest_.version != kManifestFormat.version) log_failure(overwrite_manifest_version());
+}
+
 /// Only one byte changes, so overwriting the file is atomic.
-Result<> DataDirectory::upgrade_manifest() {
-  if (manifest_.version == kManifestFormat.version) return {};
+Result<> DataDirectory::overwrite_manifest_version() {
   FIELDMESH_TRY_ASSIGN(std::string text, read_file(get_manifest_path()));
   const std::string field = fmt::format("\"version\": {}", manifest_.version);
   const std::size_t offset = text.find(field);
@@ -101,11 +118,10 @@ Result<> DataDirectory::detect_restore() {
   }
   if (manifest_.anchor_time_ns) {
     is_restored_ = manifest_.anchor_time_ns == 0;
-    if (is_restored_ || manifest_.anchor_time_ns == read_change_time_ns(get_anchor_path()))
-      return {};
+    if (is_restored_ || has_original_anchor()) return {};
     FIELDMESH_TRY(mark_restored());
     log_failure(save_manifest());
-  } else if (has_database) {
+  } else if (has_database && !fs::exists(get_unsaved_anchor_path())) {
     const auto read_time = [](const fs::path& path) {
       return std::chrono::nanoseconds{read_change_time_ns(path).value_or(0)};
     };
@@ -118,6 +134,21 @@ Result<> DataDirectory::detect_restore() {
   return {};
 }
 
+bool DataDirectory::has_original_anchor() const {
+  if (manifest_.anchor_time_ns == read_change_time_ns(get_anchor_path())) return true;
+  const auto& saved = manifest_.anchor_status;
+  const auto status = read_anchor_status(get_anchor_path(), /*is_final=*/false);
+  // A backup has a negative time. An overwritten anchor keeps its birth time, owner and mode.
+  return manifest_.anchor_time_ns > 0 && saved && status &&
+         saved->birth_time_ns == status->birth_time_ns &&
+         (saved->is_final || saved->access != status->access);
+}
+
+fs::path DataDirectory::get_unsaved_anchor_path() const {
+  return path_ /
+         fmt::format("anchor.unsaved.{}", read_change_time_ns(get_manifest_path()).value_or(0));
+}
+
 Result<> DataDirectory::detect_unanchored_restore(WallTime last_contact_at) {
   const auto run = std::exchange(unanchored_run_, std::nullopt);
   if (!run) return {};
@@ -125,7 +156,8 @@ Result<> DataDirectory::detect_unanchored_restore(WallTime last_contact_at) {
   // gives the database one before the last contact.
   const auto contact_time = last_contact_at.time_since_epoch();
   if (run->begin < contact_time && contact_time < run->end + kFileTimeResolution) {
-    log_failure(mark_current());
+    // upgrade_manifest() has replaced the change time that the next start would compare.
+    if (!mark_current()) log_failure(write_file_atomically(get_unsaved_anchor_path(), ""));
     return {};
   }
   FIELDMESH_TRY(mark_restored());
@@ -151,13 +183,13 @@ void DataDirectory::maintain_files(Instant now, Epoch epoch) {
   std::ignore = save_manifest();  // The first failure has been reported.
 }
 
-void DataDirectory::renew_anchor() {
+void DataDirectory::renew_anchor(bool is_final) {
   // After a failure the previous anchor is still valid.
-  if (is_pump_ && !is_restored_) std::ignore = mark_current();
+  if (is_pump_ && !is_restored_) std::ignore = mark_current(is_final);
 }
 
 /// The new anchor has a new name, so node.json names a valid one whenever a crash interrupts this.
-Result<> DataDirectory::mark_current() {
+Result<> DataDirectory::mark_current(bool is_final) {
   Manifest previous = manifest_;
   // A save that has failed may have reached the disk, with the anchor that it names.
   last_anchor_serial_ = std::max(last_anchor_serial_, manifest_.anchor_serial) + 1;
@@ -165,6 +197,7 @@ Result<> DataDirectory::mark_current() {
   const fs::path anchor_path = get_anchor_path();
   Result<> result = write_file_atomically(anchor_path, "").and_then([&] {
     manifest_.anchor_time_ns = read_change_time_ns(anchor_path);
+    manifest_.anchor_status = read_anchor_status(anchor_path, is_final);
     return save_manifest();
   });
   if (!result) {
@@ -253,6 +286,11 @@ Result<> DataDirectory::save_manifest() {
   document["root_key"] = encode_hex(manifest_.root_key);
   if (manifest_.anchor_time_ns) document["anchor_time_ns"] = *manifest_.anchor_time_ns;
   if (manifest_.anchor_serial != 0) document["anchor_serial"] = manifest_.anchor_serial;
+  if (const auto& status = manifest_.anchor_status) {
+    document["anchor_status"] = {{"birth_time_ns", status->birth_time_ns},
+                                 {"access", status->access},
+                                 {"final", status->is_final}};
+  }
   Json& boots = document["boots"] = Json::array();
   for (const auto& [id, initial_cursor] : manifest_.boots) {
     boots.push_back({{"id", client::format_boot_id(id)}, {"initial_cursor", initial_cursor}});

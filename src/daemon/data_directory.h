@@ -7,6 +7,15 @@
 
 namespace fieldmesh::daemon {
 
+/// Tells a change of the anchor's owner or mode, which also sets its change time, from a restore.
+struct AnchorStatus {
+  std::int64_t birth_time_ns = 0;
+  /// The mode, user id and group id.
+  std::array<std::uint32_t, 3> access{};
+  /// The daemon has stopped with this anchor, so no copy that has it is outdated.
+  bool is_final = false;
+};
+
 /// The contents of node.json.
 struct Manifest {
   int version = 0;  // Of the file.
@@ -18,6 +27,8 @@ struct Manifest {
   std::optional<std::int64_t> anchor_time_ns;
   /// Part of the anchor's file name.
   std::uint64_t anchor_serial = 0;
+  /// Empty on a file system without birth times.
+  std::optional<AnchorStatus> anchor_status;
 };
 
 /// A node's data directory, locked for the lifetime of the object.
@@ -37,7 +48,7 @@ class DataDirectory {
   /// original only if its last run has recorded a contact with a controller, at `last_contact_at`.
   [[nodiscard]] Result<> detect_unanchored_restore(WallTime last_contact_at);
   /// Records that the stored revocation state is not older than the mesh's.
-  [[nodiscard]] Result<> mark_current();
+  [[nodiscard]] Result<> mark_current(bool is_final = false);
 
   /// Returns a value that restarts keep, and that changes if the directory is copied or overwritten
   /// or the flash image is replaced. So does a flash whose `inbox_end` is before the last opening.
@@ -53,7 +64,10 @@ class DataDirectory {
   void maintain_files(Instant now, Epoch epoch);
   /// Replaces a pump's anchor. A tool that skips unchanged files must then create the previous one
   /// again to restore an earlier copy in place.
-  void renew_anchor();
+  void renew_anchor(bool is_final = false);
+  /// Makes older daemons refuse the directory. Call it once the stores have been found readable,
+  /// and before the first write to the flash.
+  void upgrade_manifest();
 
  private:
   DataDirectory(std::filesystem::path path, FileDescriptor lock)
@@ -62,7 +76,10 @@ class DataDirectory {
   std::filesystem::path get_manifest_path() const { return path_ / "node.json"; }
   std::filesystem::path get_anchor_path() const;
   std::filesystem::path get_opening_path() const { return path_ / "last_opening"; }
-  Result<> upgrade_manifest();
+  /// Stands in for an anchor that node.json has no space for. Its name has that file's change time.
+  std::filesystem::path get_unsaved_anchor_path() const;
+  bool has_original_anchor() const;
+  Result<> overwrite_manifest_version();
   Result<> detect_restore();
   Result<> mark_restored();
   std::vector<std::filesystem::path> list_store_files() const;

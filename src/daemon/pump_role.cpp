@@ -382,6 +382,7 @@ Result<std::unique_ptr<NodeRole>> create_pump_role(const RoleContext& context,
   const bool is_replaced = is_database_replaced(context.directory);
   FIELDMESH_TRY_ASSIGN(station::Database database,
                        station::open_station_database(context.directory.get_database_path()));
+  context.directory.upgrade_manifest();
   return std::make_unique<PumpRole>(context, std::move(database), is_replaced,
                                     load_farm_records(site_list_path));
 }

@@ -3,6 +3,8 @@
 import filecmp
 import shutil
 import signal
+import subprocess
+import time
 
 import pytest
 from local_mesh import PUMP, RELAY, THIEF, wait_until
@@ -36,6 +38,30 @@ def test_restore_in_place_is_detected(local_mesh, station, run_on_node, tmp_path
     local_mesh.stop_node(PUMP, signal.SIGTERM if later_event == "stop" else signal.SIGKILL)
     local_mesh.stop_node(RELAY)
     restore_changed_files(tmp_path / "copy", station.directory)
+    local_mesh.start_nodes(PUMP)
+    assert local_mesh.get_status(PUMP)["quarantined"]
+
+
+@pytest.mark.parametrize(
+    ("stop_signal", "mode"), [(signal.SIGTERM, "u+r"), (signal.SIGKILL, "g+w")]
+)
+def test_change_of_permissions_is_no_restore(local_mesh, station, stop_signal, mode):
+    station.deliver_readings(b"first")
+    local_mesh.stop_node(RELAY)
+    local_mesh.stop_node(PUMP, stop_signal)
+    time.sleep(0.02)  # File times have the resolution of the kernel's tick.
+    subprocess.run(["chmod", "-R", mode, station.directory], check=True)
+    local_mesh.start_nodes(PUMP)
+    assert not local_mesh.get_status(PUMP)["quarantined"]
+
+
+def test_copy_of_a_stopped_pump_is_detected_despite_other_permissions(local_mesh, station):
+    local_mesh.stop_node(RELAY)
+    local_mesh.stop_node(PUMP, signal.SIGTERM)
+    original = station.directory.rename(local_mesh.directory / "original")
+    time.sleep(0.02)
+    shutil.copytree(original, station.directory, ignore=SOCKET_PATTERN)
+    subprocess.run(["chmod", "-R", "g+w", station.directory], check=True)
     local_mesh.start_nodes(PUMP)
     assert local_mesh.get_status(PUMP)["quarantined"]
 

@@ -86,6 +86,20 @@ TEST_F(UnanchoredDirectoryTest, OriginalIsCurrentAndKeepsItsToken) {
   EXPECT_EQ(read_file(path / "http.token").value(), "old");
 }
 
+TEST_F(UnanchoredDirectoryTest, OriginalStaysCurrentIfItsAnchorCannotBeSaved) {
+  const WallTime contact_time = write_released_files();
+  std::filesystem::create_directories(path / "anchor.1/obstacle");
+  {
+    DataDirectory directory = open_directory().value();
+    std::this_thread::sleep_for(20ms);
+    // As upgrade_manifest() does to a manifest of version 1.
+    ASSERT_TRUE(overwrite_file(path / "node.json", read_file(path / "node.json").value()));
+    ASSERT_TRUE(directory.detect_unanchored_restore(contact_time));
+  }
+  EXPECT_FALSE(is_restored(contact_time));
+  EXPECT_EQ(read_file(path / "http.token").value(), "old");
+}
+
 TEST_F(UnanchoredDirectoryTest, CopyIsRestoredAndGetsANewToken) {
   const WallTime now = write_released_files();
   EXPECT_TRUE(is_restored(now - 1h));

@@ -1,0 +1,99 @@
+"""The full logs, the MQTT position and the backups of ea10695 and 2455fc9 open whole."""
+
+import csv
+import json
+import shutil
+import subprocess
+from contextlib import closing
+
+import pytest
+import released_data
+import test_station_mqtt
+from local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
+from local_station import LocalStation
+from released_backlog import CLOSE_REQUEST_ID, DELIVERED_COUNT, make_reading
+
+
+@pytest.fixture(params=["ea10695", "2455fc9"])
+def provisioned_network(request, tmp_path):
+    released_data.extract_archive(f"{request.param}_backlog", tmp_path / "network")
+    return tmp_path / "network"
+
+
+def read_readings(mesh):
+    with closing(mesh.connect_client(PUMP)) as pump:
+        return [payload for payload in pump.read_inbox() if len(payload) == 200]
+
+
+def drain_outbox(mesh):
+    """Returns the readings that the pump must then have."""
+    released_data.install_data_directory(mesh, RELAY)
+    mesh.start_nodes(PUMP, RELAY)
+    mesh.connect_client(PUMP).call_method("confirm_restore")
+    wait_until(lambda: mesh.get_status(RELAY)["queued_message_count"] == 0)
+    return list(map(make_reading, range(int((mesh.network / "reading_count").read_text()))))
+
+
+def test_full_outbox_and_queued_close_arrive(local_mesh):
+    released_data.install_data_directory(local_mesh, PUMP)
+    expected = drain_outbox(local_mesh)
+    assert read_readings(local_mesh) == expected
+    pump = local_mesh.connect_client(PUMP)
+    retry = pump.call_method("valve_close", controller=RELAY, request_id=CLOSE_REQUEST_ID)
+    assert retry["duplicate"]
+    assert pump.await_message(retry["message_id"], RELAY) == "acknowledged"
+
+
+def test_pump_starts_from_a_released_backup(local_mesh):
+    shutil.copytree(local_mesh.network / "backup", local_mesh.get_data_directory(PUMP))
+    expected = drain_outbox(local_mesh)
+    assert read_readings(local_mesh) == expected
+
+
+def test_bridge_continues_from_the_released_position(local_mesh, tmp_path):
+    released_data.install_data_directory(local_mesh, PUMP)
+    local_mesh.start_nodes(PUMP)
+    station = LocalStation(local_mesh)
+    broker = test_station_mqtt.Broker(station, tmp_path)
+    local_mesh.resources.callback(broker.client.loop_stop)
+    broker.start_bridge()
+    broker.wait_for_bridge(DELIVERED_COUNT)
+    assert broker.read_event("up")["cursor"] == DELIVERED_COUNT
+
+
+@pytest.mark.parametrize("name", ["backup", str(PUMP)])
+def test_export_reads_a_directory_that_was_never_migrated(local_mesh, name):
+    station = LocalStation(local_mesh)
+    station.directory = local_mesh.network / name
+    contents = (station.directory / "station.db").read_bytes()
+    options = ("--sites", station.site_list_path, "--site", RELAY, "--from", "2020-01-01")
+    rows = list(csv.DictReader(station.run_command("export", *options).stdout.splitlines()))
+    payloads = [bytes.fromhex(row["payload"].removeprefix("0x")) for row in rows]
+    assert payloads == list(map(make_reading, range(DELIVERED_COUNT)))
+    assert (station.directory / "station.db").read_bytes() == contents
+
+
+def test_backup_copies_a_directory_that_was_never_migrated(local_mesh):
+    station = LocalStation(local_mesh)
+    station.directory = local_mesh.network / str(PUMP)
+    station.run_command("backup", local_mesh.get_data_directory(PUMP))
+    local_mesh.start_nodes(PUMP)
+    assert read_readings(local_mesh) == list(map(make_reading, range(DELIVERED_COUNT)))
+
+
+def test_authority_backup_is_restored(provisioned_network, run_fieldmesh, tmp_path, monkeypatch):
+    monkeypatch.setenv("FIELDMESH_PASSPHRASE", released_data.PASSPHRASE)
+    monkeypatch.setenv("FIELDMESH_AUTHORITY", str(tmp_path / "restored"))
+    run_fieldmesh("authority", "restore", provisioned_network / "authority.backup")
+    status = json.loads(run_fieldmesh("authority", "status", "--json").stdout)
+    assert (status["site_count"], status["rotation_count"]) == (4, 1)
+
+
+def test_refused_upgrade_leaves_the_manifest_unchanged(local_mesh):
+    released_data.install_data_directory(local_mesh, PUMP)
+    directory = local_mesh.get_data_directory(PUMP)
+    manifest = (directory / "node.json").read_text()
+    (directory / "station.db").write_bytes(b"truncated")
+    result = subprocess.run(local_mesh.get_daemon_command(PUMP), timeout=TIMEOUT_S)
+    assert result.returncode == 1
+    assert (directory / "node.json").read_text() == manifest
