@@ -16,7 +16,12 @@ have evicted a page takes its first page back.
 inbox's control log would survive a destroyed page, but it would evict unread valve commands within hours. Wiping a failed append from its start left
 its marker behind after a power loss, which the property test showed as an invented loss; the marker is now wiped first.
 
+An independent test of the fix found four more faults. A burst across two records hid an intact later marker, and a long corrupt tail took a scan for each
+number: any later marker now proves the earlier ones, and the end is found by bisection. One corrupt byte could imitate a settlement, which now spans two bytes. One corrupt
+bit undid a settlement, so after a move two pumps had the reading: the number now tolerates two. A corrupt bit in the status still does, because the other guess would acknowledge
+a reading that no pump has. A last marker that reads as erased cannot be told from a power loss before it.
+
 **Cost.** One more word and one more sync for each message. The wear of application commands rises by a sixth, which rarer checkpoints
 and cheaper settlements offset.
 
-**Test.** `test_corrupt_flash.py`, `CorruptLastMessageKeepsItsNumber`, `FirstPageOfAShortLogSurvivesAnyHeader`.
+**Test.** `test_corrupt_flash.py`, `CorruptLastMessageKeepsItsNumber`, `FirstPageOfAShortLogSurvivesAnyHeader`, `OutboxLogTest`.

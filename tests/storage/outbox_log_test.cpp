@@ -149,6 +149,56 @@ TEST(OutboxLogTest, FullOutboxSettlesAfterFailedAppendsHaveUsedItsReserve) {
   EXPECT_TRUE(append_reading(log));
 }
 
+constexpr std::size_t kFirstAddress = kOutboxRegion.first_page * kFlashPageBytes;
+
+TEST(OutboxLogTest, BurstBeforeTheLastMarkerKeepsEveryNumber) {
+  MemoryFlash initial;
+  OutboxLog log(initial);
+  for (int count = 0; count < 5; ++count) ASSERT_TRUE(append_reading(log));
+  const std::size_t end =
+      measure_written_bytes(initial, kOutboxRegion.first_page) - kCommitMarkerBytes;
+  for (const std::size_t size : {12, 512}) {
+    for (std::size_t begin = kPageHeaderBytes; begin + size <= end; ++begin) {
+      MemoryFlash flash = initial;
+      for (std::size_t offset = begin; offset < begin + size; ++offset)
+        flash.corrupt_byte(kFirstAddress + offset, 0x5A);
+      ASSERT_EQ(OutboxLog(flash).get_range().end, SequenceNumber{5})
+          << size << " bytes at " << begin;
+    }
+  }
+}
+
+TEST(OutboxLogTest, CorruptMarkerByteSettlesNothingAndACorruptNumberBitUndoesNothing) {
+  MemoryFlash initial;
+  OutboxLog log(initial);
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(append_reading(log));
+  const std::size_t address =
+      kFirstAddress + measure_written_bytes(initial, kOutboxRegion.first_page) - kCommitMarkerBytes;
+  const auto load_first_queued = [&](std::size_t offset, unsigned mask) {
+    MemoryFlash flash = initial;
+    flash.corrupt_byte(address + offset, static_cast<std::uint8_t>(mask));
+    return OutboxLog(flash).get_range().first_queued;
+  };
+  for (unsigned index = 0; index < 256 * kCommitMarkerBytes; ++index)
+    ASSERT_EQ(load_first_queued(index / 256, index % 256), SequenceNumber{0}) << index;
+  settle_readings(log, 2);
+  for (unsigned bit = 8; bit < 31; ++bit)
+    ASSERT_EQ(load_first_queued(bit / 8, 0x80U >> bit % 8), SequenceNumber{2}) << bit;
+}
+
+TEST(OutboxLogTest, LongCorruptTailCostsFewScans) {
+  MemoryFlash flash;
+  OutboxLog log(flash);
+  for (int count = 0; count < 720; ++count) ASSERT_TRUE(append_reading(log));
+  const RecordLog records(flash, kOutboxRegion, 1);
+  for (auto record = records.find_record(0); record;
+       record = records.find_record(record->get_end()))
+    flash.corrupt_byte(kFirstAddress + record->position + 20, 1);
+  const std::uint64_t read_byte_count = flash.get_counters().read_byte_count;
+  EXPECT_EQ(OutboxLog(flash).get_range().end, SequenceNumber{720});
+  EXPECT_LT(flash.get_counters().read_byte_count - read_byte_count, 200 * records.get_end());
+}
+
 TEST(OutboxLogTest, GapOfAnyLengthCostsOneScanAndOneSettlement) {
   MemoryFlash flash;
   for (const std::uint32_t sequence : {0, 15'000}) {

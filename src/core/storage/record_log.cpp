@@ -1,5 +1,6 @@
 #include "core/storage/record_log.h"
 
+#include <bit>
 #include <utility>
 
 #include "core/base/mix_bits.h"
@@ -44,12 +45,31 @@ bool is_type_byte(std::uint8_t byte) {
          byte % kHasCommitMarker <= to_underlying(RecordType::kLast);
 }
 
-/// Its last two bits differ, so it is never erased or wiped.
+constexpr std::uint32_t kMarkerNumberCount = 1U << 22U;
+/// A settled marker stays valid with this many corrupt bits in its number.
+constexpr int kMaxMarkerErrorCount = 2;
+constexpr std::size_t kMinMarkedRecordBytes = get_record_bytes(0) + kCommitMarkerBytes;
+
+/// It is never erased or wiped. A status also clears the last bit, so no corrupt byte imitates one.
 Word encode_marker(std::size_t address, std::uint32_t number, std::uint8_t status) {
   Word marker =
       encode_integer<4>((static_cast<std::uint32_t>(mix_bits(address)) + number) << 2U | 1U);
   marker[0] = status;
+  if (status != kInitialMarkerStatus) marker[3] &= 0xFEU;
   return marker;
+}
+
+/// Returns by how much the number of the marker `word` exceeds `number`, if it can be a marker.
+std::optional<std::uint32_t> find_marker_distance(const Word& word, std::size_t address,
+                                                  std::uint32_t number) {
+  const std::uint8_t status = word[0];
+  // The halves of a written status are each other's complement.
+  if (status != kInitialMarkerStatus && (status / 16U ^ status % 16U) != 15U) return std::nullopt;
+  const Word first = encode_marker(address, number, status);
+  const std::uint32_t distance =
+      ((Reader(word).read_u32() >> 2U) - (Reader(first).read_u32() >> 2U)) % kMarkerNumberCount;
+  if (word != encode_marker(address, number + distance, status)) return std::nullopt;
+  return distance;
 }
 
 /// Returns the record at `address` if it was written for `logical_address`.
@@ -211,19 +231,25 @@ std::optional<std::uint8_t> RecordLog::read_marker_status(const Record& record,
   if (!record.has_commit_marker) return std::nullopt;
   const LogPosition position = record.get_end() - kCommitMarkerBytes;
   const Word marker = read_word(position);
-  if (marker != encode_marker(get_address(position), number, marker[0])) return std::nullopt;
+  const Word expected = encode_marker(get_address(position), number, marker[0]);
+  const std::uint32_t errors = Reader(marker).read_u32() ^ Reader(expected).read_u32();
+  const int max_error_count =
+      marker[0] == kInitialMarkerStatus || errors % 2 == 1 ? 0 : kMaxMarkerErrorCount;
+  if (std::popcount(errors) > max_error_count) return std::nullopt;
   return marker[0];
 }
 
 bool RecordLog::has_commit_marker(LogPosition position, std::uint32_t number) const {
-  for (position = std::max(position, get_begin()); position < end_; position += kFlashWordBytes) {
+  const LogPosition begin = std::max(position, get_begin());
+  for (position = begin; position < end_; position += kFlashWordBytes) {
     // A payload may contain the bytes of a marker.
     if (const auto record = read_written_record(position)) {
       position = record->get_end() - kFlashWordBytes;
       if (!record->has_commit_marker) continue;
     }
-    const Word word = read_word(position);
-    if (word == encode_marker(get_address(position), number, word[0])) return true;
+    // A later marker proves this one, if the messages between them fit before it.
+    const auto distance = find_marker_distance(read_word(position), get_address(position), number);
+    if (distance && *distance <= (position - begin) / kMinMarkedRecordBytes) return true;
   }
   return false;
 }

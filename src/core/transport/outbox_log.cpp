@@ -1,5 +1,7 @@
 #include "core/transport/outbox_log.h"
 
+#include <bit>
+
 #include "core/transport/field_codec.h"
 
 namespace fieldmesh {
@@ -91,8 +93,12 @@ OutboxLog::OutboxLog(Flash& flash)
     index_record(*record);
   }
   // A corrupt message at the end keeps its number, so that the pump counts it as lost.
-  while (log_.has_commit_marker(last_message_end, to_underlying(range_.end)))
-    range_.end = range_.end + 1;
+  const auto is_committed = [&](std::uint32_t count) {
+    return log_.has_commit_marker(last_message_end, to_underlying(range_.end + (count - 1)));
+  };
+  for (auto step = is_committed(1) ? std::bit_floor(kMaxMessageCount) : 0; step > 0; step /= 2) {
+    if (is_committed(step)) range_.end = range_.end + step;
+  }
   update_summary();
   const SequenceNumber lowest{std::max(to_underlying(range_.end), kMaxMessageCount) -
                               kMaxMessageCount};
