@@ -18,8 +18,8 @@ its marker behind after a power loss, which the property test showed as an inven
 
 An independent test of the fix found four more faults. A burst across two records hid an intact later marker, and a long corrupt tail took a scan for each
 number: any later marker now proves the earlier ones, and the end is found by bisection. One corrupt byte could imitate a settlement, which now spans two bytes. One corrupt
-bit undid a settlement, so after a move two pumps had the reading: the number now tolerates two. A corrupt bit in the status still does, because the other guess would acknowledge
-a reading that no pump has. A last marker that reads as erased cannot be told from a power loss before it.
+bit undid a settlement, so after a move two pumps had the reading: the status now tolerates one and the number two. The marker's last bit, or worse damage, still undoes it,
+because the other guess would acknowledge a reading that no pump has. A last marker that reads as erased cannot be told from a power loss before it.
 
 **Cost.** One more word and one more sync for each message. The wear of application commands rises by a sixth, which rarer checkpoints
 and cheaper settlements offset.

@@ -168,7 +168,7 @@ TEST(OutboxLogTest, BurstBeforeTheLastMarkerKeepsEveryNumber) {
   }
 }
 
-TEST(OutboxLogTest, CorruptMarkerByteSettlesNothingAndACorruptNumberBitUndoesNothing) {
+TEST(OutboxLogTest, CorruptMarkerByteSettlesNothingAndACorruptBitUndoesNothing) {
   MemoryFlash initial;
   OutboxLog log(initial);
   for (int count = 0; count < 2; ++count) ASSERT_TRUE(append_reading(log));
@@ -182,7 +182,7 @@ TEST(OutboxLogTest, CorruptMarkerByteSettlesNothingAndACorruptNumberBitUndoesNot
   for (unsigned index = 0; index < 256 * kCommitMarkerBytes; ++index)
     ASSERT_EQ(load_first_queued(index / 256, index % 256), SequenceNumber{0}) << index;
   settle_readings(log, 2);
-  for (unsigned bit = 8; bit < 31; ++bit)
+  for (unsigned bit = 0; bit < 31; ++bit)
     ASSERT_EQ(load_first_queued(bit / 8, 0x80U >> bit % 8), SequenceNumber{2}) << bit;
 }
 

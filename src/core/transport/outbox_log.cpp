@@ -25,9 +25,10 @@ constexpr std::uint8_t kKindCount = 4;
 
 using Settlement = OutboxLog::Settlement;
 
-/// Each status has four cleared bits, so that a torn write gives no other.
+/// Each status clears two bits that any other keeps, so neither a torn write nor one corrupt bit
+/// comes within one bit of another.
 constexpr std::uint8_t encode_marker_status(MessageState state) {
-  const unsigned bits = to_underlying(state);
+  const unsigned bits = 1U << (to_underlying(state) - to_underlying(MessageState::kAcknowledged));
   return static_cast<std::uint8_t>(~bits << 4U | bits);
 }
 
@@ -226,7 +227,7 @@ MessageState OutboxLog::read_marker_state(const Record& record, SequenceNumber s
   const auto status = log_.read_marker_status(record, to_underlying(sequence));
   for (const MessageState state :
        {MessageState::kAcknowledged, MessageState::kFailed, MessageState::kUnordered}) {
-    if (status == encode_marker_status(state)) return state;
+    if (status && std::popcount(unsigned{*status} ^ encode_marker_status(state)) <= 1) return state;
   }
   return MessageState::kQueued;
 }
