@@ -3,7 +3,6 @@
 #include "cli/commands.h"
 #include "cli/node_connection.h"
 #include "client/lockout.h"
-#include "host/site_list.h"
 #include "host/text.h"
 
 namespace fieldmesh {
@@ -69,7 +68,7 @@ Result<> run_lockout(const LockoutOptions& options, Output& output) {
   if (greeting.role != Role::kPump)
     return make_input_error("node {} is a controller; ask any pump", greeting.node);
   const auto sites =
-      load_site_list(options.site_list_path.value_or(connection.get_site_list_path()));
+      connection.load_sites(options.site_list_path.value_or(connection.get_site_list_path()));
   if (!sites)
     return make_input_error("{}; pass the farm's site list with --sites", sites.error().message);
   const auto send_request = [&connection](const client::Json& request) {

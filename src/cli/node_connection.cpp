@@ -59,7 +59,10 @@ Result<client::Greeting> NodeConnection::connect_socket() {
     const auto greeting =
         client_.call_method<client::Greeting>(timeout_, &client::NodeClient::connect, socket_path_);
     accept_time_.latest = std::chrono::steady_clock::now();
-    if (greeting) return *greeting;
+    if (greeting) {
+      root_key_ = greeting->root_key;
+      return *greeting;
+    }
     if (greeting.error().code != client::kNotConnected || attempt_count == kConnectAttemptCount) {
       return make_failure("{}; check that fieldmeshd is running", greeting.error().message);
     }
@@ -76,10 +79,14 @@ std::filesystem::path NodeConnection::get_site_list_path() const {
   return (is_packaged ? kPackageConfigurationDirectory : directory) / kSiteListFileName;
 }
 
+Result<std::vector<Site>> NodeConnection::load_sites(const std::filesystem::path& path) const {
+  return load_site_list(path, root_key_);
+}
+
 Result<std::optional<NodeId>> NodeConnection::find_device(const SelectorOptions& options) const {
   if (!options.selector) return std::nullopt;
   if (!is_site_name(*options.selector)) return resolve_device(*options.selector, {});
-  const auto sites = load_site_list(options.site_list_path.value_or(get_site_list_path()));
+  const auto sites = load_sites(options.site_list_path.value_or(get_site_list_path()));
   if (!sites) {
     return make_input_error("cannot resolve site name {:?}: {}; pass --sites or give an id",
                             *options.selector, sites.error().message);

@@ -38,6 +38,8 @@ class NodeConnection {
 
   /// Returns the path of the site list beside the socket, or else that of the systemd units.
   std::filesystem::path get_site_list_path() const;
+  /// Refuses the list of another network than that of the connected node.
+  [[nodiscard]] Result<std::vector<Site>> load_sites(const std::filesystem::path& path) const;
   /// Returns nullopt without a selector. Reads the site list only for a site name, by default from
   /// the directory of the socket.
   [[nodiscard]] Result<std::optional<NodeId>> find_device(const SelectorOptions& options) const;
@@ -62,6 +64,7 @@ class NodeConnection {
   std::filesystem::path socket_path_;
   client::BlockingClient::Timeout timeout_;
   client::BlockingClient client_;
+  std::optional<RootPublicKey> root_key_;
   client::TimeBounds accept_time_;
 };
 

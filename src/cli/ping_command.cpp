@@ -35,8 +35,8 @@ std::string describe_ping_result(const client::Json& result) {
 
 Result<> run_ping(const PingOptions& options, Output& output) {
   NodeConnection connection(options.connection);
-  FIELDMESH_TRY_ASSIGN(const auto controller, connection.find_device(options.controller));
   FIELDMESH_TRY(connection.connect_socket());
+  FIELDMESH_TRY_ASSIGN(const auto controller, connection.find_device(options.controller));
   const client::Json request{
       {"method", "ping"}, {"controller", *controller}, {"timeout_s", options.wait_s}};
   FIELDMESH_TRY_ASSIGN(const auto result, connection.call_method<client::Json>(

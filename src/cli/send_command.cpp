@@ -42,9 +42,9 @@ void print_state(const client::SendResult& sent, MessageState state, Output& out
 Result<> run_send(const SendOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(const ByteVector payload, read_payload(options));
   NodeConnection connection(options.connection);
+  FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
   FIELDMESH_TRY_ASSIGN(const std::optional<NodeId> destination,
                        add_context("--to", connection.find_device(options.destination)));
-  FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
   if (greeting.role == Role::kPump && !destination) {
     return make_input_error("node {} is a pump, so --to is required", greeting.node);
   }

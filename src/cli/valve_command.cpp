@@ -9,7 +9,6 @@
 #include "cli/node_connection.h"
 #include "cli/terminal.h"
 #include "cli/valve_text.h"
-#include "host/site_list.h"
 #include "host/text.h"
 
 namespace fieldmesh {
@@ -96,7 +95,7 @@ Result<std::vector<Site>> load_sites(const ValveOptions& options, const NodeConn
                                      NodeId pump_id) {
   const auto& [selector, given_path] = options.controller;
   const std::string path = given_path.value_or(connection.get_site_list_path());
-  auto sites = load_site_list(path);
+  auto sites = connection.load_sites(path);
   if (sites ? client::contains_pump(*sites, pump_id) : given_path.has_value()) return sites;
   if (sites) sites = make_input_error("{} does not contain pump {}", path, pump_id);
   if (options.block || (selector && is_site_name(*selector)))
@@ -232,8 +231,8 @@ Result<> run_valve_command(const ValveOptions& options, Output& output) {
     return make_input_error("several --socket options need --block or --all");
   }
   NodeConnection connection({options.socket_paths.front(), options.timeout_s});
-  FIELDMESH_TRY_ASSIGN(const auto controller, connection.find_device(options.controller));
   FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
+  FIELDMESH_TRY_ASSIGN(const auto controller, connection.find_device(options.controller));
   if (greeting.role != Role::kPump && options.method == "valve_status" &&
       controller.value_or(greeting.node) == greeting.node) {
     return print_local_state(connection, output);

@@ -111,7 +111,7 @@ void count_pump(const Json& state, const Json& pump, const ContactCheck& contact
     pumps.add_unconfirmed({{id}, Reason::kRestored});
   } else if (pump.at("state_digest") != digest) {
     pumps.add_unconfirmed({{id}, Reason::kOtherState, heard_at});
-  } else if (pump.at("summary_digest") != digest) {
+  } else if (pump.at("summary_digest") != digest || !pump.at("has_checked_table").get<bool>()) {
     pumps.add_unconfirmed({{id}, Reason::kCounting});
   } else {
     pumps.add_confirmed(id);

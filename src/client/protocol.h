@@ -49,6 +49,8 @@ struct Greeting {
   NodeId node{};
   Role role{};
   BootId boot{};
+  /// A node of 0.2.0 does not state it.
+  std::optional<RootPublicKey> root_key;
 };
 
 struct SendResult {

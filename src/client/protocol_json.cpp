@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "core/transport/stream_clock.h"
+#include "host/json_document.h"
 #include "host/text.h"
 
 namespace fieldmesh::client {
@@ -126,6 +127,7 @@ void to_json(Json& json, const Greeting& greeting) {
           {"node", greeting.node},
           {"role", get_role_name(greeting.role)},
           {"boot", format_boot_id(greeting.boot)}};
+  if (greeting.root_key) json["root_key"] = encode_hex(*greeting.root_key);
 }
 
 void from_json(const Json& json, Greeting& greeting) {
@@ -135,6 +137,8 @@ void from_json(const Json& json, Greeting& greeting) {
   }
   greeting = {json.at("node"), parse_role(json.at("role")),
               parse_string(json.at("boot"), parse_boot_id)};
+  if (json.contains("root_key"))
+    greeting.root_key = parse_hex_field<RootPublicKey>(json, "root_key");
 }
 
 void to_json(Json& json, const SendResult& result) {

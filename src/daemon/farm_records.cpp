@@ -7,23 +7,31 @@
 namespace fieldmesh::daemon {
 namespace {
 
-FarmRecords convert_farm_records(nlohmann::ordered_json& document) {
+struct ListedRecords {
+  FarmRecords records;
+  /// In hex. Empty in a list of version 1.
+  std::string root_key;
+};
+
+ListedRecords convert_farm_records(nlohmann::ordered_json& document) {
   FarmRecords records{document.value("revoked_ids", std::set<NodeId>{})};
   for (const Site& site : document.at("sites").get<std::vector<Site>>()) {
     records.revoked_ids.insert(site.replaced_ids.begin(), site.replaced_ids.end());
     if (site.role == Role::kController && !site.is_spare)
       records.provisioned_pumps[site.id] = site.pump_id;
   }
-  return records;
+  return {std::move(records), document.value("root_key", "")};
 }
 
 }  // namespace
 
-FarmRecords load_farm_records(const std::filesystem::path& path) {
+FarmRecords load_farm_records(const std::filesystem::path& path, const RootPublicKey& root_key) {
   if (std::error_code error; !std::filesystem::exists(path, error)) return {};
-  Result<FarmRecords> records = load_document(path, kSiteListFormat, convert_farm_records);
-  if (records) return *std::move(records);
-  spdlog::warn("{}", records.error().message);
+  Result<ListedRecords> list = load_document(path, kSiteListFormat, convert_farm_records);
+  if (list && !list->root_key.empty() && list->root_key != encode_hex(root_key))
+    list = make_input_error("{} belongs to another network", path.native());
+  if (list) return std::move(list->records);
+  spdlog::warn("{}", list.error().message);
   return {};
 }
 

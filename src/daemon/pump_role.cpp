@@ -384,7 +384,7 @@ Result<std::unique_ptr<NodeRole>> create_pump_role(const RoleContext& context,
                        station::open_station_database(context.directory.get_database_path()));
   context.directory.upgrade_manifest();
   return std::make_unique<PumpRole>(context, std::move(database), is_replaced,
-                                    load_farm_records(site_list_path));
+                                    load_farm_records(site_list_path, context.identity.root_key));
 }
 
 }  // namespace fieldmesh::daemon

@@ -38,7 +38,8 @@ std::pair<NodeId, MessageId> make_await_key(const Identity& identity, NodeId des
 
 void Session::start_serving() {
   const Identity& identity = host_.get_identity();
-  write_line(client::Greeting{identity.get_id(), identity.certificate.role, host_.get_boot_id()});
+  write_line(client::Greeting{identity.get_id(), identity.certificate.role, host_.get_boot_id(),
+                              identity.root_key});
   read_line();
 }
 

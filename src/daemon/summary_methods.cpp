@@ -17,7 +17,8 @@ Json encode_report(const PumpReport& report, Instant now) {
           {"summary_digest", encode_hex(report.summary.digest)},
           {"silent_s", encode_age(report.heard_at)},
           {"unanswered_s", encode_age(report.probed_at)},
-          {"answer_count", report.answer_count}};
+          {"answer_count", report.answer_count},
+          {"has_checked_table", report.has_checked_table}};
 }
 
 }  // namespace

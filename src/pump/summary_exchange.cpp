@@ -11,7 +11,7 @@ SummaryExchange::SummaryExchange(const PumpContext& context, TableBuilder build_
     : context_(context),
       build_table_(std::move(build_table)),
       heard_devices_(std::move(heard_devices)),
-      own_report_{context.identity.get_id()} {
+      own_report_{.pump_id = context.identity.get_id(), .has_checked_table = true} {
   for (const auto& [id, reporter] : heard_devices_.get_reporters()) {
     if (id == reporter) get_or_create_peer(id);
   }
@@ -29,7 +29,9 @@ bool SummaryExchange::is_summary_segment(ByteView segment) {
 
 void SummaryExchange::handle_segment(NodeId origin, ByteView segment) {
   if (origin == own_report_.pump_id) return;
-  get_or_create_peer(origin).handle_segment(segment);
+  get_or_create_peer(origin).handle_segment(segment, [this] {
+    return list_missing_ids({context_.revocations.get_state().digest, build_table_()});
+  });
   has_new_update_ |= get_segment_type(segment) == SegmentType::kSummaryUpdate;
 }
 
@@ -46,6 +48,10 @@ void SummaryExchange::run_timers() {
   });
   if (peers_.empty()) return;
 
+  for (const auto& [id, peer] : peers_) {
+    // Once is enough, because the receivers never forget an id.
+    if (!is_reachable(id) && lost_pump_ids_.insert(id).second) has_new_lost_pump_ = true;
+  }
   refresh_own_summary();
   for (auto& [id, peer] : peers_) {
     if (is_reachable(id)) {
@@ -75,7 +81,10 @@ void SummaryExchange::refresh_reports(Duration max_age) {
 bool SummaryExchange::is_missing(NodeId id, NodeId reporter, const Summary& summary) const {
   if (const auto peer = peers_.find(reporter); peer != peers_.end()) {
     const PumpReport& report = peer->second.get_report();
-    if (id == reporter) return report.digest != summary.digest;
+    if (id == reporter) {
+      return report.digest != summary.digest ||
+             std::ranges::count(context_.network.list_reachable_pumps(), id) == 0;
+    }
     // After a start, the reporter's table has yet to arrive.
     if (peer->second.has_controller(id) || report.summary.digest == StateDigest{}) return false;
   }
@@ -99,8 +108,9 @@ void SummaryExchange::refresh_own_summary() {
                 [this](const auto& entry) { return context_.is_either_revoked(entry.first); });
   Summary summary{context_.revocations.get_state().digest, build_table_()};
   const Summary& previous = own_report_.summary;
-  const bool is_changed =
-      summary.digest != previous.digest || summary.controllers != previous.controllers;
+  const bool is_changed = std::exchange(has_new_lost_pump_, false) ||
+                          summary.digest != previous.digest ||
+                          summary.controllers != previous.controllers;
   if (!std::exchange(has_new_update_, false) && !is_changed) return;
   summary.missing_ids = list_missing_ids(summary);
   // The receivers never forget an id, and a pump that has left this state since is in contact.

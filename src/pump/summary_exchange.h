@@ -3,6 +3,8 @@
 // and no client asks.
 #pragma once
 
+#include <set>
+
 #include <functional>
 
 #include "pump/summary_peer.h"
@@ -39,6 +41,9 @@ class SummaryExchange {
   TableBuilder build_table_;
   HeardDevices heard_devices_;
   bool has_new_update_ = false;
+  /// The pumps that have been unreachable in this boot. Another pump may never have heard them.
+  std::set<NodeId> lost_pump_ids_;
+  bool has_new_lost_pump_ = false;
   PumpReport own_report_;
   Instant changed_at_{};
   Instant publish_at_{};

@@ -154,14 +154,17 @@ std::optional<SummaryUpdate> SummaryCodec::open_update(ByteView segment, WallTim
 Segment SummaryCodec::seal_acknowledgement(const SummaryAcknowledgement& acknowledgement) const {
   Segment segment = start_segment(SegmentType::kSummaryAcknowledgement, acknowledgement.id);
   Writer(segment).write_u8(acknowledgement.is_applied ? 1 : 0);
+  for (const NodeId id : acknowledgement.missing_ids) Writer(segment).write_node_id(id);
   append_tag(segment);
   return segment;
 }
 
 std::optional<SummaryAcknowledgement> SummaryCodec::open_acknowledgement(ByteView segment) const {
   Reader reader(verify_tag(segment));
-  const SummaryAcknowledgement acknowledgement{{reader.read_u64(), reader.read_u32()},
-                                               reader.read_u8() != 0};
+  SummaryAcknowledgement acknowledgement{{reader.read_u64(), reader.read_u32()},
+                                         reader.read_u8() != 0};
+  while (reader.is_valid() && !reader.is_complete())
+    acknowledgement.missing_ids.push_back(reader.read_node_id());
   if (!reader.is_complete()) return std::nullopt;
   return acknowledgement;
 }

@@ -34,6 +34,8 @@ struct SummaryUpdate {
 struct SummaryAcknowledgement {
   SummaryUpdateId id;
   bool is_applied = false;  // False if the receiver lacks the previous update.
+  /// As in Summary, given that update. Only for a complete one.
+  std::vector<NodeId> missing_ids;
 };
 
 Segment encode_introduction(const PumpIntroduction& introduction);

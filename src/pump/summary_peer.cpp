@@ -13,13 +13,13 @@ SummaryPeer::SummaryPeer(const PumpContext& context, HeardDevices& heard_devices
       sent_id_{context.generate_u64()},
       outdated_since_(context.clock.get_time()) {}
 
-void SummaryPeer::handle_segment(ByteView segment) {
+void SummaryPeer::handle_segment(ByteView segment, const MissingIdLister& list_missing_ids) {
   const SegmentType type = get_segment_type(segment);
   if (type == SegmentType::kPumpIntroduction) {
     if (const auto introduction = parse_introduction(segment)) handle_introduction(*introduction);
   } else if (codec_ && type == SegmentType::kSummaryUpdate) {
     const auto update = codec_->open_update(segment, context_.wall_clock.get_wall_time());
-    if (update) handle_update(*update);
+    if (update) handle_update(*update, list_missing_ids);
   } else if (codec_) {
     const auto acknowledgement = codec_->open_acknowledgement(segment);
     if (acknowledgement) handle_acknowledgement(*acknowledgement);
@@ -67,12 +67,14 @@ void SummaryPeer::handle_introduction(const PumpIntroduction& introduction) {
   retry_at_ = {};
 }
 
-void SummaryPeer::handle_update(const SummaryUpdate& update) {
+void SummaryPeer::handle_update(const SummaryUpdate& update,
+                                const MissingIdLister& list_missing_ids) {
   const bool is_old =
       update.id.boot_id == received_id_.boot_id && update.id.serial < received_id_.serial;
   if (is_old) return;
-  send_segment(
-      codec_->seal_acknowledgement({update.id, update.id == received_id_ || apply_update(update)}));
+  if (update.id != received_id_ && apply_update(update))
+    missing_ids_ = update.is_complete ? list_missing_ids() : std::vector<NodeId>{};
+  send_segment(codec_->seal_acknowledgement({update.id, update.id == received_id_, missing_ids_}));
 }
 
 bool SummaryPeer::apply_update(const SummaryUpdate& update) {
@@ -93,10 +95,14 @@ bool SummaryPeer::apply_update(const SummaryUpdate& update) {
   return true;
 }
 
-void SummaryPeer::record_heard_devices(const SummaryUpdate& update) {
-  for (const NodeId id : update.missing_ids) {
+void SummaryPeer::record_missing_ids(const std::vector<NodeId>& ids) {
+  for (const NodeId id : ids) {
     if (id != context_.identity.get_id()) heard_devices_.add_missing_device(id);
   }
+}
+
+void SummaryPeer::record_heard_devices(const SummaryUpdate& update) {
+  record_missing_ids(update.missing_ids);
   for (const SummaryChange& change : update.changes) {
     if (change.kind == SummaryChange::Kind::kRemoved) continue;
     for (std::uint32_t id = to_underlying(change.first_id); id < change.get_end(); ++id) {
@@ -117,6 +123,8 @@ void SummaryPeer::handle_acknowledgement(const SummaryAcknowledgement& acknowled
     acknowledged_.reset();
     mark_outdated();
   }
+  record_missing_ids(acknowledgement.missing_ids);
+  report_.has_checked_table = acknowledgement.is_applied && unacknowledged_->is_complete;
   unacknowledged_.reset();
   report_.heard_at = context_.clock.get_time();
   report_.probed_at.reset();

@@ -26,17 +26,21 @@ struct PumpReport {
   std::optional<Instant> probed_at;
   /// Counts its acknowledgements.
   std::uint64_t answer_count = 0;
+  /// Its last acknowledgement was for this pump's whole table, and so named the missing devices.
+  bool has_checked_table = false;
 };
 
 class SummaryPeer {
  public:
+  using MissingIdLister = std::function<std::vector<NodeId>()>;
+
   SummaryPeer(const PumpContext& context, HeardDevices& heard_devices, NodeId pump_id);
 
   const PumpReport& get_report() const { return report_; }
   /// Also searches the part of a table that is still arriving.
   bool has_controller(NodeId id) const { return received_table_.contains(id); }
 
-  void handle_segment(ByteView segment);
+  void handle_segment(ByteView segment, const MissingIdLister& list_missing_ids);
   /// The own summary differs from that of the previous call of send_summary().
   void mark_outdated();
   /// Sends the next segment, if one is due. Changes that take several segments wait until `summary`
@@ -49,10 +53,11 @@ class SummaryPeer {
 
  private:
   void handle_introduction(const PumpIntroduction& introduction);
-  void handle_update(const SummaryUpdate& update);
+  void handle_update(const SummaryUpdate& update, const MissingIdLister& list_missing_ids);
   [[nodiscard]] bool apply_update(const SummaryUpdate& update);
   void handle_acknowledgement(const SummaryAcknowledgement& acknowledgement);
   void record_heard_devices(const SummaryUpdate& update);
+  void record_missing_ids(const std::vector<NodeId>& ids);
   std::optional<SummaryUpdate> prepare_update(const Summary& summary, bool is_stable);
   bool send_segment(ByteView segment) const;
 
@@ -64,6 +69,8 @@ class SummaryPeer {
   PumpReport report_;
   SummaryUpdateId received_id_;
   ConfirmationTable received_table_;
+  /// Those of the acknowledgement of `received_id_`.
+  std::vector<NodeId> missing_ids_;
 
   // Sending.
   SummaryUpdateId sent_id_;

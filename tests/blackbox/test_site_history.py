@@ -144,3 +144,27 @@ def test_corrected_name_does_not_take_the_history_of_a_vacant_site(farm, node_id
     farm.provision_sites(5, {node_id: "Long Acre East,110,-90"})
     assert farm.select_readings("Long Acre East") == [("Long Acre East", f"{node_id} on 4")]
     assert farm.select_readings("Long Acre") == [("Long Acre", "2 on 1")]
+
+
+@pytest.mark.parametrize(
+    "command", ["lockout", "valve close Moor", "valve close --all", "ping Moor", "send --to Moor a"]
+)
+def test_node_commands_refuse_another_networks_site_list(
+    local_mesh, run_fieldmesh, run_on_node, command
+):
+    local_mesh.start_nodes(PUMP)
+    run_fieldmesh("authority", "init", "--authority", "other")
+    run_fieldmesh("provision", "roster.csv", "--authority", "other", "--output", "other")
+    result = run_on_node(PUMP, *command.split(), "--sites", "other/sites.json", expected_status=2)
+    assert "another network" in result.stderr
+
+
+def test_pump_ignores_the_revocations_in_another_networks_site_list(local_mesh, run_fieldmesh):
+    for command in ("authority init", "provision roster.csv", "replace 2 --with 9 --yes"):
+        output = [] if "init" in command else ["--output", local_mesh.get_data_directory(PUMP)]
+        run_fieldmesh(*command.split(), "--authority", "other", *output)
+    for path in local_mesh.get_data_directory(PUMP).glob("*.identity"):
+        path.unlink()
+    local_mesh.start_nodes(PUMP, 2)
+    controller = local_mesh.connect_client(2)
+    assert controller.await_message(controller.send_message(b"reading")) == "acknowledged"

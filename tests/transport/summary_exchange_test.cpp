@@ -198,6 +198,40 @@ TEST_P(SummaryExchangeTest, PumpThatHasLostItsDiskLearnsOfItsFormerControllers) 
             (HeardDeviceMap{{kOtherPumpId, kOtherPumpId}, {NodeId{8}, kNoNode}}));
 }
 
+TEST_P(SummaryExchangeTest, TableCountsAsCheckedOnlyWithItsMissingControllers) {
+  environment.path.settings.jitter = 1s;
+  for (const bool restarts_receiver : {false, true}) {
+    const NodeId id{restarts_receiver ? 7U : 8U};
+    sender.table[id];
+    run_for(200s);
+    sender.table.erase(id);
+    sender.stored_devices.clear();
+    sender.restart_exchange();
+    if (restarts_receiver) receiver.restart_exchange();
+    const auto is_checked = [&] {
+      const auto reports = sender.exchange->list_reports();
+      return reports.size() == 2 && reports.back()->has_checked_table;
+    };
+    for (int step = 0; step < 800 && !is_checked(); ++step) run_for(250ms);
+    EXPECT_TRUE(is_checked());
+    EXPECT_TRUE(sender.stored_devices.contains(id));
+  }
+}
+
+TEST_P(SummaryExchangeTest, UnreachablePumpIsPassedOn) {
+  run_for(100s);
+  const TestPump spare(environment, NodeId{3}, kPumpId);
+  sender.exchange->handle_segment(NodeId{3},
+                                  encode_introduction({false, spare.identity.certificate}));
+  const auto codec =
+      SummaryCodec::create_codec(environment.crypto, spare.identity, sender.identity.certificate);
+  const SummaryUpdate update{{1, 1}, true, true, spare.revocations.get_state().digest};
+  sender.exchange->handle_segment(NodeId{3},
+                                  codec->seal_update(update, environment.get_wall_time()));
+  run_for(10s);
+  EXPECT_TRUE(receiver.stored_devices.contains(NodeId{3}));
+}
+
 TEST_P(SummaryExchangeTest, ControllerAndRevokedPumpAreNotBelieved) {
   const TestPump impostor(environment, NodeId{3}, kOtherPumpId, Role::kController);
   receiver.exchange->handle_segment(NodeId{3},
