@@ -11,11 +11,15 @@ boot. When the tag of a former pump changes, and after its own boot, the control
 names that pump's ranges and sends what it lacks.
 
 **Cost.** Radio protocol 3 and flash record 14. Each restart of a pump costs a handshake and two queries or more
-for each controller that has left it. The readings return as `unordered`.
+for each controller that has left it.
+
+**The first fix stored every such reading as `unordered`,** as a later independent test showed. The former pump now
+moves its position to a reading that provably follows its last ordered one. It opens no stream as unordered, because
+that stream would stay so when the controller returns.
 
 **Other approaches.** Sending them to the current pump would need no second session, but the controller cannot
 tell which of them a restored backup still has, so it would copy readings to a second pump.
 
 **Test.** `tests/transport/holder_test.cpp`: `FormerBorrowerWithAnEmptyDiskGetsItsReadingsBack`,
 `RolledBackPumpGetsTheReadingsOfAControllerThatHasLeft`, `FormerPumpThatDoesNotAnswerDelaysNoOther`;
-`RandomHolderTest`.
+`FormerPumpStoresItsRefillAndTheNextLoanInOrder`; `RandomHolderTest`.

@@ -20,4 +20,4 @@ after the session opens.
 `FormerPumpCountsItsEvictedReadings`.
 
 A review suspected that a controller's backup from before a loan raises a false gap.
-`BackupFromBeforeALoanRaisesNoGap` and `RandomHolderTest` show none now.
+`BackupFromBeforeALoanRaisesNoGap` failed before this fix, and passes with it.

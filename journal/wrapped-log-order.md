@@ -10,7 +10,11 @@ reading came from the same disk. It assumed so if it had ever moved, and otherwi
 and the controller states an earliest send time. The stream is ordered if the id is the same and that time is no
 earlier. The id alone is no proof, because a restored copy has it too.
 
-**Cost.** 12 bytes in each request, and 5 more in an unordered one.
+**Cost.** 20 bytes in each request, and 5 more in an unordered one.
+
+**The first fix needed a send time.** One of 2,700 random histories returned from a loan with a wrapped log whose boots
+had stored no origin, and 695 readings were `unordered` without any lost disk. The controller now also remembers
+the streams around its last changes of pump.
 
 **Test.** `tests/transport/holder_test.cpp`: `WrappedLogThatIsOlderThanTheLastReadingIsUnordered`,
-`RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered`.
+`RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered`, `ReturnAfterALoanWithoutAClockOriginIsOrdered`.

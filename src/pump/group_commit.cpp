@@ -61,6 +61,13 @@ void GroupCommit::stage_command_state(NodeId destination, MessageId id, MessageS
 }
 
 void GroupCommit::discard_revoked_messages() {
+  for (const InboxMessage& message : batch_.messages) {
+    const auto record = controllers_.find(message.source);
+    if (context_.revocations.is_revoked(message.source) && record != controllers_.end() &&
+        record->second->losses.is_expected(message.id.sequence)) {
+      stage_gap({message.source, {message.id.stream, message.id.sequence + 1}, 1});
+    }
+  }
   std::erase_if(batch_.messages, [this](const InboxMessage& message) {
     return context_.revocations.is_revoked(message.source);
   });

@@ -1,61 +1,105 @@
 #include "pump/loss_account.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fieldmesh {
 namespace {
 
-MessageRange make_disk_range(DiskId disk_id, SequenceNumber begin, SequenceNumber end) {
-  return {{StreamId{to_underlying(disk_id)}, begin}, end};
+StreamId make_account_key(const DiskState& disk) {
+  return StreamId{std::uint64_t{disk.copy_id} << 32U | to_underlying(disk.id)};
+}
+
+bool is_of_disk(const MessageRange& range, DiskId disk_id) {
+  return static_cast<std::uint32_t>(range.first.stream) == to_underlying(disk_id);
 }
 
 }  // namespace
 
 std::size_t LossAccount::record_disk(const DiskState& new_disk) {
   if (new_disk.id == disk.id && new_disk.boot_id == disk.boot_id) return 0;
-  // A restored copy has the same id, and lacks the messages from its `boot_begin` on.
-  const bool is_same_log = new_disk.id == disk.id;
+  const DiskState previous = std::exchange(disk, new_disk);
+  const SequenceNumber shared_end = find_shared_end(previous);
   std::size_t lost_count = 0;
-  for (MessageRange range : expected.get_ranges()) {
-    if (is_same_log) range.first.sequence = std::max(range.first.sequence, new_disk.boot_begin);
+  const MessageRangeSet previously_expected = std::exchange(expected, {});
+  for (MessageRange range : previously_expected.get_ranges()) {
+    expected.add_range(make_range(range.first.sequence, std::min(range.end, shared_end)));
+    range.first.sequence = std::max(range.first.sequence, shared_end);
     lost_count += count_as_lost(range);
   }
-  if (!is_same_log) {
-    expected.clear();
-    inherited_end = {};
+  if (make_account_key(previous) != make_account_key(disk)) {
+    const SequenceNumber copied_end = std::max(shared_end, disk.copy_begin);
+    for (const MessageRange& range : std::vector(accounted.get_ranges())) {
+      if (is_of_disk(range, disk.id))
+        record_stored(range.first.sequence, std::min(range.end, copied_end));
+    }
   }
-  disk = new_disk;
+  // The host may not have noticed a rollback.
+  accounted.truncate_stream({make_account_key(disk), disk.boot_begin});
+  inherited_end = std::min(inherited_end, shared_end);
   return lost_count;
 }
 
 bool LossAccount::is_history_unknown(DiskId disk_id) const {
   return is_younger_than_log(disk_id) && disk_id != disk.id &&
-         !accounted.contains_stream(StreamId{to_underlying(disk_id)});
+         std::ranges::none_of(accounted.get_ranges(), [disk_id](const MessageRange& range) {
+           return is_of_disk(range, disk_id);
+         });
 }
 
 void LossAccount::inherit_history(const std::vector<MessageRange>& ranges,
                                   SequenceNumber position) {
-  for (const MessageRange& range : ranges) record_stored(disk.id, range.first.sequence, range.end);
+  for (const MessageRange& range : ranges) record_stored(range.first.sequence, range.end);
   inherited_end = position;
 }
 
 std::size_t LossAccount::record_query(const BackfillQuery& query) {
-  if (query.is_refill) record_stored(disk.id, query.begin, std::min(query.end, inherited_end));
+  if (query.is_refill) record_stored(query.begin, std::min(query.end, inherited_end));
   if (query.is_first) expected.clear();
   const SequenceNumber lost_end = std::min(query.first.sequence, query.end);
-  const MessageRange held = make_disk_range(disk.id, lost_end, query.end);
+  const MessageRange held = make_range(lost_end, query.end);
   if (accounted.count_missing(held) > 0) expected.add_range(held);
-  return count_as_lost(make_disk_range(disk.id, query.begin, lost_end));
+  return count_as_lost(make_range(query.begin, lost_end));
 }
 
-void LossAccount::record_stored(DiskId disk_id, SequenceNumber begin, SequenceNumber end) {
-  accounted.add_range(make_disk_range(disk_id, begin, end));
+void LossAccount::record_stored(SequenceNumber begin, SequenceNumber end) {
+  accounted.add_range(make_range(begin, end));
+}
+
+void LossAccount::record_stream(SequenceNumber begin, SequenceNumber end) {
+  for (const SequenceNumber stream_begin : {disk.copy_begin, disk.boot_begin}) {
+    if (begin < stream_begin) end = std::min(end, stream_begin);
+  }
+  record_stored(begin, end);
+}
+
+std::size_t LossAccount::record_revocation() {
+  std::size_t count = 0;
+  for (const MessageRange& range : expected.get_ranges()) count += count_as_lost(range);
+  return count;
+}
+
+bool LossAccount::is_expected(SequenceNumber sequence) const {
+  return expected.contains_message({make_account_key(disk), sequence});
 }
 
 std::size_t LossAccount::count_expected() const {
   std::size_t count = 0;
   for (const MessageRange& range : expected.get_ranges()) count += accounted.count_missing(range);
   return count;
+}
+
+SequenceNumber LossAccount::find_shared_end(const DiskState& previous) const {
+  if (disk.id != previous.id) return {};
+  if (disk.copy_id == previous.copy_id) return disk.boot_begin;
+  // If a known copy returns, `previous` may have been made from it.
+  const bool is_known = accounted.contains_stream(make_account_key(disk));
+  return is_known ? std::clamp(previous.copy_begin, disk.copy_begin, std::max(disk.copy_begin, disk.boot_begin))
+                  : disk.copy_begin;
+}
+
+MessageRange LossAccount::make_range(SequenceNumber begin, SequenceNumber end) const {
+  return {{make_account_key(disk), begin}, end};
 }
 
 std::size_t LossAccount::count_as_lost(MessageRange range) {

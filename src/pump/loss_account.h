@@ -7,7 +7,7 @@ namespace fieldmesh {
 /// Counts each of a controller's messages that a pump has lost for good, once.
 ///
 /// A controller no longer knows the stream of an evicted message. So the ranges are sequence
-/// numbers of a disk, with the DiskId in place of the stream.
+/// numbers, with the DiskId and the copy id in place of the stream: a restored copy reuses numbers.
 struct LossAccount {
   /// Takes the disk that the controller now runs on. Returns the number of expected messages that
   /// were lost with its previous disk.
@@ -19,7 +19,12 @@ struct LossAccount {
   void inherit_history(const std::vector<MessageRange>& ranges, SequenceNumber position);
   /// Takes a query from `disk`. Returns the number of messages that it shows to be lost.
   [[nodiscard]] std::size_t record_query(const BackfillQuery& query);
-  void record_stored(DiskId disk_id, SequenceNumber begin, SequenceNumber end);
+  void record_stored(SequenceNumber begin, SequenceNumber end);
+  /// As record_stored(), for one stream that may continue on the disk that `disk` was copied from.
+  void record_stream(SequenceNumber begin, SequenceNumber end);
+  /// Returns the number of expected messages, which will never arrive.
+  [[nodiscard]] std::size_t record_revocation();
+  bool is_expected(SequenceNumber sequence) const;
   /// The messages that the controller has yet to send again.
   std::size_t count_expected() const;
 
@@ -33,6 +38,9 @@ struct LossAccount {
   SequenceNumber inherited_end{};
 
  private:
+  /// Returns the sequence number before which `disk` has the same messages as `previous`.
+  SequenceNumber find_shared_end(const DiskState& previous) const;
+  MessageRange make_range(SequenceNumber begin, SequenceNumber end) const;
   std::size_t count_as_lost(MessageRange range);
 };
 

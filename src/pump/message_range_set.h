@@ -11,6 +11,8 @@ class MessageRangeSet {
  public:
   /// Merges `added` with the ranges that it touches. It may evict the least recently added one.
   void add_range(MessageRange added);
+  /// Removes `first` and the later ids of its stream.
+  void truncate_stream(MessageId first);
   void clear() { ranges_.clear(); }
 
   const std::vector<MessageRange>& get_ranges() const { return ranges_; }

@@ -51,6 +51,13 @@ void ReadingReceiver::handle_disk(const DiskState& disk, MessageId next, Control
   writes_.stage_controller(controller_, record);
 }
 
+void ReadingReceiver::handle_revocation(ControllerRecord& record) {
+  const std::size_t lost_count = record.losses.record_revocation();
+  if (lost_count == 0) return;
+  stage_gap({record.position.stream, record.losses.expected.get_ranges().back().end}, lost_count);
+  writes_.stage_controller(controller_, record);
+}
+
 void ReadingReceiver::stage_gap(MessageId next, std::size_t message_count) {
   if (message_count > 0) writes_.stage_gap({controller_, next, message_count});
 }
@@ -111,13 +118,33 @@ void ReadingReceiver::handle_query(const BackfillQuery& query, const StreamClock
                                    ControllerRecord& record) {
   LossAccount& losses = record.losses;
   const SequenceNumber stored_end = find_stored_range(query.first, record).end;
-  losses.record_stored(losses.disk.id, query.first.sequence, stored_end);
+  losses.record_stream(query.first.sequence, stored_end);
   const std::size_t lost_count = losses.record_query(query);
   stage_gap(query.first, lost_count);
   if (query.is_refill && lost_count > 0) writes_.stage_message_loss();
   backfill_ = {};
+  if (query.first.stream == record.last_stored.stream)
+    ordered_mark_ = {losses.disk.boot_id, query.first};
+  const bool is_offered = query.offers_messages && query.first.sequence < query.end;
+  // No stream of the controller is open at a former pump, so its refill can move the position.
+  if (is_offered && query.is_refill && record.is_backfill_only && stored_end == query.first.sequence)
+    open_refill(query.first, clock, record);
   if (query.offers_messages) backfill_ = {query.first, query.end, clock, query.is_refill};
   writes_.stage_controller(controller_, record);
+}
+
+void ReadingReceiver::open_refill(MessageId first, const StreamClock& clock,
+                                  ControllerRecord& record) {
+  StreamRequest request{.first = first, .expected_position = record.position};
+  if (clock.origin != PumpTime{})
+    request.earliest_send_time = to_pump_time(to_unix_time(clock.origin) + clock.head_time);
+  const auto& [boot_id, mark] = ordered_mark_;
+  const bool follows_mark = boot_id == record.losses.disk.boot_id &&
+                            mark.stream == record.last_stored.stream &&
+                            mark.sequence <= first.sequence;
+  // A stream that opened as unordered would stay so when the controller returns.
+  if (record.last_stored == MessageId{} || follows_mark || follows_last_stored(request, record))
+    handle_request(request, clock, record);
 }
 
 std::optional<MessageId> ReadingReceiver::find_backfill_id(const UpHeader& header) const {
@@ -135,8 +162,14 @@ void ReadingReceiver::handle_backfill_message(const UpHeader& header, const Payl
   const MessageId id = backfill_.position;
   StreamClock& clock = backfill_.clock;
   backfill_.position.sequence = id.sequence + 1;
+  if (record.is_backfill_only && backfill_.is_refill && id == record.position) {
+    writes_.stage_message_loss();
+    store_message({header, payload}, record);
+    if (record.last_stored == id) ordered_mark_ = {record.losses.disk.boot_id, id};
+    return;
+  }
   clock.head_time = expand_send_time(header.send_time_bits, clock.head_time);
-  record.losses.record_stored(record.losses.disk.id, id.sequence, id.sequence + 1);
+  record.losses.record_stored(id.sequence, id.sequence + 1);
   writes_.stage_controller(controller_, record);
   if (find_stored_range(id, record).contains_message(id)) return;
   if (backfill_.is_refill) writes_.stage_message_loss();
@@ -187,7 +220,8 @@ void ReadingReceiver::store_message(const BufferedMessage& message, ControllerRe
     record.last_stored_origin =
         record.clock_origin != PumpTime{} ? record.clock_origin : record.opened_at;
   }
-  record.losses.record_stored(record.position_disk_id, record.position.sequence, next);
+  if (record.position_disk_id == record.losses.disk.id)
+    record.losses.record_stored(record.position.sequence, next);
   record.position.sequence = next;
   writes_.stage_controller(controller_, record);
 }

@@ -20,6 +20,8 @@ class ReadingReceiver {
                       ControllerRecord& record);
   /// Takes StreamControl::disk, before the request or query for `next` that it came with.
   void handle_disk(const DiskState& disk, MessageId next, ControllerRecord& record);
+  /// Counts what the revoked controller had yet to send again as lost.
+  void handle_revocation(ControllerRecord& record);
   /// Returns the requested stream if it is closed and ends after `request.first`.
   std::optional<ClosedStream> handle_request(const StreamRequest& request, const StreamClock& clock,
                                              ControllerRecord& record);
@@ -44,12 +46,20 @@ class ReadingReceiver {
     bool is_refill = false;
   };
 
+  /// In the log that the boot `boot_id` runs on, `id` is in the stream of the last ordered message.
+  struct OrderedMark {
+    std::uint32_t boot_id = 0;
+    MessageId id;
+  };
+
   struct BufferedMessage {
     UpHeader header;
     Payload payload;
   };
 
   void stage_gap(MessageId next, std::size_t message_count);
+  /// Moves the position to `first` if that is certainly later than the last ordered message.
+  void open_refill(MessageId first, const StreamClock& clock, ControllerRecord& record);
   /// Stages the message at the position, and advances the position.
   void store_message(const BufferedMessage& message, ControllerRecord& record);
   PumpTime compute_send_time(const UpHeader& header, ControllerRecord& record);
@@ -62,6 +72,7 @@ class ReadingReceiver {
   std::map<SequenceNumber, BufferedMessage> reorder_buffer_;
   OriginEstimator origin_;
   Backfill backfill_;
+  OrderedMark ordered_mark_;
 };
 
 }  // namespace fieldmesh

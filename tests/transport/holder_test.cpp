@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "transport/holder_testbed.h"
 
 namespace fieldmesh::test {
@@ -42,6 +44,22 @@ TEST_F(HolderTest, RolledBackPumpGetsTheReadingsOfAControllerThatHasLeft) {
   replace_disk(pump, backup);
   run_for(1min);
   EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 6));
+}
+
+TEST_F(HolderTest, FormerPumpStoresItsRefillAndTheNextLoanInOrder) {
+  lend_controller(2);
+  const Disk backup = borrower.disk;
+  for (int loan_index = 0; loan_index < 2; ++loan_index) {
+    controller.restart_node();
+    lend_controller(2);
+  }
+  for (const Disk& disk : {backup, Disk{}}) {
+    replace_disk(borrower, disk);
+    run_for(2min);
+    EXPECT_EQ(borrower.read_numbers(), make_numbers(0, 6));
+  }
+  lend_controller(2);
+  EXPECT_EQ(borrower.read_numbers(), make_numbers(0, 8));
 }
 
 TEST_F(HolderTest, FormerPumpThatDoesNotAnswerDelaysNoOther) {
@@ -114,6 +132,18 @@ TEST_F(HolderTest, ReadingsOfLoansThatOverflowTheLedgerAreNotLost) {
   EXPECT_EQ(count_lost_messages(pump), 0U);
 }
 
+// A known issue: see journal/move-copies-old-readings.md.
+TEST_F(HolderTest, SeventyLoansWithinOneLogAreExpectedToCopyReadings) {
+  for (int loan_index = 0; loan_index < 70; ++loan_index) {
+    lend_controller(1);
+    deliver_readings(1);
+  }
+  run_for(1h);
+  const std::size_t stored_count =
+      read_sorted_numbers(pump).size() + read_sorted_numbers(borrower).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stored_count, 140U), "stored_count");
+}
+
 TEST_F(HolderTest, ChangeOfPumpByIdentityCopiesNoReading) {
   deliver_readings(5);
   controller.identity.pump_id = borrower.identity.get_id();
@@ -166,6 +196,51 @@ TEST_F(HolderTest, RefillThatALostControllerDiskInterruptsLeavesAGap) {
     EXPECT_GT(count_lost_messages(pump), 0U);
     EXPECT_EQ(read_sorted_numbers(pump).size() + count_lost_messages(pump), 1000U);
   }
+}
+
+TEST_F(HolderTest, RefillThatARevocationInterruptsLeavesAGap) {
+  for (int delay_ms = 0; delay_ms < 50; delay_ms += 10) {
+    HolderTestbed testbed;
+    testbed.deliver_readings(1000);
+    testbed.replace_disk(testbed.pump);
+    while (testbed.pump.read_numbers().size() < 200) testbed.run_for(100ms);
+    testbed.run_for(delay_ms * 1ms);
+    testbed.revoke_node(kControllerId);
+    testbed.run_for(1s);
+    testbed.pump.restart_node();
+    testbed.run_for(1min);
+    EXPECT_EQ(read_sorted_numbers(testbed.pump).size() + count_lost_messages(testbed.pump), 1000U);
+  }
+}
+
+TEST_F(HolderTest, GapCountsTheSequenceNumbersThatARestoredControllerReuses) {
+  deliver_readings(5);
+  const Disk controller_backup = controller.disk;
+  deliver_readings(500);
+  const Disk earlier_backup = pump.disk;
+  replace_disk(controller, controller_backup);
+  deliver_readings(1);
+  const Disk later_backup = pump.disk;
+  deliver_readings(1500);
+  controller.restart_node();
+  for (const Disk& backup : {later_backup, earlier_backup}) {
+    replace_disk(pump, backup);
+    run_for(10min);
+    EXPECT_EQ(read_sorted_numbers(pump).size() + count_lost_messages(pump), 2006U);
+  }
+}
+
+TEST_F(HolderTest, OriginalDiskThatReturnsAfterItsCopyRaisesNoGap) {
+  deliver_readings(5);
+  const Disk copy = controller.disk;
+  deliver_readings(1500);
+  const Disk original = controller.disk;
+  replace_disk(controller, copy);
+  deliver_readings(1);
+  replace_disk(controller, original);
+  controller.transport->set_disk_copy_id(0);
+  run_for(10min);
+  EXPECT_EQ(count_lost_messages(pump), 0U);
 }
 
 TEST_F(HolderTest, GapOfAReplacementDiskIsCountedFromItsFirstMessage) {
@@ -249,6 +324,41 @@ TEST_F(HolderTest, RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered) {
   run_for(10min);
   EXPECT_EQ(controller.acknowledged.size(), 1511U);
   EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), IsEmpty());
+}
+
+TEST_F(HolderTest, ReturnAfterALoanWithoutAClockOriginIsOrdered) {
+  deliver_readings(1);
+  path.settings.latency = 2s;  // No handshake gives an origin.
+  move_controller(borrower);
+  controller.restart_node();
+  queue_readings(1000);
+  controller.restart_node();
+  run_for(1h);
+  queue_readings(1000);
+  controller.restart_node();
+  move_controller(pump);
+  run_for(1h);
+  EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), IsEmpty());
+  EXPECT_EQ(controller.acknowledged.size(), 2001U);
+}
+
+TEST_F(HolderTest, RefillKeepsTheSendTimesOfBootsThatSentOnlyBeforeTheirSessions) {
+  std::vector<WallTime> send_times;
+  for (int boot_index = 0; boot_index < 16; ++boot_index) {
+    controller.restart_node();
+    send_times.push_back(environment.get_wall_time());
+    deliver_readings(1);
+  }
+  controller.restart_node();
+  replace_disk(pump);
+  run_for(5min);
+  const auto messages = pump.read_messages();
+  ASSERT_EQ(messages.size(), send_times.size());
+  for (std::size_t index = 0; index < messages.size(); ++index) {
+    const auto sent_at = to_wall_time(messages[index].sent_at);
+    ASSERT_TRUE(sent_at) << index;
+    EXPECT_LE(std::chrono::abs(*sent_at - send_times[index]), 1s);
+  }
 }
 
 TEST_F(HolderTest, ReadingsThatWaitedInOneQueueDoNotMoveTheClockOrigin) {

@@ -80,7 +80,8 @@ enum class RecordType : std::uint8_t {
   kRequestTags = 12,
   kIdSums = 13,
   kHolderLedger = 14,
-  kLast = kHolderLedger,
+  kStreamHistory = 15,
+  kLast = kStreamHistory,
 };
 
 struct Record {

@@ -59,11 +59,11 @@ class FlashMessageStore final : public MessageStore {
            inbox_.save_checkpoint(get_inbox_marks(), get_valve_record(), history);
   }
 
-  std::optional<LedgerRecord> read_ledger_record() const override {
-    return inbox_.read_ledger_record();
+  std::optional<LedgerRecord> read_ledger_record(LedgerKind kind) const override {
+    return inbox_.read_ledger_record(kind);
   }
-  bool save_ledger_record(const LedgerRecord& record) override {
-    return wipe_failed_appends() && inbox_.save_ledger_record(record);
+  bool save_ledger_record(LedgerKind kind, const LedgerRecord& record) override {
+    return wipe_failed_appends() && inbox_.save_ledger_record(kind, record);
   }
 
   /// Increments the boot count. If the write fails, later boots do not count this one.

@@ -33,7 +33,7 @@ std::uint32_t read_distance(Reader& reader) {
 HolderLedger::HolderLedger(MessageStore& store, std::uint32_t random_bits,
                            NodeId provisioned_pump_id)
     : store_(store) {
-  if (const auto record = store.read_ledger_record()) {
+  if (const auto record = store.read_ledger_record(LedgerKind::kHolders)) {
     parse_record(*record);
     return;
   }
@@ -70,7 +70,7 @@ void HolderLedger::assign_range(SequenceNumber begin, SequenceNumber end, NodeId
 bool HolderLedger::save_changes() {
   while (has_changes_) {
     if (const auto record = encode_record()) {
-      has_changes_ = !store_.save_ledger_record(*record);
+      has_changes_ = !store_.save_ledger_record(LedgerKind::kHolders, *record);
       break;
     }
     entries_.erase(entries_.begin());

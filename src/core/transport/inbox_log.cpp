@@ -185,6 +185,10 @@ RequestTag get_request_tag(const InboxMessage& message) {
   return RequestTag{Reader(payload.last(sizeof(RequestTag))).read_u64()};
 }
 
+RecordType get_record_type(LedgerKind kind) {
+  return kind == LedgerKind::kHolders ? RecordType::kHolderLedger : RecordType::kStreamHistory;
+}
+
 bool is_earlier(const std::optional<InboxMessage>& left, const std::optional<InboxMessage>& right) {
   return left && (!right || left->cursor < right->cursor);
 }
@@ -248,26 +252,31 @@ bool InboxLog::refresh_checkpoint() {
          save_checkpoint(checkpoint_.marks, checkpoint_.valve_record, checkpoint_.pump_history);
 }
 
-std::optional<LedgerRecord> InboxLog::read_ledger_record() const {
+std::optional<LedgerRecord> InboxLog::read_ledger_record(LedgerKind kind) const {
   std::optional<LedgerRecord> last;
   for (auto record = control_log_.find_record(0); record;
        record = control_log_.find_record(record->get_end())) {
-    if (record->type == RecordType::kHolderLedger) last = record->payload;
+    if (record->type == get_record_type(kind)) last = record->payload;
   }
   return last;
 }
 
-bool InboxLog::save_ledger_record(const LedgerRecord& record) {
-  const bool is_saved = refresh_checkpoint() && append_ledger_copies(record);
+bool InboxLog::save_ledger_record(LedgerKind kind, const LedgerRecord& record) {
+  const bool is_saved = refresh_checkpoint() && append_ledger_copies(kind, record);
   evict_oldest_pages();
   return is_saved;
 }
 
-bool InboxLog::append_ledger_copies(const LedgerRecord& record) {
+bool InboxLog::append_ledger_copies(LedgerKind kind, const LedgerRecord& record) {
   for (int copy_index = 0; copy_index < kLedgerCopyCount; ++copy_index) {
-    if (!control_log_.append_record(RecordType::kHolderLedger, record)) return false;
+    if (!control_log_.append_record(get_record_type(kind), record)) return false;
   }
   return true;
+}
+
+bool InboxLog::repeat_ledger_record(LedgerKind kind) {
+  const auto record = read_ledger_record(kind);
+  return !record || append_ledger_copies(kind, *record);
 }
 
 void InboxLog::record_revoked_pump(NodeId pump_id) {
@@ -394,8 +403,7 @@ void InboxLog::evict_oldest_pages() {
     if (checkpoint_.boot_count > 0) save_boot_count();
     if (!revoked_pump_ids_.empty()) save_revoked_pumps();
     if (!request_tags_.empty()) save_request_tags();
-    const auto ledger = read_ledger_record();
-    if (!ledger || append_ledger_copies(*ledger)) {
+    if (repeat_ledger_record(LedgerKind::kHolders) && repeat_ledger_record(LedgerKind::kStreams)) {
       control_log_.release_pages_before(
           std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
     }

@@ -34,8 +34,8 @@ class InboxLog {
                                      const PumpHistory& pump_history);
   void record_boot();
   std::uint16_t get_boot_count() const { return checkpoint_.boot_count; }
-  std::optional<LedgerRecord> read_ledger_record() const;
-  [[nodiscard]] bool save_ledger_record(const LedgerRecord& record);
+  std::optional<LedgerRecord> read_ledger_record(LedgerKind kind) const;
+  [[nodiscard]] bool save_ledger_record(LedgerKind kind, const LedgerRecord& record);
   void record_revoked_pump(NodeId pump_id);
   bool is_pump_revoked(NodeId pump_id) const {
     return std::ranges::count(revoked_pump_ids_, pump_id) != 0;
@@ -61,7 +61,9 @@ class InboxLog {
   void apply_message(const InboxMessage& message);
   /// Repeats the checkpoint if it is kCheckpointIntervalBytes behind the end of its log.
   bool refresh_checkpoint();
-  bool append_ledger_copies(const LedgerRecord& record);
+  bool append_ledger_copies(LedgerKind kind, const LedgerRecord& record);
+  /// Appends the last record of `kind` again, if there is one.
+  bool repeat_ledger_record(LedgerKind kind);
   void save_boot_count();
   bool save_revoked_pumps();
   void remember_request_tag(RequestTag tag);

@@ -70,8 +70,9 @@ inline void move_last_mark(InboxMarks& marks, MessageId position) {
 
 /// Opaque to the store; empty on a new disk.
 using ValveRecord = ByteBuffer<24>;
-/// Opaque to the store. See HolderLedger.
+/// Opaque to the store. See HolderLedger and StreamHistory.
 using LedgerRecord = ByteBuffer<250>;
+enum class LedgerKind : std::uint8_t { kHolders, kStreams };
 
 /// Unless stated otherwise, a write is atomic and is durable when it returns. A write that returns
 /// false or an error leaves the state that the other methods report unchanged.
@@ -119,9 +120,9 @@ class MessageStore {
   virtual std::uint16_t get_boot_count() const = 0;
 
   /// Returns the last intact one. It scans the flash.
-  virtual std::optional<LedgerRecord> read_ledger_record() const = 0;
+  virtual std::optional<LedgerRecord> read_ledger_record(LedgerKind kind) const = 0;
   /// After a failure, read_ledger_record() returns either record.
-  [[nodiscard]] virtual bool save_ledger_record(const LedgerRecord& record) = 0;
+  [[nodiscard]] virtual bool save_ledger_record(LedgerKind kind, const LedgerRecord& record) = 0;
 
   virtual const PumpHistory& get_pump_history() const = 0;
   [[nodiscard]] virtual bool save_pump_history(const PumpHistory& history) = 0;

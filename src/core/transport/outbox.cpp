@@ -30,6 +30,11 @@ tl::expected<MessageId, SendError> Outbox::append_message(MessageKind kind, Byte
   if (id) {
     if (std::exchange(last_append_time_, now) != now) fresh_begin_ = id->sequence;
     stored_origin_ = clock_origin_;
+    if (clock_origin_ != PumpTime{}) {
+      dated_begin_ = std::min(dated_begin_, id->sequence);
+      // An anchor dates the earlier messages of its own stream.
+      if (static_cast<std::uint32_t>(stream_) == boot_id_) streams_.erase_origin(end_at_boot_);
+    }
     if (id->sequence == head_.sequence) head_ = *id;
   } else if (id.error() != SendError::kOutboxFull) {
     // The write may have reached the flash, or a backup of it, so its id must not be used again.
@@ -94,8 +99,16 @@ StreamClock Outbox::get_message_clock(MessageId id) const {
   const bool is_next = id.sequence == store_.get_outbox_range().end;
   const auto anchor = is_next ? TimeAnchor{to_uptime(now)} : expand_message_time(id);
   if (!anchor) return {};
-  if (id.sequence < end_at_boot_) return {anchor->uptime, anchor->origin};
-  return {anchor->uptime, clock_origin_, now};
+  if (id.sequence >= end_at_boot_) return {anchor->uptime, clock_origin_, now};
+  return {anchor->uptime,
+          anchor->origin != PumpTime{} ? anchor->origin : streams_.find_origin(id.sequence)};
+}
+
+void Outbox::set_clock_origin(PumpTime origin) {
+  const SequenceNumber end = store_.get_outbox_range().end;
+  // The boot may end before another message stores the origin.
+  if (std::exchange(clock_origin_, origin) != origin && end_at_boot_ < end && end <= dated_begin_)
+    streams_.record_origin(end_at_boot_, end, origin);
 }
 
 NodeId Outbox::get_recorded_pump() const {
@@ -175,11 +188,13 @@ void Outbox::settle_skipped_head(MessageState state) {
 void Outbox::start_session(const SessionOffer& offer) {
   const MessageId last_stored = offer.last_stored;
   session_time_ = get_successor(offer.opened_at);
-  ordered_begin_ = last_stored == MessageId{}
-                       ? SequenceNumber{}
-                       : std::min(find_in_stream(last_stored).value_or(end_at_boot_), end_at_boot_);
   const OutboxRange range = store_.get_outbox_range();
   is_last_stored_evicted_ = last_stored.sequence < range.oldest;
+  const bool precedes_log = last_stored == MessageId{} ||
+                            (is_last_stored_evicted_ && streams_.contains_stream(last_stored.stream));
+  ordered_begin_ = precedes_log
+                       ? SequenceNumber{}
+                       : std::min(find_in_stream(last_stored).value_or(end_at_boot_), end_at_boot_);
   skipped_end_ = {};
   // The first messages of this disk are corrupt, and only a holder counts them as lost.
   if (!ledger_.has_holder([](NodeId /*holder*/) { return true; }))
@@ -291,13 +306,22 @@ std::optional<SequenceNumber> Outbox::find_in_stream(MessageId id) const {
   return std::nullopt;
 }
 
+void Outbox::record_holder_change(SequenceNumber sequence) {
+  for (const std::uint32_t number : {to_underlying(sequence) - 1, to_underlying(sequence)}) {
+    if (const auto message = store_.read_outbox(SequenceNumber{number}))
+      streams_.record_stream(message->id.stream);
+  }
+}
+
 void Outbox::settle_message(SequenceNumber sequence, MessageState state) {
   const bool is_stored = state != MessageState::kFailed;
   if (is_stored && sequence < get_first_queued())
     ledger_.assign_range(sequence, sequence + 1, get_pump_id());
   if (sequence != get_first_queued()) return;
   // A message that fails belongs to the pump of its predecessor, which counts it as lost.
-  if (is_stored || ledger_.find_interval(sequence).pump_id == kNoNode)
+  const NodeId holder = ledger_.find_interval(sequence).pump_id;
+  if (holder != kNoNode && holder != get_pump_id()) record_holder_change(sequence);
+  if (is_stored || holder == kNoNode)
     ledger_.assign_range(sequence, HolderLedger::kNoEnd, get_pump_id());
   if (!ledger_.save_changes()) return;
   const auto message = store_.read_outbox(sequence);

@@ -5,6 +5,7 @@
 #include "core/transport/holder_ledger.h"
 #include "core/transport/session_handshake.h"
 #include "core/transport/stream_control.h"
+#include "core/transport/stream_history.h"
 #include "core/transport/transport_context.h"
 
 namespace fieldmesh {
@@ -38,9 +39,9 @@ class Outbox {
   /// Returns the request that moves a pump at `pump_position` to the head.
   StreamRequest make_request(MessageId pump_position) const;
   DiskState get_disk_state() const {
-    return {ledger_.get_disk_id(), boot_id_, end_at_boot_, copy_id_};
+    return {ledger_.get_disk_id(), boot_id_, end_at_boot_, streams_.get_copy_id(), streams_.get_copy_begin()};
   }
-  void set_disk_copy_id(std::uint32_t id) { copy_id_ = id; }
+  void set_disk_copy_id(std::uint32_t id) { streams_.record_copy(id, end_at_boot_); }
   /// See UpHeader::is_fresh.
   bool is_fresh(SequenceNumber sequence) const {
     return sequence >= fresh_begin_ && last_append_time_ == to_uptime(context_.clock.get_time());
@@ -48,7 +49,7 @@ class Outbox {
   StreamClock get_head_clock() const { return get_message_clock(head_); }
   StreamClock get_message_clock(MessageId id) const;
   /// Sets StreamClock::origin of this boot.
-  void set_clock_origin(PumpTime origin) { clock_origin_ = origin; }
+  void set_clock_origin(PumpTime origin);
   bool is_head_of_this_boot() const { return head_.sequence >= end_at_boot_; }
 
   /// The pump of the last session, in any boot.
@@ -108,6 +109,8 @@ class Outbox {
   std::optional<SequenceNumber> find_in_stream(MessageId id) const;
   /// Expands the send time of `id` from an anchor in its stream. May read every record.
   std::optional<TimeAnchor> expand_message_time(MessageId id) const;
+  /// Remembers the streams in which the holder before `sequence` may have ended.
+  void record_holder_change(SequenceNumber sequence);
   /// Records the holder, and the state if `sequence` is the first queued message.
   void settle_message(SequenceNumber sequence, MessageState state);
 
@@ -115,9 +118,9 @@ class Outbox {
   MessageStore& store_;
   StreamId stream_;
   std::uint32_t boot_id_;
-  std::uint32_t copy_id_ = 0;
   SequenceNumber end_at_boot_;
   HolderLedger ledger_;
+  StreamHistory streams_{store_};
   MessageId head_;
   /// StreamBounds::begin, if the pump has shown it to be after a queued message.
   MessageId skipped_end_;
@@ -128,6 +131,8 @@ class Outbox {
   /// The first message that was appended at `last_append_time_`.
   SequenceNumber fresh_begin_ = end_at_boot_;
   PumpTime clock_origin_{};
+  /// The first message of this boot that was appended with an origin.
+  SequenceNumber dated_begin_ = HolderLedger::kNoEnd;
   /// That of the last TimeAnchor in `stream_`.
   std::optional<PumpTime> stored_origin_;
   /// The messages from here on are known to follow the pump's last ordered message.

@@ -76,19 +76,20 @@ MessageRange read_message_range(Reader& reader) {
   return {read_message_id(reader), SequenceNumber{reader.read_u32()}};
 }
 
-ByteBuffer<16> encode_disk_state(const DiskState& disk) {
-  ByteBuffer<16> bytes;
+ByteBuffer<20> encode_disk_state(const DiskState& disk) {
+  ByteBuffer<20> bytes;
   Writer(bytes)
       .write_u32(to_underlying(disk.id))
       .write_u32(disk.boot_id)
       .write_u32(to_underlying(disk.boot_begin))
-      .write_u32(disk.copy_id);
+      .write_u32(disk.copy_id)
+      .write_u32(to_underlying(disk.copy_begin));
   return bytes;
 }
 
 DiskState read_disk_state(Reader& reader) {
   return {DiskId{reader.read_u32()}, reader.read_u32(), SequenceNumber{reader.read_u32()},
-          reader.read_u32()};
+          reader.read_u32(), SequenceNumber{reader.read_u32()}};
 }
 
 MessageState StreamStatus::get_message_state(MessageId id) const {

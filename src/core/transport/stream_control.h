@@ -106,9 +106,11 @@ struct DiskState {
   SequenceNumber boot_begin{};
   /// From the host. It differs between a disk and each copy of it.
   std::uint32_t copy_id = 0;
+  /// The sequence number of the first message that only this copy has.
+  SequenceNumber copy_begin{};
 };
 
-ByteBuffer<16> encode_disk_state(const DiskState& disk);
+ByteBuffer<20> encode_disk_state(const DiskState& disk);
 DiskState read_disk_state(Reader& reader);
 
 /// The pump is responsible for the messages from `begin` to just before `end`. The controller no
