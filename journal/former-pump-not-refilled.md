@@ -17,9 +17,14 @@ for each controller that has left it.
 moves its position to a reading that provably follows its last ordered one. It opens no stream as unordered, because
 that stream would stay so when the controller returns.
 
+**It also trusted a restored disk.** An independent test of the fixes restored a controller from before a former
+pump's revocation, and that pump got its readings again. No audit now starts until the current pump has answered in
+the same boot. So after a controller's restart, a former pump's refill waits for the current pump.
+
 **Other approaches.** Sending them to the current pump would need no second session, but the controller cannot
 tell which of them a restored backup still has, so it would copy readings to a second pump.
 
 **Test.** `tests/transport/holder_test.cpp`: `FormerBorrowerWithAnEmptyDiskGetsItsReadingsBack`,
 `RolledBackPumpGetsTheReadingsOfAControllerThatHasLeft`, `FormerPumpThatDoesNotAnswerDelaysNoOther`;
-`FormerPumpStoresItsRefillAndTheNextLoanInOrder`; `RandomHolderTest`.
+`FormerPumpStoresItsRefillAndTheNextLoanInOrder`,
+`RestoredControllerSendsNothingToAFormerPumpBeforeItsOwnAnswers`; `RandomHolderTest`.

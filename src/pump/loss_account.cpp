@@ -94,7 +94,8 @@ SequenceNumber LossAccount::find_shared_end(const DiskState& previous) const {
   if (disk.copy_id == previous.copy_id) return disk.boot_begin;
   // If a known copy returns, `previous` may have been made from it.
   const bool is_known = accounted.contains_stream(make_account_key(disk));
-  return is_known ? std::clamp(previous.copy_begin, disk.copy_begin, std::max(disk.copy_begin, disk.boot_begin))
+  return is_known ? std::clamp(previous.copy_begin, disk.copy_begin,
+                               std::max(disk.copy_begin, disk.boot_begin))
                   : disk.copy_begin;
 }
 

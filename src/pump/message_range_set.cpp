@@ -24,7 +24,8 @@ void MessageRangeSet::truncate_stream(MessageId first) {
   for (MessageRange& range : ranges_) {
     if (range.first.stream == first.stream) range.end = std::min(range.end, first.sequence);
   }
-  std::erase_if(ranges_, [](const MessageRange& range) { return range.end <= range.first.sequence; });
+  std::erase_if(ranges_,
+                [](const MessageRange& range) { return range.end <= range.first.sequence; });
 }
 
 bool MessageRangeSet::contains_message(MessageId id) const { return find_end(id) != id.sequence; }

@@ -19,7 +19,8 @@ bool PumpSession::is_cloned() const {
 
 void PumpSession::handle_departure() {
   sender_.fail_queued_commands();
-  if (record_ && context_.revocations.is_revoked(controller_)) receiver_.handle_revocation(*record_);
+  if (record_ && context_.revocations.is_revoked(controller_))
+    receiver_.handle_revocation(*record_);
   try_store_access([this] { valve_.handle_departure(); });  // The next state or boot repeats it.
 }
 

@@ -83,6 +83,7 @@ void PumpTransport::handle_state_change() {
       session.get_sender().withdraw_opens();  // A borrower may have closed the valve since.
     }
     if (is_moved || context_.is_either_revoked(controller)) session.handle_departure();
+    audits_.restart_timeout(controller);
     schedule_sender(controller, context_.clock.get_time());
   }
 }
@@ -100,6 +101,7 @@ void PumpTransport::run_timers() {
   if (deadline == kNever || (has_attempted && writes_.has_failed())) queue_replies();
   quarantine_.run_timers();
   summaries_.run_timers();
+  audits_.run_timers();
   send_due_commands();
   replies_.send_replies();
 }
@@ -117,8 +119,9 @@ void PumpTransport::queue_replies() {
 }
 
 Instant PumpTransport::get_deadline() const {
-  Instant deadline = std::min({writes_.get_deadline(), new_commands_.get_deadline(),
-                               quarantine_.get_deadline(), summaries_.get_deadline()});
+  Instant deadline =
+      std::min({writes_.get_deadline(), new_commands_.get_deadline(), quarantine_.get_deadline(),
+                summaries_.get_deadline(), audits_.get_deadline()});
   if (replies_.has_receipts()) {
     deadline = std::min(deadline, context_.clock.get_time() + kGroupCommitDelay);
   }
@@ -276,6 +279,12 @@ bool PumpTransport::has_queued_command(NodeId controller) const {
   return session != sessions_.end() && session->second.get_sender().get_queued_count() > 0;
 }
 
+bool PumpTransport::is_refill_owed(NodeId controller) const {
+  const auto& record = sessions_.at(controller).get_record();
+  return record && record->losses.count_expected() > 0 && is_moved_away(controller) &&
+         !context_.is_either_revoked(controller);
+}
+
 bool PumpTransport::is_near_limit(NodeId destination) const {
   const auto session = sessions_.find(destination);
   return new_commands_.size() > 0 &&
@@ -345,6 +354,7 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
       }
       if (get_provisioned_pump(origin) != known_pump_id) apply_loans(origin, session->second);
       reconcile_commands(origin, session->second);
+      audits_.restart_timeout(origin);
       return schedule_sender(origin, context_.clock.get_time());
     }
   }

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "pump/audit_requester.h"
 #include "pump/command_batch.h"
 #include "pump/loan_tracker.h"
 #include "pump/pump_session.h"
@@ -93,6 +94,8 @@ class PumpTransport {
   [[nodiscard]] tl::expected<MessageId, SendError> commit_command(
       tl::expected<MessageId, SendError> staged_id);
   bool has_queued_command(NodeId controller) const;
+  /// See AuditRequester. `controller` has a session.
+  bool is_refill_owed(NodeId controller) const;
   /// True if the staged commands fill the queue of `destination` or that of the pump.
   bool is_near_limit(NodeId destination) const;
   void handle_hello(NodeId origin, const SessionHello& hello);
@@ -122,6 +125,7 @@ class PumpTransport {
   ReplyQueue replies_;
   Quarantine quarantine_{context_, [this] { return list_own_controllers(); }};
   LoanTracker loans_{context_, store_, writes_};
+  AuditRequester audits_{context_, [this](NodeId id) { return is_refill_owed(id); }};
   SummaryExchange summaries_{
       context_,
       [this] { return build_confirmation_table(); },

@@ -127,7 +127,8 @@ void ReadingReceiver::handle_query(const BackfillQuery& query, const StreamClock
     ordered_mark_ = {losses.disk.boot_id, query.first};
   const bool is_offered = query.offers_messages && query.first.sequence < query.end;
   // No stream of the controller is open at a former pump, so its refill can move the position.
-  if (is_offered && query.is_refill && record.is_backfill_only && stored_end == query.first.sequence)
+  if (is_offered && query.is_refill && record.is_backfill_only &&
+      stored_end == query.first.sequence)
     open_refill(query.first, clock, record);
   if (query.offers_messages) backfill_ = {query.first, query.end, clock, query.is_refill};
   writes_.stage_controller(controller_, record);

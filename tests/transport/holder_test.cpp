@@ -198,6 +198,40 @@ TEST_F(HolderTest, RefillThatALostControllerDiskInterruptsLeavesAGap) {
   }
 }
 
+TEST_F(HolderTest, FormerPumpCountsARefillThatALostControllerDiskInterrupts) {
+  const Disk controller_backup = controller.disk;
+  deliver_readings(300);
+  move_controller(borrower);
+  deliver_readings(1);
+  const Disk full_disk = controller.disk;
+  for (const Disk& disk : {Disk{}, controller_backup}) {
+    replace_disk(pump);
+    replace_disk(controller, full_disk);
+    while (read_sorted_numbers(pump).size() < 20) run_for(100ms);
+    replace_disk(controller, disk);
+    pump.restart_node();
+    run_for(2min);
+    EXPECT_GT(count_lost_messages(pump), 0U);
+    EXPECT_EQ(read_sorted_numbers(pump).size() + count_lost_messages(pump), 300U);
+    path.history.clear();
+    run_for(3h);
+    EXPECT_EQ(std::ranges::count_if(path.history, drop_upward), 0);
+  }
+}
+
+TEST_F(HolderTest, RestoredControllerSendsNothingToAFormerPumpBeforeItsOwnAnswers) {
+  lend_controller(2);
+  deliver_readings(1);
+  path.settings.drop_filter = drop_upward;
+  replace_disk(borrower);
+  controller.restart_node(controller.disk);
+  run_for(5min);
+  EXPECT_THAT(read_sorted_numbers(borrower), IsEmpty());
+  path.settings = {};
+  run_for(5min);
+  EXPECT_THAT(read_sorted_numbers(borrower), ElementsAre(0, 1));
+}
+
 TEST_F(HolderTest, RefillThatARevocationInterruptsLeavesAGap) {
   for (int delay_ms = 0; delay_ms < 50; delay_ms += 10) {
     HolderTestbed testbed;

@@ -51,6 +51,7 @@ void ControllerTransport::handle_receipt(NodeId origin, const Receipt& receipt) 
       open_receipt(context_.crypto, session_.get_keys(), outbox_.get_head(), receipt);
   if (!content) return;
   exclusion_.clear_suspicion(context_.clock.get_time());
+  former_pumps_.confirm_state();
   sender_.handle_receipt(*content);
 }
 
@@ -285,6 +286,7 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
   const auto payload = open_down_segment(context_.crypto, session_.get_keys(), id, segment);
   if (!payload) return;
   exclusion_.clear_suspicion(context_.clock.get_time());
+  former_pumps_.confirm_state();
   if (!is_control) return receiver_.handle_message(header, id, *payload);
 
   const auto control = parse_stream_control(*payload);

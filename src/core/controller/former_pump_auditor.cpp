@@ -20,8 +20,13 @@ FormerPumpAuditor::FormerPumpAuditor(const TransportContext& context,
 }
 
 void FormerPumpAuditor::handle_segment(NodeId origin, ByteView segment) {
-  if (!is_active() || origin != context_.pump_id || !is_former_pump(origin)) return;
   const SegmentType type = get_segment_type(segment);
+  if (type == SegmentType::kAuditRequest && origin != context_.pump_id && !is_holder(origin) &&
+      context_.network.is_reachable(origin)) {
+    requester_id_ = origin;
+    forget_audit(origin);
+  }
+  if (!is_active() || origin != context_.pump_id || !is_former_pump(origin)) return;
   if (type == SegmentType::kReject) return session_.handle_reject(segment);
   if (type == SegmentType::kHelloReply) {
     if (session_.handle_reply(segment)) backfill_.restart_audit();
@@ -49,7 +54,7 @@ void FormerPumpAuditor::run_timers() {
   const Instant now = context_.clock.get_time();
   if (is_active() && (now >= timeout_at_ || !is_former_pump(context_.pump_id)))
     end_audit(/*is_complete=*/false);
-  outbox_.get_ledger().visit_holders([&](NodeId pump_id) {
+  visit_pumps([&](NodeId pump_id) {
     if (!is_active() && get_start_time(pump_id) <= now) start_audit(pump_id);
   });
   while (is_active() && get_send_deadline() <= now) {
@@ -57,6 +62,7 @@ void FormerPumpAuditor::run_timers() {
       session_.send_hello();
       continue;
     }
+    if (!is_holder(context_.pump_id)) return send_empty_audit();
     backfill_.send_next_segment();
     if (backfill_.is_complete()) end_audit(/*is_complete=*/true);
   }
@@ -65,8 +71,7 @@ void FormerPumpAuditor::run_timers() {
 Instant FormerPumpAuditor::get_deadline() const {
   if (is_active()) return std::min(timeout_at_, get_send_deadline());
   Instant deadline = kNever;
-  outbox_.get_ledger().visit_holders(
-      [&](NodeId pump_id) { deadline = std::min(deadline, get_start_time(pump_id)); });
+  visit_pumps([&](NodeId pump_id) { deadline = std::min(deadline, get_start_time(pump_id)); });
   return deadline;
 }
 
@@ -76,8 +81,21 @@ bool FormerPumpAuditor::is_former_pump(NodeId pump_id) const {
          !store_.is_pump_revoked(pump_id);
 }
 
+bool FormerPumpAuditor::is_holder(NodeId pump_id) const {
+  return outbox_.get_ledger().has_holder([pump_id](NodeId id) { return id == pump_id; });
+}
+
+void FormerPumpAuditor::send_empty_audit() {
+  // The pump asks again if this is lost.
+  const StreamControl control{
+      .disk = outbox_.get_disk_state(),
+      .backfill_query = BackfillQuery{.is_first = true, .offers_messages = false}};
+  session_.send_segment(SegmentType::kUpControl, {}, encode_stream_control(control));
+  end_audit(/*is_complete=*/true);
+}
+
 Instant FormerPumpAuditor::get_start_time(NodeId pump_id) const {
-  if (pump_id == outbox_.get_pump_id()) return kNever;
+  if (!is_state_confirmed_ || pump_id == outbox_.get_pump_id()) return kNever;
   const Audit* audit = std::ranges::find(audits_, pump_id, &Audit::pump_id);
   const bool is_same_boot =
       audit != audits_.end() && audit->tag == context_.network.get_boot_tag(pump_id);
@@ -93,7 +111,8 @@ Instant FormerPumpAuditor::get_send_deadline() const {
       !network.has_segment_capacity()) {
     return kNever;
   }
-  return session_.is_open() ? backfill_.get_deadline() : session_.get_hello_deadline();
+  if (!session_.is_open()) return session_.get_hello_deadline();
+  return is_holder(context_.pump_id) ? backfill_.get_deadline() : Instant{};
 }
 
 FormerPumpAuditor::Audit& FormerPumpAuditor::get_or_create_audit(NodeId pump_id) {
@@ -119,6 +138,7 @@ void FormerPumpAuditor::end_audit(bool is_complete) {
                                                          kMaxCongestedTimeout));
     if (audit.failure_count < UINT8_MAX) ++audit.failure_count;
   }
+  if (context_.pump_id == requester_id_) requester_id_ = kNoNode;
   session_.reset_session();
   context_.pump_id = kNoNode;
 }

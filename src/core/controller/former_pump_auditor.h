@@ -18,6 +18,9 @@ class FormerPumpAuditor {
 
   void handle_segment(NodeId origin, ByteView segment);
   void handle_state_change();
+  /// The current pump has accepted this boot's state. Until then, a restored disk may lack the
+  /// revocation of a former pump, so no audit starts.
+  void confirm_state() { is_state_confirmed_ = true; }
   /// The controller is leaving `pump_id`, whose boot with `tag` holds all its messages.
   void record_audit(NodeId pump_id, BootTag tag);
   /// The controller is leaving `pump_id`, which may lack some of its messages.
@@ -42,6 +45,14 @@ class FormerPumpAuditor {
 
   bool is_active() const { return context_.pump_id != kNoNode; }
   bool is_former_pump(NodeId pump_id) const;
+  bool is_holder(NodeId pump_id) const;
+  /// Calls `visitor` with each holder, and with the pump that has asked for an audit.
+  void visit_pumps(auto visitor) const {
+    outbox_.get_ledger().visit_holders(visitor);
+    if (requester_id_ != kNoNode) visitor(requester_id_);
+  }
+  /// Tells a pump that is not a holder which disk the controller runs on.
+  void send_empty_audit();
   Instant get_start_time(NodeId pump_id) const;
   Instant get_send_deadline() const;
   Audit& get_or_create_audit(NodeId pump_id);
@@ -58,6 +69,8 @@ class FormerPumpAuditor {
   StaticVector<Audit, kMaxPumpCount> audits_;
   RateLimiter<kAuditRate> start_budget_;
   Instant timeout_at_{};
+  NodeId requester_id_ = kNoNode;
+  bool is_state_confirmed_ = false;
 };
 
 }  // namespace fieldmesh

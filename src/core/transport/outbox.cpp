@@ -190,8 +190,9 @@ void Outbox::start_session(const SessionOffer& offer) {
   session_time_ = get_successor(offer.opened_at);
   const OutboxRange range = store_.get_outbox_range();
   is_last_stored_evicted_ = last_stored.sequence < range.oldest;
-  const bool precedes_log = last_stored == MessageId{} ||
-                            (is_last_stored_evicted_ && streams_.contains_stream(last_stored.stream));
+  const bool precedes_log =
+      last_stored == MessageId{} ||
+      (is_last_stored_evicted_ && streams_.contains_stream(last_stored.stream));
   ordered_begin_ = precedes_log
                        ? SequenceNumber{}
                        : std::min(find_in_stream(last_stored).value_or(end_at_boot_), end_at_boot_);

@@ -39,7 +39,8 @@ class Outbox {
   /// Returns the request that moves a pump at `pump_position` to the head.
   StreamRequest make_request(MessageId pump_position) const;
   DiskState get_disk_state() const {
-    return {ledger_.get_disk_id(), boot_id_, end_at_boot_, streams_.get_copy_id(), streams_.get_copy_begin()};
+    return {ledger_.get_disk_id(), boot_id_, end_at_boot_, streams_.get_copy_id(),
+            streams_.get_copy_begin()};
   }
   void set_disk_copy_id(std::uint32_t id) { streams_.record_copy(id, end_at_boot_); }
   /// See UpHeader::is_fresh.

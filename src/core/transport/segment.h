@@ -38,6 +38,8 @@ enum class SegmentType : std::uint8_t {
   kSummaryUpdate = 0x1E,
   kSummaryAcknowledgement = 0x1F,
   kPacingRequest = 0x20,  // Only this byte; see DemandMeter.
+  // From a pump to a controller that has left it.
+  kAuditRequest = 0x21,  // Only this byte; see AuditRequester.
 };
 
 SegmentType get_segment_type(ByteView segment);

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "core/transport/transport_context.h"
+
+namespace fieldmesh {
+
+/// Asks for an audit from each controller that has left this pump and has stopped refilling it.
+/// The controller may have a new disk, which does not know this pump.
+class AuditRequester {
+ public:
+  /// `is_refill_owed` is true for a controller that has left, and whose messages are expected.
+  AuditRequester(const TransportContext& context, std::function<bool(NodeId)> is_refill_owed)
+      : context_(context), is_refill_owed_(std::move(is_refill_owed)) {}
+
+  /// Call when `controller` has sent a segment, or may have moved.
+  void restart_timeout(NodeId controller);
+  void run_timers();
+  Instant get_deadline() const { return timers_.empty() ? kNever : scan_at_; }
+
+ private:
+  struct Timer {
+    Instant request_at{};
+    unsigned request_count = 0;
+  };
+
+  const TransportContext& context_;
+  std::function<bool(NodeId)> is_refill_owed_;
+  std::map<NodeId, Timer> timers_;
+  Instant scan_at_{};
+};
+
+}  // namespace fieldmesh
