@@ -13,6 +13,7 @@ backlog; an open in a backlog now yields to any close in it. A pause of the stat
 date too, for 0.2 s. Repeated stalls kept one date for ever; a new stall now advances it.
 
 **Limits.** If the broker is running again by the time that a paused station resumes, its order is trusted. MQTT carries no time of publication, so a backlog that takes the broker longer than that is dated too late.
+The first case has an expected failure in `tests/blackbox/test_known_issues_station.py`.
 
 **Cost.** A new open in those 2 s counts as delayed, and is refused if its valve had a close during the stall.
 
