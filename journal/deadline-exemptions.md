@@ -17,4 +17,7 @@ loss, the capacity is 335 messages a second.
 **What remains.** An insider that falsifies routes does stop the traffic of honest nodes; see
 [the sinkhole](insider-sinkhole.md).
 
-**Tests.** The four cases of `TrafficExemption`.
+**A mistake in the fix.** Random scenario 1301613 then failed, because a disk filled 14 ms after the request that it refused.
+The sender must now stay active for a second after the request.
+
+**Tests.** The cases of `TrafficExemption`.

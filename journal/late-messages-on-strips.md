@@ -15,4 +15,7 @@ there was no time.
 False routes of a revoked thief lasted for 30 s meanwhile. Sending such late renewals as route updates
 lowered the slowest reading from 256 s to 245 s, and all 5 runs stayed late. It was not kept.
 
+**Paired campaign.** Of seeds 1,300,000 to 1,301,999, the release 0.2.0 fails one, 1301956. With this round's fixes and the
+stricter check, that seed and the strip 1301649 have late messages. Neither was traced, and so few seeds cannot show a change of the rate.
+
 **Test.** `test_long_lossy_strips_deliver_on_time`, an expected failure.

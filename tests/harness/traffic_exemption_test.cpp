@@ -15,6 +15,14 @@ TEST(TrafficExemption, RefusalIsAViolationAfterAColdStartOrAnotherNodesFault) {
   EXPECT_THAT(run.list_failed_checks(), ElementsAre("traffic_flows"));
 }
 
+TEST(TrafficExemption, DiskMayFillBetweenARequestAndItsRefusal) {
+  ScriptedRun run(make_line_scenario(format_event(50, "fill_disk", "nodes = [5]")));
+  run.refuse_message(49.98, 5);
+  EXPECT_THAT(run.list_failed_checks(), IsEmpty());
+  run.refuse_message(48, 5);
+  EXPECT_THAT(run.list_failed_checks(), ElementsAre("traffic_flows"));
+}
+
 TEST(TrafficExemption, RefusalAfterAHealNeedsABacklog) {
   const auto list_failed_checks = [](double backlog_latency_s) {
     ScriptedRun run(

@@ -10,6 +10,8 @@ namespace {
 
 /// An overloaded pump whose traffic gets no acknowledgement for this long has stalled.
 constexpr Duration kStallTimeout = 60s;
+/// A refusal has the time of its request, and a busy node may meet a fault before it answers.
+constexpr Duration kMaxAnswerDelay = 1s;
 
 bool has_stolen_end(const Evidence& evidence, const MessageRecord& message) {
   return evidence.truth.is_ever_stolen(message.source) ||
@@ -80,7 +82,8 @@ bool is_refusal_permitted(const Evidence& evidence, const DeliveryDeadlines& dea
   const bool is_reading = message.kind == TrafficKind::kReading;
   const NodeIndex pump = is_reading ? evidence.truth.get_pump(controller, time) : message.source;
   if (has_stolen_end(evidence, message) || (!is_reading && is_table_outdated(evidence, message)) ||
-      !evidence.truth.get_phase(time).are_connected(controller, pump)) {
+      !evidence.truth.get_phase(time).are_connected(controller, pump) ||
+      !evidence.truth.is_active_throughout(message.source, time, time + kMaxAnswerDelay)) {
     return true;
   }
   return oldest_unsettled != nullptr && deadlines.get_base_deadline(*oldest_unsettled) < time &&
