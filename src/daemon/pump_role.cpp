@@ -315,12 +315,6 @@ class PumpRole final : public NodeRole {
     return encode_valve(controller, id);
   }
 
-  ValveState get_valve_state(NodeId controller) const {
-    if (node_.is_moved_away(controller)) return {ValvePosition::kUnknown};
-    return infer_valve_state(store_, controller, node_.get_revocation_log().is_revoked(controller),
-                             station::get_system_time());
-  }
-
   /// Lists the command `id`, or else the latest commands.
   Json encode_valve(NodeId controller, std::optional<MessageId> id) const {
     try {
@@ -334,7 +328,7 @@ class PumpRole final : public NodeRole {
                  command && command->kind == MessageKind::kValve) {
         commands.push_back(station::encode_valve_status(*command));
       }
-      return {{"valve_state", station::encode_valve_state(get_valve_state(controller))},
+      return {{"valve_state", station::encode_valve_state(node_.get_valve_state(controller))},
               {"commands", commands}};
     } catch (const station::DatabaseError& error) {
       throw RequestFailure(kStorageFailure, error.what());

@@ -237,9 +237,11 @@ void PumpSession::handle_control(const UpHeader& header, MessageId id, ByteView 
     writes_.stage_controller(controller_, *record_);
   }
   handle_stream_control(*control, header.counter);
-  // At the head, the pump has every earlier report and none that is newer than the statement.
+  // At or past the head, the pump has every earlier report and none that is newer than the
+  // statement.
   const MessageId head = control->request ? control->request->first : id;
-  if (control->valve_statement && is_newest && head != MessageId{} && head == record_->position)
+  if (control->valve_statement && is_newest && head != MessageId{} &&
+      head.stream == record_->position.stream && head <= record_->position)
     is_close_owed_ |=
         valve_.handle_statement(*control->valve_statement, sender_.has_valve_command());
 }

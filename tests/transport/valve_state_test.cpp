@@ -133,6 +133,19 @@ TEST_F(ValveStateTest, ReplayedHelloDoesNotKeepAClosedValveOpen) {
   EXPECT_EQ(get_position(), ValvePosition::kClosed);
 }
 
+TEST_F(ValveStateTest, SteadyReadingsDoNotKeepAClosedValveOpen) {
+  open_valve(1h);
+  run_for(10s);
+  pump.disk.pump_store.set_disk_full(true);
+  ASSERT_FALSE(pump.transport->send_valve_command(kControllerId, kCloseCommand));
+  pump.disk.pump_store.set_disk_full(false);
+  for (int count = 0; count < 600; ++count) {
+    controller.send_messages(1);
+    run_for(100ms);
+  }
+  EXPECT_EQ(get_position(), ValvePosition::kClosed);
+}
+
 TEST_F(ValveStateTest, BackupWithoutARecordDoesNotProveThatAnOpenWasUnsent) {
   pump.restart_node(Disk{});
   const MessageId id = open_valve(1h, 5min);
