@@ -3,7 +3,7 @@
 **Found by** the work on [corrupt records](corrupt-message-skipped-in-silence.md).
 
 **How it shows.** If all 4 KiB of the newest page of a controller's outbox or inbox are overwritten, up to 18 queued readings or 19 messages of 200 bytes
-vanish as they do with a rolled-back disk: no gap, and no skipped cursor. Any older page is reported.
+vanish as they do with a rolled-back disk: no gap, and no skipped cursor. So do the last messages if smaller damage takes the last record and its marker. Any older page is reported.
 
 **Cause.** The commit markers that prove a loss are in the same page as their records.
 

@@ -11,6 +11,9 @@ for a message that never left the pump and for one whose acknowledgement was los
 failing never holds a refused message. If it begins to fail between the two syncs and refuses the wipe, nobody can know, and the answer is the new error `outcome_unknown`.
 `await` adds `delivery` to `failed`: `none` or `unknown`.
 
+An independent test then got `none` for a delivered message after a restore and a restart: the doubt was stored only for valve commands
+(`test_message_of_a_restored_pump_may_have_arrived`).
+
 **Rejected.** The state `unknown` in place of `failed`. A pump promises to fail the commands of a revoked or moved controller, and clients wait for that.
 
 **Cost.** A second sync for each message on a controller, and for each batch of commands other than closes on a pump.

@@ -111,7 +111,10 @@ void GroupCommit::stage_valve_outcome(NodeId destination, MessageId id, ValveOut
     CommandUpdate* update = stage_command(destination, id);
     if (!update) return;
     if (update->command.kind != MessageKind::kValve) {
-      if (outcome == ValveOutcome::kRefused) update->command.valve_outcome = outcome;
+      const bool is_delivery =
+          outcome == ValveOutcome::kRefused || outcome == ValveOutcome::kUncertain;
+      if (is_delivery && update->command.valve_outcome == ValveOutcome::kNone)
+        update->command.valve_outcome = outcome;
       return;
     }
     const ValveOutcome next = advance_outcome(update->command.valve_outcome, outcome);

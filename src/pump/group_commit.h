@@ -30,7 +30,7 @@ class GroupCommit {
   void stage_controller(NodeId id, const ControllerRecord& record);
   void stage_closed_stream(const ClosedStream& closed);
   void stage_command_state(NodeId destination, MessageId id, MessageState state);
-  /// Of a message, it stores only kRefused, which says that it was never transmitted. See
+  /// Of a message, it stores only the first of kRefused (never transmitted) and kUncertain. See
   /// advance_outcome().
   void stage_valve_outcome(NodeId destination, MessageId id, ValveOutcome outcome);
   /// The stored commands of `controller` may not explain its valve's position. It is not stored.

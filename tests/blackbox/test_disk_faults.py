@@ -1,6 +1,7 @@
 """A node whose disk is failing, full or low."""
 
 import json
+import shutil
 import signal
 import sqlite3
 import time
@@ -145,6 +146,23 @@ def test_failed_message_says_whether_it_may_have_arrived(
     run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")
     result = pump.call_method("await", destination=THIEF, message_id=message_id)
     assert result == {"state": "failed", "delivery": delivery}
+
+
+def test_message_of_a_restored_pump_may_have_arrived(local_mesh, station, run_on_node, tmp_path):
+    message_id = local_mesh.connect_client(PUMP).send_message(b"queued", THIEF)
+    station.run_command("backup", tmp_path / "backup")
+    local_mesh.stop_node(PUMP)
+    shutil.rmtree(station.directory)
+    shutil.copytree(tmp_path / "backup", station.directory)
+    local_mesh.start_nodes(PUMP)
+    local_mesh.connect_client(PUMP).call_method("confirm_restore")
+    queue_messages(local_mesh, 1)  # It commits the doubt too.
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP)
+    run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")
+    pump = local_mesh.connect_client(PUMP)
+    result = pump.call_method("await", destination=THIEF, message_id=message_id)
+    assert result == {"state": "failed", "delivery": "unknown"}
 
 
 def test_epoch_is_retired_after_the_flash_has_refused_an_order(local_mesh, run_on_node):

@@ -140,7 +140,8 @@ class RecordLog {
 
   /// Returns the status byte of the commit marker of `record`, if it is intact and has `number`.
   std::optional<std::uint8_t> read_marker_status(const Record& record, std::uint32_t number) const;
-  /// True if a commit marker with `number` follows `position`, even if its record is corrupt.
+  /// True if a commit marker with at least `number` follows `position`, even if its record is
+  /// corrupt.
   bool has_commit_marker(LogPosition position, std::uint32_t number) const;
   /// Durably sets the status byte. Requires that read_marker_status() returns kInitialMarkerStatus.
   [[nodiscard]] bool write_marker_status(const Record& record, std::uint32_t number,
