@@ -2,6 +2,7 @@
 
 import json
 import sqlite3
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -73,12 +74,27 @@ def test_station_keeps_its_readings_valves_and_controllers(mesh):
     assert row[table["columns"].index("state")] == "current"
 
 
+def record_recent_contact(directory):
+    """In an original directory of 0.1.0, the last contact is later than node.json's change time."""
+    time.sleep(0.02)
+    with closing(sqlite3.connect(directory / "station.db")) as database, database:
+        (state,) = database.execute("SELECT state FROM controllers").fetchone()
+        # The time is followed by the battery level, the epoch and the state digest.
+        state = state[:-28] + (time.time_ns() // 1_000_000).to_bytes(8, "big") + state[-20:]
+        database.execute("UPDATE controllers SET state = ?", (state,))
+
+
+def test_only_a_directory_without_an_anchor_counts_as_a_copy(release, mesh):
+    mesh.start_nodes(PUMP)
+    assert mesh.get_status(PUMP)["quarantined"] == (release == "ea10695")
+
+
 def test_queued_messages_arrive_once_and_in_order(release, mesh):
+    if release == "ea10695":
+        record_recent_contact(mesh.get_data_directory(PUMP))
     mesh.start_nodes(PUMP, RELAY)
     pump, controller = mesh.connect_client(PUMP), mesh.connect_client(RELAY)
-    # The change times in a directory without an anchor show that it is a copy.
-    assert mesh.get_status(PUMP)["quarantined"] == (release == "ea10695")
-    pump.call_method("confirm_restore")
+    assert not mesh.get_status(PUMP)["quarantined"]
     assert controller.await_message(controller.send_message(b"new")) == "acknowledged"
     assert pump.await_message(pump.send_message(b"new", RELAY), RELAY) == "acknowledged"
 

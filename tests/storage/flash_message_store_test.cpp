@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <set>
+
 #include "storage/message_store_model.h"
 
 namespace fieldmesh {
@@ -258,9 +260,15 @@ RC_GTEST_PROP(FlashMessageStoreTest, MatchesModelUnderFaults, ()) {
 TEST(FlashMessageStoreTest, CorruptPageLosesOnlyItsOwnRecords) {
   Image initial = make_wrapped_image(100);
   FlashMessageStore initial_store(initial.flash);
-  for (int count = 0; count < 80; ++count) {  // Afterwards, two pages have a checkpoint.
+  const auto get_last_page = [&] {
+    return get_page(RecordLog(initial.flash, kInboxControlRegion, 0).get_end() - 1);
+  };
+  std::set<std::uint32_t> checkpoint_pages;
+  for (int count = 0; count < 80; ++count) {
     ASSERT_TRUE(initial.model.apply_action(initial_store, Action::kSaveValve, 20));
+    checkpoint_pages.insert(get_last_page());
   }
+  ASSERT_GE(checkpoint_pages.size(), 2U);
   for (std::size_t page = 0; page < kMessageRegion.page_count; page += 3) {
     SCOPED_TRACE(page);
     MemoryFlash flash = initial.flash;
