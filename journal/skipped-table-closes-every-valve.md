@@ -13,7 +13,10 @@ A node suspects a loan only for those controllers, and for the controllers of th
 **Rejected.** Letting the pump decide fails because the pump skips the same tables. One version number for the last return
 still closed every valve when a return and another move followed each other closely.
 
-**Cost.** Orders with moves have version 3, and 9 bytes more, plus 3 for each listed id. A node still closes if it skips
+The first form listed the ids without their versions. A further test showed that a pump's loan that every node had seen
+then closed its valves at each gap within the next 8 tables.
+
+**Cost.** Orders with moves have version 3, and 9 bytes more, plus 3 for each listed id and 9 for each of their versions. A node still closes if it skips
 8 tables or more, or a table in which more than 63 single moves ended.
 
 **Tests.** `AssignmentHistoryTest` compares the history with every skipped interval of 300 random sequences of tables.

@@ -6,7 +6,7 @@ namespace fieldmesh {
 namespace {
 
 constexpr int kMaxVersionCount = 8;
-/// Adds at most one chunk to an order.
+/// Adds at most two chunks to an order.
 constexpr std::size_t kMaxIdCount = 63;
 
 }  // namespace
@@ -31,9 +31,14 @@ void AssignmentHistory::record_table(const AssignmentMap& previous, const Assign
 }
 
 std::vector<std::uint32_t> AssignmentHistory::encode_words() const {
-  std::vector<std::uint32_t> words{
-      to_underlying(kNoNode), static_cast<std::uint32_t>(1 + change_versions.size()), base_version};
-  for (const auto& [id, version] : change_versions) words.push_back(to_underlying(id));
+  std::map<std::uint32_t, std::vector<std::uint32_t>> groups{{base_version, {}}};
+  for (const auto& [id, version] : change_versions) groups[version].push_back(to_underlying(id));
+  std::vector<std::uint32_t> words;
+  for (const auto& [version, ids] : groups) {
+    words.insert(words.end(),
+                 {to_underlying(kNoNode), static_cast<std::uint32_t>(1 + ids.size()), version});
+    words.insert(words.end(), ids.begin(), ids.end());
+  }
   return words;
 }
 

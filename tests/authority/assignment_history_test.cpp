@@ -62,6 +62,16 @@ TEST(AssignmentHistoryTest, EverySkippedLoanIsSuspected) {
   EXPECT_GT(cleared_count, 1000U);
 }
 
+TEST(AssignmentHistoryTest, LoanThatANodeHasSeenEndIsNotSuspected) {
+  Authority authority({}, {});
+  const AssignmentMap other{{NodeId{50}, NodeId{2}}};
+  for (const AssignmentMap& table : {AssignmentMap{{NodeId{1}, NodeId{2}}}, AssignmentMap{}, other})
+    ASSERT_TRUE(authority.sign_assignments(table));
+  const SignedOrder order = authority.sign_assignments({}).value();
+  EXPECT_TRUE(may_have_moved(order, 0, NodeId{51}, NodeId{1}));
+  EXPECT_FALSE(may_have_moved(order, 2, NodeId{51}, NodeId{1}));
+}
+
 TEST(AssignmentHistoryTest, RestoredAuthorityStatesNothingAboutSkippedVersions) {
   OrderLedger ledger;
   ledger.skip_table_versions();

@@ -3,8 +3,8 @@
 // controllers. An order carries the whole table, and the highest version replaces all others.
 //
 // A table is encoded in 3-byte words, as one group for each pump: pump id, count, ascending ids.
-// Its history may follow as a group with pump id 0: a base version, and the ascending ids whose
-// entries may have changed a controller's pump and back since that version.
+// Its history may follow as groups with pump id 0. Each has a version, and the ascending ids whose
+// last change that may have undone a move was in that version. It is complete after the lowest.
 #pragma once
 
 #include <compare>

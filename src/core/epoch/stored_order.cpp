@@ -99,22 +99,26 @@ std::optional<NodeId> StoredOrder::find_assignment(NodeId id) const {
 
 bool StoredOrder::may_have_moved_since(std::uint16_t version, NodeId controller,
                                        NodeId provisioned_pump) const {
-  std::optional<AssignmentGroup> history = read_any_group(get_id_count());
-  while (history && history->pump_id != kNoNode) history = read_any_group(history->end_index);
-  if (!history || history->begin_index == history->end_index) return true;
-  const std::uint32_t base_version = Reader(read_id(history->begin_index++)).read_u24();
-  if (version < base_version || version >= get_table_id().version) return true;
-  if (provisioned_pump == kNoNode) return history->begin_index != history->end_index;
-
+  if (version >= get_table_id().version) return true;
+  bool is_covered = false;
   bool has_changed = false;
-  const auto find_entry = [&](NodeId id) {
-    has_changed |= is_in_group(*history, id);
-    return find_assignment(id);
-  };
-  follow_assignments(controller, provisioned_pump, find_entry);
-  // A table without the controller's own entry has followed that of its pump.
-  follow_assignments(provisioned_pump, provisioned_pump, find_entry);
-  return has_changed;
+  for (auto group = read_any_group(get_id_count()); group;
+       group = read_any_group(group->end_index)) {
+    if (group->pump_id != kNoNode || group->begin_index == group->end_index) continue;
+    if (Reader(read_id(group->begin_index++)).read_u24() <= version) {
+      is_covered = true;
+      continue;
+    }
+    if (provisioned_pump == kNoNode) return true;
+    const auto find_entry = [&](NodeId id) {
+      has_changed |= is_in_group(*group, id);
+      return find_assignment(id);
+    };
+    follow_assignments(controller, provisioned_pump, find_entry);
+    // A table without the controller's own entry has followed that of its pump.
+    follow_assignments(provisioned_pump, provisioned_pump, find_entry);
+  }
+  return has_changed || !is_covered;
 }
 
 bool StoredOrder::covers_order(const StoredOrder& other) const {
