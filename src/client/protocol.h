@@ -129,8 +129,9 @@ struct Status {
 };
 
 inline constexpr std::string_view kMissingOrdersNotice =
-    "the node lacks an order that it has had, and carries no traffic until it gets that order from "
-    "a neighbour or from `fieldmesh submit`";
+    "the node lacks an order that it has had. It refuses the devices that the order may revoke, "
+    "and without a key all traffic, until it gets that order from a neighbour or from "
+    "`fieldmesh submit`";
 inline constexpr std::string_view kQuarantineNotice =
     "the pump's revocation state may be outdated, so it exchanges no readings or commands. It "
     "waits for each revocation that its identity or site list shows, and after a restore for most "

@@ -127,7 +127,8 @@ void Mesh::handle_key_adoption() {
 }
 
 bool Mesh::is_reachable(NodeId destination) const {
-  if (get_readiness() != Readiness::kReconciled) return false;
+  if (get_readiness() != Readiness::kReconciled || revocations_.may_have_lost_id(destination))
+    return false;
   if (!environment_.identity.is_pump()) return get_route_cost(destination) > 0;
   // A search finds the rest of a path whose first hop is gone, or was forgotten in a restart.
   return !revocations_.is_revoked(destination);
@@ -172,7 +173,7 @@ StaticVector<NodeId, kMaxPumpCount> Mesh::list_reachable_pumps() const {
 
 bool Mesh::send_to_pump(NodeId pump, ByteView segment) {
   if (get_readiness() != Readiness::kReconciled || get_route_cost(pump) == 0 ||
-      !has_segment_capacity())
+      !has_segment_capacity() || revocations_.may_have_lost_id(pump))
     return false;
   forwarder_.send_packet(PacketKind::kUpward, pump, segment);
   return true;
@@ -184,7 +185,7 @@ bool Mesh::send_receipt(NodeId destination, const Receipt& receipt) {
 
 MeshStatus Mesh::get_status() const {
   MeshStatus status{.state = revocations_.get_state(),
-                    .is_missing_orders = revocations_.has_lost_orders(),
+                    .is_missing_orders = revocations_.is_missing_orders(),
                     .is_reconciled = reconciler_.is_reconciled(),
                     .key_suspect = key_manager_.get_key_suspect(),
                     .queued_packet_count = forwarder_.get_queue().size(),

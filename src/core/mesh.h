@@ -60,6 +60,8 @@ class Mesh final : public Network, private EpochListener {
   void handle_key_adoption() override;
 
   Readiness get_readiness() const;
+  /// True if the frame depends on a key, and a corrupt order may revoke its source.
+  bool is_withheld_frame(const FrameHeader& header);
   void handle_sealed_frame(const Frame& frame, std::int8_t snr_db);
   void dispatch_confirmation(const AuthenticatedFrame& frame);
   void dispatch_frame(const AuthenticatedFrame& frame, std::int8_t snr_db);

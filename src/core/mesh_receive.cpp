@@ -13,7 +13,7 @@ void Mesh::handle_frame(const ReceivedFrame& received) {
       (!is_broadcast(header.type) && header.destination != environment_.own_id)) {
     return environment_.count_drop(DropReason::kMalformed);
   }
-  if (key_manager_.should_reject_source(header.source)) {
+  if (key_manager_.should_reject_source(header.source) || is_withheld_frame(header)) {
     return environment_.count_drop(DropReason::kRevoked);
   }
 
@@ -35,6 +35,14 @@ void Mesh::handle_frame(const ReceivedFrame& received) {
     handle_sealed_frame(*frame, received.snr_db);
   }
   dispatch_link_events();
+}
+
+bool Mesh::is_withheld_frame(const FrameHeader& header) {
+  if (key_manager_.may_share_key(header.source)) return false;
+  // A beacon starts the session, but must not supply a route.
+  if (header.type == FrameType::kBeacon)
+    return links_.keys.has_key() && links_.neighbors.find_session(header.source) != nullptr;
+  return header.type == FrameType::kKeyOffer || uses_traffic_key(header.type);
 }
 
 void Mesh::handle_sealed_frame(const Frame& frame, std::int8_t snr_db) {
@@ -102,7 +110,7 @@ void Mesh::retry_deferred_frames() {
   for (FrameBuffer* bytes = deferred_frames_.begin(); bytes != deferred_frames_.end();) {
     const auto frame = parse_frame(*bytes);
     Neighbor* sender = frame ? links_.neighbors.find_session(frame->header.source) : nullptr;
-    if (sender != nullptr) {
+    if (sender != nullptr && !is_withheld_frame(frame->header)) {
       const auto opened = links_.cipher.open_frame(*sender, *frame);
       if (opened) dispatch_frame(*opened, 0);
       if (!opened && opened.error() == DropReason::kUnknownKey) {

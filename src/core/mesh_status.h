@@ -18,7 +18,7 @@ struct MeshStatus {
   RevocationState state;
   /// Empty while the node has no key for `state`.
   std::optional<KeyCommitment> key_commitment;
-  /// RevocationLog::has_lost_orders().
+  /// RevocationLog::is_missing_orders().
   bool is_missing_orders = false;
   /// False from boot until the node has compared its state with its neighbours'.
   bool is_reconciled = false;

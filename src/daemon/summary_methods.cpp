@@ -36,7 +36,7 @@ Json list_summaries(PumpNode& node, Request& request) {
   return {{"time_us", client::to_microseconds(get_timestamp())},
           {"pump", pumps.front().at("pump")},
           {"state_digest", encode_hex(revocations.get_state().digest)},
-          {"may_be_behind", revocations.has_lost_orders() || node.get_quarantine().is_active()},
+          {"may_be_behind", revocations.is_missing_orders() || node.get_quarantine().is_active()},
           {"pumps", pumps}};
 }
 

@@ -21,6 +21,11 @@ struct BasicIdChecksum {
   }
   void add_id(NodeId id) { sums[get_bucket(id)] ^= mix_bits(to_underlying(id)); }
   std::uint64_t get_sum(NodeId id) const { return sums[get_bucket(id)]; }
+  /// Returns the id whose hash is `sum`, or kNoNode. Any other sum passes with probability 2^-40.
+  static NodeId decode_sum(std::uint64_t sum) {
+    const std::uint64_t value = unmix_bits(sum);
+    return value <= kMaxNodeId ? static_cast<NodeId>(value) : kNoNode;
+  }
 
   std::array<std::uint64_t, kBucketCount> sums{};
 };
@@ -33,9 +38,11 @@ using WideIdChecksum = BasicIdChecksum<256>;
 /// The sums of all subsets of the ids of one bucket, by Gaussian elimination.
 class IdSpan {
  public:
-  void add_id(NodeId id) {
+  /// Returns false if the span already contains the hash of `id`.
+  bool add_id(NodeId id) {
     const std::uint64_t remainder = reduce_vector(mix_bits(to_underlying(id)));
     if (remainder != 0) basis_[std::countr_zero(remainder)] = remainder;
+    return remainder != 0;
   }
   bool contains_sum(std::uint64_t sum) const { return reduce_vector(sum) == 0; }
 

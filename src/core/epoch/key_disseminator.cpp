@@ -84,7 +84,8 @@ Duration KeyDisseminator::get_offer_time() const {
 NeighborSet KeyDisseminator::find_unserved(unsigned wrap_count_limit) const {
   NeighborSet unserved;
   for (const NeighborIndex index : links_.neighbors.get_sessions() - coverage_.holders) {
-    if (links_.neighbors[index].is_alive() && coverage_.wrap_counts[index] < wrap_count_limit) {
+    if (links_.neighbors[index].is_alive() && coverage_.wrap_counts[index] < wrap_count_limit &&
+        key_manager_.may_share_key(links_.neighbors[index].id)) {
       unserved.insert(index);
     }
   }

@@ -53,11 +53,11 @@ void KeyManager::load_key() {
 
 bool KeyManager::should_reject_source(NodeId id) {
   if (!revocations_.may_be_revoked(id)) return false;
-  if (revocations_.is_revoked(id)) return true;
+  if (revocations_.is_excluded(id)) return true;
   // Either a false positive or corruption. A revocation would have ended the session.
   if (links_.neighbors.find_session(id) != nullptr) return false;
   check_stored_orders();
-  return revocations_.may_have_lost_id(id);
+  return revocations_.is_excluded(id);
 }
 
 void KeyManager::check_stored_orders() {
@@ -128,7 +128,7 @@ bool KeyManager::enter_state() {
   for (NeighborIndex index = 0; index < kNeighborCapacity; ++index) {
     Neighbor& neighbor = links_.neighbors[index];
     neighbor.session.traffic_key.reset();
-    if (revocations_.is_revoked(neighbor.id)) links_.neighbors.remove_neighbor(neighbor);
+    if (revocations_.is_excluded(neighbor.id)) links_.neighbors.remove_neighbor(neighbor);
   }
   listener_.handle_state_change();
   return true;
@@ -168,7 +168,8 @@ void KeyManager::add_key(const EpochKey& key, NodeId sender) {
 }
 
 KeyWrap KeyManager::wrap_key_for(const Neighbor& neighbor) {
-  assert(neighbor.has_session() && !revocations_.is_revoked(neighbor.id));
+  assert(neighbor.has_session() && !revocations_.is_revoked(neighbor.id) &&
+         may_share_key(neighbor.id));
   const EpochKey& key = links_.keys.get_adopted_key();
   environment_.observer.on_key_wrapped(neighbor.id, key.commitment);
   return wrap_key(environment_.crypto, neighbor.session.pairwise_key,

@@ -29,8 +29,10 @@ class KeyManager {
   ReplacementLimiter& get_replacement_limiter() { return replacement_limiter_; }
   NodeId get_key_suspect() const { return replacement_limiter_.get_suspect(); }
 
-  /// True if frames from `id` must be dropped: it is revoked, or a corrupt order may revoke it.
+  /// True if frames from `id` must be dropped: a stored, refused or corrupt order revokes it.
   bool should_reject_source(NodeId id);
+  /// False for a neighbour that a corrupt order may revoke. Its session only carries orders.
+  bool may_share_key(NodeId id) const { return !revocations_.may_have_lost_id(id); }
   /// Looks for corrupt orders, unless it has just done so. A node that has lost one gives up its
   /// keys, and takes no other until it has fetched the order again.
   void check_stored_orders();

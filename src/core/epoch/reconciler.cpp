@@ -52,7 +52,9 @@ void Reconciler::handle_status(const AuthenticatedFrame& frame, std::int8_t snr_
 }
 
 bool Reconciler::receive_key(Neighbor& sender, const StatusMessage& status) {
-  if (!status.key || status.digest != key_manager_.get_state().digest) return false;
+  if (!status.key || status.digest != key_manager_.get_state().digest ||
+      !key_manager_.may_share_key(sender.id))
+    return false;
   const auto key =
       unwrap_key(environment_.crypto, sender.session.pairwise_key,
                  {sender.id, environment_.own_id, key_manager_.get_state(), status.key->commitment},
@@ -115,7 +117,7 @@ FrameBuffer Reconciler::seal_status(Neighbor& neighbor, bool is_query) {
                        .beacon_counter = links_.beacon_counter,
                        .epoch = state.epoch,
                        .digest = state.digest};
-  if (links_.keys.has_key()) {
+  if (links_.keys.has_key() && key_manager_.may_share_key(neighbor.id)) {
     const EpochKey& key = links_.keys.get_adopted_key();
     status.key = {key.commitment, key_manager_.wrap_key_for(neighbor)};
   }

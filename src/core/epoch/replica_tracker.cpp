@@ -24,6 +24,7 @@ void ReplicaTracker::handle_status(const AuthenticatedFrame& frame) {
   if (replicas_.full() || !sender.has_session() || std::ranges::count(replicas_, sender.id) != 0) {
     return;
   }
+  if (revocations_.may_have_lost_id(sender.id)) return;
   const auto status = parse_status(frame.payload);
   if (status && status->digest == revocations_.get_state().digest) replicas_.push_back(sender.id);
 }

@@ -17,6 +17,9 @@ using IdBlock = StaticVector<EncodedId, kDigestBlockIdCount>;
 /// Bounds the flash wear from replays of old multi-chunk orders, per state and boot.
 constexpr unsigned kMaxSpeculativeWriteCount = 2;
 
+/// Identifying a lost id takes up to 2 to the power of this many hash inversions.
+constexpr std::size_t kMaxNewerIdCount = 8;
+
 Digest extend_digest(Crypto& crypto, const Digest& chain, std::uint32_t rotation_count,
                      ByteView ids) {
   return crypto.compute_hash(
@@ -56,17 +59,40 @@ void visit_id_blocks(const OrderStore& store, const StoredOrder* new_order, Visi
   }
 }
 
-template <typename Checksum>
-IdSpan span_bucket(const OrderStore& store, std::size_t bucket) {
-  IdSpan span;
+/// Calls `visit` with the ids in `bucket` of each order, oldest order first.
+template <typename Checksum, typename Visitor>
+void visit_bucket(const OrderStore& store, std::size_t bucket, Visitor visit) {
   for (std::size_t order_index = 0; order_index < store.get_order_count(); ++order_index) {
     const StoredOrder order = store.get_order(order_index);
     for (std::size_t id_index = 0; id_index < order.get_id_count(); ++id_index) {
       const NodeId id = decode_id(order.read_id(id_index));
-      if (Checksum::get_bucket(id) == bucket) span.add_id(id);
+      if (Checksum::get_bucket(id) == bucket) visit(id);
     }
   }
+}
+
+template <typename Checksum>
+IdSpan span_bucket(const OrderStore& store, std::size_t bucket) {
+  IdSpan span;
+  visit_bucket<Checksum>(store, bucket, [&span](NodeId id) { span.add_id(id); });
   return span;
+}
+
+/// Returns the only id of `sum` that `bucket` has lost. Returns kNoNode if it has lost several, or
+/// if more than kMaxNewerIdCount of its ids are newer than `sum`.
+NodeId find_lost_id(const OrderStore& store, std::size_t bucket, std::uint64_t sum) {
+  IdSpan span;
+  StaticVector<std::uint64_t, kMaxNewerIdCount> newest_hashes;
+  visit_bucket<WideIdChecksum>(store, bucket, [&](NodeId id) {
+    if (span.add_id(id)) sum ^= newest_hashes.push_back_evicting(mix_bits(to_underlying(id)));
+  });
+  // A Gray code enumerates the subsets of the newest ids.
+  for (unsigned step = 1;; ++step) {
+    const NodeId id = WideIdChecksum::decode_sum(sum);
+    if (id != kNoNode && WideIdChecksum::get_bucket(id) == bucket) return id;
+    if (step == 1U << newest_hashes.size()) return kNoNode;
+    sum ^= newest_hashes[std::countr_zero(step)];
+  }
 }
 
 /// Clears each sum of `awaited` whose ids are stored. Returns true if none remains.
@@ -97,7 +123,7 @@ void RevocationLog::raise_floor(const StateFloor& floor, const IdChecksum& id_ch
 
 void RevocationLog::abandon_corrupt_orders(NodeId witness) {
   if (state_.epoch < floor_.epoch || summary_.get_count(witness) < floor_.get_count(witness) ||
-      awaited_checksum_.get_sum(witness) != 0 || is_in_awaited_bucket(witness))
+      awaited_checksum_.get_sum(witness) != 0 || may_have_lost_id(witness))
     return;
   awaited_checksum_ = {};
   floor_ = summary_;
@@ -109,13 +135,14 @@ WideIdChecksum RevocationLog::compute_wide_checksum() const {
   WideIdChecksum checksum = awaited_wide_checksum_;
   visit_id_blocks(store_, nullptr, [&](const IdBlock& block) {
     for (const EncodedId& id : block) {
-      if (!is_in_awaited_bucket(decode_id(id))) checksum.add_id(decode_id(id));
+      if (!is_in_ambiguous_bucket(decode_id(id))) checksum.add_id(decode_id(id));
     }
   });
   return checksum;
 }
 
 void RevocationLog::await_ids(const WideIdChecksum& checksum, bool is_abandoned) {
+  has_lost_ids_ |= has_awaited_ids_;  // `checksum` may lack an identified id.
   // Most buckets are unchanged, and need no elimination.
   awaited_wide_checksum_ = checksum;
   visit_id_blocks(store_, nullptr, [&](const IdBlock& block) {
@@ -130,17 +157,41 @@ void RevocationLog::await_ids(const WideIdChecksum& checksum, bool is_abandoned)
 }
 
 bool RevocationLog::may_have_lost_id(NodeId id) const {
-  if (has_lost_ids_ && filter_.may_contain_id(id)) return true;
+  return (has_lost_ids_ && filter_.may_contain_id(id)) || is_in_ambiguous_bucket(id) ||
+         is_lost_id(id);
+}
+
+bool RevocationLog::is_lost_id(NodeId id) const {
   if (!is_in_awaited_bucket(id)) return false;
-  // While it waits, the node must hear the other ids of the bucket, which may have the order.
-  if (is_loss_abandoned_) return true;
+  if (!is_in_ambiguous_bucket(id)) return id == get_identified_id(id);
   IdSpan span = span_bucket<WideIdChecksum>(store_, WideIdChecksum::get_bucket(id));
   span.add_id(id);
   return span.contains_sum(awaited_wide_checksum_.get_sum(id));
 }
 
+void RevocationLog::identify_lost_ids() {
+  for (std::size_t bucket = 0; bucket < WideIdChecksum::kBucketCount; ++bucket) {
+    std::uint64_t& sum = awaited_wide_checksum_.sums[bucket];
+    if (sum == 0) continue;
+    NodeId id = WideIdChecksum::decode_sum(sum);
+    if (id == kNoNode) id = find_lost_id(store_, bucket, sum);
+    if (id == kNoNode) continue;
+    sum = mix_bits(to_underlying(id));
+    filter_.insert_id(id);
+  }
+}
+
 void RevocationLog::update_lost_orders() {
   has_awaited_ids_ = has_awaited_ids_ && !verify_checksum(store_, awaited_wide_checksum_);
+  if (has_awaited_ids_) identify_lost_ids();
+  if (has_lost_ids_) {
+    BloomFilter known_ids;
+    visit_id_blocks(store_, nullptr, [&](const IdBlock& block) { insert_ids(block, known_ids); });
+    for (const std::uint64_t sum : awaited_wide_checksum_.sums) {
+      if (const NodeId id = WideIdChecksum::decode_sum(sum); id != kNoNode) known_ids.insert_id(id);
+    }
+    has_lost_ids_ = known_ids != filter_;
+  }
   const bool is_below = !verify_checksum(store_, awaited_checksum_) ||
                         ((has_lost_ids_ || has_awaited_ids_) && !is_loss_abandoned_) ||
                         !floor_.is_reached_by(summary_) || !has_stored_all(unstored_);
@@ -319,7 +370,7 @@ void RevocationLog::refresh_state() {
     }
   });
   is_loss_abandoned_ = false;
-  has_lost_ids_ = true;  // Until set_state() finds otherwise.
+  has_lost_ids_ = true;  // Until update_lost_orders() finds otherwise.
   set_state(compute_state(nullptr));
 }
 
@@ -328,11 +379,6 @@ void RevocationLog::set_state(const RevocationState& state) {
   state_ = state;
   summary_ = {state.epoch, state.digest, state.rotation_count, summary_.id_counts};
   speculative_write_count_ = 0;
-  if (has_lost_ids_) {
-    BloomFilter stored_ids;
-    visit_id_blocks(store_, nullptr, [&](const IdBlock& block) { insert_ids(block, stored_ids); });
-    has_lost_ids_ = stored_ids != filter_;
-  }
   for (NodeId* id = unstored_.ids.begin(); id != unstored_.ids.end();) {
     id = is_stored_id(*id) ? unstored_.ids.erase(id) : id + 1;
   }

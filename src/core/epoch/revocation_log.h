@@ -46,8 +46,12 @@ class RevocationLog {
   /// True while the state lacks an order that the node has verified: one that is corrupt, or that
   /// could not be stored. The node must then hold no key, and only fetch orders.
   bool has_lost_orders() const { return has_lost_orders_; }
-  /// True if such an order may revoke `id`. An id that was lost before construction is known only
-  /// if it is the only lost one of its bucket, or once the loss is abandoned.
+  /// The same, or the node has stopped waiting for a corrupt order that has not returned.
+  bool is_missing_orders() const { return has_lost_orders_ || has_lost_ids_ || has_awaited_ids_; }
+  /// True if `id` is revoked, or if the checksum proves that a corrupt order revokes it.
+  bool is_excluded(NodeId id) const { return is_revoked(id) || is_lost_id(id); }
+  /// True if a corrupt order revokes `id` or may do so, like any id of a bucket that has lost
+  /// several. The node exchanges orders with such an id, but no key, traffic or payload.
   bool may_have_lost_id(NodeId id) const;
   /// Increases whenever the orders are loaded again, because one is corrupt.
   std::uint32_t get_load_count() const { return load_count_; }
@@ -59,7 +63,7 @@ class RevocationLog {
   const IdChecksum& get_id_checksum() const { return id_checksum_; }
   /// Reports a state that another store proves the node to have had.
   void raise_floor(const StateFloor& floor, const IdChecksum& id_checksum);
-  /// Covers the stored ids, and keeps the sums of the buckets that have lost one.
+  /// Covers the stored and the identified ids, and keeps the sums of the other incomplete buckets.
   WideIdChecksum compute_wide_checksum() const;
   /// Reports a result of compute_wide_checksum(). `is_abandoned` says that the node has had a key
   /// for its present state, and so has already stopped waiting for any id that is missing.
@@ -148,6 +152,15 @@ class RevocationLog {
   bool is_in_awaited_bucket(NodeId id) const {
     return has_awaited_ids_ && awaited_wide_checksum_.get_sum(id) != 0;
   }
+  /// Returns the only id that the bucket of `id` has lost, or kNoNode.
+  NodeId get_identified_id(NodeId id) const {
+    return WideIdChecksum::decode_sum(awaited_wide_checksum_.get_sum(id));
+  }
+  bool is_in_ambiguous_bucket(NodeId id) const {
+    return is_in_awaited_bucket(id) && get_identified_id(id) == kNoNode;
+  }
+  bool is_lost_id(NodeId id) const;
+  void identify_lost_ids();
   void update_lost_orders();
   bool has_stored_all(const UnstoredState& unstored) const {
     return unstored.ids.empty() && unstored.floor.is_reached_by(summary_);
@@ -170,14 +183,15 @@ class RevocationLog {
   RevocationState state_;
   std::uint32_t revision_ = 0;
   bool has_lost_orders_ = false;
-  bool has_lost_ids_ = false;  // filter_ has ids that the store lacks.
+  bool has_lost_ids_ = false;  // filter_ has ids that are neither stored nor identified.
   BloomFilter filter_;         // Never cleared.
   StateFloor summary_;         // Describes state_ exactly.
   StateFloor floor_;
   IdChecksum id_checksum_;
-  IdChecksum awaited_checksum_;           // Zero in each bucket whose ids are all stored.
-  WideIdChecksum awaited_wide_checksum_;  // The same.
-  bool has_awaited_ids_ = false;          // It has a sum that is not zero.
+  IdChecksum awaited_checksum_;  // Zero in each bucket whose ids are all stored.
+  /// The same. If the only lost id of a bucket is identified, the sum covers only that id.
+  WideIdChecksum awaited_wide_checksum_;
+  bool has_awaited_ids_ = false;  // It has a sum that is not zero.
   bool is_loss_abandoned_ = false;
   UnstoredState unstored_;
   /// Orders written since the last change of state although their heads added nothing.

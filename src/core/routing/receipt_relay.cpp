@@ -53,13 +53,14 @@ bool ReceiptRelay::send_receipt(const AddressedReceipt& content) {
 void ReceiptRelay::handle_batch(const AuthenticatedFrame& frame) {
   const auto batch = parse_receipt_batch(frame.payload);
   if (!batch) return environment_.count_drop(DropReason::kMalformed);
-  if (revocations_.is_revoked(batch->origin)) return environment_.count_drop(DropReason::kRevoked);
+  if (revocations_.is_excluded(batch->origin)) return environment_.count_drop(DropReason::kRevoked);
   const auto hop_count =
       next_hops_.count_downward_hop(batch->origin, batch->rank, batch->hop_count);
   if (!hop_count) return environment_.count_drop(DropReason::kHopLimit);
   for (const AddressedReceipt& content : batch->receipts) {
     if (content.destination == environment_.own_id) {
-      client_.handle_receipt(batch->origin, content.receipt);
+      if (!revocations_.may_have_lost_id(batch->origin))
+        client_.handle_receipt(batch->origin, content.receipt);
     } else if (enqueue_receipt({batch->origin, content, *hop_count})) {
       hold_receipts(batch->origin);
     } else {
@@ -152,7 +153,8 @@ void ReceiptRelay::transmit_next(Instant now) {
   queue_.erase_if([&](const QueuedReceipt& queued) {
     if (queued.state != State::kReleased) return false;
     const NodeId destination = queued.content.destination;
-    if (revocations_.is_revoked(queued.origin) || revocations_.is_revoked(destination)) return true;
+    if (revocations_.is_excluded(queued.origin) || revocations_.is_excluded(destination))
+      return true;
     const NextHop hop = next_hops_.choose_receipt_hop(destination, now);
     transmit_at_ = std::min(transmit_at_, hop.retry_at);
     const bool is_dropped =

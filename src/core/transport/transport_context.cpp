@@ -19,7 +19,7 @@ tl::expected<void, SendError> TransportContext::check_message(NodeId destination
   }
   if (revocations.is_revoked(identity.get_id())) return tl::unexpected(SendError::kSenderRevoked);
   if (!identity.is_pump()) return {};  // Readings wait for a revoked pump's successor.
-  if (revocations.is_revoked(destination)) return tl::unexpected(SendError::kDestinationRevoked);
+  if (revocations.is_excluded(destination)) return tl::unexpected(SendError::kDestinationRevoked);
   return {};
 }
 

@@ -165,6 +165,128 @@ TEST_F(StateFloorTest, AbandonedOrderStillExcludesAfterARestart) {
   }
 }
 
+/// Returns the next id in the bucket of `id` of the wide checksum, from `first_id` on.
+NodeId find_id_in_bucket(NodeId id, std::uint32_t first_id) {
+  while (WideIdChecksum::get_bucket(NodeId{first_id}) != WideIdChecksum::get_bucket(id)) ++first_id;
+  return NodeId{first_id};
+}
+
+/// The parameter is the number of ids that one bucket loses. Only a single one can be identified.
+class AbandonedOrderTest : public testing::TestWithParam<std::size_t> {
+ protected:
+  AbandonedOrderTest() {
+    mesh.run_for(30s);
+    mesh.disconnect_devices(pump.id, relay.id);
+  }
+
+  /// Revokes `first_id` and further ids of its bucket.
+  ByteVector sign_order(NodeId first_id) {
+    std::vector ids{first_id};
+    while (ids.size() < GetParam())
+      ids.push_back(find_id_in_bucket(first_id, to_underlying(ids.back()) + 1));
+    return mesh.authority.sign_revocation(ids)->bytes;
+  }
+  void store_and_corrupt_order(NodeDevice& device, const ByteVector& order) {
+    ASSERT_TRUE(device.get_node().submit_order(order));
+    mesh.run_for(10s);
+    const ByteVector image = read_region(device.flash, {0, kFlashPageCount});
+    const auto stored = std::search(image.begin(), image.end(), order.begin(), order.end());
+    ASSERT_NE(stored, image.end());
+    device.flash.corrupt_byte(stored - image.begin() + order.size() / 2, 1);
+    device.restart_node();
+  }
+  /// `device` takes the key of `witness`, which has other orders.
+  void abandon_order(NodeDevice& device, NodeDevice& witness) {
+    for (const std::uint32_t id : {100, 101, 102})
+      ASSERT_TRUE(witness.get_node().submit_order(mesh.sign_revocation(NodeId{id})));
+    mesh.connect_devices(pump.id, relay.id);
+    mesh.run_for(120s);
+    ASSERT_EQ(device.get_status().key_commitment, witness.get_status().key_commitment);
+  }
+
+  TestMesh mesh;
+  NodeDevice& pump = mesh.add_device<NodeDevice>(kMeshPumpId);
+  NodeDevice& relay = mesh.add_device<NodeDevice>(NodeId{2}, {pump.id});
+  NodeDevice& leaf = mesh.add_device<NodeDevice>(NodeId{5002}, {relay.id});
+};
+INSTANTIATE_TEST_SUITE_P(LostIdCounts, AbandonedOrderTest, testing::Values(1, 2));
+
+TEST_P(AbandonedOrderTest, PumpRefusesTheThiefBehindARelay) {
+  store_and_corrupt_order(pump, sign_order(leaf.id));
+  abandon_order(pump, relay);
+  ASSERT_TRUE(leaf.get_node().send_message(pump.id, to_bytes("stolen")));
+  for (int boot = 0; boot < 2; ++boot) {
+    std::ignore = pump.get_node().send_message(leaf.id, to_bytes("command"));
+    mesh.run_for(120s);
+    EXPECT_FALSE(pump.get_node().read_inbox({}));
+    EXPECT_FALSE(leaf.get_node().read_inbox({}));
+    EXPECT_TRUE(pump.get_status().is_missing_orders);
+    pump.restart_node();
+  }
+  ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("honest")));
+  mesh.run_for(60s);
+  EXPECT_TRUE(pump.get_node().read_inbox({}));
+}
+
+TEST_P(AbandonedOrderTest, ThiefThatLinksWhileTheNodeWaitsGetsNoKey) {
+  mesh.disconnect_devices(relay.id, leaf.id);
+  store_and_corrupt_order(relay, sign_order(leaf.id));
+  mesh.connect_devices(relay.id, leaf.id);
+  mesh.run_for(10s);
+  abandon_order(relay, pump);
+  ASSERT_TRUE(leaf.get_node().send_message(pump.id, to_bytes("stolen")));
+  mesh.run_for(120s);
+  EXPECT_NE(leaf.get_status().key_commitment, relay.get_status().key_commitment);
+  EXPECT_FALSE(pump.get_node().read_inbox({}));
+}
+
+TEST_P(AbandonedOrderTest, OrderReturnsFromANeighborInTheBucketOfItsIds) {
+  mesh.disconnect_devices(relay.id, leaf.id);
+  const NodeId stolen_id = find_id_in_bucket(leaf.id, 6000);
+  const ByteVector order = sign_order(stolen_id);
+  ASSERT_TRUE(leaf.get_node().submit_order(order));
+  store_and_corrupt_order(relay, order);
+  abandon_order(relay, pump);
+  mesh.connect_devices(relay.id, leaf.id);
+  ASSERT_TRUE(leaf.get_node().send_message(pump.id, to_bytes("honest")));
+  mesh.run_for(60s);
+  EXPECT_TRUE(pump.get_revocation_log().is_revoked(stolen_id));
+  EXPECT_TRUE(pump.get_node().read_inbox({}));
+  EXPECT_FALSE(relay.get_status().is_missing_orders);
+}
+
+using IdentifiedIdTest = AbandonedOrderTest;
+INSTANTIATE_TEST_SUITE_P(LostIdCounts, IdentifiedIdTest, testing::Values(1));
+
+TEST_P(IdentifiedIdTest, OtherIdsOfTheBucketAreServedAfterNewerOrdersAndRestarts) {
+  store_and_corrupt_order(pump, sign_order(find_id_in_bucket(leaf.id, 6000)));
+  abandon_order(pump, relay);
+  for (std::uint32_t index = 1; index <= 12; ++index) {
+    const NodeId id = find_id_in_bucket(leaf.id, 10'000 * index);
+    ASSERT_TRUE(relay.get_node().submit_order(mesh.sign_revocation(id)));
+    mesh.run_for(10s);
+    pump.restart_node();
+    mesh.run_for(20s);
+  }
+  EXPECT_TRUE(pump.get_revocation_log().is_excluded(find_id_in_bucket(leaf.id, 6000)));
+  ASSERT_TRUE(leaf.get_node().send_message(pump.id, to_bytes("honest")));
+  mesh.run_for(60s);
+  EXPECT_TRUE(pump.get_node().read_inbox({}));
+}
+
+TEST_P(IdentifiedIdTest, RelayForwardsNothingForTheThief) {
+  auto& thief = mesh.add_device<NodeDevice>(find_id_in_bucket(leaf.id, 6000));
+  mesh.disconnect_devices(relay.id, leaf.id);
+  store_and_corrupt_order(relay, sign_order(thief.id));
+  abandon_order(relay, pump);
+  mesh.connect_devices(relay.id, leaf.id);
+  mesh.connect_devices(leaf.id, thief.id);
+  ASSERT_TRUE(thief.get_node().send_message(pump.id, to_bytes("stolen")));
+  mesh.run_for(120s);
+  ASSERT_EQ(thief.get_status().key_commitment, pump.get_status().key_commitment);
+  EXPECT_FALSE(pump.get_node().read_inbox({}));
+}
+
 TEST_F(StateFloorTest, RevokedPumpGetsNoReadingAfterTheLossOfItsOrderAndOfTheKey) {
   isolate_thief();
   mesh.disconnect_devices(pump.id, relay.id);
