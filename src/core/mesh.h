@@ -41,7 +41,9 @@ class Mesh final : public Network, private EpochListener {
     return forwarder_.get_queue().has_own_capacity(/*is_expedited=*/true);
   }
   bool send_segment(NodeId destination, ByteView segment, SegmentPriority priority) override;
-  Replicas poll_replicas() override { return replica_tracker_.poll_replicas(); }
+  Replicas poll_replicas(std::span<const NodeId> ignored_ids) override {
+    return replica_tracker_.poll_replicas(ignored_ids);
+  }
   StaticVector<NodeId, kMaxPumpCount> list_reachable_pumps() const override;
   bool send_to_pump(NodeId pump, ByteView segment) override;
   bool send_receipt(NodeId destination, const Receipt& receipt) override;

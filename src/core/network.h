@@ -56,8 +56,8 @@ class Network {
   /// Queues at most kMaxSegmentBytes. Returns false unless both conditions above hold.
   [[nodiscard]] virtual bool send_segment(NodeId destination, ByteView segment,
                                           SegmentPriority priority) = 0;
-  /// As in Node.
-  virtual Replicas poll_replicas() = 0;
+  /// As in Node, but without `ignored_ids`, which are sorted.
+  virtual Replicas poll_replicas(std::span<const NodeId> ignored_ids) = 0;
   /// Returns the other pumps to which the node has a route.
   virtual StaticVector<NodeId, kMaxPumpCount> list_reachable_pumps() const = 0;
   /// Pumps only: as send_segment(), but to another pump.

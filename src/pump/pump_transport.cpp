@@ -49,7 +49,7 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
 void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
   if (context_.is_either_revoked(origin)) return;
   if (const auto header = parse_up_header(segment)) {
-    if (quarantine_.is_active()) handle_quarantined_segment(origin, segment);
+    if (quarantine_.needs_witness(origin)) handle_quarantined_segment(origin, segment);
     if (!quarantine_.blocks_payloads(origin)) handle_session_segment(origin, *header, segment);
   } else if (const auto hello = parse_session_hello(segment)) {
     handle_hello(origin, *hello);
@@ -393,10 +393,10 @@ void PumpTransport::handle_quarantined_segment(NodeId origin, ByteView segment) 
   }
 }
 
-std::set<NodeId> PumpTransport::list_own_controllers() const {
+std::set<NodeId> PumpTransport::list_controller_ids(bool includes_moved) const {
   std::set<NodeId> ids;
   for (const ControllerStatus& controller : list_controllers()) {
-    if (!controller.is_moved_away) ids.insert(controller.id);
+    if (includes_moved || !controller.is_moved_away) ids.insert(controller.id);
   }
   return ids;
 }

@@ -109,7 +109,7 @@ class PumpTransport {
   void reconcile_commands(NodeId controller, PumpSession& session);
   /// Uses `segment` only as evidence of its origin's state.
   void handle_quarantined_segment(NodeId origin, ByteView segment);
-  std::set<NodeId> list_own_controllers() const;
+  std::set<NodeId> list_controller_ids(bool includes_moved) const;
   ConfirmationTable build_confirmation_table() const;
   /// Answers the controllers whose writes are durable. The others get only their handshakes.
   void queue_replies();
@@ -123,7 +123,8 @@ class PumpTransport {
   GroupCommit writes_;
   CommandBatch new_commands_;
   ReplyQueue replies_;
-  Quarantine quarantine_{context_, [this] { return list_own_controllers(); }};
+  Quarantine quarantine_{
+      context_, [this](bool includes_moved) { return list_controller_ids(includes_moved); }};
   LoanTracker loans_{context_, store_, writes_};
   AuditRequester audits_{context_, [this](NodeId id) { return is_refill_owed(id); }};
   SummaryExchange summaries_{

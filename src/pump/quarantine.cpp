@@ -17,14 +17,26 @@ constexpr Duration kMaxSolicitationPause = 32s;
 
 void Quarantine::start_quarantine(bool is_restored, FarmRecords records) {
   records_ = std::move(records);
+  listed_ids_.assign(records_.revoked_ids.begin(), records_.revoked_ids.end());
   is_restored_ = is_restored;
   started_at_ = context_.clock.get_time();
   digest_.reset();
   // A pump that has served a controller from this store is most likely waiting for a new order.
-  is_active_ = is_restored || (list_controllers_().empty() && lacks_known_revocation());
+  is_active_ = is_restored ||
+               (list_controllers_(/*includes_moved=*/true).empty() && lacks_known_revocation());
+}
+
+bool Quarantine::needs_witness(NodeId id) const {
+  return is_active_ || (is_asking_controllers() && !records_.revoked_ids.contains(id));
+}
+
+bool Quarantine::is_asking_controllers() const {
+  return !listed_ids_.empty() && is_outdated_ &&
+         context_.clock.get_time() >= started_at_ + kNeighborTimeout;
 }
 
 void Quarantine::add_witness(NodeId id) {
+  if (!is_active_) return end_quarantine();  // One unlisted witness unblocks the listed devices.
   refresh_state();
   witness_ids_.insert(id);
   awaited_ids_.erase(id);
@@ -37,12 +49,11 @@ void Quarantine::run_timers() {
   poll_at_ = now + kReachabilityPollInterval;
   refresh_state();
   if (!is_active_) {
-    const auto is_unlisted = [this](NodeId id) { return !records_.revoked_ids.contains(id); };
-    if (!is_outdated_ || std::ranges::any_of(context_.network.poll_replicas(), is_unlisted))
-      end_quarantine();
+    if (!is_outdated_ || !context_.network.poll_replicas(listed_ids_).empty()) end_quarantine();
+    if (is_asking_controllers() && now >= solicit_at_) solicit_next_controller(now);
     return;
   }
-  for (const NodeId id : context_.network.poll_replicas()) add_witness(id);
+  for (const NodeId id : context_.network.poll_replicas({})) add_witness(id);
   evaluate_witnesses();
   if (is_active_ && !is_outdated_ && now >= solicit_at_) solicit_next_controller(now);
 }
@@ -53,12 +64,14 @@ void Quarantine::refresh_state() {
     return;
   is_outdated_ = lacks_known_revocation();
   witness_ids_.clear();
-  awaited_ids_ = list_controllers_();
+  awaited_ids_ = list_controllers_(/*includes_moved=*/false);
   for (const auto& [id, pump_id] : records_.provisioned_pumps) {
     if (revocations.resolve_pump(id, pump_id) == context_.identity.get_id())
       awaited_ids_.insert(id);
   }
-  std::erase_if(awaited_ids_, [&](NodeId id) { return revocations.is_revoked(id); });
+  std::erase_if(awaited_ids_, [&](NodeId id) {
+    return revocations.is_revoked(id) || records_.revoked_ids.contains(id);
+  });
   solicitation_round_count_ = 0;
   solicit_at_ = {};
 }

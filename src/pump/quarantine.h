@@ -25,8 +25,11 @@ class Quarantine {
   /// A majority suffices only this long after the start, so that the others can still object.
   static constexpr Duration kMajorityDelay = 30s;
 
-  /// Returns the controllers that the pump's store knows, and that are not moved away.
-  using ControllerLister = std::function<std::set<NodeId>()>;
+  /// A pump that blocks listed devices asks its controllers only if no neighbour answers this soon.
+  static constexpr Duration kNeighborTimeout = 10s;
+
+  /// Returns the controllers that the pump's store knows, with or without those moved away.
+  using ControllerLister = std::function<std::set<NodeId>(bool includes_moved)>;
 
   Quarantine(const TransportContext& context, ControllerLister list_controllers)
       : context_(context), list_controllers_(std::move(list_controllers)) {}
@@ -37,13 +40,16 @@ class Quarantine {
   void end_quarantine() {
     is_active_ = false;
     records_ = {};
+    listed_ids_.clear();
   }
 
   bool is_active() const { return is_active_; }
-  /// The pump serves no device that the site list has revoked, until a neighbour that the list has
+  /// The pump serves no device that the site list has revoked, until a node that the list has
   /// not revoked shows the same state. That order was then never submitted, or was withdrawn.
   bool blocks_payloads(NodeId id) const { return is_active_ || records_.revoked_ids.contains(id); }
 
+  /// True if the pump must make `id` start a handshake, and report its answer to add_witness().
+  bool needs_witness(NodeId id) const;
   /// `id` has authenticated the pump's current state under a key of this boot.
   void add_witness(NodeId id);
   void run_timers();
@@ -55,12 +61,14 @@ class Quarantine {
   /// Starts the count again if the revocation state has changed.
   void refresh_state();
   bool lacks_known_revocation() const;
+  bool is_asking_controllers() const;
   void evaluate_witnesses();
   void solicit_next_controller(Instant now);
 
   const TransportContext& context_;
   ControllerLister list_controllers_;
   FarmRecords records_;
+  std::vector<NodeId> listed_ids_;  // records_.revoked_ids, as Network::poll_replicas() takes them.
   bool is_active_ = false;
   bool is_restored_ = false;
   Instant started_at_{};

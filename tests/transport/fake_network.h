@@ -91,7 +91,7 @@ class FakeNetwork final : public Network {
     if (path_.settings.is_congested && priority == SegmentPriority::kDiscardable) return true;
     return send_datagram({own_id_, destination, false, Segment(segment), priority});
   }
-  Replicas poll_replicas() override { return {}; }
+  Replicas poll_replicas(std::span<const NodeId> /*ignored_ids*/) override { return {}; }
   StaticVector<NodeId, kMaxPumpCount> list_reachable_pumps() const override {
     return other_pump_ids;
   }

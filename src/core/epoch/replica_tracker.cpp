@@ -13,20 +13,26 @@ ReplicaTracker::ReplicaTracker(Environment& environment, const NeighborTable& ne
       revocations_(revocations),
       monitor_(monitor) {}
 
-Replicas ReplicaTracker::poll_replicas() {
+Replicas ReplicaTracker::poll_replicas(std::span<const NodeId> ignored_ids) {
   if (revocations_.has_lost_orders()) return {};
-  if (!replicas_.full() && environment_.get_time() >= query_at_) query_neighbors();
-  return replicas_;
+  Replicas replicas;
+  for (const NodeId id : replicas_) {
+    if (!replicas.full() && !std::ranges::binary_search(ignored_ids, id)) replicas.push_back(id);
+  }
+  if (!replicas.full() && environment_.get_time() >= query_at_)
+    query_neighbors(kReplicaCount - replicas.size(), ignored_ids);
+  return replicas;
 }
 
 void ReplicaTracker::handle_status(const AuthenticatedFrame& frame) {
   const Neighbor& sender = frame.sender;
-  if (replicas_.full() || !sender.has_session() || std::ranges::count(replicas_, sender.id) != 0) {
+  if (!sender.has_session() || std::ranges::count(replicas_, sender.id) != 0 ||
+      revocations_.may_have_lost_id(sender.id)) {
     return;
   }
-  if (revocations_.may_have_lost_id(sender.id)) return;
   const auto status = parse_status(frame.payload);
-  if (status && status->digest == revocations_.get_state().digest) replicas_.push_back(sender.id);
+  if (status && status->digest == revocations_.get_state().digest)
+    replicas_.push_back_evicting(sender.id);
 }
 
 void ReplicaTracker::clear_replicas() {
@@ -40,14 +46,16 @@ void ReplicaTracker::handle_state_change() {
   query_at_ = environment_.get_time() + environment_.get_reply_timeout();
 }
 
-void ReplicaTracker::query_neighbors() {
+void ReplicaTracker::query_neighbors(std::size_t query_count, std::span<const NodeId> ignored_ids) {
   query_at_ = environment_.get_time() + environment_.get_reply_timeout();
   NeighborSet candidates;
   for (const NeighborIndex index : neighbors_.get_sessions()) {
-    if (std::ranges::count(replicas_, neighbors_[index].id) == 0) candidates.insert(index);
+    const NodeId id = neighbors_[index].id;
+    if (std::ranges::count(replicas_, id) == 0 && !std::ranges::binary_search(ignored_ids, id))
+      candidates.insert(index);
   }
   if ((candidates - queried_).empty()) queried_.clear();
-  for (std::size_t count = replicas_.size(); count < kReplicaCount; ++count) {
+  for (std::size_t count = 0; count < query_count; ++count) {
     const auto index = (candidates - queried_).find_minimum([this](NeighborIndex candidate) {
       return std::pair(!neighbors_[candidate].is_alive(), neighbors_[candidate].quality.get_cost());
     });

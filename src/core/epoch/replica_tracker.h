@@ -16,9 +16,9 @@ class ReplicaTracker {
   ReplicaTracker(Environment& environment, const NeighborTable& neighbors,
                  const RevocationLog& revocations, NeighborMonitor& monitor);
 
-  /// Returns the replicas that are known. While there are too few, a call queries further
-  /// neighbours, at most once per reply timeout.
-  Replicas poll_replicas();
+  /// Returns the first known replicas outside the sorted `ignored_ids`. While there are too few, a
+  /// call queries further neighbours, at most once per reply timeout.
+  Replicas poll_replicas(std::span<const NodeId> ignored_ids);
 
   /// A neighbour may have lost its disk since its last status, so each hand-over starts with this.
   void clear_replicas();
@@ -28,13 +28,13 @@ class ReplicaTracker {
   void handle_state_change();
 
  private:
-  void query_neighbors();
+  void query_neighbors(std::size_t query_count, std::span<const NodeId> ignored_ids);
 
   Environment& environment_;
   const NeighborTable& neighbors_;
   const RevocationLog& revocations_;
   NeighborMonitor& monitor_;
-  Replicas replicas_;
+  StaticVector<NodeId, kNeighborCapacity> replicas_;
   NeighborSet queried_;
   Instant query_at_{};
 };

@@ -52,6 +52,58 @@ TEST_F(QuarantineTest, WitnessOfAnEarlierStateDoesNotCount) {
   EXPECT_TRUE(pump.get_pump().get_quarantine().is_active());
 }
 
+TEST_F(QuarantineTest, ListedRelayIsServedOnceAControllerBehindItLacksTheOrderToo) {
+  ASSERT_TRUE(leaf.get_node().send_message(pump.id, to_bytes("reading")));
+  mesh.run_for(30s);
+  mesh.disconnect_devices(relay.id, leaf.id);
+  pump.restart_node();
+  pump.get_pump().get_quarantine().start_quarantine(false, {.revoked_ids = {relay.id}});
+  exchange_payloads_with_relay();
+  EXPECT_FALSE(relay.get_node().read_inbox({}));
+
+  mesh.connect_devices(relay.id, leaf.id);
+  mesh.run_for(120s);
+  EXPECT_TRUE(relay.get_node().read_inbox({}));
+}
+
+TEST_F(QuarantineTest, ListedRelayIsServedAlthoughTheControllerBehindItKeepsItsSession) {
+  ASSERT_TRUE(leaf.get_node().send_message(pump.id, to_bytes("reading")));
+  mesh.run_for(30s);
+  pump.restart_node();
+  pump.get_pump().get_quarantine().start_quarantine(false, {.revoked_ids = {relay.id}});
+  ASSERT_TRUE(pump.get_node().send_message(relay.id, to_bytes("command")));
+  mesh.run_for(Quarantine::kNeighborTimeout + 20s);
+  EXPECT_TRUE(relay.get_node().read_inbox({}));
+}
+
+TEST_F(QuarantineTest, UnlistedNeighborCountsAfterTwoListedOnes) {
+  // Its packets are dropped, so only its status can show its state.
+  auto& unlisted = mesh.add_device<NodeDevice>(NodeId{4});
+  mesh.should_drop = [&](const FrameHeader& header) {
+    return header.source == unlisted.id && header.type == FrameType::kPacket;
+  };
+  mesh.connect_devices(pump.id, leaf.id);
+  pump.restart_node();
+  pump.get_pump().get_quarantine().start_quarantine(false, {.revoked_ids = {relay.id, leaf.id}});
+  exchange_payloads_with_relay();
+  EXPECT_FALSE(relay.get_node().read_inbox({}));
+
+  mesh.connect_devices(pump.id, unlisted.id);
+  mesh.run_for(60s);
+  EXPECT_TRUE(relay.get_node().read_inbox({}));
+}
+
+TEST_F(QuarantineTest, PumpThatHasLentAllItsControllersDoesNotWaitAfterARestart) {
+  ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("reading")));
+  mesh.run_for(30s);
+  const auto order = mesh.authority.sign_assignments({{pump.id, NodeId{7}}});
+  ASSERT_TRUE(pump.get_node().submit_order(order.value().bytes));
+  mesh.run_for(30s);
+  pump.restart_node();
+  pump.get_pump().get_quarantine().start_quarantine(false, {.revoked_ids = {NodeId{9}}});
+  EXPECT_FALSE(pump.get_pump().get_quarantine().is_active());
+}
+
 /// Five controllers that the pump has served.
 class QuorumTest : public testing::Test {
  protected:
