@@ -12,9 +12,26 @@ answered the newest probe before it read the rest of the publisher's backlog.
 backlog; an open in a backlog now yields to any close in it. A pause of the station hid that of the broker; it now holds the
 date too, for 0.2 s. Repeated stalls kept one date for ever; a new stall now advances it.
 
-**Limits.** If the broker is running again by the time that a paused station resumes, its order is trusted. MQTT carries no time of publication, so a backlog that takes the broker longer than that is dated too late.
-The first case has an expected failure in `tests/blackbox/test_known_issues_station.py`.
+**Third attempt.** The next test found that an open ran after a later close if the stall was below 1.5 s, and after another
+publisher's later cancel in a backlog. A probe every 0.5 s could not show a shorter stall, a wait below 1 s was ignored even
+after one, and a cancel shared the channel of the opens. Probes now leave every 0.1 s, a silence of 0.3 s is a stall, every
+command after a stall is dated from before it, and a backlog's cancels have their own channel. Each stall has its own record, so
+a busy station does not keep one date.
 
-**Cost.** A new open in those 2 s counts as delayed, and is refused if its valve had a close during the stall.
+**A cancel that yielded to an earlier open.** That test's lead was right too. A waiting cancel was dated by its earliest
+time, and an open by its storage, so the cancel was refused and the valve stayed open. It now yields only if the open's
+earliest time is after its own latest. Dating it late throughout was tried and dropped: it would withdraw a later, unsent close.
+
+**No rule without a threshold.** MQTT carries neither the time of publication nor the publisher. "Close, then open" from one
+client reaches the station as the same packets as an open that another client's close overtook in the broker. Likewise, an open
+that arrives just after another interface's close may or may not have been published before it. A rule that always prefers the
+close refuses the ordinary sequence, so only evidence of a stall can decide.
+
+**Limits.** A stall below 0.3 s is not detected. If the broker is running again by the time that a paused station resumes, its
+order is trusted. A backlog that takes the broker longer than twice the stall, or than 2 s, is dated too late. The first two have
+tests in `tests/blackbox/test_known_issues_station.py`.
+
+**Cost.** A new open in that time counts as delayed, and is refused if its valve has had a close or a cancel since the stall
+began. An idle connection carries 10 probes a second instead of 2: by their size with TCP/IP headers, about 150 MB a day.
 
 **Test.** The tests of a paused broker in `tests/blackbox/test_delayed_commands.py`.

@@ -16,8 +16,10 @@ struct TimeBounds {
   std::chrono::steady_clock::time_point latest;
 };
 
-/// Sets `waited_ms` if `request` is an open, a close or a cancel. `issued` bounds when the user
-/// sent it, and `accepted` when the node accepted the connection that will carry it.
-void add_wait_time(const TimeBounds& issued, const TimeBounds& accepted, Json& request);
+/// Sets `waited_ms` if `request` is an open, a close or a cancel, and `min_waited_ms` for a cancel.
+/// `issued` bounds when the user sent it, and `accepted` when the node accepted the connection that
+/// will carry it. `is_delayed` reports a stall, even one shorter than `kMinCommandDelay`.
+void add_wait_time(const TimeBounds& issued, const TimeBounds& accepted, Json& request,
+                   bool is_delayed = false);
 
 }  // namespace fieldmesh::client

@@ -15,16 +15,27 @@ std::chrono::seconds get_wait(const CommandOrigin& origin) {
   return std::chrono::floor<std::chrono::seconds>(now - origin.issued_at.value_or(now));
 }
 
+bool is_issued_after(const CommandOrigin& command, const CommandOrigin& other) {
+  // A connection that its client has abandoned can still hold unread requests.
+  if (other.channel && command.channel == other.channel)
+    return command.connected_at > other.connected_at;
+  return command.issued_at > other.issued_at;
+}
+
 }  // namespace
 
 CommandOrigin take_command_origin(client::Request& request) {
-  CommandOrigin origin{.channel = request.take_optional<std::uint64_t>("channel"),
-                       .connected_at = request.get_connection_time()};
-  if (const auto waited_ms = request.take_optional<std::uint64_t>("waited_ms")) {
-    origin.issued_at = origin.connected_at - std::chrono::milliseconds(std::min<std::uint64_t>(
-                                                 *waited_ms, kMaxWait.count()));
-  }
-  return origin;
+  const SteadyTime connected_at = request.get_connection_time();
+  const auto take_issue_time = [&](const char* name) -> std::optional<SteadyTime> {
+    const auto wait_ms = request.take_optional<std::uint64_t>(name);
+    if (!wait_ms) return std::nullopt;
+    return connected_at -
+           std::chrono::milliseconds(std::min<std::uint64_t>(*wait_ms, kMaxWait.count()));
+  };
+  return {.issued_at = take_issue_time("waited_ms"),
+          .latest_issued_at = take_issue_time("min_waited_ms"),
+          .channel = request.take_optional<std::uint64_t>("channel"),
+          .connected_at = connected_at};
 }
 
 void deduct_wait(const CommandOrigin& origin, ValveCommand& command) {
@@ -57,10 +68,24 @@ void CommandOrder::check_command(NodeId controller, const CommandOrigin& origin)
       fmt::format("the command waited for up to {} s, during which {}", wait.count() + 1, event));
 }
 
+void CommandOrder::check_cancel(NodeId controller, const CommandOrigin& origin) const {
+  CommandOrigin latest_origin = origin;
+  if (origin.latest_issued_at) latest_origin.issued_at = origin.latest_issued_at;
+  const auto open = last_opens_.find(controller);
+  if (open == last_opens_.end() || is_issued_after(open->second, latest_origin))
+    check_command(controller, origin);
+}
+
 void CommandOrder::record_command(NodeId controller, Kind kind, CommandOrigin origin) {
+  const SteadyTime now = std::chrono::steady_clock::now();
+  origin.issued_at = origin.issued_at.value_or(now);
+  if (kind == Kind::kOpen) {
+    last_opens_[controller] = origin;
+  } else {
+    last_opens_.erase(controller);
+  }
   // Only a close is never dated too early.
-  if (kind != Kind::kClose || !origin.issued_at)
-    origin.issued_at = std::chrono::steady_clock::now();
+  if (kind != Kind::kClose) origin.issued_at = now;
   std::vector<CommandOrigin>& entries = entries_[{controller, kind}];
   if (const auto own = std::ranges::find(entries, origin.channel, &CommandOrigin::channel);
       own != entries.end()) {
@@ -76,10 +101,7 @@ void CommandOrder::record_command(NodeId controller, Kind kind, CommandOrigin or
 bool CommandOrder::has_later_command(NodeId controller, Kind kind,
                                      const CommandOrigin& origin) const {
   const auto is_later = [&origin](const CommandOrigin& entry) {
-    // A connection that its client has abandoned can still hold unread requests.
-    if (origin.channel && entry.channel == origin.channel)
-      return entry.connected_at > origin.connected_at;
-    return entry.issued_at > origin.issued_at;
+    return is_issued_after(entry, origin);
   };
   const auto entries = entries_.find({controller, kind});
   return entries != entries_.end() && std::ranges::any_of(entries->second, is_later);

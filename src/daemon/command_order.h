@@ -15,12 +15,14 @@ using SteadyTime = std::chrono::steady_clock::time_point;
 struct CommandOrigin {
   /// Nullopt for a command that is issued now.
   std::optional<SteadyTime> issued_at;
+  /// Nullopt if the client has given no other bound than `issued_at`.
+  std::optional<SteadyTime> latest_issued_at;
   /// The commands of one channel were issued in the order of their connections.
   std::optional<std::uint64_t> channel;
   SteadyTime connected_at;
 };
 
-/// Takes `waited_ms` and `channel`.
+/// Takes `waited_ms`, `min_waited_ms` and `channel`.
 CommandOrigin take_command_origin(client::Request& request);
 
 /// Deducts the wait from `command.expiry`. Throws RequestFailure if none is left.
@@ -31,8 +33,10 @@ class CommandOrder {
  public:
   enum class Kind : std::uint8_t { kOpen, kClose, kCancel };
 
-  /// Throws RequestFailure if a later command may have overtaken this open or cancel.
+  /// Throws RequestFailure if a later command may have overtaken this one.
   void check_command(NodeId controller, const CommandOrigin& origin) const;
+  /// As check_command(), but a cancel never leaves an open in force that may have preceded it.
+  void check_cancel(NodeId controller, const CommandOrigin& origin) const;
   void record_command(NodeId controller, Kind kind, CommandOrigin origin);
 
  private:
@@ -42,6 +46,8 @@ class CommandOrder {
   /// The latest command of each of the two latest channels, newest first. One of them is the latest
   /// from outside any given channel.
   std::map<std::pair<NodeId, Kind>, std::vector<CommandOrigin>> entries_;
+  /// The open of each controller that has had no close or cancel since.
+  std::map<NodeId, CommandOrigin> last_opens_;
 };
 
 }  // namespace fieldmesh::daemon

@@ -300,7 +300,7 @@ class PumpRole final : public NodeRole {
     if (retry.cancelled_controller == controller)
       return mark_duplicate({{"controller", controller}});
     if (retry.command || retry.cancelled_controller) throw make_id_conflict(request_id);
-    order_.check_command(controller, origin);
+    order_.check_cancel(controller, origin);
     order_.record_command(controller, CommandOrder::Kind::kCancel, origin);
     if (const auto result = node_.stage_valve_cancel(controller, request_id); !result) {
       throw RequestFailure(result.error());

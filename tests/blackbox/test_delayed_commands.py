@@ -1,11 +1,13 @@
 """An open that is delayed anywhere before the pump stores it overrides no later command."""
 
 import json
+import os
 import signal
 import socket
 import subprocess
 import threading
 import time
+import uuid
 from contextlib import suppress
 from socketserver import StreamRequestHandler, ThreadingUnixStreamServer
 
@@ -179,22 +181,93 @@ def test_open_behind_a_backlog_in_a_paused_broker_expires(station, broker, is_st
     wait_until(is_open_accepted)
 
 
-def test_close_of_another_publisher_supersedes_an_open_in_a_paused_broker(station, broker):
+def pause_process(process):
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+
+
+def connect_publisher(station, broker):
+    publisher = MqttClient()
+    publisher.connect("127.0.0.1", broker.port)
+    wait_until(lambda: publisher.loop() == 0 and publisher.is_connected())
+    station.mesh.resources.callback(publisher.disconnect)
+    return publisher
+
+
+def read_responses(broker, count):
+    """Returns the next `count` responses by their `id`."""
+    responses = [broker.read_event("response") for _ in range(count)]
+    return {response["id"]: response for response in responses}
+
+
+@pytest.mark.parametrize("action, stall_s", [("close", 3), ("close", 1), ("cancel", 3)])
+def test_another_publisher_supersedes_an_open_in_a_paused_broker(station, broker, action, stall_s):
     broker.start_bridge()
     broker.wait_for_bridge()
-    operator = MqttClient()
-    operator.connect("127.0.0.1", broker.port)
-    wait_until(lambda: operator.loop() == 0 and operator.is_connected())
-    station.mesh.resources.callback(operator.disconnect)
-    broker.process.send_signal(signal.SIGSTOP)
-    publish_behind_backlog(station, broker.client, **OPEN)
-    time.sleep(3)
+    operator = connect_publisher(station, broker)
+    pause_process(broker.process)
+    publish_behind_backlog(station, broker.client, **OPEN, id="open")
+    time.sleep(stall_s)
     token = (station.directory / "mqtt.token").read_text().strip()
-    operator.publish(VALVE_TOPIC, json.dumps({"action": "close", "token": token}))
+    operator.publish(VALVE_TOPIC, json.dumps({"action": action, "id": action, "token": token}))
     broker.process.send_signal(signal.SIGCONT)
-    for _ in range(2):
-        broker.read_event("response")
-    assert list_actions(station)[-1] == "close"
+    responses = read_responses(broker, 2)
+    assert "result" in responses[action]
+    assert "error" in responses["open"] or list(responses) == ["open", action]
+    if action == "close":
+        assert list_actions(station)[-1] == "close"
+
+
+@pytest.mark.parametrize("stall_s", [0.7, 1.1])
+def test_close_supersedes_an_open_in_a_short_stall_of_the_broker(station, broker, stall_s):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    pump = station.mesh.connect_client(PUMP)
+    broker.send_command("valve", action="status")
+    pause_process(broker.process)
+    publish_behind_backlog(station, broker.client, **OPEN)
+    time.sleep(stall_s)
+    pump.call_method("valve_close", controller=RELAY)
+    broker.process.send_signal(signal.SIGCONT)
+    assert broker.read_event("response")["error"]["code"] == "superseded"
+
+
+def test_open_directly_after_a_close_is_accepted(station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    pump = station.mesh.connect_client(PUMP)
+
+    def are_opens_accepted():
+        """False if the host's load has stalled the broker or the station."""
+        pump.call_method("valve_close", controller=RELAY)
+        for body in (OPEN, {"action": "close"}, OPEN):
+            publish_valve_command(station, broker, id=uuid.uuid4().hex, **body)
+        return all("result" in response for response in read_responses(broker, 3).values())
+
+    wait_until(lambda: all(are_opens_accepted() for _ in range(3)))
+
+
+def test_waiting_cancel_runs_after_an_earlier_open_of_another_interface(station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    pump = station.mesh.connect_client(PUMP)
+    pause_process(station.process)
+    for method, fields in (("valve_close", {}), ("valve_open", {"duration_s": 600})):
+        pump.call_method(method, controller=RELAY, **fields)
+    publish_valve_command(station, broker, action="cancel")
+    time.sleep(1.5)
+    station.process.send_signal(signal.SIGCONT)
+    assert "result" in broker.read_event("response")
+
+
+def test_waiting_cancel_is_superseded_by_a_later_open(station):
+    station.start_server()
+    pause_process(station.process)
+    connection = start_post(station, VALVE_PATH, action="cancel")
+    time.sleep(1.5)
+    station.mesh.connect_client(PUMP).call_method("valve_open", controller=RELAY, duration_s=600)
+    station.process.send_signal(signal.SIGCONT)
+    assert read_response(connection)["error"]["code"] == "superseded"
 
 
 def test_repeated_stalls_of_the_broker_do_not_add_up(station, broker):

@@ -6,12 +6,13 @@ import time
 
 import test_station_mqtt
 from known_issues import KnownIssueError, mark_known_issue
-from local_mesh import wait_until
+from local_mesh import PUMP, RELAY
 from test_delayed_commands import (
     OPEN,
     VALVE_TOPIC,
-    MqttClient,
+    connect_publisher,
     list_actions,
+    pause_process,
     publish_behind_backlog,
 )
 
@@ -22,10 +23,7 @@ broker = test_station_mqtt.broker
 def test_open_does_not_overtake_a_close_in_a_stall_that_the_station_missed(station, broker):
     broker.start_bridge()
     broker.wait_for_bridge()
-    operator = MqttClient()
-    operator.connect("127.0.0.1", broker.port)
-    wait_until(lambda: operator.loop() == 0 and operator.is_connected())
-    station.mesh.resources.callback(operator.disconnect)
+    operator = connect_publisher(station, broker)
     for process in (station.process, broker.process):
         process.send_signal(signal.SIGSTOP)
     publish_behind_backlog(station, broker.client, **OPEN)
@@ -39,3 +37,24 @@ def test_open_does_not_overtake_a_close_in_a_stall_that_the_station_missed(stati
         broker.read_event("response")
     if list_actions(station)[-1] != "close":
         raise KnownIssueError("the earlier open runs after the close")
+
+
+@mark_known_issue("a stall below 0.3 s is not detected")
+def test_open_does_not_overtake_a_close_in_a_very_short_stall(station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    pump = station.mesh.connect_client(PUMP)
+    # The host's load can lengthen a stall until it is detected.
+    for _ in range(50):
+        broker.send_command("valve", action="status")
+        pause_process(broker.process)
+        publish_behind_backlog(station, broker.client, **OPEN)
+        time.sleep(0.05)
+        pump.write_request("valve_close", controller=RELAY)
+        time.sleep(0.05)
+        broker.process.send_signal(signal.SIGCONT)
+        assert "result" in pump.read_object()
+        broker.read_event("response")
+        if list_actions(station)[-1] != "close":
+            raise KnownIssueError("the earlier open runs after the close")
+        time.sleep(1)

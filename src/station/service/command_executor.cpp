@@ -89,12 +89,14 @@ Json CommandExecutor::send_to_group(const std::optional<std::string>& block, Jso
 
 void CommandExecutor::add_source(const CommandSource& source, const PumpClient& pump,
                                  Json& request) const {
-  client::add_wait_time(source.issued, pump.get_accept_time(), request);
+  client::add_wait_time(source.issued, pump.get_accept_time(), request, source.is_delayed);
   if (!request.contains("waited_ms")) return;
-  const bool is_backlog_close =
-      source.channel == CommandChannel::kMqttBacklog && request.at("method") == "valve_close";
-  request["channel"] =
-      first_channel_id_ + to_underlying(is_backlog_close ? CommandChannel::kMqtt : source.channel);
+  CommandChannel channel = source.channel;
+  if (channel == CommandChannel::kMqttBacklog) {
+    if (request.at("method") == "valve_close") channel = CommandChannel::kMqtt;
+    if (request.at("method") == "valve_cancel") channel = CommandChannel::kMqttBacklogCancel;
+  }
+  request["channel"] = first_channel_id_ + to_underlying(channel);
 }
 
 }  // namespace fieldmesh::station

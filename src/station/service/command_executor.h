@@ -9,14 +9,17 @@ namespace fieldmesh::station {
 
 using SteadyTime = std::chrono::steady_clock::time_point;
 
-/// Each channel executes its commands in order of arrival, on one thread. The opens and cancels of
-/// a broker's backlog have their own, so that they yield to any close in it.
-enum class CommandChannel : std::uint8_t { kHttp, kMqtt, kMqttBacklog };
+/// Each channel executes its commands in order of arrival, on one thread. The opens and the
+/// cancels of a broker's backlog each have their own, so that the broker's order is not trusted
+/// between an open, a cancel and a close in it.
+enum class CommandChannel : std::uint8_t { kHttp, kMqtt, kMqttBacklog, kMqttBacklogCancel };
 
 /// A command can wait in a socket or a queue for any time, such as while the station is paused.
 struct CommandSource {
   CommandChannel channel;
   client::TimeBounds issued;
+  /// As for client::add_wait_time().
+  bool is_delayed = false;
 };
 
 /// Passes the commands of HTTP and MQTT clients to the node, at most once for each `id`.

@@ -4,6 +4,7 @@
 #include <mosquitto.h>
 #include <mqtt_protocol.h>
 
+#include <algorithm>
 #include <asio/ip/address.hpp>
 #include <mutex>
 #include <utility>
@@ -21,11 +22,13 @@ constexpr PacketId kConnectPacket{0};
 /// The library does not report the answer to its pings. Unsubscribing from this filter has no
 /// effect, needs no permission, and is answered.
 constexpr const char* kProbeFilter = "fieldmesh/probe";
-constexpr std::chrono::milliseconds kProbeInterval{500};
-/// After a stall, a broker reads its clients in turn. For `kBacklogDuration`, it may therefore
-/// answer a request before it forwards an older message of another client.
-constexpr std::chrono::seconds kMinStallDuration{1};
-constexpr std::chrono::seconds kBacklogDuration{2};
+constexpr std::chrono::milliseconds kProbeInterval{100};
+/// Answers arrive every `kProbeInterval`, whatever the round trip. This long without one is a
+/// stall.
+constexpr std::chrono::milliseconds kMinStallDuration{300};
+/// After a stall, a broker reads its clients in turn. For twice the stall's duration, up to this
+/// limit, it may therefore answer a request before it forwards an older message of another client.
+constexpr std::chrono::milliseconds kMaxBacklogDuration{2000};
 /// The same after a pause of this process alone, which the broker may have shared.
 constexpr std::chrono::milliseconds kMinBacklogDuration{200};
 /// 111 readings a second at a round trip of 2 s. The broker may set a lower limit.
@@ -128,8 +131,10 @@ PacketId MqttClient::publish_message(const MqttMessage& message) {
 }
 
 std::vector<MqttMessage> MqttClient::receive_messages(std::chrono::milliseconds timeout) {
-  if (std::chrono::steady_clock::now() - last_request_time_ >= kProbeInterval)
-    unsubscribe_topics(kProbeFilter);
+  const auto probe_time = last_request_time_ + kProbeInterval;
+  timeout = std::clamp(
+      std::chrono::ceil<std::chrono::milliseconds>(probe_time - std::chrono::steady_clock::now()),
+      {}, timeout);
   const std::chrono::milliseconds poll_duration = timeout;
   received_packet_count_ = 0;
   for (std::size_t count = SIZE_MAX;
@@ -140,6 +145,8 @@ std::vector<MqttMessage> MqttClient::receive_messages(std::chrono::milliseconds 
         mosquitto_loop(handle_.get(), static_cast<int>(timeout.count()), /*max_packets=*/1));
   }
   if (received_packet_count_ == 0 && !requests_.empty()) unanswered_duration_ += poll_duration;
+  // After reading, so that the answer does not replace the receive time of a waiting message.
+  if (std::chrono::steady_clock::now() >= probe_time) unsubscribe_topics(kProbeFilter);
   return std::exchange(received_messages_, {});
 }
 
@@ -173,10 +180,13 @@ void MqttClient::set_callbacks() {
         auto& client = *static_cast<MqttClient*>(owner);
         client.record_packet();
         const std::string_view payload(static_cast<char*>(message->payload), message->payloadlen);
+        const std::vector<Stall>& stalls = client.stalls_;
         client.received_messages_.push_back(
             {message->topic, std::string(payload), message->retain,
-             read_connection_property(properties), client.earliest_message_time_,
-             get_receive_time(mosquitto_socket(handle)) + kArrivalResolution, client.has_backlog_});
+             read_connection_property(properties),
+             stalls.empty() ? client.confirmed_time_ : stalls.front().start,
+             get_receive_time(mosquitto_socket(handle)) + kArrivalResolution, !stalls.empty(),
+             std::ranges::any_of(stalls, &Stall::is_in_broker)});
       });
 }
 
@@ -184,12 +194,18 @@ void MqttClient::record_packet() {
   ++received_packet_count_;
   const auto now = std::chrono::steady_clock::now();
   const auto unanswered_duration = std::exchange(unanswered_duration_, {});
-  if (now - std::exchange(last_packet_time_, now) < kProbeInterval + kMinStallDuration) return;
-  // Repeated stalls must not keep the same time for ever.
-  if (confirmed_time_ >= stall_end_ + kMinBacklogDuration) earliest_message_time_ = confirmed_time_;
-  stall_end_ = now;
-  has_backlog_ = has_backlog_ || unanswered_duration >= kMinBacklogDuration;
-  backlog_end_ = now + (has_backlog_ ? kBacklogDuration : kMinBacklogDuration);
+  const auto silence =
+      std::chrono::floor<std::chrono::milliseconds>(now - std::exchange(last_packet_time_, now));
+  if (silence < kMinStallDuration) return;
+  const bool is_in_broker = unanswered_duration >= kMinStallDuration - kProbeInterval;
+  const auto backlog_end =
+      now + (is_in_broker ? std::min(2 * silence, kMaxBacklogDuration) : kMinBacklogDuration);
+  // An earlier backlog outlasts this stall. Repeated stalls must not extend it for ever.
+  for (Stall& stall : stalls_) {
+    if (!std::exchange(stall.is_extended, true))
+      stall.backlog_end = std::max(stall.backlog_end, backlog_end);
+  }
+  stalls_.push_back({confirmed_time_, backlog_end, is_in_broker});
 }
 
 // An exception must not pass through the C library, so check_status() throws it afterwards.
@@ -199,10 +215,8 @@ void MqttClient::handle_acknowledgement(const char* packet_name, PacketId packet
   if (request == requests_.end()) return;
   if (reason_code < MQTT_RC_UNSPECIFIED || request->second.is_optional) {
     confirmed_time_ = std::max(confirmed_time_, request->second.sent_at);
-    if (request->second.sent_at >= backlog_end_) {
-      earliest_message_time_ = confirmed_time_;
-      has_backlog_ = false;
-    }
+    std::erase_if(stalls_,
+                  [&](const Stall& stall) { return stall.backlog_end <= confirmed_time_; });
     requests_.erase(request);
   } else {
     refusal_ = fmt::format("{} refused: {}", packet_name, mosquitto_reason_string(reason_code));

@@ -33,6 +33,8 @@ struct MqttMessage {
   std::chrono::steady_clock::time_point earliest_time;
   /// It arrived at or before this time.
   std::chrono::steady_clock::time_point latest_time;
+  /// It may have waited during a stall of the broker, its link or this process.
+  bool is_delayed = false;
   /// After a stall, the broker may forward it after a later message of another publisher.
   bool is_from_backlog = false;
 };
@@ -63,13 +65,23 @@ class MqttClient {
   /// False if a further publication would have to wait for an acknowledgement.
   bool has_send_quota() const { return publication_count_ < max_publication_count_; }
   /// When the last request that the broker has answered was sent. While the connection works, this
-  /// is at most half a second and a round trip ago.
+  /// is at most 0.1 s and a round trip ago.
   std::chrono::steady_clock::time_point get_confirmed_time() const { return confirmed_time_; }
 
  private:
   struct PendingRequest {
     std::chrono::steady_clock::time_point sent_at;
     bool is_optional = false;
+  };
+
+  struct Stall {
+    /// `confirmed_time_` before the stall.
+    std::chrono::steady_clock::time_point start;
+    /// The backlog has ended once the broker answers a request that was sent after this time.
+    std::chrono::steady_clock::time_point backlog_end;
+    /// False if only this process is known to have stalled.
+    bool is_in_broker = false;
+    bool is_extended = false;
   };
 
   /// `send_packet` takes the address at which to store the packet's id, and returns a status.
@@ -88,11 +100,8 @@ class MqttClient {
   std::size_t received_packet_count_ = 0;
   std::chrono::steady_clock::time_point last_request_time_ = std::chrono::steady_clock::now();
   std::chrono::steady_clock::time_point confirmed_time_ = last_request_time_;
-  /// As `confirmed_time_`, but it ignores the requests that were sent before `backlog_end_`.
-  std::chrono::steady_clock::time_point earliest_message_time_ = last_request_time_;
-  std::chrono::steady_clock::time_point backlog_end_;
-  std::chrono::steady_clock::time_point stall_end_;
-  bool has_backlog_ = false;
+  /// The stalls whose backlog has not ended, oldest first.
+  std::vector<Stall> stalls_;
   std::chrono::steady_clock::time_point last_packet_time_ = last_request_time_;
   /// For how long this process has polled for an answer since the last one. Its own pauses do not
   /// count.

@@ -260,7 +260,8 @@ void MqttSession::handle_command(const MqttMessage& message) {
     }
     const CommandSource source{
         message.is_from_backlog ? CommandChannel::kMqttBacklog : CommandChannel::kMqtt,
-        {message.earliest_time, message.latest_time}};
+        {message.earliest_time, message.latest_time},
+        message.is_delayed};
     Json result = controller
                       ? station_.commands.execute_command(source, kind, *controller, id, body)
                       : station_.commands.execute_group_command(source, id, body);
