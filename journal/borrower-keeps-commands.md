@@ -21,7 +21,9 @@ The first fix assumed a missed loan after every start. That would have failed a 
 
 **Cost.** While a pump borrows anything, commands for a returned controller that it has never heard fail only once another pump reports it.
 
-**Left.** A pump that has never heard one of its own controllers refuses commands for it after `move ID --to` that pump and `move ID --back`, until it hears it.
+A chain of moves that led a pump's own controller back to it counted as a loan too. Only a direct entry does now (`EndOfAChainOfMovesKeepsCommandsForAnOwnController`).
+
+**Open** (`KnownIssueEndOfAMoveToTheOwnPumpRefusesCommands`). The pump cannot tell this entry from a loan; there was no time to have the authority omit it. A pump that has never heard one of its own controllers refuses commands for it after `move ID --to` that pump and `move ID --back`, until it hears it.
 
 **Tests.** `BorrowerFailsItsCommandsWhenTheLoanPassesToAnotherPump`, `EndOfASingleMoveKeepsCommandsForAControllerWhosePumpIsLent` and
 `AuditOfAFormerPumpFailsNoCommandOfTheCurrentOne`.

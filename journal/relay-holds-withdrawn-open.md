@@ -16,3 +16,7 @@ block.
 
 **Test.** `tests/transport/valve_safety_test.cpp`: `OpenThatARelayHoldsRunsOnlyIfThePumpRepeatsIt`,
 `OpenRunsOnAPathThatHasBecomeSlow`.
+
+**Cap.** A review found that the window grew with the round trip, to 10 minutes. It is now at most 30 s, so no open passes a path that delays it
+for longer (`LongRoundTripDoesNotKeepAWithdrawnOpenValid`). Some window must remain, because the controller cannot learn of a withdrawal faster than the
+open travels (`KnownIssueWithdrawnOpenRunsWhileItsTransmissionIsValid`).

@@ -5,12 +5,13 @@ acknowledgement was lost, and the controller came back with a copy of its direct
 
 **Cause.** The copy had the same disk id and the next boot count, so the pump saw a restart.
 
-**Fix.** The daemon derives a copy id from the inode and birth time of `flash.bin` and the change time of an empty file.
-It renews that file if the flash is older than the last opening. The controller states the id with its disk, and
+**Fix.** The daemon derives a copy id from the inode and birth time of `flash.bin` and a stored seed.
+It changes the seed if the flash is older than the last opening, or if a file that each opening rewrites has another change time than the recorded one.
+The first fix never rewrote that file, and an independent test restored only the files that differed. The controller states the id with its disk, and
 the pump withdraws the opens that may have arrived if it changes. A pump now seals no valve command in a session
 until it has that statement, and asks for it: a report alone had confirmed the disk.
 
-**Cost.** 4 bytes in each stream request. One unsynced file write for each opening. `chown` on the directory counts as a restore.
+**Cost.** 4 bytes in each stream request. Two unsynced file writes for each opening; a power loss that takes them counts as a restore. `chown` on the directory counts as a restore.
 
 **Open.** A block-level rollback to an image of the previous boot preserves all of these. The disk is then bit for bit that of a
 controller that lost power just before the open arrived, so the pump cannot tell the two apart. It could only

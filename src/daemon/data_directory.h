@@ -98,6 +98,8 @@ class DataDirectory {
   };
   std::optional<RunInterval> unanchored_run_;
   bool is_pump_ = false;
+  /// Part of read_copy_id(). It changes with each restore that keeps the inode of the flash image.
+  std::uint64_t copy_seed_ = 0;
   std::uint64_t last_anchor_serial_ = 0;
   Epoch anchor_epoch_{};
   Instant next_anchor_at_{};

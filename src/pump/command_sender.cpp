@@ -10,6 +10,8 @@ namespace {
 
 /// On a slow path, one transmission of an open is valid for 1.5 round trips instead.
 constexpr Duration kMinOpenTransmissionLifetime = 2500ms;
+/// It bounds how long a withdrawn open can still run. No open passes a slower path.
+constexpr Duration kMaxOpenTransmissionLifetime = 30s;
 
 }  // namespace
 
@@ -301,7 +303,8 @@ Instant CommandSender::compute_valve_deadline(const QueuedCommand& command) cons
     return Instant{};
   // A relay can hold the segment, and the pump cannot withdraw it there.
   const Instant valid_until =
-      context_.clock.get_time() + window_.scale_interval(kMinOpenTransmissionLifetime);
+      context_.clock.get_time() +
+      std::min(window_.scale_interval(kMinOpenTransmissionLifetime), kMaxOpenTransmissionLifetime);
   return controller_clock_.get_lower_bound(std::min(command.expires_at, valid_until));
 }
 

@@ -6,19 +6,25 @@ namespace fieldmesh {
 
 void LoanTracker::update_loans() {
   if (context_.revocations.has_lost_orders()) return;
-  const std::set<NodeId> assigned_ids = read_assigned_ids();
+  const std::map<NodeId, NodeId> loans = read_loans();
   const std::size_t previous_count = borrowed_ids_.size();
-  borrowed_ids_.insert(assigned_ids.begin(), assigned_ids.end());
+  for (const auto& [id, pump_id] : loans) {
+    // A chain of moves can lead one of this pump's own controllers back to it.
+    borrowed_ids_.insert(pump_id == context_.identity.get_id() ? id : kNoNode);
+    loan_streams_.try_emplace(id, context_.stream);
+  }
   if (borrowed_ids_.size() != previous_count) writes_.stage_borrowed_ids(borrowed_ids_);
   returned_ids_ = borrowed_ids_;
-  std::erase_if(returned_ids_, [&](NodeId id) { return assigned_ids.contains(id); });
+  std::erase_if(returned_ids_, [&](NodeId id) { return loans.contains(id); });
   ever_returned_ids_.insert(returned_ids_.begin(), returned_ids_.end());
+  std::erase_if(loan_streams_, [&](const auto& entry) {
+    if (loans.contains(entry.first)) return false;
+    ever_returned_ids_.insert(entry.first);
+    return true;
+  });
   return_pump_ids_.clear();
-  for (const NodeId id : returned_ids_) {
-    loan_streams_.erase(id);
+  for (const NodeId id : returned_ids_)
     return_pump_ids_.insert(context_.revocations.resolve_pump(id, id));
-  }
-  for (const NodeId id : assigned_ids) loan_streams_.try_emplace(id, context_.stream);
 }
 
 void LoanTracker::record_possible_loan() {
@@ -51,18 +57,18 @@ std::optional<StreamId> LoanTracker::find_renewal_stream(NodeId controller, Node
   return stream;
 }
 
-std::set<NodeId> LoanTracker::read_assigned_ids() const {
-  std::set<NodeId> ids;
+std::map<NodeId, NodeId> LoanTracker::read_loans() const {
+  std::map<NodeId, NodeId> loans;
   const auto order = context_.revocations.find_assignment_order();
-  if (!order) return ids;
+  if (!order) return loans;
   for (auto group = order->read_group(order->get_id_count()); group;
        group = order->read_group(group->end_index)) {
     const NodeId pump_id = context_.revocations.resolve_pump(group->pump_id, group->pump_id);
     if (pump_id != context_.identity.get_id()) continue;
     for (std::size_t index = group->begin_index; index < group->end_index; ++index)
-      ids.insert(decode_id(order->read_id(index)));
+      loans.emplace(decode_id(order->read_id(index)), group->pump_id);
   }
-  return ids;
+  return loans;
 }
 
 }  // namespace fieldmesh

@@ -27,18 +27,19 @@ class LoanTracker {
   std::optional<StreamId> find_renewal_stream(NodeId controller, NodeId lender) const;
 
  private:
-  std::set<NodeId> read_assigned_ids() const;
+  /// Returns the entries of the table that lead to this pump.
+  std::map<NodeId, NodeId> read_loans() const;
 
   const PumpContext& context_;
   GroupCommit& writes_;
-  /// The controllers and pumps that any table has assigned to this pump, and kNoNode after
-  /// record_possible_loan().
+  /// The controllers and pumps that any table has assigned directly to this pump, and kNoNode after
+  /// a chain of moves or record_possible_loan().
   std::set<NodeId> borrowed_ids_;
   /// Those of `borrowed_ids_` that the table in force does not assign to it.
   std::set<NodeId> returned_ids_;
   /// The pumps to which the table leads from `returned_ids_`.
   std::set<NodeId> return_pump_ids_;
-  /// Each id that `returned_ids_` has held in this boot.
+  /// `returned_ids_`, and each id whose loan has ended in this boot.
   std::set<NodeId> ever_returned_ids_;
   /// For each id that the table assigns to this pump, the command stream at the start of that loan.
   std::map<NodeId, StreamId> loan_streams_;

@@ -168,6 +168,8 @@ def create_late_thief_read(disk_loss_s):
             {"valve_position"},
         ),
         ([], [MOVE, POSITION | {"position": "unknown"}], set()),
+        ([SAMPLE, OUTCOME, OPEN_READ], [MOVE, CANCELLED], {"valve_outcome"}),
+        ([SAMPLE, OUTCOME, OPEN_READ], [MOVE, MOVE | dict(t=21, pump_id=1), CANCELLED], set()),
         ([], [MOVE, POSITION], {"valve_position"}),
         ([], [MOVE, MOVE | {"pump_id": 1}, POSITION | {"position": "unknown"}], {"valve_position"}),
         ([SAMPLE, OUTCOME, OPEN], [EXPIRED, OPEN | {"expires_s": 320}], {"valve_outcome"}),

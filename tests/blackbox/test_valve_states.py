@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 from local_mesh import PUMP, RELAY, wait_until
@@ -43,6 +44,12 @@ def overwrite_directory(backup, directory):
     shutil.copytree(backup, directory, dirs_exist_ok=True)
 
 
+def overwrite_changed_files(backup, directory):
+    for source in filter(Path.is_file, backup.iterdir()):
+        if source.read_bytes() != (directory / source.name).read_bytes():
+            shutil.copyfile(source, directory / source.name)
+
+
 def overwrite_flash(backup, directory):
     shutil.copyfile(backup / "flash.bin", directory / "flash.bin")
 
@@ -56,6 +63,7 @@ def keep_directory(backup, directory):
     [
         (replace_directory, "unknown"),
         (overwrite_directory, "unknown"),
+        (overwrite_changed_files, "unknown"),
         (overwrite_flash, "unknown"),
         (keep_directory, "applied"),
     ],

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "transport/testbed.h"
 
 namespace fieldmesh::test {
@@ -258,6 +260,23 @@ TEST_F(MoveTest, EndOfASingleMoveKeepsCommandsForAControllerWhosePumpIsLent) {
   new_pump.send_messages(1);
   run_for(2min);
   EXPECT_THAT(new_pump.acknowledged, testing::ElementsAre(0, 1));
+}
+
+TEST_F(MoveTest, EndOfAChainOfMovesKeepsCommandsForAnOwnController) {
+  pump.restart_node(Disk{});
+  assign_pumps({{kControllerId, kNewPumpId}, {kNewPumpId, kPumpId}});
+  assign_pumps({});
+  pump.send_messages(1);
+  run_for(2min);
+  EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0));
+}
+
+// A known issue: the pump takes the entry for a loan until it hears the controller.
+TEST_F(MoveTest, KnownIssueEndOfAMoveToTheOwnPumpRefusesCommands) {
+  pump.restart_node(Disk{});
+  assign_pumps({{kControllerId, kPumpId}});
+  assign_pumps({});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pump.send_message()), "send_message");
 }
 
 TEST_F(MoveTest, AuditOfAFormerPumpFailsNoCommandOfTheCurrentOne) {

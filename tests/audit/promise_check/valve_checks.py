@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from history import READ_LAG_S, Event, History, Violation
+from history import ADOPTION_DEADLINE_S, READ_LAG_S, Event, History, Violation
 from liveness_checks import compute_deadline
 from valve_state_checks import PENDING_STATES
 
@@ -150,8 +150,8 @@ class ValveChecker:
         deadline_s = compute_deadline(self.history, send)
         if state in ("unknown", "refused") and self.is_moved(command, deadline_s):
             return "refused, but it arrived" if state == "refused" and read_s < math.inf else None
-        if state == "cancelled" and read_s == math.inf and self.is_moved(command, deadline_s):
-            return None  # A pump that has missed a move withdraws its opens.
+        if state == "cancelled" and read_s == math.inf and self.spans_a_loan(command, deadline_s):
+            return None
         if state not in FINAL_STATES[command["action"]]:
             return f"the final state is {state}"
         if state == "cancelled" and (close_s == math.inf or close_s > read_s):
@@ -176,6 +176,17 @@ class ValveChecker:
 
     def is_moved(self, command: Event, end_s: float) -> bool:
         return self.history.is_moved(command["controller"], command["node"], command["t"], end_s)
+
+    def spans_a_loan(self, command: Event, end_s: float) -> bool:
+        """A pump withdraws an open if it then learns that the controller has left and returned."""
+        controller, pump = command["controller"], command["node"]
+        return command["action"] == "open" and any(
+            move["pump_id"] == pump
+            and controller in move["nodes"]
+            and command["t"] - ADOPTION_DEADLINE_S <= move["t"] <= end_s
+            and self.history.is_moved(controller, pump, 0, move["t"])
+            for move in self.history.moves
+        )
 
     def may_expire(self, command: Event, read_s: float) -> bool:
         """Before its time, an open expires only at a pump restart, a close, a cancel or a move."""
