@@ -19,7 +19,7 @@ bool MessageStoreModel::apply_action(MessageStore& store, Action action, std::si
     }
     case Action::kOpenStream:
       if (marks.full()) marks.erase(marks.begin());
-      marks.push_back({StreamId{inbox.size() << 8U | size}, to_sequence(size)});
+      marks.push_back({{StreamId{inbox.size() << 8U | size}, to_sequence(size)}});
       return store.save_inbox_marks(marks);
     case Action::kReceive: {
       MessageId& mark = marks[marks.size() - 1];

@@ -41,6 +41,7 @@ class StolenRole final : public daemon::NodeRole, private Node, private WallCloc
     return {};
   }
 
+  using daemon::NodeRole::read_inbox;
   Node& get_node() override { return *this; }
   std::optional<daemon::Json> execute_method(const std::string& /*method*/,
                                              daemon::Request& /*request*/) override {
