@@ -24,11 +24,27 @@ def test_empty_pump_refuses_a_thief_that_no_record_names(local_mesh, run_on_node
     raise KnownIssueError(f"the thief's reading is {state}")
 
 
-@mark_known_issue("an unreported insider looks like a relay with a better key")
-def test_insider_cannot_replace_the_key_after_the_deadline(bin_directory):
-    command = [bin_directory.parent / "test_bin/mesh_test", "--gtest_also_run_disabled_tests"]
-    command.append("--gtest_filter=*.DISABLED_KeyIsFinalAfterTheAdoptionDeadline")
+def run_disabled_test(program, test_name, issue_message):
+    command = [program, "--gtest_also_run_disabled_tests", f"--gtest_filter=*.DISABLED_{test_name}"]
     output = subprocess.run(command, capture_output=True, text=True, timeout=120).stdout
-    if "the insider has replaced the key" in output:
+    if issue_message in output:
         raise KnownIssueError(output)
     assert "[  PASSED  ] 1 test" in output
+
+
+@mark_known_issue("an unreported insider looks like a relay with a better key")
+def test_insider_cannot_replace_the_key_after_the_deadline(bin_directory):
+    run_disabled_test(
+        bin_directory.parent / "test_bin/mesh_test",
+        "KeyIsFinalAfterTheAdoptionDeadline",
+        "the insider has replaced the key",
+    )
+
+
+@mark_known_issue("a line at 250 kbit/s passes on about three order chunks per second")
+def test_line_heals_in_time_after_many_large_orders(bin_directory):
+    run_disabled_test(
+        bin_directory.parent / "test_bin/faults_test",
+        "LineHealsInTimeAfterManyLargeOrders",
+        "the last node lacks the key",
+    )

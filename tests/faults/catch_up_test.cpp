@@ -89,5 +89,32 @@ TEST_P(CatchUpHeavyTest, FullOrderLogFetchesCompactingOrder) {
   mesh.expect_common_key(kOrderCount + 1);
 }
 
+// Expected to fail; tests/blackbox/test_known_issues_revocation.py runs it.
+TEST(CatchUpDeadlineTest, DISABLED_LineHealsInTimeAfterManyLargeOrders) {
+  constexpr std::uint32_t kOrderCount = 150;
+  constexpr std::uint32_t kIdCount = 50;
+  constexpr NodeId kLastNode{40};
+  constexpr ScenarioTime kHealTime = 100s;
+  FaultScenario scenario(PowerMode::kLow, to_underlying(kLastNode), 1);
+  scenario.mesh.profile = kOqpsk250k;
+  scenario.add_event(5s, Action::kPartition, {kPump, NodeId{2}});
+  scenario.add_event(kHealTime, Action::kHeal);
+  scenario.duration = 400s;
+  FaultMesh mesh(scenario);
+  SeededEntropy entropy(create_random(scenario.seed, RandomStream::kAuthority));
+  Authority authority(entropy);
+  for (std::uint32_t index = 0; index < kOrderCount; ++index) {
+    mesh.simulation.run_until(10s + index * 200ms);
+    const std::uint32_t first_id = 1000 + index * kIdCount;
+    mesh.simulation.get_node(kPump).submit_order(
+        authority.sign_revocation(make_id_range(first_id, first_id + kIdCount - 1)).value());
+  }
+  mesh.simulation.run_until(kHealTime + 60s);
+  ASSERT_EQ(mesh.get_epoch(kPump), kOrderCount * kIdCount);
+  ASSERT_GT(mesh.get_epoch(kLastNode), 0U);
+  EXPECT_EQ(mesh.get_status(kLastNode).key_commitment, mesh.get_status(kPump).key_commitment)
+      << "the last node lacks the key 60 s after the heal";
+}
+
 }  // namespace
 }  // namespace fieldmesh::harness

@@ -1,0 +1,22 @@
+# A heal after many large orders misses its 60 s
+
+**Open. Found by** an independent test on real processes: 40 nodes in a line, on `oqpsk-250k` in low power, missed 150 orders of 50 ids.
+The last one had the key 132 to 147 s after the heal. The same ids as one cumulative order took 46 to 53 s, and `gfsk-2m` took 45 s.
+Version 0.2.0 missed the deadline too, with 93 s in one run; whether the difference is a regression was not examined.
+
+**Cause.** Throughput, not a stall. In the simulator the first hop fetches about 17 orders a second, but the line passes on about 1.5.
+A node in it transmits about 900 answer chunks, although only 300 exist, so contention between the hops is the likely limit.
+
+**Failed attempts.** Simulated seconds until the last node has every order, one run each, in steps of 5 s:
+
+| Change | With the flood of fetched chunks | Without it |
+| --- | --- | --- |
+| None | 100 | 85 |
+| The next request waits 4, 10 or 20 contention times instead of half of one | 100, 110, 100 | 110, 105, not run |
+| No retry of a failed answer | 100 | 125 |
+| Answers of 4 chunks instead of 8 | 110 | 125 |
+| Both of these | 135 | 125 |
+
+None met the deadline, so none was kept. There was no time to try a schedule between the hops.
+
+**Test.** `test_line_heals_in_time_after_many_large_orders`, an expected failure.
