@@ -34,6 +34,7 @@ void append_reading_state(const ControllerRecord& record, ControllerRow& row) {
   append_range_set(record.unordered_ranges, row);
   append_bytes(encode_disk_state(record.losses.disk), row);
   append_range_set(record.losses.accounted, row);
+  append_range_set(record.losses.lost, row);
   append_range_set(record.losses.expected, row);
   append_bytes(encode_integer<4>(to_underlying(record.losses.inherited_end)), row);
 }
@@ -46,6 +47,7 @@ void read_reading_state(Reader& reader, ControllerRecord& record) {
   record.unordered_ranges = read_range_set(reader);
   record.losses.disk = read_disk_state(reader);
   record.losses.accounted = read_range_set(reader);
+  record.losses.lost = read_range_set(reader);
   record.losses.expected = read_range_set(reader);
   record.losses.inherited_end = SequenceNumber{reader.read_u32()};
 }

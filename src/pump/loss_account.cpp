@@ -29,13 +29,12 @@ std::size_t LossAccount::record_disk(const DiskState& new_disk) {
   }
   if (make_account_key(previous) != make_account_key(disk)) {
     const SequenceNumber copied_end = std::max(shared_end, disk.copy_begin);
-    for (const MessageRange& range : std::vector(accounted.get_ranges())) {
-      if (is_of_disk(range, disk.id))
-        record_stored(range.first.sequence, std::min(range.end, copied_end));
-    }
+    inherit_ranges(accounted, copied_end);
+    inherit_ranges(lost, copied_end);
   }
   // The host may not have noticed a rollback.
-  accounted.truncate_stream({make_account_key(disk), disk.boot_begin});
+  for (MessageRangeSet* set : {&accounted, &lost})
+    set->truncate_stream({make_account_key(disk), disk.boot_begin});
   inherited_end = std::min(inherited_end, shared_end);
   return lost_count;
 }
@@ -49,8 +48,10 @@ bool LossAccount::is_history_unknown(DiskId disk_id) const {
 
 void LossAccount::inherit_history(const std::vector<MessageRange>& ranges,
                                   SequenceNumber position) {
-  for (const MessageRange& range : ranges) record_stored(range.first.sequence, range.end);
-  inherited_end = position;
+  // Later sequence numbers are from the controller's earlier disks.
+  inherited_end = std::min(position, disk.boot_begin);
+  for (const MessageRange& range : ranges)
+    record_stored(range.first.sequence, std::min(range.end, inherited_end));
 }
 
 std::size_t LossAccount::record_query(const BackfillQuery& query) {
@@ -79,6 +80,14 @@ std::size_t LossAccount::record_revocation() {
   return count;
 }
 
+bool LossAccount::recover_message(SequenceNumber sequence) {
+  if (!lost.contains_message({make_account_key(disk), sequence})) return false;
+  for (const MessageRange& range : std::vector(lost.get_ranges())) {
+    if (is_of_disk(range, disk.id)) lost.remove_message({range.first.stream, sequence});
+  }
+  return true;
+}
+
 bool LossAccount::is_expected(SequenceNumber sequence) const {
   return expected.contains_message({make_account_key(disk), sequence});
 }
@@ -99,12 +108,25 @@ SequenceNumber LossAccount::find_shared_end(const DiskState& previous) const {
                   : disk.copy_begin;
 }
 
+void LossAccount::inherit_ranges(MessageRangeSet& set, SequenceNumber end) const {
+  for (const MessageRange& range : std::vector(set.get_ranges())) {
+    if (is_of_disk(range, disk.id))
+      set.add_range(make_range(range.first.sequence, std::min(range.end, end)));
+  }
+}
+
 MessageRange LossAccount::make_range(SequenceNumber begin, SequenceNumber end) const {
   return {{make_account_key(disk), begin}, end};
 }
 
 std::size_t LossAccount::count_as_lost(MessageRange range) {
   const std::size_t count = accounted.count_missing(range);
+  for (MessageId id = range.first; id.sequence < range.end;) {
+    id.sequence = accounted.find_end(id);
+    const SequenceNumber end = std::min(range.end, accounted.find_next(id));
+    lost.add_range({id, end});
+    id.sequence = end;
+  }
   accounted.add_range(range);
   return count;
 }

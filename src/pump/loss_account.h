@@ -24,6 +24,8 @@ struct LossAccount {
   void record_stream(SequenceNumber begin, SequenceNumber end);
   /// Returns the number of expected messages, which will never arrive.
   [[nodiscard]] std::size_t record_revocation();
+  /// Takes a newly stored message. Returns true if it had been counted as lost.
+  [[nodiscard]] bool recover_message(SequenceNumber sequence);
   bool is_expected(SequenceNumber sequence) const;
   /// The messages that the controller has yet to send again.
   std::size_t count_expected() const;
@@ -31,6 +33,8 @@ struct LossAccount {
   DiskState disk;
   /// Stored, or counted as lost.
   MessageRangeSet accounted;
+  /// Those of `accounted` that are counted as lost.
+  MessageRangeSet lost;
   /// Settled messages for which the pump is responsible, and which `disk` holds.
   MessageRangeSet expected;
   /// The pump's own messages before this one count as accounted. Version 0.1.0 kept no record of
@@ -40,6 +44,8 @@ struct LossAccount {
  private:
   /// Returns the sequence number before which `disk` has the same messages as `previous`.
   SequenceNumber find_shared_end(const DiskState& previous) const;
+  /// Gives `disk` the ranges of its other copies in `set` before `end`.
+  void inherit_ranges(MessageRangeSet& set, SequenceNumber end) const;
   MessageRange make_range(SequenceNumber begin, SequenceNumber end) const;
   std::size_t count_as_lost(MessageRange range);
 };

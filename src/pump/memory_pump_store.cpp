@@ -10,7 +10,14 @@ namespace fieldmesh {
 bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
   if (is_disk_full_) return false;
   messages_.insert(messages_.end(), batch.messages.begin(), batch.messages.end());
-  gaps_.insert(gaps_.end(), batch.gaps.begin(), batch.gaps.end());
+  for (const MessageGap& gap : batch.gaps) {
+    const auto last = std::ranges::find(gaps_.rbegin(), gaps_.rend(), gap.source, &MessageGap::source);
+    if (!gap.is_recovery) {
+      gaps_.push_back(gap);
+    } else if (last != gaps_.rend() && --last->message_count == 0) {
+      gaps_.erase(std::next(last).base());
+    }
+  }
   if (batch.borrowed_ids) borrowed_ids_ = *batch.borrowed_ids;
   for (const auto& [id, reporter] : batch.heard_devices) heard_devices_[id] = reporter;
   for (const ControllerRow& row : batch.controllers) controllers_[row.id] = row;
@@ -59,7 +66,7 @@ std::vector<MessageRange> MemoryPumpStore::list_closed_ranges(NodeId source) con
     if (closed.source == source)
       ranges.push_back({{closed.end.stream, closed.bounds.begin}, closed.end.sequence});
   }
-  for (const auto& [gap_source, next, message_count] : gaps_) {
+  for (const auto& [gap_source, next, message_count, is_recovery] : gaps_) {
     const std::size_t end = to_underlying(next.sequence);
     const SequenceNumber begin = SequenceNumber{} + (end - std::min(end, message_count));
     if (gap_source == source) ranges.push_back({{next.stream, begin}, next.sequence});

@@ -28,6 +28,16 @@ void MessageRangeSet::truncate_stream(MessageId first) {
                 [](const MessageRange& range) { return range.end <= range.first.sequence; });
 }
 
+void MessageRangeSet::remove_message(MessageId id) {
+  const auto range = std::ranges::find_if(
+      ranges_, [id](const MessageRange& candidate) { return candidate.contains_message(id); });
+  if (range == ranges_.end()) return;
+  const auto [first, end] = *range;
+  ranges_.erase(range);
+  add_range({first, id.sequence});
+  add_range({{id.stream, id.sequence + 1}, end});
+}
+
 bool MessageRangeSet::contains_message(MessageId id) const { return find_end(id) != id.sequence; }
 
 bool MessageRangeSet::contains_stream(StreamId stream) const {
@@ -51,6 +61,15 @@ SequenceNumber MessageRangeSet::find_end(MessageId id) const {
   const auto range = std::ranges::find_if(
       ranges_, [id](const MessageRange& candidate) { return candidate.contains_message(id); });
   return range == ranges_.end() ? id.sequence : range->end;
+}
+
+SequenceNumber MessageRangeSet::find_next(MessageId id) const {
+  SequenceNumber next{UINT32_MAX};
+  for (const MessageRange& range : ranges_) {
+    if (range.first.stream == id.stream && range.first.sequence > id.sequence)
+      next = std::min(next, range.first.sequence);
+  }
+  return next;
 }
 
 }  // namespace fieldmesh

@@ -13,6 +13,7 @@ class MessageRangeSet {
   void add_range(MessageRange added);
   /// Removes `first` and the later ids of its stream.
   void truncate_stream(MessageId first);
+  void remove_message(MessageId id);
   void clear() { ranges_.clear(); }
 
   const std::vector<MessageRange>& get_ranges() const { return ranges_; }
@@ -22,6 +23,8 @@ class MessageRangeSet {
   std::size_t count_missing(MessageRange range) const;
   /// Returns the first sequence number at or after that of `id` that is not in the set.
   SequenceNumber find_end(MessageId id) const;
+  /// Returns the first sequence number of a range after `id`, or the maximum if there is none.
+  SequenceNumber find_next(MessageId id) const;
 
  private:
   std::vector<MessageRange> ranges_;

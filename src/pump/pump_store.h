@@ -34,6 +34,8 @@ struct MessageGap {
   NodeId source{};
   MessageId next;
   std::size_t message_count = 0;
+  /// One message of an earlier gap has arrived after all, so the last gap of `source` shrinks.
+  bool is_recovery = false;
 
   bool operator==(const MessageGap&) const = default;
 };

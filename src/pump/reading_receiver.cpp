@@ -58,6 +58,11 @@ void ReadingReceiver::handle_revocation(ControllerRecord& record) {
   writes_.stage_controller(controller_, record);
 }
 
+void ReadingReceiver::stage_recovery(MessageId id, ControllerRecord& record) {
+  if (record.losses.recover_message(id.sequence))
+    writes_.stage_gap({.source = controller_, .next = id, .message_count = 1, .is_recovery = true});
+}
+
 void ReadingReceiver::stage_gap(MessageId next, std::size_t message_count) {
   if (message_count > 0) writes_.stage_gap({controller_, next, message_count});
 }
@@ -174,6 +179,7 @@ void ReadingReceiver::handle_backfill_message(const UpHeader& header, const Payl
   writes_.stage_controller(controller_, record);
   if (find_stored_range(id, record).contains_message(id)) return;
   if (backfill_.is_refill) writes_.stage_message_loss();
+  stage_recovery(id, record);
   // An old valve report says nothing about the valve's present position.
   if (header.type != SegmentType::kUpValve) {
     writes_.stage_message({.source = controller_,
@@ -208,6 +214,7 @@ void ReadingReceiver::store_message(const BufferedMessage& message, ControllerRe
   // A refill can reopen a stream before its backfilled messages.
   const SequenceNumber next = record.position.sequence + 1;
   if (!record.stored_ranges.contains_message(record.position)) {
+    if (record.position_disk_id == record.losses.disk.id) stage_recovery(record.position, record);
     if (!is_ordered) record.unordered_ranges.add_range({record.position, next});
     writes_.stage_message({.source = controller_,
                            .id = record.position,

@@ -58,6 +58,8 @@ class ReadingReceiver {
   };
 
   void stage_gap(MessageId next, std::size_t message_count);
+  /// Takes the new message `id` out of the gaps, if it is in one.
+  void stage_recovery(MessageId id, ControllerRecord& record);
   /// Moves the position to `first` if that is certainly later than the last ordered message.
   void open_refill(MessageId first, const StreamClock& clock, ControllerRecord& record);
   /// Stages the message at the position, and advances the position.

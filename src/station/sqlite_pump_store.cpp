@@ -57,6 +57,19 @@ std::vector<Command> select_commands(const Database& database, std::string_view 
   }
 }
 
+void write_gap(Database& database, const MessageGap& gap, WallTime now) {
+  if (!gap.is_recovery) {
+    database.execute_statement("INSERT INTO gaps VALUES (?, ?, ?, ?, ?)", gap.source,
+                               gap.next.stream, gap.next.sequence, gap.message_count, now);
+    return;
+  }
+  database.execute_statement(
+      "UPDATE gaps SET message_count = message_count - 1 "
+      "WHERE rowid = (SELECT max(rowid) FROM gaps WHERE source = ?)",
+      gap.source);
+  database.execute_statement("DELETE FROM gaps WHERE message_count = 0");
+}
+
 }  // namespace
 
 SqlitePumpStore::SqlitePumpStore(Database database, WallClock& clock, std::uintmax_t reserved_bytes)
@@ -90,10 +103,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
         database_.execute_statement("REPLACE INTO closed_streams VALUES (?, ?, ?, ?, ?)", source,
                                     end.stream, bounds.begin, bounds.ordered_end, end.sequence);
       }
-      for (const auto& [source, next, message_count] : batch.gaps) {
-        database_.execute_statement("INSERT INTO gaps VALUES (?, ?, ?, ?, ?)", source, next.stream,
-                                    next.sequence, message_count, clock_.get_wall_time());
-      }
+      for (const MessageGap& gap : batch.gaps) write_gap(database_, gap, clock_.get_wall_time());
       record_valve_changes(database_, batch, last_cursor_);
       for (const Command& command : batch.commands) upsert_command(command);
       for (const auto& [destination, request_id] : batch.cancels) {

@@ -72,6 +72,15 @@ TEST(Assignment, OnlyARevokedPumpsReadingMayArriveUnordered) {
   EXPECT_THAT(list_failed_checks("revoke"), IsEmpty());
 }
 
+TEST(Assignment, PumpThatWasRevokedLongBeforeExcusesNoUnorderedReading) {
+  ScriptedRun run(make_move_scenario("revoke"));
+  Offer reading = run.send_message(100, 3);
+  reading.destination = run.get_index(2);
+  run.settle_message(101, reading);
+  run.deliver_message(102, reading, MessageKind::kUnordered);
+  EXPECT_THAT(run.list_failed_checks(), testing::Contains("send_order"));
+}
+
 TEST(Assignment, QueuedReadingMustReachASuccessorInOrder) {
   ScriptedRun run(make_move_scenario("revoke"));
   Offer queued_reading = run.send_message(19, 3);

@@ -107,6 +107,18 @@ TYPED_TEST(PumpStoreContract, ListsTheClosedStreamsAndGapsOfOneSource) {
   EXPECT_THAT(ranges, ElementsAre(std::pair(0U, 5U), std::pair(2U, 5U), std::pair(6U, 9U)));
 }
 
+TYPED_TEST(PumpStoreContract, RecoveryShrinksTheLastGapOfItsSource) {
+  const MessageId next{kStream, SequenceNumber{9}};
+  const MessageGap recovery{NodeId{7}, next, 1, /*is_recovery=*/true};
+  ASSERT_TRUE(this->store->commit_batch(
+      {.gaps = {{NodeId{7}, next, 3}, {NodeId{7}, next, 1}, {NodeId{8}, next, 1}, recovery, recovery}}));
+  this->reopen_store();
+  const std::vector<MessageRange> ranges = this->store->list_closed_ranges(NodeId{7});
+  ASSERT_EQ(ranges.size(), 1U);
+  EXPECT_EQ(ranges[0].first.sequence, SequenceNumber{7});
+  EXPECT_EQ(this->store->list_closed_ranges(NodeId{8}).size(), 1U);
+}
+
 TYPED_TEST(PumpStoreContract, UpdatesCommandsWithoutReorderingThem) {
   ASSERT_TRUE(this->store->commit_batch(
       {.commands = {make_command(9, 30), make_command(7, 20), make_command(8, 10)}}));

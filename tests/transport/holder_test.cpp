@@ -232,6 +232,76 @@ TEST_F(HolderTest, RestoredControllerSendsNothingToAFormerPumpBeforeItsOwnAnswer
   EXPECT_THAT(read_sorted_numbers(borrower), ElementsAre(0, 1));
 }
 
+TEST_F(HolderTest, GapEndsWhenTheOriginalDiskCompletesTheRefill) {
+  deliver_readings(600);
+  const Disk original = controller.disk;
+  replace_disk(pump);
+  while (pump.read_numbers().size() < 100) run_for(100ms);
+  replace_disk(controller);
+  deliver_readings(1);
+  ASSERT_GT(count_lost_messages(pump), 0U);
+  pump.restart_node();
+  replace_disk(controller, original);
+  run_for(10min);
+  EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 601));
+  EXPECT_THAT(pump.disk.pump_store.get_gaps(), IsEmpty());
+}
+
+TEST_F(HolderTest, GapIsCountedIfTheRestoredControllerRestartsBeforeItsFirstSession) {
+  deliver_readings(5);
+  const Disk copy = controller.disk;
+  deliver_readings(595);
+  replace_disk(pump);
+  while (pump.read_numbers().size() < 100) run_for(100ms);
+  path.settings.is_reachable = false;
+  replace_disk(controller, copy);
+  queue_readings(600);
+  controller.restart_node();
+  run_for(10min);
+  EXPECT_EQ(read_sorted_numbers(pump).size() + count_lost_messages(pump), 1200U);
+}
+
+// A known issue: see journal/lost-readings-without-gap.md.
+TEST_F(HolderTest, LossOfBothDisksIsExpectedToLeaveNoGap) {
+  deliver_readings(5);
+  replace_disk(pump);
+  replace_disk(controller);
+  deliver_readings(1);
+  run_for(10min);
+  const std::size_t lost_count = count_lost_messages(pump);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 5U), "lost_count");
+}
+
+// A known issue: see journal/wrapped-log-order.md.
+TEST_F(HolderTest, ReadingsBehindAMovedControllersRestoreAreExpectedToBeUnordered) {
+  deliver_readings(1);
+  lend_controller(2);
+  const Disk controller_backup = controller.disk;
+  lend_controller(1);
+  const Disk original = controller.disk;
+  replace_disk(controller, controller_backup);
+  replace_disk(borrower);
+  run_for(5min);
+  lend_controller(1);
+  replace_disk(controller, original);
+  run_for(5min);
+  ASSERT_THAT(read_sorted_numbers(borrower), ElementsAre(1, 2, 3, 4));
+  const MessageNumbers unordered_numbers = borrower.read_numbers(MessageKind::kUnordered);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(unordered_numbers, IsEmpty()), "unordered_numbers");
+}
+
+TEST(LossAccountTest, UpgradeCreditsNoLaterMessagesOfAnEarlierDisk) {
+  const auto make_range = [](std::uint64_t stream, std::uint32_t end) {
+    return MessageRange{{StreamId{stream}, {}}, SequenceNumber{end}};
+  };
+  LossAccount account;
+  const SequenceNumber position{5};
+  ASSERT_EQ(account.record_disk({make_disk_id(1, /*has_messages=*/true), 1, position}), 0U);
+  account.inherit_history({make_range(1, 400), make_range(2, 5)}, position);
+  const MessageId first_held{StreamId{3}, SequenceNumber{300}};
+  EXPECT_EQ(account.record_query({{}, first_held, SequenceNumber{1500}, /*is_refill=*/true}), 295U);
+}
+
 TEST_F(HolderTest, RefillThatARevocationInterruptsLeavesAGap) {
   for (int delay_ms = 0; delay_ms < 50; delay_ms += 10) {
     HolderTestbed testbed;
@@ -357,6 +427,21 @@ TEST_F(HolderTest, RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered) {
   replace_disk(pump, backup);
   run_for(10min);
   EXPECT_EQ(controller.acknowledged.size(), 1511U);
+  EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), IsEmpty());
+}
+
+TEST_F(HolderTest, RefillFromALogThatBeginsInAnOfflineBootIsOrdered) {
+  deliver_readings(3);
+  const Disk backup = pump.disk;
+  path.settings.is_reachable = false;
+  controller.restart_node();
+  queue_readings(400);
+  controller.restart_node();
+  deliver_readings(1000);
+  controller.restart_node();
+  replace_disk(pump, backup);
+  run_for(10min);
+  EXPECT_GT(pump.read_numbers().size(), 1200U);
   EXPECT_THAT(pump.read_numbers(MessageKind::kUnordered), IsEmpty());
 }
 

@@ -307,11 +307,10 @@ std::optional<SequenceNumber> Outbox::find_in_stream(MessageId id) const {
   return std::nullopt;
 }
 
-void Outbox::record_holder_change(SequenceNumber sequence) {
-  for (const std::uint32_t number : {to_underlying(sequence) - 1, to_underlying(sequence)}) {
-    if (const auto message = store_.read_outbox(SequenceNumber{number}))
-      streams_.record_stream(message->id.stream);
-  }
+void Outbox::record_previous_stream(MessageId id) {
+  if (std::exchange(settled_stream_, id.stream) == id.stream) return;
+  const auto previous = store_.read_outbox(SequenceNumber{to_underlying(id.sequence) - 1});
+  if (previous && previous->id.stream != id.stream) streams_.record_stream(previous->id.stream);
 }
 
 void Outbox::settle_message(SequenceNumber sequence, MessageState state) {
@@ -320,12 +319,11 @@ void Outbox::settle_message(SequenceNumber sequence, MessageState state) {
     ledger_.assign_range(sequence, sequence + 1, get_pump_id());
   if (sequence != get_first_queued()) return;
   // A message that fails belongs to the pump of its predecessor, which counts it as lost.
-  const NodeId holder = ledger_.find_interval(sequence).pump_id;
-  if (holder != kNoNode && holder != get_pump_id()) record_holder_change(sequence);
-  if (is_stored || holder == kNoNode)
+  if (is_stored || ledger_.find_interval(sequence).pump_id == kNoNode)
     ledger_.assign_range(sequence, HolderLedger::kNoEnd, get_pump_id());
   if (!ledger_.save_changes()) return;
   const auto message = store_.read_outbox(sequence);
+  if (message) record_previous_stream(message->id);
   const PumpTime boot_time = sequence >= end_at_boot_ ? session_time_ : PumpTime{};
   if (store_.settle_outbox(state, boot_time) && message &&
       message->kind == MessageKind::kApplication) {

@@ -110,8 +110,8 @@ class Outbox {
   std::optional<SequenceNumber> find_in_stream(MessageId id) const;
   /// Expands the send time of `id` from an anchor in its stream. May read every record.
   std::optional<TimeAnchor> expand_message_time(MessageId id) const;
-  /// Remembers the streams in which the holder before `sequence` may have ended.
-  void record_holder_change(SequenceNumber sequence);
+  /// Remembers a stream that ends before `id`, whose settlement lets the log evict that stream.
+  void record_previous_stream(MessageId id);
   /// Records the holder, and the state if `sequence` is the first queued message.
   void settle_message(SequenceNumber sequence, MessageState state);
 
@@ -122,6 +122,8 @@ class Outbox {
   SequenceNumber end_at_boot_;
   HolderLedger ledger_;
   StreamHistory streams_{store_};
+  /// That of the last message that this boot has settled.
+  StreamId settled_stream_{};
   MessageId head_;
   /// StreamBounds::begin, if the pump has shown it to be after a queued message.
   MessageId skipped_end_;

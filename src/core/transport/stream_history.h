@@ -10,7 +10,7 @@ class StreamHistory {
  public:
   explicit StreamHistory(MessageStore& store);
 
-  /// `stream` has messages in this log, and a pump that the controller has left may end with it.
+  /// `stream` has messages in this log, and a pump's last ordered message may be among them.
   void record_stream(StreamId stream);
   bool contains_stream(StreamId stream) const;
 

@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kMinRetainedMessageCount = 1150;
 /// A backfill starts this soon after the last fault, and then stores a reading at least as often.
 constexpr Duration kBackfillTimeout = 180s;
+/// From the offer of a message until it is durable, with a page erase.
+constexpr Duration kMaxWriteTime = 200ms;
 
 struct InboxContents {
   std::unordered_set<MessageNumber> numbers;
@@ -63,9 +65,13 @@ std::size_t count_restarts(const Evidence& evidence, NodeIndex node, DiskMode di
 bool may_be_backfilled(const Evidence& evidence, const MessageRecord& message, NodeIndex pump,
                        ScenarioTime time) {
   const GroundTruth& truth = evidence.truth;
-  const std::vector<NodeIndex> pumps =
-      truth.list_former_pumps(message.source, ScenarioTime::min(), time);
-  if (message.kind != TrafficKind::kReading || pumps.empty()) return false;
+  if (message.kind != TrafficKind::kReading ||
+      truth.list_former_pumps(message.source, ScenarioTime::min(), time).empty()) {
+    return false;
+  }
+  std::vector<NodeIndex> pumps =
+      truth.list_former_pumps(message.source, message.send_time - kAdoptionLimit, time);
+  pumps.push_back(message.destination);  // A partition can delay a move for longer.
   if (truth.count_disk_losses(message.source, message.send_time, time) > 0) return true;
   const auto is_stolen = [&](NodeIndex former_pump) { return !truth.is_honest(former_pump, time); };
   // A client can miss the acknowledgement of a node that stops.
@@ -90,8 +96,8 @@ bool is_needless_copy(const Evidence& evidence, const MessageRecord& message, No
 
 /// True if the nodes may be unable to tell whether `message`, delivered at `time`, is older than
 /// another disk's readings. It must be a reading from a boot that had ended, and its sender must
-/// have lost a disk either after the send or with no acknowledgement between the loss and the send.
-bool may_be_unordered(const Evidence& evidence, const MessageRecord& message, ScenarioTime time) {
+/// have lost a disk either after the send or with no acknowledgement from `pump` between the loss and the send.
+bool may_be_unordered(const Evidence& evidence, const MessageRecord& message, NodeIndex pump, ScenarioTime time) {
   const GroundTruth& truth = evidence.truth;
   const auto count_later_restarts = [&](DiskMode disk_mode) {
     return count_restarts(evidence, message.source, disk_mode, message.send_time, time);
@@ -112,7 +118,7 @@ bool may_be_unordered(const Evidence& evidence, const MessageRecord& message, Sc
     return truth.count_disk_losses(message.source, start, message.send_time) > 0;
   };
   const auto proves_order = [&](const MessageRecord& other) {
-    return other.source == message.source && other.ack_time < message.send_time &&
+    return other.source == message.source && other.destination == pump && other.ack_time < message.send_time &&
            !other.is_unordered && !has_lost_disk_since(other.send_time) &&
            !truth.loses_disk_after(other.destination, other.send_time);
   };
@@ -138,6 +144,16 @@ std::vector<bool> find_on_last_disks(const Evidence& evidence, EventType type) {
     }
   }
   return is_on_disk;
+}
+
+/// True if the sender of `reading` may have been writing it during a snapshot, and later lost its disk.
+bool may_miss_snapshot(const Evidence& evidence, const MessageRecord& reading) {
+  return evidence.truth.loses_disk_after(reading.source, reading.send_time) &&
+         std::ranges::any_of(evidence.run.get_steps(), [&](const Step& step) {
+           return step.action == Action::kSnapshot && step.time >= reading.send_time &&
+                  step.time < reading.send_time + kMaxWriteTime &&
+                  std::ranges::binary_search(step.nodes, reading.source);
+         });
 }
 
 /// Returns the pump that must get `reading` again, should no pump's disk have it.
@@ -238,7 +254,7 @@ void check_once_and_in_order(const Evidence& evidence, ViolationList& violations
     } else if (event.is_unordered) {
       const MessageRecord& message = evidence.messages[event.value];
       if (may_be_backfilled(evidence, message, event.node, event.time) ||
-          may_be_unordered(evidence, message, event.time))
+          may_be_unordered(evidence, message, event.node, event.time))
         continue;
       violations.add_violation("send_order", event.time, node,
                                "message {} from node {} was stored as unordered without cause",
@@ -291,7 +307,7 @@ void check_pump_refill(const Evidence& evidence, ViolationList& violations) {
       continue;
     }
     const std::optional<NodeIndex> pump = find_refill_pump(evidence, *message);
-    if (!pump || !is_in_outbox[message->number]) continue;
+    if (!pump || !is_in_outbox[message->number] || may_miss_snapshot(evidence, *message)) continue;
     // A refill is in order, so a later reading on the pump's last disk means that it is over. After
     // a second move or a restore of the controller, a backfill may follow it.
     const bool is_refill_over =
@@ -303,7 +319,12 @@ void check_pump_refill(const Evidence& evidence, ViolationList& violations) {
         last_phase.are_connected(controller, truth.get_final_pump(controller)) &&
         std::max(last_phase.start, last_refill_times[controller]) + kBackfillTimeout <
             evidence.end_time;
-    if (!is_refill_over && !is_backfill_over) continue;
+    if (!is_refill_over && !is_backfill_over) {
+      if (message->is_acknowledged()) {
+        violations.count_exemption("pump_refill", "readings missing because the run ended during their refill, or with their ends not connected");
+      }
+      continue;
+    }
     violations.add_violation(
         "pump_refill", evidence.end_time, evidence.field.get_id(message->destination),
         "message {} is on no pump's last disk, and node {} did not send it again", message->number,
