@@ -13,7 +13,8 @@ controller disk, and counts each missing one once.
 **Cost.** Up to three more sets of ranges in a controller's row. Without moves, a gap appears up to a minute
 after the session opens.
 
-**Limit.** If the pump and the controller lose their disks before the first audit, no node knows the count.
+**Still open.** If the pump and the controller lose their disks before the first audit, no node knows the count, so no
+fix exists. `LossOfBothDisksIsExpectedToLeaveNoGap` expects the failure.
 
 **Test.** `tests/transport/holder_test.cpp`: `GapCountsOnlyOwnReadingsIfTheLogBeginsInsideALoan`,
 `RefillThatALostControllerDiskInterruptsLeavesAGap`, `GapOfAReplacementDiskIsCountedFromItsFirstMessage`,

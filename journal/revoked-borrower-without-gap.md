@@ -13,7 +13,12 @@ the loans included. A test on files that 0.2.0 had written showed that. The pump
 streams, stored ranges and gaps. Only its own ranges still count as stored up to the position, because 0.1.0
 forgot the messages before a skip, and would otherwise raise false gaps.
 
+**The second credited earlier disks.** An independent test replaced a controller's disk under 0.2.0, and a later loss of 251
+readings had no gap. Only sequence numbers below the position are now inherited. Below it, 0.2.0 did not record which disk
+a stream came from, so an earlier disk can still hide a borrower's evicted readings from before the upgrade.
+
 **Cost.** One query of the database for each controller after the upgrade.
 
-**Test.** `tests/transport/holder_test.cpp`: `EvictedReadingsOfARevokedBorrowerAreAGap`;
+**Test.** `tests/transport/holder_test.cpp`: `EvictedReadingsOfARevokedBorrowerAreAGap`,
+`UpgradeCreditsNoLaterMessagesOfAnEarlierDisk`;
 `tests/blackbox/test_released_loans.py`: `test_revoked_borrowers_readings_are_backfilled_or_counted`.

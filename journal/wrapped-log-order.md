@@ -13,8 +13,14 @@ earlier. The id alone is no proof, because a restored copy has it too.
 **Cost.** 20 bytes in each request, and 5 more in an unordered one.
 
 **The first fix needed a send time.** One of 2,700 random histories returned from a loan with a wrapped log whose boots
-had stored no origin, and 695 readings were `unordered` without any lost disk. The controller now also remembers
-the streams around its last changes of pump.
+had stored no origin, and 695 readings were `unordered` without any lost disk. The controller then remembered
+the streams around its changes of pump. An independent test of the fixes showed the same without a move, in a log that
+began in a boot without a session, so it now remembers its last 8 streams. That costs two records for each stream.
+
+**Still open.** A reading that returns behind a later one cannot be stored in order, and discarding it would lose it.
+`ReadingsBehindAMovedControllersRestoreAreExpectedToBeUnordered` expects that. Without a known send time, a reading is also
+`unordered` if the pump's last one is more than 8 streams old, or at a former pump if the log has evicted it.
 
 **Test.** `tests/transport/holder_test.cpp`: `WrappedLogThatIsOlderThanTheLastReadingIsUnordered`,
-`RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered`, `ReturnAfterALoanWithoutAClockOriginIsOrdered`.
+`RefillFromALogThatHasWrappedPastSeveralBootsIsOrdered`, `ReturnAfterALoanWithoutAClockOriginIsOrdered`,
+`RefillFromALogThatBeginsInAnOfflineBootIsOrdered`.

@@ -11,7 +11,8 @@ bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
   if (is_disk_full_) return false;
   messages_.insert(messages_.end(), batch.messages.begin(), batch.messages.end());
   for (const MessageGap& gap : batch.gaps) {
-    const auto last = std::ranges::find(gaps_.rbegin(), gaps_.rend(), gap.source, &MessageGap::source);
+    const auto last =
+        std::ranges::find(gaps_.rbegin(), gaps_.rend(), gap.source, &MessageGap::source);
     if (!gap.is_recovery) {
       gaps_.push_back(gap);
     } else if (last != gaps_.rend() && --last->message_count == 0) {

@@ -111,7 +111,8 @@ TYPED_TEST(PumpStoreContract, RecoveryShrinksTheLastGapOfItsSource) {
   const MessageId next{kStream, SequenceNumber{9}};
   const MessageGap recovery{NodeId{7}, next, 1, /*is_recovery=*/true};
   ASSERT_TRUE(this->store->commit_batch(
-      {.gaps = {{NodeId{7}, next, 3}, {NodeId{7}, next, 1}, {NodeId{8}, next, 1}, recovery, recovery}}));
+      {.gaps = {
+           {NodeId{7}, next, 3}, {NodeId{7}, next, 1}, {NodeId{8}, next, 1}, recovery, recovery}}));
   this->reopen_store();
   const std::vector<MessageRange> ranges = this->store->list_closed_ranges(NodeId{7});
   ASSERT_EQ(ranges.size(), 1U);

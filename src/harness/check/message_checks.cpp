@@ -96,8 +96,10 @@ bool is_needless_copy(const Evidence& evidence, const MessageRecord& message, No
 
 /// True if the nodes may be unable to tell whether `message`, delivered at `time`, is older than
 /// another disk's readings. It must be a reading from a boot that had ended, and its sender must
-/// have lost a disk either after the send or with no acknowledgement from `pump` between the loss and the send.
-bool may_be_unordered(const Evidence& evidence, const MessageRecord& message, NodeIndex pump, ScenarioTime time) {
+/// have lost a disk either after the send or with no acknowledgement from `pump` between the loss
+/// and the send.
+bool may_be_unordered(const Evidence& evidence, const MessageRecord& message, NodeIndex pump,
+                      ScenarioTime time) {
   const GroundTruth& truth = evidence.truth;
   const auto count_later_restarts = [&](DiskMode disk_mode) {
     return count_restarts(evidence, message.source, disk_mode, message.send_time, time);
@@ -118,8 +120,9 @@ bool may_be_unordered(const Evidence& evidence, const MessageRecord& message, No
     return truth.count_disk_losses(message.source, start, message.send_time) > 0;
   };
   const auto proves_order = [&](const MessageRecord& other) {
-    return other.source == message.source && other.destination == pump && other.ack_time < message.send_time &&
-           !other.is_unordered && !has_lost_disk_since(other.send_time) &&
+    return other.source == message.source && other.destination == pump &&
+           other.ack_time < message.send_time && !other.is_unordered &&
+           !has_lost_disk_since(other.send_time) &&
            !truth.loses_disk_after(other.destination, other.send_time);
   };
   return has_lost_disk_since(ScenarioTime::min()) &&
@@ -146,7 +149,8 @@ std::vector<bool> find_on_last_disks(const Evidence& evidence, EventType type) {
   return is_on_disk;
 }
 
-/// True if the sender of `reading` may have been writing it during a snapshot, and later lost its disk.
+/// True if the sender of `reading` may have been writing it during a snapshot, and later lost its
+/// disk.
 bool may_miss_snapshot(const Evidence& evidence, const MessageRecord& reading) {
   return evidence.truth.loses_disk_after(reading.source, reading.send_time) &&
          std::ranges::any_of(evidence.run.get_steps(), [&](const Step& step) {
@@ -321,7 +325,9 @@ void check_pump_refill(const Evidence& evidence, ViolationList& violations) {
             evidence.end_time;
     if (!is_refill_over && !is_backfill_over) {
       if (message->is_acknowledged()) {
-        violations.count_exemption("pump_refill", "readings missing because the run ended during their refill, or with their ends not connected");
+        violations.count_exemption("pump_refill",
+                                   "readings missing because the run ended during their refill, or "
+                                   "with their ends not connected");
       }
       continue;
     }

@@ -1,0 +1,18 @@
+# The harness's checks hid lost readings
+
+**Found by** an independent review of the checks.
+
+**Cause.** `pump_refill` exempted every pump that had lost a controller to another, and all but 256 messages. `no_loss`
+exempted any message before a disk loss, and any command before a move. Random scenarios moved controllers only after their faults.
+
+**Fix.** Each check exempts only what a fault between the send and the loss explains, and `pump_refill` follows the
+sender's disk. `--random SEED --moves` moves controllers during partitions and lost disks.
+
+**What the scenarios found.** A borrower that missed a loan and restarted kept a command queued for ever. A former pump's
+audit made a pump refuse commands for its own controller. Both are fixed in the pump's tracking of loans.
+
+**Wrong guesses.** Four failures were the checks' own: a deadline that ignored a partition without the order, a refusal by a
+pump without it, a reading that a snapshot 1 ms after its offer did not hold, and an acknowledgement from another pump
+as proof of order.
+
+**Test.** `tests/harness/message_checks_test.cpp` and `assignment_checks_test.cpp`; twelve seeds in `tests/blackbox/test_sim.py`.
