@@ -1,6 +1,7 @@
 #include "daemon/command_order.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "client/command_timing.h"
 
@@ -60,12 +61,19 @@ void CommandOrder::check_command(NodeId controller, const CommandOrigin& origin)
              (wait >= client::kMinCommandDelay &&
               has_later_command(controller, Kind::kOpen, origin))) {
     event = fmt::format("controller {} got another valve command", controller);
+  } else if (wait >= client::kMinCommandDelay && *origin.issued_at < table_changed_at_) {
+    event = "an order moved controllers";  // Another pump may have closed the valve.
   } else {
     return;
   }
   throw client::RequestFailure(
       client::kSuperseded,
       fmt::format("the command waited for up to {} s, during which {}", wait.count() + 1, event));
+}
+
+void CommandOrder::record_table(AssignmentTableId table) {
+  if (std::exchange(table_, table).value_or(table) != table)
+    table_changed_at_ = std::chrono::steady_clock::now();
 }
 
 void CommandOrder::check_cancel(NodeId controller, const CommandOrigin& origin) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/request.h"
+#include "core/epoch/assignment.h"
 #include "core/valve/valve_message.h"
 
 namespace fieldmesh::daemon {
@@ -38,11 +39,15 @@ class CommandOrder {
   /// As check_command(), but a cancel never leaves an open in force that may have preceded it.
   void check_cancel(NodeId controller, const CommandOrigin& origin) const;
   void record_command(NodeId controller, Kind kind, CommandOrigin origin);
+  /// Takes the assignment table in force, at the start and whenever it may have changed.
+  void record_table(AssignmentTableId table);
 
  private:
   bool has_later_command(NodeId controller, Kind kind, const CommandOrigin& origin) const;
 
   SteadyTime started_at_ = std::chrono::steady_clock::now();
+  std::optional<AssignmentTableId> table_;
+  SteadyTime table_changed_at_ = SteadyTime::min();
   /// The latest command of each of the two latest channels, newest first. One of them is the latest
   /// from outside any given channel.
   std::map<std::pair<NodeId, Kind>, std::vector<CommandOrigin>> entries_;

@@ -107,6 +107,9 @@ class PumpRole final : public NodeRole {
     if (!node_.has_storage_failure()) return store_.find_damage();
     return store_.get_commit_error();
   }
+  void archive_inbox() override {
+    order_.record_table(node_.get_revocation_log().get_state().assignments.get_table_in_force());
+  }
   bool is_quarantined() override { return node_.get_quarantine().is_active(); }
 
   bool is_batched_method(const std::string& method) const override {

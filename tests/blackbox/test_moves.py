@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 
 import pytest
 from local_mesh import LEAF, PUMP, RELAY, SCENARIO, wait_until
@@ -131,3 +132,18 @@ def test_one_command_closes_the_valves_of_several_pumps(local_mesh, run_fieldmes
     expected = ({"applied": 1, "remaining": 1}, [OLD_PUMP])
     assert close_all(OLD_PUMP, PUMP, expected_status=1) == expected
     assert run_on_node(RELAY, "valve", "status").stdout == "closed\n"
+
+
+def test_open_that_waited_during_a_loan_is_superseded(local_mesh, run_fieldmesh, run_on_node):
+    local_mesh.start_nodes(LEAF, OLD_PUMP)
+    delayed_client = local_mesh.connect_client(OLD_PUMP)
+    for destination in (["--to", PUMP], ["--back"]):
+        order = run_fieldmesh("move", OLD_PUMP, *destination, "--yes").stdout
+        run_on_node(OLD_PUMP, "submit", order)
+    time.sleep(1)
+
+    # The wait counts from before the connection.
+    parameters = {"controller": LEAF, "duration_s": 60, "waited_ms": 0}
+    delayed_client.write_request("valve_open", **parameters)
+    assert delayed_client.read_object().get("error", {}).get("code") == "superseded"
+    local_mesh.connect_client(OLD_PUMP).call_method("valve_open", **parameters)
