@@ -1,14 +1,23 @@
-# Open: the loss of a log's whole newest page is not reported
+# The loss of a log's whole newest page was not reported
 
 **Found by** the work on [corrupt records](corrupt-message-skipped-in-silence.md).
 
-**How it shows.** If all 4 KiB of the newest page of a controller's outbox or inbox are overwritten, up to 18 queued readings or 19 messages of 200 bytes
-vanish as they do with a rolled-back disk: no gap, and no skipped cursor. So do the last messages if smaller damage takes the last record and its marker. Any older page is reported.
+**How it showed.** If all 4 KiB of the newest page of a controller's outbox or inbox were overwritten, up to 18 queued readings or 19 messages of 200 bytes
+vanished: no gap, and no skipped cursor. So did the last messages if smaller damage took the last record and its marker.
 
 **Cause.** The commit markers that prove a loss are in the same page as their records.
 
-**Considered, not built.** A high-water mark in the inbox's control log would evict unread valve commands within hours, and by calculation shorten the flash's life to
-below ten years. No logical page is free for one. `fieldmeshd` could keep the mark in a file of its own, but it would have to tell a destroyed page from a replaced image, on which the
-valve's restore detection depends. There was no time for that.
+**Fix.** `fieldmeshd` keeps the ends of both logs in a file, and the next boot treats the missing messages as corrupt. The archive
+then still supplies those that it has saved. The boot also takes a new copy id, so that the pump repeats no open that may have run.
 
-**Test.** `test_readings_of_a_destroyed_newest_page_are_counted`, expected to fail.
+**Wrong guess.** It seemed necessary to tell a destroyed page from a rolled-back image. Both have lost the same messages. Only an image with another holder
+ledger would give a false gap, so the mark has the ledger's checksum.
+
+**Cost.** A third sync for each message of a controller's daemon, and 8 bytes of RAM.
+
+**Still open.** A port without storage beside its flash has no place for the mark. In the inbox's control log it would evict unread valve commands within hours, and by
+calculation shorten the flash's life to below ten years. A tally in the previous page needs 2 bytes for each of up to 170 messages, and a page of 18 readings has about 40 to spare.
+No logical page is free. `DestroyedNewestPageWithoutAHighWaterMarkIsExpectedToLeaveNoGap` expects the failure.
+
+**Test.** `test_readings_of_a_destroyed_newest_page_are_counted`, `test_commands_of_a_destroyed_newest_page_are_reported`,
+`DestroyedNewestPageCountsOnlyTheReadingsThatNoPumpHas`, `HighWaterMarkRaisesNoGapForAFlashFromBeforeALoan`.

@@ -8,12 +8,12 @@ namespace fieldmesh {
 /// A battery-powered controller's node. It holds all of its state inline and uses no heap.
 class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTransport> {
  public:
-  /// Copies `identity`.
+  /// Copies `identity`. `mark` is the last get_high_water_mark() that the host has saved.
   ControllerNode(const Platform& platform, const Identity& identity, const MeshSettings& settings,
-                 Observer& observer)
+                 Observer& observer, const HighWaterMark& mark = {})
       : BasicNode(platform, identity, settings, observer,
-                  [](const TransportContext& context, Flash& flash) {
-                    return ControllerTransport(context, flash);
+                  [&mark](const TransportContext& context, Flash& flash) {
+                    return ControllerTransport(context, flash, mark);
                   }) {}
 
   void release_inbox(InboxCursor cursor) override { get_transport().release_inbox(cursor); }
@@ -30,6 +30,13 @@ class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTr
   /// A host whose flash can be copied calls it before run_timers(). `id` must stay the same across
   /// restarts and change with each restore, so that the pump repeats no open that may have run.
   void set_disk_copy_id(std::uint32_t id) { get_transport().set_disk_copy_id(id); }
+  /// A host with storage beside the flash saves it after each change.
+  HighWaterMark get_high_water_mark() const {
+    return get_transport().get_store().get_high_water_mark();
+  }
+  /// True if the flash lacked messages before the constructor's `mark`. It may then also lack other
+  /// recent records, as a restored one does.
+  bool has_lost_tail() const { return get_transport().get_store().has_lost_tail(); }
   /// Returns when the valve closes by itself, or nullopt if it is closed.
   std::optional<Instant> get_valve_close_time() const {
     return get_transport().get_valve().get_close_time();

@@ -1,6 +1,7 @@
 #include "daemon/controller_role.h"
 
 #include "core/controller_node.h"
+#include "daemon/high_water_mark_file.h"
 #include "daemon/host_clock.h"
 #include "daemon/inbox_archive.h"
 
@@ -13,10 +14,13 @@ class ControllerRole final : public NodeRole {
       : clock_(context.platform.clock),
         directory_(context.directory),
         identity_pump_id_(context.identity.pump_id),
-        node_(context.platform, context.identity, context.settings, context.observer),
+        mark_file_(context.directory.get_high_water_mark_path()),
+        node_(context.platform, context.identity, context.settings, context.observer,
+              mark_file_.get_mark()),
         archive_(context.directory.get_inbox_archive_path(), node_) {
     node_.set_solar(is_solar);
-    node_.set_disk_copy_id(directory_.read_copy_id(node_.get_status().last_inbox_cursor));
+    node_.set_disk_copy_id(
+        directory_.read_copy_id(node_.get_status().last_inbox_cursor, node_.has_lost_tail()));
   }
 
   Node& get_node() override { return node_; }
@@ -28,6 +32,7 @@ class ControllerRole final : public NodeRole {
   }
   void release_inbox(InboxCursor cursor) override { archive_.release_messages(cursor); }
   void archive_inbox() override {
+    mark_file_.save_mark(node_.get_high_water_mark());
     const std::optional<Instant> close_time = node_.get_valve_close_time();
     if (close_time && std::exchange(recorded_close_time_, close_time) != close_time)
       directory_.record_opening(node_.get_status().last_inbox_cursor);
@@ -50,6 +55,7 @@ class ControllerRole final : public NodeRole {
     const client::Timestamp time = get_timestamp();
     const auto id = node_.send_message(destination, payload);
     if (!id) throw RequestFailure(id.error());
+    mark_file_.save_mark(node_.get_high_water_mark());  // Before the reply.
     return {identity_pump_id_, *id, time, node_.get_pump_id()};
   }
 
@@ -75,6 +81,7 @@ class ControllerRole final : public NodeRole {
   Clock& clock_;
   DataDirectory& directory_;
   NodeId identity_pump_id_;
+  HighWaterMarkFile mark_file_;
   ControllerNode node_;
   InboxArchive archive_;
   /// That of the opening which `directory_` has recorded last.

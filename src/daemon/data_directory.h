@@ -41,6 +41,7 @@ class DataDirectory {
   std::filesystem::path get_flash_path() const { return path_ / "flash.bin"; }
   std::filesystem::path get_database_path() const { return path_ / "station.db"; }
   std::filesystem::path get_inbox_archive_path() const { return path_ / "inbox"; }
+  std::filesystem::path get_high_water_mark_path() const { return path_ / "high_water_mark"; }
 
   /// True if the directory is a backup or another copy, until mark_current() succeeds.
   bool is_restored() const { return is_restored_; }
@@ -51,9 +52,9 @@ class DataDirectory {
   [[nodiscard]] Result<> mark_current(bool is_final = false);
 
   /// Returns a value that restarts keep, and that changes if the directory is copied or overwritten
-  /// or the flash image is replaced. So does a flash whose `inbox_end` is before the last opening.
-  /// Requires a controller's directory with a flash image.
-  std::uint32_t read_copy_id(InboxCursor inbox_end);
+  /// or the flash image is replaced. So does a flash whose `inbox_end` is before the last opening,
+  /// or that `has_lost_tail`. Requires a controller's directory with a flash image.
+  std::uint32_t read_copy_id(InboxCursor inbox_end, bool has_lost_tail);
   /// A controller's valve has opened, and its flash holds the messages up to `inbox_end`.
   void record_opening(InboxCursor inbox_end);
 

@@ -25,6 +25,15 @@ def damage_flash(mesh, payload, zeroes_page_header=False):
     mesh.start_nodes(RELAY)
 
 
+def destroy_page(mesh, contents, fill_byte=0):
+    """Restarts the controller with the whole page that has `contents` set to `fill_byte`."""
+    mesh.stop_node(RELAY)
+    with open(mesh.get_data_directory(RELAY) / "flash.bin", "r+b") as image:
+        image.seek(image.read().index(contents) // PAGE_BYTES * PAGE_BYTES)
+        image.write(bytes([fill_byte]) * PAGE_BYTES)
+    mesh.start_nodes(RELAY)
+
+
 def queue_readings(mesh, payloads):
     mesh.start_nodes(RELAY)
     controller = mesh.connect_client(RELAY)
@@ -95,3 +104,34 @@ def test_corrupt_first_command_is_reported_to_its_reader(local_mesh, run_on_node
     deliver_commands(local_mesh, PAYLOADS[:3])
     damage_flash(local_mesh, PAYLOADS[0])
     assert "1 message(s) before cursor 2" in run_on_node(RELAY, "inbox").stderr
+
+
+@pytest.mark.parametrize(("count", "fill_byte"), [(3, 0), (19, 0x5A), (25, 0), (25, 0xFF)])
+def test_readings_of_a_destroyed_newest_page_are_counted(local_mesh, count, fill_byte):
+    queue_readings(local_mesh, PAYLOADS[:count])
+    destroy_page(local_mesh, PAYLOADS[count - 1], fill_byte)
+    lost_count = count - len(deliver_last_reading(local_mesh))
+    assert wait_until(lambda: count_lost_readings(local_mesh), timeout_s=30) == lost_count
+
+
+@pytest.mark.parametrize(("count", "kept_count"), [(3, 0), (18, 16), (25, 19)])
+def test_commands_of_a_destroyed_newest_page_are_reported(local_mesh, count, kept_count):
+    boot = deliver_commands(local_mesh, PAYLOADS[:count])
+    destroy_page(local_mesh, PAYLOADS[count - 1])
+    client = local_mesh.connect_client(RELAY)
+    result = client.call_method("inbox", after=kept_count)
+    assert result == {"cursor": count, "skipped_count": count - kept_count}
+    pump = local_mesh.connect_client(PUMP)
+    assert pump.await_message(pump.send_message(b"next", RELAY), RELAY) == "acknowledged"
+    assert client.read_inbox(after=count, boot=boot) == [b"next"]
+    assert client.read_inbox() == [*PAYLOADS[:kept_count], b"next"]
+
+
+def test_corrupt_high_water_mark_is_ignored(local_mesh):
+    deliver_commands(local_mesh, PAYLOADS[:3])
+    local_mesh.stop_node(RELAY)
+    with open(local_mesh.get_data_directory(RELAY) / "high_water_mark", "r+b") as mark_file:
+        mark_file.seek(11)  # The low byte of the inbox cursor.
+        mark_file.write(b"\x09")
+    local_mesh.start_nodes(RELAY)
+    assert local_mesh.connect_client(RELAY).call_method("inbox", after=3) == {"cursor": 3}

@@ -20,6 +20,18 @@ struct HolderTest : testing::Test, HolderTestbed {
     run_for(5s);
     path.settings.is_reachable = true;
   }
+  void destroy_newest_outbox_page() {
+    MemoryFlash& flash = controller.disk.flash;
+    const std::uint32_t page = get_page(RecordLog(flash, kOutboxRegion, 0).get_end() - 1);
+    ASSERT_TRUE(erase_page(flash, kOutboxRegion.first_page + page % kOutboxRegion.page_count));
+  }
+  /// Restarts the controller as a host does that has saved the high-water mark.
+  void restart_with_mark(const std::optional<Disk>& replacement = {}) {
+    const HighWaterMark mark = controller.transport->get_store().get_high_water_mark();
+    controller.restart_node(replacement);
+    controller.transport.emplace(controller.make_context(), controller.disk.flash, mark);
+    for (const SignedOrder& order : orders) controller.apply_order(order);
+  }
 
   Pump& borrower = *pumps[1];
   Pump& third_pump = *pumps[2];
@@ -259,6 +271,40 @@ TEST_F(HolderTest, GapIsCountedIfTheRestoredControllerRestartsBeforeItsFirstSess
   controller.restart_node();
   run_for(10min);
   EXPECT_EQ(read_sorted_numbers(pump).size() + count_lost_messages(pump), 1200U);
+}
+
+TEST_F(HolderTest, DestroyedNewestPageCountsOnlyTheReadingsThatNoPumpHas) {
+  deliver_readings(2);
+  lend_controller(3);
+  deliver_readings(1);
+  path.settings.is_reachable = false;
+  controller.send_messages(4);
+  destroy_newest_outbox_page();
+  for (int boot_index = 0; boot_index < 2; ++boot_index) restart_with_mark();
+  path.settings = {};
+  run_for(5min);
+  EXPECT_EQ(count_lost_messages(pump), 4U);
+  EXPECT_EQ(count_lost_messages(borrower), 0U);
+}
+
+TEST_F(HolderTest, HighWaterMarkRaisesNoGapForAFlashFromBeforeALoan) {
+  deliver_readings(2);
+  const Disk backup = controller.disk;
+  lend_controller(3);
+  deliver_readings(1);
+  restart_with_mark(backup);
+  run_for(5min);
+  EXPECT_EQ(count_lost_messages(pump) + count_lost_messages(borrower), 0U);
+}
+
+// A known issue: see journal/destroyed-newest-page.md.
+TEST_F(HolderTest, DestroyedNewestPageWithoutAHighWaterMarkIsExpectedToLeaveNoGap) {
+  queue_readings(4);
+  destroy_newest_outbox_page();
+  controller.restart_node();
+  run_for(5min);
+  const std::size_t lost_count = count_lost_messages(pump);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 4U), "lost_count");
 }
 
 // A known issue: see journal/lost-readings-without-gap.md.

@@ -5,9 +5,10 @@
 
 namespace fieldmesh {
 
-ControllerTransport::ControllerTransport(const TransportContext& context, Flash& flash)
+ControllerTransport::ControllerTransport(const TransportContext& context, Flash& flash,
+                                         const HighWaterMark& mark)
     : context_(context),
-      store_(flash),
+      store_(flash, mark),
       session_(context_),
       outbox_(context_, store_),
       valve_(context_, store_, outbox_),

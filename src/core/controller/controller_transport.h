@@ -15,7 +15,8 @@ namespace fieldmesh {
 /// Everything of a controller above the Network. It sends only from run_timers().
 class ControllerTransport {
  public:
-  ControllerTransport(const TransportContext& context, Flash& flash);
+  ControllerTransport(const TransportContext& context, Flash& flash,
+                      const HighWaterMark& mark = {});
   ControllerTransport(const ControllerTransport&) = delete;
   ControllerTransport& operator=(const ControllerTransport&) = delete;
 
@@ -46,6 +47,7 @@ class ControllerTransport {
   }
   void set_disk_copy_id(std::uint32_t id) { outbox_.set_disk_copy_id(id); }
   NodeId get_pump_id() const { return context_.pump_id; }
+  const FlashMessageStore& get_store() const { return store_; }
   const Valve& get_valve() const { return valve_; }
 
  private:

@@ -1,6 +1,7 @@
 // The MessageStore of a controller, in kMessageRegion.
 #pragma once
 
+#include "core/transport/high_water_mark.h"
 #include "core/transport/inbox_log.h"
 #include "core/transport/message_store.h"
 #include "core/transport/outbox_log.h"
@@ -9,7 +10,16 @@ namespace fieldmesh {
 
 class FlashMessageStore final : public MessageStore {
  public:
-  explicit FlashMessageStore(Flash& flash) : outbox_(flash), inbox_(flash) {}
+  /// `mark` is a get_high_water_mark() of an earlier boot. The messages up to it that `flash` lacks
+  /// keep their numbers, as corrupt ones do.
+  explicit FlashMessageStore(Flash& flash, const HighWaterMark& mark = {});
+
+  /// Does not read flash.
+  HighWaterMark get_high_water_mark() const {
+    return {outbox_.get_range().end, get_last_inbox_cursor(), ledger_checksum_};
+  }
+  /// True if a log ended before the constructor's `mark`.
+  bool has_lost_tail() const { return has_lost_tail_; }
 
   /// Runs about 2 ms of erasing, so that a write rarely waits for an erase. Returns false, at
   /// negligible cost, if there was nothing to do.
@@ -62,9 +72,7 @@ class FlashMessageStore final : public MessageStore {
   std::optional<LedgerRecord> read_ledger_record(LedgerKind kind) const override {
     return inbox_.read_ledger_record(kind);
   }
-  bool save_ledger_record(LedgerKind kind, const LedgerRecord& record) override {
-    return wipe_failed_appends() && inbox_.save_ledger_record(kind, record);
-  }
+  bool save_ledger_record(LedgerKind kind, const LedgerRecord& record) override;
 
   /// Increments the boot count. If the write fails, later boots do not count this one.
   void record_boot() { inbox_.record_boot(); }
@@ -85,6 +93,8 @@ class FlashMessageStore final : public MessageStore {
 
   OutboxLog outbox_;
   InboxLog inbox_;
+  std::uint32_t ledger_checksum_ = 0;
+  bool has_lost_tail_ = false;
 };
 
 }  // namespace fieldmesh

@@ -108,6 +108,13 @@ OutboxLog::OutboxLog(Flash& flash)
   evict_settled_pages();
 }
 
+bool OutboxLog::skip_to_sequence(SequenceNumber end) {
+  if (end <= range_.end || end - range_.oldest > kMaxMessageCount) return false;
+  range_.end = end;
+  update_summary();
+  return true;
+}
+
 std::uint8_t OutboxLog::get_queued_percent() const {
   constexpr std::size_t kUsablePageCount = kOutboxRegion.page_count - kReservedPageCount - 1;
   // The last page is still being filled.

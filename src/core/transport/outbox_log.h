@@ -18,6 +18,10 @@ class OutboxLog {
 
   explicit OutboxLog(Flash& flash);
 
+  /// Makes the numbers before `end` those of corrupt messages. Returns false, and changes nothing,
+  /// unless `end` is after the log's end by no more than the log can have held.
+  bool skip_to_sequence(SequenceNumber end);
+
   OutboxRange get_range() const { return range_; }
   std::uint8_t get_queued_percent() const;
   [[nodiscard]] tl::expected<MessageId, SendError> append_message(StreamId stream, MessageKind kind,
