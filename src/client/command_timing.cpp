@@ -6,7 +6,7 @@ namespace fieldmesh::client {
 
 void add_wait_time(const TimeBounds& issued, const TimeBounds& accepted, Json& request,
                    bool is_delayed) {
-  const Json& method = request.at("method");
+  const std::string method = request.at("method");  // An insertion invalidates a reference.
   if (method != "valve_open" && method != "valve_close" && method != "valve_cancel") return;
   const auto count_milliseconds = [](std::chrono::steady_clock::duration wait) {
     return std::max<std::int64_t>(std::chrono::floor<std::chrono::milliseconds>(wait).count(), 0);
