@@ -55,11 +55,11 @@ NodeConnection::NodeConnection(const ConnectionOptions& options)
 
 Result<client::Greeting> NodeConnection::connect_socket() {
   for (int attempt_count = 1;; ++attempt_count) {
-    accept_time_.earliest = std::chrono::steady_clock::now();
+    const auto started_at = std::chrono::steady_clock::now();
     const auto greeting =
         client_.call_method<client::Greeting>(timeout_, &client::NodeClient::connect, socket_path_);
-    accept_time_.latest = std::chrono::steady_clock::now();
     if (greeting) {
+      accept_time_ = client::bound_accept_time(started_at, *greeting);
       root_key_ = greeting->root_key;
       return *greeting;
     }

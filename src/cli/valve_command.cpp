@@ -32,6 +32,7 @@ struct ValveOptions {
   std::optional<std::int64_t> expiry_s;
   std::optional<std::string> request_id;
   bool should_wait = false;
+  std::chrono::steady_clock::time_point issued_at = std::chrono::steady_clock::now();
 };
 
 /// The progress of the commands of all pumps, and its bar. Thread-safe.
@@ -82,10 +83,11 @@ Json build_request(const ValveOptions& options, const NodeConnection& connection
   if (options.duration_s) request["duration_s"] = *options.duration_s;
   if (options.expiry_s) request["expiry_s"] = *options.expiry_s;
   if (options.request_id) request["request_id"] = *options.request_id;
-  const client::TimeBounds& accepted = connection.get_accept_time();
   // A close needs no date, and must also reach a pump that is not upgraded yet.
-  if (options.method != "valve_close")
-    client::add_wait_time({accepted.earliest, accepted.earliest}, accepted, request);
+  if (options.method != "valve_close") {
+    client::add_wait_time({options.issued_at, options.issued_at}, connection.get_accept_time(),
+                          request);
+  }
   return request;
 }
 

@@ -2,23 +2,30 @@
 
 #include <algorithm>
 
+#include "host/host_boot.h"
+
 namespace fieldmesh::client {
 
-void add_wait_time(const TimeBounds& issued, const TimeBounds& accepted, Json& request,
-                   bool is_delayed) {
+TimeBounds bound_accept_time(std::chrono::steady_clock::time_point started_at,
+                             const Greeting& greeting) {
+  const auto now = std::chrono::steady_clock::now();
+  const std::optional<HostTime>& accepted = greeting.accepted_at;
+  // A time namespace shifts the clock within one boot of the host.
+  if (accepted && accepted->host_boot == BootId{get_host_boot_id()} &&
+      started_at <= accepted->time && accepted->time <= now) {
+    return {accepted->time, accepted->time};
+  }
+  return {started_at, now};
+}
+
+void add_wait_time(const TimeBounds& issued, const TimeBounds& accepted, Json& request) {
   const std::string method = request.at("method");  // An insertion invalidates a reference.
   if (method != "valve_open" && method != "valve_close" && method != "valve_cancel") return;
-  const auto count_milliseconds = [](std::chrono::steady_clock::duration wait) {
-    return std::max<std::int64_t>(std::chrono::floor<std::chrono::milliseconds>(wait).count(), 0);
-  };
-  const auto min_wait = accepted.earliest - issued.latest;
-  const auto max_wait = accepted.latest - issued.earliest;
-  // An error must date a close too late, and another command too early. Without a delay, that would
-  // refuse an open that was sent directly after the reply to a close.
-  const bool uses_max_wait =
-      method != "valve_close" && (is_delayed || max_wait >= kMinCommandDelay);
-  request["waited_ms"] = count_milliseconds(uses_max_wait ? max_wait : min_wait);
-  if (method == "valve_cancel") request["min_waited_ms"] = count_milliseconds(min_wait);
+  using std::chrono::milliseconds;
+  const auto max_wait = std::chrono::ceil<milliseconds>(accepted.latest - issued.earliest);
+  const auto min_wait = std::chrono::floor<milliseconds>(accepted.earliest - issued.latest);
+  request["waited_ms"] = std::max(max_wait, {}).count();
+  request["min_waited_ms"] = std::max(min_wait, {}).count();
 }
 
 }  // namespace fieldmesh::client

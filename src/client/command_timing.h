@@ -1,4 +1,4 @@
-// Dates a valve command for the pump, whose monotonic clock a client cannot read.
+// Dates a valve command for the pump, which may be on another host.
 #pragma once
 
 #include <chrono>
@@ -7,19 +7,20 @@
 
 namespace fieldmesh::client {
 
-/// A shorter wait neither counts towards an expiry nor lets one open supersede another.
-inline constexpr std::chrono::seconds kMinCommandDelay{1};
-
 /// The bounds of a time on this host's monotonic clock.
 struct TimeBounds {
   std::chrono::steady_clock::time_point earliest;
   std::chrono::steady_clock::time_point latest;
 };
 
-/// Sets `waited_ms` if `request` is an open, a close or a cancel, and `min_waited_ms` for a cancel.
-/// `issued` bounds when the user sent it, and `accepted` when the node accepted the connection that
-/// will carry it. `is_delayed` reports a stall, even one shorter than `kMinCommandDelay`.
-void add_wait_time(const TimeBounds& issued, const TimeBounds& accepted, Json& request,
-                   bool is_delayed = false);
+/// Returns when the node accepted the connection that was started at `started_at` and has just
+/// delivered `greeting`. The time is exact if the node shares this process's clock.
+TimeBounds bound_accept_time(std::chrono::steady_clock::time_point started_at,
+                             const Greeting& greeting);
+
+/// Sets `waited_ms` and `min_waited_ms` if `request` is an open, a close or a cancel. `issued`
+/// bounds when the user sent it, and `accepted` when the node accepted the connection that will
+/// carry it.
+void add_wait_time(const TimeBounds& issued, const TimeBounds& accepted, Json& request);
 
 }  // namespace fieldmesh::client

@@ -45,12 +45,19 @@ inline constexpr const char* kNotReplicated = "not_replicated";
 template <typename T>
 using Reply = tl::expected<T, RequestError>;
 
+/// A reading of the monotonic clock, which the processes of one boot of a host share.
+struct HostTime {
+  BootId host_boot{};
+  std::chrono::steady_clock::time_point time;
+};
+
 struct Greeting {
   NodeId node{};
   Role role{};
   BootId boot{};
-  /// A node of 0.2.0 does not state it.
+  /// A node of 0.2.0 states neither of these.
   std::optional<RootPublicKey> root_key;
+  std::optional<HostTime> accepted_at;
 };
 
 struct SendResult {

@@ -128,6 +128,11 @@ void to_json(Json& json, const Greeting& greeting) {
           {"role", get_role_name(greeting.role)},
           {"boot", format_boot_id(greeting.boot)}};
   if (greeting.root_key) json["root_key"] = encode_hex(*greeting.root_key);
+  if (!greeting.accepted_at) return;
+  json["host_boot"] = format_boot_id(greeting.accepted_at->host_boot);
+  json["accepted_us"] =
+      std::chrono::floor<std::chrono::microseconds>(greeting.accepted_at->time.time_since_epoch())
+          .count();
 }
 
 void from_json(const Json& json, Greeting& greeting) {
@@ -139,6 +144,10 @@ void from_json(const Json& json, Greeting& greeting) {
               parse_string(json.at("boot"), parse_boot_id)};
   if (json.contains("root_key"))
     greeting.root_key = parse_hex_field<RootPublicKey>(json, "root_key");
+  if (!json.contains("host_boot")) return;
+  const std::chrono::microseconds accepted(json.at("accepted_us").get<std::int64_t>());
+  greeting.accepted_at = {parse_string(json.at("host_boot"), parse_boot_id),
+                          std::chrono::steady_clock::time_point(accepted)};
 }
 
 void to_json(Json& json, const SendResult& result) {

@@ -3,40 +3,56 @@
 #include <algorithm>
 #include <utility>
 
-#include "client/command_timing.h"
-
 namespace fieldmesh::daemon {
 namespace {
 
 /// Exceeds every expiry, and cannot overflow a time.
 constexpr std::chrono::milliseconds kMaxWait = std::chrono::years{100};
+/// A shorter wait does not let one open supersede another.
+constexpr std::chrono::seconds kMinCommandDelay{1};
 
 std::chrono::seconds get_wait(const CommandOrigin& origin) {
   const SteadyTime now = std::chrono::steady_clock::now();
   return std::chrono::floor<std::chrono::seconds>(now - origin.issued_at.value_or(now));
 }
 
+bool has_same_channel(const CommandOrigin& command, const CommandOrigin& other) {
+  return command.channel && command.channel == other.channel;
+}
+
 bool is_issued_after(const CommandOrigin& command, const CommandOrigin& other) {
   // A connection that its client has abandoned can still hold unread requests.
-  if (other.channel && command.channel == other.channel)
-    return command.connected_at > other.connected_at;
-  return command.issued_at > other.issued_at;
+  return command.bounds.earliest > other.bounds.latest ||
+         (has_same_channel(command, other) && command.connected_at > other.connected_at);
+}
+
+bool may_be_issued_after(const CommandOrigin& command, const CommandOrigin& other) {
+  return has_same_channel(command, other) ? is_issued_after(command, other)
+                                          : command.bounds.latest > other.issued_at;
 }
 
 }  // namespace
 
 CommandOrigin take_command_origin(client::Request& request) {
-  const SteadyTime connected_at = request.get_connection_time();
-  const auto take_issue_time = [&](const char* name) -> std::optional<SteadyTime> {
-    const auto wait_ms = request.take_optional<std::uint64_t>(name);
-    if (!wait_ms) return std::nullopt;
-    return connected_at -
-           std::chrono::milliseconds(std::min<std::uint64_t>(*wait_ms, kMaxWait.count()));
+  const SteadyTime now = std::chrono::steady_clock::now();
+  const auto max_wait_ms = request.take_optional<std::uint64_t>("waited_ms");
+  const auto min_wait_ms = request.take_optional<std::uint64_t>("min_waited_ms");
+  const bool is_undelayed = request.take_optional<bool>("undelayed").value_or(false);
+  CommandOrigin origin{.bounds = {now, now},
+                       .channel = request.take_optional<std::uint64_t>("channel"),
+                       .connected_at = request.get_connection_time()};
+  if (min_wait_ms > max_wait_ms)
+    throw client::RequestFailure(client::kBadRequest, "min_waited_ms must not exceed waited_ms");
+  if (!max_wait_ms) return origin;
+  const auto subtract_wait = [&origin](std::uint64_t wait_ms) {
+    return origin.connected_at -
+           std::chrono::milliseconds(std::min<std::uint64_t>(wait_ms, kMaxWait.count()));
   };
-  return {.issued_at = take_issue_time("waited_ms"),
-          .latest_issued_at = take_issue_time("min_waited_ms"),
-          .channel = request.take_optional<std::uint64_t>("channel"),
-          .connected_at = connected_at};
+  origin.bounds = {subtract_wait(*max_wait_ms), subtract_wait(min_wait_ms.value_or(*max_wait_ms))};
+  // The earlier bound would refuse an open that was sent directly after the reply to a close.
+  const bool uses_latest_time = is_undelayed && now - origin.bounds.earliest < kMinCommandDelay;
+  origin.issued_at = uses_latest_time ? origin.bounds.latest : origin.bounds.earliest;
+  return origin;
 }
 
 void deduct_wait(const CommandOrigin& origin, ValveCommand& command) {
@@ -58,10 +74,9 @@ void CommandOrder::check_command(NodeId controller, const CommandOrigin& origin)
     event = "the pump restarted";
   } else if (has_later_command(controller, Kind::kClose, origin) ||
              has_later_command(controller, Kind::kCancel, origin) ||
-             (wait >= client::kMinCommandDelay &&
-              has_later_command(controller, Kind::kOpen, origin))) {
+             (wait >= kMinCommandDelay && has_later_command(controller, Kind::kOpen, origin))) {
     event = fmt::format("controller {} got another valve command", controller);
-  } else if (wait >= client::kMinCommandDelay && *origin.issued_at < table_changed_at_) {
+  } else if (wait >= kMinCommandDelay && *origin.issued_at < table_changed_at_) {
     event = "an order moved controllers";  // Another pump may have closed the valve.
   } else {
     return;
@@ -77,39 +92,35 @@ void CommandOrder::record_table(AssignmentTableId table) {
 }
 
 void CommandOrder::check_cancel(NodeId controller, const CommandOrigin& origin) const {
-  CommandOrigin latest_origin = origin;
-  if (origin.latest_issued_at) latest_origin.issued_at = origin.latest_issued_at;
   const auto open = last_opens_.find(controller);
-  if (open == last_opens_.end() || is_issued_after(open->second, latest_origin))
+  if (open == last_opens_.end() || is_issued_after(open->second, origin))
     check_command(controller, origin);
 }
 
-void CommandOrder::record_command(NodeId controller, Kind kind, CommandOrigin origin) {
-  const SteadyTime now = std::chrono::steady_clock::now();
-  origin.issued_at = origin.issued_at.value_or(now);
+void CommandOrder::record_command(NodeId controller, Kind kind, const CommandOrigin& origin) {
   if (kind == Kind::kOpen) {
     last_opens_[controller] = origin;
   } else {
     last_opens_.erase(controller);
   }
-  // Only a close is never dated too early.
-  if (kind != Kind::kClose) origin.issued_at = now;
   std::vector<CommandOrigin>& entries = entries_[{controller, kind}];
   if (const auto own = std::ranges::find(entries, origin.channel, &CommandOrigin::channel);
       own != entries.end()) {
-    own->issued_at = std::max(own->issued_at, origin.issued_at);
+    own->bounds = {std::max(own->bounds.earliest, origin.bounds.earliest),
+                   std::max(own->bounds.latest, origin.bounds.latest)};
     own->connected_at = std::max(own->connected_at, origin.connected_at);
   } else {
     entries.push_back(origin);
   }
-  std::ranges::sort(entries, std::greater{}, &CommandOrigin::issued_at);
+  std::ranges::sort(entries, std::greater{},
+                    [](const CommandOrigin& entry) { return entry.bounds.latest; });
   if (entries.size() > 2) entries.pop_back();
 }
 
 bool CommandOrder::has_later_command(NodeId controller, Kind kind,
                                      const CommandOrigin& origin) const {
   const auto is_later = [&origin](const CommandOrigin& entry) {
-    return is_issued_after(entry, origin);
+    return may_be_issued_after(entry, origin);
   };
   const auto entries = entries_.find({controller, kind});
   return entries != entries_.end() && std::ranges::any_of(entries->second, is_later);

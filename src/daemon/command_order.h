@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "client/command_timing.h"
 #include "client/request.h"
 #include "core/epoch/assignment.h"
 #include "core/valve/valve_message.h"
@@ -14,16 +15,16 @@ namespace fieldmesh::daemon {
 using SteadyTime = std::chrono::steady_clock::time_point;
 
 struct CommandOrigin {
-  /// Nullopt for a command that is issued now.
+  /// The time within `bounds` from which the wait counts. Nullopt for a command that is issued now.
   std::optional<SteadyTime> issued_at;
-  /// Nullopt if the client has given no other bound than `issued_at`.
-  std::optional<SteadyTime> latest_issued_at;
-  /// The commands of one channel were issued in the order of their connections.
+  client::TimeBounds bounds;
+  /// The commands of one channel were issued in the order of their connections, unless their
+  /// `bounds` contradict that.
   std::optional<std::uint64_t> channel;
   SteadyTime connected_at;
 };
 
-/// Takes `waited_ms`, `min_waited_ms` and `channel`.
+/// Takes `waited_ms`, `min_waited_ms`, `undelayed` and `channel`.
 CommandOrigin take_command_origin(client::Request& request);
 
 /// Deducts the wait from `command.expiry`. Throws RequestFailure if none is left.
@@ -38,13 +39,13 @@ class CommandOrder {
   void check_command(NodeId controller, const CommandOrigin& origin) const;
   /// As check_command(), but a cancel never leaves an open in force that may have preceded it.
   void check_cancel(NodeId controller, const CommandOrigin& origin) const;
-  void record_command(NodeId controller, Kind kind, CommandOrigin origin);
+  /// True if a recorded command of this `kind` may have been issued after that of `origin`.
+  bool has_later_command(NodeId controller, Kind kind, const CommandOrigin& origin) const;
+  void record_command(NodeId controller, Kind kind, const CommandOrigin& origin);
   /// Takes the assignment table in force, at the start and whenever it may have changed.
   void record_table(AssignmentTableId table);
 
  private:
-  bool has_later_command(NodeId controller, Kind kind, const CommandOrigin& origin) const;
-
   SteadyTime started_at_ = std::chrono::steady_clock::now();
   std::optional<AssignmentTableId> table_;
   SteadyTime table_changed_at_ = SteadyTime::min();

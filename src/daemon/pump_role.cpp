@@ -304,11 +304,25 @@ class PumpRole final : public NodeRole {
       return mark_duplicate({{"controller", controller}});
     if (retry.command || retry.cancelled_controller) throw make_id_conflict(request_id);
     order_.check_cancel(controller, origin);
+    const bool may_withdraw_later_close =
+        order_.has_later_command(controller, CommandOrder::Kind::kClose, origin) &&
+        may_have_queued_valve_command(controller);
     order_.record_command(controller, CommandOrder::Kind::kCancel, origin);
     if (const auto result = node_.stage_valve_cancel(controller, request_id); !result) {
       throw RequestFailure(result.error());
     }
+    if (may_withdraw_later_close) {
+      if (const auto id = node_.stage_valve_command(controller, kCloseCommand); !id)
+        throw RequestFailure(id.error());
+    }
     return {{"controller", controller}};
+  }
+
+  bool may_have_queued_valve_command(NodeId controller) {
+    node_.commit_commands();
+    std::vector<Command> newest;
+    return !try_store_access([&] { newest = store_.list_valve_commands(controller, 1); }) ||
+           (!newest.empty() && newest.front().state == MessageState::kQueued);
   }
 
   Json get_valve_status(Request& request) const {

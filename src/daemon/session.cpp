@@ -4,6 +4,7 @@
 #include "daemon/order_stream.h"
 #include "daemon/ping.h"
 #include "daemon/submission.h"
+#include "host/host_boot.h"
 #include "pump/store_error.h"
 
 namespace fieldmesh::daemon {
@@ -39,7 +40,8 @@ std::pair<NodeId, MessageId> make_await_key(const Identity& identity, NodeId des
 void Session::start_serving() {
   const Identity& identity = host_.get_identity();
   write_line(client::Greeting{identity.get_id(), identity.certificate.role, host_.get_boot_id(),
-                              identity.root_key});
+                              identity.root_key,
+                              client::HostTime{client::BootId{get_host_boot_id()}, accepted_at_}});
   read_line();
 }
 

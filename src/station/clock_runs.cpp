@@ -1,23 +1,13 @@
 #include "station/clock_runs.h"
 
 #include <ctime>
-#include <fstream>
-#include <random>
+
+#include "host/host_boot.h"
 
 namespace fieldmesh::station {
-namespace {
-
-/// Without the kernel's id, each process counts as another boot.
-std::uint64_t read_boot_id() {
-  std::string text;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
-  return text.empty() ? std::random_device()() : std::hash<std::string>()(text);
-}
-
-}  // namespace
 
 HostBoot read_host_boot(WallTime now) {
-  static const std::uint64_t id = read_boot_id();
+  const std::uint64_t id = get_host_boot_id();
   timespec uptime{};
   ::clock_gettime(CLOCK_BOOTTIME, &uptime);
   return {id, now - std::chrono::seconds(uptime.tv_sec) -

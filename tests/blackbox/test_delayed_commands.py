@@ -1,7 +1,6 @@
 """An open that is delayed anywhere before the pump stores it overrides no later command."""
 
 import json
-import os
 import signal
 import socket
 import subprocess
@@ -9,6 +8,7 @@ import threading
 import time
 import uuid
 from contextlib import suppress
+from pathlib import Path
 from socketserver import StreamRequestHandler, ThreadingUnixStreamServer
 
 import pytest
@@ -16,7 +16,7 @@ import test_station_mqtt
 from local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
 from paho.mqtt.client import Client as MqttClient
 from test_station_bridge_faults import publish_valve_command
-from test_station_http_delays import OPEN, VALVE_PATH, read_response, start_post
+from test_station_http_delays import OPEN, VALVE_PATH, pause_process, read_response, start_post
 
 broker = test_station_mqtt.broker
 VALVE_TOPIC = f"{test_station_mqtt.DEVICE_TOPIC}/command/valve"
@@ -181,11 +181,6 @@ def test_open_behind_a_backlog_in_a_paused_broker_expires(station, broker, is_st
     wait_until(is_open_accepted)
 
 
-def pause_process(process):
-    process.send_signal(signal.SIGSTOP)
-    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
-
-
 def connect_publisher(station, broker):
     publisher = MqttClient()
     publisher.connect("127.0.0.1", broker.port)
@@ -279,3 +274,69 @@ def test_repeated_stalls_of_the_broker_do_not_add_up(station, broker):
         broker.process.send_signal(signal.SIGCONT)
         time.sleep(1.3)
     assert "result" in broker.send_command("valve", **OPEN, expiry_s=20)
+
+
+def start_cli_open(station, bin_directory):
+    """Returns `fieldmesh valve open` once it has a socket, and so has issued its command."""
+    process = station.mesh.start_process(
+        bin_directory / "fieldmesh", "valve", "open", RELAY, "--duration=1h",
+        "-s", station.directory, "--sites", station.site_list_path, stderr=subprocess.PIPE,
+    )
+
+    def has_socket():
+        paths = Path(f"/proc/{process.pid}/fd").iterdir()
+        return any(path.is_socket() for path in paths if path.name not in ("0", "1", "2"))
+
+    wait_until(has_socket)
+    return process
+
+
+def test_cli_open_that_waited_for_a_killed_daemon_is_refused(station, local_mesh, bin_directory):
+    pause_process(local_mesh.nodes[PUMP])
+    command = start_cli_open(station, bin_directory)
+    pause_process(command)  # Its connection attempts must outlast the restart.
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP)
+    command.send_signal(signal.SIGCONT)
+    assert "the pump restarted" in command.communicate(timeout=TIMEOUT_S)[1]
+    status = local_mesh.connect_client(PUMP).call_method("valve_status", controller=RELAY)
+    assert status["commands"] == []
+
+
+def test_cli_open_is_superseded_in_a_short_stall_of_the_daemon(station, local_mesh, bin_directory):
+    station.start_server()
+    pause_process(station.process)
+    pause_process(local_mesh.nodes[PUMP])
+    command = start_cli_open(station, bin_directory)
+    pause_process(command)  # The close must be stored first.
+    close = start_post(station, VALVE_PATH, action="close")
+    time.sleep(0.1)
+    for process in (local_mesh.nodes[PUMP], station.process):
+        process.send_signal(signal.SIGCONT)
+    assert read_response(close)["action"] == "close"
+    command.send_signal(signal.SIGCONT)
+    assert "another valve command" in command.communicate(timeout=TIMEOUT_S)[1]
+
+
+def test_cli_open_directly_after_a_close_is_accepted_despite_a_stall(station, bin_directory):
+    daemon = station.mesh.nodes[PUMP]
+    station.mesh.connect_client(PUMP).call_method("valve_close", controller=RELAY)
+    pause_process(daemon)
+    command = start_cli_open(station, bin_directory)
+    pause_process(command)
+    daemon.send_signal(signal.SIGCONT)
+    time.sleep(1.5)
+    command.send_signal(signal.SIGCONT)
+    assert command.wait(TIMEOUT_S) == 0
+
+
+def test_cancel_that_may_precede_a_close_withdraws_only_the_open(local_mesh):
+    local_mesh.start_nodes(PUMP)
+    pump = local_mesh.connect_client(PUMP)
+    pump.call_method("valve_close", controller=RELAY)
+    pump.call_method("valve_open", controller=RELAY, duration_s=600)
+    status = local_mesh.connect_client(PUMP).call_method(
+        "valve_cancel", controller=RELAY, waited_ms=600_000, min_waited_ms=0
+    )
+    actions = [entry["action"] for entry in status["commands"] if entry["state"] == "queued"]
+    assert actions == ["close"]

@@ -1,6 +1,7 @@
 """The HTTP server with slow clients, and with requests that waited while it was paused."""
 
 import json
+import os
 import signal
 import socket
 import time
@@ -11,6 +12,11 @@ from local_mesh import PUMP, RELAY
 
 VALVE_PATH = f"controllers/{RELAY}/valve"
 OPEN = {"action": "open", "duration_s": 600}
+
+
+def pause_process(process):
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
 
 
 def connect_socket(station):
@@ -80,6 +86,35 @@ def test_command_that_waited_does_not_override_a_later_close(local_mesh, station
     assert "error" not in read_response(retry)
     assert [read_response(entry)["error"]["code"] for entry in connections] == ["superseded"] * 2
     assert [command["action"] for command in station.get_valve_commands()] == ["close", "open"]
+
+
+def test_open_in_the_listen_backlog_does_not_override_a_later_close(station):
+    station.start_server()
+    early_connection = station.create_connection()
+    early_connection.connect()
+    station.process.send_signal(signal.SIGSTOP)
+    for _ in range(300):
+        with connect_socket(station) as connection:
+            connection.sendall(b"GET /api/v1/status HTTP/1.1\r\nHost: localhost\r\n\r\n")
+    open_connection = start_post(station, VALVE_PATH, **OPEN)
+    time.sleep(0.5)
+    start_post(station, VALVE_PATH, early_connection, action="close")
+    time.sleep(0.1)
+    station.process.send_signal(signal.SIGCONT)
+    read_response(open_connection)
+    assert read_response(early_connection)["action"] == "close"
+    assert station.get_valve_commands()[0]["action"] == "close"
+
+
+def test_open_in_a_short_pause_is_superseded_by_an_immediate_close(local_mesh, station):
+    station.start_server()
+    pump = local_mesh.connect_client(PUMP)
+    pause_process(station.process)
+    connection = start_post(station, VALVE_PATH, **OPEN)
+    pump.call_method("valve_close", controller=RELAY)
+    time.sleep(0.2)
+    station.process.send_signal(signal.SIGCONT)
+    assert read_response(connection)["error"]["code"] == "superseded"
 
 
 def test_expiry_counts_from_the_arrival(station):

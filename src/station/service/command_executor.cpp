@@ -3,6 +3,9 @@
 namespace fieldmesh::station {
 namespace {
 
+/// An HTTP command that has waited for this long counts as delayed.
+constexpr std::chrono::milliseconds kMinHttpDelay{100};
+
 Json parse_message_body(NodeId controller, client::Request& body) {
   const auto payload = body.take_required<ByteVector>("payload");
   if (payload.size() > kMaxPayloadBytes) throw client::RequestFailure(SendError::kPayloadTooLarge);
@@ -89,8 +92,13 @@ Json CommandExecutor::send_to_group(const std::optional<std::string>& block, Jso
 
 void CommandExecutor::add_source(const CommandSource& source, const PumpClient& pump,
                                  Json& request) const {
-  client::add_wait_time(source.issued, pump.get_accept_time(), request, source.is_delayed);
+  client::add_wait_time(source.issued, pump.get_accept_time(), request);
   if (!request.contains("waited_ms")) return;
+  const bool is_delayed =
+      source.channel == CommandChannel::kHttp
+          ? pump.get_accept_time().latest - source.issued.latest >= kMinHttpDelay
+          : source.is_delayed;
+  request["undelayed"] = !is_delayed;
   CommandChannel channel = source.channel;
   if (channel == CommandChannel::kMqttBacklog) {
     if (request.at("method") == "valve_close") channel = CommandChannel::kMqtt;

@@ -18,7 +18,7 @@ enum class CommandChannel : std::uint8_t { kHttp, kMqtt, kMqttBacklog, kMqttBack
 struct CommandSource {
   CommandChannel channel;
   client::TimeBounds issued;
-  /// As for client::add_wait_time().
+  /// It may have waited during a stall, so it counts as issued at `issued.earliest`.
   bool is_delayed = false;
 };
 

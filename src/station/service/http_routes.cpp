@@ -200,7 +200,7 @@ Json ping_controller(StationContext& station, const Request& request) {
 
 CommandSource get_command_source(const Request& request) {
   const SteadyTime time = HeaderLimitedServer::get_arrival_time(request);
-  return {CommandChannel::kHttp, {time, time + kArrivalResolution}};
+  return {CommandChannel::kHttp, {time - kArrivalResolution, time + kArrivalResolution}};
 }
 
 template <MessageKind kKind>

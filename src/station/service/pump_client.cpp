@@ -9,7 +9,7 @@ constexpr std::chrono::seconds kReplyTimeout{5};
 }  // namespace
 
 PumpClient::PumpClient(const PumpDirectory& directory) {
-  accept_time_.earliest = std::chrono::steady_clock::now();
+  const auto started_at = std::chrono::steady_clock::now();
   const auto greeting = client_.call_method<client::Greeting>(
       kReplyTimeout, &client::NodeClient::connect, directory.get_root() / client::kSocketFileName);
   if (!greeting) {
@@ -17,7 +17,7 @@ PumpClient::PumpClient(const PumpDirectory& directory) {
                        greeting.error().message);
   }
   greeting_ = *greeting;
-  accept_time_.latest = std::chrono::steady_clock::now();
+  accept_time_ = client::bound_accept_time(started_at, greeting_);
 }
 
 Json PumpClient::call_method(const Json& request, std::chrono::seconds wait_time) {
