@@ -38,6 +38,13 @@ void Output::print_error(const Error& error) {
   if (is_json_ && !has_result_) print_result({{"error", error.message}}, {});
 }
 
+std::string strip_leading_zeros(std::string text) {
+  const std::size_t begin = text.find_first_not_of(" \t+");
+  if (begin == std::string::npos) return text;
+  const std::size_t end = std::min(text.find_first_not_of('0', begin), text.size() - 1);
+  return text.erase(begin, end - begin);
+}
+
 void set_action(CLI::App& command, std::function<Result<>(Output&)> action) {
   const CLI::Option* json_flag =
       command.add_flag("--json")->description("Print the result as JSON");

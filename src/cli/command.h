@@ -36,6 +36,9 @@ class Output {
   bool has_result_ = false;
 };
 
+/// For Option::transform() on every integer option: CLI11 reads a leading zero as an octal prefix.
+std::string strip_leading_zeros(std::string text);
+
 /// Adds --json to `command` and runs `action` when the command is selected. An error that
 /// `action` returns is printed and sets the exit code.
 void set_action(CLI::App& command, std::function<Result<>(Output&)> action);

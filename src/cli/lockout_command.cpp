@@ -99,6 +99,7 @@ void add_lockout_command(CLI::App& parent) {
                   "The farm's site list (default: sites.json beside the socket)")
       ->type_name("FILE");
   command.add_option("devices", options.required_ids, "Devices that must be revoked")
+      ->transform(strip_leading_zeros)
       ->type_name("ID")
       ->check(CLI::Range(1U, kMaxNodeId));
   command.add_flag("--wait", options.wait, "Wait for every device, for up to --timeout");

@@ -55,6 +55,7 @@ void add_ping_command(CLI::App& parent) {
                        "The controller's id or site name")
       ->required();
   command.add_option("--wait", options.wait_s, "How long the pump repeats the ping")
+      ->transform(strip_leading_zeros)
       ->type_name("SECONDS")
       ->capture_default_str();
   add_connection_options(command, options.connection);

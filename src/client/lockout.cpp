@@ -91,6 +91,10 @@ Result<Json> fetch_summaries(const RequestSender& send_request, const ContactChe
   };
   for (;; std::this_thread::sleep_for(kProbePollInterval)) {
     FIELDMESH_TRY_ASSIGN(Json state, send_request({{"method", "summaries"}}));
+    if (!state.at("pumps").front().contains("has_checked_table")) {
+      return make_failure(
+          "fieldmeshd is older than this program; restart it to finish the upgrade");
+    }
     if (std::ranges::none_of(state.at("pumps"), is_answer_due)) return state;
   }
 }

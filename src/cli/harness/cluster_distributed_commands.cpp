@@ -74,6 +74,7 @@ void add_participant_options(CLI::App& command, cluster::RunIdentity& identity,
   command
       .add_option("--start-time", identity.start_time_s,
                   "Unix time of the cold start, equal on every host")
+      ->transform(strip_leading_zeros)
       ->type_name("SECONDS")
       ->check(CLI::Range(std::int64_t{0}, kMaxStartTimeSeconds).description(""))
       ->required();
@@ -100,8 +101,10 @@ void add_host_subcommand(CLI::App& group) {
   add_scenario_options(command, options);
   add_participant_options(command, settings.identity.run, settings.record_path);
   command.add_option("--host-index", settings.identity.host_index, "This host's index, from 0")
+      ->transform(strip_leading_zeros)
       ->required();
   command.add_option("--host-count", settings.identity.host_count, "The number of hosts")
+      ->transform(strip_leading_zeros)
       ->check(CLI::Range(1U, kMaxNodeId).description(""))
       ->required();
   command.add_option("--medium", settings.medium_address, "The address of `cluster medium`")

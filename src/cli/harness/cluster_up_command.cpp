@@ -166,6 +166,7 @@ void add_up_command(CLI::App& cluster_group) {
   options.add_directory_option(command);
   CLI::Option* node_count =
       command.add_option("--node-count", options.node_count, "Generate a field with one pump")
+          ->transform(strip_leading_zeros)
           ->check(CLI::Range(std::size_t{2}, cluster::kMaxProcessCount))
           ->default_str(std::to_string(kDefaultNodeCount));
   command.add_option("--scenario", options.scenario_path, "Use this scenario's field and radio")

@@ -57,9 +57,11 @@ void add_demo_command(CLI::App& parent) {
   CLI::App& command = kDemoCommand.add_to(parent);
   auto& options = bind_action(command, run_demo);
   command.add_option("--node-count", options.node_count, "The number of processes")
+      ->transform(strip_leading_zeros)
       ->check(CLI::Range(10, 300))
       ->capture_default_str();
   command.add_option("--duration", options.duration_s, "Seconds of traffic")
+      ->transform(strip_leading_zeros)
       ->check(CLI::Range(10, 600))
       ->capture_default_str();
   command

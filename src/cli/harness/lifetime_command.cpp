@@ -44,11 +44,13 @@ void add_lifetime_command(CLI::App& parent) {
   command
       .add_option("--panels-per-pump", study.max_panels_per_pump,
                   "The most panels among one pump's controllers, existing ones included")
+      ->transform(strip_leading_zeros)
       ->check(CLI::Range(0, 1'000'000))
       ->capture_default_str();
   command
       .add_option("--trials", study.trial_count,
                   "Runs over which sites are ranked, each with other signal levels")
+      ->transform(strip_leading_zeros)
       ->check(CLI::Range(1, 100))
       ->capture_default_str();
   command.add_flag("--known-signals", study.are_signals_known,
@@ -57,6 +59,7 @@ void add_lifetime_command(CLI::App& parent) {
   command
       .add_option("--threads", study.simulation.max_thread_count,
                   "The most threads (default: one per core); the result does not depend on it")
+      ->transform(strip_leading_zeros)
       ->check(CLI::Range(std::size_t{1}, harness::WorkerPool::kMaxThreadCount));
 }
 

@@ -70,6 +70,7 @@ void add_sim_command(CLI::App& parent) {
       .add_option("--threads", options.simulation.max_thread_count,
                   "The most threads for a large field (default: one per core); the result does not "
                   "depend on it")
+      ->transform(strip_leading_zeros)
       ->check(CLI::Range(std::size_t{1}, harness::WorkerPool::kMaxThreadCount));
 }
 

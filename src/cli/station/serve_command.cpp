@@ -97,6 +97,7 @@ void add_mqtt_options(CLI::App& command, ServeOptions& options) {
       command.add_option("--mqtt-host", broker.host, "Bridge to this MQTT 5 broker")
           ->type_name("HOST");
   command.add_option("--mqtt-port", broker.port, "Its port (default: 1883, or 8883 with TLS)")
+      ->transform(strip_leading_zeros)
       ->type_name("PORT")
       ->check(CLI::Range(1, 65535).description(""))
       ->needs(host);
@@ -136,6 +137,7 @@ void add_serve_command(CLI::App& parent) {
   command
       .add_option("--retain-days", options.retained_day_count,
                   "Delete readings that are older than this (default: never delete)")
+      ->transform(strip_leading_zeros)
       ->type_name("DAYS")
       ->check(CLI::Range(1, 36500).description(""));
   add_mqtt_options(command, options);
