@@ -15,6 +15,7 @@ without a revision must add a device, a replacement or a change of site, or else
 each withdrawal that the list shows.
 
 **What remains.** A device that was provisioned after both files, and that no pump has heard, leaves no trace to check.
+A replacement by a spare has [its own entry](recovery-misses-installed-spare.md).
 
 **Tests.** `test_recovery_repeats_the_withdrawal_of_a_replacement` and the two after it in
 `tests/blackbox/test_authority_recovery.py`.

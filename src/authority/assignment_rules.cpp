@@ -29,6 +29,23 @@ bool is_revoked(const SiteRegistry& registry, const OrderLedger& ledger, NodeId 
   return ledger.get_revoked_ids().contains(id) && site != nullptr && site->role == role;
 }
 
+/// The authority cannot know which identity of a reassigned controller is installed. Returns
+/// whether an earlier one would make `table` send it to a revoked pump, or from a loan to another
+/// than the roster's.
+bool needs_own_entry(const Site& site, const OrderLedger& ledger, const AssignmentMap& table) {
+  const auto is_lent = [&](const AssignmentMap& signed_table) {
+    return signed_table.contains(site.id) && signed_table.at(site.id) != site.pump_id;
+  };
+  const AssignmentRecord& last = ledger.get_assignments();
+  const bool ends_loan = is_lent(last.table) ||
+                         (!last.previous_tables.empty() && is_lent(last.previous_tables.back()));
+  return std::ranges::any_of(site.former_pump_ids, [&](NodeId former_pump_id) {
+    const NodeId pump = resolve_pump(table, site.id, former_pump_id);
+    return ledger.get_revoked_ids().contains(pump) ||
+           (ends_loan && pump != resolve_pump(table, site.id, site.pump_id));
+  });
+}
+
 }  // namespace
 
 Result<AssignmentMap> plan_move(const SiteRegistry& registry, const OrderLedger& ledger,
@@ -69,6 +86,7 @@ Result<AssignmentMap> plan_return(const SiteRegistry& registry, const OrderLedge
         ledger.get_revoked_ids().contains(pump)) {
       return make_input_error("id {} would return to pump {}, which is revoked", id, pump);
     }
+    if (needs_own_entry(*site, ledger, table)) table[id] = site->pump_id;
   }
   return table;
 }

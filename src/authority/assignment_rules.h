@@ -12,8 +12,8 @@ namespace fieldmesh {
                                               const OrderLedger& ledger, const NodeIdSet& ids,
                                               NodeId pump_id);
 
-/// Returns the ledger's table without the moves of `ids`. Repeating the last return changes
-/// nothing.
+/// Returns the ledger's table without the moves of `ids`. A controller whose identity may name a
+/// wrong pump is moved to the roster's instead. Repeating the last return changes nothing.
 [[nodiscard]] Result<AssignmentMap> plan_return(const SiteRegistry& registry,
                                                 const OrderLedger& ledger, const NodeIdSet& ids);
 

@@ -70,6 +70,7 @@ std::string format_state(const AuthorityState& state) {
   document["site_revision"] = state.site_revision;
   document["site_list_path"] = state.site_list_path;
   document["unreported_reassigned_ids"] = state.unreported_reassigned_ids;
+  document["recovered_revoked_ids"] = state.recovered_revoked_ids;
   document["restored"] = state.is_restored;
   const Digest checksum = compute_checksum(document);
   document["checksum"] = encode_hex(checksum);
@@ -103,6 +104,7 @@ AuthorityState convert_state(Json& document) {
   state.site_revision = document.value("site_revision", std::uint64_t{0});
   state.site_list_path = document.value("site_list_path", "");
   state.unreported_reassigned_ids = document.value("unreported_reassigned_ids", NodeIdSet{});
+  state.recovered_revoked_ids = document.value("recovered_revoked_ids", NodeIdSet{});
   // In version 2, skipped table versions are the only trace of a restore.
   state.is_restored =
       document.value("restored", state.ledger.get_assignments().skipped_version_count != 0);
@@ -110,6 +112,11 @@ AuthorityState convert_state(Json& document) {
 }
 
 }  // namespace
+
+void record_listed_ids(AuthorityState& state, const NodeIdSet& ids, NodeId replaced_id) {
+  std::erase_if(state.revoked_by_replacement,
+                [&](NodeId id) { return id != replaced_id && ids.contains(id); });
+}
 
 Json encode_retired_keys(const std::map<NodeId, PublicKey>& keys) {
   Json json = Json::array();

@@ -33,6 +33,9 @@ struct AuthorityState {
   std::string site_list_path;
   /// The controllers whose change of pump no run of `provision` has reported yet.
   NodeIdSet unreported_reassigned_ids;
+  /// The ids that were revoked but not replaced at the last recovery. If its site list was
+  /// outdated, a device that was already provisioned may be at their sites.
+  NodeIdSet recovered_revoked_ids;
   /// The state comes from a backup, and may lack later changes.
   bool is_restored = false;
   /// Set from loading until unlock_authority() has verified it.
@@ -40,6 +43,10 @@ struct AuthorityState {
   /// Set by creating or unlocking the state. Saving requires it.
   std::optional<Secret<32>> file_key;
 };
+
+/// Records that an order lists `ids`, so that withdrawing a replacement no longer ends their
+/// revocation. `replaced_id` is the id that this order itself replaces.
+void record_listed_ids(AuthorityState& state, const NodeIdSet& ids, NodeId replaced_id = kNoNode);
 
 /// The JSON form is an array of {"id", "public_key"}.
 nlohmann::ordered_json encode_retired_keys(const std::map<NodeId, PublicKey>& keys);

@@ -118,6 +118,8 @@ Result<> SiteRegistry::merge_entry(const RosterEntry& entry) {
   if (pump_id != site.pump_id && revoked_ids_.contains(pump_id)) {
     return make_input_error("pump {} of id {} is revoked", pump_id, entry.id);
   }
+  if (!is_new) site.former_pump_ids.push_back(site.pump_id);
+  std::erase(site.former_pump_ids, pump_id);
   site.pump_id = pump_id;
   return {};
 }

@@ -144,6 +144,34 @@ Result<> check_ids_recorded(const NodeIdSet& heard_ids, const AuthorityState& st
       fmt::join(ids, ", "));
 }
 
+NodeIdSet list_unreplaced_revoked_ids(const AuthorityState& state) {
+  NodeIdSet ids;
+  for (const Site& site : state.sites) {
+    if (state.ledger.get_revoked_ids().contains(site.id)) ids.insert(site.id);
+  }
+  return ids;
+}
+
+/// A spare that runs while a site of its role lacks a device has probably been installed there.
+Result<> check_spares_unused(const NodeIdSet& heard_ids, const AuthorityState& state) {
+  const NodeIdSet& revoked_ids = state.ledger.get_revoked_ids();
+  std::map<Role, NodeId> unreplaced_ids;
+  for (const Site& site : state.sites) {
+    if (!site.is_spare && revoked_ids.contains(site.id)) unreplaced_ids[site.role] = site.id;
+  }
+  for (const Site& site : state.sites) {
+    if (!site.is_spare || !heard_ids.contains(site.id) || revoked_ids.contains(site.id) ||
+        !unreplaced_ids.contains(site.role)) {
+      continue;
+    }
+    return make_input_error(
+        "the farm has heard the spare {}, which may have replaced a revoked device such as id {}; "
+        "use a newer sites.json, or pass --assume-current if it is still a spare",
+        site.id, unreplaced_ids.at(site.role));
+  }
+  return {};
+}
+
 Result<> run_recover(const RecoverOptions& options, Output& output) {
   if ((options.site_list_file.empty() || options.order_list_file.empty()) &&
       !options.is_assumed_current) {
@@ -162,6 +190,7 @@ Result<> run_recover(const RecoverOptions& options, Output& output) {
   if (!options.order_list_file.empty()) {
     FIELDMESH_TRY_ASSIGN(const NodeRecords node, adopt_order_list(options.order_list_file, state));
     FIELDMESH_TRY(check_ids_recorded(node.heard_ids, state));
+    if (!options.is_assumed_current) FIELDMESH_TRY(check_spares_unused(node.heard_ids, state));
     for (const NodeId id : node.revoked_ids) state.revoked_by_replacement.erase(id);
     std::ranges::set_difference(state.ledger.get_revoked_ids(), node.revoked_ids,
                                 std::back_inserter(unsubmitted_ids));
@@ -173,6 +202,7 @@ Result<> run_recover(const RecoverOptions& options, Output& output) {
   }
   // A gap in the versions closes every valve, so it is left only if the last one is unknown.
   if (options.order_list_file.empty()) state.ledger.skip_table_versions();
+  state.recovered_revoked_ids = list_unreplaced_revoked_ids(state);
   state.is_restored = false;
   FIELDMESH_TRY(store.save_state());
   print_state(output, "Recovered the authority. Make a new backup.", state);
@@ -253,8 +283,9 @@ void add_recover_command(CLI::App& group) {
       ->type_name("FILE");
   command.add_option("--orders", options.order_list_file, "The output of `fieldmesh orders`")
       ->type_name("FILE");
-  command.add_flag("--assume-current", options.is_assumed_current,
-                   "Declare that an omitted file would add nothing, as before any node runs");
+  command.add_flag(
+      "--assume-current", options.is_assumed_current,
+      "Declare that an omitted or newer file would add nothing, as before any node runs");
   command.add_flag("-y,--yes", options.is_confirmed, "Do not ask for confirmation");
   options.authority.add_options(command);
 }

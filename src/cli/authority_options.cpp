@@ -4,6 +4,7 @@
 
 #include "authority/site_records.h"
 #include "cli/terminal.h"
+#include "host/text.h"
 
 namespace fieldmesh {
 namespace {
@@ -19,6 +20,23 @@ Result<> check_state_current(const AuthorityState& state) {
       "this authority was restored from a backup, which may lack later devices, replacements and "
       "moves; first {}. `revoke --id` and `rotate` work meanwhile",
       kRecoveryAdvice);
+}
+
+Result<NodeId> resolve_current_device(const AuthorityState& state, const SiteRegistry& registry,
+                                      const DeviceSelector& selector, bool allow_unknown_id) {
+  Result<NodeId> id = resolve_selector(registry, selector, allow_unknown_id);
+  const bool is_name = selector.kind == DeviceSelector::Kind::kSiteName ||
+                       !parse_node_id(selector.text) || (id && *id != parse_node_id(selector.text));
+  if (!is_name) return id;
+  FIELDMESH_TRY(check_state_current(state));
+  if (!id || !state.recovered_revoked_ids.contains(*id) ||
+      !state.ledger.get_revoked_ids().contains(*id)) {
+    return id;
+  }
+  return make_input_error(
+      "the last known device at site {:?}, id {}, was revoked before this authority was recovered, "
+      "and another may have replaced it; select the device with --id",
+      selector.text, *id);
 }
 
 void detect_outdated_state(const std::filesystem::path& site_list_path, AuthorityState& state) {

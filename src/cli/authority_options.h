@@ -2,6 +2,7 @@
 #pragma once
 
 #include "authority/authority_store.h"
+#include "authority/device_selector.h"
 #include "cli/command.h"
 
 namespace fieldmesh {
@@ -14,6 +15,13 @@ inline constexpr std::string_view kRecoveryAdvice =
 
 /// Fails if `state` comes from a backup and may lack later changes.
 [[nodiscard]] Result<> check_state_current(const AuthorityState& state);
+
+/// As resolve_selector(), but refuses a site name if another device may have taken over that site
+/// without the knowledge of `state`. An id keeps its meaning.
+[[nodiscard]] Result<NodeId> resolve_current_device(const AuthorityState& state,
+                                                    const SiteRegistry& registry,
+                                                    const DeviceSelector& selector,
+                                                    bool allow_unknown_id = false);
 
 /// Marks `state` as restored if the site list at `site_list_path` is newer.
 void detect_outdated_state(const std::filesystem::path& site_list_path, AuthorityState& state);

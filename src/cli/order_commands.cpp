@@ -62,13 +62,8 @@ Result<NodeIdSet> resolve_ids(const SelectionOptions& options, const AuthoritySt
                        collect_selectors(options, registry));
   NodeIdSet ids;
   for (const DeviceSelector& selector : selectors) {
-    const Result<NodeId> resolved = resolve_selector(registry, selector, options.allow_unknown);
-    // Another device may have taken over a site since a backup, whereas an id keeps its meaning.
-    if (selector.kind == DeviceSelector::Kind::kSiteName || !parse_node_id(selector.text) ||
-        (resolved && *resolved != parse_node_id(selector.text))) {
-      FIELDMESH_TRY(check_state_current(state));
-    }
-    FIELDMESH_TRY_ASSIGN(const NodeId id, resolved);
+    FIELDMESH_TRY_ASSIGN(const NodeId id,
+                         resolve_current_device(state, registry, selector, options.allow_unknown));
     ids.insert(id);
   }
   return ids;
@@ -90,7 +85,7 @@ Result<> issue_order(const SelectionOptions& options, AuthorityStore& store,
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
   FIELDMESH_TRY_ASSIGN(const SignedOrder order, sign_intent(authority, intent));
   state.ledger = authority.get_ledger();
-  for (const NodeId id : intent.revoked_ids) state.revoked_by_replacement.erase(id);
+  record_listed_ids(state, preview.listed_ids);
   FIELDMESH_TRY(store.save_state());
   FIELDMESH_TRY(emit_order(output, order, state.ledger, options.order_file, json));
   // An authority of version 1 may have certified a key twice. That must not delay a revocation.
@@ -119,6 +114,12 @@ Result<> run_move(const MoveOptions& options, Output& output) {
   OrderIntent intent;
   if (options.is_return) {
     FIELDMESH_TRY_ASSIGN(intent.table, plan_return(registry, state.ledger, ids));
+    for (const NodeId id : ids) {
+      if (!intent.table->contains(id)) continue;
+      std::cerr << fmt::format(
+          "Id {} keeps a move to pump {}, because its installed identity may name another pump.\n",
+          id, intent.table->at(id));
+    }
   } else {
     FIELDMESH_TRY_ASSIGN(const NodeId pump_id, resolve_selector(registry, {options.pump}));
     FIELDMESH_TRY_ASSIGN(intent.table, plan_move(registry, state.ledger, ids, pump_id));
@@ -147,6 +148,7 @@ Result<> run_rotate(const RotateOptions& options, Output& output) {
                            ? authority.sign_cumulative_rotation(options.rotation_count)
                            : authority.sign_rotation(options.rotation_count));
   state.ledger = authority.get_ledger();
+  if (options.is_cumulative) record_listed_ids(state, state.ledger.get_revoked_ids());
   FIELDMESH_TRY(store.save_state());
   return emit_order(output, order, state.ledger, options.order_file, {});
 }
@@ -194,8 +196,10 @@ void add_rotate_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand(
       "rotate", "Sign an order for a new network key, revoking nothing (offline)");
   RotateOptions& options = bind_action(command, run_rotate);
-  command.add_option("--count", options.rotation_count,
-                     "The new rotation count; by default the current count plus 1");
+  command
+      .add_option("--count", options.rotation_count,
+                  "The new rotation count; by default the current count plus 1")
+      ->transform(strip_leading_zeros);
   command.add_flag(
       "--cumulative", options.is_cumulative,
       "Also list every revocation and move, so that the order replaces all earlier ones");

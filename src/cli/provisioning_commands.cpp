@@ -144,7 +144,7 @@ Result<> run_provision(const ProvisionOptions& options, Output& output) {
   return store.save_state();
 }
 
-Result<Replacement> resolve_replacement(const ReplaceOptions& options,
+Result<Replacement> resolve_replacement(const ReplaceOptions& options, const AuthorityState& state,
                                         const SiteRegistry& registry) {
   const std::optional<NodeId> new_id = parse_node_id(options.new_id);
   if (!new_id) {
@@ -156,7 +156,7 @@ Result<Replacement> resolve_replacement(const ReplaceOptions& options,
                                       : DeviceSelector{options.old_id, DeviceSelector::Kind::kId};
   if (selector.text.empty())
     return make_input_error("no device is selected; give an id or a site name");
-  FIELDMESH_TRY_ASSIGN(replacement.old_id, resolve_selector(registry, selector));
+  FIELDMESH_TRY_ASSIGN(replacement.old_id, resolve_current_device(state, registry, selector));
   // When the command is repeated, a site name already resolves to the new device.
   const Site& site = *registry.find_site(replacement.old_id);
   if (replacement.old_id == *new_id && !site.replaced_ids.empty()) {
@@ -173,7 +173,8 @@ Result<> run_replace(const ReplaceOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(AuthorityStore store, open_store_for_export(options));
   AuthorityState& state = store.get_state();
   SiteRegistry registry(state.sites, state.ledger.get_revoked_ids(), options.relocation_time);
-  FIELDMESH_TRY_ASSIGN(const Replacement replacement, resolve_replacement(options, registry));
+  FIELDMESH_TRY_ASSIGN(const Replacement replacement,
+                       resolve_replacement(options, state, registry));
   const bool is_repeated = registry.find_site(replacement.old_id)->id == replacement.new_id;
   if (const auto record = registry.find_spare_record(replacement.new_id); record && !is_repeated)
     state.spare_records[replacement.old_id] = *record;
@@ -200,6 +201,7 @@ Result<> run_replace(const ReplaceOptions& options, Output& output) {
 
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
   FIELDMESH_TRY_ASSIGN(const auto order, sign_intent(authority, intent));
+  record_listed_ids(state, preview.listed_ids, replacement.old_id);
   FIELDMESH_TRY(
       commit_and_export(store, authority, registry, changed_ids, options.output_directory));
   return emit_order(output, order, state.ledger, {}, json);

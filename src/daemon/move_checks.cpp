@@ -17,6 +17,19 @@ bool has_new_revocation(const RevocationLog& log, const StoredOrder& order) {
   return false;
 }
 
+/// Whether `current_table` has every move of `order`, and none that `order` may have ended. An
+/// order without a history does not say which it has ended.
+bool is_in_force(const OrderHead& head, const StoredOrder& order, const AssignmentMap& table,
+                 const AssignmentMap& current_table) {
+  const bool has_history = head.table_word_count > encode_table_words(table).size();
+  const auto may_be_ended = [&](const auto& entry) {
+    return has_history && !table.contains(entry.first) &&
+           order.may_have_moved_since(head.table_id.version - 1, entry.first, entry.first);
+  };
+  return std::ranges::includes(current_table, table) &&
+         std::ranges::none_of(current_table, may_be_ended);
+}
+
 }  // namespace
 
 RevocationLog::Result submit_checked_order(NodeHost& host, ByteView order) {
@@ -41,7 +54,7 @@ RevocationLog::Result submit_checked_order(NodeHost& host, ByteView order) {
   const RevocationLog::Result outcome = node.submit_order(order);
   // A later order of the same authority repeats the moves that are still in force.
   const bool is_repeated =
-      outcome == OrderOutcome::kRedundant && std::ranges::includes(current_table, table);
+      outcome == OrderOutcome::kRedundant && is_in_force(*head, submitted, table, current_table);
   const bool is_ignored =
       head->table_id.version < current_version && table != current_table && !is_repeated;
   if (!outcome || !(is_conflict || is_ignored)) return outcome;

@@ -65,6 +65,8 @@ struct Site {
   std::vector<FormerSite> former_sites;
   /// Pumps only: the number of ids that were revoked before `id` was issued.
   std::uint16_t revoked_count_at_issue = 0;
+  /// The pumps that the roster gave this site earlier. The installed identity may still name one.
+  std::vector<NodeId> former_pump_ids;
 
   bool operator==(const Site&) const = default;
 };

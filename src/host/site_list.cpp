@@ -52,6 +52,7 @@ void to_json(Json& json, const Site& site) {
   json = {{"id", site.id}, {"role", get_role_name(site.role)}, {"site", site.name}};
   write_positions(site, json);
   if (site.pump_id != kNoNode) json["pump_id"] = site.pump_id;
+  if (!site.former_pump_ids.empty()) json["former_pump_ids"] = site.former_pump_ids;
   if (!site.replaced_ids.empty()) json["replaced_ids"] = site.replaced_ids;
   if (site.public_key) json["public_key"] = encode_hex(*site.public_key);
   if (!site.block.empty()) json["block"] = site.block;
@@ -80,6 +81,9 @@ void from_json(const Json& json, Site& site) {
   if (json.contains("pump_id")) site.pump_id = convert_node_id(json.at("pump_id"));
   for (const Json& id : json.value("replaced_ids", Json::array())) {
     site.replaced_ids.push_back(convert_node_id(id));
+  }
+  for (const Json& id : json.value("former_pump_ids", Json::array())) {
+    site.former_pump_ids.push_back(convert_node_id(id));
   }
   for (const Json& former : json.value("former_sites", Json::array())) {
     const std::chrono::milliseconds moved_at{former.at("moved_ms").get<std::int64_t>()};

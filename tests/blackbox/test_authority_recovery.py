@@ -195,6 +195,7 @@ def test_recovery_refuses_a_site_list_that_lacks_a_running_device(request, run_j
     local_mesh.start_nodes(1, 2, 20)
     run_on_node(1, "submit", order)
     run_on_node(20, "send", "--wait", "reading")
+    wait_until(lambda: local_mesh.get_status(1)["reconciled"])
     Path("orders.json").write_text(run_on_node(1, "orders").stdout)
     restore_backup(run_json)
     error = run_json(RECOVER.replace("farm.json", "stale.json"), expected_status=2)["error"]
@@ -252,3 +253,61 @@ def test_recovery_names_the_command_of_an_unsubmitted_replacement(run_json, run_
     assert "fieldmesh replace 5 --with 9" in run_fieldmesh(*RECOVER.split()).stderr
     run_json("replace 5 --with 9 --yes")
     assert run_json("authority status")["assignments"] == [{"id": 5, "pump": 9}]
+
+
+def test_ignored_return_is_not_reported_as_applied(local_mesh, submit_order):
+    submit_order("move 3 --to 5 --yes")
+    shutil.copytree("authority", "copy")
+    submit_order("move 4 --to 5 --yes")
+    submit_order("move 4 --back --yes")
+    result = submit_order("move 3 --back --yes --authority copy", expected_status=1)
+    assert "overridden" in result.stderr
+    assert read_moves(local_mesh) == {3: 5}
+
+
+@pytest.mark.parametrize("is_heard", [True, False])
+def test_recovery_never_takes_a_site_name_for_a_device_that_a_spare_replaced(
+    request, run_json, is_heard
+):
+    Path("spares.csv").write_text(ROSTER.replace("y_m", "y_m,spare") + "20,controller,,,,yes\n")
+    run_json("provision spares.csv")
+    Path("roster.csv").write_text(ROSTER.replace("3,c", "20,c"))  # The medium reads it.
+    local_mesh, run_on_node = map(request.getfixturevalue, ("local_mesh", "run_on_node"))
+    shutil.copy(SITE_LIST, "stale.json")
+    order = run_json("replace 3 --with 20 --spare --yes")["order"]
+    local_mesh.start_nodes(1, 2)
+    run_on_node(1, "submit", order)
+    if is_heard:
+        local_mesh.start_nodes(20)
+    run_on_node(20 if is_heard else 2, "send", "--wait", "reading")
+    wait_until(lambda: local_mesh.get_status(1)["reconciled"])
+    Path("orders.json").write_text(run_on_node(1, "orders").stdout)
+    restore_backup(run_json)
+    recover = RECOVER.replace("farm.json", "stale.json")
+    if is_heard:
+        assert "heard the spare 20" in run_json(recover, expected_status=2)["error"]
+    else:
+        run_json(recover)
+        for command in ("revoke --yes", "replace --with 21 --yes"):
+            assert "with --id" in run_json(command, "Long Acre", expected_status=2)["error"]
+    run_json(RECOVER)
+    assert run_json("revoke --dry-run", "Long Acre")["revoked_ids"] == [20]
+
+
+@pytest.mark.parametrize("is_former_pump_revoked", [True, False])
+def test_return_reaches_the_roster_pump_with_either_identity(run_json, is_former_pump_revoked):
+    Path("roster.csv").write_text(ROSTER.replace("y_m", "y_m,pump_id").replace("60,0", "60,0,5"))
+    assert run_json("provision roster.csv")["reassigned_ids"] == [3]
+    Path("roster.csv").write_text(ROSTER + "6,pump,Ford,300,0\n")
+    run_json("provision roster.csv")
+    run_json("move 3 --to 5 --yes")
+    run_json("revoke 1 --yes" if is_former_pump_revoked else "move 3 --to 6 --yes")
+    for _ in range(2):
+        run_json("move 3 --back --yes")
+        assert run_json("authority status")["assignments"] == [{"id": 3, "pump": 5}]
+
+
+def test_withdrawal_keeps_a_revocation_that_another_order_repeats(run_json):
+    run_json("replace 3 --with 300 --yes")
+    assert run_json("rotate --cumulative --yes")["listed_ids"] == [3]
+    assert run_json("authority withdraw 3")["revoked_ids"] == [3]
