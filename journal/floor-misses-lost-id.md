@@ -14,7 +14,7 @@ buckets. The node checks it at each boot and whenever it drops a corrupt order.
 | Storing the Bloom filter | At 8,192 ids it hides a lost id three times in four |
 | Writing it with the key | Up to 21 ms more at each hop of a rotation |
 
-For the 3 s between a key and its checksum, only the small checksum exists.
+For the 3 s between a key and its checksum, only the small checksum existed, until a [later fix](early-restart-forgets-corrupt-order.md).
 
 **Cost.** 2 KiB of RAM, and 9 bytes of flash for each revoked id and key, up to 2.4 kB.
 

@@ -1,4 +1,4 @@
-// The checksum that follows the key in its log.
+// The checksum of the revoked ids, which shares the page of the key.
 #include "core/epoch/key_store.h"
 #include "storage/flash_faults.h"
 
@@ -27,13 +27,13 @@ std::size_t count_key_copies(MemoryFlash& flash, std::uint8_t epoch) {
   return count;
 }
 
-TEST(KeyChecksumTest, SurvivesRestartsAndBelongsToOneKey) {
+TEST(KeyChecksumTest, SurvivesRestartsAndKeyChanges) {
   MemoryFlash flash;
   std::optional<KeyStore> store(flash);
   for (std::uint8_t epoch = 1; epoch <= 60; ++epoch) {
     const WideIdChecksum checksum = make_checksum(epoch * epoch);
     ASSERT_TRUE(store->save_key(make_key(epoch)));
-    EXPECT_EQ(store->load_checksum().sums, WideIdChecksum{}.sums);
+    EXPECT_EQ(store->load_checksum().sums, make_checksum((epoch - 1) * (epoch - 1)).sums);
     ASSERT_TRUE(store->save_checksum(checksum));
     for (int boot = 0; boot < epoch % 3; ++boot) store.emplace(flash);
     const std::uint64_t written_word_count = flash.get_counters().written_word_count;
@@ -45,31 +45,90 @@ TEST(KeyChecksumTest, SurvivesRestartsAndBelongsToOneKey) {
   }
 }
 
-TEST(KeyChecksumTest, PowerLossKeepsTheKeyAndLeavesNoWrongSum) {
-  MemoryFlash original;
-  {
-    KeyStore store(original);
-    ASSERT_TRUE(store.save_key(make_key(1)) && store.save_checksum(make_checksum(3000)));
-    ASSERT_TRUE(store.save_key(make_key(2)));
+TEST(KeyChecksumTest, OneNewIdWritesOneSumAfterMaintenance) {
+  MemoryFlash flash;
+  KeyStore store(flash);
+  ASSERT_TRUE(store.save_checksum(make_checksum(4000)));
+  for (std::uint8_t epoch = 1; epoch <= 60; ++epoch) {
+    ASSERT_TRUE(store.save_key(make_key(epoch)));
+    while (store.step_maintenance()) {
+    }
+    const std::uint64_t written_word_count = flash.get_counters().written_word_count;
+    ASSERT_TRUE(store.save_checksum(make_checksum(4000 + epoch)));
+    EXPECT_EQ(flash.get_counters().written_word_count - written_word_count, 4U);
   }
-  const WideIdChecksum expected = make_checksum(4000);
-  bool has_lost_power = true;
-  for (std::uint64_t operation_count = 0; has_lost_power; ++operation_count) {
-    MemoryFlash flash = original;
-    flash.schedule_power_loss(operation_count);
-    std::ignore = KeyStore(flash).save_checksum(expected);
-    has_lost_power = flash.has_lost_power();
-    flash.cycle_power(operation_count);
+  EXPECT_EQ(KeyStore(flash).load_checksum().sums, make_checksum(4060).sums);
+}
 
-    KeyStore store(flash);
+/// The parameter is the number of keys that follow the first checksum. 15 fill its page.
+class ChecksumFaultTest : public testing::TestWithParam<int> {
+ protected:
+  void save_previous_state(KeyStore& store) const {
+    ASSERT_TRUE(store.save_checksum(previous));
+    for (std::uint8_t epoch = 1; epoch <= last_epoch; ++epoch)
+      ASSERT_TRUE(store.save_key(make_key(epoch)));
+  }
+  bool save_state(KeyStore& store) const {
+    return store.save_checksum(expected) && store.save_key(make_key(last_epoch + 1));
+  }
+  void expect_previous_or_expected_state(const KeyStore& store) const {
     const WideIdChecksum loaded = store.load_checksum();
-    for (std::size_t bucket = 0; bucket < loaded.sums.size(); ++bucket)
-      ASSERT_TRUE(loaded.sums[bucket] == 0 || loaded.sums[bucket] == expected.sums[bucket]);
-    ASSERT_TRUE(store.save_checksum(expected));
-    KeyStore restarted(flash);
+    const Epoch epoch = store.load_key().value_or(StoredKey{}).epoch;
+    ASSERT_GE(epoch, Epoch{last_epoch});
+    for (std::size_t bucket = 0; bucket < loaded.sums.size(); ++bucket) {
+      ASSERT_TRUE(loaded.sums[bucket] == expected.sums[bucket] ||
+                  (loaded.sums[bucket] == previous.sums[bucket] && epoch == Epoch{last_epoch}));
+    }
+  }
+  void expect_successful_retry(KeyStore& store, MemoryFlash& flash) const {
+    expect_previous_or_expected_state(store);
+    ASSERT_TRUE(save_state(store));
+    const KeyStore restarted(flash);
     ASSERT_EQ(restarted.load_checksum().sums, expected.sums);
-    ASSERT_EQ(restarted.load_key().value().epoch, Epoch{2});
-    ASSERT_EQ(count_key_copies(flash, 2), 1U);
+    ASSERT_EQ(restarted.load_key().value().key, make_key(last_epoch + 1).key);
+    ASSERT_EQ(count_key_copies(flash, last_epoch + 1), 1U);
+    ASSERT_EQ(count_key_copies(flash, last_epoch), 0U);
+  }
+
+  const std::uint8_t last_epoch = static_cast<std::uint8_t>(GetParam());
+  const WideIdChecksum previous = make_checksum(3000);
+  WideIdChecksum expected;
+};
+INSTANTIATE_TEST_SUITE_P(KeyCounts, ChecksumFaultTest, testing::Values(0, 2, 15));
+
+TEST_P(ChecksumFaultTest, PowerLossKeepsTheKeyAndEverySum) {
+  for (const std::uint32_t id_count : {3001, 4000}) {
+    expected = make_checksum(id_count);
+    bool has_lost_power = true;
+    for (std::uint64_t operation_count = 0; has_lost_power && !HasFailure(); ++operation_count) {
+      MemoryFlash flash;
+      KeyStore interrupted(flash);
+      save_previous_state(interrupted);
+      flash.schedule_power_loss(operation_count);
+      if (save_state(interrupted)) std::ignore = KeyStore(flash);  // A boot moves the key.
+      has_lost_power = flash.has_lost_power();
+      flash.cycle_power(operation_count);
+      KeyStore store(flash);
+      expect_successful_retry(store, flash);
+    }
+  }
+}
+
+TEST_P(ChecksumFaultTest, RepeatedIoErrorsKeepTheKeyAndEverySum) {
+  for (const std::uint32_t id_count : {3001, 4000}) {
+    expected = make_checksum(id_count);
+    bool has_failed = true;
+    for (std::uint32_t operation_count = 0; has_failed && !HasFailure(); ++operation_count) {
+      MemoryFlash flash;
+      KeyStore store(flash);
+      save_previous_state(store);
+      for (int attempt = 0; attempt < 6 && has_failed; ++attempt) {
+        flash.inject_io_errors(operation_count, 2);
+        has_failed = !save_state(store) || attempt > 0;
+      }
+      flash.inject_io_errors(0, 0);
+      expect_successful_retry(store, flash);
+    }
   }
 }
 

@@ -32,7 +32,7 @@ struct BasicIdChecksum {
 
 /// Small enough to be written with each key. It discriminates among up to about 190 ids.
 using IdChecksum = BasicIdChecksum<4>;
-/// Written after the rotation. A bucket has 32 of the most ids that a state can have.
+/// Its changes are written with each order. A bucket has 32 of the most ids that a state can have.
 using WideIdChecksum = BasicIdChecksum<256>;
 
 /// The sums of all subsets of the ids of one bucket, by Gaussian elimination.

@@ -29,10 +29,9 @@ void KeyManager::load_key() {
   const RevocationState& state = get_state();
   std::optional<StoredKey> stored = key_store_.load_key();
   load_count_ = revocations_.get_load_count();
-  if (stored) {
-    revocations_.raise_floor(stored->get_floor(), stored->id_checksum);
-    revocations_.await_ids(key_store_.load_checksum(), stored->state_digest == state.digest);
-  }
+  if (stored) revocations_.raise_floor(stored->get_floor(), stored->id_checksum);
+  revocations_.await_ids(key_store_.load_checksum(),
+                         stored ? stored->state_digest == state.digest : state.epoch == Epoch{0});
   if (revocations_.has_lost_orders()) return;
   // The provisioned key is not in the store, but it is the last one that the node had.
   if (state.epoch == Epoch{0} || !stored) {
@@ -130,6 +129,9 @@ bool KeyManager::enter_state() {
     neighbor.session.traffic_key.reset();
     if (revocations_.is_excluded(neighbor.id)) links_.neighbors.remove_neighbor(neighbor);
   }
+  // The checksum is the only other record of the new ids, in case their order becomes corrupt.
+  needs_checksum_ = true;
+  save_checksum();
   listener_.handle_state_change();
   return true;
 }
@@ -186,8 +188,8 @@ Instant KeyManager::run_timers(Instant now) {
   if (now >= generate_at_) generate_own_key();
   if (now >= replace_at_) adopt_key(EpochKey(*replacement_));
   if (now >= maintain_at_) {
-    const bool has_worked =
-        key_store_.step_maintenance() || save_checksum() || revocations_.step_maintenance();
+    const bool has_worked = key_store_.step_maintenance() || (needs_checksum_ && save_checksum()) ||
+                            revocations_.step_maintenance();
     maintain_at_ = has_worked ? now + kMaintenanceStepInterval : kNever;
     enter_state();  // Compaction may have found a corrupt order.
   }
@@ -224,7 +226,8 @@ void KeyManager::adopt_key(const EpochKey& key) {
   }
   EpochKeys& keys = links_.keys.current;
   const StateFloor& floor = revocations_.get_floor();
-  if (!key_store_.save_key({key.epoch, get_state().digest, key.key, floor.rotation_count,
+  if (!save_checksum() ||
+      !key_store_.save_key({key.epoch, get_state().digest, key.key, floor.rotation_count,
                             floor.id_counts, revocations_.get_id_checksum()})) {
     // A key is never used before it is durable, so the adoption is retried later.
     if (keys.empty()) return schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
@@ -233,9 +236,6 @@ void KeyManager::adopt_key(const EpochKey& key) {
     return;
   }
   std::swap(keys[0], links_.keys.insert_key(key));
-  needs_checksum_ = true;
-  // The previous checksum was the only record of the ids of an abandoned order.
-  if (revocations_.has_awaited_ids()) save_checksum();
   generate_at_ = kNever;
   maintain_at_ = environment_.get_time() + kKeyOverlap;
   environment_.observer.on_epoch_adopted(key.epoch, key.commitment);
@@ -246,8 +246,8 @@ void KeyManager::adopt_key(const EpochKey& key) {
 }
 
 bool KeyManager::save_checksum() {
-  if (!needs_checksum_ || !links_.keys.has_key()) return false;
-  needs_checksum_ = !key_store_.save_checksum(revocations_.compute_wide_checksum());
+  needs_checksum_ =
+      needs_checksum_ && !key_store_.save_checksum(revocations_.compute_wide_checksum());
   return !needs_checksum_;
 }
 

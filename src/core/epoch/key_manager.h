@@ -66,7 +66,7 @@ class KeyManager {
   void generate_own_key();
   void adopt_key(const EpochKey& key);
   void retire_previous_keys();
-  /// Returns false if there was nothing to do or it failed.
+  /// Returns true if the checksum of the current state is durable.
   bool save_checksum();
 
   Instant generate_at_ = kNever;

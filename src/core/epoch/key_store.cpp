@@ -18,21 +18,22 @@ constexpr std::size_t kSumEntryBytes = 9;
 constexpr std::size_t kSumsPerRecord = kMaxRecordPayloadBytes / kSumEntryBytes;
 static_assert(WideIdChecksum::kBucketCount <= UINT8_MAX + 1);
 
-std::size_t count_record_bytes(const WideIdChecksum& checksum) {
-  const std::size_t sum_count = checksum.sums.size() - std::ranges::count(checksum.sums, 0U);
-  return sum_count * kSumEntryBytes + (sum_count / kSumsPerRecord + 1) * 2 * kFlashWordBytes;
+/// An upper bound, with each record's header, padding and CRC.
+std::size_t count_record_bytes(std::size_t sum_count) {
+  return sum_count * kSumEntryBytes + (sum_count / kSumsPerRecord + 1) * 3 * kFlashWordBytes;
 }
 
 }  // namespace
 
 KeyStore::KeyStore(Flash& flash) : log_(flash, kKeyRegion, kSparePageCount) {
+  if (log_.get_end() != 0) current_page_ = get_last_page();
   for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
     if (record->type == RecordType::kEpochKey) {
-      key_position_ = record->position;
-      key_end_ = record->get_end();
-    } else if (key_position_ && record->type == RecordType::kIdSums &&
-               record->position == key_end_) {
-      key_end_ = record->get_end();
+      set_key_position(record->position);
+    } else if (record->type == RecordType::kIdSums) {
+      // A later page without a key may have an incomplete copy.
+      if (!std::exchange(has_sums_, true) && !key_position_)
+        current_page_ = get_page(record->position);
     }
     wipe_bytes(record->payload);
   }
@@ -57,6 +58,9 @@ std::optional<StoredKey> KeyStore::load_key() const {
 }
 
 bool KeyStore::save_key(const StoredKey& key) {
+  if (has_sums_ && !can_append(get_record_bytes(kKeyPayloadBytes)) &&
+      !(retry_wipe() && start_page(load_checksum())))
+    return false;
   ByteBuffer<kKeyPayloadBytes> payload;
   Writer writer(payload);
   writer.write_bytes(key.key).write_u24(to_underlying(key.epoch)).write_bytes(key.state_digest);
@@ -66,8 +70,8 @@ bool KeyStore::save_key(const StoredKey& key) {
   wipe_bytes(payload);
   if (!position) return false;
 
-  const std::optional<LogPosition> previous = std::exchange(key_position_, *position);
-  key_end_ = log_.get_end();
+  const std::optional<LogPosition> previous = key_position_;
+  set_key_position(*position);
   if (has_unwiped_keys_) {
     has_unwiped_keys_ = !wipe_other_keys();
   } else if (previous) {
@@ -80,8 +84,10 @@ bool KeyStore::save_key(const StoredKey& key) {
 
 WideIdChecksum KeyStore::load_checksum() const {
   WideIdChecksum checksum;
-  for (auto record = log_.find_record(key_position_.value_or(log_.get_end()));
-       record && record->position < key_end_; record = log_.find_record(record->get_end())) {
+  if (!has_sums_) return checksum;
+  for (auto record = log_.find_record(get_first_position());
+       record && get_page(record->position) == current_page_;
+       record = log_.find_record(record->get_end())) {
     for (Reader reader(record->payload);
          record->type == RecordType::kIdSums && reader.get_remaining_size() >= kSumEntryBytes;) {
       const std::uint8_t bucket = reader.read_u8();
@@ -93,72 +99,115 @@ WideIdChecksum KeyStore::load_checksum() const {
 }
 
 bool KeyStore::save_checksum(const WideIdChecksum& checksum) {
-  if (!key_position_ || load_checksum().sums == checksum.sums) return true;
-  const LogPosition page_end = get_page_begin(get_page(*key_position_) + 1);
-  const bool can_append = log_.get_end() == key_end_ &&
-                          key_end_ <= *key_position_ + get_record_bytes(kKeyPayloadBytes) &&
-                          key_end_ + count_record_bytes(checksum) <= page_end;
-  if (has_unwiped_keys_ || !can_append) {
-    has_unwiped_keys_ = !(wipe_other_keys() && log_.open_page() && move_key(false));
-    if (has_unwiped_keys_ || !key_position_) return false;
-    log_.release_pages_before(*key_position_);
-  }
+  const BucketSet buckets = find_changed_buckets(checksum);
+  if (buckets.none()) return true;
+  if (!retry_wipe()) return false;
+  if (can_append(count_record_bytes(buckets.count()))) return append_sums(checksum, buckets);
+  return replace_page(checksum);
+}
+
+bool KeyStore::step_maintenance() {
+  if (log_.step_maintenance()) return true;
+  // Otherwise the next rotation would wait for the copy of the checksum at each hop.
+  return has_sums_ && !can_append(get_record_bytes(kMaxRecordPayloadBytes)) && retry_wipe() &&
+         replace_page(load_checksum());
+}
+
+void KeyStore::set_key_position(LogPosition position) {
+  key_position_ = position;
+  current_page_ = get_page(position);
+}
+
+bool KeyStore::can_append(std::size_t byte_count) {
+  return log_.wipe_failed_append() &&
+         log_.get_end() + byte_count <= get_page_begin(current_page_ + 1);
+}
+
+KeyStore::BucketSet KeyStore::find_changed_buckets(const WideIdChecksum& checksum) const {
+  const WideIdChecksum stored = load_checksum();
+  BucketSet buckets;
+  for (std::size_t bucket = 0; bucket < buckets.size(); ++bucket)
+    buckets[bucket] = checksum.sums[bucket] != stored.sums[bucket];
+  return buckets;
+}
+
+bool KeyStore::append_sums(const WideIdChecksum& checksum, const BucketSet& buckets) {
   ByteBuffer<kSumsPerRecord * kSumEntryBytes> payload;
-  for (std::size_t bucket = 0; bucket < checksum.sums.size(); ++bucket) {
-    if (checksum.sums[bucket] != 0)
+  for (std::size_t bucket = 0; bucket < buckets.size(); ++bucket) {
+    if (buckets[bucket])
       Writer(payload).write_u8(static_cast<std::uint8_t>(bucket)).write_u64(checksum.sums[bucket]);
-    if (payload.empty() || (!payload.full() && bucket + 1 < checksum.sums.size())) continue;
+    if (payload.empty() || (!payload.full() && bucket + 1 < buckets.size())) continue;
     if (!log_.append_record(RecordType::kIdSums, payload)) return false;
-    key_end_ = log_.get_end();
+    has_sums_ = true;
     payload.clear();
   }
   return true;
 }
 
-bool KeyStore::step_maintenance() { return log_.step_maintenance(); }
+/// Writes `checksum` to a new page, which becomes the current one when a key follows.
+bool KeyStore::start_page(const WideIdChecksum& checksum) {
+  BucketSet buckets;
+  for (std::size_t bucket = 0; bucket < buckets.size(); ++bucket)
+    buckets[bucket] = checksum.sums[bucket] != 0;
+  return log_.discard_pages_after(get_first_position(), RecordLog::Disposal::kErase) &&
+         log_.open_page() && append_sums(checksum, buckets);
+}
 
-/// Leaves nothing in the log but the current key. What a power loss left of another key may have
-/// had its second write, so it is erased with its page, after the current key has moved away.
+bool KeyStore::replace_page(const WideIdChecksum& checksum) {
+  if (!start_page(checksum)) return false;
+  // Without a key, the next boot loads the oldest page that has sums.
+  has_unwiped_keys_ =
+      !move_key() || (!key_position_ && !log_.erase_other_pages(get_first_position()));
+  if (has_unwiped_keys_) return false;
+  log_.release_pages_before(get_first_position());
+  return true;
+}
+
+bool KeyStore::retry_wipe() {
+  has_unwiped_keys_ = has_unwiped_keys_ && !wipe_other_keys();
+  return !has_unwiped_keys_;
+}
+
+/// Leaves nothing in the log but the current key and the sums. What a power loss left of another
+/// key may have had its second write, so it is erased with its page, after these have moved away.
 bool KeyStore::wipe_other_keys() {
   if (!log_.wipe_failed_append()) return false;
   // An interrupted erase must find no intact key, which could return to the log.
   for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
     wipe_bytes(record->payload);
-    const bool is_current =
-        key_position_ && record->position >= *key_position_ && record->position < key_end_;
-    if (!is_current && !log_.wipe_range(record->position, record->get_end())) return false;
+    const bool is_kept = record->type == RecordType::kIdSums || record->position == key_position_;
+    if (!is_kept && !log_.wipe_range(record->position, record->get_end())) return false;
   }
   if (log_.get_end() == 0) return true;
-  if (!log_.erase_other_pages(key_position_.value_or(log_.get_end() - 1))) return false;
-  return !has_remnants() ||
-         (log_.open_page() && move_key(true) && log_.erase_other_pages(log_.get_end() - 1));
+  if (!log_.erase_other_pages(get_first_position())) return false;
+  return !has_remnants() || (start_page(load_checksum()) && move_key() &&
+                             log_.erase_other_pages(get_first_position()));
 }
 
 bool KeyStore::has_remnants() const {
-  const LogPosition end = log_.get_end();
-  const LogPosition key_begin = key_position_.value_or(end);
-  return log_.find_unwiped_word(log_.get_begin(), key_begin) != key_begin ||
-         (key_position_ && log_.find_unwiped_word(key_end_, end) != end);
+  for (LogPosition gap_begin = log_.get_begin();;) {
+    std::optional<Record> record = log_.find_record(gap_begin);
+    if (record) wipe_bytes(record->payload);
+    const LogPosition gap_end = record ? record->position : log_.get_end();
+    if (log_.find_unwiped_word(gap_begin, gap_end) != gap_end) return true;
+    if (!record) return false;
+    gap_begin = record->get_end();
+  }
 }
 
-/// Copies the current key, if it is intact, to the end of the log, and wipes the original.
-bool KeyStore::move_key(bool keeps_checksum) {
+/// Makes the last page the current one. Copies the key to it, if it is intact, and wipes the
+/// original.
+bool KeyStore::move_key() {
   std::optional<Record> record = key_position_ ? log_.read_record(*key_position_) : std::nullopt;
   if (!record) {
     key_position_.reset();
+    current_page_ = get_last_page();
     return true;
   }
   const auto position = log_.append_record(record->type, record->payload);
   wipe_bytes(record->payload);
   if (!position) return false;
-  key_position_ = *position;
-  const LogPosition original_end = std::exchange(key_end_, log_.get_end());
-  for (auto sums = log_.read_record(record->get_end());
-       keeps_checksum && sums && sums->position < original_end;
-       sums = log_.read_record(sums->get_end())) {
-    if (!log_.append_record(sums->type, sums->payload)) return false;
-    key_end_ = log_.get_end();
-  }
+  set_key_position(*position);
   return log_.wipe_range(record->position, record->get_end());
 }
 

@@ -1,6 +1,8 @@
-// The durable copy of the current epoch key, in kKeyRegion.
+// The durable copy of the current epoch key and of the revoked ids' checksum, in one page of
+// kKeyRegion.
 #pragma once
 
+#include <bitset>
 #include <optional>
 
 #include "core/epoch/id_checksum.h"
@@ -30,22 +32,37 @@ class KeyStore {
   std::optional<StoredKey> load_key() const;
   /// Makes `key` durable, then overwrites its predecessor. Returns false on an I/O error.
   [[nodiscard]] bool save_key(const StoredKey& key);
-  /// Returns the sums that follow the current key. Those that are missing or corrupt are zero.
+  /// Returns the last intact sum of each bucket, or zero if it has none.
   WideIdChecksum load_checksum() const;
-  /// Writes `checksum` after the current key, unless it is there. Returns false on an I/O error.
+  /// Writes the sums that differ from the stored ones. Returns false on an I/O error, after which
+  /// each bucket has its previous or its new sum.
   [[nodiscard]] bool save_checksum(const WideIdChecksum& checksum);
   /// As RevocationLog::step_maintenance().
   bool step_maintenance();
 
  private:
+  using BucketSet = std::bitset<WideIdChecksum::kBucketCount>;
+
+  LogPosition get_first_position() const {
+    return get_page_begin(current_page_) + kPageHeaderBytes;
+  }
+  std::uint32_t get_last_page() const { return get_page(log_.get_end() - 1); }
+  void set_key_position(LogPosition position);
+  /// True if the next `byte_count` bytes of the log are in the current page.
+  bool can_append(std::size_t byte_count);
+  BucketSet find_changed_buckets(const WideIdChecksum& checksum) const;
+  bool append_sums(const WideIdChecksum& checksum, const BucketSet& buckets);
+  bool start_page(const WideIdChecksum& checksum);
+  bool replace_page(const WideIdChecksum& checksum);
+  bool retry_wipe();
   bool wipe_other_keys();
   bool has_remnants() const;
-  bool move_key(bool keeps_checksum);
+  bool move_key();
 
   RecordLog log_;
   std::optional<LogPosition> key_position_;
-  /// Includes the records of the checksum, which follow the key in its page without a gap.
-  LogPosition key_end_ = 0;
+  std::uint32_t current_page_ = 0;  // Holds the key and all valid sums.
+  bool has_sums_ = false;
   bool has_unwiped_keys_ = false;
 };
 

@@ -125,10 +125,24 @@ void RevocationLog::abandon_corrupt_orders(NodeId witness) {
   if (state_.epoch < floor_.epoch || summary_.get_count(witness) < floor_.get_count(witness) ||
       awaited_checksum_.get_sum(witness) != 0 || may_have_lost_id(witness))
     return;
+  if (!has_sums_of_lost_ids()) return;
   awaited_checksum_ = {};
   floor_ = summary_;
   is_loss_abandoned_ = true;
   update_lost_orders();
+}
+
+/// False if the floor proves a loss that the wide checksum does not cover. Abandoning such an order
+/// would delete the last record of its ids.
+bool RevocationLog::has_sums_of_lost_ids() const {
+  static_assert(WideIdChecksum::kBucketCount % IdChecksum::kBucketCount == 0);
+  IdChecksum uncovered = awaited_checksum_;
+  for (std::size_t bucket = 0; bucket < WideIdChecksum::kBucketCount; ++bucket) {
+    if (awaited_wide_checksum_.sums[bucket] != 0)
+      uncovered.sums[bucket % IdChecksum::kBucketCount] = 0;
+  }
+  return uncovered.sums == IdChecksum{}.sums &&
+         (has_awaited_ids_ || summary_.id_counts == floor_.id_counts);
 }
 
 WideIdChecksum RevocationLog::compute_wide_checksum() const {
@@ -164,9 +178,13 @@ bool RevocationLog::may_have_lost_id(NodeId id) const {
 bool RevocationLog::is_lost_id(NodeId id) const {
   if (!is_in_awaited_bucket(id)) return false;
   if (!is_in_ambiguous_bucket(id)) return id == get_identified_id(id);
-  IdSpan span = span_bucket<WideIdChecksum>(store_, WideIdChecksum::get_bucket(id));
+  const std::size_t bucket = WideIdChecksum::get_bucket(id);
+  const std::uint64_t sum = awaited_wide_checksum_.get_sum(id);
+  // If `id` is one of two lost ids, removing it from the sum identifies the other.
+  if (find_lost_id(store_, bucket, sum ^ mix_bits(to_underlying(id))) != kNoNode) return true;
+  IdSpan span = span_bucket<WideIdChecksum>(store_, bucket);
   span.add_id(id);
-  return span.contains_sum(awaited_wide_checksum_.get_sum(id));
+  return span.contains_sum(sum);
 }
 
 void RevocationLog::identify_lost_ids() {

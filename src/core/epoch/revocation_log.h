@@ -70,7 +70,8 @@ class RevocationLog {
   void await_ids(const WideIdChecksum& checksum, bool is_abandoned);
   bool has_awaited_ids() const { return has_awaited_ids_; }
   /// Stops waiting for the corrupt orders, because `witness` lacks them too. Their known ids stay
-  /// excluded. Does nothing if they may revoke `witness`, or if the epoch would have fallen.
+  /// excluded. Does nothing if they may revoke `witness`, if the epoch would have fallen, or if the
+  /// wide checksum lacks their ids.
   void abandon_corrupt_orders(NodeId witness);
 
   /// Includes the first ids of verified orders that could not be stored.
@@ -160,6 +161,7 @@ class RevocationLog {
     return is_in_awaited_bucket(id) && get_identified_id(id) == kNoNode;
   }
   bool is_lost_id(NodeId id) const;
+  bool has_sums_of_lost_ids() const;
   void identify_lost_ids();
   void update_lost_orders();
   bool has_stored_all(const UnstoredState& unstored) const {

@@ -2,11 +2,20 @@
 #include <gmock/gmock.h>
 
 #include "core/epoch/order_messages.h"
+#include "core/wire/codec.h"
 #include "mesh/node_device.h"
 #include "storage/flash_faults.h"
 
 namespace fieldmesh::test {
 namespace {
+
+/// Flips one bit in the middle of the first copy of `bytes` on the flash of `device`.
+void corrupt_record(NodeDevice& device, ByteView bytes) {
+  const ByteVector image = read_region(device.flash, {0, kFlashPageCount});
+  const auto stored = std::search(image.begin(), image.end(), bytes.begin(), bytes.end());
+  ASSERT_NE(stored, image.end());
+  device.flash.corrupt_byte(stored - image.begin() + bytes.size() / 2, 1);
+}
 
 /// The pump, the relay and the thief all hear each other.
 class StateFloorTest : public testing::Test {
@@ -22,13 +31,6 @@ class StateFloorTest : public testing::Test {
     ASSERT_EQ(pump.get_node().submit_order(order), OrderOutcome::kApplied);
     mesh.run_for(10s);
   }
-  /// Flips one bit in the middle of the first copy of `bytes` on the relay's flash.
-  void corrupt_relay_record(ByteView bytes) {
-    const ByteVector image = read_region(relay.flash, {0, kFlashPageCount});
-    const auto stored = std::search(image.begin(), image.end(), bytes.begin(), bytes.end());
-    ASSERT_NE(stored, image.end());
-    relay.flash.corrupt_byte(stored - image.begin() + bytes.size() / 2, 1);
-  }
   /// Leaves the relay restarted, with one flipped bit in the second of two orders, beside the
   /// thief.
   void corrupt_revocation_of_thief() {
@@ -36,7 +38,7 @@ class StateFloorTest : public testing::Test {
     isolate_thief();
     const ByteVector order = mesh.sign_revocation(thief.id);
     submit_at_pump(order);
-    corrupt_relay_record(order);
+    corrupt_record(relay, order);
     mesh.disconnect_devices(pump.id, relay.id);
     mesh.connect_devices(thief.id, relay.id);
     relay.restart_node();
@@ -149,7 +151,7 @@ TEST_F(StateFloorTest, AbandonedOrderStillExcludesAfterARestart) {
   const ByteVector order = mesh.sign_revocation(thief.id);
   ASSERT_TRUE(relay.get_node().submit_order(order));
   mesh.run_for(10s);
-  corrupt_relay_record(order);
+  corrupt_record(relay, order);
   relay.restart_node();
   for (const std::uint32_t id : {100, 101}) submit_at_pump(mesh.sign_revocation(NodeId{id}));
   mesh.connect_devices(pump.id, relay.id);
@@ -171,7 +173,8 @@ NodeId find_id_in_bucket(NodeId id, std::uint32_t first_id) {
   return NodeId{first_id};
 }
 
-/// The parameter is the number of ids that one bucket loses. Only a single one can be identified.
+/// The parameter is the number of ids that one bucket loses. One is identified, each of two can be
+/// verified, and three are only suspected.
 class AbandonedOrderTest : public testing::TestWithParam<std::size_t> {
  protected:
   AbandonedOrderTest() {
@@ -186,14 +189,26 @@ class AbandonedOrderTest : public testing::TestWithParam<std::size_t> {
       ids.push_back(find_id_in_bucket(first_id, to_underlying(ids.back()) + 1));
     return mesh.authority.sign_revocation(ids)->bytes;
   }
-  void store_and_corrupt_order(NodeDevice& device, const ByteVector& order) {
+  void store_and_corrupt_order(NodeDevice& device, const ByteVector& order,
+                               Duration restart_delay = 10s) {
     ASSERT_TRUE(device.get_node().submit_order(order));
-    mesh.run_for(10s);
-    const ByteVector image = read_region(device.flash, {0, kFlashPageCount});
-    const auto stored = std::search(image.begin(), image.end(), order.begin(), order.end());
-    ASSERT_NE(stored, image.end());
-    device.flash.corrupt_byte(stored - image.begin() + order.size() / 2, 1);
+    mesh.run_for(restart_delay);
+    corrupt_record(device, order);
     device.restart_node();
+  }
+  /// `device` has lost the order that revokes the leaf.
+  void expect_leaf_refused(NodeDevice& device) {
+    ASSERT_TRUE(leaf.get_node().send_message(pump.id, to_bytes("stolen")));
+    for (int boot = 0; boot < 2; ++boot) {
+      // A relay forwards the path search for an id that it only suspects.
+      if (&device == &pump || GetParam() < 3)
+        std::ignore = pump.get_node().send_message(leaf.id, to_bytes("command"));
+      mesh.run_for(120s);
+      EXPECT_FALSE(pump.get_node().read_inbox({}));
+      EXPECT_FALSE(leaf.get_node().read_inbox({}));
+      EXPECT_TRUE(device.get_status().is_missing_orders);
+      device.restart_node();
+    }
   }
   /// `device` takes the key of `witness`, which has other orders.
   void abandon_order(NodeDevice& device, NodeDevice& witness) {
@@ -209,23 +224,74 @@ class AbandonedOrderTest : public testing::TestWithParam<std::size_t> {
   NodeDevice& relay = mesh.add_device<NodeDevice>(NodeId{2}, {pump.id});
   NodeDevice& leaf = mesh.add_device<NodeDevice>(NodeId{5002}, {relay.id});
 };
-INSTANTIATE_TEST_SUITE_P(LostIdCounts, AbandonedOrderTest, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(LostIdCounts, AbandonedOrderTest, testing::Values(1, 2, 3));
 
 TEST_P(AbandonedOrderTest, PumpRefusesTheThiefBehindARelay) {
   store_and_corrupt_order(pump, sign_order(leaf.id));
   abandon_order(pump, relay);
-  ASSERT_TRUE(leaf.get_node().send_message(pump.id, to_bytes("stolen")));
-  for (int boot = 0; boot < 2; ++boot) {
-    std::ignore = pump.get_node().send_message(leaf.id, to_bytes("command"));
-    mesh.run_for(120s);
-    EXPECT_FALSE(pump.get_node().read_inbox({}));
-    EXPECT_FALSE(leaf.get_node().read_inbox({}));
-    EXPECT_TRUE(pump.get_status().is_missing_orders);
-    pump.restart_node();
-  }
+  expect_leaf_refused(pump);
   ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("honest")));
   mesh.run_for(60s);
   EXPECT_TRUE(pump.get_node().read_inbox({}));
+}
+
+TEST_P(AbandonedOrderTest, RestartRightAfterTheOrderKeepsItsIds) {
+  store_and_corrupt_order(pump, sign_order(leaf.id), 300ms);
+  abandon_order(pump, relay);
+  expect_leaf_refused(pump);
+}
+
+TEST_P(AbandonedOrderTest, RestartRightAfterALaterOrderKeepsItsIds) {
+  mesh.disconnect_devices(relay.id, leaf.id);
+  const ByteVector order = sign_order(leaf.id);
+  ASSERT_TRUE(relay.get_node().submit_order(order));
+  mesh.run_for(10s);
+  std::vector<NodeId> ids;
+  while (ids.size() < 1000) ids.push_back(static_cast<NodeId>(100'000 + ids.size()));
+  const ByteVector later_order = mesh.authority.sign_revocation(ids)->bytes;
+  ASSERT_TRUE(pump.get_node().submit_order(later_order));
+  ASSERT_TRUE(relay.get_node().submit_order(later_order));
+  mesh.run_for(300ms);
+  corrupt_record(relay, order);
+  relay.restart_node();
+  abandon_order(relay, pump);
+  mesh.connect_devices(relay.id, leaf.id);
+  expect_leaf_refused(relay);
+}
+
+TEST_P(AbandonedOrderTest, RestartBeforeTheKeyOfTheOrderKeepsItsIds) {
+  mesh.disconnect_devices(relay.id, leaf.id);
+  const ByteVector order = sign_order(leaf.id);
+  relay.receive_frame(encode_order_broadcast(
+      pump.id, {static_cast<Epoch>(GetParam()), {parse_order(order)->id, 0}, order}));
+  mesh.run_for(100ms);
+  ASSERT_TRUE(relay.get_revocation_log().is_revoked(leaf.id));
+  ASSERT_FALSE(relay.get_status().key_commitment);
+  corrupt_record(relay, order);
+  relay.restart_node();
+  abandon_order(relay, pump);
+  mesh.connect_devices(relay.id, leaf.id);
+  expect_leaf_refused(relay);
+}
+
+TEST_P(AbandonedOrderTest, OrderWhoseSumsAreLostTooIsNeverAbandoned) {
+  const ByteVector order = sign_order(leaf.id);
+  ASSERT_TRUE(pump.get_node().submit_order(order));
+  mesh.run_for(10s);
+  ByteBuffer<8> sum;
+  Writer(sum).write_u64(pump.get_revocation_log().compute_wide_checksum().get_sum(leaf.id));
+  corrupt_record(pump, order);
+  // The first copy is in the wide checksum. The key's record has the second.
+  corrupt_record(pump, sum);
+  pump.restart_node();
+  for (const std::uint32_t id : {100, 101, 102})
+    ASSERT_TRUE(relay.get_node().submit_order(mesh.sign_revocation(NodeId{id})));
+  mesh.connect_devices(pump.id, relay.id);
+  expect_leaf_refused(pump);
+
+  ASSERT_TRUE(relay.get_node().submit_order(order));
+  mesh.run_for(60s);
+  EXPECT_EQ(pump.get_status().key_commitment, relay.get_status().key_commitment);
 }
 
 TEST_P(AbandonedOrderTest, ThiefThatLinksWhileTheNodeWaitsGetsNoKey) {
@@ -293,8 +359,8 @@ TEST_F(StateFloorTest, RevokedPumpGetsNoReadingAfterTheLossOfItsOrderAndOfTheKey
   const ByteVector order = mesh.sign_revocation(pump.id);
   ASSERT_TRUE(relay.get_node().submit_order(order));
   send_reading(relay);
-  corrupt_relay_record(order);
-  corrupt_relay_record(relay.get_status().state.digest);
+  corrupt_record(relay, order);
+  corrupt_record(relay, relay.get_status().state.digest);
   relay.forget_observed_state();
   relay.restart_node();
   mesh.connect_devices(pump.id, relay.id);
