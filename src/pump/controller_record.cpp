@@ -37,6 +37,8 @@ void append_reading_state(const ControllerRecord& record, ControllerRow& row) {
   append_range_set(record.losses.lost, row);
   append_range_set(record.losses.expected, row);
   append_bytes(encode_integer<4>(to_underlying(record.losses.inherited_end)), row);
+  append_range_set(record.losses.orphans, row);
+  append_range_set(record.losses.unconfirmed_orphans, row);
 }
 
 void read_reading_state(Reader& reader, ControllerRecord& record) {
@@ -50,6 +52,8 @@ void read_reading_state(Reader& reader, ControllerRecord& record) {
   record.losses.lost = read_range_set(reader);
   record.losses.expected = read_range_set(reader);
   record.losses.inherited_end = SequenceNumber{reader.read_u32()};
+  record.losses.orphans = read_range_set(reader);
+  record.losses.unconfirmed_orphans = read_range_set(reader);
 }
 
 }  // namespace

@@ -29,6 +29,7 @@ std::size_t LossAccount::record_disk(const DiskState& new_disk) {
   }
   if (make_account_key(previous) != make_account_key(disk)) {
     const SequenceNumber copied_end = std::max(shared_end, disk.copy_begin);
+    update_orphans(previous, copied_end);
     inherit_ranges(accounted, copied_end);
     inherit_ranges(lost, copied_end);
   }
@@ -55,6 +56,7 @@ void LossAccount::inherit_history(const std::vector<MessageRange>& ranges,
 }
 
 std::size_t LossAccount::record_query(const BackfillQuery& query) {
+  if (query.is_orphan) return record_orphan(query.get_range());
   if (query.is_refill) record_stored(query.begin, std::min(query.end, inherited_end));
   if (query.is_first) expected.clear();
   const SequenceNumber lost_end = std::min(query.first.sequence, query.end);
@@ -83,7 +85,8 @@ std::size_t LossAccount::record_revocation() {
 bool LossAccount::recover_message(SequenceNumber sequence) {
   if (!lost.contains_message({make_account_key(disk), sequence})) return false;
   for (const MessageRange& range : std::vector(lost.get_ranges())) {
-    if (is_of_disk(range, disk.id)) lost.remove_message({range.first.stream, sequence});
+    if (is_of_disk(range, disk.id))
+      lost.remove_range({{range.first.stream, sequence}, sequence + 1});
   }
   return true;
 }
@@ -106,6 +109,39 @@ SequenceNumber LossAccount::find_shared_end(const DiskState& previous) const {
   return is_known ? std::clamp(previous.copy_begin, disk.copy_begin,
                                std::max(disk.copy_begin, disk.boot_begin))
                   : disk.copy_begin;
+}
+
+void LossAccount::update_orphans(const DiskState& previous, SequenceNumber copied_end) {
+  for (const MessageRange& range : accounted.get_ranges()) {
+    if (range.first.stream == make_account_key(previous)) orphans.add_range(range);
+  }
+  for (const MessageRange& range : std::vector(orphans.get_ranges())) {
+    // A log that is older than its id may have had any other id before.
+    const bool may_be_same_log = range.first.stream == make_account_key(disk) ||
+                                 (is_younger_than_log(disk.id) && disk.id != previous.id);
+    if (may_be_same_log || is_of_disk(range, disk.id))
+      orphans.remove_range({range.first, may_be_same_log ? disk.boot_begin : copied_end});
+  }
+  unconfirmed_orphans.clear();
+  const std::span<const MessageRange> ranges = orphans.get_ranges();
+  for (const MessageRange& range : ranges.last(std::min(ranges.size(), kMaxOrphanRangeCount)))
+    unconfirmed_orphans.add_range(range);
+}
+
+std::size_t LossAccount::record_orphan(MessageRange orphan) {
+  orphans.add_range(orphan);
+  unconfirmed_orphans.remove_range(orphan);
+  // Another copy of that disk may have supplied the same messages.
+  MessageRangeSet missing;
+  missing.add_range(orphan);
+  const DiskId disk_id{static_cast<std::uint32_t>(orphan.first.stream)};
+  for (const MessageRange& range : accounted.get_ranges()) {
+    if (is_of_disk(range, disk_id) && range.first.stream != make_account_key(disk))
+      missing.remove_range({{orphan.first.stream, range.first.sequence}, range.end});
+  }
+  std::size_t count = 0;
+  for (const MessageRange& range : missing.get_ranges()) count += count_as_lost(range);
+  return count;
 }
 
 void LossAccount::inherit_ranges(MessageRangeSet& set, SequenceNumber end) const {

@@ -37,6 +37,10 @@ struct LossAccount {
   MessageRangeSet lost;
   /// Settled messages for which the pump is responsible, and which `disk` holds.
   MessageRangeSet expected;
+  /// Accounted messages of other disks, which `disk` has never had.
+  MessageRangeSet orphans;
+  /// The last of those, until `disk` has stated them in a query.
+  MessageRangeSet unconfirmed_orphans;
   /// The pump's own messages before this one count as accounted. Version 0.1.0 kept no record of
   /// the messages before a skip.
   SequenceNumber inherited_end{};
@@ -44,6 +48,10 @@ struct LossAccount {
  private:
   /// Returns the sequence number before which `disk` has the same messages as `previous`.
   SequenceNumber find_shared_end(const DiskState& previous) const;
+  /// `disk` has replaced `previous`, and shares the messages before `copied_end` with its copies.
+  void update_orphans(const DiskState& previous, SequenceNumber copied_end);
+  /// Returns the number of messages in `orphan` that are newly counted as lost.
+  std::size_t record_orphan(MessageRange orphan);
   /// Gives `disk` the ranges of its other copies in `set` before `end`.
   void inherit_ranges(MessageRangeSet& set, SequenceNumber end) const;
   MessageRange make_range(SequenceNumber begin, SequenceNumber end) const;

@@ -28,14 +28,16 @@ void MessageRangeSet::truncate_stream(MessageId first) {
                 [](const MessageRange& range) { return range.end <= range.first.sequence; });
 }
 
-void MessageRangeSet::remove_message(MessageId id) {
-  const auto range = std::ranges::find_if(
-      ranges_, [id](const MessageRange& candidate) { return candidate.contains_message(id); });
-  if (range == ranges_.end()) return;
-  const auto [first, end] = *range;
-  ranges_.erase(range);
-  add_range({first, id.sequence});
-  add_range({{id.stream, id.sequence + 1}, end});
+void MessageRangeSet::remove_range(MessageRange removed) {
+  if (removed.end <= removed.first.sequence) return;
+  for (const auto& [first, end] : std::vector(ranges_)) {
+    if (first.stream != removed.first.stream || end <= removed.first.sequence ||
+        first.sequence >= removed.end)
+      continue;
+    std::erase(ranges_, MessageRange{first, end});
+    add_range({first, removed.first.sequence});
+    add_range({{first.stream, removed.end}, end});
+  }
 }
 
 bool MessageRangeSet::contains_message(MessageId id) const { return find_end(id) != id.sequence; }

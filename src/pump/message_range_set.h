@@ -13,7 +13,7 @@ class MessageRangeSet {
   void add_range(MessageRange added);
   /// Removes `first` and the later ids of its stream.
   void truncate_stream(MessageId first);
-  void remove_message(MessageId id);
+  void remove_range(MessageRange removed);
   void clear() { ranges_.clear(); }
 
   const std::vector<MessageRange>& get_ranges() const { return ranges_; }

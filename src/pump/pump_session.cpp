@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace fieldmesh {
+namespace {
+
+/// The least time between two segments that carry nothing but an orphan query.
+constexpr Duration kOrphanQueryInterval = 10s;
+
+}  // namespace
 
 PumpSession::PumpSession(const PumpContext& context, GroupCommit& writes, NodeId controller)
     : context_(context),
@@ -169,9 +175,23 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
   // The ReplyQueue keeps only one control segment for each controller.
   control.is_valve_query = has_session() && valve_.take_query();
   control.backfill_answer = take_backfill_answer();
-  if (control.status || control.is_valve_query || control.backfill_answer) {
+  add_orphan_query(control);
+  if (control.status || control.is_valve_query || control.backfill_answer ||
+      control.backfill_query) {
     replies.push_segment(controller_, context_.seal_control(record_->keys, control));
   }
+}
+
+void PumpSession::add_orphan_query(StreamControl& control) {
+  if (!has_keys()) return;
+  const std::vector<MessageRange>& ranges = record_->losses.unconfirmed_orphans.get_ranges();
+  const Instant now = context_.clock.get_time();
+  if (ranges.empty() ||
+      (!control.status && !control.backfill_answer && now < next_orphan_query_at_))
+    return;
+  next_orphan_query_at_ = now + kOrphanQueryInterval;
+  control.backfill_query = make_orphan_query(ranges.front());
+  control.disk = record_->losses.disk;
 }
 
 std::optional<BackfillAnswer> PumpSession::take_backfill_answer() {
@@ -252,10 +272,12 @@ void PumpSession::handle_stream_control(const StreamControl& control, std::uint1
     if (!control.disk || counter <= request_counter_) return;
     request_counter_ = counter;
     unanswered_backfill_ = {query->first, counter};
-    receiver_.handle_disk(*control.disk, query->first, *record_);
+    receiver_.handle_disk(*control.disk, query->is_orphan ? record_->position : query->first,
+                          *record_);
     receiver_.handle_query(*query, clock, *record_);
     // The position shows the controller whether a refill can send the message in order.
     is_status_due_ |=
+        !query->is_orphan &&
         !receiver_.find_stored_range(query->first, *record_).contains_message(query->first);
     return;
   }

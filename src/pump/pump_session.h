@@ -95,6 +95,8 @@ class PumpSession {
   void handle_control(const UpHeader& header, MessageId id, ByteView payload);
   void handle_stream_control(const StreamControl& control, std::uint16_t counter);
   std::optional<BackfillAnswer> take_backfill_answer();
+  /// Adds the first range that the controller has yet to store in its OrphanLedger.
+  void add_orphan_query(StreamControl& control);
   void handle_ping_reply(const UpHeader& header, ByteView payload);
   void record_report(const DeviceReport& report, std::uint16_t counter);
 
@@ -111,6 +113,7 @@ class PumpSession {
   CommandSender sender_;
   ValveReconciler valve_{context_, writes_, controller_};
   Instant cloned_until_{};
+  Instant next_orphan_query_at_{};
   std::unique_ptr<PingResult> ping_result_;
   /// UpHeader::counter of the latest report.
   std::uint16_t report_counter_ = 0;

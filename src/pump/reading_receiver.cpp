@@ -125,7 +125,7 @@ void ReadingReceiver::handle_query(const BackfillQuery& query, const StreamClock
   const SequenceNumber stored_end = find_stored_range(query.first, record).end;
   losses.record_stream(query.first.sequence, stored_end);
   const std::size_t lost_count = losses.record_query(query);
-  stage_gap(query.first, lost_count);
+  stage_gap(query.is_orphan ? record.position : query.first, lost_count);
   if (query.is_refill && lost_count > 0) writes_.stage_message_loss();
   backfill_ = {};
   if (query.first.stream == record.last_stored.stream)

@@ -307,6 +307,87 @@ TEST_F(HolderTest, DestroyedNewestPageWithoutAHighWaterMarkIsExpectedToLeaveNoGa
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 4U), "lost_count");
 }
 
+TEST_F(HolderTest, GapCountsTheReadingsOfEarlierControllerDisks) {
+  deliver_readings(5);
+  const Disk pump_backup = pump.disk;
+  deliver_readings(20);
+  replace_disk(controller);
+  deliver_readings(3);
+  const Disk controller_backup = controller.disk;
+  deliver_readings(40);
+  replace_disk(controller, controller_backup);
+  run_for(5min);
+  controller.restart_node();
+  for (const auto& [disk, lost_count] :
+       {std::pair{pump.disk, 0U}, {pump_backup, 60U}, {Disk{}, 65U}}) {
+    replace_disk(pump, disk);
+    run_for(5min);
+    controller.restart_node();
+    run_for(5min);
+    EXPECT_EQ(count_lost_messages(pump), lost_count);
+  }
+}
+
+TEST_F(HolderTest, GapOfAnEarlierControllerDiskEndsWhenThatDiskReturns) {
+  deliver_readings(20);
+  const Disk original = controller.disk;
+  replace_disk(controller);
+  deliver_readings(1);
+  const Disk replacement = controller.disk;
+  replace_disk(pump);
+  run_for(5min);
+  ASSERT_EQ(count_lost_messages(pump), 20U);
+  for (int round = 0; round < 2; ++round) {
+    for (const Disk& disk : {original, replacement}) {
+      replace_disk(controller, disk);
+      run_for(5min);
+      EXPECT_EQ(count_lost_messages(pump), 0U);
+    }
+    EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 21));
+    replace_disk(pump);
+  }
+}
+
+TEST_F(HolderTest, FormerPumpCountsTheReadingsOfAnEarlierControllerDisk) {
+  deliver_readings(20);
+  replace_disk(controller);
+  run_for(5min);
+  move_controller(borrower);
+  replace_disk(pump);
+  run_for(5min);
+  EXPECT_EQ(count_lost_messages(pump), 20U);
+  EXPECT_EQ(count_lost_messages(borrower), 0U);
+}
+
+TEST_F(HolderTest, OnlyTheSuccessorCountsARevokedPumpsReadingsOfAnEarlierControllerDisk) {
+  deliver_readings(20);
+  replace_disk(controller);
+  deliver_readings(1);
+  revoke_pump(pump);
+  for (const Pump* destination : {&third_pump, &borrower}) {
+    move_controller(*destination);
+    run_for(5min);
+  }
+  EXPECT_EQ(count_lost_messages(third_pump), 20U);
+  EXPECT_EQ(count_lost_messages(borrower), 0U);
+}
+
+TEST_F(HolderTest, ExchangeOfMoreOrphanRangesThanFitEndsOnALossyPath) {
+  for (std::size_t index = 0; index < kMaxOrphanRangeCount + 3; ++index) {
+    deliver_readings(1);
+    replace_disk(controller);
+  }
+  path.settings.loss_probability = 0.3;
+  run_for(1h);
+  path.settings = {};
+  path.history.clear();
+  run_for(1h);
+  EXPECT_EQ(std::ranges::count_if(path.history, drop_downward), 0);
+  replace_disk(pump);
+  run_for(5min);
+  EXPECT_EQ(count_lost_messages(pump), kMaxOrphanRangeCount);
+}
+
 // A known issue: see journal/lost-readings-without-gap.md.
 TEST_F(HolderTest, LossOfBothDisksIsExpectedToLeaveNoGap) {
   deliver_readings(5);

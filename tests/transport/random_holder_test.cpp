@@ -100,11 +100,28 @@ class HolderCampaign : HolderTestbed {
                      .duplicate_probability = std::array{0.0, 0.3}[draw_index(2)]};
   }
 
+  /// Counts the readings that `node` lacks, and that it or a revoked pump has stored on any disk.
+  std::size_t count_missing_readings(Pump& node) {
+    const MessageNumbers stored = read_sorted_numbers(node);
+    return std::ranges::count_if(controller.accepted, [&](const auto& entry) {
+      const MessageNumber number = entry.second;
+      return !std::ranges::binary_search(stored, number) &&
+             std::ranges::any_of(pumps, [&](Pump* holder) {
+               return (holder == &node || is_revoked(*holder)) &&
+                      (holder->has_stored(number, MessageKind::kApplication) ||
+                       holder->has_stored(number, MessageKind::kUnordered));
+             });
+    });
+  }
+
   void check_pumps() {
-    for (const Pump* node : pumps) {
+    for (Pump* node : pumps) {
       SCOPED_TRACE("pump " + std::to_string(to_underlying(node->identity.get_id())));
       EXPECT_PRED1(is_strictly_increasing, node->read_numbers());
       EXPECT_PRED1(is_strictly_increasing, read_sorted_numbers(*node));
+      if (!is_revoked(*node)) {
+        EXPECT_LE(count_lost_messages(*node), count_missing_readings(*node));
+      }
       if (has_lost_pump_) continue;
       EXPECT_EQ(count_lost_messages(*node), 0U);
       if (has_lost_controller_disk_) continue;

@@ -19,7 +19,8 @@ void BackfillSender::restart_audit(Instant start_time) {
   end_ = outbox_.get_first_queued();
   const bool needs_list = is_refilling() || outbox_.get_ledger().needs_audits();
   phase_ = needs_list ? Phase::kListing : Phase::kScanning;
-  if (end_ == SequenceNumber{}) phase_ = Phase::kComplete;
+  orphan_index_ = 0;
+  if (end_ == SequenceNumber{} && find_next_orphan() == nullptr) phase_ = Phase::kComplete;
   deadline_ = start_time;
   unanswered_count_ = 0;
   expected_id_.reset();
@@ -45,13 +46,50 @@ bool BackfillSender::handle_answer(const BackfillAnswer& answer) {
   } else {
     expected_id_.reset();
   }
-  if (is_head_skipped() && first == outbox_.get_head()) {
+  if (query_.is_orphan) {
+    advance_orphan_index();
+  } else if (is_head_skipped() && first == outbox_.get_head()) {
     if (is_stored) outbox_.settle_skipped_head(answer.state);
   } else if (query_.begin < end_) {
     advance_position(answer);
     deadline_ += std::min(kPauseFactor * (now - sent_at_), kMaxPause);
   }
   return true;
+}
+
+void BackfillSender::store_orphan_range(const StreamControl& control) {
+  // A range that the pump has computed for another disk may contain messages of this one.
+  if (!control.backfill_query || !control.disk ||
+      control.disk->boot_id != outbox_.get_disk_state().boot_id)
+    return;
+  OrphanLedger& orphans = outbox_.get_orphans();
+  const MessageRange range = control.backfill_query->get_range();
+  const bool evicts_entry =
+      orphans.get_entries().size() == kMaxOrphanRangeCount &&
+      std::ranges::count(orphans.get_entries(), range, &OrphanLedger::Entry::range) == 0;
+  const auto index = orphans.save_entry({range, context_.pump_id});
+  if (!index) return;  // The pump repeats it.
+  orphan_index_ = evicts_entry ? 0 : std::min(orphan_index_, *index);
+  if (!is_complete()) return;
+  phase_ = Phase::kScanning;
+  position_ = end_;
+}
+
+const OrphanLedger::Entry* BackfillSender::find_next_orphan() const {
+  for (const OrphanLedger::Entry& entry :
+       outbox_.get_orphans().get_entries().subspan(orphan_index_)) {
+    if (outbox_.is_responsible(context_.pump_id, entry.pump_id)) return &entry;
+  }
+  return nullptr;
+}
+
+void BackfillSender::advance_orphan_index() {
+  const OrphanLedger::Entry* entry = find_next_orphan();
+  if (entry == nullptr || entry->range != query_.get_range()) return;
+  OrphanLedger& orphans = outbox_.get_orphans();
+  orphan_index_ = entry - orphans.get_entries().data() + 1;
+  // After a failed write, a later pump also counts the range of a revoked one.
+  std::ignore = orphans.save_entry({entry->range, context_.pump_id});
 }
 
 void BackfillSender::advance_position(const BackfillAnswer& answer) {
@@ -69,12 +107,16 @@ void BackfillSender::advance_position(const BackfillAnswer& answer) {
 
 Instant BackfillSender::get_deadline() const {
   if (is_head_skipped()) return unanswered_count_ > 0 ? deadline_ : Instant{};
-  const bool is_due = phase_ == Phase::kListing || (phase_ == Phase::kScanning && !is_refilling());
+  const bool is_due =
+      phase_ == Phase::kListing ||
+      (phase_ == Phase::kScanning && (!is_refilling() || find_next_orphan() != nullptr));
   return is_due ? deadline_ : kNever;
 }
 
 std::optional<BackfillQuery> BackfillSender::find_next_query() {
   if (is_head_skipped()) return outbox_.make_skipped_head_query();
+  if (const OrphanLedger::Entry* orphan = find_next_orphan())
+    return make_orphan_query(orphan->range, orphan->pump_id == context_.pump_id);
   auto query = outbox_.find_backfill_query(context_.pump_id, position_, end_);
   if (query) {
     query->is_first = is_first_query_;

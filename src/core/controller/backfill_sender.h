@@ -20,6 +20,9 @@ class BackfillSender {
   void restart_audit(Instant start_time = {});
   /// Returns true if `answer` was the expected one.
   bool handle_answer(const BackfillAnswer& answer);
+  /// Saves the pump's query in `control`, if it has one, and schedules the same query to confirm
+  /// it.
+  void store_orphan_range(const StreamControl& control);
 
   bool is_complete() const { return phase_ == Phase::kComplete; }
   /// The pump's tag when the audit started. A later boot may have had another disk.
@@ -37,9 +40,12 @@ class BackfillSender {
   /// A refill sends the same messages in order, so scanning waits for it.
   bool is_refilling() const { return is_current_pump() && outbox_.is_refilling(); }
   bool is_head_skipped() const { return is_current_pump() && outbox_.is_head_skipped(); }
+  /// Returns the pump's next range in the OrphanLedger, or nullptr.
+  const OrphanLedger::Entry* find_next_orphan() const;
   /// Advances the phase if it has no further query.
   std::optional<BackfillQuery> find_next_query();
   void advance_position(const BackfillAnswer& answer);
+  void advance_orphan_index();
 
   const TransportContext& context_;
   ControllerSession& session_;
@@ -50,6 +56,8 @@ class BackfillSender {
   /// The phase covers the messages before `end_`, and has finished those before `position_`.
   SequenceNumber position_{};
   SequenceNumber end_{};
+  /// The audit has finished the entries of the OrphanLedger before this one.
+  std::size_t orphan_index_ = 0;
   /// The subject of the last segment, and the UpHeader::counter of its first transmission.
   BackfillQuery query_;
   std::uint32_t first_counter_ = 0;

@@ -67,8 +67,7 @@ void ControllerTransport::handle_state_change() {
   apply_assignment();
   apply_revocations();
   former_pumps_.handle_state_change();
-  if (outbox_.get_ledger().has_holder(
-          [this](NodeId id) { return context_.revocations.is_revoked(id); }))
+  if (outbox_.has_holder([this](NodeId id) { return context_.revocations.is_revoked(id); }))
     backfill_.restart_audit();
 }
 
@@ -303,6 +302,7 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
     backfill_.handle_answer(*control->backfill_answer);
     if (outbox_.has_unsettled_message()) return session_.close_session();
   }
+  backfill_.store_orphan_range(*control);
   if (!control->status) return;
   if (control->clock && outbox_.is_head_of_this_boot() &&
       control->status->position.stream == outbox_.get_head().stream) {

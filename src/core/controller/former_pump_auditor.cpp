@@ -36,8 +36,10 @@ void FormerPumpAuditor::handle_segment(NodeId origin, ByteView segment) {
     return;
   const auto payload = open_down_segment(context_.crypto, session_.get_keys(), {}, segment);
   const auto control = payload ? parse_stream_control(*payload) : std::nullopt;
-  if (control && control->backfill_answer && backfill_.handle_answer(*control->backfill_answer))
+  if (!control) return;
+  if (control->backfill_answer && backfill_.handle_answer(*control->backfill_answer))
     restart_timeout(backfill_.get_deadline());
+  backfill_.store_orphan_range(*control);
 }
 
 void FormerPumpAuditor::handle_state_change() {
@@ -82,7 +84,7 @@ bool FormerPumpAuditor::is_former_pump(NodeId pump_id) const {
 }
 
 bool FormerPumpAuditor::is_holder(NodeId pump_id) const {
-  return outbox_.get_ledger().has_holder([pump_id](NodeId id) { return id == pump_id; });
+  return outbox_.has_holder([pump_id](NodeId id) { return id == pump_id; });
 }
 
 void FormerPumpAuditor::send_empty_audit() {

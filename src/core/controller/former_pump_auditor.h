@@ -48,7 +48,7 @@ class FormerPumpAuditor {
   bool is_holder(NodeId pump_id) const;
   /// Calls `visitor` with each holder, and with the pump that has asked for an audit.
   void visit_pumps(auto visitor) const {
-    outbox_.get_ledger().visit_holders(visitor);
+    outbox_.visit_holders(visitor);
     if (requester_id_ != kNoNode) visitor(requester_id_);
   }
   /// Tells a pump that is not a holder which disk the controller runs on.

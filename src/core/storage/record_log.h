@@ -81,7 +81,8 @@ enum class RecordType : std::uint8_t {
   kIdSums = 13,
   kHolderLedger = 14,
   kStreamHistory = 15,
-  kLast = kStreamHistory,
+  kOrphanLedger = 16,
+  kLast = kOrphanLedger,
 };
 
 struct Record {

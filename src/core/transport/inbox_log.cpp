@@ -186,7 +186,9 @@ RequestTag get_request_tag(const InboxMessage& message) {
 }
 
 RecordType get_record_type(LedgerKind kind) {
-  return kind == LedgerKind::kHolders ? RecordType::kHolderLedger : RecordType::kStreamHistory;
+  constexpr std::array kTypes{RecordType::kHolderLedger, RecordType::kStreamHistory,
+                              RecordType::kOrphanLedger};
+  return kTypes[to_underlying(kind)];
 }
 
 bool is_earlier(const std::optional<InboxMessage>& left, const std::optional<InboxMessage>& right) {
@@ -412,7 +414,8 @@ void InboxLog::evict_oldest_pages() {
     if (checkpoint_.boot_count > 0) save_boot_count();
     if (!revoked_pump_ids_.empty()) save_revoked_pumps();
     if (!request_tags_.empty()) save_request_tags();
-    if (repeat_ledger_record(LedgerKind::kHolders) && repeat_ledger_record(LedgerKind::kStreams)) {
+    if (repeat_ledger_record(LedgerKind::kHolders) && repeat_ledger_record(LedgerKind::kStreams) &&
+        repeat_ledger_record(LedgerKind::kOrphans)) {
       control_log_.release_pages_before(
           std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
     }

@@ -70,9 +70,9 @@ inline void move_last_mark(InboxMarks& marks, MessageId position) {
 
 /// Opaque to the store; empty on a new disk.
 using ValveRecord = ByteBuffer<24>;
-/// Opaque to the store. See HolderLedger and StreamHistory.
+/// Opaque to the store. See HolderLedger, StreamHistory and OrphanLedger.
 using LedgerRecord = ByteBuffer<250>;
-enum class LedgerKind : std::uint8_t { kHolders, kStreams };
+enum class LedgerKind : std::uint8_t { kHolders, kStreams, kOrphans };
 
 /// Unless stated otherwise, a write is atomic and is durable when it returns. A write that returns
 /// false or an error leaves the state that the other methods report unchanged.

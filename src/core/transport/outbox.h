@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/transport/holder_ledger.h"
+#include "core/transport/orphan_ledger.h"
 #include "core/transport/session_handshake.h"
 #include "core/transport/stream_control.h"
 #include "core/transport/stream_history.h"
@@ -63,8 +64,20 @@ class Outbox {
 
   NodeId get_pump_id() const { return context_.pump_id; }
   HolderLedger& get_ledger() { return ledger_; }
-  /// Returns the first range in [begin, end) for which `pump_id` is responsible. The current pump
-  /// is also responsible for the messages of revoked and unknown ones.
+  OrphanLedger& get_orphans() { return orphans_; }
+  /// Calls `visitor` with the pump of each range in either ledger.
+  void visit_holders(auto visitor) const {
+    ledger_.visit_holders(visitor);
+    for (const OrphanLedger::Entry& entry : orphans_.get_entries()) visitor(entry.pump_id);
+  }
+  /// True if `is_match` returns true for any pump of visit_holders().
+  bool has_holder(auto is_match) const {
+    return ledger_.has_holder(is_match) ||
+           std::ranges::any_of(orphans_.get_entries(), is_match, &OrphanLedger::Entry::pump_id);
+  }
+  /// The current pump is also responsible for the messages of a revoked or unknown `holder`.
+  bool is_responsible(NodeId pump_id, NodeId holder) const;
+  /// Returns the first range in [begin, end) for which `pump_id` is responsible.
   std::optional<BackfillQuery> find_backfill_query(NodeId pump_id, SequenceNumber begin,
                                                    SequenceNumber end) const;
   /// Returns a sequence number in (first, limit] before which the log continues `first`'s stream.
@@ -101,7 +114,6 @@ class Outbox {
   bool is_head_ordered() const;
   /// Returns the latest known send time of the head or an earlier message. May read every record.
   PumpTime find_earliest_send_time() const;
-  bool is_responsible(NodeId pump_id, NodeId holder) const;
   /// Returns the first message at or after `sequence` that has not failed, or the next id.
   MessageId find_held_message(SequenceNumber sequence) const;
   bool is_sendable(const OutboxMessage& message) const;
@@ -122,6 +134,7 @@ class Outbox {
   SequenceNumber end_at_boot_;
   HolderLedger ledger_;
   StreamHistory streams_{store_};
+  OrphanLedger orphans_{store_};
   /// That of the last message that this boot has settled.
   StreamId settled_stream_{};
   MessageId head_;

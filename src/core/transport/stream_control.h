@@ -60,6 +60,7 @@ struct MessageRange {
   bool contains_message(MessageId id) const {
     return id.stream == first.stream && id.sequence >= first.sequence && id.sequence < end;
   }
+  bool operator==(const MessageRange&) const = default;
 };
 
 ByteBuffer<16> encode_message_range(MessageRange range);
@@ -125,7 +126,24 @@ struct BackfillQuery {
   bool is_first = false;
   /// If the pump lacks `first`, the controller will send it and its successors.
   bool offers_messages = true;
+  /// The messages are from another disk of the controller, which the pump names in place of the
+  /// stream of `first`. A pump sends such a query too, for the controller to store.
+  bool is_orphan = false;
+
+  MessageRange get_range() const { return {{first.stream, begin}, end}; }
 };
+
+/// A controller stores this many, for all pumps together.
+inline constexpr std::size_t kMaxOrphanRangeCount = 8;
+
+constexpr BackfillQuery make_orphan_query(MessageRange range, bool is_refill = false) {
+  return {.begin = range.first.sequence,
+          .first = {range.first.stream, range.end},
+          .end = range.end,
+          .is_refill = is_refill,
+          .offers_messages = false,
+          .is_orphan = true};
+}
 
 struct BackfillAnswer {
   /// What the pump holds from the queried or backfilled message on.
@@ -157,7 +175,8 @@ struct StreamControl {
   std::optional<DeviceReport> report;
   /// From a pump: asks for a PingReply.
   bool is_ping = false;
-  /// With a controller's request or query, and with a `report` that the pump has asked for.
+  /// With a controller's request or query, and with a `report` that the pump has asked for. With a
+  /// pump's query: the disk that the query is meant for.
   std::optional<DiskState> disk;
   /// `clock` then belongs to its message `first`.
   std::optional<BackfillQuery> backfill_query;

@@ -1,0 +1,21 @@
+# The readings of a controller's earlier disk were lost without a gap
+
+**Found by** a review of the [known issue](lost-readings-without-gap.md), which claimed that no fix exists, and by random histories
+in an independent test of the core. A controller got an empty or restored disk. Any time later its pump lost its own or was replaced, and
+no gap counted the readings of the first disk.
+
+**Cause.** Only the pump knew of them, although it had every chance to tell the new disk.
+
+**Fix.** The pump sends those ranges to the new disk until a query confirms each, and every audit names them again.
+In 1,437 random histories with a lost controller disk, those with missing readings and no gap fell from 1,164 to 453. That count
+includes readings that were still queued on the lost disk.
+
+**Wrong guess.** Nine of those histories counted more than was missing on all pumps together. A gap is about one pump, though. No pump
+counted more than it lacked itself, which `RandomHolderTest` now checks.
+
+**Cost.** A round trip for each range in each audit, flash record 16, about 200 bytes of RAM, and two more sets in a controller's row.
+A controller keeps 8 ranges, and numbers that several lost copies of one disk have reused count once, so such a gap can be too small.
+
+**Test.** `tests/transport/holder_test.cpp`: `GapCountsTheReadingsOfEarlierControllerDisks`, `GapOfAnEarlierControllerDiskEndsWhenThatDiskReturns`,
+`FormerPumpCountsTheReadingsOfAnEarlierControllerDisk`, `OnlyTheSuccessorCountsARevokedPumpsReadingsOfAnEarlierControllerDisk`,
+`ExchangeOfMoreOrphanRangesThanFitEndsOnALossyPath`.
