@@ -13,8 +13,10 @@ controller disk, and counts each missing one once.
 **Cost.** Up to three more sets of ranges in a controller's row. Without moves, a gap appears up to a minute
 after the session opens.
 
-**Still open.** If the pump and the controller lose their disks before the first audit, no node knows the count, so no
-fix exists. `LossOfBothDisksIsExpectedToLeaveNoGap` expects the failure.
+**Still open.** If the pump and the controller each lose their disk or are revoked, with no [session in between](earlier-disk-without-gap.md),
+every unrevoked node has the state that it would have if those readings had never been sent. So no count is possible.
+An independent test of the core showed the case of a revocation. `LossOfBothDisksIsExpectedToLeaveNoGap` and
+`RestoreAfterAControllersRevocationIsExpectedToLeaveNoGap` expect the failure.
 
 **Test.** `tests/transport/holder_test.cpp`: `GapCountsOnlyOwnReadingsIfTheLogBeginsInsideALoan`,
 `RefillThatALostControllerDiskInterruptsLeavesAGap`, `GapOfAReplacementDiskIsCountedFromItsFirstMessage`,

@@ -30,6 +30,8 @@ class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTr
   /// A host whose flash can be copied calls it before run_timers(). `id` must stay the same across
   /// restarts and change with each restore, so that the pump repeats no open that may have run.
   void set_disk_copy_id(std::uint32_t id) { get_transport().set_disk_copy_id(id); }
+  /// Until set_disk_copy_id(), that of the flash's previous boot.
+  std::uint32_t get_disk_copy_id() const { return get_transport().get_disk_copy_id(); }
   /// A host with storage beside the flash saves it after each change.
   HighWaterMark get_high_water_mark() const {
     return get_transport().get_store().get_high_water_mark();

@@ -19,8 +19,13 @@ class ControllerRole final : public NodeRole {
               mark_file_.get_mark()),
         archive_(context.directory.get_inbox_archive_path(), node_) {
     node_.set_solar(is_solar);
-    node_.set_disk_copy_id(
-        directory_.read_copy_id(node_.get_status().last_inbox_cursor, node_.has_lost_tail()));
+    const InboxCursor inbox_end = node_.get_status().last_inbox_cursor;
+    // An image with another copy id has replaced the one of the previous boot, perhaps in place.
+    const bool is_replaced =
+        node_.has_lost_tail() ||
+        node_.get_disk_copy_id() != directory_.read_copy_id(inbox_end, /*is_flash_replaced=*/false);
+    if (is_replaced)
+      node_.set_disk_copy_id(directory_.read_copy_id(inbox_end, /*is_flash_replaced=*/true));
   }
 
   Node& get_node() override { return node_; }

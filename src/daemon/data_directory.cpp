@@ -228,13 +228,13 @@ void DataDirectory::record_opening(InboxCursor inbox_end) {
   }));
 }
 
-std::uint32_t DataDirectory::read_copy_id(InboxCursor inbox_end, bool has_lost_tail) {
+std::uint32_t DataDirectory::read_copy_id(InboxCursor inbox_end, bool is_flash_replaced) {
   std::uint64_t opening_cursor = 0;
   std::int64_t recorded_time_ns = 0;
   std::istringstream(read_file(get_opening_path()).value_or("")) >> opening_cursor >>
       recorded_time_ns >> copy_seed_;
   const std::optional<std::int64_t> anchor_time_ns = read_change_time_ns(get_anchor_path());
-  if (has_lost_tail || opening_cursor > to_underlying(inbox_end) ||
+  if (is_flash_replaced || opening_cursor > to_underlying(inbox_end) ||
       anchor_time_ns != recorded_time_ns) {
     copy_seed_ = mix_bits(copy_seed_ + anchor_time_ns.value_or(0));
     record_opening(inbox_end);

@@ -53,8 +53,8 @@ class DataDirectory {
 
   /// Returns a value that restarts keep, and that changes if the directory is copied or overwritten
   /// or the flash image is replaced. So does a flash whose `inbox_end` is before the last opening,
-  /// or that `has_lost_tail`. Requires a controller's directory with a flash image.
-  std::uint32_t read_copy_id(InboxCursor inbox_end, bool has_lost_tail);
+  /// and `is_flash_replaced`. Requires a controller's directory with a flash image.
+  std::uint32_t read_copy_id(InboxCursor inbox_end, bool is_flash_replaced);
   /// A controller's valve has opened, and its flash holds the messages up to `inbox_end`.
   void record_opening(InboxCursor inbox_end);
 

@@ -268,7 +268,7 @@ void PumpSession::handle_control(const UpHeader& header, MessageId id, ByteView 
 
 void PumpSession::handle_stream_control(const StreamControl& control, std::uint16_t counter) {
   const StreamClock clock = control.clock.value_or(StreamClock{});
-  if (const auto& query = control.backfill_query) {
+  if (const auto& query = control.backfill_query; query && !control.request) {
     if (!control.disk || counter <= request_counter_) return;
     request_counter_ = counter;
     unanswered_backfill_ = {query->first, counter};
@@ -288,6 +288,8 @@ void PumpSession::handle_stream_control(const StreamControl& control, std::uint1
   }
   request_counter_ = std::max(request_counter_, counter);
   if (control.disk) receiver_.handle_disk(*control.disk, control.request->first, *record_);
+  if (control.disk && control.backfill_query && counter == request_counter_)
+    receiver_.handle_query(*control.backfill_query, clock, *record_);
   closed_stream_ = receiver_.handle_request(*control.request, clock, *record_);
   // Many controllers send requests at once, so a poor origin waits for the next report.
   if (record_->position.stream == control.request->first.stream)

@@ -135,3 +135,21 @@ def test_corrupt_high_water_mark_is_ignored(local_mesh):
         mark_file.write(b"\x09")
     local_mesh.start_nodes(RELAY)
     assert local_mesh.connect_client(RELAY).call_method("inbox", after=3) == {"cursor": 3}
+
+
+def test_gap_ends_when_the_original_flash_is_copied_back_in_place(local_mesh):
+    path = local_mesh.get_data_directory(RELAY) / "flash.bin"
+    queue_readings(local_mesh, PAYLOADS[:1])
+    early_image = path.read_bytes()
+    local_mesh.connect_client(RELAY).send_message(PAYLOADS[1])
+    original_image = path.read_bytes()
+    damage_flash(local_mesh, PAYLOADS[1])
+    deliver_last_reading(local_mesh)
+    assert wait_until(lambda: count_lost_readings(local_mesh)) == 1
+    for image in (early_image, original_image):
+        local_mesh.stop_node(RELAY)
+        path.write_bytes(image)
+        local_mesh.start_nodes(RELAY)
+        controller = local_mesh.connect_client(RELAY)
+        assert controller.await_message(controller.send_message(b"later")) == "acknowledged"
+    assert count_lost_readings(local_mesh) == 0

@@ -444,6 +444,32 @@ TEST_F(HolderTest, RefillThatARevocationInterruptsLeavesAGap) {
   }
 }
 
+TEST_F(HolderTest, RevocationAfterTheFirstRefilledReadingLeavesAGapOnALossyPath) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    HolderTestbed testbed(seed);
+    testbed.deliver_readings(100);
+    testbed.path.settings.loss_probability = 0.3;
+    testbed.replace_disk(testbed.pump);
+    while (testbed.pump.read_numbers().empty()) testbed.run_for(10ms);
+    testbed.revoke_node(kControllerId);
+    testbed.run_for(1min);
+    EXPECT_EQ(read_sorted_numbers(testbed.pump).size() + count_lost_messages(testbed.pump), 100U)
+        << seed;
+  }
+}
+
+// A known issue: see journal/lost-readings-without-gap.md.
+TEST_F(HolderTest, RestoreAfterAControllersRevocationIsExpectedToLeaveNoGap) {
+  const Disk backup = pump.disk;
+  deliver_readings(5);
+  const SignedOrder order = environment.authority.sign_revocation({&kControllerId, 1}).value();
+  replace_disk(pump, backup);
+  pump.apply_order(order);
+  run_for(10min);
+  const std::size_t lost_count = count_lost_messages(pump);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 5U), "lost_count");
+}
+
 TEST_F(HolderTest, GapCountsTheSequenceNumbersThatARestoredControllerReuses) {
   deliver_readings(5);
   const Disk controller_backup = controller.disk;

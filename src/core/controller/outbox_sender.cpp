@@ -188,6 +188,8 @@ void OutboxSender::send_request(SegmentPriority priority) {
   request_accepts_receipt_ = outbox_.get_backlog_count() == 0;
   StreamControl control = receiver_.take_status();
   control.request = outbox_.make_request(pump_position_);
+  // The audit may not reach the pump before a lost disk or a revocation ends the refill.
+  control.backfill_query = outbox_.find_refill_query();
   control.disk = outbox_.get_disk_state();
   is_disk_report_due_ = false;
   control.accepts_receipt = request_accepts_receipt_;

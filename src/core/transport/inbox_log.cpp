@@ -227,13 +227,12 @@ InboxLog::InboxLog(Flash& flash)
   evict_oldest_pages();
 }
 
-bool InboxLog::skip_to_cursor(InboxCursor last_cursor) {
-  if (last_cursor <= checkpoint_.last_cursor) return false;
+void InboxLog::skip_to_cursor(InboxCursor last_cursor) {
+  if (last_cursor <= checkpoint_.last_cursor) return;
   checkpoint_.last_cursor = last_cursor;
   // After a failure, the next boot skips them again.
   std::ignore =
       save_checkpoint(checkpoint_.marks, checkpoint_.valve_record, checkpoint_.pump_history);
-  return true;
 }
 
 bool InboxLog::save_checkpoint(const InboxMarks& marks, const ValveRecord& valve_record,

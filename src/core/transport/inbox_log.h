@@ -28,9 +28,8 @@ class InboxLog {
  public:
   explicit InboxLog(Flash& flash);
 
-  /// Makes the cursors up to `last_cursor` those of corrupt messages. Returns false, and changes
-  /// nothing, unless it is after the inbox's last one.
-  bool skip_to_cursor(InboxCursor last_cursor);
+  /// Makes the cursors up to `last_cursor` those of corrupt messages, if they are unused.
+  void skip_to_cursor(InboxCursor last_cursor);
 
   /// Includes the effect of the messages that were appended after it was saved.
   const InboxCheckpoint& get_checkpoint() const { return checkpoint_; }

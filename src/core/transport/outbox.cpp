@@ -94,6 +94,15 @@ StreamRequest Outbox::make_request(MessageId pump_position) const {
   return request;
 }
 
+std::optional<BackfillQuery> Outbox::find_refill_query() const {
+  if (!is_refilling()) return std::nullopt;
+  auto query = find_backfill_query(get_pump_id(), {}, get_first_queued());
+  while (query && query->end <= head_.sequence)
+    query = find_backfill_query(get_pump_id(), query->end, get_first_queued());
+  if (query) query->offers_messages = false;
+  return query;
+}
+
 StreamClock Outbox::get_message_clock(MessageId id) const {
   const Instant now = context_.clock.get_time();
   const bool is_next = id.sequence == store_.get_outbox_range().end;

@@ -39,6 +39,8 @@ class Outbox {
 
   /// Returns the request that moves a pump at `pump_position` to the head.
   StreamRequest make_request(MessageId pump_position) const;
+  /// Returns the query for the range that contains the head, if is_refilling().
+  std::optional<BackfillQuery> find_refill_query() const;
   DiskState get_disk_state() const {
     return {ledger_.get_disk_id(), boot_id_, end_at_boot_, streams_.get_copy_id(),
             streams_.get_copy_begin()};

@@ -108,11 +108,10 @@ OutboxLog::OutboxLog(Flash& flash)
   evict_settled_pages();
 }
 
-bool OutboxLog::skip_to_sequence(SequenceNumber end) {
-  if (end <= range_.end || end - range_.oldest > kMaxMessageCount) return false;
+void OutboxLog::skip_to_sequence(SequenceNumber end) {
+  if (end <= range_.end || end - range_.oldest > kMaxMessageCount) return;
   range_.end = end;
   update_summary();
-  return true;
 }
 
 std::uint8_t OutboxLog::get_queued_percent() const {

@@ -18,9 +18,9 @@ class OutboxLog {
 
   explicit OutboxLog(Flash& flash);
 
-  /// Makes the numbers before `end` those of corrupt messages. Returns false, and changes nothing,
-  /// unless `end` is after the log's end by no more than the log can have held.
-  bool skip_to_sequence(SequenceNumber end);
+  /// Makes the numbers before `end` those of corrupt messages, if `end` is after the log's end
+  /// by no more than the log can have held.
+  void skip_to_sequence(SequenceNumber end);
 
   OutboxRange get_range() const { return range_; }
   std::uint8_t get_queued_percent() const;

@@ -178,7 +178,8 @@ struct StreamControl {
   /// With a controller's request or query, and with a `report` that the pump has asked for. With a
   /// pump's query: the disk that the query is meant for.
   std::optional<DiskState> disk;
-  /// `clock` then belongs to its message `first`.
+  /// `clock` then belongs to its message `first`. With a `request`, it only states the range of a
+  /// refill, and gets no answer.
   std::optional<BackfillQuery> backfill_query;
   std::optional<BackfillAnswer> backfill_answer;
 };
