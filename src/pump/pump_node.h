@@ -16,7 +16,9 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
             [&](const TransportContext& context, Flash& /*flash*/) {
               return PumpTransport(context, store, wall_clock);
             },
-            find_highest_state(store)) {}
+            find_highest_state(store)) {
+    get_quarantine().set_summary_exchange(get_summary_exchange());
+  }
 
   /// Reports that the store is a backup or another copy. Call it before any other method.
   void handle_restore() { get_transport().handle_restore(); }

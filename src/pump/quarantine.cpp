@@ -4,6 +4,7 @@
 
 #include "core/transport/segment.h"
 #include "pump/pump_limits.h"
+#include "pump/summary_exchange.h"
 
 namespace fieldmesh {
 namespace {
@@ -27,12 +28,23 @@ void Quarantine::start_quarantine(bool is_restored, FarmRecords records) {
 }
 
 bool Quarantine::needs_witness(NodeId id) const {
-  return is_active_ || (is_asking_controllers() && !records_.revoked_ids.contains(id));
+  // A controller that is moved away makes one handshake per boot of the pump, for its audit.
+  return is_active_ || (is_blocking_listed_ids() && !records_.revoked_ids.contains(id) &&
+                        (is_asking_controllers() || moved_ids_.contains(id)));
 }
 
 bool Quarantine::is_asking_controllers() const {
-  return !listed_ids_.empty() && is_outdated_ &&
-         context_.clock.get_time() >= started_at_ + kNeighborTimeout;
+  return is_blocking_listed_ids() && context_.clock.get_time() >= started_at_ + kNeighborTimeout;
+}
+
+/// The digest may be a replay, but the acknowledgement is not. A pump with the missing order would
+/// not have sent it, because it shares no key with this one.
+bool Quarantine::has_pump_witness() const {
+  return summaries_ != nullptr &&
+         std::ranges::any_of(summaries_->list_reports(), [this](const PumpReport* report) {
+           return report->pump_id != context_.identity.get_id() && report->heard_at &&
+                  report->digest == digest_ && !records_.revoked_ids.contains(report->pump_id);
+         });
 }
 
 void Quarantine::add_witness(NodeId id) {
@@ -49,7 +61,8 @@ void Quarantine::run_timers() {
   poll_at_ = now + kReachabilityPollInterval;
   refresh_state();
   if (!is_active_) {
-    if (!is_outdated_ || !context_.network.poll_replicas(listed_ids_).empty()) end_quarantine();
+    if (!is_outdated_ || !context_.network.poll_replicas(listed_ids_).empty() || has_pump_witness())
+      end_quarantine();
     if (is_asking_controllers() && now >= solicit_at_) solicit_next_controller(now);
     return;
   }
@@ -65,6 +78,13 @@ void Quarantine::refresh_state() {
   is_outdated_ = lacks_known_revocation();
   witness_ids_.clear();
   awaited_ids_ = list_controllers_(/*includes_moved=*/false);
+  moved_ids_.clear();
+  // One witness is enough here, whereas a restored pump would have to wait for each of them.
+  if (!is_active_) {
+    for (const NodeId id : list_controllers_(/*includes_moved=*/true)) {
+      if (awaited_ids_.insert(id).second) moved_ids_.insert(id);
+    }
+  }
   for (const auto& [id, pump_id] : records_.provisioned_pumps) {
     if (revocations.resolve_pump(id, pump_id) == context_.identity.get_id())
       awaited_ids_.insert(id);
@@ -99,9 +119,12 @@ void Quarantine::solicit_next_controller(Instant now) {
     solicited_id_ = kNoNode;
     solicit_at_ = now + compute_backoff(kSolicitationInterval, solicitation_round_count_++,
                                         kMaxSolicitationPause);
-  } else if (context_.network.send_segment(*next,
-                                           Bytes<1>{to_underlying(SegmentType::kSolicitation)},
-                                           SegmentPriority::kExpedited)) {
+    return;
+  }
+  const SegmentType type =
+      moved_ids_.contains(*next) ? SegmentType::kAuditRequest : SegmentType::kSolicitation;
+  if (context_.network.send_segment(*next, Bytes<1>{to_underlying(type)},
+                                    SegmentPriority::kExpedited)) {
     solicited_id_ = *next;
     solicit_at_ = now + kSolicitationInterval / 2;
   }

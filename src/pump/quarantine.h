@@ -13,6 +13,8 @@
 
 namespace fieldmesh {
 
+class SummaryExchange;
+
 /// The farm's site list, which may outlive the pump's stores.
 struct FarmRecords {
   std::set<NodeId> revoked_ids;
@@ -34,6 +36,8 @@ class Quarantine {
   Quarantine(const TransportContext& context, ControllerLister list_controllers)
       : context_(context), list_controllers_(std::move(list_controllers)) {}
 
+  /// Lets the other pumps of `summaries` unblock the listed devices.
+  void set_summary_exchange(const SummaryExchange& summaries) { summaries_ = &summaries; }
   /// The host calls it before the node's first call. `is_restored` is true for a copied store.
   void start_quarantine(bool is_restored, FarmRecords records = {});
   /// On the operator's word.
@@ -61,12 +65,15 @@ class Quarantine {
   /// Starts the count again if the revocation state has changed.
   void refresh_state();
   bool lacks_known_revocation() const;
+  bool is_blocking_listed_ids() const { return !listed_ids_.empty() && is_outdated_; }
   bool is_asking_controllers() const;
+  bool has_pump_witness() const;
   void evaluate_witnesses();
   void solicit_next_controller(Instant now);
 
   const TransportContext& context_;
   ControllerLister list_controllers_;
+  const SummaryExchange* summaries_ = nullptr;
   FarmRecords records_;
   std::vector<NodeId> listed_ids_;  // records_.revoked_ids, as Network::poll_replicas() takes them.
   bool is_active_ = false;
@@ -80,6 +87,7 @@ class Quarantine {
   std::set<NodeId> witness_ids_;
   /// The pump's unrevoked controllers that are not witnesses yet.
   std::set<NodeId> awaited_ids_;
+  std::set<NodeId> moved_ids_;  // Those that belong to another pump now.
   NodeId solicited_id_{};
   unsigned solicitation_round_count_ = 0;
   Instant solicit_at_{};

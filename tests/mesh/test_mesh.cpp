@@ -12,7 +12,7 @@ TestDevice::TestDevice(TestMesh& test_mesh, NodeId node_id)
     : mesh(test_mesh),
       id(node_id),
       identity(
-          id == kMeshPumpId
+          id == kMeshPumpId || id == kSecondMeshPumpId
               ? mesh.authority.issue_identity(mesh.entropy, id, Role::kPump, kNoNode)
               : mesh.authority.issue_identity(mesh.entropy, id, Role::kController, kMeshPumpId)) {
   reset_platform();

@@ -14,8 +14,9 @@
 
 namespace fieldmesh::test {
 
-/// Every other device is a controller of this pump.
+/// Every device but these two is a controller of the first.
 inline constexpr NodeId kMeshPumpId{1};
+inline constexpr NodeId kSecondMeshPumpId{900'000};
 inline constexpr std::int8_t kTestSnrDb = 20;
 
 class TestMesh;

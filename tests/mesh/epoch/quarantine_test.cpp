@@ -15,6 +15,10 @@ class QuarantineTest : public testing::Test {
     pump.restart_node();
     pump.get_pump().get_quarantine().start_quarantine(true, std::move(records));
   }
+  void restart_pump_with_listed_ids(std::set<NodeId> ids) {
+    pump.restart_node();
+    pump.get_pump().get_quarantine().start_quarantine(false, {.revoked_ids = std::move(ids)});
+  }
   void exchange_payloads_with_relay() {
     ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("reading")));
     ASSERT_TRUE(pump.get_node().send_message(relay.id, to_bytes("command")));
@@ -73,6 +77,46 @@ TEST_F(QuarantineTest, ListedRelayIsServedAlthoughTheControllerBehindItKeepsItsS
   pump.get_pump().get_quarantine().start_quarantine(false, {.revoked_ids = {relay.id}});
   ASSERT_TRUE(pump.get_node().send_message(relay.id, to_bytes("command")));
   mesh.run_for(Quarantine::kNeighborTimeout + 20s);
+  EXPECT_TRUE(relay.get_node().read_inbox({}));
+}
+
+TEST_F(QuarantineTest, ListedRelayIsServedWhileTheControllerBehindItIsLent) {
+  ASSERT_TRUE(leaf.get_node().send_message(pump.id, to_bytes("reading")));
+  mesh.run_for(30s);
+  const auto order = mesh.authority.sign_assignments({{leaf.id, kSecondMeshPumpId}});
+  ASSERT_TRUE(pump.get_node().submit_order(order.value().bytes));
+  mesh.run_for(60s);
+  restart_pump_with_listed_ids({relay.id});
+  exchange_payloads_with_relay();
+  EXPECT_TRUE(relay.get_node().read_inbox({}));
+}
+
+TEST_F(QuarantineTest, ListedRelayIsServedAlthoughTheLentControllerHasLostItsDisk) {
+  mesh.add_device<NodeDevice>(kSecondMeshPumpId, {leaf.id});
+  ASSERT_TRUE(leaf.get_node().send_message(pump.id, to_bytes("reading")));
+  mesh.run_for(30s);
+  const auto order = mesh.authority.sign_assignments({{leaf.id, kSecondMeshPumpId}});
+  ASSERT_TRUE(pump.get_node().submit_order(order.value().bytes));
+  mesh.run_for(60s);
+  leaf.flash = {};
+  leaf.forget_observed_state();
+  leaf.restart_node();
+  mesh.run_for(60s);
+  restart_pump_with_listed_ids({relay.id, kSecondMeshPumpId});
+  exchange_payloads_with_relay();
+  EXPECT_TRUE(relay.get_node().read_inbox({}));
+}
+
+TEST_F(QuarantineTest, OnlyAnUnlistedPumpBehindTheListedRelayCounts) {
+  mesh.add_device<NodeDevice>(kSecondMeshPumpId, {leaf.id});
+  ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("reading")));
+  mesh.run_for(30s);
+  restart_pump_with_listed_ids({relay.id, leaf.id, kSecondMeshPumpId});
+  exchange_payloads_with_relay();
+  EXPECT_FALSE(relay.get_node().read_inbox({}));
+
+  restart_pump_with_listed_ids({relay.id, leaf.id});
+  mesh.run_for(120s);
   EXPECT_TRUE(relay.get_node().read_inbox({}));
 }
 
