@@ -29,4 +29,5 @@ after a power loss between its own write and that of its sums looks like an inte
 and may erase a page. A node whose order and sums are both corrupt has no key until the order or a cumulative one arrives.
 
 **Test.** `AbandonedOrderTest.Restart*` and `OrderWhoseSumsAreLostTooIsNeverAbandoned` in `tests/mesh/epoch/state_floor_test.cpp`;
-`tests/storage/key_checksum_test.cpp`.
+`tests/storage/key_checksum_test.cpp`. `test_node_with_a_corrupt_order_takes_no_key_until_it_is_repaired` had relied on the bug: it waited
+until the relay had reconciled with the thief. It now requires that the relay drops the thief's frames.

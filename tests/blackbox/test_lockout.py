@@ -66,7 +66,8 @@ def test_node_with_a_corrupt_order_takes_no_key_until_it_is_repaired(local_mesh,
     flash_path.write_bytes(image)
 
     local_mesh.start_nodes(RELAY, THIEF)
-    wait_until(lambda: local_mesh.get_status(RELAY)["reconciled"])
+    wait_until(lambda: local_mesh.get_status(RELAY)["drop_counts"]["revoked"] >= 2)
+    assert local_mesh.get_status(RELAY)["neighbor_count"] == 0
     assert local_mesh.get_status(RELAY)["key_id"] is None
     assert "lacks an order" in run_on_node(RELAY, "status").stdout
 
