@@ -13,8 +13,7 @@ at the last shared reading. Pruned, future and foreign cursors are refused.
 itself breaks the counts that rely on consecutive cursors. An empty directory that no controller refills cannot be told
 from a new pump.
 
-**Cost.** After a restore the station's cursors differ from the local socket's and have 11 or more digits. One indexed
-query for each reading that is read. A refill that begins after a further restart renumbers that boot's readings, which
-then repeat.
+**Cost.** After a restore the station's cursors differ from the local socket's and have 11 or more digits. See also
+[the later fixes](cursors-after-a-restore.md).
 
 **Test.** `tests/blackbox/test_station_cursors.py` and `tests/station/reading_cursor_test.cpp`.

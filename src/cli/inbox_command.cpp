@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/node_connection.h"
+#include "client/cursor_ranges.h"
 #include "host/text.h"
 
 namespace fieldmesh {
@@ -30,9 +31,9 @@ std::string escape_payload(ByteView payload) {
   return text;
 }
 
-std::string describe_message(const InboxMessage& message) {
+std::string describe_message(std::uint64_t cursor, const InboxMessage& message) {
   constexpr std::array kKindLabels{"", " (valve)", " (unordered)"};
-  return fmt::format("{} from {}{}: {}", to_underlying(message.cursor), message.source,
+  return fmt::format("{} from {}{}: {}", cursor, message.source,
                      kKindLabels.at(to_underlying(message.kind)), escape_payload(message.payload));
 }
 
@@ -43,8 +44,27 @@ void warn_of_missing_messages(std::uint64_t count, std::uint64_t next_cursor) {
       next_cursor);
 }
 
-Result<InboxCursor> find_start_cursor(const InboxOptions& options, NodeConnection& connection) {
-  if (!options.last_count) return InboxCursor{options.after};
+/// A controller and a pump of 0.2.0 have none.
+Result<client::CursorRanges> fetch_cursor_ranges(NodeConnection& connection) {
+  const auto reply = connection.call_method<client::Json>(
+      &NodeClient::send_request, client::Json{{"method", "cursor_ranges"}});
+  client::CursorRanges ranges;
+  if (!reply && reply.error().kind == ErrorKind::kBadInput) return ranges;
+  FIELDMESH_TRY(reply);
+  for (const client::Json& range : reply->at("ranges"))
+    ranges.push_back({range.at("after"), range.at("offset")});
+  return ranges;
+}
+
+Result<InboxCursor> find_start_cursor(const InboxOptions& options,
+                                      const client::CursorRanges& ranges,
+                                      NodeConnection& connection) {
+  if (!options.last_count) {
+    if (const auto start = translate_reading_cursor(ranges, client::ReadingCursor{options.after}))
+      return start->cursor;
+    return make_input_error("--after {} is from a database that a restore has replaced; start at 0",
+                            options.after);
+  }
   FIELDMESH_TRY_ASSIGN(const auto status,
                        connection.call_method<client::Status>(&NodeClient::get_status));
   const std::uint64_t last_cursor = to_underlying(status.last_inbox_cursor);
@@ -54,19 +74,21 @@ Result<InboxCursor> find_start_cursor(const InboxOptions& options, NodeConnectio
 Result<> run_inbox(const InboxOptions& options, Output& output) {
   NodeConnection connection(options.connection);
   FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
-  FIELDMESH_TRY_ASSIGN(const InboxCursor after, find_start_cursor(options, connection));
+  FIELDMESH_TRY_ASSIGN(const client::CursorRanges ranges, fetch_cursor_ranges(connection));
+  FIELDMESH_TRY_ASSIGN(const InboxCursor after, find_start_cursor(options, ranges, connection));
   const client::InboxQuery query{.after = after,
                                  .limit = options.limit,
                                  .follow = options.follow,
                                  .peek = options.last_count.has_value()};
   const auto print_item = [&](const client::InboxItem& item) {
     // Without a cursor, the listing starts at the oldest message that a pump has not pruned.
-    const std::uint64_t cursor = to_underlying(item.message.cursor);
-    if (greeting.role != Role::kPump || cursor > item.skipped_count + 1)
+    const std::uint64_t cursor = to_underlying(to_reading_cursor(ranges, item.message.cursor));
+    if (greeting.role != Role::kPump || to_underlying(item.message.cursor) > item.skipped_count + 1)
       warn_of_missing_messages(item.skipped_count, cursor);
     client::Json json = item;
     json.erase("time_us");  // The time of this read could be mistaken for the receive time.
-    output.print_result(json, describe_message(item.message));
+    json["cursor"] = cursor;
+    output.print_result(json, describe_message(cursor, item.message));
     if (!std::cout) connection.disconnect();
     connection.restart_timeout();
   };

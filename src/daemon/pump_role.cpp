@@ -95,9 +95,10 @@ class PumpRole final : public NodeRole {
       last_contact_at = std::max(last_contact_at, controller.last_seen_at);
     if (const Result<> result = directory_.detect_unanchored_restore(last_contact_at); !result)
       throw std::runtime_error(result.error().message);
+    store_.load_unfinished_refills();
     if (is_replaced || directory_.is_restored()) store_.start_cursor_range();
     node_.get_quarantine().start_quarantine(directory_.is_restored(), std::move(records));
-    if (!context.directory.is_restored()) return;
+    if (!is_replaced && !directory_.is_restored()) return;
     node_.handle_restore();
     close_valves_in_doubt();
   }
@@ -150,6 +151,7 @@ class PumpRole final : public NodeRole {
     if (method == "summary") return read_summary_page(node_, request);
     if (method == "heard_devices") return list_heard_devices(request);
     if (method == "confirm_restore") return confirm_restore(request);
+    if (method == "cursor_ranges") return list_cursor_ranges(request);
     if (method == "prune") return prune_inbox(request);
     return std::nullopt;
   }
@@ -369,6 +371,14 @@ class PumpRole final : public NodeRole {
       throw RequestFailure(kStorageFailure, result.error().message);
     node_.get_quarantine().end_quarantine();
     return {{"epoch", revocations.get_state().epoch}};
+  }
+
+  Json list_cursor_ranges(const Request& request) const {
+    request.reject_unknown_fields();
+    Json ranges = Json::array();
+    for (const client::CursorRange& range : store_.list_cursor_ranges())
+      ranges.push_back({{"after", range.after}, {"offset", range.offset}});
+    return {{"ranges", ranges}};
   }
 
   Json prune_inbox(Request& request) {

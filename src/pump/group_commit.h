@@ -22,8 +22,8 @@ class GroupCommit {
   /// Assigns the cursor.
   void stage_message(InboxMessage message);
   void stage_gap(const MessageGap& gap);
-  /// See PumpBatch::has_lost_messages.
-  void stage_message_loss() { batch_.has_lost_messages = true; }
+  /// See PumpBatch::refilling_ids.
+  void stage_message_loss(NodeId source = kNoNode) { batch_.refilling_ids.insert(source); }
   void stage_borrowed_ids(const std::set<NodeId>& ids);
   void stage_heard_device(NodeId id, NodeId reporter);
   /// `record` is read at the commit, so it must outlive it.

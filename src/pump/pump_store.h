@@ -82,8 +82,8 @@ struct PumpBatch {
   std::optional<std::set<NodeId>> borrowed_ids;
   /// Inserted or replaced by id.
   HeardDeviceMap heard_devices;
-  /// A controller has shown that the store lacks messages that this pump has acknowledged.
-  bool has_lost_messages = false;
+  /// These controllers have shown that the store lacks messages that this pump has acknowledged.
+  std::set<NodeId> refilling_ids;
 };
 
 /// PumpNode groups its writes in memory, so a store holds only committed state. A read that fails

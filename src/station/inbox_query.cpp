@@ -56,9 +56,11 @@ std::vector<StoredMessage> query_inbox(const Database& database, const InboxFilt
   }
 
   std::vector<StoredMessage> messages;
+  client::CursorRanges ranges;
   while (messages.size() < filter.max_count && query.fetch_row()) {
+    if (messages.empty()) ranges = load_cursor_ranges(database);  // In the snapshot of `query`.
     StoredMessage& stored = messages.emplace_back(read_message(query));
-    stored.reading_cursor = to_reading_cursor(database, stored.message.cursor);
+    stored.reading_cursor = to_reading_cursor(ranges, stored.message.cursor);
   }
   return messages;
 }

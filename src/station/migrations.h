@@ -81,9 +81,13 @@ CREATE TABLE borrowed_ids (id INTEGER PRIMARY KEY) STRICT;
 inline constexpr const char* kMigrationToVersion3 = R"sql(
 -- A message's reading cursor is its cursor plus the offset of the last range that starts before it.
 CREATE TABLE cursor_ranges (
-  after_cursor  INTEGER PRIMARY KEY,
-  cursor_offset INTEGER NOT NULL
+  after_cursor           INTEGER PRIMARY KEY,
+  cursor_offset          INTEGER NOT NULL,
+  last_renumbered_cursor INTEGER NOT NULL
 ) STRICT;
+
+-- The messages that have arrived after a gap had counted them.
+CREATE TABLE recovered_messages (source INTEGER PRIMARY KEY, message_count INTEGER NOT NULL) STRICT;
 
 -- One row for each run of messages received in one boot of the host, with no step of its clock.
 CREATE TABLE clock_runs (

@@ -1,6 +1,7 @@
 #include "station/sqlite_pump_store.h"
 
 #include "host/text.h"
+#include "pump/controller_record.h"
 #include "pump/valve_status.h"
 #include "station/clock_runs.h"
 #include "station/database_files.h"
@@ -57,17 +58,31 @@ std::vector<Command> select_commands(const Database& database, std::string_view 
   }
 }
 
+/// True if `source` has a message in (`after`, `last`], or one after `after` that is pruned.
+bool has_sent_between(const Database& database, NodeId source, InboxCursor after,
+                      InboxCursor last) {
+  return database.query_integer<bool>(
+      "SELECT EXISTS (SELECT 1 FROM inbox WHERE source = ?1 AND cursor > ?2 AND cursor <= ?3) "
+      "OR EXISTS (SELECT 1 FROM pruned_sources WHERE source = ?1 AND last_cursor > ?2)",
+      source, after, last);
+}
+
 void write_gap(Database& database, const MessageGap& gap, WallTime now) {
   if (!gap.is_recovery) {
     database.execute_statement("INSERT INTO gaps VALUES (?, ?, ?, ?, ?)", gap.source,
                                gap.next.stream, gap.next.sequence, gap.message_count, now);
     return;
   }
-  database.execute_statement(
+  const std::size_t shrunk_count = database.execute_statement(
       "UPDATE gaps SET message_count = message_count - 1 "
       "WHERE rowid = (SELECT max(rowid) FROM gaps WHERE source = ?)",
       gap.source);
+  if (shrunk_count == 0) return;
   database.execute_statement("DELETE FROM gaps WHERE message_count = 0");
+  database.execute_statement(
+      "INSERT INTO recovered_messages VALUES (?, 1) "
+      "ON CONFLICT DO UPDATE SET message_count = message_count + 1",
+      gap.source);
 }
 
 }  // namespace
@@ -81,7 +96,8 @@ SqlitePumpStore::SqlitePumpStore(Database database, WallClock& clock, std::uintm
           "(SELECT last_pruned_cursor FROM inbox_pruning))")) {}
 
 bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
-  is_cursor_range_due_ |= batch.has_lost_messages;
+  for (const NodeId id : batch.refilling_ids)
+    is_cursor_range_due_ = is_cursor_range_due_ || !is_late_refill(id);
   std::optional<std::size_t> uncertain_count_before;
   try {
     if (std::ranges::any_of(batch.messages, is_reading)) check_available_space();
@@ -94,7 +110,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
       // Only a transaction that writes a page shows that the disk has recovered.
       if (has_failed_) rewrite_header();
       if (is_cursor_range_due_ && !has_cursor_range_)
-        insert_cursor_range(database_, initial_cursor_);
+        insert_cursor_range(database_, initial_cursor_, last_cursor_, clock_.get_wall_time());
       if (!batch.messages.empty()) insert_messages(batch.messages);
       for (const auto& [id, bytes] : batch.controllers) {
         database_.execute_statement("REPLACE INTO controllers VALUES (?, ?)", id, bytes);
@@ -142,6 +158,34 @@ void SqlitePumpStore::rewrite_header() {
 void SqlitePumpStore::start_cursor_range() {
   is_cursor_range_due_ = true;
   std::ignore = commit_batch({});
+}
+
+void SqlitePumpStore::load_unfinished_refills() {
+  for (const ControllerRow& row : load_controllers()) {
+    if (parse_controller_row(row).losses.count_expected() > 0)
+      unfinished_refill_ids_.insert(row.id);
+  }
+}
+
+bool SqlitePumpStore::is_late_refill(NodeId source) const {
+  try {
+    const client::CursorRanges ranges = load_cursor_ranges(database_);
+    if (ranges.empty() || source == kNoNode) return false;
+    const auto had_caught_up = [&](NodeId id) {
+      return !unfinished_refill_ids_.contains(id) &&
+             has_sent_between(database_, id, ranges.back().after, initial_cursor_);
+    };
+    if (had_caught_up(source)) return false;
+    // A further rollback would have made such a controller refill before it sent anything new.
+    for (Query row = database_.start_query("SELECT id FROM controllers"); row.fetch_row();) {
+      const auto id = row.get_integer<NodeId>(0);
+      if (had_caught_up(id) && has_sent_between(database_, id, initial_cursor_, last_cursor_))
+        return true;
+    }
+    return false;
+  } catch (const DatabaseError&) {
+    return false;
+  }
 }
 
 void SqlitePumpStore::check_available_space() {

@@ -2,7 +2,7 @@
 
 #include "host/result.h"
 #include "pump/pump_store.h"
-#include "station/database.h"
+#include "station/reading_cursor.h"
 
 namespace fieldmesh::station {
 
@@ -45,6 +45,9 @@ class SqlitePumpStore final : public PumpStore {
   /// Call it if another database may have used the cursors after the initial one. If the disk
   /// refuses the new range, it is part of the next successful commit.
   void start_cursor_range();
+  client::CursorRanges list_cursor_ranges() const { return load_cursor_ranges(database_); }
+  /// Call it before the first commit, so that a refill that continues does not count as a new loss.
+  void load_unfinished_refills();
 
   /// The reason for the latest failure of commit_batch().
   const std::string& get_commit_error() const { return commit_error_; }
@@ -64,6 +67,8 @@ class SqlitePumpStore final : public PumpStore {
  private:
   /// Dirties one page, without changing it.
   void rewrite_header();
+  /// True if the loss that began the last cursor range explains a refill by `source`.
+  bool is_late_refill(NodeId source) const;
   void check_available_space();
   void check_log_size(std::uintmax_t available_bytes);
   void insert_messages(const std::vector<InboxMessage>& messages);
@@ -77,6 +82,7 @@ class SqlitePumpStore final : public PumpStore {
   /// Each boot starts at most one range, at `initial_cursor_`.
   bool is_cursor_range_due_ = false;
   bool has_cursor_range_ = false;
+  std::set<NodeId> unfinished_refill_ids_;
   std::string commit_error_;
   bool has_failed_ = false;
   std::size_t uncertain_batch_count_ = 0;

@@ -1,6 +1,7 @@
 """Open issues of the station. Each test states the behaviour that the system lacks."""
 
 import json
+import shutil
 import signal
 import time
 
@@ -58,3 +59,21 @@ def test_open_does_not_overtake_a_close_in_a_very_short_stall(station, broker):
         if list_actions(station)[-1] != "close":
             raise KnownIssueError("the earlier open runs after the close")
         time.sleep(1)
+
+
+@mark_known_issue("a controller's cursor does not name its disk")
+def test_inbox_cursor_of_a_controller_survives_its_lost_disk(station, local_mesh, run_on_node):
+    pump = local_mesh.connect_client(PUMP)
+
+    def deliver_message(payload):
+        station.deliver_readings(payload)
+        assert pump.await_message(pump.send_message(payload, RELAY), RELAY) == "acknowledged"
+
+    deliver_message(b"old")
+    local_mesh.stop_node(RELAY)
+    shutil.rmtree(local_mesh.get_data_directory(RELAY))
+    local_mesh.start_nodes(RELAY)
+    deliver_message(b"new")
+    listing = run_on_node(RELAY, "inbox", "--after=1")
+    if "new" not in listing.stdout and not listing.stderr:
+        raise KnownIssueError("the first message of the new disk is skipped")

@@ -73,6 +73,14 @@ def test_export_reads_a_directory_that_was_never_migrated(local_mesh, name):
     assert (station.directory / "station.db").read_bytes() == contents
 
 
+def test_export_checks_a_cursor_against_a_pruned_released_backup(local_mesh):
+    station = LocalStation(local_mesh)
+    shutil.copytree(local_mesh.network / "backup", station.directory)
+    station.execute_sql("station.db", "DELETE FROM inbox WHERE cursor <= 3")
+    station.execute_sql("station.db", "UPDATE inbox_pruning SET last_pruned_cursor = 3")
+    assert "after=3" in station.run_command("export", "--after=2", expected_status=1).stderr
+
+
 def test_backup_copies_a_directory_that_was_never_migrated(local_mesh):
     station = LocalStation(local_mesh)
     station.directory = local_mesh.network / str(PUMP)

@@ -1,14 +1,17 @@
 """The MQTT bridge across crashes, pauses, slow links and a full disk."""
 
 import json
+import os
 import signal
 import sqlite3
 import time
-from contextlib import closing
+from contextlib import closing, suppress
+from unittest.mock import patch
 
 import pytest
 import test_station_mqtt
 from delayed_link import DelayedLink
+from faulty_disk import LIBRARY_PATH, FaultyDisk
 from local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
 from test_broker_configuration import ShippedBroker
 from test_station_http import get_metrics
@@ -130,6 +133,45 @@ def test_damaged_position_repeats_readings_and_is_replaced(station, broker):
     broker.wait_for_bridge(3)
     result = station.run_command("prune", "--before=2021-01-01", "--yes", "--json")
     assert json.loads(result.stdout)["unpublished_count"] == 3
+
+
+def test_damaged_position_stops_neither_backup_nor_prune(station, tmp_path):
+    station.insert_old_readings(3)
+    (station.directory / "service.db").write_bytes(b"damaged" * 1000)
+    station.run_command("backup", tmp_path / "backup")
+    result = station.run_command("prune", "--before=2021-01-01", "--yes", "--json")
+    assert json.loads(result.stdout)["unpublished_count"] == 3
+
+
+def read_saved_cursor(station):
+    with closing(sqlite3.connect(station.directory / "service.db")) as database:
+        with suppress(sqlite3.DatabaseError):
+            return database.execute("SELECT * FROM publish_position").fetchone()[2]
+
+
+def test_running_bridge_replaces_a_damaged_position(station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    station.deliver_readings(b"first")
+    wait_until(lambda: read_saved_cursor(station) == 1)
+    (station.directory / "service.db").write_bytes(b"damaged" * 1000)
+    station.deliver_readings(b"second")
+    wait_until(lambda: read_saved_cursor(station) == 2)
+
+
+def test_position_is_saved_without_space_for_a_journal(station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    station.deliver_readings(b"first")
+    wait_until(lambda: read_saved_cursor(station) == 1)
+    station.stop_server()
+    disk = FaultyDisk(station.mesh, PUMP)
+    disk.set_capacity(1)
+    environment = {"LD_PRELOAD": LIBRARY_PATH, "FIELDMESH_FAULTY_DIRECTORY": disk.directory}
+    with patch.dict(os.environ, {name: str(path) for name, path in environment.items()}):
+        broker.start_bridge()
+    station.deliver_readings(b"second")
+    wait_until(lambda: read_saved_cursor(station) == 2)
 
 
 def test_open_that_waited_for_a_paused_station_expires_or_is_superseded(station, broker):

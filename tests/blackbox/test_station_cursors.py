@@ -1,5 +1,6 @@
 """An incremental export misses no reading, or is refused."""
 
+import json
 import shutil
 import signal
 import time
@@ -34,7 +35,7 @@ def read_pages(station, cursor):
 @pytest.mark.parametrize(
     "loss", ["restored directory", "restored database", "deleted database", "empty directory"]
 )
-def test_cursor_from_before_a_loss_skips_nothing(station, tmp_path, loss):
+def test_cursor_from_before_a_loss_skips_nothing(station, tmp_path, run_on_node, loss):
     station.deliver_readings(b"saved")
     station.run_command("backup", tmp_path / "backup")
     station.deliver_readings(b"lost 1", b"lost 2")
@@ -48,6 +49,20 @@ def test_cursor_from_before_a_loss_skips_nothing(station, tmp_path, loss):
     assert [row[6] for row in rows] == expected
     assert [str(entry["cursor"]) for entry in read_pages(station, cursor)] == [r[0] for r in rows]
     assert station.get_reading_texts(f"before={rows[-1][0]}&order=newest&limit=1") == ["lost 2"]
+    lines = run_on_node(PUMP, "inbox", "--json", "--after", cursor).stdout.splitlines()
+    items = [item for item in map(json.loads, lines) if item["kind"] != "valve"]
+    assert [str(item["cursor"]) for item in items] == [row[0] for row in rows]
+
+
+def test_restored_database_closes_a_valve_whose_close_it_lacks(local_mesh, station, tmp_path):
+    station.deliver_readings(b"first")
+    pump, controller = local_mesh.connect_client(PUMP), local_mesh.connect_client(RELAY)
+    pump.call_method("valve_open", controller=RELAY, duration_s=3600)
+    wait_until(lambda: pump.call_method(
+        "valve_status", controller=RELAY)["commands"][0]["state"] == "applied")
+    station.run_command("backup", tmp_path / "backup")
+    restore_pump(station, tmp_path / "backup", "restored database")
+    wait_until(lambda: not controller.call_method("valve_state")["open"])
 
 
 def test_cursor_from_another_restore_of_the_backup_skips_nothing(station, tmp_path):
@@ -59,8 +74,8 @@ def test_cursor_from_another_restore_of_the_backup_skips_nothing(station, tmp_pa
     cursor = read_pages(station, 0)[-1]["cursor"]
     restore_pump(station, tmp_path / "backup", "restored database")
     station.deliver_readings(b"second restore")
-    error = station.get_json(f"readings?after={cursor}", 400)["error"]
-    assert error["code"] in ("cursor_unknown", "cursor_ahead")
+    assert station.get_json(f"readings?after={cursor}", 400)["error"]["code"] == "cursor_unknown"
+    assert read_pages(station, 0)[-1]["cursor"] > cursor
 
 
 def test_stalled_export_does_not_block_a_new_database(local_mesh, station):

@@ -17,8 +17,8 @@ struct ReadingCursorTest : testing::Test, SqliteFixture {
     return to_reading_cursor(Database(path, Database::Access::kReadOnly), InboxCursor{cursor});
   }
   std::uint64_t translate_cursor(ReadingCursor cursor) const {
-    const Database database(path, Database::Access::kReadOnly);
-    return to_underlying(translate_reading_cursor(database, cursor).value().cursor);
+    return to_underlying(
+        translate_reading_cursor(store->list_cursor_ranges(), cursor).value().cursor);
   }
 };
 
@@ -33,11 +33,39 @@ TEST_F(ReadingCursorTest, LostCursorResumesAtTheLastSharedMessage) {
 
 TEST_F(ReadingCursorTest, LossThatAControllerRevealsRenumbersThisBootOnce) {
   ASSERT_TRUE(store->commit_batch({.messages = {make_message(3)}}));
-  ASSERT_TRUE(store->commit_batch({.messages = {make_message(4)}, .has_lost_messages = true}));
+  ASSERT_TRUE(store->commit_batch({.messages = {make_message(4)}, .refilling_ids = {NodeId{7}}}));
   EXPECT_EQ(translate_cursor(ReadingCursor{3}), 2);
+  const client::CursorRanges ranges = store->list_cursor_ranges();
+  EXPECT_TRUE(translate_reading_cursor(ranges, ReadingCursor{3}).value().may_be_renumbered);
+  EXPECT_FALSE(translate_reading_cursor(ranges, ReadingCursor{4}).value().may_be_renumbered);
   const ReadingCursor cursor = get_reading_cursor(4);
-  ASSERT_TRUE(store->commit_batch({.messages = {make_message(5)}, .has_lost_messages = true}));
+  ASSERT_TRUE(store->commit_batch({.messages = {make_message(5)}, .refilling_ids = {NodeId{7}}}));
   EXPECT_EQ(get_reading_cursor(4), cursor);
+}
+
+TEST_F(ReadingCursorTest, OnlyAControllerThatHadCaughtUpRevealsAFurtherLoss) {
+  store->start_cursor_range();
+  ASSERT_TRUE(
+      store->commit_batch({.messages = {make_message(3)}, .controllers = {{NodeId{7}, {1}}}}));
+  reopen_store();
+  ASSERT_TRUE(store->commit_batch({.messages = {make_message(4)}}));
+  const ReadingCursor cursor = get_reading_cursor(4);
+  ASSERT_TRUE(store->commit_batch({.refilling_ids = {NodeId{8}}}));
+  EXPECT_EQ(get_reading_cursor(4), cursor);
+  ASSERT_TRUE(store->commit_batch({.refilling_ids = {NodeId{7}}}));
+  EXPECT_EQ(translate_cursor(cursor), 3);
+}
+
+TEST(CursorRangeTest, EachReplacementOfADatabaseHasLargerCursors) {
+  ReadingCursor previous_cursor{};
+  for (int index = 0; index < 10; ++index) {
+    SqliteFixture fixture;
+    fixture.clock.time += std::chrono::seconds(index);
+    fixture.store->start_cursor_range();
+    const ReadingCursor cursor =
+        client::to_reading_cursor(fixture.store->list_cursor_ranges(), InboxCursor{1});
+    EXPECT_GT(cursor, std::exchange(previous_cursor, cursor));
+  }
 }
 
 }  // namespace

@@ -41,7 +41,7 @@ class PositionWriter {
   void save_position(const PublishPosition& position) {
     if (saved_position_ == position) return;
     try {
-      ServiceState(directory_).save_publish_position(position);
+      replace_publish_position(directory_, position);
       saved_position_ = position;
       error_.clear();
     } catch (const std::exception& exception) {
@@ -76,13 +76,12 @@ void report_bridge_status(StationContext& station, const PublishPosition& positi
 PublishPosition register_mqtt_bridge(StationContext& station) {
   PublishPosition position;
   try {
-    position = ServiceState(station.directory).load_publish_position();
-  } catch (const CorruptDatabaseError& error) {
-    spdlog::warn("{}; the MQTT bridge starts at the oldest reading", error.what());
-    std::error_code ignored_error;
-    std::filesystem::resize_file(station.directory.get_service_state_path(), 0, ignored_error);
+    position = read_publish_position(station.directory);
+    // Allocates the file's pages before the disk can fill.
+    replace_publish_position(station.directory, position);
   } catch (const std::exception& error) {
-    spdlog::warn("{}; the MQTT bridge starts at the oldest reading", error.what());
+    spdlog::warn("{}; the MQTT bridge starts after cursor {}", error.what(),
+                 to_underlying(position.cursor));
   }
   station.bridge_status.set_value(BridgeStatus{position.acknowledged_cursor, position.boot});
   return position;

@@ -17,7 +17,9 @@ void copy_files(const PumpDirectory& source, const PumpDirectory& target,
                 const CopyProgress& report_progress) {
   // First, so that the position is within the copied inbox.
   if (fs::exists(source.get_service_state_path())) {
-    ServiceState(target).save_publish_position(ServiceState(source).load_publish_position());
+    PublishPosition position;  // An unreadable one only repeats readings.
+    try_store_access([&] { position = read_publish_position(source); });
+    ServiceState(target).save_publish_position(position);
   }
   copy_station_database(source.get_database_path(), target.get_database_path(), report_progress);
   copy_node_files(source, target);

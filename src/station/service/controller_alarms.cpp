@@ -30,7 +30,13 @@ std::size_t get_refill_count(const ControllerEntry& entry) {
 }  // namespace
 
 Incidents load_incidents(const Database& database, WallTime now) {
-  Incidents incidents{database.query_integer<std::size_t>("SELECT sum(message_count) FROM gaps")};
+  Incidents incidents;
+  if (Query sums = database.start_query("SELECT sum(message_count), (SELECT sum(message_count) "
+                                        "FROM recovered_messages) FROM gaps");
+      sums.fetch_row()) {
+    incidents.lost_count = sums.get_integer<std::size_t>(0);
+    incidents.recovered_count = sums.get_integer<std::size_t>(1);
+  }
   for (Query row = database.start_query(
            "SELECT source, sum(message_count) FROM gaps WHERE detected_at_ms > ? GROUP BY source",
            now - kLossAlarmDuration);

@@ -11,6 +11,8 @@ struct Incidents {
   std::size_t lost_count = 0;
   std::size_t recently_lost_count = 0;
   std::vector<NodeId> ids_with_recent_loss;
+  /// Those that have arrived after all, and that `lost_count` no longer includes.
+  std::size_t recovered_count = 0;
   /// The controllers whose last valve command a restart has interrupted in the last day.
   std::vector<NodeId> interrupted_ids;
 };

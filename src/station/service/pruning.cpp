@@ -28,7 +28,7 @@ Pruning::Pruning(const PumpDirectory& directory, const PruneCutoff& cutoff,
 
   if (!overrides.includes_unpublished &&
       std::filesystem::exists(directory.get_service_state_path())) {
-    const PublishPosition position = ServiceState(directory).load_publish_position();
+    const PublishPosition position = read_publish_position(directory);
     const InboxCursor published_cursor = pump_.translate_cursor(position.boot, position.cursor);
     last_cursor_ = std::min(last_cursor_, to_underlying(published_cursor));
   }

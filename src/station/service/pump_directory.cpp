@@ -51,7 +51,9 @@ Database PumpDirectory::open_readings() const {
   if (version < 1 || version >= kSchemaVersion) return open_database();
   // Temporary objects take precedence over those in the file, which stays unchanged.
   database.execute_script(
-      "PRAGMA temp_store = MEMORY; CREATE TEMP TABLE cursor_ranges (after_cursor, cursor_offset)");
+      "PRAGMA temp_store = MEMORY; CREATE TEMP TABLE cursor_ranges (after_cursor, cursor_offset);"
+      "CREATE TEMP VIEW pruned_sources AS SELECT 0 AS source, last_pruned_cursor AS last_cursor "
+      "FROM main.inbox_pruning");
   if (version == 1)
     database.execute_script(
         "CREATE TEMP VIEW inbox AS SELECT *, NULL AS sent_at_ms FROM main.inbox");

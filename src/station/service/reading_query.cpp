@@ -26,9 +26,11 @@ SiteSelection resolve_site(std::string_view text, const SiteIndex& sites) {
   return *std::move(site);
 }
 
-CursorTranslation translate_cursor(const Database& database, std::string_view name,
-                                   std::uint64_t value) {
-  if (const auto result = translate_reading_cursor(database, ReadingCursor{value})) return *result;
+client::CursorTranslation translate_cursor(const Database& database, std::string_view name,
+                                           std::uint64_t value) {
+  if (const auto result =
+          translate_reading_cursor(load_cursor_ranges(database), ReadingCursor{value}))
+    return *result;
   throw ServiceError(
       "cursor_unknown",
       "{}={} is from a database that a restore has replaced; select by time, or start at 0", name,
@@ -44,6 +46,14 @@ InboxCursor find_resume_cursor(const Database& database, std::uint64_t after) {
                      "after={} is past the last cursor {}; if the database was replaced or "
                      "restored, select by time, or start at 0",
                      after, to_underlying(to_reading_cursor(database, last)));
+}
+
+InboxCursor find_end_cursor(const Database& database, std::uint64_t before) {
+  const auto [cursor, is_exact, may_be_renumbered] = translate_cursor(database, "before", before);
+  if (!may_be_renumbered) return InboxCursor{to_underlying(cursor) + (is_exact ? 0 : 1)};
+  throw ServiceError(
+      "cursor_unknown",
+      "a refill has renumbered the readings around before={}; start at the newest again", before);
 }
 
 /// Returns the first `max_count` messages of any kind.
@@ -98,9 +108,7 @@ ReadingQuery parse_reading_query(const QueryParameters& parameters, const SiteIn
         query.resume_cursor = query.filter.after = find_resume_cursor(database, after);
       }
     } else if (name == "before") {
-      const auto [cursor, is_exact] =
-          translate_cursor(database, name, parse_integer(name, text, 0, INT64_MAX));
-      query.filter.before = InboxCursor{to_underlying(cursor) + (is_exact ? 0 : 1)};
+      query.filter.before = find_end_cursor(database, parse_integer(name, text, 0, INT64_MAX));
     } else if (name == "limit") {
       query.filter.max_count = parse_integer(name, text, 1, kMaxPageSize);
     } else if (name == "order") {

@@ -1,5 +1,7 @@
 #include "station/service/service_state.h"
 
+#include <spdlog/spdlog.h>
+
 #include "host/file.h"
 
 namespace fieldmesh::station {
@@ -53,11 +55,40 @@ PublishPosition ServiceState::load_publish_position() const {
 }
 
 void ServiceState::save_publish_position(const PublishPosition& position) {
+  try {
+    write_publish_position(position);
+  } catch (const DiskFullError&) {
+    // Pruning needs the position to free space. The file does not grow, and the row is in one
+    // sector.
+    database_.execute_script("PRAGMA journal_mode = MEMORY");
+    write_publish_position(position);
+  }
+}
+
+void ServiceState::write_publish_position(const PublishPosition& position) {
   database_.run_transaction([&] {
     database_.execute_script(fmt::format("{} PRAGMA user_version = {}", kSchema, kStateVersion));
     database_.execute_statement("INSERT INTO publish_position VALUES (?, ?, ?, ?)", position.boot,
                                 position.cursor, position.acknowledged_cursor, position.connection);
   });
+}
+
+PublishPosition read_publish_position(const PumpDirectory& directory) {
+  try {
+    return ServiceState(directory).load_publish_position();
+  } catch (const CorruptDatabaseError&) {
+    return {};
+  }
+}
+
+void replace_publish_position(const PumpDirectory& directory, const PublishPosition& position) {
+  try {
+    ServiceState(directory).save_publish_position(position);
+  } catch (const CorruptDatabaseError& error) {
+    spdlog::warn("{}; replacing it", error.what());
+    std::filesystem::resize_file(directory.get_service_state_path(), 0);
+    ServiceState(directory).save_publish_position(position);
+  }
 }
 
 }  // namespace fieldmesh::station

@@ -33,7 +33,14 @@ class ServiceState {
   void save_publish_position(const PublishPosition& position);
 
  private:
+  void write_publish_position(const PublishPosition& position);
+
   Database database_;
 };
+
+/// Returns the start of the inbox if service.db is damaged.
+PublishPosition read_publish_position(const PumpDirectory& directory);
+/// Saves `position`, even if service.db is damaged.
+void replace_publish_position(const PumpDirectory& directory, const PublishPosition& position);
 
 }  // namespace fieldmesh::station

@@ -1,0 +1,10 @@
+# Restoring only `station.db` lost an accepted close
+
+**Found by** an independent test of the core. The valve stayed open, or was shown as closed while it was open.
+
+**Cause.** The daemon recognised the replaced database, but used that only for cursors.
+
+**Fix.** It doubts and closes valves as after the restore of the whole directory. The revocations are not in the database, so it
+needs no quarantine.
+
+**Test.** `tests/blackbox/test_station_cursors.py`: `test_restored_database_closes_a_valve_whose_close_it_lacks`.

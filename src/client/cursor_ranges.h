@@ -1,0 +1,41 @@
+// The cursors that the command line, exports, the HTTP API and MQTT give to a pump's messages. A
+// restored or new database reuses inbox cursors, so it adds a new offset to those that follow.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/message.h"
+
+namespace fieldmesh::client {
+
+/// Increases with the inbox cursor, and never names two different messages.
+enum class ReadingCursor : std::uint64_t {};
+
+struct CursorRange {
+  /// The range has the messages after this one, up to the next range.
+  InboxCursor after{};
+  std::uint64_t offset = 0;
+  /// The messages of the range up to this one had the previous offset at first.
+  InboxCursor last_renumbered{};
+};
+
+/// Ascending. The messages before the first range have the offset 0.
+using CursorRanges = std::vector<CursorRange>;
+
+ReadingCursor to_reading_cursor(const CursorRanges& ranges, InboxCursor cursor);
+
+struct CursorTranslation {
+  /// A client that has every reading up to the translated cursor has every message up to this one.
+  InboxCursor cursor{};
+  /// False if the translated cursor names a message that a restore has removed.
+  bool is_exact = true;
+  /// It may instead name a message that now has another cursor.
+  bool may_be_renumbered = false;
+};
+
+/// Returns nullopt if `cursor` is in no range. The result may exceed the last cursor of the inbox.
+std::optional<CursorTranslation> translate_reading_cursor(const CursorRanges& ranges,
+                                                          ReadingCursor cursor);
+
+}  // namespace fieldmesh::client
