@@ -109,12 +109,16 @@ void add_inbox_command(CLI::App& parent) {
   auto& options = bind_action(command, run_inbox);
   add_connection_options(command, options.connection);
   const auto count_range = CLI::Range(std::int64_t{0}, INT64_MAX).description("");
-  CLI::Option* after =
-      command.add_option("--after", options.after, "Start after this cursor")->check(count_range);
+  CLI::Option* after = command.add_option("--after", options.after, "Start after this cursor")
+                           ->transform(strip_leading_zeros)
+                           ->check(count_range);
   command.add_option("--last", options.last_count, "Start with this many of the newest messages")
+      ->transform(strip_leading_zeros)
       ->check(count_range)
       ->excludes(after);
-  command.add_option("--limit", options.limit, "Stop after this many messages")->check(count_range);
+  command.add_option("--limit", options.limit, "Stop after this many messages")
+      ->transform(strip_leading_zeros)
+      ->check(count_range);
   command.add_flag("-f,--follow", options.follow, "Wait for new messages");
 }
 

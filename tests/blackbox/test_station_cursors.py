@@ -91,6 +91,12 @@ def test_stalled_export_does_not_block_a_new_database(local_mesh, station):
     assert station.get_reading_texts() == ["in the log", "new"]
 
 
+def test_inbox_reads_leading_zeros_as_decimal(station, run_on_node):
+    station.insert_old_readings(30)
+    lines = run_on_node(PUMP, "inbox", "--after=010", "--limit=010").stdout.splitlines()
+    assert [int(line.split()[0]) for line in lines] == list(range(11, 21))
+
+
 def test_pruned_and_future_cursors_are_refused(station):
     station.insert_old_readings(10)
     station.start_server()
