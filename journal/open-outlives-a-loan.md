@@ -13,7 +13,8 @@ withdraws the earlier opens once the controller's report names a lender whose lo
 **Wrong guess.** The first fix keyed the second loan by the lender alone. A seed lent the pump first, and then the single controller.
 
 **Cost.** A missed table also cancels the opens for controllers that it may have moved. So does the first table that a new or empty pump learns,
-even if that loan ended long ago: the pump cannot tell this from a loan that followed the open, and `cancelled` is true.
+even if that loan ended long ago: the pump cannot tell this from a loan that followed the open, and `cancelled` is true. With a `sites.json`, this spares
+the pump's own controllers that no recorded table has moved.
 
 **Tests.** `PumpThatMissedALoanWithdrawsItsOpens` and `OpenOfAnEndedLoanDoesNotRunInTheNextOne`.
 

@@ -17,10 +17,11 @@ class ClockBound {
     return sample_ && now - sample_->received_at < kMaxClockSampleAge;
   }
   /// The controller's clock reads at least the result when the pump's reads `pump_time`. Requires
-  /// a sample that was received no later than `pump_time`.
+  /// a sample.
   Instant get_lower_bound(Instant pump_time) const {
     const Duration elapsed = pump_time - sample_->received_at;
-    return sample_->controller_time + elapsed - elapsed * kMaxClockDriftPpm / 1'000'000;
+    return sample_->controller_time + elapsed -
+           std::chrono::abs(elapsed) * kMaxClockDriftPpm / 1'000'000;
   }
 
  private:

@@ -118,6 +118,7 @@ void CommandSender::start_session(Duration handshake_round_trip) {
   position_.reset();
   status_counter_ = 0;
   controller_clock_ = {};
+  for (QueuedCommand& command : queue_) command.times.reset();
   is_disk_confirmed_ = false;
   // An idle controller may have confirmed the session only with its next keepalive.
   window_.record_round_trip(std::min(handshake_round_trip, kMinHelloTimeout));
@@ -286,14 +287,23 @@ void CommandSender::settle_head(MessageState state) {
   queue_.pop_front();
 }
 
-Segment CommandSender::seal_command(const SessionKeys& keys, const QueuedCommand& command) const {
+Segment CommandSender::seal_command(const SessionKeys& keys, QueuedCommand& command) const {
   DownHeader header{SegmentType::kDownApplication, truncate_sequence(command.id.sequence),
                     context_.get_timestamp()};
   if (command.kind == MessageKind::kValve) {
     header.type = SegmentType::kDownValve;
     header.deadline = compute_valve_deadline(command);
   }
-  return seal_down_segment(context_.crypto, keys, header, command.id, command.payload);
+  Payload payload = command.payload;
+  // The nonce holds the deadline in whole milliseconds, and must determine the payload.
+  if (header.deadline >= Instant{1ms}) {
+    ValveCommand open = make_valve_status(command).command;
+    open.times = command.times = command.times.value_or(
+        OpenTimes{std::max(Instant{}, controller_clock_.get_lower_bound(command.accepted_at)),
+                  controller_clock_.get_lower_bound(command.expires_at)});
+    payload = encode_valve_command(open);
+  }
+  return seal_down_segment(context_.crypto, keys, header, command.id, payload);
 }
 
 Instant CommandSender::compute_valve_deadline(const QueuedCommand& command) const {

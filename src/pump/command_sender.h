@@ -80,6 +80,8 @@ class CommandSender {
     /// An open's deadline on the pump's boot clock.
     Instant expires_at{};
     bool may_have_arrived = true;
+    /// Constant within a session, because equal keys and nonces must imply equal payloads.
+    std::optional<OpenTimes> times;
   };
 
   MessageId get_head() const { return queue_.empty() ? get_next_id() : queue_.front().id; }
@@ -98,7 +100,7 @@ class CommandSender {
   void settle_head(MessageState state);
   Segment seal_request(const ControllerRecord& record);
   void send_segment(const Segment& segment) const;
-  Segment seal_command(const SessionKeys& keys, const QueuedCommand& command) const;
+  Segment seal_command(const SessionKeys& keys, QueuedCommand& command) const;
   Instant compute_valve_deadline(const QueuedCommand& command) const;
 
   const PumpContext& context_;

@@ -6,6 +6,10 @@
 namespace fieldmesh {
 namespace {
 
+/// Each controller that the pump has heard can queue this many commands, even if those for dead
+/// controllers have reached kMaxQueuedCommandCount.
+constexpr std::size_t kReservedCommandCount = 8;
+
 bool is_close_command(MessageKind kind, ByteView payload) {
   const auto valve = kind == MessageKind::kValve ? parse_valve_command(payload) : std::nullopt;
   return valve && valve->action == ValveAction::kClose;
@@ -72,17 +76,21 @@ void PumpTransport::handle_state_change() {
   writes_.discard_revoked_messages();
   commit_commands();
   loans_.update_loans();
+  if (context_.revocations.may_have_missed_move(previous_table, kNoNode, kNoNode))
+    loans_.record_possible_loan();
   for (auto& [controller, session] : sessions_) {
     session.get_sender().handle_state_change();
     const bool is_moved = is_moved_away(controller);
     const bool has_missed_table = context_.revocations.may_have_missed_move(
-        previous_table, controller, get_provisioned_pump(controller));
+        previous_table, controller, get_assumed_pump(controller));
     if (is_moved || has_missed_table) session.record_valve_doubt();
-    if (has_missed_table && has_queued_command(controller)) {
-      if (get_provisioned_pump(controller) == kNoNode) loans_.record_possible_loan();
-      session.get_sender().withdraw_opens();  // A borrower may have closed the valve since.
-    }
-    if (is_moved || context_.is_either_revoked(controller)) session.handle_departure();
+    // A borrower may have closed the valve since.
+    if (has_missed_table) session.get_sender().withdraw_opens();
+    // At the start, send_due_commands() judges an unheard controller, after set_listed_pumps().
+    const bool is_deferred = recent_states_.size() == 1 && has_queued_command(controller) &&
+                             get_provisioned_pump(controller) == kNoNode;
+    if ((is_moved && !is_deferred) || context_.is_either_revoked(controller))
+      session.handle_departure();
     audits_.restart_timeout(controller);
     schedule_sender(controller, context_.clock.get_time());
   }
@@ -217,6 +225,13 @@ NodeId PumpTransport::get_provisioned_pump(NodeId controller) const {
   return record ? record->report.provisioned_pump_id : kNoNode;
 }
 
+NodeId PumpTransport::get_assumed_pump(NodeId controller) const {
+  const NodeId reported_pump = get_provisioned_pump(controller);
+  const auto entry = listed_pumps_.find(controller);
+  if (reported_pump != kNoNode || entry == listed_pumps_.end()) return reported_pump;
+  return entry->second == context_.identity.get_id() ? entry->second : kNoNode;
+}
+
 ValveState PumpTransport::get_valve_state(NodeId controller) const {
   if (is_moved_away(controller)) return {ValvePosition::kUnknown};
   const auto session = sessions_.find(controller);
@@ -228,7 +243,7 @@ ValveState PumpTransport::get_valve_state(NodeId controller) const {
 bool PumpTransport::is_moved_away(NodeId controller) const {
   if (context_.revocations.has_lost_orders()) return false;
   const NodeId own_id = context_.identity.get_id();
-  const NodeId provisioned_pump = get_provisioned_pump(controller);
+  const NodeId provisioned_pump = get_assumed_pump(controller);
   if (provisioned_pump == kNoNode && loans_.has_returned(controller, summaries_)) return true;
   return context_.revocations.resolve_pump(
              controller, provisioned_pump == kNoNode ? own_id : provisioned_pump) != own_id;
@@ -252,7 +267,9 @@ tl::expected<MessageId, SendError> PumpTransport::stage_command(NodeId destinati
   const bool is_exempt =
       is_close_command(kind, payload) &&
       (session == sessions_.end() || !session->second.get_sender().ends_with_close());
-  if (!is_exempt && get_queued_count() >= kMaxQueuedCommandCount) {
+  const bool has_reserve = session != sessions_.end() && session->second.get_record() &&
+                           session->second.get_sender().get_queued_count() < kReservedCommandCount;
+  if (!is_exempt && !has_reserve && get_queued_count() >= kMaxQueuedCommandCount) {
     return tl::unexpected(SendError::kOutboxFull);
   }
   CommandSender& sender = get_or_create_session(destination).get_sender();

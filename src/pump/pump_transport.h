@@ -50,6 +50,8 @@ class PumpTransport {
 
   // As in Node and PumpNode.
   void handle_restore();
+  /// Takes FarmRecords::provisioned_pumps, which stand in until each controller's first report.
+  void set_listed_pumps(const std::map<NodeId, NodeId>& pumps) { listed_pumps_ = pumps; }
   [[nodiscard]] tl::expected<MessageId, SendError> send_message(NodeId destination,
                                                                 ByteView payload,
                                                                 std::string_view request_id = {}) {
@@ -102,6 +104,9 @@ class PumpTransport {
   void handle_session_segment(NodeId origin, const UpHeader& header, ByteView segment);
   /// Returns the pump in the identity of `controller`, or kNoNode before its first DeviceReport.
   NodeId get_provisioned_pump(NodeId controller) const;
+  /// As get_provisioned_pump(), but falls back to the site list if that names this pump. The
+  /// list may be outdated, so it never causes a refusal.
+  NodeId get_assumed_pump(NodeId controller) const;
   /// Applies the moves that the pump can attribute to `controller` once it knows its identity's
   /// pump.
   void apply_loans(NodeId controller, PumpSession& session);
@@ -132,6 +137,7 @@ class PumpTransport {
       [this] { return build_confirmation_table(); },
       {store_.load_heard_devices(), std::bind_front(&GroupCommit::stage_heard_device, &writes_)}};
   std::map<NodeId, PumpSession> sessions_;
+  std::map<NodeId, NodeId> listed_pumps_;
   /// Newest first.
   std::deque<RevocationState> recent_states_;
   /// The sessions whose replies wait for the next commit.

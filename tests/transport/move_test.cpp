@@ -224,6 +224,16 @@ TEST_F(MoveTest, BorrowerThatMissedTheLoanFailsItsCommandsAfterTheReturn) {
   EXPECT_THAT(new_pump.failed, testing::ElementsAre(0));
 }
 
+TEST_F(MoveTest, BorrowerThatMissedTheLoanFailsACommandThatFollowsTheReturn) {
+  pump.get_network().other_pump_ids.push_back(kNewPumpId);
+  new_pump.get_network().other_pump_ids.push_back(kPumpId);
+  ASSERT_TRUE(environment.authority.sign_assignments({{kPumpId, kNewPumpId}}, {}));
+  assign_pumps({});
+  new_pump.send_messages(1);
+  deliver_readings(1);
+  EXPECT_THAT(new_pump.failed, testing::ElementsAre(0));
+}
+
 TEST_F(MoveTest, BorrowerThatMissedTheLoanFailsItsCommandsAfterARestart) {
   pump.get_network().other_pump_ids.push_back(kNewPumpId);
   new_pump.get_network().other_pump_ids.push_back(kPumpId);
@@ -271,12 +281,28 @@ TEST_F(MoveTest, EndOfAChainOfMovesKeepsCommandsForAnOwnController) {
   EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0));
 }
 
-// A known issue: the pump takes the entry for a loan until it hears the controller.
-TEST_F(MoveTest, KnownIssueEndOfAMoveToTheOwnPumpRefusesCommands) {
+TEST_F(MoveTest, EndOfAMoveToTheOwnPumpKeepsItsCommands) {
   pump.restart_node(Disk{});
+  pump.transport->set_listed_pumps({{kControllerId, kPumpId}});
   assign_pumps({{kControllerId, kPumpId}});
+  pump.send_messages(1);
   assign_pumps({});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pump.send_message()), "send_message");
+  pump.send_messages(1);
+  pump.restart_node();
+  pump.transport->set_listed_pumps({{kControllerId, kPumpId}});
+  run_for(2min);
+  EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0, 1));
+}
+
+TEST_F(MoveTest, FirstTableOfAnEmptyPumpKeepsOpensForControllersThatNeverMoved) {
+  assign_pumps({{NodeId{50}, kNewPumpId}});
+  assign_pumps({});
+  pump.restart_node(Disk{});
+  pump.transport->set_listed_pumps({{kControllerId, kPumpId}});
+  ASSERT_TRUE(pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 1h, 1h}));
+  assign_pumps({{NodeId{51}, kNewPumpId}});
+  run_for(2min);
+  EXPECT_TRUE(controller.is_valve_open);
 }
 
 TEST_F(MoveTest, AuditOfAFormerPumpFailsNoCommandOfTheCurrentOne) {

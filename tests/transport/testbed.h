@@ -178,7 +178,16 @@ class TestNode final : public Clock, private Observer {
     const Instant deadline = transport->get_deadline();
     return deadline == kNever ? kNever : booted_at_ + deadline.time_since_epoch();
   }
-  Instant get_time() override { return Instant{environment_.now - booted_at_}; }
+  Instant get_time() override {
+    if (disk.flash.get_counters().written_word_count != word_count_at_stall_)
+      environment_.now += std::exchange(stall_duration_, {});
+    return Instant{environment_.now - booted_at_};
+  }
+  /// The next write to the flash takes `duration`, in which no node runs.
+  void stall_next_write(Duration duration) {
+    word_count_at_stall_ = disk.flash.get_counters().written_word_count;
+    stall_duration_ = duration;
+  }
 
   Identity identity;
   Disk disk;
@@ -229,6 +238,8 @@ class TestNode final : public Clock, private Observer {
   TestEnvironment& environment_;
   FakeNetwork network_;
   Instant booted_at_{};
+  Duration stall_duration_{};
+  std::uint64_t word_count_at_stall_ = 0;
   std::uint16_t boot_count_ = 0;
   std::uint32_t disk_copy_id_ = 0;
   /// What has arrived while `is_paused`.

@@ -188,6 +188,118 @@ TEST_F(ValveSafetyTest, OpenOfAnEndedLoanDoesNotRunInTheNextOne) {
   EXPECT_EQ(borrower.transport->get_queued_count(), 0);
 }
 
+TEST_F(ValveSafetyTest, OpenWhoseWriteStallsRunsOnlyWhileItIsValid) {
+  for (const auto& [stall_duration, expiry, expected_state] :
+       {std::tuple{1100ms, 1s, ValveCommandState::kExpired},
+        std::tuple{20'000ms, 60s, ValveCommandState::kExpired},
+        std::tuple{3000ms, 60s, ValveCommandState::kApplied}}) {
+    controller.stall_next_write(stall_duration);
+    const MessageId id = open_valve(1h, expiry);
+    run_for(1min);
+    EXPECT_EQ(get_status(id).state, expected_state);
+    const bool is_applied = expected_state == ValveCommandState::kApplied;
+    EXPECT_EQ(controller.valve_open_count, is_applied ? 1 : 0);
+    EXPECT_EQ(get_position(), is_applied ? ValvePosition::kOpen : ValvePosition::kClosed);
+  }
+}
+
+/// Only the borrower has the loan's order, so the lender still commands the controller.
+struct PartitionedLoanTest : ValveSafetyTest {
+  PartitionedLoanTest() { borrower.apply_order(order); }
+
+  void open_at_borrower() {
+    open_id =
+        borrower.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 1h, 1h}).value();
+    run_for(5s);
+  }
+  void close_at_lender() {
+    const MessageId id = close_valve();
+    run_for(5s);
+    ASSERT_EQ(get_status(id).state, ValveCommandState::kApplied);
+  }
+  /// Returns the final state of the open.
+  ValveCommandState heal_partition() {
+    pump.apply_order(order);
+    controller.apply_order(order);
+    run_for(3min);
+    return make_valve_status(borrower.disk.pump_store.find_command(kControllerId, open_id).value())
+        .state;
+  }
+
+  TestNode<PumpTransport>& borrower = start_second_pump();
+  SignedOrder order = sign_table({{kPumpId, kBorrowerId}});
+  MessageId open_id;
+};
+
+TEST_F(PartitionedLoanTest, LendersCloseCancelsTheBorrowersEarlierOpen) {
+  ASSERT_TRUE(borrower.transport->send_valve_command(kControllerId, kCloseCommand));
+  open_at_borrower();
+  close_at_lender();
+  EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
+  EXPECT_EQ(controller.valve_open_count, 0);
+}
+
+TEST_F(PartitionedLoanTest, LendersCloseCancelsTheEarlierOpenAfterARestartOfTheController) {
+  open_at_borrower();
+  close_at_lender();
+  controller.restart_node();
+  EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
+  EXPECT_EQ(controller.valve_open_count, 0);
+}
+
+TEST_F(PartitionedLoanTest, OpenAfterTheLendersCloseRuns) {
+  close_at_lender();
+  open_at_borrower();
+  EXPECT_EQ(heal_partition(), ValveCommandState::kApplied);
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
+TEST_F(PartitionedLoanTest, OpenSurvivesARestartOnceAnEarlierOneHasFollowedTheLendersClose) {
+  close_at_lender();
+  open_at_borrower();
+  heal_partition();
+  controller.is_paused = true;
+  path.settings.is_reachable = false;
+  open_at_borrower();
+  controller.restart_node();
+  path.settings.is_reachable = true;
+  EXPECT_EQ(heal_partition(), ValveCommandState::kApplied);
+}
+
+TEST_F(ValveSafetyTest, ClosesForDeadControllersLeaveRoomForAnOpen) {
+  for (std::uint32_t index = 0; index < kMaxQueuedCommandCount; ++index)
+    ASSERT_TRUE(pump.transport->send_valve_command(NodeId{100 + index % 128}, kCloseCommand));
+  ASSERT_TRUE(pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 1h, 1h}));
+  run_for(1s);
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
+// A known issue: the image is the disk of a pump that lost power just before the close.
+TEST_F(ValveSafetyTest, KnownIssueRolledBackPumpImageDropsAnUndeliveredClose) {
+  open_valve(1h);
+  run_for(5s);
+  const Disk image = pump.disk;
+  path.settings.is_reachable = false;
+  close_valve();
+  pump.restart_node(image);
+  path.settings.is_reachable = true;
+  run_for(5min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(controller.is_valve_open), "is_valve_open");
+}
+
+// A known issue: the controller's flash holds a bounded number of request tags.
+TEST_F(ValveSafetyTest, KnownIssueOldRequestIdRunsAgainAfterALostPumpDisk) {
+  for (int index = 0; index < 400; ++index) {
+    open_valve(1s, 60s, std::to_string(index));
+    run_for(2s);
+  }
+  pump.restart_node(Disk{});
+  run_for(5min);
+  open_valve(1h, 60s, "0");
+  run_for(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(controller.is_valve_open), "is_valve_open");
+}
+
 TEST_F(ValveSafetyTest, MovesOfOtherControllersLeaveTheValveOpen) {
   open_valve(1h);
   run_for(5s);

@@ -1,6 +1,8 @@
 #include "core/valve/valve.h"
 
+#include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "core/transport/field_codec.h"
 
@@ -8,6 +10,9 @@ namespace fieldmesh {
 namespace {
 
 constexpr std::uint8_t kRecordVersion = 1;
+/// The write of an open may end this long after its transmission's deadline, but not after its
+/// expiry. Otherwise an open that arrives just before that deadline would expire early.
+constexpr Duration kMaxWriteOverrun = 1s;
 
 }  // namespace
 
@@ -34,7 +39,7 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
   }
   const bool opens =
       report.action == ValveAction::kOpen && report.outcome == ValveOutcome::kApplied;
-  if (opens && !save_unqueued_end(ValveOutcome::kNone)) return false;
+  if (opens && (stalled_open_ || !save_unqueued_end(ValveOutcome::kNone))) return false;
   const Instant now = context_.clock.get_time();
   if (!store_.append_inbox(context_.pump_id, id, MessageKind::kValve,
                            encode_valve_report(report))) {
@@ -42,7 +47,11 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
   }
   report_deadline_ = now;
   if (unstored_close_ == id) unstored_close_.reset();
-  if (command && opens) {
+  if (!command || !opens) return true;
+  const Instant expires_at = command->times.value_or(OpenTimes{}).expires_at;
+  if (context_.clock.get_time() >= std::clamp(expires_at, deadline, deadline + kMaxWriteOverrun)) {
+    stalled_open_ = id;
+  } else {
     opened_by_ = id;
     first_queued_at_open_ = store_.get_outbox_range().first_queued;
     opening_end_ = ValveOutcome::kNone;
@@ -53,6 +62,9 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
 
 void Valve::apply_close(MessageId id) {
   unstored_close_ = std::max(unstored_close_.value_or(id), id);
+  if (std::exchange(last_close_pump_id_, context_.pump_id) != context_.pump_id)
+    previous_pump_close_at_ = last_close_at_;
+  last_close_at_ = context_.clock.get_time();
   set_close_time(std::nullopt);
 }
 
@@ -93,7 +105,31 @@ ValveOutcome Valve::judge_open(MessageId id, const ValveCommand& command, Instan
   if (command.request_tag != RequestTag{} && store_.has_request_tag(command.request_tag))
     return ValveOutcome::kDuplicate;
   if (unstored_close_ && id < *unstored_close_) return ValveOutcome::kCancelled;
-  return context_.clock.get_time() < deadline ? ValveOutcome::kApplied : ValveOutcome::kExpired;
+  if (context_.clock.get_time() >= deadline) return ValveOutcome::kExpired;
+  return has_foreign_close_since(command.times.value_or(OpenTimes{}).accepted_at)
+             ? ValveOutcome::kCancelled
+             : ValveOutcome::kApplied;
+}
+
+bool Valve::has_foreign_close_since(Instant time) const {
+  const std::optional<Instant> closed_at =
+      last_close_pump_id_ == context_.pump_id ? previous_pump_close_at_ : last_close_at_;
+  if (closed_at) return *closed_at >= time;
+  if (time > booted_at_) return false;
+  // The time of an earlier boot's close is unknown. It precedes each open that has run after it,
+  // and thus the later opens of the same pump.
+  bool has_close = false;
+  for (auto message = store_.read_inbox({}); message;
+       message = store_.read_inbox(message->cursor)) {
+    const auto report = parse_valve_report(message->payload);
+    if (message->kind != MessageKind::kValve || !report ||
+        report->outcome != ValveOutcome::kApplied)
+      continue;
+    const bool is_foreign = message->source != context_.pump_id;
+    if (is_foreign && report->action == ValveAction::kClose) has_close = true;
+    if (!is_foreign && report->action == ValveAction::kOpen) has_close = false;
+  }
+  return has_close;
 }
 
 bool Valve::has_pump_lost_disk() const {
@@ -110,16 +146,19 @@ void Valve::set_close_time(std::optional<Instant> close_at) {
 bool Valve::queue_reports() {
   while (const auto message = store_.read_inbox(progress_.cursor)) {
     ReportProgress progress{message->cursor, progress_.open_command, progress_.unqueued_end};
-    const auto report = parse_valve_report(message->payload);
+    auto report = parse_valve_report(message->payload);
     if (message->kind != MessageKind::kValve || !report) {
       progress_ = progress;
       continue;
     }
+    const bool is_stalled = stalled_open_ == message->id;
+    if (is_stalled) report->outcome = ValveOutcome::kExpired;
     if (report->outcome == ValveOutcome::kApplied) {
       progress.open_command.reset();
       if (report->action == ValveAction::kOpen) progress.open_command = report->command_id;
     }
     if (!queue_report(*report, progress)) return false;
+    if (is_stalled) stalled_open_.reset();
   }
   if (close_at_ || !progress_.open_command) return true;
   const ValveOutcome earlier_end = progress_.unqueued_end == ValveOutcome::kNone

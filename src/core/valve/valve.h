@@ -51,6 +51,8 @@ class Valve {
 
   static ReportProgress parse_progress(ByteView record);
   ValveOutcome judge_open(MessageId id, const ValveCommand& command, Instant deadline) const;
+  /// True if a close from a pump other than the current one may have been applied since `time`.
+  bool has_foreign_close_since(Instant time) const;
   /// True if the pump has lost messages that it acknowledged while the valve was open.
   bool has_pump_lost_disk() const;
   void end_opening(ValveOutcome outcome);
@@ -72,6 +74,14 @@ class Valve {
   /// How that opening has ended; kNone if it has not, or if a close command has ended it.
   ValveOutcome opening_end_ = ValveOutcome::kNone;
   std::optional<MessageId> unstored_close_;
+  /// An open that the inbox shows as applied, but whose write ended too late. Empty once reported.
+  std::optional<MessageId> stalled_open_;
+  Instant booted_at_ = context_.clock.get_time();
+  /// The pump and the time of the last close in this boot.
+  NodeId last_close_pump_id_ = kNoNode;
+  std::optional<Instant> last_close_at_;
+  /// The time of the last close in this boot from a pump other than `last_close_pump_id_`.
+  std::optional<Instant> previous_pump_close_at_;
   ReportProgress progress_;
   Instant report_deadline_{};
   /// The outbox has no report from here on.

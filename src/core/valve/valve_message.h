@@ -31,6 +31,15 @@ enum class ValveOutcome : std::uint8_t {
 /// The last field of a command and of a report.
 ByteBuffer<8> encode_request_tag(RequestTag tag);
 
+/// When the pump accepted an open and when it expires, as lower bounds on the controller's clock.
+struct OpenTimes {
+  /// Zero if it may precede the start of that clock.
+  Instant accepted_at{};
+  Instant expires_at{};
+
+  bool operator==(const OpenTimes&) const = default;
+};
+
 struct ValveCommand {
   ValveAction action = ValveAction::kClose;
   /// How long the valve stays open after the command is applied; zero for kClose.
@@ -38,6 +47,8 @@ struct ValveCommand {
   /// An open expires this long after the pump accepted it. A close is then only overdue.
   std::chrono::seconds expiry{};
   RequestTag request_tag{};
+  /// Only in the transmission of an open that has a deadline.
+  std::optional<OpenTimes> times;
 
   /// True if `expiry`, and for kOpen `duration`, are between 1 s and their limits.
   bool is_valid() const;
