@@ -22,6 +22,10 @@ class PumpNode final : public BasicNode<PumpMeshMemory, PumpTransport> {
 
   /// Reports that the store is a backup or another copy. Call it before any other method.
   void handle_restore() { get_transport().handle_restore(); }
+  /// Takes FarmRecords::provisioned_pumps, before the first timer runs.
+  void set_listed_pumps(const std::map<NodeId, NodeId>& pumps) {
+    get_transport().set_listed_pumps(pumps);
+  }
 
   /// As send_message(), but the message is durable, with `request_id`, only once
   /// CommandBatch::await_commit() says so.
