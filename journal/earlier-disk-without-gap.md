@@ -13,6 +13,9 @@ includes readings that were still queued on the lost disk.
 **Wrong guess.** Nine of those histories counted more than was missing on all pumps together. A gap is about one pump, though. No pump
 counted more than it lacked itself, which `RandomHolderTest` now checks.
 
+**The first fix confirmed a range only with the next audit,** up to a minute later. On real processes, a pump that lost its disk in that minute had sent one
+range of two. The confirmation is now immediate (`ShortSessionTransfersEveryOrphanRange`).
+
 **Cost.** A round trip for each range in each audit, flash record 16, about 200 bytes of RAM, and two more sets in a controller's row.
 A controller keeps 8 ranges, and numbers that several lost copies of one disk have reused count once, so such a gap can be too small.
 

@@ -10,13 +10,18 @@ backfill, treated a forgotten pump as a revoked one, and did not record a first 
 **Fix.** The ledger records the holder at every acknowledgement, in 250 bytes: about 120 short intervals, or 80
 of up to 5 days each.
 
-**Still open.** Beyond that it forgets the oldest. If the log still holds those readings, they go to the current pump,
-since a copy is better than a loss. That takes about 60 loans within one log; a later independent test confirmed it. A
-complete fix needs the holder in each settlement, for which the outbox has no room, or a ledger of several records,
-for which there was no time. `SeventyLoansWithinOneLogAreExpectedToCopyReadings` expects the failure.
+**The first fix forgot the oldest intervals,** so about 60 loans within one log still copied readings, as a later independent
+test confirmed. The ledger now spills 24 intervals at a time into the outbox, where they outlive their messages. It had seemed
+that this needed the holder in each settlement, for which the outbox has no room.
 
-**Cost.** Two records in the inbox log for each change of holder.
+**Still open.** Version 0.2.0 kept 8 intervals, and an independent test of the operator's tools showed that the upgrade copies the readings before those to
+the current pump. The flash does not name their pump, which may be none of the remembered ones. Asking every pump first would leave them
+unsent for as long as one is down, and a copy is better than a loss. The same happens if a full or failing outbox refuses a spill.
+`UpgradeAfterFiveLoansIsExpectedToCopyReadings` expects the failure.
+
+**Cost.** Two records in the inbox log for each change of holder, and one in the outbox for each spill.
 
 **Test.** `tests/transport/holder_test.cpp`: `SuccessorKeepsTheRefilledReadingsAtTheNextMove`,
-`FiftyLoansCopyNoReading`, `ReadingsOfLoansThatOverflowTheLedgerAreNotLost`. `ChangeOfPumpByIdentityCopiesNoReading`
+`FiftyLoansCopyNoReading`, `ReadingsOfLoansThatOverflowTheLedgerAreNotLost`,
+`ReadingsOfLoansThatOverflowTheLedgerStayWithTheirPumps`. `ChangeOfPumpByIdentityCopiesNoReading`
 already passed with [the first pump recorded](commands-after-identity-change.md).

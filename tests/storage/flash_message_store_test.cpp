@@ -8,7 +8,7 @@
 namespace fieldmesh {
 namespace {
 
-static_assert(sizeof(FlashMessageStore) <= 1064 + sizeof(PumpHistory) + sizeof(RevokedPumpIds) +
+static_assert(sizeof(FlashMessageStore) <= 1072 + sizeof(PumpHistory) + sizeof(RevokedPumpIds) +
                                                kRequestTagCount * sizeof(RequestTag));
 
 /// A flash image and the model of its contents.

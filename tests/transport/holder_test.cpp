@@ -144,16 +144,50 @@ TEST_F(HolderTest, ReadingsOfLoansThatOverflowTheLedgerAreNotLost) {
   EXPECT_EQ(count_lost_messages(pump), 0U);
 }
 
+TEST_F(HolderTest, ReadingsOfLoansThatOverflowTheLedgerStayWithTheirPumps) {
+  move_controller(third_pump);
+  deliver_readings(3);
+  for (int loan_index = 0; loan_index < 100; ++loan_index) {
+    lend_controller(2);
+    deliver_readings(1);
+  }
+  const MessageNumbers borrowed_numbers = read_sorted_numbers(borrower);
+  ASSERT_EQ(borrowed_numbers.size(), 200U);
+  controller.restart_node();
+  replace_disk(borrower);
+  replace_disk(third_pump);
+  run_for(1h);
+  EXPECT_EQ(read_sorted_numbers(pump).size(), 100U);
+  EXPECT_EQ(read_sorted_numbers(borrower), borrowed_numbers);
+  revoke_pump(borrower);
+  run_for(1h);
+  controller.restart_node();
+  move_controller(third_pump);
+  run_for(1h);
+  EXPECT_EQ(read_sorted_numbers(pump), make_numbers(3, 303));
+  EXPECT_EQ(read_sorted_numbers(third_pump), make_numbers(0, 3));
+  EXPECT_EQ(count_lost_messages(pump) + count_lost_messages(third_pump), 0U);
+}
+
 // A known issue: see journal/move-copies-old-readings.md.
-TEST_F(HolderTest, SeventyLoansWithinOneLogAreExpectedToCopyReadings) {
-  for (int loan_index = 0; loan_index < 70; ++loan_index) {
+TEST_F(HolderTest, UpgradeAfterFiveLoansIsExpectedToCopyReadings) {
+  for (int loan_index = 0; loan_index < 5; ++loan_index) {
     lend_controller(1);
     deliver_readings(1);
   }
+  // Version 0.2.0 wrote no ledger. The control log has not wrapped, so positions are offsets.
+  const RecordLog log(controller.disk.flash, kInboxControlRegion, 0);
+  for (auto record = log.find_record(0); record; record = log.find_record(record->get_end())) {
+    if (record->type == RecordType::kHolderLedger)
+      controller.disk.flash.corrupt_byte(
+          kInboxControlRegion.first_page * kFlashPageBytes + record->position + kRecordHeaderBytes,
+          1);
+  }
+  controller.restart_node();
   run_for(1h);
   const std::size_t stored_count =
       read_sorted_numbers(pump).size() + read_sorted_numbers(borrower).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stored_count, 140U), "stored_count");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stored_count, 10U), "stored_count");
 }
 
 TEST_F(HolderTest, ChangeOfPumpByIdentityCopiesNoReading) {
@@ -370,6 +404,18 @@ TEST_F(HolderTest, OnlyTheSuccessorCountsARevokedPumpsReadingsOfAnEarlierControl
   }
   EXPECT_EQ(count_lost_messages(third_pump), 20U);
   EXPECT_EQ(count_lost_messages(borrower), 0U);
+}
+
+TEST_F(HolderTest, ShortSessionTransfersEveryOrphanRange) {
+  for (int disk_index = 0; disk_index < 3; ++disk_index) {
+    deliver_readings(2);
+    replace_disk(controller);
+  }
+  controller.send_messages(1);
+  run_for(5s);
+  replace_disk(pump);
+  run_for(5min);
+  EXPECT_EQ(count_lost_messages(pump), 6U);
 }
 
 TEST_F(HolderTest, ExchangeOfMoreOrphanRangesThanFitEndsOnALossyPath) {

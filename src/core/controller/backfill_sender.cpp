@@ -70,6 +70,8 @@ void BackfillSender::store_orphan_range(const StreamControl& control) {
   const auto index = orphans.save_entry({range, context_.pump_id});
   if (!index) return;  // The pump repeats it.
   orphan_index_ = evicts_entry ? 0 : std::min(orphan_index_, *index);
+  // The pump sends its next range only after this one is confirmed.
+  if (unanswered_count_ == 0) deadline_ = {};
   if (!is_complete()) return;
   phase_ = Phase::kScanning;
   position_ = end_;

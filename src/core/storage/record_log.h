@@ -82,7 +82,8 @@ enum class RecordType : std::uint8_t {
   kHolderLedger = 14,
   kStreamHistory = 15,
   kOrphanLedger = 16,
-  kLast = kOrphanLedger,
+  kSpilledLedger = 17,
+  kLast = kSpilledLedger,
 };
 
 struct Record {

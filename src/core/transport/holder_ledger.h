@@ -7,13 +7,14 @@
 namespace fieldmesh {
 
 /// It outlives the messages, so that a pump can count those that it has lost for good. A change
-/// takes effect at once, and is durable after save_changes().
+/// takes effect at once, and is durable after save_changes(). If its record is full, the oldest
+/// entries are dropped, or spilled to the outbox if that still has their messages.
 class HolderLedger {
  public:
   static constexpr SequenceNumber kNoEnd{UINT32_MAX};
 
   struct Interval {
-    /// kNoNode before the oldest interval that the record has room for.
+    /// kNoNode if the entry has been dropped.
     NodeId pump_id{};
     SequenceNumber end{};
   };
@@ -27,10 +28,12 @@ class HolderLedger {
   Interval find_interval(SequenceNumber sequence) const;
   /// True if `is_match` returns true for the pump of any interval.
   bool has_holder(auto is_match) const {
-    return std::ranges::any_of(entries_, is_match, &Entry::pump_id);
+    return std::ranges::any_of(entries_, is_match, &Entry::pump_id) ||
+           std::ranges::any_of(spilled_pump_ids_, is_match);
   }
-  /// Calls `visitor` with the pump of each interval, oldest first.
+  /// Calls `visitor` with the pump of each interval.
   void visit_holders(auto visitor) const {
+    for (const NodeId pump_id : spilled_pump_ids_) visitor(pump_id);
     for (const Entry& entry : entries_) visitor(entry.pump_id);
   }
   /// True if this disk has ever had a second holder or sent a message outside the open stream.
@@ -48,15 +51,20 @@ class HolderLedger {
     NodeId pump_id{};
   };
 
-  void parse_record(ByteView record);
-  /// Returns nullopt if the entries do not fit.
-  std::optional<LedgerRecord> encode_record() const;
+  /// The last one only ends its predecessor.
+  using SpilledEntries = StaticVector<Entry, 25>;
+
+  /// Returns nullopt if `entries` do not fit.
+  std::optional<LedgerRecord> encode_record(std::span<const Entry> entries) const;
+  void evict_oldest_entries();
+  void add_spilled_pumps(const SpilledEntries& entries);
   void insert_entry(Entry entry);
 
   MessageStore& store_;
   DiskId disk_id_{};
   /// Ordered by `begin`. An encoded entry takes at least 2 bytes.
   StaticVector<Entry, LedgerRecord::capacity() / 2> entries_;
+  StaticVector<NodeId, kMaxPumpCount> spilled_pump_ids_;
   bool needs_audits_ = false;
   bool has_changes_ = false;
 };

@@ -130,12 +130,8 @@ tl::expected<MessageId, SendError> OutboxLog::append_message(StreamId stream, Me
                                                              ByteView payload, SendTime send_time) {
   const MessageId id{stream, range_.end};
   Record record = encode_message(id, kind, payload, send_time);
-  const bool opens_page =
-      get_append_position(log_.get_end(), record.payload.size() + kCommitMarkerBytes) !=
-      log_.get_end();
-  if (log_.get_free_page_count() < kReservedPageCount + (opens_page ? 1 : 0)) {
+  if (!has_unreserved_space(record.payload.size() + kCommitMarkerBytes))
     return tl::unexpected(SendError::kOutboxFull);
-  }
   const auto position = append_record(record, to_underlying(id.sequence));
   if (position) return id;
   return tl::unexpected(position.error() == LogError::kOutcomeUnknown ? SendError::kOutcomeUnknown
@@ -170,6 +166,26 @@ bool OutboxLog::settle_message(MessageState state, PumpTime boot_time) {
   return position.has_value();
 }
 
+std::optional<SpilledLedger> OutboxLog::read_spilled_ledger(LogPosition position) const {
+  const auto record = log_.read_record(std::min(position, spilled_position_));
+  if (!record || record->type != RecordType::kSpilledLedger) return std::nullopt;
+  Reader reader(record->payload);
+  const LogPosition previous_position = reader.read_u64();
+  if (previous_position >= record->position) return std::nullopt;
+  return SpilledLedger{previous_position, reader.read_buffer<LedgerRecord>()};
+}
+
+bool OutboxLog::append_spilled_ledger(const LedgerRecord& ledger) {
+  Record record{.type = RecordType::kSpilledLedger};
+  Writer(record.payload).write_u64(spilled_position_).write_bytes(ledger);
+  return has_unreserved_space(record.payload.size()) && append_record(record);
+}
+
+bool OutboxLog::has_unreserved_space(std::size_t payload_bytes) const {
+  const bool opens_page = get_append_position(log_.get_end(), payload_bytes) != log_.get_end();
+  return log_.get_free_page_count() >= kReservedPageCount + (opens_page ? 1 : 0);
+}
+
 bool OutboxLog::settle_in_marker(const Record& record, MessageState state) {
   if (!log_.write_marker_status(record, to_underlying(range_.first_queued),
                                 encode_marker_status(state)))
@@ -202,6 +218,8 @@ void OutboxLog::index_record(const Record& record) {
     boot_time_ = settlement.boot_time;
     range_.first_queued = std::max(range_.first_queued, settlement_end_);
     range_.end = std::max(range_.end, range_.first_queued);
+  } else if (record.type == RecordType::kSpilledLedger) {
+    spilled_position_ = record.position;
   }
   update_summary();
 }

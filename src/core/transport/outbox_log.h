@@ -30,6 +30,8 @@ class OutboxLog {
   /// The state is kUnknown if the message's settlement is corrupt.
   std::optional<OutboxMessage> read_message(SequenceNumber sequence) const;
   [[nodiscard]] bool settle_message(MessageState state, PumpTime boot_time);
+  std::optional<SpilledLedger> read_spilled_ledger(LogPosition position) const;
+  [[nodiscard]] bool append_spilled_ledger(const LedgerRecord& ledger);
   [[nodiscard]] bool wipe_failed_append() { return log_.wipe_failed_append(); }
   bool step_maintenance() { return log_.step_maintenance(); }
 
@@ -50,6 +52,8 @@ class OutboxLog {
     SequenceNumber end{};
   };
 
+  /// True if a record with `payload_bytes` leaves the space that is reserved for settlements.
+  bool has_unreserved_space(std::size_t payload_bytes) const;
   tl::expected<LogPosition, LogError> append_record(
       Record& record, std::optional<std::uint32_t> marker_number = {});
   void index_record(const Record& record);
@@ -77,6 +81,8 @@ class OutboxLog {
   SequenceNumber settlement_end_{};
   /// That of the last settlement record.
   std::optional<PumpTime> boot_time_;
+  /// That of the newest SpilledLedger, or 0.
+  LogPosition spilled_position_ = 0;
   /// Around the last number that a search has missed, so that a gap of any length costs one scan.
   mutable Gap gap_;
 };
