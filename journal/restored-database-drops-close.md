@@ -5,6 +5,6 @@
 **Cause.** The daemon recognised the replaced database, but used that only for cursors.
 
 **Fix.** It doubts and closes valves as after the restore of the whole directory. The revocations are not in the database, so it
-needs no quarantine.
+needs no quarantine. Opening the database removes the evidence, so a marker file keeps it until all that is committed.
 
 **Test.** `tests/blackbox/test_station_cursors.py`: `test_restored_database_closes_a_valve_whose_close_it_lacks`.

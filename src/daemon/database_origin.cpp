@@ -2,10 +2,16 @@
 
 #include <fstream>
 
+#include "host/file.h"
+
 namespace fieldmesh::daemon {
+namespace {
+
+std::filesystem::path get_marker_path(const DataDirectory& directory) {
+  return directory.get_database_path().replace_extension("replaced");
+}
 
 bool is_database_replaced(const DataDirectory& directory) {
-  if (directory.is_restored()) return true;
   if (directory.get_boots().empty()) return false;
   // The daemon sets WAL mode in the file's header when it first opens a database, and a backup is
   // written without it.
@@ -13,6 +19,24 @@ bool is_database_replaced(const DataDirectory& directory) {
   constexpr int kWalWriteVersion = 2;
   std::ifstream file(directory.get_database_path(), std::ios::binary);
   return file.seekg(kWriteVersionOffset).get() != kWalWriteVersion;
+}
+
+}  // namespace
+
+bool detect_database_replacement(const DataDirectory& directory) {
+  std::error_code ignored;
+  if (directory.is_restored() || std::filesystem::exists(get_marker_path(directory), ignored))
+    return true;
+  if (!is_database_replaced(directory)) return false;
+  // Without the marker, this boot still handles the replacement.
+  std::ignore = write_file_atomically(get_marker_path(directory), "");
+  return true;
+}
+
+void clear_database_replacement(const DataDirectory& directory) {
+  const std::filesystem::path path = get_marker_path(directory);
+  std::error_code ignored;
+  if (std::filesystem::remove(path, ignored)) std::ignore = sync_directory(path.parent_path());
 }
 
 }  // namespace fieldmesh::daemon

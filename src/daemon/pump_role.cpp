@@ -87,6 +87,7 @@ class PumpRole final : public NodeRole {
   PumpRole(const RoleContext& context, station::Database database, bool is_replaced,
            FarmRecords records)
       : directory_(context.directory),
+        is_replacement_pending_(is_replaced),
         store_(std::move(database), wall_clock_),
         node_(context.platform, context.identity, context.settings, store_, wall_clock_,
               context.observer) {
@@ -110,6 +111,11 @@ class PumpRole final : public NodeRole {
   }
   void archive_inbox() override {
     order_.record_table(node_.get_revocation_log().get_state().assignments.get_table_in_force());
+    if (is_replacement_pending_ && store_.has_cursor_range() && !node_.has_storage_failure() &&
+        (store_.has_written_controllers() || node_.list_controllers().empty())) {
+      clear_database_replacement(directory_);
+      is_replacement_pending_ = false;
+    }
   }
   bool is_quarantined() override { return node_.get_quarantine().is_active(); }
 
@@ -390,6 +396,8 @@ class PumpRole final : public NodeRole {
   }
 
   DataDirectory& directory_;
+  /// The database is replaced, and what follows from that is not committed yet.
+  bool is_replacement_pending_;
   CommandOrder order_;
   ExpiryConverter wall_clock_;
   station::SqlitePumpStore store_;
@@ -400,7 +408,7 @@ class PumpRole final : public NodeRole {
 
 Result<std::unique_ptr<NodeRole>> create_pump_role(const RoleContext& context,
                                                    const std::filesystem::path& site_list_path) {
-  const bool is_replaced = is_database_replaced(context.directory);
+  const bool is_replaced = detect_database_replacement(context.directory);
   FIELDMESH_TRY_ASSIGN(station::Database database,
                        station::open_station_database(context.directory.get_database_path()));
   context.directory.upgrade_manifest();

@@ -147,6 +147,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
   }
   has_failed_ = false;
   has_cursor_range_ = is_cursor_range_due_;
+  has_written_controllers_ |= !batch.controllers.empty();
   if (!batch.messages.empty()) last_cursor_ = batch.messages.back().cursor;
   return true;
 }

@@ -45,6 +45,9 @@ class SqlitePumpStore final : public PumpStore {
   /// Call it if another database may have used the cursors after the initial one. If the disk
   /// refuses the new range, it is part of the next successful commit.
   void start_cursor_range();
+  /// Whether this boot has committed a range, and a controller's row.
+  bool has_cursor_range() const { return has_cursor_range_; }
+  bool has_written_controllers() const { return has_written_controllers_; }
   client::CursorRanges list_cursor_ranges() const { return load_cursor_ranges(database_); }
   /// Call it before the first commit, so that a refill that continues does not count as a new loss.
   void load_unfinished_refills();
@@ -82,6 +85,7 @@ class SqlitePumpStore final : public PumpStore {
   /// Each boot starts at most one range, at `initial_cursor_`.
   bool is_cursor_range_due_ = false;
   bool has_cursor_range_ = false;
+  bool has_written_controllers_ = false;
   std::set<NodeId> unfinished_refill_ids_;
   std::string commit_error_;
   bool has_failed_ = false;

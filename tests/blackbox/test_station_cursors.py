@@ -6,6 +6,7 @@ import signal
 import time
 
 import pytest
+from faulty_disk import FaultyDisk
 from local_mesh import LEAF, PUMP, RELAY, find_free_port, wait_until
 from test_station_data import parse_csv, start_export
 
@@ -63,6 +64,49 @@ def test_restored_database_closes_a_valve_whose_close_it_lacks(local_mesh, stati
     station.run_command("backup", tmp_path / "backup")
     restore_pump(station, tmp_path / "backup", "restored database")
     wait_until(lambda: not controller.call_method("valve_state")["open"])
+
+
+def test_late_refill_after_a_restart_keeps_the_cursors(local_mesh, station, tmp_path):
+    local_mesh.start_nodes(LEAF)
+    leaf = local_mesh.connect_client(LEAF)
+    assert leaf.await_message(leaf.send_message(b"saved")) == "acknowledged"
+    station.run_command("backup", tmp_path / "backup")
+    assert leaf.await_message(leaf.send_message(b"lost")) == "acknowledged"
+    local_mesh.stop_node(LEAF)
+    restore_pump(station, tmp_path / "backup", "restored directory")
+    station.deliver_readings(b"after the restore")
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP)
+    station.deliver_readings(b"after the restart")
+    station.start_server()
+    readings = read_pages(station, 0)
+    local_mesh.start_nodes(LEAF)
+    wait_until(lambda: "lost" in station.get_reading_texts())
+    assert read_pages(station, 0)[:-1] == readings
+
+
+def test_restored_database_is_remembered_after_a_failed_start(local_mesh, station, tmp_path):
+    station.deliver_readings(b"saved")
+    station.run_command("backup", tmp_path / "backup")
+    local_mesh.stop_node(PUMP)
+    for path in station.directory.glob("station.db*"):
+        path.unlink()
+    shutil.copy(tmp_path / "backup/station.db", station.directory)
+    disk = FaultyDisk(local_mesh, PUMP)
+    disk.fail_syncs("-wal")
+    disk.start_node()
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP)
+    assert local_mesh.connect_client(PUMP).call_method("cursor_ranges")["ranges"]
+    wait_until(lambda: not (station.directory / "station.replaced").exists())
+
+
+def test_renumbered_cursor_is_refused_as_before(station):
+    station.insert_old_readings(10)
+    station.execute_sql("station.db", "INSERT INTO cursor_ranges VALUES (2, 1000000, 8)")
+    station.start_server()
+    assert station.get_json("readings?before=8", 400)["error"]["code"] == "cursor_unknown"
+    assert len(station.get_reading_texts("before=9")) == 2
 
 
 def test_cursor_from_another_restore_of_the_backup_skips_nothing(station, tmp_path):
