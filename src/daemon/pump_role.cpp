@@ -91,6 +91,7 @@ class PumpRole final : public NodeRole {
         store_(std::move(database), wall_clock_),
         node_(context.platform, context.identity, context.settings, store_, wall_clock_,
               context.observer) {
+    node_.set_listed_pumps(records.provisioned_pumps);
     WallTime last_contact_at{};
     for (const ControllerStatus& controller : node_.list_controllers())
       last_contact_at = std::max(last_contact_at, controller.last_seen_at);

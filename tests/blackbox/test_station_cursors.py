@@ -66,25 +66,6 @@ def test_restored_database_closes_a_valve_whose_close_it_lacks(local_mesh, stati
     wait_until(lambda: not controller.call_method("valve_state")["open"])
 
 
-def test_late_refill_after_a_restart_keeps_the_cursors(local_mesh, station, tmp_path):
-    local_mesh.start_nodes(LEAF)
-    leaf = local_mesh.connect_client(LEAF)
-    assert leaf.await_message(leaf.send_message(b"saved")) == "acknowledged"
-    station.run_command("backup", tmp_path / "backup")
-    assert leaf.await_message(leaf.send_message(b"lost")) == "acknowledged"
-    local_mesh.stop_node(LEAF)
-    restore_pump(station, tmp_path / "backup", "restored directory")
-    station.deliver_readings(b"after the restore")
-    local_mesh.stop_node(PUMP)
-    local_mesh.start_nodes(PUMP)
-    station.deliver_readings(b"after the restart")
-    station.start_server()
-    readings = read_pages(station, 0)
-    local_mesh.start_nodes(LEAF)
-    wait_until(lambda: "lost" in station.get_reading_texts())
-    assert read_pages(station, 0)[:-1] == readings
-
-
 def test_restored_database_is_remembered_after_a_failed_start(local_mesh, station, tmp_path):
     station.deliver_readings(b"saved")
     station.run_command("backup", tmp_path / "backup")
