@@ -79,7 +79,7 @@ std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest&
   const bool is_applicable = request.is_applicable(record.position);
   if (!is_applicable && first != record.position) return std::nullopt;
   record.position_disk_id = record.losses.disk.id;
-  if (request.is_refill) writes_.stage_message_loss();
+  if (request.is_refill) writes_.stage_message_loss(controller_);
   if (!is_applicable) return std::nullopt;
 
   StreamBounds& bounds = record.open_bounds;
@@ -126,7 +126,7 @@ void ReadingReceiver::handle_query(const BackfillQuery& query, const StreamClock
   losses.record_stream(query.first.sequence, stored_end);
   const std::size_t lost_count = losses.record_query(query);
   stage_gap(query.is_orphan ? record.position : query.first, lost_count);
-  if (query.is_refill && lost_count > 0) writes_.stage_message_loss();
+  if (query.is_refill && lost_count > 0) writes_.stage_message_loss(controller_);
   backfill_ = {};
   if (query.first.stream == record.last_stored.stream)
     ordered_mark_ = {losses.disk.boot_id, query.first};
@@ -169,7 +169,7 @@ void ReadingReceiver::handle_backfill_message(const UpHeader& header, const Payl
   StreamClock& clock = backfill_.clock;
   backfill_.position.sequence = id.sequence + 1;
   if (record.is_backfill_only && backfill_.is_refill && id == record.position) {
-    writes_.stage_message_loss();
+    writes_.stage_message_loss(controller_);
     store_message({header, payload}, record);
     if (record.last_stored == id) ordered_mark_ = {record.losses.disk.boot_id, id};
     return;
@@ -178,7 +178,7 @@ void ReadingReceiver::handle_backfill_message(const UpHeader& header, const Payl
   record.losses.record_stored(id.sequence, id.sequence + 1);
   writes_.stage_controller(controller_, record);
   if (find_stored_range(id, record).contains_message(id)) return;
-  if (backfill_.is_refill) writes_.stage_message_loss();
+  if (backfill_.is_refill) writes_.stage_message_loss(controller_);
   stage_recovery(id, record);
   // An old valve report says nothing about the valve's present position.
   if (header.type != SegmentType::kUpValve) {
