@@ -4,7 +4,7 @@
 The last one had the key 132 to 147 s after the heal. The same ids as one cumulative order took 46 to 53 s, and `gfsk-2m` took 45 s.
 Version 0.2.0 missed the deadline too, with 93 s in one run; whether the difference is a regression was not examined.
 
-**Cause.** Throughput, not a stall. In the simulator the first hop fetches about 17 orders a second, but the line passes on about 1.5.
+**Cause.** Mostly throughput. In the simulator the first hop fetches about 17 orders a second, but the line passes on about 1.5.
 A node in it transmits about 900 answer chunks, although only 300 exist, so contention between the hops is the likely limit.
 
 **Failed attempts.** Simulated seconds until the last node has every order, one run each, in steps of 5 s:
@@ -18,5 +18,25 @@ A node in it transmits about 900 answer chunks, although only 300 exist, so cont
 | Both of these | 135 | 125 |
 
 None met the deadline, so none was kept. There was no time to try a schedule between the hops.
+
+**Second attempt.** A trace of one relay showed a stall as well. A head whose other chunk is lost leaves a partial order, and
+`may_start_partial_order()` then refuses every older order in the answers that follow. Simulated seconds until the last node has the
+key, for one or two seeds:
+
+| Change | Seconds |
+| --- | --- |
+| None | 93, 104 |
+| No data traffic at all | 95 |
+| A key timeout of 15 s, so that intermediate states get no key | 113 |
+| No backoff after wasted or failed requests | 89 |
+| No request while the flood makes progress | 106 |
+| Several orders in one burst of the flood | 95 |
+| No flood, and no partial order in an answer | 142 |
+| **A requested head displaces the partial order** | 72 |
+| The same, with a shorter request timeout and no backoff after a useful answer | 70, 72 |
+| The same, with several orders in one burst of the flood | 62, 71 |
+
+None met the deadline with traffic, so none was kept. The displacement is the best lead. It needs a limit, such as one for each applied
+order, because a thief that poses as a source could otherwise restart the order that revokes it, and wear the flash.
 
 **Test.** `test_line_heals_in_time_after_many_large_orders`, an expected failure.
