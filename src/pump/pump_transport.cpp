@@ -32,7 +32,10 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
   }
   for (const Command& command : store.load_queued_commands()) {
     PumpSession& session = get_or_create_session(command.destination);
-    session.get_sender().restore_command(command, session.get_record().has_value());
+    // Only an open is held back while the record of a first session cannot be stored.
+    const bool is_open =
+        command.kind == MessageKind::kValve && !is_close_command(command.kind, command.payload);
+    session.get_sender().restore_command(command, session.get_record() || !is_open);
     schedule_sender(command.destination, Instant{});
     context_.stream = std::max(context_.stream, command.id.stream);
   }

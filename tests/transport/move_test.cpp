@@ -305,6 +305,41 @@ TEST_F(MoveTest, FirstTableOfAnEmptyPumpKeepsOpensForControllersThatNeverMoved) 
   EXPECT_TRUE(controller.is_valve_open);
 }
 
+TEST_F(MoveTest, CommandsOfAnUnstoredFirstSessionDoNotCountAsUnsent) {
+  pump.restart_node(Disk{});
+  const MessageId message_id = pump.send_message().value();
+  const MessageId close_id =
+      pump.transport->send_valve_command(kControllerId, kCloseCommand).value();
+  pump.disk.pump_store.set_disk_full(true);
+  run_for(2min);
+  ASSERT_EQ(controller.read_messages().size(), 1);
+  ASSERT_EQ(controller.read_messages(MessageKind::kValve).size(), 1);
+  pump.restart_node();
+  pump.disk.pump_store.set_disk_full(false);
+  assign_pumps({{kPumpId, kNewPumpId}});
+  run_for(1s);
+  for (const MessageId id : {message_id, close_id}) {
+    const Command command = pump.disk.pump_store.find_command(kControllerId, id).value();
+    EXPECT_EQ(command.state, MessageState::kFailed);
+    EXPECT_NE(command.valve_outcome, ValveOutcome::kRefused);
+  }
+}
+
+// A known issue: the backup precedes the failure, and no other node knows of it.
+TEST_F(MoveTest, KnownIssueRestoreDeliversAMessageThatHadFailedUnsent) {
+  const MessageId id = pump.send_message().value();
+  const Disk backup = pump.disk;
+  assign_pumps({{kPumpId, kNewPumpId}});
+  run_for(1s);
+  ASSERT_EQ(pump.disk.pump_store.find_command(kControllerId, id).value().valve_outcome,
+            ValveOutcome::kRefused);
+  pump.restart_node(backup);
+  pump.transport->handle_restore();
+  assign_pumps({});
+  run_for(3min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(controller.read_messages().empty()), "read_messages");
+}
+
 TEST_F(MoveTest, AuditOfAFormerPumpFailsNoCommandOfTheCurrentOne) {
   pump.get_network().other_pump_ids.push_back(kNewPumpId);
   new_pump.get_network().other_pump_ids.push_back(kPumpId);
