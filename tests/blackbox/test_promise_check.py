@@ -68,6 +68,12 @@ RESTART_REPORT = REPORT | {"commands": {"a": ["applied", "restart"]}}
 SNAPSHOT = dict(t=24, event="fault", action="snapshot", nodes=[2])
 RESTORE = RESTART | dict(t=28, nodes=[2], disk="snapshot")
 MOVE = dict(t=9, event="fault", action="assign", nodes=[2], pump_id=4)
+LOAN = [MOVE, MOVE | dict(t=21, pump_id=1)]
+FOREIGN_CLOSE = [
+    OPEN | dict(t=15, node=4, command="c", action="close"),
+    OPEN_READ | dict(t=16, command="c"),
+    OUTCOME | dict(node=4, command="c"),
+]
 LOCKOUT = dict(t=13, event="lockout", node=1, answer="Yes", complete=True, epoch=1, revoked=[3])
 SUBMIT = REVOKE | dict(event="submit_reply", node=1, request_s=10, epoch=1, revoked=[3])
 STORED = dict(t=10.5, event="stored_revocations", node=2, epoch=0, revoked=[])
@@ -169,7 +175,10 @@ def create_late_thief_read(disk_loss_s):
         ),
         ([], [MOVE, POSITION | {"position": "unknown"}], set()),
         ([SAMPLE, OUTCOME, OPEN_READ], [MOVE, CANCELLED], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME, OPEN_READ], [MOVE, MOVE | dict(t=21, pump_id=1), CANCELLED], set()),
+        ([SAMPLE, OUTCOME, OPEN_READ], [*LOAN, ADOPTION | dict(t=22, node=1), CANCELLED], set()),
+        ([SAMPLE, OUTCOME, OPEN_READ], [*LOAN, CANCELLED], {"valve_outcome"}),
+        ([SAMPLE, OUTCOME], [*FOREIGN_CLOSE, *OUTAGE, CANCELLED], set()),
+        ([SAMPLE, OUTCOME], [*FOREIGN_CLOSE, CANCELLED], {"valve_outcome"}),
         ([], [MOVE, POSITION], {"valve_position"}),
         ([], [MOVE, MOVE | {"pump_id": 1}, POSITION | {"position": "unknown"}], {"valve_position"}),
         ([SAMPLE, OUTCOME, OPEN], [EXPIRED, OPEN | {"expires_s": 320}], {"valve_outcome"}),

@@ -152,6 +152,8 @@ class ValveChecker:
             return "refused, but it arrived" if state == "refused" and read_s < math.inf else None
         if state == "cancelled" and read_s == math.inf and self.spans_a_loan(command, deadline_s):
             return None
+        if state == "cancelled" and self.has_undated_close(command, read_s):
+            return None
         if state not in FINAL_STATES[command["action"]]:
             return f"the final state is {state}"
         if state == "cancelled" and (close_s == math.inf or close_s > read_s):
@@ -180,12 +182,33 @@ class ValveChecker:
     def spans_a_loan(self, command: Event, end_s: float) -> bool:
         """A pump withdraws an open if it then learns that the controller has left and returned."""
         controller, pump = command["controller"], command["node"]
-        return command["action"] == "open" and any(
+        has_adopted = any(
+            event["node"] == pump and command["t"] <= event["t"] <= end_s
+            for event in self.history.by_type["epoch"]
+        )
+        return command["action"] == "open" and has_adopted and any(
             move["pump_id"] == pump
             and controller in move["nodes"]
             and command["t"] - ADOPTION_DEADLINE_S <= move["t"] <= end_s
             and self.history.is_moved(controller, pump, 0, move["t"])
             for move in self.history.moves
+        )
+
+    def has_undated_close(self, command: Event, read_s: float) -> bool:
+        """A controller that restarts while an open is queued cannot date another pump's close."""
+        controller = command["controller"]
+        has_close = False
+        for other in self.commands[controller]:
+            if self.read_times.get(other["command"], math.inf) >= read_s:
+                continue
+            if other["node"] != command["node"]:
+                has_close |= other["action"] == "close"
+            elif other["action"] == "open" and self.states.get(other["command"]) == "applied":
+                has_close = False
+        return command["action"] == "open" and has_close and any(
+            fault["action"] == "restart"
+            and command["t"] - READ_LAG_S <= fault["t"] <= read_s < math.inf
+            for fault in self.history.node_faults[controller]
         )
 
     def may_expire(self, command: Event, read_s: float) -> bool:
