@@ -15,7 +15,7 @@ repeated by hand. See [the refusal that precedes it](restored-authority-stale-re
 
 **Changed set-up.** The finder's scripts for the device's key and for the repeated replacement require
 `provision` or `replace` to succeed with a new id straight after the restore. That is the guess that causes the
-symptoms, so it is now refused. With `authority recover` added after the restore, both pass.
+symptoms, so it is now refused. With `authority recover` added after the restore, both pass, as an independent test confirmed.
 
 **Test.** `test_recovery_gives_back_devices_keys_pumps_and_orders` in
 `tests/blackbox/test_authority_recovery.py`.

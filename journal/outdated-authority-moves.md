@@ -17,7 +17,7 @@ in both cases.
 order does not name the table that it replaces, so no node can tell.
 
 **Changed set-up.** The finder's script requires `replace` with a new id to succeed straight after the restore,
-which is now refused. With `authority recover` added after the restore, the script passes.
+which is now refused. With `authority recover` added after the restore, the script passes, as an independent test confirmed.
 
 **Cost.** Submitting an old order whose moves a later one has ended now fails instead of changing nothing.
 

@@ -7,8 +7,11 @@ was revoked, a loan and `move --back` returned the controller to the revoked pum
 
 **Cause.** The authority assumed that the newest identity was installed.
 
-**Fix.** Each site keeps its former pumps. A return moves the controller to the roster's pump if an earlier
-identity would lead elsewhere from a loan, or to a revoked pump.
+**Fix.** Each site keeps its former pumps. A return moves such a controller to the roster's pump if it ends a loan,
+or if a former pump is revoked.
+
+**Failed attempt.** The first fix compared where the pumps resolved to, so it kept no move while the former pump was lent or
+replaced. `provision` also still advised a new identity, which the kept move overrides. An independent test of the fix found both.
 
 **Cost.** That entry stays in the table. 0.2.0 kept no former pumps, so changes that it made are not covered.
 

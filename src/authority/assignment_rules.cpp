@@ -40,9 +40,8 @@ bool needs_own_entry(const Site& site, const OrderLedger& ledger, const Assignme
   const bool ends_loan = is_lent(last.table) ||
                          (!last.previous_tables.empty() && is_lent(last.previous_tables.back()));
   return std::ranges::any_of(site.former_pump_ids, [&](NodeId former_pump_id) {
-    const NodeId pump = resolve_pump(table, site.id, former_pump_id);
-    return ledger.get_revoked_ids().contains(pump) ||
-           (ends_loan && pump != resolve_pump(table, site.id, site.pump_id));
+    return ends_loan || ledger.get_revoked_ids().contains(former_pump_id) ||
+           ledger.get_revoked_ids().contains(resolve_pump(table, site.id, former_pump_id));
   });
 }
 

@@ -77,7 +77,7 @@ std::string format_id_summary(std::span<const NodeId> ids) {
   return text;
 }
 
-std::string format_changes(const RosterChanges& changes) {
+std::string format_changes(const RosterChanges& changes, const AssignmentMap& table) {
   std::string text =
       fmt::format("{} device(s): {} added, {} updated, {} unchanged\n", changes.active_ids.size(),
                   changes.added_count, changes.updated_count,
@@ -85,10 +85,20 @@ std::string format_changes(const RosterChanges& changes) {
   if (!changes.skipped_ids.empty()) {
     text += fmt::format("Skipped because revoked: {}\n", format_id_summary(changes.skipped_ids));
   }
-  if (!changes.reassigned_ids.empty()) {
+  std::vector<NodeId> moved_ids;
+  std::vector<NodeId> unmoved_ids;
+  for (const NodeId id : changes.reassigned_ids)
+    (table.contains(id) ? moved_ids : unmoved_ids).push_back(id);
+  if (!moved_ids.empty()) {
+    text += fmt::format(
+        "Pump changed, but a move overrides the identity; unless it names the new pump, run "
+        "`fieldmesh move` for: {}\n",
+        format_id_summary(moved_ids));
+  }
+  if (!unmoved_ids.empty()) {
     text += fmt::format(
         "Pump changed; run `fieldmesh move` for, or install the new identity file on: {}\n",
-        format_id_summary(changes.reassigned_ids));
+        format_id_summary(unmoved_ids));
   }
   return text;
 }
@@ -115,8 +125,8 @@ Result<> run_provision(const ProvisionOptions& options, Output& output) {
   NodeIdSet& unreported_ids = state.unreported_reassigned_ids;
   unreported_ids.insert(changes.reassigned_ids.begin(), changes.reassigned_ids.end());
   changes.reassigned_ids.assign(unreported_ids.begin(), unreported_ids.end());
-  const std::string text =
-      format_changes(changes) + format_relocations(registry, options.relocation_time);
+  const std::string text = format_changes(changes, state.ledger.get_assignments().table) +
+                           format_relocations(registry, options.relocation_time);
 
   nlohmann::ordered_json json{{"dry_run", options.is_dry_run},
                               {"device_count", changes.active_ids.size()},

@@ -294,20 +294,32 @@ def test_recovery_never_takes_a_site_name_for_a_device_that_a_spare_replaced(
     assert run_json("revoke --dry-run", "Long Acre")["revoked_ids"] == [20]
 
 
-@pytest.mark.parametrize("is_former_pump_revoked", [True, False])
-def test_return_reaches_the_roster_pump_with_either_identity(run_json, is_former_pump_revoked):
+@pytest.mark.parametrize(
+    "commands",
+    [["revoke 1"], ["replace 1 --with 9"], ["move 3 --to 6"], ["move 1 --to 5", "move 3 --to 6"]],
+)
+def test_return_reaches_the_roster_pump_with_either_identity(run_json, commands):
     Path("roster.csv").write_text(ROSTER.replace("y_m", "y_m,pump_id").replace("60,0", "60,0,5"))
     assert run_json("provision roster.csv")["reassigned_ids"] == [3]
     Path("roster.csv").write_text(ROSTER + "6,pump,Ford,300,0\n")
     run_json("provision roster.csv")
     run_json("move 3 --to 5 --yes")
-    run_json("revoke 1 --yes" if is_former_pump_revoked else "move 3 --to 6 --yes")
+    for command in commands:
+        run_json(command, "--yes")
     for _ in range(2):
         run_json("move 3 --back --yes")
-        assert run_json("authority status")["assignments"] == [{"id": 3, "pump": 5}]
+        assert {"id": 3, "pump": 5} in run_json("authority status")["assignments"]
 
 
 def test_withdrawal_keeps_a_revocation_that_another_order_repeats(run_json):
     run_json("replace 3 --with 300 --yes")
     assert run_json("rotate --cumulative --yes")["listed_ids"] == [3]
     assert run_json("authority withdraw 3")["revoked_ids"] == [3]
+
+
+def test_provision_says_that_a_move_overrides_the_new_identity(run_json, run_fieldmesh):
+    run_json("move 3 --to 1 --yes")
+    Path("roster.csv").write_text(ROSTER.replace("y_m", "y_m,pump_id").replace("60,0", "60,0,5"))
+    output = run_fieldmesh("provision", "roster.csv").stdout
+    assert "a move overrides the identity" in output
+    assert "install the new identity" not in output
