@@ -15,4 +15,7 @@ audit made a pump refuse commands for its own controller. Both are fixed in the 
 pump without it, a reading that a snapshot 1 ms after its offer did not hold, and an acknowledgement from another pump
 as proof of order.
 
+**Campaigns.** Seeds 9,100,000 to 9,104,999 passed, and of 9,200,000 to 9,204,999 all but 9,201,761. There the revoked pump was the only crossing, so a controller
+could not reach the successor. `pump_refill` takes a later reading from before the revocation for the end of the refill, and still reports that seed.
+
 **Test.** `tests/harness/message_checks_test.cpp` and `assignment_checks_test.cpp`; twelve seeds in `tests/blackbox/test_sim.py`.

@@ -16,6 +16,9 @@ counted more than it lacked itself, which `RandomHolderTest` now checks.
 **The first fix confirmed a range only with the next audit,** up to a minute later. On real processes, a pump that lost its disk in that minute had sent one
 range of two. The confirmation is now immediate (`ShortSessionTransfersEveryOrphanRange`).
 
+**It also raised a false gap,** as an independent test of the fix showed: a backup of 0.1.0 or 0.2.0 names no disk, so the pump counted 43 readings
+instead of 3. Its position now stands for any disk that is older than its id (`BackupOfAReleasedVersionKeepsItsReadingsOutOfAnOrphanRange`).
+
 **Cost.** A round trip for each range in each audit, flash record 16, about 200 bytes of RAM, and two more sets in a controller's row.
 A controller keeps 8 ranges, and numbers that several lost copies of one disk have reused count once, so such a gap can be too small.
 

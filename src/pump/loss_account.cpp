@@ -55,6 +55,10 @@ void LossAccount::inherit_history(const std::vector<MessageRange>& ranges,
     record_stored(range.first.sequence, std::min(range.end, inherited_end));
 }
 
+void LossAccount::record_unnamed_disk(SequenceNumber position) {
+  accounted.add_range({{make_account_key({}), {}}, position});
+}
+
 std::size_t LossAccount::record_query(const BackfillQuery& query) {
   if (query.is_orphan) return record_orphan(query.get_range());
   if (query.is_refill) record_stored(query.begin, std::min(query.end, inherited_end));
@@ -131,12 +135,15 @@ void LossAccount::update_orphans(const DiskState& previous, SequenceNumber copie
 std::size_t LossAccount::record_orphan(MessageRange orphan) {
   orphans.add_range(orphan);
   unconfirmed_orphans.remove_range(orphan);
-  // Another copy of that disk may have supplied the same messages.
+  // The pump may have the same messages from another copy of that disk, or from before it had its
+  // id.
   MessageRangeSet missing;
   missing.add_range(orphan);
   const DiskId disk_id{static_cast<std::uint32_t>(orphan.first.stream)};
   for (const MessageRange& range : accounted.get_ranges()) {
-    if (is_of_disk(range, disk_id) && range.first.stream != make_account_key(disk))
+    const bool may_be_same_disk =
+        is_of_disk(range, disk_id) || (is_younger_than_log(disk_id) && is_of_disk(range, DiskId{}));
+    if (may_be_same_disk && range.first.stream != make_account_key(disk))
       missing.remove_range({{orphan.first.stream, range.first.sequence}, range.end});
   }
   std::size_t count = 0;

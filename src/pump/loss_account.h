@@ -17,6 +17,8 @@ struct LossAccount {
   /// Takes what the pump has stored or counted of `disk` before it had its id, and the pump's
   /// position.
   void inherit_history(const std::vector<MessageRange>& ranges, SequenceNumber position);
+  /// Takes the position of a record that named no disk, after its first record_disk().
+  void record_unnamed_disk(SequenceNumber position);
   /// Takes a query from `disk`. Returns the number of messages that it shows to be lost.
   [[nodiscard]] std::size_t record_query(const BackfillQuery& query);
   void record_stored(SequenceNumber begin, SequenceNumber end);

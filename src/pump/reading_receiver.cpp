@@ -46,7 +46,9 @@ void ReadingReceiver::handle_disk(const DiskState& disk, MessageId next, Control
     record.position_disk_id = record.last_stored_disk_id = disk.id;
     record.last_stored_origin = record.opened_at;
   }
+  const bool is_first_disk = record.losses.disk.id == DiskId{};
   stage_gap(next, record.losses.record_disk(disk));
+  if (is_first_disk) record.losses.record_unnamed_disk(record.position.sequence);
   if (history) record.losses.inherit_history(*history, record.position.sequence);
   writes_.stage_controller(controller_, record);
 }

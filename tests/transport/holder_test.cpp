@@ -25,6 +25,17 @@ struct HolderTest : testing::Test, HolderTestbed {
     const std::uint32_t page = get_page(RecordLog(flash, kOutboxRegion, 0).get_end() - 1);
     ASSERT_TRUE(erase_page(flash, kOutboxRegion.first_page + page % kOutboxRegion.page_count));
   }
+  void restart_without_ledger() {
+    // Version 0.2.0 wrote no ledger. The control log has not wrapped, so positions are offsets.
+    const RecordLog log(controller.disk.flash, kInboxControlRegion, 0);
+    for (auto record = log.find_record(0); record; record = log.find_record(record->get_end())) {
+      if (record->type == RecordType::kHolderLedger)
+        controller.disk.flash.corrupt_byte(kInboxControlRegion.first_page * kFlashPageBytes +
+                                               record->position + kRecordHeaderBytes,
+                                           1);
+    }
+    controller.restart_node();
+  }
   /// Restarts the controller as a host does that has saved the high-water mark.
   void restart_with_mark(const std::optional<Disk>& replacement = {}) {
     const HighWaterMark mark = controller.transport->get_store().get_high_water_mark();
@@ -175,15 +186,7 @@ TEST_F(HolderTest, UpgradeAfterFiveLoansIsExpectedToCopyReadings) {
     lend_controller(1);
     deliver_readings(1);
   }
-  // Version 0.2.0 wrote no ledger. The control log has not wrapped, so positions are offsets.
-  const RecordLog log(controller.disk.flash, kInboxControlRegion, 0);
-  for (auto record = log.find_record(0); record; record = log.find_record(record->get_end())) {
-    if (record->type == RecordType::kHolderLedger)
-      controller.disk.flash.corrupt_byte(
-          kInboxControlRegion.first_page * kFlashPageBytes + record->position + kRecordHeaderBytes,
-          1);
-  }
-  controller.restart_node();
+  restart_without_ledger();
   run_for(1h);
   const std::size_t stored_count =
       read_sorted_numbers(pump).size() + read_sorted_numbers(borrower).size();
@@ -404,6 +407,24 @@ TEST_F(HolderTest, OnlyTheSuccessorCountsARevokedPumpsReadingsOfAnEarlierControl
   }
   EXPECT_EQ(count_lost_messages(third_pump), 20U);
   EXPECT_EQ(count_lost_messages(borrower), 0U);
+}
+
+TEST_F(HolderTest, BackupOfAReleasedVersionKeepsItsReadingsOutOfAnOrphanRange) {
+  deliver_readings(40);
+  Disk backup = pump.disk;
+  ControllerRecord record = parse_controller_row(backup.pump_store.load_controllers().at(0));
+  record.losses = {};
+  record.position_disk_id = record.last_stored_disk_id = {};
+  ASSERT_TRUE(backup.pump_store.commit_batch(
+      {.controllers = {encode_controller_row(kControllerId, record)}}));
+  restart_without_ledger();
+  replace_disk(pump, backup);
+  deliver_readings(3);
+  replace_disk(controller);
+  deliver_readings(1);
+  replace_disk(pump, backup);
+  run_for(5min);
+  EXPECT_EQ(count_lost_messages(pump), 3U);
 }
 
 TEST_F(HolderTest, ShortSessionTransfersEveryOrphanRange) {
