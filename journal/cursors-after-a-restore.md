@@ -8,6 +8,9 @@
 | A second restore of one backup lowered the cursors | The offset was random | It is the time in units of 10 µs, and random only with an unusable clock |
 | `fieldmesh inbox --after` skipped 20 of 30 new readings | It used the inbox's own cursors | It uses those of the exports |
 
+**Regressions.** A further test passed such a cursor of `fieldmesh inbox` to the socket's `prune`, which took it as past the end
+and deleted every message. `prune` now translates it, or refuses. `inbox --follow` also kept the ranges of its start.
+
 **Rejected.** A new range at every start needs no detection, but a cursor from a start after the backup could no longer be resumed.
 A cursor from another restore stays refused: that restore may have been of an older backup, so resuming could skip readings.
 

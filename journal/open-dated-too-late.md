@@ -15,7 +15,8 @@ accepted, so on one host a stall of the daemon or the client does not widen the 
 **Rejected.** The upper bound alone would refuse an open after a confirmed close whenever the client is slow to read the greeting.
 Holding HTTP commands until the listen backlog is empty would let a flood of connections delay a close.
 
-**Cost.** An open or a cancel that is issued before `fieldmeshd` has started is refused, where it used to wait for up to a second.
+**Cost.** An open or a cancel that is issued before the process `fieldmeshd` exists is refused, where it used to wait for up to a
+second. At first one that directly followed the daemon's start was too, which a further test found.
 An open that follows another client's close by less than a forwarded socket's latency, or over HTTP by less than 20 ms and
 then waits for 0.1 s, can be refused.
 

@@ -7,4 +7,7 @@
 **Fix.** It doubts and closes valves as after the restore of the whole directory. The revocations are not in the database, so it
 needs no quarantine. Opening the database removes the evidence, so a marker file keeps it until all that is committed.
 
+**Second attempt.** A further test restored a plain copy, whose header does not show a backup. A file beside the database now
+has the position of the last command.
+
 **Test.** `tests/blackbox/test_station_cursors.py`: `test_restored_database_closes_a_valve_whose_close_it_lacks`.

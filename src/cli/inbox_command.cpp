@@ -56,6 +56,29 @@ Result<client::CursorRanges> fetch_cursor_ranges(NodeConnection& connection) {
   return ranges;
 }
 
+/// Keeps a follower's ranges current, which a refill can change at any time.
+class CursorRangeUpdater {
+ public:
+  explicit CursorRangeUpdater(const ConnectionOptions& options)
+      : connection_(options), is_connected_(connection_.connect_socket().has_value()) {}
+
+  /// Takes at most half of the time. Outdated ranges only make a later `--after` repeat messages.
+  void update_ranges(client::CursorRanges& ranges) {
+    const auto start_time = std::chrono::steady_clock::now();
+    if (!is_connected_ || start_time < next_update_time_) return;
+    const auto latest = fetch_cursor_ranges(connection_);
+    is_connected_ = latest.has_value();
+    if (latest) ranges = *latest;
+    const auto end_time = std::chrono::steady_clock::now();
+    next_update_time_ = end_time + (end_time - start_time);
+  }
+
+ private:
+  NodeConnection connection_;
+  bool is_connected_;
+  std::chrono::steady_clock::time_point next_update_time_;
+};
+
 Result<InboxCursor> find_start_cursor(const InboxOptions& options,
                                       const client::CursorRanges& ranges,
                                       NodeConnection& connection) {
@@ -74,13 +97,16 @@ Result<InboxCursor> find_start_cursor(const InboxOptions& options,
 Result<> run_inbox(const InboxOptions& options, Output& output) {
   NodeConnection connection(options.connection);
   FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
-  FIELDMESH_TRY_ASSIGN(const client::CursorRanges ranges, fetch_cursor_ranges(connection));
+  FIELDMESH_TRY_ASSIGN(client::CursorRanges ranges, fetch_cursor_ranges(connection));
+  std::optional<CursorRangeUpdater> updater;
+  if (options.follow && greeting.role == Role::kPump) updater.emplace(options.connection);
   FIELDMESH_TRY_ASSIGN(const InboxCursor after, find_start_cursor(options, ranges, connection));
   const client::InboxQuery query{.after = after,
                                  .limit = options.limit,
                                  .follow = options.follow,
                                  .peek = options.last_count.has_value()};
   const auto print_item = [&](const client::InboxItem& item) {
+    if (updater) updater->update_ranges(ranges);
     // Without a cursor, the listing starts at the oldest message that a pump has not pruned.
     const std::uint64_t cursor = to_underlying(to_reading_cursor(ranges, item.message.cursor));
     if (greeting.role != Role::kPump || to_underlying(item.message.cursor) > item.skipped_count + 1)

@@ -1,6 +1,11 @@
 #include "daemon/command_order.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <ctime>
+#include <fstream>
+#include <sstream>
 #include <utility>
 
 namespace fieldmesh::daemon {
@@ -64,6 +69,22 @@ void deduct_wait(const CommandOrigin& origin, ValveCommand& command) {
                                command.expiry.count(), wait.count() + 1));
   }
   command.expiry -= wait;
+}
+
+SteadyTime find_daemon_start_time() {
+  constexpr int kStartTimeField = 22;  // See proc(5). Field 2 is the name, in parentheses.
+  std::string text;
+  std::getline(std::ifstream("/proc/self/stat"), text);
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  for (int field = 3; field < kStartTimeField; ++field) fields >> text;
+  std::int64_t tick_count = 0;
+  timespec uptime{};
+  if (!(fields >> tick_count) || ::clock_gettime(CLOCK_BOOTTIME, &uptime) != 0)
+    return std::chrono::steady_clock::now();
+  const auto age = std::chrono::seconds(uptime.tv_sec) + std::chrono::nanoseconds(uptime.tv_nsec) -
+                   std::chrono::milliseconds(tick_count * std::milli::den / ::sysconf(_SC_CLK_TCK));
+  return std::chrono::steady_clock::now() -
+         std::clamp<std::chrono::nanoseconds>(age, {}, kMinCommandDelay);
 }
 
 void CommandOrder::check_command(NodeId controller, const CommandOrigin& origin) const {

@@ -30,10 +30,16 @@ CommandOrigin take_command_origin(client::Request& request);
 /// Deducts the wait from `command.expiry`. Throws RequestFailure if none is left.
 void deduct_wait(const CommandOrigin& origin, ValveCommand& command);
 
+/// Returns when this process was created, but at most a second ago. Call it once the data directory
+/// is locked. A script's command that directly follows the daemon's start is not older.
+SteadyTime find_daemon_start_time();
+
 /// The latest valve commands of each controller since the daemon's start.
 class CommandOrder {
  public:
   enum class Kind : std::uint8_t { kOpen, kClose, kCancel };
+
+  explicit CommandOrder(SteadyTime started_at) : started_at_(started_at) {}
 
   /// Throws RequestFailure if a later command may have overtaken this one.
   void check_command(NodeId controller, const CommandOrigin& origin) const;
@@ -46,7 +52,7 @@ class CommandOrder {
   void record_table(AssignmentTableId table);
 
  private:
-  SteadyTime started_at_ = std::chrono::steady_clock::now();
+  SteadyTime started_at_;
   std::optional<AssignmentTableId> table_;
   SteadyTime table_changed_at_ = SteadyTime::min();
   /// The latest command of each of the two latest channels, newest first. One of them is the latest

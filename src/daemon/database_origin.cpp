@@ -1,5 +1,8 @@
 #include "daemon/database_origin.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <fstream>
 
 #include "host/file.h"
@@ -37,6 +40,19 @@ void clear_database_replacement(const DataDirectory& directory) {
   const std::filesystem::path path = get_marker_path(directory);
   std::error_code ignored;
   if (std::filesystem::remove(path, ignored)) std::ignore = sync_directory(path.parent_path());
+}
+
+CommandMarkFile::CommandMarkFile(const DataDirectory& directory)
+    : file_(::open(directory.get_database_path().replace_extension("mark").c_str(),
+                   O_RDWR | O_CREAT | O_CLOEXEC, kSecretFileMode)) {}
+
+std::uint64_t CommandMarkFile::read_position() const {
+  std::uint64_t position = 0;
+  return ::pread(file_.get(), &position, sizeof position, 0) == sizeof position ? position : 0;
+}
+
+void CommandMarkFile::write_position(std::uint64_t position) const {
+  std::ignore = ::pwrite(file_.get(), &position, sizeof position, 0);
 }
 
 }  // namespace fieldmesh::daemon

@@ -85,9 +85,10 @@ class ExpiryConverter final : public WallClock {
 class PumpRole final : public NodeRole {
  public:
   PumpRole(const RoleContext& context, station::Database database, bool is_replaced,
-           FarmRecords records)
+           FarmRecords records, SteadyTime started_at)
       : directory_(context.directory),
-        is_replacement_pending_(is_replaced),
+        command_mark_(directory_),
+        order_(started_at),
         store_(std::move(database), wall_clock_),
         node_(context.platform, context.identity, context.settings, store_, wall_clock_,
               context.observer) {
@@ -98,6 +99,10 @@ class PumpRole final : public NodeRole {
     if (const Result<> result = directory_.detect_unanchored_restore(last_contact_at); !result)
       throw std::runtime_error(result.error().message);
     store_.load_unfinished_refills();
+    try_store_access([&] {
+      is_replaced |= store_.query_last_command_position() < command_mark_.read_position();
+    });
+    is_replacement_pending_ = is_replaced;
     if (is_replaced || directory_.is_restored()) store_.start_cursor_range();
     node_.get_quarantine().start_quarantine(directory_.is_restored(), std::move(records));
     if (!is_replaced && !directory_.is_restored()) return;
@@ -117,6 +122,9 @@ class PumpRole final : public NodeRole {
       clear_database_replacement(directory_);
       is_replacement_pending_ = false;
     }
+    if (!is_replacement_pending_ && store_.take_command_change())
+      try_store_access(
+          [this] { command_mark_.write_position(store_.query_last_command_position()); });
   }
   bool is_quarantined() override { return node_.get_quarantine().is_active(); }
 
@@ -389,8 +397,19 @@ class PumpRole final : public NodeRole {
   }
 
   Json prune_inbox(Request& request) {
-    const InboxCursor last{request.take_required<std::uint64_t>("through")};
+    const auto through = request.take_required<std::uint64_t>("through");
     request.reject_unknown_fields();
+    InboxCursor last{through};
+    if (const InboxCursor end = store_.get_last_inbox_cursor(); last > end) {
+      // `fieldmesh inbox` and the station print reading cursors.
+      const auto translation =
+          translate_reading_cursor(store_.list_cursor_ranges(), client::ReadingCursor{through});
+      if (!translation || !translation->is_exact || translation->cursor > end) {
+        throw RequestFailure("cursor_ahead",
+                             fmt::format("through={} names no message of this inbox", through));
+      }
+      last = translation->cursor;
+    }
     const Result<std::size_t> deleted_count = store_.prune_inbox(last, kPruneBatchSize);
     if (!deleted_count) throw RequestFailure(kStorageFailure, deleted_count.error().message);
     return {{"deleted_count", *deleted_count}};
@@ -398,7 +417,8 @@ class PumpRole final : public NodeRole {
 
   DataDirectory& directory_;
   /// The database is replaced, and what follows from that is not committed yet.
-  bool is_replacement_pending_;
+  bool is_replacement_pending_ = false;
+  CommandMarkFile command_mark_;
   CommandOrder order_;
   ExpiryConverter wall_clock_;
   station::SqlitePumpStore store_;
@@ -409,12 +429,14 @@ class PumpRole final : public NodeRole {
 
 Result<std::unique_ptr<NodeRole>> create_pump_role(const RoleContext& context,
                                                    const std::filesystem::path& site_list_path) {
+  const SteadyTime started_at = find_daemon_start_time();
   const bool is_replaced = detect_database_replacement(context.directory);
   FIELDMESH_TRY_ASSIGN(station::Database database,
                        station::open_station_database(context.directory.get_database_path()));
   context.directory.upgrade_manifest();
   return std::make_unique<PumpRole>(context, std::move(database), is_replaced,
-                                    load_farm_records(site_list_path, context.identity.root_key));
+                                    load_farm_records(site_list_path, context.identity.root_key),
+                                    started_at);
 }
 
 }  // namespace fieldmesh::daemon

@@ -23,7 +23,7 @@ class GroupCommit {
   void stage_message(InboxMessage message);
   void stage_gap(const MessageGap& gap);
   /// See PumpBatch::refilling_ids.
-  void stage_message_loss(NodeId source = kNoNode) { batch_.refilling_ids.insert(source); }
+  void stage_message_loss(NodeId source) { batch_.refilling_ids.insert(source); }
   void stage_borrowed_ids(const std::set<NodeId>& ids);
   void stage_heard_device(NodeId id, NodeId reporter);
   /// `record` is read at the commit, so it must outlive it.

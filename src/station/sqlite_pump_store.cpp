@@ -147,6 +147,7 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
   }
   has_failed_ = false;
   has_cursor_range_ = is_cursor_range_due_;
+  has_command_change_ |= !batch.commands.empty();
   has_written_controllers_ |= !batch.controllers.empty();
   if (!batch.messages.empty()) last_cursor_ = batch.messages.back().cursor;
   return true;
@@ -171,7 +172,7 @@ void SqlitePumpStore::load_unfinished_refills() {
 bool SqlitePumpStore::is_late_refill(NodeId source) const {
   try {
     const client::CursorRanges ranges = load_cursor_ranges(database_);
-    if (ranges.empty() || source == kNoNode) return false;
+    if (ranges.empty()) return false;
     const auto had_caught_up = [&](NodeId id) {
       return !unfinished_refill_ids_.contains(id) &&
              has_sent_between(database_, id, ranges.back().after, initial_cursor_);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "host/result.h"
 #include "pump/pump_store.h"
 #include "station/reading_cursor.h"
@@ -48,6 +50,12 @@ class SqlitePumpStore final : public PumpStore {
   /// Whether this boot has committed a range, and a controller's row.
   bool has_cursor_range() const { return has_cursor_range_; }
   bool has_written_controllers() const { return has_written_controllers_; }
+  /// Increases with each new command.
+  std::uint64_t query_last_command_position() const {
+    return database_.query_integer<std::uint64_t>("SELECT max(position) FROM commands");
+  }
+  /// True at first, and if a command has been committed since the last call.
+  [[nodiscard]] bool take_command_change() { return std::exchange(has_command_change_, false); }
   client::CursorRanges list_cursor_ranges() const { return load_cursor_ranges(database_); }
   /// Call it before the first commit, so that a refill that continues does not count as a new loss.
   void load_unfinished_refills();
@@ -85,6 +93,7 @@ class SqlitePumpStore final : public PumpStore {
   /// Each boot starts at most one range, at `initial_cursor_`.
   bool is_cursor_range_due_ = false;
   bool has_cursor_range_ = false;
+  bool has_command_change_ = true;
   bool has_written_controllers_ = false;
   std::set<NodeId> unfinished_refill_ids_;
   std::string commit_error_;

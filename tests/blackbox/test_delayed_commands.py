@@ -277,17 +277,18 @@ def test_repeated_stalls_of_the_broker_do_not_add_up(station, broker):
 
 
 def start_cli_open(station, bin_directory):
-    """Returns `fieldmesh valve open` once it has a socket, and so has issued its command."""
+    """Returns `fieldmesh valve open` once it has an event loop, and so has issued its command."""
     process = station.mesh.start_process(
         bin_directory / "fieldmesh", "valve", "open", RELAY, "--duration=1h",
         "-s", station.directory, "--sites", station.site_list_path, stderr=subprocess.PIPE,
     )
 
-    def has_socket():
+    def has_event_loop():
         paths = Path(f"/proc/{process.pid}/fd").iterdir()
-        return any(path.is_socket() for path in paths if path.name not in ("0", "1", "2"))
+        with suppress(FileNotFoundError):
+            return any("eventpoll" in path.resolve().name for path in paths)
 
-    wait_until(has_socket)
+    wait_until(has_event_loop)
     return process
 
 
@@ -295,12 +296,28 @@ def test_cli_open_that_waited_for_a_killed_daemon_is_refused(station, local_mesh
     pause_process(local_mesh.nodes[PUMP])
     command = start_cli_open(station, bin_directory)
     pause_process(command)  # Its connection attempts must outlast the restart.
+    time.sleep(0.05)  # The start of a process is known to 10 ms.
     local_mesh.stop_node(PUMP)
     local_mesh.start_nodes(PUMP)
     command.send_signal(signal.SIGCONT)
     assert "the pump restarted" in command.communicate(timeout=TIMEOUT_S)[1]
     status = local_mesh.connect_client(PUMP).call_method("valve_status", controller=RELAY)
     assert status["commands"] == []
+
+
+def test_cli_open_that_waits_for_a_starting_daemon_is_accepted(station, local_mesh, bin_directory):
+    def is_open_accepted():
+        """False if the host's load has stretched the start beyond a second."""
+        local_mesh.stop_node(PUMP)
+        daemon = local_mesh.nodes[PUMP] = local_mesh.start_process(
+            "sh", "-c", 'read line; exec "$@"', "sh", *local_mesh.get_daemon_command(PUMP),
+            stdin=subprocess.PIPE,
+        )
+        command = start_cli_open(station, bin_directory)
+        daemon.stdin.close()
+        return command.wait(TIMEOUT_S) == 0
+
+    wait_until(is_open_accepted)
 
 
 def test_cli_open_is_superseded_in_a_short_stall_of_the_daemon(station, local_mesh, bin_directory):

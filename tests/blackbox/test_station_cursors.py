@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
@@ -88,6 +89,69 @@ def test_renumbered_cursor_is_refused_as_before(station):
     station.start_server()
     assert station.get_json("readings?before=8", 400)["error"]["code"] == "cursor_unknown"
     assert len(station.get_reading_texts("before=9")) == 2
+
+
+def test_prune_takes_the_cursor_that_the_command_line_prints(station, tmp_path, run_on_node):
+    station.run_command("backup", tmp_path / "backup")
+    restore_pump(station, tmp_path / "backup", "restored database")
+    station.deliver_readings(b"read", b"unread")
+    cursor = json.loads(run_on_node(PUMP, "inbox", "--json", "--limit=1").stdout)["cursor"]
+    pump = station.mesh.connect_client(PUMP)
+    pump.write_request("prune", through=cursor + 100)
+    assert pump.read_object()["error"]["code"] == "cursor_ahead"
+    assert pump.call_method("prune", through=cursor)["deleted_count"] == 1
+
+
+def test_plain_copy_that_lacks_a_command_counts_as_a_restore(local_mesh, station, tmp_path):
+    def restart_and_count_ranges():
+        local_mesh.stop_node(PUMP)
+        local_mesh.start_nodes(PUMP)
+        return len(local_mesh.connect_client(PUMP).call_method("cursor_ranges")["ranges"])
+
+    local_mesh.stop_node(PUMP, signal.SIGTERM)
+    shutil.copytree(station.directory, tmp_path / "copy")
+    local_mesh.start_nodes(PUMP)
+    local_mesh.stop_node(RELAY)
+    pump = local_mesh.connect_client(PUMP)
+    pump.call_method("valve_close", controller=RELAY)
+    assert restart_and_count_ranges() == 0
+    restore_pump(station, tmp_path / "copy", "restored database")
+    assert restart_and_count_ranges() == 1
+
+
+def test_follower_prints_the_cursors_that_a_refill_assigns(local_mesh, station):
+    station.insert_old_readings(1)
+    follower = local_mesh.start_process(
+        local_mesh.bin_directory / "fieldmesh", "inbox", "--follow", "-s", station.directory,
+        stdout=subprocess.PIPE,
+    )
+    assert follower.stdout.readline().startswith("1 ")
+    station.execute_sql("station.db", "INSERT INTO cursor_ranges VALUES (1, 1000000, 1)")
+
+    def has_new_cursor():
+        station.deliver_readings(b"new")
+        return int(follower.stdout.readline().split()[0]) > 1_000_000
+
+    wait_until(has_new_cursor, timeout_s=20)
+
+
+def test_late_refill_after_a_restart_keeps_the_cursors(local_mesh, station, tmp_path):
+    local_mesh.start_nodes(LEAF)
+    leaf = local_mesh.connect_client(LEAF)
+    assert leaf.await_message(leaf.send_message(b"saved")) == "acknowledged"
+    station.run_command("backup", tmp_path / "backup")
+    assert leaf.await_message(leaf.send_message(b"lost")) == "acknowledged"
+    local_mesh.stop_node(LEAF)
+    restore_pump(station, tmp_path / "backup", "restored directory")
+    station.deliver_readings(b"after the restore")
+    local_mesh.stop_node(PUMP)
+    local_mesh.start_nodes(PUMP)
+    station.deliver_readings(b"after the restart")
+    station.start_server()
+    readings = read_pages(station, 0)
+    local_mesh.start_nodes(LEAF)
+    wait_until(lambda: "lost" in station.get_reading_texts())
+    assert read_pages(station, 0)[:-1] == readings
 
 
 def test_cursor_from_another_restore_of_the_backup_skips_nothing(station, tmp_path):
