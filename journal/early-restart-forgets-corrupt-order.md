@@ -15,7 +15,8 @@ the only evidence.
 | The sums are corrupt too, or the flash is from 0.2.0 and has none | A loss that the floor proves and the sums do not cover is never abandoned. |
 | A relay forwarded a path search for a thief that shared its bucket with another lost id | Removing a candidate from the sum identifies the other id of a pair, which proves both. |
 
-A relay still forwards for a bucket that has lost three ids or more, for the reason in the earlier entry. An order that is corrupted
+A relay still forwards for a bucket that has lost three ids or more, for the reason in the earlier entry;
+`test_known_issues_revocation.py` has its expected failure. An order that is corrupted
 after a power loss between its own write and that of its sums looks like an interrupted write. Nothing has confirmed it by then.
 
 **Wrong first version.** It loaded the sums only beside a stored key, so a relay at epoch 0 ignored and then overwrote them.

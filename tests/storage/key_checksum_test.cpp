@@ -82,6 +82,12 @@ class ChecksumFaultTest : public testing::TestWithParam<int> {
   }
   void expect_successful_retry(KeyStore& store, MemoryFlash& flash) const {
     expect_previous_or_expected_state(store);
+    const std::optional<StoredKey> key = store.load_key();
+    ASSERT_TRUE(store.save_checksum(expected));
+    if (key) {
+      ASSERT_EQ(store.load_key().value().key, key->key);
+      ASSERT_EQ(count_key_copies(flash, static_cast<std::uint8_t>(key->epoch)), 1U);
+    }
     ASSERT_TRUE(save_state(store));
     const KeyStore restarted(flash);
     ASSERT_EQ(restarted.load_checksum().sums, expected.sums);

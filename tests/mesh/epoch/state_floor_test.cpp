@@ -321,6 +321,25 @@ TEST_P(AbandonedOrderTest, OrderReturnsFromANeighborInTheBucketOfItsIds) {
   EXPECT_FALSE(relay.get_status().is_missing_orders);
 }
 
+using SuspectedIdTest = AbandonedOrderTest;
+INSTANTIATE_TEST_SUITE_P(LostIdCounts, SuspectedIdTest, testing::Values(3));
+
+// A known issue, which test_known_issues_revocation.py expects to fail.
+TEST_P(SuspectedIdTest, DISABLED_RelayForwardsNoCommandToTheThief) {
+  // The order must not be able to name the pump, which is the witness.
+  std::uint32_t thief_id = 7000;
+  while (IdChecksum::get_bucket(NodeId{thief_id}) == IdChecksum::get_bucket(pump.id)) ++thief_id;
+  auto& thief = mesh.add_device<NodeDevice>(NodeId{thief_id});
+  mesh.disconnect_devices(relay.id, leaf.id);
+  store_and_corrupt_order(relay, sign_order(thief.id));
+  abandon_order(relay, pump);
+  mesh.connect_devices(relay.id, leaf.id);
+  mesh.connect_devices(leaf.id, thief.id);
+  std::ignore = pump.get_node().send_message(thief.id, to_bytes("command"));
+  mesh.run_for(120s);
+  EXPECT_FALSE(thief.get_node().read_inbox({}));
+}
+
 using IdentifiedIdTest = AbandonedOrderTest;
 INSTANTIATE_TEST_SUITE_P(LostIdCounts, IdentifiedIdTest, testing::Values(1));
 
@@ -366,6 +385,30 @@ TEST_F(StateFloorTest, RevokedPumpGetsNoReadingAfterTheLossOfItsOrderAndOfTheKey
   mesh.connect_devices(pump.id, relay.id);
   mesh.run_for(120s);
   ASSERT_EQ(relay.get_status().key_commitment, pump.get_status().key_commitment);
+  EXPECT_THAT(list_reading_sources(), testing::IsEmpty());
+}
+
+// A known issue, which test_known_issues_revocation.py expects to fail.
+TEST_F(StateFloorTest, DISABLED_RotationsDoNotHideACorruptOrderOfTheFirstRelease) {
+  isolate_thief();
+  mesh.disconnect_devices(pump.id, relay.id);
+  const ByteVector order = mesh.sign_revocation(thief.id);
+  submit_at_pump(order);
+  corrupt_record(pump, order);
+  // The key record of 0.1.0 has no counts, and its page no sums.
+  const auto state = pump.get_status().state;
+  for (std::size_t index = 0; index < kKeyRegion.page_count; ++index) {
+    while (pump.flash.step_erase(kKeyRegion.first_page + index) != EraseProgress::kComplete) {
+    }
+  }
+  ASSERT_TRUE(KeyStore(pump.flash).save_key({state.epoch, state.digest}));
+  pump.restart_node();
+  mesh.connect_devices(pump.id, relay.id);
+  mesh.connect_devices(thief.id, relay.id);
+  for (int rotation = 0; rotation < 2; ++rotation)
+    ASSERT_TRUE(relay.get_node().submit_order(mesh.authority.sign_rotation()->bytes));
+  send_reading(thief);
+  mesh.run_for(120s);
   EXPECT_THAT(list_reading_sources(), testing::IsEmpty());
 }
 
