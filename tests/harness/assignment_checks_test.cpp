@@ -49,6 +49,24 @@ TEST(Assignment, OnlyASuccessorMustGetTheOldPumpsReadings) {
   EXPECT_THAT(list_failed_checks("revoke", true), IsEmpty());
 }
 
+TEST(Assignment, ReadingFromBeforeTheRevocationDoesNotEndTheRefillOfADisconnectedController) {
+  const auto list_failed_checks = [](const std::string& later_events) {
+    ScriptedRun run(make_move_scenario(
+        "assign", format_event(25, "partition", "nodes = [3]") +
+                      format_event(30, "revoke", "nodes = [1]\npump_id = 2\nvia = [2]") +
+                      later_events));
+    run.exchange_message(1, 3);
+    deliver_at_new_pump(run, 21, run.send_message(20, 3));
+    return run.list_failed_checks();
+  };
+  const auto fails_refill_check = testing::Contains("pump_refill");
+  EXPECT_THAT(list_failed_checks(""), testing::Not(fails_refill_check));
+  const std::string heal = format_event(35, "heal", "");
+  EXPECT_THAT(list_failed_checks(heal), fails_refill_check);
+  EXPECT_THAT(list_failed_checks(heal + format_event(90, "partition", "nodes = [3]")),
+              fails_refill_check);
+}
+
 TEST(Assignment, FormerPumpMustGetItsLostReadingsBack) {
   ScriptedRun run(
       make_move_scenario("assign", format_event(15, "restart", "nodes = [1]\ndisk = 'empty'")));

@@ -172,6 +172,18 @@ std::optional<NodeIndex> find_refill_pump(const Evidence& evidence, const Messag
   return is_due ? std::optional(pump) : std::nullopt;
 }
 
+/// True if the sender of `reading` had moved to `pump` before the reading's revoked destination was
+/// stolen, and has never been connected to `pump` since. No refill of `reading` can have started.
+bool is_disconnected_since_theft(const GroundTruth& truth, const MessageRecord& reading,
+                                 NodeIndex pump) {
+  if (!truth.has_successor(reading.destination)) return false;
+  const ScenarioTime steal_time = truth.get_steal_time(reading.destination);
+  return truth.get_pump(reading.source, steal_time - 1us) == pump &&
+         std::ranges::none_of(truth.get_phases_from(steal_time), [&](const Phase& phase) {
+           return phase.are_connected(reading.source, pump);
+         });
+}
+
 /// True if `message` may fail, or be skipped, at `time`.
 bool is_loss_explained(const Evidence& evidence, const MessageRecord& message, ScenarioTime time) {
   const GroundTruth& truth = evidence.truth;
@@ -317,7 +329,8 @@ void check_pump_refill(const Evidence& evidence, ViolationList& violations) {
     const bool is_refill_over =
         has_later_reading_stored[controller] && pump == truth.get_final_pump(controller) &&
         truth.list_former_pumps(controller, ScenarioTime::min(), kMaxTime).size() <= 1 &&
-        !truth.loses_disk_after(controller, message->send_time);
+        !truth.loses_disk_after(controller, message->send_time) &&
+        !is_disconnected_since_theft(truth, *message, *pump);
     const bool is_backfill_over =
         last_phase.are_connected(controller, *pump) &&
         last_phase.are_connected(controller, truth.get_final_pump(controller)) &&
