@@ -1,5 +1,7 @@
 #include <gtest/gtest-spi.h>
 
+#include <set>
+
 #include "transport/holder_testbed.h"
 
 namespace fieldmesh::test {
@@ -42,6 +44,16 @@ struct HolderTest : testing::Test, HolderTestbed {
     controller.restart_node(replacement);
     controller.transport.emplace(controller.make_context(), controller.disk.flash, mark);
     for (const SignedOrder& order : orders) controller.apply_order(order);
+  }
+  /// Restarts the controller from an image of its whole file system, which keeps the copy id.
+  void restore_file_system(const Disk& image) {
+    controller.disk = image;
+    controller.restart_node();
+  }
+  /// Leaves `borrower` as the only node with `count` readings, and the controller with `pump`.
+  void evict_borrowed_readings(std::size_t count) {
+    lend_controller(count);
+    deliver_readings(1500);
   }
 
   Pump& borrower = *pumps[1];
@@ -216,16 +228,61 @@ TEST_F(HolderTest, GapCountsOnlyOwnReadingsIfTheLogBeginsInsideALoan) {
 }
 
 TEST_F(HolderTest, EvictedReadingsOfARevokedBorrowerAreAGap) {
-  lend_controller(30);
-  deliver_readings(1500);
+  evict_borrowed_readings(30);
   revoke_pump(borrower);
   run_for(1min);
   EXPECT_EQ(count_lost_messages(pump), 30U);
 }
 
+TEST_F(HolderTest, RestartDuringABackfillLeavesTheGapWithTheFirstSuccessor) {
+  lend_controller(1500);
+  deliver_readings(1);
+  revoke_pump(borrower);
+  while (read_sorted_numbers(pump).size() < 20) run_for(100ms);
+  ASSERT_GT(count_lost_messages(pump), 0U);
+  controller.restart_node();
+  move_controller(third_pump);
+  run_for(1h);
+  EXPECT_EQ(count_lost_messages(third_pump), 0U);
+  std::set<MessageNumbers::value_type> stored_numbers;
+  for (const Pump* successor : {&pump, &third_pump}) {
+    for (const auto number : read_sorted_numbers(*successor)) stored_numbers.insert(number);
+  }
+  EXPECT_EQ(stored_numbers.size() + count_lost_messages(pump), 1501U);
+}
+
+// A known issue: see journal/gap-on-two-successors.md.
+TEST_F(HolderTest, MoveBeforeTheAuditsAnswerIsExpectedToRepeatTheGap) {
+  evict_borrowed_readings(30);
+  path.settings.drop_filter = drop_downward;
+  revoke_pump(borrower);
+  run_for(5s);
+  ASSERT_EQ(count_lost_messages(pump), 30U);
+  move_controller(third_pump);
+  path.settings = {};
+  run_for(1h);
+  const std::size_t lost_count = count_lost_messages(pump) + count_lost_messages(third_pump);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 30U), "Which is: 60");
+}
+
+// A known issue: see journal/gap-on-two-successors.md.
+TEST_F(HolderTest, ControllerRestoreAfterASecondMoveIsExpectedToRepeatTheGap) {
+  evict_borrowed_readings(30);
+  const Disk backup = controller.disk;
+  revoke_pump(borrower);
+  run_for(5min);
+  move_controller(third_pump);
+  run_for(5min);
+  ASSERT_EQ(count_lost_messages(pump), 30U);
+  ASSERT_EQ(count_lost_messages(third_pump), 0U);
+  replace_disk(controller, backup);
+  run_for(1h);
+  const std::size_t lost_count = count_lost_messages(pump) + count_lost_messages(third_pump);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 30U), "Which is: 60");
+}
+
 TEST_F(HolderTest, FormerPumpCountsItsEvictedReadings) {
-  lend_controller(30);
-  deliver_readings(1500);
+  evict_borrowed_readings(30);
   replace_disk(borrower);
   run_for(1min);
   EXPECT_EQ(count_lost_messages(borrower), 30U);
@@ -294,6 +351,51 @@ TEST_F(HolderTest, GapEndsWhenTheOriginalDiskCompletesTheRefill) {
   run_for(10min);
   EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 601));
   EXPECT_THAT(pump.disk.pump_store.get_gaps(), IsEmpty());
+}
+
+// A known issue: see journal/gap-after-file-system-rollback.md.
+TEST_F(HolderTest, UndoneFileSystemRollbackIsExpectedToKeepItsGap) {
+  deliver_readings(5);
+  const Disk earlier_image = controller.disk;
+  deliver_readings(595);
+  const Disk later_image = controller.disk;
+  replace_disk(pump);
+  while (pump.read_numbers().size() < 100) run_for(100ms);
+  restore_file_system(earlier_image);
+  run_for(5min);
+  ASSERT_EQ(read_sorted_numbers(pump).size() + count_lost_messages(pump), 600U);
+  restore_file_system(later_image);
+  run_for(10min);
+  ASSERT_EQ(read_sorted_numbers(pump), make_numbers(0, 600));
+  const std::size_t lost_count = count_lost_messages(pump);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0U), "lost_count");
+}
+
+// A known issue: see journal/gap-after-file-system-rollback.md.
+TEST_F(HolderTest, UndoneFileSystemRollbackIsExpectedToCountEvictedReadings) {
+  deliver_readings(5);
+  const Disk earlier_image = controller.disk;
+  deliver_readings(1500);
+  const Disk later_image = controller.disk;
+  for (const Disk& image : {earlier_image, later_image}) {
+    restore_file_system(image);
+    run_for(5min);
+  }
+  ASSERT_EQ(read_sorted_numbers(pump), make_numbers(0, 1505));
+  const std::size_t lost_count = count_lost_messages(pump);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0U), "lost_count");
+}
+
+TEST_F(HolderTest, NewReadingsAfterAFileSystemRollbackDoNotShrinkTheGap) {
+  deliver_readings(5);
+  const Disk image = controller.disk;
+  deliver_readings(595);
+  replace_disk(pump);
+  while (pump.read_numbers().size() < 100) run_for(100ms);
+  restore_file_system(image);
+  deliver_readings(600);
+  EXPECT_GT(count_lost_messages(pump), 0U);
+  EXPECT_EQ(read_sorted_numbers(pump).size() + count_lost_messages(pump), 1200U);
 }
 
 TEST_F(HolderTest, GapIsCountedIfTheRestoredControllerRestartsBeforeItsFirstSession) {
@@ -453,6 +555,34 @@ TEST_F(HolderTest, ExchangeOfMoreOrphanRangesThanFitEndsOnALossyPath) {
   replace_disk(pump);
   run_for(5min);
   EXPECT_EQ(count_lost_messages(pump), kMaxOrphanRangeCount);
+}
+
+// A known issue: see journal/gap-omits-orphan-ranges.md.
+TEST_F(HolderTest, NinthOrphanRangeIsExpectedToBeMissingFromTheGap) {
+  for (int disk_index = 0; disk_index < 9; ++disk_index) {
+    deliver_readings(2);
+    replace_disk(controller);
+  }
+  run_for(5min);
+  replace_disk(pump);
+  run_for(5min);
+  const std::size_t lost_count = count_lost_messages(pump);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 18U), "Which is: 16");
+}
+
+// A known issue: see journal/gap-omits-orphan-ranges.md.
+TEST_F(HolderTest, OneDiskWithEightLoansIsExpectedToOverflowTheOrphanLedger) {
+  deliver_readings(2);
+  for (int loan_index = 0; loan_index < 8; ++loan_index) {
+    lend_controller(1);
+    deliver_readings(2);
+  }
+  replace_disk(controller);
+  run_for(5min);
+  replace_disk(pump);
+  run_for(5min);
+  const std::size_t lost_count = count_lost_messages(pump);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 18U), "Which is: 16");
 }
 
 // A known issue: see journal/lost-readings-without-gap.md.

@@ -103,6 +103,10 @@ void BackfillSender::advance_position(const BackfillAnswer& answer) {
     audited_end = outbox_.find_stream_end(query_.first, std::min(answer.stored.end, query_.end));
   }
   outbox_.get_ledger().assign_range(query_.begin, audited_end, context_.pump_id);
+  // The pump has counted another holder's evicted messages. Without this write, the next pump would
+  // count them again after a restart. After a failed write, the next settlement tries again.
+  if (!query_.is_refill && query_.begin < query_.first.sequence)
+    std::ignore = outbox_.get_ledger().save_changes();
   position_ = phase_ == Phase::kListing ? query_.end : audited_end;
   if (phase_ == Phase::kListing || !has_message) expected_id_.reset();
 }
