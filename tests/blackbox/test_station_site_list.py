@@ -3,6 +3,7 @@
 import json
 import os
 import resource
+from pathlib import Path
 
 import pytest
 from local_mesh import PUMP, RELAY, wait_until
@@ -32,8 +33,16 @@ def test_list_without_this_pump_is_not_used(station, has_controller_with_the_id)
 
 def test_list_is_loaded_again_after_the_descriptor_limit(station):
     station.start_server()
-    station.update_site(RELAY, block="North")
     pid = station.process.pid
+
+    def count_sockets():
+        return sum(path.is_socket() for path in Path(f"/proc/{pid}/fd").iterdir())
+
+    # The server opens its last descriptor after it prints its URL, and before its first response.
+    socket_count = count_sockets()
+    assert station.send_request("/missing")[0] == 404
+    wait_until(lambda: count_sockets() <= socket_count)
+    station.update_site(RELAY, block="North")
     limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
     used = {int(name) for name in os.listdir(f"/proc/{pid}/fd")}
     # Leaves one descriptor, which the connection takes.
