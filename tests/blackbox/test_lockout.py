@@ -239,6 +239,7 @@ def farm(run_fieldmesh):
 
 
 def test_every_pump_says_yes_only_after_a_cut_off_region_has_returned(farm):
+    assert "Up to date" in farm.query_lockout(2, "--wait")  # It too has seen every device.
     farm.run_command("cluster cut 3 31 32")
     farm.revoke_device(12)
     farm.deliver_readings(11, 21, 31, 32)
