@@ -20,6 +20,7 @@ A relay still forwards for a bucket that has lost three ids or more, for the rea
 after a power loss between its own write and that of its sums looks like an interrupted write. Nothing has confirmed it by then.
 
 **Wrong first version.** It loaded the sums only beside a stored key, so a relay at epoch 0 ignored and then overwrote them.
+A save with no changed sum also skipped the wipe that an I/O error had left pending. An assertion that a review restored showed that.
 
 | Rejected | Why |
 | --- | --- |

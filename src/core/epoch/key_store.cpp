@@ -99,9 +99,10 @@ WideIdChecksum KeyStore::load_checksum() const {
 }
 
 bool KeyStore::save_checksum(const WideIdChecksum& checksum) {
+  const bool is_wiped = retry_wipe();
   const BucketSet buckets = find_changed_buckets(checksum);
   if (buckets.none()) return true;
-  if (!retry_wipe()) return false;
+  if (!is_wiped) return false;
   if (can_append(count_record_bytes(buckets.count()))) return append_sums(checksum, buckets);
   return replace_page(checksum);
 }
