@@ -24,7 +24,8 @@ The first fix assumed a missed loan after every start. That would have failed a 
 A chain of moves that led a pump's own controller back to it counted as a loan too. Only a direct entry does now (`EndOfAChainOfMovesKeepsCommandsForAnOwnController`).
 
 **Third round.** A pump that had never heard one of its own controllers refused its commands after `move ID --to` that pump and `move ID --back`, and its
-first table cancelled that controller's opens. It now takes the identity's pump from `sites.json` if that names itself; without the list it still assumes a loan. Having the authority
+first table cancelled that controller's opens. It now takes the identity's pump from `sites.json` if that names itself (`test_listed_pumps.py`).
+Without the list it still assumes a loan, which is open (`KnownIssueEndOfAMoveToTheOwnPumpRefusesCommands`). Having the authority
 omit the entry was rejected, because `--back` would then fail (`EndOfAMoveToTheOwnPumpKeepsItsCommands`, `FirstTableOfAnEmptyPumpKeepsOpensForControllersThatNeverMoved`).
 
 An independent test of the core found that a missed loan was recorded only if a command was already queued, so a later one stayed queued. It is now always

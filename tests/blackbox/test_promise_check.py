@@ -69,6 +69,13 @@ SNAPSHOT = dict(t=24, event="fault", action="snapshot", nodes=[2])
 RESTORE = RESTART | dict(t=28, nodes=[2], disk="snapshot")
 MOVE = dict(t=9, event="fault", action="assign", nodes=[2], pump_id=4)
 LOAN = [MOVE, MOVE | dict(t=21, pump_id=1)]
+UNSTORED_CLOSE = [
+    OPEN | dict(t=23, command="c", action="close"),
+    REPORT | dict(t=24, reply_s=24, position="unknown", commands={"c": ["applied", None]}),
+    OUTCOME | dict(command="c"),
+]
+CLOSED_SAMPLE = SAMPLE | dict(t=25, reply_s=25, open=False, remaining_s=0)
+OPEN_SAMPLE = CLOSED_SAMPLE | dict(open=True, remaining_s=6)
 FOREIGN_CLOSE = [
     OPEN | dict(t=15, node=4, command="c", action="close"),
     OPEN_READ | dict(t=16, command="c"),
@@ -177,6 +184,9 @@ def create_late_thief_read(disk_loss_s):
         ([SAMPLE, OUTCOME, OPEN_READ], [MOVE, CANCELLED], {"valve_outcome"}),
         ([SAMPLE, OUTCOME, OPEN_READ], [*LOAN, ADOPTION | dict(t=22, node=1), CANCELLED], set()),
         ([SAMPLE, OUTCOME, OPEN_READ], [*LOAN, CANCELLED], {"valve_outcome"}),
+        ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, MOVE | {"t": 26}], set()),
+        ([], [*UNSTORED_CLOSE, OPEN_SAMPLE, MOVE | {"t": 26}], {"valve_outcome"}),
+        ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE], {"valve_outcome"}),
         ([SAMPLE, OUTCOME], [*FOREIGN_CLOSE, *OUTAGE, CANCELLED], set()),
         ([SAMPLE, OUTCOME], [*FOREIGN_CLOSE, CANCELLED], {"valve_outcome"}),
         ([], [MOVE, POSITION], {"valve_position"}),

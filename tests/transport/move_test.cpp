@@ -294,6 +294,14 @@ TEST_F(MoveTest, EndOfAMoveToTheOwnPumpKeepsItsCommands) {
   EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0, 1));
 }
 
+// A known issue: without a site list, the pump takes the entry for a loan until the first contact.
+TEST_F(MoveTest, KnownIssueEndOfAMoveToTheOwnPumpRefusesCommands) {
+  pump.restart_node(Disk{});
+  assign_pumps({{kControllerId, kPumpId}});
+  assign_pumps({});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pump.send_message()), "send_message");
+}
+
 TEST_F(MoveTest, FirstTableOfAnEmptyPumpKeepsOpensForControllersThatNeverMoved) {
   assign_pumps({{NodeId{50}, kNewPumpId}});
   assign_pumps({});

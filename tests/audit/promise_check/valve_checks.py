@@ -154,6 +154,8 @@ class ValveChecker:
             return None
         if state == "cancelled" and self.has_undated_close(command, read_s):
             return None
+        if state == "applied" and read_s == math.inf and self.is_moved(command, deadline_s):
+            read_s = self.find_unstored_close_time(command)
         if state not in FINAL_STATES[command["action"]]:
             return f"the final state is {state}"
         if state == "cancelled" and (close_s == math.inf or close_s > read_s):
@@ -210,6 +212,23 @@ class ValveChecker:
             and command["t"] - READ_LAG_S <= fault["t"] <= read_s < math.inf
             for fault in self.history.node_faults[controller]
         )
+
+    def find_unstored_close_time(self, command: Event) -> float:
+        """A close runs before its write, which a move can prevent.
+
+        Returns when the pump first showed it as applied, if the next sample has a closed valve.
+        """
+        reports = (
+            report
+            for report in self.history.by_type["valve_report"]
+            if report["commands"].get(command["command"], [None])[0] == "applied"
+        )
+        applied_s = float(next((report["reply_s"] for report in reports), math.inf))
+        for sample in self.history.by_type["valve_sample"]:
+            if sample["node"] == command["controller"] and sample["t"] >= applied_s:
+                is_confirmed = command["action"] == "close" and not sample["open"]
+                return applied_s if is_confirmed else math.inf
+        return math.inf
 
     def may_expire(self, command: Event, read_s: float) -> bool:
         """Before its time, an open expires only at a pump restart, a close, a cancel or a move."""
