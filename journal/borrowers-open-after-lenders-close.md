@@ -11,7 +11,13 @@ another pump's close since. If the open may precede its boot, it cancels it if t
 **Rejected.** Withdrawing each open that is accepted before the controller joins the borrower would cancel the usual open just after a `move`. An age in
 the segment gives only an upper bound. A bound that is computed for each transmission could seal two payloads under one nonce, so it is fixed for the session.
 
-**Cost.** 12 bytes in each open. After a move, the first open is also cancelled if the controller restarts while it is queued and the previous pump had sent a close.
+**Cost.** 12 bytes in each open.
+
+**Open.** An independent test of the fix found two cases, which have expected failures. There was no time for either.
+
+- If the previous pump had sent a close, each open that is queued while the controller restarts is cancelled, until one of the present pump has run.
+  0.2.0 applied them. The audit's `has_undated_close` exempts this. The present pump would have to date the close.
+- Once about 200 later messages have evicted the close from the inbox, a restart forgets it, and the earlier open runs.
 
 **Limit.** A controller cannot order an open against a close that was lost with its disk.
 

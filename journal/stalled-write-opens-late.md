@@ -11,4 +11,7 @@
 **Cost.** A stall of over 3.5 s can expire an open early. The controller's own inbox still shows the outcome that it had begun to write, and a
 restart before the report is queued gives `applied` with `closed_by: restart`, as a power loss just after any such write does.
 
-**Test.** `OpenWhoseWriteStallsRunsOnlyWhileItIsValid`.
+**Regression.** An independent test of the fix found that a failed write after such an open's report blocked every later open until a restart.
+The open now counts as reported once its report is queued.
+
+**Tests.** `OpenWhoseWriteStallsRunsOnlyWhileItIsValid` and `WriteErrorAfterAStalledOpenBlocksNoLaterOpen`.

@@ -7,6 +7,7 @@ import subprocess
 import time
 
 import pytest
+from known_issues import KnownIssueError, mark_known_issue
 from faulty_disk import FaultyDisk
 from local_mesh import LEAF, PUMP, RELAY, find_free_port, wait_until
 from test_station_data import parse_csv, start_export
@@ -221,3 +222,21 @@ def test_retention_without_the_broker_options_keeps_unpublished_readings(station
     (station.directory / "service.db").unlink()
     station.start_server("--retain-days=1")
     wait_until(lambda: station.get_json("readings")["readings"][0]["cursor"] == 850)
+
+
+@mark_known_issue("a reading cursor from before the first restore equals an inbox cursor after it")
+def test_prune_with_a_cursor_from_before_a_restore_keeps_unread_messages(station, tmp_path):
+    station.deliver_readings(b"saved")
+    station.run_command("backup", tmp_path / "backup")
+    station.mesh.start_nodes(LEAF)
+    leaf = station.mesh.connect_client(LEAF)
+    for _ in range(5):
+        assert leaf.await_message(leaf.send_message(b"read")) == "acknowledged"
+    station.mesh.stop_node(LEAF)  # It would refill them.
+    restore_pump(station, tmp_path / "backup", "restored database")
+    station.deliver_readings(*[b"unread"] * 6)
+    pump = station.mesh.connect_client(PUMP)
+    pump.write_request("prune", through=6)
+    pump.read_object()
+    if (count := pump.read_inbox().count(b"unread")) != 6:
+        raise KnownIssueError(f"{count} of 6 unread messages remain")

@@ -88,7 +88,7 @@ class ChecksumFaultTest : public testing::TestWithParam<int> {
       ASSERT_EQ(store.load_key().value().key, key->key);
       ASSERT_EQ(count_key_copies(flash, static_cast<std::uint8_t>(key->epoch)), 1U);
     }
-    ASSERT_TRUE(save_state(store));
+    ASSERT_TRUE(store.save_key(make_key(last_epoch + 1)));
     const KeyStore restarted(flash);
     ASSERT_EQ(restarted.load_checksum().sums, expected.sums);
     ASSERT_EQ(restarted.load_key().value().key, make_key(last_epoch + 1).key);

@@ -251,6 +251,21 @@ TEST_F(HolderTest, RestartDuringABackfillLeavesTheGapWithTheFirstSuccessor) {
   EXPECT_EQ(stored_numbers.size() + count_lost_messages(pump), 1501U);
 }
 
+// A known issue: see journal/backfill-copied-after-restart.md.
+TEST_F(HolderTest, RestartDuringABackfillIsExpectedToCopyItToTheNextPump) {
+  lend_controller(500);
+  deliver_readings(1);
+  revoke_pump(borrower);
+  while (read_sorted_numbers(pump).size() < 20) run_for(100ms);
+  controller.restart_node();
+  move_controller(third_pump);
+  run_for(1h);
+  const std::size_t stored_count =
+      read_sorted_numbers(pump).size() + read_sorted_numbers(third_pump).size();
+  // The reading that is in flight at the move may reach both pumps.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stored_count, 502U), "stored_count");
+}
+
 // A known issue: see journal/gap-on-two-successors.md.
 TEST_F(HolderTest, MoveBeforeTheAuditsAnswerIsExpectedToRepeatTheGap) {
   evict_borrowed_readings(30);

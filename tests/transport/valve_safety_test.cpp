@@ -203,6 +203,19 @@ TEST_F(ValveSafetyTest, OpenWhoseWriteStallsRunsOnlyWhileItIsValid) {
   }
 }
 
+TEST_F(ValveSafetyTest, WriteErrorAfterAStalledOpenBlocksNoLaterOpen) {
+  for (std::uint32_t operation_count = 0; operation_count < 30; ++operation_count) {
+    controller.stall_next_write(5s);
+    controller.disk.flash.inject_io_errors(operation_count, 1);
+    open_valve(1s, 2s);
+    run_for(1min);
+    controller.disk.flash.inject_io_errors(0, 0);
+    const MessageId id = open_valve(1s, 60s);
+    run_for(2min);
+    ASSERT_EQ(get_status(id).state, ValveCommandState::kApplied) << operation_count;
+  }
+}
+
 /// Only the borrower has the loan's order, so the lender still commands the controller.
 struct PartitionedLoanTest : ValveSafetyTest {
   PartitionedLoanTest() { borrower.apply_order(order); }
@@ -264,6 +277,28 @@ TEST_F(PartitionedLoanTest, OpenSurvivesARestartOnceAnEarlierOneHasFollowedTheLe
   controller.restart_node();
   path.settings.is_reachable = true;
   EXPECT_EQ(heal_partition(), ValveCommandState::kApplied);
+}
+
+// A known issue: see journal/borrowers-open-after-lenders-close.md.
+TEST_F(PartitionedLoanTest, KnownIssueRestartCancelsAnOpenThatFollowsTheLendersClose) {
+  close_at_lender();
+  open_at_borrower();
+  controller.restart_node();
+  const ValveCommandState state = heal_partition();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, ValveCommandState::kCancelled), "kCancelled");
+}
+
+// A known issue: see journal/borrowers-open-after-lenders-close.md.
+TEST_F(PartitionedLoanTest, KnownIssueEarlierOpenRunsOnceTheLendersCloseIsEvicted) {
+  open_at_borrower();
+  close_at_lender();
+  for (int index = 0; index < 400; ++index) {
+    open_valve(1s);
+    run_for(2s);
+  }
+  controller.restart_node();
+  const ValveCommandState state = heal_partition();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, ValveCommandState::kApplied), "kApplied");
 }
 
 TEST_F(ValveSafetyTest, ClosesForDeadControllersLeaveRoomForAnOpen) {

@@ -157,8 +157,10 @@ bool Valve::queue_reports() {
       progress.open_command.reset();
       if (report->action == ValveAction::kOpen) progress.open_command = report->command_id;
     }
-    if (!queue_report(*report, progress)) return false;
-    if (is_stalled) stalled_open_.reset();
+    const bool is_saved = queue_report(*report, progress);
+    // The report can be queued although its progress is not saved.
+    if (is_stalled && progress_.cursor == message->cursor) stalled_open_.reset();
+    if (!is_saved) return false;
   }
   if (close_at_ || !progress_.open_command) return true;
   const ValveOutcome earlier_end = progress_.unqueued_end == ValveOutcome::kNone
