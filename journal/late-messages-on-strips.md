@@ -17,5 +17,7 @@ lowered the slowest reading from 256 s to 245 s, and all 5 runs stayed late. It 
 
 **Paired campaign.** Of seeds 1,300,000 to 1,301,999, the release 0.2.0 fails one, 1301956. With this round's fixes and the
 stricter check, that seed and the strip 1301649 have late messages. Neither was traced, and so few seeds cannot show a change of the rate.
+Of seeds 1,400,000 to 1,404,999, both fail 1401277, 1401656, 1402818, 1404662 and 1404989. Only 0.2.0 fails 1402950, and only 0.3.0 fails 1404505.
+None was traced. Not all are strips: 1402818 and 1404662 are dense yards.
 
 **Test.** `test_long_lossy_strips_deliver_on_time`, an expected failure.

@@ -14,4 +14,8 @@ restart before the report is queued gives `applied` with `closed_by: restart`, a
 **Regression.** An independent test of the fix found that a failed write after such an open's report blocked every later open until a restart.
 The open now counts as reported once its report is queued.
 
+**Open.** A second test found that later opens still wait while a full outbox holds up that report, which 0.2.0 did not do, and
+confirmed the wrong `applied` after a restart. Both need the outcome on the flash, for which there was no time. `UnreportedStallTest` has their
+expected failures.
+
 **Tests.** `OpenWhoseWriteStallsRunsOnlyWhileItIsValid` and `WriteErrorAfterAStalledOpenBlocksNoLaterOpen`.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "transport/valve_fixture.h"
 
 namespace fieldmesh::test {
@@ -382,6 +384,39 @@ TEST_F(ValveTest, FullOutboxDelaysOnlyTheReports) {
   run_for(10min);
   EXPECT_EQ(get_status(open_id).state, ValveCommandState::kApplied);
   EXPECT_EQ(get_status(close_id).state, ValveCommandState::kApplied);
+}
+
+/// An open has expired during its write, and a full outbox holds up its report. Both tests are
+/// known issues: see journal/stalled-write-opens-late.md.
+struct UnreportedStallTest : ValveTest {
+  UnreportedStallTest() {
+    path.settings.drop_filter = [](const Datagram& datagram) {
+      return datagram.has_type(SegmentType::kUpApplication);
+    };
+    while (controller.transport->send_message(kPumpId, {})) {
+    }
+    controller.stall_next_write(5s);
+    stalled_id = open_valve(1h, 2s);
+    run_for(20s);
+  }
+
+  MessageId stalled_id;
+};
+
+TEST_F(UnreportedStallTest, KnownIssueLaterOpenWaitsForTheReport) {
+  ASSERT_EQ(controller.valve_open_count, 0);
+  open_valve(1h);
+  run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(controller.is_valve_open), "is_valve_open");
+}
+
+TEST_F(UnreportedStallTest, KnownIssueRestartReportsItAsApplied) {
+  controller.restart_node();
+  path.settings.drop_filter = nullptr;
+  run_for(20min);
+  ASSERT_EQ(controller.valve_open_count, 0);
+  const ValveCommandState state = get_status(stalled_id).state;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, ValveCommandState::kApplied), "kApplied");
 }
 
 TEST_F(ValveTest, RevocationOfThePumpClosesTheValve) {

@@ -30,6 +30,13 @@ class ValveChecker:
         self.read_times = {command_id: read["t"] for command_id, read in first_reads.items()}
         confirmed_ids = {command["command"] for command in history.by_type["valve_command"]}
         self.unmatched_reads = [first_reads[key] for key in first_reads.keys() - confirmed_ids]
+        for command in history.by_type["valve_command"]:
+            command_id = command["command"]
+            if command_id not in self.read_times and self.states.get(command_id) == "applied":
+                send = command | {"destination": command["controller"], "kind": "command"}
+                close_s = self.find_unstored_close_time(command)
+                if close_s < math.inf and self.is_moved(command, compute_deadline(history, send)):
+                    self.read_times[command_id] = close_s
 
     def check_events(self) -> Iterator[Violation]:
         for sample in self.history.by_type["valve_sample"]:
@@ -154,8 +161,6 @@ class ValveChecker:
             return None
         if state == "cancelled" and self.has_undated_close(command, read_s):
             return None
-        if state == "applied" and read_s == math.inf and self.is_moved(command, deadline_s):
-            read_s = self.find_unstored_close_time(command)
         if state not in FINAL_STATES[command["action"]]:
             return f"the final state is {state}"
         if state == "cancelled" and (close_s == math.inf or close_s > read_s):
