@@ -44,16 +44,12 @@ void warn_of_missing_messages(std::uint64_t count, std::uint64_t next_cursor) {
       next_cursor);
 }
 
-/// A controller and a pump of 0.2.0 have none.
+/// A node of 0.2.0 has none.
 Result<client::CursorRanges> fetch_cursor_ranges(NodeConnection& connection) {
   const auto reply = connection.call_method<client::Json>(
       &NodeClient::send_request, client::Json{{"method", "cursor_ranges"}});
-  client::CursorRanges ranges;
-  if (!reply && reply.error().kind == ErrorKind::kBadInput) return ranges;
-  FIELDMESH_TRY(reply);
-  for (const client::Json& range : reply->at("ranges"))
-    ranges.push_back({range.at("after"), range.at("offset")});
-  return ranges;
+  if (!reply && reply.error().kind == ErrorKind::kBadInput) return client::CursorRanges{};
+  return reply.map(client::decode_cursor_ranges);
 }
 
 /// Keeps a follower's ranges current, which a refill can change at any time.
@@ -85,7 +81,7 @@ Result<InboxCursor> find_start_cursor(const InboxOptions& options,
   if (!options.last_count) {
     if (const auto start = translate_reading_cursor(ranges, client::ReadingCursor{options.after}))
       return start->cursor;
-    return make_input_error("--after {} is from a database that a restore has replaced; start at 0",
+    return make_input_error("--after {} is from an inbox that a restore has replaced; start at 0",
                             options.after);
   }
   FIELDMESH_TRY_ASSIGN(const auto status,
@@ -99,7 +95,7 @@ Result<> run_inbox(const InboxOptions& options, Output& output) {
   FIELDMESH_TRY_ASSIGN(const client::Greeting greeting, connection.connect_socket());
   FIELDMESH_TRY_ASSIGN(client::CursorRanges ranges, fetch_cursor_ranges(connection));
   std::optional<CursorRangeUpdater> updater;
-  if (options.follow && greeting.role == Role::kPump) updater.emplace(options.connection);
+  if (options.follow) updater.emplace(options.connection);
   FIELDMESH_TRY_ASSIGN(const InboxCursor after, find_start_cursor(options, ranges, connection));
   const client::InboxQuery query{.after = after,
                                  .limit = options.limit,

@@ -15,6 +15,20 @@ std::uint64_t get_max_lost_count(std::uint64_t offset_step) {
 
 }  // namespace
 
+Json encode_cursor_ranges(const CursorRanges& ranges) {
+  Json items = Json::array();
+  for (const CursorRange& range : ranges)
+    items.push_back({{"after", range.after}, {"offset", range.offset}});
+  return {{"ranges", items}};
+}
+
+CursorRanges decode_cursor_ranges(const Json& json) {
+  CursorRanges ranges;
+  for (const Json& range : json.at("ranges"))
+    ranges.push_back({range.at("after"), range.at("offset")});
+  return ranges;
+}
+
 ReadingCursor to_reading_cursor(const CursorRanges& ranges, InboxCursor cursor) {
   const auto next = std::ranges::lower_bound(ranges, cursor, {}, &CursorRange::after);
   return ReadingCursor{to_underlying(cursor) +

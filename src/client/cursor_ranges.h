@@ -1,10 +1,11 @@
-// The cursors that the command line, exports, the HTTP API and MQTT give to a pump's messages. A
-// restored or new database reuses inbox cursors, so it adds a new offset to those that follow.
+// The cursors that the command line, exports, the HTTP API and MQTT give to a node's messages. A
+// restored or new inbox reuses inbox cursors, so it adds a new offset to those that follow.
 #pragma once
 
 #include <optional>
 #include <vector>
 
+#include "client/protocol_json.h"
 #include "core/message.h"
 
 namespace fieldmesh::client {
@@ -22,6 +23,10 @@ struct CursorRange {
 
 /// Ascending. The messages before the first range have the offset 0.
 using CursorRanges = std::vector<CursorRange>;
+
+/// The result of the local socket's `cursor_ranges`, which has no `last_renumbered`.
+Json encode_cursor_ranges(const CursorRanges& ranges);
+CursorRanges decode_cursor_ranges(const Json& json);
 
 ReadingCursor to_reading_cursor(const CursorRanges& ranges, InboxCursor cursor);
 

@@ -49,8 +49,9 @@ RequestFailure::RequestFailure(const char* code, std::string_view message)
 RequestFailure::RequestFailure(SendError error)
     : RequestFailure(get_error_code(error), describe_send_error(error)) {}
 
-Request::Request(std::string_view line, std::chrono::steady_clock::time_point connection_time)
-    : connection_time_(connection_time) {
+Request::Request(std::string_view line, std::chrono::steady_clock::time_point connection_time,
+                 InboxCursor read_cursor)
+    : connection_time_(connection_time), read_cursor_(read_cursor) {
   // The parser takes a NUL byte for the end of its input.
   if (line.find('\0') != std::string_view::npos) reject_field("a request", "valid JSON");
   // Checking the shape during the parse bounds the time and memory that one line can take.

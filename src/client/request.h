@@ -31,10 +31,13 @@ inline constexpr const char* kSuperseded = "superseded";
 class Request {
  public:
   explicit Request(std::string_view line,
-                   std::chrono::steady_clock::time_point connection_time = {});
+                   std::chrono::steady_clock::time_point connection_time = {},
+                   InboxCursor read_cursor = {});
 
   /// When the node accepted the local socket connection that carries the request.
   std::chrono::steady_clock::time_point get_connection_time() const { return connection_time_; }
+  /// That connection has read the present inbox up to this cursor.
+  InboxCursor get_read_cursor() const { return read_cursor_; }
 
   template <typename T>
   std::optional<T> take_optional(const char* name) {
@@ -68,6 +71,7 @@ class Request {
 
   Json fields_;
   std::chrono::steady_clock::time_point connection_time_;
+  InboxCursor read_cursor_;
 };
 
 }  // namespace fieldmesh::client

@@ -32,6 +32,8 @@ class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTr
   void set_disk_copy_id(std::uint32_t id) { get_transport().set_disk_copy_id(id); }
   /// Until set_disk_copy_id(), that of the flash's previous boot.
   std::uint32_t get_disk_copy_id() const { return get_transport().get_disk_copy_id(); }
+  /// True once a pump has named readings from another disk of this controller.
+  bool has_orphan_ranges() { return get_transport().has_orphan_ranges(); }
   /// A host with storage beside the flash saves it after each change.
   HighWaterMark get_high_water_mark() const {
     return get_transport().get_store().get_high_water_mark();

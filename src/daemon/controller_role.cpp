@@ -1,6 +1,7 @@
 #include "daemon/controller_role.h"
 
 #include "core/controller_node.h"
+#include "daemon/cursor_range_file.h"
 #include "daemon/high_water_mark_file.h"
 #include "daemon/host_clock.h"
 #include "daemon/inbox_archive.h"
@@ -17,15 +18,20 @@ class ControllerRole final : public NodeRole {
         mark_file_(context.directory.get_high_water_mark_path()),
         node_(context.platform, context.identity, context.settings, context.observer,
               mark_file_.get_mark()),
-        archive_(context.directory.get_inbox_archive_path(), node_) {
+        archive_(context.directory.get_inbox_archive_path(), node_),
+        range_file_(context.directory.get_cursor_range_path()) {
     node_.set_solar(is_solar);
     const InboxCursor inbox_end = node_.get_status().last_inbox_cursor;
     // An image with another copy id has replaced the one of the previous boot, perhaps in place.
     const bool is_replaced =
         node_.has_lost_tail() ||
         node_.get_disk_copy_id() != directory_.read_copy_id(inbox_end, /*is_flash_replaced=*/false);
-    if (is_replaced)
-      node_.set_disk_copy_id(directory_.read_copy_id(inbox_end, /*is_flash_replaced=*/true));
+    is_inbox_new_ = inbox_end == InboxCursor{};
+    if (!is_replaced) return;
+    // The first boot has no copy id, and neither has the flash of an earlier release.
+    if (node_.get_disk_copy_id() != 0 || (is_inbox_new_ && !directory_.get_boots().empty()))
+      range_file_.insert_range(inbox_end);
+    node_.set_disk_copy_id(directory_.read_copy_id(inbox_end, /*is_flash_replaced=*/true));
   }
 
   Node& get_node() override { return node_; }
@@ -41,6 +47,7 @@ class ControllerRole final : public NodeRole {
     const std::optional<Instant> close_time = node_.get_valve_close_time();
     if (close_time && std::exchange(recorded_close_time_, close_time) != close_time)
       directory_.record_opening(node_.get_status().last_inbox_cursor);
+    update_cursor_ranges();
     archive_.archive_messages(clock_.get_time());
   }
 
@@ -48,10 +55,23 @@ class ControllerRole final : public NodeRole {
     if (method == "send") return send_message(request);
     if (method == "valve_state") return get_valve_state(request);
     if (method == "set_battery") return set_battery(request);
-    return std::nullopt;
+    if (method != "cursor_ranges") return std::nullopt;
+    request.reject_unknown_fields();
+    return client::encode_cursor_ranges(range_file_.get_ranges());
   }
 
  private:
+  /// The pump reveals an earlier disk with its orphan ranges, or by continuing a stream.
+  void update_cursor_ranges() {
+    range_file_.retry_save(clock_.get_time());
+    if (!is_inbox_new_ || !range_file_.get_ranges().empty()) return;
+    const auto first = node_.read_inbox(InboxCursor{});
+    if (node_.has_orphan_ranges() ||
+        (first && first->cursor == InboxCursor{1} && first->id.sequence != SequenceNumber{})) {
+      range_file_.insert_range(InboxCursor{});
+    }
+  }
+
   client::SendResult send_message(Request& request) {
     const NodeId destination =
         request.take_optional<NodeId>("destination").value_or(node_.get_pump_id());
@@ -89,6 +109,9 @@ class ControllerRole final : public NodeRole {
   HighWaterMarkFile mark_file_;
   ControllerNode node_;
   InboxArchive archive_;
+  CursorRangeFile range_file_;
+  /// The inbox was empty when this boot began.
+  bool is_inbox_new_ = false;
   /// That of the opening which `directory_` has recorded last.
   std::optional<Instant> recorded_close_time_;
 };

@@ -390,26 +390,37 @@ class PumpRole final : public NodeRole {
 
   Json list_cursor_ranges(const Request& request) const {
     request.reject_unknown_fields();
-    Json ranges = Json::array();
-    for (const client::CursorRange& range : store_.list_cursor_ranges())
-      ranges.push_back({{"after", range.after}, {"offset", range.offset}});
-    return {{"ranges", ranges}};
+    return client::encode_cursor_ranges(store_.list_cursor_ranges());
+  }
+
+  /// Returns the inbox cursor that `through` names. A restore reuses inbox cursors, so one of those
+  /// needs its boot, or a read on this connection.
+  InboxCursor take_prune_cursor(Request& request) const {
+    const InboxCursor through{request.take_required<std::uint64_t>("through")};
+    const auto boot = request.take_optional<client::BootId>("boot");
+    if (through <= request.get_read_cursor() && !boot) return through;
+    const InboxCursor end = store_.get_last_inbox_cursor();
+    if (boot) {
+      const InboxCursor shared = find_shared_cursor(directory_.get_boots(), *boot, through);
+      if (shared <= end) return shared;
+    } else if (const auto translation = translate_reading_cursor(
+                   store_.list_cursor_ranges(), client::ReadingCursor{to_underlying(through)});
+               translation && translation->is_exact && translation->cursor <= end) {
+      return translation->cursor;
+    }
+    if (through > end) {
+      throw RequestFailure("cursor_ahead", fmt::format("through={} names no message of this inbox",
+                                                       to_underlying(through)));
+    }
+    throw RequestFailure("cursor_ambiguous",
+                         fmt::format("a restore has reused through={}; pass the boot in which it "
+                                     "was read",
+                                     to_underlying(through)));
   }
 
   Json prune_inbox(Request& request) {
-    const auto through = request.take_required<std::uint64_t>("through");
+    const InboxCursor last = take_prune_cursor(request);
     request.reject_unknown_fields();
-    InboxCursor last{through};
-    if (const InboxCursor end = store_.get_last_inbox_cursor(); last > end) {
-      // `fieldmesh inbox` and the station print reading cursors.
-      const auto translation =
-          translate_reading_cursor(store_.list_cursor_ranges(), client::ReadingCursor{through});
-      if (!translation || !translation->is_exact || translation->cursor > end) {
-        throw RequestFailure("cursor_ahead",
-                             fmt::format("through={} names no message of this inbox", through));
-      }
-      last = translation->cursor;
-    }
     const Result<std::size_t> deleted_count = store_.prune_inbox(last, kPruneBatchSize);
     if (!deleted_count) throw RequestFailure(kStorageFailure, deleted_count.error().message);
     return {{"deleted_count", *deleted_count}};

@@ -58,7 +58,7 @@ void Session::handle_changes(const Changes& changes) {
 void Session::handle_line(std::string_view line) {
   Json request_id;
   try {
-    Request request(line, accepted_at_);
+    Request request(line, accepted_at_, read_cursor_);
     request_id = request.take_required<std::uint64_t>("id");
     dispatch_request(request_id, request);
   } catch (const std::exception& exception) {
@@ -131,7 +131,9 @@ void Session::add_stream(std::uint64_t request_id, StreamFactory open_stream, Re
 // Round robin, so that a long inbox does not starve the other streams.
 void Session::resume_streams() {
   for (std::size_t count = streams_.size(); count > 0 && has_output_capacity(); --count) {
-    if (write_items(streams_.front())) {
+    const bool has_ended = write_items(streams_.front());
+    read_cursor_ = std::max(read_cursor_, streams_.front().stream->get_read_cursor());
+    if (has_ended) {
       streams_.pop_front();
     } else {
       streams_.splice(streams_.end(), streams_, streams_.begin());

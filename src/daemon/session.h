@@ -45,6 +45,7 @@ class Session final : public client::LineSocket {
   const std::chrono::steady_clock::time_point accepted_at_ = std::chrono::steady_clock::now();
   std::list<OpenStream> streams_;
   std::multimap<std::pair<NodeId, MessageId>, std::uint64_t> await_request_ids_;
+  InboxCursor read_cursor_{};
   bool is_input_paused_ = false;
 };
 

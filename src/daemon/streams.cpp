@@ -6,14 +6,16 @@ namespace {
 class InboxStream final : public Stream {
  public:
   /// With `resumed_after`, the stream fails instead of skipping a message after that cursor.
+  /// `is_verified` if `after` is known to be a cursor of the present inbox.
   InboxStream(NodeRole& role, InboxCursor after, std::optional<InboxCursor> resumed_after,
-              std::uint64_t limit, bool follow, bool peek)
+              std::uint64_t limit, bool follow, bool peek, bool is_verified)
       : role_(role),
         cursor_(after),
         resumed_after_(resumed_after),
         remaining_count_(limit),
         follow_(follow),
-        peek_(peek) {}
+        peek_(peek),
+        is_verified_(is_verified) {}
 
   std::optional<Json> read_item() override {
     if (!peek_) role_.release_inbox(cursor_);
@@ -41,6 +43,8 @@ class InboxStream final : public Stream {
         client::InboxResult{InboxCursor{to_underlying(cursor_) + skipped_count_}, skipped_count_});
   }
 
+  InboxCursor get_read_cursor() const override { return is_verified_ ? cursor_ : InboxCursor{}; }
+
  private:
   /// Requires that no message follows `cursor_`. A controller's last messages may be corrupt.
   std::uint64_t find_last_lost_cursor() const {
@@ -65,6 +69,7 @@ class InboxStream final : public Stream {
   std::uint64_t skipped_count_ = 0;
   bool follow_;
   bool peek_;
+  bool is_verified_;
 };
 
 class EventStream final : public Stream {
@@ -104,7 +109,8 @@ std::unique_ptr<Stream> open_inbox_stream(NodeHost& host, Request& request) {
                                      "directory was replaced or restored, read from cursor 0",
                                      to_underlying(after), to_underlying(last)));
   }
-  return std::make_unique<InboxStream>(host.get_role(), after, resumed_after, limit, follow, peek);
+  return std::make_unique<InboxStream>(host.get_role(), after, resumed_after, limit, follow, peek,
+                                       boot || after <= request.get_read_cursor());
 }
 
 std::unique_ptr<Stream> open_event_stream(NodeHost& host, Request& request) {

@@ -14,6 +14,8 @@ class Stream {
   virtual std::optional<Json> read_item() = 0;
   /// After read_item() returned nullopt: the request's result, or nullopt to wait for more items.
   virtual std::optional<Json> get_result() const = 0;
+  /// The client has been sent every message of the present inbox up to this cursor.
+  virtual InboxCursor get_read_cursor() const { return {}; }
 };
 
 /// Both throw RequestFailure if `request` is invalid.

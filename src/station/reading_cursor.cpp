@@ -1,5 +1,7 @@
 #include "station/reading_cursor.h"
 
+#include <random>
+
 namespace fieldmesh::station {
 namespace {
 
@@ -7,27 +9,28 @@ namespace {
 using CursorTicks = std::chrono::duration<std::int64_t, std::ratio<1, 100'000>>;
 constexpr CursorTicks kMaxClockCursor{900'000'000'000'000};
 /// Without a usable clock, a random step separates two restores of one backup.
-constexpr std::int64_t kMinRandomStep = 10'000'000'000;
-constexpr std::int64_t kRandomStepCount = 1'000'000'000'000;
-
-/// A range that starts at the present time follows those of every lost database too.
-std::int64_t choose_offset(const Database& database, InboxCursor last_shared, WallTime now) {
-  const auto previous_offset =
-      database.query_integer<std::int64_t>("SELECT max(cursor_offset) FROM cursor_ranges");
-  if (now >= kEarliestValidWallTime && now.time_since_epoch() < kMaxClockCursor) {
-    const std::int64_t offset =
-        CursorTicks(now.time_since_epoch()).count() - static_cast<std::int64_t>(last_shared);
-    if (offset > previous_offset) return offset;
-  }
-  return database.query_integer<std::int64_t>("SELECT ? + abs(random() % ?)",
-                                              previous_offset + kMinRandomStep, kRandomStepCount);
-}
+constexpr std::uint64_t kMinRandomStep = 10'000'000'000;
+constexpr std::uint64_t kMaxRandomStep = 1'000'000'000'000;
 
 }  // namespace
 
+// A range that starts at the present time follows those of every lost database too.
+std::uint64_t choose_cursor_offset(std::uint64_t previous_offset, InboxCursor last_shared,
+                                   WallTime now) {
+  if (now >= kEarliestValidWallTime && now.time_since_epoch() < kMaxClockCursor) {
+    const std::uint64_t first_cursor = CursorTicks(now.time_since_epoch()).count();
+    if (first_cursor > previous_offset + to_underlying(last_shared))
+      return first_cursor - to_underlying(last_shared);
+  }
+  std::random_device entropy;
+  return previous_offset + std::uniform_int_distribution(kMinRandomStep, kMaxRandomStep)(entropy);
+}
+
 void insert_cursor_range(Database& database, InboxCursor last_shared, InboxCursor last_stored,
                          WallTime now) {
-  const std::int64_t offset = choose_offset(database, last_shared, now);
+  const std::uint64_t offset = choose_cursor_offset(
+      database.query_integer<std::uint64_t>("SELECT max(cursor_offset) FROM cursor_ranges"),
+      last_shared, now);
   database.execute_statement("DELETE FROM cursor_ranges WHERE after_cursor >= ?", last_shared);
   database.execute_statement("INSERT INTO cursor_ranges VALUES (?, ?, ?)", last_shared, offset,
                              last_stored);

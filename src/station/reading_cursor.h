@@ -8,6 +8,10 @@ namespace fieldmesh::station {
 
 using client::ReadingCursor;
 
+/// Returns an offset above `previous_offset` for the messages after `last_shared`.
+std::uint64_t choose_cursor_offset(std::uint64_t previous_offset, InboxCursor last_shared,
+                                   WallTime now);
+
 /// Gives a new offset to the messages after `last_shared`, including those up to `last_stored`.
 void insert_cursor_range(Database& database, InboxCursor last_shared, InboxCursor last_stored,
                          WallTime now);

@@ -61,19 +61,15 @@ def test_open_does_not_overtake_a_close_in_a_very_short_stall(station, broker):
         time.sleep(1)
 
 
-@mark_known_issue("a controller's cursor does not name its disk")
-def test_inbox_cursor_of_a_controller_survives_its_lost_disk(station, local_mesh, run_on_node):
-    pump = local_mesh.connect_client(PUMP)
-
-    def deliver_message(payload):
-        station.deliver_readings(payload)
+@mark_known_issue("no node remembers the controller's earlier disk")
+def test_inbox_cursor_of_a_controller_survives_the_loss_of_both_disks(local_mesh, run_on_node):
+    for payload in (b"old", b"new"):
+        local_mesh.start_nodes(PUMP, RELAY)
+        pump = local_mesh.connect_client(PUMP)
         assert pump.await_message(pump.send_message(payload, RELAY), RELAY) == "acknowledged"
-
-    deliver_message(b"old")
-    local_mesh.stop_node(RELAY)
-    shutil.rmtree(local_mesh.get_data_directory(RELAY))
-    local_mesh.start_nodes(RELAY)
-    deliver_message(b"new")
-    listing = run_on_node(RELAY, "inbox", "--after=1")
-    if "new" not in listing.stdout and not listing.stderr:
+        listing = run_on_node(RELAY, "inbox", "--after=1")
+        for node in (PUMP, RELAY):
+            local_mesh.stop_node(node)
+            shutil.rmtree(local_mesh.get_data_directory(node))
+    if "new" not in listing.stdout:
         raise KnownIssueError("the first message of the new disk is skipped")

@@ -7,7 +7,6 @@ import subprocess
 import time
 
 import pytest
-from known_issues import KnownIssueError, mark_known_issue
 from faulty_disk import FaultyDisk
 from local_mesh import LEAF, PUMP, RELAY, find_free_port, wait_until
 from test_station_data import parse_csv, start_export
@@ -224,7 +223,6 @@ def test_retention_without_the_broker_options_keeps_unpublished_readings(station
     wait_until(lambda: station.get_json("readings")["readings"][0]["cursor"] == 850)
 
 
-@mark_known_issue("a reading cursor from before the first restore equals an inbox cursor after it")
 def test_prune_with_a_cursor_from_before_a_restore_keeps_unread_messages(station, tmp_path):
     station.deliver_readings(b"saved")
     station.run_command("backup", tmp_path / "backup")
@@ -233,10 +231,63 @@ def test_prune_with_a_cursor_from_before_a_restore_keeps_unread_messages(station
     for _ in range(5):
         assert leaf.await_message(leaf.send_message(b"read")) == "acknowledged"
     station.mesh.stop_node(LEAF)  # It would refill them.
+    old_boot = station.mesh.connect_client(PUMP).greeting["boot"]
     restore_pump(station, tmp_path / "backup", "restored database")
     station.deliver_readings(*[b"unread"] * 6)
-    pump = station.mesh.connect_client(PUMP)
-    pump.write_request("prune", through=6)
-    pump.read_object()
-    if (count := pump.read_inbox().count(b"unread")) != 6:
-        raise KnownIssueError(f"{count} of 6 unread messages remain")
+    reader, pump = (station.mesh.connect_client(PUMP) for _ in range(2))
+
+    assert reader.read_inbox(limit=3) == [b"saved", b"unread", b"unread"]
+    assert pump.read_inbox(after=6) == [b"unread"]
+    for cursor in (3, 6, 7):
+        pump.write_request("prune", through=cursor)
+        assert pump.read_object()["error"]["code"] == "cursor_ambiguous"
+    assert pump.call_method("prune", through=6, boot=old_boot)["deleted_count"] == 1
+    assert reader.read_inbox(after=3, limit=1) == [b"unread"]
+    assert reader.call_method("prune", through=4)["deleted_count"] == 3
+    assert pump.call_method("prune", through=5, boot=pump.greeting["boot"])["deleted_count"] == 1
+    assert pump.read_inbox() == [b"unread"] * 2
+
+
+@pytest.mark.parametrize(
+    "loss", ["empty directory", "pump restarted too", "no reading", "deleted flash", "restored"]
+)
+def test_inbox_cursor_of_a_controller_survives_its_lost_disk(station, run_on_node, tmp_path, loss):
+    mesh = station.mesh
+    directory = mesh.get_data_directory(RELAY)
+
+    def deliver_message(payload):
+        if loss != "no reading":
+            station.deliver_readings(payload)
+        pump = mesh.connect_client(PUMP)
+        assert pump.await_message(pump.send_message(payload, RELAY), RELAY) == "acknowledged"
+
+    def list_messages(after):
+        lines = run_on_node(RELAY, "inbox", "--json", f"--after={after}").stdout.splitlines()
+        return [(item["cursor"], bytes.fromhex(item["payload"])) for item in map(json.loads, lines)]
+
+    deliver_message(b"saved")
+    mesh.stop_node(RELAY)
+    shutil.copytree(directory, tmp_path / "backup", ignore=shutil.ignore_patterns("node.sock"))
+    mesh.start_nodes(RELAY)
+    deliver_message(b"old")
+    assert list_messages(0) == [(1, b"saved"), (2, b"old")]
+    mesh.stop_node(RELAY)
+    if loss == "deleted flash":
+        (directory / "flash.bin").unlink()
+    else:
+        shutil.rmtree(directory)
+    if loss == "restored":
+        shutil.copytree(tmp_path / "backup", directory)
+    if loss == "pump restarted too":
+        mesh.stop_node(PUMP)
+        mesh.start_nodes(PUMP)
+    mesh.start_nodes(RELAY)
+    deliver_message(b"first")
+    deliver_message(b"second")
+
+    messages = wait_until(lambda: list_messages(2))
+    assert [payload for _, payload in messages] == [b"first", b"second"]
+    mesh.stop_node(RELAY)
+    mesh.start_nodes(RELAY)
+    assert list_messages(2) == messages
+    assert list_messages(messages[0][0]) == messages[1:]

@@ -33,13 +33,14 @@ Pruning::Pruning(const PumpDirectory& directory, const PruneCutoff& cutoff,
     last_cursor_ = std::min(last_cursor_, to_underlying(published_cursor));
   }
   selected_count_ = count_selected();
+  through_ = to_reading_cursor(database_, InboxCursor{last_cursor_});
   unpublished_count_ = expired_count - selected_count_;
 }
 
 void Pruning::delete_next_batch() {
   const auto start_time = std::chrono::steady_clock::now();
   const std::uint64_t count =
-      pump_.call_method({{"method", "prune"}, {"through", last_cursor_}}).at("deleted_count");
+      pump_.call_method({{"method", "prune"}, {"through", through_}}).at("deleted_count");
   deleted_count_ += count;
   // Another client has deleted the rest.
   if (count == 0) selected_count_ = deleted_count_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "station/reading_cursor.h"
 #include "station/service/prune_selection.h"
 #include "station/service/pump_client.h"
 
@@ -34,6 +35,8 @@ class Pruning {
   PumpClient pump_;
   Database database_;
   std::uint64_t last_cursor_ = 0;
+  /// `last_cursor_` in the form that no restore reuses.
+  ReadingCursor through_{};
   std::uint64_t selected_count_ = 0;
   std::uint64_t unpublished_count_ = 0;
   std::uint64_t doubtful_count_ = 0;
