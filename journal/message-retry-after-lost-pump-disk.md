@@ -1,16 +1,21 @@
-# A retried message arrives twice after a lost pump disk
+# A retried message arrived twice after a lost pump disk
 
-**Found by** an independent check of recorded histories, and repeated on real processes. It is open.
+**Found by** an independent check of recorded histories, and repeated on real processes.
 
-**Cause.** Only the pump's database knows a message's request id. An open also carries a tag that the controller remembers, but a message does not.
-For the same reason a retried close or cancel runs again; a close can only end an opening.
+**Cause.** Only the pump's database knew a message's request id. An open also carried a tag that the controller remembered, but a message did not.
+A retry at the controller's new pump, after a move or a replacement, was stored twice for the same reason.
 
-**Considered, not built.**
+**Rejected.**
 
 - A tag in the segment. A message of 200 bytes fills the frame exactly, so this would cover only shorter ones.
 - A short tag in place of the timestamp. The pump would lose its round trips, and a collision would silently drop an acknowledged message.
 - Comparing payloads. Two requests may have the same one.
-- Announcing the tag in a segment of its own. This would work. It doubles the segments of each such message, and needs a new flash record that holds the
-  message and its tag in one write. There was no time to build and test that.
+- Sending the tag and the message in one step. A saturated pump's queue frees one slot at a time, and would refuse every message after its tag.
 
-**Test.** The expected failure `test_message_retried_after_a_lost_pump_disk_is_delivered_once`.
+**Fix.** The tag precedes the message in a segment of its own, and the controller stores both in one record. For a tag that it holds, it only advances
+its position. The tag covers the payload, so an id that is reused for another message drops nothing.
+
+**Cost.** A message with an id takes two segments, and a full flash record: 56 bytes instead of 28 for a payload of 16. The controller scans up to 32 KiB of flash for each.
+The flash has format version 4, and `node.json` version 3. The controller forgets a tag with its message, after 103 further ones at the earliest.
+
+**Tests.** `test_message_retried_after_a_lost_pump_disk_is_delivered_once` and `RequestRetryTest`.

@@ -13,6 +13,10 @@ constexpr Duration kMinOpenTransmissionLifetime = 2500ms;
 /// It bounds how long a withdrawn open can still run. No open passes a slower path.
 constexpr Duration kMaxOpenTransmissionLifetime = 30s;
 
+bool has_message_tag(const Command& command) {
+  return command.kind == MessageKind::kApplication && !command.request_id.empty();
+}
+
 }  // namespace
 
 void CommandSender::restore_command(const Command& command, bool may_have_arrived) {
@@ -116,6 +120,7 @@ StreamRequest CommandSender::make_request(const ControllerRecord& record) const 
 
 void CommandSender::start_session(Duration handshake_round_trip) {
   position_.reset();
+  announced_id_.reset();
   status_counter_ = 0;
   controller_clock_ = {};
   for (QueuedCommand& command : queue_) command.times.reset();
@@ -208,11 +213,17 @@ void CommandSender::send_next_segment(const ControllerRecord& record) {
   const std::size_t index = window_.get_in_flight_count();
   QueuedCommand& command = *std::next(queue_.begin(), static_cast<std::ptrdiff_t>(index));
   const bool needs_request = index == 0 && !is_sendable(command);
-  if (needs_request || (has_blocked_close() && (index == 0 || is_probe_due)))
-    send_segment(seal_request(record));
+  const bool is_announced = std::exchange(announced_id_, std::nullopt) == command.id;
+  const bool is_request_due = !is_announced && index == 0 && (needs_request || has_blocked_close());
+  if (is_request_due || (is_probe_due && has_blocked_close())) send_segment(seal_request(record));
   // A controller that has answered will probably open the stream. Without waiting for that, each
   // queued stream of a pump that restarted several times takes one round trip instead of two.
   if (!needs_request || (position_ && can_seal(command))) {
+    // The message follows in a call of its own, because a full queue has room for one segment only.
+    if (has_message_tag(command) && !is_announced) {
+      announced_id_ = command.id;
+      return send_segment(seal_message_tag(record.keys, command));
+    }
     command.may_have_arrived = true;
     send_segment(seal_command(record.keys, command));
   }
@@ -290,6 +301,7 @@ void CommandSender::settle_head(MessageState state) {
 Segment CommandSender::seal_command(const SessionKeys& keys, QueuedCommand& command) const {
   DownHeader header{SegmentType::kDownApplication, truncate_sequence(command.id.sequence),
                     context_.get_timestamp()};
+  if (has_message_tag(command)) header.type = SegmentType::kDownTaggedApplication;
   if (command.kind == MessageKind::kValve) {
     header.type = SegmentType::kDownValve;
     header.deadline = compute_valve_deadline(command);
@@ -304,6 +316,17 @@ Segment CommandSender::seal_command(const SessionKeys& keys, QueuedCommand& comm
     payload = encode_valve_command(open);
   }
   return seal_down_segment(context_.crypto, keys, header, command.id, payload);
+}
+
+Segment CommandSender::seal_message_tag(const SessionKeys& keys, const Command& command) const {
+  // With the payload in the hash, the reuse of an id for another message loses neither.
+  const Digest hash = context_.crypto.compute_hash({to_bytes("fieldmesh/1/message-tag"),
+                                                    encode_integer<1>(command.payload.size()),
+                                                    command.payload, to_bytes(command.request_id)});
+  const DownHeader header{SegmentType::kDownMessageTag, truncate_sequence(command.id.sequence),
+                          context_.get_timestamp()};
+  return seal_down_segment(context_.crypto, keys, header, command.id,
+                           ByteView(hash).first(kMessageTagBytes));
 }
 
 Instant CommandSender::compute_valve_deadline(const QueuedCommand& command) const {

@@ -101,6 +101,7 @@ class CommandSender {
   Segment seal_request(const ControllerRecord& record);
   void send_segment(const Segment& segment) const;
   Segment seal_command(const SessionKeys& keys, QueuedCommand& command) const;
+  Segment seal_message_tag(const SessionKeys& keys, const Command& command) const;
   Instant compute_valve_deadline(const QueuedCommand& command) const;
 
   const PumpContext& context_;
@@ -109,6 +110,8 @@ class CommandSender {
   std::list<QueuedCommand> queue_;  // Unlike a deque, it allocates nothing while empty.
   /// The last queued close, unless the controller has applied it.
   std::optional<MessageId> unconfirmed_close_;
+  /// The message whose tag was the last segment.
+  std::optional<MessageId> announced_id_;
   SequenceNumber next_sequence_{};
   SendWindow window_;
   Instant last_sent_at_{};

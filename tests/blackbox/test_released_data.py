@@ -120,9 +120,9 @@ def test_released_programs_cannot_take_new_records_for_their_own(mesh):
     mesh.stop_node(RELAY)
     image = (directory / "flash.bin").read_bytes()
     page_begin = image.index(payload) // 4096 * 4096
-    assert image[page_begin + 2] == 3, "the format version in the page header"
+    assert image[page_begin + 2] == 4, "the format version in the page header"
     # Both releases refuse a directory whose manifest has a version above 1.
-    assert json.loads((directory / "node.json").read_text())["version"] == 2
+    assert json.loads((directory / "node.json").read_text())["version"] == 3
 
 
 def test_upgrade_on_a_full_disk(mesh):
@@ -137,7 +137,7 @@ def test_upgrade_on_a_full_disk(mesh):
     pump = mesh.connect_client(PUMP)
     assert pump.read_inbox()[:2] == released_data.DELIVERED_READINGS
     assert pump.call_method("valve_status", controller=RELAY)["commands"]
-    assert json.loads((disk.directory / "node.json").read_text())["version"] == 2
+    assert json.loads((disk.directory / "node.json").read_text())["version"] == 3
     assert read_schema_version() < 3
 
     disk.clear_faults()

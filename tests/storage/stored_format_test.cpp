@@ -29,7 +29,7 @@ TEST(StoredFormatTest, EpochKey) {
   ASSERT_TRUE(KeyStore(flash).save_key(stored));
   EXPECT_EQ(dump_region(flash, kKeyRegion).size() / 2, kPageHeaderBytes + kKeyRecordBytes);
   EXPECT_EQ(dump_region(flash, kKeyRegion),
-            "0105030000000000da9d513b"
+            "010504000000000068bd8d2b"
             "0266aa000000000000000000000000000000000007bb000000000000000000000000000000"
             "0000060100000000000000000000000000000000000000000000000000000000000000"
             "0102030405060708000000000000000000000000000000000000000000000000e4b175bf");
@@ -54,7 +54,7 @@ TEST(StoredFormatTest, OrderChunks) {
   const LogPosition head = append_order_chunk(log, std::nullopt, to_bytes("head")).value();
   ASSERT_TRUE(append_order_chunk(log, head, to_bytes("next")));
   EXPECT_EQ(dump_region(flash, kOrderRegion),
-            "0105030000000000040f523c"
+            "0105040000000000b62f8e2c"
             "0304686561640000f8143d01"
             "04086e6578740000000c0000b9a4bd98");
 }
@@ -70,14 +70,27 @@ TEST(StoredFormatTest, Messages) {
   ASSERT_TRUE(store.append_inbox(NodeId{3}, kId, MessageKind::kValve, to_bytes("hi")));
   ASSERT_TRUE(store.save_valve_record(ValveRecord(to_bytes("v"))));
   EXPECT_EQ(dump_region(flash, kOutboxRegion),
-            "010503000000000066af824e"
+            "0105040000000000d48f5e5e"
             "8519010203040506070800000000e8bc00001abc01020304056869008b508234ff2c6f31"
             "060a00000000020a0b0c0d0e07696619");
   EXPECT_EQ(dump_region(flash, kInboxRegion),
-            "0105030000000000e6d34945"
+            "010504000000000054f39555"
             "081500000000000000000101020304050607080000000500fef39ca6"
             "871a0000000000000001000003010203040506070800000005016869b2b1a2c5ffd83955"
             "0816000000000000000101010203040506070800000006760b31e42a");
+}
+
+TEST(StoredFormatTest, TaggedMessage) {
+  MemoryFlash flash;
+  FlashMessageStore store(flash);
+  ASSERT_TRUE(store.append_tagged_inbox(NodeId{3},
+                                        {StreamId{0x0102030405060708}, SequenceNumber{5}},
+                                        MessageTag{0xA1A2A3A4A5A6A7}, to_bytes("hi")));
+  EXPECT_TRUE(
+      dump_region(flash, kInboxApplicationRegion)
+          .starts_with(
+              "0105040000000000ec34961d"
+              "92200000000000000001000003010203040506070800000005a1a2a3a4a5a6a76869000089db75b3"));
 }
 
 TEST(StoredFormatTest, MessagesOfVersion1) {
@@ -104,7 +117,8 @@ TEST(StoredFormatTest, MessagesOfVersion1) {
 }
 
 TEST(StoredFormatTest, PageOfAnOlderVersionTakesNoRecord) {
-  for (const std::string header : {"01050100000000007ecf015c", "0105020000000000396f7b8c"}) {
+  for (const std::string header :
+       {"01050100000000007ecf015c", "0105020000000000396f7b8c", "0105030000000000040f523c"}) {
     const std::string page = header + "0304686561640000f8143d01";
     MemoryFlash flash;
     ASSERT_TRUE(
@@ -116,12 +130,12 @@ TEST(StoredFormatTest, PageOfAnOlderVersionTakesNoRecord) {
       EXPECT_EQ(to_string_view(log.find_record(0).value().payload), "head");
     }
     EXPECT_EQ(dump_region(flash, {kOrderRegion.first_page, 1}), page);
-    EXPECT_TRUE(dump_region(flash, {kOrderRegion.first_page + 1, 1}).starts_with("010503"));
+    EXPECT_TRUE(dump_region(flash, {kOrderRegion.first_page + 1, 1}).starts_with("010504"));
   }
 }
 
 TEST(StoredFormatTest, RegionWithUnknownVersionIsNeverChanged) {
-  constexpr Bytes<11> kAddressAndHeader{0, 0, 0, 0, 1, 5, /*version=*/4, 0, 0, 0, 0};
+  constexpr Bytes<11> kAddressAndHeader{0, 0, 0, 0, 1, 5, /*version=*/5, 0, 0, 0, 0};
   ByteBuffer<kPageHeaderBytes> header(ByteView(kAddressAndHeader).subspan(4));
   Writer(header).write_u8(0).write_u32(compute_crc32(kAddressAndHeader));
   MemoryFlash flash;

@@ -51,9 +51,24 @@ void CommandReceiver::handle_close(MessageId id, const StreamRequest& request) {
   is_status_due_ = true;
 }
 
+bool CommandReceiver::is_segment_early(const DownHeader& header) const {
+  if (header.type == SegmentType::kDownControl) return false;
+  const SequenceNumber expected = get_position().sequence;
+  const SequenceNumber sequence = expand_sequence(header.sequence_bits, expected);
+  return sequence > expected || (sequence == expected && lacks_tag(header));
+}
+
 void CommandReceiver::handle_message(const DownHeader& header, MessageId id,
                                      const Payload& payload) {
   const MessageId position = get_position();
+  if (header.type == SegmentType::kDownMessageTag) {
+    if (id != position || payload.size() != kMessageTagBytes) return;
+    Reader reader(payload);
+    tag_ = read_message_tag(reader);
+    tagged_id_ = id;
+    return;
+  }
+  if (id == position && lacks_tag(header)) return;
   const std::optional<MessageId> unstored_close = valve_.get_unstored_close();
   // The pump may have withdrawn a delayed open. It sends it again, with a new deadline or none.
   const bool is_stale =
@@ -101,8 +116,25 @@ bool CommandReceiver::move_position(MessageId position) {
   return store_.save_inbox_marks(marks);
 }
 
+bool CommandReceiver::lacks_tag(const DownHeader& header) const {
+  return header.type == SegmentType::kDownTaggedApplication && tagged_id_ != get_position();
+}
+
+bool CommandReceiver::store_tagged_message(MessageId id, const Payload& payload) {
+  // A pump deduplicates requests too, but only those on its own disk.
+  if (tag_ != MessageTag{} && store_.has_message_tag(tag_)) {
+    InboxMarks marks = store_.get_inbox_marks();
+    move_last_mark(marks, {id.stream, id.sequence + 1});
+    return store_.save_inbox_marks(marks);
+  }
+  if (!store_.append_tagged_inbox(context_.pump_id, id, tag_, payload)) return false;
+  context_.observer.on_inbox_changed();
+  return true;
+}
+
 bool CommandReceiver::store_message(const DownHeader& header, MessageId id,
                                     const Payload& payload) {
+  if (header.type == SegmentType::kDownTaggedApplication) return store_tagged_message(id, payload);
   const bool is_stored =
       header.type == SegmentType::kDownValve
           ? valve_.store_command(id, payload, header.deadline)

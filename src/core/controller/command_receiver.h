@@ -22,7 +22,9 @@ class CommandReceiver {
   void handle_request(const StreamRequest& request, std::uint32_t timestamp);
   /// Takes StreamControl::close_id, before the `request` that it came with is handled.
   void handle_close(MessageId id, const StreamRequest& request);
-  /// Takes an authenticated message of the open stream.
+  /// True if the segment with `header` can be handled only after another one.
+  bool is_segment_early(const DownHeader& header) const;
+  /// Takes an authenticated message of the open stream, or its SegmentType::kDownMessageTag.
   void handle_message(const DownHeader& header, MessageId id, const Payload& payload);
 
   void schedule_status() { is_status_due_ = true; }
@@ -38,6 +40,10 @@ class CommandReceiver {
   /// Returns the end of the requested stream if it is closed, or may have been.
   std::optional<InboxMark> find_closed_end(const StreamRequest& request) const;
   [[nodiscard]] bool move_position(MessageId position);
+  /// True if `header` is that of a tagged message, and its tag has not arrived.
+  bool lacks_tag(const DownHeader& header) const;
+  /// Only advances the position if the inbox already has a message with `tag_`.
+  [[nodiscard]] bool store_tagged_message(MessageId id, const Payload& payload);
   [[nodiscard]] bool store_message(const DownHeader& header, MessageId id, const Payload& payload);
 
   const TransportContext& context_;
@@ -47,6 +53,9 @@ class CommandReceiver {
   bool is_statement_due_ = false;
   std::uint32_t echo_ = 0;
   std::optional<InboxMark> closed_end_;
+  /// The message that `tag_` belongs to.
+  std::optional<MessageId> tagged_id_;
+  MessageTag tag_{};
 };
 
 }  // namespace fieldmesh

@@ -26,9 +26,7 @@ ControllerTransport::ControllerTransport(const TransportContext& context, Flash&
 
 bool ControllerTransport::is_segment_early(ByteView segment) const {
   const auto header = parse_down_header(segment);
-  const SequenceNumber expected = receiver_.get_position().sequence;
-  return session_.is_open() && header && header->type != SegmentType::kDownControl &&
-         expand_sequence(header->sequence_bits, expected) > expected;
+  return session_.is_open() && header && receiver_.is_segment_early(*header);
 }
 
 void ControllerTransport::handle_segment(NodeId origin, ByteView segment) {

@@ -14,7 +14,7 @@ namespace {
 using Word = Bytes<kFlashWordBytes>;
 
 /// Each version can read the records of the earlier ones. The version of node.json rises with it.
-constexpr std::uint8_t kFormatVersion = 3;
+constexpr std::uint8_t kFormatVersion = 4;
 constexpr std::size_t kPageHeaderPayloadBytes = 5;
 static_assert(get_record_bytes(kPageHeaderPayloadBytes) == kPageHeaderBytes);
 
@@ -500,9 +500,14 @@ bool RecordLog::is_full_page(std::uint32_t page) const {
 }
 
 bool RecordLog::has_older_version(std::uint32_t page) const {
-  Bytes<1> version_field;
-  flash_.read_bytes(get_address(get_page_begin(page)) + kRecordHeaderBytes, version_field);
-  const std::uint8_t version = find_checksum_version(page).value_or(version_field[0]);
+  Bytes<3> prefix;
+  flash_.read_bytes(get_address(get_page_begin(page)), prefix);
+  const auto [type, size, version_field] = prefix;
+  // After two corrupt bytes, the version field says nothing.
+  const bool is_field_plausible =
+      RecordType{type} == RecordType::kPageHeader || size == kPageHeaderPayloadBytes;
+  const std::uint8_t version =
+      find_checksum_version(page).value_or(is_field_plausible ? version_field : kFormatVersion);
   return version >= 1 && version < kFormatVersion;
 }
 

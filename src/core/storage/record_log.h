@@ -83,7 +83,8 @@ enum class RecordType : std::uint8_t {
   kStreamHistory = 15,
   kOrphanLedger = 16,
   kSpilledLedger = 17,
-  kLast = kSpilledLedger,
+  kInboxTaggedMessage = 18,
+  kLast = kInboxTaggedMessage,
 };
 
 struct Record {

@@ -19,6 +19,7 @@ std::optional<std::uint64_t> get_number(const Record& record) {
     case RecordType::kOutboxSettlement:
       return reader.read_u32();
     case RecordType::kInboxMessage:
+    case RecordType::kInboxTaggedMessage:
     case RecordType::kInboxCheckpoint:
       return reader.read_u64();
     default:

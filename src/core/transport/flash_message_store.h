@@ -47,6 +47,11 @@ class FlashMessageStore final : public MessageStore {
   bool append_inbox(NodeId source, MessageId id, MessageKind kind, ByteView payload) override {
     return wipe_failed_appends() && inbox_.append_message(source, id, kind, payload);
   }
+  bool append_tagged_inbox(NodeId source, MessageId id, MessageTag tag, ByteView payload) override {
+    return wipe_failed_appends() &&
+           inbox_.append_message(source, id, MessageKind::kApplication, payload, tag);
+  }
+  bool has_message_tag(MessageTag tag) const override { return inbox_.has_message_tag(tag); }
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const override {
     return inbox_.read_message_after(cursor);
   }

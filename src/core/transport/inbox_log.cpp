@@ -73,22 +73,43 @@ std::optional<InboxCheckpoint> decode_checkpoint(const Record& record) {
   return checkpoint;
 }
 
-Record encode_full_message(const InboxMessage& message) {
-  Record record{.type = RecordType::kInboxMessage};
+bool is_full_message(const Record& record) {
+  return record.type == RecordType::kInboxMessage || record.type == RecordType::kInboxTaggedMessage;
+}
+
+/// A nonzero `tag` takes the place of the kind, which is then MessageKind::kApplication.
+Record encode_full_message(const InboxMessage& message, MessageTag tag = {}) {
+  const bool has_tag = tag != MessageTag{};
+  Record record{.type = has_tag ? RecordType::kInboxTaggedMessage : RecordType::kInboxMessage};
   Writer writer(record.payload);
   writer.write_u64(to_underlying(message.cursor)).write_node_id(message.source);
   writer.write_bytes(encode_message_id(message.id));
-  writer.write_u8(to_underlying(message.kind)).write_bytes(message.payload);
+  if (has_tag) {
+    writer.write_bytes(encode_message_tag(tag));
+  } else {
+    writer.write_u8(to_underlying(message.kind));
+  }
+  writer.write_bytes(message.payload);
   return record;
 }
 
-std::optional<InboxMessage> decode_full_message(const Record& record) {
+std::optional<InboxMessage> decode_full_message(const Record& record, MessageTag& tag) {
   Reader reader(record.payload);
-  const InboxMessage message{InboxCursor{reader.read_u64()}, reader.read_node_id(),
-                             read_message_id(reader), MessageKind{reader.read_u8()},
-                             reader.read_buffer<Payload>()};
-  if (record.type != RecordType::kInboxMessage || !reader.is_complete()) return std::nullopt;
+  InboxMessage message{InboxCursor{reader.read_u64()}, reader.read_node_id(),
+                       read_message_id(reader), MessageKind::kApplication};
+  if (record.type == RecordType::kInboxTaggedMessage) {
+    tag = read_message_tag(reader);
+  } else {
+    message.kind = MessageKind{reader.read_u8()};
+  }
+  message.payload = reader.read_buffer<Payload>();
+  if (!is_full_message(record) || !reader.is_complete()) return std::nullopt;
   return message;
+}
+
+std::optional<InboxMessage> decode_full_message(const Record& record) {
+  MessageTag ignored_tag{};
+  return decode_full_message(record, ignored_tag);
 }
 
 /// Returns the first intact full message in [position, end), and advances `position` past it.
@@ -97,7 +118,7 @@ std::optional<InboxMessage> scan_full_messages(const RecordLog& log, LogPosition
   while (position < end) {
     const auto record = log.read_record(position);
     position = record ? record->get_end() : position + kFlashWordBytes;
-    if (record && record->type == RecordType::kInboxMessage) return decode_full_message(*record);
+    if (record && is_full_message(*record)) return decode_full_message(*record);
   }
   return std::nullopt;
 }
@@ -296,7 +317,8 @@ void InboxLog::record_revoked_pump(NodeId pump_id) {
   evict_oldest_pages();
 }
 
-bool InboxLog::append_message(NodeId source, MessageId id, MessageKind kind, ByteView payload) {
+bool InboxLog::append_message(NodeId source, MessageId id, MessageKind kind, ByteView payload,
+                              MessageTag tag) {
   const LogPosition distance =
       control_log_.get_end() - checkpoint_position_ +
       (application_log_.get_end() - checkpointed_application_end_) / kApplicationIntervalFactor;
@@ -304,16 +326,18 @@ bool InboxLog::append_message(NodeId source, MessageId id, MessageKind kind, Byt
       !save_checkpoint(checkpoint_.marks, checkpoint_.valve_record, checkpoint_.pump_history)) {
     return false;
   }
-  const bool is_written = write_message(source, id, kind, payload);
+  const bool is_written = write_message(source, id, kind, payload, tag);
   evict_oldest_pages();
   return is_written;
 }
 
-bool InboxLog::write_message(NodeId source, MessageId id, MessageKind kind, ByteView payload) {
+bool InboxLog::write_message(NodeId source, MessageId id, MessageKind kind, ByteView payload,
+                             MessageTag tag) {
   const InboxCursor cursor{to_underlying(checkpoint_.last_cursor) + 1};
   const InboxMessage message{cursor, source, id, kind, Payload(payload)};
   RecordLog& log = kind == MessageKind::kApplication ? application_log_ : control_log_;
-  const Record record = encode_message(log, message);
+  const Record record =
+      tag == MessageTag{} ? encode_message(log, message) : encode_full_message(message, tag);
   if (!log.append_record(record.type, record.payload, static_cast<std::uint32_t>(cursor)))
     return false;
   apply_message(message);
@@ -332,6 +356,15 @@ bool InboxLog::has_request_tag(RequestTag tag) const {
   LogPosition position = 0;
   while (const auto message = scan_messages(control_log_, position, InboxCursor{0})) {
     if (get_request_tag(*message) == tag) return true;
+  }
+  return false;
+}
+
+bool InboxLog::has_message_tag(MessageTag tag) const {
+  for (auto record = application_log_.find_record(0); record;
+       record = application_log_.find_record(record->get_end())) {
+    MessageTag stored_tag{};
+    if (decode_full_message(*record, stored_tag) && stored_tag == tag) return true;
   }
   return false;
 }

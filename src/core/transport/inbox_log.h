@@ -43,10 +43,11 @@ class InboxLog {
   bool is_pump_revoked(NodeId pump_id) const {
     return std::ranges::count(revoked_pump_ids_, pump_id) != 0;
   }
-  [[nodiscard]] bool append_message(NodeId source, MessageId id, MessageKind kind,
-                                    ByteView payload);
+  [[nodiscard]] bool append_message(NodeId source, MessageId id, MessageKind kind, ByteView payload,
+                                    MessageTag tag = {});
   std::optional<InboxMessage> read_message_after(InboxCursor cursor) const;
   bool has_request_tag(RequestTag tag) const;
+  bool has_message_tag(MessageTag tag) const;
   void release_messages(InboxCursor cursor);
   [[nodiscard]] bool wipe_failed_appends() {
     return control_log_.wipe_failed_append() && application_log_.wipe_failed_append();
@@ -57,7 +58,8 @@ class InboxLog {
 
  private:
   /// Separate from append_message(), so that its 1 KiB of stack is free during an eviction.
-  bool write_message(NodeId source, MessageId id, MessageKind kind, ByteView payload);
+  bool write_message(NodeId source, MessageId id, MessageKind kind, ByteView payload,
+                     MessageTag tag);
   void apply_messages_after_checkpoint();
   /// Keeps the cursors of corrupt messages at the end unused, so that a reader sees them missing.
   void skip_corrupt_cursors();

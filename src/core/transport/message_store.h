@@ -115,6 +115,11 @@ class MessageStore {
   /// full.
   [[nodiscard]] virtual bool append_inbox(NodeId source, MessageId id, MessageKind kind,
                                           ByteView payload) = 0;
+  /// As append_inbox() for MessageKind::kApplication, and stores `tag` in the same write.
+  [[nodiscard]] virtual bool append_tagged_inbox(NodeId source, MessageId id, MessageTag tag,
+                                                 ByteView payload) = 0;
+  /// True if the inbox still holds a message with `tag`. It scans the flash.
+  virtual bool has_message_tag(MessageTag tag) const = 0;
   /// Returns the first message still held after `cursor`.
   virtual std::optional<InboxMessage> read_inbox(InboxCursor cursor) const = 0;
   /// As in Node.

@@ -56,6 +56,11 @@ UpAssociatedData encode_binding(const UpBinding& binding) {
   return bytes;
 }
 
+bool has_down_header(SegmentType type) {
+  return (type >= SegmentType::kDownControl && type <= SegmentType::kDownValve) ||
+         type == SegmentType::kDownMessageTag || type == SegmentType::kDownTaggedApplication;
+}
+
 std::size_t get_down_header_size(SegmentType type) {
   if (type == SegmentType::kDownValve) return kHeaderBytes + kInstantBytes;
   if (type == SegmentType::kDownControl) return kHeaderBytes + sizeof(DownHeader::salt);
@@ -165,10 +170,8 @@ Segment seal_down_segment(Crypto& crypto, const SessionKeys& keys, const DownHea
 std::optional<DownHeader> parse_down_header(ByteView segment) {
   Reader reader(segment);
   DownHeader header{SegmentType{reader.read_u8()}, reader.read_u8(), reader.read_u32()};
-  if (header.type < SegmentType::kDownControl || header.type > SegmentType::kDownValve ||
-      !has_valid_size(segment, get_down_header_size(header.type))) {
+  if (!has_down_header(header.type) || !has_valid_size(segment, get_down_header_size(header.type)))
     return std::nullopt;
-  }
   if (header.type == SegmentType::kDownValve) header.deadline = read_instant(reader);
   if (header.type == SegmentType::kDownControl) header.salt = reader.read_array<Bytes<7>>();
   return header;

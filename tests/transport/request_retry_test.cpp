@@ -1,0 +1,127 @@
+// Requests that are retried with their id at a pump that does not know it.
+#include "transport/valve_fixture.h"
+
+namespace fieldmesh::test {
+namespace {
+
+using testing::ElementsAre;
+
+struct RequestRetryTest : ValveTest {
+  static constexpr NodeId kNewPumpId{9};
+
+  /// The request id is `number` in decimal.
+  static MessageId send_request(TestNode<PumpTransport>& sender, MessageNumber number) {
+    return sender.transport
+        ->send_message(kControllerId, make_payload(number), std::to_string(number))
+        .value();
+  }
+  static MessageState get_state(const TestNode<PumpTransport>& sender, MessageId id) {
+    return sender.transport->get_message_state(kControllerId, id);
+  }
+  void erase_pump_disk() {
+    pump.restart_node(Disk{});
+    run_for(2min);
+  }
+};
+
+TEST_F(RequestRetryTest, MessageIsStoredOnceAcrossALostPumpDiskAndAControllerRestart) {
+  for (MessageNumber number = 0; number < 100; ++number) send_request(pump, number);
+  run_for(1min);
+  controller.restart_node();
+  erase_pump_disk();
+  const MessageId retry_id = send_request(pump, 0);
+  send_request(pump, 100);
+  send_request(pump, 99);
+  run_for(1min);
+  EXPECT_EQ(get_state(pump, retry_id), MessageState::kAcknowledged);
+  EXPECT_EQ(pump.transport->get_queued_count(), 0U);
+  EXPECT_EQ(controller.read_numbers(), make_numbers(0, 101));
+}
+
+TEST_F(RequestRetryTest, MessageWithAnUnknownDeliveryIsStoredOnceAfterAMove) {
+  TestNode<PumpTransport>& new_pump = second_pump.emplace(environment, kNewPumpId);
+  path.settings.drop_filter = drop_upward;
+  const MessageId id = send_request(pump, 0);
+  run_for(10s);
+  ASSERT_THAT(controller.read_numbers(), ElementsAre(0));
+  const SignedOrder order =
+      environment.authority.sign_assignments({{kPumpId, kNewPumpId}}, {}).value();
+  for (auto* node : list_pumps()) node->apply_order(order);
+  controller.apply_order(order);
+  const MessageId retry_id = send_request(new_pump, 0);
+  run_for(2min);
+  EXPECT_EQ(get_state(pump, id), MessageState::kFailed);
+  EXPECT_EQ(get_state(new_pump, retry_id), MessageState::kAcknowledged);
+  EXPECT_THAT(controller.read_numbers(), ElementsAre(0));
+}
+
+TEST_F(RequestRetryTest, MessagesThatDifferInTheirIdOrPayloadAreAllStored) {
+  send_request(pump, 0);
+  run_for(10s);
+  erase_pump_disk();
+  ASSERT_TRUE(pump.transport->send_message(kControllerId, make_payload(1), "0"));
+  ASSERT_TRUE(pump.transport->send_message(kControllerId, make_payload(0), "another id"));
+  ASSERT_TRUE(pump.transport->send_message(kControllerId, make_payload(0)));
+  run_for(1min);
+  EXPECT_THAT(controller.read_numbers(), ElementsAre(0, 1, 0, 0));
+}
+
+TEST_F(RequestRetryTest, MessageThatOvertakesItsTagIsEarly) {
+  path.settings.drop_filter = drop_downward;
+  send_request(pump, 0);
+  run_for(100ms);
+  ASSERT_EQ(path.history.size(), 2U);
+  const Datagram tag = path.history[0];
+  const Datagram message = path.history[1];
+  EXPECT_TRUE(controller.transport->is_segment_early(message.bytes));
+  deliver_datagram(message);
+  EXPECT_THAT(controller.read_numbers(), ElementsAre());
+  EXPECT_FALSE(controller.transport->is_segment_early(tag.bytes));
+  deliver_datagram(tag);
+  EXPECT_FALSE(controller.transport->is_segment_early(message.bytes));
+  deliver_datagram(message);
+  EXPECT_THAT(controller.read_numbers(), ElementsAre(0));
+  EXPECT_FALSE(controller.transport->is_segment_early(message.bytes));
+}
+
+TEST_F(RequestRetryTest, MessageIsSentThroughAQueueWithRoomForOneSegment) {
+  path.settings.drop_filter = [this](const Datagram& datagram) {
+    if (datagram.origin == kPumpId) path.settings.has_capacity = false;
+    return false;
+  };
+  send_request(pump, 0);
+  for (int step = 0; step < 100; ++step) {
+    path.settings.has_capacity = true;
+    run_for(100ms);
+  }
+  EXPECT_THAT(controller.read_numbers(), ElementsAre(0));
+}
+
+TEST_F(RequestRetryTest, InboxHoldsAsManyTaggedMessagesAsOthers) {
+  controller.reads_inbox = false;
+  for (MessageNumber number = 0; number < 200; ++number) send_request(pump, number);
+  run_for(2min);
+  EXPECT_EQ(controller.read_numbers(), make_numbers(0, 8 * 17));
+}
+
+// Each round retries every request so far, at a pump with an empty disk.
+TEST_F(RequestRetryTest, MessagesAreStoredOnceDespiteLossAndFailingWrites) {
+  constexpr MessageNumber kMessageCount = 60;
+  path.settings.loss_probability = path.settings.duplicate_probability = 0.2;
+  path.settings.jitter = 100ms;
+  for (MessageNumber end = 1; end <= kMessageCount; ++end) {
+    pump.restart_node(Disk{});
+    for (MessageNumber number = 0; number < end; ++number) send_request(pump, number);
+    run_for(Duration{environment.random() % Duration{5min}.count()});
+    controller.disk.flash.inject_io_errors(environment.random() % 80, environment.random() % 4);
+    run_for(20s);
+    if (end % 3 == 0) controller.restart_node();
+  }
+  path.settings = {};
+  run_for(10min);
+  EXPECT_EQ(pump.transport->get_queued_count(), 0U);
+  EXPECT_EQ(controller.read_numbers(), make_numbers(0, kMessageCount));
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
