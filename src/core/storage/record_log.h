@@ -84,7 +84,8 @@ enum class RecordType : std::uint8_t {
   kOrphanLedger = 16,
   kSpilledLedger = 17,
   kInboxTaggedMessage = 18,
-  kLast = kInboxTaggedMessage,
+  kCopyHistory = 19,
+  kLast = kCopyHistory,
 };
 
 struct Record {

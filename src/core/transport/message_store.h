@@ -70,9 +70,9 @@ inline void move_last_mark(InboxMarks& marks, MessageId position) {
 
 /// Opaque to the store; empty on a new disk.
 using ValveRecord = ByteBuffer<24>;
-/// Opaque to the store. See HolderLedger, StreamHistory and OrphanLedger.
+/// Opaque to the store. See HolderLedger, StreamHistory, OrphanLedger and CopyHistory.
 using LedgerRecord = ByteBuffer<250>;
-enum class LedgerKind : std::uint8_t { kHolders, kStreams, kOrphans };
+enum class LedgerKind : std::uint8_t { kHolders, kStreams, kOrphans, kCopy };
 
 /// Old entries of the HolderLedger, which the outbox keeps as long as its earlier messages.
 struct SpilledLedger {

@@ -163,7 +163,8 @@ Payload encode_stream_control(const StreamControl& control) {
   }
   if (control.disk) {
     flags |= kHasDisk;
-    writer.write_bytes(encode_disk_state(*control.disk));
+    writer.write_bytes(encode_disk_state(*control.disk))
+        .write_u8(to_underlying(control.orphan_coverage));
   }
   std::ranges::copy(encode_integer<2>(flags), bytes.begin());
   return bytes;
@@ -207,7 +208,10 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
         reader.read_u8() != 0 ? MessageState::kUnordered : MessageState::kAcknowledged,
         reader.read_u16()};
   }
-  if (flags & kHasDisk) control.disk = read_disk_state(reader);
+  if (flags & kHasDisk) {
+    control.disk = read_disk_state(reader);
+    control.orphan_coverage = OrphanCoverage{reader.read_u8()};
+  }
   if (!reader.is_complete()) return std::nullopt;
   return control;
 }

@@ -114,6 +114,18 @@ struct DiskState {
 ByteBuffer<20> encode_disk_state(const DiskState& disk);
 DiskState read_disk_state(Reader& reader);
 
+/// What a controller's disk knows about the messages that a pump has had from its other disks.
+enum class OrphanCoverage : std::uint8_t {
+  /// It has all their ranges.
+  kComplete,
+  /// It has never had a session with this pump, which is neither its first nor its provisioned one.
+  kUnlikely,
+  /// It has never had a session with this pump. So does the first disk of a new controller.
+  kUnknown,
+  /// It lacks ranges of this pump, or has never had a session with its revoked provisioned pump.
+  kIncomplete,
+};
+
 /// The pump is responsible for the messages from `begin` to just before `end`. The controller no
 /// longer holds those before `first`, which may be at or after `end`.
 struct BackfillQuery {
@@ -178,6 +190,8 @@ struct StreamControl {
   /// With a controller's request or query, and with a `report` that the pump has asked for. With a
   /// pump's query: the disk that the query is meant for.
   std::optional<DiskState> disk;
+  /// With a controller's `disk`.
+  OrphanCoverage orphan_coverage{};
   /// `clock` then belongs to its message `first`. With a `request`, it only states the range of a
   /// refill, and gets no answer.
   std::optional<BackfillQuery> backfill_query;
