@@ -15,6 +15,10 @@ A retry at the controller's new pump, after a move or a replacement, was stored 
 **Fix.** The tag precedes the message in a segment of its own, and the controller stores both in one record. For a tag that it holds, it only advances
 its position. The tag covers the payload, so an id that is reused for another message drops nothing.
 
+**Closes.** A retried close could end a later opening. The controller now stores a close's tag too, and answers a known one with `duplicate`, also when a request
+names the close. Three ways in which that could have lost a needed close are excluded: the tag has its own label, so an open's id stops no close; a request
+omits the tag if the close also stands for an earlier one; and a cancel does not rely on a close with an id. The ring of tags grew from 16 to 31 (120 bytes of RAM).
+
 **Cost.** A message with an id takes two segments, and a full flash record: 56 bytes instead of 28 for a payload of 16. The controller scans up to 32 KiB of flash for each.
 The flash has format version 4, and `node.json` version 3. The controller forgets a tag with its message, after 103 further ones at the earliest.
 

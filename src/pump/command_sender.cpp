@@ -13,6 +13,10 @@ constexpr Duration kMinOpenTransmissionLifetime = 2500ms;
 /// It bounds how long a withdrawn open can still run. No open passes a slower path.
 constexpr Duration kMaxOpenTransmissionLifetime = 30s;
 
+RequestTag get_request_tag(const Command& command) {
+  return make_valve_status(command).command.request_tag;
+}
+
 bool has_message_tag(const Command& command) {
   return command.kind == MessageKind::kApplication && !command.request_id.empty();
 }
@@ -66,7 +70,8 @@ CommandSender::CancelPlan CommandSender::plan_cancel() const {
     if (!command.action) continue;
     const bool is_open = command.action == ValveAction::kOpen;
     if (command.may_have_arrived || (!is_open && keeps_closes)) {
-      plan.needs_close = is_open;
+      // A close with a request id may prove to be a duplicate.
+      plan.needs_close = is_open || (plan.needs_close && get_request_tag(command) != RequestTag{});
       continue;
     }
     Command& cancelled = plan.cancelled_commands.emplace_back(static_cast<const Command&>(command));
@@ -231,13 +236,19 @@ void CommandSender::send_next_segment(const ControllerRecord& record) {
 }
 
 Segment CommandSender::seal_request(const ControllerRecord& record) {
+  RequestTag close_tag{};
   if (unconfirmed_close_) {
-    std::ranges::find(queue_, *unconfirmed_close_, &Command::id)->may_have_arrived = true;
+    const auto close = std::ranges::find(queue_, *unconfirmed_close_, &Command::id);
+    close->may_have_arrived = true;
+    // Even a duplicate must be applied if it stands for an earlier close that waits in the queue.
+    if (std::ranges::find(queue_, ValveAction::kClose, &QueuedCommand::action) == close)
+      close_tag = get_request_tag(*close);
   }
   return context_.seal_control(
       record.keys, {.request = make_request(record),
                     .accepts_receipt = !is_disk_confirmed_ && get_command(0).action.has_value(),
-                    .close_id = unconfirmed_close_});
+                    .close_id = unconfirmed_close_,
+                    .close_tag = close_tag});
 }
 
 void CommandSender::send_segment(const Segment& segment) const {

@@ -38,7 +38,7 @@ class CommandSender {
   struct CancelPlan {
     /// The valve commands that were never transmitted, in their final state.
     std::vector<Command> cancelled_commands;
-    /// An open may have arrived, and no close follows it.
+    /// An open may have arrived, and no close without a request id follows it.
     bool needs_close = false;
   };
   /// Changes nothing. The result is valid until the next non-const call.

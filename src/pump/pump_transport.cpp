@@ -152,8 +152,10 @@ tl::expected<MessageId, SendError> PumpTransport::stage_valve_command(NodeId des
   }
   ValveCommand tagged = command;
   if (!request_id.empty()) {
-    const Digest hash =
-        context_.crypto.compute_hash({to_bytes("fieldmesh/1/request-tag"), to_bytes(request_id)});
+    // The reuse of an open's id must not stop a close.
+    const std::string_view label =
+        command.action == ValveAction::kOpen ? "fieldmesh/1/request-tag" : "fieldmesh/1/close-tag";
+    const Digest hash = context_.crypto.compute_hash({to_bytes(label), to_bytes(request_id)});
     tagged.request_tag = RequestTag{Reader(hash).read_u64()};
   }
   return stage_command(destination, MessageKind::kValve, encode_valve_command(tagged), request_id);

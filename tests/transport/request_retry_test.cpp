@@ -1,4 +1,6 @@
 // Requests that are retried with their id at a pump that does not know it.
+#include <gtest/gtest-spi.h>
+
 #include "transport/valve_fixture.h"
 
 namespace fieldmesh::test {
@@ -17,6 +19,24 @@ struct RequestRetryTest : ValveTest {
   }
   static MessageState get_state(const TestNode<PumpTransport>& sender, MessageId id) {
     return sender.transport->get_message_state(kControllerId, id);
+  }
+  MessageId send_close(std::string_view request_id) {
+    return pump.transport->send_valve_command(kControllerId, kCloseCommand, request_id).value();
+  }
+  /// Leaves the valve open under a pump disk that lacks the close "a".
+  void open_after_forgotten_close() {
+    send_close("a");
+    run_for(10s);
+    controller.restart_node();
+    erase_pump_disk();
+    open_valve(1h);
+    run_for(10s);
+    ASSERT_TRUE(controller.is_valve_open);
+  }
+  void fill_inbox() {
+    controller.reads_inbox = false;
+    pump.send_messages(200);
+    run_for(2min);
   }
   void erase_pump_disk() {
     pump.restart_node(Disk{});
@@ -121,6 +141,62 @@ TEST_F(RequestRetryTest, MessagesAreStoredOnceDespiteLossAndFailingWrites) {
   run_for(10min);
   EXPECT_EQ(pump.transport->get_queued_count(), 0U);
   EXPECT_EQ(controller.read_numbers(), make_numbers(0, kMessageCount));
+}
+
+TEST_F(RequestRetryTest, CloseDoesNotEndALaterOpening) {
+  open_after_forgotten_close();
+  for (const bool needs_request : {false, true}) {
+    if (needs_request) pump.restart_node();
+    const MessageId retry_id = send_close("a");
+    run_for(1min);
+    EXPECT_EQ(get_status(retry_id).state, ValveCommandState::kDuplicate);
+    EXPECT_TRUE(controller.is_valve_open);
+    EXPECT_EQ(get_position(), ValvePosition::kOpen);
+  }
+}
+
+TEST_F(RequestRetryTest, CloseWithTheIdOfAnOpenIsApplied) {
+  open_valve(1h, 60s, "a");
+  run_for(10s);
+  erase_pump_disk();
+  open_valve(1h);
+  run_for(10s);
+  const MessageId id = send_close("a");
+  run_for(10s);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(RequestRetryTest, DuplicateCloseDoesNotHideANewOneBehindAFullInbox) {
+  open_after_forgotten_close();
+  fill_inbox();
+  send_close("b");
+  send_close("a");
+  run_for(1min);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(RequestRetryTest, DuplicateCloseDoesNotReplaceThatOfACancel) {
+  open_after_forgotten_close();
+  path.settings.drop_filter = drop_upward;
+  open_valve(2h);
+  run_for(1s);
+  send_close("a");
+  run_for(5s);
+  ASSERT_TRUE(pump.transport->stage_valve_cancel(kControllerId));
+  path.settings = {};
+  run_for(1min);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(RequestRetryTest, KnownIssueCancelRetriedAfterALostPumpDiskWithdrawsALaterOpen) {
+  path.settings.is_reachable = false;
+  ASSERT_TRUE(pump.transport->stage_valve_cancel(kControllerId, "a"));
+  erase_pump_disk();
+  const MessageId id = open_valve(1h);
+  ASSERT_TRUE(pump.transport->stage_valve_cancel(kControllerId, "a"));
+  run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(id).state, ValveCommandState::kQueued), "kQueued");
 }
 
 }  // namespace

@@ -10,8 +10,8 @@ namespace fieldmesh {
 /// A hash of the client's request id, or 0 if there is none. It ends each valve message.
 enum class RequestTag : std::uint64_t {};
 
-/// A controller remembers this many, whatever else its log evicts.
-inline constexpr std::size_t kRequestTagCount = 16;
+/// A controller remembers this many, whatever else its log evicts. They fill one flash record.
+inline constexpr std::size_t kRequestTagCount = 31;
 
 /// A hash of an application message's request id and payload, or 0 if it has no request id.
 enum class MessageTag : std::uint64_t {};

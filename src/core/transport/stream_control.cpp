@@ -135,6 +135,7 @@ Payload encode_stream_control(const StreamControl& control) {
   if (control.close_id) {
     flags |= kHasCloseId;
     writer.write_bytes(encode_message_id(*control.close_id));
+    if (!control.status) writer.write_u64(to_underlying(control.close_tag));
   }
   if (const auto& statement = control.valve_statement) {
     flags |= kHasValveStatement;
@@ -190,7 +191,10 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
     if (flags & kIsUnordered) control.request->earliest_send_time = read_pump_time(reader);
     if (flags & kHasAnchor) control.request->anchor = StreamId{reader.read_u64()};
   }
-  if (flags & kHasCloseId) control.close_id = read_message_id(reader);
+  if (flags & kHasCloseId) {
+    control.close_id = read_message_id(reader);
+    if (!control.status) control.close_tag = RequestTag{reader.read_u64()};
+  }
   if (flags & kHasValveStatement) {
     control.valve_statement =
         reader.read_u8() != 0 ? ValveStatement{read_message_id(reader)} : ValveStatement{};

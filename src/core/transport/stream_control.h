@@ -9,6 +9,7 @@
 
 #include "core/base/time.h"
 #include "core/transport/device_report.h"
+#include "core/transport/request_tag.h"
 #include "core/transport/stream_clock.h"
 #include "core/wire/codec.h"
 
@@ -177,6 +178,8 @@ struct StreamControl {
   /// is at the expected position. With a controller's status: a close that it has applied but not
   /// stored.
   std::optional<MessageId> close_id;
+  /// With a pump's `close_id`: the controller does not apply the close if it knows this tag.
+  RequestTag close_tag{};
   /// With a controller's status, whenever it can make one.
   std::optional<ValveStatement> valve_statement;
   /// From a pump: asks for a status as soon as it can have a `valve_statement`.

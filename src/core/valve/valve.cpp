@@ -32,8 +32,11 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
   const auto command = parse_valve_command(payload);
   ValveReport report{.command_id = id, .outcome = ValveOutcome::kRefused};
   if (command && command->action == ValveAction::kClose) {
-    apply_close(id);
-    report.outcome = ValveOutcome::kApplied;
+    // A request may have applied it already, in place of an earlier close.
+    const bool is_duplicate = unstored_close_ != id && is_duplicate_request(command->request_tag);
+    if (!is_duplicate) apply_close(id);
+    report.outcome = is_duplicate ? ValveOutcome::kDuplicate : ValveOutcome::kApplied;
+    report.request_tag = command->request_tag;
   } else if (command) {
     report = {id, ValveAction::kOpen, judge_open(id, *command, deadline), command->request_tag};
   }
@@ -58,6 +61,10 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
     set_close_time(now + command->duration);
   }
   return true;
+}
+
+bool Valve::is_duplicate_request(RequestTag tag) const {
+  return tag != RequestTag{} && store_.has_request_tag(tag);
 }
 
 void Valve::apply_close(MessageId id) {
@@ -101,9 +108,7 @@ Valve::ReportProgress Valve::parse_progress(ByteView record) {
 }
 
 ValveOutcome Valve::judge_open(MessageId id, const ValveCommand& command, Instant deadline) const {
-  // The pump deduplicates requests too, but only on one disk.
-  if (command.request_tag != RequestTag{} && store_.has_request_tag(command.request_tag))
-    return ValveOutcome::kDuplicate;
+  if (is_duplicate_request(command.request_tag)) return ValveOutcome::kDuplicate;
   if (unstored_close_ && id < *unstored_close_) return ValveOutcome::kCancelled;
   if (context_.clock.get_time() >= deadline) return ValveOutcome::kExpired;
   return has_foreign_close_since(command.times.value_or(OpenTimes{}).accepted_at)

@@ -23,6 +23,8 @@ class Valve {
   /// Appends the outcome of the command `payload` to the inbox, and acts on it. Returns false
   /// if the write fails, in which case only a close has taken effect.
   [[nodiscard]] bool store_command(MessageId id, ByteView payload, Instant deadline);
+  /// True if a stored command had `tag`. A pump deduplicates requests too, but only on one disk.
+  bool is_duplicate_request(RequestTag tag) const;
   /// Closes the valve for the command `id`, and cancels the earlier opens of every stream.
   void apply_close(MessageId id);
   /// The greatest argument of apply_close() in this session, until that command is in the inbox.

@@ -21,7 +21,7 @@ enum class ValveOutcome : std::uint8_t {
   kInterrupted = 5,  // An applied open, after which the valve closed because of a restart.
   kAbandoned = 6,    // An applied open, which Valve::abandon_opening() ended.
   kCancelled = 7,    // Withdrawn by a client, or an open that a later close has overtaken.
-  kDuplicate = 8,    // An open whose request id the controller had already handled.
+  kDuplicate = 8,    // A command whose request id the controller had already handled.
   // The others exist only on a pump.
   kUnreported = 9,         // The report went to another pump, or was lost with a disk.
   kUncertain = 10,         // None yet, but it may have run under a disk that is now lost.

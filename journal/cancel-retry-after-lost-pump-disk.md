@@ -1,0 +1,12 @@
+# A retried cancel withdraws later commands after a lost pump disk
+
+**Found by** reading the code. It is open.
+
+**Cause.** A cancel acts on the pump's queue, and only the pump's database knows its id. A retried close withdraws the queued opens in the same way, although the
+controller then answers it with `duplicate`. The withdrawn commands are reported as `cancelled`, which is true.
+
+**Why no fix exists.** Commands are queued because their controller is unreachable. In one history, a cancel is accepted while it is, and the pump's disk is then lost.
+In another, the disk is lost without a cancel. No node's state differs between the two, so the same request must be ignored in the first and obeyed in the second.
+Ignoring it would run an open that the operator has cancelled.
+
+**Test.** The expected failure `KnownIssueCancelRetriedAfterALostPumpDiskWithdrawsALaterOpen`.
