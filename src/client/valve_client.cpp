@@ -144,7 +144,9 @@ Reply<void> ValveClient::check_controller(NodeId controller, const Json& request
   const bool is_unlisted_status = site == sites_.end() && request.at("method") == "valve_status";
   if (is_unlisted_status && sites_.empty()) return {};
   FIELDMESH_TRY_ASSIGN(const std::set<NodeId> own_ids, list_own_controllers());
-  if (own_ids.contains(controller) || (is_unlisted_status && has_history(controller))) return {};
+  if (own_ids.contains(controller) || (is_unlisted_status && has_history(controller)) ||
+      is_retry(request))
+    return {};
   return tl::unexpected(
       describe_foreign_controller(controller, site == sites_.end() ? nullptr : &*site));
 }
@@ -248,6 +250,13 @@ Reply<std::map<NodeId, NodeId>> ValveClient::list_foreign_controllers() {
     first_id = page.at("next");
   }
   return pump_ids;
+}
+
+bool ValveClient::is_retry(const Json& request) {
+  if (!request.contains("request_id")) return false;
+  const Json query{{"method", "request_status"}, {"request_id", request.at("request_id")}};
+  const auto status = client_.call_method<Json>(timeout_, &NodeClient::send_request, query);
+  return status && status->at("stored");
 }
 
 bool ValveClient::has_history(NodeId controller) {

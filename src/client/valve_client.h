@@ -24,7 +24,8 @@ class ValveClient {
 
   /// Fails unless the site list or a move gives `controller` to this pump, or the pump has heard
   /// from it. The node itself would queue a command for any id forever. A status `request` may also
-  /// name an id that is revoked or has commands, or any id if there is no site list.
+  /// name an id that is revoked or has commands, or any id if there is no site list. A retry of a
+  /// stored request may name any.
   [[nodiscard]] Reply<void> check_controller(NodeId controller, const Json& request);
   /// Sends `request`, which names no controller, for each valve. A `request_id` covers them all.
   [[nodiscard]] Reply<Json> send_to_group(const ValveGroup& group, const Json& request);
@@ -38,6 +39,8 @@ class ValveClient {
   Reply<std::set<NodeId>> list_own_controllers();
   /// Maps each controller that another pump has heard to that pump.
   Reply<std::map<NodeId, NodeId>> list_foreign_controllers();
+  /// True if the pump has stored a command with the id of `request`.
+  bool is_retry(const Json& request);
   bool has_history(NodeId controller);
   /// Returns a result without outcomes: this pump's members in "valves", and the other unrevoked
   /// ones in "remaining_pumps". A valve that this pump has heard and the site list gives to another

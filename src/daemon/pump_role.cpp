@@ -7,6 +7,7 @@
 #include "daemon/farm_records.h"
 #include "daemon/host_clock.h"
 #include "daemon/summary_methods.h"
+#include "host/assignment_map.h"
 #include "station/schema.h"
 #include "station/sqlite_pump_store.h"
 #include "station/system_wall_clock.h"
@@ -86,7 +87,8 @@ class PumpRole final : public NodeRole {
  public:
   PumpRole(const RoleContext& context, station::Database database, bool is_replaced,
            FarmRecords records, SteadyTime started_at)
-      : directory_(context.directory),
+      : id_(context.identity.get_id()),
+        directory_(context.directory),
         command_mark_(directory_),
         order_(started_at),
         store_(std::move(database), wall_clock_),
@@ -117,6 +119,7 @@ class PumpRole final : public NodeRole {
   }
   void archive_inbox() override {
     order_.record_table(node_.get_revocation_log().get_state().assignments.get_table_in_force());
+    detect_succession();
     if (is_replacement_pending_ && store_.has_cursor_range() && !node_.has_storage_failure() &&
         (store_.has_written_controllers() || node_.list_controllers().empty())) {
       clear_database_replacement(directory_);
@@ -167,6 +170,7 @@ class PumpRole final : public NodeRole {
     if (method == "heard_devices") return list_heard_devices(request);
     if (method == "confirm_restore") return confirm_restore(request);
     if (method == "cursor_ranges") return list_cursor_ranges(request);
+    if (method == "request_status") return check_request_id(request);
     if (method == "prune") return prune_inbox(request);
     return std::nullopt;
   }
@@ -388,6 +392,29 @@ class PumpRole final : public NodeRole {
     return {{"epoch", revocations.get_state().epoch}};
   }
 
+  /// A revoked pump's successor may get that pump's clients, and so must not reuse its cursors.
+  void detect_succession() {
+    const RevocationLog& log = node_.get_revocation_log();
+    if (store_.get_last_inbox_cursor() != InboxCursor{} || store_.has_cursor_range() ||
+        std::exchange(checked_epoch_, log.get_state().epoch) == log.get_state().epoch) {
+      return;
+    }
+    const auto order = log.find_assignment_order();
+    if (!order) return;
+    const AssignmentMap table = read_assignments(*order);
+    if (std::ranges::any_of(table, [&](const auto& entry) {
+          return log.is_revoked(entry.first) && resolve_pump(table, kNoNode, entry.first) == id_;
+        })) {
+      store_.start_cursor_range();
+    }
+  }
+
+  Json check_request_id(Request& request) {
+    const Retry retry = find_retry(take_request_id(request));
+    request.reject_unknown_fields();
+    return {{"stored", retry.command || retry.cancelled_controller}};
+  }
+
   Json list_cursor_ranges(const Request& request) const {
     request.reject_unknown_fields();
     return client::encode_cursor_ranges(store_.list_cursor_ranges());
@@ -426,7 +453,10 @@ class PumpRole final : public NodeRole {
     return {{"deleted_count", *deleted_count}};
   }
 
+  NodeId id_;
   DataDirectory& directory_;
+  /// That of the last detect_succession().
+  Epoch checked_epoch_{};
   /// The database is replaced, and what follows from that is not committed yet.
   bool is_replacement_pending_ = false;
   CommandMarkFile command_mark_;

@@ -1,6 +1,7 @@
 """A TCP proxy on loopback that delays data, and whose connections a test can reset."""
 
 import asyncio
+import math
 import threading
 from contextlib import suppress
 
@@ -8,7 +9,8 @@ from contextlib import suppress
 class DelayedLink:
     """A context manager. Clients connect to `port`."""
 
-    def __init__(self, target_port, round_trip_s):
+    def __init__(self, target_port, round_trip_s, bytes_per_s=math.inf):
+        self.bytes_per_s = bytes_per_s
         self.target_port = target_port
         self.delay_s = round_trip_s / 2
         self.writers = []
@@ -62,7 +64,8 @@ class DelayedLink:
                 writer.write(data)
 
         with suppress(OSError):
-            while data := await reader.read(1 << 16):
+            while data := await reader.read(int(min(1 << 16, self.bytes_per_s / 20))):
+                await asyncio.sleep(len(data) / self.bytes_per_s)
                 self.loop.call_later(self.delay_s, write_data, data)
         if writer not in self.half_open_writers:
             self.loop.call_later(self.delay_s, writer.close)

@@ -20,8 +20,8 @@ from test_station_mqtt import DEVICE_TOPIC
 broker = test_station_mqtt.broker
 
 
-def start_delayed_bridge(station, broker, round_trip_s):
-    link = station.mesh.resources.enter_context(DelayedLink(broker.port, round_trip_s))
+def start_delayed_bridge(station, broker, round_trip_s, **options):
+    link = station.mesh.resources.enter_context(DelayedLink(broker.port, round_trip_s, **options))
     station.start_server("--mqtt-host=127.0.0.1", f"--mqtt-port={link.port}")
     return link
 
@@ -101,6 +101,55 @@ def test_readings_are_published_while_commands_saturate_the_link(station, broker
     station.deliver_readings(b"during")
     assert broker.read_event("up")["text"] == "during"
     assert broker.queues["response"].qsize() < 1400
+
+
+def test_close_runs_while_a_backlog_fills_a_narrow_link(station, broker):
+    broker.stop_server()
+    broker.start_server("max_inflight_messages 250")
+    station.insert_old_readings(3000)
+    start_delayed_bridge(station, broker, 0, bytes_per_s=2500)
+    wait_until(lambda: broker.queues["up"].qsize() > 0)
+    time.sleep(17)  # Exceeds the keepalive interval.
+    publish_valve_command(station, broker, action="close")
+    wait_until(station.get_valve_commands, timeout_s=3)
+    assert broker.read_event("response")["result"]["action"] == "close"
+    assert broker.queues["up"].qsize() < 3000
+
+
+def close_all_valves(station, broker, timeout_s=TIMEOUT_S):
+    token = (station.directory / "mqtt.token").read_text().strip()
+    command = {"token": token, "action": "close", "all": True}
+    broker.client.publish(f"application/{PUMP}/device/group/command/valve", json.dumps(command))
+    return json.loads(broker.queues["response"].get(timeout=timeout_s).payload)["result"]
+
+
+def add_unheard_sites(station, count):
+    document = json.loads(station.site_list_path.read_text())
+    document["sites"] += [
+        {"id": node_id, "role": "controller", "site": f"Field {node_id}", "pump_id": PUMP}
+        for node_id in range(100, 100 + count)
+    ]
+    station.site_list_path.write_text(json.dumps(document))
+
+
+def test_response_that_outlasts_the_keepalive_arrives(station, broker):
+    add_unheard_sites(station, 1000)
+    start_delayed_bridge(station, broker, 0, bytes_per_s=8000)
+    broker.wait_for_bridge()
+    start_time = time.monotonic()
+    assert len(close_all_valves(station, broker, timeout_s=120)["valves"]) > 1000
+    assert time.monotonic() - start_time > 30
+    assert [message.payload for message in broker.queues["conn"].queue] == [b"online"]
+
+
+def test_long_command_is_not_taken_for_a_stall_of_the_broker(station, broker):
+    add_unheard_sites(station, 3300)
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    for _ in range(6):
+        close_all_valves(station, broker)
+        response = broker.send_command("valve", action="open", duration_s=60)
+        assert "result" in response, response
 
 
 def test_shipped_configuration_carries_a_full_pump_over_a_slow_link(station, tmp_path):

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <mosquitto.h>
 #include <mqtt_protocol.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <asio/ip/address.hpp>
@@ -34,6 +35,8 @@ constexpr std::chrono::milliseconds kMinBacklogDuration{200};
 /// 111 readings a second at a round trip of 2 s. The broker may set a lower limit.
 constexpr std::uint16_t kMaxPublicationCount = 250;
 constexpr std::size_t kMaxPacketsPerReceive = 1000;
+/// 32 kbit/s. The response to a command for all valves can have a megabyte.
+constexpr std::size_t kMinBytesPerSecond = 4000;
 
 std::string read_connection_property(const mosquitto_property* properties) {
   char* name = nullptr;
@@ -123,11 +126,17 @@ PacketId MqttClient::unsubscribe_topics(const std::string& filter) {
 
 PacketId MqttClient::publish_message(const MqttMessage& message) {
   ++publication_count_;
-  return send_request([&](int* id) {
+  const std::size_t size = message.topic.size() + message.payload.size();
+  window_.record_publication(size);
+  const PacketId packet = send_request([&](int* id) {
     return mosquitto_publish(handle_.get(), id, message.topic.c_str(),
                              static_cast<int>(message.payload.size()), message.payload.data(), kQos,
                              message.is_retained);
   });
+  requests_.at(packet).publication_size = size;
+  transfer_deadline_ = std::max(
+      transfer_deadline_, last_request_time_ + std::chrono::seconds(size / kMinBytesPerSecond));
+  return packet;
 }
 
 std::vector<MqttMessage> MqttClient::receive_messages(std::chrono::milliseconds timeout) {
@@ -135,19 +144,35 @@ std::vector<MqttMessage> MqttClient::receive_messages(std::chrono::milliseconds 
   timeout = std::clamp(
       std::chrono::ceil<std::chrono::milliseconds>(probe_time - std::chrono::steady_clock::now()),
       {}, timeout);
-  const std::chrono::milliseconds poll_duration = timeout;
+  const auto start_time = std::chrono::steady_clock::now();
+  const std::chrono::steady_clock::duration max_poll_duration = timeout;
   received_packet_count_ = 0;
   for (std::size_t count = SIZE_MAX;
        received_packet_count_ != count && received_packet_count_ < kMaxPacketsPerReceive;
        timeout = {}) {
     count = received_packet_count_;
-    check_status(
-        mosquitto_loop(handle_.get(), static_cast<int>(timeout.count()), /*max_packets=*/1));
+    poll_connection(timeout);
   }
-  if (received_packet_count_ == 0 && !requests_.empty()) unanswered_duration_ += poll_duration;
+  if (received_packet_count_ == 0 && !requests_.empty())
+    unanswered_duration_ +=
+        std::min(max_poll_duration, std::chrono::steady_clock::now() - start_time);
   // After reading, so that the answer does not replace the receive time of a waiting message.
   if (std::chrono::steady_clock::now() >= probe_time) unsubscribe_topics(kProbeFilter);
   return std::exchange(received_messages_, {});
+}
+
+void MqttClient::poll_connection(std::chrono::milliseconds timeout) {
+  mosquitto* handle = handle_.get();
+  pollfd descriptor{.fd = mosquitto_socket(handle), .events = POLLIN};
+  if (mosquitto_want_write(handle)) descriptor.events |= POLLOUT;
+  ::poll(&descriptor, 1, static_cast<int>(timeout.count()));
+  if ((descriptor.revents & ~POLLOUT) != 0)
+    check_status(mosquitto_loop_read(handle, /*max_packets=*/1));
+  check_status(mosquitto_loop_write(handle, /*max_packets=*/1));
+  // The library's ping would wait behind the publication, and its timeout would end the connection.
+  if (publication_count_ == 0) transfer_deadline_ = {};
+  if (std::chrono::steady_clock::now() >= transfer_deadline_)
+    check_status(mosquitto_loop_misc(handle));
 }
 
 void MqttClient::set_callbacks() {
@@ -215,6 +240,8 @@ void MqttClient::handle_acknowledgement(const char* packet_name, PacketId packet
   if (request == requests_.end()) return;
   if (reason_code < MQTT_RC_UNSPECIFIED || request->second.is_optional) {
     confirmed_time_ = std::max(confirmed_time_, request->second.sent_at);
+    window_.record_acknowledgement(request->second.publication_size,
+                                   last_packet_time_ - request->second.sent_at);
     std::erase_if(stalls_,
                   [&](const Stall& stall) { return stall.backlog_end <= confirmed_time_; });
     requests_.erase(request);

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "station/service/publish_window.h"
+
 struct mosquitto;
 
 namespace fieldmesh::station {
@@ -63,7 +65,9 @@ class MqttClient {
 
   bool is_acknowledged(PacketId packet) const { return !requests_.contains(packet); }
   /// False if a further publication would have to wait for an acknowledgement.
-  bool has_send_quota() const { return publication_count_ < max_publication_count_; }
+  bool has_send_quota() const {
+    return publication_count_ < max_publication_count_ && window_.has_capacity();
+  }
   /// When the last request that the broker has answered was sent. While the connection works, this
   /// is at most 0.1 s and a round trip ago.
   std::chrono::steady_clock::time_point get_confirmed_time() const { return confirmed_time_; }
@@ -72,6 +76,7 @@ class MqttClient {
   struct PendingRequest {
     std::chrono::steady_clock::time_point sent_at;
     bool is_optional = false;
+    std::size_t publication_size = 0;
   };
 
   struct Stall {
@@ -87,6 +92,8 @@ class MqttClient {
   /// `send_packet` takes the address at which to store the packet's id, and returns a status.
   template <typename Function>
   PacketId send_request(Function send_packet, bool is_optional = false);
+  /// Waits for at most `timeout`, and then reads and writes what it can.
+  void poll_connection(std::chrono::milliseconds timeout);
   void set_callbacks();
   /// Also detects the end of a stall.
   void record_packet();
@@ -97,6 +104,9 @@ class MqttClient {
   std::map<PacketId, PendingRequest> requests_;
   std::size_t publication_count_ = 0;
   std::size_t max_publication_count_ = 0;
+  PublishWindow window_;
+  /// Until this time, the broker may be silent because a publication is still in transit.
+  std::chrono::steady_clock::time_point transfer_deadline_;
   std::size_t received_packet_count_ = 0;
   std::chrono::steady_clock::time_point last_request_time_ = std::chrono::steady_clock::now();
   std::chrono::steady_clock::time_point confirmed_time_ = last_request_time_;
@@ -105,7 +115,7 @@ class MqttClient {
   std::chrono::steady_clock::time_point last_packet_time_ = last_request_time_;
   /// For how long this process has polled for an answer since the last one. Its own pauses do not
   /// count.
-  std::chrono::milliseconds unanswered_duration_{};
+  std::chrono::steady_clock::duration unanswered_duration_{};
   std::optional<std::string> refusal_;
   std::vector<MqttMessage> received_messages_;
   std::unique_ptr<mosquitto, void (*)(mosquitto*)> handle_;

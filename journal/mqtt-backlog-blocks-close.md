@@ -1,0 +1,13 @@
+# A backlog on a narrow link blocked MQTT commands
+
+**Found by** an independent test of the connectors. At 96 kbit/s or less, a close did not run while 4,000 readings drained.
+
+**Cause.** A command runs only if the broker has answered a request of the last 15 s. The 250 publications in flight kept every answer older.
+
+**Fix.** The bridge limits its unacknowledged bytes to what adds about a second to the round trip.
+
+**Rejected.** Counting any recent packet as an answer. After a stalled link, that would run commands of a connection that the broker has declared `offline`.
+
+**Cost.** A new connection takes four round trips to reach its full rate.
+
+**Test.** `test_close_runs_while_a_backlog_fills_a_narrow_link` in `tests/blackbox/test_station_bridge_faults.py`.
