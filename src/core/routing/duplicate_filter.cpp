@@ -1,18 +1,18 @@
 #include "core/routing/duplicate_filter.h"
 
 #include "core/base/mix_bits.h"
-#include "core/wire/codec.h"
+#include "core/storage/crc32.h"
 
 namespace fieldmesh {
 namespace {
 
 std::uint32_t compute_fingerprint(const Packet& packet) {
-  // A segment ends in a tag, which tells it from an older one with the same serial.
-  const ByteView body(packet.body);
-  const std::uint64_t tag = Reader(body.last(std::min<std::size_t>(body.size(), 4))).read_u32();
-  return static_cast<std::uint32_t>(
-      mix_bits(tag << 32U | to_underlying(packet.origin) << 8U | packet.serial) +
-      packet.search.value_or(0) / kSearchRadiusCount);
+  // Serials repeat, and not every segment ends in a tag: a hello ends in the sender's certificate,
+  // and a pump's solicitations differ only in their destinations.
+  const std::uint64_t header = std::uint64_t{to_underlying(packet.destination)} << 32U |
+                               to_underlying(packet.origin) << 8U | packet.serial;
+  return compute_crc32(packet.body, static_cast<std::uint32_t>(mix_bits(header))) +
+         packet.search.value_or(0) / kSearchRadiusCount;
 }
 
 }  // namespace

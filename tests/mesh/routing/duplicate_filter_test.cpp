@@ -26,6 +26,20 @@ TEST_F(DuplicateFilterTest, RejectsACopyButNotAnotherSerialOriginOrTag) {
   EXPECT_TRUE(filter.accept_packet(packet));
 }
 
+TEST_F(DuplicateFilterTest, AcceptsTheSameSerialIfAnyByteOfTheBodyDiffers) {
+  // The hellos of two boots differ only in the ephemeral key, which precedes the certificate.
+  for (std::uint8_t& byte : packet.body) {
+    ++byte;
+    EXPECT_TRUE(filter.accept_packet(packet));
+    EXPECT_FALSE(filter.accept_packet(packet));
+  }
+}
+
+TEST_F(DuplicateFilterTest, AcceptsTheSameBodyAndSerialForAnotherDestination) {
+  packet.destination = NodeId{2};
+  EXPECT_TRUE(filter.accept_packet(packet));
+}
+
 TEST_F(DuplicateFilterTest, AcceptsAReturningPacketOnlyUpward) {
   ++packet.hop_count;
   EXPECT_FALSE(filter.accept_packet(packet));
