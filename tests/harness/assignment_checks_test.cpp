@@ -140,6 +140,25 @@ TEST(Assignment, ReadingIsDueBeforeItOnlyIfTheOldPumpIsConnected) {
   EXPECT_THAT(list_failed_checks("nodes = [4]"), testing::Contains("traffic_flows"));
 }
 
+TEST(Assignment, ReadingForAnOverloadedPumpIsDueAfterItsMove) {
+  const auto list_failed_checks = [](double reading_interval_s, double delivery_s) {
+    ScriptedRun run(fmt::format(R"(duration_s = 400
+      traffic.reading_interval_s = {}
+      field.nodes = [[1, "pump", 0, 0], [2, "pump", 50, 0], [3, "controller", 10, 0],
+                     [4, "controller", 20, 0]]
+      )",
+                                reading_interval_s) +
+                    format_event(200, "assign", "nodes = [3]\npump_id = 2\nvia = [2]"));
+    run.adopt_key(201, {1, 2, 3, 4}, 1);
+    deliver_at_new_pump(run, delivery_s, run.send_message(9, 3));
+    return run.list_failed_checks();
+  };
+  // At 4 ms, two controllers overload a pump and one does not.
+  EXPECT_THAT(list_failed_checks(0.004, 319), IsEmpty());
+  EXPECT_THAT(list_failed_checks(0.004, 321), ElementsAre("traffic_flows"));
+  EXPECT_THAT(list_failed_checks(0.008, 202), ElementsAre("traffic_flows"));
+}
+
 TEST(Assignment, ReadingIsDueOnlyOnceTheOrderCanReachItsController) {
   const auto list_failed_checks = [](std::string_view via) {
     ScriptedRun run(R"(field.nodes = [[1, "pump", 0, 0], [2, "pump", 50, 0],
