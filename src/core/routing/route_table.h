@@ -29,6 +29,8 @@ struct Route {
   NeighborSet recent_advertisers;
   /// The neighbours that wait for `requested_sequence`.
   NeighborSet requesters;
+  /// The neighbours that have received a poll since the route was lost.
+  NeighborSet polled_neighbors;
   RouteSequence requested_sequence{};
   Instant requested_at{};
   /// Traffic has used the route recently, so its changes are urgent until this instant.

@@ -203,6 +203,7 @@ void Router::report_next_hop_failures(NodeId pump_id, Evidence evidence) {
 }
 
 void Router::handle_link_change(const LinkEvent& event) {
+  for (Route& route : table_.get_routes()) route.polled_neighbors.erase(event.index);
   if (!event.is_alive()) {
     table_.clear_adverts(event.index);
     for (Route& route : table_.get_routes()) {
@@ -223,6 +224,7 @@ void Router::handle_state_change() {
   transit_request_budget_ = {};
   sequence_jump_budget_ = kSequenceJumpBudget;
   for (Route& route : table_.get_routes()) {
+    route.polled_neighbors.clear();  // An answer of the new epoch has counted as a retraction.
     // The packets that have used it may have been a thief's.
     if (&route != &get_home_route()) route.active_until = {};
     if (is_own(route)) {
@@ -256,6 +258,7 @@ void Router::follow_assignment() {
     table_.swap_routes(home, *route);
   }
   home.active_until = kNever;
+  if (needs_polls(home)) schedule_poll(environment_.get_time() + kBeaconInterval);
   if (home.is_reachable() != was_reachable) environment_.observer.on_route_changed(!was_reachable);
 }
 
@@ -268,6 +271,7 @@ void Router::update_route(Route& route) {
 
   if (route.is_reachable() != was_reachable) {
     route.request_count = 0;
+    route.polled_neighbors.clear();
     announce_reachability(route);
     if (&route == &get_home_route()) environment_.observer.on_route_changed(route.is_reachable());
   } else if (route.cost + kMarginalCost < previous_cost) {

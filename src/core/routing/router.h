@@ -36,7 +36,9 @@ class Router final : public FrameSource {
   void handle_state_change();
 
   Instant run_timers(Instant now);
-  Instant get_transmit_deadline() const override { return earliest_request_at_; }
+  Instant get_transmit_deadline() const override {
+    return std::min(earliest_request_at_, poll_at_);
+  }
   void transmit_next(Instant now) override;
   void handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) override;
 
@@ -73,6 +75,11 @@ class Router final : public FrameSource {
   void schedule_starvation_request(Route& route, bool was_reachable);
   /// True if the cheapest advert of a reachable route has changed since the node's last request.
   bool has_new_request_target(const Route& route) const;
+  bool needs_polls(const Route& route) const { return !route.is_reachable() && is_active(route); }
+  /// Asks one weak neighbour for a lost route in use that it does not advertise. Most of its
+  /// beacons may be lost, so it may have the route; otherwise it sends an update once it has one.
+  void transmit_poll(Instant now);
+  void schedule_poll(Instant deadline) { poll_at_ = std::min(poll_at_, deadline); }
   void announce_reachability(const Route& route);
   /// Sends updates to the neighbours whose routes still cross a marginal link.
   void announce_shortcut(const Route& route);
@@ -90,6 +97,7 @@ class Router final : public FrameSource {
   void expire_unused_routes(Instant now);
 
   Instant earliest_request_at_ = kNever;
+  Instant poll_at_{kBeaconInterval};
   Instant advance_at_ = kNever;  // Of a pump's own sequence number.
   Instant advanced_at_{};
   Instant expire_at_{kRouteExpiryInterval};
@@ -100,6 +108,7 @@ class Router final : public FrameSource {
   RouteTable& table_;
   Advertiser& advertiser_;
   NeighborSet awaiting_first_update_;
+  bool is_sending_poll_ = false;
   RateLimiter<kTransitRequestRate> transit_request_budget_;
   std::uint32_t sequence_jump_budget_ = kSequenceJumpBudget;
   std::size_t requesting_route_index_ = 0;

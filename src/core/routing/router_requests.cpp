@@ -108,13 +108,35 @@ void Router::schedule_request(const Route& route, Instant deadline) {
   earliest_request_at_ = std::min(earliest_request_at_, deadline);
 }
 
+void Router::transmit_poll(Instant now) {
+  poll_at_ = kNever;
+  for (Route& route : table_.get_routes()) {
+    if (!needs_polls(route)) continue;
+    schedule_poll(now + kBeaconInterval);
+    for (const NeighborIndex index : links_.neighbors.get_sessions() -
+                                         table_.find_advertisers(route) - route.polled_neighbors) {
+      Neighbor& neighbor = links_.neighbors[index];
+      if (neighbor.state != LinkState::kReady || !neighbor.quality.is_weak()) continue;
+      schedule_poll(neighbor.quality.get_retry_time());
+      if (!neighbor.accepts_traffic(now)) continue;
+      requesting_route_index_ = table_.get_index(route);
+      // Every route satisfies number 1. Number 0 would be answered only at once.
+      return links_.send_frame(neighbor, FrameType::kRouteRequest,
+                               encode_route_request({route.pump_id, RouteSequence{1}}));
+    }
+  }
+}
+
 void Router::transmit_next(Instant now) {
+  is_sending_poll_ = now < earliest_request_at_;
+  if (is_sending_poll_) return transmit_poll(now);
   auto* deadline = std::ranges::min_element(request_deadlines_);
   requesting_route_index_ = deadline - request_deadlines_.begin();
   *deadline = kNever;
   earliest_request_at_ = std::ranges::min(request_deadlines_);
 
   Route& route = table_.get_routes()[requesting_route_index_];
+  if (needs_polls(route)) schedule_poll(now + kBeaconInterval);
   const bool is_own_request = is_starved(route);
   const bool has_request = is_own_request || !route.requesters.empty();
   Neighbor& next_hop = links_.neighbors[route.next_hop];
@@ -163,16 +185,22 @@ void Router::transmit_next(Instant now) {
 }
 
 void Router::handle_transmit_result(Neighbor* neighbor, const TransmitResult& result) {
-  if (result.status == TransmitStatus::kSent) return;
   Route& route = table_.get_routes()[requesting_route_index_];
+  // Requests precede packets, so immediate retries would block the queue on a busy channel.
+  const Duration delay = links_.scheduler.get_queueing_delay() / 2;
+  if (is_sending_poll_) {
+    if (neighbor != nullptr && result.status == TransmitStatus::kSent)
+      route.polled_neighbors.insert(neighbor->index);
+    poll_at_ = environment_.get_time() + delay;
+    return;
+  }
+  if (result.status == TransmitStatus::kSent) return;
   if (neighbor != nullptr && !route.requesters.empty())
     report_failure(*neighbor, Evidence::kRouteRequest);
   if (route.request_count > 0) --route.request_count;
   // The retries on one dead link would otherwise use up the budget, and delay its own detection.
   if (&route != &get_home_route() && !links_.scheduler.is_congested())
     transit_request_budget_.refund_tokens(1);
-  // Requests precede packets, so immediate retries would block the queue on a busy channel.
-  const Duration delay = links_.scheduler.get_queueing_delay() / 2;
   schedule_request(route,
                    neighbor != nullptr ? neighbor->quality.get_retry_time() + delay : Instant{});
 }
