@@ -7,11 +7,12 @@
 
 namespace fieldmesh {
 
-/// Asks for an audit from each controller that has left this pump and has stopped refilling it.
-/// The controller may have a new disk, which does not know this pump.
+/// Asks for an audit from each controller that has left this pump and has stopped refilling it,
+/// or has not audited it since its restore. The controller may have a new disk, which does not know
+/// this pump.
 class AuditRequester {
  public:
-  /// `is_refill_owed` is true for a controller that has left, and whose messages are expected.
+  /// `is_refill_owed` is true for a controller that has left, and whose audit is expected.
   AuditRequester(const TransportContext& context, std::function<bool(NodeId)> is_refill_owed)
       : context_(context), is_refill_owed_(std::move(is_refill_owed)) {}
 

@@ -8,7 +8,7 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint8_t kVersion = 3;
+constexpr std::uint8_t kVersion = 4;
 
 void append_bytes(ByteView bytes, ControllerRow& row) {
   row.bytes.insert(row.bytes.end(), bytes.begin(), bytes.end());
@@ -56,6 +56,28 @@ void read_reading_state(Reader& reader, ControllerRecord& record) {
   record.losses.unconfirmed_orphans = read_range_set(reader);
 }
 
+void append_loss_doubts(const LossAccount& losses, ControllerRow& row) {
+  append_bytes(encode_integer<1>(losses.is_restored), row);
+  append_bytes(encode_integer<1>(losses.is_revoked), row);
+  for (const PumpTime time : {losses.unverified_at, losses.disk_lost_at, losses.uncounted_at})
+    append_bytes(encode_pump_time(time), row);
+  for (const std::set<NodeId>* ids : {&losses.other_pump_ids, &losses.orphan_pump_ids}) {
+    append_bytes(encode_integer<2>(ids->size()), row);
+    for (const NodeId id : *ids) append_bytes(encode_integer<3>(to_underlying(id)), row);
+  }
+}
+
+void read_loss_doubts(Reader& reader, LossAccount& losses) {
+  losses.is_restored = reader.read_u8() != 0;
+  losses.is_revoked = reader.read_u8() != 0;
+  for (PumpTime* time : {&losses.unverified_at, &losses.disk_lost_at, &losses.uncounted_at})
+    *time = read_pump_time(reader);
+  for (std::set<NodeId>* ids : {&losses.other_pump_ids, &losses.orphan_pump_ids}) {
+    for (std::size_t count = reader.read_u16(); count > 0 && reader.is_valid(); --count)
+      ids->insert(reader.read_node_id());
+  }
+}
+
 }  // namespace
 
 ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
@@ -89,6 +111,7 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
   record.clones.write_state(bytes);
   append_bytes(bytes, row);
   append_reading_state(record, row);
+  append_loss_doubts(record.losses, row);
   return row;
 }
 
@@ -122,6 +145,7 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
     record.clones.read_state(reader);
     read_reading_state(reader, record);
   }
+  if (version >= 4) read_loss_doubts(reader, record.losses);
   if (version == 0 || version > kVersion || !reader.is_complete()) {
     throw std::runtime_error("the stored record of controller " +
                              std::to_string(to_underlying(row.id)) +

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/transport/copy_history.h"
+
 namespace fieldmesh {
 namespace {
 
@@ -16,7 +18,23 @@ bool is_of_disk(const MessageRange& range, DiskId disk_id) {
 
 }  // namespace
 
+bool LossAccount::is_rolled_back(const DiskState& new_disk) const {
+  if ((new_disk.id == disk.id && new_disk.boot_id == disk.boot_id) ||
+      new_disk.copy_id == make_branch_id(new_disk.boot_id)) {
+    return false;
+  }
+  const auto is_later = [&](const MessageRange& range) {
+    return range.first.stream == make_account_key(new_disk) && range.end > new_disk.boot_begin;
+  };
+  return std::ranges::any_of(accounted.get_ranges(), is_later) ||
+         std::ranges::any_of(expected.get_ranges(), is_later);
+}
+
 std::size_t LossAccount::record_disk(const DiskState& new_disk) {
+  if (new_disk.id == disk.id && new_disk.copy_id == make_branch_id(disk.boot_id) &&
+      !is_same_copy(new_disk)) {
+    move_boot_to_branch();
+  }
   if (new_disk.id == disk.id && new_disk.boot_id == disk.boot_id) return 0;
   const DiskState previous = std::exchange(disk, new_disk);
   const SequenceNumber shared_end = find_shared_end(previous);
@@ -30,14 +48,25 @@ std::size_t LossAccount::record_disk(const DiskState& new_disk) {
   if (make_account_key(previous) != make_account_key(disk)) {
     const SequenceNumber copied_end = std::max(shared_end, disk.copy_begin);
     update_orphans(previous, copied_end);
+    orphan_pump_ids.insert(other_pump_ids.begin(), other_pump_ids.end());
     inherit_ranges(accounted, copied_end);
     inherit_ranges(lost, copied_end);
   }
-  // The host may not have noticed a rollback.
-  for (MessageRangeSet* set : {&accounted, &lost})
-    set->truncate_stream({make_account_key(disk), disk.boot_begin});
   inherited_end = std::min(inherited_end, shared_end);
   return lost_count;
+}
+
+void LossAccount::move_boot_to_branch() {
+  const StreamId previous_key = make_account_key(disk);
+  disk.copy_id = make_branch_id(disk.boot_id);
+  disk.copy_begin = disk.boot_begin;
+  for (MessageRangeSet* set : {&accounted, &lost, &expected}) {
+    for (const MessageRange& range : std::vector(set->get_ranges())) {
+      if (range.first.stream == previous_key)
+        set->add_range(make_range(range.first.sequence, range.end));
+    }
+    set->truncate_stream({previous_key, set == &expected ? SequenceNumber{} : disk.boot_begin});
+  }
 }
 
 bool LossAccount::is_history_unknown(DiskId disk_id) const {
@@ -69,6 +98,23 @@ std::size_t LossAccount::record_query(const BackfillQuery& query) {
   return count_as_lost(make_range(query.begin, lost_end));
 }
 
+bool LossAccount::has_uncounted_loss(const BackfillQuery& query) const {
+  const MessageRange range = query.get_range();
+  if (!query.is_orphan) return false;
+  if (range == kUncountedOrphans) return !query.is_refill;
+  if (orphans.count_missing(range) == 0) return false;
+  // The same numbers of another copy may name the same messages, or others.
+  const MessageRangeSet missing = find_missing_orphans(range);
+  std::size_t count = 0;
+  for (const MessageRange& part : missing.get_ranges()) count += accounted.count_missing(part);
+  return count < accounted.count_missing(range);
+}
+
+void LossAccount::record_uncounted_loss() {
+  orphans.add_range(kUncountedOrphans);
+  unconfirmed_orphans.add_range(kUncountedOrphans);
+}
+
 void LossAccount::record_stored(SequenceNumber begin, SequenceNumber end) {
   accounted.add_range(make_range(begin, end));
 }
@@ -81,6 +127,8 @@ void LossAccount::record_stream(SequenceNumber begin, SequenceNumber end) {
 }
 
 std::size_t LossAccount::record_revocation() {
+  is_revoked = true;
+  orphan_pump_ids.merge(other_pump_ids);
   std::size_t count = 0;
   for (const MessageRange& range : expected.get_ranges()) count += count_as_lost(range);
   return count;
@@ -128,13 +176,25 @@ void LossAccount::update_orphans(const DiskState& previous, SequenceNumber copie
   }
   unconfirmed_orphans.clear();
   const std::span<const MessageRange> ranges = orphans.get_ranges();
-  for (const MessageRange& range : ranges.last(std::min(ranges.size(), kMaxOrphanRangeCount)))
-    unconfirmed_orphans.add_range(range);
+  std::size_t count = ranges.size();
+  if (count > kMaxOrphanRangeCount) {
+    unconfirmed_orphans.add_range(kUncountedOrphans);
+    count = kMaxOrphanRangeCount - 1;
+  }
+  for (const MessageRange& range : ranges.last(count)) unconfirmed_orphans.add_range(range);
 }
 
 std::size_t LossAccount::record_orphan(MessageRange orphan) {
   orphans.add_range(orphan);
   unconfirmed_orphans.remove_range(orphan);
+  if (orphan == kUncountedOrphans) return 0;
+  const MessageRangeSet missing = find_missing_orphans(orphan);
+  std::size_t count = 0;
+  for (const MessageRange& range : missing.get_ranges()) count += count_as_lost(range);
+  return count;
+}
+
+MessageRangeSet LossAccount::find_missing_orphans(MessageRange orphan) const {
   // The pump may have the same messages from another copy of that disk, or from before it had its
   // id.
   MessageRangeSet missing;
@@ -146,9 +206,7 @@ std::size_t LossAccount::record_orphan(MessageRange orphan) {
     if (may_be_same_disk && range.first.stream != make_account_key(disk))
       missing.remove_range({{orphan.first.stream, range.first.sequence}, range.end});
   }
-  std::size_t count = 0;
-  for (const MessageRange& range : missing.get_ranges()) count += count_as_lost(range);
-  return count;
+  return missing;
 }
 
 void LossAccount::inherit_ranges(MessageRangeSet& set, SequenceNumber end) const {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+
+#include "core/transport/orphan_ledger.h"
 #include "pump/message_range_set.h"
 
 namespace fieldmesh {
@@ -9,6 +12,12 @@ namespace fieldmesh {
 /// A controller no longer knows the stream of an evicted message. So the ranges are sequence
 /// numbers, with the DiskId and the copy id in place of the stream: a restored copy reuses numbers.
 struct LossAccount {
+  /// True if `new_disk` has lost messages that its copy id names. It would reuse their numbers, so
+  /// the controller must start a branch before record_disk().
+  bool is_rolled_back(const DiskState& new_disk) const;
+  bool is_same_copy(const DiskState& other) const {
+    return other.id == disk.id && other.copy_id == disk.copy_id;
+  }
   /// Takes the disk that the controller now runs on. Returns the number of expected messages that
   /// were lost with its previous disk.
   [[nodiscard]] std::size_t record_disk(const DiskState& new_disk);
@@ -21,6 +30,10 @@ struct LossAccount {
   void record_unnamed_disk(SequenceNumber position);
   /// Takes a query from `disk`. Returns the number of messages that it shows to be lost.
   [[nodiscard]] std::size_t record_query(const BackfillQuery& query);
+  /// True if `query` shows a loss that record_query() will not count.
+  bool has_uncounted_loss(const BackfillQuery& query) const;
+  /// Makes every later audit report a loss that no node can count.
+  void record_uncounted_loss();
   void record_stored(SequenceNumber begin, SequenceNumber end);
   /// As record_stored(), for one stream that may continue on the disk that `disk` was copied from.
   void record_stream(SequenceNumber begin, SequenceNumber end);
@@ -47,7 +60,27 @@ struct LossAccount {
   /// the messages before a skip.
   SequenceNumber inherited_end{};
 
+  /// The pump's disk has been restored since the controller last stated its own.
+  bool is_restored = false;
+  /// record_revocation() has been called, so no later backup has more messages.
+  bool is_revoked = false;
+  /// When this account began with OrphanCoverage::kUnknown, or zero. If the pump had lost its disk
+  /// shortly before, that may have held messages of the controller's earlier disks.
+  PumpTime unverified_at{};
+  /// When the pump last learned that it has lost its disk, or zero.
+  PumpTime disk_lost_at{};
+  /// When the last gap without a count was stored, or zero.
+  PumpTime uncounted_at{};
+  /// The other pumps that the controller has been assigned to, until it knows of their revocation.
+  std::set<NodeId> other_pump_ids;
+  /// Those that may hold messages of the controller's earlier disks, or of a revoked controller.
+  std::set<NodeId> orphan_pump_ids;
+
  private:
+  /// `disk` is the first boot of a branch, which another pump has asked for.
+  void move_boot_to_branch();
+  /// Returns the part of `orphan` that the pump cannot have from another copy of its disk.
+  MessageRangeSet find_missing_orphans(MessageRange orphan) const;
   /// Returns the sequence number before which `disk` has the same messages as `previous`.
   SequenceNumber find_shared_end(const DiskState& previous) const;
   /// `disk` has replaced `previous`, and shares the messages before `copied_end` with its copies.

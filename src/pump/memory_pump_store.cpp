@@ -11,8 +11,12 @@ bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
   if (is_disk_full_) return false;
   messages_.insert(messages_.end(), batch.messages.begin(), batch.messages.end());
   for (const MessageGap& gap : batch.gaps) {
-    const auto last =
-        std::ranges::find(gaps_.rbegin(), gaps_.rend(), gap.source, &MessageGap::source);
+    if (gap == MessageGap{gap.source} &&
+        std::ranges::count(gaps_, gap.source, &MessageGap::source) > 0)
+      continue;
+    const auto last = std::find_if(gaps_.rbegin(), gaps_.rend(), [&](const MessageGap& stored) {
+      return stored.source == gap.source && stored.message_count > 0;
+    });
     if (!gap.is_recovery) {
       gaps_.push_back(gap);
     } else if (last != gaps_.rend() && --last->message_count == 0) {

@@ -46,6 +46,7 @@ void PumpSession::handle_restore() {
   if (!record_) return;
   record_->disk_generation = context_.get_boot_generation();
   record_->has_session = false;
+  receiver_.handle_restore(*record_);
   writes_.stage_controller(controller_, *record_);
 }
 
@@ -155,6 +156,9 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
   if (handshake_) handshake_->is_offer_durable = true;
   queue_hello_reply(replies);
   StreamControl control;
+  // A receipt that answers a request tells the controller that it has every orphan range.
+  const bool has_orphan = record_ && !record_->losses.unconfirmed_orphans.get_ranges().empty();
+  is_status_due_ |= is_receipt_due_ && request_accepts_receipt_ && has_orphan;
   if (is_status_due_ || (is_receipt_loss_suspected_ && replies.try_reserve_optional_status())) {
     StreamStatus status{.position = record_->position,
                         .echo = record_->highest_counter,
@@ -175,9 +179,9 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
   // The ReplyQueue keeps only one control segment for each controller.
   control.is_valve_query = has_session() && valve_.take_query();
   control.backfill_answer = take_backfill_answer();
-  add_orphan_query(control);
-  if (control.status || control.is_valve_query || control.backfill_answer ||
-      control.backfill_query) {
+  control.disk = std::exchange(rolled_back_disk_, std::nullopt);
+  if (!control.disk) add_orphan_query(control);
+  if (control.status || control.is_valve_query || control.backfill_answer || control.disk) {
     replies.push_segment(controller_, context_.seal_control(record_->keys, control));
   }
 }
@@ -267,13 +271,17 @@ void PumpSession::handle_control(const UpHeader& header, MessageId id, ByteView 
 }
 
 void PumpSession::handle_stream_control(const StreamControl& control, std::uint16_t counter) {
+  if (control.disk && record_->losses.is_rolled_back(*control.disk)) {
+    rolled_back_disk_ = control.disk;
+    return;
+  }
   const StreamClock clock = control.clock.value_or(StreamClock{});
   if (const auto& query = control.backfill_query; query && !control.request) {
     if (!control.disk || counter <= request_counter_) return;
     request_counter_ = counter;
     unanswered_backfill_ = {query->first, counter};
-    receiver_.handle_disk(*control.disk, query->is_orphan ? record_->position : query->first,
-                          *record_);
+    receiver_.handle_disk(*control.disk, control.orphan_coverage,
+                          query->is_orphan ? record_->position : query->first, *record_);
     receiver_.handle_query(*query, clock, *record_);
     // The position shows the controller whether a refill can send the message in order.
     is_status_due_ |=
@@ -287,7 +295,9 @@ void PumpSession::handle_stream_control(const StreamControl& control, std::uint1
     return;
   }
   request_counter_ = std::max(request_counter_, counter);
-  if (control.disk) receiver_.handle_disk(*control.disk, control.request->first, *record_);
+  if (counter == request_counter_) request_accepts_receipt_ = control.accepts_receipt;
+  if (control.disk)
+    receiver_.handle_disk(*control.disk, control.orphan_coverage, control.request->first, *record_);
   if (control.disk && control.backfill_query && counter == request_counter_)
     receiver_.handle_query(*control.backfill_query, clock, *record_);
   closed_stream_ = receiver_.handle_request(*control.request, clock, *record_);

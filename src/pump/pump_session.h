@@ -30,6 +30,10 @@ class PumpSession {
   bool has_session() const { return has_keys() && !record_->is_backfill_only; }
   /// Starts a new DiskGeneration, and ends the stored session so that the controller learns of it.
   void handle_restore();
+  /// As in ReadingReceiver.
+  void check_uncounted_losses(PumpTime disk_lost_at) {
+    if (record_) receiver_.check_uncounted_losses(disk_lost_at, *record_);
+  }
   /// The controller is revoked or moved away. Gives each of its commands a final state.
   void handle_departure();
   /// Another pump may command the valve, or may have done so since the last contact.
@@ -120,11 +124,15 @@ class PumpSession {
   unsigned solicitation_count_ = 0;
   bool is_close_owed_ = false;
   bool is_receipt_due_ = false;
+  /// StreamControl::accepts_receipt of the latest request, which an earlier boot may have taken.
+  bool request_accepts_receipt_ = true;
   bool is_status_due_ = false;
   bool is_origin_due_ = false;
   bool is_report_unconfirmed_ = false;
   bool is_receipt_loss_suspected_ = false;
   std::optional<ClosedStream> closed_stream_;
+  /// A disk that is to be asked for a branch. See LossAccount::is_rolled_back().
+  std::optional<DiskState> rolled_back_disk_;
   /// The id and the UpHeader::counter of a backfill query or message that is to be answered.
   std::optional<std::pair<MessageId, std::uint16_t>> unanswered_backfill_;
   /// UpHeader::counter of the latest request or backfill query.

@@ -33,6 +33,8 @@ struct ClosedStream {
 struct MessageGap {
   NodeId source{};
   MessageId next;
+  /// 0 if no node can know the count, or whether any message is missing. Without `next`, such a
+  /// gap is stored only if `source` has none.
   std::size_t message_count = 0;
   /// One message of an earlier gap has arrived after all, so the last gap of `source` shrinks.
   bool is_recovery = false;

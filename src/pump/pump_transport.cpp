@@ -97,10 +97,15 @@ void PumpTransport::handle_state_change() {
     audits_.restart_timeout(controller);
     schedule_sender(controller, context_.clock.get_time());
   }
+  disk_losses_.check_controllers();
 }
 
 void PumpTransport::handle_restore() {
-  for (auto& [controller, session] : sessions_) session.handle_restore();
+  for (auto& [controller, session] : sessions_) {
+    session.handle_restore();
+    audits_.restart_timeout(controller);
+  }
+  disk_losses_.handle_restore();
 }
 
 void PumpTransport::run_timers() {
@@ -303,8 +308,8 @@ bool PumpTransport::has_queued_command(NodeId controller) const {
 
 bool PumpTransport::is_refill_owed(NodeId controller) const {
   const auto& record = sessions_.at(controller).get_record();
-  return record && record->losses.count_expected() > 0 && is_moved_away(controller) &&
-         !context_.is_either_revoked(controller);
+  return record && (record->losses.is_restored || record->losses.count_expected() > 0) &&
+         is_moved_away(controller) && !context_.is_either_revoked(controller);
 }
 
 bool PumpTransport::is_near_limit(NodeId destination) const {
@@ -376,6 +381,7 @@ void PumpTransport::handle_session_segment(NodeId origin, const UpHeader& header
       }
       if (get_provisioned_pump(origin) != known_pump_id) apply_loans(origin, session->second);
       reconcile_commands(origin, session->second);
+      disk_losses_.handle_contact(session->second);
       audits_.restart_timeout(origin);
       return schedule_sender(origin, context_.clock.get_time());
     }

@@ -7,6 +7,7 @@
 
 #include "pump/audit_requester.h"
 #include "pump/command_batch.h"
+#include "pump/disk_loss_tracker.h"
 #include "pump/loan_tracker.h"
 #include "pump/pump_session.h"
 #include "pump/quarantine.h"
@@ -51,7 +52,10 @@ class PumpTransport {
   // As in Node and PumpNode.
   void handle_restore();
   /// Takes FarmRecords::provisioned_pumps, which stand in until each controller's first report.
-  void set_listed_pumps(const std::map<NodeId, NodeId>& pumps) { listed_pumps_ = pumps; }
+  void set_listed_pumps(const std::map<NodeId, NodeId>& pumps) {
+    listed_pumps_ = pumps;
+    disk_losses_.check_controllers();
+  }
   [[nodiscard]] tl::expected<MessageId, SendError> send_message(NodeId destination,
                                                                 ByteView payload,
                                                                 std::string_view request_id = {}) {
@@ -138,6 +142,7 @@ class PumpTransport {
       {store_.load_heard_devices(), std::bind_front(&GroupCommit::stage_heard_device, &writes_)}};
   std::map<NodeId, PumpSession> sessions_;
   std::map<NodeId, NodeId> listed_pumps_;
+  DiskLossTracker disk_losses_{context_, writes_, sessions_, listed_pumps_};
   /// Newest first.
   std::deque<RevocationState> recent_states_;
   /// The sessions whose replies wait for the next commit.

@@ -7,6 +7,17 @@
 namespace fieldmesh {
 namespace {
 
+/// A controller that first appears this close to the loss of the pump's disk may have been known to
+/// that disk. A later one is taken for a new installation.
+constexpr std::chrono::days kDiskLossWindow{7};
+/// Retries and further evidence within this time add no gap without a count.
+constexpr std::chrono::days kMinUncountedGapInterval{1};
+
+bool are_within(PumpTime first, PumpTime second, Duration distance) {
+  return first != PumpTime{} && second != PumpTime{} &&
+         std::chrono::abs(to_unix_time(first) - to_unix_time(second)) < distance;
+}
+
 /// True if the requested message is later in the same log than the last ordered one. A restored
 /// copy reuses sequence numbers, so it must also have been sent after that one's boot began.
 bool follows_last_stored(const StreamRequest& request, const ControllerRecord& record) {
@@ -34,7 +45,8 @@ void ReadingReceiver::handle_message(const UpHeader& header, SequenceNumber sequ
   }
 }
 
-void ReadingReceiver::handle_disk(const DiskState& disk, MessageId next, ControllerRecord& record) {
+void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage, MessageId next,
+                                  ControllerRecord& record) {
   std::optional<std::vector<MessageRange>> history;
   if (record.losses.is_history_unknown(disk.id)) {
     history = writes_.list_closed_ranges(controller_);
@@ -47,17 +59,76 @@ void ReadingReceiver::handle_disk(const DiskState& disk, MessageId next, Control
     record.last_stored_origin = record.opened_at;
   }
   const bool is_first_disk = record.losses.disk.id == DiskId{};
+  const bool is_first_contact = is_first_disk && record.position == MessageId{};
+  const bool has_missed_disk =
+      std::exchange(record.losses.is_restored, false) && !record.losses.is_same_copy(disk);
   stage_gap(next, record.losses.record_disk(disk));
+  if ((has_missed_disk && coverage != OrphanCoverage::kComplete) ||
+      (is_first_contact && coverage == OrphanCoverage::kIncomplete)) {
+    stage_uncounted_gap(record);
+  } else if (is_first_contact && coverage == OrphanCoverage::kComplete) {
+    record.losses.disk_lost_at = context_.get_pump_time();
+  } else if (is_first_contact && coverage == OrphanCoverage::kUnknown) {
+    record.losses.unverified_at = context_.get_pump_time();
+  }
   if (is_first_disk) record.losses.record_unnamed_disk(record.position.sequence);
   if (history) record.losses.inherit_history(*history, record.position.sequence);
   writes_.stage_controller(controller_, record);
 }
 
+void ReadingReceiver::handle_restore(ControllerRecord& record) {
+  LossAccount& losses = record.losses;
+  losses.is_restored = !losses.is_revoked || is_revocation_new_;
+  losses.unverified_at = {};
+  losses.disk_lost_at = context_.get_pump_time();
+  if (losses.is_revoked) handle_revocation(record);
+}
+
+void ReadingReceiver::check_uncounted_losses(PumpTime disk_lost_at, ControllerRecord& record) {
+  LossAccount& losses = record.losses;
+  track_other_pumps(record);
+  bool has_loss = std::erase_if(losses.orphan_pump_ids, [this](NodeId id) {
+                    return context_.revocations.is_revoked(id);
+                  }) > 0;
+  if (are_within(losses.unverified_at, disk_lost_at, kDiskLossWindow)) {
+    losses.unverified_at = {};
+    losses.disk_lost_at = disk_lost_at;
+    has_loss = true;
+  }
+  if (has_loss) stage_uncounted_gap(record);
+}
+
+void ReadingReceiver::track_other_pumps(ControllerRecord& record) {
+  const RevocationLog& revocations = context_.revocations;
+  const NodeId provisioned_id = record.report.provisioned_pump_id;
+  if (provisioned_id == kNoNode || record.losses.is_revoked) return;
+  std::set<NodeId>& ids = record.losses.other_pump_ids;
+  const NodeId pump_id = revocations.resolve_pump(controller_, provisioned_id);
+  bool is_changed = pump_id != context_.identity.get_id() && !revocations.is_revoked(pump_id) &&
+                    ids.insert(pump_id).second;
+  // A disk that knows of the revocation names that pump's messages in its audit.
+  if (record.state_digest == revocations.get_state().digest && !record.losses.is_restored)
+    is_changed |= std::erase_if(ids, [&](NodeId id) { return revocations.is_revoked(id); }) > 0;
+  if (is_changed) writes_.stage_controller(controller_, record);
+}
+
 void ReadingReceiver::handle_revocation(ControllerRecord& record) {
-  const std::size_t lost_count = record.losses.record_revocation();
-  if (lost_count == 0) return;
-  stage_gap({record.position.stream, record.losses.expected.get_ranges().back().end}, lost_count);
+  LossAccount& losses = record.losses;
+  if (losses.is_revoked && !losses.is_restored) return;
+  is_revocation_new_ |= !losses.is_revoked;
+  if (const std::size_t lost_count = losses.record_revocation(); lost_count > 0)
+    stage_gap({record.position.stream, losses.expected.get_ranges().back().end}, lost_count);
+  if (std::exchange(losses.is_restored, false)) stage_uncounted_gap(record);
   writes_.stage_controller(controller_, record);
+}
+
+void ReadingReceiver::stage_uncounted_gap(ControllerRecord& record) {
+  writes_.stage_controller(controller_, record);
+  const PumpTime now = context_.get_pump_time();
+  if (are_within(record.losses.uncounted_at, now, kMinUncountedGapInterval)) return;
+  record.losses.uncounted_at = now;
+  record.losses.record_uncounted_loss();
+  writes_.stage_gap({.source = controller_, .next = record.position});
 }
 
 void ReadingReceiver::stage_recovery(MessageId id, ControllerRecord& record) {
@@ -126,6 +197,7 @@ void ReadingReceiver::handle_query(const BackfillQuery& query, const StreamClock
   LossAccount& losses = record.losses;
   const SequenceNumber stored_end = find_stored_range(query.first, record).end;
   losses.record_stream(query.first.sequence, stored_end);
+  if (losses.has_uncounted_loss(query)) stage_uncounted_gap(record);
   const std::size_t lost_count = losses.record_query(query);
   stage_gap(query.is_orphan ? record.position : query.first, lost_count);
   if (query.is_refill && lost_count > 0) writes_.stage_message_loss(controller_);

@@ -19,7 +19,13 @@ class ReadingReceiver {
   void handle_message(const UpHeader& header, SequenceNumber sequence, const Payload& payload,
                       ControllerRecord& record);
   /// Takes StreamControl::disk, before the request or query for `next` that it came with.
-  void handle_disk(const DiskState& disk, MessageId next, ControllerRecord& record);
+  void handle_disk(const DiskState& disk, OrphanCoverage coverage, MessageId next,
+                   ControllerRecord& record);
+  /// `record` is from a backup, so it may lack messages that the pump has acknowledged.
+  void handle_restore(ControllerRecord& record);
+  /// Reports a loss without a count if a pump may have lost messages of the controller's earlier
+  /// disks: this one around `disk_lost_at`, or another one by its revocation.
+  void check_uncounted_losses(PumpTime disk_lost_at, ControllerRecord& record);
   /// Counts what the revoked controller had yet to send again as lost.
   void handle_revocation(ControllerRecord& record);
   /// Returns the requested stream if it is closed and ends after `request.first`.
@@ -58,6 +64,10 @@ class ReadingReceiver {
   };
 
   void stage_gap(MessageId next, std::size_t message_count);
+  /// Updates LossAccount::other_pump_ids.
+  void track_other_pumps(ControllerRecord& record);
+  /// The pump may lack messages that no node remembers.
+  void stage_uncounted_gap(ControllerRecord& record);
   /// Takes the new message `id` out of the gaps, if it is in one.
   void stage_recovery(MessageId id, ControllerRecord& record);
   /// Moves the position to `first` if that is certainly later than the last ordered message.
@@ -75,6 +85,8 @@ class ReadingReceiver {
   OriginEstimator origin_;
   Backfill backfill_;
   OrderedMark ordered_mark_;
+  /// This boot has set LossAccount::is_revoked, which it does before handle_restore().
+  bool is_revocation_new_ = false;
 };
 
 }  // namespace fieldmesh

@@ -68,17 +68,24 @@ bool has_sent_between(const Database& database, NodeId source, InboxCursor after
 }
 
 void write_gap(Database& database, const MessageGap& gap, WallTime now) {
+  if (gap == MessageGap{gap.source} &&
+      database.query_integer<bool>("SELECT EXISTS (SELECT 1 FROM gaps WHERE source = ?)",
+                                   gap.source)) {
+    return;
+  }
   if (!gap.is_recovery) {
     database.execute_statement("INSERT INTO gaps VALUES (?, ?, ?, ?, ?)", gap.source,
                                gap.next.stream, gap.next.sequence, gap.message_count, now);
     return;
   }
-  const std::size_t shrunk_count = database.execute_statement(
-      "UPDATE gaps SET message_count = message_count - 1 "
-      "WHERE rowid = (SELECT max(rowid) FROM gaps WHERE source = ?)",
+  // A row with the count 0 stands for an unknown count.
+  const auto row_id = database.query_integer<std::int64_t>(
+      "SELECT coalesce(max(rowid), 0) FROM gaps WHERE source = ? AND message_count > 0",
       gap.source);
-  if (shrunk_count == 0) return;
-  database.execute_statement("DELETE FROM gaps WHERE message_count = 0");
+  if (row_id == 0) return;
+  database.execute_statement("DELETE FROM gaps WHERE rowid = ? AND message_count = 1", row_id);
+  database.execute_statement("UPDATE gaps SET message_count = message_count - 1 WHERE rowid = ?",
+                             row_id);
   database.execute_statement(
       "INSERT INTO recovered_messages VALUES (?, 1) "
       "ON CONFLICT DO UPDATE SET message_count = message_count + 1",

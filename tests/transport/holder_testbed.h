@@ -49,6 +49,11 @@ struct HolderTestbed : Testbed {
     for (const MessageGap& gap : node.disk.pump_store.get_gaps()) count += gap.message_count;
     return count;
   }
+  static bool has_uncounted_gap(const Pump& node, NodeId source = kControllerId) {
+    return std::ranges::any_of(node.disk.pump_store.get_gaps(), [source](const MessageGap& gap) {
+      return gap.source == source && gap.message_count == 0;
+    });
+  }
 
   std::vector<Pump*> pumps;
   NodeId current_pump_id = kPumpId;

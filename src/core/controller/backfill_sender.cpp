@@ -20,8 +20,11 @@ void BackfillSender::restart_audit(Instant start_time) {
   const bool needs_list = is_refilling() || outbox_.get_ledger().needs_audits();
   phase_ = needs_list ? Phase::kListing : Phase::kScanning;
   orphan_index_ = 0;
-  if (end_ == SequenceNumber{} && find_next_orphan() == nullptr) phase_ = Phase::kComplete;
-  deadline_ = start_time;
+  is_query_owed_ = !is_current_pump();
+  const bool has_orphan = find_next_orphan() != nullptr;
+  if (end_ == SequenceNumber{} && !has_orphan && !is_query_owed_) phase_ = Phase::kComplete;
+  // Only this disk may still know the orphan ranges.
+  deadline_ = has_orphan ? Instant{} : start_time;
   unanswered_count_ = 0;
   expected_id_.reset();
   is_first_query_ = true;
@@ -36,6 +39,7 @@ bool BackfillSender::handle_answer(const BackfillAnswer& answer) {
     return false;
   }
   unanswered_count_ = 0;
+  if (!query_.is_orphan) is_query_owed_ = false;
   const Instant now = context_.clock.get_time();
   deadline_ = now;
   if (!is_stored) {
@@ -58,15 +62,20 @@ bool BackfillSender::handle_answer(const BackfillAnswer& answer) {
 }
 
 void BackfillSender::store_orphan_range(const StreamControl& control) {
-  // A range that the pump has computed for another disk may contain messages of this one.
-  if (!control.backfill_query || !control.disk ||
-      control.disk->boot_id != outbox_.get_disk_state().boot_id)
+  if (!control.disk) {
+    if (control.backfill_answer ||
+        (control.status && control.status->position.stream == outbox_.get_head().stream))
+      outbox_.confirm_orphans(context_.pump_id);
     return;
+  }
+  // A range that the pump has computed for another disk may contain messages of this one.
+  if (control.disk->boot_id != outbox_.get_disk_state().boot_id) return;
+  if (!control.backfill_query) return outbox_.start_branch();
   OrphanLedger& orphans = outbox_.get_orphans();
   const MessageRange range = control.backfill_query->get_range();
   const bool evicts_entry =
       orphans.get_entries().size() == kMaxOrphanRangeCount &&
-      std::ranges::count(orphans.get_entries(), range, &OrphanLedger::Entry::range) == 0;
+      std::ranges::count(orphans.get_entries(), OrphanLedger::Entry{range, context_.pump_id}) == 0;
   const auto index = orphans.save_entry({range, context_.pump_id});
   if (!index) return;  // The pump repeats it.
   orphan_index_ = evicts_entry ? 0 : std::min(orphan_index_, *index);
@@ -88,10 +97,17 @@ const OrphanLedger::Entry* BackfillSender::find_next_orphan() const {
 void BackfillSender::advance_orphan_index() {
   const OrphanLedger::Entry* entry = find_next_orphan();
   if (entry == nullptr || entry->range != query_.get_range()) return;
+  // Several pumps have this range, and only the query for a revoked one's reports a loss.
+  if (entry->range == kUncountedOrphans && query_.is_refill != (entry->pump_id == context_.pump_id))
+    return;
+  claim_orphan_range(*entry);
+  orphan_index_ = entry - outbox_.get_orphans().get_entries().data() + 1;
+}
+
+void BackfillSender::claim_orphan_range(const OrphanLedger::Entry& entry) {
   OrphanLedger& orphans = outbox_.get_orphans();
-  orphan_index_ = entry - orphans.get_entries().data() + 1;
   // After a failed write, a later pump also counts the range of a revoked one.
-  std::ignore = orphans.save_entry({entry->range, context_.pump_id});
+  std::ignore = orphans.assign_entry(&entry - orphans.get_entries().data(), context_.pump_id);
 }
 
 void BackfillSender::advance_position(const BackfillAnswer& answer) {
@@ -103,10 +119,9 @@ void BackfillSender::advance_position(const BackfillAnswer& answer) {
     audited_end = outbox_.find_stream_end(query_.first, std::min(answer.stored.end, query_.end));
   }
   outbox_.get_ledger().assign_range(query_.begin, audited_end, context_.pump_id);
-  // The pump has counted another holder's evicted messages. Without this write, the next pump would
-  // count them again after a restart. After a failed write, the next settlement tries again.
-  if (!query_.is_refill && query_.begin < query_.first.sequence)
-    std::ignore = outbox_.get_ledger().save_changes();
+  // Otherwise a restart and a move would send the message to a second pump. After a failed write,
+  // the next answer or settlement tries again.
+  std::ignore = outbox_.get_ledger().save_changes();
   position_ = phase_ == Phase::kListing ? query_.end : audited_end;
   if (phase_ == Phase::kListing || !has_message) expected_id_.reset();
 }
@@ -121,14 +136,21 @@ Instant BackfillSender::get_deadline() const {
 
 std::optional<BackfillQuery> BackfillSender::find_next_query() {
   if (is_head_skipped()) return outbox_.make_skipped_head_query();
-  if (const OrphanLedger::Entry* orphan = find_next_orphan())
-    return make_orphan_query(orphan->range, orphan->pump_id == context_.pump_id);
+  if (const OrphanLedger::Entry* orphan = find_next_orphan()) {
+    const BackfillQuery query =
+        make_orphan_query(orphan->range, orphan->pump_id == context_.pump_id);
+    // As in Outbox::claim_evicted_messages().
+    if (orphan->range != kUncountedOrphans) claim_orphan_range(*orphan);
+    return query;
+  }
   auto query = outbox_.find_backfill_query(context_.pump_id, position_, end_);
   if (query) {
     query->is_first = is_first_query_;
     query->offers_messages = phase_ == Phase::kScanning;
+    outbox_.claim_evicted_messages(*query);
     return query;
   }
+  if (is_query_owed_) return BackfillQuery{.is_first = true, .offers_messages = false};
   phase_ = phase_ == Phase::kListing ? Phase::kScanning : Phase::kComplete;
   position_ = {};
   unanswered_count_ = 0;
@@ -158,8 +180,8 @@ void BackfillSender::send_next_segment() {
     session_.ignore_last_reject();
   } else {
     StreamControl control{.clock = outbox_.get_message_clock(query_.first),
-                          .disk = outbox_.get_disk_state(),
                           .backfill_query = query_};
+    outbox_.add_disk_state(context_.pump_id, control);
     if (reporter_ != nullptr) control.report = reporter_->build_report();
     session_.send_segment(SegmentType::kUpControl, {}, encode_stream_control(control),
                           is_retry ? SegmentPriority::kDiscardable : SegmentPriority::kNormal);

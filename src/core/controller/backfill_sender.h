@@ -21,7 +21,7 @@ class BackfillSender {
   /// Returns true if `answer` was the expected one.
   bool handle_answer(const BackfillAnswer& answer);
   /// Saves the pump's query in `control`, if it has one, and schedules the same query to confirm
-  /// it.
+  /// it. Also takes the pump's request for a branch, and its confirmation that it has no query.
   void store_orphan_range(const StreamControl& control);
 
   bool is_complete() const { return phase_ == Phase::kComplete; }
@@ -46,6 +46,8 @@ class BackfillSender {
   std::optional<BackfillQuery> find_next_query();
   void advance_position(const BackfillAnswer& answer);
   void advance_orphan_index();
+  /// Makes the pump the holder of `entry`, which is in the OrphanLedger.
+  void claim_orphan_range(const OrphanLedger::Entry& entry);
 
   const TransportContext& context_;
   ControllerSession& session_;
@@ -68,6 +70,8 @@ class BackfillSender {
   /// The message that the pump expects, for which no query is needed.
   std::optional<MessageId> expected_id_;
   bool is_first_query_ = false;
+  /// A former pump learns the DiskState only from a query, so it gets one even without a range.
+  bool is_query_owed_ = false;
 };
 
 }  // namespace fieldmesh

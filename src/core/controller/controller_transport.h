@@ -46,7 +46,7 @@ class ControllerTransport {
     former_pumps_.set_battery_percent(percent);
   }
   void set_disk_copy_id(std::uint32_t id) { outbox_.set_disk_copy_id(id); }
-  std::uint32_t get_disk_copy_id() const { return outbox_.get_disk_state().copy_id; }
+  std::uint32_t get_disk_copy_id() const { return outbox_.get_disk_copy_id(); }
   bool has_orphan_ranges() { return !outbox_.get_orphans().get_entries().empty(); }
   NodeId get_pump_id() const { return context_.pump_id; }
   const FlashMessageStore& get_store() const { return store_; }

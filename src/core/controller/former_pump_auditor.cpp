@@ -64,7 +64,6 @@ void FormerPumpAuditor::run_timers() {
       session_.send_hello();
       continue;
     }
-    if (!is_holder(context_.pump_id)) return send_empty_audit();
     backfill_.send_next_segment();
     if (backfill_.is_complete()) end_audit(/*is_complete=*/true);
   }
@@ -87,15 +86,6 @@ bool FormerPumpAuditor::is_holder(NodeId pump_id) const {
   return outbox_.has_holder([pump_id](NodeId id) { return id == pump_id; });
 }
 
-void FormerPumpAuditor::send_empty_audit() {
-  // The pump asks again if this is lost.
-  const StreamControl control{
-      .disk = outbox_.get_disk_state(),
-      .backfill_query = BackfillQuery{.is_first = true, .offers_messages = false}};
-  session_.send_segment(SegmentType::kUpControl, {}, encode_stream_control(control));
-  end_audit(/*is_complete=*/true);
-}
-
 Instant FormerPumpAuditor::get_start_time(NodeId pump_id) const {
   if (!is_state_confirmed_ || pump_id == outbox_.get_pump_id()) return kNever;
   const Audit* audit = std::ranges::find(audits_, pump_id, &Audit::pump_id);
@@ -114,7 +104,7 @@ Instant FormerPumpAuditor::get_send_deadline() const {
     return kNever;
   }
   if (!session_.is_open()) return session_.get_hello_deadline();
-  return is_holder(context_.pump_id) ? backfill_.get_deadline() : Instant{};
+  return backfill_.get_deadline();
 }
 
 FormerPumpAuditor::Audit& FormerPumpAuditor::get_or_create_audit(NodeId pump_id) {

@@ -51,8 +51,6 @@ class FormerPumpAuditor {
     outbox_.visit_holders(visitor);
     if (requester_id_ != kNoNode) visitor(requester_id_);
   }
-  /// Tells a pump that is not a holder which disk the controller runs on.
-  void send_empty_audit();
   Instant get_start_time(NodeId pump_id) const;
   Instant get_send_deadline() const;
   Audit& get_or_create_audit(NodeId pump_id);

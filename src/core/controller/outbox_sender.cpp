@@ -84,6 +84,8 @@ void OutboxSender::handle_receipt(const ReceiptContent& receipt) {
   StreamStatus status{receipt.position, receipt.echo};
   if (receipt.position.stream == pump_position_.stream) status.open_bounds = pump_bounds_;
   handle_status(status);
+  // A pump answers such a request with a status while it has an orphan range for this disk.
+  if (is_stream_open() && request_accepts_receipt_) outbox_.confirm_orphans(context_.pump_id);
 }
 
 void OutboxSender::handle_route_restored(Duration outage) {
@@ -144,7 +146,7 @@ void OutboxSender::send_next_segment() {
 
 void OutboxSender::send_keepalive(SegmentPriority priority) {
   StreamControl control = receiver_.is_status_due() ? receiver_.take_status() : StreamControl{};
-  if (std::exchange(is_disk_report_due_, false)) control.disk = outbox_.get_disk_state();
+  if (std::exchange(is_disk_report_due_, false)) outbox_.add_disk_state(context_.pump_id, control);
   if (control.disk || reporter_.is_report_due() || reporter_.is_report_outdated()) {
     control.report = take_report();
     control.accepts_receipt = reporter_.is_unconfirmed();
@@ -190,7 +192,8 @@ void OutboxSender::send_request(SegmentPriority priority) {
   control.request = outbox_.make_request(pump_position_);
   // The audit may not reach the pump before a lost disk or a revocation ends the refill.
   control.backfill_query = outbox_.find_refill_query();
-  control.disk = outbox_.get_disk_state();
+  if (control.backfill_query) outbox_.claim_evicted_messages(*control.backfill_query);
+  outbox_.add_disk_state(context_.pump_id, control);
   is_disk_report_due_ = false;
   control.accepts_receipt = request_accepts_receipt_;
   control.clock = outbox_.get_head_clock();

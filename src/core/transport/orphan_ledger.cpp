@@ -12,19 +12,51 @@ OrphanLedger::OrphanLedger(MessageStore& store) : store_(store) {
   }
 }
 
+bool OrphanLedger::has_uncounted_entry(NodeId pump_id) const {
+  return std::ranges::count(entries_, Entry{kUncountedOrphans, pump_id}) != 0;
+}
+
 std::optional<std::size_t> OrphanLedger::save_entry(const Entry& entry) {
-  Entries entries = entries_;
-  Entry* saved = std::ranges::find(entries, entry.range, &Entry::range);
-  if (saved == entries.end()) saved = &entries.push_back_evicting({entry.range});
-  if (saved->pump_id != entry.pump_id) {
-    saved->pump_id = entry.pump_id;
-    LedgerRecord record;
-    for (const auto& [range, pump_id] : entries)
-      Writer(record).write_bytes(encode_message_range(range)).write_node_id(pump_id);
-    if (!store_.save_ledger_record(LedgerKind::kOrphans, record)) return std::nullopt;
-    entries_ = entries;
+  const Entry* known = entry.range == kUncountedOrphans
+                           ? std::ranges::find(entries_, entry)
+                           : std::ranges::find(entries_, entry.range, &Entry::range);
+  if (known != entries_.end()) {
+    const std::size_t index = known - entries_.begin();
+    return assign_entry(index, entry.pump_id) ? std::optional(index) : std::nullopt;
   }
-  return saved - entries.begin();
+  Entries entries = entries_;
+  while (entries.full()) evict_oldest_range(entries);
+  entries.push_back(entry);
+  return save_entries(entries) ? std::optional(entries.size() - 1) : std::nullopt;
+}
+
+bool OrphanLedger::assign_entry(std::size_t index, NodeId pump_id) {
+  if (entries_[index].pump_id == pump_id) return true;
+  Entries entries = entries_;
+  entries[index].pump_id = pump_id;
+  return save_entries(entries);
+}
+
+void OrphanLedger::evict_oldest_range(Entries& entries) {
+  Entry* oldest = std::ranges::find_if(
+      entries, [](const Entry& entry) { return entry.range != kUncountedOrphans; });
+  if (oldest == entries.end()) {
+    entries.erase(entries.begin());
+  } else if (std::ranges::count(entries, Entry{kUncountedOrphans, oldest->pump_id}) != 0) {
+    entries.erase(oldest);
+  } else {
+    oldest->range = kUncountedOrphans;
+  }
+}
+
+bool OrphanLedger::save_entries(const Entries& entries) {
+  static_assert(Entries::capacity() * (16 + 3) <= LedgerRecord::capacity());
+  LedgerRecord record;
+  for (const auto& [range, pump_id] : entries)
+    Writer(record).write_bytes(encode_message_range(range)).write_node_id(pump_id);
+  if (!store_.save_ledger_record(LedgerKind::kOrphans, record)) return false;
+  entries_ = entries;
+  return true;
 }
 
 }  // namespace fieldmesh

@@ -103,6 +103,41 @@ std::optional<BackfillQuery> Outbox::find_refill_query() const {
   return query;
 }
 
+void Outbox::add_disk_state(NodeId pump_id, StreamControl& control) const {
+  control.disk = get_disk_state();
+  control.orphan_coverage = get_orphan_coverage(pump_id);
+}
+
+OrphanCoverage Outbox::get_orphan_coverage(NodeId pump_id) const {
+  const NodeId provisioned_id = context_.identity.pump_id;
+  if (orphans_.has_uncounted_entry(pump_id) ||
+      (pump_id == get_pump_id() && !copy_.contains_pump(provisioned_id) &&
+       context_.revocations.is_revoked(provisioned_id))) {
+    return OrphanCoverage::kIncomplete;
+  }
+  if (copy_.contains_pump(pump_id)) {
+    const bool has_dropped_holders = store_.get_outbox_range().oldest > SequenceNumber{} &&
+                                     ledger_.find_interval({}).pump_id == kNoNode;
+    return has_dropped_holders ? OrphanCoverage::kIncomplete : OrphanCoverage::kComplete;
+  }
+  return copy_.has_pump() && pump_id != provisioned_id ? OrphanCoverage::kUnlikely
+                                                       : OrphanCoverage::kUnknown;
+}
+
+void Outbox::set_disk_copy_id(std::uint32_t id) {
+  copy_.record_copy(id);
+  streams_.record_copy(id, end_at_boot_);
+}
+
+void Outbox::confirm_orphans(NodeId pump_id) {
+  // That pump has either reported the revoked one's messages as lost, or knows that none are.
+  if (!copy_.contains_pump(pump_id) && pump_id == get_pump_id() &&
+      context_.revocations.is_revoked(context_.identity.pump_id)) {
+    copy_.record_pump(context_.identity.pump_id);
+  }
+  copy_.record_pump(pump_id);
+}
+
 StreamClock Outbox::get_message_clock(MessageId id) const {
   const Instant now = context_.clock.get_time();
   const bool is_next = id.sequence == store_.get_outbox_range().end;
@@ -154,7 +189,7 @@ std::optional<BackfillQuery> Outbox::find_backfill_query(NodeId pump_id, Sequenc
                                                          SequenceNumber end) const {
   const SequenceNumber oldest = store_.get_outbox_range().oldest;
   while (begin < end) {
-    const auto [holder, holder_end] = ledger_.find_interval(begin);
+    const auto [holder, holder_end] = find_queried_interval(pump_id, begin);
     // An unknown pump probably still holds its messages, so the evicted ones are not lost.
     if (holder == kNoNode) begin = std::max(begin, std::min(oldest, holder_end));
     if (begin < std::min(holder_end, end) && is_responsible(pump_id, holder)) {
@@ -166,6 +201,25 @@ std::optional<BackfillQuery> Outbox::find_backfill_query(NodeId pump_id, Sequenc
     begin = holder_end;
   }
   return std::nullopt;
+}
+
+void Outbox::claim_evicted_messages(const BackfillQuery& query) {
+  const SequenceNumber end = std::min(query.first.sequence, query.end);
+  if (query.is_refill || query.is_orphan || query.begin >= end) return;
+  claim_ = {query.begin, end, get_pump_id(),
+            find_queried_interval(get_pump_id(), query.begin).pump_id};
+  ledger_.assign_range(query.begin, end, get_pump_id());
+  std::ignore = ledger_.save_changes();  // A repeated count is better than none.
+}
+
+HolderLedger::Interval Outbox::find_queried_interval(NodeId pump_id,
+                                                     SequenceNumber sequence) const {
+  const HolderLedger::Interval interval = ledger_.find_interval(sequence);
+  if (pump_id != claim_.pump_id || pump_id != get_pump_id() || sequence >= claim_.end)
+    return interval;
+  if (sequence < claim_.begin) return {interval.pump_id, std::min(interval.end, claim_.begin)};
+  const HolderLedger::Interval next = ledger_.find_interval(claim_.end);
+  return {claim_.previous_pump_id, next.pump_id == claim_.previous_pump_id ? next.end : claim_.end};
 }
 
 SequenceNumber Outbox::find_stream_end(MessageId first, SequenceNumber limit) const {
@@ -246,6 +300,8 @@ std::size_t Outbox::apply_status(const StreamStatus& status) {
     settle_message(head_.sequence, state);
     seek_to(head_.sequence + 1);
   }
+  // Otherwise a restart and a move would send a revoked pump's messages to a second successor.
+  if (count > 0) std::ignore = ledger_.save_changes();
   return count;
 }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/transport/copy_history.h"
 #include "core/transport/holder_ledger.h"
 #include "core/transport/orphan_ledger.h"
 #include "core/transport/session_handshake.h"
@@ -42,10 +43,18 @@ class Outbox {
   /// Returns the query for the range that contains the head, if is_refilling().
   std::optional<BackfillQuery> find_refill_query() const;
   DiskState get_disk_state() const {
-    return {ledger_.get_disk_id(), boot_id_, end_at_boot_, streams_.get_copy_id(),
-            streams_.get_copy_begin()};
+    return copy_.apply_branch({ledger_.get_disk_id(), boot_id_, end_at_boot_,
+                               streams_.get_copy_id(), streams_.get_copy_begin()});
   }
-  void set_disk_copy_id(std::uint32_t id) { streams_.record_copy(id, end_at_boot_); }
+  /// Adds the DiskState and the OrphanCoverage of `pump_id`.
+  void add_disk_state(NodeId pump_id, StreamControl& control) const;
+  /// These two have the host's id, which a branch replaces only in the DiskState.
+  void set_disk_copy_id(std::uint32_t id);
+  std::uint32_t get_disk_copy_id() const { return streams_.get_copy_id(); }
+  /// A pump has messages of this copy that the log had lost before this boot.
+  void start_branch() { copy_.start_branch(get_disk_state()); }
+  /// `pump_id` has answered the DiskState, and has no further orphan range for it.
+  void confirm_orphans(NodeId pump_id);
   /// See UpHeader::is_fresh.
   bool is_fresh(SequenceNumber sequence) const {
     return sequence >= fresh_begin_ && last_append_time_ == to_uptime(context_.clock.get_time());
@@ -82,6 +91,9 @@ class Outbox {
   /// Returns the first range in [begin, end) for which `pump_id` is responsible.
   std::optional<BackfillQuery> find_backfill_query(NodeId pump_id, SequenceNumber begin,
                                                    SequenceNumber end) const;
+  /// Durably gives the current pump the evicted messages of another holder, before `query` lets it
+  /// count them. No later pump then counts them again, even if the answer is lost.
+  void claim_evicted_messages(const BackfillQuery& query);
   /// Returns a sequence number in (first, limit] before which the log continues `first`'s stream.
   SequenceNumber find_stream_end(MessageId first, SequenceNumber limit) const;
   /// Returns true if the head has moved back or skipped a lost message since the last call.
@@ -112,6 +124,17 @@ class Outbox {
   void fail_queued_messages();
 
  private:
+  /// The last range of claim_evicted_messages().
+  struct Claim {
+    SequenceNumber begin{};
+    SequenceNumber end{};
+    NodeId pump_id{};
+    NodeId previous_pump_id{};
+  };
+
+  /// As HolderLedger::find_interval(), but without the Claim, so that a retry repeats its query.
+  HolderLedger::Interval find_queried_interval(NodeId pump_id, SequenceNumber sequence) const;
+  OrphanCoverage get_orphan_coverage(NodeId pump_id) const;
   /// True if the head was certainly sent after every ordered message on the pump's disk.
   bool is_head_ordered() const;
   /// Returns the latest known send time of the head or an earlier message. May read every record.
@@ -137,6 +160,8 @@ class Outbox {
   HolderLedger ledger_;
   StreamHistory streams_{store_};
   OrphanLedger orphans_{store_};
+  CopyHistory copy_{store_, streams_.get_copy_id(), context_.identity.pump_id};
+  Claim claim_;
   /// That of the last message that this boot has settled.
   StreamId settled_stream_{};
   MessageId head_;

@@ -147,7 +147,7 @@ struct BackfillQuery {
 };
 
 /// A controller stores this many, for all pumps together.
-inline constexpr std::size_t kMaxOrphanRangeCount = 8;
+inline constexpr std::size_t kMaxOrphanRangeCount = 13;
 
 constexpr BackfillQuery make_orphan_query(MessageRange range, bool is_refill = false) {
   return {.begin = range.first.sequence,

@@ -37,12 +37,16 @@ Incidents load_incidents(const Database& database, WallTime now) {
     incidents.lost_count = sums.get_integer<std::size_t>(0);
     incidents.recovered_count = sums.get_integer<std::size_t>(1);
   }
-  for (Query row = database.start_query(
-           "SELECT source, sum(message_count) FROM gaps WHERE detected_at_ms > ? GROUP BY source",
-           now - kLossAlarmDuration);
+  for (Query row =
+           database.start_query("SELECT source, sum(message_count), min(message_count) FROM gaps "
+                                "WHERE detected_at_ms > ? GROUP BY source",
+                                now - kLossAlarmDuration);
        row.fetch_row();) {
-    incidents.ids_with_recent_loss.push_back(row.get_integer<NodeId>(0));
-    incidents.recently_lost_count += row.get_integer<std::size_t>(1);
+    const auto id = row.get_integer<NodeId>(0);
+    const auto count = row.get_integer<std::size_t>(1);
+    incidents.recently_lost_count += count;
+    if (count > 0) incidents.ids_with_recent_loss.push_back(id);
+    if (row.get_integer<std::size_t>(2) == 0) incidents.ids_with_uncounted_loss.push_back(id);
   }
   static_assert(to_underlying(ValveOutcome::kInterrupted) == 5,
                 "see the index interrupted_commands");
@@ -63,16 +67,21 @@ Incidents load_incidents(const Database& database, WallTime now) {
 
 Json encode_gaps(const Database& database, const SiteIndex& sites) {
   Json gaps = Json::array();
+  Json uncounted_gaps = Json::array();
   for (Query row = database.start_query("SELECT * FROM gaps ORDER BY rowid"); row.fetch_row();) {
     const auto controller = row.get_integer<NodeId>(0);
-    const MessageId next{row.get_integer<StreamId>(1), row.get_integer<SequenceNumber>(2)};
-    gaps.push_back({{"controller", controller},
-                    {"site", sites.get_site_name(controller, row.get_time(4))},
-                    {"message_count", row.get_integer<std::size_t>(3)},
-                    {"next_message_id", client::format_message_id(next)},
-                    {"detected_us", client::to_microseconds(row.get_time(4))}});
+    Json gap{{"controller", controller},
+             {"site", sites.get_site_name(controller, row.get_time(4))},
+             {"detected_us", client::to_microseconds(row.get_time(4))}};
+    const auto message_count = row.get_integer<std::size_t>(3);
+    if (message_count > 0) {
+      gap["message_count"] = message_count;
+      gap["next_message_id"] = client::format_message_id(
+          {row.get_integer<StreamId>(1), row.get_integer<SequenceNumber>(2)});
+    }
+    (message_count > 0 ? gaps : uncounted_gaps).push_back(std::move(gap));
   }
-  return {{"gaps", std::move(gaps)}};
+  return {{"gaps", std::move(gaps)}, {"uncounted_gaps", std::move(uncounted_gaps)}};
 }
 
 std::size_t count_refill_backlog(const ControllerTable& table) {
@@ -88,11 +97,17 @@ std::string format_id_list(std::vector<NodeId> ids) {
 }
 
 std::optional<std::string> check_lost_readings(const Incidents& incidents) {
-  const std::vector<NodeId>& ids = incidents.ids_with_recent_loss;
-  if (ids.empty()) return std::nullopt;
-  return fmt::format(
-      "the database lacks {} messages that {} controller(s) no longer hold ({}); see /api/v1/gaps",
-      incidents.recently_lost_count, ids.size(), format_id_list(ids));
+  std::vector<std::string> losses;
+  if (const auto& ids = incidents.ids_with_recent_loss; !ids.empty()) {
+    losses.push_back(fmt::format("lacks {} messages that {} controller(s) no longer hold ({})",
+                                 incidents.recently_lost_count, ids.size(), format_id_list(ids)));
+  }
+  if (const auto& ids = incidents.ids_with_uncounted_loss; !ids.empty()) {
+    losses.push_back(fmt::format("may lack an unknown number of messages of {} controller(s) ({})",
+                                 ids.size(), format_id_list(ids)));
+  }
+  if (losses.empty()) return std::nullopt;
+  return fmt::format("the database {}; see /api/v1/gaps", fmt::join(losses, ", and "));
 }
 
 std::optional<std::string> check_interruptions(const Incidents& incidents) {

@@ -11,6 +11,8 @@ struct Incidents {
   std::size_t lost_count = 0;
   std::size_t recently_lost_count = 0;
   std::vector<NodeId> ids_with_recent_loss;
+  /// The controllers with a gap of unknown size in the last week.
+  std::vector<NodeId> ids_with_uncounted_loss;
   /// Those that have arrived after all, and that `lost_count` no longer includes.
   std::size_t recovered_count = 0;
   /// The controllers whose last valve command a restart has interrupted in the last day.
