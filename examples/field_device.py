@@ -89,10 +89,16 @@ class Actuator:
 
 def read_device(path: Path) -> bytes | None:
     try:
-        return path.read_bytes().strip()
+        return path.read_bytes()
     except OSError as error:
         logging.warning("cannot read %s: %s", path, error)
         return None
+
+
+def remove_line_terminator(contents: bytes) -> bytes:
+    """Returns `contents` unchanged unless it is one line of printable UTF-8."""
+    line = contents.removesuffix(b"\n")
+    return line if line and line.decode(errors="surrogateescape").isprintable() else contents
 
 
 class PolledFile:
@@ -121,7 +127,10 @@ def report_battery(node: NodeConnection, contents: bytes | None) -> None:
 class Sensor:
     """Sends the contents of a file, and the battery level, to the pump at a fixed interval."""
 
-    def __init__(self, path: Path, battery_path: Path | None, interval_s: float) -> None:
+    def __init__(
+        self, path: Path, battery_path: Path | None, interval_s: float, *, is_binary: bool
+    ) -> None:
+        self._is_binary = is_binary
         self._battery = PolledFile(battery_path, interval_s) if battery_path else None
         self._readings = PolledFile(path, interval_s)
 
@@ -131,6 +140,8 @@ class Sensor:
         payload = self._readings.contents.pop() if self._readings.contents else None
         if payload is None:
             return
+        if not self._is_binary:
+            payload = remove_line_terminator(payload)
         try:
             node.call_method("send", payload=payload.hex())
         except RequestError as error:
@@ -154,6 +165,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--socket", type=Path, required=True, help="the controller's node.sock")
     parser.add_argument("--sensor", type=Path, required=True, help="file with the current reading")
+    parser.add_argument("--binary", action="store_true", help="the reading is never a line of text")
     parser.add_argument("--actuator", type=Path, required=True, help="file that takes 1 or 0")
     parser.add_argument("--battery", type=Path, help="file with the battery level in percent")
     parser.add_argument("--interval", type=float, default=30, help="seconds between readings")
@@ -180,8 +192,10 @@ def main() -> None:
 
     for stop_signal in STOP_SIGNALS:
         signal.signal(stop_signal, stop_program)
-    actuator.set_position(is_open=False)
-    sensor = Sensor(arguments.sensor, arguments.battery, arguments.interval)
+    actuator.force_closed()
+    sensor = Sensor(
+        arguments.sensor, arguments.battery, arguments.interval, is_binary=arguments.binary
+    )
     while True:
         try:
             serve_node(arguments.socket, sensor, actuator)

@@ -2,10 +2,12 @@
 
 import os
 import signal
+import subprocess
 import time
 
+import pytest
 import test_valves
-from local_mesh import PUMP, RELAY, TIMEOUT_S
+from local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
 from test_valves import open_valve
 
 device = test_valves.device
@@ -44,3 +46,33 @@ def test_close_is_repeated_after_a_write_error(run_on_node, device):
     saved_path.replace(path)
     device.wait_for_position(is_open=False)
     open_valve(run_on_node, device, "20m")
+
+
+def test_first_write_is_repeated_after_a_write_error(local_mesh, run_on_node, device):
+    open_valve(run_on_node, device, "20m")
+    device.process.kill()
+    device.process.wait(TIMEOUT_S)
+    run_on_node(PUMP, "valve", "close", RELAY, "--wait")
+    path = device.actuator_path
+    saved_path = path.rename(path.with_suffix(".saved"))
+    path.symlink_to("/dev/full")
+    process = local_mesh.start_process(*device.process.args, stderr=subprocess.PIPE)
+    assert any("No space left" in line for line in process.stderr)
+    saved_path.replace(path)
+    device.wait_for_position(is_open=False)
+    open_valve(run_on_node, device, "20m")
+
+
+@pytest.mark.parametrize(
+    ("contents", "options"),
+    [(b"\x20\x01\x09", ()), (b"\x0a\xff\x0a", ()), (b"\x41\x20", ()), (b"\x41\x0a", ("--binary",))],
+)
+def test_binary_reading_arrives_unchanged(local_mesh, device, contents, options):
+    sensor_path = local_mesh.directory / "binary_sensor"
+    sensor_path.write_bytes(contents)
+    device.process.terminate()
+    device.process.wait(TIMEOUT_S)
+    local_mesh.start_process(*device.process.args, "--sensor", sensor_path, *options)
+    client = local_mesh.connect_client(PUMP)
+    wait_until(lambda: set(client.read_inbox()) - {b"moisture 31%"})
+    assert client.read_inbox()[-1] == contents
