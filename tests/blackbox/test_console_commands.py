@@ -5,6 +5,7 @@ import socket
 import threading
 from contextlib import suppress
 from socketserver import StreamRequestHandler, ThreadingUnixStreamServer
+from unicodedata import normalize
 
 import pytest
 import test_console
@@ -25,6 +26,20 @@ window.fetch = async (url, options) => {
   throw new TypeError("Failed to fetch");
 };
 window.nextFault = arguments[0];"""
+
+# Holds each open until its function in `heldOpens` is called, which returns the reply's body.
+HELD_OPENS_SCRIPT = """
+const sendRequest = window.fetch;
+window.heldOpens = [];
+window.fetch = (url, options) => {
+  if (!options.body?.includes('"open"')) return sendRequest(url, options);
+  return new Promise((resolve) => heldOpens.push(async () => {
+    const response = await sendRequest(url, { ...options, signal: null });
+    const body = await response.clone().json();
+    resolve(response);
+    return body;
+  }));
+};"""
 
 
 class FatalOpenProxy(StreamRequestHandler):
@@ -224,3 +239,108 @@ def test_pending_command_does_not_disable_a_close(console, station):
     station.process.send_signal(signal.SIGCONT)
     (command,) = wait_until(lambda: station.get_valve_commands(LEAF))
     assert command["action"] == "close"
+
+
+@pytest.mark.parametrize("kind", ["valve", "block"])
+def test_refused_click_does_not_settle_a_second_click_in_flight(console, station, local_mesh, kind):
+    console.driver.execute_script(HELD_OPENS_SCRIPT)
+    for _ in range(2):
+        click_command(console, f"#open-{kind}")
+    local_mesh.stop_node(PUMP)
+    reply = console.driver.execute_script("return heldOpens[0]()")
+    assert reply["error"]["code"] == "not_connected"
+    local_mesh.start_nodes(PUMP)
+    wait_until(lambda: "node_down" not in station.get_alarms())
+    click_command(console, f"#close-{kind}")
+    wait_until(lambda: len(station.get_valve_commands()) == 2)
+    assert "id_conflict" in str(console.driver.execute_script("return heldOpens[1]()"))
+    assert "open" not in list_actions(station)
+
+
+def test_refused_member_does_not_settle_an_earlier_attempt_in_flight(console, station):
+    console.driver.execute_script(NETWORK_FAULT_SCRIPT, "held_request")
+    click_command(console, "#open-block")
+    wait_for_failure(console, "may or may not have been sent")
+    console.driver.execute_script(
+        """const sendRequest = window.fetch;
+           const valves = [{ controller: arguments[0], site: "",
+                             error: { code: "outbox_full", message: "the outbox is full" } }];
+           window.fetch = async (url, options) => (options.body?.includes('"open"')
+             ? Response.json({ valves }) : sendRequest(url, options));""",
+        RELAY,
+    )
+    click_command(console, "#open-block")
+    wait_for_failure(console, "failed for 1 valve")
+    click_command(console, "#close-block")
+    wait_until(lambda: len(station.get_valve_commands()) == 2)
+    assert "id_conflict" in str(deliver_held_request(console))
+
+
+@pytest.mark.parametrize("button", ["#close-valve", "#close-block", "#close-all"])
+def test_repeated_close_ends_an_open_of_another_client(console, station, button):
+    console.driver.execute_script("const time = performance.now(); performance.now = () => time")
+    click_command(console, button)
+    wait_until(lambda: list_actions(station) == ["close"])
+    station.post_json(f"controllers/{RELAY}/valve", action="open", duration_s=3600)
+    wait_until(lambda: is_valve_open(station.mesh))
+    click_command(console, button)
+    wait_until(lambda: not is_valve_open(station.mesh))
+
+
+def test_later_close_confirms_the_close_of_a_block(console, station):
+    station.post_json(f"controllers/{RELAY}/valve", action="close")
+    console.wait_for_text("#commands li", "Close applied")
+    station.mesh.stop_node(RELAY)
+    console.click_element("#show-block-dialog")
+    console.click_element("#close-block")
+    console.wait_for_text("#block-summary", "Close North: 0 of 1 valve confirmed")
+    station.post_json(f"controllers/{RELAY}/valve", action="close")
+    station.mesh.start_nodes(RELAY)
+    console.wait_for_text("#block-summary", "Close North: 1 of 1 valve confirmed")
+
+
+def test_earlier_close_does_not_confirm_the_close_of_a_block(console, station):
+    station.post_json(f"controllers/{RELAY}/valve", action="close")
+    wait_until(lambda: list_actions(station) == ["close"])
+    console.driver.refresh()
+    console.wait_for_text("#pump-summary", "updated")
+    station.mesh.stop_node(RELAY)
+    console.driver.execute_script(
+        """const sendRequest = window.fetch;
+           window.fetch = (url, options) =>
+             (options.body ? sendRequest(url, options) : new Promise(() => {}));"""
+    )
+    console.click_element("#show-block-dialog")
+    console.click_element("#close-block")
+    console.wait_for_text("#block-summary", "Close North: 0 of 1 valve confirmed")
+
+
+@pytest.mark.parametrize(
+    "names", [("Kırmızı", "KIRMIZI"), ("Straße", "STRAẞE"), ("Αγρός-Β", "ΑΓΡΌΣ\u200b Β")]
+)
+def test_listed_blocks_are_those_of_the_station(browser, station, names):
+    for node_id, name in zip((RELAY, LEAF), names):
+        station.update_site(node_id, block=name)
+    open_console(browser, station)
+    options = browser.driver.execute_script(
+        "return [...document.getElementById('blocks').options].map((o) => [o.value, o.text])"
+    )
+    member_ids = []
+    for name, label in options:
+        valves = station.post_json("valves", action="status", block=name)["valves"]
+        assert f"({len(valves)} valve" in label
+        member_ids += [valve["controller"] for valve in valves]
+    assert sorted(member_ids) == [RELAY, LEAF]
+
+
+def test_block_names_fold_by_the_case_folding_of_unicode(browser, station):
+    open_console(browser, station)
+    letters = [letter for letter in map(chr, range(0x20000)) if letter.lower() != letter.upper()]
+    keys = browser.driver.execute_script(
+        """return import("/shared/search.js").then(({ foldBlockName }) =>
+             arguments[0].map(foldBlockName))""",
+        letters,
+    )
+    expected_keys = [normalize("NFKD", letter).casefold() for letter in letters]
+    # Only the equivalence classes must agree: Cherokee letters fold to upper case.
+    assert len(set(keys)) == len(set(expected_keys)) == len(set(zip(keys, expected_keys)))

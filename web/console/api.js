@@ -35,17 +35,27 @@ export function hasErrorCode(error, code) {
 }
 
 /**
+ * `timeoutMs` limits the time without received data, so a large response survives a slow link.
  * @param {string} path
  * @param {RequestInit} options
  */
 async function fetchJson(path, options = {}, timeoutMs = READ_TIMEOUT_MS) {
   const cancellation = new AbortController();
-  setTimeout(() => cancellation.abort(), timeoutMs);
+  const abortRequest = () => cancellation.abort();
+  if (options.signal) options.signal.addEventListener("abort", abortRequest);
+  let timer = setTimeout(abortRequest, timeoutMs);
+  const progressMonitor = new TransformStream({
+    transform(chunk, output) {
+      clearTimeout(timer);
+      timer = setTimeout(abortRequest, timeoutMs);
+      output.enqueue(chunk);
+    },
+  });
   let response, body;
   try {
     const { signal } = cancellation;
     response = await fetch(`api/v1/${path}`, { ...options, cache: "no-store", signal });
-    body = await response.json();
+    body = await new Response(response.body && response.body.pipeThrough(progressMonitor)).json();
   } catch {
     throw new ApiError({ code: "unreachable", message: "the station is unreachable" });
   }
@@ -88,14 +98,20 @@ export function fetchStatus() {
   return fetchJson("status");
 }
 
-/** @returns {Promise<import("./types").Lockout>} */
-export function fetchLockout() {
-  return fetchJson("lockout");
+/**
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<import("./types").Lockout>}
+ */
+export function fetchLockout(signal) {
+  return fetchJson("lockout", { signal });
 }
 
-/** @returns {Promise<import("./types").ControllerTable>} */
-export async function fetchControllers() {
-  const { columns, rows, ...table } = await fetchJson("controllers");
+/**
+ * @param {AbortSignal} signal
+ * @returns {Promise<import("./types").ControllerTable>}
+ */
+export async function fetchControllers(signal) {
+  const { columns, rows, ...table } = await fetchJson("controllers", { signal });
   /** @param {unknown[]} row */
   const parseRow = (row) => {
     /** @type {Record<string, unknown>} */

@@ -27,14 +27,20 @@ function describeIncompleteResult(title, { valves, has_site_list }) {
 /**
  * @param {GroupMember} member
  * @param {Controller | undefined} controller
+ * @param {boolean} isTableNewer Whether `controller` was read after the command was stored.
  * @returns {{label: string, tone: import("./types").Tone, isConfirmed?: boolean}}
  */
-function describeOutcome({ command, error, assigned_pump }, controller) {
+function describeOutcome({ command, error, assigned_pump }, controller, isTableNewer) {
   if (error) return { label: `Command ${describeFailure(new ApiError(error))}`, tone: "critical" };
   if (assigned_pump) return { label: `Assigned to pump ${assigned_pump}`, tone: "warning" };
   const latest = controller && controller.valve;
   if (!controller || !command || !latest) return { label: "Waiting…", tone: "neutral" };
   const position = describeValve(controller.valve_state);
+  const isClosed = latest.action === "close" && latest.state === "applied" &&
+    controller.valve_state.position === "closed";
+  if (command.action === "close" && isTableNewer && isClosed) {
+    return { ...position, isConfirmed: true };
+  }
   if (latest.message_id !== command.message_id || ["queued", "stored"].includes(latest.state)) {
     return position;
   }
@@ -43,12 +49,13 @@ function describeOutcome({ command, error, assigned_pump }, controller) {
 }
 
 export class BlockDialog {
-  /** @param {() => void} onSent */
+  /** @param {() => void} onSent Must discard each table that was requested before the call. */
   constructor(onSent) {
     this.onSent = onSent;
     /** @type {Map<number, Controller>} */
     this.controllers = new Map();
     this.lastCommand = NO_COMMAND;
+    this.isTableNewer = false;
     /** @type {Map<string, {message: string}>} By block; the empty key is for all valves. */
     this.failures = new Map();
     this.select = getElement("blocks", HTMLSelectElement);
@@ -72,6 +79,7 @@ export class BlockDialog {
   /** @param {import("./types").ControllerTable} table */
   setTable({ controllers }) {
     this.controllers = new Map(controllers.map((controller) => [controller.id, controller]));
+    this.isTableNewer = true;
     this.renderBlocks();
     this.renderOutcomes();
   }
@@ -102,7 +110,7 @@ export class BlockDialog {
     const outcomes = members.map((member) => ({
       id: member.controller,
       site: member.site,
-      ...describeOutcome(member, this.controllers.get(member.controller)),
+      ...describeOutcome(member, this.controllers.get(member.controller), this.isTableNewer),
     }));
     const confirmed = outcomes.filter(({ isConfirmed }) => isConfirmed);
     const rows = [...outcomes.filter(({ isConfirmed }) => !isConfirmed), ...confirmed];
@@ -135,7 +143,8 @@ export class BlockDialog {
   async sendCommand(title, request) {
     const key = "block" in request ? foldBlockName(request.block) : "";
     const controllerIds = [...this.controllers.values()]
-      .filter(({ block }) => !key || foldBlockName(block) === key).map(({ id }) => id);
+      .filter(({ block }) => !key || foldBlockName(block) === key)
+      .flatMap(({ id, replaced_ids }) => [id, ...replaced_ids]);
     const command = { ...NO_COMMAND, status: `${title}: sending…` };
     const failure = { message: "" };
     this.lastCommand = command;
@@ -146,6 +155,7 @@ export class BlockDialog {
       const { isRetry, ...result } =
         await sendValveCommand({ path: "valves", request, controllerIds });
       Object.assign(command, result, { title, status: "" });
+      if (command === this.lastCommand) this.isTableNewer = false;
       if (isRetry && command.valves.some((valve) => valve.command && valve.command.duplicate)) {
         command.status = "The first attempt had been sent, and was not repeated.";
       }

@@ -25,7 +25,7 @@ const lockoutPanel = new LockoutPanel(selectController);
 
 let lastUpdateUs = 0;
 let pollTimer = 0;
-let pollSequence = 0;
+let pollCancellation = new AbortController();
 
 /** @param {number} id */
 function selectController(id) {
@@ -68,17 +68,20 @@ function schedulePoll() {
 /** Polls now, superseding a poll in progress, and schedules the next. */
 async function pollStation() {
   clearTimeout(pollTimer);
-  const sequence = ++pollSequence;
+  // A browser has few connections to the station, and a command must not wait for one.
+  pollCancellation.abort();
+  pollCancellation = new AbortController();
+  const { signal } = pollCancellation;
   try {
     // The station reports alarms even while its node is down and the other requests fail.
-    const [table, lockout] =
-      await Promise.all([fetchControllers(), fetchLockout(), fetchStatus().then(renderAlarms)]);
-    if (sequence !== pollSequence) return;
+    const [table, lockout] = await Promise.all(
+      [fetchControllers(signal), fetchLockout(signal), fetchStatus().then(renderAlarms)]);
+    if (signal.aborted) return;
     renderConnectionError("");
     lockoutPanel.setLockout(lockout, table);
     renderTable(table);
   } catch (error) {
-    if (sequence !== pollSequence) return;
+    if (signal.aborted) return;
     renderConnectionError(formatError(error));
   }
   schedulePoll();

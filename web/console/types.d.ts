@@ -38,7 +38,7 @@ export interface Controller extends Site {
   battery_percent: number | null;
   replaced_ids: number[];
   diagnostics: Diagnostics | null;
-  valve: Pick<ValveCommand, "message_id" | "state"> | null;
+  valve: Pick<ValveCommand, "message_id" | "action" | "state"> | null;
   valve_state: ValveState;
   block: string;
 }
@@ -96,6 +96,10 @@ export interface Command {
   isWithdrawn?: boolean;
   /** The browser's time of an open's last attempt. */
   sentAtMs?: number;
+  /** The number of an open's attempts that the pump may have stored, or may still store. */
+  attemptCount?: number;
+  /** Set on an open that has an outcome for each valve, while another attempt may still arrive. */
+  isAnswered?: boolean;
 }
 
 export type CommandResult = Partial<GroupResult> & { duplicate?: boolean };

@@ -43,6 +43,28 @@ function saveOpenState(open, isUnresolved) {
   sessionStorage.setItem(STORAGE_KEY, JSON.stringify(isUnresolved ? [...others, open] : others));
 }
 
+/** @param {IdentifiedCommand} open */
+function findUnresolvedOpen(open) {
+  return loadUnresolvedOpens().find(({ id }) => id === open.id);
+}
+
+/** @param {IdentifiedCommand} open */
+function countAttempts(open) {
+  const saved = findUnresolvedOpen(open);
+  return saved ? saved.attemptCount || 1 : 0;
+}
+
+/**
+ * A refusal ends only its own attempt. `open` stays unresolved while another may be stored.
+ * @param {IdentifiedCommand} open
+ * @param {{isAnswered?: boolean}} changes
+ */
+function recordRefusal(open, changes = {}) {
+  const attemptCount = countAttempts(open) - 1;
+  saveOpenState({ ...open, ...findUnresolvedOpen(open), ...changes, attemptCount },
+    attemptCount > 0);
+}
+
 function generateId() {
   return crypto.getRandomValues(new Uint32Array(4)).join("-");
 }
@@ -62,8 +84,8 @@ function hasCommonValve(left, right) {
 }
 
 /** @param {Command} open */
-function isRetryable({ request, isWithdrawn, sentAtMs = 0 }) {
-  return request.action === "open" && !isWithdrawn &&
+function isRetryable({ request, isWithdrawn, isAnswered, sentAtMs = 0 }) {
+  return request.action === "open" && !isWithdrawn && !isAnswered &&
     Date.now() - sentAtMs < (RETRY_WINDOW_S + request.duration_s) * 1000;
 }
 
@@ -100,13 +122,16 @@ async function postOpen(open) {
  * @param {boolean} isRetry
  */
 async function sendOpen(open, isRetry) {
-  saveOpenState({ ...open, sentAtMs: Date.now() }, true);
+  saveOpenState({ ...open, sentAtMs: Date.now(), attemptCount: countAttempts(open) + 1 }, true);
   try {
     const result = await postOpen(open);
-    // The pump answers a stored id as a duplicate, so its own refusal settles a first attempt too.
-    const isSettled = listMemberErrors(result)
-      .every((error) => isRefusal(error) && !(isRetry && error.code === "not_connected"));
-    if (isSettled) saveOpenState(open, false);
+    const errors = listMemberErrors(result);
+    if (errors.length === 0) {
+      saveOpenState(open, false);
+    } else if (errors.every(isRefusal)) {
+      // The pump answers a stored id as a duplicate, so its own refusal is an outcome.
+      recordRefusal(open, { isAnswered: errors.every(({ code }) => code !== "not_connected") });
+    }
     return result;
   } catch (error) {
     if (hasErrorCode(error, "id_conflict")) {
@@ -114,9 +139,10 @@ async function sendOpen(open, isRetry) {
       throw new ApiError({ code: "superseded", message: "a later command has withdrawn it" });
     }
     if (!isRefusal(error)) throw error;
-    if (isRetry) throw new ApiError({ code: "unconfirmed", message: formatError(error) });
-    saveOpenState(open, false);
-    throw error;
+    const isOnlyAttempt = countAttempts(open) === 1;
+    recordRefusal(open);
+    if (isOnlyAttempt || !isRetry) throw error;
+    throw new ApiError({ code: "unconfirmed", message: formatError(error) });
   }
 }
 
@@ -143,7 +169,8 @@ async function reserveOpenId(open, stop) {
 
 /**
  * A close or a cancel waits for nothing, and is repeated if an earlier open may have overtaken it.
- * @param {IdentifiedCommand} stop
+ * Each has a new id: as a duplicate, it would miss an open that another client has sent since.
+ * @param {Command} stop
  * @returns {Promise<CommandResult>}
  */
 async function sendStop(stop) {
@@ -151,7 +178,7 @@ async function sendStop(stop) {
   // An equal open after this is a new command, not a retry.
   for (const open of opens) saveOpenState({ ...open, isWithdrawn: true }, true);
   const reply = Promise.all([
-    postJson(stop.path, { ...stop.request, id: stop.id }),
+    postJson(stop.path, { ...stop.request, id: generateId() }),
     ...opens.map((open) => reserveOpenId(open, stop)),
   ]).then(([result, ...isStored]) => (isStored.includes(true)
     ? postJson(stop.path, { ...stop.request, id: generateId() }) : result));
@@ -165,8 +192,8 @@ async function sendStop(stop) {
 }
 
 /**
- * The pump deduplicates by id. A command keeps its id if it is repeated at once, as by a double
- * click, and an open also until its outcome is known, even across a reload.
+ * The pump deduplicates by id. An open keeps its id if it is repeated at once, as by a double
+ * click, and until its outcome is known, even across a reload.
  * @param {Command} command
  * @returns {Promise<CommandResult & {isRetry: boolean}>}
  */
@@ -182,7 +209,7 @@ export async function sendValveCommand(command) {
   lastCommand = current;
   try {
     const result = await (command.request.action === "open"
-      ? sendOpen({ ...command, id }, Boolean(firstAttempt)) : sendStop({ ...command, id }));
+      ? sendOpen({ ...command, id }, Boolean(firstAttempt)) : sendStop(command));
     return { ...result, isRetry: Boolean(firstAttempt) && !isDoubleClick };
   } finally {
     current.repeatsUntilMs = performance.now() + REPEAT_INTERVAL_MS;

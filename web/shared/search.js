@@ -24,11 +24,19 @@ export function foldName(name) {
 }
 
 /**
+ * Equates the characters that Unicode's full case folding equates.
+ * @param {string} character
+ */
+function foldCase(character) {
+  return character === "ı" ? character : character.toLowerCase().toUpperCase().toLowerCase();
+}
+
+/**
  * As foldName(), but accents and apostrophes count, as in fold_block_name().
  * @param {string} name
  */
 export function foldBlockName(name) {
-  return name.replace(APOSTROPHES, "'").normalize("NFKD").toUpperCase().toLowerCase()
+  return name.replace(APOSTROPHES, "'").normalize("NFKD").replace(/./gu, foldCase)
     .replace(/\p{Cf}/gu, "").replace(SEPARATORS, " ").trim();
 }
 
