@@ -15,8 +15,9 @@ the only evidence.
 | The sums are corrupt too, or the flash is from 0.2.0 and has none | A loss that the floor proves and the sums do not cover is never abandoned. |
 | A relay forwarded a path search for a thief that shared its bucket with another lost id | Removing a candidate from the sum identifies the other id of a pair, which proves both. |
 
-A relay still forwards for a bucket that has lost three ids or more, for the reason in the earlier entry;
-`test_known_issues_revocation.py` has its expected failure. An order that is corrupted
+A relay still forwarded for a bucket that had lost three ids or more, because dropping its packets would have cut off honest ids whose
+senders get link acknowledgements. It now drops them, and adds 32 hops to the cost of each route that it advertises, so its neighbours
+prefer any other path. Refusing the key instead would have cut off the relay and everything behind it. An order that is corrupted
 after a power loss between its own write and that of its sums looks like an interrupted write. Nothing has confirmed it by then.
 
 **Wrong first version.** It loaded the sums only beside a stored key, so a relay at epoch 0 ignored and then overwrote them.
@@ -29,7 +30,8 @@ A save with no changed sum also skipped the wipe that an I/O error had left pend
 
 **Cost.** For each order that revokes one id, 4 more words and one more sync at each hop, before the key. A large order writes up to 2.4 kB
 and may erase a page. A node whose order and sums are both corrupt has no key until the order or a cumulative one arrives.
+Until then, an honest id in an ambiguous bucket is also cut off if its only path leads through such a relay.
 
-**Test.** `AbandonedOrderTest.Restart*` and `OrderWhoseSumsAreLostTooIsNeverAbandoned` in `tests/mesh/epoch/state_floor_test.cpp`;
+**Test.** `SuspectedIdTest`, `AbandonedOrderTest.Restart*` and `OrderWhoseSumsAreLostTooIsNeverAbandoned` in `tests/mesh/epoch/state_floor_test.cpp`;
 `tests/storage/key_checksum_test.cpp`. `test_node_with_a_corrupt_order_takes_no_key_until_it_is_repaired` had relied on the bug: it waited
 until the relay had reconciled with the thief. It now requires that the relay drops the thief's frames.

@@ -1,13 +1,29 @@
-# A flash of 0.1.0 does not show what a corrupt order revoked
+# A flash of 0.1.0 did not show what a corrupt order revoked
 
-**Open.** Found by an independent test of the [fix for early restarts](early-restart-forgets-corrupt-order.md).
+**Found by** an independent test of the [fix for early restarts](early-restart-forgets-corrupt-order.md).
 
-**Symptom.** A pump has the only copy of an order, which is corrupt at its upgrade from 0.1.0. After two rotations it
-stops reporting `missing_orders`, and stores the thief's reading.
+**Symptom.** A pump had the only copy of an order, which was corrupt at its upgrade from 0.1.0. After two rotations it
+stopped reporting `missing_orders`, and stored the thief's reading.
 
-**Cause.** The key record of 0.1.0 has only the epoch and its digest, so any higher epoch reaches the floor.
+**Cause.** The key record of 0.1.0 has only the epoch and its digest, so any higher epoch reached the floor.
 
-**Not tried,** for lack of time. The node could wait until some subset of its orders produces the digest, but a cumulative
-order with further ids never does, so it might stay without a key for good.
+**Fix.** With such a record, the node holds no key until its orders provably include that state. There are two proofs:
 
-**Test.** `test_rotations_do_not_hide_a_corrupt_order_of_the_first_release` in `tests/blackbox/test_known_issues_revocation.py`.
+- Some of its orders produce the digest, with the rest of the epoch as the rotation count. It tries the orders of version 1 and then all,
+  each time with every subset of the 6 newest that list ids.
+- It has an order of the new version 4, by which `rotate --cumulative` states that it lists every revoked id. No such order is older
+  than a key of 0.1.0. A restored authority cannot make that statement until it has recovered.
+
+A node whose orders are intact writes its key again with the full floor at the first boot, so it never needs either proof.
+
+| Rejected | Why |
+| --- | --- |
+| Only the search | A cumulative order with further ids hides the subset, and the node would never get a key. |
+| Taking any order with enough ids for a cumulative one | A later revocation of two other devices looks the same. |
+| Testing each neighbour's id against the digest | It proves nothing if the order had several ids. |
+
+**Cost.** A new version of the order format. If a compacting order with newer ids has replaced the corrupt one on every neighbour, the
+node waits for `rotate --cumulative`. While it waits, each new order costs it up to 128 digests.
+
+**Test.** `FirstReleaseFloorTest` in `tests/mesh/epoch/state_floor_test.cpp`. The expected failure had imitated the old record by a current
+one with zeros; these tests write the record of 0.1.0.

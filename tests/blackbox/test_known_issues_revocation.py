@@ -48,21 +48,3 @@ def test_line_heals_in_time_after_many_large_orders(bin_directory):
         "LineHealsInTimeAfterManyLargeOrders",
         "the last node lacks the key",
     )
-
-
-@mark_known_issue("the sum of three lost ids identifies none of them")
-def test_relay_with_an_abandoned_order_forwards_nothing_to_the_thief(bin_directory):
-    run_disabled_test(
-        bin_directory.parent / "test_bin/mesh_test",
-        "RelayForwardsNoCommandToTheThief/0",
-        "node 2 served revoked node",
-    )
-
-
-@mark_known_issue("the key record of 0.1.0 does not describe the revoked ids")
-def test_rotations_do_not_hide_a_corrupt_order_of_the_first_release(bin_directory):
-    run_disabled_test(
-        bin_directory.parent / "test_bin/mesh_test",
-        "RotationsDoNotHideACorruptOrderOfTheFirstRelease",
-        "node 1 served revoked node",
-    )

@@ -8,6 +8,7 @@ namespace {
 
 /// Leaves the CPU free for frames between the 2 ms steps of a flash erase.
 constexpr Duration kMaintenanceStepInterval = 10ms;
+constexpr Duration kMaintenanceRetryInterval = 10s;
 constexpr int kGenerationSlotCount = 12;
 constexpr Duration kShutdownDelay = 15s;
 
@@ -30,6 +31,8 @@ void KeyManager::load_key() {
   std::optional<StoredKey> stored = key_store_.load_key();
   load_count_ = revocations_.get_load_count();
   if (stored) revocations_.raise_floor(stored->get_floor(), stored->id_checksum);
+  if (stored && !stored->has_id_summary)
+    revocations_.await_state({stored->epoch, stored->state_digest});
   revocations_.await_ids(key_store_.load_checksum(),
                          stored ? stored->state_digest == state.digest : state.epoch == Epoch{0});
   if (revocations_.has_lost_orders()) return;
@@ -43,6 +46,8 @@ void KeyManager::load_key() {
   environment_.observer.on_epoch_adopted(key.epoch, key.commitment);
   if (stored->state_digest == state.digest) {
     links_.keys.current.push_back(key);
+    // After a later order, only the summary shows that the orders of this state are intact.
+    if (!stored->has_id_summary) save_key(stored->key);
     return;
   }
   environment_.observer.on_epoch_retired(key.epoch);
@@ -187,14 +192,20 @@ Instant KeyManager::run_timers(Instant now) {
   }
   if (now >= generate_at_) generate_own_key();
   if (now >= replace_at_) adopt_key(EpochKey(*replacement_));
-  if (now >= maintain_at_) {
-    const bool has_worked = key_store_.step_maintenance() || (needs_checksum_ && save_checksum()) ||
-                            revocations_.step_maintenance();
-    maintain_at_ = has_worked ? now + kMaintenanceStepInterval : kNever;
-    enter_state();  // Compaction may have found a corrupt order.
-  }
+  if (now >= maintain_at_) run_maintenance(now);
   return std::min(
       {retire_at_, generate_at_, replace_at_, maintain_at_, order_retry_.get_deadline()});
+}
+
+void KeyManager::run_maintenance(Instant now) {
+  if (key_store_.step_maintenance() || (needs_checksum_ && save_checksum()) ||
+      revocations_.step_maintenance()) {
+    maintain_at_ = now + kMaintenanceStepInterval;
+  } else {
+    const bool has_failed = key_store_.has_unwiped_keys() || needs_checksum_;
+    maintain_at_ = has_failed ? now + kMaintenanceRetryInterval : kNever;
+  }
+  enter_state();  // Compaction may have found a corrupt order.
 }
 
 void KeyManager::schedule_generation(KeyOrigin origin, Duration delay) {
@@ -225,10 +236,7 @@ void KeyManager::adopt_key(const EpochKey& key) {
     return;
   }
   EpochKeys& keys = links_.keys.current;
-  const StateFloor& floor = revocations_.get_floor();
-  if (!save_checksum() ||
-      !key_store_.save_key({key.epoch, get_state().digest, key.key, floor.rotation_count,
-                            floor.id_counts, revocations_.get_id_checksum()})) {
+  if (!save_key(key.key)) {
     // A key is never used before it is durable, so the adoption is retried later.
     if (keys.empty()) return schedule_generation(KeyOrigin::kTimeout, kKeyTimeout);
     replacement_ = key;
@@ -243,6 +251,13 @@ void KeyManager::adopt_key(const EpochKey& key) {
       dropped && *dropped < key.epoch)
     environment_.observer.on_epoch_retired(*dropped);
   listener_.handle_key_adoption();
+}
+
+bool KeyManager::save_key(const SymmetricKey& key) {
+  const StateFloor& floor = revocations_.get_floor();
+  return save_checksum() &&
+         key_store_.save_key({get_state().epoch, get_state().digest, key, floor.rotation_count,
+                              floor.id_counts, revocations_.get_id_checksum()});
 }
 
 bool KeyManager::save_checksum() {

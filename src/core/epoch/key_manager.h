@@ -68,6 +68,9 @@ class KeyManager {
   void retire_previous_keys();
   /// Returns true if the checksum of the current state is durable.
   bool save_checksum();
+  /// Returns true if `key`, which is for the current state, is durable.
+  bool save_key(const SymmetricKey& key);
+  void run_maintenance(Instant now);
 
   Instant generate_at_ = kNever;
   Instant replace_at_ = kNever;

@@ -48,7 +48,8 @@ std::optional<StoredKey> KeyStore::load_key() const {
   stored.key = reader.read_array<SymmetricKey>();
   stored.epoch = Epoch{reader.read_u24()};
   stored.state_digest = reader.read_array<StateDigest>();
-  if (reader.get_remaining_size() != 0) {
+  stored.has_id_summary = reader.get_remaining_size() != 0;
+  if (stored.has_id_summary) {
     stored.rotation_count = reader.read_u24();
     stored.id_counts = reader.read_array<decltype(stored.id_counts)>();
     for (std::uint64_t& sum : stored.id_checksum.sums) sum = reader.read_u64();
@@ -108,9 +109,10 @@ bool KeyStore::save_checksum(const WideIdChecksum& checksum) {
 }
 
 bool KeyStore::step_maintenance() {
+  if (has_unwiped_keys_) return retry_wipe();
   if (log_.step_maintenance()) return true;
   // Otherwise the next rotation would wait for the copy of the checksum at each hop.
-  return has_sums_ && !can_append(get_record_bytes(kMaxRecordPayloadBytes)) && retry_wipe() &&
+  return has_sums_ && !can_append(get_record_bytes(kMaxRecordPayloadBytes)) &&
          replace_page(load_checksum());
 }
 

@@ -19,6 +19,8 @@ struct StoredKey {
   std::uint32_t rotation_count = 0;
   decltype(StateFloor::id_counts) id_counts{};
   IdChecksum id_checksum;
+  /// False for a loaded record without those fields, as version 0.1.0 wrote it.
+  bool has_id_summary = true;
 
   StateFloor get_floor() const { return {epoch, state_digest, rotation_count, id_counts}; }
 };
@@ -39,6 +41,8 @@ class KeyStore {
   [[nodiscard]] bool save_checksum(const WideIdChecksum& checksum);
   /// As RevocationLog::step_maintenance().
   bool step_maintenance();
+  /// True while an I/O error has left another key on flash. step_maintenance() tries again.
+  bool has_unwiped_keys() const { return has_unwiped_keys_; }
 
  private:
   using BucketSet = std::bitset<WideIdChecksum::kBucketCount>;

@@ -5,6 +5,7 @@
 namespace fieldmesh {
 namespace {
 
+constexpr std::uint8_t kCumulativeOrderVersion = 4;
 constexpr std::uint8_t kHistoryOrderVersion = 3;
 constexpr std::uint8_t kOrderVersion = 2;
 constexpr std::uint8_t kTokenlessOrderVersion = 1;
@@ -66,11 +67,16 @@ std::uint32_t get_word(const OrderContents& contents, std::size_t index) {
                             : contents.history_words[index - table_size];
 }
 
+std::uint8_t select_version(const OrderContents& contents) {
+  if (contents.is_cumulative) return kCumulativeOrderVersion;
+  return contents.history_words.empty() ? kOrderVersion : kHistoryOrderVersion;
+}
+
 void write_header(Crypto& crypto, OrderChunk& chunk, const OrderContents& contents) {
   const bool has_table = contents.table_version != 0;
   const OrderToken token = contents.token.value_or(OrderToken{});
   Writer(chunk)
-      .write_u8(contents.history_words.empty() ? kOrderVersion : kHistoryOrderVersion)
+      .write_u8(select_version(contents))
       .write_u24(contents.rotation_count)
       .write_u16(static_cast<std::uint16_t>(contents.ids.size() | (has_table ? kTableFlag : 0)))
       .write_u16(token.index)
@@ -126,10 +132,11 @@ tl::expected<OrderHeader, OrderError> parse_order_header(ByteView bytes) {
   if (bytes.empty()) return tl::unexpected(OrderError::kTruncated);
   Reader reader(bytes);
   const std::uint8_t version = reader.read_u8();
-  if (version < kTokenlessOrderVersion || version > kHistoryOrderVersion) {
+  if (version < kTokenlessOrderVersion || version > kCumulativeOrderVersion) {
     return tl::unexpected(OrderError::kUnsupportedVersion);
   }
   OrderHeader header{.rotation_count = reader.read_u24(), .id_count = reader.read_u16()};
+  header.is_cumulative = version == kCumulativeOrderVersion;
   if (version != kTokenlessOrderVersion) {
     const OrderToken token{reader.read_u16(), reader.read_array<OrderToken::Value>()};
     if (token.index != 0) header.token = token;

@@ -1,5 +1,6 @@
 #include "core/epoch/revocation_log.h"
 
+#include <bitset>
 #include <utility>
 
 #include "core/wire/codec.h"
@@ -20,8 +21,15 @@ constexpr unsigned kMaxSpeculativeWriteCount = 2;
 /// Identifying a lost id takes up to 2 to the power of this many hash inversions.
 constexpr std::size_t kMaxNewerIdCount = 8;
 
+/// Finding the orders of an awaited state takes up to twice 2 to the power of this many digests.
+constexpr std::size_t kMaxNewerOrderCount = 6;
+
+/// By order index.
+using OrderSet = std::bitset<kMaxStoredOrderCount>;
+
 Digest extend_digest(Crypto& crypto, const Digest& chain, std::uint32_t rotation_count,
-                     ByteView ids) {
+                     std::span<const EncodedId> block) {
+  const ByteView ids(reinterpret_cast<const std::uint8_t*>(block.data()), block.size_bytes());
   return crypto.compute_hash(
       {to_bytes(kStateLabel), chain, encode_integer<3>(rotation_count), ids});
 }
@@ -46,17 +54,37 @@ void merge_ids(const StoredOrder& order, const EncodedId& after, IdBlock& ids) {
 /// Calls `visit` with the union of the stored ids and those of `new_order`, in ascending blocks.
 /// Every block is full except the last, which may be empty.
 template <typename Visitor>
-void visit_id_blocks(const OrderStore& store, const StoredOrder* new_order, Visitor visit) {
+void visit_id_blocks(const OrderStore& store, const StoredOrder* new_order, Visitor visit,
+                     const OrderSet& skipped_orders = {}) {
   IdBlock block;
   for (EncodedId after{};; after = block[block.size() - 1]) {
     block.clear();
     for (std::size_t order_index = 0; order_index < store.get_order_count(); ++order_index) {
-      merge_ids(store.get_order(order_index), after, block);
+      if (!skipped_orders[order_index]) merge_ids(store.get_order(order_index), after, block);
     }
     if (new_order != nullptr) merge_ids(*new_order, after, block);
     visit(block);
     if (!block.full()) return;
   }
+}
+
+/// True if `state`, which has no table, has exactly the ids of the stored orders that are not in
+/// `skipped_orders`. Its rotation count is the rest of its epoch, and at most `max_rotation_count`.
+bool has_same_ids(Crypto& crypto, const OrderStore& store, const OrderSet& skipped_orders,
+                  const RevocationState& state, std::uint32_t max_rotation_count) {
+  // The orders of one authority are disjoint, unless a table repeats ids.
+  std::int64_t rotation_count = to_underlying(state.epoch);
+  for (std::size_t order_index = 0; order_index < store.get_order_count(); ++order_index) {
+    if (!skipped_orders[order_index])
+      rotation_count -= static_cast<std::int64_t>(store.get_order(order_index).get_id_count());
+  }
+  if (rotation_count < 0 || rotation_count > max_rotation_count) return false;
+  Digest chain{};
+  const auto hash_block = [&](const IdBlock& block) {
+    chain = extend_digest(crypto, chain, static_cast<std::uint32_t>(rotation_count), block);
+  };
+  visit_id_blocks(store, nullptr, hash_block, skipped_orders);
+  return take_prefix<StateDigest>(chain) == state.digest;
 }
 
 /// Calls `visit` with the ids in `bucket` of each order, oldest order first.
@@ -121,11 +149,44 @@ void RevocationLog::raise_floor(const StateFloor& floor, const IdChecksum& id_ch
   update_lost_orders();
 }
 
+void RevocationLog::await_state(const RevocationState& state) {
+  if (state.digest == state_.digest) return;
+  awaited_state_ = state;
+  update_lost_orders();
+}
+
+bool RevocationLog::includes_state(const RevocationState& state) const {
+  OrderSet later_versions;
+  for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
+    const OrderHeader header = store_.get_order(order_index).get_header();
+    // A node of version 0.1.0 has only had orders from before any that is marked as cumulative.
+    if (header.is_cumulative) return true;
+    later_versions[order_index] = !header.is_version_1();
+  }
+  // An order of a later version is newer than `state`, but may have replaced some of its orders.
+  for (const OrderSet& candidate : {later_versions, OrderSet{}}) {
+    OrderSet skipped_orders = candidate;
+    StaticVector<std::size_t, kMaxNewerOrderCount> newest_indexes;
+    for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
+      if (!skipped_orders[order_index] && store_.get_order(order_index).get_id_count() != 0)
+        newest_indexes.push_back_evicting(order_index);
+    }
+    // A Gray code enumerates the subsets of the newest orders.
+    for (unsigned step = 1;; ++step) {
+      if (has_same_ids(crypto_, store_, skipped_orders, state, state_.rotation_count)) return true;
+      if (step == 1U << newest_indexes.size()) break;
+      const std::size_t order_index = newest_indexes[std::countr_zero(step)];
+      skipped_orders[order_index] = !skipped_orders[order_index];
+    }
+  }
+  return false;
+}
+
 void RevocationLog::abandon_corrupt_orders(NodeId witness) {
   if (state_.epoch < floor_.epoch || summary_.get_count(witness) < floor_.get_count(witness) ||
       awaited_checksum_.get_sum(witness) != 0 || may_have_lost_id(witness))
     return;
-  if (!has_sums_of_lost_ids()) return;
+  if (awaited_state_ || !has_sums_of_lost_ids()) return;
   awaited_checksum_ = {};
   floor_ = summary_;
   is_loss_abandoned_ = true;
@@ -175,6 +236,14 @@ bool RevocationLog::may_have_lost_id(NodeId id) const {
          is_lost_id(id);
 }
 
+bool RevocationLog::has_suspected_ids() const {
+  const auto is_ambiguous = [](std::uint64_t sum) {
+    return sum != 0 && WideIdChecksum::decode_sum(sum) == kNoNode;
+  };
+  return has_lost_ids_ ||
+         (has_awaited_ids_ && std::ranges::any_of(awaited_wide_checksum_.sums, is_ambiguous));
+}
+
 bool RevocationLog::is_lost_id(NodeId id) const {
   if (!is_in_awaited_bucket(id)) return false;
   if (!is_in_ambiguous_bucket(id)) return id == get_identified_id(id);
@@ -210,7 +279,8 @@ void RevocationLog::update_lost_orders() {
     }
     has_lost_ids_ = known_ids != filter_;
   }
-  const bool is_below = !verify_checksum(store_, awaited_checksum_) ||
+  if (awaited_state_ && includes_state(*awaited_state_)) awaited_state_.reset();
+  const bool is_below = !verify_checksum(store_, awaited_checksum_) || awaited_state_ ||
                         ((has_lost_ids_ || has_awaited_ids_) && !is_loss_abandoned_) ||
                         !floor_.is_reached_by(summary_) || !has_stored_all(unstored_);
   if (std::exchange(has_lost_orders_, is_below) != is_below) ++revision_;
@@ -441,9 +511,7 @@ RevocationState RevocationLog::compute_state(const StoredOrder* new_order) const
   if (new_order != nullptr) merge_header(*new_order);
   Digest chain{};
   visit_id_blocks(store_, new_order, [&](const IdBlock& block) {
-    const ByteView ids(reinterpret_cast<const std::uint8_t*>(block.data()),
-                       block.size() * sizeof(EncodedId));
-    chain = extend_digest(crypto_, chain, state.rotation_count, ids);
+    chain = extend_digest(crypto_, chain, state.rotation_count, block);
     state.revoked_count += static_cast<std::uint32_t>(block.size());
   });
   const std::uint32_t increment = state.assignments.get_epoch_increment();

@@ -53,6 +53,15 @@ class RevocationLog {
   /// True if a corrupt order revokes `id` or may do so, like any id of a bucket that has lost
   /// several. The node exchanges orders with such an id, but no key, traffic or payload.
   bool may_have_lost_id(NodeId id) const;
+  /// False if either end is excluded, or may be and is not `own_id`.
+  bool may_forward_packet(NodeId origin, NodeId destination, NodeId own_id) const {
+    const auto is_refused = [&](NodeId id) {
+      return id == own_id ? is_excluded(id) : is_revoked(id) || may_have_lost_id(id);
+    };
+    return !is_refused(origin) && !is_refused(destination);
+  }
+  /// True if may_have_lost_id() can hold for an id that is not revoked.
+  bool has_suspected_ids() const;
   /// Increases whenever the orders are loaded again, because one is corrupt.
   std::uint32_t get_load_count() const { return load_count_; }
   /// Increases whenever get_state(), has_lost_orders() or is_revoked() changes.
@@ -63,6 +72,9 @@ class RevocationLog {
   const IdChecksum& get_id_checksum() const { return id_checksum_; }
   /// Reports a state that another store proves the node to have had.
   void raise_floor(const StateFloor& floor, const IdChecksum& id_checksum);
+  /// Reports a state of version 0.1.0, whose ids no checksum describes. The node has lost orders
+  /// until the stored ones provably include that state.
+  void await_state(const RevocationState& state);
   /// Covers the stored and the identified ids, and keeps the sums of the other incomplete buckets.
   WideIdChecksum compute_wide_checksum() const;
   /// Reports a result of compute_wide_checksum(). `is_abandoned` says that the node has had a key
@@ -162,6 +174,7 @@ class RevocationLog {
   }
   bool is_lost_id(NodeId id) const;
   bool has_sums_of_lost_ids() const;
+  bool includes_state(const RevocationState& state) const;
   void identify_lost_ids();
   void update_lost_orders();
   bool has_stored_all(const UnstoredState& unstored) const {
@@ -195,6 +208,8 @@ class RevocationLog {
   WideIdChecksum awaited_wide_checksum_;
   bool has_awaited_ids_ = false;  // It has a sum that is not zero.
   bool is_loss_abandoned_ = false;
+  /// Only its epoch and digest are known.
+  std::optional<RevocationState> awaited_state_;
   UnstoredState unstored_;
   /// Orders written since the last change of state although their heads added nothing.
   unsigned speculative_write_count_ = 0;

@@ -34,6 +34,7 @@ class StoredOrder {
   /// Views a whole encoded order that is not in a log yet.
   StoredOrder(const OrderHead& head, ByteView order);
 
+  const OrderHeader& get_header() const { return header_; }
   std::uint32_t get_rotation_count() const { return header_.rotation_count; }
   std::size_t get_id_count() const { return header_.id_count; }
   OrderId read_order_id() const;

@@ -15,15 +15,11 @@ constexpr int kRenewalReplyTimeouts = 4;
 constexpr int kRenewalBeaconCount = 2;
 /// Leaves room for the beacons of all the neighbours that one beacon has renewed.
 constexpr int kRenewalContentionTimes = 6;
+/// A relay that suspects ids also drops the packets of honest ones, so it is the last resort.
+constexpr int kSuspectedIdsPenalty = 32 * kUnitCost;
 
 bool has_new_reachability(const Route& route) {
   return (route.advertised_cost == kInfiniteCost) == route.is_reachable();
-}
-
-void add_advert(const Route& route, RouteAdverts& adverts) {
-  if (!adverts.full() && route.distance != Distance{} &&
-      std::ranges::count(adverts, route.pump_id, &RouteAdvert::pump_id) == 0)
-    adverts.push_back({route.pump_id, route.distance, route.cost, route.boot_tag});
 }
 
 }  // namespace
@@ -39,6 +35,17 @@ Advertiser::Advertiser(Environment& environment, Links& links, const RevocationL
       revocations_(revocations),
       table_(table),
       beacon_interval_(kMinBeaconInterval) {}
+
+void Advertiser::add_advert(const Route& route, RouteAdverts& adverts) const {
+  if (adverts.full() || route.distance == Distance{} ||
+      std::ranges::count(adverts, route.pump_id, &RouteAdvert::pump_id) != 0)
+    return;
+  Cost cost = route.cost;
+  if (route.is_reachable() && route.pump_id != environment_.own_id &&
+      revocations_.has_suspected_ids())
+    cost = static_cast<Cost>(std::min(cost + kSuspectedIdsPenalty, kInfiniteCost - 1));
+  adverts.push_back({route.pump_id, route.distance, cost, route.boot_tag});
+}
 
 void Advertiser::enable_adverts() {
   if (is_enabled_) return;
@@ -129,7 +136,7 @@ void Advertiser::transmit_beacon(Instant now) {
   for (const RouteAdvert& advert : beacon.adverts) {
     Route& route = *table_.find_route(advert.pump_id);
     route.advertised_epoch = advert.distance.get_epoch();
-    route.advertised_cost = advert.cost;
+    route.advertised_cost = route.cost;
   }
   for (const Route& route : table_.get_routes()) {
     // A selected next hop may be the only link to a part of the mesh, so it is kept from eviction.

@@ -42,6 +42,7 @@ class Advertiser final : public FrameSource {
   /// Bounds the airtime that flapping routes can use.
   static constexpr RateLimit kTriggerRate{4, 2s};
 
+  void add_advert(const Route& route, RouteAdverts& adverts) const;
   Duration draw_renewal_jitter();
   void transmit_beacon(Instant now);
   void transmit_update(Neighbor& neighbor);

@@ -128,10 +128,7 @@ NextHop Forwarder::choose_next_hop(const Packet& packet, Instant now) const {
 }
 
 bool Forwarder::is_revoked(const Packet& packet) const {
-  // Only the destination refuses a suspected origin: its packets cannot avoid a relay that does.
-  return revocations_.is_excluded(packet.origin) || revocations_.is_excluded(packet.destination) ||
-         (packet.destination == environment_.own_id &&
-          revocations_.may_have_lost_id(packet.origin));
+  return !revocations_.may_forward_packet(packet.origin, packet.destination, environment_.own_id);
 }
 
 void Forwarder::handle_confirmation(const Neighbor& sender, const ReplayWindow& window) {

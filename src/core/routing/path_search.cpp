@@ -80,8 +80,8 @@ void PathSearch::spread_packet(const Packet& packet, unsigned search_id, unsigne
 
 void PathSearch::transmit_next(Instant /*now*/) {
   Neighbor& neighbor = targets_.pop_earliest();
-  if (neighbor.state != LinkState::kReady || revocations_.is_excluded(packet_.origin) ||
-      revocations_.is_excluded(packet_.destination)) {
+  if (neighbor.state != LinkState::kReady ||
+      !revocations_.may_forward_packet(packet_.origin, packet_.destination, environment_.own_id)) {
     return;
   }
   environment_.observer.on_packet_forwarded(packet_.origin, packet_.destination, neighbor.id);

@@ -153,7 +153,7 @@ void ReceiptRelay::transmit_next(Instant now) {
   queue_.erase_if([&](const QueuedReceipt& queued) {
     if (queued.state != State::kReleased) return false;
     const NodeId destination = queued.content.destination;
-    if (revocations_.is_excluded(queued.origin) || revocations_.is_excluded(destination))
+    if (!revocations_.may_forward_packet(queued.origin, destination, environment_.own_id))
       return true;
     const NextHop hop = next_hops_.choose_receipt_hop(destination, now);
     transmit_at_ = std::min(transmit_at_, hop.retry_at);

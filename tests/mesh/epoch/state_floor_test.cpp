@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/epoch/order_messages.h"
+#include "core/storage/page_map.h"
 #include "core/wire/codec.h"
 #include "mesh/node_device.h"
 #include "storage/flash_faults.h"
@@ -200,9 +201,7 @@ class AbandonedOrderTest : public testing::TestWithParam<std::size_t> {
   void expect_leaf_refused(NodeDevice& device) {
     ASSERT_TRUE(leaf.get_node().send_message(pump.id, to_bytes("stolen")));
     for (int boot = 0; boot < 2; ++boot) {
-      // A relay forwards the path search for an id that it only suspects.
-      if (&device == &pump || GetParam() < 3)
-        std::ignore = pump.get_node().send_message(leaf.id, to_bytes("command"));
+      std::ignore = pump.get_node().send_message(leaf.id, to_bytes("command"));
       mesh.run_for(120s);
       EXPECT_FALSE(pump.get_node().read_inbox({}));
       EXPECT_FALSE(leaf.get_node().read_inbox({}));
@@ -324,8 +323,7 @@ TEST_P(AbandonedOrderTest, OrderReturnsFromANeighborInTheBucketOfItsIds) {
 using SuspectedIdTest = AbandonedOrderTest;
 INSTANTIATE_TEST_SUITE_P(LostIdCounts, SuspectedIdTest, testing::Values(3));
 
-// A known issue, which test_known_issues_revocation.py expects to fail.
-TEST_P(SuspectedIdTest, DISABLED_RelayForwardsNoCommandToTheThief) {
+TEST_P(SuspectedIdTest, RelayForwardsNoCommandToTheThief) {
   // The order must not be able to name the pump, which is the witness.
   std::uint32_t thief_id = 7000;
   while (IdChecksum::get_bucket(NodeId{thief_id}) == IdChecksum::get_bucket(pump.id)) ++thief_id;
@@ -338,6 +336,27 @@ TEST_P(SuspectedIdTest, DISABLED_RelayForwardsNoCommandToTheThief) {
   std::ignore = pump.get_node().send_message(thief.id, to_bytes("command"));
   mesh.run_for(120s);
   EXPECT_FALSE(thief.get_node().read_inbox({}));
+}
+
+TEST_P(SuspectedIdTest, HonestIdOfTheBucketTakesALongerPathAroundTheRelay) {
+  auto& honest = mesh.add_device<NodeDevice>(find_id_in_bucket(leaf.id, 900'000), {leaf.id});
+  mesh.disconnect_devices(relay.id, leaf.id);
+  std::uint32_t thief_id = 7000;
+  while (WideIdChecksum::get_bucket(NodeId{thief_id}) != WideIdChecksum::get_bucket(honest.id))
+    ++thief_id;
+  auto& junction = mesh.add_device<NodeDevice>(NodeId{10}, {relay.id, honest.id});
+  mesh.disconnect_devices(relay.id, junction.id);
+  store_and_corrupt_order(relay, sign_order(NodeId{thief_id}));
+  abandon_order(relay, pump);
+  mesh.connect_devices(relay.id, junction.id);
+  mesh.run_for(60s);
+  mesh.add_device<NodeDevice>(NodeId{11}, {pump.id});
+  mesh.add_device<NodeDevice>(NodeId{12}, {NodeId{11}});
+  mesh.add_device<NodeDevice>(NodeId{13}, {NodeId{12}, junction.id});
+  mesh.run_for(60s);
+  ASSERT_TRUE(honest.get_node().send_message(pump.id, to_bytes("honest")));
+  mesh.run_for(60s);
+  EXPECT_TRUE(pump.get_node().read_inbox({}));
 }
 
 using IdentifiedIdTest = AbandonedOrderTest;
@@ -388,28 +407,119 @@ TEST_F(StateFloorTest, RevokedPumpGetsNoReadingAfterTheLossOfItsOrderAndOfTheKey
   EXPECT_THAT(list_reading_sources(), testing::IsEmpty());
 }
 
-// A known issue, which test_known_issues_revocation.py expects to fail.
-TEST_F(StateFloorTest, DISABLED_RotationsDoNotHideACorruptOrderOfTheFirstRelease) {
-  isolate_thief();
-  mesh.disconnect_devices(pump.id, relay.id);
-  const ByteVector order = mesh.sign_revocation(thief.id);
-  submit_at_pump(order);
-  corrupt_record(pump, order);
-  // The key record of 0.1.0 has no counts, and its page no sums.
-  const auto state = pump.get_status().state;
-  for (std::size_t index = 0; index < kKeyRegion.page_count; ++index) {
-    while (pump.flash.step_erase(kKeyRegion.first_page + index) != EraseProgress::kComplete) {
+/// The pump alone has the order that revokes the thief, and a key record as 0.1.0 wrote it.
+class FirstReleaseFloorTest : public StateFloorTest {
+ protected:
+  FirstReleaseFloorTest() {
+    isolate_thief();
+    mesh.disconnect_devices(pump.id, relay.id);
+    submit_at_pump(order);
+    PageMap pages(pump.flash);
+    const StoredKey stored = KeyStore(pages).load_key().value();
+    for (std::size_t index = 0; index < kKeyRegion.page_count; ++index) {
+      while (pages.step_erase(kKeyRegion.first_page + index) != EraseProgress::kComplete) {
+      }
+    }
+    ByteBuffer<kMaxRecordPayloadBytes> payload(stored.key);
+    Writer(payload).write_u24(to_underlying(stored.epoch)).write_bytes(stored.state_digest);
+    EXPECT_TRUE(RecordLog(pages, kKeyRegion, 1).append_record(RecordType::kEpochKey, payload));
+  }
+
+  void upgrade_with_corrupt_order() {
+    corrupt_record(pump, order);
+    pump.restart_node();
+    mesh.connect_devices(pump.id, relay.id);
+    mesh.connect_devices(thief.id, relay.id);
+  }
+  void submit_at_relay(const Result<SignedOrder>& signed_order) {
+    ASSERT_TRUE(relay.get_node().submit_order(signed_order->bytes));
+    mesh.run_for(10s);
+  }
+  void revoke_other_ids() {
+    for (std::uint32_t id = 100; id < 110; ++id)
+      submit_at_relay(mesh.authority.sign_revocation(std::array{NodeId{id}}));
+  }
+  void expect_thief_refused() {
+    send_reading(thief);
+    for (int boot = 0; boot < 2; ++boot) {
+      mesh.run_for(120s);
+      EXPECT_THAT(list_reading_sources(), testing::IsEmpty());
+      EXPECT_TRUE(pump.get_status().is_missing_orders);
+      pump.restart_node();
     }
   }
-  ASSERT_TRUE(KeyStore(pump.flash).save_key({state.epoch, state.digest}));
+
+  ByteVector order = mesh.sign_revocation(thief.id);
+};
+
+TEST_F(FirstReleaseFloorTest, RotationsDoNotHideACorruptOrder) {
+  upgrade_with_corrupt_order();
+  for (int rotation = 0; rotation < 2; ++rotation) submit_at_relay(mesh.authority.sign_rotation());
+  submit_at_relay(mesh.authority.sign_revocation(std::array{NodeId{100}}));
+  expect_thief_refused();
+  ASSERT_TRUE(relay.get_node().submit_order(order));
+  expect_recovery(pump);
+}
+
+TEST_F(FirstReleaseFloorTest, OnlyACurrentCumulativeOrderWithFurtherIdsEndsTheWait) {
+  upgrade_with_corrupt_order();
+  revoke_other_ids();
+  Authority outdated_authority = mesh.authority;
+  expect_thief_refused();
+  submit_at_relay(outdated_authority.sign_cumulative_rotation({}, /*is_ledger_current=*/false));
+  EXPECT_FALSE(pump.get_status().key_commitment);
+  submit_at_relay(mesh.authority.sign_cumulative_rotation(2));
+  expect_recovery(pump);
+}
+
+TEST_F(FirstReleaseFloorTest, OrderFromAfterTheKeyIsNoLoss) {
+  for (const std::uint32_t id : {100, 101}) {
+    PageMap pages(pump.flash);
+    Observer observer;
+    RevocationLog log(pages, mesh.crypto, mesh.authority.get_root_key(), observer);
+    ASSERT_TRUE(log.add_order(mesh.sign_revocation(NodeId{id})));
+  }
   pump.restart_node();
-  mesh.connect_devices(pump.id, relay.id);
-  mesh.connect_devices(thief.id, relay.id);
-  for (int rotation = 0; rotation < 2; ++rotation)
-    ASSERT_TRUE(relay.get_node().submit_order(mesh.authority.sign_rotation()->bytes));
-  send_reading(thief);
-  mesh.run_for(120s);
-  EXPECT_THAT(list_reading_sources(), testing::IsEmpty());
+  EXPECT_FALSE(pump.get_status().is_missing_orders);
+  expect_recovery(pump);
+}
+
+TEST_F(FirstReleaseFloorTest, IntactUpgradeKeepsTheKeyAndRecordsTheIds) {
+  const auto commitment = pump.get_status().key_commitment;
+  pump.restart_node();
+  EXPECT_EQ(pump.get_status().key_commitment, commitment);
+  PageMap pages(pump.flash);
+  EXPECT_TRUE(KeyStore(pages).load_key().value().has_id_summary);
+  upgrade_with_corrupt_order();
+  revoke_other_ids();
+  expect_thief_refused();
+}
+
+TEST_F(StateFloorTest, FailedWipeOfAnEarlierKeyIsRetriedWithoutAnOrder) {
+  submit_at_pump(mesh.sign_revocation(NodeId{99}));
+  // Each attempt whose write fails destroys at most one of these keys.
+  PageMap pages(relay.flash);
+  RecordLog log(pages, kKeyRegion, 1);
+  Record current = log.find_record(0).value();
+  while (current.type != RecordType::kEpochKey)
+    current = log.find_record(current.get_end()).value();
+  auto earlier = current.payload;
+  earlier[0] ^= 1;
+  for (int count = 0; count < 4; ++count) ASSERT_TRUE(log.append_record(current.type, earlier));
+  ASSERT_TRUE(log.append_record(current.type, current.payload));
+  const auto has_earlier_key = [&] {
+    const ByteVector image = read_region(relay.flash, {0, kFlashPageCount});
+    return !std::ranges::search(image, ByteView(earlier).first(sizeof(SymmetricKey))).empty();
+  };
+
+  relay.flash.inject_io_errors(0, UINT32_MAX);
+  relay.restart_node();
+  mesh.run_for(5s);
+  ASSERT_TRUE(has_earlier_key());
+  relay.flash.inject_io_errors(0, 0);
+  mesh.run_for(30s);
+  EXPECT_FALSE(has_earlier_key());
+  EXPECT_EQ(relay.get_status().key_commitment, pump.get_status().key_commitment);
 }
 
 TEST_F(StateFloorTest, EverySubmittedOrderIsRetried) {
