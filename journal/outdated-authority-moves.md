@@ -13,13 +13,25 @@ in force. For a copied directory, which cannot know, `submit` refuses another ta
 (`order_conflict`), and fails if the node ignores the moves (`moves_superseded`). A new revocation is applied
 in both cases.
 
-**Limit.** A copied directory that signs more tables than the farm has had, and submits only the last, wins. An
-order does not name the table that it replaces, so no node can tell.
+**Second fix.** A copy that signed more tables than the farm had had, and submitted only the last, still won. An order now names the
+hashes of its signer's last 16 tables, and `submit` refuses it if they reach back to the version in force and lack that table. Naming only
+the predecessor would have refused the last of several orders of one authority. `recover` had kept the copy's higher version, so the
+refusal would have been permanent; it now adopts the farm's table. That costs up to 54 bytes in an order with moves.
+
+**What cannot be fixed.** The copy is offline, and its files equal those of an authority that has signed nothing since. So:
+
+- It takes a site's name for the device that it knows, although that one was replaced. The order equals a repeated revocation, which must
+  succeed. `submit` says that it changed nothing, and why that may be.
+- An order that also revokes a new id is applied with its moves, because the signature covers both. `submit` fails and reports the conflict.
+- A node that lacks the farm's table, or is further behind than any finite list of hashes, sees what it would see from the real authority.
+
+Detecting a copy by its inode, as a pump does, was rejected: either directory may be the one that is used later, and moving an authority to
+another computer is ordinary use.
 
 **Changed set-up.** The finder's script requires `replace` with a new id to succeed straight after the restore,
 which is now refused. With `authority recover` added after the restore, the script passes, as an independent test confirmed.
 
 **Cost.** Submitting an old order whose moves a later one has ended now fails instead of changing nothing.
 
-**Tests.** `test_moves_of_a_copied_authority_are_never_reported_as_applied` and the recovery test in
-`tests/blackbox/test_authority_recovery.py`.
+**Tests.** `test_moves_of_a_copied_authority_are_never_reported_as_applied`, `test_copied_authority_ends_no_move_that_it_does_not_know` and the recovery test in
+`tests/blackbox/test_authority_recovery.py`. The site's name is in `test_known_issues_authority.py`.

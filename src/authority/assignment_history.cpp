@@ -39,6 +39,7 @@ std::vector<std::uint32_t> AssignmentHistory::encode_words() const {
                  {to_underlying(kNoNode), static_cast<std::uint32_t>(1 + ids.size()), version});
     words.insert(words.end(), ids.begin(), ids.end());
   }
+  ancestry.append_words(words);
   return words;
 }
 

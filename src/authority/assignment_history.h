@@ -2,7 +2,7 @@
 // node has to assume that one of them has lent it to another pump.
 #pragma once
 
-#include "host/assignment_map.h"
+#include "host/assignment_ancestry.h"
 
 namespace fieldmesh {
 
@@ -11,6 +11,7 @@ struct AssignmentHistory {
   std::uint16_t base_version = 0;
   /// For each id, the last version whose change of its entry may have undone a move.
   std::map<NodeId, std::uint16_t> change_versions;
+  TableAncestry ancestry;
 
   /// Records that `table`, of `version`, follows `previous`. Forgets the oldest changes.
   void record_table(const AssignmentMap& previous, const AssignmentMap& table,

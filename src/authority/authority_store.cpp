@@ -42,7 +42,8 @@ Json encode_record(const AssignmentRecord& record) {
           {"order_ids", record.order_ids},
           {"previous_tables", previous_tables},
           {"base_version", record.history.base_version},
-          {"change_versions", record.history.change_versions}};
+          {"change_versions", record.history.change_versions},
+          {"ancestor_hashes", record.history.ancestry.hashes}};
 }
 
 AssignmentRecord convert_record(const Json& json) {
@@ -51,7 +52,8 @@ AssignmentRecord convert_record(const Json& json) {
   for (const Json& table : json.value("previous_tables", Json::array()))
     record.previous_tables.push_back(parse_assignments(table));
   record.history = {json.value("base_version", record.version),
-                    json.value("change_versions", record.history.change_versions)};
+                    json.value("change_versions", record.history.change_versions),
+                    {json.value("ancestor_hashes", record.history.ancestry.hashes)}};
   return record;
 }
 

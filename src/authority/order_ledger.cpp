@@ -124,6 +124,10 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table,
       history = assignments_.history;
       history.record_table(assignments_.table, table, next.assignments_.version);
     }
+    history.ancestry = assignments_.history.ancestry;
+    // No node needs version 0, which has no table.
+    history.ancestry.record_table(assignments_.table,
+                                  version - std::max<std::uint16_t>(assignments_.version, 1));
     if (next.token_index_ == token_index_) next.advance_token_index();
   }
   next.assignments_.order_ids = listed_ids;
@@ -187,10 +191,17 @@ void OrderLedger::merge_order(const OrderHead& head, ByteView order) {
   rotation_count_ = std::max(rotation_count_, head.rotation_count);
   if (head.token) token_index_ = std::max(token_index_, head.token->index);
   if (head.table_id.version == 0 || head.table_id.version < assignments_.version) return;
-  assignments_ = {.table = read_assignments(StoredOrder(head, order)),
-                  .version = head.table_id.version,
-                  .order_ids = std::move(ids),
-                  .history = {.base_version = head.table_id.version}};
+  const StoredOrder stored(head, order);
+  assignments_ = {
+      .table = read_assignments(stored),
+      .version = head.table_id.version,
+      .order_ids = std::move(ids),
+      .history = {.base_version = head.table_id.version, .ancestry = read_ancestry(stored)}};
+}
+
+void OrderLedger::drop_diverged_table(AssignmentTableId table_in_force) {
+  if (assignments_.history.ancestry.has_diverged_from(table_in_force, assignments_.version))
+    assignments_ = {};
 }
 
 void OrderLedger::merge_revocation(const NodeIdSet& ids) {

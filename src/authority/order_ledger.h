@@ -72,6 +72,9 @@ class OrderLedger {
   void record_restore();
   /// Adds a verified order, which an earlier copy of this authority may have signed.
   void merge_order(const OrderHead& head, ByteView order);
+  /// Forgets the tables if they do not descend from `table_in_force`, so that merge_order() adopts
+  /// it.
+  void drop_diverged_table(AssignmentTableId table_in_force);
   /// Adds ids that an earlier copy of this authority has revoked in one order.
   void merge_revocation(const NodeIdSet& ids);
   /// Skips the table versions that orders signed after the backup have probably used.

@@ -43,6 +43,7 @@ Result<NodeRecords> adopt_order_list(const std::filesystem::path& path, Authorit
     if (!head) return make_input_error("{}: {}", path.native(), describe_order_error(head.error()));
     orders.emplace(head->table_id, std::move(order));
   }
+  if (!orders.empty()) state.ledger.drop_diverged_table(orders.rbegin()->first);
   OrderLedger node_ledger;
   for (const auto& [table_id, order] : orders) {
     const OrderHead head = parse_order(order).value();

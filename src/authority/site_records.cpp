@@ -7,6 +7,7 @@ namespace fieldmesh {
 namespace {
 
 constexpr std::string_view kSiteListLabel = "fieldmesh site list:";
+constexpr std::string_view kRevokedIdsLabel = "fieldmesh site list revoked ids:";
 
 struct SiteRecords {
   /// 0 in a list of version 1, which has neither retired keys nor a MAC.
@@ -15,6 +16,9 @@ struct SiteRecords {
   std::vector<Site> sites;
   std::map<NodeId, SpareRecord> spare_records;
   Digest mac{};
+  /// Only these are authenticated by `revoked_ids_mac`, which earlier programs did not write.
+  NodeIdSet revoked_ids;
+  std::optional<Digest> revoked_ids_mac;
 };
 
 Secret<32> compute_records_mac(const SiteRecords& records, const AuthorityState& state) {
@@ -25,11 +29,23 @@ Secret<32> compute_records_mac(const SiteRecords& records, const AuthorityState&
                                   {to_bytes(kSiteListLabel), to_bytes(fields.dump())});
 }
 
+Secret<32> compute_revoked_ids_mac(const NodeIdSet& ids, const Digest& records_mac,
+                                   const AuthorityState& state) {
+  return HostCrypto().compute_prf(
+      state.file_key.value(),
+      {to_bytes(kRevokedIdsLabel), records_mac, to_bytes(nlohmann::ordered_json(ids).dump())});
+}
+
 SiteRecords convert_site_records(nlohmann::ordered_json& document) {
   if (!document.contains("revision")) return {.sites = document.at("sites")};
-  return {document.at("revision"), parse_retired_keys(document.at("retired_keys")),
-          document.at("sites"), parse_spare_records(document.at("spare_records")),
-          parse_hex_field<Digest>(document, "mac")};
+  SiteRecords records{document.at("revision"), parse_retired_keys(document.at("retired_keys")),
+                      document.at("sites"), parse_spare_records(document.at("spare_records")),
+                      parse_hex_field<Digest>(document, "mac")};
+  if (document.contains("revoked_ids_mac")) {
+    records.revoked_ids = document.at("revoked_ids").get<NodeIdSet>();
+    records.revoked_ids_mac = parse_hex_field<Digest>(document, "revoked_ids_mac");
+  }
+  return records;
 }
 
 std::pair<std::string, std::uint64_t> convert_site_revision(nlohmann::ordered_json& document) {
@@ -79,9 +95,9 @@ Result<> check_order_known(const std::vector<Site>& known_sites, const std::vect
   return {};
 }
 
-/// Repeats in the ledger each withdrawal of a replacement that `sites` shows.
-Result<> adopt_withdrawals(const std::vector<Site>& sites, AuthorityState& state) {
-  const SiteRegistry registry(sites, {});
+/// Repeats in the ledger each withdrawal of a replacement that `records` shows.
+Result<> adopt_withdrawals(const SiteRecords& records, AuthorityState& state) {
+  const SiteRegistry registry(records.sites, {});
   for (const Site& known : state.sites) {
     NodeId new_id = known.id;
     for (std::size_t count = known.replaced_ids.size(); count > 0; --count) {
@@ -89,7 +105,8 @@ Result<> adopt_withdrawals(const std::vector<Site>& sites, AuthorityState& state
       const Site* const site = registry.find_site(new_id);
       if (site == nullptr || site == registry.find_site(old_id)) break;
       // An id that was replaced in storage also gets its site back when its successor is installed.
-      if (known.is_spare && !site->replaced_ids.empty()) break;
+      const bool may_be_revoked = !records.revoked_ids_mac || records.revoked_ids.contains(old_id);
+      if (known.is_spare && !site->replaced_ids.empty() && may_be_revoked) break;
       FIELDMESH_TRY(withdraw_succession(state.ledger, {old_id, new_id}, known.role));
       if (state.revoked_by_replacement.erase(old_id) != 0)
         FIELDMESH_TRY(state.ledger.withdraw_revocation(old_id));
@@ -101,8 +118,11 @@ Result<> adopt_withdrawals(const std::vector<Site>& sites, AuthorityState& state
 }
 
 Result<> check_site_records(const SiteRecords& records, const AuthorityState& state) {
-  if (records.revision != 0 &&
-      !is_equal_constant_time(records.mac, compute_records_mac(records, state))) {
+  if ((records.revision != 0 &&
+       !is_equal_constant_time(records.mac, compute_records_mac(records, state))) ||
+      (records.revoked_ids_mac &&
+       !is_equal_constant_time(*records.revoked_ids_mac,
+                               compute_revoked_ids_mac(records.revoked_ids, records.mac, state)))) {
     return make_input_error("it was edited, or belongs to another network");
   }
   if (records.revision < state.site_revision) {
@@ -133,13 +153,17 @@ void replace_sites(AuthorityState& state, const std::vector<Site>& sites) {
 Result<> save_site_records(const std::filesystem::path& path, const AuthorityState& state) {
   const SiteRecords records{state.site_revision, state.retired_keys, state.sites,
                             state.spare_records};
-  return save_site_list(path, records.sites,
-                        {{"root_key", encode_hex(state.root_key)},
-                         {"revision", records.revision},
-                         {"retired_keys", encode_retired_keys(records.retired_keys)},
-                         {"spare_records", encode_spare_records(records.spare_records)},
-                         {"revoked_ids", state.ledger.get_revoked_ids()},
-                         {"mac", encode_hex(compute_records_mac(records, state))}});
+  const Digest mac = compute_records_mac(records, state);
+  const NodeIdSet& revoked_ids = state.ledger.get_revoked_ids();
+  return save_site_list(
+      path, records.sites,
+      {{"root_key", encode_hex(state.root_key)},
+       {"revision", records.revision},
+       {"retired_keys", encode_retired_keys(records.retired_keys)},
+       {"spare_records", encode_spare_records(records.spare_records)},
+       {"revoked_ids", revoked_ids},
+       {"revoked_ids_mac", encode_hex(compute_revoked_ids_mac(revoked_ids, mac, state))},
+       {"mac", encode_hex(mac)}});
 }
 
 bool is_newer_site_list(const std::filesystem::path& path, const AuthorityState& state) {
@@ -151,13 +175,17 @@ Result<> adopt_site_records(const std::filesystem::path& path, AuthorityState& s
   FIELDMESH_TRY_ASSIGN(SiteRecords records,
                        load_document(path, kSiteListFormat, convert_site_records));
   FIELDMESH_TRY(add_context(path.native(), check_site_records(records, state)));
-  FIELDMESH_TRY(adopt_withdrawals(records.sites, state));
+  FIELDMESH_TRY(adopt_withdrawals(records, state));
   replace_sites(state, records.sites);
   state.spare_records = std::move(records.spare_records);
   state.site_revision = records.revision;
   state.retired_keys.merge(records.retired_keys);
   for (const Site& site : state.sites) {
     for (const NodeId id : site.replaced_ids) state.ledger.merge_revocation({id});
+  }
+  for (const NodeId id : records.revoked_ids) {
+    if (state.ledger.get_revoked_ids().contains(id)) continue;
+    state.ledger.merge_revocation({id});
   }
   return {};
 }

@@ -35,6 +35,8 @@ std::string describe_result(NodeId node, const client::SubmitResult& result) {
   return fmt::format(
       "The order changed nothing: node {} already covers it at {}.\n{}\n"
       "Any ids in it are already revoked, and a later order may have replaced its moves.\n"
+      "A copy of the authority may have taken a site's name for a replaced device, so check the "
+      "ids.\n"
       "To force a new key, as after restoring the authority from a backup,\n"
       "run `fieldmesh rotate --count {}` and submit that order.",
       node, state, replicas, result.rotation_count + 1);

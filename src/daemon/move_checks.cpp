@@ -1,7 +1,7 @@
 #include "daemon/move_checks.h"
 
 #include "crypto/host_crypto.h"
-#include "host/assignment_map.h"
+#include "host/assignment_ancestry.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -43,13 +43,15 @@ RevocationLog::Result submit_checked_order(NodeHost& host, ByteView order) {
   const std::uint16_t current_version = current->get_table_id().version;
   const AssignmentMap current_table = read_assignments(*current);
   const AssignmentMap table = read_assignments(submitted);
-  const bool is_conflict = head->table_id.version == current_version && table != current_table;
+  const bool is_conflict =
+      table != current_table &&
+      (head->table_id.version == current_version ||
+       read_ancestry(submitted).has_diverged_from(current->get_table_id(), head->table_id.version));
   if (is_conflict && !has_new_revocation(*node.find_revocation_log(), submitted)) {
-    throw RequestFailure(
-        "order_conflict",
-        fmt::format("other moves with the same version {} are in force, which the order would "
-                    "end. {}",
-                    current_version, kOutdatedAuthorityAdvice));
+    throw RequestFailure("order_conflict",
+                         fmt::format("moves of version {} that its signer did not know are in "
+                                     "force, which the order would end. {}",
+                                     current_version, kOutdatedAuthorityAdvice));
   }
   const RevocationLog::Result outcome = node.submit_order(order);
   // A later order of the same authority repeats the moves that are still in force.

@@ -170,6 +170,61 @@ def test_moves_of_a_copied_authority_are_never_reported_as_applied(local_mesh, s
     assert local_mesh.get_status(1)["revoked_count"] == 1
 
 
+@pytest.mark.parametrize("table_count", [2, 17])
+def test_copied_authority_ends_no_move_that_it_does_not_know(
+    local_mesh, run_json, run_on_node, submit_order, table_count
+):
+    shutil.copytree("authority", "copy")
+    submit_order("move 3 --to 5 --yes")
+    for index in range(table_count - 1):
+        run_json("move 2 --yes --authority copy --to", 1 if index % 2 else 5)
+    result = submit_order("move 2 --back --yes --authority copy", expected_status=2)
+    assert "which the order would end" in result.stderr
+    assert read_moves(local_mesh) == {3: 5}
+
+    wait_until(lambda: local_mesh.get_status(1)["reconciled"])
+    Path("orders.json").write_text(run_on_node(1, "orders").stdout)
+    shutil.copy(SITE_LIST, "farm.json")
+    run_json(f"{RECOVER} --authority copy")
+    submit_order("move 4 --to 5 --yes --authority copy")
+    assert read_moves(local_mesh) == {3: 5, 4: 5}
+
+
+def test_last_of_several_unsubmitted_tables_is_accepted(local_mesh, run_json, submit_order):
+    submit_order("move 3 --to 5 --yes")
+    for command in ("move 4 --to 5 --yes", "replace 5 --with 9 --yes", "authority withdraw 5"):
+        run_json(command)
+    submit_order("move 3 --back --yes")
+    assert read_moves(local_mesh) == {4: 5}
+
+
+def test_recovery_keeps_a_revocation_that_only_the_site_list_shows(run_json, run_fieldmesh):
+    run_json("revoke 3 --yes")
+    run_json("provision roster.csv")
+    order_list = {"format": "fieldmesh-orders", "version": 1, "orders": []}
+    Path("orders.json").write_text(json.dumps(order_list))
+    restore_backup(run_json)
+    document = json.loads(Path("farm.json").read_text())
+    Path("edited.json").write_text(json.dumps(document | {"revoked_ids": [2]}))
+    error = run_json(RECOVER.replace("farm.json", "edited.json"), expected_status=2)["error"]
+    assert "edited" in error
+    assert "fieldmesh revoke 3" in run_fieldmesh(*RECOVER.split()).stderr
+    assert run_json("provision roster.csv")["skipped_ids"] == [3]
+
+
+def test_recovery_repeats_the_withdrawal_of_a_spare_whose_successor_was_installed(run_json):
+    Path("roster.csv").write_text(ROSTER.replace("y_m", "y_m,spare") + "20,controller,,,,yes\n")
+    run_json("provision roster.csv")
+    run_json("replace 20 --with 21 --yes")
+    Path("backup.json").unlink()
+    run_json("authority backup backup.json")
+    run_json("authority withdraw 20")
+    run_json("replace 3 --with 21 --spare --yes")
+    restore_backup(run_json)
+    status = run_json("authority recover --assume-current --sites farm.json --yes")
+    assert status["revoked_ids"] == [3]
+
+
 def test_orders_with_moves_may_be_submitted_in_reverse(run_json, run_on_node, submit_order):
     earlier_order = run_json("move 3 --to 5 --yes")["order"]
     submit_order("move 4 --to 5 --yes")

@@ -51,14 +51,6 @@ ByteView limit_size(ByteView bytes, std::size_t max_size) {
   return bytes.first(std::min(bytes.size(), max_size));
 }
 
-Bytes<4> compute_table_hash(Crypto& crypto, std::span<const std::uint32_t> words) {
-  Digest chain{};
-  for (const std::uint32_t word : words) {
-    chain = crypto.compute_hash({to_bytes(kTableLabel), chain, encode_integer<3>(word)});
-  }
-  return take_prefix<Bytes<4>>(chain);
-}
-
 std::uint32_t get_word(const OrderContents& contents, std::size_t index) {
   if (index < contents.ids.size()) return to_underlying(contents.ids[index]);
   index -= contents.ids.size();
@@ -84,7 +76,7 @@ void write_header(Crypto& crypto, OrderChunk& chunk, const OrderContents& conten
   if (!has_table) return;
   Writer(chunk)
       .write_u16(contents.table_version)
-      .write_bytes(compute_table_hash(crypto, contents.table_words))
+      .write_u32(compute_table_hash(crypto, contents.table_words))
       .write_u16(static_cast<std::uint16_t>(contents.get_word_count() - contents.ids.size()));
 }
 
@@ -221,6 +213,14 @@ tl::expected<ByteView, OrderError> ChunkVerifier::verify_chunk(Crypto& crypto, B
   remaining_id_bytes_ -= ids.size();
   ++next_index_;
   return ids;
+}
+
+std::uint32_t compute_table_hash(Crypto& crypto, std::span<const std::uint32_t> table_words) {
+  Digest chain{};
+  for (const std::uint32_t word : table_words) {
+    chain = crypto.compute_hash({to_bytes(kTableLabel), chain, encode_integer<3>(word)});
+  }
+  return Reader(chain).read_u32();
 }
 
 void encode_order(Crypto& crypto, const RootSigner& signer, const OrderContents& contents,

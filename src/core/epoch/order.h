@@ -216,6 +216,9 @@ struct OrderContents {
   }
 };
 
+/// Returns AssignmentTableId::hash.
+std::uint32_t compute_table_hash(Crypto& crypto, std::span<const std::uint32_t> table_words);
+
 /// `output` has contents.get_layout().get_total_size() bytes.
 void encode_order(Crypto& crypto, const RootSigner& signer, const OrderContents& contents,
                   MutableByteView output);

@@ -48,6 +48,8 @@ class StoredOrder {
   AssignmentTableId get_table_id() const { return header_.table_id; }
   /// The first group starts at get_id_count(), and each further one at the end of the previous.
   std::optional<AssignmentGroup> read_group(std::size_t word_index) const;
+  /// As read_group(), but also returns the history.
+  std::optional<AssignmentGroup> read_any_group(std::size_t word_index) const;
   /// Returns the table's entry for `id`.
   std::optional<NodeId> find_assignment(NodeId id) const;
   /// False if the table's history shows that no table after `version` has given `controller`
@@ -68,8 +70,6 @@ class StoredOrder {
  private:
   OrderLayout get_layout() const { return header_.get_layout(); }
   std::size_t find_upper_bound(const EncodedId& id, std::size_t low, std::size_t high) const;
-  /// As read_group(), but also returns the history.
-  std::optional<AssignmentGroup> read_any_group(std::size_t word_index) const;
   bool is_in_group(const AssignmentGroup& group, NodeId id) const;
   std::size_t get_payload_bytes(std::size_t chunk_index) const;
   LogPosition get_chunk_position(std::size_t chunk_index) const;

@@ -475,7 +475,8 @@ TEST_F(FirstReleaseFloorTest, OnlyACurrentCumulativeOrderWithFurtherIdsEndsTheWa
 TEST_F(FirstReleaseFloorTest, OrderFromAfterTheKeyIsNoLoss) {
   for (const std::uint32_t id : {100, 101}) {
     PageMap pages(pump.flash);
-    Observer observer;
+    struct : Observer {
+    } observer;
     RevocationLog log(pages, mesh.crypto, mesh.authority.get_root_key(), observer);
     ASSERT_TRUE(log.add_order(mesh.sign_revocation(NodeId{id})));
   }

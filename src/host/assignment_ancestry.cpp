@@ -1,0 +1,47 @@
+#include "host/assignment_ancestry.h"
+
+#include "crypto/host_crypto.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr std::size_t kMaxAncestorCount = 16;
+constexpr std::uint32_t kAncestorHashMask = 0xFFFFFF;
+/// In place of a pump id. The groups of the history, which come first, have 0 there.
+constexpr std::uint32_t kAncestryGroupId = 1;
+
+}  // namespace
+
+void TableAncestry::record_table(const AssignmentMap& table, std::uint32_t version_count) {
+  HostCrypto crypto;
+  hashes.insert(hashes.end(), version_count,
+                compute_table_hash(crypto, encode_table_words(table)) & kAncestorHashMask);
+  while (hashes.size() > kMaxAncestorCount) hashes.erase(hashes.begin());
+}
+
+bool TableAncestry::has_diverged_from(AssignmentTableId other, std::uint16_t version) const {
+  return other.version != 0 && other.version < version &&
+         other.version + hashes.size() >= version &&
+         std::ranges::count(hashes, other.hash & kAncestorHashMask) == 0;
+}
+
+void TableAncestry::append_words(std::vector<std::uint32_t>& words) const {
+  if (hashes.empty()) return;
+  words.insert(words.end(), {kAncestryGroupId, static_cast<std::uint32_t>(hashes.size())});
+  words.insert(words.end(), hashes.begin(), hashes.end());
+}
+
+TableAncestry read_ancestry(const StoredOrder& order) {
+  TableAncestry ancestry;
+  bool is_after_table = false;
+  for (auto group = order.read_any_group(order.get_id_count()); group;
+       group = order.read_any_group(group->end_index)) {
+    is_after_table |= group->pump_id == kNoNode;
+    if (!is_after_table || to_underlying(group->pump_id) != kAncestryGroupId) continue;
+    for (std::size_t index = group->begin_index; index < group->end_index; ++index)
+      ancestry.hashes.push_back(to_underlying(decode_id(order.read_id(index))));
+  }
+  return ancestry;
+}
+
+}  // namespace fieldmesh
