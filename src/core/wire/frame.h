@@ -10,33 +10,33 @@
 
 namespace fieldmesh {
 
-/// The first byte of a frame: the wire version (3) in the top 3 bits, then the type.
+/// The first byte of a frame: the wire version (4) in the top 3 bits, then the type.
 enum class FrameType : std::uint8_t {
   // Built and consumed by the radio; see platform/radio.h.
-  kLinkAck = 0x60,
-  kPhaseAck = 0x61,
-  kLinkBusy = 0x62,
-  kStrobe = 0x63,
-  kBroadcastStrobe = 0x64,
+  kLinkAck = 0x80,
+  kPhaseAck = 0x81,
+  kLinkBusy = 0x82,
+  kStrobe = 0x83,
+  kBroadcastStrobe = 0x84,
   // Broadcast.
-  kBeacon = 0x68,          // State summary and route advert, MACed under the epoch key.
-  kKeyOffer = 0x69,        // Key wraps for several neighbours.
-  kOrderBroadcast = 0x6A,  // One chunk of an order.
-  kWake = 0x6B,            // The token that wakes the mesh for an order.
+  kBeacon = 0x88,          // State summary and route advert, MACed under the epoch key.
+  kKeyOffer = 0x89,        // Key wraps for several neighbours.
+  kOrderBroadcast = 0x8A,  // One chunk of an order.
+  kWake = 0x8B,            // The token that wakes the mesh for an order.
   // Neighbour handshake.
-  kHello = 0x6C,
-  kHelloReply = 0x6D,
-  kHelloConfirm = 0x6E,
+  kHello = 0x8C,
+  kHelloReply = 0x8D,
+  kHelloConfirm = 0x8E,
   // Encrypted under the pairwise key alone, so they work across any number of epochs.
-  kStatus = 0x70,
-  kOrderRequest = 0x71,
-  kOrderChunk = 0x73,
-  kConfirmation = 0x75,
+  kStatus = 0x90,
+  kOrderRequest = 0x91,
+  kOrderChunk = 0x93,
+  kConfirmation = 0x95,
   // Encrypted under the pairwise key mixed with the epoch key.
-  kPacket = 0x78,
-  kReceipts = 0x79,
-  kRouteUpdate = 0x7A,
-  kRouteRequest = 0x7B,
+  kPacket = 0x98,
+  kReceipts = 0x99,
+  kRouteUpdate = 0x9A,
+  kRouteRequest = 0x9B,
 };
 
 /// Returns the name used in reports, or "unknown".
