@@ -11,11 +11,12 @@ install(DIRECTORY config ../scenarios ../examples ../tools/wireshark
         PATTERN __pycache__ EXCLUDE
         PATTERN *.py PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE
                                  WORLD_READ WORLD_EXECUTE)
-install(DIRECTORY ../docs/ TYPE DOC)
+# The manual keeps its layout, because its pages link to each other.
+install(DIRECTORY ../docs ../journal ../spec ../examples TYPE DOC PATTERN __pycache__ EXCLUDE)
 file(ARCHIVE_CREATE OUTPUT ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz
      PATHS ${CMAKE_CURRENT_SOURCE_DIR}/debian/changelog FORMAT raw COMPRESSION GZip)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS debian/changelog)
-install(FILES ../CHANGELOG.md ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz TYPE DOC)
+install(FILES ../README.md ../CHANGELOG.md ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz TYPE DOC)
 
 set(man_directory ${CMAKE_CURRENT_BINARY_DIR}/man1)
 add_custom_command(

@@ -102,6 +102,14 @@ def test_changelogs_describe_the_package_version(package_path, package_prefix):
     assert f"## {version}" in (directory / "CHANGELOG.md").read_text()
 
 
+def test_links_of_the_packaged_manual_resolve(package_prefix):
+    directory = package_prefix / "share/doc/fieldmesh"
+    assert "## Known issues" in (directory / "README.md").read_text()
+    for page in directory.rglob("*.md"):
+        for target in re.findall(r"\]\(([\w./-]+)[#)]", page.read_text()):
+            assert (page.parent / target).exists(), f"{page} links to {target}"
+
+
 def test_package_depends_on_the_owner_of_each_shared_library(package_path, package_prefix):
     field = run_program("dpkg-deb", "--field", package_path, "Depends")
     dependencies = {entry.split()[0] for entry in field.split(",")}
