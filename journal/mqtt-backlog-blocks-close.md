@@ -8,6 +8,10 @@
 
 **Rejected.** Counting any recent packet as an answer. After a stalled link, that would run commands of a connection that the broker has declared `offline`.
 
+**Regression.** A test of the fix found that the rate fell to 2.5 readings a second once the link's own round trip rose by over a second,
+because the lowest one counted for ever. Each request that is sent behind little data now measures it again.
+
 **Cost.** A new connection takes four round trips to reach its full rate.
 
-**Test.** `test_close_runs_while_a_backlog_fills_a_narrow_link` in `tests/blackbox/test_station_bridge_faults.py`.
+**Tests.** `test_close_runs_while_a_backlog_fills_a_narrow_link` and `test_bridge_recovers_its_rate_after_the_round_trip_rises` in
+`tests/blackbox/test_station_bridge_faults.py`.

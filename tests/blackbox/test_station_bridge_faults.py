@@ -116,6 +116,17 @@ def test_close_runs_while_a_backlog_fills_a_narrow_link(station, broker):
     assert broker.queues["up"].qsize() < 3000
 
 
+def test_bridge_recovers_its_rate_after_the_round_trip_rises(station, broker):
+    broker.stop_server()
+    broker.start_server("max_inflight_messages 250")
+    link = start_delayed_bridge(station, broker, 0)
+    broker.wait_for_bridge()
+    link.delay_s = 0.6
+    time.sleep(2)
+    station.deliver_readings(*[b"x" * 200] * 600)
+    wait_until(lambda: get_published_cursor(station) == 600, timeout_s=30)
+
+
 def close_all_valves(station, broker, timeout_s=TIMEOUT_S):
     token = (station.directory / "mqtt.token").read_text().strip()
     command = {"token": token, "action": "close", "all": True}

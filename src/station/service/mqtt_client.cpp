@@ -96,17 +96,19 @@ MqttClient::MqttClient(const BrokerOptions& broker, const std::string& client_id
         mosquitto_tls_set(handle, nullptr, kSystemCertificateDirectory, nullptr, nullptr, nullptr));
   }
   check_status(mosquitto_connect(handle, broker.host.c_str(), port, kKeepaliveInterval.count()));
-  requests_[kConnectPacket] = {last_request_time_};
+  requests_[kConnectPacket] = {.sent_at = last_request_time_, .load = window_.record_request(0)};
   while (!is_acknowledged(kConnectPacket))
     check_status(mosquitto_loop(handle, /*timeout=*/-1, /*max_packets=*/1));
 }
 
 template <typename Function>
-PacketId MqttClient::send_request(Function send_packet, bool is_optional) {
+PacketId MqttClient::send_request(Function send_packet, bool is_optional,
+                                  std::size_t publication_size) {
   last_request_time_ = std::chrono::steady_clock::now();
   int id = 0;
   check_status(send_packet(&id));
-  requests_[PacketId{id}] = {last_request_time_, is_optional};
+  requests_[PacketId{id}] = {last_request_time_, is_optional,
+                             window_.record_request(publication_size)};
   return PacketId{id};
 }
 
@@ -127,13 +129,13 @@ PacketId MqttClient::unsubscribe_topics(const std::string& filter) {
 PacketId MqttClient::publish_message(const MqttMessage& message) {
   ++publication_count_;
   const std::size_t size = message.topic.size() + message.payload.size();
-  window_.record_publication(size);
-  const PacketId packet = send_request([&](int* id) {
-    return mosquitto_publish(handle_.get(), id, message.topic.c_str(),
-                             static_cast<int>(message.payload.size()), message.payload.data(), kQos,
-                             message.is_retained);
-  });
-  requests_.at(packet).publication_size = size;
+  const PacketId packet = send_request(
+      [&](int* id) {
+        return mosquitto_publish(handle_.get(), id, message.topic.c_str(),
+                                 static_cast<int>(message.payload.size()), message.payload.data(),
+                                 kQos, message.is_retained);
+      },
+      /*is_optional=*/false, size);
   transfer_deadline_ = std::max(
       transfer_deadline_, last_request_time_ + std::chrono::seconds(size / kMinBytesPerSecond));
   return packet;
@@ -240,7 +242,7 @@ void MqttClient::handle_acknowledgement(const char* packet_name, PacketId packet
   if (request == requests_.end()) return;
   if (reason_code < MQTT_RC_UNSPECIFIED || request->second.is_optional) {
     confirmed_time_ = std::max(confirmed_time_, request->second.sent_at);
-    window_.record_acknowledgement(request->second.publication_size,
+    window_.record_acknowledgement(request->second.load,
                                    last_packet_time_ - request->second.sent_at);
     std::erase_if(stalls_,
                   [&](const Stall& stall) { return stall.backlog_end <= confirmed_time_; });

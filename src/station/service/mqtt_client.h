@@ -76,7 +76,7 @@ class MqttClient {
   struct PendingRequest {
     std::chrono::steady_clock::time_point sent_at;
     bool is_optional = false;
-    std::size_t publication_size = 0;
+    PublishWindow::Request load;
   };
 
   struct Stall {
@@ -91,7 +91,8 @@ class MqttClient {
 
   /// `send_packet` takes the address at which to store the packet's id, and returns a status.
   template <typename Function>
-  PacketId send_request(Function send_packet, bool is_optional = false);
+  PacketId send_request(Function send_packet, bool is_optional = false,
+                        std::size_t publication_size = 0);
   /// Waits for at most `timeout`, and then reads and writes what it can.
   void poll_connection(std::chrono::milliseconds timeout);
   void set_callbacks();
