@@ -35,11 +35,16 @@ struct LogIndex {
   std::uint32_t checkpointed_count;  // nBackfill
 };
 
+sqlite3_file* get_main_file(sqlite3* connection) {
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(connection, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
+  return file;
+}
+
 /// Requires a connection in WAL mode that has read the database.
 volatile LogIndex& map_log_index(sqlite3* connection) {
   constexpr int kRegionBytes = 32768;
-  sqlite3_file* file = nullptr;
-  sqlite3_file_control(connection, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
+  sqlite3_file* file = get_main_file(connection);
   volatile void* region = nullptr;
   file->pMethods->xShmMap(file, 0, kRegionBytes, 0, &region);
   if (region == nullptr) {
@@ -138,6 +143,17 @@ bool is_empty_log(const fs::path& path) {
   if (!log.is_open()) return errno == ENOENT;
   Bytes<kLogHeaderBytes> header{};
   return ::read(log.get(), header.data(), header.size()) >= 0 && header == Bytes<kLogHeaderBytes>{};
+}
+
+bool has_foreign_log(const Database& database) {
+  constexpr int kWriteVersionOffset = 18;
+  constexpr std::uint8_t kRollbackWriteVersion = 1;
+  if (is_empty_log(get_log_path(database.get_handle()))) return false;
+  // Closing a descriptor of its own would release the locks of this process's other connections.
+  sqlite3_file* file = get_main_file(database.get_handle());
+  std::uint8_t write_version = 0;
+  file->pMethods->xRead(file, &write_version, 1, kWriteVersionOffset);
+  return write_version == kRollbackWriteVersion;
 }
 
 void check_file_size(const Database& database) {

@@ -17,6 +17,10 @@ void install_truncation_hook();
 /// True if the write-ahead log `path` is missing or has been emptied.
 bool is_empty_log(const std::filesystem::path& path);
 
+/// True if the file has never been in WAL mode, like a backup, but has a write-ahead log. SQLite
+/// would apply that log of another database to it. Call it before the first query.
+bool has_foreign_log(const Database& database);
+
 /// Throws CorruptDatabaseError if a page is in neither the file nor its write-ahead log. SQLite
 /// would read the missing bytes as zeros.
 void check_file_size(const Database& database);

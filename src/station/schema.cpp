@@ -52,6 +52,11 @@ Result<Database> open_existing_database(const fs::path& path) {
 
   Database database(path, Database::Access::kReadWrite);
   set_checkpoint_on_close(database, false);
+  if (has_foreign_log(database)) {
+    // The operator may have kept the database that it belongs to.
+    fs::rename(path.native() + "-wal", path.native() + "-wal.replaced");
+    FIELDMESH_TRY(sync_directory(fs::absolute(path).parent_path()));
+  }
   if (database.query_integer<int>("PRAGMA application_id") != kApplicationId) {
     throw CorruptDatabaseError(path.native() + ": the file is not a fieldmesh station database");
   }

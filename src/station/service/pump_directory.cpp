@@ -2,6 +2,7 @@
 
 #include "client/protocol_json.h"
 #include "host/json_document.h"
+#include "station/database_files.h"
 #include "station/schema.h"
 #include "station/system_wall_clock.h"
 
@@ -19,6 +20,17 @@ Result<T> read_manifest_field(const std::filesystem::path& path,
   }
 }
 
+Database open_read_only(const std::filesystem::path& path) {
+  Database database(path, Database::Access::kReadOnly);
+  if (has_foreign_log(database)) {
+    throw DatabaseError(fmt::format(
+        "{0} is a backup, and {0}-wal belongs to another database; fieldmeshd moves that log aside "
+        "when it starts",
+        path.native()));
+  }
+  return database;
+}
+
 }  // namespace
 
 Result<NodeId> PumpDirectory::read_pump_id() const {
@@ -34,7 +46,7 @@ Result<RootPublicKey> PumpDirectory::read_root_key() const {
 }
 
 Database PumpDirectory::open_database() const {
-  Database database(get_database_path(), Database::Access::kReadOnly);
+  Database database = open_read_only(get_database_path());
   if (const int version = database.query_integer<int>("PRAGMA user_version");
       version != kSchemaVersion) {
     throw DatabaseError(
@@ -46,7 +58,7 @@ Database PumpDirectory::open_database() const {
 }
 
 Database PumpDirectory::open_readings() const {
-  Database database(get_database_path(), Database::Access::kReadOnly);
+  Database database = open_read_only(get_database_path());
   const int version = database.query_integer<int>("PRAGMA user_version");
   if (version < 1 || version >= kSchemaVersion) return open_database();
   // Temporary objects take precedence over those in the file, which stays unchanged.
