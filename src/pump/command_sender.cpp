@@ -17,6 +17,11 @@ RequestTag get_request_tag(const Command& command) {
   return make_valve_status(command).command.request_tag;
 }
 
+bool is_restored_message(const Command& command) {
+  return command.kind == MessageKind::kApplication &&
+         command.valve_outcome == ValveOutcome::kUncertain;
+}
+
 bool has_message_tag(const Command& command) {
   return command.kind == MessageKind::kApplication && !command.request_id.empty();
 }
@@ -51,8 +56,33 @@ void CommandSender::handle_restore(bool has_record) {
   for (QueuedCommand& command : queue_) {
     command.may_have_arrived = true;
     // Without a record, neither the next boot nor handle_disk_change() would know of this doubt.
-    if (!has_record) writes_.stage_valve_outcome(controller_, command.id, ValveOutcome::kUncertain);
+    // For a message, it also lets the next boot know of the restore.
+    if (has_record && command.kind == MessageKind::kValve) continue;
+    command.valve_outcome = advance_outcome(command.valve_outcome, ValveOutcome::kUncertain);
+    writes_.stage_valve_outcome(controller_, command.id, ValveOutcome::kUncertain);
   }
+  fail_commands_if(
+      [](const QueuedCommand& command) { return command.action == ValveAction::kClose; });
+  unconfirmed_close_.reset();
+}
+
+void CommandSender::fail_restored_messages() { fail_commands_if(is_restored_message); }
+
+bool CommandSender::has_restored_message() const {
+  return std::ranges::any_of(queue_, is_restored_message);
+}
+
+bool CommandSender::has_close() const {
+  return std::ranges::count(queue_, ValveAction::kClose, &QueuedCommand::action) > 0;
+}
+
+void CommandSender::fail_commands_if(const std::function<bool(const QueuedCommand&)>& predicate) {
+  const std::size_t failed_count = queue_.remove_if([&](const QueuedCommand& command) {
+    if (!predicate(command)) return false;
+    writes_.stage_command_state(controller_, command.id, MessageState::kFailed);
+    return true;
+  });
+  if (failed_count > 0) window_.clear_in_flight();
 }
 
 void CommandSender::handle_disk_change() {
@@ -261,14 +291,14 @@ const CommandSender::QueuedCommand& CommandSender::get_command(std::size_t index
 }
 
 void CommandSender::cancel_unsent_commands(ValveAction action, StreamId end) {
-  const std::size_t cancelled_count = queue_.remove_if([&](const QueuedCommand& command) {
-    if (command.action != action || command.may_have_arrived || command.id.stream >= end)
-      return false;
-    writes_.stage_command_state(controller_, command.id, MessageState::kFailed);
-    writes_.stage_valve_outcome(controller_, command.id, ValveOutcome::kCancelled);
-    return true;
-  });
-  if (cancelled_count > 0) window_.clear_in_flight();
+  const auto is_cancelled = [&](const QueuedCommand& command) {
+    return command.action == action && !command.may_have_arrived && command.id.stream < end;
+  };
+  for (const QueuedCommand& command : queue_) {
+    if (is_cancelled(command))
+      writes_.stage_valve_outcome(controller_, command.id, ValveOutcome::kCancelled);
+  }
+  fail_commands_if(is_cancelled);
 }
 
 bool CommandSender::withdraw_opens(StreamId end) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <utility>
 
@@ -28,7 +29,10 @@ class CommandSender {
   /// Takes a new command that is durable, or is a close.
   void enqueue_command(const Command& command);
   /// The disk is a backup, so each queued command may have been transmitted since it was made.
+  /// Fails the closes, which may also have been cancelled.
   void handle_restore(bool has_record);
+  /// Fails the messages that were queued at a restore.
+  void fail_restored_messages();
   /// The controller's disk was replaced or restored, so it cannot tell what it did with the opens
   /// that may have arrived. They are withdrawn, so that none runs twice.
   void handle_disk_change();
@@ -46,6 +50,9 @@ class CommandSender {
   /// Removes CancelPlan::cancelled_commands, and revokes the deadline of the other opens.
   void cancel_valve_commands();
   bool has_valve_command() const;
+  bool has_restored_message() const;
+  /// True if the queue has a close, even one that the controller has applied.
+  bool has_close() const;
   /// True if the last queued valve command is a close.
   bool ends_with_close() const;
   std::size_t get_queued_count() const { return queue_.size(); }
@@ -89,6 +96,8 @@ class CommandSender {
   bool has_transmitted_open() const;
   /// Removes the commands with `action` that cannot have arrived. A request skips their ids.
   void cancel_unsent_commands(ValveAction action, StreamId end = kEndOfStreams);
+  /// Removes the commands that satisfy `predicate`, with an unknown delivery.
+  void fail_commands_if(const std::function<bool(const QueuedCommand&)>& predicate);
   /// True if a close waits behind other commands.
   bool has_blocked_close() const { return unconfirmed_close_ && unconfirmed_close_ != get_head(); }
   /// True if `command` can be sent without a request and its answer first.

@@ -29,6 +29,7 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
     const ControllerRecord record = parse_controller_row(row);
     get_or_create_session(row.id).restore_record(record);
     context_.stream = std::max(context_.stream, record.command_position.stream);
+    stored_epoch_ = std::max(stored_epoch_, record.epoch);
   }
   for (const Command& command : store.load_queued_commands()) {
     PumpSession& session = get_or_create_session(command.destination);
@@ -81,6 +82,7 @@ void PumpTransport::handle_state_change() {
   loans_.update_loans();
   if (context_.revocations.may_have_missed_move(previous_table, kNoNode, kNoNode))
     loans_.record_possible_loan();
+  fail_outdated_messages(previous_table);
   for (auto& [controller, session] : sessions_) {
     session.get_sender().handle_state_change();
     const bool is_moved = is_moved_away(controller);
@@ -101,11 +103,36 @@ void PumpTransport::handle_state_change() {
 }
 
 void PumpTransport::handle_restore() {
+  std::vector<NodeId> closing_ids;
   for (auto& [controller, session] : sessions_) {
+    if (session.get_sender().has_close()) closing_ids.push_back(controller);
     session.handle_restore();
     audits_.restart_timeout(controller);
   }
   disk_losses_.handle_restore();
+  fail_outdated_messages({});
+  // A close is sent even if it cannot be stored, and a controller that has left needs none.
+  for (const NodeId id : closing_ids) std::ignore = stage_valve_command(id, kCloseCommand);
+  for (const auto& [controller, session] : sessions_) schedule_sender(controller, Instant{});
+}
+
+void PumpTransport::fail_outdated_messages(AssignmentTableId previous_table) {
+  const RevocationState& state = context_.revocations.get_state();
+  const AssignmentTableId table = state.assignments.get_table_in_force();
+  if (state.epoch <= stored_epoch_) return;
+  // The flash may be older or newer than the database. The epoch bounds the versions between them.
+  constexpr std::size_t kEpochsPerVersion = AssignmentState::kMaxTableCount;
+  const std::size_t epoch_count = to_underlying(state.epoch) - to_underlying(stored_epoch_);
+  const std::size_t version_count = (epoch_count + kEpochsPerVersion - 1) / kEpochsPerVersion;
+  if (table.version > previous_table.version + version_count)
+    previous_table = {static_cast<std::uint16_t>(table.version - version_count)};
+  for (auto& [controller, session] : sessions_) {
+    if (session.get_sender().has_restored_message() &&
+        context_.revocations.may_have_missed_move(previous_table, controller,
+                                                  get_assumed_pump(controller))) {
+      session.get_sender().fail_restored_messages();
+    }
+  }
 }
 
 void PumpTransport::run_timers() {

@@ -333,21 +333,6 @@ TEST_F(MoveTest, CommandsOfAnUnstoredFirstSessionDoNotCountAsUnsent) {
   }
 }
 
-// A known issue: the backup precedes the failure, and no other node knows of it.
-TEST_F(MoveTest, KnownIssueRestoreDeliversAMessageThatHadFailedUnsent) {
-  const MessageId id = pump.send_message().value();
-  const Disk backup = pump.disk;
-  assign_pumps({{kPumpId, kNewPumpId}});
-  run_for(1s);
-  ASSERT_EQ(pump.disk.pump_store.find_command(kControllerId, id).value().valve_outcome,
-            ValveOutcome::kRefused);
-  pump.restart_node(backup);
-  pump.transport->handle_restore();
-  assign_pumps({});
-  run_for(3min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(controller.read_messages().empty()), "read_messages");
-}
-
 TEST_F(MoveTest, AuditOfAFormerPumpFailsNoCommandOfTheCurrentOne) {
   pump.get_network().other_pump_ids.push_back(kNewPumpId);
   new_pump.get_network().other_pump_ids.push_back(kPumpId);

@@ -1,0 +1,140 @@
+// The commands that are queued in a pump's backup.
+#include "transport/valve_fixture.h"
+
+namespace fieldmesh::test {
+namespace {
+
+using testing::ElementsAre;
+
+struct RestoredCommandTest : ValveTest {
+  static constexpr NodeId kBorrowerId{9};
+
+  void assign_pumps(const AssignmentMap& table) {
+    last_order = environment.authority.sign_assignments(table, {}).value();
+    pump.apply_order(*last_order);
+    controller.apply_order(*last_order);
+    run_for(1s);
+  }
+  /// Returns a backup in which `queued_id` is a queued message. The path stays cut.
+  Disk back_up_queued_message() {
+    path.settings.is_reachable = false;
+    queued_id = pump.send_message().value();
+    return pump.disk;
+  }
+  void restore_pump(const Disk& backup) {
+    pump.restart_node(backup);
+    pump.transport->handle_restore();
+    run_for(1s);
+  }
+  void reconnect_nodes() {
+    if (last_order) pump.apply_order(*last_order);
+    path.settings.is_reachable = true;
+    run_for(3min);
+  }
+  Command get_command(MessageId id) const {
+    return pump.disk.pump_store.find_command(kControllerId, id).value();
+  }
+  void expect_unknown_delivery(MessageId id) const {
+    EXPECT_EQ(get_command(id).state, MessageState::kFailed);
+    EXPECT_NE(get_command(id).valve_outcome, ValveOutcome::kRefused);
+  }
+
+  std::optional<SignedOrder> last_order;
+  MessageId queued_id;
+};
+
+TEST_F(RestoredCommandTest, MessageThatHadFailedUnsentIsNotDelivered) {
+  const Disk backup = back_up_queued_message();
+  assign_pumps({{kPumpId, kBorrowerId}});
+  ASSERT_EQ(get_command(queued_id).valve_outcome, ValveOutcome::kRefused);
+  assign_pumps({});
+  restore_pump(backup);
+  pump.restart_node();
+  pump.send_messages(1);
+  reconnect_nodes();
+  EXPECT_THAT(controller.read_numbers(), ElementsAre(1));
+  expect_unknown_delivery(queued_id);
+}
+
+TEST_F(RestoredCommandTest, MessageThatHadFailedUnsentIsNotDeliveredFromARestoredDatabase) {
+  const Disk backup = back_up_queued_message();
+  assign_pumps({{kControllerId, kBorrowerId}});
+  assign_pumps({});
+  assign_pumps({{NodeId{50}, kBorrowerId}});
+  restore_pump({pump.disk.flash, backup.pump_store});
+  reconnect_nodes();
+  EXPECT_THAT(controller.read_numbers(), ElementsAre());
+  expect_unknown_delivery(queued_id);
+}
+
+TEST_F(RestoredCommandTest, MessageSurvivesAnEarlierLoanAndTheLoansOfOtherControllers) {
+  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({});
+  run_for(3min);
+  const Disk backup = back_up_queued_message();
+  assign_pumps({{NodeId{50}, kBorrowerId}});
+  assign_pumps({});
+  const std::vector<MemoryFlash> images{backup.flash, pump.disk.flash, MemoryFlash{}};
+  const Disk controller_disk = controller.disk;
+  for (const MemoryFlash& flash : images) {
+    path.settings.is_reachable = false;
+    controller.restart_node(controller_disk);
+    restore_pump({flash, backup.pump_store});
+    reconnect_nodes();
+    EXPECT_THAT(controller.read_numbers(), ElementsAre(0));
+    EXPECT_EQ(get_command(queued_id).state, MessageState::kAcknowledged);
+  }
+}
+
+TEST_F(RestoredCommandTest, CancelledCloseIsNotApplied) {
+  path.settings.is_reachable = false;
+  const MessageId id = close_valve();
+  const Disk backup = pump.disk;
+  ASSERT_TRUE(pump.transport->stage_valve_cancel(kControllerId));
+  run_for(1s);
+  ASSERT_EQ(get_status(id).state, ValveCommandState::kCancelled);
+  restore_pump(backup);
+  reconnect_nodes();
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
+  EXPECT_THAT(controller.read_messages(MessageKind::kValve),
+              ElementsAre(testing::Field(&InboxMessage::id, testing::Ne(id))));
+}
+
+TEST_F(RestoredCommandTest, CloseThatWasAppliedAfterTheBackupEndsAsApplied) {
+  const MessageId id = close_valve();
+  const Disk backup = pump.disk;
+  run_for(10s);
+  restore_pump(backup);
+  reconnect_nodes();
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
+}
+
+TEST_F(RestoredCommandTest, UndeliveredCloseStillClosesTheValve) {
+  open_valve(1h);
+  run_for(10s);
+  path.settings.is_reachable = false;
+  close_valve();
+  restore_pump(Disk(pump.disk));
+  EXPECT_EQ(get_position(), ValvePosition::kClosing);
+  reconnect_nodes();
+  EXPECT_FALSE(controller.is_valve_open);
+  EXPECT_EQ(get_position(), ValvePosition::kClosed);
+}
+
+// The controller remembers only the last skip of a stream.
+TEST_F(RestoredCommandTest, MessageBeforeASkippedCommandIsNotRepeatedOrCalledUndelivered) {
+  const Disk backup = back_up_queued_message();
+  open_valve(1h);
+  ASSERT_TRUE(pump.transport->stage_valve_cancel(kControllerId));
+  pump.send_messages(1);
+  reconnect_nodes();
+  ASSERT_THAT(controller.read_numbers(), ElementsAre(0, 1));
+  restore_pump(backup);
+  pump.send_messages(1);
+  reconnect_nodes();
+  EXPECT_THAT(controller.read_numbers(), ElementsAre(0, 1, 2));
+  expect_unknown_delivery(queued_id);
+}
+
+}  // namespace
+}  // namespace fieldmesh::test
