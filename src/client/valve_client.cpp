@@ -159,7 +159,7 @@ Reply<Json> ValveClient::send_to_group(const ValveGroup& group, const Json& requ
         "bad_request",
         fmt::format("the request id of a group must have 1 to {} bytes", kMaxGroupRequestIdBytes)});
   }
-  FIELDMESH_TRY_ASSIGN(Json result, select_valves(group));
+  FIELDMESH_TRY_ASSIGN(Json result, select_valves(group, request.at("method") == "valve_open"));
   Json valves = std::exchange(result.at("valves"), Json::array());
   std::vector<Json> requests;
   for (const Json& valve : valves) {
@@ -266,7 +266,7 @@ bool ValveClient::has_history(NodeId controller) {
   return !status || !status->at("commands").empty();
 }
 
-Reply<Json> ValveClient::select_valves(const ValveGroup& group) {
+Reply<Json> ValveClient::select_valves(const ValveGroup& group, bool is_open) {
   FIELDMESH_TRY_ASSIGN(const auto group_sites, select_group_sites(group, sites_));
   FIELDMESH_TRY_ASSIGN(const std::set<NodeId> own_ids, list_own_controllers());
   // These cover an installed spare and an outdated site list. A failure must not prevent a close.
@@ -277,6 +277,14 @@ Reply<Json> ValveClient::select_valves(const ValveGroup& group) {
   }
   RemainingPumps remaining;
   for (const Site* site : group_sites) {
+    for (const NodeId id : site->replaced_ids) {
+      if (is_open || revoked_ids_.contains(id)) continue;
+      if (own_ids.contains(id)) {
+        members[id] = {{"controller", id}, {"site", site->name}};
+      } else if (const auto foreign = foreign_ids.find(id); foreign != foreign_ids.end()) {
+        remaining[foreign->second].controllers.insert(id);
+      }
+    }
     const bool is_own = own_ids.contains(site->id);
     if (is_own) members[site->id] = {{"controller", site->id}, {"site", site->name}};
     const auto foreign = foreign_ids.extract(site->id);

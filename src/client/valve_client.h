@@ -44,8 +44,9 @@ class ValveClient {
   bool has_history(NodeId controller);
   /// Returns a result without outcomes: this pump's members in "valves", and the other unrevoked
   /// ones in "remaining_pumps". A valve that this pump has heard and the site list gives to another
-  /// may be at either, so it is in both, with "assigned_pump".
-  Reply<Json> select_valves(const ValveGroup& group);
+  /// may be at either, so it is in both, with "assigned_pump". Unless `is_open` is set, a site's
+  /// replaced devices are members until they are revoked, because they may still drive its valve.
+  Reply<Json> select_valves(const ValveGroup& group, bool is_open);
   RequestError describe_foreign_controller(NodeId controller, const Site* site) const;
 
   BlockingClient& client_;

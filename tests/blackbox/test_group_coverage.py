@@ -157,3 +157,21 @@ def test_waiting_rotation_requests_leave_a_connection_for_a_close(station, local
             run_valve("close", OWN)
             time.sleep(0.5)
     assert not any(response.result()["complete"] for response in responses)
+
+
+def test_close_of_a_block_reaches_a_replaced_device_until_it_is_revoked(
+    station, run_valve, run_fieldmesh, run_on_node, tmp_path
+):
+    new_id = 60
+    run_valve("open", OWN, "--duration=1h", "--wait")
+    order = run_fieldmesh("replace", OWN, "--with", new_id, "--yes").stdout
+    shutil.copy("identities/sites.json", station.site_list_path)
+    assert list_members(run_valve("status", "--block=North")) == [OWN, new_id]
+    assert list_members(run_valve("close", "--block=North", expected_status=1)) == [OWN, new_id]
+    wait_until(lambda: run_on_node(OWN, "valve", "status").stdout.startswith("closed"))
+    result = run_valve("open", "--block=North", "--duration=1h", expected_status=1)
+    assert list_members(result) == [new_id]
+
+    (tmp_path / "replace.order").write_text(order)
+    run_on_node(PUMP, "submit", tmp_path / "replace.order")
+    assert list_members(run_valve("close", "--block=North", expected_status=1)) == [new_id]
