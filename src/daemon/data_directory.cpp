@@ -114,9 +114,8 @@ Result<> DataDirectory::overwrite_manifest_version() {
 Result<> DataDirectory::detect_restore() {
   const bool has_database = fs::exists(get_database_path());
   if (has_database && !fs::exists(get_flash_path())) {
-    FIELDMESH_TRY(mark_restored());
     // Recorded before the flash image is created, which would hide the loss from the next start.
-    return save_manifest();
+    return record_outdated_flash();
   }
   if (manifest_.anchor_time_ns) {
     is_restored_ = manifest_.anchor_time_ns == 0;
@@ -165,6 +164,12 @@ Result<> DataDirectory::detect_unanchored_restore(WallTime last_contact_at) {
   FIELDMESH_TRY(mark_restored());
   log_failure(save_manifest());
   return {};
+}
+
+Result<> DataDirectory::record_outdated_flash() {
+  unanchored_run_.reset();
+  FIELDMESH_TRY(mark_restored());
+  return save_manifest();
 }
 
 Result<> DataDirectory::mark_restored() {

@@ -46,6 +46,8 @@ class DataDirectory {
 
   /// True if the directory is a backup or another copy, until mark_current() succeeds.
   bool is_restored() const { return is_restored_; }
+  /// Makes is_restored() true, also after a restart, because the flash is older than the database.
+  [[nodiscard]] Result<> record_outdated_flash();
   /// Decides is_restored() for a directory of version 0.1.0, which has no anchor. It is the
   /// original only if its last run has recorded a contact with a controller, at `last_contact_at`.
   [[nodiscard]] Result<> detect_unanchored_restore(WallTime last_contact_at);

@@ -98,8 +98,11 @@ class PumpRole final : public NodeRole {
     WallTime last_contact_at{};
     for (const ControllerStatus& controller : node_.list_controllers())
       last_contact_at = std::max(last_contact_at, controller.last_seen_at);
-    if (const Result<> result = directory_.detect_unanchored_restore(last_contact_at); !result)
-      throw std::runtime_error(result.error().message);
+    const Result<> result =
+        node_.get_revocation_log().is_flash_outdated() && !directory_.is_restored()
+            ? directory_.record_outdated_flash()
+            : directory_.detect_unanchored_restore(last_contact_at);
+    if (!result) throw std::runtime_error(result.error().message);
     store_.load_unfinished_refills();
     try_store_access([&] {
       is_replaced |= store_.query_last_command_position() < command_mark_.read_position();

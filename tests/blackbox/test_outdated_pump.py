@@ -103,3 +103,32 @@ def test_withdrawn_revocation_does_not_hold_up_a_new_pump(local_mesh, run_fieldm
     start_pump(local_mesh, identity=tmp_path / "identities/9.identity")
 
     assert not local_mesh.get_status(PUMP)["quarantined"]
+
+
+def test_rotations_do_not_hide_that_only_the_flash_was_rolled_back(
+    local_mesh, run_fieldmesh, run_on_node, tmp_path
+):
+    flash_path = local_mesh.get_data_directory(PUMP) / "flash.bin"
+    local_mesh.start_nodes(PUMP, RELAY)
+    old_flash = flash_path.read_bytes()
+    run_on_node(PUMP, "submit", local_mesh.network / "revoke.order")
+    run_on_node(RELAY, "send", "honest", "--wait", "--timeout=90")
+    for node_id in (PUMP, RELAY):
+        local_mesh.stop_node(node_id)
+    flash_path.write_bytes(old_flash)
+    shutil.copytree(local_mesh.network / "own", tmp_path / "own")
+    environment = os.environ | {"FIELDMESH_PASSPHRASE": "passphrase of the test network"}
+    rotation = run_fieldmesh(
+        "rotate", "--count=5", "--authority=own", cwd=tmp_path, env=environment
+    ).stdout
+    order = base64.b64decode(rotation.partition(":")[2])
+
+    local_mesh.start_nodes(THIEF)
+    local_mesh.connect_client(THIEF).call_method("submit", order=order.hex(), timeout_s=0)
+    for _ in range(2):
+        pump = start_pump(local_mesh)
+        wait_until(lambda: local_mesh.get_status(PUMP)["epoch"] == 5)
+        wait_until(lambda: local_mesh.get_status(THIEF)["routes"])
+        run_on_node(THIEF, "send", "stolen", "--wait", "--timeout=6", expected_status=1)
+        assert pump.read_inbox() == [b"honest"]
+        local_mesh.stop_node(PUMP)

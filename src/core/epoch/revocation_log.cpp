@@ -141,10 +141,12 @@ RevocationLog::RevocationLog(Flash& flash, Crypto& crypto, const RootPublicKey& 
                              Observer& observer, const StateFloor& floor)
     : crypto_(crypto), root_key_(root_key), observer_(observer), store_(flash), floor_(floor) {
   refresh_state();
+  is_flash_outdated_ = state_.epoch < floor.epoch;
 }
 
 void RevocationLog::raise_floor(const StateFloor& floor, const IdChecksum& id_checksum) {
   if (floor.digest != state_.digest) awaited_checksum_ = id_checksum;
+  if (floor.epoch >= floor_.epoch) is_flash_outdated_ = false;
   floor_.raise_to(floor);
   update_lost_orders();
 }

@@ -68,6 +68,9 @@ class RevocationLog {
   std::uint32_t get_revision() const { return revision_; }
   /// Bounds every state that the node has stored. It describes get_state() unless orders are lost.
   const StateFloor& get_floor() const { return floor_; }
+  /// True if the constructor's `floor` is above every state that the flash has a record of. Newer
+  /// orders can reach that floor without its ids, so the host must treat the node as restored.
+  bool is_flash_outdated() const { return is_flash_outdated_; }
   /// Describes the ids of get_state().
   const IdChecksum& get_id_checksum() const { return id_checksum_; }
   /// Reports a state that another store proves the node to have had.
@@ -208,6 +211,7 @@ class RevocationLog {
   WideIdChecksum awaited_wide_checksum_;
   bool has_awaited_ids_ = false;  // It has a sum that is not zero.
   bool is_loss_abandoned_ = false;
+  bool is_flash_outdated_ = false;
   /// Only its epoch and digest are known.
   std::optional<RevocationState> awaited_state_;
   UnstoredState unstored_;
