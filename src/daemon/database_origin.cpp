@@ -44,15 +44,16 @@ void clear_database_replacement(const DataDirectory& directory) {
 
 CommandMarkFile::CommandMarkFile(const DataDirectory& directory)
     : file_(::open(directory.get_database_path().replace_extension("mark").c_str(),
-                   O_RDWR | O_CREAT | O_CLOEXEC, kSecretFileMode)) {}
-
-std::uint64_t CommandMarkFile::read_position() const {
-  std::uint64_t position = 0;
-  return ::pread(file_.get(), &position, sizeof position, 0) == sizeof position ? position : 0;
+                   O_RDWR | O_CREAT | O_CLOEXEC, kSecretFileMode)) {
+  // The fields that a shorter file lacks stay zero.
+  std::ignore = ::pread(file_.get(), &mark_, sizeof mark_, 0);
 }
 
-void CommandMarkFile::write_position(std::uint64_t position) const {
-  std::ignore = ::pwrite(file_.get(), &position, sizeof position, 0);
+void CommandMarkFile::save_mark(const station::CommandMark& mark) {
+  if (mark != mark_ && ::pwrite(file_.get(), &mark, sizeof mark, 0) == sizeof mark &&
+      ::fdatasync(file_.get()) == 0) {
+    mark_ = mark;
+  }
 }
 
 }  // namespace fieldmesh::daemon

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/data_directory.h"
+#include "station/command_mark.h"
 
 namespace fieldmesh::daemon {
 
@@ -10,17 +11,19 @@ namespace fieldmesh::daemon {
 bool detect_database_replacement(const DataDirectory& directory);
 void clear_database_replacement(const DataDirectory& directory);
 
-/// The position of the last committed command, outside the database, where it reveals an older
-/// plain copy of that. It is not synced: a mark that is missing or too low only hides a restore.
+/// The database's CommandMark, outside it, where it reveals an older plain copy. A mark that is
+/// missing or outdated only hides a restore.
 class CommandMarkFile {
  public:
   explicit CommandMarkFile(const DataDirectory& directory);
 
-  std::uint64_t read_position() const;
-  void write_position(std::uint64_t position) const;
+  const station::CommandMark& get_mark() const { return mark_; }
+  /// Writes and syncs `mark` if it has changed.
+  void save_mark(const station::CommandMark& mark);
 
  private:
   FileDescriptor file_;
+  station::CommandMark mark_;
 };
 
 }  // namespace fieldmesh::daemon

@@ -104,9 +104,8 @@ class PumpRole final : public NodeRole {
             : directory_.detect_unanchored_restore(last_contact_at);
     if (!result) throw std::runtime_error(result.error().message);
     store_.load_unfinished_refills();
-    try_store_access([&] {
-      is_replaced |= store_.query_last_command_position() < command_mark_.read_position();
-    });
+    try_store_access(
+        [&] { is_replaced |= !store_.contains_command_mark(command_mark_.get_mark()); });
     is_replacement_pending_ = is_replaced;
     if (is_replaced || directory_.is_restored()) store_.start_cursor_range();
     node_.get_quarantine().start_quarantine(directory_.is_restored(), std::move(records));
@@ -128,9 +127,7 @@ class PumpRole final : public NodeRole {
       clear_database_replacement(directory_);
       is_replacement_pending_ = false;
     }
-    if (!is_replacement_pending_ && store_.take_command_change())
-      try_store_access(
-          [this] { command_mark_.write_position(store_.query_last_command_position()); });
+    save_command_mark();
   }
   bool is_quarantined() override { return node_.get_quarantine().is_active(); }
 
@@ -142,6 +139,7 @@ class PumpRole final : public NodeRole {
   void await_commit(const CommitHandler& handler) override {
     node_.get_staged_commands().await_commit(
         [this, handler, uncertain_count = store_.get_uncertain_batch_count()](bool is_stored) {
+          save_command_mark();  // Before the reply.
           if (is_stored) return handler(std::nullopt);
           handler(store_.get_uncertain_batch_count() == uncertain_count
                       ? SendError::kStorageFailure
@@ -179,6 +177,11 @@ class PumpRole final : public NodeRole {
   }
 
  private:
+  void save_command_mark() {
+    if (!is_replacement_pending_ && store_.take_command_change())
+      try_store_access([this] { command_mark_.save_mark(store_.query_command_mark()); });
+  }
+
   Json send_message(Request& request) {
     const auto destination = request.take_required<NodeId>("destination");
     const auto payload = request.take_required<ByteVector>("payload");
@@ -303,7 +306,9 @@ class PumpRole final : public NodeRole {
   /// The disk that a backup replaces may have held a close that was never delivered.
   void close_valves_in_doubt() {
     for (const ControllerStatus& controller : node_.list_controllers()) {
-      if (is_known_closed(controller.id)) continue;
+      if (node_.get_staged_commands().has_valve_command(controller.id) ||
+          is_known_closed(controller.id))
+        continue;
       // A close is sent even if it cannot be stored, and a revoked controller needs none.
       std::ignore = node_.stage_valve_command(controller.id, kCloseCommand);
     }

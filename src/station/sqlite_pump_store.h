@@ -4,6 +4,7 @@
 
 #include "host/result.h"
 #include "pump/pump_store.h"
+#include "station/command_mark.h"
 #include "station/reading_cursor.h"
 
 namespace fieldmesh::station {
@@ -50,9 +51,9 @@ class SqlitePumpStore final : public PumpStore {
   /// Whether this boot has committed a range, and a controller's row.
   bool has_cursor_range() const { return has_cursor_range_; }
   bool has_written_controllers() const { return has_written_controllers_; }
-  /// Increases with each new command.
-  std::uint64_t query_last_command_position() const {
-    return database_.query_integer<std::uint64_t>("SELECT max(position) FROM commands");
+  CommandMark query_command_mark() const { return station::query_command_mark(database_); }
+  bool contains_command_mark(const CommandMark& mark) const {
+    return station::contains_command_mark(database_, mark);
   }
   /// True at first, and if a command has been committed since the last call.
   [[nodiscard]] bool take_command_change() { return std::exchange(has_command_change_, false); }

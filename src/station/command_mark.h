@@ -1,0 +1,21 @@
+#pragma once
+
+#include "station/database.h"
+
+namespace fieldmesh::station {
+
+/// What an older copy of a database lacks, if it could repeat or omit a command.
+struct CommandMark {
+  /// Those of the newest command. Two copies that have diverged have different streams.
+  std::uint64_t position = 0;
+  StreamId stream{};
+  std::uint64_t failed_count = 0;
+
+  bool operator==(const CommandMark&) const = default;
+};
+
+CommandMark query_command_mark(const Database& database);
+/// True if `database` has had `mark`, now or earlier. A zero `mark.stream` matches any.
+bool contains_command_mark(const Database& database, const CommandMark& mark);
+
+}  // namespace fieldmesh::station
