@@ -5,7 +5,8 @@
 **Cause.** A new or restored disk reuses cursors, and a bare cursor does not name its disk.
 
 **Fix.** A controller keeps cursor ranges too. It starts one when it detects a restore or a lost flash image, and on a new disk when
-its pump names readings of an earlier disk or continues a stream of commands.
+its pump names readings of an earlier disk or continues a stream of commands. An upgrade starts one too: a test of the fix
+found that it cannot be told from the restore of an earlier release's backup.
 
 **Rejected.** An offset for every new disk would change the cursors that scripts for 0.2.0 expect.
 

@@ -28,9 +28,8 @@ class ControllerRole final : public NodeRole {
         node_.get_disk_copy_id() != directory_.read_copy_id(inbox_end, /*is_flash_replaced=*/false);
     is_inbox_new_ = inbox_end == InboxCursor{};
     if (!is_replaced) return;
-    // The first boot has no copy id, and neither has the flash of an earlier release.
-    if (node_.get_disk_copy_id() != 0 || (is_inbox_new_ && !directory_.get_boots().empty()))
-      range_file_.insert_range(inbox_end);
+    // This includes an upgrade from a release without copy ids, which may start from a backup.
+    if (!directory_.get_boots().empty()) range_file_.insert_range(inbox_end);
     node_.set_disk_copy_id(directory_.read_copy_id(inbox_end, /*is_flash_replaced=*/true));
   }
 

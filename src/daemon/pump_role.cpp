@@ -8,6 +8,7 @@
 #include "daemon/host_clock.h"
 #include "daemon/summary_methods.h"
 #include "host/assignment_map.h"
+#include "station/reading_cursor.h"
 #include "station/schema.h"
 #include "station/sqlite_pump_store.h"
 #include "station/system_wall_clock.h"
@@ -435,7 +436,7 @@ class PumpRole final : public NodeRole {
     const auto boot = request.take_optional<client::BootId>("boot");
     if (through <= request.get_read_cursor() && !boot) return through;
     const InboxCursor end = store_.get_last_inbox_cursor();
-    if (boot) {
+    if (boot && to_underlying(through) < station::kMinCursorOffset) {
       const InboxCursor shared = find_shared_cursor(directory_.get_boots(), *boot, through);
       if (shared <= end) return shared;
     } else if (const auto translation = translate_reading_cursor(

@@ -9,7 +9,7 @@ namespace {
 using CursorTicks = std::chrono::duration<std::int64_t, std::ratio<1, 100'000>>;
 constexpr CursorTicks kMaxClockCursor{900'000'000'000'000};
 /// Without a usable clock, a random step separates two restores of one backup.
-constexpr std::uint64_t kMinRandomStep = 10'000'000'000;
+constexpr std::uint64_t kMinRandomStep = kMinCursorOffset;
 constexpr std::uint64_t kMaxRandomStep = 1'000'000'000'000;
 
 }  // namespace

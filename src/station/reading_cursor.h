@@ -8,6 +8,9 @@ namespace fieldmesh::station {
 
 using client::ReadingCursor;
 
+/// No inbox cursor is as large.
+inline constexpr std::uint64_t kMinCursorOffset = 10'000'000'000;
+
 /// Returns an offset above `previous_offset` for the messages after `last_shared`.
 std::uint64_t choose_cursor_offset(std::uint64_t previous_offset, InboxCursor last_shared,
                                    WallTime now);

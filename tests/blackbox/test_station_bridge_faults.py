@@ -127,10 +127,14 @@ def test_bridge_recovers_its_rate_after_the_round_trip_rises(station, broker):
     wait_until(lambda: get_published_cursor(station) == 600, timeout_s=30)
 
 
-def close_all_valves(station, broker, timeout_s=TIMEOUT_S):
+def publish_close_all(station, broker, **fields):
     token = (station.directory / "mqtt.token").read_text().strip()
-    command = {"token": token, "action": "close", "all": True}
+    command = {"token": token, "action": "close", "all": True} | fields
     broker.client.publish(f"application/{PUMP}/device/group/command/valve", json.dumps(command))
+
+
+def close_all_valves(station, broker, timeout_s=TIMEOUT_S):
+    publish_close_all(station, broker)
     return json.loads(broker.queues["response"].get(timeout=timeout_s).payload)["result"]
 
 
@@ -151,6 +155,18 @@ def test_response_that_outlasts_the_keepalive_arrives(station, broker):
     assert len(close_all_valves(station, broker, timeout_s=120)["valves"]) > 1000
     assert time.monotonic() - start_time > 30
     assert [message.payload for message in broker.queues["conn"].queue] == [b"online"]
+
+
+def test_retries_do_not_queue_copies_of_a_large_response(station, broker):
+    add_unheard_sites(station, 100)
+    start_delayed_bridge(station, broker, 0, bytes_per_s=8000)
+    broker.wait_for_bridge()
+    for request_id in ["repeated"] * 6 + ["last"]:
+        publish_close_all(station, broker, id=request_id)
+    ids = []
+    while "last" not in ids:
+        ids.append(json.loads(broker.queues["response"].get(timeout=TIMEOUT_S).payload)["id"])
+    assert 1 <= ids.count("repeated") <= 3
 
 
 def test_long_command_is_not_taken_for_a_stall_of_the_broker(station, broker):

@@ -100,6 +100,11 @@ def test_prune_takes_the_cursor_that_the_command_line_prints(station, tmp_path, 
     pump.write_request("prune", through=cursor + 100)
     assert pump.read_object()["error"]["code"] == "cursor_ahead"
     assert pump.call_method("prune", through=cursor)["deleted_count"] == 1
+    boot = pump.greeting["boot"]
+    station.mesh.stop_node(PUMP)
+    station.mesh.start_nodes(PUMP)
+    pump = station.mesh.connect_client(PUMP)
+    assert pump.call_method("prune", through=cursor, boot=boot)["deleted_count"] == 0
 
 
 def test_plain_copy_that_lacks_a_command_counts_as_a_restore(local_mesh, station, tmp_path):

@@ -16,6 +16,8 @@ namespace {
 
 constexpr std::size_t kBatchMessageCount = 200;
 constexpr std::size_t kMaxCommandBytes = 4096;
+/// A larger response, which only a group has, replaces a waiting one to the same id.
+constexpr std::size_t kMaxRepeatedResponseBytes = 16'384;
 constexpr std::chrono::milliseconds kPollInterval{100};
 constexpr std::chrono::seconds kRetryInterval{1};
 /// Commands leave the thread to readings after this time.
@@ -270,7 +272,16 @@ void MqttSession::handle_command(const MqttMessage& message) {
   } catch (const std::exception& exception) {
     response["error"] = describe_exception(exception);
   }
-  push_bounded(responses_, make_event(levels.str(1), "response", response));
+  MqttMessage event = make_event(levels.str(1), "response", response);
+  if (event.payload.size() > kMaxRepeatedResponseBytes && !response.at("id").is_null()) {
+    const std::string prefix =
+        fmt::format(R"({{"id":{},"result":)", serialize_json(response.at("id")));
+    std::erase_if(responses_, [&](const MqttMessage& queued) {
+      return queued.topic == event.topic && queued.payload.size() > kMaxRepeatedResponseBytes &&
+             queued.payload.starts_with(prefix);
+    });
+  }
+  push_bounded(responses_, std::move(event));
 }
 
 MqttMessage MqttSession::make_state_message(const char* state) const {
