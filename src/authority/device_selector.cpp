@@ -1,5 +1,7 @@
 #include "authority/device_selector.h"
 
+#include <algorithm>
+#include <regex>
 #include <sstream>
 
 #include "host/table.h"
@@ -8,6 +10,17 @@
 namespace fieldmesh {
 
 using Kind = DeviceSelector::Kind;
+
+namespace {
+
+/// A spreadsheet quotes a cell that has a separator or a quotation mark, or every cell.
+std::string unquote_cell(std::string_view cell) {
+  if (cell.size() < 2 || !cell.starts_with('"') || !cell.ends_with('"')) return std::string(cell);
+  return std::regex_replace(std::string(cell.substr(1, cell.size() - 2)), std::regex(R"("")"),
+                            "\"");
+}
+
+}  // namespace
 
 Result<std::vector<DeviceSelector>> parse_selectors(std::string_view text,
                                                     const SiteRegistry& registry) {
@@ -19,7 +32,7 @@ Result<std::vector<DeviceSelector>> parse_selectors(std::string_view text,
     if (!has_table_header(text, columns)) continue;
     FIELDMESH_TRY_ASSIGN(const Table table, parse_table(text, columns));
     for (const TableRow& row : table.title_rows) {
-      const bool is_device = kind == Kind::kId ? parse_node_id(row.cells[0]).has_value()
+      const bool is_device = kind == Kind::kId ? parse_id_cell(row.cells[0]).has_value()
                                                : !registry.find_ids_by_name(row.cells[0]).empty();
       if (is_device) return make_misplaced_row_error(row.row_number);
     }
@@ -30,10 +43,12 @@ Result<std::vector<DeviceSelector>> parse_selectors(std::string_view text,
     }
     return selectors;
   }
-  std::istringstream lines{std::string(text)};
+  std::string list(text);
+  std::ranges::replace(list, '\r', '\n');
+  std::istringstream lines{list};
   for (std::string line; std::getline(lines, line);) {
-    if (const auto cell = trim_whitespace(line); !cell.empty())
-      selectors.push_back({std::string(cell)});
+    if (const auto cell = unquote_cell(trim_whitespace(line)); !cell.empty())
+      selectors.push_back({cell});
   }
   return selectors;
 }
@@ -45,7 +60,7 @@ Result<NodeId> resolve_selector(const SiteRegistry& registry, const DeviceSelect
     for (const NodeId id : registry.find_ids_by_name(selector.text)) matches.insert(id);
   }
   const NodeId id =
-      selector.kind == Kind::kSiteName ? kNoNode : parse_node_id(selector.text).value_or(kNoNode);
+      selector.kind == Kind::kSiteName ? kNoNode : parse_id_cell(selector.text).value_or(kNoNode);
   if (id != kNoNode && (allow_unknown_id || registry.find_site(id) != nullptr)) matches.insert(id);
 
   if (matches.size() == 1) return *matches.begin();

@@ -81,14 +81,6 @@ std::span<const TableColumn> get_columns() {
   return columns;
 }
 
-/// Also accepts "17.0" and "17.00", as written for a column with a decimal number format.
-std::optional<NodeId> parse_id_cell(std::string_view cell) {
-  for (const std::string_view suffix : {".0", ".00", ",0", ",00"}) {
-    if (cell.ends_with(suffix)) return parse_node_id(cell.substr(0, cell.size() - suffix.size()));
-  }
-  return parse_node_id(cell);
-}
-
 tl::unexpected<Error> make_cell_error(const TableRow& row, Column column, std::string_view reason) {
   return make_input_error("{} {:?} {}", get_columns()[column].names.front(),
                           row.cells[column].substr(0, kMaxSiteNameBytes), reason);

@@ -242,6 +242,13 @@ Result<std::string> decode_text(std::string_view bytes, const std::string& encod
   return convert_to_utf8(bytes, "windows-1252");
 }
 
+std::optional<NodeId> parse_id_cell(std::string_view cell) {
+  for (const std::string_view suffix : {".0", ".00", ",0", ",00"}) {
+    if (cell.ends_with(suffix)) return parse_node_id(cell.substr(0, cell.size() - suffix.size()));
+  }
+  return parse_node_id(cell);
+}
+
 tl::unexpected<Error> make_misplaced_row_error(std::size_t row_number) {
   return make_input_error(
       "row {} names a device, but is above the header; move the header to the top", row_number);

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "core/base/types.h"
 #include "host/result.h"
 
 namespace fieldmesh {
@@ -44,6 +46,9 @@ using NoteHandler = std::function<void(const std::string&)>;
 [[nodiscard]] Result<std::string> decode_text(std::string_view bytes,
                                               const std::string& encoding = {},
                                               const NoteHandler& on_note = {});
+
+/// Also accepts "17.0" and "17.00", as written for a column with a decimal number format.
+std::optional<NodeId> parse_id_cell(std::string_view cell);
 
 /// The error for a row of `title_rows` that holds data.
 tl::unexpected<Error> make_misplaced_row_error(std::size_t row_number);

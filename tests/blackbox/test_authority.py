@@ -168,7 +168,15 @@ def test_revoke_previews_and_prints_one_line(
 
 
 @pytest.mark.parametrize(
-    "contents", ["\ufeff3\r\n\r\nLong Acre\r\n", "Note,ID\nstolen,3\n,4", "Site\nBühl\nLong Acre"]
+    "contents",
+    [
+        "\ufeff3\r\n\r\nLong Acre\r\n",
+        "Note,ID\nstolen,3\n,4",
+        "Site\nBühl\nLong Acre",
+        "3\r4\r",
+        '"3"\n""\n"Long Acre"\n',
+        "id\n3.0\n4.00\n",
+    ],
 )
 def test_revoke_reads_a_file(run_json: RunJson, contents: str) -> None:
     Path("stolen.csv").write_bytes(contents.encode())

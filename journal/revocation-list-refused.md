@@ -1,0 +1,9 @@
+# `revoke --file` refused lists that a roster would pass
+
+**Found by** an independent test of the operator's tools: ids such as `17.0`, and quoted cells or CR line ends in a list without a header.
+
+**Cause.** Only the roster accepted a decimal format, and a list without a header was split at LF.
+
+**Fix.** Both share the parser of ids, and the list accepts any line end and quoted cells.
+
+**Test.** `test_revoke_reads_a_file` in `tests/blackbox/test_authority.py`.
