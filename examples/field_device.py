@@ -97,7 +97,7 @@ def read_device(path: Path) -> bytes | None:
 
 def remove_line_terminator(contents: bytes) -> bytes:
     """Returns `contents` unchanged unless it is one line of printable UTF-8."""
-    line = contents.removesuffix(b"\n")
+    line = contents[:-2] if contents.endswith(b"\r\n") else contents.removesuffix(b"\n")
     return line if line and line.decode(errors="surrogateescape").isprintable() else contents
 
 
@@ -190,9 +190,10 @@ def main() -> None:
         actuator.force_closed()
         sys.exit()
 
+    # Before the handlers, so that a signal ends a program whose actuator's path is wrong.
+    actuator.force_closed()
     for stop_signal in STOP_SIGNALS:
         signal.signal(stop_signal, stop_program)
-    actuator.force_closed()
     sensor = Sensor(
         arguments.sensor, arguments.battery, arguments.interval, is_binary=arguments.binary
     )

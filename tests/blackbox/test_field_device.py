@@ -63,6 +63,14 @@ def test_first_write_is_repeated_after_a_write_error(local_mesh, run_on_node, de
     open_valve(run_on_node, device, "20m")
 
 
+def test_signal_ends_a_program_whose_actuator_does_not_exist(local_mesh, device):
+    arguments = (*device.process.args, "--actuator", local_mesh.directory / "missing/valve")
+    process = local_mesh.start_process(*arguments, stderr=subprocess.PIPE)
+    assert any("cannot turn off" in line for line in process.stderr)
+    process.terminate()
+    assert process.wait(5) == -signal.SIGTERM
+
+
 @pytest.mark.parametrize(
     ("contents", "options"),
     [(b"\x20\x01\x09", ()), (b"\x0a\xff\x0a", ()), (b"\x41\x20", ()), (b"\x41\x0a", ("--binary",))],
