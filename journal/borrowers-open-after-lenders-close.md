@@ -6,19 +6,24 @@ borrower, a later close at the lender was `applied`, and the open ran at the hea
 **Cause.** Only a pump's own stream ordered commands. The seeded test gives each order to both pumps at once, so it never had two pumps that accept commands.
 
 **Fix.** Each transmission of an open states a lower bound of its acceptance on the controller's clock. The controller cancels the open if it has applied
-another pump's close since. If the open may precede its boot, it cancels it if the inbox has such a close and no later applied open from the present pump.
+another pump's close since.
 
 **Rejected.** Withdrawing each open that is accepted before the controller joins the borrower would cancel the usual open just after a `move`. An age in
 the segment gives only an upper bound. A bound that is computed for each transmission could seal two payloads under one nonce, so it is fixed for the session.
 
 **Cost.** 12 bytes in each open.
 
-**Open.** An independent test of the fix found two cases, which have expected failures. There was no time for either.
+**Regression.** For a close of an earlier boot, the first fix searched the inbox. An independent test found that this cancelled each open that was queued during a
+restart, however old the close, and that it missed a close which the inbox had evicted. It also missed a close that had overtaken the stream and was never stored.
 
-- If the previous pump had sent a close, each open that is queued while the controller restarts is cancelled, until one of the present pump has run.
-  0.2.0 applied them. The audit's `has_undated_close` exempts this. The present pump would have to date the close.
-- Once about 200 later messages have evicted the close from the inbox, a restart forgets it, and the earlier open runs.
+**Second fix.** Each valve command carries its acceptance on its pump's wall clock. `ValveLedger` stores that of the last close of each of two pumps, as soon as
+the close is applied. The wall clocks decide only if both commands precede the controller's boot and no open of the present pump has run since the close.
+That costs 6 bytes in each command and a write for each close. The audit's exemption `has_undated_close` is gone.
 
-**Limit.** A controller cannot order an open against a close that was lost with its disk.
+**Rejected.** The controller's estimate of the pump's time has a resolution of 0.5 s, and drifts during a long session.
 
-**Tests.** `PartitionedLoanTest` in `tests/transport/valve_safety_test.cpp`.
+**Limits.** A controller cannot order an open against a close that was lost with its disk, or that its flash refused before a restart. After a restart, it
+orders two commands wrongly if the pumps' clocks differ by more than the time between them. No other clock spans both: the pumps were apart, and the controller's has
+restarted.
+
+**Tests.** `PartitionedLoanTest` and `BlockedCloseTest` in `tests/transport/valve_safety_test.cpp`.

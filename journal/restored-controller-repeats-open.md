@@ -13,11 +13,17 @@ until it has that statement, and asks for it: a report alone had confirmed the d
 
 **Cost.** 4 bytes in each stream request. Two unsynced file writes for each opening; a power loss that takes them counts as a restore. `chown` on the directory counts as a restore.
 
-**Open.** A block-level rollback to an image of the previous boot preserves all of these. The disk is then bit for bit that of a
-controller that lost power just before the open arrived, so the pump cannot tell the two apart. It could only
-answer `unknown` for both, and withdraw every open to a controller that is off, which the documented behaviour promises to deliver. A
-round trip before each open would narrow that to a controller that dies in between. It was not built: it doubles each open's latency,
-and no open would pass a link that works only downwards. The second run stays within the open's expiry, after a restart has closed the valve.
+**Open.** A block-level rollback to an image of the previous boot preserves all of these. Take two histories in which the pump transmits an open and hears nothing
+until the controller's next boot. In one, the controller runs the open and is rolled back. In the other, it loses power just before the open arrives. The two disks
+are equal bit for bit, and so is all that the pump has received. So one of three properties must go:
+
+1. An open runs when it arrives, without a further round trip.
+2. An open that is sent to a controller that is off runs after its boot, or is `expired` if that is too late.
+3. After a rollback, an open neither runs again nor is `expired`.
+
+Without the first, each open takes a round trip longer and none passes a link that works only downwards. Without the second, each open that meets a controller
+that is off ends as `unknown`. The wrong `expired` alone has the same proof. Both are documented behaviour in plain use, so neither change was built. The second run stays within the
+open's expiry, after a restart has closed the valve.
 
 **Tests.** `OpenThatRanAfterAControllersBackupIsUnknownAndRunsOnce`, `test_valve_states.py`, and the expected failure
 `KnownIssueOpenRunsAgainOnARolledBackControllerImage`.

@@ -26,6 +26,11 @@ bool has_message_tag(const Command& command) {
   return command.kind == MessageKind::kApplication && !command.request_id.empty();
 }
 
+AcceptanceTime get_acceptance_time(const Command& command) {
+  return command.created_at < kEarliestValidWallTime ? AcceptanceTime{}
+                                                     : command.created_at.time_since_epoch();
+}
+
 }  // namespace
 
 void CommandSender::restore_command(const Command& command, bool may_have_arrived) {
@@ -189,6 +194,8 @@ void CommandSender::handle_status(const StreamStatus& status, std::uint16_t coun
     const MessageState state = status.get_message_state(get_head());
     const bool is_closed = status.closed_end && status.closed_end->stream == get_head().stream;
     if (state == MessageState::kQueued && !is_closed) break;
+    // handle_disk_change() must find it queued, because another disk may have run it.
+    if (queue_.front().action == ValveAction::kOpen && !is_disk_confirmed_) break;
     if (status.position.stream == get_head().stream) record.command_position = status.position;
     const bool is_acknowledged = state == MessageState::kAcknowledged;
     if (const QueuedCommand& head = queue_.front(); head.action && is_acknowledged) {
@@ -267,9 +274,11 @@ void CommandSender::send_next_segment(const ControllerRecord& record) {
 
 Segment CommandSender::seal_request(const ControllerRecord& record) {
   RequestTag close_tag{};
+  AcceptanceTime close_accepted_at{};
   if (unconfirmed_close_) {
     const auto close = std::ranges::find(queue_, *unconfirmed_close_, &Command::id);
     close->may_have_arrived = true;
+    close_accepted_at = get_acceptance_time(*close);
     // Even a duplicate must be applied if it stands for an earlier close that waits in the queue.
     if (std::ranges::find(queue_, ValveAction::kClose, &QueuedCommand::action) == close)
       close_tag = get_request_tag(*close);
@@ -278,7 +287,8 @@ Segment CommandSender::seal_request(const ControllerRecord& record) {
       record.keys, {.request = make_request(record),
                     .accepts_receipt = !is_disk_confirmed_ && get_command(0).action.has_value(),
                     .close_id = unconfirmed_close_,
-                    .close_tag = close_tag});
+                    .close_tag = close_tag,
+                    .close_accepted_at = close_accepted_at});
 }
 
 void CommandSender::send_segment(const Segment& segment) const {
@@ -347,16 +357,17 @@ Segment CommandSender::seal_command(const SessionKeys& keys, QueuedCommand& comm
     header.type = SegmentType::kDownValve;
     header.deadline = compute_valve_deadline(command);
   }
-  Payload payload = command.payload;
+  if (!command.action)
+    return seal_down_segment(context_.crypto, keys, header, command.id, command.payload);
+  ValveCommand valve = make_valve_status(command).command;
+  valve.accepted_at = get_acceptance_time(command);
   // The nonce holds the deadline in whole milliseconds, and must determine the payload.
   if (header.deadline >= Instant{1ms}) {
-    ValveCommand open = make_valve_status(command).command;
-    open.times = command.times = command.times.value_or(
+    valve.times = command.times = command.times.value_or(
         OpenTimes{std::max(Instant{}, controller_clock_.get_lower_bound(command.accepted_at)),
                   controller_clock_.get_lower_bound(command.expires_at)});
-    payload = encode_valve_command(open);
   }
-  return seal_down_segment(context_.crypto, keys, header, command.id, payload);
+  return seal_down_segment(context_.crypto, keys, header, command.id, encode_valve_command(valve));
 }
 
 Segment CommandSender::seal_message_tag(const SessionKeys& keys, const Command& command) const {

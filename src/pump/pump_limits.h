@@ -19,6 +19,9 @@ inline constexpr std::size_t kMaxQueuedReplyCount = 1024;
 /// Control segments that answer a probe or a retry; receipts answer the others. Each takes a call
 /// on every hop, and more timeouts than this are due to congestion and not to a broken path.
 inline constexpr RateLimit kOptionalStatusRate{64, 1s};
+/// After a boot, a pump asks each controller for its valve's position. That must not delay
+/// readings.
+inline constexpr RateLimit kValveQueryRate{256, 50ms};
 /// Bounds a controller's row. A loan adds one range, and a backfill one for each of its streams.
 inline constexpr std::size_t kMaxStoredRangeCount = 1024;
 inline constexpr std::size_t kMaxQueuedCommandsPerController = 1024;

@@ -106,6 +106,7 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
   if (!payload) return false;
   const bool is_newest = header.counter > record_->highest_counter;
   if (is_newest) record_contact(header, state);
+  if (record_->is_valve_in_doubt) valve_.require_statement();
 
   // A probe or a retry of a stored message suggests lost receipts. A control segment is routed
   // with more care.
@@ -119,8 +120,8 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
   } else {
     handle_control(header, id, *payload);
   }
-  // A controller closes its valve before it sends its status to a pump that it has returned to.
-  if (is_newest && has_session() && state.digest == context_.revocations.get_state().digest)
+  // Under an earlier state, the controller may yet move to a pump that opens its valve.
+  if (valve_.take_confirmation() && state.digest == context_.revocations.get_state().digest)
     record_->is_valve_in_doubt = false;
   if (!header.has_message_id()) return true;
   if (header.type != SegmentType::kKeepalive || id != record_->position) is_receipt_due_ = true;
@@ -177,7 +178,7 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
   }
   is_status_due_ = is_receipt_due_ = is_receipt_loss_suspected_ = false;
   // The ReplyQueue keeps only one control segment for each controller.
-  control.is_valve_query = has_session() && valve_.take_query();
+  control.is_valve_query = has_session() && valve_.take_query(replies);
   control.backfill_answer = take_backfill_answer();
   control.disk = std::exchange(rolled_back_disk_, std::nullopt);
   if (!control.disk) add_orphan_query(control);
@@ -257,6 +258,7 @@ void PumpSession::handle_control(const UpHeader& header, MessageId id, ByteView 
   if (control->close_id) sender_.confirm_close(*control->close_id);
   if (control->status) {
     record_->is_backfill_only = false;
+    valve_.handle_status(*control->status, sender_.has_valve_command());
     sender_.handle_status(*control->status, header.counter, *record_);
     writes_.stage_controller(controller_, *record_);
   }

@@ -43,14 +43,9 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
   context_.start_stream();
   context_.boot_stream = context_.stream;
   handle_state_change();
-  const RevocationState& state = context_.revocations.get_state();
-  if (state.assignments.get_table_in_force() == AssignmentTableId{}) return;
-  // The store may have refused the doubt of a loan that has ended since.
+  // No boot can tell whether its file system was rolled back to an image.
   for (auto& [controller, session] : sessions_) {
-    const auto& record = session.get_record();
-    if (record && record->state_digest != state.digest &&
-        !context_.revocations.is_revoked(controller))
-      session.record_valve_doubt();
+    if (!context_.revocations.is_revoked(controller)) session.record_valve_doubt();
   }
 }
 

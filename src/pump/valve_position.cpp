@@ -8,6 +8,13 @@ namespace fieldmesh {
 namespace {
 
 constexpr auto kMaxReportDelay = 30s;
+/// A smaller step back only delays ValveState::is_overdue.
+constexpr auto kMaxClockCorrection = 10s;
+/// A controller is heard at least every kMaxReadingIntervalWithoutKeepalive; one loss is tolerated.
+constexpr auto kMaxSilence = 2 * kMaxReadingIntervalWithoutKeepalive + 8s;
+
+/// True if the wall clock has read `time` before `now`, so that the time since then is unknown.
+bool has_stepped_back(WallTime time, WallTime now) { return time > now + kMaxClockCorrection; }
 
 /// `status` is final, and may have had an effect.
 ValveState infer_effect(const ValveCommandStatus& status, WallTime now) {
@@ -36,7 +43,7 @@ ValveState infer_commanded_state(const PumpStore& store, NodeId controller, Wall
       const bool is_open = status.command.action == ValveAction::kOpen;
       if (!pending_position)
         pending_position = is_open ? ValvePosition::kOpening : ValvePosition::kClosing;
-      is_command_overdue |= now > status.expires_at;
+      is_command_overdue |= now > status.expires_at || has_stepped_back(status.created_at, now);
       return false;
     });
     if (last_final == commands.end() && commands.size() == count) continue;
@@ -57,9 +64,16 @@ ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_
     return state;
   // A lost disk or another pump may have held a later command.
   const auto row = store.find_controller(controller);
-  const bool is_in_doubt =
-      has_unstored_doubt || !row || parse_controller_row(*row).is_valve_in_doubt;
-  return is_in_doubt ? ValveState{ValvePosition::kUnknown} : state;
+  if (has_unstored_doubt || !row) return {ValvePosition::kUnknown};
+  const ControllerRecord record = parse_controller_row(*row);
+  if (record.is_valve_in_doubt) return {ValvePosition::kUnknown};
+  // An order that this pump lacks may have moved a silent controller. A revoked one takes no
+  // command.
+  const bool is_silent = !is_revoked && std::chrono::abs(now - record.last_seen_at) > kMaxSilence;
+  if (!is_silent) return state;
+  // After a step back, the end of an opening may have passed.
+  return {ValvePosition::kUnknown, state.closes_at,
+          state.closes_at && has_stepped_back(record.last_seen_at, now)};
 }
 
 }  // namespace fieldmesh

@@ -3,20 +3,30 @@
 // report that is missing then will never arrive.
 #pragma once
 
+#include <utility>
+
 #include "pump/group_commit.h"
+#include "pump/pump_context.h"
+#include "pump/reply_queue.h"
 
 namespace fieldmesh {
 
 class ValveReconciler {
  public:
-  ValveReconciler(const TransportContext& context, GroupCommit& writes, NodeId controller)
+  ValveReconciler(const PumpContext& context, GroupCommit& writes, NodeId controller)
       : context_(context), writes_(writes), controller_(controller) {}
 
   /// A new session follows every event that can lose a report, except one on the pump's disk,
   /// which a new boot follows.
-  void start_session() { schedule_check(); }
+  void start_session();
+  /// The stored commands may not explain the valve's position, until take_confirmation().
+  void require_statement() { has_conflict_ = is_check_due_ = true; }
+  /// True, once, if a statement from this boot of the pump has agreed with the stored commands.
+  [[nodiscard]] bool take_confirmation() { return std::exchange(is_confirmed_, false); }
+  /// `has_queued_command` is from before `status` has acknowledged any.
+  void handle_status(const StreamStatus& status, bool has_queued_command);
   /// Called after each contact. Returns true if the caller should ask for a ValveStatement.
-  [[nodiscard]] bool take_query();
+  [[nodiscard]] bool take_query(ReplyQueue& replies);
   /// Requires that the pump has every message that the controller sent before `statement`. Returns
   /// true if the valve is open, although the last command with an effect did not open it.
   [[nodiscard]] bool handle_statement(const ValveStatement& statement, bool has_queued_command);
@@ -27,18 +37,23 @@ class ValveReconciler {
  private:
   void schedule_check();
   void take_conflict();
+  bool has_missing_report() const;
   bool has_unresolved_command() const;
   /// Gives an outcome to each command that has left the queue without one.
   void resolve_unreported_commands(std::optional<MessageId> open_command);
 
-  const TransportContext& context_;
+  const PumpContext& context_;
   GroupCommit& writes_;
   NodeId controller_;
   bool is_check_due_ = true;
   /// The check needs a statement even if the stored commands are consistent.
   bool has_conflict_ = false;
+  /// False while the controller's segments may be from before this boot of the pump.
+  bool has_live_session_ = false;
+  bool is_confirmed_ = false;
   unsigned query_count_ = 0;
   Instant next_query_at_{};
+  Instant report_overdue_at_ = kNever;
 };
 
 }  // namespace fieldmesh

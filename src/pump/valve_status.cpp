@@ -40,6 +40,9 @@ ValveOutcome advance_outcome(ValveOutcome current, ValveOutcome reported) {
   if (current == ValveOutcome::kNone) return reported;
   if (current == ValveOutcome::kUncertain)
     return is_without_effect(get_final_state(reported)) ? ValveOutcome::kUnreported : reported;
+  // A restart has kept the controller from saving that it had queued the first report.
+  if (current == ValveOutcome::kApplied && reported == ValveOutcome::kUnreportedClosed)
+    return ValveOutcome::kInterrupted;
   const bool ends_opening =
       current == ValveOutcome::kApplied &&
       (reported == ValveOutcome::kElapsed || reported == ValveOutcome::kInterrupted ||

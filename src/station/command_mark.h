@@ -10,6 +10,8 @@ struct CommandMark {
   std::uint64_t position = 0;
   StreamId stream{};
   std::uint64_t failed_count = 0;
+  /// The lack of a controller's row counts as proof that its opens were never transmitted.
+  std::uint64_t controller_count = 0;
 
   bool operator==(const CommandMark&) const = default;
 };

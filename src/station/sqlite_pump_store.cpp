@@ -155,7 +155,8 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
   has_failed_ = false;
   has_cursor_range_ = is_cursor_range_due_;
   has_command_change_ |= !batch.commands.empty();
-  has_written_controllers_ |= !batch.controllers.empty();
+  for (const ControllerRow& row : batch.controllers)
+    has_command_change_ |= written_controller_ids_.insert(row.id).second;
   if (!batch.messages.empty()) last_cursor_ = batch.messages.back().cursor;
   return true;
 }

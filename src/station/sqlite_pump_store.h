@@ -50,12 +50,12 @@ class SqlitePumpStore final : public PumpStore {
   void start_cursor_range();
   /// Whether this boot has committed a range, and a controller's row.
   bool has_cursor_range() const { return has_cursor_range_; }
-  bool has_written_controllers() const { return has_written_controllers_; }
+  bool has_written_controllers() const { return !written_controller_ids_.empty(); }
   CommandMark query_command_mark() const { return station::query_command_mark(database_); }
   bool contains_command_mark(const CommandMark& mark) const {
     return station::contains_command_mark(database_, mark);
   }
-  /// True at first, and if a command has been committed since the last call.
+  /// True at first, and if query_command_mark() may have changed since the last call.
   [[nodiscard]] bool take_command_change() { return std::exchange(has_command_change_, false); }
   client::CursorRanges list_cursor_ranges() const { return load_cursor_ranges(database_); }
   /// Call it before the first commit, so that a refill that continues does not count as a new loss.
@@ -95,7 +95,7 @@ class SqlitePumpStore final : public PumpStore {
   bool is_cursor_range_due_ = false;
   bool has_cursor_range_ = false;
   bool has_command_change_ = true;
-  bool has_written_controllers_ = false;
+  std::set<NodeId> written_controller_ids_;
   std::set<NodeId> unfinished_refill_ids_;
   std::string commit_error_;
   bool has_failed_ = false;

@@ -74,6 +74,8 @@ UNSTORED_CLOSE = [
     REPORT | dict(t=24, reply_s=24, position="unknown", commands={"c": ["applied", None]}),
     OUTCOME | dict(command="c"),
 ]
+ADOPTED_MOVE = [MOVE | {"t": 24}, ADOPTION | {"t": 24.5}]
+UNKNOWN = OUTCOME | {"state": "unknown"}
 CLOSED_SAMPLE = SAMPLE | dict(t=25, reply_s=25, open=False, remaining_s=0)
 OPEN_SAMPLE = CLOSED_SAMPLE | dict(open=True, remaining_s=6)
 FOREIGN_CLOSE = [
@@ -114,6 +116,10 @@ def create_close(time_s, read_s, state="applied"):
         OPEN_READ | dict(t=read_s, command="c"),
         OUTCOME | dict(command="c", state=state),
     ]
+
+
+def create_outage(time_s):
+    return [OUTAGE[0] | {"t": time_s}, OUTAGE[1] | {"t": time_s + 0.4}]
 
 
 def create_late_thief_read(disk_loss_s):
@@ -184,10 +190,16 @@ def create_late_thief_read(disk_loss_s):
         ([SAMPLE, OUTCOME, OPEN_READ], [MOVE, CANCELLED], {"valve_outcome"}),
         ([SAMPLE, OUTCOME, OPEN_READ], [*LOAN, ADOPTION | dict(t=22, node=1), CANCELLED], set()),
         ([SAMPLE, OUTCOME, OPEN_READ], [*LOAN, CANCELLED], {"valve_outcome"}),
-        ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, MOVE | {"t": 26}], set()),
-        ([], [*UNSTORED_CLOSE, OPEN_SAMPLE, MOVE | {"t": 26}], {"valve_outcome"}),
+        ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, *ADOPTED_MOVE], set()),
+        ([], [*UNSTORED_CLOSE, OPEN_SAMPLE, *ADOPTED_MOVE], {"valve_outcome"}),
+        ([], [*UNSTORED_CLOSE, LATE_SAMPLE | {"open": False}, *ADOPTED_MOVE], {"valve_outcome"}),
         ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME], [*FOREIGN_CLOSE, *OUTAGE, CANCELLED], set()),
+        ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, MOVE | {"t": 40}], {"valve_outcome"}),
+        ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, *LOAN, ADOPTED_MOVE[1]], {"valve_outcome"}),
+        ([SAMPLE, OUTCOME], [UNKNOWN, *create_outage(20.5)], set()),
+        ([SAMPLE, OUTCOME], [UNKNOWN, *create_outage(22)], {"valve_outcome"}),
+        ([SAMPLE, OUTCOME], [UNKNOWN, *OUTAGE], {"valve_outcome"}),
+        ([SAMPLE, OUTCOME], [*FOREIGN_CLOSE, *OUTAGE, CANCELLED], {"valve_outcome"}),
         ([SAMPLE, OUTCOME], [*FOREIGN_CLOSE, CANCELLED], {"valve_outcome"}),
         ([], [MOVE, POSITION], {"valve_position"}),
         ([], [MOVE, MOVE | {"pump_id": 1}, POSITION | {"position": "unknown"}], {"valve_position"}),

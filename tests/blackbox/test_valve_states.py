@@ -79,6 +79,8 @@ def test_open_that_a_restored_controller_may_have_run_is_not_repeated(
     shutil.copytree(directory, tmp_path / "backup", ignore=shutil.ignore_patterns("*.sock"))
     first_open = pump.call_method("valve_open", controller=RELAY, duration_s=3600)
     wait_until(lambda: get_command_state(pump, first_open) == "applied")
+    # A kill before the daemon has recorded this opening would count as a restore.
+    assert local_mesh.connect_client(RELAY).call_method("valve_state")["open"]
 
     local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
     command = pump.call_method("valve_open", controller=RELAY, duration_s=3600)
@@ -90,3 +92,24 @@ def test_open_that_a_restored_controller_may_have_run_is_not_repeated(
     assert get_command_state(pump, command) == expected_state
     is_open = local_mesh.connect_client(RELAY).call_method("valve_state")["open"]
     assert is_open == (expected_state == "applied")
+
+
+def test_database_copy_from_before_the_first_contact_cancels_no_applied_open(local_mesh, tmp_path):
+    local_mesh.start_nodes(PUMP)
+    command = local_mesh.connect_client(PUMP).call_method(
+        "valve_open", controller=RELAY, duration_s=3600
+    )
+    directory = local_mesh.get_data_directory(PUMP)
+    shutil.copytree(directory, tmp_path / "copy", ignore=shutil.ignore_patterns("*.sock"))
+    local_mesh.start_nodes(RELAY)
+    pump = local_mesh.connect_client(PUMP)
+    wait_until(lambda: get_command_state(pump, command) == "applied")
+    local_mesh.stop_node(RELAY)
+    local_mesh.stop_node(PUMP)
+    for path in (tmp_path / "copy").glob("station.db*"):
+        shutil.copy(path, directory)
+    local_mesh.start_nodes(PUMP)
+
+    pump = local_mesh.connect_client(PUMP)
+    pump.call_method("valve_cancel", controller=RELAY)
+    assert get_command_state(pump, command) == "queued"

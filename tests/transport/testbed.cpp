@@ -32,7 +32,7 @@ void Testbed::run_for(Duration duration) {
     const Instant arrival = path.in_flight.empty() ? kNever : path.in_flight.begin()->first;
     if (std::min(deadline, arrival) > end) break;
     if (arrival <= deadline) {
-      now = arrival;
+      now = std::max(now, arrival);  // A stalled write may have passed it.
       deliver_datagram(path.in_flight.extract(path.in_flight.begin()).mapped());
       idle_step_count = 0;
     } else if (deadline > now) {
@@ -40,7 +40,7 @@ void Testbed::run_for(Duration duration) {
       idle_step_count = 0;
     }
   }
-  now = end;
+  now = std::max(now, end);
 }
 
 void Testbed::deliver_datagram(const Datagram& datagram) {

@@ -12,6 +12,10 @@ namespace {
 constexpr NodeId kBorrowerId{9};
 /// The interval of the comparisons, and the least latency of the path.
 constexpr Duration kStepDuration = 50ms;
+/// The longest validity of an open's transmission.
+constexpr Duration kRollbackDuration = 30s;
+/// A pump that lacks a move notices its controller's silence after this time.
+constexpr Duration kSilenceTimeout = 130s;
 /// Far fewer than the request ids that a controller remembers.
 constexpr std::size_t kRetriedRequestCount = 3;
 
@@ -36,7 +40,13 @@ struct AcceptedCommand {
   std::optional<ValveCommandStatus> status;
   /// A pump has ruled out that it runs from now on.
   bool is_ruled_out = false;
+  /// Another pump has applied a later close.
+  bool has_foreign_close = false;
+  /// False once the controller's flash may have lost such a close.
+  bool is_orderable = true;
   bool is_stored = false;
+  /// The controller has restarted too soon after its write to tell whether it ran.
+  bool is_unconfirmed = false;
   unsigned run_count = 0;
 };
 
@@ -95,11 +105,16 @@ class ValveCampaign : Testbed {
         {"back up", [this] { save_pump_disk(draw_pump()); }},
         {"restore", [this] { replace_pump_disk(draw_pump(), /*is_empty=*/false); }},
         {"erase", [this] { replace_pump_disk(draw_pump(), /*is_empty=*/true); }},
-        {"fail writes of controller",
-         [this] { controller.disk.flash.inject_io_errors(draw_index(8), 1 + draw_index(3)); }},
+        {"roll back image of", [this] { roll_back_pump_image(draw_pump()); }},
+        {"stall write of controller", [this] { controller.stall_next_write(draw_duration(8s)); }},
+        {"schedule power loss of controller",
+         [this] { controller.disk.flash.schedule_power_loss(draw_index(60)); }},
+        {"fail writes of controller", [this] { fail_controller_writes(); }},
         {"set disk space of", [this] { set_disk_full(draw_pump(), draw_index(3) == 0); }},
         {"move", [this] { move_controller(); }},
         {"deliver order", [this] { apply_last_order(controller); }},
+        {"deliver order to", [this] { apply_last_order(draw_pump()); }},
+        {"close at former pump", [this] { send_former_pump_close(); }},
         {"change path", [this] { randomize_path(); }},
         {"replay", [this] { replay_datagrams(); }},
     };
@@ -152,6 +167,16 @@ class ValveCampaign : Testbed {
     is_close_owed_ = !request_index;
   }
 
+  /// The pump accepts it only while it lacks the last order.
+  void send_former_pump_close() {
+    Pump& sender = resume_node(is_lent_ ? pump : *second_pump);
+    if (!is_behind(sender)) return;
+    const auto id = sender.transport->send_valve_command(kControllerId, kCloseCommand);
+    if (!id) return;
+    trace_ << " as command " << commands_.size();
+    commands_.emplace(*id, AcceptedCommand{&sender, commands_.size()});
+  }
+
   void cancel_commands() {
     PumpTransport& transport = *get_client_pump().transport;
     if (transport.stage_valve_cancel(kControllerId) && transport.commit_commands())
@@ -169,6 +194,17 @@ class ValveCampaign : Testbed {
     cursor_ = controller.transport->get_last_inbox_cursor();
     apply_last_order(controller);
     for (OpenRequest& request : requests_) request.run_count = 0;
+    forget_foreign_closes();
+  }
+
+  /// Only the controller's flash orders an open after the close of another pump.
+  void forget_foreign_closes() {
+    for (auto& [id, command] : commands_) command.is_orderable = false;
+  }
+
+  void fail_controller_writes() {
+    controller.disk.flash.inject_io_errors(draw_index(8), 1 + draw_index(3));
+    forget_foreign_closes();
   }
 
   void save_pump_disk(Pump& node) { pump_backups_[&node] = copy_disk(node.disk); }
@@ -177,6 +213,23 @@ class ValveCampaign : Testbed {
     node.restart_node(is_empty ? Disk{} : pump_backups_[&node]);
     if (!is_empty) node.transport->handle_restore();
     apply_last_order(node);
+    forget_statuses(node);
+  }
+
+  /// Unlike a restore, it looks like a restart.
+  void roll_back_pump_image(Pump& node) {
+    // See KnownIssuePumpImageFromBeforeTheFirstContactCancelsARunningOpen.
+    const PumpStore& image = pump_backups_[&node].pump_store;
+    if (!image.find_controller(kControllerId) && !image.load_queued_commands().empty()) return;
+    node.is_paused = true;
+    run_steps(kRollbackDuration, kStepDuration);
+    node.restart_node(pump_backups_[&node]);
+    apply_last_order(node);
+    forget_statuses(node);
+    is_close_owed_ = false;  // See KnownIssueRolledBackPumpImageDropsAnUndeliveredClose.
+  }
+
+  void forget_statuses(const Pump& node) {
     for (auto& [id, command] : commands_) {
       if (command.pump == &node) command.status.reset();
     }
@@ -187,20 +240,42 @@ class ValveCampaign : Testbed {
     node.disk.pump_store.set_disk_full(is_full);
   }
 
-  /// The controller learns of the order now, later or never.
+  /// The controller and its former pump learn of the order now, later or never.
   void move_controller() {
     is_lent_ = !is_lent_;
     const NodeId lent_id = draw_index(2) == 0 ? kPumpId : kControllerId;
     const AssignmentMap table = is_lent_ ? AssignmentMap{{lent_id, kBorrowerId}} : AssignmentMap{};
     trace_ << " to pump " << to_underlying(get_current_pump().identity.get_id());
     last_order_ = environment.authority.sign_assignments(table, {}).value();
-    for (Pump* node : list_pumps()) apply_last_order(*node);
+    for (Pump* node : list_pumps()) {
+      if (node == &get_current_pump() || draw_index(2) == 0) apply_last_order(*node);
+    }
     if (draw_index(2) == 0) apply_last_order(controller);
   }
 
   template <typename Node>
   void apply_last_order(Node& node) {
     if (last_order_) resume_node(node).apply_order(*last_order_);
+  }
+
+  template <typename Node>
+  bool is_behind(const Node& node) {
+    return node.revocations->get_state().digest !=
+           get_current_pump().revocations->get_state().digest;
+  }
+
+  /// The mesh links no nodes whose states differ.
+  bool is_blocked(const Datagram& datagram) {
+    const Pump& node =
+        datagram.origin == kPumpId || datagram.destination == kPumpId ? pump : *second_pump;
+    return node.revocations->get_state().digest != controller.revocations->get_state().digest;
+  }
+
+  void record_contact(const Datagram& datagram, Instant arrival) {
+    for (Pump* node : list_pumps()) {
+      if (datagram.destination == node->identity.get_id() || node->is_paused)
+        contact_times_[node] = std::max(contact_times_[node], arrival);
+    }
   }
 
   void randomize_path() {
@@ -216,7 +291,9 @@ class ValveCampaign : Testbed {
     for (int count = 0; count < 10 && !path.history.empty(); ++count) {
       const std::size_t max_age = std::min<std::size_t>(path.history.size(), 30);
       // A copy, because an answer extends the history.
-      deliver_datagram(Datagram(path.history[path.history.size() - 1 - draw_index(max_age)]));
+      const Datagram datagram = path.history[path.history.size() - 1 - draw_index(max_age)];
+      record_contact(datagram, environment.now);
+      deliver_datagram(datagram);
     }
   }
 
@@ -224,25 +301,29 @@ class ValveCampaign : Testbed {
     start_trace_line() << "stop faults";
     path.settings = {};
     resume_node(controller).disk.flash.inject_io_errors(0, 0);
-    for (Pump* node : list_pumps()) resume_node(*node).disk.pump_store.set_disk_full(false);
+    controller.stall_next_write({});
+    controller.disk.flash.schedule_power_loss(UINT32_MAX);
+    for (Pump* node : list_pumps()) {
+      resume_node(*node).disk.pump_store.set_disk_full(false);
+      apply_last_order(*node);
+    }
     apply_last_order(controller);
   }
 
   void run_steps(Duration duration, Duration step_duration) {
     const Instant end = environment.now + duration;
     while (environment.now <= end && !testing::Test::HasFailure()) {
-      // The mesh links no nodes whose states differ.
-      const bool is_behind =
-          controller.revocations->get_state().digest != pump.revocations->get_state().digest;
-      if (is_behind) path.in_flight.clear();
+      std::erase_if(path.in_flight, [this](const auto& entry) { return is_blocked(entry.second); });
+      for (const auto& [arrival, datagram] : path.in_flight) record_contact(datagram, arrival);
+      const Instant step_start = environment.now;
       run_for(step_duration);
-      record_controller_actions(step_duration);
+      record_controller_actions(step_start);
       for (auto& [id, command] : commands_) compare_command(id, command);
       for (Pump* node : list_pumps()) compare_position(*node);
     }
   }
 
-  void record_controller_actions(Duration step_duration) {
+  void record_controller_actions(Instant step_start) {
     while (const auto message = controller.transport->read_inbox(cursor_)) {
       cursor_ = message->cursor;
       if (message->kind != MessageKind::kValve) continue;
@@ -255,13 +336,15 @@ class ValveCampaign : Testbed {
       }
       AcceptedCommand& command = entry->second;
       command.is_stored = true;
+      command.is_unconfirmed |= report.outcome == ValveOutcome::kUnreportedClosed;
       start_trace_line() << "controller stores command " << command.number << " with outcome "
                          << +to_underlying(report.outcome);
       if (!command.request_index || report.outcome != ValveOutcome::kApplied) continue;
       EXPECT_EQ(++command.run_count, 1U);
       EXPECT_EQ(++requests_[*command.request_index].run_count, 1U);
       EXPECT_FALSE(command.is_ruled_out);
-      EXPECT_LT(environment.now - step_duration, command.expires_at);
+      EXPECT_FALSE(command.has_foreign_close && command.is_orderable);
+      EXPECT_LT(step_start, command.expires_at);
     }
   }
 
@@ -286,10 +369,14 @@ class ValveCampaign : Testbed {
 
   void check_final_state(AcceptedCommand& command, ValveCommandState state) {
     if (command.request_index) {
-      EXPECT_EQ(command.run_count, state == ValveCommandState::kApplied ? 1U : 0U);
+      EXPECT_EQ(command.run_count > 0 || command.is_unconfirmed,
+                state == ValveCommandState::kApplied);
       command.is_ruled_out = true;
     } else if (state == ValveCommandState::kApplied) {
-      for (auto& [id, earlier] : commands_) earlier.is_ruled_out |= earlier.number < command.number;
+      for (auto& [id, earlier] : commands_) {
+        (earlier.pump == command.pump ? earlier.is_ruled_out : earlier.has_foreign_close) |=
+            earlier.number < command.number;
+      }
     }
   }
 
@@ -297,6 +384,8 @@ class ValveCampaign : Testbed {
   void compare_position(Pump& node) {
     const auto closes_at = controller.transport->get_valve().get_close_time();
     if (!closes_at || *closes_at <= controller.get_time()) return;
+    // See KnownIssueValveIsClosedUntilTheSilenceIsNoticed.
+    if (is_behind(node) && environment.now < contact_times_[&node] + kSilenceTimeout) return;
     const ValveState state = node.transport->get_valve_state(kControllerId);
     EXPECT_NE(state.position, ValvePosition::kClosed)
         << "pump " << to_underlying(node.identity.get_id());
@@ -325,6 +414,8 @@ class ValveCampaign : Testbed {
   InboxCursor cursor_{};
   Disk controller_backup_;
   std::map<Pump*, Disk> pump_backups_;
+  /// When each pump could last have heard the controller.
+  std::map<Pump*, Instant> contact_times_;
   std::ostringstream trace_;
 };
 

@@ -279,17 +279,14 @@ TEST_F(PartitionedLoanTest, OpenSurvivesARestartOnceAnEarlierOneHasFollowedTheLe
   EXPECT_EQ(heal_partition(), ValveCommandState::kApplied);
 }
 
-// A known issue: see journal/borrowers-open-after-lenders-close.md.
-TEST_F(PartitionedLoanTest, KnownIssueRestartCancelsAnOpenThatFollowsTheLendersClose) {
+TEST_F(PartitionedLoanTest, OpenAfterTheLendersCloseRunsAfterARestartOfTheController) {
   close_at_lender();
   open_at_borrower();
   controller.restart_node();
-  const ValveCommandState state = heal_partition();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, ValveCommandState::kCancelled), "kCancelled");
+  EXPECT_EQ(heal_partition(), ValveCommandState::kApplied);
 }
 
-// A known issue: see journal/borrowers-open-after-lenders-close.md.
-TEST_F(PartitionedLoanTest, KnownIssueEarlierOpenRunsOnceTheLendersCloseIsEvicted) {
+TEST_F(PartitionedLoanTest, LendersCloseCancelsTheEarlierOpenAfterItsEviction) {
   open_at_borrower();
   close_at_lender();
   for (int index = 0; index < 400; ++index) {
@@ -297,8 +294,60 @@ TEST_F(PartitionedLoanTest, KnownIssueEarlierOpenRunsOnceTheLendersCloseIsEvicte
     run_for(2s);
   }
   controller.restart_node();
-  const ValveCommandState state = heal_partition();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, ValveCommandState::kApplied), "kApplied");
+  EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
+}
+
+/// The lender is cut off, and the borrower has opened the valve.
+struct UninformedLenderTest : PartitionedLoanTest {
+  UninformedLenderTest() {
+    controller.apply_order(order);
+    path.settings.drop_filter = drop_upward;
+    run_for(30s);
+    open_at_borrower();
+  }
+};
+
+TEST_F(UninformedLenderTest, ValveOfASilentControllerIsUnknown) {
+  run_for(100s);
+  ASSERT_TRUE(controller.is_valve_open);
+  EXPECT_EQ(get_position(), ValvePosition::kUnknown);
+}
+
+// A known issue: see journal/lender-without-order-shows-closed.md.
+TEST_F(UninformedLenderTest, KnownIssueValveIsClosedUntilTheSilenceIsNoticed) {
+  ASSERT_TRUE(controller.is_valve_open);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_position(), ValvePosition::kClosed), "kClosed");
+}
+
+struct BlockedCloseTest : PartitionedLoanTest {
+  BlockedCloseTest() {
+    controller.reads_inbox = false;
+    pump.send_messages(300);
+    run_for(2min);
+  }
+};
+
+TEST_F(BlockedCloseTest, UnstoredCloseCancelsTheEarlierOpenAfterARestart) {
+  open_at_borrower();
+  close_at_lender();
+  controller.restart_node();
+  EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
+}
+
+TEST_F(BlockedCloseTest, OpenAfterAnUnstoredCloseRunsAfterARestart) {
+  close_at_lender();
+  open_at_borrower();
+  controller.restart_node();
+  EXPECT_EQ(heal_partition(), ValveCommandState::kApplied);
+}
+
+TEST_F(PartitionedLoanTest, CloseFromAPumpWithoutAWallClockCancelsTheEarlierOpen) {
+  open_at_borrower();
+  const WallTime origin = std::exchange(environment.wall_origin, {});
+  close_at_lender();
+  environment.wall_origin = origin;
+  controller.restart_node();
+  EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
 }
 
 TEST_F(ValveSafetyTest, ClosesForDeadControllersLeaveRoomForAnOpen) {
@@ -322,16 +371,36 @@ TEST_F(ValveSafetyTest, KnownIssueRolledBackPumpImageDropsAnUndeliveredClose) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(controller.is_valve_open), "is_valve_open");
 }
 
-// A known issue: the controller's flash holds a bounded number of request tags.
-TEST_F(ValveSafetyTest, KnownIssueOldRequestIdRunsAgainAfterALostPumpDisk) {
-  for (int index = 0; index < 400; ++index) {
-    open_valve(1s, 60s, std::to_string(index));
-    run_for(2s);
+struct OldRequestIdTest : ValveSafetyTest {
+  OldRequestIdTest() {
+    for (int index = 0; index < 400; ++index) {
+      open_valve(1s, 60s, std::to_string(index));
+      run_for(2s);
+    }
   }
-  pump.restart_node(Disk{});
-  run_for(5min);
-  open_valve(1h, 60s, "0");
-  run_for(1min);
+
+  ValveCommandState retry_on_empty_pump() {
+    controller.restart_node();
+    pump.restart_node(Disk{});
+    run_for(10min);
+    const MessageId id = open_valve(1h, 60s, "0");
+    run_for(1min);
+    return get_status(id).state;
+  }
+};
+
+TEST_F(OldRequestIdTest, RetryIsADuplicateWhileTheOutboxHoldsItsReport) {
+  EXPECT_EQ(retry_on_empty_pump(), ValveCommandState::kDuplicate);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+// A known issue: the controller's flash holds a bounded number of request tags.
+TEST_F(OldRequestIdTest, KnownIssueRetryRunsAgainOnceBothLogsHaveEvictedIt) {
+  for (int round = 0; round < 15; ++round) {
+    controller.send_messages(100);
+    run_for(1min);
+  }
+  retry_on_empty_pump();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(controller.is_valve_open), "is_valve_open");
 }
 

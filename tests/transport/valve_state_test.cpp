@@ -100,6 +100,73 @@ TEST_F(ValveStateTest, ValveIsUnknownAfterALoanThatAFullDiskHasNotRecorded) {
   }
 }
 
+TEST_F(ValveStateTest, RolledBackPumpImageDoesNotShowAnOpenValveAsClosed) {
+  const Disk image = pump.disk;
+  close_valve();
+  run_for(5s);
+  const std::vector<Datagram> recording = path.history;
+  open_valve(1h);
+  run_for(5s);
+  path.settings.drop_filter = drop_all;
+  pump.restart_node(image);
+  for (const Datagram& datagram : recording) deliver_datagram(datagram);
+  run_for(1s);
+  ASSERT_TRUE(controller.is_valve_open);
+  EXPECT_EQ(get_position(), ValvePosition::kUnknown);
+  path.settings.drop_filter = nullptr;
+  run_for(2min);
+  EXPECT_FALSE(controller.is_valve_open);
+  EXPECT_EQ(get_position(), ValvePosition::kClosed);
+}
+
+// A known issue: see journal/pump-image-drops-close.md.
+TEST_F(ValveStateTest, KnownIssuePumpImageFromBeforeTheFirstContactCancelsARunningOpen) {
+  pump.restart_node(Disk{});
+  const MessageId id = open_valve(1h, 5min);
+  const Disk image = pump.disk;
+  run_for(1min);
+  ASSERT_TRUE(controller.is_valve_open);
+  path.settings.is_reachable = false;
+  pump.restart_node(image);
+  ASSERT_TRUE(cancel_commands());
+  const ValveCommandState state = get_status(id).state;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, ValveCommandState::kCancelled), "kCancelled");
+  path.settings.is_reachable = true;
+  run_for(2min);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(ValveStateTest, IdleControllerConfirmsItsPositionSoonAfterARestartOfThePump) {
+  for (const ValvePosition position : {ValvePosition::kClosed, ValvePosition::kOpen}) {
+    pump.restart_node();
+    EXPECT_EQ(pump.transport->get_valve_state(kControllerId).position, ValvePosition::kUnknown);
+    run_for(kMinPathRefreshSpread + 1s);
+    for (int minute = 0; minute < 10; ++minute, run_for(1min)) EXPECT_EQ(get_position(), position);
+    open_valve(1h);
+    run_for(1s);
+  }
+}
+
+TEST_F(ValveStateTest, StatusWithoutTheDiskDoesNotSettleAnOpenOfARestoredPump) {
+  const Disk controller_backup = controller.disk;
+  const MessageId id = open_valve(1h, 1h);
+  const Disk pump_backup = pump.disk;
+  run_for(5s);
+  ASSERT_TRUE(controller.is_valve_open);
+  controller.restart_node(controller_backup);
+  restore_pump(pump_backup);
+  run_for(2min);
+  // Each round loses another of the controller's segments.
+  for (int lost_index = 0; lost_index < 8; ++lost_index) {
+    path.settings.drop_filter = [lost_index, index = 0](const Datagram& datagram) mutable {
+      return datagram.origin == kControllerId && index++ == lost_index;
+    };
+    restore_pump(pump_backup);
+    run_for(5min);
+    EXPECT_FALSE(is_without_effect(get_status(id).state)) << lost_index;
+  }
+}
+
 TEST_F(ValveStateTest, AuditOfAnEmptyLenderDoesNotProveAClosedValve) {
   second_pump.emplace(environment, kBorrowerId);
   controller.send_messages(1);
@@ -313,6 +380,22 @@ TEST_F(ValveStateTest, LaterCommandDoesNotClearOverdue) {
   run_for(2min);
   close_valve();
   EXPECT_TRUE(get_valve_state().is_overdue);
+}
+
+TEST_F(ValveStateTest, StepBackOfTheWallClockDoesNotHideOverdue) {
+  for (const bool sends_close : {false, true}) {
+    open_valve(1min);
+    run_for(5s);
+    path.settings.is_reachable = false;
+    if (sends_close) close_valve();
+    environment.wall_origin -= 1h;
+    run_for(3min);
+    EXPECT_TRUE(get_valve_state().is_overdue);
+    path.settings.is_reachable = true;
+    run_for(2min);
+    EXPECT_FALSE(get_valve_state().is_overdue);
+    EXPECT_EQ(get_position(), ValvePosition::kClosed);
+  }
 }
 
 TEST(ValveOutcomeTest, FinalStateAndEndOfAnOpeningNeverChange) {

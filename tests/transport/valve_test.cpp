@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "transport/valve_fixture.h"
 
 namespace fieldmesh::test {
@@ -361,6 +359,25 @@ TEST_F(ValveTest, LaterEpochClosesTheValveOnlyIfThePumpIsSilent) {
   EXPECT_EQ(get_status(id).outcome, ValveOutcome::kAbandoned);
 }
 
+TEST_F(ValveTest, OrderThatTheFlashRefusesClosesTheValveUnlessItIsSoonStored) {
+  open_valve(1h);
+  run_for(5s);
+  path.settings.is_reachable = false;
+  for (const bool is_stored : {true, false}) {
+    const NodeId revoked_id{is_stored ? 50U : 51U};
+    const SignedOrder order = environment.authority.sign_revocation({&revoked_id, 1}).value();
+    controller.disk.flash.inject_io_errors(0, UINT32_MAX);
+    controller.apply_order(order);
+    run_for(10s);
+    if (is_stored) {
+      controller.disk.flash.inject_io_errors(0, 0);
+      controller.apply_order(order);
+    }
+    run_for(kExclusionTimeout);
+    EXPECT_EQ(controller.is_valve_open, is_stored);
+  }
+}
+
 TEST_F(ValveTest, ShortExpiryWorksInAnOldSession) {
   run_for(10 * 24h);
   open_valve(10s, 2s);
@@ -386,8 +403,7 @@ TEST_F(ValveTest, FullOutboxDelaysOnlyTheReports) {
   EXPECT_EQ(get_status(close_id).state, ValveCommandState::kApplied);
 }
 
-/// An open has expired during its write, and a full outbox holds up its report. Both tests are
-/// known issues: see journal/stalled-write-opens-late.md.
+/// An open has expired during its write, and a full outbox holds up its report.
 struct UnreportedStallTest : ValveTest {
   UnreportedStallTest() {
     path.settings.drop_filter = [](const Datagram& datagram) {
@@ -395,28 +411,76 @@ struct UnreportedStallTest : ValveTest {
     };
     while (controller.transport->send_message(kPumpId, {})) {
     }
+    stalled_id = send_stalled_open();
+  }
+
+  MessageId send_stalled_open() {
     controller.stall_next_write(5s);
-    stalled_id = open_valve(1h, 2s);
+    const MessageId id = open_valve(1h, 2s);
     run_for(20s);
+    return id;
+  }
+  void drain_outbox() {
+    path.settings.drop_filter = nullptr;
+    run_for(20min);
   }
 
   MessageId stalled_id;
 };
 
-TEST_F(UnreportedStallTest, KnownIssueLaterOpenWaitsForTheReport) {
+TEST_F(UnreportedStallTest, LaterOpenDoesNotWaitForTheReport) {
+  const MessageId second_stalled_id = send_stalled_open();
   ASSERT_EQ(controller.valve_open_count, 0);
-  open_valve(1h);
+  const MessageId id = open_valve(1h);
   run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(controller.is_valve_open), "is_valve_open");
+  EXPECT_TRUE(controller.is_valve_open);
+  controller.restart_node();
+  drain_outbox();
+  EXPECT_EQ(get_status(stalled_id).state, ValveCommandState::kExpired);
+  EXPECT_EQ(get_status(second_stalled_id).state, ValveCommandState::kExpired);
+  EXPECT_EQ(get_status(id).outcome, ValveOutcome::kInterrupted);
 }
 
-TEST_F(UnreportedStallTest, KnownIssueRestartReportsItAsApplied) {
+TEST_F(UnreportedStallTest, OpenIsExpiredAtBothEndsAfterARestart) {
   controller.restart_node();
-  path.settings.drop_filter = nullptr;
-  run_for(20min);
+  drain_outbox();
   ASSERT_EQ(controller.valve_open_count, 0);
-  const ValveCommandState state = get_status(stalled_id).state;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, ValveCommandState::kApplied), "kApplied");
+  EXPECT_EQ(get_status(stalled_id).state, ValveCommandState::kExpired);
+  const InboxMessage message = controller.read_messages(MessageKind::kValve).at(0);
+  EXPECT_EQ(parse_valve_report(message.payload).value().outcome, ValveOutcome::kExpired);
+}
+
+TEST_F(UnreportedStallTest, EvictedOpenIsUnknownAndBlocksNoLaterOpen) {
+  for (int round = 0; round < 12; ++round) {
+    for (int count = 0; count < 150; ++count) {
+      close_valve();
+      run_for(1s);
+    }
+    send_stalled_open();
+  }
+  open_valve(1h);
+  run_for(20s);
+  EXPECT_EQ(controller.valve_open_count, 1);
+  drain_outbox();
+  EXPECT_EQ(get_status(stalled_id).state, ValveCommandState::kUnknown);
+  EXPECT_EQ(get_position(), ValvePosition::kOpen);
+}
+
+TEST_F(ValveTest, PowerLossAroundAStalledOpenNeverReportsItAsApplied) {
+  std::set<ValveCommandState> states;
+  for (std::uint64_t operation_count = 0; operation_count < 60; ++operation_count) {
+    controller.stall_next_write(5s);
+    controller.disk.flash.schedule_power_loss(operation_count);
+    const MessageId id = open_valve(1h, 2s);
+    run_for(1min);
+    controller.restart_node();
+    run_for(1min);
+    states.insert(get_status(id).state);
+    EXPECT_EQ(get_position(), ValvePosition::kClosed);
+  }
+  EXPECT_EQ(controller.valve_open_count, 0);
+  EXPECT_THAT(states,
+              testing::ElementsAre(ValveCommandState::kExpired, ValveCommandState::kUnknown));
 }
 
 TEST_F(ValveTest, RevocationOfThePumpClosesTheValve) {
@@ -461,6 +525,9 @@ TEST_F(ValveTest, PowerLossAtEveryWriteOpensAtMostOnceAndReportsTheEnd) {
     run_for(1min);
     EXPECT_LE(controller.valve_open_count, 1);
     EXPECT_FALSE(controller.is_valve_open);
+    EXPECT_EQ(get_position(), ValvePosition::kClosed);
+    if (get_status(id).outcome == ValveOutcome::kUnreportedClosed) continue;
+    EXPECT_EQ(controller.valve_open_count, 1);
     EXPECT_THAT(get_status(id).outcome,
                 testing::AnyOf(ValveOutcome::kElapsed, ValveOutcome::kInterrupted));
   }

@@ -21,17 +21,18 @@ class CommandReceiver {
   /// `timestamp` is echoed in the next status.
   void handle_request(const StreamRequest& request, std::uint32_t timestamp);
   /// Takes StreamControl::close_id, before the `request` that it came with is handled.
-  void handle_close(MessageId id, RequestTag tag, const StreamRequest& request);
+  void handle_close(MessageId id, RequestTag tag, AcceptanceTime accepted_at,
+                    const StreamRequest& request);
   /// True if the segment with `header` can be handled only after another one.
   bool is_segment_early(const DownHeader& header) const;
   /// Takes an authenticated message of the open stream, or its SegmentType::kDownMessageTag.
   void handle_message(const DownHeader& header, MessageId id, const Payload& payload);
 
   void schedule_status() { is_status_due_ = true; }
-  /// Makes a status due once it can carry a ValveStatement.
-  void schedule_statement() { is_statement_due_ = true; }
+  /// Makes a status due once it can carry a ValveStatement. It echoes `timestamp`.
+  void schedule_statement(std::uint32_t timestamp) { query_timestamp_ = timestamp; }
   bool is_status_due() const {
-    return is_status_due_ || (is_statement_due_ && valve_.make_statement());
+    return is_status_due_ || (query_timestamp_ && valve_.make_statement());
   }
   /// Returns the status, and any close that it does not acknowledge, for the caller to send.
   StreamControl take_status();
@@ -50,7 +51,7 @@ class CommandReceiver {
   MessageStore& store_;
   Valve& valve_;
   bool is_status_due_ = false;
-  bool is_statement_due_ = false;
+  std::optional<std::uint32_t> query_timestamp_;
   std::uint32_t echo_ = 0;
   std::optional<InboxMark> closed_end_;
   /// The message that `tag_` belongs to.

@@ -125,6 +125,7 @@ void ControllerTransport::run_timers() {
   if (outbox_.get_backlog_count() > 0) session_.expedite_hello();
   if (outbox_.get_backlog_count() > 0 || request_deferred_until_ <= context_.clock.get_time())
     request_deferred_until_.reset();
+  check_pump_boot();
   check_audit();
   while (get_send_deadline() <= context_.clock.get_time()) send_next_segment();
   former_pumps_.run_timers();
@@ -170,6 +171,13 @@ void ControllerTransport::track_reachability() {
   sender_.handle_route_restored(outage);
 }
 
+void ControllerTransport::check_pump_boot() {
+  const BootTag tag = context_.network.get_boot_tag(context_.pump_id);
+  if (tag == BootTag{} || tag == pump_boot_tag_) return;
+  // A restarted pump shows the valve as unknown until the next contact.
+  if (std::exchange(pump_boot_tag_, tag) != BootTag{}) sender_.schedule_path_refresh();
+}
+
 void ControllerTransport::check_audit() {
   if (outbox_.take_discontinuity()) {
     backfill_.restart_audit();
@@ -184,7 +192,9 @@ void ControllerTransport::check_exclusion() {
   const Instant now = context_.clock.get_time();
   if (exclusion_.is_excluded(now)) valve_.abandon_opening();
   if (!valve_.get_close_time()) return exclusion_.clear_suspicion(now);
-  exclusion_.record_later_epoch(context_.network.get_later_epoch_time());
+  // Without its last order a node has no key, so no close can reach it either.
+  exclusion_.record_later_epoch(
+      context_.revocations.has_lost_orders() ? now : context_.network.get_later_epoch_time());
   if (exclusion_.take_probe(now) && session_.is_open()) {
     session_.send_segment(SegmentType::kProbe, outbox_.get_head(), {});
   }
@@ -290,11 +300,12 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
   const auto control = parse_stream_control(*payload);
   if (!control) return;
   if (control->request && control->close_id) {
-    receiver_.handle_close(*control->close_id, control->close_tag, *control->request);
+    receiver_.handle_close(*control->close_id, control->close_tag, control->close_accepted_at,
+                           *control->request);
   }
   if (control->request) receiver_.handle_request(*control->request, header.timestamp);
   if (control->request && control->accepts_receipt) sender_.schedule_disk_report();
-  if (control->is_valve_query) receiver_.schedule_statement();
+  if (control->is_valve_query) receiver_.schedule_statement(header.timestamp);
   if (control->is_ping) ping_timestamp_ = header.timestamp;
   if (control->backfill_answer) {
     backfill_.handle_answer(*control->backfill_answer);

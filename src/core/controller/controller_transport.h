@@ -35,7 +35,7 @@ class ControllerTransport {
                                                                 ByteView payload);
   MessageState get_message_state(NodeId destination, MessageId id) const;
   std::optional<InboxMessage> read_inbox(InboxCursor cursor) const {
-    return store_.read_inbox(cursor);
+    return valve_.read_inbox(cursor);
   }
   void release_inbox(InboxCursor cursor) { store_.release_inbox(cursor); }
   InboxCursor get_last_inbox_cursor() const { return store_.get_last_inbox_cursor(); }
@@ -61,6 +61,7 @@ class ControllerTransport {
   bool is_pump_reachable() const;
   void track_reachability();
   void check_exclusion();
+  void check_pump_boot();
   void maintain_store();
   Instant get_send_deadline() const;
   /// Restarts the audit of the current pump if it may have lost messages.
@@ -94,6 +95,7 @@ class ControllerTransport {
   /// Empty while the pump is reachable.
   std::optional<Instant> unreachable_since_;
   Epoch epoch_;
+  BootTag pump_boot_tag_{};
   /// The one that apply_assignment() last followed.
   AssignmentTableId assignment_table_;
   Instant resume_at_{};

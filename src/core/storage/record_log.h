@@ -85,7 +85,8 @@ enum class RecordType : std::uint8_t {
   kSpilledLedger = 17,
   kInboxTaggedMessage = 18,
   kCopyHistory = 19,
-  kLast = kCopyHistory,
+  kValveLedger = 20,
+  kLast = kValveLedger,
 };
 
 struct Record {

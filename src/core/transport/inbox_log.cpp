@@ -208,7 +208,8 @@ RequestTag get_request_tag(const InboxMessage& message) {
 
 RecordType get_record_type(LedgerKind kind) {
   constexpr std::array kTypes{RecordType::kHolderLedger, RecordType::kStreamHistory,
-                              RecordType::kOrphanLedger, RecordType::kCopyHistory};
+                              RecordType::kOrphanLedger, RecordType::kCopyHistory,
+                              RecordType::kValveLedger};
   return kTypes[to_underlying(kind)];
 }
 
@@ -447,7 +448,8 @@ void InboxLog::evict_oldest_pages() {
     if (!revoked_pump_ids_.empty()) save_revoked_pumps();
     if (!request_tags_.empty()) save_request_tags();
     if (repeat_ledger_record(LedgerKind::kHolders) && repeat_ledger_record(LedgerKind::kStreams) &&
-        repeat_ledger_record(LedgerKind::kOrphans) && repeat_ledger_record(LedgerKind::kCopy)) {
+        repeat_ledger_record(LedgerKind::kOrphans) && repeat_ledger_record(LedgerKind::kCopy) &&
+        repeat_ledger_record(LedgerKind::kValve)) {
       control_log_.release_pages_before(
           std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
     }

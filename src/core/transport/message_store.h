@@ -70,9 +70,9 @@ inline void move_last_mark(InboxMarks& marks, MessageId position) {
 
 /// Opaque to the store; empty on a new disk.
 using ValveRecord = ByteBuffer<24>;
-/// Opaque to the store. See HolderLedger, StreamHistory, OrphanLedger and CopyHistory.
+/// Opaque to the store. See HolderLedger, StreamHistory, OrphanLedger, CopyHistory and ValveLedger.
 using LedgerRecord = ByteBuffer<250>;
-enum class LedgerKind : std::uint8_t { kHolders, kStreams, kOrphans, kCopy };
+enum class LedgerKind : std::uint8_t { kHolders, kStreams, kOrphans, kCopy, kValve };
 
 /// Old entries of the HolderLedger, which the outbox keeps as long as its earlier messages.
 struct SpilledLedger {
@@ -127,7 +127,7 @@ class MessageStore {
   /// Does not read flash.
   virtual InboxCursor get_last_inbox_cursor() const = 0;
 
-  /// True if `tag` is among the last kRequestTagCount of the valve messages, or the inbox still
+  /// True if `tag` is among the last kRequestTagCount of the valve messages, or either log still
   /// holds a valve message with it.
   virtual bool has_request_tag(RequestTag tag) const = 0;
   virtual const ValveRecord& get_valve_record() const = 0;

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "core/transport/field_codec.h"
+#include "core/valve/valve_message.h"
 
 namespace fieldmesh {
 namespace {
@@ -143,6 +144,16 @@ std::optional<OutboxMessage> OutboxLog::read_message(SequenceNumber sequence) co
   std::optional<OutboxMessage> message = record ? decode_message(*record) : std::nullopt;
   if (message && sequence < range_.first_queued) load_settlement(*record, *message);
   return message;
+}
+
+bool OutboxLog::has_request_tag(RequestTag tag) const {
+  for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
+    const std::optional<OutboxMessage> message = decode_message(*record);
+    if (!message || message->kind != MessageKind::kValve) continue;
+    const auto report = parse_valve_report(message->payload);
+    if (report && report->request_tag == tag) return true;
+  }
+  return false;
 }
 
 bool OutboxLog::settle_message(MessageState state, PumpTime boot_time) {

@@ -34,15 +34,17 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
   if (command && command->action == ValveAction::kClose) {
     // A request may have applied it already, in place of an earlier close.
     const bool is_duplicate = unstored_close_ != id && is_duplicate_request(command->request_tag);
-    if (!is_duplicate) apply_close(id);
+    if (!is_duplicate) apply_close(id, command->accepted_at.value_or(AcceptanceTime{}));
     report.outcome = is_duplicate ? ValveOutcome::kDuplicate : ValveOutcome::kApplied;
     report.request_tag = command->request_tag;
   } else if (command) {
     report = {id, ValveAction::kOpen, judge_open(id, *command, deadline), command->request_tag};
   }
-  const bool opens =
-      report.action == ValveAction::kOpen && report.outcome == ValveOutcome::kApplied;
-  if (opens && (stalled_open_ || !save_unqueued_end(ValveOutcome::kNone))) return false;
+  const bool opens = report.is_applied_open();
+  if (!save_ledger()) return false;
+  if (opens &&
+      !(ledger_.reserve_correction(progress_.cursor) && save_unqueued_end(ValveOutcome::kNone)))
+    return false;
   const Instant now = context_.clock.get_time();
   if (!store_.append_inbox(context_.pump_id, id, MessageKind::kValve,
                            encode_valve_report(report))) {
@@ -53,13 +55,16 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
   if (!command || !opens) return true;
   const Instant expires_at = command->times.value_or(OpenTimes{}).expires_at;
   if (context_.clock.get_time() >= std::clamp(expires_at, deadline, deadline + kMaxWriteOverrun)) {
-    stalled_open_ = id;
+    ledger_.correct_outcome(store_.get_last_inbox_cursor(), ValveOutcome::kExpired);
   } else {
+    ledger_.record_open(context_.pump_id);
     opened_by_ = id;
+    opening_cursor_ = store_.get_last_inbox_cursor();
     first_queued_at_open_ = store_.get_outbox_range().first_queued;
     opening_end_ = ValveOutcome::kNone;
     set_close_time(now + command->duration);
   }
+  save_ledger();
   return true;
 }
 
@@ -67,12 +72,12 @@ bool Valve::is_duplicate_request(RequestTag tag) const {
   return tag != RequestTag{} && store_.has_request_tag(tag);
 }
 
-void Valve::apply_close(MessageId id) {
-  unstored_close_ = std::max(unstored_close_.value_or(id), id);
-  if (std::exchange(last_close_pump_id_, context_.pump_id) != context_.pump_id)
-    previous_pump_close_at_ = last_close_at_;
-  last_close_at_ = context_.clock.get_time();
+void Valve::apply_close(MessageId id, AcceptanceTime accepted_at) {
   set_close_time(std::nullopt);
+  if (unstored_close_ > id) return;
+  unstored_close_ = id;
+  ledger_.record_close(context_.pump_id, accepted_at, context_.clock.get_time());
+  save_ledger();
 }
 
 void Valve::end_opening(ValveOutcome outcome) {
@@ -90,9 +95,12 @@ void Valve::disable_valve() {
 void Valve::run_timers() {
   if (close_at_ && has_pump_lost_disk()) abandon_opening();
   const Instant now = context_.clock.get_time();
+  if (now >= ledger_deadline_) save_ledger();
   if (now < get_deadline()) return;
   if (close_at_ && now >= *close_at_) end_opening(ValveOutcome::kElapsed);
   report_deadline_ = queue_reports() ? kNever : now + kValveReportRetryInterval;
+  if (opening_cursor_ > progress_.cursor) ledger_.confirm_open(opening_cursor_);
+  save_ledger();
   // The next boot would report a restart instead. A failed write is repeated with the report.
   if (report_deadline_ != kNever && opening_end_ != ValveOutcome::kNone)
     std::ignore = save_unqueued_end(opening_end_);
@@ -111,30 +119,8 @@ ValveOutcome Valve::judge_open(MessageId id, const ValveCommand& command, Instan
   if (is_duplicate_request(command.request_tag)) return ValveOutcome::kDuplicate;
   if (unstored_close_ && id < *unstored_close_) return ValveOutcome::kCancelled;
   if (context_.clock.get_time() >= deadline) return ValveOutcome::kExpired;
-  return has_foreign_close_since(command.times.value_or(OpenTimes{}).accepted_at)
-             ? ValveOutcome::kCancelled
-             : ValveOutcome::kApplied;
-}
-
-bool Valve::has_foreign_close_since(Instant time) const {
-  const std::optional<Instant> closed_at =
-      last_close_pump_id_ == context_.pump_id ? previous_pump_close_at_ : last_close_at_;
-  if (closed_at) return *closed_at >= time;
-  if (time > booted_at_) return false;
-  // The time of an earlier boot's close is unknown. It precedes each open that has run after it,
-  // and thus the later opens of the same pump.
-  bool has_close = false;
-  for (auto message = store_.read_inbox({}); message;
-       message = store_.read_inbox(message->cursor)) {
-    const auto report = parse_valve_report(message->payload);
-    if (message->kind != MessageKind::kValve || !report ||
-        report->outcome != ValveOutcome::kApplied)
-      continue;
-    const bool is_foreign = message->source != context_.pump_id;
-    if (is_foreign && report->action == ValveAction::kClose) has_close = true;
-    if (!is_foreign && report->action == ValveAction::kOpen) has_close = false;
-  }
-  return has_close;
+  return ledger_.has_later_close(context_.pump_id, command) ? ValveOutcome::kCancelled
+                                                            : ValveOutcome::kApplied;
 }
 
 bool Valve::has_pump_lost_disk() const {
@@ -149,23 +135,18 @@ void Valve::set_close_time(std::optional<Instant> close_at) {
 }
 
 bool Valve::queue_reports() {
-  while (const auto message = store_.read_inbox(progress_.cursor)) {
+  while (const auto message = read_inbox(progress_.cursor)) {
     ReportProgress progress{message->cursor, progress_.open_command, progress_.unqueued_end};
-    auto report = parse_valve_report(message->payload);
+    const auto report = parse_valve_report(message->payload);
     if (message->kind != MessageKind::kValve || !report) {
       progress_ = progress;
       continue;
     }
-    const bool is_stalled = stalled_open_ == message->id;
-    if (is_stalled) report->outcome = ValveOutcome::kExpired;
     if (report->outcome == ValveOutcome::kApplied) {
       progress.open_command.reset();
       if (report->action == ValveAction::kOpen) progress.open_command = report->command_id;
     }
-    const bool is_saved = queue_report(*report, progress);
-    // The report can be queued although its progress is not saved.
-    if (is_stalled && progress_.cursor == message->cursor) stalled_open_.reset();
-    if (!is_saved) return false;
+    if (!queue_report(*report, progress)) return false;
   }
   if (close_at_ || !progress_.open_command) return true;
   const ValveOutcome earlier_end = progress_.unqueued_end == ValveOutcome::kNone
@@ -181,6 +162,12 @@ bool Valve::queue_report(const ValveReport& report, const ReportProgress& progre
   report_end_ = store_.get_outbox_range().end;
   progress_ = progress;
   return save_progress(progress);
+}
+
+bool Valve::save_ledger() {
+  const bool is_saved = ledger_.save_changes();
+  ledger_deadline_ = is_saved ? kNever : context_.clock.get_time() + kValveReportRetryInterval;
+  return is_saved;
 }
 
 bool Valve::save_unqueued_end(ValveOutcome outcome) {

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "core/transport/outbox.h"
-#include "core/valve/valve_message.h"
+#include "core/valve/valve_ledger.h"
 
 namespace fieldmesh {
 
@@ -20,13 +20,18 @@ class Valve {
   /// Returns nullopt while a report is not yet before the outbox's head.
   std::optional<ValveStatement> make_statement() const;
 
+  /// As in MessageStore, but each valve message has its final outcome.
+  std::optional<InboxMessage> read_inbox(InboxCursor cursor) const {
+    return ledger_.read_inbox(cursor);
+  }
+
   /// Appends the outcome of the command `payload` to the inbox, and acts on it. Returns false
   /// if the write fails, in which case only a close has taken effect.
   [[nodiscard]] bool store_command(MessageId id, ByteView payload, Instant deadline);
   /// True if a stored command had `tag`. A pump deduplicates requests too, but only on one disk.
   bool is_duplicate_request(RequestTag tag) const;
   /// Closes the valve for the command `id`, and cancels the earlier opens of every stream.
-  void apply_close(MessageId id);
+  void apply_close(MessageId id, AcceptanceTime accepted_at);
   /// The greatest argument of apply_close() in this session, until that command is in the inbox.
   std::optional<MessageId> get_unstored_close() const { return unstored_close_; }
   /// No segment that was sealed before a close opens in a later session, and the ids of another
@@ -38,7 +43,9 @@ class Valve {
   void disable_valve();
 
   void run_timers();
-  Instant get_deadline() const { return std::min(close_at_.value_or(kNever), report_deadline_); }
+  Instant get_deadline() const {
+    return std::min({close_at_.value_or(kNever), report_deadline_, ledger_deadline_});
+  }
 
  private:
   /// What the outbox has been given. It is saved after each report, so a power loss can repeat a
@@ -53,8 +60,6 @@ class Valve {
 
   static ReportProgress parse_progress(ByteView record);
   ValveOutcome judge_open(MessageId id, const ValveCommand& command, Instant deadline) const;
-  /// True if a close from a pump other than the current one may have been applied since `time`.
-  bool has_foreign_close_since(Instant time) const;
   /// True if the pump has lost messages that it acknowledged while the valve was open.
   bool has_pump_lost_disk() const;
   void end_opening(ValveOutcome outcome);
@@ -62,6 +67,8 @@ class Valve {
   /// Returns false if a write failed and reports remain.
   [[nodiscard]] bool queue_reports();
   [[nodiscard]] bool queue_report(const ValveReport& report, const ReportProgress& progress);
+  /// run_timers() repeats a failed write.
+  bool save_ledger();
   [[nodiscard]] bool save_unqueued_end(ValveOutcome outcome);
   [[nodiscard]] bool save_progress(const ReportProgress& progress);
 
@@ -71,20 +78,15 @@ class Valve {
   std::optional<Instant> close_at_;
   /// The last command that opened the valve in this boot.
   std::optional<MessageId> opened_by_;
+  InboxCursor opening_cursor_{};
   /// OutboxRange::first_queued at that command.
   SequenceNumber first_queued_at_open_{};
   /// How that opening has ended; kNone if it has not, or if a close command has ended it.
   ValveOutcome opening_end_ = ValveOutcome::kNone;
   std::optional<MessageId> unstored_close_;
-  /// An open that the inbox shows as applied, but whose write ended too late. Empty once reported.
-  std::optional<MessageId> stalled_open_;
-  Instant booted_at_ = context_.clock.get_time();
-  /// The pump and the time of the last close in this boot.
-  NodeId last_close_pump_id_ = kNoNode;
-  std::optional<Instant> last_close_at_;
-  /// The time of the last close in this boot from a pump other than `last_close_pump_id_`.
-  std::optional<Instant> previous_pump_close_at_;
   ReportProgress progress_;
+  ValveLedger ledger_{store_, context_.clock.get_time(), progress_.cursor};
+  Instant ledger_deadline_{};
   Instant report_deadline_{};
   /// The outbox has no report from here on.
   SequenceNumber report_end_;

@@ -38,7 +38,8 @@ Payload encode_valve_command(const ValveCommand& command) {
       .write_u32(static_cast<std::uint32_t>(command.duration.count()))
       .write_u32(static_cast<std::uint32_t>(command.expiry.count()))
       .write_bytes(encode_request_tag(command.request_tag));
-  if (command.times) {
+  if (command.accepted_at) Writer(bytes).write_bytes(encode_acceptance_time(*command.accepted_at));
+  if (command.accepted_at && command.times) {
     Writer(bytes)
         .write_bytes(encode_instant(command.times->accepted_at))
         .write_bytes(encode_instant(command.times->expires_at));
@@ -52,6 +53,7 @@ std::optional<ValveCommand> parse_valve_command(ByteView bytes) {
   ValveCommand command{ValveAction{reader.read_u8()}, std::chrono::seconds{reader.read_u32()},
                        std::chrono::seconds{reader.read_u32()}};
   const auto tag = read_request_tag(reader, version);
+  if (reader.get_remaining_size() > 0) command.accepted_at = read_acceptance_time(reader);
   if (reader.get_remaining_size() > 0) command.times = {read_instant(reader), read_instant(reader)};
   if (!tag || !reader.is_complete() || !command.is_valid()) return std::nullopt;
   command.request_tag = *tag;
@@ -75,10 +77,11 @@ std::optional<ValveReport> parse_valve_report(ByteView bytes) {
   ValveReport report{read_message_id(reader), ValveAction{reader.read_u8()},
                      ValveOutcome{reader.read_u8()}};
   const auto tag = read_request_tag(reader, version);
-  if (!tag || !reader.is_complete() || report.action > ValveAction::kOpen ||
-      report.outcome == ValveOutcome::kNone || report.outcome > ValveOutcome::kDuplicate) {
+  const bool is_reportable =
+      report.outcome == ValveOutcome::kUnreportedClosed ||
+      (report.outcome != ValveOutcome::kNone && report.outcome <= ValveOutcome::kDuplicate);
+  if (!tag || !reader.is_complete() || report.action > ValveAction::kOpen || !is_reportable)
     return std::nullopt;
-  }
   report.request_tag = *tag;
   return report;
 }

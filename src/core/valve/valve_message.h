@@ -6,6 +6,7 @@
 
 #include "core/message.h"
 #include "core/transport/request_tag.h"
+#include "core/transport/stream_clock.h"
 
 namespace fieldmesh {
 
@@ -22,10 +23,12 @@ enum class ValveOutcome : std::uint8_t {
   kAbandoned = 6,    // An applied open, which Valve::abandon_opening() ended.
   kCancelled = 7,    // Withdrawn by a client, or an open that a later close has overtaken.
   kDuplicate = 8,    // A command whose request id the controller had already handled.
-  // The others exist only on a pump.
-  kUnreported = 9,         // The report went to another pump, or was lost with a disk.
-  kUncertain = 10,         // None yet, but it may have run under a disk that is now lost.
-  kUnreportedClosed = 11,  // kUnreported, and the controller has since stated a closed valve.
+  // The next two exist only on a pump.
+  kUnreported = 9,  // The report went to another pump, or was lost with a disk.
+  kUncertain = 10,  // None yet, but it may have run under a disk that is now lost.
+  // It may have run, and the valve has since been closed. A controller reports it if it has
+  // restarted between the write of an open and the record that the valve has moved.
+  kUnreportedClosed = 11,
 };
 
 /// The last field of a command and of a report.
@@ -47,6 +50,8 @@ struct ValveCommand {
   /// An open expires this long after the pump accepted it. A close is then only overdue.
   std::chrono::seconds expiry{};
   RequestTag request_tag{};
+  /// Only in a transmission.
+  std::optional<AcceptanceTime> accepted_at;
   /// Only in the transmission of an open that has a deadline.
   std::optional<OpenTimes> times;
 
@@ -65,6 +70,10 @@ struct ValveReport {
   ValveAction action = ValveAction::kClose;
   ValveOutcome outcome = ValveOutcome::kNone;
   RequestTag request_tag{};
+
+  bool is_applied_open() const {
+    return action == ValveAction::kOpen && outcome == ValveOutcome::kApplied;
+  }
 };
 
 Payload encode_valve_report(const ValveReport& report);

@@ -33,9 +33,7 @@ class ValveChecker:
         for command in history.by_type["valve_command"]:
             command_id = command["command"]
             if command_id not in self.read_times and self.states.get(command_id) == "applied":
-                send = command | {"destination": command["controller"], "kind": "command"}
-                close_s = self.find_unstored_close_time(command)
-                if close_s < math.inf and self.is_moved(command, compute_deadline(history, send)):
+                if (close_s := self.find_unstored_close_time(command)) < math.inf:
                     self.read_times[command_id] = close_s
 
     def check_events(self) -> Iterator[Violation]:
@@ -159,7 +157,7 @@ class ValveChecker:
             return "refused, but it arrived" if state == "refused" and read_s < math.inf else None
         if state == "cancelled" and read_s == math.inf and self.spans_a_loan(command, deadline_s):
             return None
-        if state == "cancelled" and self.has_undated_close(command, read_s):
+        if state == "unknown" and self.may_be_unconfirmed(command, read_s):
             return None
         if state not in FINAL_STATES[command["action"]]:
             return f"the final state is {state}"
@@ -201,27 +199,24 @@ class ValveChecker:
             for move in self.history.moves
         )
 
-    def has_undated_close(self, command: Event, read_s: float) -> bool:
-        """A controller that restarts while an open is queued cannot date another pump's close."""
-        controller = command["controller"]
-        has_close = False
-        for other in self.commands[controller]:
-            if self.read_times.get(other["command"], math.inf) >= read_s:
-                continue
-            if other["node"] != command["node"]:
-                has_close |= other["action"] == "close"
-            elif other["action"] == "open" and self.states.get(other["command"]) == "applied":
-                has_close = False
-        return command["action"] == "open" and has_close and any(
-            fault["action"] == "restart"
-            and command["t"] - READ_LAG_S <= fault["t"] <= read_s < math.inf
-            for fault in self.history.node_faults[controller]
+    def may_be_unconfirmed(self, command: Event, read_s: float) -> bool:
+        """The controller has stored an open, and stopped before it recorded the valve's move."""
+        faults = self.history.node_faults[command["controller"]]
+        stop_s = min(
+            (f["t"] for f in faults if f["action"] in ("kill", "pause") and f["t"] >= command["t"]),
+            default=math.inf,
+        )
+        return (
+            command["action"] == "open"
+            and stop_s <= read_s + TOLERANCE_S < math.inf
+            and any(fault["action"] == "restart" and fault["t"] >= stop_s for fault in faults)
         )
 
     def find_unstored_close_time(self, command: Event) -> float:
         """A close runs before its write, which a move can prevent.
 
-        Returns when the pump first showed it as applied, if the next sample has a closed valve.
+        Returns when the pump first showed it as applied, if a sample just afterwards has a closed
+        valve.
         """
         reports = (
             report
@@ -229,11 +224,25 @@ class ValveChecker:
             if report["commands"].get(command["command"], [None])[0] == "applied"
         )
         applied_s = float(next((report["reply_s"] for report in reports), math.inf))
+        if command["action"] != "close" or not self.has_left_pump(command, applied_s + READ_LAG_S):
+            return math.inf
         for sample in self.history.by_type["valve_sample"]:
             if sample["node"] == command["controller"] and sample["t"] >= applied_s:
-                is_confirmed = command["action"] == "close" and not sample["open"]
+                is_confirmed = not sample["open"] and sample["reply_s"] <= applied_s + READ_LAG_S
                 return applied_s if is_confirmed else math.inf
         return math.inf
+
+    def has_left_pump(self, command: Event, end_s: float) -> bool:
+        """One end of `command` adopts a move to another pump between its acceptance and `end_s`."""
+        history, controller = self.history, command["controller"]
+        identity_pump = history.identity_pumps.get(controller, command["node"])
+        reading = {"kind": "reading", "node": controller, "destination": identity_pump}
+        return any(
+            event["node"] in (controller, command["node"])
+            and command["t"] <= event["t"] <= end_s
+            and history.list_destinations(reading, event["t"])[-1] != command["node"]
+            for event in history.by_type["epoch"]
+        )
 
     def may_expire(self, command: Event, read_s: float) -> bool:
         """Before its time, an open expires only at a pump restart, a close, a cancel or a move."""

@@ -1,0 +1,116 @@
+#include "core/valve/valve_ledger.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/transport/field_codec.h"
+
+namespace fieldmesh {
+namespace {
+
+constexpr std::uint8_t kRecordVersion = 1;
+
+}  // namespace
+
+ValveLedger::ValveLedger(MessageStore& store, Instant booted_at, InboxCursor reported_cursor)
+    : store_(store), booted_at_(booted_at) {
+  if (const auto record = store.read_ledger_record(LedgerKind::kValve)) parse_record(*record);
+  correct_unconfirmed_open(reported_cursor);
+}
+
+void ValveLedger::record_close(NodeId pump_id, AcceptanceTime accepted_at, Instant now) {
+  Close& last = closes_[0];
+  has_changes_ |= last.pump_id != pump_id || last.accepted_at != accepted_at;
+  if (last.pump_id != pump_id) closes_[1] = last;
+  last = {pump_id, accepted_at, now};
+  if (opening_pump_id_ != pump_id)
+    has_changes_ |= std::exchange(opening_pump_id_, kNoNode) != kNoNode;
+}
+
+void ValveLedger::record_open(NodeId pump_id) {
+  if (std::ranges::any_of(closes_, [&](const Close& close) { return close.is_foreign(pump_id); }))
+    has_changes_ |= std::exchange(opening_pump_id_, pump_id) != pump_id;
+}
+
+bool ValveLedger::has_later_close(NodeId pump_id, const ValveCommand& open) const {
+  const Instant accepted_at = open.times.value_or(OpenTimes{}).accepted_at;
+  return std::ranges::any_of(closes_, [&](const Close& close) {
+    if (!close.is_foreign(pump_id)) return false;
+    if (close.applied_at) return *close.applied_at >= accepted_at;
+    if (accepted_at > booted_at_ || opening_pump_id_ == pump_id) return false;
+    // Both precede this boot, so only the wall clocks of the two pumps can order them.
+    return close.accepted_at == AcceptanceTime{} ||
+           close.accepted_at >= open.accepted_at.value_or(AcceptanceTime{});
+  });
+}
+
+bool ValveLedger::reserve_correction(InboxCursor reported_cursor) {
+  while (!corrections_.empty()) {
+    const InboxCursor cursor = corrections_[0].cursor;
+    const auto message = store_.read_inbox(InboxCursor{to_underlying(cursor) - 1});
+    const bool is_evicted = !message || message->cursor != cursor;
+    if (!is_evicted && !(corrections_.full() && cursor <= reported_cursor)) break;
+    corrections_.erase(corrections_.begin());
+  }
+  return !corrections_.full();
+}
+
+void ValveLedger::correct_outcome(InboxCursor cursor, ValveOutcome outcome) {
+  corrections_.push_back_evicting({cursor, outcome});
+  has_changes_ = true;
+}
+
+void ValveLedger::confirm_open(InboxCursor cursor) {
+  has_changes_ |= std::exchange(confirmed_cursor_, cursor) != cursor;
+}
+
+std::optional<InboxMessage> ValveLedger::read_inbox(InboxCursor cursor) const {
+  std::optional<InboxMessage> message = store_.read_inbox(cursor);
+  if (!message || message->kind != MessageKind::kValve) return message;
+  const auto* correction = std::ranges::find(corrections_, message->cursor, &Correction::cursor);
+  if (auto report = parse_valve_report(message->payload);
+      report && correction != corrections_.end()) {
+    report->outcome = correction->outcome;
+    message->payload = encode_valve_report(*report);
+  }
+  return message;
+}
+
+bool ValveLedger::save_changes() {
+  if (!has_changes_) return true;
+  LedgerRecord record;
+  Writer writer(record);
+  writer.write_u8(kRecordVersion);
+  for (const Close& close : closes_)
+    writer.write_node_id(close.pump_id).write_bytes(encode_acceptance_time(close.accepted_at));
+  writer.write_node_id(opening_pump_id_).write_u64(to_underlying(confirmed_cursor_));
+  for (const auto& [cursor, outcome] : corrections_)
+    writer.write_u64(to_underlying(cursor)).write_u8(to_underlying(outcome));
+  has_changes_ = !store_.save_ledger_record(LedgerKind::kValve, record);
+  return !has_changes_;
+}
+
+void ValveLedger::parse_record(ByteView record) {
+  Reader reader(record);
+  if (reader.read_u8() != kRecordVersion) return;
+  for (Close& close : closes_) close = {reader.read_node_id(), read_acceptance_time(reader)};
+  opening_pump_id_ = reader.read_node_id();
+  confirmed_cursor_ = InboxCursor{reader.read_u64()};
+  while (reader.get_remaining_size() > sizeof(InboxCursor))
+    corrections_.push_back_evicting(
+        {InboxCursor{reader.read_u64()}, ValveOutcome{reader.read_u8()}});
+}
+
+void ValveLedger::correct_unconfirmed_open(InboxCursor reported_cursor) {
+  std::optional<InboxCursor> unconfirmed_cursor;
+  for (auto message = read_inbox(std::max(reported_cursor, confirmed_cursor_)); message;
+       message = read_inbox(message->cursor)) {
+    if (message->kind != MessageKind::kValve) continue;
+    const auto report = parse_valve_report(message->payload);
+    unconfirmed_cursor.reset();
+    if (report && report->is_applied_open()) unconfirmed_cursor = message->cursor;
+  }
+  if (unconfirmed_cursor) correct_outcome(*unconfirmed_cursor, ValveOutcome::kUnreportedClosed);
+}
+
+}  // namespace fieldmesh

@@ -1,0 +1,70 @@
+// What a controller must remember about its valve commands, and its inbox cannot hold: the last
+// closes, which the inbox evicts, and the opens that it shows as applied before they have run.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "core/transport/message_store.h"
+#include "core/valve/valve_message.h"
+
+namespace fieldmesh {
+
+/// A change takes effect at once, and is durable after save_changes().
+class ValveLedger {
+ public:
+  /// The inbox's messages up to `reported_cursor` have been given to the outbox.
+  ValveLedger(MessageStore& store, Instant booted_at, InboxCursor reported_cursor);
+
+  void record_close(NodeId pump_id, AcceptanceTime accepted_at, Instant now);
+  /// An open from `pump_id` has run, so the recorded closes precede that pump's later opens.
+  void record_open(NodeId pump_id);
+  /// True if a close from a pump other than `pump_id` may have followed the acceptance of `open`.
+  bool has_later_close(NodeId pump_id, const ValveCommand& open) const;
+
+  /// Makes room for one correct_outcome(). Returns false if no correction is reported yet.
+  [[nodiscard]] bool reserve_correction(InboxCursor reported_cursor);
+  /// The open at `cursor` has `outcome`, although its inbox record says kApplied.
+  void correct_outcome(InboxCursor cursor, ValveOutcome outcome);
+  /// The open at `cursor` has run. A later valve message in the inbox implies the same for an open
+  /// without a correction, so save_changes() must precede its write.
+  void confirm_open(InboxCursor cursor);
+  /// As in MessageStore, with the corrected outcomes.
+  std::optional<InboxMessage> read_inbox(InboxCursor cursor) const;
+
+  /// Writes only if there are changes.
+  [[nodiscard]] bool save_changes();
+
+ private:
+  static constexpr std::size_t kMaxCorrectionCount = 8;
+
+  struct Close {
+    NodeId pump_id = kNoNode;
+    AcceptanceTime accepted_at{};
+    /// Empty if it is from an earlier boot.
+    std::optional<Instant> applied_at;
+
+    bool is_foreign(NodeId own_id) const { return pump_id != kNoNode && pump_id != own_id; }
+  };
+  struct Correction {
+    InboxCursor cursor{};
+    ValveOutcome outcome{};
+  };
+
+  void parse_record(ByteView record);
+  /// A restart may have come between the write of the last open and the move of the valve.
+  void correct_unconfirmed_open(InboxCursor reported_cursor);
+
+  MessageStore& store_;
+  Instant booted_at_;
+  /// The last close, and the last one from another pump.
+  std::array<Close, 2> closes_;
+  /// A pump whose open has run after each of `closes_` that is not its own.
+  NodeId opening_pump_id_ = kNoNode;
+  InboxCursor confirmed_cursor_{};
+  /// Oldest first.
+  StaticVector<Correction, kMaxCorrectionCount> corrections_;
+  bool has_changes_ = false;
+};
+
+}  // namespace fieldmesh
