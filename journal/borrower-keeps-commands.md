@@ -25,8 +25,11 @@ A chain of moves that led a pump's own controller back to it counted as a loan t
 
 **Third round.** A pump that had never heard one of its own controllers refused its commands after `move ID --to` that pump and `move ID --back`, and its
 first table cancelled that controller's opens. It now takes the identity's pump from `sites.json` if that names itself (`test_listed_pumps.py`).
-Without the list it still assumes a loan, which is open (`KnownIssueEndOfAMoveToTheOwnPumpRefusesCommands`). Having the authority
+Without the list, the two orders looked exactly like a loan and its return. Having the authority
 omit the entry was rejected, because `--back` would then fail (`EndOfAMoveToTheOwnPumpKeepsItsCommands`, `FirstTableOfAnEmptyPumpKeepsOpensForControllersThatNeverMoved`).
+So was waiting for another pump's summary, which never lists a controller that is not installed. The authority now leaves the removal of such an entry out of the
+table's history, since it undoes no move, and the pump then forgets the supposed loan (`EndOfAMoveToTheOwnPumpKeepsItsCommandsWithoutASiteList`). If the roster has
+ever changed the controller's pump, the authority cannot know its identity either, and the removal counts as a return until the first contact.
 
 An independent test of the core found that a missed loan was recorded only if a command was already queued, so a later one stayed queued. It is now always
 recorded (`BorrowerThatMissedTheLoanFailsACommandThatFollowsTheReturn`). Such a pump also fails a command that waits for a new identity file.

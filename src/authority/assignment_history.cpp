@@ -12,10 +12,11 @@ constexpr std::size_t kMaxIdCount = 63;
 }  // namespace
 
 void AssignmentHistory::record_table(const AssignmentMap& previous, const AssignmentMap& table,
-                                     std::uint16_t version) {
+                                     std::uint16_t version, const std::set<NodeId>& redundant_ids) {
   for (const auto& [id, pump] : previous) {
     const auto entry = table.find(id);
-    if (entry == table.end() || entry->second != pump) change_versions[id] = version;
+    if (entry == table.end() ? !redundant_ids.contains(id) : entry->second != pump)
+      change_versions[id] = version;
   }
   std::set<NodeId> destinations;
   for (const auto& [id, pump] : table) destinations.insert(pump);

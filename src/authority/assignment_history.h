@@ -2,6 +2,8 @@
 // node has to assume that one of them has lent it to another pump.
 #pragma once
 
+#include <set>
+
 #include "host/assignment_ancestry.h"
 
 namespace fieldmesh {
@@ -14,8 +16,9 @@ struct AssignmentHistory {
   TableAncestry ancestry;
 
   /// Records that `table`, of `version`, follows `previous`. Forgets the oldest changes.
+  /// `redundant_ids` is as in list_redundant_ids(): the removal of their entries undoes no move.
   void record_table(const AssignmentMap& previous, const AssignmentMap& table,
-                    std::uint16_t version);
+                    std::uint16_t version, const std::set<NodeId>& redundant_ids = {});
   /// Returns OrderContents::history_words.
   std::vector<std::uint32_t> encode_words() const;
 };

@@ -90,6 +90,18 @@ Result<AssignmentMap> plan_return(const SiteRegistry& registry, const OrderLedge
   return table;
 }
 
+NodeIdSet list_redundant_ids(const SiteRegistry& registry, const OrderLedger& ledger) {
+  NodeIdSet ids;
+  for (const auto& [id, pump_id] : ledger.get_assignments().table) {
+    const Site* const site = registry.find_site(id);
+    if (site != nullptr && site->id == id && site->role == Role::kController &&
+        site->pump_id == pump_id && site->former_pump_ids.empty()) {
+      ids.insert(id);
+    }
+  }
+  return ids;
+}
+
 Result<> withdraw_succession(OrderLedger& ledger, const Replacement& replacement, Role role) {
   const AssignmentRecord& last = ledger.get_assignments();
   if (last.order_ids.contains(replacement.old_id) && !last.previous_tables.empty()) {

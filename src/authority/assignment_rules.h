@@ -17,6 +17,9 @@ namespace fieldmesh {
 [[nodiscard]] Result<AssignmentMap> plan_return(const SiteRegistry& registry,
                                                 const OrderLedger& ledger, const NodeIdSet& ids);
 
+/// Returns the controllers whose entries in the ledger's table name the pump in their identities.
+NodeIdSet list_redundant_ids(const SiteRegistry& registry, const OrderLedger& ledger);
+
 /// Returns the table in which the new device takes over from the old one, or nullopt if the
 /// replacement concerns no assignment. `role` is that of both devices. `is_repeated` says that the
 /// replacement was signed before.

@@ -61,9 +61,11 @@ Result<SignedOrder> Authority::sign_revocation(std::span<const NodeId> ids) {
 }
 
 Result<SignedOrder> Authority::sign_assignments(const AssignmentMap& table,
-                                                std::span<const NodeId> revoked_ids) {
+                                                std::span<const NodeId> revoked_ids,
+                                                const NodeIdSet& redundant_ids) {
   const NodeIdSet ids(revoked_ids.begin(), revoked_ids.end());
-  FIELDMESH_TRY_ASSIGN(const NodeIdSet listed_ids, ledger_.record_assignments(table, ids));
+  FIELDMESH_TRY_ASSIGN(const NodeIdSet listed_ids,
+                       ledger_.record_assignments(table, ids, redundant_ids));
   return sign_order(listed_ids, ledger_.get_assignments());
 }
 

@@ -46,9 +46,11 @@ class Authority final : private RootSigner {
 
   /// `ids` may be unsorted, repeated or already revoked. Refuses to exceed kMaxRevokedCount.
   [[nodiscard]] Result<SignedOrder> sign_revocation(std::span<const NodeId> ids);
-  /// Replaces the assignment table, and revokes `revoked_ids` in the same order.
+  /// Replaces the assignment table, and revokes `revoked_ids` in the same order. `redundant_ids` is
+  /// as in AssignmentHistory::record_table().
   [[nodiscard]] Result<SignedOrder> sign_assignments(const AssignmentMap& table,
-                                                     std::span<const NodeId> revoked_ids = {});
+                                                     std::span<const NodeId> revoked_ids = {},
+                                                     const NodeIdSet& redundant_ids = {});
   /// Raises the rotation count to `rotation_count`, by default by one.
   [[nodiscard]] Result<SignedOrder> sign_rotation(std::optional<std::uint32_t> rotation_count = {});
   /// As sign_rotation(), but also lists every revoked id and assignment, and so replaces all

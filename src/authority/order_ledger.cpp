@@ -99,8 +99,8 @@ void OrderLedger::insert_live_order(const NodeIdSet& ids) {
   revoked_ids_.insert(ids.begin(), ids.end());
 }
 
-Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table,
-                                                  const NodeIdSet& ids) {
+Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table, const NodeIdSet& ids,
+                                                  const NodeIdSet& redundant_ids) {
   OrderLedger next = *this;
   NodeIdSet listed_ids;
   if (!ids.empty()) {
@@ -122,7 +122,7 @@ Result<NodeIdSet> OrderLedger::record_assignments(const AssignmentMap& table,
     history.base_version = next.assignments_.version;
     if (assignments_.skipped_version_count == 0) {
       history = assignments_.history;
-      history.record_table(assignments_.table, table, next.assignments_.version);
+      history.record_table(assignments_.table, table, next.assignments_.version, redundant_ids);
     }
     history.ancestry = assignments_.history.ancestry;
     // No node needs version 0, which has no table.

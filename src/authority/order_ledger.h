@@ -58,7 +58,8 @@ class OrderLedger {
   [[nodiscard]] Result<NodeIdSet> record_revocation(const NodeIdSet& ids);
   /// As record_revocation(), for an order that also carries `table`. `ids` may be empty.
   [[nodiscard]] Result<NodeIdSet> record_assignments(const AssignmentMap& table,
-                                                     const NodeIdSet& ids);
+                                                     const NodeIdSet& ids,
+                                                     const NodeIdSet& redundant_ids = {});
   /// Forgets the revocation of `id`, so that no later order repeats it.
   [[nodiscard]] Result<> withdraw_revocation(NodeId id);
   /// Forgets the last table, so that later orders build on the one before, which must be known.

@@ -96,7 +96,7 @@ Result<std::string> preview_cumulative_order(const SiteRegistry& registry,
 
 Result<SignedOrder> sign_intent(Authority& authority, const OrderIntent& intent) {
   const std::vector<NodeId> ids(intent.revoked_ids.begin(), intent.revoked_ids.end());
-  return intent.table ? authority.sign_assignments(*intent.table, ids)
+  return intent.table ? authority.sign_assignments(*intent.table, ids, intent.redundant_ids)
                       : authority.sign_revocation(ids);
 }
 

@@ -11,6 +11,8 @@ namespace fieldmesh {
 struct OrderIntent {
   NodeIdSet revoked_ids;
   std::optional<AssignmentMap> table;
+  /// See list_redundant_ids().
+  NodeIdSet redundant_ids;
 };
 
 struct OrderPreview {

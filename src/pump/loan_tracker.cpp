@@ -1,19 +1,21 @@
 #include "pump/loan_tracker.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fieldmesh {
 
 void LoanTracker::update_loans() {
   if (context_.revocations.has_lost_orders()) return;
   const std::map<NodeId, NodeId> loans = read_loans();
-  const std::size_t previous_count = borrowed_ids_.size();
+  const std::set<NodeId> previous_ids = borrowed_ids_;
+  forget_own_controllers(loans);
   for (const auto& [id, pump_id] : loans) {
     // A chain of moves can lead one of this pump's own controllers back to it.
     borrowed_ids_.insert(pump_id == context_.identity.get_id() ? id : kNoNode);
     loan_streams_.try_emplace(id, context_.stream);
   }
-  if (borrowed_ids_.size() != previous_count) writes_.stage_borrowed_ids(borrowed_ids_);
+  if (borrowed_ids_ != previous_ids) writes_.stage_borrowed_ids(borrowed_ids_);
   returned_ids_ = borrowed_ids_;
   std::erase_if(returned_ids_, [&](NodeId id) { return loans.contains(id); });
   ever_returned_ids_.insert(returned_ids_.begin(), returned_ids_.end());
@@ -25,6 +27,19 @@ void LoanTracker::update_loans() {
   return_pump_ids_.clear();
   for (const NodeId id : returned_ids_)
     return_pump_ids_.insert(context_.revocations.resolve_pump(id, id));
+}
+
+void LoanTracker::forget_own_controllers(const std::map<NodeId, NodeId>& loans) {
+  const auto order = context_.revocations.find_assignment_order();
+  if (!order) return;
+  const std::uint16_t previous_version =
+      std::exchange(table_version_, order->get_table_id().version);
+  for (const auto& [id, stream] : loan_streams_) {
+    if (!loans.contains(id) &&
+        !order->may_have_moved_since(previous_version, id, context_.identity.get_id())) {
+      borrowed_ids_.erase(id);
+    }
+  }
 }
 
 void LoanTracker::record_possible_loan() {

@@ -29,6 +29,8 @@ class LoanTracker {
  private:
   /// Returns the entries of the table that lead to this pump.
   std::map<NodeId, NodeId> read_loans() const;
+  /// An entry whose removal has undone no move was for one of this pump's own controllers.
+  void forget_own_controllers(const std::map<NodeId, NodeId>& loans);
 
   const PumpContext& context_;
   GroupCommit& writes_;
@@ -43,6 +45,8 @@ class LoanTracker {
   std::set<NodeId> ever_returned_ids_;
   /// For each id that the table assigns to this pump, the command stream at the start of that loan.
   std::map<NodeId, StreamId> loan_streams_;
+  /// That of the table from which `loan_streams_` comes.
+  std::uint16_t table_version_ = 0;
 };
 
 }  // namespace fieldmesh

@@ -1,7 +1,8 @@
-"""A pump takes its unheard controllers from the site list."""
+"""A pump takes its unheard controllers from the site list, or from the table's history."""
 
 import shutil
 
+import pytest
 import test_moves
 from local_mesh import LEAF, RELAY
 from test_moves import OLD_PUMP
@@ -9,10 +10,14 @@ from test_moves import OLD_PUMP
 provisioned_network = test_moves.provisioned_network
 
 
-def test_end_of_a_move_to_the_own_pump_keeps_its_commands(local_mesh, run_fieldmesh, run_on_node):
+@pytest.mark.parametrize("has_site_list", [True, False])
+def test_end_of_a_move_to_the_own_pump_keeps_its_commands(
+    local_mesh, run_fieldmesh, run_on_node, has_site_list
+):
     local_mesh.start_nodes(OLD_PUMP, LEAF)
     local_mesh.stop_node(OLD_PUMP)
-    shutil.copy("identities/sites.json", local_mesh.get_data_directory(OLD_PUMP))
+    if has_site_list:
+        shutil.copy("identities/sites.json", local_mesh.get_data_directory(OLD_PUMP))
     local_mesh.start_nodes(OLD_PUMP)
     for destination in (["--to", OLD_PUMP], ["--back"]):
         run_on_node(OLD_PUMP, "submit", run_fieldmesh("move", RELAY, *destination, "--yes").stdout)

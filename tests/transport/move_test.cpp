@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "transport/testbed.h"
 
 namespace fieldmesh::test {
@@ -294,12 +292,19 @@ TEST_F(MoveTest, EndOfAMoveToTheOwnPumpKeepsItsCommands) {
   EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0, 1));
 }
 
-// A known issue: without a site list, the pump takes the entry for a loan until the first contact.
-TEST_F(MoveTest, KnownIssueEndOfAMoveToTheOwnPumpRefusesCommands) {
+TEST_F(MoveTest, EndOfAMoveToTheOwnPumpKeepsItsCommandsWithoutASiteList) {
   pump.restart_node(Disk{});
   assign_pumps({{kControllerId, kPumpId}});
-  assign_pumps({});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pump.send_message()), "send_message");
+  pump.send_messages(1);
+  pump.restart_node();
+  const SignedOrder order = environment.authority.sign_assignments({}, {}, {kControllerId}).value();
+  pump.apply_order(order);
+  pump.send_messages(1);
+  pump.restart_node();
+  pump.send_messages(1);
+  controller.apply_order(order);
+  run_for(2min);
+  EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0, 1, 2));
 }
 
 TEST_F(MoveTest, FirstTableOfAnEmptyPumpKeepsOpensForControllersThatNeverMoved) {
