@@ -6,13 +6,15 @@
 
 **Rejected.** Failing every queued command at a restore would drop the messages that the pump still owes.
 
-**Fix.** A message fails unsent only by a revocation, which the pump learns again, or by a move. So a restored message fails, with an unknown delivery, if the
-table's history allows a loan of its controller since the backup. The database has no table version, but each version adds 4 to the epoch, so the
-epochs in its controller records bound it, also in the backups of earlier releases.
+**First attempt.** It failed a message whenever a loan could not be ruled out, estimated the backup's table version from its epoch, and replaced each queued close
+with a new one. An independent test of the fix showed owed messages that failed after mere rotations, and a close whose id never became `applied`.
 
-A close can be cancelled at any time. So each restored close fails, and the pump queues a new one. It ends as `applied` if its report arrives, and otherwise as `unknown`.
+**Fix.** A message fails unsent only by a revocation, which the pump learns again, or by a move. The database now has the table's version, and a restored message fails,
+with an unknown delivery, if the table's history lists a move of its controller after that version. Without that evidence it is delivered: from the backup of an earlier
+release, or if the loan has left the history, which has 8 versions and 63 ids.
 
-**Cost.** A restored message also fails if the history cannot rule out a loan: after more than 8 tables, or after any two if the pump does not know the controller's own pump.
+**Still open.** A close that was cancelled after the backup is applied. Its backup is the same as that of a pump which still owes it, and a restore closes the valve in
+any case (the expected failure `KnownIssueCancelledCloseIsApplied`).
 
 **Checked too.** The controller remembers only the last skip of a stream, so a restored message before a cancelled command is `failed` although it was stored. Its
 delivery is given as `unknown`, and it is not repeated.

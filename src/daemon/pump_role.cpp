@@ -307,9 +307,7 @@ class PumpRole final : public NodeRole {
   /// The disk that a backup replaces may have held a close that was never delivered.
   void close_valves_in_doubt() {
     for (const ControllerStatus& controller : node_.list_controllers()) {
-      if (node_.get_staged_commands().has_valve_command(controller.id) ||
-          is_known_closed(controller.id))
-        continue;
+      if (is_known_closed(controller.id)) continue;
       // A close is sent even if it cannot be stored, and a revoked controller needs none.
       std::ignore = node_.stage_valve_command(controller.id, kCloseCommand);
     }

@@ -66,19 +66,12 @@ void CommandSender::handle_restore(bool has_record) {
     command.valve_outcome = advance_outcome(command.valve_outcome, ValveOutcome::kUncertain);
     writes_.stage_valve_outcome(controller_, command.id, ValveOutcome::kUncertain);
   }
-  fail_commands_if(
-      [](const QueuedCommand& command) { return command.action == ValveAction::kClose; });
-  unconfirmed_close_.reset();
 }
 
 void CommandSender::fail_restored_messages() { fail_commands_if(is_restored_message); }
 
 bool CommandSender::has_restored_message() const {
   return std::ranges::any_of(queue_, is_restored_message);
-}
-
-bool CommandSender::has_close() const {
-  return std::ranges::count(queue_, ValveAction::kClose, &QueuedCommand::action) > 0;
 }
 
 void CommandSender::fail_commands_if(const std::function<bool(const QueuedCommand&)>& predicate) {
@@ -371,10 +364,10 @@ Segment CommandSender::seal_command(const SessionKeys& keys, QueuedCommand& comm
 }
 
 Segment CommandSender::seal_message_tag(const SessionKeys& keys, const Command& command) const {
-  // With the payload in the hash, the reuse of an id for another message loses neither.
-  const Digest hash = context_.crypto.compute_hash({to_bytes("fieldmesh/1/message-tag"),
-                                                    encode_integer<1>(command.payload.size()),
-                                                    command.payload, to_bytes(command.request_id)});
+  // An id that another pump has used, or that is reused for another payload, drops no message.
+  const Digest hash = context_.crypto.compute_hash(
+      {to_bytes("fieldmesh/1/message-tag"), encode_node_id(context_.identity.get_id()),
+       encode_integer<1>(command.payload.size()), command.payload, to_bytes(command.request_id)});
   const DownHeader header{SegmentType::kDownMessageTag, truncate_sequence(command.id.sequence),
                           context_.get_timestamp()};
   return seal_down_segment(context_.crypto, keys, header, command.id,

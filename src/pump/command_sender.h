@@ -29,7 +29,6 @@ class CommandSender {
   /// Takes a new command that is durable, or is a close.
   void enqueue_command(const Command& command);
   /// The disk is a backup, so each queued command may have been transmitted since it was made.
-  /// Fails the closes, which may also have been cancelled.
   void handle_restore(bool has_record);
   /// Fails the messages that were queued at a restore.
   void fail_restored_messages();
@@ -51,8 +50,6 @@ class CommandSender {
   void cancel_valve_commands();
   bool has_valve_command() const;
   bool has_restored_message() const;
-  /// True if the queue has a close, even one that the controller has applied.
-  bool has_close() const;
   /// True if the last queued valve command is a close.
   bool ends_with_close() const;
   std::size_t get_queued_count() const { return queue_.size(); }

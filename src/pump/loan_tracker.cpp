@@ -4,18 +4,68 @@
 #include <utility>
 
 namespace fieldmesh {
+namespace {
+
+/// The table version plus this is stored among the borrowed ids, which are all lower.
+constexpr std::uint32_t kStoredVersionOffset = kMaxNodeId + 1;
+
+/// Returns the version after which the history of `order` is complete, if it has one.
+std::optional<std::uint16_t> find_base_version(const StoredOrder& order) {
+  for (auto group = order.read_any_group(order.get_id_count()); group;
+       group = order.read_any_group(group->end_index)) {
+    if (group->pump_id == kNoNode && group->begin_index != group->end_index)
+      return static_cast<std::uint16_t>(Reader(order.read_id(group->begin_index)).read_u24());
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+LoanTracker::LoanTracker(const PumpContext& context, const PumpStore& store, GroupCommit& writes)
+    : context_(context), writes_(writes), borrowed_ids_(store.load_borrowed_ids()) {
+  const auto entry = borrowed_ids_.lower_bound(NodeId{kStoredVersionOffset});
+  if (entry == borrowed_ids_.end()) return;
+  initial_version_ = stored_version_ =
+      static_cast<std::uint16_t>(to_underlying(*entry) - kStoredVersionOffset);
+  borrowed_ids_.erase(entry);
+}
+
+void LoanTracker::store_table_version() {
+  // After a restore, the flash may be behind the database.
+  if (stored_version_ >= table_version_) return;
+  stored_version_ = table_version_;
+  stage_borrowed_ids();
+}
+
+bool LoanTracker::has_moved_since_stored_table(NodeId controller, NodeId provisioned_pump) const {
+  const auto order = context_.revocations.find_assignment_order();
+  const auto base_version = order ? find_base_version(*order) : std::nullopt;
+  if (!initial_version_ || !base_version) return false;
+  const std::uint16_t version = std::max(*initial_version_, *base_version);
+  return version < order->get_table_id().version &&
+         order->may_have_moved_since(
+             version, controller,
+             provisioned_pump == kNoNode ? context_.identity.get_id() : provisioned_pump);
+}
+
+void LoanTracker::stage_borrowed_ids() {
+  std::set<NodeId> ids = borrowed_ids_;
+  if (stored_version_) ids.insert(NodeId{kStoredVersionOffset + *stored_version_});
+  writes_.stage_borrowed_ids(ids);
+}
 
 void LoanTracker::update_loans() {
   if (context_.revocations.has_lost_orders()) return;
   const std::map<NodeId, NodeId> loans = read_loans();
   const std::set<NodeId> previous_ids = borrowed_ids_;
   forget_own_controllers(loans);
+  if (stored_version_) store_table_version();
   for (const auto& [id, pump_id] : loans) {
     // A chain of moves can lead one of this pump's own controllers back to it.
     borrowed_ids_.insert(pump_id == context_.identity.get_id() ? id : kNoNode);
     loan_streams_.try_emplace(id, context_.stream);
   }
-  if (borrowed_ids_ != previous_ids) writes_.stage_borrowed_ids(borrowed_ids_);
+  if (borrowed_ids_ != previous_ids) stage_borrowed_ids();
   returned_ids_ = borrowed_ids_;
   std::erase_if(returned_ids_, [&](NodeId id) { return loans.contains(id); });
   ever_returned_ids_.insert(returned_ids_.begin(), returned_ids_.end());
@@ -43,7 +93,7 @@ void LoanTracker::forget_own_controllers(const std::map<NodeId, NodeId>& loans) 
 }
 
 void LoanTracker::record_possible_loan() {
-  if (borrowed_ids_.insert(kNoNode).second) writes_.stage_borrowed_ids(borrowed_ids_);
+  if (borrowed_ids_.insert(kNoNode).second) stage_borrowed_ids();
 }
 
 bool LoanTracker::has_returned(NodeId controller, const SummaryExchange& summaries) const {

@@ -12,8 +12,7 @@ namespace fieldmesh {
 /// therefore does not know the pump in their identities.
 class LoanTracker {
  public:
-  LoanTracker(const PumpContext& context, const PumpStore& store, GroupCommit& writes)
-      : context_(context), writes_(writes), borrowed_ids_(store.load_borrowed_ids()) {}
+  LoanTracker(const PumpContext& context, const PumpStore& store, GroupCommit& writes);
 
   /// Reads the assignment table.
   void update_loans();
@@ -25,8 +24,14 @@ class LoanTracker {
   /// If an earlier loan of `controller` or `lender` has ended, returns the command stream from
   /// which on `controller` has been assigned to this pump without interruption.
   std::optional<StreamId> find_renewal_stream(NodeId controller, NodeId lender) const;
+  /// Called with each new message, so that a backup shows under which table it was still queued.
+  void store_table_version();
+  /// True if the table's history lists a move of `controller` after the version that the store had
+  /// at the start. `provisioned_pump` is kNoNode if it is unknown.
+  bool has_moved_since_stored_table(NodeId controller, NodeId provisioned_pump) const;
 
  private:
+  void stage_borrowed_ids();
   /// Returns the entries of the table that lead to this pump.
   std::map<NodeId, NodeId> read_loans() const;
   /// An entry whose removal has undone no move was for one of this pump's own controllers.
@@ -47,6 +52,9 @@ class LoanTracker {
   std::map<NodeId, StreamId> loan_streams_;
   /// That of the table from which `loan_streams_` comes.
   std::uint16_t table_version_ = 0;
+  /// That of store_table_version(), now and at the start.
+  std::optional<std::uint16_t> stored_version_;
+  std::optional<std::uint16_t> initial_version_;
 };
 
 }  // namespace fieldmesh

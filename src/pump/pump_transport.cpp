@@ -29,7 +29,6 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
     const ControllerRecord record = parse_controller_row(row);
     get_or_create_session(row.id).restore_record(record);
     context_.stream = std::max(context_.stream, record.command_position.stream);
-    stored_epoch_ = std::max(stored_epoch_, record.epoch);
   }
   for (const Command& command : store.load_queued_commands()) {
     PumpSession& session = get_or_create_session(command.destination);
@@ -77,7 +76,7 @@ void PumpTransport::handle_state_change() {
   loans_.update_loans();
   if (context_.revocations.may_have_missed_move(previous_table, kNoNode, kNoNode))
     loans_.record_possible_loan();
-  fail_outdated_messages(previous_table);
+  fail_outdated_messages();
   for (auto& [controller, session] : sessions_) {
     session.get_sender().handle_state_change();
     const bool is_moved = is_moved_away(controller);
@@ -98,35 +97,21 @@ void PumpTransport::handle_state_change() {
 }
 
 void PumpTransport::handle_restore() {
-  std::vector<NodeId> closing_ids;
   for (auto& [controller, session] : sessions_) {
-    if (session.get_sender().has_close()) closing_ids.push_back(controller);
     session.handle_restore();
     audits_.restart_timeout(controller);
   }
   disk_losses_.handle_restore();
-  fail_outdated_messages({});
-  // A close is sent even if it cannot be stored, and a controller that has left needs none.
-  for (const NodeId id : closing_ids) std::ignore = stage_valve_command(id, kCloseCommand);
-  for (const auto& [controller, session] : sessions_) schedule_sender(controller, Instant{});
+  fail_outdated_messages();
 }
 
-void PumpTransport::fail_outdated_messages(AssignmentTableId previous_table) {
-  const RevocationState& state = context_.revocations.get_state();
-  const AssignmentTableId table = state.assignments.get_table_in_force();
-  if (state.epoch <= stored_epoch_) return;
-  // The flash may be older or newer than the database. The epoch bounds the versions between them.
-  constexpr std::size_t kEpochsPerVersion = AssignmentState::kMaxTableCount;
-  const std::size_t epoch_count = to_underlying(state.epoch) - to_underlying(stored_epoch_);
-  const std::size_t version_count = (epoch_count + kEpochsPerVersion - 1) / kEpochsPerVersion;
-  if (table.version > previous_table.version + version_count)
-    previous_table = {static_cast<std::uint16_t>(table.version - version_count)};
+void PumpTransport::fail_outdated_messages() {
   for (auto& [controller, session] : sessions_) {
-    if (session.get_sender().has_restored_message() &&
-        context_.revocations.may_have_missed_move(previous_table, controller,
-                                                  get_assumed_pump(controller))) {
-      session.get_sender().fail_restored_messages();
-    }
+    if (!session.get_sender().has_restored_message() ||
+        !loans_.has_moved_since_stored_table(controller, get_assumed_pump(controller)))
+      continue;
+    session.get_sender().fail_restored_messages();
+    schedule_sender(controller, Instant{});
   }
 }
 
@@ -179,10 +164,14 @@ tl::expected<MessageId, SendError> PumpTransport::stage_valve_command(NodeId des
   }
   ValveCommand tagged = command;
   if (!request_id.empty()) {
-    // The reuse of an open's id must not stop a close.
-    const std::string_view label =
-        command.action == ValveAction::kOpen ? "fieldmesh/1/request-tag" : "fieldmesh/1/close-tag";
-    const Digest hash = context_.crypto.compute_hash({to_bytes(label), to_bytes(request_id)});
+    // Neither an open's id nor one that another pump has used must stop a close.
+    const Digest hash =
+        command.action == ValveAction::kOpen
+            ? context_.crypto.compute_hash(
+                  {to_bytes("fieldmesh/1/request-tag"), to_bytes(request_id)})
+            : context_.crypto.compute_hash({to_bytes("fieldmesh/1/close-tag"),
+                                            encode_node_id(context_.identity.get_id()),
+                                            to_bytes(request_id)});
     tagged.request_tag = RequestTag{Reader(hash).read_u64()};
   }
   return stage_command(destination, MessageKind::kValve, encode_valve_command(tagged), request_id);
@@ -319,6 +308,7 @@ tl::expected<MessageId, SendError> PumpTransport::stage_command(NodeId destinati
                         .request_id = std::string(request_id),
                         .updated_at = now,
                         .accepted_at = context_.clock.get_time()};
+  if (kind == MessageKind::kApplication) loans_.store_table_version();
   new_commands_.add_command(command);
   return id;
 }

@@ -114,9 +114,9 @@ class PumpTransport {
   /// Applies the moves that the pump can attribute to `controller` once it knows its identity's
   /// pump.
   void apply_loans(NodeId controller, PumpSession& session);
-  /// Fails the messages of a backup whose controller may have been lent since `previous_table`. The
-  /// lost disk may have reported that they will never be delivered.
-  void fail_outdated_messages(AssignmentTableId previous_table);
+  /// Fails the messages of a backup whose controller has been moved away since. The lost disk has
+  /// failed them, perhaps as never transmitted.
+  void fail_outdated_messages();
   /// Repairs what the last segment of `controller` has shown about its commands.
   void reconcile_commands(NodeId controller, PumpSession& session);
   /// Uses `segment` only as evidence of its origin's state.
@@ -146,8 +146,6 @@ class PumpTransport {
   std::map<NodeId, PumpSession> sessions_;
   std::map<NodeId, NodeId> listed_pumps_;
   DiskLossTracker disk_losses_{context_, writes_, sessions_, listed_pumps_};
-  /// The highest epoch in the controller records at the start.
-  Epoch stored_epoch_{};
   /// Newest first.
   std::deque<RevocationState> recent_states_;
   /// The sessions whose replies wait for the next commit.

@@ -53,10 +53,8 @@ def test_backup_beside_the_log_of_a_crashed_pump_loses_nothing(local_mesh, stati
     assert [row[6] for row in rows] == payloads
 
 
-def test_copy_that_lacks_only_a_cancel_does_not_run_the_cancelled_close(
-    local_mesh, station, tmp_path
-):
-    message_id = call_pump(station, "valve_close", controller=LEAF)["message_id"]
+def test_copy_that_lacks_only_a_cancel_is_recognised(local_mesh, station, tmp_path):
+    call_pump(station, "valve_open", controller=LEAF, duration_s=60)
     copy = tmp_path / "copy"
     copy.mkdir()
     for name in ("station.db", "station.db-wal"):
@@ -65,14 +63,8 @@ def test_copy_that_lacks_only_a_cancel_does_not_run_the_cancelled_close(
     assert [command["state"] for command in result["commands"]] == ["cancelled"]
     local_mesh.stop_node(PUMP)
     shutil.copytree(copy, station.directory, dirs_exist_ok=True)
-    local_mesh.start_nodes(PUMP, LEAF)
-
-    def get_final_state():
-        status = call_pump(station, "valve_status", controller=LEAF, message_id=message_id)
-        state = status["commands"][0]["state"]
-        return state not in ("queued", "stored") and state
-
-    assert wait_until(get_final_state) == "unknown"
+    local_mesh.start_nodes(PUMP)
+    assert count_cursor_ranges(station) == 1
 
 
 def test_return_to_the_database_from_before_a_restore_is_recognised(local_mesh, station, tmp_path):

@@ -58,21 +58,23 @@ TEST_F(RequestRetryTest, MessageIsStoredOnceAcrossALostPumpDiskAndAControllerRes
   EXPECT_EQ(controller.read_numbers(), make_numbers(0, 101));
 }
 
-TEST_F(RequestRetryTest, MessageWithAnUnknownDeliveryIsStoredOnceAfterAMove) {
+TEST_F(RequestRetryTest, IdsThatAnotherPumpHasUsedDropNoMessageAndNoClose) {
   TestNode<PumpTransport>& new_pump = second_pump.emplace(environment, kNewPumpId);
-  path.settings.drop_filter = drop_upward;
-  const MessageId id = send_request(pump, 0);
+  send_request(pump, 0);
+  send_close("a");
   run_for(10s);
-  ASSERT_THAT(controller.read_numbers(), ElementsAre(0));
   const SignedOrder order =
       environment.authority.sign_assignments({{kPumpId, kNewPumpId}}, {}).value();
   for (auto* node : list_pumps()) node->apply_order(order);
   controller.apply_order(order);
-  const MessageId retry_id = send_request(new_pump, 0);
+  send_request(new_pump, 0);
+  ASSERT_TRUE(new_pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 1h, 1h}));
   run_for(2min);
-  EXPECT_EQ(get_state(pump, id), MessageState::kFailed);
-  EXPECT_EQ(get_state(new_pump, retry_id), MessageState::kAcknowledged);
-  EXPECT_THAT(controller.read_numbers(), ElementsAre(0));
+  EXPECT_THAT(controller.read_numbers(), ElementsAre(0, 0));
+  ASSERT_TRUE(controller.is_valve_open);
+  ASSERT_TRUE(new_pump.transport->send_valve_command(kControllerId, kCloseCommand, "a"));
+  run_for(10s);
+  EXPECT_FALSE(controller.is_valve_open);
 }
 
 TEST_F(RequestRetryTest, MessagesThatDifferInTheirIdOrPayloadAreAllStored) {
