@@ -17,6 +17,15 @@ constexpr Duration kSearchDelay = 300ms;
 constexpr Duration kDeadlockDelay = 3s;
 /// A queue of this airtime keeps the next hop awake at once: 2 frames on oqpsk-250k, 16 on gfsk-2m.
 constexpr Duration kBacklogAirtime = 16ms;
+constexpr unsigned kNodeIdBits = 24;
+constexpr int kTurnCount = kFlowCount << kNodeIdBits;
+
+/// Orders packets by flow, and then by pump, because the ids of two pumps can give one flow.
+int get_turn(const Packet& packet) {
+  const NodeId pump_id = packet.kind == PacketKind::kExpedited ? kNoNode : packet.get_pump_id();
+  return static_cast<int>(unsigned{to_underlying(packet.get_flow())} << kNodeIdBits |
+                          to_underlying(pump_id));
+}
 
 }  // namespace
 
@@ -251,10 +260,10 @@ void Forwarder::search_stuck_packet(Instant now) {
 }
 
 int Forwarder::get_priority(const Packet& packet) const {
-  if (packet.is_urgent) return kFlowCount;
-  // Flows are served round-robin, because the oldest packet is always that of an overloaded
-  // pump. The last flow gets 0, and the one after it the highest value.
-  return (to_underlying(last_flow_) + kFlowCount - to_underlying(packet.get_flow())) % kFlowCount;
+  if (packet.is_urgent) return kTurnCount;
+  // Turns are served round-robin, because the oldest packet is always that of an overloaded
+  // pump. The last turn gets 0, and the one after it the highest value.
+  return (last_turn_ + kTurnCount - get_turn(packet)) % kTurnCount;
 }
 
 void Forwarder::end_unconfirmed_links(Instant now) {
@@ -296,7 +305,7 @@ void Forwarder::transmit_burst(QueuedPacket& first, Neighbor& neighbor, Instant 
   const Flow flow = first.packet.get_flow();
   const bool ignores_backpressure = now - first.queued_at > kDeadlockDelay &&
                                     next_hops_.can_wait_form_cycle(first.packet, neighbor);
-  last_flow_ = flow;
+  last_turn_ = get_turn(first.packet);
   const bool has_backlog = track_backlog(now);
   Flow call_flow = flow;
   Burst frames;

@@ -73,7 +73,7 @@ class Forwarder final : public FrameSource {
   const NextHops& next_hops_;
   NetworkClient& client_;
   std::uint8_t next_serial_;
-  Flow last_flow_{};
+  int last_turn_ = 0;
   Instant backlog_started_at_{};
   Instant backlog_seen_at_{};
   DuplicateFilter duplicates_;

@@ -45,6 +45,25 @@ TEST(Relay, ServesUpwardFlowsRoundRobin) {
   }
 }
 
+TEST(Relay, ServesThePumpsOfOneFlowRoundRobin) {
+  constexpr std::array kPumpIds{NodeId{101}, NodeId{114}};
+  ASSERT_EQ(get_pump_flow(kPumpIds[0], /*is_downward=*/false),
+            get_pump_flow(kPumpIds[1], /*is_downward=*/false));
+  for (const std::size_t light_index : {0, 1}) {
+    RelayMesh test;
+    ScriptedDevice& parent = test.add_neighbor(test.relay);
+    for (const NodeId pump_id : kPumpIds)
+      test.advertise_route(parent, test.relay, kParentRank, kParentRank, pump_id);
+    for (int count = 0; count < 32; ++count) test.send_upward_packet(kPumpIds[1 - light_index]);
+    test.send_upward_packet(kPumpIds[light_index]);
+    test.mesh.run_for(1s);
+    std::vector<NodeId> destinations = list_forwarded_destinations(parent);
+    ASSERT_EQ(destinations.size(), 33U);
+    destinations.resize(kMaxUnicastFrameCount + 1);
+    EXPECT_THAT(destinations, testing::Contains(kPumpIds[light_index]));
+  }
+}
+
 TEST(Relay, DownwardBacklogDoesNotStarveTheUpwardFlow) {
   RelayMesh test;
   ScriptedDevice& parent = test.add_parent(test.relay, kParentRank);
