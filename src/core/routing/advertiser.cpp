@@ -98,6 +98,11 @@ void Advertiser::send_update(NeighborIndex neighbor) {
   if (is_enabled_) updates_.schedule_first(neighbor, environment_.get_time());
 }
 
+void Advertiser::send_answer(NeighborIndex neighbor) {
+  if (is_enabled_) requesters_.insert(neighbor);
+  send_update(neighbor);
+}
+
 void Advertiser::send_retraction(NeighborIndex neighbor, NodeId pump_id) {
   retracted_pump_ids_[neighbor] = pump_id;
   send_update(neighbor);
@@ -111,7 +116,8 @@ Instant Advertiser::get_transmit_deadline() const {
 void Advertiser::transmit_next(Instant now) {
   if (std::min(beacon_at_, renewal_at_) <= updates_.get_deadline()) return transmit_beacon(now);
   const NeighborIndex index = updates_.pop_earliest();
-  if (links_.scheduler.is_congested() && !environment_.identity.is_pump())
+  if (links_.scheduler.is_congested() && !environment_.identity.is_pump() &&
+      !requesters_.contains(index))
     return updates_.defer_attempt(index);
   transmit_update(links_.neighbors[index]);
 }
@@ -206,7 +212,7 @@ RouteAdverts Advertiser::select_adverts(Instant now) {
 }
 
 void Advertiser::transmit_update(Neighbor& neighbor) {
-  if (neighbor.state != LinkState::kReady) return;
+  if (neighbor.state != LinkState::kReady) return requesters_.erase(neighbor.index);
   Burst frames;
   const std::span<const Route> routes = table_.get_routes();
   for (auto route = routes.begin(); route != routes.end();) {
@@ -229,8 +235,13 @@ void Advertiser::handle_transmit_result(Neighbor* neighbor, const TransmitResult
   if (neighbor == nullptr) return;
   if (result.status == TransmitStatus::kSent) {
     retracted_pump_ids_[neighbor->index] = kNoNode;
+    requesters_.erase(neighbor->index);
   } else {
-    updates_.schedule_first(neighbor->index, neighbor->quality.get_retry_time());
+    // Answers precede packets, so immediate retries would block the queue on a busy channel.
+    const Duration delay = requesters_.contains(neighbor->index)
+                               ? links_.scheduler.get_queueing_delay() / 2
+                               : Duration{};
+    updates_.schedule_first(neighbor->index, neighbor->quality.get_retry_time() + delay);
   }
 }
 

@@ -27,6 +27,8 @@ class Advertiser final : public FrameSource {
   /// During that time, sends beacons with short strobes from `delay` on. Afterwards, triggers one.
   void announce_renewal(Duration delay);
   void send_update(NeighborIndex neighbor);
+  /// Sends the update that a route request asks for, which a congested channel does not defer.
+  void send_answer(NeighborIndex neighbor);
   /// Sends an update that also retracts the route to `pump_id`, which is not in the table.
   void send_retraction(NeighborIndex neighbor, NodeId pump_id);
 
@@ -69,6 +71,8 @@ class Advertiser final : public FrameSource {
   Instant state_spread_at_{};
   Instant renewal_ends_at_{};
   int renewal_count_ = 0;
+  /// The neighbours whose pending update answers a route request.
+  NeighborSet requesters_;
   std::size_t next_route_index_ = 0;
   RateLimiter<kTriggerRate> trigger_budget_;
   /// Kept until the update is acknowledged; kNoNode if no retraction is due.

@@ -17,7 +17,7 @@ void Router::handle_request(const Neighbor& sender, const RouteRequest& request)
   if (get_epoch(request.sequence) > revocations_.get_state().epoch) return;
   if (request.sequence == RouteSequence{} ||
       (route->is_reachable() && route->distance.get_sequence() >= request.sequence)) {
-    return advertiser_.send_update(sender.index);
+    return advertiser_.send_answer(sender.index);
   }
   route->requesters.insert(sender.index);
   if (is_own(*route)) return schedule_sequence(limit_requested_sequence(request.sequence));
@@ -98,7 +98,7 @@ bool Router::has_new_request_target(const Route& route) const {
 }
 
 void Router::notify_requesters(Route& route) {
-  for (const NeighborIndex requester : route.requesters) advertiser_.send_update(requester);
+  for (const NeighborIndex requester : route.requesters) advertiser_.send_answer(requester);
   if (route.distance.get_sequence() >= route.requested_sequence) route.requesters.clear();
 }
 
