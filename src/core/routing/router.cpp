@@ -9,6 +9,10 @@ constexpr Duration kSequenceRefreshInterval = 10min;
 constexpr std::size_t kMaxUnicastNeighborCount = 10;
 /// Half the cost of a marginal link. A route that falls by this much has left one.
 constexpr Cost kMarginalCost = 64 * kUnitCost;
+/// With the kReachabilityTimeout of the queries, a cycle of next hops ends within 30 s.
+constexpr Duration kNextHopSilenceTimeout = 17s;
+/// Finds the next hops that were already silent when they were selected.
+constexpr Duration kMaxVerificationInterval = 8s;
 
 bool is_sequence_odd(Distance distance) { return to_underlying(distance.get_sequence()) % 2 == 1; }
 
@@ -337,7 +341,23 @@ void Router::schedule_sequence(RouteSequence sequence) {
 Instant Router::run_timers(Instant now) {
   if (now >= advance_at_) advance_sequence(now);
   if (now >= expire_at_) expire_unused_routes(now);
-  return std::min(advance_at_, expire_at_);
+  if (now >= verify_at_) verify_next_hops(now);
+  return std::min({advance_at_, expire_at_, verify_at_});
+}
+
+void Router::verify_next_hops(Instant now) {
+  verify_at_ = now + kMaxVerificationInterval;
+  // The queries would add to the contention that delays the beacons.
+  const Duration timeout = kNextHopSilenceTimeout + 4 * links_.scheduler.get_beacon_delay();
+  for (const Route& route : table_.get_routes()) {
+    if (!route.is_reachable() || is_own(route)) continue;
+    const Instant deadline = links_.neighbors[route.next_hop].heard_at + timeout;
+    if (now >= deadline) {
+      monitor_.verify_link(route.next_hop);
+    } else {
+      verify_at_ = std::min(verify_at_, deadline);
+    }
+  }
 }
 
 void Router::expire_unused_routes(Instant now) {

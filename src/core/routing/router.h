@@ -93,6 +93,9 @@ class Router final : public FrameSource {
   /// node request more than the next one.
   RouteSequence limit_requested_sequence(RouteSequence sequence);
   void advance_sequence(Instant now);
+  /// Queries the next hops that have been silent. One that has restarted unnoticed has lost its
+  /// rank, and can select a route that leads back to it over this node.
+  void verify_next_hops(Instant now);
   /// Keeps the pump ids that an insider invented from outliving it.
   void expire_unused_routes(Instant now);
 
@@ -100,6 +103,7 @@ class Router final : public FrameSource {
   Instant poll_at_{kBeaconInterval};
   Instant advance_at_ = kNever;  // Of a pump's own sequence number.
   Instant advanced_at_{};
+  Instant verify_at_{};
   Instant expire_at_{kRouteExpiryInterval};
   Environment& environment_;
   Links& links_;
