@@ -1,18 +1,24 @@
-# An unused route can stay on a cycle
+# An unused route could stay on a cycle
 
 **Found by** the random campaign, in seed 782646.
 
-**How it shows.** A relay restarts while one of its children cannot hear it, and selects a descendant of that child. The
+**How it showed.** A relay restarts while one of its children cannot hear it, and selects a descendant of that child. The
 next hops form a cycle until the child notices the dead link: at its first packet, or after 320 s.
 
-**Cause.** The restarted relay has lost its rank, and an idle link is never verified. The stale link has no session, so
+**Cause.** The restarted relay has lost its rank, and an idle link was never verified. The stale link has no session, so
 no packet can follow the cycle, and no cost rises.
 
-**Status: open, not attempted.** Each remedy costs more than the cycle does:
+**Fix.** A node queries any next hop that it has not heard for 17 s, and the queries end the link within 12 s. In 30 seeds of the
+test's scenario, no cycle lasts 30 s; all 6 did before. On a congested channel or in a dense layout the limit grows with the beacon
+interval, because the queries would add to the contention, and a weak link gets more queries. A cycle can last longer there.
 
-- A query to each silent next hop. Settled beacons are 32 s apart, so a limit of 30 s needs queries on every
-  idle next hop for the life of the battery.
+**Cost.** Settled beacons are 32 s apart, so each idle next hop takes about one query in that time. With 600 nodes and 12 pumps,
+the median current rises from 0.089 to 0.099 mA, and the 99th percentile from 0.115 to 0.121 mA.
+
+**Other options.**
+
+- A limit of 14 s for every link that was recently used cost 0.014 mA.
 - A request for a new sequence number after each boot. After a mass restart, that is a [route storm](route-storms.md).
 - Ranks on flash. They change too often for its endurance.
 
-**Test.** `test_loop_on_an_unused_route_ends_within_30_s`, an expected failure.
+**Test.** `test_loop_on_an_unused_route_ends_within_30_s`.

@@ -8,9 +8,15 @@ select it deliver nothing until it is revoked, although honest paths exist. No m
 
 **Cause.** Adverts are authenticated hop by hop, and an insider holds valid keys.
 
-**Status: open, not attempted.** Only the pump could vouch for a sequence number or a distance, with a signature or
+**Status: open.** Only the pump could vouch for a sequence number or a distance, with a signature or
 a hash chain in each advert. Devices have no signing key, and an insider could still advertise its true
 route and drop what it gets. A fix needs routing that follows end-to-end receipts, for which there was no time.
 A stolen pump's pacing requests slow only a pump that is overloaded, and are part of the same issue.
+
+**Failed attempt.** A node added 18 transmissions to a link that had taken upward packets for 12 s without returning a receipt.
+In 6 seeds of the test, the mean of the slowest reading fell from 89 s to 13 s. But a relay cannot verify the receipts of
+other nodes. Against a thief that also sends random ones (`forge_ack`), it fell only from 63 s to 51 s. The rule would also fire
+on every path to a dead or overloaded pump, and was not kept. A controller can verify its own receipts, but chooses only
+the first hop, so a fix needs source routes or receipts that each relay can verify.
 
 **Test.** `test_sinkhole_does_not_stop_honest_traffic`, an expected failure.

@@ -18,6 +18,15 @@ lowered the slowest reading from 256 s to 245 s, and all 5 runs stayed late. It 
 **Paired campaign.** Of seeds 1,300,000 to 1,301,999, the release 0.2.0 fails one, 1301956. With this round's fixes and the
 stricter check, that seed and the strip 1301649 have late messages. Neither was traced, and so few seeds cannot show a change of the rate.
 Of seeds 1,400,000 to 1,404,999, both fail 1401277, 1401656, 1402818, 1404662 and 1404989. Only 0.2.0 fails 1402950, and only 0.3.0 fails 1404505.
-None was traced. Not all are strips: 1402818 and 1404662 are dense yards.
+Not all are strips. The six that 0.3.0 fails were traced:
+
+| Seed | Mechanism | Result |
+| --- | --- | --- |
+| 1401277, a strip | [A hello was dropped as a duplicate](hello-dropped-as-duplicate.md), and three crossings of 20 to 25 s followed. | The defect is fixed. The seed passes, but the strip stays near its deadline. |
+| 1401656, clusters | [The check ignored a former pump's overload](deadline-before-a-move.md). | Fixed |
+| 1404505, a sparse field | [A weak neighbour's route was unknown](weak-neighbor-route-unknown.md). | Fixed |
+| 1402818, a yard | [The answer to a route request was deferred](route-answers-deferred.md), on a channel that another pump's overload saturates. | The defect is fixed. The seed still has late messages, which were not traced again. |
+| 1404662, a yard | [A light pump shares a flow](pumps-share-a-flow.md) with an overloaded one. | They take turns now, but are still refused together. The seed still has late messages. |
+| 1404989, a strip | After a restart the pump has no path to an idle controller. Congestion discards that controller's first two hellos, the third arrives 68 s after the last fault, and four more crossings take up to 24 s each. | Open: the cause above |
 
 **Test.** `test_long_lossy_strips_deliver_on_time`, an expected failure.

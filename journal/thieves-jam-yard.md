@@ -14,4 +14,8 @@ readings by at most 18 s, which is within the deadline.
 key would, but a node that is behind could not find it. [Longer waits](overload-starves-yard.md) made it worse. The limit
 per thief stays, and the checks exempt no revoked thief, however many there are.
 
+The limit of a fifth belongs to the simulated thief, and no honest node can enforce it. One transmitter that never stops
+makes the carrier busy and destroys every frame that is less than 8 dB stronger, whatever the honest nodes send. Six fifths
+exceed the channel too. So a deadline that holds for any number of thieves needs radios that the thieves cannot reach.
+
 **Test.** `test_revoked_thieves_do_not_delay_a_yard`, an expected failure.

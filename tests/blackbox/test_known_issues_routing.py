@@ -1,4 +1,4 @@
-"""Open issues of links and routes. Each test states the behaviour that the system lacks.
+"""Issues of links and routes. Each marked test states the behaviour that the system lacks.
 
 Most depend on timing, so they run several seeds and stop at the first that shows the issue.
 """
@@ -119,11 +119,10 @@ def test_long_lossy_strips_deliver_on_time(bin_directory: Path) -> None:
         check_violations(run_simulation(bin_directory, "--random", seed), "traffic_flows")
 
 
-@mark_known_issue("an idle link is not verified, so an advert outlives its sender's restart")
 def test_loop_on_an_unused_route_ends_within_30_s(bin_directory: Path, tmp_path: Path) -> None:
     path = write_scenario(tmp_path, LOOP_SCENARIO)
     for seed in range(1, 7):
-        check_violations(run_simulation(bin_directory, path, "--seed", seed), "routing_loop")
+        assert not run_simulation(bin_directory, path, "--seed", seed)["violations"]
 
 
 @mark_known_issue("the airtime of several revoked thieves adds up to jamming")
