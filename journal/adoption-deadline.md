@@ -20,23 +20,24 @@ These attempts ran together in a factorial design, with 64 offsets to the nodes'
 - The narrow backoff window of data for order chunks.
 - Probe the sender of a key offer that has no session.
 
-**A fourth cause, fixed.** A handshake counted as weak only by its signal strength. On a link of 14 dB that is down 90% of
-the time, a node that needed the key got two attempts for each reply, of which one in 15 succeeded. Every handshake that brings
-a key or a route now gets the attempts of a weak link, within the same budget for replays. `ReplyToOneHelloOutlastsTenFailures` tests it.
+**A fourth cause, whose fix was undone.** A handshake counted as weak only by its signal strength. On a link of 14 dB that is down 90% of
+the time, a node that needed the key got two attempts for each reply, of which one in 15 succeeded. The attempt gave every handshake that brings
+a key or a route the attempts of a weak link. An independent test found that a revoked thief's replayed hellos then drew 16 replies from each node in
+its range: readings were late in 6 of 12 runs instead of none, and the median current more than doubled.
 
 The table has the late nodes among the 288 edge nodes of 24 seeds of the test's scenario, whose links are down 90% of the time.
 
 | Change | Overloaded yard | Idle yard |
 | --- | --- | --- |
 | None | 120 | 22 |
-| The fix | 68 | 8 |
+| The attempt | 68 | 8 |
 | Also a backoff of at most two hop times for keys | 65 | 10 |
 | Also 32 prompt statuses on a mismatched link, never in the background | 75 | 13 |
 | Also no long strobes | 131 | 6 |
 
 More effort makes it worse, probably because the edge nodes cannot hear each other across the yard, and collide there.
 Probes at four times the rate and outside the background class gave 51 late nodes of 144 instead of 31. Strobes of five times the length
-gave 72 of 120 instead of 49. With links that are down 40% or 70% of the time, 18 seeds had no late node even before the fix.
+gave 72 of 120 instead of 49. With links that are down 40% or 70% of the time, 18 seeds had no late node even without the attempt.
 A restarted node needs six frames in a row for the key, so the next gain needs a shorter exchange.
 
 **Test.** `test_edge_of_an_overloaded_yard_adopts_in_time`, an expected failure.

@@ -14,6 +14,7 @@ interval, because the queries would add to the contention, and a weak link gets 
 
 **Cost.** Settled beacons are 32 s apart, so each idle next hop takes about one query in that time. With 600 nodes and 12 pumps,
 the median current rises from 0.089 to 0.099 mA, and the 99th percentile from 0.115 to 0.121 mA.
+At 250 kbit/s with 6 to 12 pumps, an independent test measured a median that is 30 to 38% higher.
 
 **Other options.**
 

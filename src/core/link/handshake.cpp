@@ -32,12 +32,6 @@ Tag get_suffix(ByteView certificate_bytes) {
   return Reader(certificate_bytes.last(kTagBytes)).read_array<Tag>();
 }
 
-/// A strong link can also be down most of the time, and only the attempts would show it.
-bool needs_persistent_answer(LinkDemand demand, std::int8_t snr_db) {
-  return demand == LinkDemand::kRequired ||
-         (demand != LinkDemand::kOptional && snr_db < kRobustSnrDb);
-}
-
 }  // namespace
 
 void Handshake::request_session(NodeId id, std::int8_t snr_db, LinkDemand demand,
@@ -144,7 +138,7 @@ void Handshake::handle_hello(const Frame& frame, std::int8_t snr_db, Instant rec
   Peer& peer = peers_[neighbor.index];
   peer.reserved_until = received_at + 4 * environment_.get_reply_timeout();
   const Hello hello{peer_nonce, links_.duty_cycle.decode_phase(phase_offset, received_at),
-                    needs_persistent_answer(demand, snr_db)};
+                    demand != LinkDemand::kOptional && snr_db < kRobustSnrDb};
   if (peer.is_answer_pending && peer_nonce != peer.pending_nonce) {
     peer.queued_hello = hello;
   } else {
@@ -197,7 +191,7 @@ void Handshake::handle_proof(const Frame& frame, std::int8_t snr_db) {
   }
 
   peer.pending_nonce = peer.own_nonce;
-  peer.needs_weak_link = needs_persistent_answer(peer.demand, snr_db);
+  peer.needs_weak_link = peer.demand != LinkDemand::kOptional && snr_db < kRobustSnrDb;
   environment_.entropy.fill_random(peer.own_nonce);
   get_budget(snr_db).steps.refund_tokens(1);
   first_contact_budget_.refund_tokens(1);

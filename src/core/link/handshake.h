@@ -87,7 +87,7 @@ class Handshake final : public FrameSource {
     /// The node has sent a hello, so one answer needs no budget, which a flood may have used up.
     bool is_solicited = false;
     bool is_probable_replay = false;
-    /// The link is required, or it is useful and the peer's last hello or reply was weak.
+    /// The peer's last hello or reply was weak, and the link is not optional.
     bool needs_weak_link = false;
 
     bool is_weak_answer() const { return needs_weak_link && pending_type != FrameType::kHello; }

@@ -99,24 +99,19 @@ TEST(Congestion, BothEndsOfAHandshakeStayAwake) {
   EXPECT_GT(second.listen_settings.continuous_until, second.get_time());
 }
 
-TEST(Congestion, ReplyToAWeakOrRequiredHelloHasMoreAttempts) {
-  const auto count_replies = [](LinkDemand demand, std::int8_t snr_db) {
+TEST(Congestion, ReplyToAWeakRequiredHelloHasMoreAttempts) {
+  const auto count_replies = [](std::int8_t snr_db) {
     TestMesh mesh;
     auto& first = mesh.add_device<ScriptedDevice>(NodeId{2});
     auto& second = mesh.add_device<ScriptedDevice>(NodeId{3});  // Out of range.
     first.request_session(second.id);
     mesh.run_for(1s);
-    FrameBuffer hello = mesh.find_sent_frames(FrameType::kHello, first.id).at(0);
-    hello[hello.size() - kTagBytes - 3] = to_underlying(demand);  // Before the phase and the name.
-    second.receive_frame(hello, snr_db);
+    second.receive_frame(mesh.find_sent_frames(FrameType::kHello, first.id).at(0), snr_db);
     mesh.run_for(30s);
     return mesh.find_sent_frames(FrameType::kHelloReply, second.id).size();
   };
-  EXPECT_LE(count_replies(LinkDemand::kOptional, 9), 4U);
-  EXPECT_LE(count_replies(LinkDemand::kUseful, kTestSnrDb), 4U);
-  EXPECT_GE(count_replies(LinkDemand::kUseful, 9), 12U);
-  EXPECT_GE(count_replies(LinkDemand::kRequired, 9), 12U);
-  EXPECT_GE(count_replies(LinkDemand::kRequired, kTestSnrDb), 12U);
+  EXPECT_LE(count_replies(kTestSnrDb), 4U);
+  EXPECT_GE(count_replies(9), 12U);
 }
 
 TEST(Congestion, ReplayedWeakHellosGetFewAttemptsEach) {
