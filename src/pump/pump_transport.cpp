@@ -88,7 +88,9 @@ void PumpTransport::handle_state_change() {
     // At the start, send_due_commands() judges an unheard controller, after set_listed_pumps().
     const bool is_deferred = recent_states_.size() == 1 && has_queued_command(controller) &&
                              get_provisioned_pump(controller) == kNoNode;
-    if ((is_moved && !is_deferred) || context_.is_either_revoked(controller))
+    // That also follows handle_restore(), after which a missing record proves nothing.
+    const bool is_revoked = context_.is_either_revoked(controller);
+    if ((is_moved || is_revoked) && (!is_deferred || (is_revoked && session.get_record())))
       session.handle_departure();
     audits_.restart_timeout(controller);
     schedule_sender(controller, context_.clock.get_time());
@@ -461,7 +463,8 @@ void PumpTransport::send_due_commands() {
     PumpSession& session = sessions_.at(controller);
     if (new_commands_.has_cancel(controller)) {
       commit_commands();
-    } else if (get_provisioned_pump(controller) == kNoNode && is_moved_away(controller)) {
+    } else if (get_provisioned_pump(controller) == kNoNode &&
+               (is_moved_away(controller) || context_.is_either_revoked(controller))) {
       session.handle_departure();
       schedule_sender(controller, kNever);
     } else if (!quarantine_.blocks_payloads(controller) &&

@@ -139,6 +139,17 @@ TEST_F(RestoredCommandTest, UndeliveredCloseIsApplied) {
   EXPECT_EQ(get_position(), ValvePosition::kClosed);
 }
 
+TEST_F(RestoredCommandTest, OpenThatRanBeforeARevocationIsNotRefused) {
+  pump.restart_node(Disk{});
+  const MessageId id = open_valve(1h, 1h);
+  const Disk backup = pump.disk;
+  run_for(2min);
+  ASSERT_TRUE(controller.is_valve_open);
+  revoke_node(kControllerId);
+  restore_pump({pump.disk.flash, backup.pump_store});
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
+}
+
 // The controller remembers only the last skip of a stream.
 TEST_F(RestoredCommandTest, MessageBeforeASkippedCommandIsNotRepeatedOrCalledUndelivered) {
   const Disk backup = back_up_queued_message();
