@@ -22,8 +22,12 @@ That costs 6 bytes in each command and a write for each close. The audit's exemp
 
 **Rejected.** The controller's estimate of the pump's time has a resolution of 0.5 s, and drifts during a long session.
 
-**Limits.** A controller cannot order an open against a close that was lost with its disk, or that its flash refused before a restart. After a restart, it
-orders two commands wrongly if the pumps' clocks differ by more than the time between them. No other clock spans both: the pumps were apart, and the controller's has
-restarted.
+**Open.** After a restart, the controller orders two commands wrongly if the pumps' clocks differ by more than the time between them. An independent test of the
+second fix showed the earlier open running with a lender that was 2 minutes behind; the first fix had cancelled it. No other clock spans both commands: the pumps were apart,
+and the controller's has restarted. A margin in favour of the close would bring the first regression back for that long after each close. Not tried: the controller could
+measure the offset when it audits the former pump.
 
-**Tests.** `PartitionedLoanTest` and `BlockedCloseTest` in `tests/transport/valve_safety_test.cpp`.
+**Limit.** A controller cannot order an open against a close that was lost with its disk, or that its flash refused before a restart.
+
+**Tests.** `PartitionedLoanTest` and `BlockedCloseTest` in `tests/transport/valve_safety_test.cpp`, with the expected failure
+`KnownIssueLendersSlowClockLetsTheEarlierOpenRunAfterARestart`.

@@ -82,7 +82,8 @@ void PumpTransport::handle_state_change() {
     const bool is_moved = is_moved_away(controller);
     const bool has_missed_table = context_.revocations.may_have_missed_move(
         previous_table, controller, get_assumed_pump(controller));
-    if (is_moved || has_missed_table) session.record_valve_doubt();
+    if (is_moved || has_missed_table || context_.revocations.has_lost_orders())
+      session.record_valve_doubt();
     // A borrower may have closed the valve since.
     if (has_missed_table) session.get_sender().withdraw_opens();
     // At the start, send_due_commands() judges an unheard controller, after set_listed_pumps().

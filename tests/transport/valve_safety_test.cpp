@@ -319,6 +319,27 @@ TEST_F(UninformedLenderTest, KnownIssueValveIsClosedUntilTheSilenceIsNoticed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_position(), ValvePosition::kClosed), "kClosed");
 }
 
+TEST_F(PartitionedLoanTest, ValveIsUnknownWhileTheLendersFlashRefusesAnOrder) {
+  path.settings.is_reachable = false;
+  pump.disk.flash.inject_io_errors(0, UINT32_MAX);
+  pump.apply_order(order);
+  ASSERT_TRUE(pump.revocations->has_lost_orders());
+  pump.transport->handle_state_change();
+  run_for(1s);
+  EXPECT_EQ(get_position(), ValvePosition::kUnknown);
+}
+
+// A known issue: see journal/borrowers-open-after-lenders-close.md.
+TEST_F(PartitionedLoanTest, KnownIssueLendersSlowClockLetsTheEarlierOpenRunAfterARestart) {
+  open_at_borrower();
+  environment.wall_origin -= 2min;
+  close_at_lender();
+  environment.wall_origin += 2min;
+  controller.restart_node();
+  const ValveCommandState state = heal_partition();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, ValveCommandState::kApplied), "kApplied");
+}
+
 struct BlockedCloseTest : PartitionedLoanTest {
   BlockedCloseTest() {
     controller.reads_inbox = false;
