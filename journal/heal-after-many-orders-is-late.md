@@ -39,4 +39,18 @@ key, for one or two seeds:
 None met the deadline with traffic, so none was kept. The displacement is the best lead. It needs a limit, such as one for each applied
 order, because a thief that poses as a source could otherwise restart the order that revokes it, and wear the flash.
 
+**Third attempt, partly kept.** Three mechanisms each limit a backlog. A lost chunk blocks whole answers, as above. Each chunk of the flood
+postpones the node's requests, so it runs at the flood's pace of 3 orders a second, although answers alone carry 7 at each hop. And a source's backoff
+outlasts its useful answers. Simulated seconds until every node has the key:
+
+| Change | Seconds |
+| --- | --- |
+| None | 104, 95, 129; in a grid of 8 by 5, 92 |
+| **Kept:** one displacement of a short partial order for each applied order, no postponement while fetching a backlog, and no backoff after an applied order | 69, 73, 71; in the grid, 62 |
+| Also a status to each neighbour every 2 s, so that it starts to ask before the key | 53, 57, 82 |
+| Unlimited displacement and such statuses, without the flood | 54 to 65 |
+
+The statuses were not kept: they do not meet the deadline either, and cost one unicast for each neighbour in a dense field. What remains is
+contention. Two neighbours fetch the same chunks by unicast, and a burst over a link of two hops is sent up to three times.
+
 **Test.** `test_line_heals_in_time_after_many_large_orders`, an expected failure.

@@ -9,6 +9,8 @@ constexpr unsigned kMaxWastedCount = 16;
 /// Three passes over a full log, because the filter's false positives hide some orders from each.
 constexpr unsigned kMaxScanCount = 3 * kMaxStoredOrderCount / (kMaxBurstFrameCount - 1);
 constexpr unsigned kMaxBackoffExponent = 5;
+/// A node that has fetched an order this recently, and still has a source, lacks more of them.
+constexpr int kBacklogReplyTimeouts = 12;
 constexpr Duration kMaxRequestInterval = 4s;
 
 }  // namespace
@@ -50,7 +52,10 @@ void OrderFetcher::handle_flood_progress(const Neighbor* sender, Epoch epoch) {
   flood_active_until_ = now + timeout;
   postponable_until_ = now + 3 * timeout;  // The neighbours sleep again after 5.
   hint_budget_ = {};
-  if (request_at_ != kNever) request_at_ = now + 2 * timeout;
+  // A long backlog of orders arrives faster in answers than at the flood's pace.
+  const bool has_backlog = is_active() && fetched_order_at_ &&
+                           now < *fetched_order_at_ + kBacklogReplyTimeouts * timeout;
+  if (request_at_ != kNever && !has_backlog) request_at_ = now + 2 * timeout;
   handle_hint(sender, epoch, timeout);
 }
 
@@ -59,7 +64,12 @@ void OrderFetcher::handle_answer(std::optional<OrderOutcome> outcome) {
   Source& source = sources_[*requested_];
   if (outcome) refund_request(*requested_);
   if (outcome) confirmed_.insert(*requested_);
-  if (outcome == OrderOutcome::kApplied) source.scan_count = 0;
+  if (outcome == OrderOutcome::kApplied) {
+    source.scan_count = 0;
+    source.wasted_count = 0;
+    failure_count_ = 0;
+    fetched_order_at_ = environment_.get_time();
+  }
   // The rest of the burst postpones the next request, but useless chunks do so only once.
   const Duration contention_time = environment_.get_contention_time();
   const Instant now = environment_.get_time();

@@ -74,6 +74,7 @@ class OrderFetcher final : public FrameSource {
   const RevocationLog& revocations_;
   Instant flood_active_until_{};
   Instant postponable_until_{};
+  std::optional<Instant> fetched_order_at_;
   NeighborSet confirmed_;
   NeighborSet hinted_;
   std::optional<NeighborIndex> requested_;

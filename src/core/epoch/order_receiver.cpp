@@ -52,6 +52,7 @@ std::optional<OrderOutcome> OrderReceiver::merge_chunk(const OrderChunkMessage& 
                                                        const Neighbor* source) {
   const auto head = admit_head(message, source);
   if (!head && classify_chunk(message.position) != ChunkRelation::kExpected) return std::nullopt;
+  const bool is_displacing = head && source != nullptr && is_partial_order_growing();
   const RevocationLog::Result result =
       head ? key_manager_.merge_head(message.sender_epoch, *head)
            : key_manager_.merge_chunk(message.sender_epoch, message.chunk);
@@ -60,9 +61,13 @@ std::optional<OrderOutcome> OrderReceiver::merge_chunk(const OrderChunkMessage& 
     record_forgery(*head, source);
   }
   if (!result || result == OrderOutcome::kRedundant) return std::nullopt;
+  const Instant stalls_at = now + kStallReplyTimeouts * environment_.get_reply_timeout();
   if (result == OrderOutcome::kIncomplete) {
+    if (is_displacing) displaceable_until_ = {};
     if (head) start_partial_order(*head);
-    partial_.stalls_at = now + kStallReplyTimeouts * environment_.get_reply_timeout();
+    partial_.stalls_at = stalls_at;
+  } else {
+    displaceable_until_ = stalls_at;
   }
   return *result;
 }
@@ -83,14 +88,18 @@ bool OrderReceiver::may_start_partial_order(const OrderHead& head, bool is_reque
       (has_seen_head(head.id) || (seen_heads_.full() && !revocations_.proves_new_state(head)))) {
     return false;
   }
-  return !is_partial_order_growing() || get_token_index(head) > partial_.token_index ||
-         (is_requested && !partial_.proves_new_state);
+  if (!is_partial_order_growing() || get_token_index(head) > partial_.token_index) return true;
+  if (!is_requested) return false;
+  return !partial_.proves_new_state ||
+         (partial_.fits_in_burst && environment_.get_time() < displaceable_until_ &&
+          revocations_.proves_new_state(head));
 }
 
 void OrderReceiver::start_partial_order(const OrderHead& head) {
   partial_ = {.token_index = get_token_index(head),
               .proves_new_state = revocations_.proves_new_state(head),
-              .is_first_arrival = !has_seen_head(head.id)};
+              .is_first_arrival = !has_seen_head(head.id),
+              .fits_in_burst = head.chunk_count <= kMaxBurstFrameCount};
   if (partial_.is_first_arrival) seen_heads_.push_back_evicting(get_id_prefix(head.id));
 }
 

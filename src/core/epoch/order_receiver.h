@@ -50,6 +50,7 @@ class OrderReceiver {
     std::uint16_t token_index = 0;
     bool proves_new_state = false;
     bool is_first_arrival = false;
+    bool fits_in_burst = false;
   };
 
   /// A table index can pass to another neighbour, which starts with a full budget.
@@ -70,6 +71,9 @@ class OrderReceiver {
   KeyManager& key_manager_;
   const RevocationLog& revocations_;
   PartialOrder partial_;
+  /// After each applied order, one requested head may displace a short partial order until then.
+  /// Otherwise one lost chunk would make a node that lacks many orders refuse whole answers.
+  Instant displaceable_until_{};
   /// Several neighbours relay the same forgery before they have checked it.
   StaticVector<ChunkHash, 4> recent_forgeries_;
   int forgery_credit_ = 0;
