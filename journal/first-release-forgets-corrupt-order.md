@@ -16,6 +16,10 @@ stopped reporting `missing_orders`, and stored the thief's reading.
 
 A node whose orders are intact writes its key again with the full floor at the first boot, so it never needs either proof.
 
+**Two regressions,** found by an independent test of the fix, left a node without a key. One had stopped between a compacting order and its key, so
+the orders of its digest were no longer indexed; the boot now also tries the log as it was before each of its newest orders. In the other, the
+search had added up the sizes of orders that overlapped; it now counts their union.
+
 | Rejected | Why |
 | --- | --- |
 | Only the search | A cumulative order with further ids hides the subset, and the node would never get a key. |

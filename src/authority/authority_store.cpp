@@ -73,6 +73,7 @@ std::string format_state(const AuthorityState& state) {
   document["site_list_path"] = state.site_list_path;
   document["unreported_reassigned_ids"] = state.unreported_reassigned_ids;
   document["recovered_revoked_ids"] = state.recovered_revoked_ids;
+  document["withdrawn_ids"] = state.withdrawn_ids;
   document["restored"] = state.is_restored;
   const Digest checksum = compute_checksum(document);
   document["checksum"] = encode_hex(checksum);
@@ -107,6 +108,7 @@ AuthorityState convert_state(Json& document) {
   state.site_list_path = document.value("site_list_path", "");
   state.unreported_reassigned_ids = document.value("unreported_reassigned_ids", NodeIdSet{});
   state.recovered_revoked_ids = document.value("recovered_revoked_ids", NodeIdSet{});
+  state.withdrawn_ids = document.value("withdrawn_ids", NodeIdSet{});
   // In version 2, skipped table versions are the only trace of a restore.
   state.is_restored =
       document.value("restored", state.ledger.get_assignments().skipped_version_count != 0);

@@ -36,6 +36,8 @@ struct AuthorityState {
   /// The ids that were revoked but not replaced at the last recovery. If its site list was
   /// outdated, a device that was already provisioned may be at their sites.
   NodeIdSet recovered_revoked_ids;
+  /// The ids whose revocation was withdrawn after the site list was last written.
+  NodeIdSet withdrawn_ids;
   /// The state comes from a backup, and may lack later changes.
   bool is_restored = false;
   /// Set from loading until unlock_authority() has verified it.

@@ -95,9 +95,15 @@ Result<> check_order_known(const std::vector<Site>& known_sites, const std::vect
   return {};
 }
 
-/// Repeats in the ledger each withdrawal of a replacement that `records` shows.
-Result<> adopt_withdrawals(const SiteRecords& records, AuthorityState& state) {
+struct Withdrawal {
+  Replacement replacement;
+  Role role{};
+};
+
+/// Returns the replacements of `state` that `records` has withdrawn, each site's newest first.
+std::vector<Withdrawal> find_withdrawals(const SiteRecords& records, const AuthorityState& state) {
   const SiteRegistry registry(records.sites, {});
+  std::vector<Withdrawal> withdrawals;
   for (const Site& known : state.sites) {
     NodeId new_id = known.id;
     for (std::size_t count = known.replaced_ids.size(); count > 0; --count) {
@@ -107,12 +113,29 @@ Result<> adopt_withdrawals(const SiteRecords& records, AuthorityState& state) {
       // An id that was replaced in storage also gets its site back when its successor is installed.
       const bool may_be_revoked = !records.revoked_ids_mac || records.revoked_ids.contains(old_id);
       if (known.is_spare && !site->replaced_ids.empty() && may_be_revoked) break;
-      FIELDMESH_TRY(withdraw_succession(state.ledger, {old_id, new_id}, known.role));
-      if (state.revoked_by_replacement.erase(old_id) != 0)
-        FIELDMESH_TRY(state.ledger.withdraw_revocation(old_id));
-      state.retired_keys.erase(old_id);
+      withdrawals.push_back({{old_id, new_id}, known.role});
       new_id = old_id;
     }
+  }
+  return withdrawals;
+}
+
+/// Repeats in the ledger each withdrawal of a replacement that `records` shows.
+Result<> adopt_withdrawals(const SiteRecords& records, AuthorityState& state) {
+  std::vector<Withdrawal> withdrawals = find_withdrawals(records, state);
+  for (auto next = withdrawals.begin(); next != withdrawals.end();) {
+    // Only the newest table can be withdrawn, and the sites are in another order.
+    const Result<> result = withdraw_succession(state.ledger, next->replacement, next->role);
+    if (!result) {
+      if (++next == withdrawals.end()) return result;
+      continue;
+    }
+    const NodeId old_id = next->replacement.old_id;
+    if (state.revoked_by_replacement.erase(old_id) != 0)
+      FIELDMESH_TRY(state.ledger.withdraw_revocation(old_id));
+    state.retired_keys.erase(old_id);
+    withdrawals.erase(next);
+    next = withdrawals.begin();
   }
   return {};
 }
@@ -175,6 +198,7 @@ Result<> adopt_site_records(const std::filesystem::path& path, AuthorityState& s
   FIELDMESH_TRY_ASSIGN(SiteRecords records,
                        load_document(path, kSiteListFormat, convert_site_records));
   FIELDMESH_TRY(add_context(path.native(), check_site_records(records, state)));
+  if (records.revision > state.site_revision) state.withdrawn_ids.clear();
   FIELDMESH_TRY(adopt_withdrawals(records, state));
   replace_sites(state, records.sites);
   state.spare_records = std::move(records.spare_records);
@@ -184,7 +208,7 @@ Result<> adopt_site_records(const std::filesystem::path& path, AuthorityState& s
     for (const NodeId id : site.replaced_ids) state.ledger.merge_revocation({id});
   }
   for (const NodeId id : records.revoked_ids) {
-    if (state.ledger.get_revoked_ids().contains(id)) continue;
+    if (state.ledger.get_revoked_ids().contains(id) || state.withdrawn_ids.contains(id)) continue;
     state.ledger.merge_revocation({id});
   }
   return {};

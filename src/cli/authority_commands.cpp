@@ -254,6 +254,7 @@ Result<> run_withdraw(const WithdrawOptions& options, Output& output) {
       }
     }
     FIELDMESH_TRY(state.ledger.withdraw_revocation(id));
+    state.withdrawn_ids.insert(id);
     // A pump's count may include `id`, and is only a lower bound.
     std::vector<Site> sites = state.sites;
     for (Site& site : sites) {

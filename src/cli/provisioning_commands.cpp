@@ -1,6 +1,7 @@
 // fieldmesh provision and replace.
 
 #include <iostream>
+#include <utility>
 
 #include "authority/assignment_rules.h"
 #include "authority/device_selector.h"
@@ -58,6 +59,8 @@ Result<std::size_t> commit_and_export(AuthorityStore& store, const Authority& au
                                       const std::filesystem::path& directory) {
   AuthorityState& state = store.get_state();
   replace_sites(state, registry.get_sites());
+  // The previous list may still name these ids as revoked.
+  if (!std::exchange(state.withdrawn_ids, {}).empty()) ++state.site_revision;
   state.ledger = authority.get_ledger();
   recover_retired_keys(directory, state);
   FIELDMESH_TRY(check_key_reuse(authority, state));

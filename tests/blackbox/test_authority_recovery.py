@@ -225,6 +225,37 @@ def test_recovery_repeats_the_withdrawal_of_a_spare_whose_successor_was_installe
     assert status["revoked_ids"] == [3]
 
 
+@pytest.mark.parametrize("is_list_rewritten", [False, True])
+def test_recovery_does_not_revive_a_revocation_that_the_backup_has_withdrawn(
+    run_json, is_list_rewritten
+):
+    run_json("revoke 3 --yes")
+    run_json("provision roster.csv")
+    shutil.copy(SITE_LIST, "older.json")
+    run_json("authority withdraw 3")
+    if is_list_rewritten:
+        run_json("provision roster.csv")
+    Path("backup.json").unlink()
+    run_json("authority backup backup.json")
+    restore_backup(run_json)
+    command = "authority recover --assume-current --yes --sites"
+    if is_list_rewritten:
+        assert "newest copy" in run_json(command, "older.json", expected_status=2)["error"]
+    assert run_json(command, "farm.json")["revoked_ids"] == []
+
+
+def test_recovery_repeats_the_withdrawals_of_two_pumps(run_json):
+    run_json("replace 1 --with 8 --yes")
+    run_json("replace 5 --with 9 --yes")
+    Path("backup.json").unlink()
+    run_json("authority backup backup.json")
+    run_json("authority withdraw 5 1")
+    run_json("provision roster.csv")
+    restore_backup(run_json)
+    status = run_json("authority recover --assume-current --sites farm.json --yes")
+    assert (status["revoked_ids"], status["assignments"]) == ([], [])
+
+
 def test_orders_with_moves_may_be_submitted_in_reverse(run_json, run_on_node, submit_order):
     earlier_order = run_json("move 3 --to 5 --yes")["order"]
     submit_order("move 4 --to 5 --yes")

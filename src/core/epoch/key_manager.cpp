@@ -21,18 +21,18 @@ KeyManager::KeyManager(Environment& environment, Flash& flash, RevocationLog& re
       links_(links),
       listener_(listener),
       key_store_(flash) {
-  load_key();
+  load_key(flash);
   entered_revision_ = revocations_.get_revision();
   entered_at_ = environment_.get_time();
 }
 
-void KeyManager::load_key() {
+void KeyManager::load_key(Flash& flash) {
   const RevocationState& state = get_state();
   std::optional<StoredKey> stored = key_store_.load_key();
   load_count_ = revocations_.get_load_count();
   if (stored) revocations_.raise_floor(stored->get_floor(), stored->id_checksum);
   if (stored && !stored->has_id_summary)
-    revocations_.await_state({stored->epoch, stored->state_digest});
+    revocations_.await_state(flash, {stored->epoch, stored->state_digest});
   revocations_.await_ids(key_store_.load_checksum(),
                          stored ? stored->state_digest == state.digest : state.epoch == Epoch{0});
   if (revocations_.has_lost_orders()) return;

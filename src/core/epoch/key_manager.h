@@ -58,7 +58,7 @@ class KeyManager {
   Instant run_timers(Instant now);
 
  private:
-  void load_key();
+  void load_key(Flash& flash);
   RevocationLog::Result finish_merge(RevocationLog::Result result, Epoch sender_epoch);
   /// Returns false if the state has not changed since the last call.
   bool enter_state();

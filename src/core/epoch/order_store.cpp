@@ -26,7 +26,10 @@ std::uint16_t to_head_word(LogPosition position) {
 
 }  // namespace
 
-OrderStore::OrderStore(Flash& flash) : log_(flash, kOrderRegion, kSparePageCount) { load_orders(); }
+OrderStore::OrderStore(Flash& flash, std::optional<LogPosition> end)
+    : log_(flash, kOrderRegion, kSparePageCount) {
+  load_orders(end);
+}
 
 StoredOrder OrderStore::get_order(std::size_t order_index) const {
   return {log_, get_head_position(order_index)};
@@ -95,11 +98,12 @@ LogPosition OrderStore::get_head_position(std::size_t order_index) const {
   return log_.get_begin() + word_offset * kFlashWordBytes;
 }
 
-void OrderStore::load_orders() {
+void OrderStore::load_orders(std::optional<LogPosition> end) {
   ++load_count_;
   head_words_.clear();
   relocation_.reset();
   for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
+    if (end && record->position >= *end) return;
     if (record->type == RecordType::kOrderHead && StoredOrder(log_, record->position).is_intact()) {
       index_order(record->position);
     }

@@ -10,10 +10,12 @@ namespace fieldmesh {
 
 class OrderStore {
  public:
-  explicit OrderStore(Flash& flash);
+  /// With `end`, it has only the orders before that position, and must not be changed.
+  explicit OrderStore(Flash& flash, std::optional<LogPosition> end = {});
 
   std::size_t get_order_count() const { return head_words_.size(); }
   StoredOrder get_order(std::size_t order_index) const;
+  LogPosition get_head_position(std::size_t order_index) const;
 
   std::size_t count_covered_orders(const StoredOrder& order) const;
   /// True if `order` fits beside the stored orders that it does not cover.
@@ -45,8 +47,7 @@ class OrderStore {
     std::optional<LogPosition> head_position;
   };
 
-  LogPosition get_head_position(std::size_t order_index) const;
-  void load_orders();
+  void load_orders(std::optional<LogPosition> end = {});
   void index_order(LogPosition head_position);
   std::size_t find_first_in_log() const;
   void release_unused_pages();

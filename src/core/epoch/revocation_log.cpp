@@ -72,12 +72,9 @@ void visit_id_blocks(const OrderStore& store, const StoredOrder* new_order, Visi
 /// `skipped_orders`. Its rotation count is the rest of its epoch, and at most `max_rotation_count`.
 bool has_same_ids(Crypto& crypto, const OrderStore& store, const OrderSet& skipped_orders,
                   const RevocationState& state, std::uint32_t max_rotation_count) {
-  // The orders of one authority are disjoint, unless a table repeats ids.
   std::int64_t rotation_count = to_underlying(state.epoch);
-  for (std::size_t order_index = 0; order_index < store.get_order_count(); ++order_index) {
-    if (!skipped_orders[order_index])
-      rotation_count -= static_cast<std::int64_t>(store.get_order(order_index).get_id_count());
-  }
+  const auto count_block = [&](const IdBlock& block) { rotation_count -= std::ssize(block); };
+  visit_id_blocks(store, nullptr, count_block, skipped_orders);
   if (rotation_count < 0 || rotation_count > max_rotation_count) return false;
   Digest chain{};
   const auto hash_block = [&](const IdBlock& block) {
@@ -151,8 +148,13 @@ void RevocationLog::raise_floor(const StateFloor& floor, const IdChecksum& id_ch
   update_lost_orders();
 }
 
-void RevocationLog::await_state(const RevocationState& state) {
+void RevocationLog::await_state(Flash& flash, const RevocationState& state) {
   if (state.digest == state_.digest) return;
+  // If the node stopped between an order and its key, the log still has the orders that it covers.
+  for (std::size_t age = 1; age <= std::min(get_order_count(), kMaxNewerOrderCount); ++age) {
+    const OrderStore earlier(flash, store_.get_head_position(get_order_count() - age));
+    if (has_same_ids(crypto_, earlier, {}, state, state_.rotation_count)) return;
+  }
   awaited_state_ = state;
   update_lost_orders();
 }

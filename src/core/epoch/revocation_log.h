@@ -77,7 +77,7 @@ class RevocationLog {
   void raise_floor(const StateFloor& floor, const IdChecksum& id_checksum);
   /// Reports a state of version 0.1.0, whose ids no checksum describes. The node has lost orders
   /// until the stored ones provably include that state.
-  void await_state(const RevocationState& state);
+  void await_state(Flash& flash, const RevocationState& state);
   /// Covers the stored and the identified ids, and keeps the sums of the other incomplete buckets.
   WideIdChecksum compute_wide_checksum() const;
   /// Reports a result of compute_wide_checksum(). `is_abandoned` says that the node has had a key

@@ -473,12 +473,14 @@ TEST_F(FirstReleaseFloorTest, OnlyACurrentCumulativeOrderWithFurtherIdsEndsTheWa
 }
 
 TEST_F(FirstReleaseFloorTest, OrderFromAfterTheKeyIsNoLoss) {
+  // Each order covers the one before it.
   for (const std::uint32_t id : {100, 101}) {
     PageMap pages(pump.flash);
     struct : Observer {
     } observer;
     RevocationLog log(pages, mesh.crypto, mesh.authority.get_root_key(), observer);
-    ASSERT_TRUE(log.add_order(mesh.sign_revocation(NodeId{id})));
+    ASSERT_TRUE(
+        log.add_order(mesh.authority.sign_revocation(std::array{thief.id, NodeId{id}})->bytes));
   }
   pump.restart_node();
   EXPECT_FALSE(pump.get_status().is_missing_orders);
