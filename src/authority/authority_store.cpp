@@ -74,6 +74,8 @@ std::string format_state(const AuthorityState& state) {
   document["unreported_reassigned_ids"] = state.unreported_reassigned_ids;
   document["recovered_revoked_ids"] = state.recovered_revoked_ids;
   document["withdrawn_ids"] = state.withdrawn_ids;
+  document["revoked_ids_at_issue"] = state.revoked_ids_at_issue;
+  document["successor_controller_ids"] = state.successor_controller_ids;
   document["restored"] = state.is_restored;
   const Digest checksum = compute_checksum(document);
   document["checksum"] = encode_hex(checksum);
@@ -109,6 +111,8 @@ AuthorityState convert_state(Json& document) {
   state.unreported_reassigned_ids = document.value("unreported_reassigned_ids", NodeIdSet{});
   state.recovered_revoked_ids = document.value("recovered_revoked_ids", NodeIdSet{});
   state.withdrawn_ids = document.value("withdrawn_ids", NodeIdSet{});
+  state.revoked_ids_at_issue = document.value("revoked_ids_at_issue", state.revoked_ids_at_issue);
+  state.successor_controller_ids = document.value("successor_controller_ids", NodeIdSet{});
   // In version 2, skipped table versions are the only trace of a restore.
   state.is_restored =
       document.value("restored", state.ledger.get_assignments().skipped_version_count != 0);

@@ -38,6 +38,10 @@ struct AuthorityState {
   NodeIdSet recovered_revoked_ids;
   /// The ids whose revocation was withdrawn after the site list was last written.
   NodeIdSet withdrawn_ids;
+  /// By pump, the ids that its Site::revoked_count_at_issue counts, if this authority knows them.
+  std::map<NodeId, NodeIdSet> revoked_ids_at_issue;
+  /// The controllers that were first assigned to their pump after it had replaced another.
+  NodeIdSet successor_controller_ids;
   /// The state comes from a backup, and may lack later changes.
   bool is_restored = false;
   /// Set from loading until unlock_authority() has verified it.

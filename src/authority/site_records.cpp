@@ -198,7 +198,10 @@ Result<> adopt_site_records(const std::filesystem::path& path, AuthorityState& s
   FIELDMESH_TRY_ASSIGN(SiteRecords records,
                        load_document(path, kSiteListFormat, convert_site_records));
   FIELDMESH_TRY(add_context(path.native(), check_site_records(records, state)));
-  if (records.revision > state.site_revision) state.withdrawn_ids.clear();
+  if (records.revision > state.site_revision) {
+    state.withdrawn_ids.clear();
+    state.revoked_ids_at_issue.clear();  // The list may have newer counts.
+  }
   FIELDMESH_TRY(adopt_withdrawals(records, state));
   replace_sites(state, records.sites);
   state.spare_records = std::move(records.spare_records);

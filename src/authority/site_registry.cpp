@@ -137,6 +137,15 @@ Result<> SiteRegistry::check_replacements(const Roster& roster) const {
           "that site, with id {1}",
           entry.row_number, entry.id, site->replaced_ids.back(), site->name);
     }
+    const bool changes_site = (!entry.name.empty() && entry.name != site->name) ||
+                              (entry.has_block_column && entry.block != site->block) ||
+                              is_move(*site, entry);
+    if (entry.is_spare && !site->is_spare && changes_site) {
+      return make_input_error(
+          "row {}: id {} is marked as a spare, but has replaced id {} at site {:?}; give that row "
+          "the site's values, and clear its spare cell",
+          entry.row_number, entry.id, site->replaced_ids.back(), site->name);
+    }
   }
   return {};
 }

@@ -226,7 +226,20 @@ Result<NodeId> withdraw_replacement(AuthorityState& state, SiteRegistry& registr
       registry.withdraw_replacement(old_id, key ? std::optional(key.mapped()) : std::nullopt,
                                     spare ? std::optional(spare.mapped()) : std::nullopt));
   FIELDMESH_TRY(withdraw_succession(state.ledger, replacement, registry.find_site(old_id)->role));
-  replace_sites(state, registry.get_sites());
+  std::vector<Site> sites = registry.get_sites();
+  const SiteRegistry previous(state.sites, {});
+  for (Site& site : sites) {
+    if (const auto ids = state.revoked_ids_at_issue.find(old_id);
+        site.id == old_id && ids != state.revoked_ids_at_issue.end())
+      site.revoked_count_at_issue = static_cast<std::uint16_t>(ids->second.size());
+    // The only identity of such a controller names the pump that becomes a spare.
+    if (state.successor_controller_ids.contains(site.id) && site.pump_id == old_id &&
+        previous.find_site(site.id)->pump_id == replacement.new_id) {
+      state.unreported_reassigned_ids.insert(site.id);
+      site.former_pump_ids.push_back(replacement.new_id);
+    }
+  }
+  replace_sites(state, sites);
   return replacement.new_id;
 }
 
@@ -255,15 +268,25 @@ Result<> run_withdraw(const WithdrawOptions& options, Output& output) {
     }
     FIELDMESH_TRY(state.ledger.withdraw_revocation(id));
     state.withdrawn_ids.insert(id);
-    // A pump's count may include `id`, and is only a lower bound.
+    // A pump's count is only a lower bound, so it falls if it may include `id`.
     std::vector<Site> sites = state.sites;
     for (Site& site : sites) {
-      if (site.revoked_count_at_issue == 0) continue;
+      const auto ids = state.revoked_ids_at_issue.find(site.id);
+      if (site.revoked_count_at_issue == 0 ||
+          (ids != state.revoked_ids_at_issue.end() && !ids->second.contains(id)))
+        continue;
       --site.revoked_count_at_issue;
       text += fmt::format("\nIf pump {} is not running yet, run `provision` for its new identity.",
                           site.id);
     }
+    for (auto& [pump_id, ids] : state.revoked_ids_at_issue) ids.erase(id);
     replace_sites(state, sites);
+  }
+  if (!state.unreported_reassigned_ids.empty()) {
+    text += fmt::format(
+        "\nThe identities of these controllers name another pump; run `fieldmesh move` for them, "
+        "or install those of the next `provision`: {}",
+        fmt::join(state.unreported_reassigned_ids, ", "));
   }
   FIELDMESH_TRY(SiteRegistry(state.sites, state.ledger.get_revoked_ids()).check_pump_count());
   FIELDMESH_TRY(store.save_state());

@@ -52,12 +52,30 @@ Result<AuthorityStore> open_store_for_export(const ExportOptions& options) {
   return store;
 }
 
+/// Records what `withdraw` needs to know about the identities that `sites` adds to `state`.
+void record_issued_identities(AuthorityState& state, const std::vector<Site>& sites) {
+  const SiteRegistry previous(state.sites, {});
+  for (const Site& site : sites) {
+    const Site* const known = previous.find_site(site.id);
+    if (site.role == Role::kPump) {
+      if (known == nullptr || known->revoked_count_at_issue != site.revoked_count_at_issue)
+        state.revoked_ids_at_issue[site.id] = state.ledger.get_revoked_ids();
+      continue;
+    }
+    const Site* const pump = previous.find_site(site.pump_id);
+    if ((known == nullptr || known->pump_id != site.pump_id) && pump != nullptr &&
+        !pump->replaced_ids.empty())
+      state.successor_controller_ids.insert(site.id);
+  }
+}
+
 /// Saves the authority before it writes an identity, so that no device exists without a record.
 /// Returns the number of identity files written.
 Result<std::size_t> commit_and_export(AuthorityStore& store, const Authority& authority,
                                       const SiteRegistry& registry, std::span<const NodeId> ids,
                                       const std::filesystem::path& directory) {
   AuthorityState& state = store.get_state();
+  record_issued_identities(state, registry.get_sites());
   replace_sites(state, registry.get_sites());
   // The previous list may still name these ids as revoked.
   if (!std::exchange(state.withdrawn_ids, {}).empty()) ++state.site_revision;

@@ -256,6 +256,42 @@ def test_recovery_repeats_the_withdrawals_of_two_pumps(run_json):
     assert (status["revoked_ids"], status["assignments"]) == ([], [])
 
 
+def test_withdrawal_names_the_controllers_that_know_only_the_withdrawn_pump(
+    run_json, run_fieldmesh
+):
+    run_json("replace 1 --with 9 --yes")
+    run_json("replace 3 --with 50 --yes")
+    assert "`provision`: 50\n" in run_fieldmesh("authority", "withdraw", 1).stdout
+    Path("roster.csv").write_text(ROSTER.replace("3,c", "50,c"))
+    assert run_json("provision roster.csv")["reassigned_ids"] == [50]
+
+
+@pytest.mark.parametrize(
+    "mistake, withdrawn_id, expected_count",
+    [("revoke 4", 4, 1), ("replace 6 --with 9", 6, 1), ("revoke 4", 3, 0)],
+)
+def test_withdrawal_lowers_only_the_counts_that_include_its_id(
+    run_json, mistake, withdrawn_id, expected_count
+):
+    run_json("revoke 3 --yes")
+    Path("roster.csv").write_text(ROSTER + "6,pump,Ford,300,0\n")
+    run_json("provision roster.csv")
+    run_json(mistake, "--yes")
+    run_json("authority withdraw", withdrawn_id)
+    run_json("provision roster.csv")
+    sites = {site["id"]: site for site in json.loads(SITE_LIST.read_text())["sites"]}
+    assert sites[6].get("revoked_count", 0) == expected_count
+
+
+def test_row_of_an_installed_spare_does_not_overwrite_its_site(run_json):
+    roster = ROSTER.replace("y_m", "y_m,spare") + "20,controller,Store,,,yes\n"
+    Path("roster.csv").write_text(roster)
+    run_json("provision roster.csv")
+    run_json("replace 3 --with 20 --spare --yes")
+    Path("roster.csv").write_text(roster.replace("3,controller,Long Acre,60,0\n", ""))
+    assert "marked as a spare" in run_json("provision roster.csv", expected_status=2)["error"]
+
+
 def test_orders_with_moves_may_be_submitted_in_reverse(run_json, run_on_node, submit_order):
     earlier_order = run_json("move 3 --to 5 --yes")["order"]
     submit_order("move 4 --to 5 --yes")
