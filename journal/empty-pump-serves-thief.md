@@ -24,6 +24,10 @@ rolled back with its timestamps, against a plain restart, and for a controller w
 identity was written when that pump was still valid. A controller's claim that the pump had an earlier disk does not help. An honest one
 makes it too and needs its refill, and a thief can omit it. One honest node in range ends each of these cases.
 
+Waiting for more witnesses was considered again, and only moves the limit. Whatever set of devices lets a new pump start by itself, the same set, stolen,
+starts an empty one; and any set larger than one controller stops the first readings of a new farm. Another pump is no witness either: if the empty
+pump can reach one, it already learns the order on the way, and if it cannot, it looks like the first pump of a farm whose others are not installed yet.
+
 **Cost.** Identity version 3, which 0.2.0 cannot read, for a pump that is provisioned after a revocation. Such a pump waits if a
 revocation was signed and never submitted.
 

@@ -20,6 +20,9 @@ A node whose orders are intact writes its key again with the full floor at the f
 the orders of its digest were no longer indexed; the boot now also tries the log as it was before each of its newest orders. In the other, the
 search had added up the sizes of orders that overlapped; it now counts their union.
 
+That test also had an outdated copy of the authority sign the cumulative order. The node now refuses one whose ids and rotations do not exceed its
+epoch. A copy that has signed enough other orders still passes, because it [cannot know](outdated-authority-moves.md) that its statement is false.
+
 | Rejected | Why |
 | --- | --- |
 | Only the search | A cumulative order with further ids hides the subset, and the node would never get a key. |

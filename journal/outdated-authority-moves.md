@@ -16,7 +16,7 @@ in both cases.
 **Second fix.** A copy that signed more tables than the farm had had, and submitted only the last, still won. An order now names the
 hashes of its signer's last 16 tables, and `submit` refuses it if they reach back to the version in force and lack that table. Naming only
 the predecessor would have refused the last of several orders of one authority. `recover` had kept the copy's higher version, so the
-refusal would have been permanent; it now adopts the farm's table. That costs up to 54 bytes in an order with moves.
+refusal would have been permanent; it now adopts the farm's table. An independent test of this fix found that a table also matched at a version before its own, when a move was repeated; only its own and later ones count now. That costs up to 54 bytes in an order with moves.
 
 **What cannot be fixed.** The copy is offline, and its files equal those of an authority that has signed nothing since. So:
 

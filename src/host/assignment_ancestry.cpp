@@ -20,9 +20,11 @@ void TableAncestry::record_table(const AssignmentMap& table, std::uint32_t versi
 }
 
 bool TableAncestry::has_diverged_from(AssignmentTableId other, std::uint16_t version) const {
-  return other.version != 0 && other.version < version &&
-         other.version + hashes.size() >= version &&
-         std::ranges::count(hashes, other.hash & kAncestorHashMask) == 0;
+  if (other.version == 0 || other.version >= version || other.version + hashes.size() < version)
+    return false;
+  // After a withdrawal, a later version may have had that table. An earlier one proves nothing.
+  const auto later_hashes = std::span(hashes).last(version - other.version);
+  return std::ranges::count(later_hashes, other.hash & kAncestorHashMask) == 0;
 }
 
 void TableAncestry::append_words(std::vector<std::uint32_t>& words) const {

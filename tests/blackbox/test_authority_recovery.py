@@ -190,6 +190,16 @@ def test_copied_authority_ends_no_move_that_it_does_not_know(
     assert read_moves(local_mesh) == {3: 5, 4: 5}
 
 
+def test_copied_authority_ends_no_repeated_move(local_mesh, run_json, submit_order):
+    submit_order("move 3 --to 5 --yes")
+    submit_order("move 3 --back --yes")
+    shutil.copytree("authority", "copy")
+    submit_order("move 3 --to 5 --yes")
+    run_json("move 2 --to 5 --yes --authority copy")
+    submit_order("move 4 --to 5 --yes --authority copy", expected_status=2)
+    assert read_moves(local_mesh) == {3: 5}
+
+
 def test_last_of_several_unsubmitted_tables_is_accepted(local_mesh, run_json, submit_order):
     submit_order("move 3 --to 5 --yes")
     for command in ("move 4 --to 5 --yes", "replace 5 --with 9 --yes", "authority withdraw 5"):

@@ -15,7 +15,10 @@ class OrderStore {
 
   std::size_t get_order_count() const { return head_words_.size(); }
   StoredOrder get_order(std::size_t order_index) const;
-  LogPosition get_head_position(std::size_t order_index) const;
+  std::optional<LogPosition> find_newest_position() const {
+    if (head_words_.empty()) return std::nullopt;
+    return get_head_position(get_order_count() - 1);
+  }
 
   std::size_t count_covered_orders(const StoredOrder& order) const;
   /// True if `order` fits beside the stored orders that it does not cover.
@@ -47,6 +50,7 @@ class OrderStore {
     std::optional<LogPosition> head_position;
   };
 
+  LogPosition get_head_position(std::size_t order_index) const;
   void load_orders(std::optional<LogPosition> end = {});
   void index_order(LogPosition head_position);
   std::size_t find_first_in_log() const;

@@ -151,9 +151,11 @@ void RevocationLog::raise_floor(const StateFloor& floor, const IdChecksum& id_ch
 void RevocationLog::await_state(Flash& flash, const RevocationState& state) {
   if (state.digest == state_.digest) return;
   // If the node stopped between an order and its key, the log still has the orders that it covers.
-  for (std::size_t age = 1; age <= std::min(get_order_count(), kMaxNewerOrderCount); ++age) {
-    const OrderStore earlier(flash, store_.get_head_position(get_order_count() - age));
+  std::optional<LogPosition> end = store_.find_newest_position();
+  for (std::size_t age = 0; end && age < kMaxNewerOrderCount; ++age) {
+    const OrderStore earlier(flash, end);
     if (has_same_ids(crypto_, earlier, {}, state, state_.rotation_count)) return;
+    end = earlier.find_newest_position();
   }
   awaited_state_ = state;
   update_lost_orders();
@@ -164,7 +166,10 @@ bool RevocationLog::includes_state(const RevocationState& state) const {
   for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
     const OrderHeader header = store_.get_order(order_index).get_header();
     // A node of version 0.1.0 has only had orders from before any that is marked as cumulative.
-    if (header.is_cumulative) return true;
+    // Its signer was an outdated copy unless it has also raised that node's epoch.
+    if (header.is_cumulative &&
+        header.id_count + header.rotation_count > to_underlying(state.epoch))
+      return true;
     later_versions[order_index] = !header.is_version_1();
   }
   // An order of a later version is newer than `state`, but may have replaced some of its orders.

@@ -449,6 +449,7 @@ class FirstReleaseFloorTest : public StateFloorTest {
     }
   }
 
+  Authority earlier_copy = mesh.authority;
   ByteVector order = mesh.sign_revocation(thief.id);
 };
 
@@ -470,6 +471,13 @@ TEST_F(FirstReleaseFloorTest, OnlyACurrentCumulativeOrderWithFurtherIdsEndsTheWa
   EXPECT_FALSE(pump.get_status().key_commitment);
   submit_at_relay(mesh.authority.sign_cumulative_rotation(2));
   expect_recovery(pump);
+}
+
+TEST_F(FirstReleaseFloorTest, CumulativeOrderThatDoesNotRaiseTheEpochProvesNothing) {
+  upgrade_with_corrupt_order();
+  submit_at_relay(earlier_copy.sign_cumulative_rotation());
+  submit_at_relay(earlier_copy.sign_rotation());
+  expect_thief_refused();
 }
 
 TEST_F(FirstReleaseFloorTest, OrderFromAfterTheKeyIsNoLoss) {
