@@ -55,6 +55,7 @@ Result<AuthorityStore> open_store_for_export(const ExportOptions& options) {
 /// Records what `withdraw` needs to know about the identities that `sites` adds to `state`.
 void record_issued_identities(AuthorityState& state, const std::vector<Site>& sites) {
   const SiteRegistry previous(state.sites, {});
+  const SiteRegistry current(sites, {});
   for (const Site& site : sites) {
     const Site* const known = previous.find_site(site.id);
     if (site.role == Role::kPump) {
@@ -64,7 +65,8 @@ void record_issued_identities(AuthorityState& state, const std::vector<Site>& si
     }
     const Site* const pump = previous.find_site(site.pump_id);
     if ((known == nullptr || known->pump_id != site.pump_id) && pump != nullptr &&
-        !pump->replaced_ids.empty())
+        !pump->replaced_ids.empty() &&
+        pump->replaced_ids == current.find_site(site.pump_id)->replaced_ids)
       state.successor_controller_ids.insert(site.id);
   }
 }

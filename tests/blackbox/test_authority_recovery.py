@@ -259,11 +259,11 @@ def test_recovery_repeats_the_withdrawals_of_two_pumps(run_json):
     run_json("replace 5 --with 9 --yes")
     Path("backup.json").unlink()
     run_json("authority backup backup.json")
-    run_json("authority withdraw 5 1")
+    expected_status = run_json("authority withdraw 5 1")
+    assert expected_status["assignments"] == []
     run_json("provision roster.csv")
     restore_backup(run_json)
-    status = run_json("authority recover --assume-current --sites farm.json --yes")
-    assert (status["revoked_ids"], status["assignments"]) == ([], [])
+    assert run_json("authority recover --assume-current --sites farm.json --yes") == expected_status
 
 
 def test_withdrawal_names_the_controllers_that_know_only_the_withdrawn_pump(
