@@ -15,9 +15,14 @@ ledger would give a false gap, so the mark has the ledger's checksum.
 
 **Cost.** A third sync for each message of a controller's daemon, and 8 bytes of RAM.
 
-**Still open.** A port without storage beside its flash has no place for the mark. In the inbox's control log it would evict unread valve commands within hours, and by
-calculation shorten the flash's life to below ten years. A tally in the previous page needs 2 bytes for each of up to 170 messages, and a page of 18 readings has about 40 to spare.
-No logical page is free. `DestroyedNewestPageWithoutAHighWaterMarkIsExpectedToLeaveNoGap` expects the failure.
+**Without storage beside the flash,** the inbox's control log now records each outbox page that gets a message behind a queued one, or without a route.
+A boot that finds the page missing reports a gap without a count. That costs two records for each page during an outage.
+
+**Still open** on such a port: a page whose only unacknowledged reading was in flight, smaller damage of the last record and its marker, and the inbox. A record for every page
+would wrap the control log in about two days, and one for every message within hours, evicting unread valve commands. A tally in the previous page needs 2 bytes for each
+of up to 170 messages, and a page of 18 readings has about 40 to spare. No logical page is free.
+`DestroyedReadingInFlightWithoutAHighWaterMarkIsExpectedToLeaveNoGap` expects the failure.
 
 **Test.** `test_readings_of_a_destroyed_newest_page_are_counted`, `test_commands_of_a_destroyed_newest_page_are_reported`,
-`DestroyedNewestPageCountsOnlyTheReadingsThatNoPumpHas`, `HighWaterMarkRaisesNoGapForAFlashFromBeforeALoan`.
+`DestroyedNewestPageCountsOnlyTheReadingsThatNoPumpHas`, `HighWaterMarkRaisesNoGapForAFlashFromBeforeALoan`,
+`DestroyedNewestPageWithoutAHighWaterMarkLeavesAnUncountedGap`.

@@ -20,7 +20,7 @@ range of two. The confirmation is now immediate (`ShortSessionTransfersEveryOrph
 instead of 3. Its position now stands for any disk that is older than its id (`BackupOfAReleasedVersionKeepsItsReadingsOutOfAnOrphanRange`).
 
 **Cost.** A round trip for each range in each audit, flash record 16, about 200 bytes of RAM, and two more sets in a controller's row.
-A controller [keeps 8 ranges](gap-omits-orphan-ranges.md), and numbers that several lost copies of one disk have reused count once, so such a gap can be too small.
+Too many ranges, and numbers that several lost copies of one disk have reused, give [an unknown count](gap-omits-orphan-ranges.md).
 
 **Test.** `tests/transport/holder_test.cpp`: `GapCountsTheReadingsOfEarlierControllerDisks`, `GapOfAnEarlierControllerDiskEndsWhenThatDiskReturns`,
 `FormerPumpCountsTheReadingsOfAnEarlierControllerDisk`, `OnlyTheSuccessorCountsARevokedPumpsReadingsOfAnEarlierControllerDisk`,

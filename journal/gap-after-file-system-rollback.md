@@ -7,8 +7,16 @@ file system, and then on the later one again. The pump has every reading, and st
 So readings that it had counted as lost do not shrink the gap when they arrive. It also counts stored readings that the later image has evicted,
 which needs no fault of the pump.
 
-**Open;** no fix was built. Keeping the forgotten ranges is wrong: new readings with reused numbers would then shrink a true gap
-(`NewReadingsAfterAFileSystemRollbackDoNotShrinkTheGap`). A fix needs an account for each branch of the log, and a disk state that names its branch.
+**Fix.** A pump that has numbers beyond the start of a boot refuses its request, and the controller gives itself a new copy id. The rollback is then an ordinary
+restore, so the removed readings also become an orphan range. A pump that had accepted the same boot moves it to the new id.
 
-**Test.** Expected failures in `tests/transport/holder_test.cpp`: `UndoneFileSystemRollbackIsExpectedToKeepItsGap`,
-`UndoneFileSystemRollbackIsExpectedToCountEvictedReadings`.
+**Rejected.** Keeping the forgotten ranges: new readings with reused numbers would shrink a true gap (`NewReadingsAfterAFileSystemRollbackDoNotShrinkTheGap`).
+An id that only the pump knows: a restart before the controller learns it would count stored readings twice.
+
+**Random histories then showed** a false gap when the original returned to a pump that knew only its copy. The pump now assumes that they share the messages
+before the copy, and reports an unknown count if it lacks any.
+
+**Cost.** One more request after a rollback. The pump misses a rollback if the image reuses all its numbers and restarts before the next session.
+
+**Test.** `UndoneFileSystemRollbackEndsItsGap`, `UndoneFileSystemRollbackCountsNoEvictedReading`, `GapCountsTheReadingsThatAFileSystemRollbackHasRemoved`,
+`BranchThatAFormerPumpAsksForRaisesNoGapAtTheCurrentOne`, `OriginalDiskThatThePumpHasNeverSeenRaisesNoCountedGap`.

@@ -5,8 +5,15 @@ its own disk counts 16 instead of 18. It first seemed to need that many disks, b
 
 **Cause.** `OrphanLedger` has 8 entries, which all pumps share.
 
-**Open;** no fix was built. One flash record has space for 13 entries, which would only move the limit. Merging ranges would count
-the borrower's readings as lost. A fix needs a count for the evicted entries that a restored pump can compare with its backup.
+**Fix.** The ledger has the 13 entries that one flash record holds. That only moves the limit, so an entry that does not fit is replaced
+by a marker for its pump. A pump that loses its disk then reports a gap without a count beside the counted one. So it does if the holder ledger has dropped entries.
 
-**Test.** Expected failures in `tests/transport/holder_test.cpp`: `NinthOrphanRangeIsExpectedToBeMissingFromTheGap`,
-`OneDiskWithEightLoansIsExpectedToOverflowTheOrphanLedger`.
+**Rejected.** Merging ranges would count the borrower's readings as lost. A sum for the evicted entries cannot be compared with a backup that has some of them.
+
+**The same for reused numbers.** An independent test of the core restored a controller twice. The pump took equal numbers of two copies for the same messages, and
+counted 0 of 10 or 20 of 30. A copy does not name its origin, so the pump now reports that as unknown (`CopiesThatHaveReusedNumbersAreReported`).
+
+**Cost.** 120 bytes of RAM.
+
+**Test.** `GapCountsNineEarlierControllerDisks`, `GapCountsAnEarlierControllerDiskWithEightLoans`, `ExchangeOfMoreOrphanRangesThanFitEndsOnALossyPath`,
+`RangesThatAnotherPumpEvictsFromTheControllerAreReported`, `EvictedReadingsWhoseHolderTheLedgerHasDroppedAreReported`.

@@ -10,12 +10,11 @@ If the controller lacks that record at its next pump, it names the range again:
 2. It moved before the answer arrived.
 3. It was restored from a backup that precedes the answer.
 
-**Fix,** for the first. The controller saves its ledger as soon as a pump answers for another holder's evicted readings.
+**Fix.** For the first two, the controller saves the new holder before it sends the query. If that pump misses the query, it counts the range as a former pump.
+This had been rejected because the pump may stay unreachable, but so may one that has just answered. For the third, a pump reports an unknown count
+if a restored copy names such a range in the epoch in which it first appears.
 
-**Cost.** One ledger write for each such range.
+**Cost.** One ledger write for each such range. A controller that is restored while a pump is being revoked gets no count for that pump.
 
-**Open,** the other two; no fix was built. The controller cannot tell whether the first successor counted. Saving the holder before the query would leave
-the count to a pump that may never be reachable again. The pumps would have to compare their accounts.
-
-**Test.** `tests/transport/holder_test.cpp`: `RestartDuringABackfillLeavesTheGapWithTheFirstSuccessor`. Expected failures:
-`MoveBeforeTheAuditsAnswerIsExpectedToRepeatTheGap`, `ControllerRestoreAfterASecondMoveIsExpectedToRepeatTheGap`.
+**Test.** `RestartDuringABackfillLeavesTheGapWithTheFirstSuccessor`, `MoveBeforeTheAuditsAnswerDoesNotRepeatTheGap`, `PumpThatMissesTheAuditCountsTheGapAfterTheMove`,
+`MoveBeforeTheAnswerDoesNotRepeatTheGapOfARefillOrAnOrphanRange`, `ControllerRestoreAfterASecondMoveDoesNotRepeatTheCount`.

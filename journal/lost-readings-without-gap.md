@@ -13,10 +13,29 @@ controller disk, and counts each missing one once.
 **Cost.** Up to three more sets of ranges in a controller's row. Without moves, a gap appears up to a minute
 after the session opens.
 
-**Still open.** If the pump and the controller each lose their disk or are revoked, with no [session in between](earlier-disk-without-gap.md),
-every unrevoked node has the state that it would have if those readings had never been sent. So no count is possible.
-An independent test of the core showed the case of a revocation. `LossOfBothDisksIsExpectedToLeaveNoGap` and
-`RestoreAfterAControllersRevocationIsExpectedToLeaveNoGap` expect the failure.
+**If both ends lose their disk or are revoked,** with no [session in between](earlier-disk-without-gap.md), no count is possible. That was taken
+for a proof that no fix exists, but the pump can usually tell that it cannot know. It now stores a gap without a count, which raises `readings_lost`.
+Each copy of a controller's disk records the pumps that have sent it their orphan ranges. A pump learns of its own loss from its host, or from any
+controller that has such a record and that it does not know. Tests: `tests/transport/uncounted_gap_test.cpp`, `tests/blackbox/test_uncounted_gaps.py`.
+
+**Wrong guesses.** Acknowledged messages in the holder ledger are no substitute for that record: every idle controller would raise the alarm.
+The first version missed a disk that is replaced during a loan, which random histories showed. Such a disk now also contacts its provisioned pump.
+An independent test of the fix showed false alarms for a revocation that precedes a backup of an older version, and after an upgrade during a first loan.
+Both are fixed. If only the database of an older version is restored, a revocation that the pump's orders already have raises no gap.
+
+**Cost.** Flash record 19, a byte in each request and query, and version 4 of a controller's row. The alarm can be false: for a controller that is first switched on
+within 7 days of its pump's restore or after its revocation, and for one that loses its disk or is revoked without having reached a borrower that is revoked too.
+
+**Still open.** These have the state of a history in which nothing was lost, so an alarm would have to accompany that one too.
+
+| Loss | Looks like |
+| --- | --- |
+| The pump and all its controllers have empty disks | A new installation |
+| A former borrower is emptied, and the controller loses its disk before the next session | A controller that it has never borrowed. Only the lender knows better, and it does not tell the new disk. |
+| The pump is emptied, and the controller returns with an empty disk after more than 7 days | A new controller |
+| The controller's file system is rolled back unnoticed, and the pump is lost before the next session | A restart |
+
+`LossOfEveryDiskIsExpectedToLeaveNoGap` and `EmptiedFormerBorrowerIsExpectedToMissALostControllerDisk` expect the failure.
 
 **Test.** `tests/transport/holder_test.cpp`: `GapCountsOnlyOwnReadingsIfTheLogBeginsInsideALoan`,
 `RefillThatALostControllerDiskInterruptsLeavesAGap`, `GapOfAReplacementDiskIsCountedFromItsFirstMessage`,

@@ -15,8 +15,10 @@ test confirmed. The ledger now spills 24 intervals at a time into the outbox, wh
 that this needed the holder in each settlement, for which the outbox has no room.
 
 **Still open.** Version 0.2.0 kept 8 intervals, and an independent test of the operator's tools showed that the upgrade copies the readings before those to
-the current pump. The flash does not name their pump, which may be none of the remembered ones. Asking every pump first would leave them
-unsent for as long as one is down, and a copy is better than a loss. The same happens if a full or failing outbox refuses a spill.
+the current pump. The flash does not name their pump, which may be none of the remembered ones. The same happens if a full or failing outbox refuses a spill.
+No fix exists that loses nothing. Take two histories with the same flash: in one the forgotten pump is down and has the readings, and in the other it is revoked or emptied.
+The controller cannot tell them apart until that pump answers, which may be never. These are its oldest readings, so a full log evicts them with the next page.
+Any wait can therefore lose them in the second history, and not waiting copies them in the first.
 `UpgradeAfterFiveLoansIsExpectedToCopyReadings` expects the failure.
 
 **Cost.** Two records in the inbox log for each change of holder, and one in the outbox for each spill.

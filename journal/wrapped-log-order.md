@@ -17,7 +17,9 @@ had stored no origin, and 695 readings were `unordered` without any lost disk. T
 the streams around its changes of pump. An independent test of the fixes showed the same without a move, in a log that
 began in a boot without a session, so it now remembers its last 8 streams. That costs two records for each stream.
 
-**Still open.** A reading that returns behind a later one cannot be stored in order, and discarding it would lose it.
+**No fix exists** for a reading that returns behind a later one. The pump has acknowledged and published the later one, and a cursor never changes.
+It could only have withheld that one until every earlier disk and pump had been ruled out, which no node can do: a backup may return at any time.
+So the reading is either marked or discarded, and discarding would lose it.
 `ReadingsBehindAMovedControllersRestoreAreExpectedToBeUnordered` expects that. Without a known send time, a reading is also
 `unordered` if the pump's last one is more than 8 streams old, or at a former pump if the log has evicted it.
 

@@ -57,6 +57,8 @@ void read_reading_state(Reader& reader, ControllerRecord& record) {
 }
 
 void append_loss_doubts(const LossAccount& losses, ControllerRow& row) {
+  append_range_set(losses.transferable, row);
+  append_bytes(encode_integer<1>(losses.has_released_messages), row);
   append_bytes(encode_integer<1>(losses.is_restored), row);
   append_bytes(encode_integer<1>(losses.is_revoked), row);
   for (const PumpTime time : {losses.unverified_at, losses.disk_lost_at, losses.uncounted_at})
@@ -68,6 +70,8 @@ void append_loss_doubts(const LossAccount& losses, ControllerRow& row) {
 }
 
 void read_loss_doubts(Reader& reader, LossAccount& losses) {
+  losses.transferable = read_range_set(reader);
+  losses.has_released_messages = reader.read_u8() != 0;
   losses.is_restored = reader.read_u8() != 0;
   losses.is_revoked = reader.read_u8() != 0;
   for (PumpTime* time : {&losses.unverified_at, &losses.disk_lost_at, &losses.uncounted_at})
@@ -145,6 +149,7 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
     record.clones.read_state(reader);
     read_reading_state(reader, record);
   }
+  record.losses.is_migrated = version < 4;
   if (version >= 4) read_loss_doubts(reader, record.losses);
   if (version == 0 || version > kVersion || !reader.is_complete()) {
     throw std::runtime_error("the stored record of controller " +

@@ -30,6 +30,12 @@ bool LossAccount::is_rolled_back(const DiskState& new_disk) const {
          std::ranges::any_of(expected.get_ranges(), is_later);
 }
 
+bool LossAccount::is_ancestry_unknown(const DiskState& new_disk) const {
+  return new_disk.id == disk.id && !is_same_copy(new_disk) &&
+         new_disk.copy_begin < std::min(disk.copy_begin, new_disk.boot_begin) &&
+         !accounted.contains_stream(make_account_key(new_disk));
+}
+
 std::size_t LossAccount::record_disk(const DiskState& new_disk) {
   if (new_disk.id == disk.id && new_disk.copy_id == make_branch_id(disk.boot_id) &&
       !is_same_copy(new_disk)) {
@@ -91,10 +97,19 @@ void LossAccount::record_unnamed_disk(SequenceNumber position) {
 std::size_t LossAccount::record_query(const BackfillQuery& query) {
   if (query.is_orphan) return record_orphan(query.get_range());
   if (query.is_refill) record_stored(query.begin, std::min(query.end, inherited_end));
-  if (query.is_first) expected.clear();
+  if (query.is_first) {
+    expected.clear();
+    transferable.clear();
+    has_released_messages = false;
+  }
   const SequenceNumber lost_end = std::min(query.first.sequence, query.end);
   const MessageRange held = make_range(lost_end, query.end);
   if (accounted.count_missing(held) > 0) expected.add_range(held);
+  if (query.is_refill) {
+    transferable.remove_range({{{}, lost_end}, query.end});
+  } else {
+    transferable.add_range({{{}, lost_end}, query.end});
+  }
   return count_as_lost(make_range(query.begin, lost_end));
 }
 
@@ -108,6 +123,27 @@ bool LossAccount::has_uncounted_loss(const BackfillQuery& query) const {
   std::size_t count = 0;
   for (const MessageRange& part : missing.get_ranges()) count += accounted.count_missing(part);
   return count < accounted.count_missing(range);
+}
+
+bool LossAccount::skip_foreign_loss(const BackfillQuery& query) {
+  if (query.is_refill || query.get_range() == kUncountedOrphans) return false;
+  const MessageRange range =
+      query.is_orphan
+          ? query.get_range()
+          : make_range(query.begin, std::min({query.first.sequence, query.end, disk.copy_begin}));
+  const bool has_loss = accounted.count_missing(range) > 0;
+  accounted.add_range(range);
+  return has_loss;
+}
+
+bool LossAccount::release_transferable() {
+  const std::size_t expected_count = count_expected();
+  for (const MessageRange& range : transferable.get_ranges())
+    expected.remove_range(make_range(range.first.sequence, range.end));
+  transferable.clear();
+  const bool has_released = count_expected() < expected_count;
+  has_released_messages |= has_released;
+  return has_released;
 }
 
 void LossAccount::record_uncounted_loss() {
@@ -156,14 +192,19 @@ std::size_t LossAccount::count_expected() const {
 SequenceNumber LossAccount::find_shared_end(const DiskState& previous) const {
   if (disk.id != previous.id) return {};
   if (disk.copy_id == previous.copy_id) return disk.boot_begin;
-  // If a known copy returns, `previous` may have been made from it.
-  const bool is_known = accounted.contains_stream(make_account_key(disk));
-  return is_known ? std::clamp(previous.copy_begin, disk.copy_begin,
-                               std::max(disk.copy_begin, disk.boot_begin))
-                  : disk.copy_begin;
+  // If an earlier copy returns, `previous` may have been made from it.
+  return std::clamp(previous.copy_begin, disk.copy_begin,
+                    std::max(disk.copy_begin, disk.boot_begin));
 }
 
 void LossAccount::update_orphans(const DiskState& previous, SequenceNumber copied_end) {
+  // A copy of an earlier copy has that one's messages, and lacks the ones that reused their
+  // numbers.
+  const bool is_origin_unknown = std::ranges::any_of(orphans.get_ranges(), [&](const auto& range) {
+    return is_of_disk(range, disk.id) && range.first.stream != make_account_key(disk) &&
+           range.first.sequence < copied_end;
+  });
+  if (is_origin_unknown) orphans.add_range(kUncountedOrphans);
   for (const MessageRange& range : accounted.get_ranges()) {
     if (range.first.stream == make_account_key(previous)) orphans.add_range(range);
   }

@@ -15,6 +15,8 @@ struct LossAccount {
   /// True if `new_disk` has lost messages that its copy id names. It would reuse their numbers, so
   /// the controller must start a branch before record_disk().
   bool is_rolled_back(const DiskState& new_disk) const;
+  /// True if `disk` may or may not have been copied from `new_disk`. record_disk() assumes so.
+  bool is_ancestry_unknown(const DiskState& new_disk) const;
   bool is_same_copy(const DiskState& other) const {
     return other.id == disk.id && other.copy_id == disk.copy_id;
   }
@@ -32,6 +34,12 @@ struct LossAccount {
   [[nodiscard]] std::size_t record_query(const BackfillQuery& query);
   /// True if `query` shows a loss that record_query() will not count.
   bool has_uncounted_loss(const BackfillQuery& query) const;
+  /// Keeps record_query() from counting a revoked pump's messages from before this copy. Returns
+  /// true if it would have counted any.
+  [[nodiscard]] bool skip_foreign_loss(const BackfillQuery& query);
+  /// Another pump may have got the `transferable` messages, so this one can no longer count them.
+  /// Returns true if any were expected.
+  bool release_transferable();
   /// Makes every later audit report a loss that no node can count.
   void record_uncounted_loss();
   void record_stored(SequenceNumber begin, SequenceNumber end);
@@ -44,6 +52,7 @@ struct LossAccount {
   bool is_expected(SequenceNumber sequence) const;
   /// The messages that the controller has yet to send again.
   std::size_t count_expected() const;
+  bool awaits_audit() const { return is_restored || has_released_messages || count_expected() > 0; }
 
   DiskState disk;
   /// Stored, or counted as lost.
@@ -60,10 +69,17 @@ struct LossAccount {
   /// the messages before a skip.
   SequenceNumber inherited_end{};
 
+  /// Those of `expected` that a revoked pump acknowledged, so that they follow the controller to
+  /// its next pump. The stream is zero.
+  MessageRangeSet transferable;
+  /// release_transferable() has returned true since the last audit began.
+  bool has_released_messages = false;
   /// The pump's disk has been restored since the controller last stated its own.
   bool is_restored = false;
   /// record_revocation() has been called, so no later backup has more messages.
   bool is_revoked = false;
+  /// The stored record is of version 3 or earlier, which lacks `is_revoked`. It is not stored.
+  bool is_migrated = false;
   /// When this account began with OrphanCoverage::kUnknown, or zero. If the pump had lost its disk
   /// shortly before, that may have held messages of the controller's earlier disks.
   PumpTime unverified_at{};

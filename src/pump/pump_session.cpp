@@ -31,6 +31,8 @@ void PumpSession::handle_departure() {
 }
 
 void PumpSession::record_valve_doubt() {
+  if (record_ && record_->losses.release_transferable())
+    writes_.stage_controller(controller_, *record_);
   if (record_ && !std::exchange(record_->is_valve_in_doubt, true))
     writes_.stage_controller(controller_, *record_);
 }

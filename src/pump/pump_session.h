@@ -36,7 +36,8 @@ class PumpSession {
   }
   /// The controller is revoked or moved away. Gives each of its commands a final state.
   void handle_departure();
-  /// Another pump may command the valve, or may have done so since the last contact.
+  /// Another pump may command the valve, or may have done so since the last contact. It may also
+  /// get a revoked pump's messages.
   void record_valve_doubt();
   bool is_valve_in_doubt() const { return record_ && record_->is_valve_in_doubt; }
   /// True, once, if the caller must queue a close.

@@ -323,8 +323,8 @@ bool PumpTransport::has_queued_command(NodeId controller) const {
 
 bool PumpTransport::is_refill_owed(NodeId controller) const {
   const auto& record = sessions_.at(controller).get_record();
-  return record && (record->losses.is_restored || record->losses.count_expected() > 0) &&
-         is_moved_away(controller) && !context_.is_either_revoked(controller);
+  return record && record->losses.awaits_audit() && is_moved_away(controller) &&
+         !context_.is_either_revoked(controller);
 }
 
 bool PumpTransport::is_near_limit(NodeId destination) const {

@@ -60,10 +60,22 @@ void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage
   }
   const bool is_first_disk = record.losses.disk.id == DiskId{};
   const bool is_first_contact = is_first_disk && record.position == MessageId{};
-  const bool has_missed_disk =
-      std::exchange(record.losses.is_restored, false) && !record.losses.is_same_copy(disk);
+  const bool is_other_copy = !record.losses.is_same_copy(disk);
+  const bool has_missed_disk = std::exchange(record.losses.is_restored, false) && is_other_copy;
+  if (is_other_copy && (!is_first_disk || coverage == OrphanCoverage::kUnknown ||
+                        coverage == OrphanCoverage::kIncomplete)) {
+    copy_epoch_ = context_.revocations.get_state().epoch;
+  }
+  const bool is_ancestry_unknown = record.losses.is_ancestry_unknown(disk);
   stage_gap(next, record.losses.record_disk(disk));
-  if ((has_missed_disk && coverage != OrphanCoverage::kComplete) ||
+  if (is_ancestry_unknown) {
+    record.losses.record_uncounted_loss();
+    // The new disk may fill the missing numbers with other messages.
+    if (record.losses.count_expected() > 0 || !record.losses.lost.get_ranges().empty())
+      stage_uncounted_gap(record);
+  }
+  if ((is_other_copy && std::exchange(record.losses.has_released_messages, false)) ||
+      (has_missed_disk && coverage != OrphanCoverage::kComplete) ||
       (is_first_contact && coverage == OrphanCoverage::kIncomplete)) {
     stage_uncounted_gap(record);
   } else if (is_first_contact && coverage == OrphanCoverage::kComplete) {
@@ -104,8 +116,15 @@ void ReadingReceiver::track_other_pumps(ControllerRecord& record) {
   if (provisioned_id == kNoNode || record.losses.is_revoked) return;
   std::set<NodeId>& ids = record.losses.other_pump_ids;
   const NodeId pump_id = revocations.resolve_pump(controller_, provisioned_id);
-  bool is_changed = pump_id != context_.identity.get_id() && !revocations.is_revoked(pump_id) &&
-                    ids.insert(pump_id).second;
+  const bool is_own = pump_id == context_.identity.get_id();
+  const NodeId other_id = is_own ? provisioned_id : pump_id;
+  bool is_changed = other_id != context_.identity.get_id() &&
+                    (is_own || other_id != provisioned_id) && !revocations.is_revoked(other_id) &&
+                    ids.insert(other_id).second;
+  // A provisioned pump concerns only the current one, and a new disk reports its later revocation.
+  if (!is_own) is_changed |= ids.erase(provisioned_id) > 0;
+  if (!revocations.is_revoked(provisioned_id))
+    is_changed |= record.losses.orphan_pump_ids.erase(provisioned_id) > 0;
   // A disk that knows of the revocation names that pump's messages in its audit.
   if (record.state_digest == revocations.get_state().digest && !record.losses.is_restored)
     is_changed |= std::erase_if(ids, [&](NodeId id) { return revocations.is_revoked(id); }) > 0;
@@ -115,10 +134,12 @@ void ReadingReceiver::track_other_pumps(ControllerRecord& record) {
 void ReadingReceiver::handle_revocation(ControllerRecord& record) {
   LossAccount& losses = record.losses;
   if (losses.is_revoked && !losses.is_restored) return;
-  is_revocation_new_ |= !losses.is_revoked;
+  is_revocation_new_ |= !losses.is_revoked && !losses.is_migrated;
+  losses.release_transferable();  // The order for an earlier move may arrive later.
   if (const std::size_t lost_count = losses.record_revocation(); lost_count > 0)
     stage_gap({record.position.stream, losses.expected.get_ranges().back().end}, lost_count);
-  if (std::exchange(losses.is_restored, false)) stage_uncounted_gap(record);
+  if (losses.is_restored || losses.has_released_messages) stage_uncounted_gap(record);
+  losses.is_restored = losses.has_released_messages = false;
   writes_.stage_controller(controller_, record);
 }
 
@@ -197,7 +218,10 @@ void ReadingReceiver::handle_query(const BackfillQuery& query, const StreamClock
   LossAccount& losses = record.losses;
   const SequenceNumber stored_end = find_stored_range(query.first, record).end;
   losses.record_stream(query.first.sequence, stored_end);
-  if (losses.has_uncounted_loss(query)) stage_uncounted_gap(record);
+  // A restored copy does not know whether another successor has counted a revoked pump's messages.
+  const bool may_be_counted = copy_epoch_ == context_.revocations.get_state().epoch;
+  if ((may_be_counted && losses.skip_foreign_loss(query)) || losses.has_uncounted_loss(query))
+    stage_uncounted_gap(record);
   const std::size_t lost_count = losses.record_query(query);
   stage_gap(query.is_orphan ? record.position : query.first, lost_count);
   if (query.is_refill && lost_count > 0) writes_.stage_message_loss(controller_);

@@ -85,6 +85,8 @@ class ReadingReceiver {
   OriginEstimator origin_;
   Backfill backfill_;
   OrderedMark ordered_mark_;
+  /// The epoch in which the controller has appeared with a new copy of its disk.
+  std::optional<Epoch> copy_epoch_;
   /// This boot has set LossAccount::is_revoked, which it does before handle_restore().
   bool is_revocation_new_ = false;
 };

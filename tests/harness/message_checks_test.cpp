@@ -124,6 +124,28 @@ TEST(SendOrder, AllowsAnUnorderedReadingOnlyUntilTheNewDiskHasAnAcknowledgement)
   EXPECT_THAT(list_failed_checks("empty", 1, 11), ElementsAre("send_order"));
 }
 
+TEST(SendOrder, OnlyTheSamePumpsAcknowledgementProvesTheOrderOfANewDisk) {
+  const auto list_failed_checks = [](bool is_acknowledged_by_new_pump) {
+    ScriptedRun run(
+        "field.nodes = [[1, 'pump', 0, 0], [2, 'pump', 50, 0], [3, 'controller', 10, 0]]\n" +
+        format_restart(5, 3, "empty") +
+        format_event(10, "assign", "nodes = [1]\npump_id = 2\nvia = [2]") +
+        format_restart(30, 3, "keep"));
+    run.exchange_message(6, 3);
+    if (is_acknowledged_by_new_pump) {
+      const Offer ordered = run.send_message(20, 3, 2);
+      run.deliver_message(21, ordered);
+      run.settle_message(21, ordered);
+    }
+    const Offer offer = run.send_message(29, 3, 2);
+    run.deliver_message(32, offer, MessageKind::kUnordered);
+    run.settle_message(33, offer, MessageState::kUnordered);
+    return run.list_failed_checks();
+  };
+  EXPECT_THAT(list_failed_checks(false), IsEmpty());
+  EXPECT_THAT(list_failed_checks(true), ElementsAre("send_order"));
+}
+
 TEST(NoLoss, FailsOnSkippedMessageEvenUnderOverload) {
   ScriptedRun run(make_line_scenario(kOverload));
   run.send_message(1, 2);
@@ -176,6 +198,21 @@ TEST(PumpRefill, RequiresTheReadingsThatARestoredControllerHolds) {
   };
   EXPECT_THAT(list_failed_checks(1), ElementsAre("pump_refill"));
   EXPECT_THAT(list_failed_checks(4), IsEmpty());
+}
+
+TEST(PumpRefill, ExemptsOnlyAReadingThatWasBeingWrittenDuringTheSnapshot) {
+  const auto create_summary = [](double send_s, double latency_s) {
+    ScriptedRun run(make_line_scenario(format_event(3, "snapshot", "nodes = [2]") +
+                                       format_restart(6, 2, "snapshot") +
+                                       format_restart(7, 1, "empty")));
+    run.exchange_message(send_s, 2, latency_s);
+    return run.finish_run().summary;
+  };
+  const auto is_exempt = testing::HasSubstr("being written during a snapshot");
+  const auto is_violation = testing::HasSubstr("did not send it again");
+  EXPECT_THAT(create_summary(2.9, 1), testing::AllOf(is_exempt, testing::Not(is_violation)));
+  EXPECT_THAT(create_summary(2.9, 0.05), is_violation);
+  EXPECT_THAT(create_summary(2.7, 1), is_violation);
 }
 
 TEST(PumpRefill, CoversAWholeLog) {

@@ -332,8 +332,7 @@ TEST_F(HolderTest, MoveBeforeTheAuditsAnswerDoesNotRepeatTheGap) {
   EXPECT_EQ(lost_count, 30U);
 }
 
-// A known issue: see journal/gap-on-two-successors.md.
-TEST_F(HolderTest, ControllerRestoreAfterASecondMoveIsExpectedToRepeatTheGap) {
+TEST_F(HolderTest, ControllerRestoreAfterASecondMoveDoesNotRepeatTheCount) {
   evict_borrowed_readings(30);
   const Disk backup = controller.disk;
   revoke_pump(borrower);
@@ -345,7 +344,8 @@ TEST_F(HolderTest, ControllerRestoreAfterASecondMoveIsExpectedToRepeatTheGap) {
   replace_disk(controller, backup);
   run_for(1h);
   const std::size_t lost_count = count_lost_messages(pump) + count_lost_messages(third_pump);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 30U), "Which is: 60");
+  EXPECT_EQ(lost_count, 30U);
+  EXPECT_TRUE(has_uncounted_gap(third_pump));
 }
 
 TEST_F(HolderTest, FormerPumpCountsItsEvictedReadings) {
@@ -537,14 +537,75 @@ TEST_F(HolderTest, HighWaterMarkRaisesNoGapForAFlashFromBeforeALoan) {
   EXPECT_EQ(count_lost_messages(pump) + count_lost_messages(borrower), 0U);
 }
 
+TEST_F(HolderTest, HighWaterMarkRaisesNoGapAtTheNextPump) {
+  deliver_readings(1);
+  controller.send_messages(1);
+  const Disk backup = controller.disk;
+  deliver_readings(10);
+  move_controller(borrower);
+  controller.disk = backup;
+  restart_with_mark();
+  controller.transport->set_disk_copy_id(1);
+  deliver_readings(1);
+  run_for(5min);
+  EXPECT_EQ(count_lost_messages(pump) + count_lost_messages(borrower), 0U);
+}
+
+TEST_F(HolderTest, FormerPumpCountsTheReadingsThatWereDestroyedBeforeTheMove) {
+  deliver_readings(1);
+  path.settings.is_reachable = false;
+  controller.send_messages(400);
+  destroy_newest_outbox_page();
+  move_controller(borrower);
+  restart_with_mark();
+  path.settings = {};
+  run_for(10min);
+  EXPECT_GT(count_lost_messages(pump), 0U);
+  EXPECT_EQ(read_sorted_numbers(borrower).size() + count_lost_messages(pump), 400U);
+  EXPECT_EQ(count_lost_messages(borrower), 0U);
+}
+
+TEST_F(HolderTest, DestroyedNewestPageWithoutAHighWaterMarkLeavesAnUncountedGap) {
+  for (const std::size_t count : {1, 4, 19, 40}) {
+    queue_readings(count);
+    destroy_newest_outbox_page();
+    controller.restart_node();
+    run_for(5min);
+    EXPECT_TRUE(has_uncounted_gap(pump)) << count;
+    replace_disk(pump);
+    replace_disk(controller);
+    run_for(1min);
+  }
+}
+
 // A known issue: see journal/destroyed-newest-page.md.
-TEST_F(HolderTest, DestroyedNewestPageWithoutAHighWaterMarkIsExpectedToLeaveNoGap) {
-  queue_readings(4);
+TEST_F(HolderTest, DestroyedReadingInFlightWithoutAHighWaterMarkIsExpectedToLeaveNoGap) {
+  path.settings.drop_filter = drop_upward;
+  controller.send_messages(1);
   destroy_newest_outbox_page();
   controller.restart_node();
+  path.settings = {};
   run_for(5min);
-  const std::size_t lost_count = count_lost_messages(pump);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 4U), "lost_count");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_uncounted_gap(pump)), "has_uncounted_gap");
+}
+
+// A known issue: see journal/reading-in-flight-at-a-move.md.
+TEST_F(HolderTest, ReadingInFlightAtAMoveIsExpectedToReachBothPumps) {
+  path.settings.drop_filter = drop_downward;
+  deliver_readings(1);
+  move_controller(borrower);
+  run_for(5min);
+  ASSERT_THAT(read_sorted_numbers(pump), ElementsAre(0));
+  const MessageNumbers copied_numbers = read_sorted_numbers(borrower);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(copied_numbers, IsEmpty()), "copied_numbers");
+}
+
+TEST_F(HolderTest, ReadingThatADeadPumpHasMissedReachesTheNextOneInOrder) {
+  path.settings.drop_filter = drop_upward;
+  deliver_readings(1);
+  move_controller(borrower);
+  deliver_readings(1);
+  EXPECT_THAT(borrower.read_numbers(), ElementsAre(0, 1));
 }
 
 TEST_F(HolderTest, GapCountsTheReadingsOfEarlierControllerDisks) {
@@ -783,6 +844,19 @@ TEST_F(HolderTest, OriginalDiskThatReturnsAfterItsCopyRaisesNoGap) {
   replace_disk(controller, original);
   controller.transport->set_disk_copy_id(0);
   run_for(10min);
+  EXPECT_EQ(count_lost_messages(pump), 0U);
+}
+
+TEST_F(HolderTest, OriginalDiskThatThePumpHasNeverSeenRaisesNoCountedGap) {
+  deliver_readings(600);
+  const Disk original = controller.disk;
+  replace_disk(controller, original);
+  replace_disk(pump);
+  while (pump.read_numbers().size() < 100) run_for(100ms);
+  restore_file_system(original);
+  controller.transport->set_disk_copy_id(0);
+  run_for(10min);
+  EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 600));
   EXPECT_EQ(count_lost_messages(pump), 0U);
 }
 

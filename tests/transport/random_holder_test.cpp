@@ -7,10 +7,30 @@ namespace {
 
 class HolderCampaign : HolderTestbed {
  public:
+  using Actions = std::vector<std::function<void()>>;
+
   explicit HolderCampaign(std::uint64_t seed) : HolderTestbed(seed), backups_(pumps.size()) {}
 
   void run_campaign() {
-    const std::vector<std::function<void()>> actions = make_actions();
+    run_actions(make_actions());
+    check_pumps();
+    check_readings();
+  }
+
+  /// Adds faults of the controller's flash. Each pump's host notices its restores.
+  void run_flash_campaign() {
+    notices_restores_ = true;
+    Actions actions = make_actions();
+    actions.insert(
+        actions.end(),
+        {[this] { corrupt_record(kOutboxRegion); }, [this] { corrupt_record(kInboxControlRegion); },
+         [this] { fail_flash_operations(); }, [this] { roll_back_file_system(); }});
+    run_actions(actions);
+    check_gaps();
+  }
+
+ private:
+  void run_actions(const Actions& actions) {
     std::vector<double> weights(actions.size());
     for (double& weight : weights) weight = std::array{0, 1, 1, 4}[draw_index(4)];
     weights[0] = 10;
@@ -21,15 +41,13 @@ class HolderCampaign : HolderTestbed {
       run_for(1ms * (64U << draw_index(11)));
     }
     path.settings = {};
+    if (notices_restores_) repair_controller();
     run_for(2h);
-    check_pumps();
-    check_readings();
   }
 
- private:
   std::size_t draw_index(std::size_t count) { return environment.random() % count; }
 
-  std::vector<std::function<void()>> make_actions() {
+  Actions make_actions() {
     return {
         [this] { send_readings(1 + draw_index(3)); },
         [this] { send_readings(400); },
@@ -47,7 +65,10 @@ class HolderCampaign : HolderTestbed {
   }
 
   void send_readings(std::size_t count) {
-    while (count-- > 0) std::ignore = controller.send_message();
+    while (count-- > 0) {
+      const auto id = controller.send_message();
+      uncertain_count_ += !id && id.error() == SendError::kOutcomeUnknown;
+    }
   }
 
   void move_to_random_pump() {
@@ -80,9 +101,11 @@ class HolderCampaign : HolderTestbed {
   void replace_pump_disk(bool is_empty) {
     const std::size_t index = draw_index(pumps.size());
     has_lost_pump_ = true;
+    has_emptied_borrower_ |=
+        index > 0 && (is_empty || backups_[index].pump_store.load_controllers().empty());
     replace_disk(*pumps[index], is_empty ? Disk{} : backups_[index]);
     // The host does not notice a rollback of the whole disk image.
-    if (draw_index(2) == 0) pumps[index]->transport->handle_restore();
+    if (draw_index(2) == 0 || notices_restores_) pumps[index]->transport->handle_restore();
   }
 
   /// The backup and the present disk change places, so that either can be the older one.
@@ -91,6 +114,50 @@ class HolderCampaign : HolderTestbed {
     const Disk previous = copy_disk(controller.disk);
     replace_disk(controller, draw_index(3) == 0 ? Disk{} : controller_backup_);
     if (draw_index(2) == 0) controller_backup_ = previous;
+  }
+
+  void roll_back_file_system() {
+    const Disk previous = copy_disk(controller.disk);
+    // The test node keeps the host's copy id.
+    if (read_disk_ids(previous) != read_disk_ids(controller_backup_)) return;
+    has_rolled_back_ = true;
+    controller.disk = controller_backup_;
+    controller.restart_node();
+    for (const SignedOrder& order : orders) controller.apply_order(order);
+    if (draw_index(2) == 0) controller_backup_ = previous;
+  }
+
+  static std::pair<DiskId, std::uint32_t> read_disk_ids(Disk disk) {
+    FlashMessageStore store(disk.flash);
+    return {HolderLedger(store, 0, kPumpId).get_disk_id(), StreamHistory(store).get_copy_id()};
+  }
+
+  void corrupt_record(FlashRegion region) {
+    MemoryFlash& flash = controller.disk.flash;
+    const RecordLog log(flash, region, 0);
+    std::vector<LogPosition> positions;
+    for (auto record = log.find_record(0); record; record = log.find_record(record->get_end()))
+      positions.push_back(record->position);
+    if (positions.empty()) return;
+    const std::size_t count = std::min<std::size_t>(positions.size(), 1U << draw_index(11));
+    const LogPosition position = positions[positions.size() - 1 - draw_index(count)];
+    flash.corrupt_byte(region.first_page * kFlashPageBytes +
+                           position % (region.page_count * kFlashPageBytes) + kRecordHeaderBytes,
+                       1);
+    has_corrupt_flash_ = true;
+  }
+
+  /// Ends the faults. The controller gets the orders that it could not store again.
+  void repair_controller() {
+    controller.disk.flash.inject_io_errors(0, 0);
+    controller.restart_node();
+    for (const SignedOrder& order : orders) controller.apply_order(order);
+  }
+
+  void fail_flash_operations() {
+    MemoryFlash& flash = controller.disk.flash;
+    if (draw_index(2) == 0) return flash.schedule_power_loss(draw_index(20));
+    flash.inject_io_errors(draw_index(20), 1U << draw_index(6));
   }
 
   void randomize_path() {
@@ -112,6 +179,43 @@ class HolderCampaign : HolderTestbed {
                        holder->has_stored(number, MessageKind::kUnordered));
              });
     });
+  }
+
+  /// No pump counts a reading that it has or that belongs to another, and no loss is silent.
+  void check_gaps() {
+    std::set<MessageNumber> stored;
+    std::size_t gap_count = 0;
+    bool has_unknown_count = false;
+    for (Pump* node : pumps) {
+      EXPECT_PRED1(is_strictly_increasing, node->read_numbers());
+      EXPECT_PRED1(is_strictly_increasing, read_sorted_numbers(*node));
+      if (is_revoked(*node)) continue;
+      std::ranges::copy(read_sorted_numbers(*node), std::inserter(stored, stored.end()));
+      gap_count += count_lost_messages(*node);
+      has_unknown_count |= has_uncounted_gap(*node);
+    }
+    std::size_t undelivered_count = uncertain_count_;
+    std::size_t missing_count = 0;
+    for (const auto& [id, number] : controller.accepted) {
+      if (stored.contains(number)) continue;
+      const bool was_stored = std::ranges::any_of(pumps, [number](Pump* node) {
+        return node->has_stored(number, MessageKind::kApplication) ||
+               node->has_stored(number, MessageKind::kUnordered);
+      });
+      undelivered_count += !was_stored && has_corrupt_flash_;
+      missing_count +=
+          controller.acknowledged.contains(number) || controller.unordered.contains(number);
+    }
+    for (Pump* node : pumps) {
+      if (is_revoked(*node)) continue;
+      EXPECT_LE(count_lost_messages(*node), count_missing_readings(*node) + undelivered_count)
+          << "pump " << to_underlying(node->identity.get_id());
+    }
+    // See journal/lost-readings-without-gap.md.
+    if (!has_unknown_count && !has_rolled_back_ &&
+        !(has_lost_controller_disk_ && has_emptied_borrower_)) {
+      EXPECT_GE(gap_count, missing_count);
+    }
   }
 
   void check_pumps() {
@@ -163,16 +267,29 @@ class HolderCampaign : HolderTestbed {
   std::set<MessageNumber> queued_at_a_move_;
   bool has_lost_pump_ = false;
   bool has_lost_controller_disk_ = false;
+  std::size_t uncertain_count_ = 0;
+  bool has_corrupt_flash_ = false;
+  bool has_rolled_back_ = false;
+  bool has_emptied_borrower_ = false;
+  bool notices_restores_ = false;
 };
 
-TEST(RandomHolderTest, EachReadingIsOnAnUnrevokedPumpOrInAGap) {
-  constexpr std::uint64_t kSeedCount = 60;
+void run_seeds(std::uint64_t seed_count, void (HolderCampaign::*run)()) {
   const std::uint64_t first_seed =
-      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kSeedCount : 0;
-  for (std::uint64_t seed = first_seed; seed < first_seed + kSeedCount && !HasFailure(); ++seed) {
+      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * seed_count : 0;
+  for (std::uint64_t seed = first_seed;
+       seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
-    HolderCampaign(seed).run_campaign();
+    (HolderCampaign(seed).*run)();
   }
+}
+
+TEST(RandomHolderTest, EachReadingIsOnAnUnrevokedPumpOrInAGap) {
+  run_seeds(60, &HolderCampaign::run_campaign);
+}
+
+TEST(RandomHolderTest, GapsAreNeitherTooLargeNorMissingWithFlashFaults) {
+  run_seeds(40, &HolderCampaign::run_flash_campaign);
 }
 
 }  // namespace

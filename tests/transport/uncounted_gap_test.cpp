@@ -1,4 +1,6 @@
 // Losses that no node can count, and similar faults that lose nothing.
+#include <gtest/gtest-spi.h>
+
 #include "transport/holder_testbed.h"
 
 namespace fieldmesh::test {
@@ -104,6 +106,32 @@ TEST_F(UncountedGapTest, BackupFromAfterARevocationHasNoGap) {
   expect_no_gap();
 }
 
+TEST_F(UncountedGapTest, BackupOfVersion3FromAfterARevocationHasNoGap) {
+  deliver_readings(5);
+  ControllerRow row = pump.disk.pump_store.load_controllers().at(0);
+  constexpr std::size_t kBytesSinceVersion3 = 24;
+  row.bytes.resize(row.bytes.size() - kBytesSinceVersion3);
+  row.bytes[0] = 3;
+  revoke_id(kControllerId);
+  Disk backup = pump.disk;
+  ASSERT_TRUE(backup.pump_store.commit_batch({.controllers = {row}}));
+  restore_pump(pump, backup);
+  expect_no_gap();
+}
+
+TEST_F(UncountedGapTest, UpgradeDuringAFirstLoanProvesNoLossOfTheLendersDisk) {
+  Disk disk;
+  PumpHistory history;
+  history.push_back({kPumpId});
+  history.push_back({borrower.identity.get_id()});
+  ASSERT_TRUE(FlashMessageStore(disk.flash).save_pump_history(history));
+  replace_disk(pump);
+  replace_disk(controller, disk);
+  run_for(1min);
+  const ControllerRow row = pump.disk.pump_store.load_controllers().at(0);
+  EXPECT_EQ(parse_controller_row(row).losses.disk_lost_at, PumpTime{});
+}
+
 TEST_F(UncountedGapTest, PumpWithALostDiskReportsAListedRevokedControllerOnce) {
   constexpr NodeId kRevokedId{40};
   const std::map<NodeId, NodeId> listed_pumps{{kRevokedId, kPumpId}};
@@ -126,6 +154,99 @@ TEST_F(UncountedGapTest, SuccessorReportsAControllerWithAnEmptyDisk) {
   move_controller(successor);
   replace_disk(controller);
   expect_one_gap(successor);
+}
+
+TEST_F(UncountedGapTest, NewDiskOnLoanFetchesTheOrphanRangesOfItsProvisionedPump) {
+  deliver_readings(5);
+  move_controller(borrower);
+  replace_disk(controller);
+  expect_no_gap();
+  revoke_pump(pump);
+  run_for(5min);
+  EXPECT_EQ(count_lost_messages(borrower), 5U);
+  EXPECT_FALSE(has_uncounted_gap(borrower));
+}
+
+TEST_F(UncountedGapTest, BorrowerReportsALenderThatIsRevokedBeforeItHearsTheNewDisk) {
+  deliver_readings(5);
+  move_controller(borrower);
+  path.settings.drop_filter = drop_upward;
+  replace_disk(controller);
+  expect_no_gap();
+  revoke_pump(pump);
+  expect_one_gap(borrower);
+}
+
+TEST_F(UncountedGapTest, BorrowerReportsALenderThatIsRevokedWhileTheDiskIsReplaced) {
+  deliver_readings(5);
+  move_controller(borrower);
+  run_for(1min);
+  revoke_pump(pump);
+  replace_disk(controller);
+  expect_one_gap(borrower);
+}
+
+TEST_F(UncountedGapTest, EmptiedLenderReportsANewDiskDuringTheLoan) {
+  deliver_readings(5);
+  move_controller(borrower);
+  restore_pump(pump, {});
+  replace_disk(controller);
+  expect_one_gap(pump);
+}
+
+// A known issue: see journal/lost-readings-without-gap.md.
+TEST_F(UncountedGapTest, EmptiedFormerBorrowerIsExpectedToMissALostControllerDisk) {
+  lend_controller(5);
+  replace_disk(controller);
+  run_for(5min);
+  restore_pump(borrower, {});
+  run_for(1h);
+  const bool has_gap = !borrower.disk.pump_store.get_gaps().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+}
+
+TEST_F(UncountedGapTest, CopiesThatHaveReusedNumbersAreReported) {
+  for (const bool is_emptied : {false, true}) {
+    HolderTestbed testbed;
+    testbed.deliver_readings(10);
+    const Disk first_backup = testbed.controller.disk;
+    testbed.deliver_readings(10);
+    const Disk second_backup = testbed.controller.disk;
+    testbed.replace_disk(testbed.controller, first_backup);
+    testbed.deliver_readings(10);
+    testbed.replace_disk(testbed.controller, is_emptied ? Disk{} : second_backup);
+    testbed.run_for(5min);
+    EXPECT_THAT(testbed.pump.disk.pump_store.get_gaps(), IsEmpty());
+    testbed.replace_disk(testbed.pump);
+    testbed.run_for(5min);
+    EXPECT_TRUE(has_uncounted_gap(testbed.pump)) << is_emptied;
+  }
+}
+
+TEST_F(UncountedGapTest, SuccessorCountsNoReadingThatMayHaveFollowedTheController) {
+  for (const bool is_revoked : {false, true}) {
+    HolderTestbed testbed;
+    Pump& first_successor = *testbed.pumps[1];
+    testbed.deliver_readings(600);
+    testbed.revoke_pump(testbed.pump);
+    testbed.move_controller(first_successor);
+    while (first_successor.read_numbers().size() < 100) testbed.run_for(10ms);
+    testbed.path.settings.drop_filter = [&](const Datagram& datagram) {
+      return datagram.destination == first_successor.identity.get_id();
+    };
+    testbed.move_controller(*testbed.pumps[2]);
+    testbed.run_for(10min);
+    testbed.path.settings = {};
+    if (is_revoked) {
+      first_successor.apply_order(
+          testbed.environment.authority.sign_revocation({&kControllerId, 1}).value());
+    } else {
+      testbed.replace_disk(testbed.controller);
+    }
+    testbed.run_for(2h);
+    EXPECT_EQ(count_lost_messages(first_successor), 0U) << is_revoked;
+    EXPECT_TRUE(has_uncounted_gap(first_successor)) << is_revoked;
+  }
 }
 
 TEST_F(UncountedGapTest, SuccessorReportsARevokedController) {

@@ -179,7 +179,7 @@ void ControllerTransport::check_pump_boot() {
 }
 
 void ControllerTransport::check_audit() {
-  if (outbox_.take_discontinuity()) {
+  if (outbox_.record_missed_orphans() || outbox_.take_discontinuity()) {
     backfill_.restart_audit();
   } else if (outbox_.get_ledger().needs_audits() && backfill_.is_complete() &&
              backfill_.get_boot_tag() != context_.network.get_boot_tag(context_.pump_id)) {

@@ -54,6 +54,10 @@ void FormerPumpAuditor::forget_audit(NodeId pump_id) { get_or_create_audit(pump_
 
 void FormerPumpAuditor::run_timers() {
   const Instant now = context_.clock.get_time();
+  if (const NodeId holder = outbox_.take_failed_holder(); holder != kNoNode) {
+    if (holder == context_.pump_id) end_audit(/*is_complete=*/false);
+    forget_audit(holder);
+  }
   if (is_active() && (now >= timeout_at_ || !is_former_pump(context_.pump_id)))
     end_audit(/*is_complete=*/false);
   visit_pumps([&](NodeId pump_id) {

@@ -4,10 +4,12 @@
 
 namespace fieldmesh {
 
-CopyHistory::CopyHistory(MessageStore& store, std::uint32_t copy_id, NodeId provisioned_pump_id)
+CopyHistory::CopyHistory(MessageStore& store, std::uint32_t copy_id,
+                         const TransportContext& context)
     : store_(store), copy_id_(copy_id) {
   if (const auto record = store.read_ledger_record(LedgerKind::kCopy)) {
     Reader reader(*record);
+    outbox_end_ = SequenceNumber{reader.read_u32()};
     // The two records differ after a power loss or a failed write between them.
     if (reader.read_u32() != copy_id) return;
     branch_id_ = reader.read_u32();
@@ -16,12 +18,19 @@ CopyHistory::CopyHistory(MessageStore& store, std::uint32_t copy_id, NodeId prov
       pump_ids_.push_back_evicting(reader.read_node_id());
     return;
   }
-  // Earlier versions recorded only the sessions.
-  for (const PumpInterval& interval : store.get_pump_history()) {
+  // Earlier versions recorded only the sessions. They begin with the provisioned pump, even if the
+  // first session was with another.
+  const PumpHistory& history = store.get_pump_history();
+  const bool skips_first = history.size() > 1 && history[1].begin == SequenceNumber{};
+  for (const PumpInterval& interval : std::span(history).subspan(skips_first ? 1 : 0)) {
     if (!contains_pump(interval.pump_id)) pump_ids_.push_back(interval.pump_id);
   }
-  if ((has_pump() || !store.get_inbox_marks().empty()) && !contains_pump(provisioned_pump_id))
-    pump_ids_.push_back(provisioned_pump_id);
+  const NodeId provisioned_id = context.identity.pump_id;
+  if (history.empty()
+          ? !store.get_inbox_marks().empty()
+          : !contains_pump(provisioned_id) && context.revocations.is_revoked(provisioned_id)) {
+    pump_ids_.push_back(provisioned_id);
+  }
   is_first_id_pending_ = copy_id == 0 && has_pump();
   save_record();
 }
@@ -57,9 +66,15 @@ void CopyHistory::record_pump(NodeId pump_id) {
   if (!is_saved_) save_record();
 }
 
+void CopyHistory::record_outbox_end(SequenceNumber end) {
+  outbox_end_ = end;
+  save_record();
+}
+
 void CopyHistory::save_record() {
   LedgerRecord record;
   Writer writer(record);
+  writer.write_u32(to_underlying(outbox_end_));
   writer.write_u32(copy_id_).write_u32(branch_id_).write_u32(to_underlying(branch_begin_));
   for (const NodeId pump_id : pump_ids_) writer.write_node_id(pump_id);
   is_saved_ = store_.save_ledger_record(LedgerKind::kCopy, record);

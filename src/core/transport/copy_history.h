@@ -3,6 +3,7 @@
 
 #include "core/transport/message_store.h"
 #include "core/transport/stream_control.h"
+#include "core/transport/transport_context.h"
 
 namespace fieldmesh {
 
@@ -10,7 +11,7 @@ namespace fieldmesh {
 class CopyHistory {
  public:
   /// `copy_id` is the one that the host gave the previous boot.
-  CopyHistory(MessageStore& store, std::uint32_t copy_id, NodeId provisioned_pump_id);
+  CopyHistory(MessageStore& store, std::uint32_t copy_id, const TransportContext& context);
 
   /// Takes the host's id for this boot.
   void record_copy(std::uint32_t copy_id);
@@ -24,6 +25,10 @@ class CopyHistory {
   bool contains_pump(NodeId pump_id) const { return std::ranges::count(pump_ids_, pump_id) != 0; }
   bool has_pump() const { return !pump_ids_.empty(); }
 
+  /// The outbox has had the messages before `end`. The record is in another page than they are.
+  void record_outbox_end(SequenceNumber end);
+  SequenceNumber get_outbox_end() const { return outbox_end_; }
+
  private:
   void save_record();
 
@@ -32,6 +37,7 @@ class CopyHistory {
   /// 0 without a branch.
   std::uint32_t branch_id_ = 0;
   SequenceNumber branch_begin_{};
+  SequenceNumber outbox_end_{};
   StaticVector<NodeId, kMaxPumpCount> pump_ids_;
   /// The disk is from a version without copy ids, so its first id is no sign of a restore.
   bool is_first_id_pending_ = false;

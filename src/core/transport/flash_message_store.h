@@ -27,6 +27,7 @@ class FlashMessageStore final : public MessageStore {
 
   OutboxRange get_outbox_range() const override { return outbox_.get_range(); }
   std::uint8_t get_outbox_percent() const override { return outbox_.get_queued_percent(); }
+  SequenceNumber get_newest_page_begin() const override { return outbox_.get_newest_page_begin(); }
   tl::expected<MessageId, SendError> append_outbox(StreamId stream, MessageKind kind,
                                                    ByteView payload, SendTime send_time) override {
     if (!wipe_failed_appends()) return tl::unexpected(SendError::kStorageFailure);

@@ -93,6 +93,8 @@ class MessageStore {
   virtual OutboxRange get_outbox_range() const = 0;
   /// The share of the outbox that queued messages take. Does not read flash.
   virtual std::uint8_t get_outbox_percent() const = 0;
+  /// The first message in the flash page of the last one. Does not read flash.
+  virtual SequenceNumber get_newest_page_begin() const = 0;
   /// Appends the message {stream, get_outbox_range().end}. It may evict the oldest settled
   /// messages, never a queued one or its predecessor. The error is kOutboxFull, kStorageFailure, or
   /// kOutcomeUnknown if the next boot may find the message.

@@ -15,6 +15,9 @@ Outbox::Outbox(const TransportContext& context, MessageStore& store)
       ledger_(store, static_cast<std::uint32_t>(to_underlying(stream_) >> 32U),
               context.identity.pump_id) {
   std::ignore = ledger_.save_changes();  // The first settlement tries again.
+  // The newest page is destroyed, and the host has kept no HighWaterMark to count its messages.
+  if (end_at_boot_ < copy_.get_outbox_end() && orphans_.save_entry({kUncountedOrphans, kNoNode}))
+    copy_.record_outbox_end(end_at_boot_);
   seek_to(store_.get_outbox_range().first_queued);
 }
 
@@ -36,11 +39,20 @@ tl::expected<MessageId, SendError> Outbox::append_message(MessageKind kind, Byte
       if (static_cast<std::uint32_t>(stream_) == boot_id_) streams_.erase_origin(end_at_boot_);
     }
     if (id->sequence == head_.sequence) head_ = *id;
+    record_newest_page();
   } else if (id.error() != SendError::kOutboxFull) {
     // The write may have reached the flash, or a backup of it, so its id must not be used again.
     start_stream();
   }
   return id;
+}
+
+void Outbox::record_newest_page() {
+  // A write for every page would evict valve commands, so a message that is sent at once gets none.
+  if (copy_.get_outbox_end() <= store_.get_newest_page_begin() &&
+      (get_queued_count() > 1 || !context_.network.is_reachable(get_pump_id()))) {
+    copy_.record_outbox_end(store_.get_outbox_range().end);
+  }
 }
 
 MessageState Outbox::get_message_state(MessageId id) const {
@@ -111,8 +123,7 @@ void Outbox::add_disk_state(NodeId pump_id, StreamControl& control) const {
 OrphanCoverage Outbox::get_orphan_coverage(NodeId pump_id) const {
   const NodeId provisioned_id = context_.identity.pump_id;
   if (orphans_.has_uncounted_entry(pump_id) ||
-      (pump_id == get_pump_id() && !copy_.contains_pump(provisioned_id) &&
-       context_.revocations.is_revoked(provisioned_id))) {
+      (!copy_.has_pump() && context_.revocations.is_revoked(provisioned_id))) {
     return OrphanCoverage::kIncomplete;
   }
   if (copy_.contains_pump(pump_id)) {
@@ -131,11 +142,20 @@ void Outbox::set_disk_copy_id(std::uint32_t id) {
 
 void Outbox::confirm_orphans(NodeId pump_id) {
   // That pump has either reported the revoked one's messages as lost, or knows that none are.
-  if (!copy_.contains_pump(pump_id) && pump_id == get_pump_id() &&
-      context_.revocations.is_revoked(context_.identity.pump_id)) {
+  if (!copy_.has_pump() && context_.revocations.is_revoked(context_.identity.pump_id))
     copy_.record_pump(context_.identity.pump_id);
-  }
   copy_.record_pump(pump_id);
+}
+
+bool Outbox::record_missed_orphans() {
+  const NodeId provisioned_id = context_.identity.pump_id;
+  if (!copy_.has_pump() || copy_.contains_pump(provisioned_id) ||
+      !context_.revocations.is_revoked(provisioned_id) ||
+      !orphans_.save_entry({kUncountedOrphans, provisioned_id})) {
+    return false;
+  }
+  copy_.record_pump(provisioned_id);
+  return true;
 }
 
 StreamClock Outbox::get_message_clock(MessageId id) const {
@@ -362,6 +382,13 @@ MessageId Outbox::find_held_message(SequenceNumber sequence) const {
   return {stream_, end};
 }
 
+SequenceNumber Outbox::find_unreadable_message(SequenceNumber sequence) const {
+  for (; sequence < store_.get_outbox_range().end; sequence = sequence + 1) {
+    if (!store_.read_outbox(sequence)) return sequence;
+  }
+  return HolderLedger::kNoEnd;
+}
+
 std::optional<SequenceNumber> Outbox::find_in_stream(MessageId id) const {
   const OutboxRange range = store_.get_outbox_range();
   const SequenceNumber end = std::min(std::max(id.sequence, range.oldest) + 1, range.end);
@@ -383,9 +410,15 @@ void Outbox::settle_message(SequenceNumber sequence, MessageState state) {
   if (is_stored && sequence < get_first_queued())
     ledger_.assign_range(sequence, sequence + 1, get_pump_id());
   if (sequence != get_first_queued()) return;
-  // A message that fails belongs to the pump of its predecessor, which counts it as lost.
-  if (is_stored || ledger_.find_interval(sequence).pump_id == kNoNode)
+  const NodeId holder = ledger_.find_interval(sequence).pump_id;
+  if (holder == kNoNode) {
     ledger_.assign_range(sequence, HolderLedger::kNoEnd, get_pump_id());
+  } else if (holder != get_pump_id() && is_stored) {
+    // The previous pump may have an unreadable message, so only that one can count it as lost.
+    ledger_.assign_range(sequence, find_unreadable_message(sequence + 1), get_pump_id());
+  } else if (holder != get_pump_id()) {
+    failed_holder_ = holder;
+  }
   if (!ledger_.save_changes()) return;
   const auto message = store_.read_outbox(sequence);
   if (message) record_previous_stream(message->id);

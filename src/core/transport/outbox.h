@@ -55,6 +55,10 @@ class Outbox {
   void start_branch() { copy_.start_branch(get_disk_state()); }
   /// `pump_id` has answered the DiskState, and has no further orphan range for it.
   void confirm_orphans(NodeId pump_id);
+  bool has_orphans_of(NodeId pump_id) const { return copy_.contains_pump(pump_id); }
+  /// Adds kUncountedOrphans to the OrphanLedger if the provisioned pump is revoked before it has
+  /// sent its ranges. Returns true if it did.
+  [[nodiscard]] bool record_missed_orphans();
   /// See UpHeader::is_fresh.
   bool is_fresh(SequenceNumber sequence) const {
     return sequence >= fresh_begin_ && last_append_time_ == to_uptime(context_.clock.get_time());
@@ -98,6 +102,8 @@ class Outbox {
   SequenceNumber find_stream_end(MessageId first, SequenceNumber limit) const;
   /// Returns true if the head has moved back or skipped a lost message since the last call.
   bool take_discontinuity() { return std::exchange(has_discontinuity_, false); }
+  /// Returns a former pump that has got a failed message to count since the last call, or kNoNode.
+  NodeId take_failed_holder() { return std::exchange(failed_holder_, kNoNode); }
   /// True if the head is queued, and the pump's position has passed it without a request for it.
   /// It can then only be backfilled.
   bool is_head_skipped() const {
@@ -141,8 +147,12 @@ class Outbox {
   PumpTime find_earliest_send_time() const;
   /// Returns the first message at or after `sequence` that has not failed, or the next id.
   MessageId find_held_message(SequenceNumber sequence) const;
+  /// Returns the first one at or after `sequence`, or HolderLedger::kNoEnd. May read every record.
+  SequenceNumber find_unreadable_message(SequenceNumber sequence) const;
   bool is_sendable(const OutboxMessage& message) const;
   void start_stream();
+  /// Lets the next boot notice the loss of a page with queued messages.
+  void record_newest_page();
   /// Returns the message of the stream of `id` that is nearest to `id`. May read every record.
   std::optional<SequenceNumber> find_in_stream(MessageId id) const;
   /// Expands the send time of `id` from an anchor in its stream. May read every record.
@@ -160,7 +170,7 @@ class Outbox {
   HolderLedger ledger_;
   StreamHistory streams_{store_};
   OrphanLedger orphans_{store_};
-  CopyHistory copy_{store_, streams_.get_copy_id(), context_.identity.pump_id};
+  CopyHistory copy_{store_, streams_.get_copy_id(), context_};
   Claim claim_;
   /// That of the last message that this boot has settled.
   StreamId settled_stream_{};
@@ -168,6 +178,7 @@ class Outbox {
   /// StreamBounds::begin, if the pump has shown it to be after a queued message.
   MessageId skipped_end_;
   bool has_discontinuity_ = false;
+  NodeId failed_holder_ = kNoNode;
   /// The log has evicted the sequence number of SessionOffer::last_stored.
   bool is_last_stored_evicted_ = false;
   Uptime last_append_time_{};

@@ -127,6 +127,10 @@ std::uint8_t OutboxLog::get_queued_percent() const {
       100 * std::min<std::size_t>(last_indexed_page_ - page, kUsablePageCount) / kUsablePageCount);
 }
 
+SequenceNumber OutboxLog::get_newest_page_begin() const {
+  return find_summary_value(&PageSummary::end, SequenceNumber{to_underlying(range_.end) - 1});
+}
+
 tl::expected<MessageId, SendError> OutboxLog::append_message(StreamId stream, MessageKind kind,
                                                              ByteView payload, SendTime send_time) {
   const MessageId id{stream, range_.end};

@@ -24,6 +24,7 @@ class OutboxLog {
 
   OutboxRange get_range() const { return range_; }
   std::uint8_t get_queued_percent() const;
+  SequenceNumber get_newest_page_begin() const;
   [[nodiscard]] tl::expected<MessageId, SendError> append_message(StreamId stream, MessageKind kind,
                                                                   ByteView payload,
                                                                   SendTime send_time);

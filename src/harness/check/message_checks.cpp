@@ -149,15 +149,16 @@ std::vector<bool> find_on_last_disks(const Evidence& evidence, EventType type) {
   return is_on_disk;
 }
 
-/// True if the sender of `reading` may have been writing it during a snapshot, and later lost its
-/// disk.
+/// True if the sender of `reading` may have been writing it during a snapshot, and was later
+/// restored from one. A reading is durable before it is transmitted.
 bool may_miss_snapshot(const Evidence& evidence, const MessageRecord& reading) {
-  return evidence.truth.loses_disk_after(reading.source, reading.send_time) &&
-         std::ranges::any_of(evidence.run.get_steps(), [&](const Step& step) {
-           return step.action == Action::kSnapshot && step.time >= reading.send_time &&
-                  step.time < reading.send_time + kMaxWriteTime &&
-                  std::ranges::binary_search(step.nodes, reading.source);
-         });
+  const ScenarioTime durable_time =
+      std::min({reading.send_time + kMaxWriteTime, reading.delivery_time, reading.ack_time});
+  return std::ranges::any_of(evidence.run.get_steps(), [&](const Step& step) {
+    return step.action == Action::kSnapshot && step.time >= reading.send_time &&
+           step.time < durable_time && std::ranges::binary_search(step.nodes, reading.source) &&
+           count_restarts(evidence, reading.source, DiskMode::kSnapshot, step.time, kMaxTime) > 0;
+  });
 }
 
 /// Returns the pump that must get `reading` again, should no pump's disk have it.
@@ -323,7 +324,7 @@ void check_pump_refill(const Evidence& evidence, ViolationList& violations) {
       continue;
     }
     const std::optional<NodeIndex> pump = find_refill_pump(evidence, *message);
-    if (!pump || !is_in_outbox[message->number] || may_miss_snapshot(evidence, *message)) continue;
+    if (!pump || !is_in_outbox[message->number]) continue;
     // A refill is in order, so a later reading on the pump's last disk means that it is over. After
     // a second move or a restore of the controller, a backfill may follow it.
     const bool is_refill_over =
@@ -342,6 +343,11 @@ void check_pump_refill(const Evidence& evidence, ViolationList& violations) {
                                    "readings missing because the run ended during their refill, or "
                                    "with their ends not connected");
       }
+      continue;
+    }
+    if (may_miss_snapshot(evidence, *message)) {
+      violations.count_exemption(
+          "pump_refill", "readings that were being written during a snapshot of their sender");
       continue;
     }
     violations.add_violation(
