@@ -21,7 +21,8 @@ controller that has such a record and that it does not know. Tests: `tests/trans
 **Wrong guesses.** Acknowledged messages in the holder ledger are no substitute for that record: every idle controller would raise the alarm.
 The first version missed a disk that is replaced during a loan, which random histories showed. Such a disk now also contacts its provisioned pump.
 An independent test of the fix showed false alarms for a revocation that precedes a backup of an older version, and after an upgrade during a first loan.
-Both are fixed. If only the database of an older version is restored, a revocation that the pump's orders already have raises no gap.
+It also showed silence after an audit that a lost disk interrupts,
+and for a revoked controller that had been moved to the emptied pump. All are fixed. If only the database of an older version is restored, a revocation that the pump's orders already have raises no gap.
 
 **Cost.** Flash record 19, a byte in each request and query, and version 4 of a controller's row. The alarm can be false: for a controller that is first switched on
 within 7 days of its pump's restore or after its revocation, and for one that loses its disk or is revoked without having reached a borrower that is revoked too.

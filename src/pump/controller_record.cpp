@@ -58,7 +58,7 @@ void read_reading_state(Reader& reader, ControllerRecord& record) {
 
 void append_loss_doubts(const LossAccount& losses, ControllerRow& row) {
   append_range_set(losses.transferable, row);
-  append_bytes(encode_integer<1>(losses.has_released_messages), row);
+  append_bytes(encode_integer<1>(losses.has_unstated_ranges), row);
   append_bytes(encode_integer<1>(losses.is_restored), row);
   append_bytes(encode_integer<1>(losses.is_revoked), row);
   for (const PumpTime time : {losses.unverified_at, losses.disk_lost_at, losses.uncounted_at})
@@ -71,7 +71,7 @@ void append_loss_doubts(const LossAccount& losses, ControllerRow& row) {
 
 void read_loss_doubts(Reader& reader, LossAccount& losses) {
   losses.transferable = read_range_set(reader);
-  losses.has_released_messages = reader.read_u8() != 0;
+  losses.has_unstated_ranges = reader.read_u8() != 0;
   losses.is_restored = reader.read_u8() != 0;
   losses.is_revoked = reader.read_u8() != 0;
   for (PumpTime* time : {&losses.unverified_at, &losses.disk_lost_at, &losses.uncounted_at})

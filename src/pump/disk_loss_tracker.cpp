@@ -27,10 +27,10 @@ void DiskLossTracker::check_controllers() {
         !revocations.is_revoked(controller)) {
       continue;
     }
-    const bool is_responsible = pump_id == own_id
-                                    ? lacks_records
-                                    : revocations.is_revoked(pump_id) &&
-                                          revocations.resolve_pump(controller, pump_id) == own_id;
+    const bool is_assigned = revocations.resolve_pump(controller, pump_id) == own_id;
+    const bool is_responsible =
+        ((is_assigned || pump_id == own_id) && lacks_records) ||
+        (is_assigned && pump_id != own_id && revocations.is_revoked(pump_id));
     if (is_responsible && reported_ids_.insert(controller).second)
       writes_.stage_gap({.source = controller});
   }

@@ -100,7 +100,6 @@ std::size_t LossAccount::record_query(const BackfillQuery& query) {
   if (query.is_first) {
     expected.clear();
     transferable.clear();
-    has_released_messages = false;
   }
   const SequenceNumber lost_end = std::min(query.first.sequence, query.end);
   const MessageRange held = make_range(lost_end, query.end);
@@ -142,7 +141,7 @@ bool LossAccount::release_transferable() {
     expected.remove_range(make_range(range.first.sequence, range.end));
   transferable.clear();
   const bool has_released = count_expected() < expected_count;
-  has_released_messages |= has_released;
+  has_unstated_ranges |= has_released;
   return has_released;
 }
 

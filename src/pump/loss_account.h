@@ -52,7 +52,7 @@ struct LossAccount {
   bool is_expected(SequenceNumber sequence) const;
   /// The messages that the controller has yet to send again.
   std::size_t count_expected() const;
-  bool awaits_audit() const { return is_restored || has_released_messages || count_expected() > 0; }
+  bool awaits_audit() const { return is_restored || has_unstated_ranges || count_expected() > 0; }
 
   DiskState disk;
   /// Stored, or counted as lost.
@@ -72,8 +72,9 @@ struct LossAccount {
   /// Those of `expected` that a revoked pump acknowledged, so that they follow the controller to
   /// its next pump. The stream is zero.
   MessageRangeSet transferable;
-  /// release_transferable() has returned true since the last audit began.
-  bool has_released_messages = false;
+  /// The pump may lack messages that `expected` omits: the last query had a successor, or
+  /// release_transferable() has returned true since.
+  bool has_unstated_ranges = false;
   /// The pump's disk has been restored since the controller last stated its own.
   bool is_restored = false;
   /// record_revocation() has been called, so no later backup has more messages.

@@ -287,6 +287,7 @@ void PumpSession::handle_stream_control(const StreamControl& control, std::uint1
     receiver_.handle_disk(*control.disk, control.orphan_coverage,
                           query->is_orphan ? record_->position : query->first, *record_);
     receiver_.handle_query(*query, clock, *record_);
+    record_->losses.has_unstated_ranges = query->has_successor;
     // The position shows the controller whether a refill can send the message in order.
     is_status_due_ |=
         !query->is_orphan &&

@@ -74,7 +74,7 @@ void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage
     if (record.losses.count_expected() > 0 || !record.losses.lost.get_ranges().empty())
       stage_uncounted_gap(record);
   }
-  if ((is_other_copy && std::exchange(record.losses.has_released_messages, false)) ||
+  if ((is_other_copy && std::exchange(record.losses.has_unstated_ranges, false)) ||
       (has_missed_disk && coverage != OrphanCoverage::kComplete) ||
       (is_first_contact && coverage == OrphanCoverage::kIncomplete)) {
     stage_uncounted_gap(record);
@@ -138,8 +138,8 @@ void ReadingReceiver::handle_revocation(ControllerRecord& record) {
   losses.release_transferable();  // The order for an earlier move may arrive later.
   if (const std::size_t lost_count = losses.record_revocation(); lost_count > 0)
     stage_gap({record.position.stream, losses.expected.get_ranges().back().end}, lost_count);
-  if (losses.is_restored || losses.has_released_messages) stage_uncounted_gap(record);
-  losses.is_restored = losses.has_released_messages = false;
+  if (losses.is_restored || losses.has_unstated_ranges) stage_uncounted_gap(record);
+  losses.is_restored = losses.has_unstated_ranges = false;
   writes_.stage_controller(controller_, record);
 }
 

@@ -205,6 +205,50 @@ TEST_F(UncountedGapTest, EmptiedFormerBorrowerIsExpectedToMissALostControllerDis
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
 }
 
+TEST_F(UncountedGapTest, AuditThatALostControllerDiskInterruptsLeavesAGap) {
+  const Disk backup = pump.disk;
+  for (int loan_index = 0; loan_index < 4; ++loan_index) {
+    deliver_readings(5);
+    lend_controller(1);
+  }
+  move_controller(borrower);
+  run_for(1min);
+  restore_pump(pump, backup);
+  const auto count_expected = [this] {
+    return parse_controller_row(pump.disk.pump_store.load_controllers().at(0))
+        .losses.count_expected();
+  };
+  while (count_expected() == 0) run_for(10ms);
+  replace_disk(controller);
+  run_for(1h);
+  ASSERT_LT(count_lost_messages(pump), 20U);
+  EXPECT_TRUE(has_uncounted_gap(pump));
+}
+
+TEST_F(UncountedGapTest, CompleteAuditsLeaveNoDoubtForALaterControllerDisk) {
+  deliver_readings(2);
+  replace_disk(controller);
+  for (int loan_index = 0; loan_index < 3; ++loan_index) {
+    deliver_readings(2);
+    lend_controller(1);
+  }
+  for (int disk_index = 0; disk_index < 2; ++disk_index) {
+    controller.restart_node();
+    run_for(5min);
+    replace_disk(controller);
+    expect_no_gap();
+  }
+}
+
+TEST_F(UncountedGapTest, EmptiedPumpReportsARevokedControllerThatWasMovedToIt) {
+  move_controller(borrower);
+  deliver_readings(5);
+  revoke_id(kControllerId);
+  restore_pump(borrower, {});
+  borrower.transport->set_listed_pumps({{kControllerId, kPumpId}});
+  expect_one_gap(borrower);
+}
+
 TEST_F(UncountedGapTest, CopiesThatHaveReusedNumbersAreReported) {
   for (const bool is_emptied : {false, true}) {
     HolderTestbed testbed;

@@ -159,6 +159,19 @@ std::optional<BackfillQuery> BackfillSender::find_next_query() {
   return std::nullopt;
 }
 
+bool BackfillSender::has_unstated_range() const {
+  // The query for a skipped head interrupts the audit, and states none of its ranges.
+  const bool states_range = !query_.is_orphan && !is_head_skipped();
+  if (states_range && phase_ != Phase::kListing) return false;
+  const auto is_pending = [this](const OrphanLedger::Entry& entry) {
+    return outbox_.is_responsible(context_.pump_id, entry.pump_id);
+  };
+  const auto orphans = outbox_.get_orphans().get_entries().subspan(orphan_index_);
+  if (std::ranges::count_if(orphans, is_pending) > (query_.is_orphan ? 1 : 0)) return true;
+  return (phase_ == Phase::kListing || (is_first_query_ && !is_complete())) &&
+         outbox_.find_backfill_query(context_.pump_id, states_range ? query_.end : position_, end_);
+}
+
 void BackfillSender::send_next_segment() {
   const auto query = find_next_query();
   if (!query) return;
@@ -173,6 +186,7 @@ void BackfillSender::send_next_segment() {
     expected_id_.reset();
   }
   query_ = *query;
+  query_.has_successor = has_unstated_range();
   const auto message = expected_id_ ? outbox_.read_message_at(query_.first.sequence) : std::nullopt;
   if (message) {
     outbox_.get_ledger().require_audits();

@@ -44,6 +44,8 @@ class BackfillSender {
   const OrphanLedger::Entry* find_next_orphan() const;
   /// Advances the phase if it has no further query.
   std::optional<BackfillQuery> find_next_query();
+  /// See BackfillQuery::has_successor, for `query_`.
+  bool has_unstated_range() const;
   void advance_position(const BackfillAnswer& answer);
   void advance_orphan_index();
   /// Makes the pump the holder of `entry`, which is in the OrphanLedger.

@@ -142,6 +142,8 @@ struct BackfillQuery {
   /// The messages are from another disk of the controller, which the pump names in place of the
   /// stream of `first`. A pump sends such a query too, for the controller to store.
   bool is_orphan = false;
+  /// The audit has yet to state further ranges.
+  bool has_successor = false;
 
   MessageRange get_range() const { return {{first.stream, begin}, end}; }
 };
