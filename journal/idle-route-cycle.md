@@ -22,4 +22,4 @@ At 250 kbit/s with 6 to 12 pumps, an independent test measured a median that is 
 - A request for a new sequence number after each boot. After a mass restart, that is a [route storm](route-storms.md).
 - Ranks on flash. They change too often for its endurance.
 
-**Test.** `test_loop_on_an_unused_route_ends_within_30_s`.
+**Tests.** `test_loop_on_an_unused_route_ends_within_30_s`, and the expected failure `test_loop_on_a_weak_link_ends_within_30_s`.

@@ -11,6 +11,7 @@ namespace fieldmesh::daemon {
 namespace {
 
 constexpr auto kPollInterval = 20ms;
+constexpr auto kFlashRetryInterval = 10s;
 
 std::vector<NodeId> read_order_ids(const RevocationLog& log, std::size_t order_index) {
   ByteVector order;
@@ -75,6 +76,7 @@ void NodeHost::restate_revocations() {
 void NodeHost::run_timers() {
   schedule_timer(get_node().run_timers());
   role_->archive_inbox();
+  retry_flash_sync();
   update_storage_error();
   if (const RevocationLog* revocations = get_node().find_revocation_log())
     directory_.maintain_files(clock_.get_time(), revocations->get_state().epoch);
@@ -130,6 +132,14 @@ void NodeHost::update_quarantine() {
   if (!directory_.is_restored()) return;
   // After a failure, the next start asks for a confirmation again.
   if (auto result = directory_.mark_current(); !result) spdlog::warn("{}", result.error().message);
+}
+
+// Only a sync shows that the disk has recovered, and the node may have nothing more to write.
+void NodeHost::retry_flash_sync() {
+  const Instant now = clock_.get_time();
+  if (flash_.get_error() && now < flash_retry_at_) return;
+  if (flash_.get_error()) std::ignore = flash_.sync_writes();
+  flash_retry_at_ = now + kFlashRetryInterval;
 }
 
 void NodeHost::update_storage_error() {

@@ -46,6 +46,7 @@ class NodeHost {
   void restate_revocations();
   void schedule_timer(Instant deadline);
   void schedule_order_retry();
+  void retry_flash_sync();
   void update_storage_error();
   void update_quarantine();
 
@@ -67,6 +68,7 @@ class NodeHost {
   asio::steady_timer retry_timer_;
   ChangeHandler change_handler_;
   std::optional<std::string> storage_error_;
+  Instant flash_retry_at_{};
   bool is_quarantined_ = false;
 };
 

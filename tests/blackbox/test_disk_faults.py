@@ -1,6 +1,7 @@
 """A node whose disk is failing, full or low."""
 
 import json
+import resource
 import shutil
 import signal
 import sqlite3
@@ -257,3 +258,13 @@ def test_pump_starts_and_closes_a_valve_while_every_sync_fails(local_mesh, disk,
     assert "error" in send_request(local_mesh, "valve_close", controller=RELAY)
     wait_until(lambda: not is_valve_open(local_mesh))
     assert local_mesh.get_status(RELAY)["queued_message_count"] > 0
+
+
+def test_storage_error_ends_with_the_fault_although_nothing_more_is_written(local_mesh):
+    local_mesh.start_nodes(PUMP, RELAY)
+    process_id = local_mesh.nodes[PUMP].pid
+    resource.prlimit(process_id, resource.RLIMIT_FSIZE, (0, -1))
+    time.sleep(10)
+    assert wait_for_storage_error(local_mesh)
+    resource.prlimit(process_id, resource.RLIMIT_FSIZE, (-1, -1))
+    wait_until(lambda: not local_mesh.get_status(PUMP)["storage_error"])

@@ -48,6 +48,7 @@ TEST(Codec, FrameHeader) {
 TEST(Codec, InvalidFramesAreRejected) {
   EXPECT_FALSE(parse_frame(parse_hex_fields("30 010203 040506 abcd"))) << "version 1";
   EXPECT_FALSE(parse_frame(parse_hex_fields("70 010203 040506 abcd"))) << "version 3";
+  EXPECT_FALSE(parse_frame(parse_hex_fields("50 010203 040506 abcd"))) << "version 2";
   EXPECT_FALSE(parse_frame(parse_hex_fields("83 010203 040506 abcd"))) << "the radio's own type";
   EXPECT_FALSE(parse_frame(parse_hex_fields("90 000000 040506 abcd"))) << "source 0";
   EXPECT_TRUE(parse_frame(ByteVector(248, 0x90)));
