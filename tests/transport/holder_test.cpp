@@ -551,6 +551,24 @@ TEST_F(HolderTest, HighWaterMarkRaisesNoGapAtTheNextPump) {
   EXPECT_EQ(count_lost_messages(pump) + count_lost_messages(borrower), 0U);
 }
 
+// A known issue: see journal/gap-counts-unreadable-messages-of-another-pump.md.
+TEST_F(HolderTest, ReadingDestroyedBeforeANewPumpsFirstAcknowledgementIsExpectedToBeCounted) {
+  deliver_readings(1);
+  move_controller(borrower);
+  run_for(1min);
+  path.settings.drop_filter = [this](const Datagram& datagram) {
+    return datagram.origin == borrower.identity.get_id();
+  };
+  deliver_readings(1);
+  ASSERT_THAT(read_sorted_numbers(borrower), ElementsAre(1));
+  destroy_newest_outbox_page();
+  restart_with_mark();
+  path.settings = {};
+  run_for(5min);
+  const std::size_t lost_count = count_lost_messages(pump) + count_lost_messages(borrower);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0U), "Which is: 1");
+}
+
 TEST_F(HolderTest, FormerPumpCountsTheReadingsThatWereDestroyedBeforeTheMove) {
   deliver_readings(1);
   path.settings.is_reachable = false;

@@ -35,8 +35,8 @@ struct HolderTestbed : Testbed {
     deliver_batch(count);
   }
 
-  bool is_revoked(const Pump& node) const {
-    return controller.revocations->is_revoked(node.identity.get_id());
+  static bool is_revoked(const Pump& node) {
+    return node.revocations->is_revoked(node.identity.get_id());
   }
   static MessageNumbers read_sorted_numbers(const Pump& node) {
     MessageNumbers numbers = node.read_numbers();

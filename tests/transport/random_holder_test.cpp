@@ -144,7 +144,7 @@ class HolderCampaign : HolderTestbed {
     flash.corrupt_byte(region.first_page * kFlashPageBytes +
                            position % (region.page_count * kFlashPageBytes) + kRecordHeaderBytes,
                        1);
-    has_corrupt_flash_ = true;
+    ++corrupt_record_count_;
   }
 
   /// Ends the faults. The controller gets the orders that it could not store again.
@@ -202,10 +202,13 @@ class HolderCampaign : HolderTestbed {
         return node->has_stored(number, MessageKind::kApplication) ||
                node->has_stored(number, MessageKind::kUnordered);
       });
-      undelivered_count += !was_stored && has_corrupt_flash_;
+      undelivered_count += !was_stored && corrupt_record_count_ > 0;
       missing_count +=
           controller.acknowledged.contains(number) || controller.unordered.contains(number);
     }
+    // See journal/gap-counts-unreadable-messages-of-another-pump.md.
+    if (!queued_at_a_move_.empty() || has_lost_controller_disk_ || has_rolled_back_)
+      undelivered_count += corrupt_record_count_;
     for (Pump* node : pumps) {
       if (is_revoked(*node)) continue;
       EXPECT_LE(count_lost_messages(*node), count_missing_readings(*node) + undelivered_count)
@@ -268,7 +271,7 @@ class HolderCampaign : HolderTestbed {
   bool has_lost_pump_ = false;
   bool has_lost_controller_disk_ = false;
   std::size_t uncertain_count_ = 0;
-  bool has_corrupt_flash_ = false;
+  std::size_t corrupt_record_count_ = 0;
   bool has_rolled_back_ = false;
   bool has_emptied_borrower_ = false;
   bool notices_restores_ = false;
