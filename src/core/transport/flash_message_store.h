@@ -59,8 +59,8 @@ class FlashMessageStore final : public MessageStore {
   void release_inbox(InboxCursor cursor) override { inbox_.release_messages(cursor); }
   InboxCursor get_last_inbox_cursor() const override { return inbox_.get_checkpoint().last_cursor; }
 
-  bool has_request_tag(RequestTag tag) const override {
-    return inbox_.has_request_tag(tag) || outbox_.has_request_tag(tag);
+  bool has_request_tag(RequestTag tag, ReportTagParser parse_tag) const override {
+    return inbox_.has_request_tag(tag) || outbox_.has_request_tag(tag, parse_tag);
   }
   const ValveRecord& get_valve_record() const override {
     return inbox_.get_checkpoint().valve_record;

@@ -131,7 +131,7 @@ class MessageStore {
 
   /// True if `tag` is among the last kRequestTagCount of the valve messages, or either log still
   /// holds a valve message with it.
-  virtual bool has_request_tag(RequestTag tag) const = 0;
+  virtual bool has_request_tag(RequestTag tag, ReportTagParser parse_tag) const = 0;
   virtual const ValveRecord& get_valve_record() const = 0;
   [[nodiscard]] virtual bool save_valve_record(const ValveRecord& record) = 0;
 

@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "core/transport/field_codec.h"
-#include "core/valve/valve_message.h"
 
 namespace fieldmesh {
 namespace {
@@ -150,12 +149,11 @@ std::optional<OutboxMessage> OutboxLog::read_message(SequenceNumber sequence) co
   return message;
 }
 
-bool OutboxLog::has_request_tag(RequestTag tag) const {
+bool OutboxLog::has_request_tag(RequestTag tag, ReportTagParser parse_tag) const {
   for (auto record = log_.find_record(0); record; record = log_.find_record(record->get_end())) {
     const std::optional<OutboxMessage> message = decode_message(*record);
-    if (!message || message->kind != MessageKind::kValve) continue;
-    const auto report = parse_valve_report(message->payload);
-    if (report && report->request_tag == tag) return true;
+    if (message && message->kind == MessageKind::kValve && parse_tag(message->payload) == tag)
+      return true;
   }
   return false;
 }

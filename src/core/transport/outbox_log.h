@@ -31,7 +31,7 @@ class OutboxLog {
   /// The state is kUnknown if the message's settlement is corrupt.
   std::optional<OutboxMessage> read_message(SequenceNumber sequence) const;
   /// True if a valve report with `tag` is still held. It scans the flash.
-  bool has_request_tag(RequestTag tag) const;
+  bool has_request_tag(RequestTag tag, ReportTagParser parse_tag) const;
   [[nodiscard]] bool settle_message(MessageState state, PumpTime boot_time);
   std::optional<SpilledLedger> read_spilled_ledger(LogPosition position) const;
   [[nodiscard]] bool append_spilled_ledger(const LedgerRecord& ledger);

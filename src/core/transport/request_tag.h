@@ -10,6 +10,9 @@ namespace fieldmesh {
 /// A hash of the client's request id, or 0 if there is none. It ends each valve message.
 enum class RequestTag : std::uint64_t {};
 
+/// Returns the tag of a valve report, whose format the transport does not know.
+using ReportTagParser = RequestTag (*)(ByteView payload);
+
 /// A controller remembers this many, whatever else its log evicts. They fill one flash record.
 inline constexpr std::size_t kRequestTagCount = 31;
 

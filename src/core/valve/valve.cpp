@@ -69,7 +69,11 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
 }
 
 bool Valve::is_duplicate_request(RequestTag tag) const {
-  return tag != RequestTag{} && store_.has_request_tag(tag);
+  const auto parse_tag = [](ByteView payload) {
+    const auto report = parse_valve_report(payload);
+    return report ? report->request_tag : RequestTag{};
+  };
+  return tag != RequestTag{} && store_.has_request_tag(tag, parse_tag);
 }
 
 void Valve::apply_close(MessageId id, AcceptanceTime accepted_at) {

@@ -520,7 +520,8 @@ TEST_F(StateFloorTest, FailedWipeOfAnEarlierKeyIsRetriedWithoutAnOrder) {
   ASSERT_TRUE(log.append_record(current.type, current.payload));
   const auto has_earlier_key = [&] {
     const ByteVector image = read_region(relay.flash, {0, kFlashPageCount});
-    return !std::ranges::search(image, ByteView(earlier).first(sizeof(SymmetricKey))).empty();
+    const ByteView key = ByteView(earlier).first(sizeof(SymmetricKey));
+    return std::search(image.begin(), image.end(), key.begin(), key.end()) != image.end();
   };
 
   relay.flash.inject_io_errors(0, UINT32_MAX);
