@@ -333,6 +333,7 @@ class PumpRole final : public NodeRole {
     if (retry.command || retry.cancelled_controller) throw make_id_conflict(request_id);
     order_.check_cancel(controller, origin);
     const bool may_withdraw_later_close =
+        origin.issued_at &&
         order_.has_later_command(controller, CommandOrder::Kind::kClose, origin) &&
         may_have_queued_valve_command(controller);
     order_.record_command(controller, CommandOrder::Kind::kCancel, origin);

@@ -357,3 +357,11 @@ def test_cancel_that_may_precede_a_close_withdraws_only_the_open(local_mesh):
     )
     actions = [entry["action"] for entry in status["commands"] if entry["state"] == "queued"]
     assert actions == ["close"]
+
+
+def test_cancel_without_a_wait_replaces_no_earlier_close(local_mesh):
+    local_mesh.start_nodes(PUMP)
+    pump = local_mesh.connect_client(PUMP)
+    pump.call_method("valve_close", controller=RELAY)
+    commands = pump.call_method("valve_cancel", controller=RELAY)["commands"]
+    assert [command["state"] for command in commands] == ["cancelled"]
