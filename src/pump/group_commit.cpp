@@ -32,6 +32,11 @@ void GroupCommit::stage_borrowed_ids(const std::set<NodeId>& ids) {
   schedule_commit();
 }
 
+void GroupCommit::stage_table_version(std::uint16_t version) {
+  batch_.table_version = version;
+  schedule_commit();
+}
+
 void GroupCommit::stage_heard_device(NodeId id, NodeId reporter) {
   batch_.heard_devices[id] = reporter;
   schedule_commit();
@@ -191,7 +196,7 @@ bool GroupCommit::commit_with_commands(const std::vector<Command>& commands,
   }
   const bool has_other_writes = !commands.empty() || !cancels.empty() ||
                                 !command_updates_.empty() || batch_.borrowed_ids ||
-                                controllers_.size() > held_ids.size();
+                                batch_.table_version || controllers_.size() > held_ids.size();
   if (!held_ids.empty() && has_other_writes && commit_except(held_ids, commands, cancels))
     return true;
   // A damaged page of another table must not stop the readings.
@@ -202,10 +207,12 @@ bool GroupCommit::commit_with_commands(const std::vector<Command>& commands,
 void GroupCommit::commit_controller_rows() {
   auto command_updates = std::exchange(command_updates_, {});
   auto borrowed_ids = std::exchange(batch_.borrowed_ids, std::nullopt);
+  const auto table_version = std::exchange(batch_.table_version, std::nullopt);
   auto heard_devices = std::exchange(batch_.heard_devices, {});
   std::ignore = commit_except({}, {}, {});
   command_updates_ = std::move(command_updates);
   batch_.borrowed_ids = std::move(borrowed_ids);
+  batch_.table_version = table_version;
   batch_.heard_devices = std::move(heard_devices);
 }
 

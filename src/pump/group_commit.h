@@ -25,6 +25,7 @@ class GroupCommit {
   /// See PumpBatch::refilling_ids.
   void stage_message_loss(NodeId source) { batch_.refilling_ids.insert(source); }
   void stage_borrowed_ids(const std::set<NodeId>& ids);
+  void stage_table_version(std::uint16_t version);
   void stage_heard_device(NodeId id, NodeId reporter);
   /// `record` is read at the commit, so it must outlive it.
   void stage_controller(NodeId id, const ControllerRecord& record);

@@ -6,9 +6,6 @@
 namespace fieldmesh {
 namespace {
 
-/// The table version plus this is stored among the borrowed ids, which are all lower.
-constexpr std::uint32_t kStoredVersionOffset = kMaxNodeId + 1;
-
 /// Returns the version after which the history of `order` is complete, if it has one.
 std::optional<std::uint16_t> find_base_version(const StoredOrder& order) {
   for (auto group = order.read_any_group(order.get_id_count()); group;
@@ -22,19 +19,16 @@ std::optional<std::uint16_t> find_base_version(const StoredOrder& order) {
 }  // namespace
 
 LoanTracker::LoanTracker(const PumpContext& context, const PumpStore& store, GroupCommit& writes)
-    : context_(context), writes_(writes), borrowed_ids_(store.load_borrowed_ids()) {
-  const auto entry = borrowed_ids_.lower_bound(NodeId{kStoredVersionOffset});
-  if (entry == borrowed_ids_.end()) return;
-  initial_version_ = stored_version_ =
-      static_cast<std::uint16_t>(to_underlying(*entry) - kStoredVersionOffset);
-  borrowed_ids_.erase(entry);
-}
+    : context_(context),
+      writes_(writes),
+      borrowed_ids_(store.load_borrowed_ids()),
+      stored_version_(store.load_table_version()) {}
 
 void LoanTracker::store_table_version() {
   // After a restore, the flash may be behind the database.
   if (stored_version_ >= table_version_) return;
   stored_version_ = table_version_;
-  stage_borrowed_ids();
+  writes_.stage_table_version(table_version_);
 }
 
 bool LoanTracker::has_moved_since_stored_table(NodeId controller, NodeId provisioned_pump) const {
@@ -48,12 +42,6 @@ bool LoanTracker::has_moved_since_stored_table(NodeId controller, NodeId provisi
              provisioned_pump == kNoNode ? context_.identity.get_id() : provisioned_pump);
 }
 
-void LoanTracker::stage_borrowed_ids() {
-  std::set<NodeId> ids = borrowed_ids_;
-  if (stored_version_) ids.insert(NodeId{kStoredVersionOffset + *stored_version_});
-  writes_.stage_borrowed_ids(ids);
-}
-
 void LoanTracker::update_loans() {
   if (context_.revocations.has_lost_orders()) return;
   const std::map<NodeId, NodeId> loans = read_loans();
@@ -65,7 +53,7 @@ void LoanTracker::update_loans() {
     borrowed_ids_.insert(pump_id == context_.identity.get_id() ? id : kNoNode);
     loan_streams_.try_emplace(id, context_.stream);
   }
-  if (borrowed_ids_ != previous_ids) stage_borrowed_ids();
+  if (borrowed_ids_ != previous_ids) writes_.stage_borrowed_ids(borrowed_ids_);
   returned_ids_ = borrowed_ids_;
   std::erase_if(returned_ids_, [&](NodeId id) { return loans.contains(id); });
   ever_returned_ids_.insert(returned_ids_.begin(), returned_ids_.end());
@@ -93,7 +81,7 @@ void LoanTracker::forget_own_controllers(const std::map<NodeId, NodeId>& loans) 
 }
 
 void LoanTracker::record_possible_loan() {
-  if (borrowed_ids_.insert(kNoNode).second) stage_borrowed_ids();
+  if (borrowed_ids_.insert(kNoNode).second) writes_.stage_borrowed_ids(borrowed_ids_);
 }
 
 bool LoanTracker::has_returned(NodeId controller, const SummaryExchange& summaries) const {

@@ -31,7 +31,6 @@ class LoanTracker {
   bool has_moved_since_stored_table(NodeId controller, NodeId provisioned_pump) const;
 
  private:
-  void stage_borrowed_ids();
   /// Returns the entries of the table that lead to this pump.
   std::map<NodeId, NodeId> read_loans() const;
   /// An entry whose removal has undone no move was for one of this pump's own controllers.
@@ -54,7 +53,7 @@ class LoanTracker {
   std::uint16_t table_version_ = 0;
   /// That of store_table_version(), now and at the start.
   std::optional<std::uint16_t> stored_version_;
-  std::optional<std::uint16_t> initial_version_;
+  std::optional<std::uint16_t> initial_version_ = stored_version_;
 };
 
 }  // namespace fieldmesh

@@ -82,6 +82,8 @@ struct PumpBatch {
   std::vector<MessageGap> gaps;
   /// If set, it replaces the stored ids. See LoanTracker.
   std::optional<std::set<NodeId>> borrowed_ids;
+  /// If set, it replaces the stored version. See LoanTracker::store_table_version().
+  std::optional<std::uint16_t> table_version;
   /// Inserted or replaced by id.
   HeardDeviceMap heard_devices;
   /// These controllers have shown that the store lacks messages that this pump has acknowledged.
@@ -100,6 +102,7 @@ class PumpStore {
   /// Returns the commands in state kQueued, in insertion order.
   virtual std::vector<Command> load_queued_commands() const = 0;
   virtual std::set<NodeId> load_borrowed_ids() const = 0;
+  virtual std::optional<std::uint16_t> load_table_version() const = 0;
   virtual HeardDeviceMap load_heard_devices() const = 0;
 
   virtual std::optional<ControllerRow> find_controller(NodeId id) const = 0;

@@ -133,8 +133,14 @@ INSERT OR IGNORE INTO request_aliases
   WHERE kind = 1 AND substr(request_id, -length(destination) - 1) = CAST('/' || destination AS BLOB);
 )sql";
 
+/// From this version on, a controller's row can have version 4, and a gap the count 0.
+inline constexpr const char* kMigrationToVersion4 = R"sql(
+-- The version of the assignment table in force. It has one row once a message has been queued.
+CREATE TABLE assignment_table (version INTEGER NOT NULL) STRICT;
+)sql";
+
 /// The script at index N migrates version N to version N + 1.
 inline constexpr std::array kMigrations{kMigrationToVersion1, kMigrationToVersion2,
-                                        kMigrationToVersion3};
+                                        kMigrationToVersion3, kMigrationToVersion4};
 
 }  // namespace fieldmesh::station

@@ -139,6 +139,10 @@ bool SqlitePumpStore::commit_batch(const PumpBatch& batch) {
         database_.execute_statement("INSERT OR REPLACE INTO heard_devices VALUES (?, ?)", id,
                                     reporter);
       }
+      if (batch.table_version && !has_lost_table_version_) {
+        database_.execute_statement("REPLACE INTO assignment_table (rowid, version) VALUES (1, ?)",
+                                    *batch.table_version);
+      }
       if (batch.borrowed_ids && !has_lost_borrowed_ids_) {
         database_.execute_statement("DELETE FROM borrowed_ids");
         for (const NodeId id : *batch.borrowed_ids)
@@ -274,6 +278,15 @@ std::set<NodeId> SqlitePumpStore::load_borrowed_ids() const {
       ids.insert(row.get_integer<NodeId>(0));
   });
   return ids;
+}
+
+std::optional<std::uint16_t> SqlitePumpStore::load_table_version() const {
+  std::optional<std::uint16_t> version;
+  has_lost_table_version_ = !try_store_access([&] {
+    Query row = database_.start_query("SELECT version FROM assignment_table");
+    if (row.fetch_row()) version = row.get_integer<std::uint16_t>(0);
+  });
+  return version;
 }
 
 std::vector<Command> SqlitePumpStore::load_queued_commands() const {

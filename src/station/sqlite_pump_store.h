@@ -30,6 +30,7 @@ class SqlitePumpStore final : public PumpStore {
   std::vector<ControllerRow> load_controllers() const override;
   std::vector<Command> load_queued_commands() const override;
   std::set<NodeId> load_borrowed_ids() const override;
+  std::optional<std::uint16_t> load_table_version() const override;
   HeardDeviceMap load_heard_devices() const override;
   std::optional<ControllerRow> find_controller(NodeId id) const override;
   std::optional<ClosedStream> find_closed_stream(NodeId source, StreamId stream) const override;
@@ -102,6 +103,7 @@ class SqlitePumpStore final : public PumpStore {
   std::size_t uncertain_batch_count_ = 0;
   mutable bool has_lost_heard_devices_ = false;
   mutable bool has_lost_borrowed_ids_ = false;
+  mutable bool has_lost_table_version_ = false;
 };
 
 }  // namespace fieldmesh::station

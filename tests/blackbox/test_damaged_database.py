@@ -115,7 +115,8 @@ def restart_with_damaged_page(local_mesh, station, run_on_node, name):
 
 
 @pytest.mark.parametrize(
-    "name", ["heard_devices", "borrowed_ids", "inbox_pruning", "commands_by_state"]
+    "name",
+    ["heard_devices", "borrowed_ids", "assignment_table", "inbox_pruning", "commands_by_state"],
 )
 def test_damaged_page_of_another_table_stops_no_reading(local_mesh, station, run_on_node, name):
     restart_with_damaged_page(local_mesh, station, run_on_node, name)

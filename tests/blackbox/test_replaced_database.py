@@ -96,3 +96,15 @@ def test_copy_is_recognised_after_a_power_loss(local_mesh, station, tmp_path):
     shutil.copy(durable_mark, station.directory)
     start_from_database(station, copy)
     assert count_cursor_ranges(station) == 1
+
+
+def test_export_of_a_version_3_database_keeps_its_cursor_ranges(local_mesh, station):
+    station.deliver_readings(b"first")
+    local_mesh.stop_node(PUMP, signal.SIGTERM)
+    station.execute_sql(
+        "station.db",
+        "INSERT INTO cursor_ranges VALUES (0, 1000000, 0);"
+        "DROP TABLE assignment_table; PRAGMA user_version = 3",
+    )
+    rows = parse_csv(station.run_command("export").stdout)
+    assert [(row[0], row[6]) for row in rows] == [("1000001", "first")]

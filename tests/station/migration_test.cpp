@@ -30,6 +30,21 @@ TEST_F(MigrationTest, KeepsTheRowsOfVersion1) {
   EXPECT_TRUE(store->commit_batch({.messages = {make_message(2)}}));
 }
 
+TEST_F(MigrationTest, KeepsTheRowsOfVersion3WhoseTableVersionIsUnknown) {
+  Database(path, Database::Access::kReadWrite)
+      .execute_script(std::string(kMigrationToVersion2) + kMigrationToVersion3 +
+                      "PRAGMA user_version = 3; INSERT INTO borrowed_ids VALUES (5);"
+                      "INSERT INTO commands VALUES (1, 17, 9, 0, 0, x'2B', 0, 1, 0, 0, NULL)");
+  reopen_store();
+  EXPECT_EQ(read_integer("PRAGMA user_version"), kSchemaVersion);
+  EXPECT_EQ(store->read_inbox(InboxCursor{0}).value().payload[0], 0x2A);
+  EXPECT_EQ(store->load_queued_commands().at(0).payload[0], 0x2B);
+  EXPECT_EQ(store->load_borrowed_ids(), std::set{NodeId{5}});
+  EXPECT_EQ(store->load_table_version(), std::nullopt);
+  EXPECT_TRUE(store->commit_batch({.table_version = 2}));
+  EXPECT_EQ(store->load_table_version(), 2);
+}
+
 TEST_F(MigrationTest, RecognizesTheRetryOfAGroupMember) {
   Database(path, Database::Access::kReadWrite)
       .execute_script(

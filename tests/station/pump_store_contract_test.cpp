@@ -147,6 +147,15 @@ TYPED_TEST(PumpStoreContract, ReplacesBorrowedIdsOnlyIfTheBatchHasThem) {
   EXPECT_THAT(this->store->load_borrowed_ids(), ElementsAre(NodeId{2}, NodeId{3}));
 }
 
+TYPED_TEST(PumpStoreContract, ReplacesTheTableVersionOnlyIfTheBatchHasOne) {
+  EXPECT_EQ(this->store->load_table_version(), std::nullopt);
+  for (const std::uint16_t version : std::array<std::uint16_t, 2>{0, UINT16_MAX}) {
+    ASSERT_TRUE(this->store->commit_batch({.table_version = version}));
+    ASSERT_TRUE(this->store->commit_batch({}));
+    EXPECT_EQ(this->store->load_table_version(), version);
+  }
+}
+
 TYPED_TEST(PumpStoreContract, ListsValveCommandsNewestFirst) {
   constexpr auto kValve = MessageKind::kValve;
   ASSERT_TRUE(this->store->commit_batch(

@@ -61,6 +61,7 @@ Database PumpDirectory::open_readings() const {
   Database database = open_read_only(get_database_path());
   const int version = database.query_integer<int>("PRAGMA user_version");
   if (version < 1 || version >= kSchemaVersion) return open_database();
+  if (version >= 3) return database;
   // Temporary objects take precedence over those in the file, which stays unchanged.
   database.execute_script(
       "PRAGMA temp_store = MEMORY; CREATE TEMP TABLE cursor_ranges (after_cursor, cursor_offset);"
