@@ -196,7 +196,8 @@ class HolderCampaign : HolderTestbed {
     }
     std::size_t undelivered_count = uncertain_count_;
     std::size_t missing_count = 0;
-    for (const auto& [id, number] : controller.accepted) {
+    for (const auto& entry : controller.accepted) {
+      const MessageNumber number = entry.second;
       if (stored.contains(number)) continue;
       const bool was_stored = std::ranges::any_of(pumps, [number](Pump* node) {
         return node->has_stored(number, MessageKind::kApplication) ||
