@@ -59,8 +59,10 @@ Result<NodeId> resolve_selector(const SiteRegistry& registry, const DeviceSelect
   if (selector.kind != Kind::kId) {
     for (const NodeId id : registry.find_ids_by_name(selector.text)) matches.insert(id);
   }
+  // Outside a column of ids, "2.0" is a site name.
+  const auto parse_id = selector.kind == Kind::kId ? parse_id_cell : parse_node_id;
   const NodeId id =
-      selector.kind == Kind::kSiteName ? kNoNode : parse_id_cell(selector.text).value_or(kNoNode);
+      selector.kind == Kind::kSiteName ? kNoNode : parse_id(selector.text).value_or(kNoNode);
   if (id != kNoNode && (allow_unknown_id || registry.find_site(id) != nullptr)) matches.insert(id);
 
   if (matches.size() == 1) return *matches.begin();

@@ -183,6 +183,10 @@ def test_revoke_reads_a_file(run_json: RunJson, contents: str) -> None:
     assert run_json("revoke", "--file", "stolen.csv", "--dry-run")["revoked_ids"] == [3, 4]
 
 
+def test_decimal_number_outside_a_column_of_ids_is_a_site_name(run_json: RunJson) -> None:
+    assert "site name" in run_json("revoke", "3.0", "--dry-run", expected_status=2)["error"]
+
+
 def test_revoke_refuses_to_exceed_8192_ids(run_json: RunJson) -> None:
     Path("ids.txt").write_text("\n".join(map(str, range(100, 100 + 8192))))
     order = run_json("revoke", "--file", "ids.txt", "--allow-unknown", "--yes")["order"]
