@@ -24,8 +24,12 @@ That costs 6 bytes in each command and a write for each close. The audit's exemp
 
 **Open.** After a restart, the controller orders two commands wrongly if the pumps' clocks differ by more than the time between them. An independent test of the
 second fix showed the earlier open running with a lender that was 2 minutes behind; the first fix had cancelled it. No other clock spans both commands: the pumps were apart,
-and the controller's has restarted. A margin in favour of the close would bring the first regression back for that long after each close. Not tried: the controller could
-measure the offset when it audits the former pump.
+and the controller's has restarted. A margin in favour of the close would bring the first regression back for that long after each close.
+
+Two other designs were examined and not built. The order of each acceptance relative to the move does not decide: the lender lacks the order, so its close is always before the move
+and the borrower's open always after it, whichever came first. An offset that the controller learns needs both clocks in one boot. In the failing case the controller has not heard the
+borrower before its restart, so it would have to hold the open until the lender answers, and a lender is usually moved because it is dead. A clock that has stepped since the close also
+voids the offset. Pumps could exchange offsets while they are connected and store them, which is a new protocol and still fails after a reboot without a real-time clock.
 
 **Limit.** A controller cannot order an open against a close that was lost with its disk, or that its flash refused before a restart.
 

@@ -53,6 +53,8 @@ OUTAGE = [
     dict(t=19, event="fault", action="kill", nodes=[2]),
     dict(t=20.9, event="fault", action="restart", nodes=[2], disk="keep"),
 ]
+PAUSE = dict(t=20.1, event="fault", action="pause", nodes=[2])
+RESUME = PAUSE | dict(t=20.2, action="resume")
 REVOKE = dict(t=10, event="fault", action="revoke", nodes=[3])
 REPLACE = REVOKE | {"pump_id": 1}
 HELD_ACK = ACK | dict(t=15, destination=3, message=1)
@@ -197,6 +199,14 @@ def create_late_thief_read(disk_loss_s):
         ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, MOVE | {"t": 40}], {"valve_outcome"}),
         ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, *LOAN, ADOPTED_MOVE[1]], {"valve_outcome"}),
         ([SAMPLE, OUTCOME], [UNKNOWN, *create_outage(20.5)], set()),
+        ([SAMPLE, OUTCOME], [UNKNOWN, PAUSE, *create_outage(20.5)], set()),
+        ([OUTCOME], [UNKNOWN, *create_outage(20.1)], {"valve_outcome"}),
+        ([SAMPLE, OUTCOME], [UNKNOWN, PAUSE, RESUME, *create_outage(100)], {"valve_outcome"}),
+        (
+            [SAMPLE, OUTCOME, OPEN_READ],
+            [UNKNOWN, *create_outage(20.1), OPEN_READ | {"t": 40}],
+            {"valve_outcome"},
+        ),
         ([SAMPLE, OUTCOME], [UNKNOWN, *create_outage(22)], {"valve_outcome"}),
         ([SAMPLE, OUTCOME], [UNKNOWN, *OUTAGE], {"valve_outcome"}),
         ([SAMPLE, OUTCOME], [*FOREIGN_CLOSE, *OUTAGE, CANCELLED], {"valve_outcome"}),

@@ -47,6 +47,8 @@ struct AcceptedCommand {
   bool is_stored = false;
   /// The controller has restarted too soon after its write to tell whether it ran.
   bool is_unconfirmed = false;
+  /// The valve was open during the step that stored it.
+  bool has_open_valve = false;
   unsigned run_count = 0;
 };
 
@@ -316,14 +318,16 @@ class ValveCampaign : Testbed {
       std::erase_if(path.in_flight, [this](const auto& entry) { return is_blocked(entry.second); });
       for (const auto& [arrival, datagram] : path.in_flight) record_contact(datagram, arrival);
       const Instant step_start = environment.now;
+      const bool was_open = controller.is_valve_open;
+      const std::size_t open_count = controller.valve_open_count;
       run_for(step_duration);
-      record_controller_actions(step_start);
+      record_controller_actions(step_start, was_open || controller.valve_open_count > open_count);
       for (auto& [id, command] : commands_) compare_command(id, command);
       for (Pump* node : list_pumps()) compare_position(*node);
     }
   }
 
-  void record_controller_actions(Instant step_start) {
+  void record_controller_actions(Instant step_start, bool has_open_valve) {
     while (const auto message = controller.transport->read_inbox(cursor_)) {
       cursor_ = message->cursor;
       if (message->kind != MessageKind::kValve) continue;
@@ -335,7 +339,7 @@ class ValveCampaign : Testbed {
         continue;
       }
       AcceptedCommand& command = entry->second;
-      command.is_stored = true;
+      if (!std::exchange(command.is_stored, true)) command.has_open_valve = has_open_valve;
       command.is_unconfirmed |= report.outcome == ValveOutcome::kUnreportedClosed;
       start_trace_line() << "controller stores command " << command.number << " with outcome "
                          << +to_underlying(report.outcome);
@@ -371,6 +375,8 @@ class ValveCampaign : Testbed {
     if (command.request_index) {
       EXPECT_EQ(command.run_count > 0 || command.is_unconfirmed,
                 state == ValveCommandState::kApplied);
+      EXPECT_TRUE(state != ValveCommandState::kApplied || command.run_count > 0 ||
+                  command.has_open_valve);
       command.is_ruled_out = true;
     } else if (state == ValveCommandState::kApplied) {
       for (auto& [id, earlier] : commands_) {

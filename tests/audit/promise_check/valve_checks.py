@@ -200,16 +200,36 @@ class ValveChecker:
         )
 
     def may_be_unconfirmed(self, command: Event, read_s: float) -> bool:
-        """The controller has stored an open, and stopped before it recorded the valve's move."""
-        faults = self.history.node_faults[command["controller"]]
-        stop_s = min(
-            (f["t"] for f in faults if f["action"] in ("kill", "pause") and f["t"] >= command["t"]),
-            default=math.inf,
-        )
-        return (
-            command["action"] == "open"
-            and stop_s <= read_s + TOLERANCE_S < math.inf
-            and any(fault["action"] == "restart" and fault["t"] >= stop_s for fault in faults)
+        """The controller has stored an open, and was killed before it recorded the valve's move.
+
+        Its inbox then shows the open just after the restart, and no sample shows that it ran.
+        """
+        if command["action"] != "open" or read_s == math.inf or self.has_running_sample(command):
+            return False
+        stop_s = math.inf
+        for fault in self.history.node_faults[command["controller"]]:
+            if fault["action"] in ("kill", "pause"):
+                stop_s = min(stop_s, fault["t"])
+            elif fault["action"] in ("restart", "resume"):
+                deadline_s = fault["t"] + REPORT_LAG_S
+                is_read_in_time = read_s <= deadline_s or self.history.is_interrupted(
+                    command["controller"], fault["t"] + TOLERANCE_S, deadline_s
+                )
+                is_stopped_in_time = command["t"] <= stop_s <= read_s + TOLERANCE_S
+                if fault["action"] == "restart" and is_stopped_in_time and is_read_in_time:
+                    return True
+                stop_s = math.inf
+        return False
+
+    def has_running_sample(self, command: Event) -> bool:
+        """Returns whether only `command` explains a sample with an open valve."""
+        others = [other for other in self.commands[command["controller"]] if other is not command]
+        return any(
+            sample["node"] == command["controller"]
+            and sample["open"]
+            and self.may_be_open(sample, [command])
+            and not self.may_be_open(sample, others)
+            for sample in self.history.by_type["valve_sample"]
         )
 
     def find_unstored_close_time(self, command: Event) -> float:
