@@ -17,11 +17,19 @@ of a restored controller, although the open had run. An open now stays queued un
 
 **Cost.** A query and an answer for each controller after each start of a pump, at most 20 a second, and a keepalive from each idle one. `unknown` until then.
 
-**Open.** The close itself is lost, because no other node has it. The pump could only close every valve at each restart, which must leave valves unchanged.
+**Regressions.** `test_restarted_controller_is_commanded_on_a_low_disk` found a running opening `unknown` after a plain restart, and an independent test of the fix found it
+without `closes_us`. That test also found a dead controller `unknown` for good if a restart preceded its revocation. The stored doubt now tells a boot (2) from any other cause (1).
+A boot leaves a confirmed opening `open`. For a revoked controller its doubt ends 24 h and 5 minutes after the boot, when no earlier open can run. Ending it at the revocation
+was rejected: `RevokedValveTest` shows a rollback after which that would call a running valve `closed`.
+
+**Open.** After a rollback, an opening that a lost close or open has replaced is shown as `open`, with its old `closes_us`, until the controller answers or has been silent for 130 s.
+The valve can then run past that time. `KnownIssueRolledBackPumpImageShowsTheEndOfAReplacedOpening` shows it, and `ValveFaultTest` skips its check of `closes_us` for that span.
+
+The close itself is lost, because no other node has it. The pump could only close every valve at each restart, which must leave valves unchanged.
 
 An image from before the first session also still counts as proof that its queued open was never sent. The pump closes the valve at the next contact. Counting every such open as
 transmitted was built and undone: after a plain restart, no cancel could remove an open for a mistyped id (`test_cancel_empties_the_queue_across_a_restart`).
 
 **Tests.** `RolledBackPumpImageDoesNotShowAnOpenValveAsClosed`, `test_database_copy_from_before_the_first_contact_cancels_no_applied_open`,
-`IdleControllerConfirmsItsPositionSoonAfterARestartOfThePump`, the rollbacks of `ValveFaultTest`, and the expected failures
+`IdleControllerConfirmsItsPositionSoonAfterARestartOfThePump`, `RestartOfThePumpKeepsTheEndOfAConfirmedOpening`, `RevokedValveTest`, the rollbacks of `ValveFaultTest`, and the expected failures
 `KnownIssueRolledBackPumpImageDropsAnUndeliveredClose` and `KnownIssuePumpImageFromBeforeTheFirstContactCancelsARunningOpen`.

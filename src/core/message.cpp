@@ -16,7 +16,8 @@ std::string_view describe_send_error(SendError error) {
     case SendError::kOutboxFull:
       return "the outbox is full";
     case SendError::kStorageFailure:
-      return "the storage write failed, so nothing was accepted; only a close is sent all the same";
+      return "the storage write failed, so nothing was accepted; only a close waits in memory for "
+             "a key and a route, and may not arrive; repeat it until it is accepted";
     case SendError::kOutcomeUnknown:
       return "the storage write failed and could not be undone; after a power loss the request may "
              "take effect, at most once";

@@ -9,6 +9,8 @@ namespace fieldmesh {
 namespace {
 
 constexpr std::uint8_t kVersion = 4;
+/// The stored value of ControllerRecord::is_valve_in_doubt with `is_doubt_from_boot`.
+constexpr std::uint8_t kBootDoubt = 2;
 
 void append_bytes(ByteView bytes, ControllerRow& row) {
   row.bytes.insert(row.bytes.end(), bytes.begin(), bytes.end());
@@ -111,7 +113,7 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
   Writer(bytes)
       .write_u32(to_underlying(record.disk_generation))
       .write_u8(record.has_session)
-      .write_u8(record.is_valve_in_doubt);
+      .write_u8(record.is_doubt_from_boot ? kBootDoubt : std::uint8_t{record.is_valve_in_doubt});
   record.clones.write_state(bytes);
   append_bytes(bytes, row);
   append_reading_state(record, row);
@@ -145,7 +147,9 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
   if (version >= 3) {
     record.disk_generation = DiskGeneration{reader.read_u32()};
     record.has_session = reader.read_u8() != 0;
-    record.is_valve_in_doubt = reader.read_u8() != 0;
+    const std::uint8_t valve_doubt = reader.read_u8();
+    record.is_valve_in_doubt = valve_doubt != 0;
+    record.is_doubt_from_boot = valve_doubt == kBootDoubt;
     record.clones.read_state(reader);
     read_reading_state(reader, record);
   }

@@ -47,6 +47,8 @@ struct ControllerRecord {
   bool has_session = true;
   /// Since the last contact, a lost disk or another pump may have opened the valve.
   bool is_valve_in_doubt = false;
+  /// The only cause of `is_valve_in_doubt` is a boot of the pump, which may have been a rollback.
+  bool is_doubt_from_boot = false;
 
   /// No status has arrived in this session, so the controller may only be auditing a former pump.
   bool is_backfill_only = false;

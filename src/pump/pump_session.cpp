@@ -33,8 +33,24 @@ void PumpSession::handle_departure() {
 void PumpSession::record_valve_doubt() {
   if (record_ && record_->losses.release_transferable())
     writes_.stage_controller(controller_, *record_);
-  if (record_ && !std::exchange(record_->is_valve_in_doubt, true))
-    writes_.stage_controller(controller_, *record_);
+  if (!record_ || (record_->is_valve_in_doubt && !record_->is_doubt_from_boot)) return;
+  record_->is_valve_in_doubt = true;
+  record_->is_doubt_from_boot = false;
+  writes_.stage_controller(controller_, *record_);
+}
+
+void PumpSession::record_boot_doubt() {
+  if (!record_) return;
+  const bool has_released = record_->losses.release_transferable();
+  const bool was_in_doubt = std::exchange(record_->is_valve_in_doubt, true);
+  if (!was_in_doubt) record_->is_doubt_from_boot = true;
+  if (has_released || !was_in_doubt) writes_.stage_controller(controller_, *record_);
+}
+
+void PumpSession::clear_boot_doubt() {
+  if (!is_doubt_from_boot()) return;
+  record_->is_valve_in_doubt = record_->is_doubt_from_boot = false;
+  writes_.stage_controller(controller_, *record_);
 }
 
 bool PumpSession::take_owed_close() {
@@ -124,7 +140,7 @@ bool PumpSession::process_segment(const UpHeader& header, ByteView segment,
   }
   // Under an earlier state, the controller may yet move to a pump that opens its valve.
   if (valve_.take_confirmation() && state.digest == context_.revocations.get_state().digest)
-    record_->is_valve_in_doubt = false;
+    record_->is_valve_in_doubt = record_->is_doubt_from_boot = false;
   if (!header.has_message_id()) return true;
   if (header.type != SegmentType::kKeepalive || id != record_->position) is_receipt_due_ = true;
   return true;

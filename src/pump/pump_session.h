@@ -39,7 +39,14 @@ class PumpSession {
   /// Another pump may command the valve, or may have done so since the last contact. It may also
   /// get a revoked pump's messages.
   void record_valve_doubt();
+  /// The pump has started, perhaps from an image that lacks later commands.
+  void record_boot_doubt();
+  /// Requires that no open from an earlier boot can still be running.
+  void clear_boot_doubt();
+  bool is_doubt_from_boot() const { return record_ && record_->is_doubt_from_boot; }
   bool is_valve_in_doubt() const { return record_ && record_->is_valve_in_doubt; }
+  /// True if queue_replies() must be called also without a contact.
+  bool needs_valve_query_retry() const { return is_valve_in_doubt() && valve_.needs_query_retry(); }
   /// True, once, if the caller must queue a close.
   [[nodiscard]] bool take_owed_close();
   CommandSender& get_sender() { return sender_; }

@@ -9,6 +9,7 @@ namespace {
 /// Each controller that the pump has heard can queue this many commands, even if those for dead
 /// controllers have reached kMaxQueuedCommandCount.
 constexpr std::size_t kReservedCommandCount = 8;
+constexpr Duration kQueryRetryPollInterval = 1s;
 
 bool is_close_command(MessageKind kind, ByteView payload) {
   const auto valve = kind == MessageKind::kValve ? parse_valve_command(payload) : std::nullopt;
@@ -44,7 +45,7 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
   handle_state_change();
   // No boot can tell whether its file system was rolled back to an image.
   for (auto& [controller, session] : sessions_) {
-    if (!context_.revocations.is_revoked(controller)) session.record_valve_doubt();
+    if (!context_.revocations.is_revoked(controller)) session.record_boot_doubt();
   }
 }
 
@@ -97,6 +98,14 @@ void PumpTransport::handle_state_change() {
     schedule_sender(controller, context_.clock.get_time());
   }
   disk_losses_.check_controllers();
+  valve_doubt_check_at_ = earlier_opens_end_at_;
+}
+
+void PumpTransport::clear_revoked_valve_doubts() {
+  valve_doubt_check_at_ = kNever;
+  for (auto& [controller, session] : sessions_) {
+    if (context_.revocations.is_revoked(controller)) session.clear_boot_doubt();
+  }
 }
 
 void PumpTransport::handle_restore() {
@@ -119,6 +128,8 @@ void PumpTransport::fail_outdated_messages() {
 }
 
 void PumpTransport::run_timers() {
+  if (query_retry_at_ <= context_.clock.get_time()) retry_valve_queries();
+  if (valve_doubt_check_at_ <= context_.clock.get_time()) clear_revoked_valve_doubts();
   if (new_commands_.get_deadline() <= context_.clock.get_time()) commit_commands();
   if (writes_.get_deadline() <= context_.clock.get_time()) std::ignore = writes_.commit_writes();
   // Each attempt to commit moves the deadline.
@@ -144,10 +155,19 @@ void PumpTransport::queue_replies() {
   });
 }
 
+void PumpTransport::retry_valve_queries() {
+  std::erase_if(query_retry_ids_, [this](NodeId controller) {
+    return !sessions_.at(controller).needs_valve_query_retry();
+  });
+  unanswered_.insert(query_retry_ids_.begin(), query_retry_ids_.end());
+  query_retry_at_ =
+      query_retry_ids_.empty() ? kNever : context_.clock.get_time() + kQueryRetryPollInterval;
+}
+
 Instant PumpTransport::get_deadline() const {
-  Instant deadline =
-      std::min({writes_.get_deadline(), new_commands_.get_deadline(), quarantine_.get_deadline(),
-                summaries_.get_deadline(), audits_.get_deadline()});
+  Instant deadline = std::min({writes_.get_deadline(), new_commands_.get_deadline(),
+                               quarantine_.get_deadline(), summaries_.get_deadline(),
+                               audits_.get_deadline(), valve_doubt_check_at_, query_retry_at_});
   if (replies_.has_receipts()) {
     deadline = std::min(deadline, context_.clock.get_time() + kGroupCommitDelay);
   }
@@ -259,9 +279,12 @@ NodeId PumpTransport::get_assumed_pump(NodeId controller) const {
 ValveState PumpTransport::get_valve_state(NodeId controller) const {
   if (is_moved_away(controller)) return {ValvePosition::kUnknown};
   const auto session = sessions_.find(controller);
-  return infer_valve_state(store_, controller, context_.revocations.is_revoked(controller),
-                           context_.wall_clock.get_wall_time(),
-                           session != sessions_.end() && session->second.is_valve_in_doubt());
+  const bool is_in_doubt = session != sessions_.end() && session->second.is_valve_in_doubt();
+  const ValveState state = infer_valve_state(
+      store_, controller, context_.revocations.is_revoked(controller),
+      context_.wall_clock.get_wall_time(), is_in_doubt && !session->second.is_doubt_from_boot());
+  if (is_in_doubt && state.position == ValvePosition::kClosed) return {ValvePosition::kUnknown};
+  return state;
 }
 
 bool PumpTransport::is_moved_away(NodeId controller) const {
@@ -420,6 +443,11 @@ void PumpTransport::reconcile_commands(NodeId controller, PumpSession& session) 
   if (session.get_sender().take_stream_closure()) {
     commit_commands();
     context_.start_stream();
+  }
+  if (session.needs_valve_query_retry()) {
+    query_retry_ids_.insert(controller);
+    query_retry_at_ =
+        std::min(query_retry_at_, context_.clock.get_time() + kQueryRetryPollInterval);
   }
   // A staged open would replace the close, which must not withdraw it.
   if (session.take_owed_close() && !new_commands_.has_valve_command(controller))

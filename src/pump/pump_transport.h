@@ -117,6 +117,8 @@ class PumpTransport {
   /// Fails the messages of a backup whose controller has been moved away since. The lost disk has
   /// failed them, perhaps as never transmitted.
   void fail_outdated_messages();
+  /// A revoked controller states no position. Requires that `earlier_opens_end_at_` has passed.
+  void clear_revoked_valve_doubts();
   /// Repairs what the last segment of `controller` has shown about its commands.
   void reconcile_commands(NodeId controller, PumpSession& session);
   /// Uses `segment` only as evidence of its origin's state.
@@ -125,6 +127,7 @@ class PumpTransport {
   ConfirmationTable build_confirmation_table() const;
   /// Answers the controllers whose writes are durable. The others get only their handshakes.
   void queue_replies();
+  void retry_valve_queries();
   void send_due_commands();
   /// Puts `controller` in the schedule, no earlier than `earliest`, if it has a segment to send.
   void schedule_sender(NodeId controller, Instant earliest);
@@ -150,7 +153,14 @@ class PumpTransport {
   std::deque<RevocationState> recent_states_;
   /// The sessions whose replies wait for the next commit.
   std::set<NodeId> unanswered_;
+  /// The sessions for which PumpSession::needs_valve_query_retry() was true.
+  std::set<NodeId> query_retry_ids_;
+  Instant query_retry_at_ = kNever;
   Instant last_commit_deadline_ = kNever;
+  /// When each open from an earlier boot has ended. The margin covers its delivery and clock drift.
+  Instant earlier_opens_end_at_ = context_.clock.get_time() + kMaxValveDuration + 5min;
+  /// The time of the next clear_revoked_valve_doubts().
+  Instant valve_doubt_check_at_ = kNever;
   /// The deadline of each CommandSender, ordered by time and indexed by controller.
   std::multimap<Instant, NodeId> schedule_;
   std::map<NodeId, std::multimap<Instant, NodeId>::iterator> schedule_entries_;

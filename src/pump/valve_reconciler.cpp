@@ -35,7 +35,14 @@ void ValveReconciler::start_session() {
 
 void ValveReconciler::handle_status(const StreamStatus& status, bool has_queued_command) {
   // Behind a full outbox, the controller's inbox can evict a command before its report is queued.
-  if (has_queued_command) report_overdue_at_ = context_.clock.get_time() + kReportTimeout;
+  if (has_queued_command) {
+    const Instant now = context_.clock.get_time();
+    report_overdue_at_ = query_retry_end_ = now + kReportTimeout;
+    if (has_conflict_) {
+      query_count_ = 0;
+      next_query_at_ = std::min(next_query_at_, now + kMinQueryInterval);
+    }
+  }
   // An echo from an earlier boot gives an arbitrary value, which is almost always above the limit.
   const std::chrono::milliseconds round_trip{context_.get_timestamp() - status.echo};
   has_live_session_ |= status.echo != 0 && round_trip < kMaxCongestedTimeout;

@@ -27,6 +27,11 @@ class ValveReconciler {
   void handle_status(const StreamStatus& status, bool has_queued_command);
   /// Called after each contact. Returns true if the caller should ask for a ValveStatement.
   [[nodiscard]] bool take_query(ReplyQueue& replies);
+  /// True if the position is in doubt shortly after a command. take_query() must then be called
+  /// also without a contact, because the next one may be a keepalive.
+  bool needs_query_retry() const {
+    return has_conflict_ && context_.clock.get_time() < query_retry_end_;
+  }
   /// Requires that the pump has every message that the controller sent before `statement`. Returns
   /// true if the valve is open, although the last command with an effect did not open it.
   [[nodiscard]] bool handle_statement(const ValveStatement& statement, bool has_queued_command);
@@ -53,6 +58,7 @@ class ValveReconciler {
   bool is_confirmed_ = false;
   unsigned query_count_ = 0;
   Instant next_query_at_{};
+  Instant query_retry_end_{};
   Instant report_overdue_at_ = kNever;
 };
 

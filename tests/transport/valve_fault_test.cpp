@@ -3,6 +3,7 @@
 // For a longer campaign, run with --gtest_shuffle --gtest_repeat=N: each iteration has new seeds.
 #include <sstream>
 
+#include "pump/controller_record.h"
 #include "pump/valve_position.h"
 #include "transport/testbed.h"
 
@@ -226,6 +227,7 @@ class ValveCampaign : Testbed {
     node.is_paused = true;
     run_steps(kRollbackDuration, kStepDuration);
     node.restart_node(pump_backups_[&node]);
+    rollback_times_[&node] = environment.get_wall_time();
     apply_last_order(node);
     forget_statuses(node);
     is_close_owed_ = false;  // See KnownIssueRolledBackPumpImageDropsAnUndeliveredClose.
@@ -395,10 +397,22 @@ class ValveCampaign : Testbed {
     const ValveState state = node.transport->get_valve_state(kControllerId);
     EXPECT_NE(state.position, ValvePosition::kClosed)
         << "pump " << to_underlying(node.identity.get_id());
-    if (state.position == ValvePosition::kOpen) {
+    if (state.position == ValvePosition::kOpen && !has_rolled_back_opening(node)) {
       EXPECT_LE(*closes_at - controller.get_time(),
                 state.closes_at.value() - environment.get_wall_time() + 1ms);
     }
+  }
+
+  /// True from a rollback until the controller's statement is stored. See
+  /// KnownIssueRolledBackPumpImageShowsTheEndOfAReplacedOpening.
+  bool has_rolled_back_opening(const Pump& node) {
+    const auto rollback = rollback_times_.find(&node);
+    const auto row = node.disk.pump_store.find_controller(kControllerId);
+    if (rollback == rollback_times_.end() || !row) return false;
+    const ControllerRecord record = parse_controller_row(*row);
+    if (record.is_doubt_from_boot || record.last_seen_at < rollback->second) return true;
+    rollback_times_.erase(rollback);
+    return false;
   }
 
   void check_settlement() {
@@ -422,6 +436,7 @@ class ValveCampaign : Testbed {
   std::map<Pump*, Disk> pump_backups_;
   /// When each pump could last have heard the controller.
   std::map<Pump*, Instant> contact_times_;
+  std::map<const Pump*, WallTime> rollback_times_;
   std::ostringstream trace_;
 };
 

@@ -139,12 +139,73 @@ TEST_F(ValveStateTest, KnownIssuePumpImageFromBeforeTheFirstContactCancelsARunni
 TEST_F(ValveStateTest, IdleControllerConfirmsItsPositionSoonAfterARestartOfThePump) {
   for (const ValvePosition position : {ValvePosition::kClosed, ValvePosition::kOpen}) {
     pump.restart_node();
-    EXPECT_EQ(pump.transport->get_valve_state(kControllerId).position, ValvePosition::kUnknown);
+    EXPECT_EQ(pump.transport->get_valve_state(kControllerId).position,
+              position == ValvePosition::kOpen ? position : ValvePosition::kUnknown);
     run_for(kMinPathRefreshSpread + 1s);
     for (int minute = 0; minute < 10; ++minute, run_for(1min)) EXPECT_EQ(get_position(), position);
     open_valve(1h);
     run_for(1s);
   }
+}
+
+TEST_F(ValveStateTest, RestartOfThePumpKeepsTheEndOfAConfirmedOpening) {
+  open_valve(1h);
+  run_for(5s);
+  const std::optional<WallTime> closes_at = get_valve_state().closes_at;
+  ASSERT_TRUE(closes_at);
+  path.settings.is_reachable = false;
+  pump.restart_node();
+  EXPECT_EQ(pump.transport->get_valve_state(kControllerId).position, ValvePosition::kOpen);
+  run_for(1s);
+  EXPECT_EQ(get_position(), ValvePosition::kOpen);
+  EXPECT_EQ(get_valve_state().closes_at, closes_at);
+  run_for(3min);
+  EXPECT_EQ(get_position(), ValvePosition::kUnknown);
+  EXPECT_EQ(get_valve_state().closes_at, closes_at);
+}
+
+// A known issue: see journal/pump-image-drops-close.md.
+TEST_F(ValveStateTest, KnownIssueRolledBackPumpImageShowsTheEndOfAReplacedOpening) {
+  open_valve(1h);
+  run_for(5s);
+  const Disk image = pump.disk;
+  open_valve(2h);
+  run_for(5s);
+  path.settings.is_reachable = false;
+  pump.restart_node(image);
+  run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_position(), ValvePosition::kUnknown), "kUnknown");
+}
+
+TEST_F(ValveStateTest, RestartAfterARestoreDoesNotShowTheBackupsOpening) {
+  open_valve(1h);
+  run_for(5s);
+  path.settings.is_reachable = false;
+  restore_pump(Disk(pump.disk));
+  for (int boot_count = 0; boot_count < 2; ++boot_count) {
+    run_for(1s);
+    EXPECT_EQ(get_position(), ValvePosition::kUnknown);
+    pump.restart_node();
+  }
+}
+
+TEST_F(ValveStateTest, LostQueryForThePositionIsRepeatedAfterACommand) {
+  second_pump.emplace(environment, kBorrowerId);
+  open_valve(1h);  // The report of its end delays the statement.
+  run_for(5s);
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.origin == kBorrowerId && datagram.has_type(SegmentType::kDownControl);
+  };
+  assign_pumps({{kPumpId, kBorrowerId}});
+  run_for(1s);
+  PumpTransport& borrower = *second_pump->transport;
+  ASSERT_TRUE(borrower.send_valve_command(kControllerId, {ValveAction::kOpen, 1h, 60s}));
+  run_for(3s);
+  ASSERT_TRUE(controller.is_valve_open);
+  ASSERT_EQ(borrower.get_valve_state(kControllerId).position, ValvePosition::kUnknown);
+  path.settings.drop_filter = nullptr;
+  run_for(6s);
+  EXPECT_EQ(borrower.get_valve_state(kControllerId).position, ValvePosition::kOpen);
 }
 
 TEST_F(ValveStateTest, StatusWithoutTheDiskDoesNotSettleAnOpenOfARestoredPump) {
