@@ -133,3 +133,14 @@ def test_station_serves_the_pump_with_its_site_list(run_command, bin_directory, 
         finally:
             process.terminate()
     assert (rotation["has_site_list"], rotation["total_count"], process.returncode) == (True, 2, 0)
+
+
+def test_up_continues_after_a_kill_during_its_provisioning(run_command, bin_directory, tmp_path):
+    command = [bin_directory / "fieldmesh-harness", "cluster", "up", "--node-count=4"]
+    with subprocess.Popen(command, cwd=tmp_path) as process:
+        wait_until(lambda: list(tmp_path.glob("mesh/*")))
+        process.kill()
+    if (tmp_path / "mesh/cluster.json").exists():  # The kill was late.
+        run_command("cluster down")
+    run_command("cluster up --node-count 4")
+    assert len(get_nodes(run_command)) == 4

@@ -67,11 +67,17 @@ Result<SandboxConfig> create_sandbox(const UpOptions& options, const MeshDirecto
 
 /// Creates the files in a temporary subdirectory first, so that a failure leaves nothing.
 Result<> initialize_directory(const UpOptions& options) {
+  // The caller's lock shows that the process which created such a directory has ended.
+  const std::string staging_prefix = ".fieldmesh-staging-";
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(options.root)) {
+    if (path.filename().native().starts_with(staging_prefix)) remove_all(path);
+  }
   if (!is_empty(options.root)) {
     return make_input_error("{} is not empty and holds no mesh; pass a new or empty --directory",
                             options.root.native());
   }
-  FIELDMESH_TRY_ASSIGN(const auto staging, cluster::TemporaryDirectory::create(options.root));
+  FIELDMESH_TRY_ASSIGN(const auto staging,
+                       cluster::TemporaryDirectory::create(options.root, staging_prefix));
   const MeshDirectory directory(staging.get_path());
   FIELDMESH_TRY_ASSIGN(SandboxConfig config, create_sandbox(options, directory));
   config.source = describe_source(options);

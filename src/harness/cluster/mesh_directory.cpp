@@ -59,8 +59,9 @@ Result<> MeshDirectory::erase_data(NodeId id) const {
   return remove_directory(get_data_directory(id));
 }
 
-Result<TemporaryDirectory> TemporaryDirectory::create(const fs::path& parent) {
-  std::string path = (parent.empty() ? fs::temp_directory_path() : parent) / "mesh-XXXXXX";
+Result<TemporaryDirectory> TemporaryDirectory::create(const fs::path& parent,
+                                                      const std::string& prefix) {
+  std::string path = (parent.empty() ? fs::temp_directory_path() : parent) / (prefix + "XXXXXX");
   if (mkdtemp(path.data()) == nullptr) {
     return make_input_error("cannot create {}: {}", path, describe_errno());
   }

@@ -44,7 +44,8 @@ class MeshDirectory {
 class TemporaryDirectory {
  public:
   /// An empty `parent` selects the system's temporary directory.
-  [[nodiscard]] static Result<TemporaryDirectory> create(const std::filesystem::path& parent);
+  [[nodiscard]] static Result<TemporaryDirectory> create(const std::filesystem::path& parent,
+                                                         const std::string& prefix = "mesh-");
 
   TemporaryDirectory(TemporaryDirectory&& other) noexcept : path_(other.release()) {}
   ~TemporaryDirectory();
