@@ -125,7 +125,7 @@ Result<> adopt_withdrawals(const SiteRecords& records, AuthorityState& state) {
   std::vector<Withdrawal> withdrawals = find_withdrawals(records, state);
   for (auto next = withdrawals.begin(); next != withdrawals.end();) {
     // Only the newest table can be withdrawn, and the sites are in another order.
-    const Result<> result = withdraw_succession(state.ledger, next->replacement, next->role);
+    Result<> result = withdraw_succession(state.ledger, next->replacement, next->role);
     if (!result) {
       if (++next == withdrawals.end()) return result;
       continue;
