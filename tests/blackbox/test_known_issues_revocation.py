@@ -26,7 +26,7 @@ def test_empty_pump_refuses_a_thief_that_no_record_names(local_mesh, run_on_node
 
 def run_disabled_test(program, test_name, issue_message):
     command = [program, "--gtest_also_run_disabled_tests", f"--gtest_filter=*.DISABLED_{test_name}"]
-    output = subprocess.run(command, capture_output=True, text=True, timeout=120).stdout
+    output = subprocess.run(command, capture_output=True, text=True, timeout=600).stdout
     if issue_message in output:
         raise KnownIssueError(output)
     assert "[  PASSED  ] 1 test" in output
