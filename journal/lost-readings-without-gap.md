@@ -22,7 +22,8 @@ controller that has such a record and that it does not know. Tests: `tests/trans
 The first version missed a disk that is replaced during a loan, which random histories showed. Such a disk now also contacts its provisioned pump.
 An independent test of the fix showed false alarms for a revocation that precedes a backup of an older version, and after an upgrade during a first loan.
 It also showed silence after an audit that a lost disk interrupts,
-and for a revoked controller that had been moved to the emptied pump. All are fixed. If only the database of an older version is restored, a revocation that the pump's orders already have raises no gap.
+and for a revoked controller that had been moved to the emptied pump. These are fixed, except that a backup by 0.2.0 has no orders: a revocation
+that arrives after its restore may be older, and still raises the alarm. Counting every controller of a lent pump as moved was a regression, with an alarm for each old revocation. If only the database of an older version is restored, a revocation that the pump's orders already have raises no gap.
 
 **Cost.** Flash record 19, a byte in each request and query, and version 4 of a controller's row. The alarm can be false: for a controller that is first switched on
 within 7 days of its pump's restore or after its revocation, and for one that loses its disk or is revoked without having reached a borrower that is revoked too.
@@ -35,6 +36,9 @@ within 7 days of its pump's restore or after its revocation, and for one that lo
 | A former borrower is emptied, and the controller loses its disk before the next session | A controller that it has never borrowed. Only the lender knows better, and it does not tell the new disk. |
 | The pump is emptied, and the controller returns with an empty disk after more than 7 days | A new controller |
 | The controller's file system is rolled back unnoticed, and the pump is lost before the next session | A restart |
+
+Two more cases have no proof, and no fix was built for lack of time. A pump's first request after its loss may have no refill query to announce the audit, and the controller
+may lose its disk before that begins (`RequestWithoutARefillThatNoAuditFollowsIsExpectedToLeaveNoGap`). And a borrower of a whole pump that loses its disk does not report a borrowed controller that is revoked.
 
 `LossOfEveryDiskIsExpectedToLeaveNoGap` and `EmptiedFormerBorrowerIsExpectedToMissALostControllerDisk` expect the failure.
 

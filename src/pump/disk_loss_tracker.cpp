@@ -27,10 +27,12 @@ void DiskLossTracker::check_controllers() {
         !revocations.is_revoked(controller)) {
       continue;
     }
-    const bool is_assigned = revocations.resolve_pump(controller, pump_id) == own_id;
+    // A loan of a whole pump also covers the controllers that were revoked long before it.
+    const bool is_own =
+        pump_id == own_id || revocations.resolve_pump(controller, kNoNode) == own_id;
     const bool is_responsible =
-        ((is_assigned || pump_id == own_id) && lacks_records) ||
-        (is_assigned && pump_id != own_id && revocations.is_revoked(pump_id));
+        (is_own && lacks_records) || (pump_id != own_id && revocations.is_revoked(pump_id) &&
+                                      revocations.resolve_pump(controller, pump_id) == own_id);
     if (is_responsible && reported_ids_.insert(controller).second)
       writes_.stage_gap({.source = controller});
   }

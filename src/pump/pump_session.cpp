@@ -317,8 +317,11 @@ void PumpSession::handle_stream_control(const StreamControl& control, std::uint1
   }
   request_counter_ = std::max(request_counter_, counter);
   if (counter == request_counter_) request_accepts_receipt_ = control.accepts_receipt;
+  const bool is_first_request = record_->losses.is_restored || record_->losses.disk.id == DiskId{};
   if (control.disk)
     receiver_.handle_disk(*control.disk, control.orphan_coverage, control.request->first, *record_);
+  if (is_first_request && control.backfill_query && control.backfill_query->has_successor)
+    record_->losses.has_unstated_ranges = true;
   if (control.disk && control.backfill_query && counter == request_counter_)
     receiver_.handle_query(*control.backfill_query, clock, *record_);
   closed_stream_ = receiver_.handle_request(*control.request, clock, *record_);

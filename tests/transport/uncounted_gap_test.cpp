@@ -225,6 +225,51 @@ TEST_F(UncountedGapTest, AuditThatALostControllerDiskInterruptsLeavesAGap) {
   EXPECT_TRUE(has_uncounted_gap(pump));
 }
 
+TEST_F(UncountedGapTest, RefillRequestThatNoAuditFollowsLeavesAGap) {
+  const Disk backup = pump.disk;
+  deliver_readings(10);
+  lend_controller(1);
+  deliver_readings(10);
+  restore_pump(pump, backup);
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return drop_downward(datagram) && datagram.has_type(SegmentType::kDownControl);
+  };
+  run_for(5min);
+  replace_disk(controller);
+  path.settings = {};
+  run_for(10min);
+  ASSERT_EQ(count_lost_messages(pump), 10U);
+  EXPECT_TRUE(has_uncounted_gap(pump));
+}
+
+// A known issue: see journal/lost-readings-without-gap.md.
+TEST_F(UncountedGapTest, RequestWithoutARefillThatNoAuditFollowsIsExpectedToLeaveNoGap) {
+  deliver_readings(10);
+  replace_disk(controller);
+  run_for(1min);
+  restore_pump(pump, {});
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return drop_downward(datagram) &&
+           (datagram.is_receipt || datagram.has_type(SegmentType::kDownControl));
+  };
+  run_for(5min);
+  replace_disk(controller);
+  path.settings = {};
+  run_for(10min);
+  const bool has_gap = !pump.disk.pump_store.get_gaps().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+}
+
+TEST_F(UncountedGapTest, LoanOfAWholePumpReportsNoneOfItsRevokedControllers) {
+  constexpr NodeId kRevokedId{40};
+  revoke_id(kRevokedId);
+  restore_pump(borrower, {});
+  borrower.transport->set_listed_pumps({{kRevokedId, kPumpId}});
+  borrower.apply_order(
+      environment.authority.sign_assignments({{kPumpId, borrower.identity.get_id()}}, {}).value());
+  expect_no_gap();
+}
+
 TEST_F(UncountedGapTest, CompleteAuditsLeaveNoDoubtForALaterControllerDisk) {
   deliver_readings(2);
   replace_disk(controller);

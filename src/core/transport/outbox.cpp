@@ -111,7 +111,9 @@ std::optional<BackfillQuery> Outbox::find_refill_query() const {
   auto query = find_backfill_query(get_pump_id(), {}, get_first_queued());
   while (query && query->end <= head_.sequence)
     query = find_backfill_query(get_pump_id(), query->end, get_first_queued());
-  if (query) query->offers_messages = false;
+  if (!query) return query;
+  query->offers_messages = false;
+  query->has_successor = ledger_.needs_audits() || !orphans_.get_entries().empty();
   return query;
 }
 
