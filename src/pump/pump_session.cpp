@@ -195,8 +195,13 @@ void PumpSession::queue_replies(ReplyQueue& replies) {
                                                     context_.demand.get_feedback()}));
   }
   is_status_due_ = is_receipt_due_ = is_receipt_loss_suspected_ = false;
+  // A session of this pump's own controller is no audit, even if its first status was lost.
+  const bool has_lost_status =
+      has_keys() && record_->is_valve_in_doubt && record_->report.provisioned_pump_id != kNoNode &&
+      context_.revocations.resolve_pump(controller_, record_->report.provisioned_pump_id) ==
+          context_.identity.get_id();
   // The ReplyQueue keeps only one control segment for each controller.
-  control.is_valve_query = has_session() && valve_.take_query(replies);
+  control.is_valve_query = (has_session() || has_lost_status) && valve_.take_query(replies);
   control.backfill_answer = take_backfill_answer();
   control.disk = std::exchange(rolled_back_disk_, std::nullopt);
   if (!control.disk) add_orphan_query(control);

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kMinQueryInterval = 5s;
 constexpr Duration kMaxQueryInterval = 5min;
 constexpr Duration kReportTimeout = 30s;
+constexpr Duration kQueryRetryDuration = 30s;
 
 /// Returns the newest command that has had or may have had an effect. A queued one may prove to
 /// have none, which leaves the decision to an earlier one.
@@ -33,11 +34,16 @@ void ValveReconciler::start_session() {
   schedule_check();
 }
 
+void ValveReconciler::require_statement() {
+  has_conflict_ = is_check_due_ = true;
+  query_retry_end_ = context_.clock.get_time() + kQueryRetryDuration;
+}
+
 void ValveReconciler::handle_status(const StreamStatus& status, bool has_queued_command) {
   // Behind a full outbox, the controller's inbox can evict a command before its report is queued.
   if (has_queued_command) {
     const Instant now = context_.clock.get_time();
-    report_overdue_at_ = query_retry_end_ = now + kReportTimeout;
+    report_overdue_at_ = now + kReportTimeout;
     if (has_conflict_) {
       query_count_ = 0;
       next_query_at_ = std::min(next_query_at_, now + kMinQueryInterval);

@@ -20,14 +20,14 @@ class ValveReconciler {
   /// which a new boot follows.
   void start_session();
   /// The stored commands may not explain the valve's position, until take_confirmation().
-  void require_statement() { has_conflict_ = is_check_due_ = true; }
+  void require_statement();
   /// True, once, if a statement from this boot of the pump has agreed with the stored commands.
   [[nodiscard]] bool take_confirmation() { return std::exchange(is_confirmed_, false); }
   /// `has_queued_command` is from before `status` has acknowledged any.
   void handle_status(const StreamStatus& status, bool has_queued_command);
   /// Called after each contact. Returns true if the caller should ask for a ValveStatement.
   [[nodiscard]] bool take_query(ReplyQueue& replies);
-  /// True if the position is in doubt shortly after a command. take_query() must then be called
+  /// True if the position is in doubt shortly after a contact. take_query() must then be called
   /// also without a contact, because the next one may be a keepalive.
   bool needs_query_retry() const {
     return has_conflict_ && context_.clock.get_time() < query_retry_end_;

@@ -451,5 +451,11 @@ TEST(ValveFaultTest, PumpsReportWhatTheControllerDid) {
   }
 }
 
+TEST(ValveFaultTest, SessionWithoutAStatusDoesNotLeaveThePositionUnknown) {
+  ValveCampaign campaign(4300103);
+  campaign.run_campaign();
+  EXPECT_FALSE(HasFailure()) << campaign.get_trace();
+}
+
 }  // namespace
 }  // namespace fieldmesh::test

@@ -208,6 +208,19 @@ TEST_F(ValveStateTest, LostQueryForThePositionIsRepeatedAfterACommand) {
   EXPECT_EQ(borrower.get_valve_state(kControllerId).position, ValvePosition::kOpen);
 }
 
+TEST_F(ValveStateTest, LostQueryForThePositionIsRepeatedAfterTheLastReading) {
+  pump.restart_node();
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kDownControl);
+  };
+  controller.send_messages(1);
+  run_for(3s);
+  ASSERT_EQ(get_position(), ValvePosition::kUnknown);
+  path.settings.drop_filter = nullptr;
+  run_for(5s);
+  EXPECT_EQ(get_position(), ValvePosition::kClosed);
+}
+
 TEST_F(ValveStateTest, StatusWithoutTheDiskDoesNotSettleAnOpenOfARestoredPump) {
   const Disk controller_backup = controller.disk;
   const MessageId id = open_valve(1h, 1h);
