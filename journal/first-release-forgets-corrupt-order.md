@@ -34,3 +34,5 @@ node waits for `rotate --cumulative`. While it waits, each new order costs it up
 
 **Test.** `FirstReleaseFloorTest` in `tests/mesh/epoch/state_floor_test.cpp`. The expected failure had imitated the old record by a current
 one with zeros; these tests write the record of 0.1.0.
+
+`KnownIssueCumulativeOrderOfAnOutdatedCopyEndsTheWait` shows the case that an [outdated authority](outdated-authority-moves.md) leaves open.

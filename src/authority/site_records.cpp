@@ -127,7 +127,13 @@ Result<> adopt_withdrawals(const SiteRecords& records, AuthorityState& state) {
     // Only the newest table can be withdrawn, and the sites are in another order.
     Result<> result = withdraw_succession(state.ledger, next->replacement, next->role);
     if (!result) {
-      if (++next == withdrawals.end()) return result;
+      // The site's earlier replacements, which follow this one, must wait for it.
+      next =
+          std::adjacent_find(next, withdrawals.end(), [](const auto& later, const auto& earlier) {
+            return later.replacement.old_id != earlier.replacement.new_id;
+          });
+      if (next == withdrawals.end()) return result;
+      ++next;
       continue;
     }
     const NodeId old_id = next->replacement.old_id;

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 import released_data
+from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import SCENARIO, wait_until
 
 ROSTER = """id,role,site,x_m,y_m
@@ -455,3 +456,25 @@ def test_provision_says_that_a_move_overrides_the_new_identity(run_json, run_fie
     output = run_fieldmesh("provision", "roster.csv").stdout
     assert "a move overrides the identity" in output
     assert "install the new identity" not in output
+
+
+def test_recovery_withdraws_a_chain_of_replacements_newest_first(run_json):
+    run_json("move 3 --to 5 --yes")
+    for old_id, new_id in ((3, 40), (40, 41), (5, 9)):
+        run_json("replace", old_id, "--with", new_id, "--yes")
+    Path("backup.json").unlink()
+    run_json("authority backup backup.json")
+    expected = run_json("authority withdraw 5 40 3")["assignments"]
+    assert expected == [{"id": 3, "pump": 5}]
+    run_json("provision roster.csv")
+    restore_backup(run_json)
+    status = run_json("authority recover --assume-current --sites farm.json --yes")
+    assert status["assignments"] == expected
+
+
+@mark_known_issue("the authority does not record for which successor a controller was issued")
+def test_withdrawal_of_a_second_successor_names_no_controller(run_json, run_fieldmesh):
+    for old_id, new_id in ((1, 9), (3, 50), (9, 10)):
+        run_json("replace", old_id, "--with", new_id, "--yes")
+    if "`provision`: 50\n" in run_fieldmesh("authority", "withdraw", 9).stdout:
+        raise KnownIssueError("controller 50 is named, although its identity names pump 9")

@@ -1,5 +1,6 @@
 // A node whose flash has lost an order, or refuses one, does not serve the ids in it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/epoch/order_messages.h"
 #include "core/storage/page_map.h"
@@ -478,6 +479,17 @@ TEST_F(FirstReleaseFloorTest, CumulativeOrderThatDoesNotRaiseTheEpochProvesNothi
   submit_at_relay(earlier_copy.sign_cumulative_rotation());
   submit_at_relay(earlier_copy.sign_rotation());
   expect_thief_refused();
+}
+
+TEST_F(FirstReleaseFloorTest, KnownIssueCumulativeOrderOfAnOutdatedCopyEndsTheWait) {
+  upgrade_with_corrupt_order();
+  for (int rotation = 0; rotation < 2; ++rotation) ASSERT_TRUE(earlier_copy.sign_rotation());
+  const auto run_attack = [&] {
+    submit_at_relay(earlier_copy.sign_cumulative_rotation());
+    expect_thief_refused();
+  };
+  EXPECT_THAT(run_attack,
+              testing::ThrowsMessage<std::exception>(testing::HasSubstr("served revoked")));
 }
 
 TEST_F(FirstReleaseFloorTest, OrderFromAfterTheKeyIsNoLoss) {
