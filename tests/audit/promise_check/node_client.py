@@ -103,6 +103,8 @@ class NodeClient:
         self.reader_task = asyncio.create_task(self.read_replies(reader, writer))
         self.write_request("subscribe", self.handle_event)
         self.request_stored_state()
+        start = self.record_event("connect")
+        self.write_request("status", lambda result: start.update(quarantined=result["quarantined"]))
         self.write_request(
             "inbox",
             lambda item: self.handle_message(item, greeting["boot"]),

@@ -151,6 +151,8 @@ class ValveChecker:
             return None
         read_s = self.read_times.get(command["command"], math.inf)
         close_s = self.find_withdrawal_time(command)
+        if state == "cancelled" and command["action"] == "open":
+            close_s = min(close_s, self.find_restore_close_time(command))
         send = command | {"destination": command["controller"], "kind": "command"}
         deadline_s = compute_deadline(self.history, send)
         if state in ("unknown", "refused") and self.is_moved(command, deadline_s):
@@ -180,6 +182,15 @@ class ValveChecker:
         if command["action"] == "open":
             others += [e for e in self.commands[controller] if e["action"] == "close"]
         return float(min((e["t"] for e in others if e["t"] >= command["t"]), default=math.inf))
+
+    def find_restore_close_time(self, command: Event) -> float:
+        """A pump closes the valves in doubt at each start until its restore is confirmed."""
+        pump, accept_s = command["node"], command["t"]
+        faults = self.history.node_faults[pump]
+        disks = [f["disk"] for f in faults if f["t"] < accept_s and f.get("disk", "keep") != "keep"]
+        starts = [e for e in self.history.by_type["connect"] if e["node"] == pump]
+        start = next((e for e in starts if e["t"] > accept_s), {})
+        return start["t"] if disks[-1:] == ["snapshot"] and start.get("quarantined") else math.inf
 
     def is_moved(self, command: Event, end_s: float) -> bool:
         return self.history.is_moved(command["controller"], command["node"], command["t"], end_s)
