@@ -36,3 +36,6 @@ recorded (`BorrowerThatMissedTheLoanFailsACommandThatFollowsTheReturn`). Such a 
 
 **Tests.** `BorrowerFailsItsCommandsWhenTheLoanPassesToAnotherPump`, `EndOfASingleMoveKeepsCommandsForAControllerWhosePumpIsLent` and
 `AuditOfAFormerPumpFailsNoCommandOfTheCurrentOne`.
+
+**Open.** A test of the third round's fix found that an authority from 0.2.0 has no record of earlier roster changes, and so takes a real return for
+a redundant one. The borrower shows `opening`, and the open does not run. There was no time for a fix or a test.

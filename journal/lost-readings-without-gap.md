@@ -48,3 +48,5 @@ may lose its disk before that begins (`RequestWithoutARefillThatNoAuditFollowsIs
 
 A review suspected that a controller's backup from before a loan raises a false gap.
 `BackupFromBeforeALoanRaisesNoGap` failed before this fix, and passes with it.
+
+**Not traced.** In one of 28 recorded histories, a controller lost 4 readings without a gap, outside the cases above. 14 directed runs did not repeat it.
