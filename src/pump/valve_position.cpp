@@ -64,14 +64,15 @@ ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_
     return state;
   // A lost disk or another pump may have held a later command.
   const auto row = store.find_controller(controller);
-  if (!row) return {ValvePosition::kUnknown, state.closes_at};
+  if (has_unstored_doubt || !row) return {ValvePosition::kUnknown};
   const ControllerRecord record = parse_controller_row(*row);
+  if (record.is_valve_in_doubt && !record.is_doubt_from_boot) return {ValvePosition::kUnknown};
   // An order that this pump lacks may have moved a silent controller. A revoked one takes no
   // command.
   const bool is_silent = !is_revoked && std::chrono::abs(now - record.last_seen_at) > kMaxSilence;
   // A boot is rarely a rollback, and `open` is then the safe error.
   const bool keeps_opening = record.is_doubt_from_boot && state.position == ValvePosition::kOpen;
-  const bool is_in_doubt = has_unstored_doubt || (record.is_valve_in_doubt && !keeps_opening);
+  const bool is_in_doubt = record.is_valve_in_doubt && !keeps_opening;
   if (!is_in_doubt && !is_silent) return state;
   // After a step back, the end of an opening may have passed.
   return {ValvePosition::kUnknown, state.closes_at,

@@ -100,6 +100,20 @@ TEST_F(ValveStateTest, ValveIsUnknownAfterALoanThatAFullDiskHasNotRecorded) {
   }
 }
 
+TEST_F(ValveStateTest, EndOfAnOpeningIsUnknownAfterALoan) {
+  open_valve(1h);
+  run_for(5s);
+  ASSERT_TRUE(pump.transport->get_valve_state(kControllerId).closes_at);
+  path.settings.is_reachable = false;
+  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({});
+  for (int boot_count = 0; boot_count < 2; ++boot_count) {
+    run_for(1s);
+    EXPECT_FALSE(pump.transport->get_valve_state(kControllerId).closes_at);
+    pump.restart_node();
+  }
+}
+
 TEST_F(ValveStateTest, RolledBackPumpImageDoesNotShowAnOpenValveAsClosed) {
   const Disk image = pump.disk;
   close_valve();

@@ -103,8 +103,6 @@ class NodeClient:
         self.reader_task = asyncio.create_task(self.read_replies(reader, writer))
         self.write_request("subscribe", self.handle_event)
         self.request_stored_state()
-        start = self.record_event("connect")
-        self.write_request("status", lambda result: start.update(quarantined=result["quarantined"]))
         self.write_request(
             "inbox",
             lambda item: self.handle_message(item, greeting["boot"]),
@@ -322,6 +320,8 @@ class NodeClient:
             self.next_hops = {route["pump"]: route["next_hop"] for route in result["routes"]}
             self.record_event("next_hops", t=time_s, next_hops=list(self.next_hops.values()))
             self.queued_message_count = result["queued_message_count"]
+            if self.is_pump and not result["quarantined"]:
+                self.record_event("pump_serving", t=time_s)
 
         def handle_valve(result: Event) -> None:
             self.is_open = result["open"]

@@ -186,11 +186,16 @@ class ValveChecker:
     def find_restore_close_time(self, command: Event) -> float:
         """A pump closes the valves in doubt at each start until its restore is confirmed."""
         pump, accept_s = command["node"], command["t"]
-        faults = self.history.node_faults[pump]
-        disks = [f["disk"] for f in faults if f["t"] < accept_s and f.get("disk", "keep") != "keep"]
-        starts = [e for e in self.history.by_type["connect"] if e["node"] == pump]
-        start = next((e for e in starts if e["t"] > accept_s), {})
-        return start["t"] if disks[-1:] == ["snapshot"] and start.get("quarantined") else math.inf
+        restarts = [f for f in self.history.node_faults[pump] if f["action"] == "restart"]
+        losses = [f for f in restarts if f["t"] < accept_s and f.get("disk", "keep") != "keep"]
+        start_s: float = min((f["t"] for f in restarts if f["t"] > accept_s), default=math.inf)
+        if not losses or losses[-1]["disk"] != "snapshot":
+            return math.inf
+        is_confirmed = any(
+            event["node"] == pump and losses[-1]["t"] < event["t"] < start_s
+            for event in self.history.by_type["pump_serving"]
+        )
+        return math.inf if is_confirmed else start_s
 
     def is_moved(self, command: Event, end_s: float) -> bool:
         return self.history.is_moved(command["controller"], command["node"], command["t"], end_s)
