@@ -22,7 +22,7 @@ Not all are strips. The six that 0.3.0 fails were traced:
 
 | Seed | Mechanism | Result |
 | --- | --- | --- |
-| 1401277, a strip | [A hello was dropped as a duplicate](hello-dropped-as-duplicate.md), and three crossings of 20 to 25 s followed. | The defect is fixed. The seed passes, but the strip stays near its deadline. |
+| 1401277, a strip | [A hello was dropped as a duplicate](hello-dropped-as-duplicate.md), and three crossings of 20 to 25 s followed. | The defect is fixed, but the strip stays near its deadline: the seed passed, and failed again after other changes. |
 | 1401656, clusters | [The check ignored a former pump's overload](deadline-before-a-move.md). | Fixed |
 | 1404505, a sparse field | [A weak neighbour's route was unknown](weak-neighbor-route-unknown.md). | Fixed |
 | 1402818, a yard | [The answer to a route request was deferred](route-answers-deferred.md), on a channel that another pump's overload saturates. | The defect is fixed. The seed still has late messages, which were not traced again. |
@@ -30,3 +30,5 @@ Not all are strips. The six that 0.3.0 fails were traced:
 | 1404989, a strip | After a restart the pump has no path to an idle controller. Congestion discards that controller's first two hellos, the third arrives 68 s after the last fault, and four more crossings take up to 24 s each. | Open: the cause above |
 
 **Test.** `test_long_lossy_strips_deliver_on_time`, an expected failure.
+
+**Not traced.** Seed 31250900, one of 1,000 fresh ones, had late commands in one build. It passes at `cfb5c5b` and in a later one.
