@@ -1,6 +1,8 @@
 // Seeded random commands, moves and faults. Every command state and valve position that either
 // pump reports is compared with what the controller did.
 // For a longer campaign, run with --gtest_shuffle --gtest_repeat=N: each iteration has new seeds.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sstream>
 
 #include "pump/controller_record.h"
@@ -455,6 +457,17 @@ TEST(ValveFaultTest, SessionWithoutAStatusDoesNotLeaveThePositionUnknown) {
   ValveCampaign campaign(4300103);
   campaign.run_campaign();
   EXPECT_FALSE(HasFailure()) << campaign.get_trace();
+}
+
+// A known issue: see journal/closing-time-too-early.md.
+TEST(ValveFaultTest, KnownIssueClosingTimeIsTooEarly) {
+  testing::TestPartResultArray failures;
+  {
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    ValveCampaign(7130167).run_campaign();
+  }
+  ASSERT_GT(failures.size(), 0);
+  EXPECT_THAT(failures.GetTestPartResult(0).message(), testing::HasSubstr("state.closes_at"));
 }
 
 }  // namespace
