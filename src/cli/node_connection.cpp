@@ -73,8 +73,11 @@ Result<client::Greeting> NodeConnection::connect_socket() {
 std::filesystem::path NodeConnection::get_site_list_path() const {
   const std::filesystem::path directory = socket_path_.parent_path();
   std::error_code ignored;
+  // With DynamicUser=yes, the entries of kPackageStateDirectory are symbolic links.
+  const std::filesystem::path name =
+      std::filesystem::canonical(directory / ".", ignored).filename();
   const bool is_packaged =
-      std::filesystem::equivalent(directory / "..", kPackageStateDirectory, ignored) &&
+      std::filesystem::equivalent(directory / ".", kPackageStateDirectory / name, ignored) &&
       !std::filesystem::exists(directory / kSiteListFileName, ignored);
   return (is_packaged ? kPackageConfigurationDirectory : directory) / kSiteListFileName;
 }

@@ -80,15 +80,24 @@ def test_api_says_when_the_site_list_is_unreadable(station):
     assert not station.post_json("valves", action="close", all=True)["has_site_list"]
 
 
-def test_packaged_site_list_is_the_default(station, bin_directory):
+@pytest.mark.parametrize("state_directory, socket_path", [
+    ("fieldmesh/1", "/var/lib/fieldmesh/1"),
+    ("private/fieldmesh/1", "/var/lib/fieldmesh/1"),
+    ("private/fieldmesh/1", "/var/lib/private/fieldmesh/1/node.sock"),
+    ("private/fieldmesh/1", "node.sock"),
+])
+def test_packaged_site_list_is_the_default(station, bin_directory, state_directory, socket_path):
     namespace = ("unshare", "--map-root-user", "--mount", "sh", "-ec")
     if subprocess.run([*namespace, "mount -t tmpfs none /etc"], check=False).returncode != 0:
         pytest.skip("a private mount namespace is not available")
-    script = """mount -t tmpfs none /var/lib; mkdir -p /var/lib/fieldmesh/1
+    script = """mount -t tmpfs none /var/lib; cd /var/lib; mkdir -p fieldmesh "$3"
+        test -d fieldmesh/1 || ln -s "../$3" fieldmesh/1
         cp -a /etc/ld.so.cache /var/lib; mount -t tmpfs none /etc; mv /var/lib/ld.so.cache /etc
         ln -s "$1/node.sock" /var/lib/fieldmesh/1; mkdir /etc/fieldmesh; cp "$2" /etc/fieldmesh
-        exec "$0" valve status --block North --json -s /var/lib/fieldmesh/1"""
-    arguments = (bin_directory / "fieldmesh", station.directory, station.site_list_path)
+        cd "$3"; exec "$0" valve status --block North --json -s "$4"
+    """
+    arguments = (bin_directory / "fieldmesh", station.directory, station.site_list_path,
+                 state_directory, socket_path)
     output = subprocess.check_output([*namespace, script, *arguments], timeout=TIMEOUT_S)
     assert list_remaining(json.loads(output)) == {OTHER_PUMP: [FOREIGN]}
 
