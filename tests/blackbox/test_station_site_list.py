@@ -53,3 +53,16 @@ def test_list_is_loaded_again_after_the_descriptor_limit(station):
     wait_until(lambda: "site_list_unusable" not in station.get_alarms(), 10)
     result = station.post_json("valves", action="close", block="North")
     assert [valve["controller"] for valve in result["valves"]] == [RELAY]
+
+
+def test_station_starts_with_a_truncated_list(station):
+    station.update_site(RELAY, block="North")
+    contents = station.site_list_path.read_bytes()
+    station.deliver_readings(b"first")
+    station.site_list_path.write_bytes(contents[:len(contents) // 2])
+    station.start_server()
+    assert "site_list_unusable" in station.get_alarms()
+    result = station.post_json("valves", action="close", all=True)
+    assert RELAY in [valve["controller"] for valve in result["valves"]]
+    station.site_list_path.write_bytes(contents)
+    wait_until(lambda: "site_list_unusable" not in station.get_alarms())

@@ -1,0 +1,13 @@
+# A truncated site list stopped the station at every start
+
+**Found by** an independent test of the clients. After an interrupted copy of `sites.json` and a reboot, the packaged station
+served no close, no bridge and no alarm.
+
+**Cause.** `serve` refused an invalid file if `--sites` named it, and the unit always passes that option.
+
+**Fix.** It starts, and raises `site_list_unusable`. A path that does not exist is still refused, because that is a mistake in
+the command or the installation, which no interrupted copy causes.
+
+**Cost.** None.
+
+**Test.** `test_station_starts_with_a_truncated_list` in `tests/blackbox/test_station_site_list.py`.
