@@ -9,11 +9,13 @@ namespace fieldmesh {
 class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTransport> {
  public:
   /// Copies `identity`. `mark` is the last get_high_water_mark() that the host has saved.
+  /// `tag_archive` must outlive the node, and is null on a host without storage beside the flash.
   ControllerNode(const Platform& platform, const Identity& identity, const MeshSettings& settings,
-                 Observer& observer, const HighWaterMark& mark = {})
+                 Observer& observer, const HighWaterMark& mark = {},
+                 TagArchive* tag_archive = nullptr)
       : BasicNode(platform, identity, settings, observer,
-                  [&mark](const TransportContext& context, Flash& flash) {
-                    return ControllerTransport(context, flash, mark);
+                  [&mark, tag_archive](const TransportContext& context, Flash& flash) {
+                    return ControllerTransport(context, flash, mark, tag_archive);
                   }) {}
 
   void release_inbox(InboxCursor cursor) override { get_transport().release_inbox(cursor); }

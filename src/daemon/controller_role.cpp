@@ -5,19 +5,21 @@
 #include "daemon/high_water_mark_file.h"
 #include "daemon/host_clock.h"
 #include "daemon/inbox_archive.h"
+#include "daemon/tag_archive_file.h"
 
 namespace fieldmesh::daemon {
 namespace {
 
 class ControllerRole final : public NodeRole {
  public:
-  ControllerRole(const RoleContext& context, bool is_solar)
+  ControllerRole(const RoleContext& context, TagArchiveFile tag_archive, bool is_solar)
       : clock_(context.platform.clock),
         directory_(context.directory),
         identity_pump_id_(context.identity.pump_id),
         mark_file_(context.directory.get_high_water_mark_path()),
+        tag_archive_(std::move(tag_archive)),
         node_(context.platform, context.identity, context.settings, context.observer,
-              mark_file_.get_mark()),
+              mark_file_.get_mark(), &tag_archive_),
         archive_(context.directory.get_inbox_archive_path(), node_),
         range_file_(context.directory.get_cursor_range_path()) {
     node_.set_solar(is_solar);
@@ -47,6 +49,7 @@ class ControllerRole final : public NodeRole {
     if (close_time && std::exchange(recorded_close_time_, close_time) != close_time)
       directory_.record_opening(node_.get_status().last_inbox_cursor);
     update_cursor_ranges();
+    tag_archive_.retry_save(clock_.get_time());
     archive_.archive_messages(clock_.get_time());
   }
 
@@ -106,6 +109,7 @@ class ControllerRole final : public NodeRole {
   DataDirectory& directory_;
   NodeId identity_pump_id_;
   HighWaterMarkFile mark_file_;
+  TagArchiveFile tag_archive_;
   ControllerNode node_;
   InboxArchive archive_;
   CursorRangeFile range_file_;
@@ -119,8 +123,10 @@ class ControllerRole final : public NodeRole {
 
 Result<std::unique_ptr<NodeRole>> create_controller_role(const RoleContext& context,
                                                          bool is_solar) {
+  FIELDMESH_TRY_ASSIGN(TagArchiveFile tag_archive,
+                       TagArchiveFile::open_archive(context.directory.get_tag_archive_path()));
   context.directory.upgrade_manifest();
-  return std::make_unique<ControllerRole>(context, is_solar);
+  return std::make_unique<ControllerRole>(context, std::move(tag_archive), is_solar);
 }
 
 }  // namespace fieldmesh::daemon

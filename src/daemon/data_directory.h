@@ -42,6 +42,7 @@ class DataDirectory {
   std::filesystem::path get_database_path() const { return path_ / "station.db"; }
   std::filesystem::path get_inbox_archive_path() const { return path_ / "inbox"; }
   std::filesystem::path get_high_water_mark_path() const { return path_ / "high_water_mark"; }
+  std::filesystem::path get_tag_archive_path() const { return path_ / "request_tags"; }
   std::filesystem::path get_cursor_range_path() const { return path_ / "cursor_ranges.json"; }
 
   /// True if the directory is a backup or another copy, until mark_current() succeeds.

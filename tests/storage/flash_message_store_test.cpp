@@ -9,7 +9,8 @@ namespace fieldmesh {
 namespace {
 
 static_assert(sizeof(FlashMessageStore) <= 1072 + sizeof(PumpHistory) + sizeof(RevokedPumpIds) +
-                                               kRequestTagCount * sizeof(RequestTag));
+                                               kRequestTagCount * sizeof(RequestTag) +
+                                               sizeof(TagArchive*));
 
 /// A flash image and the model of its contents.
 struct Image {

@@ -6,9 +6,9 @@
 namespace fieldmesh {
 
 ControllerTransport::ControllerTransport(const TransportContext& context, Flash& flash,
-                                         const HighWaterMark& mark)
+                                         const HighWaterMark& mark, TagArchive* tag_archive)
     : context_(context),
-      store_(flash, mark),
+      store_(flash, mark, tag_archive),
       session_(context_),
       outbox_(context_, store_),
       valve_(context_, store_, outbox_),

@@ -15,8 +15,8 @@ namespace fieldmesh {
 /// Everything of a controller above the Network. It sends only from run_timers().
 class ControllerTransport {
  public:
-  ControllerTransport(const TransportContext& context, Flash& flash,
-                      const HighWaterMark& mark = {});
+  ControllerTransport(const TransportContext& context, Flash& flash, const HighWaterMark& mark = {},
+                      TagArchive* tag_archive = nullptr);
   ControllerTransport(const ControllerTransport&) = delete;
   ControllerTransport& operator=(const ControllerTransport&) = delete;
 

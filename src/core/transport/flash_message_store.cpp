@@ -4,8 +4,9 @@
 
 namespace fieldmesh {
 
-FlashMessageStore::FlashMessageStore(Flash& flash, const HighWaterMark& mark)
-    : outbox_(flash), inbox_(flash) {
+FlashMessageStore::FlashMessageStore(Flash& flash, const HighWaterMark& mark,
+                                     TagArchive* tag_archive)
+    : outbox_(flash), inbox_(flash, tag_archive) {
   if (const auto ledger = inbox_.read_ledger_record(LedgerKind::kHolders))
     ledger_checksum_ = compute_crc32(*ledger);
   // With another ledger, a pump could count messages as lost that another pump holds.

@@ -12,7 +12,8 @@ class FlashMessageStore final : public MessageStore {
  public:
   /// `mark` is a get_high_water_mark() of an earlier boot. The messages up to it that `flash` lacks
   /// keep their numbers, as corrupt ones do.
-  explicit FlashMessageStore(Flash& flash, const HighWaterMark& mark = {});
+  explicit FlashMessageStore(Flash& flash, const HighWaterMark& mark = {},
+                             TagArchive* tag_archive = nullptr);
 
   /// Does not read flash.
   HighWaterMark get_high_water_mark() const {

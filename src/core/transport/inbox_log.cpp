@@ -206,6 +206,15 @@ RequestTag get_request_tag(const InboxMessage& message) {
   return RequestTag{Reader(payload.last(sizeof(RequestTag))).read_u64()};
 }
 
+/// Returns the MessageTag or the RequestTag in `record`, or 0 if it has none.
+std::uint64_t read_any_tag(const RecordLog& log, const Record& record) {
+  MessageTag tag{};
+  const auto message =
+      is_full_message(record) ? decode_full_message(record, tag) : decode_message(log, record);
+  if (!message) return 0;
+  return tag != MessageTag{} ? to_underlying(tag) : to_underlying(get_request_tag(*message));
+}
+
 RecordType get_record_type(LedgerKind kind) {
   constexpr std::array kTypes{RecordType::kHolderLedger, RecordType::kStreamHistory,
                               RecordType::kOrphanLedger, RecordType::kCopyHistory,
@@ -219,8 +228,9 @@ bool is_earlier(const std::optional<InboxMessage>& left, const std::optional<Inb
 
 }  // namespace
 
-InboxLog::InboxLog(Flash& flash)
-    : control_log_(flash, kInboxControlRegion, kSparePageCount),
+InboxLog::InboxLog(Flash& flash, TagArchive* tag_archive)
+    : tag_archive_(tag_archive),
+      control_log_(flash, kInboxControlRegion, kSparePageCount),
       application_log_(flash, kInboxApplicationRegion, kSparePageCount) {
   for (auto record = control_log_.find_record(0); record;
        record = control_log_.find_record(record->get_end())) {
@@ -353,7 +363,8 @@ std::optional<InboxMessage> InboxLog::read_message_after(InboxCursor cursor) con
 }
 
 bool InboxLog::has_request_tag(RequestTag tag) const {
-  if (std::ranges::count(request_tags_, tag) > 0) return true;
+  if (std::ranges::count(request_tags_, tag) > 0 || is_archived_tag(to_underlying(tag)))
+    return true;
   LogPosition position = 0;
   while (const auto message = scan_messages(control_log_, position, InboxCursor{0})) {
     if (get_request_tag(*message) == tag) return true;
@@ -367,7 +378,7 @@ bool InboxLog::has_message_tag(MessageTag tag) const {
     MessageTag stored_tag{};
     if (decode_full_message(*record, stored_tag) && stored_tag == tag) return true;
   }
-  return false;
+  return is_archived_tag(to_underlying(tag));
 }
 
 void InboxLog::release_messages(InboxCursor cursor) {
@@ -450,8 +461,8 @@ void InboxLog::evict_oldest_pages() {
     if (repeat_ledger_record(LedgerKind::kHolders) && repeat_ledger_record(LedgerKind::kStreams) &&
         repeat_ledger_record(LedgerKind::kOrphans) && repeat_ledger_record(LedgerKind::kCopy) &&
         repeat_ledger_record(LedgerKind::kValve)) {
-      control_log_.release_pages_before(
-          std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
+      release_pages_before(
+          control_log_, std::min(control_log_.get_begin() + kFlashPageBytes, checkpoint_position_));
     }
   }
   if (application_log_.get_free_page_count() != 0) return;
@@ -459,8 +470,23 @@ void InboxLog::evict_oldest_pages() {
   LogPosition unreleased_end = 0;
   if (!scan_messages(application_log_, unreleased_end, released_cursor_) ||
       unreleased_end > page_end) {
-    application_log_.release_pages_before(page_end);
+    release_pages_before(application_log_, page_end);
   }
+}
+
+// An earlier copy would make the controller drop the retransmission of a message that was destroyed
+// with the newest page.
+void InboxLog::release_pages_before(RecordLog& log, LogPosition position) {
+  if (tag_archive_ != nullptr) {
+    for (auto record = log.find_record(0);
+         record && get_page(record->position) < get_page(position);
+         record = log.find_record(record->get_end())) {
+      if (const std::uint64_t tag = read_any_tag(log, *record); tag != 0)
+        tag_archive_->add_tag(tag);
+    }
+    tag_archive_->save_tags();
+  }
+  log.release_pages_before(position);
 }
 
 }  // namespace fieldmesh

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "core/transport/outbox_log.h"
+#include "core/transport/tag_archive.h"
 
 namespace fieldmesh {
 
@@ -26,7 +27,7 @@ struct InboxCheckpoint {
 /// wipe_failed_appends() has succeeded since the last failure.
 class InboxLog {
  public:
-  explicit InboxLog(Flash& flash);
+  explicit InboxLog(Flash& flash, TagArchive* tag_archive = nullptr);
 
   /// Makes the cursors up to `last_cursor` those of corrupt messages, if they are unused.
   void skip_to_cursor(InboxCursor last_cursor);
@@ -74,7 +75,14 @@ class InboxLog {
   void remember_request_tag(RequestTag tag);
   bool save_request_tags();
   void evict_oldest_pages();
+  /// Gives `tag_archive_` the tags in the pages of `log` before that of `position`, and releases
+  /// them.
+  void release_pages_before(RecordLog& log, LogPosition position);
+  bool is_archived_tag(std::uint64_t tag) const {
+    return tag_archive_ != nullptr && tag_archive_->contains_tag(tag);
+  }
 
+  TagArchive* tag_archive_;
   RecordLog control_log_;
   RecordLog application_log_;
   InboxCursor released_cursor_{};
