@@ -74,13 +74,13 @@ Result<SignedOrder> Authority::sign_rotation(std::optional<std::uint32_t> rotati
   return sign_order({});
 }
 
-Result<SignedOrder> Authority::sign_cumulative_rotation(std::optional<std::uint32_t> rotation_count,
-                                                        bool is_ledger_current) {
+Result<SignedOrder> Authority::sign_cumulative_rotation(
+    std::optional<std::uint32_t> rotation_count) {
   OrderLedger next = ledger_;
   FIELDMESH_TRY(next.record_rotation(rotation_count.value_or(next.get_rotation_count() + 1)));
   FIELDMESH_TRY(next.record_cumulative_order());
   ledger_ = std::move(next);
-  return sign_order(ledger_.get_revoked_ids(), ledger_.get_assignments(), is_ledger_current);
+  return sign_order(ledger_.get_revoked_ids(), ledger_.get_assignments());
 }
 
 Signature Authority::sign_message(ByteView message) const {
@@ -111,16 +111,14 @@ PrivateKey Authority::derive_private_key(NodeId id) const {
   return crypto_.compute_prf(root_secret_, {to_bytes(kDeviceKeyLabel), encode_node_id(id)});
 }
 
-SignedOrder Authority::sign_order(const NodeIdSet& ids, const AssignmentRecord& assignments,
-                                  bool is_cumulative) const {
+SignedOrder Authority::sign_order(const NodeIdSet& ids, const AssignmentRecord& assignments) const {
   SignedOrder order{.ids = {ids.begin(), ids.end()},
                     .rotation_count = ledger_.get_rotation_count()};
   const std::vector<std::uint32_t> table_words = encode_table_words(assignments.table);
   OrderContents contents{.rotation_count = order.rotation_count,
                          .ids = order.ids,
                          .table_version = assignments.version,
-                         .table_words = table_words,
-                         .is_cumulative = is_cumulative};
+                         .table_words = table_words};
   const std::vector<std::uint32_t> history_words = assignments.history.encode_words();
   if (assignments.version != 0 &&
       contents.get_word_count() + history_words.size() <= OrderLayout::kMaxWordCount) {

@@ -54,18 +54,16 @@ class Authority final : private RootSigner {
   /// Raises the rotation count to `rotation_count`, by default by one.
   [[nodiscard]] Result<SignedOrder> sign_rotation(std::optional<std::uint32_t> rotation_count = {});
   /// As sign_rotation(), but also lists every revoked id and assignment, and so replaces all
-  /// earlier orders. `is_ledger_current` is false if a copy of the authority may have revoked more
-  /// ids; the order is then not marked as cumulative.
+  /// earlier orders.
   [[nodiscard]] Result<SignedOrder> sign_cumulative_rotation(
-      std::optional<std::uint32_t> rotation_count = {}, bool is_ledger_current = true);
+      std::optional<std::uint32_t> rotation_count = {});
 
  private:
   Signature sign_message(ByteView message) const override;
   Identity certify_public_key(const PublicKey& public_key, const Site& site) const;
   Identity certify_private_key(const PrivateKey& private_key, const Site& site) const;
   PrivateKey derive_private_key(NodeId id) const;
-  SignedOrder sign_order(const NodeIdSet& ids, const AssignmentRecord& assignments = {},
-                         bool is_cumulative = false) const;
+  SignedOrder sign_order(const NodeIdSet& ids, const AssignmentRecord& assignments = {}) const;
 
   mutable HostCrypto crypto_;
   RootSecret root_secret_;

@@ -145,9 +145,9 @@ Result<> run_rotate(const RotateOptions& options, Output& output) {
   }
   FIELDMESH_TRY_ASSIGN(Authority authority, options.authority.unlock_state(state));
   FIELDMESH_TRY_ASSIGN(const SignedOrder order,
-                       options.is_cumulative ? authority.sign_cumulative_rotation(
-                                                   options.rotation_count, !state.is_restored)
-                                             : authority.sign_rotation(options.rotation_count));
+                       options.is_cumulative
+                           ? authority.sign_cumulative_rotation(options.rotation_count)
+                           : authority.sign_rotation(options.rotation_count));
   state.ledger = authority.get_ledger();
   if (options.is_cumulative) record_listed_ids(state, state.ledger.get_revoked_ids());
   FIELDMESH_TRY(store.save_state());

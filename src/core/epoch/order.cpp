@@ -5,7 +5,7 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint8_t kCumulativeOrderVersion = 4;
+constexpr std::uint8_t kMaxOrderVersion = 4;
 constexpr std::uint8_t kHistoryOrderVersion = 3;
 constexpr std::uint8_t kOrderVersion = 2;
 constexpr std::uint8_t kTokenlessOrderVersion = 1;
@@ -60,7 +60,6 @@ std::uint32_t get_word(const OrderContents& contents, std::size_t index) {
 }
 
 std::uint8_t select_version(const OrderContents& contents) {
-  if (contents.is_cumulative) return kCumulativeOrderVersion;
   return contents.history_words.empty() ? kOrderVersion : kHistoryOrderVersion;
 }
 
@@ -124,11 +123,10 @@ tl::expected<OrderHeader, OrderError> parse_order_header(ByteView bytes) {
   if (bytes.empty()) return tl::unexpected(OrderError::kTruncated);
   Reader reader(bytes);
   const std::uint8_t version = reader.read_u8();
-  if (version < kTokenlessOrderVersion || version > kCumulativeOrderVersion) {
+  if (version < kTokenlessOrderVersion || version > kMaxOrderVersion) {
     return tl::unexpected(OrderError::kUnsupportedVersion);
   }
   OrderHeader header{.rotation_count = reader.read_u24(), .id_count = reader.read_u16()};
-  header.is_cumulative = version == kCumulativeOrderVersion;
   if (version != kTokenlessOrderVersion) {
     const OrderToken token{reader.read_u16(), reader.read_array<OrderToken::Value>()};
     if (token.index != 0) header.token = token;

@@ -13,8 +13,8 @@
 // Words have 3 bytes each: first the ids, strictly ascending, then the table. The top bit of the id
 // count announces the table. The last chunk has no next hash.
 // The header of version 1 ends after the id count. Version 3 differs from 2 only by a table's
-// history, which the word count includes and the hash does not. Version 4 is a cumulative order of
-// either form.
+// history, which the word count includes and the hash does not. Version 4 has either form, and
+// is only read.
 #pragma once
 
 #include <algorithm>
@@ -129,8 +129,6 @@ struct OrderHeader {
   AssignmentTableId table_id;
   std::size_t table_word_count = 0;
   std::size_t header_size = OrderLayout::kHeaderBytes;
-  /// The order lists every id that was revoked before it.
-  bool is_cumulative = false;
 
   bool is_version_1() const { return header_size < OrderLayout::kHeaderBytes; }
   OrderLayout get_layout() const { return OrderLayout(id_count + table_word_count, header_size); }
@@ -205,7 +203,6 @@ struct OrderContents {
   std::uint16_t table_version = 0;  // 0 if there is no assignment table.
   std::span<const std::uint32_t> table_words;
   std::span<const std::uint32_t> history_words;
-  bool is_cumulative = false;
 
   std::size_t get_word_count() const {
     return ids.size() + table_words.size() + history_words.size();

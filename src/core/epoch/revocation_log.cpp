@@ -24,6 +24,11 @@ constexpr std::size_t kMaxNewerIdCount = 8;
 /// Finding the orders of an awaited state takes up to twice 2 to the power of this many digests.
 constexpr std::size_t kMaxNewerOrderCount = 6;
 
+/// Bounds the search for an awaited state among the ids of one new order: the ids that may belong
+/// to it, and the sum of the id counts of the candidate states.
+constexpr std::size_t kMaxOptionalIdCount = 128;
+constexpr std::int64_t kMaxHashedIdCount = 1 << 18;
+
 /// By order index.
 using OrderSet = std::bitset<kMaxStoredOrderCount>;
 
@@ -38,16 +43,22 @@ void insert_ids(const IdBlock& ids, BloomFilter& filter) {
   for (const EncodedId& id : ids) filter.insert_id(decode_id(id));
 }
 
+/// Inserts `id` into the sorted set `ids`, which keeps the smallest. Returns false if `id` is above
+/// all that it keeps.
+bool insert_sorted_id(const EncodedId& id, IdBlock& ids) {
+  EncodedId* const position = std::lower_bound(ids.begin(), ids.end(), id);
+  if (position == ids.end() && ids.full()) return false;
+  if (position != ids.end() && *position == id) return true;
+  if (!ids.full()) ids.push_back(id);
+  std::copy_backward(position, ids.end() - 1, ids.end());
+  *position = id;
+  return true;
+}
+
 /// Inserts the ids of `order` above `after` into the sorted set `ids`, which keeps the smallest.
 void merge_ids(const StoredOrder& order, const EncodedId& after, IdBlock& ids) {
   for (std::size_t index = order.find_upper_bound(after); index < order.get_id_count(); ++index) {
-    const EncodedId id = order.read_id(index);
-    EncodedId* const position = std::lower_bound(ids.begin(), ids.end(), id);
-    if (position == ids.end() && ids.full()) return;
-    if (position != ids.end() && *position == id) continue;
-    if (!ids.full()) ids.push_back(id);
-    std::copy_backward(position, ids.end() - 1, ids.end());
-    *position = id;
+    if (!insert_sorted_id(order.read_id(index), ids)) return;
   }
 }
 
@@ -55,7 +66,8 @@ void merge_ids(const StoredOrder& order, const EncodedId& after, IdBlock& ids) {
 /// Every block is full except the last, which may be empty.
 template <typename Visitor>
 void visit_id_blocks(const OrderStore& store, const StoredOrder* new_order, Visitor visit,
-                     const OrderSet& skipped_orders = {}) {
+                     const OrderSet& skipped_orders = {},
+                     std::span<const EncodedId> extra_ids = {}) {
   IdBlock block;
   for (EncodedId after{};; after = block[block.size() - 1]) {
     block.clear();
@@ -63,25 +75,123 @@ void visit_id_blocks(const OrderStore& store, const StoredOrder* new_order, Visi
       if (!skipped_orders[order_index]) merge_ids(store.get_order(order_index), after, block);
     }
     if (new_order != nullptr) merge_ids(*new_order, after, block);
+    for (const EncodedId& id : extra_ids) {
+      if (id > after) insert_sorted_id(id, block);
+    }
     visit(block);
     if (!block.full()) return;
   }
+}
+
+/// Returns the rotation count with which the ids of the orders that are not in `skipped_orders`
+/// reach the epoch of `state`, which has no table. It may be negative.
+std::int64_t compute_rotation_count(const OrderStore& store, const OrderSet& skipped_orders,
+                                    const RevocationState& state) {
+  std::int64_t rotation_count = to_underlying(state.epoch);
+  const auto count_block = [&](const IdBlock& block) { rotation_count -= std::ssize(block); };
+  visit_id_blocks(store, nullptr, count_block, skipped_orders);
+  return rotation_count;
+}
+
+/// Returns the digest of a state without a table.
+StateDigest compute_digest(Crypto& crypto, const OrderStore& store, const OrderSet& skipped_orders,
+                           std::span<const EncodedId> extra_ids, std::int64_t rotation_count) {
+  Digest chain{};
+  const auto hash_block = [&](const IdBlock& block) {
+    chain = extend_digest(crypto, chain, static_cast<std::uint32_t>(rotation_count), block);
+  };
+  visit_id_blocks(store, nullptr, hash_block, skipped_orders, extra_ids);
+  return take_prefix<StateDigest>(chain);
 }
 
 /// True if `state`, which has no table, has exactly the ids of the stored orders that are not in
 /// `skipped_orders`. Its rotation count is the rest of its epoch, and at most `max_rotation_count`.
 bool has_same_ids(Crypto& crypto, const OrderStore& store, const OrderSet& skipped_orders,
                   const RevocationState& state, std::uint32_t max_rotation_count) {
-  std::int64_t rotation_count = to_underlying(state.epoch);
-  const auto count_block = [&](const IdBlock& block) { rotation_count -= std::ssize(block); };
-  visit_id_blocks(store, nullptr, count_block, skipped_orders);
-  if (rotation_count < 0 || rotation_count > max_rotation_count) return false;
-  Digest chain{};
-  const auto hash_block = [&](const IdBlock& block) {
-    chain = extend_digest(crypto, chain, static_cast<std::uint32_t>(rotation_count), block);
+  const std::int64_t rotation_count = compute_rotation_count(store, skipped_orders, state);
+  return rotation_count >= 0 && rotation_count <= max_rotation_count &&
+         compute_digest(crypto, store, skipped_orders, {}, rotation_count) == state.digest;
+}
+
+/// These are newer than any state of 0.1.0, but may have replaced some of its orders.
+OrderSet find_later_versions(const OrderStore& store) {
+  OrderSet orders;
+  for (std::size_t order_index = 0; order_index < store.get_order_count(); ++order_index)
+    orders[order_index] = !store.get_order(order_index).get_header().is_version_1();
+  return orders;
+}
+
+bool has_id(const OrderStore& store, const EncodedId& id, const OrderSet& skipped_orders = {}) {
+  for (std::size_t order_index = 0; order_index < store.get_order_count(); ++order_index) {
+    if (!skipped_orders[order_index] && store.get_order(order_index).contains_id(id)) return true;
+  }
+  return false;
+}
+
+/// As has_same_ids(), but adds subsets of the ids of `new_order`, which `store` lacks. Such an
+/// order can list the ids of a corrupt one among newer ids. Returns false at the search limits.
+bool search_same_ids(Crypto& crypto, const OrderStore& store, const OrderSet& skipped_orders,
+                     const StoredOrder& new_order, const RevocationState& state,
+                     std::uint32_t max_rotation_count) {
+  // The ids that no stored order lists are the likeliest, and come first.
+  StaticVector<EncodedId, kMaxOptionalIdCount> optional_ids;
+  const auto collect_ids = [&](bool is_stored) {
+    for (std::size_t index = 0; index < new_order.get_id_count() && !optional_ids.full(); ++index) {
+      const EncodedId id = new_order.read_id(index);
+      if (has_id(store, id) == is_stored && !has_id(store, id, skipped_orders))
+        optional_ids.push_back(id);
+    }
   };
-  visit_id_blocks(store, nullptr, hash_block, skipped_orders);
-  return take_prefix<StateDigest>(chain) == state.digest;
+  collect_ids(false);
+  const std::size_t unstored_count = optional_ids.size();
+  collect_ids(true);
+
+  const std::int64_t remaining_epoch = compute_rotation_count(store, skipped_orders, state);
+  std::int64_t id_budget = kMaxHashedIdCount;
+  const auto is_size_possible = [&](std::size_t subset_size) {
+    const std::int64_t rotation_count = remaining_epoch - static_cast<std::int64_t>(subset_size);
+    return id_budget > 0 && rotation_count >= 0 && rotation_count <= max_rotation_count;
+  };
+  const auto is_match = [&](std::span<const EncodedId> subset) {
+    const std::int64_t rotation_count = remaining_epoch - std::ssize(subset);
+    // One hash call costs about as much as 32 ids.
+    id_budget -= 32 + to_underlying(state.epoch) - rotation_count;
+    return compute_digest(crypto, store, skipped_orders, subset, rotation_count) == state.digest;
+  };
+  const auto search_subsets = [&](std::size_t subset_size, std::size_t max_subset_count) {
+    std::array<bool, kMaxOptionalIdCount> flags{};
+    const std::span is_selected = std::span(flags).first(optional_ids.size());
+    std::ranges::fill(is_selected.first(subset_size), true);
+    for (; max_subset_count > 0 && is_size_possible(subset_size); --max_subset_count) {
+      StaticVector<EncodedId, kMaxOptionalIdCount> subset;
+      for (std::size_t index = 0; index < optional_ids.size(); ++index) {
+        if (is_selected[index]) subset.push_back(optional_ids[index]);
+      }
+      if (is_match(subset)) return true;
+      if (!std::ranges::prev_permutation(is_selected).found) break;
+    }
+    return false;
+  };
+  if (search_subsets(unstored_count, 1)) return true;
+  // Most orders revoke one id, which may be beyond the capacity of `optional_ids`.
+  for (std::size_t index = 0; index < new_order.get_id_count() && is_size_possible(1); ++index) {
+    if (is_match(std::array<EncodedId, 1>{new_order.read_id(index)})) return true;
+  }
+  // The sizes with the fewest subsets come first.
+  for (std::size_t size = 0; 2 * size <= optional_ids.size(); ++size) {
+    if (search_subsets(size, SIZE_MAX) || search_subsets(optional_ids.size() - size, SIZE_MAX))
+      return true;
+  }
+  return false;
+}
+
+/// True if the ids of `store` and of `new_order` provably include those of `state`.
+bool completes_state(Crypto& crypto, const OrderStore& store, const StoredOrder& new_order,
+                     const RevocationState& state, std::uint32_t max_rotation_count) {
+  const OrderSet later_versions = find_later_versions(store);
+  return search_same_ids(crypto, store, later_versions, new_order, state, max_rotation_count) ||
+         (later_versions.any() &&
+          search_same_ids(crypto, store, {}, new_order, state, max_rotation_count));
 }
 
 /// Calls `visit` with the ids in `bucket` of each order, oldest order first.
@@ -155,6 +265,9 @@ void RevocationLog::await_state(Flash& flash, const RevocationState& state) {
   for (std::size_t age = 0; end && age < kMaxNewerOrderCount; ++age) {
     const OrderStore earlier(flash, end);
     if (has_same_ids(crypto_, earlier, {}, state, state_.rotation_count)) return;
+    if (age == 0 && completes_state(crypto_, earlier, store_.get_order(get_order_count() - 1),
+                                    state, state_.rotation_count))
+      return;
     end = earlier.find_newest_position();
   }
   awaited_state_ = state;
@@ -162,18 +275,7 @@ void RevocationLog::await_state(Flash& flash, const RevocationState& state) {
 }
 
 bool RevocationLog::includes_state(const RevocationState& state) const {
-  OrderSet later_versions;
-  for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
-    const OrderHeader header = store_.get_order(order_index).get_header();
-    // A node of version 0.1.0 has only had orders from before any that is marked as cumulative.
-    // Its signer was an outdated copy unless it has also raised that node's epoch.
-    if (header.is_cumulative &&
-        header.id_count + header.rotation_count > to_underlying(state.epoch))
-      return true;
-    later_versions[order_index] = !header.is_version_1();
-  }
-  // An order of a later version is newer than `state`, but may have replaced some of its orders.
-  for (const OrderSet& candidate : {later_versions, OrderSet{}}) {
+  for (const OrderSet& candidate : {find_later_versions(store_), OrderSet{}}) {
     OrderSet skipped_orders = candidate;
     StaticVector<std::size_t, kMaxNewerOrderCount> newest_indexes;
     for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
@@ -300,11 +402,7 @@ bool RevocationLog::is_revoked(NodeId id) const {
 }
 
 bool RevocationLog::is_stored_id(NodeId id) const {
-  if (!filter_.may_contain_id(id)) return false;
-  for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
-    if (store_.get_order(order_index).contains_id(encode_node_id(id))) return true;
-  }
-  return false;
+  return filter_.may_contain_id(id) && has_id(store_, encode_node_id(id));
 }
 
 std::optional<NodeId> RevocationLog::find_next_revoked(NodeId after) const {
@@ -650,9 +748,17 @@ OrderOutcome RevocationLog::apply_order(const StoredOrder& order, const Revocati
       observer_.on_revocation(decode_id(id));
     }
   });
+  // The orders that `order` covers show which of its ids are old, so the search precedes their
+  // drop.
+  if (awaited_state_ &&
+      completes_state(crypto_, store_, order, *awaited_state_, next.rotation_count))
+    awaited_state_.reset();
   store_.finish_order();
   oversized_orders_.clear();
-  if (next.epoch == state_.epoch) return OrderOutcome::kRedundant;
+  if (next.epoch == state_.epoch) {
+    update_lost_orders();
+    return OrderOutcome::kRedundant;
+  }
   set_state(next);
   return OrderOutcome::kApplied;
 }

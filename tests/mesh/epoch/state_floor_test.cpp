@@ -466,9 +466,8 @@ TEST_F(FirstReleaseFloorTest, RotationsDoNotHideACorruptOrder) {
 TEST_F(FirstReleaseFloorTest, OnlyACurrentCumulativeOrderWithFurtherIdsEndsTheWait) {
   upgrade_with_corrupt_order();
   revoke_other_ids();
-  Authority outdated_authority = mesh.authority;
   expect_thief_refused();
-  submit_at_relay(outdated_authority.sign_cumulative_rotation({}, /*is_ledger_current=*/false));
+  submit_at_relay(earlier_copy.sign_cumulative_rotation());
   EXPECT_FALSE(pump.get_status().key_commitment);
   submit_at_relay(mesh.authority.sign_cumulative_rotation(2));
   expect_recovery(pump);
@@ -481,15 +480,34 @@ TEST_F(FirstReleaseFloorTest, CumulativeOrderThatDoesNotRaiseTheEpochProvesNothi
   expect_thief_refused();
 }
 
-TEST_F(FirstReleaseFloorTest, KnownIssueCumulativeOrderOfAnOutdatedCopyEndsTheWait) {
+TEST_F(FirstReleaseFloorTest, CumulativeOrderOfAnOutdatedCopyDoesNotEndTheWait) {
   upgrade_with_corrupt_order();
   for (int rotation = 0; rotation < 2; ++rotation) ASSERT_TRUE(earlier_copy.sign_rotation());
-  const auto run_attack = [&] {
-    submit_at_relay(earlier_copy.sign_cumulative_rotation());
-    expect_thief_refused();
-  };
-  EXPECT_THAT(run_attack,
-              testing::ThrowsMessage<std::exception>(testing::HasSubstr("served revoked")));
+  ASSERT_TRUE(earlier_copy.sign_revocation(std::array{NodeId{200}, NodeId{201}}));
+  submit_at_relay(earlier_copy.sign_cumulative_rotation());
+  expect_thief_refused();
+  submit_at_relay(mesh.authority.sign_cumulative_rotation(4));
+  expect_recovery(pump);
+}
+
+TEST_F(FirstReleaseFloorTest, LostIdIsFoundAmongNewerIdsThatTheNodeHasNeverHad) {
+  upgrade_with_corrupt_order();
+  for (std::uint32_t id = 100; id < 400; ++id)
+    ASSERT_TRUE(mesh.authority.sign_revocation(std::array{NodeId{id}}));
+  submit_at_relay(mesh.authority.sign_cumulative_rotation());
+  expect_recovery(pump);
+}
+
+TEST_F(FirstReleaseFloorTest, ProofSurvivesAStopBetweenTheCumulativeOrderAndItsKey) {
+  corrupt_record(pump, order);
+  ASSERT_TRUE(mesh.authority.sign_revocation(std::array{NodeId{100}, NodeId{101}}));
+  PageMap pages(pump.flash);
+  struct : Observer {
+  } observer;
+  RevocationLog log(pages, mesh.crypto, mesh.authority.get_root_key(), observer);
+  ASSERT_TRUE(log.add_order(mesh.authority.sign_cumulative_rotation()->bytes));
+  pump.restart_node();
+  EXPECT_FALSE(pump.get_status().is_missing_orders);
 }
 
 TEST_F(FirstReleaseFloorTest, OrderFromAfterTheKeyIsNoLoss) {
