@@ -38,7 +38,7 @@ class BasicNode : public Node, private NetworkClient {
   }
 
   RevocationLog::Result submit_order(ByteView order) final { return mesh_.submit_order(order); }
-  Replicas poll_replicas() final { return mesh_.poll_replicas({}); }
+  Replicas poll_replicas() final { return mesh_.poll_replicas(); }
   NodeStatus get_status() const final {
     return {mesh_.get_status(), transport_.get_queued_count(), transport_.get_last_inbox_cursor()};
   }

@@ -41,9 +41,16 @@ class Mesh final : public Network, private EpochListener {
     return forwarder_.get_queue().has_own_capacity(/*is_expedited=*/true);
   }
   bool send_segment(NodeId destination, ByteView segment, SegmentPriority priority) override;
-  Replicas poll_replicas(std::span<const NodeId> ignored_ids) override {
-    return replica_tracker_.poll_replicas(ignored_ids);
+  Replicas poll_replicas() {
+    return replica_tracker_.poll_replicas({}, /*accepts_unconfirmed=*/true);
   }
+  Replicas poll_witnesses(std::span<const NodeId> ignored_ids) override {
+    return replica_tracker_.poll_replicas(ignored_ids, /*accepts_unconfirmed=*/false);
+  }
+  void set_state_unconfirmed(bool is_unconfirmed) override {
+    reconciler_.set_state_unconfirmed(is_unconfirmed);
+  }
+  bool is_state_unconfirmed() const override { return reconciler_.is_state_unconfirmed(); }
   StaticVector<NodeId, kMaxPumpCount> list_reachable_pumps() const override;
   bool send_to_pump(NodeId pump, ByteView segment) override;
   bool send_receipt(NodeId destination, const Receipt& receipt) override;

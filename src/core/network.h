@@ -56,8 +56,13 @@ class Network {
   /// Queues at most kMaxSegmentBytes. Returns false unless both conditions above hold.
   [[nodiscard]] virtual bool send_segment(NodeId destination, ByteView segment,
                                           SegmentPriority priority) = 0;
-  /// As in Node, but without `ignored_ids`, which are sorted.
-  virtual Replicas poll_replicas(std::span<const NodeId> ignored_ids) = 0;
+  /// As Node::poll_replicas(), but without `ignored_ids`, which are sorted, and without the
+  /// neighbours whose own state is unconfirmed.
+  virtual Replicas poll_witnesses(std::span<const NodeId> ignored_ids) = 0;
+  /// True while the host has evidence that the node's stores may predate an order.
+  virtual void set_state_unconfirmed(bool is_unconfirmed) = 0;
+  /// That evidence exists, or the node misses an order. It is then no witness for other nodes.
+  virtual bool is_state_unconfirmed() const = 0;
   /// Returns the other pumps to which the node has a route.
   virtual StaticVector<NodeId, kMaxPumpCount> list_reachable_pumps() const = 0;
   /// Pumps only: as send_segment(), but to another pump.

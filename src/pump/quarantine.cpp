@@ -25,6 +25,7 @@ void Quarantine::start_quarantine(bool is_restored, FarmRecords records) {
   // A pump that has served a controller from this store is most likely waiting for a new order.
   is_active_ = is_restored ||
                (list_controllers_(/*includes_moved=*/true).empty() && lacks_known_revocation());
+  context_.network.set_state_unconfirmed(is_active_ || !listed_ids_.empty());
 }
 
 bool Quarantine::needs_witness(NodeId id) const {
@@ -43,7 +44,8 @@ bool Quarantine::has_pump_witness() const {
   return summaries_ != nullptr &&
          std::ranges::any_of(summaries_->list_reports(), [this](const PumpReport* report) {
            return report->pump_id != context_.identity.get_id() && report->heard_at &&
-                  report->digest == digest_ && !records_.revoked_ids.contains(report->pump_id);
+                  !report->is_unconfirmed && report->digest == digest_ &&
+                  !records_.revoked_ids.contains(report->pump_id);
          });
 }
 
@@ -61,12 +63,14 @@ void Quarantine::run_timers() {
   poll_at_ = now + kReachabilityPollInterval;
   refresh_state();
   if (!is_active_) {
-    if (!is_outdated_ || !context_.network.poll_replicas(listed_ids_).empty() || has_pump_witness())
+    if (!is_outdated_ || !context_.network.poll_witnesses(listed_ids_).empty() ||
+        has_pump_witness())
       end_quarantine();
+    if (is_blocking_listed_ids() && summaries_ != nullptr) summaries_->probe_unconfirmed_pumps();
     if (is_asking_controllers() && now >= solicit_at_) solicit_next_controller(now);
     return;
   }
-  for (const NodeId id : context_.network.poll_replicas({})) add_witness(id);
+  for (const NodeId id : context_.network.poll_witnesses({})) add_witness(id);
   evaluate_witnesses();
   if (is_active_ && !is_outdated_ && now >= solicit_at_) solicit_next_controller(now);
 }

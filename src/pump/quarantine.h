@@ -37,7 +37,7 @@ class Quarantine {
       : context_(context), list_controllers_(std::move(list_controllers)) {}
 
   /// Lets the other pumps of `summaries` unblock the listed devices.
-  void set_summary_exchange(const SummaryExchange& summaries) { summaries_ = &summaries; }
+  void set_summary_exchange(SummaryExchange& summaries) { summaries_ = &summaries; }
   /// The host calls it before the node's first call. `is_restored` is true for a copied store.
   void start_quarantine(bool is_restored, FarmRecords records = {});
   /// On the operator's word.
@@ -45,6 +45,7 @@ class Quarantine {
     is_active_ = false;
     records_ = {};
     listed_ids_.clear();
+    context_.network.set_state_unconfirmed(false);
   }
 
   bool is_active() const { return is_active_; }
@@ -73,9 +74,10 @@ class Quarantine {
 
   const TransportContext& context_;
   ControllerLister list_controllers_;
-  const SummaryExchange* summaries_ = nullptr;
+  SummaryExchange* summaries_ = nullptr;
   FarmRecords records_;
-  std::vector<NodeId> listed_ids_;  // records_.revoked_ids, as Network::poll_replicas() takes them.
+  std::vector<NodeId>
+      listed_ids_;  // records_.revoked_ids, as Network::poll_witnesses() takes them.
   bool is_active_ = false;
   bool is_restored_ = false;
   Instant started_at_{};

@@ -71,6 +71,12 @@ std::vector<const PumpReport*> SummaryExchange::list_reports() const {
   return reports;
 }
 
+void SummaryExchange::probe_unconfirmed_pumps() {
+  for (auto& [id, peer] : peers_) {
+    if (peer.get_report().is_unconfirmed) peer.request_probe(kPumpProbeInterval);
+  }
+}
+
 void SummaryExchange::refresh_reports(Duration max_age) {
   refresh_own_summary();
   own_report_.heard_at = get_time();

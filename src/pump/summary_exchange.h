@@ -28,6 +28,8 @@ class SummaryExchange {
   std::vector<const PumpReport*> list_reports() const;
   /// Brings the own report up to date, and probes the pumps not heard within `max_age`.
   void refresh_reports(Duration max_age = kPumpProbeInterval);
+  /// Refreshes PumpReport::is_unconfirmed where it is set, once per kPumpProbeInterval.
+  void probe_unconfirmed_pumps();
   const HeardDevices& get_heard_devices() const { return heard_devices_; }
   Instant get_time() const { return context_.clock.get_time(); }
 

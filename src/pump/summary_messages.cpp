@@ -5,6 +5,10 @@
 namespace fieldmesh {
 namespace {
 
+// Of an acknowledgement.
+constexpr unsigned kAppliedFlag = 0x01;
+constexpr unsigned kUnconfirmedFlag = 0x02;
+
 using Kind = SummaryChange::Kind;
 using std::chrono::seconds;
 
@@ -153,7 +157,9 @@ std::optional<SummaryUpdate> SummaryCodec::open_update(ByteView segment, WallTim
 
 Segment SummaryCodec::seal_acknowledgement(const SummaryAcknowledgement& acknowledgement) const {
   Segment segment = start_segment(SegmentType::kSummaryAcknowledgement, acknowledgement.id);
-  Writer(segment).write_u8(acknowledgement.is_applied ? 1 : 0);
+  Writer(segment).write_u8(
+      static_cast<std::uint8_t>((acknowledgement.is_applied ? kAppliedFlag : 0) |
+                                (acknowledgement.is_unconfirmed ? kUnconfirmedFlag : 0)));
   for (const NodeId id : acknowledgement.missing_ids) Writer(segment).write_node_id(id);
   append_tag(segment);
   return segment;
@@ -161,8 +167,10 @@ Segment SummaryCodec::seal_acknowledgement(const SummaryAcknowledgement& acknowl
 
 std::optional<SummaryAcknowledgement> SummaryCodec::open_acknowledgement(ByteView segment) const {
   Reader reader(verify_tag(segment));
-  SummaryAcknowledgement acknowledgement{{reader.read_u64(), reader.read_u32()},
-                                         reader.read_u8() != 0};
+  SummaryAcknowledgement acknowledgement{{reader.read_u64(), reader.read_u32()}};
+  const unsigned flags = reader.read_u8();
+  acknowledgement.is_applied = (flags & kAppliedFlag) != 0;
+  acknowledgement.is_unconfirmed = (flags & kUnconfirmedFlag) != 0;
   while (reader.is_valid() && !reader.is_complete())
     acknowledgement.missing_ids.push_back(reader.read_node_id());
   if (!reader.is_complete()) return std::nullopt;

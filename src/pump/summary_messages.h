@@ -36,6 +36,8 @@ struct SummaryAcknowledgement {
   bool is_applied = false;  // False if the receiver lacks the previous update.
   /// As in Summary, given that update. Only for a complete one.
   std::vector<NodeId> missing_ids;
+  /// Network::is_state_unconfirmed() at its sender.
+  bool is_unconfirmed = false;
 };
 
 Segment encode_introduction(const PumpIntroduction& introduction);

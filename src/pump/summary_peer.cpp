@@ -74,7 +74,8 @@ void SummaryPeer::handle_update(const SummaryUpdate& update,
   if (is_old) return;
   if (update.id != received_id_ && apply_update(update))
     missing_ids_ = update.is_complete ? list_missing_ids() : std::vector<NodeId>{};
-  send_segment(codec_->seal_acknowledgement({update.id, update.id == received_id_, missing_ids_}));
+  send_segment(codec_->seal_acknowledgement({update.id, update.id == received_id_, missing_ids_,
+                                             context_.network.is_state_unconfirmed()}));
 }
 
 bool SummaryPeer::apply_update(const SummaryUpdate& update) {
@@ -125,6 +126,7 @@ void SummaryPeer::handle_acknowledgement(const SummaryAcknowledgement& acknowled
   }
   record_missing_ids(acknowledgement.missing_ids);
   report_.has_checked_table = acknowledgement.is_applied && unacknowledged_->is_complete;
+  report_.is_unconfirmed = acknowledgement.is_unconfirmed;
   unacknowledged_.reset();
   report_.heard_at = context_.clock.get_time();
   report_.probed_at.reset();

@@ -28,6 +28,8 @@ struct PumpReport {
   std::uint64_t answer_count = 0;
   /// Its last acknowledgement was for this pump's whole table, and so named the missing devices.
   bool has_checked_table = false;
+  /// As in its last acknowledgement.
+  bool is_unconfirmed = false;
 };
 
 class SummaryPeer {

@@ -91,7 +91,9 @@ class FakeNetwork final : public Network {
     if (path_.settings.is_congested && priority == SegmentPriority::kDiscardable) return true;
     return send_datagram({own_id_, destination, false, Segment(segment), priority});
   }
-  Replicas poll_replicas(std::span<const NodeId> /*ignored_ids*/) override { return {}; }
+  Replicas poll_witnesses(std::span<const NodeId> /*ignored_ids*/) override { return {}; }
+  void set_state_unconfirmed(bool /*is_unconfirmed*/) override {}
+  bool is_state_unconfirmed() const override { return false; }
   StaticVector<NodeId, kMaxPumpCount> list_reachable_pumps() const override {
     return other_pump_ids;
   }

@@ -116,7 +116,8 @@ FrameBuffer Reconciler::seal_status(Neighbor& neighbor, bool is_query) {
                        .boot_id = links_.boot_id,
                        .beacon_counter = links_.beacon_counter,
                        .epoch = state.epoch,
-                       .digest = state.digest};
+                       .digest = state.digest,
+                       .is_unconfirmed = is_state_unconfirmed()};
   if (links_.keys.has_key() && key_manager_.may_share_key(neighbor.id)) {
     const EpochKey& key = links_.keys.get_adopted_key();
     status.key = {key.commitment, key_manager_.wrap_key_for(neighbor)};

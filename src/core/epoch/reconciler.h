@@ -15,6 +15,11 @@ class Reconciler final : public StatusExchange {
 
   /// False after a boot until the neighbours have had time to report a newer state.
   bool is_reconciled() const { return is_reconciled_; }
+  /// See Network::set_state_unconfirmed().
+  void set_state_unconfirmed(bool is_unconfirmed) { is_state_unconfirmed_ = is_unconfirmed; }
+  bool is_state_unconfirmed() const {
+    return is_state_unconfirmed_ || key_manager_.get_revocations().is_missing_orders();
+  }
 
   void handle_status(const AuthenticatedFrame& frame, std::int8_t snr_db);
   void handle_link_change(const LinkEvent& event);
@@ -35,6 +40,7 @@ class Reconciler final : public StatusExchange {
   void check_reconciliation(Instant now);
 
   bool is_reconciled_ = false;
+  bool is_state_unconfirmed_ = false;
   Instant reconciliation_check_at_ = kNever;
   Instant reconciliation_limit_ = kNever;
   Environment& environment_;

@@ -17,8 +17,9 @@ class ReplicaTracker {
                  const RevocationLog& revocations, NeighborMonitor& monitor);
 
   /// Returns the first known replicas outside the sorted `ignored_ids`. While there are too few, a
-  /// call queries further neighbours, at most once per reply timeout.
-  Replicas poll_replicas(std::span<const NodeId> ignored_ids);
+  /// call queries further neighbours, at most once per reply timeout. `accepts_unconfirmed` refers
+  /// to StatusMessage::is_unconfirmed.
+  Replicas poll_replicas(std::span<const NodeId> ignored_ids, bool accepts_unconfirmed);
 
   /// A neighbour may have lost its disk since its last status, so each hand-over starts with this.
   void clear_replicas();
@@ -28,13 +29,18 @@ class ReplicaTracker {
   void handle_state_change();
 
  private:
-  void query_neighbors(std::size_t query_count, std::span<const NodeId> ignored_ids);
+  struct Replica {
+    NodeId id{};
+    bool is_unconfirmed = false;
+  };
+
+  void query_neighbors(const Replicas& known_ids, std::span<const NodeId> ignored_ids);
 
   Environment& environment_;
   const NeighborTable& neighbors_;
   const RevocationLog& revocations_;
   NeighborMonitor& monitor_;
-  StaticVector<NodeId, kNeighborCapacity> replicas_;
+  StaticVector<Replica, kNeighborCapacity> replicas_;
   NeighborSet queried_;
   Instant query_at_{};
 };

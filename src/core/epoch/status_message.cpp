@@ -7,13 +7,15 @@ namespace {
 
 constexpr unsigned kQueryFlag = 0x01;
 constexpr unsigned kKeyFlag = 0x02;
+constexpr unsigned kUnconfirmedFlag = 0x04;
 
 }  // namespace
 
 LinkPayload encode_status(const StatusMessage& status) {
   LinkPayload payload;
   Writer writer(payload);
-  const unsigned flags = (status.is_query ? kQueryFlag : 0) | (status.key ? kKeyFlag : 0);
+  const unsigned flags = (status.is_query ? kQueryFlag : 0) | (status.key ? kKeyFlag : 0) |
+                         (status.is_unconfirmed ? kUnconfirmedFlag : 0);
   writer.write_u8(static_cast<std::uint8_t>(flags))
       .write_u8(static_cast<std::uint8_t>(status.snr_db))
       .write_u32(status.boot_id)
@@ -32,7 +34,8 @@ std::optional<StatusMessage> parse_status(ByteView payload) {
                        .boot_id = reader.read_u32(),
                        .beacon_counter = reader.read_u32(),
                        .epoch = Epoch{reader.read_u24()},
-                       .digest = reader.read_array<StateDigest>()};
+                       .digest = reader.read_array<StateDigest>(),
+                       .is_unconfirmed = (flags & kUnconfirmedFlag) != 0};
   if ((flags & kKeyFlag) != 0) {
     status.key = {reader.read_array<KeyCommitment>(), reader.read_array<KeyWrap>()};
   }

@@ -19,6 +19,8 @@ struct StatusMessage {
   Epoch epoch{};
   StateDigest digest{};
   std::optional<Key> key;
+  /// The sender may lack an order that it once had, so its digest does not confirm a state.
+  bool is_unconfirmed = false;
 };
 
 LinkPayload encode_status(const StatusMessage& status);

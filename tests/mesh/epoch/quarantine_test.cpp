@@ -120,6 +120,53 @@ TEST_F(QuarantineTest, OnlyAnUnlistedPumpBehindTheListedRelayCounts) {
   EXPECT_TRUE(relay.get_node().read_inbox({}));
 }
 
+/// A second pump is the only unlisted node, either beside the first or behind the listed ones.
+class UnconfirmedPumpTest : public QuarantineTest, public testing::WithParamInterface<NodeId> {
+ protected:
+  UnconfirmedPumpTest() {
+    EXPECT_TRUE(relay.get_node().send_message(pump.id, to_bytes("reading")));
+    mesh.run_for(30s);
+    second_pump.restart_node();
+  }
+  void expect_relay_blocked_until_confirmation() {
+    restart_pump_with_listed_ids({relay.id, leaf.id});
+    exchange_payloads_with_relay();
+    EXPECT_FALSE(relay.get_node().read_inbox({}));
+    second_pump.get_pump().get_quarantine().end_quarantine();
+    mesh.run_for(120s);
+    EXPECT_TRUE(relay.get_node().read_inbox({}));
+  }
+
+  NodeDevice& second_pump = mesh.add_device<NodeDevice>(kSecondMeshPumpId, {GetParam()});
+};
+INSTANTIATE_TEST_SUITE_P(Neighbors, UnconfirmedPumpTest, testing::Values(kMeshPumpId, NodeId{3}));
+
+TEST_P(UnconfirmedPumpTest, RestoredPumpUnblocksNoListedId) {
+  second_pump.get_pump().get_quarantine().start_quarantine(true,
+                                                           {.revoked_ids = {relay.id, leaf.id}});
+  expect_relay_blocked_until_confirmation();
+}
+
+TEST_P(UnconfirmedPumpTest, PumpThatLacksAListedRevocationUnblocksNoListedId) {
+  second_pump.get_pump().get_quarantine().start_quarantine(false,
+                                                           {.revoked_ids = {relay.id, leaf.id}});
+  expect_relay_blocked_until_confirmation();
+}
+
+TEST_F(QuarantineTest, RestoredPumpIsNoWitnessOfAnother) {
+  auto& second_pump = mesh.add_device<NodeDevice>(kSecondMeshPumpId, {pump.id});
+  mesh.disconnect_devices(relay.id, leaf.id);
+  second_pump.get_pump().get_quarantine().start_quarantine(true);
+  restore_pump();
+  exchange_payloads_with_relay();
+  EXPECT_FALSE(pump.get_node().read_inbox({}));
+  EXPECT_FALSE(relay.get_node().read_inbox({}));
+
+  second_pump.get_pump().get_quarantine().end_quarantine();
+  mesh.run_for(120s);
+  EXPECT_TRUE(pump.get_node().read_inbox({}));
+}
+
 TEST_F(QuarantineTest, UnlistedNeighborCountsAfterTwoListedOnes) {
   // Its packets are dropped, so only its status can show its state.
   auto& unlisted = mesh.add_device<NodeDevice>(NodeId{4});
