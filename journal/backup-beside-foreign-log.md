@@ -7,7 +7,17 @@ database, or refused the intact backup as truncated.
 
 **Cause.** SQLite applies any `-wal` file that it finds.
 
-**Fix.** A backup's header is not in WAL mode, so a log beside it is foreign. The daemon renames that log, and `fieldmesh-station` refuses to read until then.
-A plain copy of `station.db` is in WAL mode, and nothing in SQLite's format ties a log to its file, so it must be put back together with its own log.
+**First fix.** A backup's header is not in WAL mode, so the daemon renamed any log beside such a file. That [lost readings](own-log-taken-for-foreign.md),
+and it now needs proof from the log's contents.
 
-**Test.** `test_backup_beside_the_log_of_a_crashed_pump_loses_nothing`.
+**A plain copy** of `station.db` is in WAL mode, and nothing in SQLite's format ties a log to its file. Reading the code had suggested that it was mixed
+with a newer log too, and a test confirmed it. The first transaction of each log now increments a generation in the schema cookie, which is in the file's header. A log must have
+the file's generation or the next, or the daemon and `fieldmesh-station` refuse the pair and change nothing. A new file or a backup starts at a random generation.
+
+**Rejected.** A row with the generation: it cannot be found through the schema of a mixed database. Renaming the log here too: one wrong verdict would lose readings.
+
+**Limits.** The logs of earlier versions all have generation 0, and a copy that was torn by a checkpoint has the generation of the complete one.
+
+**Cost.** One more page for each log, and each connection reads the schema again.
+
+**Tests.** `test_backup_beside_the_log_of_a_crashed_pump_loses_nothing` and `test_plain_copy_beside_a_newer_file_is_refused`.

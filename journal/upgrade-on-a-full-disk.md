@@ -1,7 +1,12 @@
-# `prune` cannot free a disk that is full at an upgrade
+# `prune` could not free a disk that was full at an upgrade
 
-**Open.** Found by an independent test of the operator's tools, in 6 of 6 runs.
+**Found by** an independent test of the operator's tools, in 6 of 6 runs.
 
-**Cause.** The migration of `station.db` needs space, and `prune` and opens need the migrated schema.
+**Cause.** The migration of `station.db` needs new pages. `fieldmesh-station prune` refused the earlier schema, and the daemon ran the deferred
+migration before the deletion, in the same transaction.
 
-**Not tried,** for lack of time: pruning a database of an earlier schema. There is no test yet.
+**Fix.** `prune` reads the earlier schema. The daemon commits each deletion without the migration, and then tries that, which reuses the freed pages. Opens work from then on.
+
+**What no program can do.** A durable deletion needs room for its pages in the log. If another program has taken even the space that the earlier version's log had, other files must be deleted.
+
+**Test.** `test_prune_completes_an_upgrade_on_a_full_disk`.

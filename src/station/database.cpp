@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "station/database_files.h"
 
 namespace fieldmesh::station {
@@ -108,6 +110,18 @@ void Database::commit_or_defer_script(std::string sql) {
   }
 }
 
+void Database::run_before_deferred_script(const std::function<void()>& write_rows) {
+  if (deferred_script_.empty()) return run_transaction(write_rows);
+  std::string script = std::exchange(deferred_script_, {});
+  try {
+    run_transaction(write_rows);
+  } catch (...) {
+    commit_or_defer_script(std::move(script));
+    throw;
+  }
+  commit_or_defer_script(std::move(script));
+}
+
 void Database::manage_files() {
   query_integer<int>("PRAGMA user_version");  // Opens the log.
   files_ = std::make_shared<DatabaseFiles>(get_handle());
@@ -136,7 +150,10 @@ void Database::attempt_transaction(const std::function<void()>& write_rows) {
   execute_statement("BEGIN IMMEDIATE");
   bool is_committing = false;
   try {
-    if (files_) files_->repair_log();
+    if (files_) {
+      files_->repair_log();
+      advance_log_generation(*this);
+    }
     const std::uintmax_t old_page_count = count_pages();
     if (!deferred_script_.empty()) execute_script(deferred_script_);
     write_rows();

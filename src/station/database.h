@@ -114,6 +114,10 @@ class Database {
   /// effect, until the next successful run_transaction() commits it too.
   void commit_or_defer_script(std::string sql);
 
+  /// As run_transaction(), but `write_rows` does not see the effect of a deferred script. It can so
+  /// free the pages that the script needs.
+  void run_before_deferred_script(const std::function<void()>& write_rows);
+
   /// Makes run_transaction() safe on a full or failing disk; see DatabaseFiles. Requires WAL mode.
   void manage_files();
   /// Requires manage_files().

@@ -5,7 +5,9 @@
 #include <unistd.h>
 
 #include <mutex>
+#include <random>
 #include <set>
+#include <tuple>
 
 #include "core/wire/codec.h"
 
@@ -18,12 +20,21 @@ constexpr std::size_t kLogHeaderBytes = 32;
 constexpr std::size_t kFrameHeaderBytes = 24;
 /// The page that SQLite uses for its locks, and never writes.
 constexpr std::uint32_t kLockBytePage = (1U << 30U) / kDatabasePageBytes + 1;
+/// In the file's header.
+constexpr int kWriteVersionOffset = 18;
+constexpr std::uint8_t kRollbackWriteVersion = 1;
+constexpr std::uint8_t kWalWriteVersion = 2;
 /// SQLite's default.
 constexpr int kCheckpointFrameCount = 1000;
 /// The database file has at least half of this allocated beyond its last page.
 constexpr std::uintmax_t kGrowthBytes = std::uintmax_t{1} << 20U;
 /// A failed sync can have affected only the last transactions of a log.
 constexpr off_t kMaxRewrittenLogBytes = off_t{64} << 20U;
+
+/// The log generation is the high part of the schema cookie, the only field of the file's header
+/// that is free to change. The low part leaves room for SQLite's own increments.
+constexpr unsigned kGenerationShift = 8;
+constexpr std::uint32_t kGenerationMask = INT32_MAX >> kGenerationShift;
 
 /// The beginning of the `-shm` file.
 struct LogIndex {
@@ -128,6 +139,53 @@ std::set<std::uint32_t> list_logged_pages(sqlite3* connection) {
   return pages;
 }
 
+/// Returns bytes of the file's own header, whatever the write-ahead log holds.
+template <std::size_t Size>
+Bytes<Size> read_file_header(const Database& database, int offset) {
+  // Closing a descriptor of its own would release the locks of this process's other connections.
+  sqlite3_file* file = get_main_file(database.get_handle());
+  Bytes<Size> bytes{};
+  if (file->pMethods->xRead(file, bytes.data(), Size, offset) == SQLITE_IOERR_READ) {
+    throw DatabaseError(fmt::format("cannot read the header of {}",
+                                    sqlite3_db_filename(database.get_handle(), "main")));
+  }
+  return bytes;
+}
+
+bool has_matching_generation(const Database& database) {
+  constexpr int kSchemaCookieOffset = 40;
+  // The open query is a read transaction, which no checkpoint can pass.
+  Query row = database.start_query("PRAGMA schema_version");
+  row.fetch_row();
+  const std::uint32_t log_generation = row.get_integer<std::uint32_t>(0) >> kGenerationShift;
+  const Bytes<4> cookie = read_file_header<4>(database, kSchemaCookieOffset);
+  const std::uint32_t file_generation = Reader(cookie).read_u32() >> kGenerationShift;
+  return ((log_generation - file_generation) & kGenerationMask) <= 1;
+}
+
+/// True if the log was written after the file was put in place.
+bool is_log_newer(const Database& database) {
+  struct stat file {};
+  struct stat log {};
+  return ::stat(sqlite3_db_filename(database.get_handle(), "main"), &file) == 0 &&
+         ::stat(get_log_path(database.get_handle()).c_str(), &log) == 0 &&
+         std::tie(file.st_ctim.tv_sec, file.st_ctim.tv_nsec) <
+             std::tie(log.st_mtim.tv_sec, log.st_mtim.tv_nsec);
+}
+
+/// Reads the whole database.
+bool is_consistent(const Database& database) try {
+  return database.query_integer<bool>(
+      "SELECT integrity_check = 'ok' FROM pragma_integrity_check(1)");
+} catch (const CorruptDatabaseError&) {
+  return false;
+}
+
+void set_log_generation(Database& database, std::uint32_t generation) {
+  database.execute_script(fmt::format("PRAGMA schema_version = {}", (generation & kGenerationMask)
+                                                                        << kGenerationShift));
+}
+
 }  // namespace
 
 void install_truncation_hook() {
@@ -145,15 +203,56 @@ bool is_empty_log(const fs::path& path) {
   return ::read(log.get(), header.data(), header.size()) >= 0 && header == Bytes<kLogHeaderBytes>{};
 }
 
+bool has_rollback_header(const Database& database) {
+  return read_file_header<1>(database, kWriteVersionOffset)[0] == kRollbackWriteVersion;
+}
+
 bool has_foreign_log(const Database& database) {
-  constexpr int kWriteVersionOffset = 18;
-  constexpr std::uint8_t kRollbackWriteVersion = 1;
-  if (is_empty_log(get_log_path(database.get_handle()))) return false;
-  // Closing a descriptor of its own would release the locks of this process's other connections.
-  sqlite3_file* file = get_main_file(database.get_handle());
-  std::uint8_t write_version = 0;
-  file->pMethods->xRead(file, &write_version, 1, kWriteVersionOffset);
-  return write_version == kRollbackWriteVersion;
+  constexpr int kPageCountOffset = 28;
+  constexpr int kLogSaltOffset = 16;
+  const fs::path path = get_log_path(database.get_handle());
+  if (is_empty_log(path) || !has_rollback_header(database)) return false;
+  const FileDescriptor log(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  Bytes<8> salt{};
+  if (::pread(log.get(), salt.data(), salt.size(), kLogSaltOffset) != std::ssize(salt))
+    return false;
+  std::uint32_t committed_page_count = 0;
+  for (std::uint32_t index = 0;; ++index) {
+    Bytes<kFrameHeaderBytes + kWriteVersionOffset + 1> frame{};
+    const ssize_t size = ::pread(log.get(), frame.data(), frame.size(), get_frame_offset(index));
+    Reader reader(frame);
+    const std::uint32_t page = reader.read_u32();
+    const std::uint32_t page_count = reader.read_u32();
+    if (size != std::ssize(frame) || reader.read_u64() != Reader(salt).read_u64()) break;
+    if (page == 1) return frame.back() == kWalWriteVersion;
+    if (committed_page_count == 0) committed_page_count = page_count;
+  }
+  // A transaction that changes the page count writes page 1.
+  const Bytes<4> file_page_count = read_file_header<4>(database, kPageCountOffset);
+  return committed_page_count != 0 && committed_page_count != Reader(file_page_count).read_u32();
+}
+
+void check_log_origin(const Database& database) {
+  if (is_empty_log(get_log_path(database.get_handle()))) return;
+  if (has_matching_generation(database) &&
+      (!has_rollback_header(database) || is_log_newer(database) || is_consistent(database))) {
+    return;
+  }
+  throw MismatchedLogError(
+      fmt::format("{0}-wal belongs to another copy of {0}; put back the log that was copied with "
+                  "the file, or move this one aside",
+                  sqlite3_db_filename(database.get_handle(), "main")));
+}
+
+void randomize_log_generation(Database& database) {
+  set_log_generation(database, std::random_device{}());
+}
+
+void advance_log_generation(Database& database) {
+  const volatile LogIndex& index = map_log_index(database.get_handle());
+  if (index.checkpointed_count < index.frame_count) return;
+  const auto cookie = database.query_integer<std::uint32_t>("PRAGMA schema_version");
+  set_log_generation(database, (cookie >> kGenerationShift) + 1);
 }
 
 void check_file_size(const Database& database) {

@@ -17,9 +17,30 @@ void install_truncation_hook();
 /// True if the write-ahead log `path` is missing or has been emptied.
 bool is_empty_log(const std::filesystem::path& path);
 
-/// True if the file has never been in WAL mode, like a backup, but has a write-ahead log. SQLite
-/// would apply that log of another database to it. Call it before the first query.
+/// True if the file's header is not in WAL mode, like a backup's. SQLite nevertheless uses any
+/// write-ahead log that it finds, so the file may have one of its own.
+bool has_rollback_header(const Database& database);
+
+/// True if has_rollback_header(), and the write-ahead log proves to be that of another database.
+/// SQLite would apply it to this one. Call it before the first query.
 bool has_foreign_log(const Database& database);
+
+class MismatchedLogError : public DatabaseError {
+ public:
+  using DatabaseError::DatabaseError;
+};
+
+/// Throws MismatchedLogError if the write-ahead log continues an earlier or later state of the
+/// file, as after a plain copy of only one of the two. Call it before the first query.
+void check_log_origin(const Database& database);
+
+/// Separates the log generations of a new file or a backup from those of every other database.
+/// Requires that the file is not in WAL mode.
+void randomize_log_generation(Database& database);
+
+/// Increments the log generation if the file holds every committed transaction, because SQLite may
+/// then restart the log. The caller holds the write lock of a connection in WAL mode.
+void advance_log_generation(Database& database);
 
 /// Throws CorruptDatabaseError if a page is in neither the file nor its write-ahead log. SQLite
 /// would read the missing bytes as zeros.

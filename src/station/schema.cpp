@@ -45,6 +45,13 @@ bool is_outside_wal_mode(const Database& database) {
   return database.query_integer<bool>("SELECT journal_mode != 'wal' FROM pragma_journal_mode");
 }
 
+/// SQLite has entered WAL mode if a log exists, and sets the header only on a change of mode. If a
+/// reader or a full disk prevents that, the next start takes the file for a backup once more.
+void try_leave_wal_mode(Database& database) {
+  try_store_access(
+      [&] { database.execute_script("PRAGMA synchronous = FULL; PRAGMA journal_mode = DELETE"); });
+}
+
 Result<Database> open_existing_database(const fs::path& path) {
   // SQLite would treat an empty file as a new database and delete its write-ahead log.
   if (fs::file_size(path) < kDatabasePageBytes)
@@ -57,6 +64,7 @@ Result<Database> open_existing_database(const fs::path& path) {
     fs::rename(path.native() + "-wal", path.native() + "-wal.replaced");
     FIELDMESH_TRY(sync_directory(fs::absolute(path).parent_path()));
   }
+  check_log_origin(database);
   if (database.query_integer<int>("PRAGMA application_id") != kApplicationId) {
     throw CorruptDatabaseError(path.native() + ": the file is not a fieldmesh station database");
   }
@@ -68,8 +76,12 @@ Result<Database> open_existing_database(const fs::path& path) {
   check_file_size(database);
   // Reads the pages that the next commit extends. A full check would take minutes on a large file.
   database.query_integer<std::int64_t>("SELECT max(cursor) FROM inbox");
+  if (has_rollback_header(database)) try_leave_wal_mode(database);
   // A reader of the database that this one replaces may still be using the -shm file.
-  if (is_outside_wal_mode(database)) fs::remove(path.native() + "-shm");
+  if (is_outside_wal_mode(database)) {
+    fs::remove(path.native() + "-shm");
+    randomize_log_generation(database);
+  }
   database.execute_script(
       "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 16777216;"
       "PRAGMA secure_delete = FAST; PRAGMA cell_size_check = ON;");
@@ -93,6 +105,8 @@ Result<Database> open_station_database(const fs::path& path) {
     return make_failure(
         "{}; restore a backup, or move it and its -wal file aside to start with an empty database",
         error.what());
+  } catch (const MismatchedLogError& error) {
+    return make_failure("{}", error.what());
   } catch (const DatabaseError& error) {
     return make_failure("{}; check the disk's free space and the file's permissions", error.what());
   } catch (const fs::filesystem_error& error) {

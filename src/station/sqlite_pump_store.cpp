@@ -373,7 +373,8 @@ std::optional<InboxMessage> SqlitePumpStore::read_inbox(InboxCursor cursor) cons
 Result<std::size_t> SqlitePumpStore::prune_inbox(InboxCursor last, std::uint32_t max_count) {
   std::size_t deleted_count = 0;
   try {
-    database_.run_transaction([&] {
+    // On a full disk, the migration of an older schema needs the pages that this frees.
+    database_.run_before_deferred_script([&] {
       database_.execute_statement(
           "UPDATE inbox_pruning SET last_pruned_cursor = min(?1, last_pruned_cursor + ?2) "
           "WHERE last_pruned_cursor < ?1",
@@ -388,6 +389,8 @@ Result<std::size_t> SqlitePumpStore::prune_inbox(InboxCursor last, std::uint32_t
       }
       deleted_count = database_.execute_statement(
           "DELETE FROM inbox WHERE cursor <= (SELECT last_pruned_cursor FROM inbox_pruning)");
+      // The migration to version 3 derives `pruned_sources` from `inbox_pruning`.
+      if (database_.query_integer<int>("PRAGMA user_version") < 3) last_cursors.clear();
       // On a full disk, these rows need the pages that the deletion has freed.
       for (const auto& [source, cursor] : last_cursors)
         database_.execute_statement("REPLACE INTO pruned_sources VALUES (?, ?)", source, cursor);

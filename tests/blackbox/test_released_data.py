@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 import released_data
-from faulty_disk import FaultyDisk
+from faulty_disk import MIB, FaultyDisk
 from local_mesh import LEAF, PUMP, RELAY, wait_until
 from local_station import LocalStation
 
@@ -123,6 +123,33 @@ def test_released_programs_cannot_take_new_records_for_their_own(mesh):
     assert image[page_begin + 2] == 4, "the format version in the page header"
     # Both releases refuse a directory whose manifest has a version above 1.
     assert json.loads((directory / "node.json").read_text())["version"] == 3
+
+
+def test_prune_completes_an_upgrade_on_a_full_disk(mesh):
+    station = LocalStation(mesh)
+    station.execute_sql(
+        "station.db",
+        f"""WITH RECURSIVE series(n) AS
+              (SELECT max(cursor) + 1 FROM inbox UNION ALL SELECT n + 1 FROM series WHERE n < 2000)
+            INSERT INTO inbox (cursor, source, stream, sequence, kind, received_at_ms, payload)
+              SELECT n, {LEAF}, 1, n, 0, (SELECT max(received_at_ms) FROM inbox), zeroblob(200)
+              FROM series""",
+    )
+    # The only space left is that of an emptied log and its index.
+    (station.directory / "station.db-wal").write_bytes(bytes(MIB))
+    (station.directory / "station.db-shm").write_bytes(bytes(32768))
+    disk = FaultyDisk(mesh, PUMP)
+    disk.set_capacity(0)
+    disk.start_node()
+    pump = mesh.connect_client(PUMP)
+    pump.write_request("valve_open", controller=RELAY, duration_s=60)
+    assert pump.read_object()["error"]["code"] == "storage_failure"
+
+    cutoff = time.strftime("%FT%TZ", time.gmtime())
+    result = station.run_command("prune", f"--before={cutoff}", "--yes", "--json")
+    assert json.loads(result.stdout)["deleted_count"] == 2000
+    assert pump.call_method("valve_open", controller=RELAY, duration_s=60)["state"] == "queued"
+    assert "after=2" in station.run_command("export", "--after=2", expected_status=1).stderr
 
 
 def test_upgrade_on_a_full_disk(mesh):

@@ -2,10 +2,14 @@
 
 import shutil
 import signal
+import sqlite3
+import subprocess
+import time
 from contextlib import closing
 
+import pytest
 from faulty_disk import FaultyDisk
-from local_mesh import LEAF, PUMP, RELAY, wait_until
+from local_mesh import LEAF, PUMP, RELAY, TIMEOUT_S, wait_until
 from test_station_data import parse_csv
 
 
@@ -51,6 +55,108 @@ def test_backup_beside_the_log_of_a_crashed_pump_loses_nothing(local_mesh, stati
     assert call_pump(station, "status")["storage_error"] is None
     rows = parse_csv(station.run_command("export").stdout)
     assert [row[6] for row in rows] == payloads
+
+
+def export_payloads(station):
+    return [row[6] for row in parse_csv(station.run_command("export").stdout)]
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_database_replaced_beside_an_emptied_log_keeps_its_own(station, tmp_path, is_missing):
+    station.run_command("backup", tmp_path / "backup")
+    station.mesh.stop_node(PUMP, signal.SIGTERM)
+    (station.directory / "station.db").unlink()
+    if not is_missing:
+        shutil.copy(tmp_path / "backup/station.db", station.directory)
+    station.mesh.start_nodes(PUMP)
+    station.deliver_readings(b"acknowledged")
+    assert export_payloads(station) == ["acknowledged"]
+    ranges = call_pump(station, "cursor_ranges")
+    station.mesh.stop_node(RELAY)
+    station.mesh.stop_node(PUMP)
+    station.mesh.start_nodes(PUMP)
+    assert export_payloads(station) == ["acknowledged"]
+    assert call_pump(station, "cursor_ranges") == ranges
+
+
+def write_earlier_log(path, count):
+    """Returns the log of `count` readings that an earlier version leaves beside the file `path`."""
+    log_path = path.with_name("station.db-wal")
+    log_path.write_bytes(bytes(4096))
+    contents = path.read_bytes()
+    with closing(sqlite3.connect(path)) as database:
+        with database:
+            database.executemany(
+                "INSERT INTO inbox VALUES (NULL, ?, 1, ?, 0, 1700000000000, ?, NULL)",
+                [(LEAF, index, b"x" * 200) for index in range(count)],
+            )
+        log = log_path.read_bytes()
+    path.write_bytes(contents)
+    return log
+
+
+# 100 readings change the page count, so the log has the file's header.
+@pytest.mark.parametrize("count", [1, 100])
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_own_log_of_a_file_with_a_backups_header_is_kept(station, tmp_path, count, is_copied):
+    station.run_command("backup", tmp_path / "backup")
+    station.mesh.stop_node(PUMP)
+    path = station.directory / "station.db"
+    log = write_earlier_log(tmp_path / "backup/station.db", count)
+    for is_log in (is_copied, not is_copied):
+        if is_log:
+            path.with_name("station.db-wal").write_bytes(log)
+        else:
+            shutil.copy(tmp_path / "backup/station.db", path)
+        time.sleep(0.02)  # Exceeds the resolution of file times.
+    assert len(export_payloads(station)) == count
+    station.mesh.start_nodes(PUMP)
+    assert len(export_payloads(station)) == count
+    assert path.read_bytes()[18] == 2, "the write version in the header"
+
+
+def test_backup_beside_the_log_of_another_backup_is_refused(station, tmp_path):
+    station.run_command("backup", tmp_path / "older")
+    station.deliver_readings(*[b"x" * 200] * 60)
+    station.run_command("backup", tmp_path / "newer")
+    station.mesh.stop_node(PUMP)
+    log = write_earlier_log(tmp_path / "newer/station.db", 100)
+    (station.directory / "station.db-wal").write_bytes(log)
+    shutil.copy(tmp_path / "older/station.db", station.directory)
+    command = station.mesh.get_daemon_command(PUMP)
+    assert subprocess.run(command, timeout=TIMEOUT_S).returncode == 1
+    assert (station.directory / "station.db-wal").read_bytes() == log
+
+
+@pytest.mark.parametrize("copied_name", ["station.db", "station.db-wal"])
+def test_plain_copy_beside_a_newer_file_is_refused(local_mesh, station, tmp_path, copied_name):
+    payloads = [f"reading {index:0190}" for index in range(61)]
+    for index in range(3):
+        station.deliver_readings(*map(str.encode, payloads[20 * index:20 * index + 20]))
+        if index == 0:
+            shutil.copy(station.directory / copied_name, tmp_path / "copy")
+        if index < 2:
+            local_mesh.stop_node(PUMP, signal.SIGTERM)
+            local_mesh.start_nodes(PUMP)
+    local_mesh.stop_node(PUMP)
+    shutil.copy(tmp_path / "copy", station.directory / copied_name)
+    paths = [station.directory / name for name in ("station.db", "station.db-wal")]
+    contents = [path.read_bytes() for path in paths]
+
+    for command in (
+        station.get_command("export"),
+        station.get_command("backup", tmp_path / "backup"),
+        local_mesh.get_daemon_command(PUMP),
+    ):
+        result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+        assert result.returncode == 1
+        assert "belongs to another copy" in result.stderr
+    assert [path.read_bytes() for path in paths] == contents
+
+    paths[1].unlink()
+    local_mesh.start_nodes(PUMP)
+    station.deliver_readings(payloads[-1].encode())
+    assert export_payloads(station) == payloads
 
 
 def test_copy_that_lacks_only_a_cancel_is_recognised(local_mesh, station, tmp_path):

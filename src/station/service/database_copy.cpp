@@ -83,6 +83,7 @@ void reload_page_cache(const std::filesystem::path& path,
 
 void copy_station_database(const std::filesystem::path& source, const std::filesystem::path& target,
                            const CopyProgress& report_progress) {
+  check_log_origin(Database(source, Database::Access::kReadOnly));
   check_file_size(Database(source, Database::Access::kReadOnly));
   unwrap_result(write_file_atomically(target, "", {.mode = kSecretFileMode}));
   Database database(target, Database::Access::kReadWrite);

@@ -9,7 +9,7 @@ namespace fieldmesh::station {
 
 Pruning::Pruning(const PumpDirectory& directory, const PruneCutoff& cutoff,
                  PruneOverrides overrides)
-    : pump_(directory), database_(directory.open_database()) {
+    : pump_(directory), database_(directory.open_readings()) {
   const WallTime now = get_system_time();
   last_cursor_ = to_underlying(find_last_prunable_cursor(database_, cutoff, now));
   const auto pruned_cursor =

@@ -28,6 +28,7 @@ Database open_read_only(const std::filesystem::path& path) {
         "when it starts",
         path.native()));
   }
+  check_log_origin(database);
   return database;
 }
 
@@ -65,6 +66,7 @@ Database PumpDirectory::open_readings() const {
   // Temporary objects take precedence over those in the file, which stays unchanged.
   database.execute_script(
       "PRAGMA temp_store = MEMORY; CREATE TEMP TABLE cursor_ranges (after_cursor, cursor_offset);"
+      "CREATE TEMP TABLE clock_runs (first_cursor);"
       "CREATE TEMP VIEW pruned_sources AS SELECT 0 AS source, last_pruned_cursor AS last_cursor "
       "FROM main.inbox_pruning");
   if (version == 1)
