@@ -22,7 +22,7 @@ That costs 6 bytes in each command and a write for each close. The audit's exemp
 
 **Rejected.** The controller's estimate of the pump's time has a resolution of 0.5 s, and drifts during a long session.
 
-**Open.** After a restart, the controller orders two commands wrongly if the pumps' clocks differ by more than the time between them. An independent test of the
+**Second regression.** After a restart, the controller ordered two commands wrongly if the pumps' clocks differ by more than the time between them. An independent test of the
 second fix showed the earlier open running with a lender that was 2 minutes behind; the first fix had cancelled it. No other clock spans both commands: the pumps were apart,
 and the controller's has restarted. A margin in favour of the close would bring the first regression back for that long after each close.
 
@@ -31,7 +31,18 @@ and the borrower's open always after it, whichever came first. An offset that th
 borrower before its restart, so it would have to hold the open until the lender answers, and a lender is usually moved because it is dead. A clock that has stepped since the close also
 voids the offset. Pumps could exchange offsets while they are connected and store them, which is a new protocol and still fails after a reboot without a real-time clock.
 
-**Limit.** A controller cannot order an open against a close that was lost with its disk, or that its flash refused before a restart.
+**Third fix.** No wall clock is sent or compared. Where the order cannot be known, the open is `cancelled`. That concerns only an open that may have been accepted before the controller's boot, in two cases:
 
-**Tests.** `PartitionedLoanTest` and `BlockedCloseTest` in `tests/transport/valve_safety_test.cpp`, with the expected failure
-`KnownIssueLendersSlowClockLetsTheEarlierOpenRunAfterARestart`.
+- The pump was waiting for the controller's position at the acceptance, and the controller has ever been moved. This needs nothing from the flash, so it also covers a close that the flash
+  refused or that was lost with a disk. The second fix had left those out, and `ValveFaultTest` had skipped its check after any such fault. That exemption (`is_orderable`) is gone.
+- The ledger has another pump's close. This covers a change of identity file, which no pump sees. It ends when an open of the present pump runs, or when that pump's reply to a hello says
+  that no open is queued. So the first regression does not return: once the controller has joined its pump, a restart cancels nothing.
+
+A command id in the reply would have been exact also with a queued open, but the reply fills its frame.
+
+**Cost.** An open that is queued between a move and the controller's first statement is cancelled if the controller restarts meanwhile, even if it followed the close. Each command is 5 or 6 bytes
+shorter, and a repeated close no longer writes the ledger.
+
+**Limit.** After a change of identity file and a lost disk, neither node knows that another pump may have closed the valve.
+
+**Tests.** `PartitionedLoanTest`, `BlockedCloseTest` and `CloseUnderAnotherIdentityFileCancelsTheEarlierOpenDespiteTwoRestarts` in `tests/transport/valve_safety_test.cpp`, and `ValveFaultTest`.

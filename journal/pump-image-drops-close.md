@@ -22,14 +22,19 @@ without `closes_us`. That test also found a dead controller `unknown` for good i
 A boot leaves a confirmed opening `open`. For a revoked controller its doubt ends 24 h and 5 minutes after the boot, when no earlier open can run. Ending it at the revocation
 was rejected: `RevokedValveTest` shows a rollback after which that would call a running valve `closed`.
 
-**Open.** After a rollback, an opening that a lost close or open has replaced is shown as `open`, with its old `closes_us`, until the controller answers or has been silent for 130 s.
-The valve can then run past that time. `KnownIssueRolledBackPumpImageShowsTheEndOfAReplacedOpening` shows it, and `ValveFaultTest` skips its check of `closes_us` for that span.
+**Undone.** Keeping the opening showed one that a lost command had replaced, with too early an end, and did so [also without a rollback](closing-time-too-early.md). `ValveFaultTest` had been given an
+exemption for it. Each start now makes the position `unknown` and `closes_us` null again, and the exemption is gone.
 
-The close itself is lost, because no other node has it. The pump could only close every valve at each restart, which must leave valves unchanged.
+**An image from before the first session** counted as proof that its queued open was never sent. Counting every such open as transmitted was built and undone: after a plain restart,
+no cancel could remove an open for a mistyped id. A cancel, a close or a move now still removes it, but as `unknown`. Without its exemption for such images, `ValveFaultTest` found a twin (seed 50495):
+the pump believed the `expired` of a controller whose disk had been replaced. So the controller's answer counts only if it is `applied`. The cost is `unknown` in place of `cancelled`,
+`refused` or `expired` for an open that a pump restart has withdrawn before the first contact.
 
-An image from before the first session also still counts as proof that its queued open was never sent. The pump closes the valve at the next contact. Counting every such open as
-transmitted was built and undone: after a plain restart, no cancel could remove an open for a mistyped id (`test_cancel_empties_the_queue_across_a_restart`).
+**Open: the undelivered close.** Take two histories with an open valve and an unreachable controller. In one, the pump loses power. In the other, an image is taken at that instant, the pump accepts
+a close, and the image is put back. The close has reached no other node, so afterwards the two systems are equal bit for bit, and no question to the controller can separate them. The valve
+therefore closes in both or in neither. Closing it in both would end all irrigation at each restart of a pump, which is documented to leave valves unchanged. The pump shows the valve as `open`,
+and the opening ends with its duration.
 
-**Tests.** `RolledBackPumpImageDoesNotShowAnOpenValveAsClosed`, `test_database_copy_from_before_the_first_contact_cancels_no_applied_open`,
-`IdleControllerConfirmsItsPositionSoonAfterARestartOfThePump`, `RestartOfThePumpKeepsTheEndOfAConfirmedOpening`, `RevokedValveTest`, the rollbacks of `ValveFaultTest`, and the expected failures
-`KnownIssueRolledBackPumpImageDropsAnUndeliveredClose` and `KnownIssuePumpImageFromBeforeTheFirstContactCancelsARunningOpen`.
+**Tests.** `RolledBackPumpImageDoesNotShowAnOpenValveAsClosed`, `RolledBackPumpImageDoesNotShowTheEndOfAReplacedOpening`, the two `PumpImageFromBeforeTheFirstContact` tests,
+`test_database_copy_from_before_the_first_contact_cancels_no_applied_open`, `IdleControllerConfirmsItsPositionSoonAfterARestartOfThePump`, `RevokedValveTest`, the rollbacks of `ValveFaultTest`,
+and the expected failure `KnownIssueRolledBackPumpImageDropsAnUndeliveredClose`.

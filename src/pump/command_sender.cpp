@@ -26,11 +26,6 @@ bool has_message_tag(const Command& command) {
   return command.kind == MessageKind::kApplication && !command.request_id.empty();
 }
 
-AcceptanceTime get_acceptance_time(const Command& command) {
-  return command.created_at < kEarliestValidWallTime ? AcceptanceTime{}
-                                                     : command.created_at.time_since_epoch();
-}
-
 }  // namespace
 
 void CommandSender::restore_command(const Command& command, bool may_have_arrived) {
@@ -43,7 +38,7 @@ void CommandSender::restore_command(const Command& command, bool may_have_arrive
   if (queued.action == ValveAction::kClose) unconfirmed_close_ = command.id;
 }
 
-void CommandSender::enqueue_command(const Command& command) {
+void CommandSender::enqueue_command(const Command& command, bool may_precede_handover) {
   window_.record_offer(has_unsent_segment());
   restore_command(command, /*may_have_arrived=*/false);
   if (command.id.stream == context_.stream) next_sequence_ = command.id.sequence + 1;
@@ -51,6 +46,7 @@ void CommandSender::enqueue_command(const Command& command) {
   const Instant now = context_.clock.get_time();
   if (queued.action == ValveAction::kOpen) {
     queued.expires_at = command.accepted_at + make_valve_status(command).command.expiry;
+    queued.may_precede_handover = may_precede_handover;
   } else if (queued.action == ValveAction::kClose) {
     withdraw_opens();
     if (window_.get_in_flight_count() > 0) probe_at_ = now;
@@ -83,9 +79,11 @@ void CommandSender::fail_commands_if(const std::function<bool(const QueuedComman
   if (failed_count > 0) window_.clear_in_flight();
 }
 
-void CommandSender::handle_disk_change() {
+void CommandSender::handle_disk_change(StreamId end) {
   for (QueuedCommand& command : queue_) {
-    if (command.action != ValveAction::kOpen || !command.may_have_arrived) continue;
+    if (command.action != ValveAction::kOpen || command.id.stream >= end) continue;
+    if (!command.may_have_arrived && command.id.stream >= context_.boot_stream) continue;
+    command.may_have_arrived = true;
     command.expires_at = Instant{};
     writes_.stage_valve_outcome(controller_, command.id, ValveOutcome::kUncertain);
   }
@@ -104,7 +102,8 @@ CommandSender::CancelPlan CommandSender::plan_cancel() const {
     }
     Command& cancelled = plan.cancelled_commands.emplace_back(static_cast<const Command&>(command));
     cancelled.state = MessageState::kFailed;
-    cancelled.valve_outcome = advance_outcome(command.valve_outcome, ValveOutcome::kCancelled);
+    cancelled.valve_outcome = advance_outcome(
+        command.valve_outcome, get_unsent_outcome(command, ValveOutcome::kCancelled));
     cancelled.updated_at = context_.wall_clock.get_wall_time();
   }
   return plan;
@@ -124,10 +123,18 @@ bool CommandSender::has_valve_command() const {
       queue_, [](const QueuedCommand& command) { return command.action.has_value(); });
 }
 
+bool CommandSender::has_queued_open() const {
+  return std::ranges::find(queue_, ValveAction::kOpen, &QueuedCommand::action) != queue_.end();
+}
+
 bool CommandSender::has_transmitted_open() const {
   return std::ranges::any_of(queue_, [](const QueuedCommand& command) {
     return command.action == ValveAction::kOpen && command.may_have_arrived;
   });
+}
+
+ValveOutcome CommandSender::get_unsent_outcome(const Command& command, ValveOutcome outcome) const {
+  return command.id.stream < context_.boot_stream ? ValveOutcome::kUnreported : outcome;
 }
 
 bool CommandSender::ends_with_close() const {
@@ -267,11 +274,9 @@ void CommandSender::send_next_segment(const ControllerRecord& record) {
 
 Segment CommandSender::seal_request(const ControllerRecord& record) {
   RequestTag close_tag{};
-  AcceptanceTime close_accepted_at{};
   if (unconfirmed_close_) {
     const auto close = std::ranges::find(queue_, *unconfirmed_close_, &Command::id);
     close->may_have_arrived = true;
-    close_accepted_at = get_acceptance_time(*close);
     // Even a duplicate must be applied if it stands for an earlier close that waits in the queue.
     if (std::ranges::find(queue_, ValveAction::kClose, &QueuedCommand::action) == close)
       close_tag = get_request_tag(*close);
@@ -280,8 +285,7 @@ Segment CommandSender::seal_request(const ControllerRecord& record) {
       record.keys, {.request = make_request(record),
                     .accepts_receipt = !is_disk_confirmed_ && get_command(0).action.has_value(),
                     .close_id = unconfirmed_close_,
-                    .close_tag = close_tag,
-                    .close_accepted_at = close_accepted_at});
+                    .close_tag = close_tag});
 }
 
 void CommandSender::send_segment(const Segment& segment) const {
@@ -299,7 +303,8 @@ void CommandSender::cancel_unsent_commands(ValveAction action, StreamId end) {
   };
   for (const QueuedCommand& command : queue_) {
     if (is_cancelled(command))
-      writes_.stage_valve_outcome(controller_, command.id, ValveOutcome::kCancelled);
+      writes_.stage_valve_outcome(controller_, command.id,
+                                  get_unsent_outcome(command, ValveOutcome::kCancelled));
   }
   fail_commands_if(is_cancelled);
 }
@@ -336,7 +341,8 @@ void CommandSender::settle_head(MessageState state) {
   const QueuedCommand& head = queue_.front();
   writes_.stage_command_state(controller_, head.id, state);
   if (state == MessageState::kFailed && !head.may_have_arrived) {
-    writes_.stage_valve_outcome(controller_, head.id, ValveOutcome::kRefused);
+    writes_.stage_valve_outcome(controller_, head.id,
+                                get_unsent_outcome(head, ValveOutcome::kRefused));
   }
   if (unconfirmed_close_ == head.id) unconfirmed_close_.reset();
   queue_.pop_front();
@@ -353,12 +359,11 @@ Segment CommandSender::seal_command(const SessionKeys& keys, QueuedCommand& comm
   if (!command.action)
     return seal_down_segment(context_.crypto, keys, header, command.id, command.payload);
   ValveCommand valve = make_valve_status(command).command;
-  valve.accepted_at = get_acceptance_time(command);
   // The nonce holds the deadline in whole milliseconds, and must determine the payload.
   if (header.deadline >= Instant{1ms}) {
-    valve.times = command.times = command.times.value_or(
-        OpenTimes{std::max(Instant{}, controller_clock_.get_lower_bound(command.accepted_at)),
-                  controller_clock_.get_lower_bound(command.expires_at)});
+    valve.times = command.times = command.times.value_or(OpenTimes{
+        std::max(Instant{}, controller_clock_.get_lower_bound(command.accepted_at)),
+        controller_clock_.get_lower_bound(command.expires_at), command.may_precede_handover});
   }
   return seal_down_segment(context_.crypto, keys, header, command.id, encode_valve_command(valve));
 }

@@ -26,15 +26,16 @@ class CommandSender {
   MessageId get_next_id() const { return {context_.stream, next_sequence_}; }
   /// Takes a command from an earlier boot.
   void restore_command(const Command& command, bool may_have_arrived);
-  /// Takes a new command that is durable, or is a close.
-  void enqueue_command(const Command& command);
+  /// Takes a new command that is durable, or is a close. See OpenTimes::may_precede_handover.
+  void enqueue_command(const Command& command, bool may_precede_handover);
   /// The disk is a backup, so each queued command may have been transmitted since it was made.
   void handle_restore(bool has_record);
   /// Fails the messages that were queued at a restore.
   void fail_restored_messages();
   /// The controller's disk was replaced or restored, so it cannot tell what it did with the opens
-  /// that may have arrived. They are withdrawn, so that none runs twice.
-  void handle_disk_change();
+  /// that may have arrived. They are withdrawn, so that none runs twice. It covers the streams
+  /// before `end`.
+  void handle_disk_change(StreamId end = kEndOfStreams);
   /// Called after a DeviceReport with a DiskState, and after handle_disk_change() if that is due.
   void confirm_disk() { is_disk_confirmed_ = true; }
 
@@ -49,6 +50,7 @@ class CommandSender {
   /// Removes CancelPlan::cancelled_commands, and revokes the deadline of the other opens.
   void cancel_valve_commands();
   bool has_valve_command() const;
+  bool has_queued_open() const;
   bool has_restored_message() const;
   /// True if the last queued valve command is a close.
   bool ends_with_close() const;
@@ -84,6 +86,7 @@ class CommandSender {
     /// An open's deadline on the pump's boot clock.
     Instant expires_at{};
     bool may_have_arrived = true;
+    bool may_precede_handover = true;
     /// Constant within a session, because equal keys and nonces must imply equal payloads.
     std::optional<OpenTimes> times;
   };
@@ -91,6 +94,9 @@ class CommandSender {
   MessageId get_head() const { return queue_.empty() ? get_next_id() : queue_.front().id; }
   const QueuedCommand& get_command(std::size_t index) const;
   bool has_transmitted_open() const;
+  /// Returns `outcome`, or kUnreported if `command` is from an earlier boot: the disk may be an
+  /// image from before its transmission.
+  ValveOutcome get_unsent_outcome(const Command& command, ValveOutcome outcome) const;
   /// Removes the commands with `action` that cannot have arrived. A request skips their ids.
   void cancel_unsent_commands(ValveAction action, StreamId end = kEndOfStreams);
   /// Removes the commands that satisfy `predicate`, with an unknown delivery.

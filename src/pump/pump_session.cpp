@@ -82,11 +82,16 @@ void PumpSession::start_handshake(const SessionHello& hello, bool is_durable) {
   const ControllerRecord& stored = is_durable ? stated_record_ : record;
   const StreamRequest request = sender_.make_request(record);
   const RevocationState& state = context_.revocations.get_state();
-  const SessionOffer offer{state.epoch,           stored.position,
-                           stored.last_stored,    context_.get_pump_time(),
-                           stored.opened_at,      request.first,
-                           request.anchor,        take_prefix<Bytes<4>>(state.digest),
-                           record.disk_generation};
+  const SessionOffer offer{state.epoch,
+                           stored.position,
+                           stored.last_stored,
+                           context_.get_pump_time(),
+                           stored.opened_at,
+                           request.first,
+                           request.anchor,
+                           take_prefix<Bytes<4>>(state.digest),
+                           record.disk_generation,
+                           sender_.has_queued_open()};
   const auto response =
       respond_to_hello(context_.crypto, context_.entropy, context_.identity, hello, offer);
   if (!response) return;
@@ -363,6 +368,8 @@ void PumpSession::record_report(const DeviceReport& report, std::uint16_t counte
   const DeviceReport& previous = record_->report;
   if (report.boot_id != previous.boot_id && report.boot_count <= previous.boot_count)
     sender_.handle_disk_change();
+  // This disk may be an image from before a session in which another controller disk ran an open.
+  if (previous.boot_id == 0) sender_.handle_disk_change(context_.boot_stream);
   record_->report = report;
   writes_.stage_controller(controller_, *record_);
 }

@@ -280,11 +280,8 @@ ValveState PumpTransport::get_valve_state(NodeId controller) const {
   if (is_moved_away(controller)) return {ValvePosition::kUnknown};
   const auto session = sessions_.find(controller);
   const bool is_in_doubt = session != sessions_.end() && session->second.is_valve_in_doubt();
-  const ValveState state = infer_valve_state(
-      store_, controller, context_.revocations.is_revoked(controller),
-      context_.wall_clock.get_wall_time(), is_in_doubt && !session->second.is_doubt_from_boot());
-  if (is_in_doubt && state.position == ValvePosition::kClosed) return {ValvePosition::kUnknown};
-  return state;
+  return infer_valve_state(store_, controller, context_.revocations.is_revoked(controller),
+                           context_.wall_clock.get_wall_time(), is_in_doubt);
 }
 
 bool PumpTransport::is_moved_away(NodeId controller) const {
@@ -369,7 +366,9 @@ bool PumpTransport::commit_commands() {
   }
   for (const Command& command : commands) {
     if (!is_stored && !is_close_command(command.kind, command.payload)) continue;
-    get_or_create_session(command.destination).get_sender().enqueue_command(command);
+    PumpSession& session = get_or_create_session(command.destination);
+    session.get_sender().enqueue_command(command,
+                                         !session.get_record() || session.is_valve_in_doubt());
     schedule_sender(command.destination, context_.clock.get_time());
   }
   // A failed write may have reached the disk, or a backup of it, so its ids must not be used again.

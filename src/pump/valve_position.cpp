@@ -58,25 +58,22 @@ ValveState infer_commanded_state(const PumpStore& store, NodeId controller, Wall
 ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_revoked,
                              WallTime now, bool has_unstored_doubt) {
   const ValveState state = infer_commanded_state(store, controller, now);
-  if (is_revoked && state.position != ValvePosition::kClosed)
-    return {ValvePosition::kUnknown, state.closes_at};
-  if (state.position != ValvePosition::kClosed && state.position != ValvePosition::kOpen)
-    return state;
-  // A lost disk or another pump may have held a later command.
+  if (state.position == ValvePosition::kOpening || state.position == ValvePosition::kClosing)
+    return is_revoked ? ValveState{ValvePosition::kUnknown} : state;
   const auto row = store.find_controller(controller);
-  if (has_unstored_doubt || !row) return {ValvePosition::kUnknown};
-  const ControllerRecord record = parse_controller_row(*row);
-  if (record.is_valve_in_doubt && !record.is_doubt_from_boot) return {ValvePosition::kUnknown};
-  // An order that this pump lacks may have moved a silent controller. A revoked one takes no
-  // command.
-  const bool is_silent = !is_revoked && std::chrono::abs(now - record.last_seen_at) > kMaxSilence;
-  // A boot is rarely a rollback, and `open` is then the safe error.
-  const bool keeps_opening = record.is_doubt_from_boot && state.position == ValvePosition::kOpen;
-  const bool is_in_doubt = record.is_valve_in_doubt && !keeps_opening;
-  if (!is_in_doubt && !is_silent) return state;
+  const ControllerRecord record = row ? parse_controller_row(*row) : ControllerRecord{};
   // After a step back, the end of an opening may have passed.
-  return {ValvePosition::kUnknown, state.closes_at,
-          state.closes_at && has_stepped_back(record.last_seen_at, now)};
+  const bool is_overdue =
+      !is_revoked &&
+      (state.is_overdue || (state.closes_at && has_stepped_back(record.last_seen_at, now)));
+  // A lost disk or another pump may have held a later command, such as a longer open.
+  if (has_unstored_doubt || !row || record.is_valve_in_doubt)
+    return {.position = ValvePosition::kUnknown, .is_overdue = is_overdue};
+  // An order that this pump lacks may have moved a silent controller. A revoked one takes no
+  // command, and reports no end of an opening.
+  const bool is_unknown = is_revoked ? state.position != ValvePosition::kClosed
+                                     : std::chrono::abs(now - record.last_seen_at) > kMaxSilence;
+  return is_unknown ? ValveState{ValvePosition::kUnknown, state.closes_at, is_overdue} : state;
 }
 
 }  // namespace fieldmesh

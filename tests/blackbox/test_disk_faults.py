@@ -241,8 +241,11 @@ def test_restarted_controller_is_commanded_on_a_low_disk(local_mesh, station, di
     local_mesh.start_nodes(RELAY)
     run_on_node(PUMP, "valve", "open", RELAY, "--duration=1h", "--wait")
     disk.restart_node()
-    status = local_mesh.connect_client(PUMP).call_method("valve_status", controller=RELAY)
-    assert status["valve_state"]["position"] == "open"
+    pump = local_mesh.connect_client(PUMP)
+    wait_until(
+        lambda: pump.call_method("valve_status", controller=RELAY)["valve_state"]["position"]
+        == "open"
+    )
     assert local_mesh.get_status(LEAF)["queued_message_count"] == 1
     disk.clear_faults()
     station.deliver_readings(b"last", source=LEAF)

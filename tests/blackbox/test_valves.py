@@ -195,7 +195,7 @@ def test_cancel_empties_the_queue_across_a_restart(local_mesh, run_on_node):
     local_mesh.connect_client(PUMP).call_method("valve_open", controller=99, duration_s=60)
     local_mesh.stop_node(PUMP)
     local_mesh.start_nodes(PUMP)
-    assert "open for 60 s: cancelled" in run_on_node(PUMP, "valve", "cancel", 99).stdout
+    assert "open for 60 s: unknown" in run_on_node(PUMP, "valve", "cancel", 99).stdout
     assert local_mesh.get_status(PUMP)["queued_message_count"] == 0
 
 

@@ -2,10 +2,8 @@
 // pump reports is compared with what the controller did.
 // For a longer campaign, run with --gtest_shuffle --gtest_repeat=N: each iteration has new seeds.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sstream>
 
-#include "pump/controller_record.h"
 #include "pump/valve_position.h"
 #include "transport/testbed.h"
 
@@ -45,8 +43,6 @@ struct AcceptedCommand {
   bool is_ruled_out = false;
   /// Another pump has applied a later close.
   bool has_foreign_close = false;
-  /// False once the controller's flash may have lost such a close.
-  bool is_orderable = true;
   bool is_stored = false;
   /// The controller has restarted too soon after its write to tell whether it ran.
   bool is_unconfirmed = false;
@@ -199,17 +195,10 @@ class ValveCampaign : Testbed {
     cursor_ = controller.transport->get_last_inbox_cursor();
     apply_last_order(controller);
     for (OpenRequest& request : requests_) request.run_count = 0;
-    forget_foreign_closes();
-  }
-
-  /// Only the controller's flash orders an open after the close of another pump.
-  void forget_foreign_closes() {
-    for (auto& [id, command] : commands_) command.is_orderable = false;
   }
 
   void fail_controller_writes() {
     controller.disk.flash.inject_io_errors(draw_index(8), 1 + draw_index(3));
-    forget_foreign_closes();
   }
 
   void save_pump_disk(Pump& node) { pump_backups_[&node] = copy_disk(node.disk); }
@@ -223,13 +212,9 @@ class ValveCampaign : Testbed {
 
   /// Unlike a restore, it looks like a restart.
   void roll_back_pump_image(Pump& node) {
-    // See KnownIssuePumpImageFromBeforeTheFirstContactCancelsARunningOpen.
-    const PumpStore& image = pump_backups_[&node].pump_store;
-    if (!image.find_controller(kControllerId) && !image.load_queued_commands().empty()) return;
     node.is_paused = true;
     run_steps(kRollbackDuration, kStepDuration);
     node.restart_node(pump_backups_[&node]);
-    rollback_times_[&node] = environment.get_wall_time();
     apply_last_order(node);
     forget_statuses(node);
     is_close_owed_ = false;  // See KnownIssueRolledBackPumpImageDropsAnUndeliveredClose.
@@ -351,7 +336,7 @@ class ValveCampaign : Testbed {
       EXPECT_EQ(++command.run_count, 1U);
       EXPECT_EQ(++requests_[*command.request_index].run_count, 1U);
       EXPECT_FALSE(command.is_ruled_out);
-      EXPECT_FALSE(command.has_foreign_close && command.is_orderable);
+      EXPECT_FALSE(command.has_foreign_close);
       EXPECT_LT(step_start, command.expires_at);
     }
   }
@@ -399,22 +384,10 @@ class ValveCampaign : Testbed {
     const ValveState state = node.transport->get_valve_state(kControllerId);
     EXPECT_NE(state.position, ValvePosition::kClosed)
         << "pump " << to_underlying(node.identity.get_id());
-    if (state.position == ValvePosition::kOpen && !has_rolled_back_opening(node)) {
+    if (state.position == ValvePosition::kOpen || (state.closes_at && !is_behind(node))) {
       EXPECT_LE(*closes_at - controller.get_time(),
                 state.closes_at.value() - environment.get_wall_time() + 1ms);
     }
-  }
-
-  /// True from a rollback until the controller's statement is stored. See
-  /// KnownIssueRolledBackPumpImageShowsTheEndOfAReplacedOpening.
-  bool has_rolled_back_opening(const Pump& node) {
-    const auto rollback = rollback_times_.find(&node);
-    const auto row = node.disk.pump_store.find_controller(kControllerId);
-    if (rollback == rollback_times_.end() || !row) return false;
-    const ControllerRecord record = parse_controller_row(*row);
-    if (record.is_doubt_from_boot || record.last_seen_at < rollback->second) return true;
-    rollback_times_.erase(rollback);
-    return false;
   }
 
   void check_settlement() {
@@ -438,7 +411,6 @@ class ValveCampaign : Testbed {
   std::map<Pump*, Disk> pump_backups_;
   /// When each pump could last have heard the controller.
   std::map<Pump*, Instant> contact_times_;
-  std::map<const Pump*, WallTime> rollback_times_;
   std::ostringstream trace_;
 };
 
@@ -457,17 +429,6 @@ TEST(ValveFaultTest, SessionWithoutAStatusDoesNotLeaveThePositionUnknown) {
   ValveCampaign campaign(4300103);
   campaign.run_campaign();
   EXPECT_FALSE(HasFailure()) << campaign.get_trace();
-}
-
-// A known issue: see journal/closing-time-too-early.md.
-TEST(ValveFaultTest, KnownIssueClosingTimeIsTooEarly) {
-  testing::TestPartResultArray failures;
-  {
-    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-    ValveCampaign(7130167).run_campaign();
-  }
-  ASSERT_GT(failures.size(), 0);
-  EXPECT_THAT(failures.GetTestPartResult(0).message(), testing::HasSubstr("state.closes_at"));
 }
 
 }  // namespace

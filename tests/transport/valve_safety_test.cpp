@@ -279,11 +279,39 @@ TEST_F(PartitionedLoanTest, OpenSurvivesARestartOnceAnEarlierOneHasFollowedTheLe
   EXPECT_EQ(heal_partition(), ValveCommandState::kApplied);
 }
 
-TEST_F(PartitionedLoanTest, OpenAfterTheLendersCloseRunsAfterARestartOfTheController) {
+TEST_F(PartitionedLoanTest, OpenAfterARestartOfTheControllerRuns) {
   close_at_lender();
+  controller.restart_node();
+  run_for(1s);
+  open_at_borrower();
+  EXPECT_EQ(heal_partition(), ValveCommandState::kApplied);
+}
+
+TEST_F(PartitionedLoanTest, OpenSurvivesARestartOnceTheControllerHasJoinedTheBorrower) {
+  close_at_lender();
+  controller.apply_order(order);
+  run_for(1min);
+  path.settings.is_reachable = false;
   open_at_borrower();
   controller.restart_node();
+  path.settings.is_reachable = true;
   EXPECT_EQ(heal_partition(), ValveCommandState::kApplied);
+}
+
+TEST_F(PartitionedLoanTest, CloseThatIsLostWithTheControllersDiskCancelsTheEarlierOpen) {
+  open_at_borrower();
+  close_at_lender();
+  controller.restart_node(Disk{});
+  EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
+}
+
+TEST_F(PartitionedLoanTest, CloseThatTheFlashHasRefusedCancelsTheEarlierOpenAfterARestart) {
+  open_at_borrower();
+  controller.disk.flash.inject_io_errors(0, UINT32_MAX);
+  close_at_lender();
+  controller.disk.flash.inject_io_errors(0, 0);
+  controller.restart_node();
+  EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
 }
 
 TEST_F(PartitionedLoanTest, LendersCloseCancelsTheEarlierOpenAfterItsEviction) {
@@ -329,15 +357,54 @@ TEST_F(PartitionedLoanTest, ValveIsUnknownWhileTheLendersFlashRefusesAnOrder) {
   EXPECT_EQ(get_position(), ValvePosition::kUnknown);
 }
 
-// A known issue: see journal/borrowers-open-after-lenders-close.md.
-TEST_F(PartitionedLoanTest, KnownIssueLendersSlowClockLetsTheEarlierOpenRunAfterARestart) {
+TEST_F(PartitionedLoanTest, LendersSlowClockDoesNotLetTheEarlierOpenRunAfterARestart) {
   open_at_borrower();
   environment.wall_origin -= 2min;
   close_at_lender();
   environment.wall_origin += 2min;
   controller.restart_node();
-  const ValveCommandState state = heal_partition();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, ValveCommandState::kApplied), "kApplied");
+  EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
+  EXPECT_EQ(controller.valve_open_count, 0);
+}
+
+TEST_F(ValveSafetyTest, CloseUnderAnotherIdentityFileCancelsTheEarlierOpenDespiteTwoRestarts) {
+  TestNode<PumpTransport>& other_pump = start_second_pump();
+  install_identity(kBorrowerId);
+  path.settings.is_reachable = false;
+  const MessageId id = open_valve(1h, 1h);
+  run_for(1s);
+  path.settings.is_reachable = true;
+  environment.wall_origin -= 2min;
+  ASSERT_TRUE(other_pump.transport->send_valve_command(kControllerId, kCloseCommand));
+  environment.wall_origin += 2min;
+  run_for(1min);
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kDownValve);
+  };
+  install_identity(kPumpId);
+  run_for(1min);
+  controller.restart_node();
+  path.settings.drop_filter = nullptr;
+  run_for(3min);
+  EXPECT_EQ(controller.valve_open_count, 0);
+  EXPECT_NE(get_status(id).state, ValveCommandState::kQueued);
+}
+
+TEST_F(PartitionedLoanTest, LedgerRecordOfVersion1KeepsItsClose) {
+  controller.apply_order(order);
+  run_for(1min);
+  path.settings.is_reachable = false;
+  open_at_borrower();
+  LedgerRecord record;
+  Writer writer(record);
+  writer.write_u8(1);
+  for (const NodeId id : {kBorrowerId, kPumpId}) writer.write_node_id(id).write_bytes(Bytes<6>{});
+  writer.write_node_id(kNoNode).write_u64(0);
+  ASSERT_TRUE(
+      FlashMessageStore(controller.disk.flash).save_ledger_record(LedgerKind::kValve, record));
+  controller.restart_node();
+  path.settings.is_reachable = true;
+  EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
 }
 
 struct BlockedCloseTest : PartitionedLoanTest {
@@ -355,10 +422,11 @@ TEST_F(BlockedCloseTest, UnstoredCloseCancelsTheEarlierOpenAfterARestart) {
   EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
 }
 
-TEST_F(BlockedCloseTest, OpenAfterAnUnstoredCloseRunsAfterARestart) {
+TEST_F(BlockedCloseTest, OpenAfterAnUnstoredCloseAndARestartRuns) {
   close_at_lender();
-  open_at_borrower();
   controller.restart_node();
+  run_for(1s);
+  open_at_borrower();
   EXPECT_EQ(heal_partition(), ValveCommandState::kApplied);
 }
 

@@ -100,6 +100,19 @@ TEST_F(ValveStateTest, ValveIsUnknownAfterALoanThatAFullDiskHasNotRecorded) {
   }
 }
 
+TEST_F(ValveStateTest, EndOfAnOpeningIsUnknownAfterALoanThatAFullDiskHasNotRecorded) {
+  open_valve(1h);
+  run_for(5s);
+  path.settings.is_reachable = false;
+  pump.disk.pump_store.set_disk_full(true);
+  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({});
+  pump.restart_node();
+  const ValveState state = pump.transport->get_valve_state(kControllerId);
+  EXPECT_EQ(state.position, ValvePosition::kUnknown);
+  EXPECT_FALSE(state.closes_at);
+}
+
 TEST_F(ValveStateTest, EndOfAnOpeningIsUnknownAfterALoan) {
   open_valve(1h);
   run_for(5s);
@@ -133,8 +146,7 @@ TEST_F(ValveStateTest, RolledBackPumpImageDoesNotShowAnOpenValveAsClosed) {
   EXPECT_EQ(get_position(), ValvePosition::kClosed);
 }
 
-// A known issue: see journal/pump-image-drops-close.md.
-TEST_F(ValveStateTest, KnownIssuePumpImageFromBeforeTheFirstContactCancelsARunningOpen) {
+TEST_F(ValveStateTest, PumpImageFromBeforeTheFirstContactCancelsNoRunningOpen) {
   pump.restart_node(Disk{});
   const MessageId id = open_valve(1h, 5min);
   const Disk image = pump.disk;
@@ -143,18 +155,28 @@ TEST_F(ValveStateTest, KnownIssuePumpImageFromBeforeTheFirstContactCancelsARunni
   path.settings.is_reachable = false;
   pump.restart_node(image);
   ASSERT_TRUE(cancel_commands());
-  const ValveCommandState state = get_status(id).state;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, ValveCommandState::kCancelled), "kCancelled");
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
   path.settings.is_reachable = true;
   run_for(2min);
   EXPECT_FALSE(controller.is_valve_open);
 }
 
+TEST_F(ValveStateTest, PumpImageFromBeforeTheFirstContactDoesNotTrustAnotherControllerDisk) {
+  pump.restart_node(Disk{});
+  const MessageId id = open_valve(1h, 5min);
+  const Disk image = pump.disk;
+  run_for(1min);
+  ASSERT_TRUE(controller.is_valve_open);
+  controller.restart_node(Disk{});
+  pump.restart_node(image);
+  run_for(2min);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
+}
+
 TEST_F(ValveStateTest, IdleControllerConfirmsItsPositionSoonAfterARestartOfThePump) {
   for (const ValvePosition position : {ValvePosition::kClosed, ValvePosition::kOpen}) {
     pump.restart_node();
-    EXPECT_EQ(pump.transport->get_valve_state(kControllerId).position,
-              position == ValvePosition::kOpen ? position : ValvePosition::kUnknown);
+    EXPECT_EQ(pump.transport->get_valve_state(kControllerId).position, ValvePosition::kUnknown);
     run_for(kMinPathRefreshSpread + 1s);
     for (int minute = 0; minute < 10; ++minute, run_for(1min)) EXPECT_EQ(get_position(), position);
     open_valve(1h);
@@ -162,24 +184,18 @@ TEST_F(ValveStateTest, IdleControllerConfirmsItsPositionSoonAfterARestartOfThePu
   }
 }
 
-TEST_F(ValveStateTest, RestartOfThePumpKeepsTheEndOfAConfirmedOpening) {
+TEST_F(ValveStateTest, EndOfAnOpeningIsShownAgainOnceConfirmedAfterARestartOfThePump) {
   open_valve(1h);
   run_for(5s);
   const std::optional<WallTime> closes_at = get_valve_state().closes_at;
   ASSERT_TRUE(closes_at);
-  path.settings.is_reachable = false;
   pump.restart_node();
-  EXPECT_EQ(pump.transport->get_valve_state(kControllerId).position, ValvePosition::kOpen);
-  run_for(1s);
+  run_for(kMinPathRefreshSpread + 1s);
   EXPECT_EQ(get_position(), ValvePosition::kOpen);
-  EXPECT_EQ(get_valve_state().closes_at, closes_at);
-  run_for(3min);
-  EXPECT_EQ(get_position(), ValvePosition::kUnknown);
   EXPECT_EQ(get_valve_state().closes_at, closes_at);
 }
 
-// A known issue: see journal/pump-image-drops-close.md.
-TEST_F(ValveStateTest, KnownIssueRolledBackPumpImageShowsTheEndOfAReplacedOpening) {
+TEST_F(ValveStateTest, RolledBackPumpImageDoesNotShowTheEndOfAReplacedOpening) {
   open_valve(1h);
   run_for(5s);
   const Disk image = pump.disk;
@@ -187,8 +203,13 @@ TEST_F(ValveStateTest, KnownIssueRolledBackPumpImageShowsTheEndOfAReplacedOpenin
   run_for(5s);
   path.settings.is_reachable = false;
   pump.restart_node(image);
-  run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_position(), ValvePosition::kUnknown), "kUnknown");
+  for (const bool is_overdue : {false, true}) {
+    const ValveState state = pump.transport->get_valve_state(kControllerId);
+    EXPECT_EQ(state.position, ValvePosition::kUnknown);
+    EXPECT_FALSE(state.closes_at);
+    EXPECT_EQ(state.is_overdue, is_overdue);
+    run_for(90min);
+  }
 }
 
 TEST_F(ValveStateTest, RestartAfterARestoreDoesNotShowTheBackupsOpening) {

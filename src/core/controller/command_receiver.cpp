@@ -41,14 +41,13 @@ void CommandReceiver::handle_request(const StreamRequest& request, std::uint32_t
   is_status_due_ = true;
 }
 
-void CommandReceiver::handle_close(MessageId id, RequestTag tag, AcceptanceTime accepted_at,
-                                   const StreamRequest& request) {
+void CommandReceiver::handle_close(MessageId id, RequestTag tag, const StreamRequest& request) {
   // Any open moves the position, so a delayed or replayed request cannot end a later opening.
   if (request.expected_position != get_position()) return;
   // A pump that has not committed the acknowledgement names a close that later opens may follow.
   const MessageId* mark = find_mark(store_.get_inbox_marks(), id.stream);
   if (mark != nullptr && id < *mark) return;
-  if (!valve_.is_duplicate_request(tag)) valve_.apply_close(id, accepted_at);
+  if (!valve_.is_duplicate_request(tag)) valve_.apply_close(id);
   is_status_due_ = true;
 }
 

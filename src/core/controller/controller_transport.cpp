@@ -275,6 +275,7 @@ void ControllerTransport::handle_reply(ByteView segment) {
   if (has_yielded)
     request_deferred_until_ = context_.clock.get_time() + context_.add_jitter(kKeepaliveInterval);
   receiver_.start_session(offer->first_command, anchor, may_reopen);
+  if (!offer->has_queued_open) valve_.confirm_open_order();
   if (const auto origin = session_.estimate_clock_origin(*offer)) outbox_.set_clock_origin(*origin);
   sender_.start_session(*offer);
   // Otherwise the pump's position shows all that it holds, and only a gap can be outstanding.
@@ -299,10 +300,8 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
 
   const auto control = parse_stream_control(*payload);
   if (!control) return;
-  if (control->request && control->close_id) {
-    receiver_.handle_close(*control->close_id, control->close_tag, control->close_accepted_at,
-                           *control->request);
-  }
+  if (control->request && control->close_id)
+    receiver_.handle_close(*control->close_id, control->close_tag, *control->request);
   if (control->request) receiver_.handle_request(*control->request, header.timestamp);
   if (control->request && control->accepts_receipt) sender_.schedule_disk_report();
   if (control->is_valve_query) receiver_.schedule_statement(header.timestamp);

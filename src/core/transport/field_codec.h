@@ -3,7 +3,6 @@
 
 #include "core/base/time.h"
 #include "core/message.h"
-#include "core/transport/stream_clock.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
@@ -35,14 +34,6 @@ inline Bytes<kInstantBytes> encode_instant(Instant instant) {
 inline Instant read_instant(Reader& reader) {
   const std::int64_t high_bits = reader.read_u16();
   return Instant{std::chrono::milliseconds{high_bits << 32U | reader.read_u32()}};
-}
-
-inline Bytes<kInstantBytes> encode_acceptance_time(AcceptanceTime time) {
-  return encode_instant(Instant{time});
-}
-
-inline AcceptanceTime read_acceptance_time(Reader& reader) {
-  return std::chrono::floor<AcceptanceTime>(read_instant(reader).time_since_epoch());
 }
 
 }  // namespace fieldmesh

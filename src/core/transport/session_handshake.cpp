@@ -5,9 +5,11 @@
 namespace fieldmesh {
 namespace {
 
-/// Epoch 3, three message ids 36, two times 10, anchor flag 1, anchor 8, state prefix 4,
+/// Epoch 3, three message ids 36, two times 10, flags 1, anchor 8, state prefix 4,
 /// disk generation 4.
 constexpr std::size_t kOfferBytes = 66;
+constexpr unsigned kHasAnchor = 0x01;
+constexpr unsigned kHasQueuedOpen = 0x02;
 /// The controller knows the other fields of its pump's certificate.
 constexpr std::size_t kPumpCredentialBytes = sizeof(PublicKey) + sizeof(Signature);
 static_assert(1 + sizeof(PublicKey) + kPumpCredentialBytes + kOfferBytes + 2 * kTagBytes <=
@@ -83,7 +85,8 @@ ByteBuffer<kOfferBytes> encode_offer(const SessionOffer& offer) {
       .write_bytes(encode_pump_time(offer.time))
       .write_bytes(encode_pump_time(offer.opened_at))
       .write_bytes(encode_message_id(offer.first_command))
-      .write_u8(offer.command_anchor.has_value())
+      .write_u8(static_cast<std::uint8_t>((offer.command_anchor ? kHasAnchor : 0) |
+                                          (offer.has_queued_open ? kHasQueuedOpen : 0)))
       .write_u64(to_underlying(offer.command_anchor.value_or(StreamId{})))
       .write_bytes(offer.state_prefix)
       .write_u32(to_underlying(offer.disk_generation));
@@ -94,9 +97,10 @@ SessionOffer parse_offer(const Bytes<kOfferBytes>& bytes) {
   Reader reader(bytes);
   SessionOffer offer{Epoch{reader.read_u24()}, read_message_id(reader), read_message_id(reader),
                      read_pump_time(reader),   read_pump_time(reader),  read_message_id(reader)};
-  const bool has_anchor = reader.read_u8() != 0;
+  const std::uint8_t flags = reader.read_u8();
   const StreamId anchor{reader.read_u64()};
-  if (has_anchor) offer.command_anchor = anchor;
+  if (flags & kHasAnchor) offer.command_anchor = anchor;
+  offer.has_queued_open = (flags & kHasQueuedOpen) != 0;
   offer.state_prefix = reader.read_array<Bytes<4>>();
   offer.disk_generation = DiskGeneration{reader.read_u32()};
   return offer;

@@ -35,6 +35,8 @@ struct SessionOffer {
   /// The first bytes of the pump's state digest.
   Bytes<4> state_prefix{};
   DiskGeneration disk_generation{};
+  /// If false, each open of this and later sessions is accepted after the hello was sent.
+  bool has_queued_open = false;
 };
 
 /// The controller's side of one handshake.

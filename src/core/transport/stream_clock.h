@@ -12,9 +12,6 @@
 
 namespace fieldmesh {
 
-/// When a pump accepted a valve command, as Unix time on its wall clock; zero if that is not set.
-using AcceptanceTime = std::chrono::milliseconds;
-
 inline constexpr unsigned kSendTimeBitCount = 12;
 inline constexpr Uptime kSendTimePeriod{1U << kSendTimeBitCount};
 

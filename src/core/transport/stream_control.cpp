@@ -138,10 +138,7 @@ Payload encode_stream_control(const StreamControl& control) {
   if (control.close_id) {
     flags |= kHasCloseId;
     writer.write_bytes(encode_message_id(*control.close_id));
-    if (!control.status) {
-      writer.write_u64(to_underlying(control.close_tag));
-      writer.write_bytes(encode_acceptance_time(control.close_accepted_at));
-    }
+    if (!control.status) writer.write_u64(to_underlying(control.close_tag));
   }
   if (const auto& statement = control.valve_statement) {
     flags |= kHasValveStatement;
@@ -199,10 +196,7 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
   }
   if (flags & kHasCloseId) {
     control.close_id = read_message_id(reader);
-    if (!control.status) {
-      control.close_tag = RequestTag{reader.read_u64()};
-      control.close_accepted_at = read_acceptance_time(reader);
-    }
+    if (!control.status) control.close_tag = RequestTag{reader.read_u64()};
   }
   if (flags & kHasValveStatement) {
     control.valve_statement =

@@ -182,8 +182,6 @@ struct StreamControl {
   std::optional<MessageId> close_id;
   /// With a pump's `close_id`: the controller does not apply the close if it knows this tag.
   RequestTag close_tag{};
-  /// With a pump's `close_id`.
-  AcceptanceTime close_accepted_at{};
   /// With a controller's status, whenever it can make one.
   std::optional<ValveStatement> valve_statement;
   /// From a pump: asks for a status as soon as it can have a `valve_statement`.

@@ -34,7 +34,7 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
   if (command && command->action == ValveAction::kClose) {
     // A request may have applied it already, in place of an earlier close.
     const bool is_duplicate = unstored_close_ != id && is_duplicate_request(command->request_tag);
-    if (!is_duplicate) apply_close(id, command->accepted_at.value_or(AcceptanceTime{}));
+    if (!is_duplicate) apply_close(id);
     report.outcome = is_duplicate ? ValveOutcome::kDuplicate : ValveOutcome::kApplied;
     report.request_tag = command->request_tag;
   } else if (command) {
@@ -57,7 +57,7 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
   if (context_.clock.get_time() >= std::clamp(expires_at, deadline, deadline + kMaxWriteOverrun)) {
     ledger_.correct_outcome(store_.get_last_inbox_cursor(), ValveOutcome::kExpired);
   } else {
-    ledger_.record_open(context_.pump_id);
+    ledger_.confirm_open_order(context_.pump_id);
     opened_by_ = id;
     opening_cursor_ = store_.get_last_inbox_cursor();
     first_queued_at_open_ = store_.get_outbox_range().first_queued;
@@ -76,11 +76,16 @@ bool Valve::is_duplicate_request(RequestTag tag) const {
   return tag != RequestTag{} && store_.has_request_tag(tag, parse_tag);
 }
 
-void Valve::apply_close(MessageId id, AcceptanceTime accepted_at) {
+void Valve::apply_close(MessageId id) {
   set_close_time(std::nullopt);
   if (unstored_close_ > id) return;
   unstored_close_ = id;
-  ledger_.record_close(context_.pump_id, accepted_at, context_.clock.get_time());
+  ledger_.record_close(context_.pump_id, context_.clock.get_time());
+  save_ledger();
+}
+
+void Valve::confirm_open_order() {
+  ledger_.confirm_open_order(context_.pump_id);
   save_ledger();
 }
 
@@ -123,8 +128,20 @@ ValveOutcome Valve::judge_open(MessageId id, const ValveCommand& command, Instan
   if (is_duplicate_request(command.request_tag)) return ValveOutcome::kDuplicate;
   if (unstored_close_ && id < *unstored_close_) return ValveOutcome::kCancelled;
   if (context_.clock.get_time() >= deadline) return ValveOutcome::kExpired;
-  return ledger_.has_later_close(context_.pump_id, command) ? ValveOutcome::kCancelled
-                                                            : ValveOutcome::kApplied;
+  return may_have_later_close(command.times.value_or(OpenTimes{})) ? ValveOutcome::kCancelled
+                                                                   : ValveOutcome::kApplied;
+}
+
+bool Valve::may_have_later_close(const OpenTimes& times) const {
+  if (ledger_.has_foreign_close_since(context_.pump_id, times.accepted_at)) return true;
+  if (times.accepted_at > booted_at_) return false;
+  // No clock spans the restart, so any close of an earlier boot may be the later command.
+  if (ledger_.has_unordered_close(context_.pump_id)) return true;
+  // The ledger lacks a close that the flash has refused, or that was lost with a disk.
+  const Identity& identity = context_.identity;
+  return times.may_precede_handover &&
+         (context_.pump_id != identity.pump_id ||
+          context_.revocations.may_have_missed_move({}, identity.get_id(), identity.pump_id));
 }
 
 bool Valve::has_pump_lost_disk() const {

@@ -31,12 +31,14 @@ class Valve {
   /// True if a stored command had `tag`. A pump deduplicates requests too, but only on one disk.
   bool is_duplicate_request(RequestTag tag) const;
   /// Closes the valve for the command `id`, and cancels the earlier opens of every stream.
-  void apply_close(MessageId id, AcceptanceTime accepted_at);
+  void apply_close(MessageId id);
   /// The greatest argument of apply_close() in this session, until that command is in the inbox.
   std::optional<MessageId> get_unstored_close() const { return unstored_close_; }
   /// No segment that was sealed before a close opens in a later session, and the ids of another
   /// pump or pump disk are not comparable with that of the close.
   void start_session() { unstored_close_.reset(); }
+  /// Each open that the present pump sends from now on was accepted after the closes so far.
+  void confirm_open_order();
   /// Closes the valve because a close may have been lost, or can no longer arrive.
   void abandon_opening() { end_opening(ValveOutcome::kAbandoned); }
   /// The controller or its pump is revoked: closes the valve and stops reporting.
@@ -60,6 +62,8 @@ class Valve {
 
   static ReportProgress parse_progress(ByteView record);
   ValveOutcome judge_open(MessageId id, const ValveCommand& command, Instant deadline) const;
+  /// True if a close from another pump may have followed the acceptance of the open.
+  bool may_have_later_close(const OpenTimes& times) const;
   /// True if the pump has lost messages that it acknowledged while the valve was open.
   bool has_pump_lost_disk() const;
   void end_opening(ValveOutcome outcome);
@@ -85,7 +89,8 @@ class Valve {
   ValveOutcome opening_end_ = ValveOutcome::kNone;
   std::optional<MessageId> unstored_close_;
   ReportProgress progress_;
-  ValveLedger ledger_{store_, context_.clock.get_time(), progress_.cursor};
+  Instant booted_at_ = context_.clock.get_time();
+  ValveLedger ledger_{store_, progress_.cursor};
   Instant ledger_deadline_{};
   Instant report_deadline_{};
   /// The outbox has no report from here on.

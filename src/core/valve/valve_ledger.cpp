@@ -8,40 +8,41 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint8_t kRecordVersion = 1;
+constexpr std::uint8_t kRecordVersion = 2;
+/// In a record of this version, an unused time follows the pump id of each close.
+constexpr std::uint8_t kTimedRecordVersion = 1;
 
 }  // namespace
 
-ValveLedger::ValveLedger(MessageStore& store, Instant booted_at, InboxCursor reported_cursor)
-    : store_(store), booted_at_(booted_at) {
+ValveLedger::ValveLedger(MessageStore& store, InboxCursor reported_cursor) : store_(store) {
   if (const auto record = store.read_ledger_record(LedgerKind::kValve)) parse_record(*record);
   correct_unconfirmed_open(reported_cursor);
 }
 
-void ValveLedger::record_close(NodeId pump_id, AcceptanceTime accepted_at, Instant now) {
+void ValveLedger::record_close(NodeId pump_id, Instant now) {
   Close& last = closes_[0];
-  has_changes_ |= last.pump_id != pump_id || last.accepted_at != accepted_at;
+  has_changes_ |= last.pump_id != pump_id;
   if (last.pump_id != pump_id) closes_[1] = last;
-  last = {pump_id, accepted_at, now};
-  if (opening_pump_id_ != pump_id)
-    has_changes_ |= std::exchange(opening_pump_id_, kNoNode) != kNoNode;
+  last = {pump_id, now};
+  if (ordered_pump_id_ != pump_id)
+    has_changes_ |= std::exchange(ordered_pump_id_, kNoNode) != kNoNode;
 }
 
-void ValveLedger::record_open(NodeId pump_id) {
+void ValveLedger::confirm_open_order(NodeId pump_id) {
   if (std::ranges::any_of(closes_, [&](const Close& close) { return close.is_foreign(pump_id); }))
-    has_changes_ |= std::exchange(opening_pump_id_, pump_id) != pump_id;
+    has_changes_ |= std::exchange(ordered_pump_id_, pump_id) != pump_id;
 }
 
-bool ValveLedger::has_later_close(NodeId pump_id, const ValveCommand& open) const {
-  const Instant accepted_at = open.times.value_or(OpenTimes{}).accepted_at;
+bool ValveLedger::has_foreign_close_since(NodeId pump_id, Instant time) const {
   return std::ranges::any_of(closes_, [&](const Close& close) {
-    if (!close.is_foreign(pump_id)) return false;
-    if (close.applied_at) return *close.applied_at >= accepted_at;
-    if (accepted_at > booted_at_ || opening_pump_id_ == pump_id) return false;
-    // Both precede this boot, so only the wall clocks of the two pumps can order them.
-    return close.accepted_at == AcceptanceTime{} ||
-           close.accepted_at >= open.accepted_at.value_or(AcceptanceTime{});
+    return close.is_foreign(pump_id) && close.applied_at >= time;
   });
+}
+
+bool ValveLedger::has_unordered_close(NodeId pump_id) const {
+  return ordered_pump_id_ != pump_id && std::ranges::any_of(closes_, [&](const Close& close) {
+           return close.is_foreign(pump_id) && !close.applied_at;
+         });
 }
 
 bool ValveLedger::reserve_correction(InboxCursor reported_cursor) {
@@ -81,9 +82,8 @@ bool ValveLedger::save_changes() {
   LedgerRecord record;
   Writer writer(record);
   writer.write_u8(kRecordVersion);
-  for (const Close& close : closes_)
-    writer.write_node_id(close.pump_id).write_bytes(encode_acceptance_time(close.accepted_at));
-  writer.write_node_id(opening_pump_id_).write_u64(to_underlying(confirmed_cursor_));
+  for (const Close& close : closes_) writer.write_node_id(close.pump_id);
+  writer.write_node_id(ordered_pump_id_).write_u64(to_underlying(confirmed_cursor_));
   for (const auto& [cursor, outcome] : corrections_)
     writer.write_u64(to_underlying(cursor)).write_u8(to_underlying(outcome));
   has_changes_ = !store_.save_ledger_record(LedgerKind::kValve, record);
@@ -92,9 +92,13 @@ bool ValveLedger::save_changes() {
 
 void ValveLedger::parse_record(ByteView record) {
   Reader reader(record);
-  if (reader.read_u8() != kRecordVersion) return;
-  for (Close& close : closes_) close = {reader.read_node_id(), read_acceptance_time(reader)};
-  opening_pump_id_ = reader.read_node_id();
+  const std::uint8_t version = reader.read_u8();
+  if (version != kRecordVersion && version != kTimedRecordVersion) return;
+  for (Close& close : closes_) {
+    close.pump_id = reader.read_node_id();
+    if (version == kTimedRecordVersion) read_instant(reader);
+  }
+  ordered_pump_id_ = reader.read_node_id();
   confirmed_cursor_ = InboxCursor{reader.read_u64()};
   while (reader.get_remaining_size() > sizeof(InboxCursor))
     corrections_.push_back_evicting(

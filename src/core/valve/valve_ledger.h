@@ -14,13 +14,16 @@ namespace fieldmesh {
 class ValveLedger {
  public:
   /// The inbox's messages up to `reported_cursor` have been given to the outbox.
-  ValveLedger(MessageStore& store, Instant booted_at, InboxCursor reported_cursor);
+  ValveLedger(MessageStore& store, InboxCursor reported_cursor);
 
-  void record_close(NodeId pump_id, AcceptanceTime accepted_at, Instant now);
-  /// An open from `pump_id` has run, so the recorded closes precede that pump's later opens.
-  void record_open(NodeId pump_id);
-  /// True if a close from a pump other than `pump_id` may have followed the acceptance of `open`.
-  bool has_later_close(NodeId pump_id, const ValveCommand& open) const;
+  void record_close(NodeId pump_id, Instant now);
+  /// The further opens of `pump_id` are accepted after the recorded closes.
+  void confirm_open_order(NodeId pump_id);
+  /// True if this boot has applied a close from a pump other than `pump_id` at or after `time`.
+  bool has_foreign_close_since(NodeId pump_id, Instant time) const;
+  /// True if an earlier boot has applied a close from a pump other than `pump_id`, and no
+  /// confirm_open_order() for `pump_id` has followed it.
+  bool has_unordered_close(NodeId pump_id) const;
 
   /// Makes room for one correct_outcome(). Returns false if no correction is reported yet.
   [[nodiscard]] bool reserve_correction(InboxCursor reported_cursor);
@@ -40,7 +43,6 @@ class ValveLedger {
 
   struct Close {
     NodeId pump_id = kNoNode;
-    AcceptanceTime accepted_at{};
     /// Empty if it is from an earlier boot.
     std::optional<Instant> applied_at;
 
@@ -56,11 +58,10 @@ class ValveLedger {
   void correct_unconfirmed_open(InboxCursor reported_cursor);
 
   MessageStore& store_;
-  Instant booted_at_;
   /// The last close, and the last one from another pump.
   std::array<Close, 2> closes_;
-  /// A pump whose open has run after each of `closes_` that is not its own.
-  NodeId opening_pump_id_ = kNoNode;
+  /// A pump whose further opens are accepted after each of `closes_` that is not its own.
+  NodeId ordered_pump_id_ = kNoNode;
   InboxCursor confirmed_cursor_{};
   /// Oldest first.
   StaticVector<Correction, kMaxCorrectionCount> corrections_;

@@ -38,11 +38,11 @@ Payload encode_valve_command(const ValveCommand& command) {
       .write_u32(static_cast<std::uint32_t>(command.duration.count()))
       .write_u32(static_cast<std::uint32_t>(command.expiry.count()))
       .write_bytes(encode_request_tag(command.request_tag));
-  if (command.accepted_at) Writer(bytes).write_bytes(encode_acceptance_time(*command.accepted_at));
-  if (command.accepted_at && command.times) {
+  if (command.times) {
     Writer(bytes)
         .write_bytes(encode_instant(command.times->accepted_at))
-        .write_bytes(encode_instant(command.times->expires_at));
+        .write_bytes(encode_instant(command.times->expires_at))
+        .write_u8(command.times->may_precede_handover);
   }
   return bytes;
 }
@@ -53,8 +53,8 @@ std::optional<ValveCommand> parse_valve_command(ByteView bytes) {
   ValveCommand command{ValveAction{reader.read_u8()}, std::chrono::seconds{reader.read_u32()},
                        std::chrono::seconds{reader.read_u32()}};
   const auto tag = read_request_tag(reader, version);
-  if (reader.get_remaining_size() > 0) command.accepted_at = read_acceptance_time(reader);
-  if (reader.get_remaining_size() > 0) command.times = {read_instant(reader), read_instant(reader)};
+  if (reader.get_remaining_size() > 0)
+    command.times = {read_instant(reader), read_instant(reader), reader.read_u8() != 0};
   if (!tag || !reader.is_complete() || !command.is_valid()) return std::nullopt;
   command.request_tag = *tag;
   return command;

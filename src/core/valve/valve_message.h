@@ -4,9 +4,9 @@
 #include <chrono>
 #include <optional>
 
+#include "core/base/time.h"
 #include "core/message.h"
 #include "core/transport/request_tag.h"
-#include "core/transport/stream_clock.h"
 
 namespace fieldmesh {
 
@@ -39,6 +39,8 @@ struct OpenTimes {
   /// Zero if it may precede the start of that clock.
   Instant accepted_at{};
   Instant expires_at{};
+  /// At `accepted_at`, the pump had no proof that the controller had left each other pump.
+  bool may_precede_handover = true;
 
   bool operator==(const OpenTimes&) const = default;
 };
@@ -50,8 +52,6 @@ struct ValveCommand {
   /// An open expires this long after the pump accepted it. A close is then only overdue.
   std::chrono::seconds expiry{};
   RequestTag request_tag{};
-  /// Only in a transmission.
-  std::optional<AcceptanceTime> accepted_at;
   /// Only in the transmission of an open that has a deadline.
   std::optional<OpenTimes> times;
 
