@@ -90,12 +90,13 @@ Result<AssignmentMap> plan_return(const SiteRegistry& registry, const OrderLedge
   return table;
 }
 
-NodeIdSet list_redundant_ids(const SiteRegistry& registry, const OrderLedger& ledger) {
+NodeIdSet list_redundant_ids(const SiteRegistry& registry, const OrderLedger& ledger,
+                             const std::map<NodeId, NodeId>& issued_pump_ids) {
   NodeIdSet ids;
   for (const auto& [id, pump_id] : ledger.get_assignments().table) {
     const Site* const site = registry.find_site(id);
     if (site != nullptr && site->id == id && site->role == Role::kController &&
-        site->pump_id == pump_id && site->former_pump_ids.empty()) {
+        site->pump_id == pump_id && site->former_pump_ids.empty() && issued_pump_ids.contains(id)) {
       ids.insert(id);
     }
   }

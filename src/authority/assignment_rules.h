@@ -18,7 +18,9 @@ namespace fieldmesh {
                                                 const OrderLedger& ledger, const NodeIdSet& ids);
 
 /// Returns the controllers whose entries in the ledger's table name the pump in their identities.
-NodeIdSet list_redundant_ids(const SiteRegistry& registry, const OrderLedger& ledger);
+/// Only for those in AuthorityState::issued_pump_ids is every change of pump on record.
+NodeIdSet list_redundant_ids(const SiteRegistry& registry, const OrderLedger& ledger,
+                             const std::map<NodeId, NodeId>& issued_pump_ids);
 
 /// Returns the table in which the new device takes over from the old one, or nullopt if the
 /// replacement concerns no assignment. `role` is that of both devices. `is_repeated` says that the

@@ -9,7 +9,7 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
 
-constexpr DocumentFormat kAuthorityFormat{"fieldmesh-authority", 3};
+constexpr DocumentFormat kAuthorityFormat{"fieldmesh-authority", 4};
 constexpr std::string_view kChecksumLabel = "fieldmesh authority checksum:";
 constexpr std::string_view kFileKeyLabel = "fieldmesh authority file key:";
 constexpr std::size_t kMinPassphraseLength = 8;
@@ -76,6 +76,7 @@ std::string format_state(const AuthorityState& state) {
   document["withdrawn_ids"] = state.withdrawn_ids;
   document["revoked_ids_at_issue"] = state.revoked_ids_at_issue;
   document["successor_controller_ids"] = state.successor_controller_ids;
+  document["issued_pump_ids"] = state.issued_pump_ids;
   document["restored"] = state.is_restored;
   const Digest checksum = compute_checksum(document);
   document["checksum"] = encode_hex(checksum);
@@ -113,6 +114,7 @@ AuthorityState convert_state(Json& document) {
   state.withdrawn_ids = document.value("withdrawn_ids", NodeIdSet{});
   state.revoked_ids_at_issue = document.value("revoked_ids_at_issue", state.revoked_ids_at_issue);
   state.successor_controller_ids = document.value("successor_controller_ids", NodeIdSet{});
+  state.issued_pump_ids = document.value("issued_pump_ids", state.issued_pump_ids);
   // In version 2, skipped table versions are the only trace of a restore.
   state.is_restored =
       document.value("restored", state.ledger.get_assignments().skipped_version_count != 0);

@@ -42,6 +42,9 @@ struct AuthorityState {
   std::map<NodeId, NodeIdSet> revoked_ids_at_issue;
   /// The controllers that were first assigned to their pump after it had replaced another.
   NodeIdSet successor_controller_ids;
+  /// By controller, the pump that it was last assigned to, without later replacements of that pump.
+  /// It lacks the controllers of an earlier file version or of a recovered site list.
+  std::map<NodeId, NodeId> issued_pump_ids;
   /// The state comes from a backup, and may lack later changes.
   bool is_restored = false;
   /// Set from loading until unlock_authority() has verified it.

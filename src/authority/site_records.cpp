@@ -179,6 +179,20 @@ void replace_sites(AuthorityState& state, const std::vector<Site>& sites) {
   state.sites = sites;
 }
 
+std::vector<const Site*> list_assigned_controllers(const std::vector<Site>& previous_sites,
+                                                   const std::vector<Site>& sites) {
+  const SiteRegistry previous(previous_sites, {});
+  const SiteRegistry current(sites, {});
+  std::vector<const Site*> controllers;
+  for (const Site& site : sites) {
+    const Site* const known = previous.find_site(site.id);
+    if (site.role == Role::kController &&
+        (known == nullptr || current.find_site(known->pump_id) != current.find_site(site.pump_id)))
+      controllers.push_back(&site);
+  }
+  return controllers;
+}
+
 Result<> save_site_records(const std::filesystem::path& path, const AuthorityState& state) {
   const SiteRecords records{state.site_revision, state.retired_keys, state.sites,
                             state.spare_records};
@@ -209,6 +223,15 @@ Result<> adopt_site_records(const std::filesystem::path& path, AuthorityState& s
     state.revoked_ids_at_issue.clear();  // The list may have newer counts.
   }
   FIELDMESH_TRY(adopt_withdrawals(records, state));
+  // The list does not say whether such a controller was issued before or after its pump's
+  // successor.
+  const SiteRegistry registry(records.sites, {});
+  for (const Site* const site : list_assigned_controllers(state.sites, records.sites)) {
+    state.issued_pump_ids.erase(site->id);
+    const Site* const pump = registry.find_site(site->pump_id);
+    if (pump != nullptr && !pump->replaced_ids.empty())
+      state.successor_controller_ids.insert(site->id);
+  }
   replace_sites(state, records.sites);
   state.spare_records = std::move(records.spare_records);
   state.site_revision = records.revision;

@@ -9,6 +9,11 @@ namespace fieldmesh {
 /// Replaces the sites of `state`, and keeps the keys of the devices that `sites` has replaced.
 void replace_sites(AuthorityState& state, const std::vector<Site>& sites);
 
+/// Returns the controllers of `sites` that are new since `previous_sites`, or have another pump.
+/// The replacement of a pump does not count, because its controllers keep their identities.
+std::vector<const Site*> list_assigned_controllers(const std::vector<Site>& previous_sites,
+                                                   const std::vector<Site>& sites);
+
 /// Writes the site list of the unlocked `state`.
 [[nodiscard]] Result<> save_site_records(const std::filesystem::path& path,
                                          const AuthorityState& state);

@@ -130,17 +130,22 @@ std::string format_revoking_command(const SiteRegistry& registry, NodeId id) {
   return fmt::format("replace {} --with {}", id, site->id);
 }
 
-/// A device that runs without a record shows that the site list is outdated.
-Result<> check_ids_recorded(const NodeIdSet& heard_ids, const AuthorityState& state) {
+/// A device that runs or that a move names, but has no record, shows that the site list is
+/// outdated.
+Result<> check_ids_recorded(NodeIdSet used_ids, const AuthorityState& state) {
+  for (const auto& [id, pump_id] : state.ledger.get_assignments().table)
+    used_ids.insert({id, pump_id});
   const SiteRegistry registry(state.sites, {});
   std::vector<NodeId> ids;
-  std::ranges::copy_if(heard_ids, std::back_inserter(ids), [&](NodeId id) {
+  std::ranges::copy_if(used_ids, std::back_inserter(ids), [&](NodeId id) {
     return registry.find_site(id) == nullptr && !state.ledger.get_revoked_ids().contains(id);
   });
   if (ids.empty()) return {};
   return make_input_error(
-      "the farm has heard ids {}, of which there is no record; use a newer sites.json. If none "
-      "exists, revoke them with --allow-unknown, and after the recovery give those devices new ids",
+      "the farm has moved or heard ids {}, of which there is no record; use a newer sites.json. If "
+      "none "
+      "exists, revoke them with --allow-unknown, and after the recovery give those devices new ids "
+      "and repeat their moves",
       fmt::join(ids, ", "));
 }
 
@@ -233,7 +238,9 @@ Result<NodeId> withdraw_replacement(AuthorityState& state, SiteRegistry& registr
         site.id == old_id && ids != state.revoked_ids_at_issue.end())
       site.revoked_count_at_issue = static_cast<std::uint16_t>(ids->second.size());
     // The only identity of such a controller names the pump that becomes a spare.
+    const auto issued = state.issued_pump_ids.find(site.id);
     if (state.successor_controller_ids.contains(site.id) && site.pump_id == old_id &&
+        (issued == state.issued_pump_ids.end() || issued->second == replacement.new_id) &&
         previous.find_site(site.id)->pump_id == replacement.new_id) {
       state.unreported_reassigned_ids.insert(site.id);
       site.former_pump_ids.push_back(replacement.new_id);
@@ -284,7 +291,8 @@ Result<> run_withdraw(const WithdrawOptions& options, Output& output) {
   }
   if (!state.unreported_reassigned_ids.empty()) {
     text += fmt::format(
-        "\nThe identities of these controllers name another pump; run `fieldmesh move` for them, "
+        "\nThe identities of these controllers may name another pump; run `fieldmesh move` for "
+        "them, "
         "or install those of the next `provision`: {}",
         fmt::join(state.unreported_reassigned_ids, ", "));
   }

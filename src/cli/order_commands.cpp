@@ -114,7 +114,7 @@ Result<> run_move(const MoveOptions& options, Output& output) {
   OrderIntent intent;
   if (options.is_return) {
     FIELDMESH_TRY_ASSIGN(intent.table, plan_return(registry, state.ledger, ids));
-    intent.redundant_ids = list_redundant_ids(registry, state.ledger);
+    intent.redundant_ids = list_redundant_ids(registry, state.ledger, state.issued_pump_ids);
     for (const NodeId id : ids) {
       if (!intent.table->contains(id)) continue;
       std::cerr << fmt::format(

@@ -55,19 +55,17 @@ Result<AuthorityStore> open_store_for_export(const ExportOptions& options) {
 /// Records what `withdraw` needs to know about the identities that `sites` adds to `state`.
 void record_issued_identities(AuthorityState& state, const std::vector<Site>& sites) {
   const SiteRegistry previous(state.sites, {});
-  const SiteRegistry current(sites, {});
   for (const Site& site : sites) {
     const Site* const known = previous.find_site(site.id);
-    if (site.role == Role::kPump) {
-      if (known == nullptr || known->revoked_count_at_issue != site.revoked_count_at_issue)
-        state.revoked_ids_at_issue[site.id] = state.ledger.get_revoked_ids();
-      continue;
-    }
-    const Site* const pump = previous.find_site(site.pump_id);
-    if ((known == nullptr || known->pump_id != site.pump_id) && pump != nullptr &&
-        !pump->replaced_ids.empty() &&
-        pump->replaced_ids == current.find_site(site.pump_id)->replaced_ids)
-      state.successor_controller_ids.insert(site.id);
+    if (site.role == Role::kPump &&
+        (known == nullptr || known->revoked_count_at_issue != site.revoked_count_at_issue))
+      state.revoked_ids_at_issue[site.id] = state.ledger.get_revoked_ids();
+  }
+  for (const Site* const site : list_assigned_controllers(state.sites, sites)) {
+    state.issued_pump_ids[site->id] = site->pump_id;
+    const Site* const pump = previous.find_site(site->pump_id);
+    if (pump != nullptr && !pump->replaced_ids.empty())
+      state.successor_controller_ids.insert(site->id);
   }
 }
 
@@ -245,6 +243,7 @@ void add_export_options(CLI::App& command, ExportOptions& options) {
       .add_option("-o,--output", options.output_directory,
                   "Directory for the identity files and the site list")
       ->type_name("DIR")
+      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; })
       ->capture_default_str();
   const auto store_time = [&options](const std::string& text) {
     const Result<CalendarTime> time = parse_calendar_time("--moved-at", text);

@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 import released_data
-from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import SCENARIO, wait_until
 
 ROSTER = """id,role,site,x_m,y_m
@@ -277,6 +276,33 @@ def test_withdrawal_names_the_controllers_that_know_only_the_withdrawn_pump(
     assert run_json("provision roster.csv")["reassigned_ids"] == [50]
 
 
+def test_withdrawal_after_a_recovery_names_the_controllers_of_the_withdrawn_pump(
+    run_json, run_fieldmesh
+):
+    run_json("replace 1 --with 9 --yes")
+    run_json("replace 3 --with 50 --yes")
+    restore_backup(run_json)
+    run_json("authority recover --sites farm.json --assume-current --yes")
+    assert "`provision`: 50\n" in run_fieldmesh("authority", "withdraw", 1).stdout
+
+
+def test_recovery_refuses_a_site_list_without_the_ids_of_the_moves(run_json, run_fieldmesh):
+    shutil.copy(SITE_LIST, "earlier.json")
+    order = run_json("replace 1 --with 9 --yes")["order"]
+    order_list = {"format": "fieldmesh-orders", "version": 1, "orders": [order]}
+    Path("orders.json").write_text(json.dumps(order_list))
+    restore_backup(run_json)
+    shutil.copy("earlier.json", "farm.json")
+    assert "ids 9, of which" in run_fieldmesh(*RECOVER.split(), expected_status=2).stderr
+    run_json("revoke 9 --allow-unknown --yes")
+    run_json(RECOVER)
+
+
+def test_empty_output_directory_is_refused(run_fieldmesh):
+    run_fieldmesh("provision", "roster.csv", "--output", "", expected_status=2)
+    assert not list(Path().glob("*.identity"))
+
+
 @pytest.mark.parametrize(
     "mistake, withdrawn_id, expected_count",
     [("revoke 4", 4, 1), ("replace 6 --with 9", 6, 1), ("revoke 4", 3, 0)],
@@ -472,9 +498,8 @@ def test_recovery_withdraws_a_chain_of_replacements_newest_first(run_json):
     assert status["assignments"] == expected
 
 
-@mark_known_issue("the authority does not record for which successor a controller was issued")
 def test_withdrawal_of_a_second_successor_names_no_controller(run_json, run_fieldmesh):
     for old_id, new_id in ((1, 9), (3, 50), (9, 10)):
         run_json("replace", old_id, "--with", new_id, "--yes")
-    if "`provision`: 50\n" in run_fieldmesh("authority", "withdraw", 9).stdout:
-        raise KnownIssueError("controller 50 is named, although its identity names pump 9")
+    assert "`provision`: 50\n" not in run_fieldmesh("authority", "withdraw", 9).stdout
+    assert "`provision`: 50\n" in run_fieldmesh("authority", "withdraw", 1).stdout
