@@ -17,18 +17,24 @@ The count is of revoked ids and not the epoch, so that a move or a rotation that
 A pump refused the listed controller for as long as it ran, and a pump that was issued in between waited for ever. Hence the unlisted neighbour,
 and `withdraw` now lowers each pump's count.
 
-**What cannot be fixed.** Take a farm with one pump and one controller, and an order that revokes the controller and is newer than the
-pump's identity and site list. A pump with an empty disk then has exactly the files, and receives exactly the frames, that it would
-without that order, when it must serve the controller by itself. No rule can tell the two apart. The same holds for an image that is
-rolled back with its timestamps, against a plain restart, and for a controller with such a disk that hears only its revoked pump: its
-identity was written when that pump was still valid. A controller's claim that the pump had an earlier disk does not help. An honest one
-makes it too and needs its refill, and a thief can omit it. One honest node in range ends each of these cases.
+**Second fix.** A controller's first request says whether it has had a session with this pump. An empty pump that hears so, and whose site list gives it
+several controllers, now exchanges no payload until one other node shows its state. That stops a single stolen device that runs unchanged, even if the
+revocation is newer than the site list. An earlier review had rejected this because a thief can omit the claim, which only limits it.
 
-Waiting for more witnesses was considered again, and only moves the limit. Whatever set of devices lets a new pump start by itself, the same set, stolen,
-starts an empty one; and any set larger than one controller stops the first readings of a new farm. Another pump is no witness either: if the empty
-pump can reach one, it already learns the order on the way, and if it cannot, it looks like the first pump of a farm whose others are not installed yet.
+**What cannot be fixed.** A pump decides by its files and the frames that it receives. Each row has the same files and frames as a case that it must serve:
+
+| A thief is served if | The same input in an honest farm |
+| --- | --- |
+| The pump is empty and has no site list | A farm with one controller, whose readings must return without the operator |
+| The pump is empty, and the thief has erased its own disk or omits the claim | The first controller of a new farm |
+| The pump is empty, and two thieves are in range | The refill from two of its controllers. A larger quorum only raises that number. |
+| The pump's file system is rolled back with its timestamps | A restart while the other nodes are off. The thief's state and positions can be rolled back too. |
+| A controller with such a disk hears only its revoked pump | The same controller before the revocation |
+
+Each also needs a revocation that is newer than the identity and the site list, and ends when one honest node with the order is in range.
+Refusing the right-hand cases means that no pump starts or restarts without the operator, or without a fixed number of live controllers.
 
 **Cost.** Identity version 3, which 0.2.0 cannot read, for a pump that is provisioned after a revocation. Such a pump waits if a
-revocation was signed and never submitted.
+revocation was signed and never submitted. An emptied pump that reaches only one of its listed controllers and no other node needs `confirm-restore`.
 
 **Test.** `tests/blackbox/test_outdated_pump.py`. The remaining case is in `test_known_issues_revocation.py`.

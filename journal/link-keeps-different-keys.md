@@ -8,15 +8,16 @@
 **Fix.** Beyond the quota, each further key must last twice as long as the one before. A key that stays is therefore always adopted in the
 end, and an insider gets one more replacement for each doubling of its time.
 
-**What cannot be fixed here.** An insider that is not reported yet can offer a better key at any time, which moves the "final key" to
-59.9 s or later. A node that refused late keys would have to refuse those of a healed partition too, and never agree with it: both arrive
-as the same frame from an unrevoked neighbour. The delay harms no secrecy and no traffic, because every node already has a key of the
-state, and a link uses either.
+**What cannot be fixed here.** An insider that is not reported yet can offer a better key at any time, and so move the "final key" past the 60 s.
+No rule can refuse that key and still give a healed mesh one key:
 
-No rule avoids it. Hand the same order to two honest nodes, A and B, while they are apart. Each must have a key within 60 s, and
-the thief, who reads the order, must not learn it, so each draws its own. If they meet an hour later, one of them, say A, must replace its key
-for the mesh to have one. Now let B be an insider that runs the same program with the same random bytes. A receives the same frames, and so
-replaces its key an hour after the order.
+1. Hand the same order to two honest nodes, A and B, while they are apart. Each must have a key within 60 s.
+2. The thief reads the order, so neither can derive the key from it. Each draws its own.
+3. They meet an hour later. For the mesh to have one key, one of them, say A, must then replace its own.
+4. Now let B be an insider that runs the same program with the same random bytes. A receives the same frames, and replaces its key.
+
+Waiting is no safer default here, because nothing unsafe happens. Each node has a key of the new epoch within the 60 s, its epoch never changes, no
+revoked node learns either key, and a link uses both. Refusing the late key would only cut the healed partitions off from each other.
 
 | Considered | Why it does not help |
 | --- | --- |

@@ -116,9 +116,9 @@ bool PumpSession::handle_segment(const UpHeader& header, ByteView segment,
   return is_opened;
 }
 
-bool PumpSession::is_handshake_answer(ByteView segment, const RevocationState& state) const {
-  return open_up_segment(context_.crypto, handshake_->response.keys, {state.digest}, segment)
-      .has_value();
+std::optional<Payload> PumpSession::open_handshake_answer(ByteView segment,
+                                                          const RevocationState& state) const {
+  return open_up_segment(context_.crypto, handshake_->response.keys, {state.digest}, segment);
 }
 
 bool PumpSession::process_segment(const UpHeader& header, ByteView segment,

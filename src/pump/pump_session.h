@@ -68,8 +68,9 @@ class PumpSession {
   [[nodiscard]] bool handle_segment(const UpHeader& header, ByteView segment,
                                     const RevocationState& state);
   bool has_pending_handshake() const { return handshake_ != nullptr; }
-  /// True if `segment` answers the pending handshake under `state`, which no replay can.
-  bool is_handshake_answer(ByteView segment, const RevocationState& state) const;
+  /// Succeeds if `segment` answers the pending handshake under `state`, which no replay can.
+  std::optional<Payload> open_handshake_answer(ByteView segment,
+                                               const RevocationState& state) const;
   /// Queues the answers to what was handled. They state the position, so the caller first commits.
   void queue_replies(ReplyQueue& replies);
   /// Queues only the answer to a hello, with a position that is durable even if the commit fails.

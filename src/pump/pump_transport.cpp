@@ -52,6 +52,12 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
 void PumpTransport::handle_segment(NodeId origin, ByteView segment) {
   if (context_.is_either_revoked(origin)) return;
   if (const auto header = parse_up_header(segment)) {
+    if (quarantine_.is_awaiting_first_contact() && sessions_.contains(origin) &&
+        sessions_.at(origin).has_pending_handshake()) {
+      const auto answer =
+          sessions_.at(origin).open_handshake_answer(segment, context_.revocations.get_state());
+      if (answer) quarantine_.handle_first_contact(origin, *answer);
+    }
     if (quarantine_.needs_witness(origin)) handle_quarantined_segment(origin, segment);
     if (!quarantine_.blocks_payloads(origin)) handle_session_segment(origin, *header, segment);
   } else if (const auto hello = parse_session_hello(segment)) {
@@ -458,7 +464,7 @@ void PumpTransport::handle_quarantined_segment(NodeId origin, ByteView segment) 
   if (session == sessions_.end() || !session->second.has_pending_handshake()) {
     // A segment under a restored session may be a replay. The reject causes a handshake.
     replies_.push_segment(origin, encode_reject(make_reject(segment)));
-  } else if (session->second.is_handshake_answer(segment, context_.revocations.get_state())) {
+  } else if (session->second.open_handshake_answer(segment, context_.revocations.get_state())) {
     quarantine_.add_witness(origin);
   }
 }

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/transport/segment.h"
+#include "core/transport/stream_control.h"
 #include "pump/pump_limits.h"
 #include "pump/summary_exchange.h"
 
@@ -22,10 +23,39 @@ void Quarantine::start_quarantine(bool is_restored, FarmRecords records) {
   is_restored_ = is_restored;
   started_at_ = context_.clock.get_time();
   digest_.reset();
+  const bool is_store_empty = list_controllers_(/*includes_moved=*/true).empty();
   // A pump that has served a controller from this store is most likely waiting for a new order.
-  is_active_ = is_restored ||
-               (list_controllers_(/*includes_moved=*/true).empty() && lacks_known_revocation());
+  is_active_ = is_restored || (is_store_empty && lacks_known_revocation());
   context_.network.set_state_unconfirmed(is_active_ || !listed_ids_.empty());
+  const std::size_t listed_controller_count =
+      std::ranges::count_if(records_.provisioned_pumps, [this](const auto& entry) {
+        return entry.second == context_.identity.get_id() &&
+               !records_.revoked_ids.contains(entry.first);
+      });
+  is_awaiting_first_contact_ =
+      is_store_empty && !is_restored && listed_controller_count >= kReplicaCount;
+}
+
+void Quarantine::unblock_payloads() {
+  is_active_ = false;
+  records_.revoked_ids.clear();
+  listed_ids_.clear();
+  context_.network.set_state_unconfirmed(false);
+}
+
+void Quarantine::handle_first_contact(NodeId id, ByteView payload) {
+  const std::optional<StreamControl> control = parse_stream_control(payload);
+  if (!control || !control->disk) return;
+  if (control->orphan_coverage == OrphanCoverage::kUnknown ||
+      control->orphan_coverage == OrphanCoverage::kUnlikely) {
+    is_awaiting_first_contact_ = is_active_;
+    return;
+  }
+  is_awaiting_first_contact_ = false;
+  is_active_ = true;
+  claimant_id_ = id;
+  digest_.reset();
+  context_.network.set_state_unconfirmed(true);
 }
 
 bool Quarantine::needs_witness(NodeId id) const {
@@ -50,7 +80,7 @@ bool Quarantine::has_pump_witness() const {
 }
 
 void Quarantine::add_witness(NodeId id) {
-  if (!is_active_) return end_quarantine();  // One unlisted witness unblocks the listed devices.
+  if (!is_active_) return unblock_payloads();  // One unlisted witness unblocks the listed devices.
   refresh_state();
   witness_ids_.insert(id);
   awaited_ids_.erase(id);
@@ -65,7 +95,7 @@ void Quarantine::run_timers() {
   if (!is_active_) {
     if (!is_outdated_ || !context_.network.poll_witnesses(listed_ids_).empty() ||
         has_pump_witness())
-      end_quarantine();
+      unblock_payloads();
     if (is_blocking_listed_ids() && summaries_ != nullptr) summaries_->probe_unconfirmed_pumps();
     if (is_asking_controllers() && now >= solicit_at_) solicit_next_controller(now);
     return;
@@ -112,8 +142,10 @@ void Quarantine::evaluate_witnesses() {
                             context_.clock.get_time() >= started_at_ + kMajorityDelay;
   const bool has_quorum =
       witness_ids_.size() >= kReplicaCount && (awaited_ids_.empty() || has_majority);
-  if (!is_outdated_ && !context_.revocations.has_lost_orders() && (has_quorum || !is_restored_))
-    end_quarantine();
+  const bool has_other_witness = witness_ids_.size() > witness_ids_.count(claimant_id_);
+  const bool is_confirmed =
+      is_restored_ ? has_quorum : claimant_id_ == kNoNode || has_other_witness;
+  if (!is_outdated_ && !context_.revocations.has_lost_orders() && is_confirmed) unblock_payloads();
 }
 
 /// A controller with nothing to send would otherwise stay silent for minutes.

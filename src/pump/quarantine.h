@@ -42,16 +42,20 @@ class Quarantine {
   void start_quarantine(bool is_restored, FarmRecords records = {});
   /// On the operator's word.
   void end_quarantine() {
-    is_active_ = false;
-    records_ = {};
-    listed_ids_.clear();
-    context_.network.set_state_unconfirmed(false);
+    is_awaiting_first_contact_ = false;
+    unblock_payloads();
   }
 
   bool is_active() const { return is_active_; }
   /// The pump serves no device that the site list has revoked, until a node that the list has
   /// not revoked shows the same state. That order was then never submitted, or was withdrawn.
   bool blocks_payloads(NodeId id) const { return is_active_ || records_.revoked_ids.contains(id); }
+
+  /// True if the store knows no controller, although the site list gives the pump several.
+  bool is_awaiting_first_contact() const { return is_awaiting_first_contact_; }
+  /// `payload` answers a handshake, and is not processed yet. If it shows that `id` has had a
+  /// session with this pump, the disk was lost, and the pump waits for another witness.
+  void handle_first_contact(NodeId id, ByteView payload);
 
   /// True if the pump must make `id` start a handshake, and report its answer to add_witness().
   bool needs_witness(NodeId id) const;
@@ -63,6 +67,7 @@ class Quarantine {
   }
 
  private:
+  void unblock_payloads();
   /// Starts the count again if the revocation state has changed.
   void refresh_state();
   bool lacks_known_revocation() const;
@@ -80,6 +85,9 @@ class Quarantine {
       listed_ids_;  // records_.revoked_ids, as Network::poll_witnesses() takes them.
   bool is_active_ = false;
   bool is_restored_ = false;
+  bool is_awaiting_first_contact_ = false;
+  /// The controller that has shown the loss of the disk. It may be a thief, so it is no witness.
+  NodeId claimant_id_{};
   Instant started_at_{};
   Instant poll_at_{};
 

@@ -56,6 +56,20 @@ def test_empty_pump_waits_for_the_revocations_of_its_site_list(
     expect_only_honest_readings(local_mesh, run_on_node, pump)
 
 
+def test_empty_pump_that_a_controller_knows_waits_for_a_second_node(local_mesh, run_on_node):
+    site_list = local_mesh.network / "identities/sites.json"  # It predates the revocation.
+    start_pump(local_mesh, sites=site_list)
+    local_mesh.start_nodes(THIEF)
+    run_on_node(THIEF, "send", "before the theft", "--wait")
+    for node_id in (PUMP, THIEF):
+        local_mesh.stop_node(node_id)
+    give_order_to_relay(local_mesh, run_on_node)
+    shutil.rmtree(local_mesh.get_data_directory(PUMP))
+
+    pump = start_pump(local_mesh, sites=site_list)
+    expect_only_honest_readings(local_mesh, run_on_node, pump)
+
+
 def test_new_pump_waits_for_the_revocations_before_its_issue(
     local_mesh, run_fieldmesh, tmp_path
 ):
