@@ -1,13 +1,13 @@
-# The audit did not expect the closes of an unconfirmed restore
+# An unconfirmed restore closed the valves at each start
 
 **Found by** the promise check on real processes, in 1 of 30 runs: opens ended as `cancelled` without a client's close.
 
 **Cause.** A restored pump restarted while it was still quarantined, and closed the valves in doubt again. The opens had not run, so their state was true.
-The pump cannot tell that start from the restore of a copy that was made during the quarantine, because it keeps no anchor until the confirmation.
+The pump could not tell that start from the restore of a copy that was made during the quarantine, because it kept no anchor until the confirmation.
 
-**Fix.** The audit counts a start as a close if no sample has shown the pump out of its quarantine since the restore. A review found that a first
-version, which asked at the start, outlasted the confirmation and raced with it. The manual states it.
+**First attempt.** Only the audit was changed, to expect those closes.
 
-**Not tried.** A separate anchor for the quarantine would spare those opens.
+**Fix.** Once the effects of a restore are committed, the pump writes an anchor that `node.json` marks as unconfirmed. A restart then continues the quarantine and
+repeats nothing, and a copy that was made during the quarantine is a new restore. The audit's exemption is gone.
 
-**Test.** The cases with `PUMP_RESTORE` in `tests/blackbox/test_promise_check.py`.
+**Test.** `test_unconfirmed_restore_closes_valves_once_for_each_copy`.

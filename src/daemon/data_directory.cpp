@@ -42,6 +42,11 @@ Manifest parse_manifest(Json& document) {
   }
   if (document.contains("anchor_time_ns"))
     manifest.anchor_time_ns = document.at("anchor_time_ns").get<std::int64_t>();
+  manifest.is_unconfirmed =
+      manifest.anchor_time_ns == 0 && document.contains("unconfirmed_anchor_time_ns");
+  if (manifest.is_unconfirmed)
+    manifest.anchor_time_ns = document.at("unconfirmed_anchor_time_ns").get<std::int64_t>();
+  manifest.epoch = Epoch{document.value("epoch", std::uint32_t{0})};
   manifest.anchor_serial = document.value("anchor_serial", std::uint64_t{0});
   if (document.contains("anchor_status")) {
     const Json& status = document.at("anchor_status");
@@ -118,8 +123,8 @@ Result<> DataDirectory::detect_restore() {
     return record_outdated_flash();
   }
   if (manifest_.anchor_time_ns) {
-    is_restored_ = manifest_.anchor_time_ns == 0;
-    if (is_restored_ || has_original_anchor()) return {};
+    is_restored_ = manifest_.anchor_time_ns == 0 || manifest_.is_unconfirmed;
+    if (is_new_copy() || has_original_anchor()) return {};
     FIELDMESH_TRY(mark_restored());
     log_failure(save_manifest());
   } else if (has_database && !fs::exists(get_unsaved_anchor_path())) {
@@ -176,11 +181,16 @@ Result<> DataDirectory::mark_restored() {
   FIELDMESH_TRY(replace_access_tokens(path_));
   log_failure(sync_directory(path_));
   manifest_.anchor_time_ns = 0;
+  manifest_.is_unconfirmed = false;
   is_restored_ = true;
   return {};
 }
 
 void DataDirectory::maintain_files(Instant now, Epoch epoch) {
+  if (is_pump_ && (is_restored_ ? epoch != manifest_.epoch : epoch > manifest_.epoch)) {
+    manifest_.epoch = epoch;
+    is_save_due_ = true;
+  }
   if (std::exchange(anchor_epoch_, epoch) != epoch || now >= next_anchor_at_) {
     next_anchor_at_ = now + kAnchorLifetime;
     renew_anchor();
@@ -192,12 +202,13 @@ void DataDirectory::maintain_files(Instant now, Epoch epoch) {
 
 void DataDirectory::renew_anchor(bool is_final) {
   // After a failure the previous anchor is still valid.
-  if (is_pump_ && !is_restored_) std::ignore = mark_current(is_final);
+  if (is_pump_ && !is_new_copy()) std::ignore = write_anchor(is_restored_, is_final);
 }
 
 /// The new anchor has a new name, so node.json names a valid one whenever a crash interrupts this.
-Result<> DataDirectory::mark_current(bool is_final) {
+Result<> DataDirectory::write_anchor(bool is_unconfirmed, bool is_final) {
   Manifest previous = manifest_;
+  manifest_.is_unconfirmed = is_unconfirmed;
   // A save that has failed may have reached the disk, with the anchor that it names.
   last_anchor_serial_ = std::max(last_anchor_serial_, manifest_.anchor_serial) + 1;
   manifest_.anchor_serial = last_anchor_serial_;
@@ -211,7 +222,7 @@ Result<> DataDirectory::mark_current(bool is_final) {
     manifest_ = std::move(previous);
     return result;
   }
-  is_restored_ = false;
+  is_restored_ = is_unconfirmed;
   std::error_code ignored_error;
   for (const auto& entry : fs::directory_iterator(path_, ignored_error)) {
     if (entry.path().filename().native().starts_with("anchor") && entry.path() != anchor_path)
@@ -305,6 +316,12 @@ Result<> DataDirectory::save_manifest() {
   document["public_key"] = encode_hex(manifest_.public_key);
   document["root_key"] = encode_hex(manifest_.root_key);
   if (manifest_.anchor_time_ns) document["anchor_time_ns"] = *manifest_.anchor_time_ns;
+  // The time 0 makes a daemon that does not know this field wait for a confirmation too.
+  if (manifest_.is_unconfirmed) {
+    document["anchor_time_ns"] = 0;
+    document["unconfirmed_anchor_time_ns"] = manifest_.anchor_time_ns.value_or(0);
+  }
+  if (manifest_.epoch != Epoch{}) document["epoch"] = to_underlying(manifest_.epoch);
   if (manifest_.anchor_serial != 0) document["anchor_serial"] = manifest_.anchor_serial;
   if (const auto& status = manifest_.anchor_status) {
     document["anchor_status"] = {{"birth_time_ns", status->birth_time_ns},

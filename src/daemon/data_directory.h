@@ -29,6 +29,10 @@ struct Manifest {
   std::uint64_t anchor_serial = 0;
   /// Empty on a file system without birth times.
   std::optional<AnchorStatus> anchor_status;
+  /// The anchor is that of a restored copy whose revocation state is not confirmed yet.
+  bool is_unconfirmed = false;
+  /// The highest one since the last restore.
+  Epoch epoch{};
 };
 
 /// A node's data directory, locked for the lifetime of the object.
@@ -47,13 +51,22 @@ class DataDirectory {
 
   /// True if the directory is a backup or another copy, until mark_current() succeeds.
   bool is_restored() const { return is_restored_; }
-  /// Makes is_restored() true, also after a restart, because the flash is older than the database.
+  /// True if is_restored(), until mark_restore_handled() or mark_current() succeeds.
+  bool is_new_copy() const { return is_restored_ && !manifest_.is_unconfirmed; }
+  /// Records that the database has the effects of the restore, so that no restart repeats them.
+  [[nodiscard]] Result<> mark_restore_handled() {
+    return write_anchor(/*is_unconfirmed=*/true, /*is_final=*/false);
+  }
+  /// Makes is_restored() true, also after a restart, because the flash is older than the database
+  /// or node.json.
   [[nodiscard]] Result<> record_outdated_flash();
   /// Decides is_restored() for a directory of version 0.1.0, which has no anchor. It is the
   /// original only if its last run has recorded a contact with a controller, at `last_contact_at`.
   [[nodiscard]] Result<> detect_unanchored_restore(WallTime last_contact_at);
   /// Records that the stored revocation state is not older than the mesh's.
-  [[nodiscard]] Result<> mark_current(bool is_final = false);
+  [[nodiscard]] Result<> mark_current() {
+    return write_anchor(/*is_unconfirmed=*/false, /*is_final=*/false);
+  }
 
   /// Returns a value that restarts keep, and that changes if the directory is copied or overwritten
   /// or the flash image is replaced. So does a flash whose `inbox_end` is before the last opening,
@@ -61,6 +74,9 @@ class DataDirectory {
   std::uint32_t read_copy_id(InboxCursor inbox_end, bool is_flash_replaced);
   /// A controller's valve has opened, and its flash holds the messages up to `inbox_end`.
   void record_opening(InboxCursor inbox_end);
+
+  /// The stores have had this epoch, unless is_restored().
+  Epoch get_epoch() const { return manifest_.epoch; }
 
   const BootHistory& get_boots() const { return manifest_.boots; }
   /// get_boots() includes `boot` even if saving it fails.
@@ -87,6 +103,7 @@ class DataDirectory {
   Result<> overwrite_manifest_version();
   Result<> detect_restore();
   Result<> mark_restored();
+  Result<> write_anchor(bool is_unconfirmed, bool is_final);
   std::vector<std::filesystem::path> list_store_files() const;
   Result<> create_manifest(const Identity& identity);
   Result<> load_manifest(const Identity& identity);

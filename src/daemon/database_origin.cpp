@@ -28,9 +28,8 @@ bool is_database_replaced(const DataDirectory& directory) {
 
 bool detect_database_replacement(const DataDirectory& directory) {
   std::error_code ignored;
-  if (directory.is_restored() || std::filesystem::exists(get_marker_path(directory), ignored))
-    return true;
-  if (!is_database_replaced(directory)) return false;
+  if (std::filesystem::exists(get_marker_path(directory), ignored)) return true;
+  if (!directory.is_new_copy() && !is_database_replaced(directory)) return false;
   // Without the marker, this boot still handles the replacement.
   std::ignore = write_file_atomically(get_marker_path(directory), "");
   return true;

@@ -99,18 +99,21 @@ class PumpRole final : public NodeRole {
     WallTime last_contact_at{};
     for (const ControllerStatus& controller : node_.list_controllers())
       last_contact_at = std::max(last_contact_at, controller.last_seen_at);
-    const Result<> result =
-        node_.get_revocation_log().is_flash_outdated() && !directory_.is_restored()
-            ? directory_.record_outdated_flash()
-            : directory_.detect_unanchored_restore(last_contact_at);
+    const RevocationLog& revocations = node_.get_revocation_log();
+    const bool is_flash_outdated =
+        revocations.is_flash_outdated() || revocations.get_floor().epoch < directory_.get_epoch();
+    const Result<> result = is_flash_outdated && !directory_.is_restored()
+                                ? directory_.record_outdated_flash()
+                                : directory_.detect_unanchored_restore(last_contact_at);
     if (!result) throw std::runtime_error(result.error().message);
     store_.load_unfinished_refills();
     try_store_access(
         [&] { is_replaced |= !store_.contains_command_mark(command_mark_.get_mark()); });
+    is_replaced |= directory_.is_new_copy();
     is_replacement_pending_ = is_replaced;
-    if (is_replaced || directory_.is_restored()) store_.start_cursor_range();
+    if (is_replaced) store_.start_cursor_range();
     node_.get_quarantine().start_quarantine(directory_.is_restored(), std::move(records));
-    if (!is_replaced && !directory_.is_restored()) return;
+    if (!is_replaced) return;
     node_.handle_restore();
     close_valves_in_doubt();
   }
@@ -125,6 +128,8 @@ class PumpRole final : public NodeRole {
     detect_succession();
     if (is_replacement_pending_ && store_.has_cursor_range() && !node_.has_storage_failure() &&
         (store_.has_written_controllers() || node_.list_controllers().empty())) {
+      // After a failure, the next start handles the restore again.
+      if (directory_.is_new_copy()) std::ignore = directory_.mark_restore_handled();
       clear_database_replacement(directory_);
       is_replacement_pending_ = false;
     }

@@ -71,7 +71,6 @@ SNAPSHOT = dict(t=24, event="fault", action="snapshot", nodes=[2])
 RESTORE = RESTART | dict(t=28, nodes=[2], disk="snapshot")
 PUMP_RESTORE = [SNAPSHOT | dict(t=18, nodes=[1]), RESTART | dict(t=19, disk="snapshot")]
 LATER_START = RESTART | dict(t=20.5, disk="keep")
-SERVING = dict(t=20.2, event="pump_serving", node=1)
 MOVE = dict(t=9, event="fault", action="assign", nodes=[2], pump_id=4)
 LOAN = [MOVE, MOVE | dict(t=21, pump_id=1)]
 UNSTORED_CLOSE = [
@@ -201,8 +200,7 @@ def create_late_thief_read(disk_loss_s):
         ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE], {"valve_outcome"}),
         ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, MOVE | {"t": 40}], {"valve_outcome"}),
         ([], [*UNSTORED_CLOSE, CLOSED_SAMPLE, *LOAN, ADOPTED_MOVE[1]], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME], [CANCELLED, *PUMP_RESTORE, LATER_START], set()),
-        ([SAMPLE, OUTCOME], [CANCELLED, *PUMP_RESTORE, SERVING, LATER_START], {"valve_outcome"}),
+        ([SAMPLE, OUTCOME], [CANCELLED, *PUMP_RESTORE, LATER_START], {"valve_outcome"}),
         ([SAMPLE, OUTCOME], [CANCELLED, LATER_START], {"valve_outcome"}),
         ([SAMPLE, OUTCOME], [UNKNOWN, *create_outage(20.5)], set()),
         ([SAMPLE, OUTCOME], [UNKNOWN, PAUSE, *create_outage(20.5)], set()),

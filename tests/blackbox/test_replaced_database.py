@@ -63,6 +63,7 @@ def export_payloads(station):
 
 @pytest.mark.parametrize("is_missing", [False, True])
 def test_database_replaced_beside_an_emptied_log_keeps_its_own(station, tmp_path, is_missing):
+    station.deliver_readings(b"first")
     station.run_command("backup", tmp_path / "backup")
     station.mesh.stop_node(PUMP, signal.SIGTERM)
     (station.directory / "station.db").unlink()
@@ -70,12 +71,12 @@ def test_database_replaced_beside_an_emptied_log_keeps_its_own(station, tmp_path
         shutil.copy(tmp_path / "backup/station.db", station.directory)
     station.mesh.start_nodes(PUMP)
     station.deliver_readings(b"acknowledged")
-    assert export_payloads(station) == ["acknowledged"]
+    assert export_payloads(station) == ["first", "acknowledged"]
     ranges = call_pump(station, "cursor_ranges")
     station.mesh.stop_node(RELAY)
     station.mesh.stop_node(PUMP)
     station.mesh.start_nodes(PUMP)
-    assert export_payloads(station) == ["acknowledged"]
+    assert export_payloads(station) == ["first", "acknowledged"]
     assert call_pump(station, "cursor_ranges") == ranges
 
 
@@ -157,6 +158,53 @@ def test_plain_copy_beside_a_newer_file_is_refused(local_mesh, station, tmp_path
     local_mesh.start_nodes(PUMP)
     station.deliver_readings(payloads[-1].encode())
     assert export_payloads(station) == payloads
+
+
+def test_older_stores_beside_the_own_manifest_are_a_restore(station, tmp_path, run_on_node):
+    station.run_command("backup", tmp_path / "backup")
+    run_on_node(PUMP, "submit", station.mesh.network / "revoke.order")
+    station.mesh.stop_node(RELAY)
+    station.mesh.stop_node(PUMP, signal.SIGTERM)
+    for name in ("station.db", "flash.bin"):
+        shutil.copy(tmp_path / "backup" / name, station.directory)
+    station.mesh.start_nodes(PUMP)
+    for is_confirmed in (False, True):
+        assert station.mesh.get_status(PUMP)["quarantined"]
+        if is_confirmed:
+            call_pump(station, "confirm_restore")
+        station.mesh.stop_node(PUMP)
+        station.mesh.start_nodes(PUMP)
+    assert not station.mesh.get_status(PUMP)["quarantined"]
+
+
+def test_unconfirmed_restore_closes_valves_once_for_each_copy(local_mesh, station, tmp_path):
+    def restore_directory(source):
+        local_mesh.stop_node(PUMP)
+        shutil.copytree(source, station.directory, dirs_exist_ok=True)
+        local_mesh.start_nodes(PUMP)
+        wait_until(lambda: not (station.directory / "station.replaced").exists())
+
+    def list_commands():
+        return call_pump(station, "valve_status", controller=RELAY)["commands"]
+
+    station.deliver_readings(b"first")
+    call_pump(station, "valve_open", controller=RELAY, duration_s=600)
+    wait_until(lambda: list_commands()[0]["state"] == "applied")
+    station.run_command("backup", tmp_path / "backup")
+    local_mesh.medium.kill()
+    restore_directory(tmp_path / "backup")
+    commands = list_commands()
+    assert [command["action"] for command in commands] == ["close", "open"]
+    for stop_signal in (signal.SIGKILL, signal.SIGTERM):
+        local_mesh.stop_node(PUMP, stop_signal)
+        local_mesh.start_nodes(PUMP)
+        assert local_mesh.get_status(PUMP)["quarantined"]
+        assert list_commands() == commands
+
+    shutil.copytree(station.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("*.sock"))
+    restore_directory(tmp_path / "copy")
+    assert local_mesh.get_status(PUMP)["quarantined"]
+    assert list_commands()[0]["message_id"] != commands[0]["message_id"]
 
 
 def test_copy_that_lacks_only_a_cancel_is_recognised(local_mesh, station, tmp_path):

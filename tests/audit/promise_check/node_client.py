@@ -320,8 +320,6 @@ class NodeClient:
             self.next_hops = {route["pump"]: route["next_hop"] for route in result["routes"]}
             self.record_event("next_hops", t=time_s, next_hops=list(self.next_hops.values()))
             self.queued_message_count = result["queued_message_count"]
-            if self.is_pump and not result["quarantined"]:
-                self.record_event("pump_serving", t=time_s)
 
         def handle_valve(result: Event) -> None:
             self.is_open = result["open"]

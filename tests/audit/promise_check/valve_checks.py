@@ -151,8 +151,6 @@ class ValveChecker:
             return None
         read_s = self.read_times.get(command["command"], math.inf)
         close_s = self.find_withdrawal_time(command)
-        if state == "cancelled" and command["action"] == "open":
-            close_s = min(close_s, self.find_restore_close_time(command))
         send = command | {"destination": command["controller"], "kind": "command"}
         deadline_s = compute_deadline(self.history, send)
         if state in ("unknown", "refused") and self.is_moved(command, deadline_s):
@@ -182,20 +180,6 @@ class ValveChecker:
         if command["action"] == "open":
             others += [e for e in self.commands[controller] if e["action"] == "close"]
         return float(min((e["t"] for e in others if e["t"] >= command["t"]), default=math.inf))
-
-    def find_restore_close_time(self, command: Event) -> float:
-        """A pump closes the valves in doubt at each start until its restore is confirmed."""
-        pump, accept_s = command["node"], command["t"]
-        restarts = [f for f in self.history.node_faults[pump] if f["action"] == "restart"]
-        losses = [f for f in restarts if f["t"] < accept_s and f.get("disk", "keep") != "keep"]
-        start_s: float = min((f["t"] for f in restarts if f["t"] > accept_s), default=math.inf)
-        if not losses or losses[-1]["disk"] != "snapshot":
-            return math.inf
-        is_confirmed = any(
-            event["node"] == pump and losses[-1]["t"] < event["t"] < start_s
-            for event in self.history.by_type["pump_serving"]
-        )
-        return math.inf if is_confirmed else start_s
 
     def is_moved(self, command: Event, end_s: float) -> bool:
         return self.history.is_moved(command["controller"], command["node"], command["t"], end_s)
