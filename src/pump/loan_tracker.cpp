@@ -4,25 +4,13 @@
 #include <utility>
 
 namespace fieldmesh {
-namespace {
-
-/// Returns the version after which the history of `order` is complete, if it has one.
-std::optional<std::uint16_t> find_base_version(const StoredOrder& order) {
-  for (auto group = order.read_any_group(order.get_id_count()); group;
-       group = order.read_any_group(group->end_index)) {
-    if (group->pump_id == kNoNode && group->begin_index != group->end_index)
-      return static_cast<std::uint16_t>(Reader(order.read_id(group->begin_index)).read_u24());
-  }
-  return std::nullopt;
-}
-
-}  // namespace
-
 LoanTracker::LoanTracker(const PumpContext& context, const PumpStore& store, GroupCommit& writes)
     : context_(context),
       writes_(writes),
       borrowed_ids_(store.load_borrowed_ids()),
-      stored_version_(store.load_table_version()) {}
+      stored_version_(store.load_table_version()) {
+  if (!initial_version_) initial_digest_ = find_highest_state(store).digest;
+}
 
 void LoanTracker::store_table_version() {
   // After a restore, the flash may be behind the database.
@@ -33,10 +21,10 @@ void LoanTracker::store_table_version() {
 
 bool LoanTracker::has_moved_since_stored_table(NodeId controller, NodeId provisioned_pump) const {
   const auto order = context_.revocations.find_assignment_order();
-  const auto base_version = order ? find_base_version(*order) : std::nullopt;
-  if (!initial_version_ || !base_version) return false;
-  const std::uint16_t version = std::max(*initial_version_, *base_version);
-  return version < order->get_table_id().version &&
+  // The state of `initial_digest_` may be among them, and no message is sent meanwhile.
+  if (context_.revocations.has_lost_orders()) return false;
+  const std::uint16_t version = initial_version_.value_or(0);
+  return order && version < order->get_table_id().version &&
          order->may_have_moved_since(
              version, controller,
              provisioned_pump == kNoNode ? context_.identity.get_id() : provisioned_pump);
@@ -47,6 +35,7 @@ void LoanTracker::update_loans() {
   const std::map<NodeId, NodeId> loans = read_loans();
   const std::set<NodeId> previous_ids = borrowed_ids_;
   forget_own_controllers(loans);
+  if (initial_digest_ == context_.revocations.get_state().digest) initial_version_ = table_version_;
   if (stored_version_) store_table_version();
   for (const auto& [id, pump_id] : loans) {
     // A chain of moves can lead one of this pump's own controllers back to it.

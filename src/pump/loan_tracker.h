@@ -26,8 +26,9 @@ class LoanTracker {
   std::optional<StreamId> find_renewal_stream(NodeId controller, NodeId lender) const;
   /// Called with each new message, so that a backup shows under which table it was still queued.
   void store_table_version();
-  /// True if the table's history lists a move of `controller` after the version that the store had
-  /// at the start. `provisioned_pump` is kNoNode if it is unknown.
+  /// True unless the table's history rules out a move of `controller` after the version that the
+  /// store had at the start, or else after the first. `provisioned_pump` is kNoNode if it is
+  /// unknown.
   bool has_moved_since_stored_table(NodeId controller, NodeId provisioned_pump) const;
 
  private:
@@ -54,6 +55,8 @@ class LoanTracker {
   /// That of store_table_version(), now and at the start.
   std::optional<std::uint16_t> stored_version_;
   std::optional<std::uint16_t> initial_version_ = stored_version_;
+  /// For a store without a version, the last state that it has recorded.
+  std::optional<StateDigest> initial_digest_;
 };
 
 }  // namespace fieldmesh

@@ -77,6 +77,21 @@ TEST_F(RequestRetryTest, IdsThatAnotherPumpHasUsedDropNoMessageAndNoClose) {
   EXPECT_FALSE(controller.is_valve_open);
 }
 
+// The nodes get the same inputs as for the message of the test above.
+TEST_F(RequestRetryTest, KnownIssueMessageRetriedAtAnotherPumpIsStoredAgain) {
+  TestNode<PumpTransport>& new_pump = second_pump.emplace(environment, kNewPumpId);
+  send_request(pump, 0);
+  run_for(10s);
+  const SignedOrder order =
+      environment.authority.sign_assignments({{kPumpId, kNewPumpId}}, {}).value();
+  for (auto* node : list_pumps()) node->apply_order(order);
+  controller.apply_order(order);
+  const MessageId retry_id = send_request(new_pump, 0);
+  run_for(2min);
+  ASSERT_EQ(get_state(new_pump, retry_id), MessageState::kAcknowledged);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(controller.read_numbers(), ElementsAre(0)), "2 elements");
+}
+
 TEST_F(RequestRetryTest, MessagesThatDifferInTheirIdOrPayloadAreAllStored) {
   send_request(pump, 0);
   run_for(10s);

@@ -23,6 +23,13 @@ struct RestoredCommandTest : ValveTest {
     queued_id = pump.send_message().value();
     return pump.disk;
   }
+  /// Returns the store as an earlier release would have written it.
+  static MemoryPumpStore drop_table_version(const Disk& backup) {
+    MemoryPumpStore store;
+    EXPECT_TRUE(store.commit_batch({.controllers = backup.pump_store.load_controllers(),
+                                    .commands = backup.pump_store.load_queued_commands()}));
+    return store;
+  }
   void restore_pump(const Disk& backup) {
     pump.restart_node(backup);
     pump.transport->handle_restore();
@@ -88,18 +95,51 @@ TEST_F(RestoredCommandTest, MessageSurvivesAnEarlierLoanAndTheLoansOfOtherContro
   }
 }
 
-TEST_F(RestoredCommandTest, MessageSurvivesLaterRevocationsAndATruncatedHistory) {
+TEST_F(RestoredCommandTest, MessageSurvivesLaterRevocations) {
   assign_pumps({{kPumpId, kBorrowerId}});
   assign_pumps({});
   const Disk backup = back_up_queued_message();
   for (std::uint32_t id = 100; id < 120; ++id) revoke_node(NodeId{id});
   restore_pump({pump.disk.flash, backup.pump_store});
   EXPECT_EQ(get_command(queued_id).state, MessageState::kQueued);
+  reconnect_nodes();
+  EXPECT_THAT(controller.read_numbers(), ElementsAre(0));
+}
+
+TEST_F(RestoredCommandTest, FailedMessageIsNotDeliveredAfterItsLoanHasLeftTheHistory) {
+  const Disk backup = back_up_queued_message();
+  assign_pumps({{kPumpId, kBorrowerId}});
+  ASSERT_EQ(get_command(queued_id).valve_outcome, ValveOutcome::kRefused);
   for (int count = 0; count < 6; ++count) {
     assign_pumps({{NodeId{50}, kBorrowerId}});
     assign_pumps({});
   }
-  restore_pump({pump.disk.flash, backup.pump_store});
+  restore_pump(backup);
+  reconnect_nodes();
+  EXPECT_THAT(controller.read_numbers(), ElementsAre());
+  expect_unknown_delivery(queued_id);
+}
+
+TEST_F(RestoredCommandTest, BackupWithoutATableVersionDeliversOnlyIfNoTableHasMovedTheController) {
+  const MemoryPumpStore released_store = drop_table_version(back_up_queued_message());
+  assign_pumps({{NodeId{50}, kBorrowerId}});
+  restore_pump({pump.disk.flash, released_store});
+  EXPECT_EQ(get_command(queued_id).state, MessageState::kQueued);
+  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({});
+  restore_pump({pump.disk.flash, released_store});
+  reconnect_nodes();
+  EXPECT_THAT(controller.read_numbers(), ElementsAre());
+  expect_unknown_delivery(queued_id);
+}
+
+TEST_F(RestoredCommandTest, BackupWithoutATableVersionDeliversAfterALoanThatPrecedesIt) {
+  assign_pumps({{kPumpId, kBorrowerId}});
+  assign_pumps({});
+  run_for(3min);
+  const Disk backup = back_up_queued_message();
+  restore_pump({backup.flash, drop_table_version(backup)});
+  revoke_node(NodeId{100});
   reconnect_nodes();
   EXPECT_THAT(controller.read_numbers(), ElementsAre(0));
 }
