@@ -27,11 +27,14 @@ client reaches the station as the same packets as an open that another client's 
 that arrives just after another interface's close may or may not have been published before it. A rule that always prefers the
 close refuses the ordinary sequence, so only evidence of a stall can decide.
 
-**Limits.** A stall below 0.3 s is not detected. If the broker is running again by the time that a paused station resumes, its
-order is trusted. A backlog that takes the broker longer than twice the stall, or than 2 s, is dated too late. The first two have
-tests in `tests/blackbox/test_known_issues_station.py`.
+**Fourth attempt.** If the broker was running again by the time that a paused station resumed, its order was trusted. The station cannot tell that from a pause
+of its own, so it now trusts no order among the commands that it reads together after a stall. Treating each of its stalls as one of the broker was rejected:
+an open that follows the reply to a long command [would be refused](own-work-taken-for-broker-stall.md).
+
+**Limits.** A stall below 0.3 s is not detected, which has an expected failure in `tests/blackbox/test_known_issues_station.py`. A backlog that takes the broker
+longer than twice the stall, or than 2 s, is dated too late.
 
 **Cost.** A new open in that time counts as delayed, and is refused if its valve has had a close or a cancel since the stall
-began. An idle connection carries 10 probes a second instead of 2: by their size with TCP/IP headers, about 150 MB a day.
+began. So is one that has waited behind a close of its valve in a paused or busy station. An idle connection carries 10 probes a second instead of 2: by their size with TCP/IP headers, about 150 MB a day.
 
 **Test.** The tests of a paused broker in `tests/blackbox/test_delayed_commands.py`.

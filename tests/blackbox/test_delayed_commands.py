@@ -227,6 +227,25 @@ def test_close_supersedes_an_open_in_a_short_stall_of_the_broker(station, broker
     assert broker.read_event("response")["error"]["code"] == "superseded"
 
 
+def test_open_does_not_overtake_a_close_in_a_stall_that_the_station_missed(station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    operator = connect_publisher(station, broker)
+    for process in (station.process, broker.process):
+        pause_process(process)
+    publish_behind_backlog(station, broker.client, **OPEN)
+    time.sleep(1)
+    token = (station.directory / "mqtt.token").read_text().strip()
+    operator.publish(VALVE_TOPIC, json.dumps({"action": "close", "token": token}))
+    for process in (broker.process, station.process):
+        time.sleep(2)
+        process.send_signal(signal.SIGCONT)
+    for _ in range(2):
+        broker.read_event("response")
+    assert list_actions(station)[-1] == "close"
+    wait_until(lambda: "result" in broker.send_command("valve", **OPEN))
+
+
 def test_open_directly_after_a_close_is_accepted(station, broker):
     broker.start_bridge()
     broker.wait_for_bridge()

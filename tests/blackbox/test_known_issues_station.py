@@ -1,6 +1,5 @@
 """Open issues of the station. Each test states the behaviour that the system lacks."""
 
-import json
 import shutil
 import signal
 import time
@@ -10,34 +9,12 @@ from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import PUMP, RELAY
 from test_delayed_commands import (
     OPEN,
-    VALVE_TOPIC,
-    connect_publisher,
     list_actions,
     pause_process,
     publish_behind_backlog,
 )
 
 broker = test_station_mqtt.broker
-
-
-@mark_known_issue("MQTT carries no time of publication")
-def test_open_does_not_overtake_a_close_in_a_stall_that_the_station_missed(station, broker):
-    broker.start_bridge()
-    broker.wait_for_bridge()
-    operator = connect_publisher(station, broker)
-    for process in (station.process, broker.process):
-        process.send_signal(signal.SIGSTOP)
-    publish_behind_backlog(station, broker.client, **OPEN)
-    time.sleep(1)
-    token = (station.directory / "mqtt.token").read_text().strip()
-    operator.publish(VALVE_TOPIC, json.dumps({"action": "close", "token": token}))
-    for process in (broker.process, station.process):
-        time.sleep(2)
-        process.send_signal(signal.SIGCONT)
-    for _ in range(2):
-        broker.read_event("response")
-    if list_actions(station)[-1] != "close":
-        raise KnownIssueError("the earlier open runs after the close")
 
 
 @mark_known_issue("a stall below 0.3 s is not detected")

@@ -102,7 +102,12 @@ void CommandExecutor::add_source(const CommandSource& source, const PumpClient& 
   CommandChannel channel = source.channel;
   if (channel == CommandChannel::kMqttBacklog) {
     if (request.at("method") == "valve_close") channel = CommandChannel::kMqtt;
-    if (request.at("method") == "valve_cancel") channel = CommandChannel::kMqttBacklogCancel;
+  } else if (channel == CommandChannel::kMqttOvertaking && request.at("method") == "valve_open") {
+    channel = CommandChannel::kMqtt;
+  }
+  if (channel != CommandChannel::kHttp && channel != CommandChannel::kMqtt &&
+      request.at("method") == "valve_cancel") {
+    channel = CommandChannel::kMqttBacklogCancel;
   }
   request["channel"] = first_channel_id_ + to_underlying(channel);
 }

@@ -11,8 +11,15 @@ using SteadyTime = std::chrono::steady_clock::time_point;
 
 /// Each channel executes its commands in order of arrival, on one thread. The opens and the
 /// cancels of a broker's backlog each have their own, so that the broker's order is not trusted
-/// between an open, a cancel and a close in it.
-enum class CommandChannel : std::uint8_t { kHttp, kMqtt, kMqttBacklog, kMqttBacklogCancel };
+/// between an open, a cancel and a close in it. So do the closes and cancels that may have
+/// overtaken a command while the station was stalled.
+enum class CommandChannel : std::uint8_t {
+  kHttp,
+  kMqtt,
+  kMqttBacklog,
+  kMqttBacklogCancel,
+  kMqttOvertaking
+};
 
 /// A command can wait in a socket or a queue for any time, such as while the station is paused.
 struct CommandSource {

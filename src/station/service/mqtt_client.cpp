@@ -158,6 +158,8 @@ std::vector<MqttMessage> MqttClient::receive_messages(std::chrono::milliseconds 
   if (received_packet_count_ == 0 && !requests_.empty())
     unanswered_duration_ +=
         std::min(max_poll_duration, std::chrono::steady_clock::now() - start_time);
+  for (std::size_t index = 0; index + 1 < received_messages_.size(); ++index)
+    received_messages_[index].may_have_overtaken = received_messages_[index].is_delayed;
   // After reading, so that the answer does not replace the receive time of a waiting message.
   if (std::chrono::steady_clock::now() >= probe_time) unsubscribe_topics(kProbeFilter);
   return std::exchange(received_messages_, {});

@@ -39,6 +39,9 @@ struct MqttMessage {
   bool is_delayed = false;
   /// After a stall, the broker may forward it after a later message of another publisher.
   bool is_from_backlog = false;
+  /// Later messages have waited with it for this process, which cannot know whether the broker has
+  /// stalled and reordered them meanwhile.
+  bool may_have_overtaken = false;
 };
 
 /// Names a request until the broker has acknowledged it.

@@ -59,6 +59,11 @@ Json encode_unknown_command(const StoredMessage& stored, const ValveReport& repo
   return status;
 }
 
+CommandChannel select_channel(const MqttMessage& message) {
+  if (message.is_from_backlog) return CommandChannel::kMqttBacklog;
+  return message.may_have_overtaken ? CommandChannel::kMqttOvertaking : CommandChannel::kMqtt;
+}
+
 MessageKind parse_command_kind(const std::string& name) {
   if (name == "down") return MessageKind::kApplication;
   if (name == "valve") return MessageKind::kValve;
@@ -261,9 +266,7 @@ void MqttSession::handle_command(const MqttMessage& message) {
                          "the topic's device must be a controller id, or group for valves");
     }
     const CommandSource source{
-        message.is_from_backlog ? CommandChannel::kMqttBacklog : CommandChannel::kMqtt,
-        {message.earliest_time, message.latest_time},
-        message.is_delayed};
+        select_channel(message), {message.earliest_time, message.latest_time}, message.is_delayed};
     Json result = controller
                       ? station_.commands.execute_command(source, kind, *controller, id, body)
                       : station_.commands.execute_group_command(source, id, body);
