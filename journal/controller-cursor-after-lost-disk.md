@@ -10,9 +10,13 @@ found that it cannot be told from the restore of an earlier release's backup.
 
 **Rejected.** An offset for every new disk would change the cursors that scripts for 0.2.0 expect.
 
-**Open.** Without `boot`, no cursor can be checked if nothing remembers the earlier disk: the pump has lost its own too, or the
-whole file system was rolled back to an image. A test of the fix found a third case: the controller has never sent a reading, and the pump has
-restarted. The pump knows that, but would need a further field to say it.
+**Second fix.** A test of the fix found that a controller which had never sent a reading was missed if its pump had restarted. No further field was needed: in the
+first session of a new disk, the pump's position names a stream of the earlier one. A rollback of the whole file system now starts a range too, once the pump has asked
+for a branch.
+
+**Open.** If the pump has lost its disk too, no fix exists: every node is in the state of a new installation, whose cursors must start at 1. After a rollback that
+took no reading, the controller sees a restart and a skip in the pump's stream, as after a cancelled command. A field in the handshake could
+tell them apart, and was not built, because a controller in service sends a reading every 30 s. Only `boot` on the local socket names the disk of a cursor.
 
 **Test.** `test_inbox_cursor_of_a_controller_survives_its_lost_disk` in `tests/blackbox/test_station_cursors.py`, and the expected
 failure `test_inbox_cursor_of_a_controller_survives_the_loss_of_both_disks`.

@@ -36,6 +36,8 @@ class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTr
   std::uint32_t get_disk_copy_id() const { return get_transport().get_disk_copy_id(); }
   /// True once a pump has named readings from another disk of this controller.
   bool has_orphan_ranges() { return get_transport().has_orphan_ranges(); }
+  /// True once a pump has shown, in this boot, that the flash is a replacement or was rolled back.
+  bool has_lost_history() const { return get_transport().has_lost_history(); }
   /// A host with storage beside the flash saves it after each change.
   HighWaterMark get_high_water_mark() const {
     return get_transport().get_store().get_high_water_mark();

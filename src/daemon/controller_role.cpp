@@ -23,16 +23,15 @@ class ControllerRole final : public NodeRole {
         archive_(context.directory.get_inbox_archive_path(), node_),
         range_file_(context.directory.get_cursor_range_path()) {
     node_.set_solar(is_solar);
-    const InboxCursor inbox_end = node_.get_status().last_inbox_cursor;
     // An image with another copy id has replaced the one of the previous boot, perhaps in place.
     const bool is_replaced =
         node_.has_lost_tail() ||
-        node_.get_disk_copy_id() != directory_.read_copy_id(inbox_end, /*is_flash_replaced=*/false);
-    is_inbox_new_ = inbox_end == InboxCursor{};
+        node_.get_disk_copy_id() !=
+            directory_.read_copy_id(initial_cursor_, /*is_flash_replaced=*/false);
     if (!is_replaced) return;
     // This includes an upgrade from a release without copy ids, which may start from a backup.
-    if (!directory_.get_boots().empty()) range_file_.insert_range(inbox_end);
-    node_.set_disk_copy_id(directory_.read_copy_id(inbox_end, /*is_flash_replaced=*/true));
+    if (!directory_.get_boots().empty()) start_cursor_range();
+    node_.set_disk_copy_id(directory_.read_copy_id(initial_cursor_, /*is_flash_replaced=*/true));
   }
 
   Node& get_node() override { return node_; }
@@ -63,14 +62,20 @@ class ControllerRole final : public NodeRole {
   }
 
  private:
-  /// The pump reveals an earlier disk with its orphan ranges, or by continuing a stream.
+  /// Each boot starts at most one.
+  void start_cursor_range() {
+    if (!std::exchange(has_cursor_range_, true)) range_file_.insert_range(initial_cursor_);
+  }
+
+  /// The pump also reveals an earlier disk with its orphan ranges, or by continuing a stream.
   void update_cursor_ranges() {
     range_file_.retry_save(clock_.get_time());
-    if (!is_inbox_new_ || !range_file_.get_ranges().empty()) return;
+    if (node_.has_lost_history()) start_cursor_range();
+    if (initial_cursor_ != InboxCursor{} || !range_file_.get_ranges().empty()) return;
     const auto first = node_.read_inbox(InboxCursor{});
     if (node_.has_orphan_ranges() ||
         (first && first->cursor == InboxCursor{1} && first->id.sequence != SequenceNumber{})) {
-      range_file_.insert_range(InboxCursor{});
+      start_cursor_range();
     }
   }
 
@@ -113,8 +118,9 @@ class ControllerRole final : public NodeRole {
   ControllerNode node_;
   InboxArchive archive_;
   CursorRangeFile range_file_;
-  /// The inbox was empty when this boot began.
-  bool is_inbox_new_ = false;
+  /// The end of the inbox when this boot began.
+  InboxCursor initial_cursor_ = node_.get_status().last_inbox_cursor;
+  bool has_cursor_range_ = false;
   /// That of the opening which `directory_` has recorded last.
   std::optional<Instant> recorded_close_time_;
 };

@@ -254,14 +254,23 @@ def test_prune_with_a_cursor_from_before_a_restore_keeps_unread_messages(station
 
 
 @pytest.mark.parametrize(
-    "loss", ["empty directory", "pump restarted too", "no reading", "deleted flash", "restored"]
+    "loss",
+    [
+        "empty directory",
+        "pump restarted too",
+        "no reading",
+        "no reading, pump restarted too",
+        "deleted flash",
+        "restored",
+        "rolled back",
+    ],
 )
 def test_inbox_cursor_of_a_controller_survives_its_lost_disk(station, run_on_node, tmp_path, loss):
     mesh = station.mesh
     directory = mesh.get_data_directory(RELAY)
 
     def deliver_message(payload):
-        if loss != "no reading":
+        if "no reading" not in loss:
             station.deliver_readings(payload)
         pump = mesh.connect_client(PUMP)
         assert pump.await_message(pump.send_message(payload, RELAY), RELAY) == "acknowledged"
@@ -279,11 +288,14 @@ def test_inbox_cursor_of_a_controller_survives_its_lost_disk(station, run_on_nod
     mesh.stop_node(RELAY)
     if loss == "deleted flash":
         (directory / "flash.bin").unlink()
+    elif loss == "rolled back":  # As by an image, the files keep their inodes.
+        for name in ("flash.bin", "high_water_mark", "node.json"):
+            shutil.copy(tmp_path / "backup" / name, directory)
     else:
         shutil.rmtree(directory)
     if loss == "restored":
         shutil.copytree(tmp_path / "backup", directory)
-    if loss == "pump restarted too":
+    if "pump restarted too" in loss:
         mesh.stop_node(PUMP)
         mesh.start_nodes(PUMP)
     mesh.start_nodes(RELAY)

@@ -48,6 +48,10 @@ class ControllerTransport {
   void set_disk_copy_id(std::uint32_t id) { outbox_.set_disk_copy_id(id); }
   std::uint32_t get_disk_copy_id() const { return outbox_.get_disk_copy_id(); }
   bool has_orphan_ranges() { return !outbox_.get_orphans().get_entries().empty(); }
+  bool has_lost_history() const {
+    const DiskState disk = outbox_.get_disk_state();
+    return has_earlier_disk_ || disk.copy_id == make_branch_id(disk.boot_id);
+  }
   NodeId get_pump_id() const { return context_.pump_id; }
   const FlashMessageStore& get_store() const { return store_; }
   const Valve& get_valve() const { return valve_; }
@@ -92,6 +96,8 @@ class ControllerTransport {
   std::optional<DiskGeneration> pump_disk_generation_;
   /// This controller or its pump is revoked.
   bool is_revoked_ = false;
+  /// The first session of this disk has shown that the pump had one with another.
+  bool has_earlier_disk_ = false;
   /// Empty while the pump is reachable.
   std::optional<Instant> unreachable_since_;
   Epoch epoch_;
