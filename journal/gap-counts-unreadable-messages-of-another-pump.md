@@ -10,10 +10,11 @@ A corrupt reading whose acknowledgement was lost at the move took the same path.
 
 **Cost.** One scan of the queued messages for each change of pump. The gap waits for a previous pump that is down.
 
-**Still open.** Random histories show the reverse: a reading that the new pump has stored becomes unreadable before the controller has saved that pump's first
-acknowledgement, and the previous pump counts it. Either pump may have a reading that was queued at the move, so one of the two choices is wrong in some history.
-Not tried, for lack of time: asking both pumps, or reporting the count as unknown.
-`ReadingDestroyedBeforeANewPumpsFirstAcknowledgementIsExpectedToBeCounted` expects the failure, and the random test allows for it.
+**The reverse case.** Random histories showed a reading that the new pump had stored, and that became unreadable before the controller had saved that pump's first
+acknowledgement. The previous pump counted it. It had seemed that either choice must be wrong in some history, but the new pump's position decides: it passes no queued
+message without storing it. So the controller gives that pump every queued message before the position in its first status or in its next handshake. Until then it settles
+no unreadable message, and if it finds one in flight it starts a handshake. The position proves nothing in a disk's first session with that pump, where a restored copy may be behind it.
 
-**Test.** `HighWaterMarkRaisesNoGapAtTheNextPump`, `FormerPumpCountsTheReadingsThatWereDestroyedBeforeTheMove`, and the random histories of
+**Test.** `HighWaterMarkRaisesNoGapAtTheNextPump`, `FormerPumpCountsTheReadingsThatWereDestroyedBeforeTheMove`, `ReadingDestroyedBeforeANewPumpsFirstAcknowledgementIsNotCounted`,
+`ReadingCorruptedInANewPumpsFirstWindowIsNotCounted`, and the random histories of
 `GapsAreNeitherTooLargeNorMissingWithFlashFaults`.

@@ -25,22 +25,36 @@ It also showed silence after an audit that a lost disk interrupts,
 and for a revoked controller that had been moved to the emptied pump. These are fixed, except that a backup by 0.2.0 has no orders: a revocation
 that arrives after its restore may be older, and still raises the alarm. Counting every controller of a lent pump as moved was a regression, with an alarm for each old revocation. If only the database of an older version is restored, a revocation that the pump's orders already have raises no gap.
 
-**Cost.** Flash record 19, a byte in each request and query, and version 4 of a controller's row. The alarm can be false: for a controller that is first switched on
-within 7 days of its pump's restore or after its revocation, and for one that loses its disk or is revoked without having reached a borrower that is revoked too.
+**Cost.** Flash record 19, a byte in each request and query, and version 4 of a controller's row.
 
-**Still open.** These have the state of a history in which nothing was lost, so an alarm would have to accompany that one too.
+**Further silent cases,** from independent tests and from [four recorded histories](emptied-pump-ignores-proof.md):
+
+| Loss | Fix | Test in `uncounted_gap_test.cpp` |
+| --- | --- | --- |
+| The controller loses its disk between its first request to a restored pump and the audit | The request announces the audit with an empty query. | `RequestWithoutARefillThatNoAuditFollowsLeavesAGap` |
+| A controller is revoked while its whole pump is lent to one that loses its disk | The borrower notes the lenders at the time of the loss, and those whose controllers prove it. | `EmptiedBorrowerOfAWholePumpReportsARevokedController`, `AnotherControllerShowsThatAnEmptyPumpHadBorrowedARevokedOne` |
+| An emptied controller returns after more than 7 days | The limit applies only to a device that `sites.json` does not list. | `ListedControllerThatReturnsEmptyLongAfterARestoreIsReported` |
+| A former borrower is emptied after the controller has lost its disk | The lender names the borrower to the new disk, which fetches its orphan ranges. The count is exact. | `EmptiedFormerBorrowerCountsTheReadingsOfALostControllerDisk` |
+| The lender was down during the loan, the borrower is revoked, and the controller loses its disk | The lender records the missed move, and the successor sees the revoked pump in the table. | `LenderThatHasMissedALoanAndTheSuccessorReportARevokedBorrower` |
+| A pump is rolled back to an image, and a controller is emptied or revoked | Another controller's refill proves the rollback. | `UnnoticedRollbackOfAPumpReportsOnlyAControllerThatIsLostToo` |
+
+The borrower's ranges first evicted the lender's from the controller's 13 entries, which turned an exact count into an unknown one. A pump now evicts its own.
+Cost: 21 bytes in the requests of a controller that has been moved, and an entry and an audit for each former pump of a new disk.
+Most of these gaps are [unverified](false-readings-lost-alarm.md).
+
+**Still open; no fix exists.** In each row, every surviving disk is the same as in a history that has lost nothing, so every node acts alike in both.
+A gap would have to accompany each installation, loan or restart.
 
 | Loss | Looks like |
 | --- | --- |
 | The pump and all its controllers have empty disks | A new installation |
-| A former borrower is emptied, and the controller loses its disk before the next session | A controller that it has never borrowed. Only the lender knows better, and it does not tell the new disk. |
-| The pump is emptied, and the controller returns with an empty disk after more than 7 days | A new controller |
+| A former borrower is emptied, the controller loses its disk, and no pump that has seen the loan survives | A controller that it has never borrowed |
 | The controller's file system is rolled back unnoticed, and the pump is lost before the next session | A restart |
 
-Two more cases have no proof, and no fix was built for lack of time. A pump's first request after its loss may have no refill query to announce the audit, and the controller
-may lose its disk before that begins (`RequestWithoutARefillThatNoAuditFollowsIsExpectedToLeaveNoGap`). And a borrower of a whole pump that loses its disk does not report a borrowed controller that is revoked.
+A pump without `sites.json` does not know its revoked controllers. It reports them at its first start with the list, and raises `site_list_unusable` until then.
 
-`LossOfEveryDiskIsExpectedToLeaveNoGap` and `EmptiedFormerBorrowerIsExpectedToMissALostControllerDisk` expect the failure.
+`LossOfEveryDiskIsExpectedToLeaveNoGap`, `LoanThatNoDiskRemembersIsExpectedToLeaveNoGap` and
+`UnnoticedRollbackOfAControllerWithALostPumpIsExpectedToLeaveNoGap` expect the failure.
 
 **Test.** `tests/transport/holder_test.cpp`: `GapCountsOnlyOwnReadingsIfTheLogBeginsInsideALoan`,
 `RefillThatALostControllerDiskInterruptsLeavesAGap`, `GapOfAReplacementDiskIsCountedFromItsFirstMessage`,
@@ -48,5 +62,3 @@ may lose its disk before that begins (`RequestWithoutARefillThatNoAuditFollowsIs
 
 A review suspected that a controller's backup from before a loan raises a false gap.
 `BackupFromBeforeALoanRaisesNoGap` failed before this fix, and passes with it.
-
-**Not traced.** In one of 28 recorded histories, a controller lost 4 readings without a gap, outside the cases above. 14 directed runs did not repeat it.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "pump/pump_session.h"
+#include "pump/quarantine.h"
 
 namespace fieldmesh {
 
@@ -12,10 +13,14 @@ namespace fieldmesh {
 class DiskLossTracker {
  public:
   /// `listed_pumps` is FarmRecords::provisioned_pumps.
-  DiskLossTracker(const PumpContext& context, GroupCommit& writes,
+  DiskLossTracker(const PumpContext& context, GroupCommit& writes, const Quarantine& quarantine,
                   std::map<NodeId, PumpSession>& sessions,
                   const std::map<NodeId, NodeId>& listed_pumps)
-      : context_(context), writes_(writes), sessions_(sessions), listed_pumps_(listed_pumps) {}
+      : context_(context),
+        writes_(writes),
+        quarantine_(quarantine),
+        sessions_(sessions),
+        listed_pumps_(listed_pumps) {}
 
   void handle_restore();
   /// Call after each authenticated segment.
@@ -26,13 +31,29 @@ class DiskLossTracker {
  private:
   /// Returns true if `record` shows a loss that the tracker did not know of.
   bool read_evidence(const ControllerRecord& record);
+  /// Takes the assignment table in force.
+  void read_table();
+  void check_session(PumpSession& session);
+  /// Adds the pumps that the table lends to this one to `lender_ids_`.
+  void record_lenders();
+  /// Checks the revoked controllers of `listed_pumps_` that have no record.
+  void check_revoked_controllers();
 
   const PumpContext& context_;
   GroupCommit& writes_;
+  const Quarantine& quarantine_;
   std::map<NodeId, PumpSession>& sessions_;
   const std::map<NodeId, NodeId>& listed_pumps_;
   /// The latest LossAccount::disk_lost_at.
   PumpTime disk_lost_at_{};
+  PumpTime started_at_ = context_.get_pump_time();
+  /// A controller has shown DiskLoss::kRollback in this boot.
+  bool is_rolled_back_ = false;
+  AssignmentTableId table_ = context_.revocations.get_state().assignments.get_table_in_force();
+  /// The table moves a revoked id, as it does for each revoked pump that has had a controller.
+  bool has_revoked_entry_ = false;
+  /// The pumps whose controllers the lost disk may have served.
+  std::set<NodeId> lender_ids_;
   /// A controller's provisioned pump is revoked.
   bool has_revoked_predecessor_ = false;
   /// The revoked controllers without a record for which this boot has staged a gap.

@@ -115,7 +115,7 @@ std::size_t LossAccount::record_query(const BackfillQuery& query) {
 bool LossAccount::has_uncounted_loss(const BackfillQuery& query) const {
   const MessageRange range = query.get_range();
   if (!query.is_orphan) return false;
-  if (range == kUncountedOrphans) return !query.is_refill;
+  if (is_orphan_marker(range)) return range == kUncountedOrphans && !query.is_refill;
   if (orphans.count_missing(range) == 0) return false;
   // The same numbers of another copy may name the same messages, or others.
   const MessageRangeSet missing = find_missing_orphans(range);
@@ -125,7 +125,7 @@ bool LossAccount::has_uncounted_loss(const BackfillQuery& query) const {
 }
 
 bool LossAccount::skip_foreign_loss(const BackfillQuery& query) {
-  if (query.is_refill || query.get_range() == kUncountedOrphans) return false;
+  if (query.is_refill || is_orphan_marker(query.get_range())) return false;
   const MessageRange range =
       query.is_orphan
           ? query.get_range()
@@ -145,9 +145,9 @@ bool LossAccount::release_transferable() {
   return has_released;
 }
 
-void LossAccount::record_uncounted_loss() {
-  orphans.add_range(kUncountedOrphans);
-  unconfirmed_orphans.add_range(kUncountedOrphans);
+void LossAccount::record_uncounted_loss(MessageRange marker) {
+  orphans.add_range(marker);
+  unconfirmed_orphans.add_range(marker);
 }
 
 void LossAccount::record_stored(SequenceNumber begin, SequenceNumber end) {
@@ -208,6 +208,7 @@ void LossAccount::update_orphans(const DiskState& previous, SequenceNumber copie
     if (range.first.stream == make_account_key(previous)) orphans.add_range(range);
   }
   for (const MessageRange& range : std::vector(orphans.get_ranges())) {
+    if (is_orphan_marker(range)) continue;
     // A log that is older than its id may have had any other id before.
     const bool may_be_same_log = range.first.stream == make_account_key(disk) ||
                                  (is_younger_than_log(disk.id) && disk.id != previous.id);
@@ -225,9 +226,15 @@ void LossAccount::update_orphans(const DiskState& previous, SequenceNumber copie
 }
 
 std::size_t LossAccount::record_orphan(MessageRange orphan) {
-  orphans.add_range(orphan);
   unconfirmed_orphans.remove_range(orphan);
-  if (orphan == kUncountedOrphans) return 0;
+  if (const NodeId pump_id = parse_former_pump_marker(orphan); pump_id != kNoNode) {
+    // The disk now fetches that pump's ranges, or reports its revocation.
+    orphan_pump_ids.erase(pump_id);
+    other_pump_ids.insert(pump_id);
+    return 0;
+  }
+  orphans.add_range(orphan);
+  if (is_orphan_marker(orphan)) return 0;
   const MessageRangeSet missing = find_missing_orphans(orphan);
   std::size_t count = 0;
   for (const MessageRange& range : missing.get_ranges()) count += count_as_lost(range);

@@ -41,7 +41,7 @@ struct LossAccount {
   /// Returns true if any were expected.
   bool release_transferable();
   /// Makes every later audit report a loss that no node can count.
-  void record_uncounted_loss();
+  void record_uncounted_loss(MessageRange marker = kUncountedOrphans);
   void record_stored(SequenceNumber begin, SequenceNumber end);
   /// As record_stored(), for one stream that may continue on the disk that `disk` was copied from.
   void record_stream(SequenceNumber begin, SequenceNumber end);
@@ -82,15 +82,17 @@ struct LossAccount {
   /// The stored record is of version 3 or earlier, which lacks `is_revoked`. It is not stored.
   bool is_migrated = false;
   /// When this account began with OrphanCoverage::kUnknown, or zero. If the pump had lost its disk
-  /// shortly before, that may have held messages of the controller's earlier disks.
+  /// before, that may have held messages of the controller's earlier disks.
   PumpTime unverified_at{};
   /// When the pump last learned that it has lost its disk, or zero.
   PumpTime disk_lost_at{};
   /// When the last gap without a count was stored, or zero.
   PumpTime uncounted_at{};
   /// The other pumps that the controller has been assigned to, until it knows of their revocation.
+  /// kNoNode stands for those of the tables that this pump has missed.
   std::set<NodeId> other_pump_ids;
-  /// Those that may hold messages of the controller's earlier disks, or of a revoked controller.
+  /// Those that may hold messages of a revoked controller, or of its earlier disks. `disk` does not
+  /// know them.
   std::set<NodeId> orphan_pump_ids;
 
  private:

@@ -11,9 +11,7 @@ bool MemoryPumpStore::commit_batch(const PumpBatch& batch) {
   if (is_disk_full_) return false;
   messages_.insert(messages_.end(), batch.messages.begin(), batch.messages.end());
   for (const MessageGap& gap : batch.gaps) {
-    if (gap == MessageGap{gap.source} &&
-        std::ranges::count(gaps_, gap.source, &MessageGap::source) > 0)
-      continue;
+    if (gap.is_unique() && std::ranges::count(gaps_, gap.source, &MessageGap::source) > 0) continue;
     const auto last = std::find_if(gaps_.rbegin(), gaps_.rend(), [&](const MessageGap& stored) {
       return stored.source == gap.source && stored.message_count > 0;
     });

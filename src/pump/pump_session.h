@@ -31,9 +31,17 @@ class PumpSession {
   /// Starts a new DiskGeneration, and ends the stored session so that the controller learns of it.
   void handle_restore();
   /// As in ReadingReceiver.
-  void check_uncounted_losses(PumpTime disk_lost_at) {
-    if (record_) receiver_.check_uncounted_losses(disk_lost_at, *record_);
+  DiskLoss take_disk_loss() { return receiver_.take_disk_loss(); }
+  void record_unknown_pump() {
+    if (record_) receiver_.record_unknown_pump(*record_);
   }
+  void verify_contact_before(PumpTime time) {
+    if (record_) receiver_.verify_contact_before(time, *record_);
+  }
+  void check_uncounted_losses(DiskLossScope scope) {
+    if (record_) receiver_.check_uncounted_losses(scope, *record_);
+  }
+  NodeId get_controller_id() const { return controller_; }
   /// The controller is revoked or moved away. Gives each of its commands a final state.
   void handle_departure();
   /// Another pump may command the valve, or may have done so since the last contact. It may also

@@ -29,16 +29,21 @@ struct ClosedStream {
   bool operator==(const ClosedStream&) const = default;
 };
 
+/// The sequence number of a MessageGap without a count, if no node knows whether the source has
+/// ever sent a message to the lost disk or the revoked pump.
+inline constexpr SequenceNumber kUnverifiedGapSequence{UINT32_MAX};
+
 /// Messages before `next` that this disk lacks and `source` no longer holds.
 struct MessageGap {
   NodeId source{};
   MessageId next;
-  /// 0 if no node can know the count, or whether any message is missing. Without `next`, such a
-  /// gap is stored only if `source` has none.
+  /// 0 if no node can know the count, or whether any message is missing.
   std::size_t message_count = 0;
   /// One message of an earlier gap has arrived after all, so the last gap of `source` shrinks.
   bool is_recovery = false;
 
+  /// True if the gap is stored only if `source` has none.
+  bool is_unique() const { return message_count == 0 && next.stream == StreamId{}; }
   bool operator==(const MessageGap&) const = default;
 };
 

@@ -148,7 +148,7 @@ class PumpTransport {
       {store_.load_heard_devices(), std::bind_front(&GroupCommit::stage_heard_device, &writes_)}};
   std::map<NodeId, PumpSession> sessions_;
   std::map<NodeId, NodeId> listed_pumps_;
-  DiskLossTracker disk_losses_{context_, writes_, sessions_, listed_pumps_};
+  DiskLossTracker disk_losses_{context_, writes_, quarantine_, sessions_, listed_pumps_};
   /// Newest first.
   std::deque<RevocationState> recent_states_;
   /// The sessions whose replies wait for the next commit.

@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
+#include "core/epoch/assignment.h"
 #include "pump/pump_limits.h"
 
 namespace fieldmesh {
 namespace {
 
-/// A controller that first appears this close to the loss of the pump's disk may have been known to
-/// that disk. A later one is taken for a new installation.
-constexpr std::chrono::days kDiskLossWindow{7};
 /// Retries and further evidence within this time add no gap without a count.
 constexpr std::chrono::days kMinUncountedGapInterval{1};
 
@@ -34,6 +32,7 @@ MessageRange make_range(StreamBounds bounds, MessageId end) {
 
 void ReadingReceiver::handle_message(const UpHeader& header, SequenceNumber sequence,
                                      const Payload& payload, ControllerRecord& record) {
+  is_heard_ = true;
   const MessageId& position = record.position;
   if (sequence < position.sequence || sequence - position.sequence >= kMaxWindowSize ||
       !writes_.has_message_capacity()) {
@@ -62,12 +61,20 @@ void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage
   const bool is_first_contact = is_first_disk && record.position == MessageId{};
   const bool is_other_copy = !record.losses.is_same_copy(disk);
   const bool has_missed_disk = std::exchange(record.losses.is_restored, false) && is_other_copy;
+  is_record_new_ |= is_first_contact;
+  has_unheard_change_ |= !std::exchange(is_heard_, true) && is_other_copy && !is_first_disk &&
+                         coverage != OrphanCoverage::kComplete;
   if (is_other_copy && (!is_first_disk || coverage == OrphanCoverage::kUnknown ||
                         coverage == OrphanCoverage::kIncomplete)) {
     copy_epoch_ = context_.revocations.get_state().epoch;
   }
   const bool is_ancestry_unknown = record.losses.is_ancestry_unknown(disk);
   stage_gap(next, record.losses.record_disk(disk));
+  const NodeId provisioned_id = record.report.provisioned_pump_id;
+  for (const NodeId id : record.losses.orphan_pump_ids) {
+    if (id != kNoNode && id != provisioned_id && !context_.revocations.is_revoked(id))
+      record.losses.unconfirmed_orphans.add_range(make_former_pump_marker(id));
+  }
   if (is_ancestry_unknown) {
     record.losses.record_uncounted_loss();
     // The new disk may fill the missing numbers with other messages.
@@ -78,10 +85,12 @@ void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage
       (has_missed_disk && coverage != OrphanCoverage::kComplete) ||
       (is_first_contact && coverage == OrphanCoverage::kIncomplete)) {
     stage_uncounted_gap(record);
-  } else if (is_first_contact && coverage == OrphanCoverage::kComplete) {
-    record.losses.disk_lost_at = context_.get_pump_time();
-  } else if (is_first_contact && coverage == OrphanCoverage::kUnknown) {
+  }
+  if (is_first_contact && coverage == OrphanCoverage::kUnknown) {
     record.losses.unverified_at = context_.get_pump_time();
+    if (follows_revoked_pump(record)) stage_first_contact_gap(record);
+  } else if (is_first_contact && coverage != OrphanCoverage::kUnlikely) {
+    record_disk_loss(record);
   }
   if (is_first_disk) record.losses.record_unnamed_disk(record.position.sequence);
   if (history) record.losses.inherit_history(*history, record.position.sequence);
@@ -96,21 +105,67 @@ void ReadingReceiver::handle_restore(ControllerRecord& record) {
   if (losses.is_revoked) handle_revocation(record);
 }
 
-void ReadingReceiver::check_uncounted_losses(PumpTime disk_lost_at, ControllerRecord& record) {
-  LossAccount& losses = record.losses;
-  track_other_pumps(record);
-  bool has_loss = std::erase_if(losses.orphan_pump_ids, [this](NodeId id) {
-                    return context_.revocations.is_revoked(id);
-                  }) > 0;
-  if (are_within(losses.unverified_at, disk_lost_at, kDiskLossWindow)) {
-    losses.unverified_at = {};
-    losses.disk_lost_at = disk_lost_at;
-    has_loss = true;
+void ReadingReceiver::check_acknowledged_message(MessageId id, ControllerRecord& record) {
+  // The refill after a known loss proves no further one.
+  if (id.sequence >= record.losses.inherited_end &&
+      !are_within(record.losses.disk_lost_at, context_.get_pump_time(), kMinUncountedGapInterval) &&
+      !find_stored_range(id, record).contains_message(id)) {
+    record_disk_loss(record);
   }
-  if (has_loss) stage_uncounted_gap(record);
 }
 
-void ReadingReceiver::track_other_pumps(ControllerRecord& record) {
+void ReadingReceiver::record_disk_loss(ControllerRecord& record) {
+  disk_loss_ = is_record_new_ ? DiskLoss::kMissingRecord : DiskLoss::kRollback;
+  record.losses.disk_lost_at = context_.get_pump_time();
+  writes_.stage_controller(controller_, record);
+}
+
+void ReadingReceiver::verify_contact_before(PumpTime time, ControllerRecord& record) {
+  if (record.losses.unverified_at == PumpTime{} || record.losses.unverified_at >= time) return;
+  record.losses.unverified_at = {};
+  writes_.stage_controller(controller_, record);
+}
+
+void ReadingReceiver::check_uncounted_losses(DiskLossScope scope, ControllerRecord& record) {
+  LossAccount& losses = record.losses;
+  track_other_pumps(scope, record);
+  const auto is_revoked = [&](NodeId id) { return may_be_revoked(id, scope); };
+  const NodeId provisioned_id = record.report.provisioned_pump_id;
+  if (losses.orphan_pump_ids.contains(provisioned_id) && is_revoked(provisioned_id))
+    stage_uncounted_gap(record);
+  if (scope.includes_new_record && losses.unverified_at != PumpTime{})
+    stage_first_contact_gap(record);
+  const bool has_revoked_pump = std::erase_if(losses.orphan_pump_ids, is_revoked) > 0;
+  if ((scope.includes_unheard_change && std::exchange(has_unheard_change_, false)) ||
+      has_revoked_pump) {
+    stage_unverified_gap(record);
+  }
+}
+
+bool ReadingReceiver::may_be_revoked(NodeId pump_id, DiskLossScope scope) const {
+  return pump_id == kNoNode ? scope.includes_unknown_pump
+                            : context_.revocations.is_revoked(pump_id);
+}
+
+bool ReadingReceiver::follows_revoked_pump(const ControllerRecord& record) const {
+  const RevocationLog& revocations = context_.revocations;
+  const NodeId provisioned_id = record.report.provisioned_pump_id;
+  bool has_revoked_pump = revocations.is_revoked(provisioned_id);
+  if (const auto order = revocations.find_assignment_order()) {
+    follow_assignments(controller_, provisioned_id, [&](NodeId id) {
+      has_revoked_pump |= revocations.is_revoked(id);
+      return order->find_assignment(id);
+    });
+  }
+  return has_revoked_pump;
+}
+
+void ReadingReceiver::record_unknown_pump(ControllerRecord& record) {
+  if (record.losses.other_pump_ids.insert(kNoNode).second)
+    writes_.stage_controller(controller_, record);
+}
+
+void ReadingReceiver::track_other_pumps(DiskLossScope scope, ControllerRecord& record) {
   const RevocationLog& revocations = context_.revocations;
   const NodeId provisioned_id = record.report.provisioned_pump_id;
   if (provisioned_id == kNoNode || record.losses.is_revoked) return;
@@ -127,7 +182,7 @@ void ReadingReceiver::track_other_pumps(ControllerRecord& record) {
     is_changed |= record.losses.orphan_pump_ids.erase(provisioned_id) > 0;
   // A disk that knows of the revocation names that pump's messages in its audit.
   if (record.state_digest == revocations.get_state().digest && !record.losses.is_restored)
-    is_changed |= std::erase_if(ids, [&](NodeId id) { return revocations.is_revoked(id); }) > 0;
+    is_changed |= std::erase_if(ids, [&](NodeId id) { return may_be_revoked(id, scope); }) > 0;
   if (is_changed) writes_.stage_controller(controller_, record);
 }
 
@@ -135,10 +190,14 @@ void ReadingReceiver::handle_revocation(ControllerRecord& record) {
   LossAccount& losses = record.losses;
   if (losses.is_revoked && !losses.is_restored) return;
   is_revocation_new_ |= !losses.is_revoked && !losses.is_migrated;
+  has_unheard_change_ |= is_revocation_new_ && !is_heard_;
   losses.release_transferable();  // The order for an earlier move may arrive later.
   if (const std::size_t lost_count = losses.record_revocation(); lost_count > 0)
     stage_gap({record.position.stream, losses.expected.get_ranges().back().end}, lost_count);
-  if (losses.is_restored || losses.has_unstated_ranges) stage_uncounted_gap(record);
+  if ((losses.is_restored && !losses.is_migrated) || losses.has_unstated_ranges)
+    stage_uncounted_gap(record);
+  // A backup by version 0.2.0 has no orders, so the revocation may be older than the backup.
+  if (losses.is_restored) stage_unverified_gap(record);
   losses.is_restored = losses.has_unstated_ranges = false;
   writes_.stage_controller(controller_, record);
 }
@@ -150,6 +209,21 @@ void ReadingReceiver::stage_uncounted_gap(ControllerRecord& record) {
   record.losses.uncounted_at = now;
   record.losses.record_uncounted_loss();
   writes_.stage_gap({.source = controller_, .next = record.position});
+}
+
+void ReadingReceiver::stage_unverified_gap(ControllerRecord& record) {
+  writes_.stage_controller(controller_, record);
+  if (are_within(record.losses.uncounted_at, context_.get_pump_time(), kMinUncountedGapInterval))
+    return;
+  record.losses.record_uncounted_loss(kUnverifiedOrphans);
+  writes_.stage_gap({controller_, {record.position.stream, kUnverifiedGapSequence}});
+}
+
+void ReadingReceiver::stage_first_contact_gap(ControllerRecord& record) {
+  record.losses.unverified_at = {};
+  // A restored copy shows that the controller has been in service. An empty disk may be its first.
+  if (record.losses.disk.copy_begin > SequenceNumber{}) return stage_uncounted_gap(record);
+  stage_unverified_gap(record);
 }
 
 void ReadingReceiver::stage_recovery(MessageId id, ControllerRecord& record) {
@@ -166,6 +240,7 @@ std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest&
                                                             ControllerRecord& record) {
   const MessageId first = request.first;
   backfill_ = {};  // A refill may send the same messages in order.
+  if (request.is_refill) check_acknowledged_message(first, record);
   auto closed = writes_.find_closed_stream(controller_, first.stream);
   // The row of a reopened stream is stale until the stream is closed again.
   const bool is_open = first.stream == record.position.stream;
@@ -222,7 +297,13 @@ void ReadingReceiver::handle_query(const BackfillQuery& query, const StreamClock
   const bool may_be_counted = copy_epoch_ == context_.revocations.get_state().epoch;
   if ((may_be_counted && losses.skip_foreign_loss(query)) || losses.has_uncounted_loss(query))
     stage_uncounted_gap(record);
+  if (query.is_orphan && query.get_range() == kUnverifiedOrphans &&
+      losses.orphans.count_missing(kUnverifiedOrphans) > 0) {
+    stage_unverified_gap(record);
+  }
   const std::size_t lost_count = losses.record_query(query);
+  if (query.is_refill && query.first.sequence < query.end)
+    check_acknowledged_message(query.first, record);
   stage_gap(query.is_orphan ? record.position : query.first, lost_count);
   if (query.is_refill && lost_count > 0) writes_.stage_message_loss(controller_);
   backfill_ = {};

@@ -1,12 +1,32 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "pump/group_commit.h"
 #include "pump/origin_estimator.h"
 #include "pump/pump_context.h"
 
 namespace fieldmesh {
+
+/// What a controller has shown about the pump's disk.
+enum class DiskLoss : std::uint8_t {
+  kNone,
+  /// The disk has a record of the controller, but lacks messages that the pump has acknowledged.
+  kRollback,
+  /// The disk had no record of a controller that the pump has had a session with.
+  kMissingRecord,
+};
+
+/// Which controllers may have sent messages from their earlier disks to a lost disk of the pump.
+struct DiskLossScope {
+  /// One that this disk has first heard with OrphanCoverage::kUnknown.
+  bool includes_new_record = false;
+  /// One that has changed its disk or was revoked before it sent anything to this boot.
+  bool includes_unheard_change = false;
+  /// One whose pump in a missed table is unknown, because some pump is revoked.
+  bool includes_unknown_pump = false;
+};
 
 /// Stages one controller's messages for the pump's inbox, once each. Those of the open stream are
 /// in order.
@@ -23,9 +43,15 @@ class ReadingReceiver {
                    ControllerRecord& record);
   /// `record` is from a backup, so it may lack messages that the pump has acknowledged.
   void handle_restore(ControllerRecord& record);
+  /// The pump has missed a table that may have moved the controller.
+  void record_unknown_pump(ControllerRecord& record);
+  /// Returns what the controller has shown since the last call.
+  DiskLoss take_disk_loss() { return std::exchange(disk_loss_, DiskLoss::kNone); }
+  /// The pump's lost disk has no part in a first contact before `time`.
+  void verify_contact_before(PumpTime time, ControllerRecord& record);
   /// Reports a loss without a count if a pump may have lost messages of the controller's earlier
-  /// disks: this one around `disk_lost_at`, or another one by its revocation.
-  void check_uncounted_losses(PumpTime disk_lost_at, ControllerRecord& record);
+  /// disks: this one within `scope`, or another one by its revocation.
+  void check_uncounted_losses(DiskLossScope scope, ControllerRecord& record);
   /// Counts what the revoked controller had yet to send again as lost.
   void handle_revocation(ControllerRecord& record);
   /// Returns the requested stream if it is closed and ends after `request.first`.
@@ -65,9 +91,20 @@ class ReadingReceiver {
 
   void stage_gap(MessageId next, std::size_t message_count);
   /// Updates LossAccount::other_pump_ids.
-  void track_other_pumps(ControllerRecord& record);
+  void track_other_pumps(DiskLossScope scope, ControllerRecord& record);
+  /// `pump_id` is from LossAccount::other_pump_ids.
+  bool may_be_revoked(NodeId pump_id, DiskLossScope scope) const;
+  /// True if the table leads the controller to its pump from or through a revoked one.
+  bool follows_revoked_pump(const ControllerRecord& record) const;
   /// The pump may lack messages that no node remembers.
   void stage_uncounted_gap(ControllerRecord& record);
+  /// As stage_uncounted_gap(), but the controller may never have sent such a message.
+  void stage_unverified_gap(ControllerRecord& record);
+  /// For a disk that has appeared after its pump has lost its own or was revoked.
+  void stage_first_contact_gap(ControllerRecord& record);
+  /// `id` is a message that this pump has acknowledged.
+  void check_acknowledged_message(MessageId id, ControllerRecord& record);
+  void record_disk_loss(ControllerRecord& record);
   /// Takes the new message `id` out of the gaps, if it is in one.
   void stage_recovery(MessageId id, ControllerRecord& record);
   /// Moves the position to `first` if that is certainly later than the last ordered message.
@@ -89,6 +126,13 @@ class ReadingReceiver {
   std::optional<Epoch> copy_epoch_;
   /// This boot has set LossAccount::is_revoked, which it does before handle_restore().
   bool is_revocation_new_ = false;
+  /// This boot has created the record.
+  bool is_record_new_ = false;
+  /// This boot has had a message or a DiskState from the controller.
+  bool is_heard_ = false;
+  /// See DiskLossScope::includes_unheard_change.
+  bool has_unheard_change_ = false;
+  DiskLoss disk_loss_ = DiskLoss::kNone;
 };
 
 }  // namespace fieldmesh

@@ -19,12 +19,22 @@ def back_up_pump(mesh, backup):
     mesh.start_nodes(PUMP)
 
 
-def expect_uncounted_gap(station, controller):
-    message = wait_until(lambda: station.get_alarms().get("readings_lost"))
-    assert f"may lack an unknown number of messages of 1 controller(s) ({controller})" in message
+def expect_gap_without_count(station, controller, alarm, text):
+    assert text in wait_until(lambda: station.get_alarms().get(alarm))
+    assert {"readings_lost", "readings_unverified"} & set(station.get_alarms()) == {alarm}
     answer = station.get_json("gaps")
     assert answer["gaps"] == []
-    assert [gap["controller"] for gap in answer["uncounted_gaps"]] == [controller]
+    assert [(gap["controller"], gap["unverified"]) for gap in answer["uncounted_gaps"]] == [
+        (controller, alarm == "readings_unverified")]
+
+
+def expect_uncounted_gap(station, controller):
+    text = f"may lack an unknown number of messages of 1 controller(s) ({controller})"
+    expect_gap_without_count(station, controller, "readings_lost", text)
+
+
+def expect_unverified_gap(station, controller):
+    expect_gap_without_count(station, controller, "readings_unverified", f"({controller})")
 
 
 def test_restored_pump_reports_a_controller_with_an_empty_disk(local_mesh, station, tmp_path):
@@ -53,7 +63,19 @@ def test_another_controller_shows_that_an_empty_pump_had_a_disk(local_mesh, stat
     local_mesh.stop_node(PUMP)
     local_mesh.start_nodes(PUMP, LEAF)
     station.start_server()
-    expect_uncounted_gap(station, RELAY)
+    expect_unverified_gap(station, RELAY)
+
+
+def test_device_that_is_installed_after_a_restore_raises_no_loss(local_mesh, station, tmp_path):
+    local_mesh.start_nodes(LEAF)
+    station.deliver_readings(b"in the backup", source=LEAF)
+    back_up_pump(local_mesh, tmp_path / "backup")
+    local_mesh.stop_node(PUMP)
+    replace_directory(local_mesh, PUMP, tmp_path / "backup")
+    local_mesh.start_nodes(PUMP, THIEF)
+    station.deliver_readings(b"first", source=THIEF)
+    station.start_server()
+    expect_unverified_gap(station, THIEF)
 
 
 def test_restored_pump_reports_a_revoked_controller(local_mesh, station, run_on_node, tmp_path):

@@ -74,8 +74,9 @@ TEST_F(EarlyMessageTest, MessagesThatOvertakeTheRequestAreNotSentAgain) {
 }
 
 TEST_F(EarlyMessageTest, RepeatedReplyFromBeforeARotationAllowsEarlyMessages) {
-  controller.restart_node();
+  // A slow handshake gives this boot no clock origin, so only an earlier boot's message is early.
   controller.send_messages(1);
+  controller.restart_node();
   path.settings.drop_filter = drop_downward;
   run_for(1s);
   ASSERT_EQ(path.count_segments(SegmentType::kHelloReply), 1U);

@@ -251,6 +251,32 @@ TEST_F(HolderTest, RestartDuringABackfillLeavesTheGapWithTheFirstSuccessor) {
   EXPECT_EQ(stored_numbers.size() + count_lost_messages(pump), 1501U);
 }
 
+TEST_F(HolderTest, BackfillThatWrapsTheControlLogLosesNoReadingAndNoRequestId) {
+  const auto send_open = [this] {
+    return pump.transport
+        ->send_valve_command(kControllerId, {ValveAction::kOpen, 10s, 60s}, "only once")
+        .value();
+  };
+  lend_controller(1000);
+  run_for(1min);
+  send_open();
+  run_for(1min);
+  deliver_readings(1);
+  ASSERT_EQ(controller.read_messages(MessageKind::kValve).size(), 1U);
+  revoke_pump(borrower);
+  run_for(1h);
+  ASSERT_THAT(controller.read_messages(MessageKind::kValve), IsEmpty());
+  controller.restart_node();
+  replace_disk(pump);
+  run_for(1h);
+  EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 1001));
+  const MessageId id = send_open();
+  run_for(1min);
+  EXPECT_EQ(pump.disk.pump_store.find_command(kControllerId, id).value().valve_outcome,
+            ValveOutcome::kDuplicate);
+  EXPECT_EQ(controller.valve_open_count, 1U);
+}
+
 TEST_F(HolderTest, RestartDuringABackfillCopiesNothingToTheNextPump) {
   lend_controller(500);
   deliver_readings(1);
@@ -551,8 +577,7 @@ TEST_F(HolderTest, HighWaterMarkRaisesNoGapAtTheNextPump) {
   EXPECT_EQ(count_lost_messages(pump) + count_lost_messages(borrower), 0U);
 }
 
-// A known issue: see journal/gap-counts-unreadable-messages-of-another-pump.md.
-TEST_F(HolderTest, ReadingDestroyedBeforeANewPumpsFirstAcknowledgementIsExpectedToBeCounted) {
+TEST_F(HolderTest, ReadingDestroyedBeforeANewPumpsFirstAcknowledgementIsNotCounted) {
   deliver_readings(1);
   move_controller(borrower);
   run_for(1min);
@@ -563,10 +588,40 @@ TEST_F(HolderTest, ReadingDestroyedBeforeANewPumpsFirstAcknowledgementIsExpected
   ASSERT_THAT(read_sorted_numbers(borrower), ElementsAre(1));
   destroy_newest_outbox_page();
   restart_with_mark();
+  controller.restart_node();
   path.settings = {};
   run_for(5min);
-  const std::size_t lost_count = count_lost_messages(pump) + count_lost_messages(borrower);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0U), "Which is: 1");
+  EXPECT_EQ(count_lost_messages(pump) + count_lost_messages(borrower), 0U);
+}
+
+TEST_F(HolderTest, ReadingCorruptedInANewPumpsFirstWindowIsNotCounted) {
+  for (const std::uint32_t corrupt_sequence : {1, 2}) {
+    HolderTestbed testbed;
+    Pump& new_pump = *testbed.pumps[1];
+    testbed.deliver_readings(1);
+    testbed.move_controller(new_pump);
+    testbed.run_for(1min);
+    testbed.path.settings.drop_filter = [&](const Datagram& datagram) {
+      return datagram.origin == new_pump.identity.get_id();
+    };
+    testbed.controller.send_messages(2);
+    testbed.run_for(500ms);
+    ASSERT_THAT(read_sorted_numbers(new_pump), ElementsAre(1, 2));
+    MemoryFlash& flash = testbed.controller.disk.flash;
+    const RecordLog log(flash, kOutboxRegion, 0);
+    std::vector<LogPosition> positions;
+    for (auto record = log.find_record(0); record; record = log.find_record(record->get_end())) {
+      if (record->type == RecordType::kOutboxMessage) positions.push_back(record->position);
+    }
+    flash.corrupt_byte(kOutboxRegion.first_page * kFlashPageBytes + positions.at(corrupt_sequence) +
+                           kRecordHeaderBytes,
+                       1);
+    testbed.run_for(1min);
+    testbed.path.settings = {};
+    testbed.run_for(5min);
+    EXPECT_EQ(count_lost_messages(testbed.pump) + count_lost_messages(new_pump), 0U)
+        << corrupt_sequence;
+  }
 }
 
 TEST_F(HolderTest, FormerPumpCountsTheReadingsThatWereDestroyedBeforeTheMove) {

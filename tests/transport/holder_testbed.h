@@ -54,6 +54,12 @@ struct HolderTestbed : Testbed {
       return gap.source == source && gap.message_count == 0;
     });
   }
+  /// True if the gaps of `node` would raise `readings_lost`.
+  static bool claims_loss(const Pump& node) {
+    return std::ranges::any_of(node.disk.pump_store.get_gaps(), [](const MessageGap& gap) {
+      return gap.next.sequence != kUnverifiedGapSequence;
+    });
+  }
 
   std::vector<Pump*> pumps;
   NodeId current_pump_id = kPumpId;

@@ -103,6 +103,7 @@ class HolderCampaign : HolderTestbed {
     has_lost_pump_ = true;
     has_emptied_borrower_ |=
         index > 0 && (is_empty || backups_[index].pump_store.load_controllers().empty());
+    has_lost_lender_disk_ |= index == 0;
     replace_disk(*pumps[index], is_empty ? Disk{} : backups_[index]);
     // The host does not notice a rollback of the whole disk image.
     if (draw_index(2) == 0 || notices_restores_) pumps[index]->transport->handle_restore();
@@ -208,16 +209,16 @@ class HolderCampaign : HolderTestbed {
           controller.acknowledged.contains(number) || controller.unordered.contains(number);
     }
     // See journal/gap-counts-unreadable-messages-of-another-pump.md.
-    if (!queued_at_a_move_.empty() || has_lost_controller_disk_ || has_rolled_back_)
-      undelivered_count += corrupt_record_count_;
+    if (has_lost_controller_disk_ || has_rolled_back_) undelivered_count += corrupt_record_count_;
     for (Pump* node : pumps) {
       if (is_revoked(*node)) continue;
       EXPECT_LE(count_lost_messages(*node), count_missing_readings(*node) + undelivered_count)
           << "pump " << to_underlying(node->identity.get_id());
     }
     // See journal/lost-readings-without-gap.md.
-    if (!has_unknown_count && !has_rolled_back_ &&
-        !(has_lost_controller_disk_ && has_emptied_borrower_)) {
+    const bool may_be_forgotten_loan = has_lost_controller_disk_ && has_emptied_borrower_ &&
+                                       (has_lost_lender_disk_ || is_revoked(pump));
+    if (!has_unknown_count && !has_rolled_back_ && !may_be_forgotten_loan) {
       EXPECT_GE(gap_count, missing_count);
     }
   }
@@ -275,6 +276,7 @@ class HolderCampaign : HolderTestbed {
   std::size_t corrupt_record_count_ = 0;
   bool has_rolled_back_ = false;
   bool has_emptied_borrower_ = false;
+  bool has_lost_lender_disk_ = false;
   bool notices_restores_ = false;
 };
 

@@ -79,6 +79,24 @@ TEST_F(SendTimeTest, IgnoresQueueingAfterRestartOfThePump) {
   expect_send_times();
 }
 
+TEST_F(SendTimeTest, IgnoresADelayedRequestAfterASlowHandshake) {
+  path.settings.is_reachable = false;
+  controller.restart_node();
+  send_readings(10);
+  path.history.clear();
+  path.settings = {.latency = 2s};
+  const auto has_sent = [this](SegmentType type) {
+    return std::ranges::any_of(
+        path.history, [type](const Datagram& datagram) { return datagram.has_type(type); });
+  };
+  while (!has_sent(SegmentType::kHelloReply)) run_for(10ms);
+  pump.is_paused = true;
+  path.settings = {};
+  run_for(17s);
+  pump.is_paused = false;
+  expect_send_times();
+}
+
 TEST_F(SendTimeTest, FollowsCorrectionOfTheWallClock) {
   for (const auto step : {-1000h, 2000h}) {
     send_readings(2);

@@ -28,10 +28,38 @@ struct UncountedGapTest : testing::Test, HolderTestbed {
     run_for(10min);
     for (const Pump* node : pumps) EXPECT_THAT(node->disk.pump_store.get_gaps(), IsEmpty());
   }
-  void expect_one_gap(const Pump& node) {
+  void expect_one_gap(const Pump& node, NodeId source = kControllerId, bool is_unverified = false) {
     run_for(10min);
-    EXPECT_TRUE(has_uncounted_gap(node));
+    EXPECT_TRUE(has_uncounted_gap(node, source));
     EXPECT_EQ(node.disk.pump_store.get_gaps().size(), 1U);
+    EXPECT_NE(claims_loss(node), is_unverified);
+  }
+  void expect_unverified_gap(const Pump& node, NodeId source = kControllerId) {
+    expect_one_gap(node, source, /*is_unverified=*/true);
+  }
+  /// Returns the pump's disk with a controller record of version 3.
+  Disk make_backup_of_version_3() {
+    ControllerRow row = pump.disk.pump_store.load_controllers().at(0);
+    constexpr std::size_t kBytesSinceVersion3 = 24;
+    row.bytes.resize(row.bytes.size() - kBytesSinceVersion3);
+    row.bytes[0] = 3;
+    Disk backup = pump.disk;
+    EXPECT_TRUE(backup.pump_store.commit_batch({.controllers = {row}}));
+    return backup;
+  }
+  /// Gives `node` the stored record of a second controller, whose first contact was just now.
+  static void add_idle_record(Pump& node, NodeId id) {
+    ControllerRow row = node.disk.pump_store.load_controllers().at(0);
+    row.id = id;
+    ASSERT_TRUE(node.disk.pump_store.commit_batch({.controllers = {row}}));
+    node.restart_node();
+  }
+  void lend_whole_pump(NodeId lender_id, Pump& destination) {
+    orders.push_back(
+        environment.authority.sign_assignments({{lender_id, destination.identity.get_id()}}, {})
+            .value());
+    for (Pump* node : pumps) node->apply_order(orders.back());
+    controller.apply_order(orders.back());
   }
 
   Pump& borrower = *pumps[1];
@@ -53,31 +81,41 @@ TEST_F(UncountedGapTest, EmptiedDatabaseReportsAControllerWithAnEmptyDisk) {
   deliver_readings(5);
   restore_pump(pump, {});
   replace_disk(controller);
-  expect_one_gap(pump);
+  expect_unverified_gap(pump);
 }
 
 TEST_F(UncountedGapTest, ControllerPassesTheGapToTheNextPumpDiskAndToASuccessor) {
-  deliver_readings(5);
-  restore_pump(pump, {});
-  replace_disk(controller);
-  run_for(1min);
-  replace_disk(pump);
-  expect_one_gap(pump);
-  revoke_pump(pump);
-  move_controller(successor);
-  expect_one_gap(successor);
-  move_controller(borrower);
-  run_for(10min);
-  EXPECT_THAT(borrower.disk.pump_store.get_gaps(), IsEmpty());
+  for (const bool is_unverified : {false, true}) {
+    HolderTestbed testbed;
+    const auto expect_gap = [&](const Pump& node) {
+      testbed.run_for(10min);
+      EXPECT_TRUE(has_uncounted_gap(node));
+      EXPECT_EQ(node.disk.pump_store.get_gaps().size(), 1U);
+      EXPECT_NE(claims_loss(node), is_unverified);
+    };
+    const Disk backup = is_unverified ? Disk{} : testbed.pump.disk;
+    testbed.deliver_readings(5);
+    testbed.replace_disk(testbed.pump, backup);
+    testbed.pump.transport->handle_restore();
+    testbed.replace_disk(testbed.controller);
+    testbed.run_for(1min);
+    testbed.replace_disk(testbed.pump);
+    expect_gap(testbed.pump);
+    testbed.revoke_pump(testbed.pump);
+    testbed.move_controller(*testbed.pumps[2]);
+    expect_gap(*testbed.pumps[2]);
+    testbed.move_controller(*testbed.pumps[1]);
+    testbed.run_for(10min);
+    EXPECT_THAT(testbed.pumps[1]->disk.pump_store.get_gaps(), IsEmpty());
+  }
 }
 
 TEST_F(UncountedGapTest, RestoredFormerPumpReportsAControllerWithAnEmptyDisk) {
   lend_controller(1);
   const Disk backup = borrower.disk;
   lend_controller(5);
-  replace_disk(controller);
-  run_for(5min);
   restore_pump(borrower, backup);
+  replace_disk(controller);
   expect_one_gap(borrower);
   path.history.clear();
   run_for(3h);
@@ -108,15 +146,21 @@ TEST_F(UncountedGapTest, BackupFromAfterARevocationHasNoGap) {
 
 TEST_F(UncountedGapTest, BackupOfVersion3FromAfterARevocationHasNoGap) {
   deliver_readings(5);
-  ControllerRow row = pump.disk.pump_store.load_controllers().at(0);
-  constexpr std::size_t kBytesSinceVersion3 = 24;
-  row.bytes.resize(row.bytes.size() - kBytesSinceVersion3);
-  row.bytes[0] = 3;
+  Disk backup = make_backup_of_version_3();
   revoke_id(kControllerId);
-  Disk backup = pump.disk;
-  ASSERT_TRUE(backup.pump_store.commit_batch({.controllers = {row}}));
+  backup.flash = pump.disk.flash;
   restore_pump(pump, backup);
   expect_no_gap();
+}
+
+TEST_F(UncountedGapTest, RevocationThatMayPrecedeABackupWithoutOrdersIsUnverified) {
+  deliver_readings(5);
+  const Disk backup = make_backup_of_version_3();
+  revoke_id(kControllerId);
+  pump.restart_node(backup);
+  pump.transport->handle_restore();
+  pump.apply_order(orders.back());
+  expect_unverified_gap(pump);
 }
 
 TEST_F(UncountedGapTest, UpgradeDuringAFirstLoanProvesNoLossOfTheLendersDisk) {
@@ -153,7 +197,7 @@ TEST_F(UncountedGapTest, SuccessorReportsAControllerWithAnEmptyDisk) {
   revoke_pump(pump);
   move_controller(successor);
   replace_disk(controller);
-  expect_one_gap(successor);
+  expect_unverified_gap(successor);
 }
 
 TEST_F(UncountedGapTest, NewDiskOnLoanFetchesTheOrphanRangesOfItsProvisionedPump) {
@@ -191,18 +235,46 @@ TEST_F(UncountedGapTest, EmptiedLenderReportsANewDiskDuringTheLoan) {
   move_controller(borrower);
   restore_pump(pump, {});
   replace_disk(controller);
-  expect_one_gap(pump);
+  expect_unverified_gap(pump);
 }
 
-// A known issue: see journal/lost-readings-without-gap.md.
-TEST_F(UncountedGapTest, EmptiedFormerBorrowerIsExpectedToMissALostControllerDisk) {
+TEST_F(UncountedGapTest, EmptiedFormerBorrowerCountsTheReadingsOfALostControllerDisk) {
   lend_controller(5);
   replace_disk(controller);
   run_for(5min);
+  replace_disk(borrower);
+  run_for(1h);
+  EXPECT_EQ(count_lost_messages(borrower), 5U);
+  EXPECT_FALSE(has_uncounted_gap(borrower));
+}
+
+TEST_F(UncountedGapTest, EmptiedFormerBorrowerReportsAControllerThatIsEmptiedWithIt) {
+  lend_controller(5);
+  replace_disk(controller);
+  restore_pump(borrower, {});
+  expect_unverified_gap(borrower);
+}
+
+// A known issue: see journal/lost-readings-without-gap.md.
+TEST_F(UncountedGapTest, LoanThatNoDiskRemembersIsExpectedToLeaveNoGap) {
+  lend_controller(5);
+  replace_disk(pump);
+  run_for(5min);
+  replace_disk(controller);
   restore_pump(borrower, {});
   run_for(1h);
-  const bool has_gap = !borrower.disk.pump_store.get_gaps().empty();
+  const bool has_gap = has_uncounted_gap(pump) || has_uncounted_gap(borrower);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+}
+
+TEST_F(UncountedGapTest, LoanThatAnEarlierDiskHasMissedLeavesNoGap) {
+  path.settings.is_reachable = false;
+  lend_controller(0);
+  replace_disk(controller);
+  path.settings = {};
+  expect_no_gap();
+  revoke_pump(borrower);
+  expect_no_gap();
 }
 
 TEST_F(UncountedGapTest, AuditThatALostControllerDiskInterruptsLeavesAGap) {
@@ -242,8 +314,7 @@ TEST_F(UncountedGapTest, RefillRequestThatNoAuditFollowsLeavesAGap) {
   EXPECT_TRUE(has_uncounted_gap(pump));
 }
 
-// A known issue: see journal/lost-readings-without-gap.md.
-TEST_F(UncountedGapTest, RequestWithoutARefillThatNoAuditFollowsIsExpectedToLeaveNoGap) {
+TEST_F(UncountedGapTest, RequestWithoutARefillThatNoAuditFollowsLeavesAGap) {
   deliver_readings(10);
   replace_disk(controller);
   run_for(1min);
@@ -255,9 +326,7 @@ TEST_F(UncountedGapTest, RequestWithoutARefillThatNoAuditFollowsIsExpectedToLeav
   run_for(5min);
   replace_disk(controller);
   path.settings = {};
-  run_for(10min);
-  const bool has_gap = !pump.disk.pump_store.get_gaps().empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+  expect_one_gap(pump);
 }
 
 TEST_F(UncountedGapTest, LoanOfAWholePumpReportsNoneOfItsRevokedControllers) {
@@ -291,7 +360,7 @@ TEST_F(UncountedGapTest, EmptiedPumpReportsARevokedControllerThatWasMovedToIt) {
   revoke_id(kControllerId);
   restore_pump(borrower, {});
   borrower.transport->set_listed_pumps({{kControllerId, kPumpId}});
-  expect_one_gap(borrower);
+  expect_unverified_gap(borrower);
 }
 
 TEST_F(UncountedGapTest, CopiesThatHaveReusedNumbersAreReported) {
@@ -345,16 +414,55 @@ TEST_F(UncountedGapTest, SuccessorReportsARevokedController) {
   revoke_pump(pump);
   revoke_id(kControllerId);
   path.settings.is_reachable = false;
-  expect_one_gap(successor);
+  expect_unverified_gap(successor);
 }
 
 TEST_F(UncountedGapTest, LenderReportsARevokedBorrowerThatOnlyAnEarlierDiskKnew) {
   lend_controller(5);
+  path.settings.drop_filter = [this](const Datagram& datagram) {
+    return datagram.destination == borrower.identity.get_id();
+  };
   replace_disk(controller);
   expect_no_gap();
   pump.restart_node();
   revoke_pump(borrower);
-  expect_one_gap(pump);
+  expect_unverified_gap(pump);
+}
+
+TEST_F(UncountedGapTest, LenderThatHasMissedALoanAndTheSuccessorReportARevokedBorrower) {
+  const auto apply_order_elsewhere = [this](const SignedOrder& order) {
+    orders.push_back(order);
+    for (Pump* node : {&borrower, &successor}) node->apply_order(order);
+    controller.apply_order(order);
+  };
+  const auto sign_table = [this](const AssignmentMap& table) {
+    return environment.authority.sign_assignments(table, {}).value();
+  };
+  const NodeId borrower_id = borrower.identity.get_id();
+  const NodeId successor_id = successor.identity.get_id();
+  path.settings.drop_filter = drop_upward;
+  apply_order_elsewhere(sign_table({{kPumpId, borrower_id}}));
+  deliver_readings(5);
+  const SignedOrder revocation = environment.authority.sign_revocation({&borrower_id, 1}).value();
+  apply_order_elsewhere(revocation);
+  apply_order_elsewhere(sign_table({{kPumpId, borrower_id}, {borrower_id, successor_id}}));
+  replace_disk(controller);
+  expect_unverified_gap(successor);
+  apply_order_elsewhere(sign_table({{borrower_id, successor_id}}));
+  pump.apply_order(revocation);
+  pump.apply_order(orders.back());
+  path.settings = {};
+  expect_unverified_gap(pump);
+}
+
+TEST_F(UncountedGapTest, LenderCountsWhatARevokedBorrowerHadFromAnEarlierDisk) {
+  lend_controller(5);
+  replace_disk(controller);
+  expect_no_gap();
+  revoke_pump(borrower);
+  run_for(10min);
+  EXPECT_EQ(count_lost_messages(pump), 5U);
+  EXPECT_FALSE(has_uncounted_gap(pump));
 }
 
 TEST_F(UncountedGapTest, LenderReportsTheRevocationOfABorrowerAndOfTheController) {
@@ -362,7 +470,7 @@ TEST_F(UncountedGapTest, LenderReportsTheRevocationOfABorrowerAndOfTheController
   revoke_id(kControllerId);
   expect_no_gap();
   revoke_pump(borrower);
-  expect_one_gap(pump);
+  expect_unverified_gap(pump);
 }
 
 TEST_F(UncountedGapTest, LostControllerDiskAfterABackfillLeavesNoGap) {
@@ -399,12 +507,110 @@ TEST_F(UncountedGapTest, FirstLoanToARestoredPumpLeavesNoGap) {
 
 TEST_F(UncountedGapTest, ControllerThatIsInstalledLongAfterARestoreLeavesNoGap) {
   restore_pump(pump, {});
+  pump.transport->set_listed_pumps({{NodeId{40}, kPumpId}});
   environment.wall_origin += std::chrono::days(8);
   replace_disk(controller);
   expect_no_gap();
 }
 
-TEST_F(UncountedGapTest, RangesThatAnotherPumpEvictsFromTheControllerAreReported) {
+TEST_F(UncountedGapTest, ListedControllerThatReturnsEmptyLongAfterARestoreIsReported) {
+  deliver_readings(5);
+  restore_pump(pump, {});
+  pump.transport->set_listed_pumps({{kControllerId, kPumpId}});
+  environment.wall_origin += std::chrono::days(400);
+  replace_disk(controller);
+  expect_unverified_gap(pump);
+}
+
+TEST_F(UncountedGapTest, RefillFromARestoredControllerProvesThatAnEmptyPumpHadADisk) {
+  deliver_readings(5);
+  const Disk backup = controller.disk;
+  deliver_readings(4);
+  replace_disk(pump);
+  replace_disk(controller, backup);
+  expect_one_gap(pump);
+}
+
+TEST_F(UncountedGapTest, ControllerWithAnEarlierUncountedGapProvesThatAnEmptyPumpHadADisk) {
+  constexpr NodeId kEmptiedId{40};
+  Disk backup = pump.disk;
+  ControllerRow row = backup.pump_store.load_controllers().at(0);
+  restore_pump(pump, backup);
+  replace_disk(controller);
+  expect_one_gap(pump);
+  // The next disk of the pump first hears another controller, which has an empty disk.
+  Disk disk;
+  row.id = kEmptiedId;
+  ASSERT_TRUE(disk.pump_store.commit_batch({.controllers = {row}}));
+  replace_disk(pump, disk);
+  run_for(10min);
+  EXPECT_TRUE(has_uncounted_gap(pump, kEmptiedId));
+}
+
+TEST_F(UncountedGapTest, UnnoticedRollbackOfAPumpReportsOnlyAControllerThatIsLostToo) {
+  constexpr NodeId kRevokedId{40};
+  add_idle_record(pump, kRevokedId);
+  add_idle_record(pump, NodeId{41});
+  const Disk image = pump.disk;
+  deliver_readings(5);
+  revoke_id(kRevokedId);
+  replace_disk(pump, image);
+  expect_unverified_gap(pump, kRevokedId);
+}
+
+// A known issue: see journal/lost-readings-without-gap.md.
+TEST_F(UncountedGapTest, UnnoticedRollbackOfAControllerWithALostPumpIsExpectedToLeaveNoGap) {
+  deliver_readings(5);
+  const Disk image = controller.disk;
+  deliver_readings(5);
+  restore_pump(pump, {});
+  controller.disk = image;
+  controller.restart_node();
+  run_for(10min);
+  const bool has_gap = !pump.disk.pump_store.get_gaps().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+}
+
+TEST_F(UncountedGapTest, EmptiedBorrowerOfAWholePumpReportsARevokedController) {
+  lend_whole_pump(kPumpId, borrower);
+  deliver_readings(5);
+  revoke_id(kControllerId);
+  replace_disk(borrower);
+  borrower.transport->set_listed_pumps({{kControllerId, kPumpId}});
+  borrower.transport->handle_restore();
+  expect_unverified_gap(borrower);
+}
+
+TEST_F(UncountedGapTest, AnotherControllerShowsThatAnEmptyPumpHadBorrowedARevokedOne) {
+  constexpr NodeId kRevokedId{40};
+  lend_whole_pump(kPumpId, borrower);
+  deliver_readings(5);
+  move_controller(pump);
+  revoke_id(kRevokedId);
+  replace_disk(borrower);
+  for (int boot_index = 0; boot_index < 2; ++boot_index) {
+    borrower.transport->set_listed_pumps({{kControllerId, kPumpId}, {kRevokedId, kPumpId}});
+    expect_unverified_gap(borrower, kRevokedId);
+    borrower.restart_node();
+  }
+}
+
+TEST_F(UncountedGapTest, OnlyTheSuccessorOfALentPumpClaimsTheLossOfAnOldRevokedController) {
+  constexpr NodeId kRevokedId{40};
+  revoke_id(kRevokedId);
+  revoke_pump(pump);
+  const AssignmentMap table{{kPumpId, successor.identity.get_id()},
+                            {successor.identity.get_id(), borrower.identity.get_id()}};
+  const SignedOrder order = environment.authority.sign_assignments(table, {}).value();
+  for (Pump* node : {&successor, &borrower}) {
+    node->transport->set_listed_pumps({{kRevokedId, kPumpId}});
+    node->apply_order(order);
+  }
+  expect_one_gap(successor, kRevokedId);
+  expect_unverified_gap(borrower, kRevokedId);
+}
+
+TEST_F(UncountedGapTest, RangesThatOverflowTheControllerAreReportedByTheirPump) {
   deliver_readings(2);
   replace_disk(controller);
   run_for(1min);
@@ -417,7 +623,11 @@ TEST_F(UncountedGapTest, RangesThatAnotherPumpEvictsFromTheControllerAreReported
   replace_disk(controller, disk);
   expect_no_gap();
   replace_disk(pump);
-  expect_one_gap(pump);
+  replace_disk(borrower);
+  run_for(10min);
+  EXPECT_EQ(count_lost_messages(pump), 2U);
+  EXPECT_FALSE(has_uncounted_gap(pump));
+  EXPECT_TRUE(has_uncounted_gap(borrower));
 }
 
 TEST_F(UncountedGapTest, EvictedReadingsWhoseHolderTheLedgerHasDroppedAreReported) {

@@ -98,7 +98,7 @@ void BackfillSender::advance_orphan_index() {
   const OrphanLedger::Entry* entry = find_next_orphan();
   if (entry == nullptr || entry->range != query_.get_range()) return;
   // Several pumps have this range, and only the query for a revoked one's reports a loss.
-  if (entry->range == kUncountedOrphans && query_.is_refill != (entry->pump_id == context_.pump_id))
+  if (has_unknown_count(entry->range) && query_.is_refill != (entry->pump_id == context_.pump_id))
     return;
   claim_orphan_range(*entry);
   orphan_index_ = entry - outbox_.get_orphans().get_entries().data() + 1;
@@ -140,7 +140,7 @@ std::optional<BackfillQuery> BackfillSender::find_next_query() {
     const BackfillQuery query =
         make_orphan_query(orphan->range, orphan->pump_id == context_.pump_id);
     // As in Outbox::claim_evicted_messages().
-    if (orphan->range != kUncountedOrphans) claim_orphan_range(*orphan);
+    if (!has_unknown_count(orphan->range)) claim_orphan_range(*orphan);
     return query;
   }
   auto query = outbox_.find_backfill_query(context_.pump_id, position_, end_);

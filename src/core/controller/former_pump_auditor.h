@@ -46,12 +46,12 @@ class FormerPumpAuditor {
   bool is_active() const { return context_.pump_id != kNoNode; }
   bool is_former_pump(NodeId pump_id) const;
   bool is_holder(NodeId pump_id) const;
-  /// Calls `visitor` with each holder, with the pump that has asked for an audit, and with a
-  /// provisioned pump that may have orphan ranges for this disk.
+  /// Calls `visitor` with each holder, with the pump that has asked for an audit, and with each
+  /// pump that may have orphan ranges for this disk.
   void visit_pumps(auto visitor) const {
     outbox_.visit_holders(visitor);
     if (requester_id_ != kNoNode) visitor(requester_id_);
-    if (!outbox_.has_orphans_of(context_.identity.pump_id)) visitor(context_.identity.pump_id);
+    outbox_.visit_unheard_pumps(visitor);
   }
   Instant get_start_time(NodeId pump_id) const;
   Instant get_send_deadline() const;

@@ -6,6 +6,8 @@ namespace fieldmesh {
 namespace {
 
 constexpr unsigned kMaxRepeatCount = 3;
+/// A path that is slow this many more times is taken to be slow at all times.
+constexpr unsigned kMaxClockRetryCount = 2;
 
 }  // namespace
 
@@ -61,6 +63,17 @@ void OutboxSender::handle_status(const StreamStatus& status) {
   if (is_rolled_back && !is_other_stream) outbox_.seek_to(status.position.sequence);
   const std::size_t settled_count = outbox_.apply_status(status);
   if (settled_count > 0) window_.record_progress(settled_count);
+  // The pump would date the whole backlog by a request that may have waited, so it gets another.
+  const bool is_clock_delayed =
+      !was_stream_open && is_stream_open() && outbox_.lacks_clock_origin() &&
+      outbox_.get_backlog_count() > 0 && clock_retry_count_ < kMaxClockRetryCount &&
+      echo_age.value_or(Duration::max()) >
+          kMaxClockRoundTrip + context_.network.estimate_round_trip(context_.pump_id);
+  if (is_clock_delayed) {
+    ++clock_retry_count_;
+    is_confirmed_ = false;
+    return restart_window();
+  }
 
   const bool is_lost = is_resuming_ || (echo_age && window_.is_loss_proven(*echo_age));
   const bool is_request_answered = !was_stream_open && settled_count > 0;
@@ -182,6 +195,7 @@ bool OutboxSender::has_unsent_segment() const {
   const bool has_room = is_stream_open()
                             ? window_.has_room() && !is_resuming_
                             : early_count_ < kMaxEarlyMessageCount && !outbox_.is_refilling() &&
+                                  !outbox_.lacks_clock_origin() &&
                                   (is_confirmed_ || session_.has_pump_state());
   return has_room && !is_stream_exhausted_ && get_sent_count() < outbox_.get_backlog_count();
 }
@@ -206,6 +220,9 @@ bool OutboxSender::send_message(std::size_t offset, SegmentPriority priority) {
   is_stream_exhausted_ = !message;
   if (message) {
     session_.send_message(*message, outbox_.is_fresh(message->id.sequence), priority);
+  } else if (offset == 0 && !outbox_.is_refilling() &&
+             outbox_.is_holder_in_doubt(context_.pump_id)) {
+    session_.close_session();
   } else if (offset == 0) {
     // The head was evicted during a refill, or has become corrupt. A request will skip it.
     outbox_.seek_to(outbox_.get_head().sequence);

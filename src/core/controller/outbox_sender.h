@@ -92,6 +92,8 @@ class OutboxSender {
   bool is_window_repeated_ = false;
   /// Timeouts since the last answer that have repeated a message.
   std::uint8_t repeat_count_ = 0;
+  /// The requests that this boot has repeated to give the pump a less delayed StreamClock.
+  std::uint8_t clock_retry_count_ = 0;
 };
 
 }  // namespace fieldmesh

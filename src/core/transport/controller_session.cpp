@@ -9,8 +9,6 @@
 namespace fieldmesh {
 namespace {
 
-/// Half of it bounds the error of an origin.
-constexpr Duration kMaxClockRoundTrip = 3s;
 constexpr unsigned kRepliesPerHello = 3;
 constexpr int kFirstPromotionFactor = 2;
 constexpr unsigned kPromptPromotionCount = 3;

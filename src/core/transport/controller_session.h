@@ -10,6 +10,9 @@
 
 namespace fieldmesh {
 
+/// Half of it bounds the error of an origin.
+inline constexpr Duration kMaxClockRoundTrip = 3s;
+
 /// A controller's session with its pump: when to start a handshake, the keys and the counter.
 /// Nothing of it is stored, so each boot has a new session.
 class ControllerSession {

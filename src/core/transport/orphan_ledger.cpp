@@ -17,7 +17,7 @@ bool OrphanLedger::has_uncounted_entry(NodeId pump_id) const {
 }
 
 std::optional<std::size_t> OrphanLedger::save_entry(const Entry& entry) {
-  const Entry* known = entry.range == kUncountedOrphans
+  const Entry* known = has_unknown_count(entry.range)
                            ? std::ranges::find(entries_, entry)
                            : std::ranges::find(entries_, entry.range, &Entry::range);
   if (known != entries_.end()) {
@@ -25,7 +25,7 @@ std::optional<std::size_t> OrphanLedger::save_entry(const Entry& entry) {
     return assign_entry(index, entry.pump_id) ? std::optional(index) : std::nullopt;
   }
   Entries entries = entries_;
-  while (entries.full()) evict_oldest_range(entries);
+  while (entries.full()) evict_oldest_range(entries, entry.pump_id);
   entries.push_back(entry);
   return save_entries(entries) ? std::optional(entries.size() - 1) : std::nullopt;
 }
@@ -37,9 +37,14 @@ bool OrphanLedger::assign_entry(std::size_t index, NodeId pump_id) {
   return save_entries(entries);
 }
 
-void OrphanLedger::evict_oldest_range(Entries& entries) {
-  Entry* oldest = std::ranges::find_if(
-      entries, [](const Entry& entry) { return entry.range != kUncountedOrphans; });
+void OrphanLedger::evict_oldest_range(Entries& entries, NodeId pump_id) {
+  const auto is_range = [](const Entry& entry) { return !is_orphan_marker(entry.range); };
+  const auto is_own_range = [&](const Entry& entry) {
+    return is_range(entry) && entry.pump_id == pump_id;
+  };
+  Entry* oldest = std::ranges::count_if(entries, is_own_range) > 1
+                      ? std::ranges::find_if(entries, is_own_range)
+                      : std::ranges::find_if(entries, is_range);
   if (oldest == entries.end()) {
     entries.erase(entries.begin());
   } else if (std::ranges::count(entries, Entry{kUncountedOrphans, oldest->pump_id}) != 0) {

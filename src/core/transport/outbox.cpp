@@ -18,7 +18,11 @@ Outbox::Outbox(const TransportContext& context, MessageStore& store)
   // The newest page is destroyed, and the host has kept no HighWaterMark to count its messages.
   if (end_at_boot_ < copy_.get_outbox_end() && orphans_.save_entry({kUncountedOrphans, kNoNode}))
     copy_.record_outbox_end(end_at_boot_);
-  seek_to(store_.get_outbox_range().first_queued);
+  if (is_holder_in_doubt(get_recorded_pump())) {
+    head_ = find_held_message(get_first_queued());  // start_session() settles the unreadable ones.
+  } else {
+    seek_to(get_first_queued());
+  }
 }
 
 tl::expected<MessageId, SendError> Outbox::append_message(MessageKind kind, ByteView payload) {
@@ -107,13 +111,21 @@ StreamRequest Outbox::make_request(MessageId pump_position) const {
 }
 
 std::optional<BackfillQuery> Outbox::find_refill_query() const {
-  if (!is_refilling()) return std::nullopt;
+  const bool has_orphan = std::ranges::any_of(orphans_.get_entries(), [this](const auto& entry) {
+    return is_responsible(get_pump_id(), entry.pump_id);
+  });
+  const bool has_successor = has_orphan || ledger_.needs_audits();
+  if (!is_refilling() && !has_successor) return std::nullopt;
   auto query = find_backfill_query(get_pump_id(), {}, get_first_queued());
-  while (query && query->end <= head_.sequence)
-    query = find_backfill_query(get_pump_id(), query->end, get_first_queued());
+  if (is_refilling()) {
+    while (query && query->end <= head_.sequence)
+      query = find_backfill_query(get_pump_id(), query->end, get_first_queued());
+  } else if (has_orphan || query) {
+    query = BackfillQuery{};  // It only announces the audit.
+  }
   if (!query) return query;
   query->offers_messages = false;
-  query->has_successor = ledger_.needs_audits() || !orphans_.get_entries().empty();
+  query->has_successor = has_successor;
   return query;
 }
 
@@ -123,18 +135,15 @@ void Outbox::add_disk_state(NodeId pump_id, StreamControl& control) const {
 }
 
 OrphanCoverage Outbox::get_orphan_coverage(NodeId pump_id) const {
-  const NodeId provisioned_id = context_.identity.pump_id;
-  if (orphans_.has_uncounted_entry(pump_id) ||
-      (!copy_.has_pump() && context_.revocations.is_revoked(provisioned_id))) {
-    return OrphanCoverage::kIncomplete;
-  }
+  if (orphans_.has_uncounted_entry(pump_id)) return OrphanCoverage::kIncomplete;
   if (copy_.contains_pump(pump_id)) {
     const bool has_dropped_holders = store_.get_outbox_range().oldest > SequenceNumber{} &&
                                      ledger_.find_interval({}).pump_id == kNoNode;
     return has_dropped_holders ? OrphanCoverage::kIncomplete : OrphanCoverage::kComplete;
   }
-  return copy_.has_pump() && pump_id != provisioned_id ? OrphanCoverage::kUnlikely
-                                                       : OrphanCoverage::kUnknown;
+  bool is_likely = !copy_.has_pump();
+  visit_unheard_pumps([&](NodeId id) { is_likely |= id == pump_id; });
+  return is_likely ? OrphanCoverage::kUnknown : OrphanCoverage::kUnlikely;
 }
 
 void Outbox::set_disk_copy_id(std::uint32_t id) {
@@ -150,13 +159,16 @@ void Outbox::confirm_orphans(NodeId pump_id) {
 }
 
 bool Outbox::record_missed_orphans() {
-  const NodeId provisioned_id = context_.identity.pump_id;
-  if (!copy_.has_pump() || copy_.contains_pump(provisioned_id) ||
-      !context_.revocations.is_revoked(provisioned_id) ||
-      !orphans_.save_entry({kUncountedOrphans, provisioned_id})) {
+  NodeId revoked_id = kNoNode;
+  visit_unheard_pumps([&](NodeId id) {
+    if (context_.revocations.is_revoked(id)) revoked_id = id;
+  });
+  // An earlier disk may have been assigned to another pump without ever reaching it.
+  const MessageRange range =
+      revoked_id == context_.identity.pump_id ? kUncountedOrphans : kUnverifiedOrphans;
+  if (!copy_.has_pump() || revoked_id == kNoNode || !orphans_.save_entry({range, revoked_id}))
     return false;
-  }
-  copy_.record_pump(provisioned_id);
+  copy_.record_pump(revoked_id);
   return true;
 }
 
@@ -193,7 +205,8 @@ bool Outbox::is_anchor_current(StreamId anchor) const {
 bool Outbox::record_pump(StreamId command_stream) {
   PumpHistory history = store_.get_pump_history();
   if (history.empty()) history.push_back({context_.identity.pump_id});
-  if (get_recorded_pump() == context_.pump_id) {
+  is_pump_unchanged_ = get_recorded_pump() == context_.pump_id;
+  if (is_pump_unchanged_) {
     // A failing flash must not prevent the session, which a close needs.
     if (store_.get_pump_history().empty()) std::ignore = store_.save_pump_history(history);
     return true;
@@ -285,6 +298,12 @@ void Outbox::start_session(const SessionOffer& offer) {
   // The first messages of this disk are corrupt, and only a holder counts them as lost.
   if (!ledger_.has_holder([](NodeId /*holder*/) { return true; }))
     ledger_.assign_range({}, range.first_queued, get_pump_id());
+  // The position passes no queued message without storing it, but it may be that of another disk.
+  const SequenceNumber stored_end = offer.position.sequence;
+  if (is_pump_unchanged_ && stored_end > range.first_queued && stored_end <= range.end) {
+    const auto last = store_.read_outbox(SequenceNumber{to_underlying(stored_end) - 1});
+    if (!last || last->id.stream == offer.position.stream) assign_stored_messages(stored_end);
+  }
   const bool is_in_log = get_message_state(last_stored) != MessageState::kUnknown;
   seek_to(is_in_log ? std::min(last_stored.sequence + 1, range.first_queued) : range.oldest);
 }
@@ -319,6 +338,8 @@ std::size_t Outbox::apply_status(const StreamStatus& status) {
       skipped_end_ = {head_.stream, (is_open ? status.open_bounds : status.closed_bounds).begin};
       break;
     }
+    if (head_.sequence == get_first_queued() && status.position.stream == head_.stream)
+      assign_stored_messages(std::min(status.position.sequence, store_.get_outbox_range().end));
     settle_message(head_.sequence, state);
     seek_to(head_.sequence + 1);
   }
@@ -405,6 +426,16 @@ void Outbox::record_previous_stream(MessageId id) {
   if (std::exchange(settled_stream_, id.stream) == id.stream) return;
   const auto previous = store_.read_outbox(SequenceNumber{to_underlying(id.sequence) - 1});
   if (previous && previous->id.stream != id.stream) streams_.record_stream(previous->id.stream);
+}
+
+bool Outbox::is_holder_in_doubt(NodeId pump_id) const {
+  const NodeId holder = ledger_.find_interval(get_first_queued()).pump_id;
+  return holder != kNoNode && holder != pump_id;
+}
+
+void Outbox::assign_stored_messages(SequenceNumber end) {
+  if (is_holder_in_doubt(get_pump_id()))
+    ledger_.assign_range(get_first_queued(), find_unreadable_message(end), get_pump_id());
 }
 
 void Outbox::settle_message(SequenceNumber sequence, MessageState state) {

@@ -40,7 +40,8 @@ class Outbox {
 
   /// Returns the request that moves a pump at `pump_position` to the head.
   StreamRequest make_request(MessageId pump_position) const;
-  /// Returns the query for the range that contains the head, if is_refilling().
+  /// Returns the query for the range that contains the head, if is_refilling(). Otherwise it
+  /// returns an empty one if only the audit can show the pump what it lacks.
   std::optional<BackfillQuery> find_refill_query() const;
   DiskState get_disk_state() const {
     return copy_.apply_branch({ledger_.get_disk_id(), boot_id_, end_at_boot_,
@@ -55,9 +56,17 @@ class Outbox {
   void start_branch() { copy_.start_branch(get_disk_state()); }
   /// `pump_id` has answered the DiskState, and has no further orphan range for it.
   void confirm_orphans(NodeId pump_id);
-  bool has_orphans_of(NodeId pump_id) const { return copy_.contains_pump(pump_id); }
-  /// Adds kUncountedOrphans to the OrphanLedger if the provisioned pump is revoked before it has
-  /// sent its ranges. Returns true if it did.
+  /// Calls `visitor` with each pump that the controller's earlier disks were assigned to, and that
+  /// has not sent this copy its orphan ranges.
+  void visit_unheard_pumps(auto visitor) const {
+    if (!copy_.contains_pump(context_.identity.pump_id)) visitor(context_.identity.pump_id);
+    for (const OrphanLedger::Entry& entry : orphans_.get_entries()) {
+      const NodeId pump_id = parse_former_pump_marker(entry.range);
+      if (pump_id != kNoNode && !copy_.contains_pump(pump_id)) visitor(pump_id);
+    }
+  }
+  /// Adds a range of unknown count to the OrphanLedger if a pump of visit_unheard_pumps() is
+  /// revoked. Returns true if it did.
   [[nodiscard]] bool record_missed_orphans();
   /// See UpHeader::is_fresh.
   bool is_fresh(SequenceNumber sequence) const {
@@ -67,6 +76,8 @@ class Outbox {
   StreamClock get_message_clock(MessageId id) const;
   /// Sets StreamClock::origin of this boot.
   void set_clock_origin(PumpTime origin);
+  /// True if the pump dates the head only by the StreamClock::now of its request.
+  bool lacks_clock_origin() const { return is_head_of_this_boot() && clock_origin_ == PumpTime{}; }
   bool is_head_of_this_boot() const { return head_.sequence >= end_at_boot_; }
 
   /// The pump of the last session, in any boot.
@@ -113,6 +124,9 @@ class Outbox {
   /// These two require is_head_skipped().
   BackfillQuery make_skipped_head_query() const;
   void settle_skipped_head(MessageState state);
+  /// True if `pump_id` may have stored the first queued message, which the ledger still
+  /// assigns to the previous one. If that message is unreadable, only a handshake tells.
+  bool is_holder_in_doubt(NodeId pump_id) const;
   /// True while the head is at a settled message.
   bool is_refilling() const { return head_.sequence < store_.get_outbox_range().first_queued; }
 
@@ -159,6 +173,8 @@ class Outbox {
   std::optional<TimeAnchor> expand_message_time(MessageId id) const;
   /// Remembers a stream that ends before `id`, whose settlement lets the log evict that stream.
   void record_previous_stream(MessageId id);
+  /// Makes the current pump the holder of the queued messages before `end`, which it has stored.
+  void assign_stored_messages(SequenceNumber end);
   /// Records the holder, and the state if `sequence` is the first queued message.
   void settle_message(SequenceNumber sequence, MessageState state);
 
@@ -178,6 +194,8 @@ class Outbox {
   /// StreamBounds::begin, if the pump has shown it to be after a queued message.
   MessageId skipped_end_;
   bool has_discontinuity_ = false;
+  /// This disk's previous session was with the current pump too.
+  bool is_pump_unchanged_ = false;
   NodeId failed_holder_ = kNoNode;
   /// The log has evicted the sequence number of SessionOffer::last_stored.
   bool is_last_stored_evicted_ = false;

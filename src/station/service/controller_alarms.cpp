@@ -1,5 +1,6 @@
 #include "station/service/controller_alarms.h"
 #include "pump/clone_detector.h"
+#include "pump/pump_store.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -37,16 +38,18 @@ Incidents load_incidents(const Database& database, WallTime now) {
     incidents.lost_count = sums.get_integer<std::size_t>(0);
     incidents.recovered_count = sums.get_integer<std::size_t>(1);
   }
-  for (Query row =
-           database.start_query("SELECT source, sum(message_count), min(message_count) FROM gaps "
-                                "WHERE detected_at_ms > ? GROUP BY source",
-                                now - kLossAlarmDuration);
+  for (Query row = database.start_query(
+           "SELECT source, sum(message_count), max(message_count = 0 AND sequence != ?1), "
+           "max(message_count = 0 AND sequence = ?1) FROM gaps WHERE detected_at_ms > ?2 "
+           "GROUP BY source",
+           kUnverifiedGapSequence, now - kLossAlarmDuration);
        row.fetch_row();) {
     const auto id = row.get_integer<NodeId>(0);
     const auto count = row.get_integer<std::size_t>(1);
     incidents.recently_lost_count += count;
     if (count > 0) incidents.ids_with_recent_loss.push_back(id);
-    if (row.get_integer<std::size_t>(2) == 0) incidents.ids_with_uncounted_loss.push_back(id);
+    if (row.get_integer<bool>(2)) incidents.ids_with_uncounted_loss.push_back(id);
+    if (row.get_integer<bool>(3)) incidents.ids_with_unverified_gap.push_back(id);
   }
   static_assert(to_underlying(ValveOutcome::kInterrupted) == 5,
                 "see the index interrupted_commands");
@@ -78,6 +81,8 @@ Json encode_gaps(const Database& database, const SiteIndex& sites) {
       gap["message_count"] = message_count;
       gap["next_message_id"] = client::format_message_id(
           {row.get_integer<StreamId>(1), row.get_integer<SequenceNumber>(2)});
+    } else {
+      gap["unverified"] = row.get_integer<SequenceNumber>(2) == kUnverifiedGapSequence;
     }
     (message_count > 0 ? gaps : uncounted_gaps).push_back(std::move(gap));
   }
@@ -108,6 +113,15 @@ std::optional<std::string> check_lost_readings(const Incidents& incidents) {
   }
   if (losses.empty()) return std::nullopt;
   return fmt::format("the database {}; see /api/v1/gaps", fmt::join(losses, ", and "));
+}
+
+std::optional<std::string> check_unverified_gaps(const Incidents& incidents) {
+  const std::vector<NodeId>& ids = incidents.ids_with_unverified_gap;
+  if (ids.empty()) return std::nullopt;
+  return fmt::format(
+      "it is unknown whether {} controller(s) have sent readings that a lost disk or a revoked "
+      "pump had ({}); see /api/v1/gaps",
+      ids.size(), format_id_list(ids));
 }
 
 std::optional<std::string> check_interruptions(const Incidents& incidents) {

@@ -13,7 +13,9 @@ struct Incidents {
   std::vector<NodeId> ids_with_recent_loss;
   /// The controllers with a gap of unknown size in the last week.
   std::vector<NodeId> ids_with_uncounted_loss;
-  /// Those that have arrived after all, and that `lost_count` no longer includes.
+  /// The controllers with an unverified gap in the last week.
+  std::vector<NodeId> ids_with_unverified_gap;
+  /// The messages that have arrived after all, and that `lost_count` no longer includes.
   std::size_t recovered_count = 0;
   /// The controllers whose last valve command a restart has interrupted in the last day.
   std::vector<NodeId> interrupted_ids;
@@ -28,6 +30,7 @@ std::size_t count_refill_backlog(const ControllerTable& table);
 std::string format_id_list(std::vector<NodeId> ids);
 
 std::optional<std::string> check_lost_readings(const Incidents& incidents);
+std::optional<std::string> check_unverified_gaps(const Incidents& incidents);
 std::optional<std::string> check_interruptions(const Incidents& incidents);
 std::optional<std::string> check_clones(const ControllerTable& table, WallTime now);
 std::optional<std::string> check_outboxes(const ControllerTable& table, WallTime now);

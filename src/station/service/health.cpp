@@ -159,6 +159,7 @@ std::vector<Alarm> evaluate_alarms(const Health& health) {
        has_table},
       {"identity_cloned", "critical", check_clones(controllers, health.time), has_table},
       {"readings_lost", "warning", check_lost_readings(health.incidents), has_database},
+      {"readings_unverified", "warning", check_unverified_gaps(health.incidents), has_database},
       {"refill_in_progress", "warning", check_refill(controllers), has_table},
       {"outbox_filling", "warning", check_outboxes(controllers, health.time), has_table},
       {"irrigation_interrupted", "warning", check_interruptions(health.incidents), has_database},

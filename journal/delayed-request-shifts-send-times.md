@@ -1,0 +1,16 @@
+# A delayed stream request shifted the send times of a whole backlog
+
+**Found by** an independent check of recorded histories, as errors of 5 to 10 s after a controller's restart. An independent test of the core traced it, and
+reached 15 s by pausing the pump.
+
+**Cause.** A handshake of over 3 s gives the controller no clock origin. The pump then dated the backlog by the one clock sample in the stream request, however long that had waited.
+
+**Fix.** Such a controller sends no early messages, and measures the request's round trip. If that exceeds the route estimate by 3 s, it repeats the request, at most twice in a boot.
+The pump keeps the least delayed sample.
+
+**Rejected.** An unknown time after a slow request would have left ten hours of readings undated after any lost segment. The pump cannot correct the sample from the handshake,
+because a delayed reply and a delayed request look the same.
+
+**Cost.** After a slow first handshake, the first reading of a boot takes one more round trip, and up to three on a congested path.
+
+**Test.** `tests/transport/send_time_test.cpp`: `IgnoresADelayedRequestAfterASlowHandshake`.

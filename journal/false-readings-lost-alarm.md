@@ -1,0 +1,20 @@
+# `readings_lost` claimed losses that the pump could not know of
+
+**Found by** independent tests of the gaps. The alarm fired with no reading lost: for a device that was first switched on within 7 days of its pump's restore
+or after its pump's replacement, for an old revocation after the restore of a backup by 0.2.0 or at a borrower with an outdated `sites.json`, and for a revoked
+borrower that the controller had never reached.
+
+**Cause.** Each has a twin that does lose readings and leaves the same state. The empty disk of a new device is that of an old device that has lost its own. Both got the
+same gap without a count.
+
+**Fix.** A gap is *unverified* if the pump cannot know whether the controller has ever sent a message to the lost disk or the revoked pump. It raises
+`readings_unverified`, which says that this is unknown, and `/api/v1/gaps` marks it. The controller passes it on as such.
+
+**Rejected.** Taking a device that `sites.json` does not list for a new one: a restored list lacks the devices that were installed after the backup, so their losses would be silent.
+Neither the list nor an identity has a time of issue, and a device can be installed long after that.
+
+**Cost.** A true loss of both disks raises `readings_unverified` if nothing shows that the controller was in service. A pump that has once lost its disk raises it
+for each later new device that its `sites.json` lists at the start, because an emptied controller may return at any time.
+
+**Test.** `test_device_that_is_installed_after_a_restore_raises_no_loss`, and in `tests/transport/uncounted_gap_test.cpp`: `RevocationThatMayPrecedeABackupWithoutOrdersIsUnverified`,
+`OnlyTheSuccessorOfALentPumpClaimsTheLossOfAnOldRevokedController`, `SuccessorReportsAControllerWithAnEmptyDisk`, `ControllerPassesTheGapToTheNextPumpDiskAndToASuccessor`.
