@@ -53,4 +53,17 @@ outlasts its useful answers. Simulated seconds until every node has the key:
 The statuses were not kept: they do not meet the deadline either, and cost one unicast for each neighbour in a dense field. What remains is
 contention. Two neighbours fetch the same chunks by unicast, and a burst over a link of two hops is sent up to three times.
 
+**Fourth attempt.** Samples of every node's epoch showed that a node takes about 8 orders a second beside one that has them all, and about 3 further on,
+where its neighbours gain orders too and it follows the flood. Six seeds needed 61 to 97 s. For the two seeds below:
+
+| Change | Seconds |
+| --- | --- |
+| None | 76, 97 |
+| A flooded order whose sender has a higher epoch causes a request at once | 70, 90 |
+| Also no postponement for 12 reply timeouts after that | 64, 74 |
+| Also a flood that lags by over 4 orders skips to the newest | 70, 84 |
+| Also a pause of 10 or 30 contention times after each skip | 63, 94 and 71, 75 |
+
+None met the deadline, and two seeds do not separate a gain from chance, so none was kept.
+
 **Test.** `test_line_heals_in_time_after_many_large_orders`, an expected failure.

@@ -25,6 +25,8 @@ refusal would have been permanent; it now adopts the farm's table. An independen
 - An order that also revokes a new id is applied with its moves, because the signature covers both. `submit` fails and reports the conflict.
 - A node that lacks the farm's table, or is further behind than any finite list of hashes, sees what it would see from the real authority.
 
+Its cumulative order no longer [ends the wait for a corrupt order of 0.1.0](first-release-forgets-corrupt-order.md).
+
 Detecting a copy by its inode, as a pump does, was rejected: either directory may be the one that is used later, and moving an authority to
 another computer is ordinary use.
 
