@@ -36,6 +36,9 @@ Result<> run_node(const DaemonOptions& options) {
                        add_context("--medium", radio::resolve_endpoint(options.medium_address)));
   FIELDMESH_TRY_ASSIGN(DataDirectory directory,
                        DataDirectory::open_directory(options.data_directory, identity));
+  // The files may be a fresh copy, and the stores sync only what they write themselves.
+  if (const Result<> result = sync_files(options.data_directory); !result)
+    spdlog::warn("{}", result.error().message);
   FIELDMESH_TRY_ASSIGN(FileFlash flash, FileFlash::open_image(directory.get_flash_path()));
   NodeHost host(io_context, identity, directory, flash, medium);
   const auto create_role = [&](const RoleContext& context) {

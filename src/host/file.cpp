@@ -136,6 +136,17 @@ Result<> sync_file(const fs::path& path) { return sync_path(path, ::fsync); }
 
 Result<> sync_directory(const fs::path& directory) { return sync_path(directory, ::fsync); }
 
+Result<> sync_files(const fs::path& directory) {
+  Result<> result;
+  std::error_code ignored_error;
+  for (const auto& entry : fs::directory_iterator(directory, ignored_error)) {
+    if (!entry.is_regular_file(ignored_error)) continue;
+    if (Result<> file_result = sync_file(entry.path()); !file_result)
+      result = std::move(file_result);
+  }
+  return result;
+}
+
 Result<> sync_file_system(const fs::path& directory) { return sync_path(directory, ::syncfs); }
 
 Result<FileDescriptor> lock_path(const fs::path& path) {

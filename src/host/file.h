@@ -69,6 +69,10 @@ struct WriteOptions {
 /// Makes the creation, renaming and removal of the entries of `directory` durable.
 [[nodiscard]] Result<> sync_directory(const std::filesystem::path& directory);
 
+/// Makes the regular files in `directory` durable, and returns the last failure. It releases the
+/// POSIX locks that this process holds on them.
+[[nodiscard]] Result<> sync_files(const std::filesystem::path& directory);
+
 /// Makes every write to the file system that holds `directory` durable.
 [[nodiscard]] Result<> sync_file_system(const std::filesystem::path& directory);
 

@@ -59,6 +59,12 @@ class FaultyDisk:
                 shutil.copy(self.directory / name, self.control_directory / "durable")
         self.start_node()
 
+    def mark_unsynced(self, name: str) -> None:
+        """Treats the file as a fresh copy, of which nothing is durable before its next sync."""
+        (self.control_directory / "durable" / name).write_bytes(b"")
+        (self.control_directory / "unsynced").mkdir(exist_ok=True)
+        (self.control_directory / "unsynced" / name).touch()
+
     def cut_power(self) -> None:
         """Restarts the node with only what it has synced."""
         self.mesh.stop_node(self.node_id)

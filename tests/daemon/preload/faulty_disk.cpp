@@ -7,6 +7,7 @@
 //   skip_syncs   This many of those syncs succeed first.
 //   kill         With it, a failed sync kills the process.
 //   durable/     Receives what each successful sync writes, for the files that exist in it.
+//   unsynced/    Names the files that another process has written and not synced.
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -86,6 +87,10 @@ int sync_blocks(int descriptor) {
   if (name.empty()) return 0;
   std::set<off_t> blocks;
   blocks.swap(get_dirty_blocks(name));
+  if (fs::remove(get_control_path("unsynced") / name)) {
+    const auto size = static_cast<off_t>(fs::file_size(get_directory() / name));
+    for (off_t block = 0; block * kBlockBytes < size; ++block) blocks.insert(block);
+  }
   std::string suffix;
   if (std::ifstream(get_control_path("fail_sync")) >> suffix &&
       (suffix == "*" || name.ends_with(suffix)) && !take_skipped_sync()) {

@@ -1,0 +1,17 @@
+"""A node that starts from files which have just been copied."""
+
+from faulty_disk import FaultyDisk
+from local_mesh import PUMP, RELAY
+
+
+def test_pump_syncs_a_copied_database_before_it_acknowledges(local_mesh, station):
+    disk = FaultyDisk(local_mesh, PUMP)
+    station.deliver_readings(b"first")
+    disk.track_durable_contents()
+    local_mesh.stop_node(PUMP)
+    disk.mark_unsynced("station.db")
+    disk.start_node()
+    station.deliver_readings(b"second")
+    local_mesh.stop_node(RELAY)  # It would refill the readings.
+    disk.cut_power()
+    assert local_mesh.connect_client(PUMP).read_inbox() == [b"first", b"second"]
