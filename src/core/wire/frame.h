@@ -10,33 +10,33 @@
 
 namespace fieldmesh {
 
-/// The first byte of a frame: the wire version (4) in the top 3 bits, then the type.
+/// The first byte of a frame: the wire version (5) in the top 3 bits, then the type.
 enum class FrameType : std::uint8_t {
   // Built and consumed by the radio; see platform/radio.h.
-  kLinkAck = 0x80,
-  kPhaseAck = 0x81,
-  kLinkBusy = 0x82,
-  kStrobe = 0x83,
-  kBroadcastStrobe = 0x84,
+  kLinkAck = 0xA0,
+  kPhaseAck = 0xA1,
+  kLinkBusy = 0xA2,
+  kStrobe = 0xA3,
+  kBroadcastStrobe = 0xA4,
   // Broadcast.
-  kBeacon = 0x88,          // State summary and route advert, MACed under the epoch key.
-  kKeyOffer = 0x89,        // Key wraps for several neighbours.
-  kOrderBroadcast = 0x8A,  // One chunk of an order.
-  kWake = 0x8B,            // The token that wakes the mesh for an order.
+  kBeacon = 0xA8,          // State summary and route advert, MACed under the epoch key.
+  kKeyOffer = 0xA9,        // Key wraps for several neighbours.
+  kOrderBroadcast = 0xAA,  // One chunk of an order.
+  kWake = 0xAB,            // The token that wakes the mesh for an order.
   // Neighbour handshake.
-  kHello = 0x8C,
-  kHelloReply = 0x8D,
-  kHelloConfirm = 0x8E,
+  kHello = 0xAC,
+  kHelloReply = 0xAD,
+  kHelloConfirm = 0xAE,
   // Encrypted under the pairwise key alone, so they work across any number of epochs.
-  kStatus = 0x90,
-  kOrderRequest = 0x91,
-  kOrderChunk = 0x93,
-  kConfirmation = 0x95,
+  kStatus = 0xB0,
+  kOrderRequest = 0xB1,
+  kOrderChunk = 0xB3,
+  kConfirmation = 0xB5,
   // Encrypted under the pairwise key mixed with the epoch key.
-  kPacket = 0x98,
-  kReceipts = 0x99,
-  kRouteUpdate = 0x9A,
-  kRouteRequest = 0x9B,
+  kPacket = 0xB8,
+  kReceipts = 0xB9,
+  kRouteUpdate = 0xBA,
+  kRouteRequest = 0xBB,
 };
 
 /// Returns the name used in reports, or "unknown".
