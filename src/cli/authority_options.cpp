@@ -11,6 +11,13 @@ namespace {
 
 constexpr const char* kPassphraseVariable = "FIELDMESH_PASSPHRASE";
 constexpr std::size_t kMaxPassphraseFileBytes = 4096;
+constexpr std::string_view kEncodingAdvice =
+    "starts with a byte order mark; save it as UTF-8 without one";
+
+bool has_byte_order_mark(std::string_view text) {
+  return text.starts_with("\xEF\xBB\xBF") || text.starts_with("\xFF\xFE") ||
+         text.starts_with("\xFE\xFF");
+}
 
 }  // namespace
 
@@ -77,6 +84,9 @@ Result<AuthorityStore> AuthorityOptions::open_current_store() const {
 Result<std::string> AuthorityOptions::read_passphrase(PassphraseUse use) const {
   if (!passphrase_file.empty()) {
     FIELDMESH_TRY_ASSIGN(const auto text, read_file(passphrase_file, kMaxPassphraseFileBytes));
+    // The passphrase of an existing authority may include the mark.
+    if (use == PassphraseUse::kCreate && has_byte_order_mark(text))
+      return make_input_error("the passphrase file {}", kEncodingAdvice);
     return text.substr(0, text.find_first_of("\r\n"));
   }
   if (const char* const value = std::getenv(kPassphraseVariable)) return value;
@@ -101,7 +111,10 @@ Result<Authority> AuthorityOptions::unlock_state(AuthorityState& state) const {
         "yours: [{}]. `fieldmesh authority withdraw` removes one.\n",
         fmt::join(state.ledger.get_revoked_ids(), ", "));
   }
-  return unlock_authority(state, passphrase);
+  Result<Authority> authority = unlock_authority(state, passphrase);
+  if (!authority && has_byte_order_mark(passphrase))
+    authority.error().message += fmt::format(". The passphrase {}", kEncodingAdvice);
+  return authority;
 }
 
 }  // namespace fieldmesh

@@ -9,6 +9,7 @@ from http.client import HTTPConnection
 
 import pytest
 from cluster_support import find_processes
+from faulty_disk import LIBRARY_PATH
 from local_mesh import wait_until
 
 ROSTER = """id,role,site,x_m,y_m
@@ -144,3 +145,32 @@ def test_up_continues_after_a_kill_during_its_provisioning(run_command, bin_dire
         run_command("cluster down")
     run_command("cluster up --node-count 4")
     assert len(get_nodes(run_command)) == 4
+
+
+def test_down_stops_the_mesh_on_a_full_disk(run_command, run_fieldmesh, tmp_path):
+    run_command("cluster up --node-count 3")
+    (tmp_path / "mesh.disk").mkdir()
+    (tmp_path / "mesh.disk/capacity").write_text("0")
+    environment = os.environ | {
+        "LD_PRELOAD": str(LIBRARY_PATH), "FIELDMESH_FAULTY_DIRECTORY": str(tmp_path / "mesh")
+    }
+    run_fieldmesh("cluster", "stop", 2, cwd=tmp_path, env=environment)
+    assert not get_nodes(run_command)[2]["running"]
+    run_fieldmesh("cluster", "down", cwd=tmp_path, env=environment)
+    assert not find_processes(tmp_path / "mesh/nodes")
+
+
+def test_defaults_select_the_successor_of_a_pump(run_command, bin_directory, tmp_path):
+    (tmp_path / "roster.csv").write_text(ROSTER)
+    run_command("authority init")
+    run_command("provision roster.csv")
+    run_command("cluster up --identities identities")
+    run_command("replace 1 --with 9 --yes")
+    run_command("cluster add identities/9.identity")
+    run_command("cluster down")
+    assert "inbox -s mesh/nodes/9" in run_command("cluster up").stdout
+    command = [bin_directory / "fieldmesh", "cluster", "station", "--listen=127.0.0.1:0", "--json"]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as process:
+        line = process.stdout.readline()
+        process.terminate()
+    assert json.loads(line)["token_file"].endswith("nodes/9/http.token")

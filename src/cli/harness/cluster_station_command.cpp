@@ -21,8 +21,10 @@ Result<> run_station(const StationOptions& options, Output& output) {
     FIELDMESH_TRY_ASSIGN(pump_id,
                          add_context("--pump", cluster::resolve_node(directory, *options.pump)));
   }
+  const auto successors = cluster::load_successors(directory);
   const auto pump = std::ranges::find_if(config.nodes, [&](const cluster::SandboxNode& node) {
-    return node.role == Role::kPump && pump_id.value_or(node.id) == node.id;
+    return node.role == Role::kPump &&
+           (pump_id ? node.id == *pump_id : !successors.contains(node.id));
   });
   if (pump == config.nodes.end()) return make_input_error("--pump names no pump of this mesh");
 

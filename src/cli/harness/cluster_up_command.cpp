@@ -101,9 +101,12 @@ std::string quote_for_shell(const std::filesystem::path& path) {
 }
 
 std::string format_suggestions(const MeshDirectory& directory, const SandboxConfig& config) {
+  const auto successors = cluster::load_successors(directory);
   std::vector<NodeId> controllers;
   for (const SandboxNode& node : config.nodes) {
-    if (node.role == Role::kController && !node.is_stopped) controllers.push_back(node.id);
+    if (node.role == Role::kController && !node.is_stopped && !successors.contains(node.id)) {
+      controllers.push_back(node.id);
+    }
   }
   const std::string root = quote_for_shell(directory.get_root());
   std::string text = fmt::format("  fieldmesh cluster status -d {}\n", root);
@@ -114,7 +117,12 @@ std::string format_suggestions(const MeshDirectory& directory, const SandboxConf
     const Result<Identity> sender = load_identity(directory.get_identity_path(controllers.front()));
     const std::string socket = get_socket(controllers.front());
     text += fmt::format("  fieldmesh send -s {} --wait 'moisture=31'\n", socket);
-    if (sender) text += fmt::format("  fieldmesh inbox -s {}\n", get_socket(sender->pump_id));
+    if (sender) {
+      const NodeId pump_id = sender->pump_id;
+      text +=
+          fmt::format("  fieldmesh inbox -s {}\n",
+                      get_socket(successors.contains(pump_id) ? successors.at(pump_id) : pump_id));
+    }
     // The user's own authority may belong to a real network, so its revocation is not given --yes.
     std::string authority_options;
     if (exists(cluster::get_authority_directory(directory))) {

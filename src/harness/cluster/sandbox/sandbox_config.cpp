@@ -68,7 +68,9 @@ Result<> save_sandbox_config(const MeshDirectory& directory, const SandboxConfig
                              {"y_m", node.position.y_m},
                              {"is_stopped", node.is_stopped}});
   }
-  return write_file_atomically(get_config_path(directory), json.dump(2) + '\n');
+  // `cluster down` must work on a full disk. A partition of every node less than doubles the text.
+  const std::string text = json.dump(2) + '\n';
+  return write_file_with_spare(get_config_path(directory), text, 2 * text.size());
 }
 
 }  // namespace fieldmesh::cluster

@@ -140,6 +140,15 @@ Result<> record_site(const MeshDirectory& directory, const Site& site) {
   return save_site_list(get_site_list_path(directory), sites);
 }
 
+std::map<NodeId, NodeId> load_successors(const MeshDirectory& directory) {
+  std::map<NodeId, NodeId> successors;
+  for (const Site& site :
+       load_site_list(get_site_list_path(directory)).value_or(std::vector<Site>{})) {
+    for (const NodeId id : site.replaced_ids) successors[id] = site.id;
+  }
+  return successors;
+}
+
 Result<NodeId> resolve_node(const MeshDirectory& directory, std::string_view text) {
   FIELDMESH_TRY_ASSIGN(const auto sites, load_site_list(get_site_list_path(directory)));
   return resolve_device(text, sites);

@@ -1,12 +1,16 @@
 // Creates the identities and the configuration of a sandbox.
 #pragma once
 
+#include <map>
+
 #include "harness/cluster/sandbox/sandbox_config.h"
 #include "host/site.h"
 
 namespace fieldmesh::cluster {
 
 std::filesystem::path get_site_list_path(const MeshDirectory& directory);
+/// Maps each replaced id of the site list to the current device. Empty if the list is unusable.
+std::map<NodeId, NodeId> load_successors(const MeshDirectory& directory);
 
 /// Only a generated sandbox has these.
 std::filesystem::path get_authority_directory(const MeshDirectory& directory);
