@@ -6,10 +6,13 @@
 #include <optional>
 
 #include "core/mac/receive_queue.h"
+#include "core/wire/frame.h"
 
 namespace fieldmesh::radio {
 
-inline constexpr std::uint8_t kUdpProtocolVersion = 3;
+/// Equals the radio protocol's version, because the medium answers frames in place of the radios.
+inline constexpr std::uint8_t kUdpProtocolVersion = 5;
+static_assert(kUdpProtocolVersion == to_underlying(FrameType::kLinkAck) >> 5U);
 /// Only a request with more than 4 frames exceeds the smallest IPv6 MTU, and may be fragmented.
 inline constexpr std::size_t kMaxDatagramBytes = 2200;
 inline constexpr std::size_t kMaxDatagramFrameCount = 4;
