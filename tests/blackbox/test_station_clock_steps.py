@@ -4,6 +4,7 @@ import json
 import time
 
 import pytest
+from local_mesh import PUMP
 from test_wall_clock import DAY_S, FakeClock
 
 
@@ -55,3 +56,13 @@ def test_reading_that_is_dated_in_the_future_is_pruned_with_a_later_one(station)
     time.sleep(1.5)
     assert prune_before(-DAY_S) == (0, 0)
     assert prune_before(0) == (2, 0)
+
+
+@pytest.mark.parametrize("is_step", [False, True])
+def test_long_silence_raises_the_alarm_only_if_the_uptime_lacks_it(station, is_step):
+    station.deliver_readings(b"autumn")
+    station.mesh.stop_node(PUMP)
+    clock = FakeClock(station)
+    clock.set_offset(90 * DAY_S, uptime_offset_s=0 if is_step else 90 * DAY_S)
+    clock.start_server()
+    assert ("clock_wrong" in station.get_alarms()) == is_step

@@ -24,8 +24,8 @@ class FakeClock:
             "FIELDMESH_CLOCK_OFFSET_FILE": str(self.path),
         }
 
-    def set_offset(self, offset_s):
-        self.path.with_suffix(".new").write_text(f"{round(offset_s):+}\n")
+    def set_offset(self, offset_s, uptime_offset_s=0):
+        self.path.with_suffix(".new").write_text(f"{round(offset_s):+} {uptime_offset_s:+}\n")
         self.path.with_suffix(".new").replace(self.path)
 
     def reset_to_1970(self):

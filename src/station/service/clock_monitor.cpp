@@ -46,14 +46,22 @@ std::optional<std::string> find_recorded_step(const Database& database) {
 
 /// Also finds a step that occurred while the host was off.
 std::optional<std::string> find_stored_step(const Database& database) {
-  Query minutes =
-      database.start_query("SELECT minute_ms FROM inbox_minutes ORDER BY first_cursor DESC LIMIT ?",
-                           kAlarmDuration.count());
-  for (WallTime after = get_system_time(); minutes.fetch_row(); after = minutes.get_time(0)) {
+  const std::vector<ClockRun> runs = load_clock_runs(database, kAlarmDuration.count());
+  auto run = runs.begin();
+  WallTime after = get_system_time();
+  // The uptime accounts for the time from here to `after`, however long no message has arrived.
+  WallTime booted_at = read_host_boot(after).started_at;
+  Query minutes = database.start_query(
+      "SELECT minute_ms, first_cursor FROM inbox_minutes ORDER BY first_cursor DESC LIMIT ?",
+      kAlarmDuration.count());
+  while (minutes.fetch_row()) {
     const WallTime before = minutes.get_time(0);
-    if (after < before - kMaxCorrection || after > before + kMaxOutage) {
+    if (after < before - kMaxCorrection || booted_at > before + kMaxOutage) {
       return describe_step(before, after);
     }
+    while (run != runs.end() && run->first_cursor > minutes.get_integer<InboxCursor>(1)) ++run;
+    after = before;
+    booted_at = run == runs.end() ? before : run->boot.started_at;
   }
   return std::nullopt;
 }
