@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "host/command_line.h"
 
 #include <iostream>
 
@@ -87,6 +88,9 @@ int run_command_line(const char* program_name, const char* description,
     });
     add_commands(app);
     refuse_empty_paths(app);
+    if (const Result<> result = check_option_values({arguments, arguments + argument_count});
+        !result)
+      throw CLI::ValidationError(result.error().message);
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();

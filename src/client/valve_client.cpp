@@ -84,7 +84,8 @@ Reply<std::vector<const Site*>> select_group_sites(const ValveGroup& group,
     if (site.role != Role::kController) continue;
     if (!group) {
       blocks[{}].push_back(&site);
-    } else if (!site.block.empty() && fold_name(site.block) == search_key) {
+    } else if (!site.block.empty() &&
+               (search_key.empty() ? site.block == *group : fold_name(site.block) == search_key)) {
       blocks[fold_block_name(site.block)].push_back(&site);
     }
   }

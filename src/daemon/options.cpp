@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "client/protocol.h"
+#include "host/command_line.h"
 #include "host/result.h"
 #include "radio/profile_names.h"
 
@@ -59,6 +60,9 @@ tl::expected<DaemonOptions, int> parse_options(int argument_count, char** argume
       ->check(CLI::IsMember({"debug", "info", "warning", "error", "off"}))
       ->capture_default_str();
   try {
+    if (const Result<> result = check_option_values({arguments, arguments + argument_count});
+        !result)
+      throw CLI::ValidationError(result.error().message);
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
     return tl::unexpected(app.exit(error) == 0 ? 0 : kExitBadInput);

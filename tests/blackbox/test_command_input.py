@@ -1,11 +1,14 @@
-"""Paths and passphrase files as scripts and editors really produce them."""
+"""Options, requests and passphrase files as scripts and editors really produce them."""
+
+import subprocess
 
 import pytest
+from local_mesh import PUMP, RELAY
 
 PASSPHRASE = "passphrase of the test network"
 
 
-@pytest.fixture(autouse=True)
+@pytest.fixture
 def authority(run_fieldmesh, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("FIELDMESH_PASSPHRASE", PASSPHRASE)
@@ -19,6 +22,7 @@ def authority(run_fieldmesh, tmp_path, monkeypatch):
     ("rotate", "--output"),
     ("authority", "init", "--authority"),
 ])
+@pytest.mark.usefixtures("authority")
 def test_empty_path_is_refused_before_any_write(run_fieldmesh, tmp_path, arguments):
     paths = set(tmp_path.rglob("*"))
     assert "the path is empty" in run_fieldmesh(*arguments, "", expected_status=2).stderr
@@ -26,6 +30,7 @@ def test_empty_path_is_refused_before_any_write(run_fieldmesh, tmp_path, argumen
 
 
 @pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+@pytest.mark.usefixtures("authority")
 def test_byte_order_mark_in_a_passphrase_file_is_named(run_fieldmesh, tmp_path, encoding):
     (tmp_path / "secret.txt").write_text(PASSPHRASE + "\r\n", encoding=encoding)
     for arguments in (("authority", "init", "--authority=other"), ("provision", "roster.csv")):
@@ -34,9 +39,37 @@ def test_byte_order_mark_in_a_passphrase_file_is_named(run_fieldmesh, tmp_path, 
     assert not (tmp_path / "other").exists()
 
 
+@pytest.mark.usefixtures("authority")
 def test_authority_whose_passphrase_has_the_mark_opens(run_fieldmesh, tmp_path, monkeypatch):
     monkeypatch.setenv("FIELDMESH_PASSPHRASE", "\ufeff" + PASSPHRASE)
     run_fieldmesh("authority", "init", "--authority=other")
     (tmp_path / "secret.txt").write_text(PASSPHRASE, encoding="utf-8-sig")
     run_fieldmesh("provision", "roster.csv", "--authority=other", "--passphrase-file=secret.txt")
     assert (tmp_path / "identities/2.identity").exists()
+
+
+def test_empty_value_does_not_take_the_next_argument(station, run_on_node, bin_directory):
+    station.deliver_readings(b"first contact")
+    arguments = ("valve", "open", RELAY, "--duration=1h", "--request-id=", "--wait")
+    assert "has no value" in run_on_node(PUMP, *arguments, expected_status=2).stderr
+    command = [bin_directory / "fieldmeshd", "--sites=", "--solar"]
+    assert "has no value" in subprocess.run(command, capture_output=True, text=True).stderr
+
+
+def test_block_without_letters_matches_only_itself(station):
+    station.update_site(RELAY, block="-")
+    station.deliver_readings(b"first contact")
+    station.start_server()
+    for block in (" ", "'"):
+        station.post_json("valves", 404, action="open", duration_s=60, block=block)
+    assert station.get_valve_commands() == []
+    result = station.post_json("valves", action="close", block="-")
+    assert [valve["controller"] for valve in result["valves"]] == [RELAY]
+
+
+def test_post_with_a_query_is_refused(station):
+    station.deliver_readings(b"first contact")
+    station.start_server()
+    station.post_json(f"controllers/{RELAY}/ping?timeout_s=5", 400)
+    station.post_json(f"controllers/{RELAY}/valve?expiry_s=1", 400, action="open", duration_s=60)
+    assert station.get_valve_commands() == []

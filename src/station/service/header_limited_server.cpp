@@ -16,8 +16,8 @@ bool is_command(const RequestBuffer& request) {
   std::string method;
   std::string target;
   line >> method >> target;
-  return method == "POST" && target != "/api/v1/orders" &&
-         !(target.ends_with("/ping") && target.find_first_of("?#") == std::string::npos);
+  const std::string path = target.substr(0, target.find_first_of("?#"));
+  return method == "POST" && path != "/api/v1/orders" && !path.ends_with("/ping");
 }
 
 std::string encode_header_refusal() {

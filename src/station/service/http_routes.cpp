@@ -245,6 +245,11 @@ void add_http_routes(httplib::Server& server, StationContext& station, const Acc
   const auto add_mutation = [&](const std::string& pattern, auto handler) {
     server.Post(pattern, [&station, &token, handler](const Request& request, Response& response) {
       token.check_candidate(get_bearer_token(request));
+      // `request.params` would include a body that has curl's default content type.
+      if (const auto index = request.target.find('?'); index < request.target.size() - 1) {
+        throw ServiceError(kBadRequest, "unknown parameter {}; a POST takes its fields in the body",
+                           request.target.substr(index + 1));
+      }
       const Json result = handler(station, request);
       spdlog::info("POST {} from {}: {}", request.path, request.remote_addr,
                    result.value("counts", result).dump());
