@@ -15,7 +15,8 @@ records the pump for which it issued each controller, in version 4 of its file (
 
 **Third fix.** An independent test of the operator's tools found that `recover` did not rebuild these records, so `withdraw` again named nobody. The site list
 does not say when a controller was issued, so a recovered authority names each one that is newer than its backup and whose pump has replaced another
-(`test_withdrawal_after_a_recovery_names_the_controllers_of_the_withdrawn_pump`).
+(`test_withdrawal_after_a_recovery_names_the_controllers_of_the_withdrawn_pump`). Its random sequences also found that a spare which took over a site was not recorded
+if it had had the same pump in storage (`test_withdrawal_names_a_spare_that_was_installed_for_the_withdrawn_pump`).
 
 **Why the controller is only named.** Its installed identity names the spare pump, and only a new identity or a submitted order changes that. The offline
 authority can deliver neither. Issuing the identity for the replaced pump, which the replacement's table redirects, would survive a withdrawal. It was

@@ -187,7 +187,8 @@ std::vector<const Site*> list_assigned_controllers(const std::vector<Site>& prev
   for (const Site& site : sites) {
     const Site* const known = previous.find_site(site.id);
     if (site.role == Role::kController &&
-        (known == nullptr || current.find_site(known->pump_id) != current.find_site(site.pump_id)))
+        (known == nullptr || known->replaced_ids != site.replaced_ids ||
+         current.find_site(known->pump_id) != current.find_site(site.pump_id)))
       controllers.push_back(&site);
   }
   return controllers;

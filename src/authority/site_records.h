@@ -9,8 +9,8 @@ namespace fieldmesh {
 /// Replaces the sites of `state`, and keeps the keys of the devices that `sites` has replaced.
 void replace_sites(AuthorityState& state, const std::vector<Site>& sites);
 
-/// Returns the controllers of `sites` that are new since `previous_sites`, or have another pump.
-/// The replacement of a pump does not count, because its controllers keep their identities.
+/// Returns the controllers of `sites` that are new since `previous_sites`, or have another site or
+/// pump. The replacement of a pump does not count, because its controllers keep their identities.
 std::vector<const Site*> list_assigned_controllers(const std::vector<Site>& previous_sites,
                                                    const std::vector<Site>& sites);
 

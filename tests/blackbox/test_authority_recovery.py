@@ -286,6 +286,16 @@ def test_withdrawal_after_a_recovery_names_the_controllers_of_the_withdrawn_pump
     assert "`provision`: 50\n" in run_fieldmesh("authority", "withdraw", 1).stdout
 
 
+def test_withdrawal_names_a_spare_that_was_installed_for_the_withdrawn_pump(
+    run_json, run_fieldmesh
+):
+    Path("roster.csv").write_text(ROSTER + "40,controller,,10,0\n")
+    run_json("provision roster.csv")
+    run_json("replace 1 --with 9 --yes")
+    run_json("replace 3 --with 40 --spare --yes")
+    assert "`provision`: 40\n" in run_fieldmesh("authority", "withdraw", 1).stdout
+
+
 def test_recovery_refuses_a_site_list_without_the_ids_of_the_moves(run_json, run_fieldmesh):
     shutil.copy(SITE_LIST, "earlier.json")
     order = run_json("replace 1 --with 9 --yes")["order"]
