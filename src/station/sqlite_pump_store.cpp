@@ -68,9 +68,8 @@ bool has_sent_between(const Database& database, NodeId source, InboxCursor after
 }
 
 void write_gap(Database& database, const MessageGap& gap, WallTime now) {
-  if (gap == MessageGap{gap.source} &&
-      database.query_integer<bool>("SELECT EXISTS (SELECT 1 FROM gaps WHERE source = ?)",
-                                   gap.source)) {
+  if (gap.is_unique() && database.query_integer<bool>(
+                             "SELECT EXISTS (SELECT 1 FROM gaps WHERE source = ?)", gap.source)) {
     return;
   }
   if (!gap.is_recovery) {
