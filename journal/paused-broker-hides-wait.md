@@ -29,7 +29,8 @@ close refuses the ordinary sequence, so only evidence of a stall can decide.
 
 **Fourth attempt.** If the broker was running again by the time that a paused station resumed, its order was trusted. The station cannot tell that from a pause
 of its own, so it now trusts no order among the commands that it reads together after a stall. Treating each of its stalls as one of the broker was rejected:
-an open that follows the reply to a long command [would be refused](own-work-taken-for-broker-stall.md).
+an open that follows the reply to a long command [would be refused](own-work-taken-for-broker-stall.md). An independent test then resumed both at once, so that
+the close was read alone. A pause, which unlike a long command delays the return of `poll()`, now counts as a stall of the broker.
 
 **Limits.** A stall below 0.3 s is not detected, which has an expected failure in `tests/blackbox/test_known_issues_station.py`. A backlog that takes the broker
 longer than twice the stall, or than 2 s, is dated too late.

@@ -227,7 +227,10 @@ def test_close_supersedes_an_open_in_a_short_stall_of_the_broker(station, broker
     assert broker.read_event("response")["error"]["code"] == "superseded"
 
 
-def test_open_does_not_overtake_a_close_in_a_stall_that_the_station_missed(station, broker):
+@pytest.mark.parametrize("resume_gap_s", [0, 2])
+def test_open_does_not_overtake_a_close_in_a_stall_that_the_station_missed(
+    station, broker, resume_gap_s
+):
     broker.start_bridge()
     broker.wait_for_bridge()
     operator = connect_publisher(station, broker)
@@ -237,9 +240,10 @@ def test_open_does_not_overtake_a_close_in_a_stall_that_the_station_missed(stati
     time.sleep(1)
     token = (station.directory / "mqtt.token").read_text().strip()
     operator.publish(VALVE_TOPIC, json.dumps({"action": "close", "token": token}))
+    time.sleep(2)
     for process in (broker.process, station.process):
-        time.sleep(2)
         process.send_signal(signal.SIGCONT)
+        time.sleep(resume_gap_s)
     for _ in range(2):
         broker.read_event("response")
     assert list_actions(station)[-1] == "close"

@@ -30,7 +30,7 @@ constexpr std::chrono::milliseconds kMinStallDuration{300};
 /// After a stall, a broker reads its clients in turn. For twice the stall's duration, up to this
 /// limit, it may therefore answer a request before it forwards an older message of another client.
 constexpr std::chrono::milliseconds kMaxBacklogDuration{2000};
-/// The same after a pause of this process alone, which the broker may have shared.
+/// The same after a long task of this process, which the broker may have shared.
 constexpr std::chrono::milliseconds kMinBacklogDuration{200};
 /// 111 readings a second at a round trip of 2 s. The broker may set a lower limit.
 constexpr std::uint16_t kMaxPublicationCount = 250;
@@ -158,8 +158,9 @@ std::vector<MqttMessage> MqttClient::receive_messages(std::chrono::milliseconds 
   if (received_packet_count_ == 0 && !requests_.empty())
     unanswered_duration_ +=
         std::min(max_poll_duration, std::chrono::steady_clock::now() - start_time);
-  for (std::size_t index = 0; index + 1 < received_messages_.size(); ++index)
-    received_messages_[index].may_have_overtaken = received_messages_[index].is_delayed;
+  if (received_messages_.size() > 1) {
+    for (MqttMessage& message : received_messages_) message.may_have_overtaken = message.is_delayed;
+  }
   // After reading, so that the answer does not replace the receive time of a waiting message.
   if (std::chrono::steady_clock::now() >= probe_time) unsubscribe_topics(kProbeFilter);
   return std::exchange(received_messages_, {});
@@ -169,7 +170,10 @@ void MqttClient::poll_connection(std::chrono::milliseconds timeout) {
   mosquitto* handle = handle_.get();
   pollfd descriptor{.fd = mosquitto_socket(handle), .events = POLLIN};
   if (mosquitto_want_write(handle)) descriptor.events |= POLLOUT;
+  const auto end_time = std::chrono::steady_clock::now() + timeout;
   ::poll(&descriptor, 1, static_cast<int>(timeout.count()));
+  if (const auto pause = std::chrono::steady_clock::now() - end_time; pause >= kMinStallDuration)
+    unanswered_duration_ += pause;
   if ((descriptor.revents & ~POLLOUT) != 0)
     check_status(mosquitto_loop_read(handle, /*max_packets=*/1));
   check_status(mosquitto_loop_write(handle, /*max_packets=*/1));

@@ -39,8 +39,8 @@ struct MqttMessage {
   bool is_delayed = false;
   /// After a stall, the broker may forward it after a later message of another publisher.
   bool is_from_backlog = false;
-  /// Later messages have waited with it for this process, which cannot know whether the broker has
-  /// stalled and reordered them meanwhile.
+  /// It is among several messages that have waited for this process, which cannot know whether the
+  /// broker has stalled and reordered them meanwhile.
   bool may_have_overtaken = false;
 };
 
@@ -87,7 +87,7 @@ class MqttClient {
     std::chrono::steady_clock::time_point start;
     /// The backlog has ended once the broker answers a request that was sent after this time.
     std::chrono::steady_clock::time_point backlog_end;
-    /// False if only this process is known to have stalled.
+    /// False if the work of this process explains the stall.
     bool is_in_broker = false;
     bool is_extended = false;
   };
@@ -117,8 +117,8 @@ class MqttClient {
   /// The stalls whose backlog has not ended, oldest first.
   std::vector<Stall> stalls_;
   std::chrono::steady_clock::time_point last_packet_time_ = last_request_time_;
-  /// For how long this process has polled for an answer since the last one. Its own pauses do not
-  /// count.
+  /// For how long this process has polled for an answer since the last one. Its own work does not
+  /// count, but a pause does, because the broker may have shared it.
   std::chrono::steady_clock::duration unanswered_duration_{};
   std::optional<std::string> refusal_;
   std::vector<MqttMessage> received_messages_;
