@@ -11,6 +11,8 @@ header stayed that of a backup for good. The daemon took that header as proof th
 renamed only if its own contents prove it foreign: its header page is in WAL mode, or it has none and another page count. Any other log is kept. If the file has changed since
 that log, the pair must pass SQLite's integrity check, or the daemon refuses to start.
 
+A test of the fix failed the deletion of the log, which SQLite ignores. The new generation then reached only the log, and the next start refused it. That start now fails instead.
+
 **Limit.** An earlier version's log can be foreign, and yet give a consistent database with a backup of the same page count. It then looks like an own log in a copied directory, and is kept.
 
 **Cost.** The integrity check reads the whole database, once. A directory in that state counts as restored at its first start, which closes its valves.

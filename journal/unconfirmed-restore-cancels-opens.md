@@ -9,5 +9,6 @@ The pump could not tell that start from the restore of a copy that was made duri
 
 **Fix.** Once the effects of a restore are committed, the pump writes an anchor that `node.json` marks as unconfirmed. A restart then continues the quarantine and
 repeats nothing, and a copy that was made during the quarantine is a new restore. The audit's exemption is gone.
+A test of the fix restored onto a full disk, which refused the close; such a restore now stays unhandled until the next start.
 
-**Test.** `test_unconfirmed_restore_closes_valves_once_for_each_copy`.
+**Tests.** `test_unconfirmed_restore_closes_valves_once_for_each_copy` and `test_restore_whose_close_was_not_stored_is_handled_again`.

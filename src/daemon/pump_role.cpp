@@ -126,7 +126,8 @@ class PumpRole final : public NodeRole {
   void archive_inbox() override {
     order_.record_table(node_.get_revocation_log().get_state().assignments.get_table_in_force());
     detect_succession();
-    if (is_replacement_pending_ && store_.has_cursor_range() && !node_.has_storage_failure() &&
+    if (is_replacement_pending_ && !has_unstored_restore_close_ && store_.has_cursor_range() &&
+        !node_.has_storage_failure() &&
         (store_.has_written_controllers() || node_.list_controllers().empty())) {
       // After a failure, the next start handles the restore again.
       if (directory_.is_new_copy()) std::ignore = directory_.mark_restore_handled();
@@ -314,8 +315,11 @@ class PumpRole final : public NodeRole {
     for (const ControllerStatus& controller : node_.list_controllers()) {
       if (is_known_closed(controller.id)) continue;
       // A close is sent even if it cannot be stored, and a revoked controller needs none.
-      std::ignore = node_.stage_valve_command(controller.id, kCloseCommand);
+      if (!node_.stage_valve_command(controller.id, kCloseCommand)) continue;
+      node_.get_staged_commands().await_commit(
+          [this](bool is_stored) { has_unstored_restore_close_ |= !is_stored; });
     }
+    node_.commit_commands();
   }
 
   bool is_known_closed(NodeId controller) const {
@@ -472,6 +476,8 @@ class PumpRole final : public NodeRole {
   Epoch checked_epoch_{};
   /// The database is replaced, and what follows from that is not committed yet.
   bool is_replacement_pending_ = false;
+  /// A restart would lose that close, so the next start must handle the replacement again.
+  bool has_unstored_restore_close_ = false;
   CommandMarkFile command_mark_;
   CommandOrder order_;
   ExpiryConverter wall_clock_;

@@ -77,8 +77,11 @@ Result<Database> open_existing_database(const fs::path& path) {
   // Reads the pages that the next commit extends. A full check would take minutes on a large file.
   database.query_integer<std::int64_t>("SELECT max(cursor) FROM inbox");
   if (has_rollback_header(database)) try_leave_wal_mode(database);
-  // A reader of the database that this one replaces may still be using the -shm file.
   if (is_outside_wal_mode(database)) {
+    // SQLite ignores a failure to delete the log, and would write the new header only there.
+    if (database.measure_log_bytes() > 0)
+      throw DatabaseError(fmt::format("cannot delete {}-wal", path.native()));
+    // A reader of the database that this one replaces may still be using the -shm file.
     fs::remove(path.native() + "-shm");
     randomize_log_generation(database);
   }

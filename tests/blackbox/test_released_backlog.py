@@ -66,11 +66,13 @@ def test_export_reads_a_directory_that_was_never_migrated(local_mesh, name):
     station = LocalStation(local_mesh)
     station.directory = local_mesh.network / name
     contents = (station.directory / "station.db").read_bytes()
+    paths = set(station.directory.iterdir())
     options = ("--sites", station.site_list_path, "--site", RELAY, "--from", "2020-01-01")
     rows = list(csv.DictReader(station.run_command("export", *options).stdout.splitlines()))
     payloads = [bytes.fromhex(row["payload"].removeprefix("0x")) for row in rows]
     assert payloads == list(map(make_reading, range(DELIVERED_COUNT)))
     assert (station.directory / "station.db").read_bytes() == contents
+    assert name != "backup" or set(station.directory.iterdir()) == paths
 
 
 def test_export_checks_a_cursor_against_a_pruned_released_backup(local_mesh):

@@ -207,6 +207,26 @@ def test_unconfirmed_restore_closes_valves_once_for_each_copy(local_mesh, statio
     assert list_commands()[0]["message_id"] != commands[0]["message_id"]
 
 
+def test_restore_whose_close_was_not_stored_is_handled_again(local_mesh, station, tmp_path):
+    def get_last_command():
+        return call_pump(station, "valve_status", controller=RELAY)["commands"][0]
+
+    call_pump(station, "valve_open", controller=RELAY, duration_s=600)
+    wait_until(lambda: get_last_command()["state"] == "applied")
+    station.run_command("backup", tmp_path / "backup")
+    for node_id in (RELAY, PUMP):
+        local_mesh.stop_node(node_id, signal.SIGTERM)
+    shutil.copytree(tmp_path / "backup", station.directory, dirs_exist_ok=True)
+    disk = FaultyDisk(local_mesh, PUMP)
+    disk.fail_syncs("station.db-wal")
+    disk.start_node()
+    assert get_last_command()["action"] == "open"
+    disk.clear_faults()
+    wait_until(lambda: local_mesh.get_status(PUMP)["storage_error"] is None)
+    disk.restart_node()
+    assert get_last_command()["action"] == "close"
+
+
 def test_copy_that_lacks_only_a_cancel_is_recognised(local_mesh, station, tmp_path):
     call_pump(station, "valve_open", controller=LEAF, duration_s=60)
     copy = tmp_path / "copy"

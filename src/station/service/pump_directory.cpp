@@ -2,6 +2,7 @@
 
 #include "client/protocol_json.h"
 #include "host/json_document.h"
+#include "host/text.h"
 #include "station/database_files.h"
 #include "station/schema.h"
 #include "station/system_wall_clock.h"
@@ -21,7 +22,15 @@ Result<T> read_manifest_field(const std::filesystem::path& path,
 }
 
 Database open_read_only(const std::filesystem::path& path) {
-  Database database(path, Database::Access::kReadOnly);
+  // A backup of version 0.1.0 is in WAL mode, so SQLite would create files beside it. No daemon has
+  // run in a directory without these two.
+  const bool is_immutable = !std::filesystem::exists(path.parent_path() / "flash.bin") &&
+                            !std::filesystem::exists(path.native() + "-wal") &&
+                            std::filesystem::exists(path);
+  Database database(is_immutable ? fmt::format("file:%{:02X}?immutable=1",
+                                               fmt::join(to_bytes(path.native()), "%"))
+                                 : path.native(),
+                    Database::Access::kReadOnly);
   if (has_foreign_log(database)) {
     throw DatabaseError(fmt::format(
         "{0} is a backup, and {0}-wal belongs to another database; fieldmeshd moves that log aside "
