@@ -16,6 +16,18 @@ bool is_of_disk(const MessageRange& range, DiskId disk_id) {
   return static_cast<std::uint32_t>(range.first.stream) == to_underlying(disk_id);
 }
 
+/// True if `new_disk` may be the original of a copy whose messages `losses` has counted, with
+/// another disk in between. Where that copy began is no longer known.
+bool may_be_returning_original(const LossAccount& losses, const DiskState& new_disk) {
+  const auto is_in_log = [&](const MessageRange& range) {
+    return is_of_disk(range, new_disk.id) && std::max(range.first.sequence, new_disk.copy_begin) <
+                                                 std::min(range.end, new_disk.boot_begin);
+  };
+  return new_disk.id != losses.disk.id &&
+         !losses.accounted.contains_stream(make_account_key(new_disk)) &&
+         std::ranges::any_of(losses.lost.get_ranges(), is_in_log);
+}
+
 }  // namespace
 
 bool LossAccount::is_rolled_back(const DiskState& new_disk) const {
@@ -31,9 +43,14 @@ bool LossAccount::is_rolled_back(const DiskState& new_disk) const {
 }
 
 bool LossAccount::is_ancestry_unknown(const DiskState& new_disk) const {
-  return new_disk.id == disk.id && !is_same_copy(new_disk) &&
-         new_disk.copy_begin < std::min(disk.copy_begin, new_disk.boot_begin) &&
-         !accounted.contains_stream(make_account_key(new_disk));
+  if (new_disk.id != disk.id) return may_be_returning_original(*this, new_disk);
+  if (is_same_copy(new_disk) || accounted.contains_stream(make_account_key(new_disk))) return false;
+  // The new copy has either these messages, or those of `disk` that have reused their numbers.
+  const auto is_reused = [&](const MessageRange& range) {
+    return is_of_disk(range, disk.id) && range.first.sequence < new_disk.copy_begin;
+  };
+  return new_disk.copy_begin < std::min(disk.copy_begin, new_disk.boot_begin) ||
+         std::ranges::any_of(orphans.get_ranges(), is_reused);
 }
 
 std::size_t LossAccount::record_disk(const DiskState& new_disk) {
@@ -42,6 +59,7 @@ std::size_t LossAccount::record_disk(const DiskState& new_disk) {
     move_boot_to_branch();
   }
   if (new_disk.id == disk.id && new_disk.boot_id == disk.boot_id) return 0;
+  const bool may_be_original = may_be_returning_original(*this, new_disk);
   const DiskState previous = std::exchange(disk, new_disk);
   const SequenceNumber shared_end = find_shared_end(previous);
   std::size_t lost_count = 0;
@@ -55,8 +73,8 @@ std::size_t LossAccount::record_disk(const DiskState& new_disk) {
     const SequenceNumber copied_end = std::max(shared_end, disk.copy_begin);
     update_orphans(previous, copied_end);
     orphan_pump_ids.insert(other_pump_ids.begin(), other_pump_ids.end());
-    inherit_ranges(accounted, copied_end);
-    inherit_ranges(lost, copied_end);
+    for (MessageRangeSet* set : {&accounted, &lost})
+      inherit_ranges(*set, may_be_original ? disk.boot_begin : copied_end);
   }
   inherited_end = std::min(inherited_end, shared_end);
   return lost_count;

@@ -381,6 +381,40 @@ TEST_F(UncountedGapTest, CopiesThatHaveReusedNumbersAreReported) {
   }
 }
 
+TEST_F(UncountedGapTest, RefillOfReusedNumbersFromAFurtherCopyLeavesAGap) {
+  deliver_readings(300);
+  const Disk first_copy = controller.disk;
+  deliver_readings(20);
+  replace_disk(controller, first_copy);
+  deliver_readings(40);
+  const Disk second_copy = controller.disk;
+  replace_disk(pump);
+  while (count_lost_messages(pump) == 0) run_for(10ms);
+  ASSERT_LT(pump.read_numbers().size(), 300U);
+  replace_disk(controller, second_copy);
+  run_for(10min);
+  EXPECT_EQ(read_sorted_numbers(pump).size(), 340U);
+  EXPECT_TRUE(has_uncounted_gap(pump));
+}
+
+TEST_F(UncountedGapTest, OriginalThatReturnsAfterItsCopyAndAnEmptyDiskEndsTheCount) {
+  deliver_readings(300);
+  const Disk original = controller.disk;
+  replace_disk(controller, original);
+  replace_disk(pump);
+  while (pump.read_numbers().size() < 50) run_for(10ms);
+  replace_disk(controller);
+  run_for(1min);
+  ASSERT_GT(count_lost_messages(pump), 0U);
+  // The original keeps its copy id, as a directory does that is renamed back.
+  controller.transport.reset();
+  controller.disk = original;
+  controller.transport.emplace(controller.make_context(), controller.disk.flash);
+  run_for(1h);
+  EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 300));
+  EXPECT_EQ(count_lost_messages(pump), 0U);
+}
+
 TEST_F(UncountedGapTest, SuccessorCountsNoReadingThatMayHaveFollowedTheController) {
   for (const bool is_revoked : {false, true}) {
     HolderTestbed testbed;
