@@ -16,7 +16,8 @@ with an unknown delivery, if the table's history lists a move of its controller 
 8 versions and 63 ids. It now fails unless the history rules a move out. A backup without a version counts from the table of the last state that its records name,
 if the pump passes through that state, and otherwise from the first table. So a farm without moves loses no message, whatever its rotations.
 
-**Cost.** A message that is still owed fails, with an unknown delivery, if the history no longer reaches back to the backup.
+**Cost.** A message that is still owed fails, with an unknown delivery, if the history no longer reaches back to the backup. A test of the fix
+found that tables which the pump had seen after the restore counted towards that limit; each checked table now advances the version.
 
 **Still open, with no fix.** A close that was cancelled after the backup is applied. The cancel involves no other node, so after the restore every disk is the same
 as if the pump still owed that close. No rule can both deliver an owed close and withhold a cancelled one. The first attempt chose the other side, and no

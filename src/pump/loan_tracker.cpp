@@ -34,7 +34,11 @@ void LoanTracker::update_loans() {
   if (context_.revocations.has_lost_orders()) return;
   const std::map<NodeId, NodeId> loans = read_loans();
   const std::set<NodeId> previous_ids = borrowed_ids_;
+  const std::uint16_t checked_version = table_version_;
   forget_own_controllers(loans);
+  // The restored messages that are still queued have passed the check under the previous table.
+  if (checked_version < table_version_ && checked_version > initial_version_.value_or(0))
+    initial_version_ = checked_version;
   if (initial_digest_ == context_.revocations.get_state().digest) initial_version_ = table_version_;
   if (stored_version_) store_table_version();
   for (const auto& [id, pump_id] : loans) {

@@ -106,6 +106,16 @@ TEST_F(RestoredCommandTest, MessageSurvivesLaterRevocations) {
   EXPECT_THAT(controller.read_numbers(), ElementsAre(0));
 }
 
+TEST_F(RestoredCommandTest, MessageSurvivesTheTablesThatThePumpSeesAfterTheRestore) {
+  restore_pump(back_up_queued_message());
+  for (int count = 0; count < 6; ++count) {
+    assign_pumps({{NodeId{50}, kBorrowerId}});
+    assign_pumps({});
+  }
+  reconnect_nodes();
+  EXPECT_THAT(controller.read_numbers(), ElementsAre(0));
+}
+
 TEST_F(RestoredCommandTest, FailedMessageIsNotDeliveredAfterItsLoanHasLeftTheHistory) {
   const Disk backup = back_up_queued_message();
   assign_pumps({{kPumpId, kBorrowerId}});
