@@ -12,7 +12,7 @@ found that it cannot be told from the restore of an earlier release's backup.
 
 **Second fix.** A test of the fix found that a controller which had never sent a reading was missed if its pump had restarted. No further field was needed: in the
 first session of a new disk, the pump's position names a stream of the earlier one. A rollback of the whole file system now starts a range too, once the pump has asked
-for a branch.
+for a branch. So does a disk whose first session is with a borrower, which cannot know of an earlier one; a further test had found that case.
 
 **Open.** If the pump has lost its disk too, no fix exists: every node is in the state of a new installation, whose cursors must start at 1. After a rollback that
 took no reading, the controller sees a restart and a skip in the pump's stream, as after a cancelled command. A field in the handshake could

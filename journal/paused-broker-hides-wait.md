@@ -36,6 +36,6 @@ the close was read alone. A pause, which unlike a long command delays the return
 longer than twice the stall, or than 2 s, is dated too late.
 
 **Cost.** A new open in that time counts as delayed, and is refused if its valve has had a close or a cancel since the stall
-began. So is one that has waited behind a close of its valve in a paused or busy station. An idle connection carries 10 probes a second instead of 2: by their size with TCP/IP headers, about 150 MB a day.
+began. So is one that has waited behind a close of its valve in a busy station, or that follows the reply to such a close within 0.2 s. An idle connection carries 10 probes a second instead of 2: by their size with TCP/IP headers, about 150 MB a day.
 
 **Test.** The tests of a paused broker in `tests/blackbox/test_delayed_commands.py`.

@@ -236,6 +236,8 @@ def test_open_does_not_overtake_a_close_in_a_stall_that_the_station_missed(
     operator = connect_publisher(station, broker)
     for process in (station.process, broker.process):
         pause_process(process)
+    for _ in range(2000):  # The broker is still forwarding these when the station resumes.
+        broker.client.publish("other/topic", "backlog")
     publish_behind_backlog(station, broker.client, **OPEN)
     time.sleep(1)
     token = (station.directory / "mqtt.token").read_text().strip()

@@ -270,7 +270,10 @@ void ControllerTransport::handle_reply(ByteView segment) {
     anchor.reset();
   const bool may_reopen =
       !offer->command_anchor || outbox_.is_anchor_current(offer->first_command.stream);
-  has_earlier_disk_ |= store_.get_pump_history().empty() && offer->position != MessageId{};
+  // A borrower cannot know whether the provisioned pump has heard an earlier disk.
+  has_earlier_disk_ |=
+      store_.get_pump_history().empty() &&
+      (offer->position != MessageId{} || context_.pump_id != context_.identity.pump_id);
   if (!outbox_.record_pump(receiver_.get_position().stream)) return session_.close_session();
   // Other handshakes probably congest the path, so the request replaces the first keepalive.
   if (has_yielded)
