@@ -415,6 +415,20 @@ TEST_F(UncountedGapTest, OriginalThatReturnsAfterItsCopyAndAnEmptyDiskEndsTheCou
   EXPECT_EQ(count_lost_messages(pump), 0U);
 }
 
+TEST_F(UncountedGapTest, NewReadingsBehindARestoredBacklogAreNotPromised) {
+  controller.send_messages(100);
+  const Disk backup = controller.disk;
+  deliver_readings(30);
+  lend_controller(1);
+  deliver_readings(1);
+  replace_disk(controller, backup);
+  controller.send_messages(15);
+  while (controller.transport->get_queued_count() > 110) run_for(10ms);
+  replace_disk(controller, backup);
+  run_for(10min);
+  EXPECT_EQ(count_lost_messages(pump), 0U);
+}
+
 TEST_F(UncountedGapTest, SuccessorCountsNoReadingThatMayHaveFollowedTheController) {
   for (const bool is_revoked : {false, true}) {
     HolderTestbed testbed;

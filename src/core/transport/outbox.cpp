@@ -273,9 +273,9 @@ SequenceNumber Outbox::find_stream_end(MessageId first, SequenceNumber limit) co
 }
 
 BackfillQuery Outbox::make_skipped_head_query() const {
-  return {.begin = head_.sequence,
-          .first = head_,
-          .end = std::min(skipped_end_.sequence, store_.get_outbox_range().end)};
+  // On a restored disk, a later stream can have reused the numbers that the pump has skipped.
+  const SequenceNumber limit = std::min(skipped_end_.sequence, store_.get_outbox_range().end);
+  return {.begin = head_.sequence, .first = head_, .end = find_stream_end(head_, limit)};
 }
 
 void Outbox::settle_skipped_head(MessageState state) {
