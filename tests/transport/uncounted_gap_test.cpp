@@ -389,7 +389,8 @@ TEST_F(UncountedGapTest, RefillOfReusedNumbersFromAFurtherCopyLeavesAGap) {
   deliver_readings(40);
   const Disk second_copy = controller.disk;
   replace_disk(pump);
-  while (count_lost_messages(pump) == 0) run_for(10ms);
+  while (pump.read_numbers().size() < 200) run_for(10ms);
+  ASSERT_EQ(count_lost_messages(pump), 20U);
   ASSERT_LT(pump.read_numbers().size(), 300U);
   replace_disk(controller, second_copy);
   run_for(10min);
