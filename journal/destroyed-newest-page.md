@@ -23,6 +23,10 @@ would wrap the control log in about two days, and one for every message within h
 of up to 170 messages, and a page of 18 readings has about 40 to spare. No logical page is free.
 `DestroyedReadingInFlightWithoutAHighWaterMarkIsExpectedToLeaveNoGap` expects the failure.
 
+**Failed attempt.** Destroying what a write has touched leaves the flash as it was before that write, so any fix needs a second write in another page. A record for every outbox page
+did report the reading in flight. But in plain operation it evicted a valve command after 3,762 readings, or 31 hours, and with it the request ids before the last 32. It would also claim a loss
+for each destroyed page whose readings are all acknowledged. That risks a repeated open to report one reading that nobody has acknowledged, so it was undone.
+
 **Test.** `test_readings_of_a_destroyed_newest_page_are_counted`, `test_commands_of_a_destroyed_newest_page_are_reported`,
 `DestroyedNewestPageCountsOnlyTheReadingsThatNoPumpHas`, `HighWaterMarkRaisesNoGapForAFlashFromBeforeALoan`,
 `DestroyedNewestPageWithoutAHighWaterMarkLeavesAnUncountedGap`.
