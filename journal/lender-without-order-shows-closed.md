@@ -10,8 +10,14 @@ found a lender whose flash had refused the order. Such a pump knows that it is b
 
 **Cost.** A dead or unreachable controller is `unknown`, also without a move. So is each one of a pump whose disk refuses readings for that long.
 
-**Open.** For those 130 s, the lender cannot tell the loan from the pause between two keepalives. Only a lease closes that gap: the controller would have to refuse the
-borrower's opens until the lender's last answer has run out. That would hold up irrigation for over two minutes after the move of each dead pump, so it was not built.
+**Open, with a proof.** Take two histories in which the lender hears the controller and is then cut off. In one nothing else happens. In the other the controller is lent, and the borrower opens the valve
+a time T later. The lender receives the same in both, so it gives the same answer. It can therefore show `closed` for a time T after a contact only if no borrower's open can run within T.
+With T = 0 no valve is ever `closed`. A round trip for each request does not help, because the answer is then as old as its way back, and no status request may cause a transmission.
+Any other T is a lease: the controller would refuse the borrower's opens until 130 s after its last segment to the lender, and after each of its own boots. An open with a shorter expiry
+could never run after a move, although a move is documented to let the borrower command the valves at once. A relay that delays that last segment would also defeat the lease, because the lender
+cannot date it. It was not built.
+
+**A wrong alarm.** Seed 4201346 of `ValveFaultTest` once failed within those 130 s. The test had not counted a contact that was sent and received within one of its steps. It now does.
 
 **Tests.** `ValveOfASilentControllerIsUnknown`, `ValveIsUnknownWhileTheLendersFlashRefusesAnOrder`, the uninformed pumps of `ValveFaultTest`, and the expected failure
 `KnownIssueValveIsClosedUntilTheSilenceIsNoticed`.

@@ -13,7 +13,7 @@ until it has that statement, and asks for it: a report alone had confirmed the d
 
 **Cost.** 4 bytes in each stream request. Two unsynced file writes for each opening; a power loss that takes them counts as a restore. `chown` on the directory counts as a restore.
 
-**Open.** A block-level rollback to an image of the previous boot preserves all of these. Take two histories in which the pump transmits an open and hears nothing
+**Images.** A block-level rollback to an image of the previous boot preserves all of these. Take two histories in which the pump transmits an open and hears nothing
 until the controller's next boot. In one, the controller runs the open and is rolled back. In the other, it loses power just before the open arrives. The two disks
 are equal bit for bit, and so is all that the pump has received. So one of three properties must go:
 
@@ -22,8 +22,20 @@ are equal bit for bit, and so is all that the pump has received. So one of three
 3. After a rollback, an open neither runs again nor is `expired`.
 
 Without the first, each open takes a round trip longer and none passes a link that works only downwards. Without the second, each open that meets a controller
-that is off ends as `unknown`. The wrong `expired` alone has the same proof. Both are documented behaviour in plain use, so neither change was built. The second run stays within the
+that is off ends as `unknown`. The wrong `expired` alone has the same proof.
+
+**Failed attempt.** Giving up the second property at every boot of a controller was built. On real processes, each open that was accepted while the daemon was down then ended as `unknown`
+(8 of 8), and the independent reproduction of a restored pump's cancel failed in its set-up, which needs such an open to run.
+
+**Second fix.** The proof uses only the disk and the radio, but the host knows more: an image cannot be put under a mounted file system. The controller states an id of its mount and
+of the host's boot, and the pump stores it. After a change, the pump withdraws each open that it may have transmitted before that boot, which ends as `applied` or `unknown`.
+An open that was first sent after the boot still runs. The copy id is not used, because its change also starts a new range of inbox cursors.
+
+**Cost.** An open that is transmitted to a controller whose host is rebooting, or whose systemd unit is restarting, does not run and is `unknown`. 4 bytes in each stream request and in each
+controller record, which has version 5. Firmware states no mount, and is unchanged.
+
+**Open.** A rollback can keep the mount id: Linux before 6.8 reuses it within one boot, and ZFS rolls back a mounted file system. The proof above then holds again. The second run stays within the
 open's expiry, after a restart has closed the valve.
 
-**Tests.** `OpenThatRanAfterAControllersBackupIsUnknownAndRunsOnce`, `test_valve_states.py`, and the expected failure
-`KnownIssueOpenRunsAgainOnARolledBackControllerImage`.
+**Tests.** `OpenThatRanAfterAControllersBackupIsUnknownAndRunsOnce`, `OpenThatRanAfterAControllersImageIsUnknownAndRunsOnce`, the images of `ValveFaultTest`, `test_valve_states.py`, and the expected failure
+`KnownIssueOpenRunsAgainAfterARollbackThatKeepsTheMountId`.

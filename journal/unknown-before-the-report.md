@@ -4,8 +4,11 @@
 
 **Cause.** A move makes each command without an outcome `unknown`, and a final state never changes.
 
-**Why it stays.** At the move, the pump cannot know that a return will come before the controller delivers its report. Waiting until another pump
-reports the controller would leave the command `stored` for as long as the controller is dead or the pumps are apart, although a move must end it. A timeout only moves
-the trigger to a longer pause. Correcting `unknown` later is the [bug that was fixed before](final-valve-state-changes.md). `unknown` is not false, and the valve's position is right after the next contact.
+**Proof that it cannot be fixed.** Three rules apply: a move ends each command of the pump, a final state [never changes](final-valve-state-changes.md), and no command is `unknown` while its report
+can still arrive. Take two histories in which the controller stores a command and falls silent, and is then moved. In one it is dead. In the other it is paused, and resumes after a return.
+The pump receives the same in both until the resumption, which can be arbitrarily late. In the first it must end the command at some time, and without a report only `unknown` is true. It does the same
+in the second, if the pause is longer. Waiting for another pump's word or for a timeout only changes the length of that pause. Discarding the late report would hide the case and tell the operator less.
+
+`unknown` is not false, and the valve's position is right after the next contact.
 
 **Test.** The expected failure `KnownIssueReportAfterALoanAndItsReturnLeavesTheStateUnknown`.

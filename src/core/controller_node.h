@@ -34,6 +34,10 @@ class ControllerNode final : public BasicNode<ControllerMeshMemory, ControllerTr
   void set_disk_copy_id(std::uint32_t id) { get_transport().set_disk_copy_id(id); }
   /// Until set_disk_copy_id(), that of the flash's previous boot.
   std::uint32_t get_disk_copy_id() const { return get_transport().get_disk_copy_id(); }
+  /// A host whose flash can be rolled back without a change of the copy id calls it before
+  /// run_timers(). `id` is not 0, and stays the same across a restart only if no rollback can have
+  /// happened. After a change, the pump repeats no open that an earlier boot may have run.
+  void set_mount_id(std::uint32_t id) { get_transport().set_mount_id(id); }
   /// True once a pump has named readings from another disk of this controller.
   bool has_orphan_ranges() { return get_transport().has_orphan_ranges(); }
   /// True once a pump has shown, in this boot, that the flash is a replacement or was rolled back.

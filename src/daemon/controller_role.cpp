@@ -6,6 +6,7 @@
 #include "daemon/host_clock.h"
 #include "daemon/inbox_archive.h"
 #include "daemon/tag_archive_file.h"
+#include "host/host_boot.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -23,6 +24,7 @@ class ControllerRole final : public NodeRole {
         archive_(context.directory.get_inbox_archive_path(), node_),
         range_file_(context.directory.get_cursor_range_path()) {
     node_.set_solar(is_solar);
+    node_.set_mount_id(read_mount_id(directory_.get_flash_path()));
     // An image with another copy id has replaced the one of the previous boot, perhaps in place.
     const bool is_replaced =
         node_.has_lost_tail() ||

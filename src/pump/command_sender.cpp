@@ -82,11 +82,26 @@ void CommandSender::fail_commands_if(const std::function<bool(const QueuedComman
 void CommandSender::handle_disk_change(StreamId end) {
   for (QueuedCommand& command : queue_) {
     if (command.action != ValveAction::kOpen || command.id.stream >= end) continue;
-    if (!command.may_have_arrived && command.id.stream >= context_.boot_stream) continue;
-    command.may_have_arrived = true;
-    command.expires_at = Instant{};
-    writes_.stage_valve_outcome(controller_, command.id, ValveOutcome::kUncertain);
+    if (command.may_have_arrived || command.id.stream < context_.boot_stream)
+      withdraw_uncertain_open(command);
   }
+}
+
+void CommandSender::handle_mount_change(Instant uptime) {
+  handle_disk_change(context_.boot_stream);
+  ClockBound clock;
+  clock.add_sample(uptime, context_.clock.get_time());
+  for (QueuedCommand& command : queue_) {
+    if (command.action == ValveAction::kOpen && command.first_sent_at != kNever &&
+        clock.get_lower_bound(command.first_sent_at) <= Instant{})
+      withdraw_uncertain_open(command);
+  }
+}
+
+void CommandSender::withdraw_uncertain_open(QueuedCommand& command) {
+  command.may_have_arrived = true;
+  command.expires_at = Instant{};
+  writes_.stage_valve_outcome(controller_, command.id, ValveOutcome::kUncertain);
 }
 
 CommandSender::CancelPlan CommandSender::plan_cancel() const {
@@ -267,6 +282,7 @@ void CommandSender::send_next_segment(const ControllerRecord& record) {
       return send_segment(seal_message_tag(record.keys, command));
     }
     command.may_have_arrived = true;
+    command.first_sent_at = std::min(command.first_sent_at, last_sent_at_);
     send_segment(seal_command(record.keys, command));
   }
   window_.record_send();

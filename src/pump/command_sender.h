@@ -36,6 +36,9 @@ class CommandSender {
   /// that may have arrived. They are withdrawn, so that none runs twice. It covers the streams
   /// before `end`.
   void handle_disk_change(StreamId end = kEndOfStreams);
+  /// The controller has booted at least `uptime` ago, perhaps from an image of its disk. As
+  /// handle_disk_change(), for the opens that may have reached an earlier boot.
+  void handle_mount_change(Instant uptime);
   /// Called after a DeviceReport with a DiskState, and after handle_disk_change() if that is due.
   void confirm_disk() { is_disk_confirmed_ = true; }
 
@@ -87,6 +90,8 @@ class CommandSender {
     Instant expires_at{};
     bool may_have_arrived = true;
     bool may_precede_handover = true;
+    /// The first transmission in this boot.
+    Instant first_sent_at = kNever;
     /// Constant within a session, because equal keys and nonces must imply equal payloads.
     std::optional<OpenTimes> times;
   };
@@ -99,6 +104,8 @@ class CommandSender {
   ValveOutcome get_unsent_outcome(const Command& command, ValveOutcome outcome) const;
   /// Removes the commands with `action` that cannot have arrived. A request skips their ids.
   void cancel_unsent_commands(ValveAction action, StreamId end = kEndOfStreams);
+  /// The open `command` may have run, although the controller's disk does not show it.
+  void withdraw_uncertain_open(QueuedCommand& command);
   /// Removes the commands that satisfy `predicate`, with an unknown delivery.
   void fail_commands_if(const std::function<bool(const QueuedCommand&)>& predicate);
   /// True if a close waits behind other commands.

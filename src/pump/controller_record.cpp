@@ -8,7 +8,7 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint8_t kVersion = 4;
+constexpr std::uint8_t kVersion = 5;
 /// The stored value of ControllerRecord::is_valve_in_doubt with `is_doubt_from_boot`.
 constexpr std::uint8_t kBootDoubt = 2;
 
@@ -118,6 +118,7 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
   append_bytes(bytes, row);
   append_reading_state(record, row);
   append_loss_doubts(record.losses, row);
+  append_bytes(encode_integer<4>(record.mount_id), row);
   return row;
 }
 
@@ -155,6 +156,7 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
   }
   record.losses.is_migrated = version < 4;
   if (version >= 4) read_loss_doubts(reader, record.losses);
+  if (version >= 5) record.mount_id = reader.read_u32();
   if (version == 0 || version > kVersion || !reader.is_complete()) {
     throw std::runtime_error("the stored record of controller " +
                              std::to_string(to_underlying(row.id)) +

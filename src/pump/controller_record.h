@@ -60,6 +60,8 @@ struct ControllerRecord {
   /// The messages that are stored as MessageKind::kUnordered.
   MessageRangeSet unordered_ranges;
   LossAccount losses;
+  /// The latest StreamControl::mount_id.
+  std::uint32_t mount_id = 0;
 };
 
 ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record);

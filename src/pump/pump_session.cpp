@@ -91,7 +91,8 @@ void PumpSession::start_handshake(const SessionHello& hello, bool is_durable) {
                            request.anchor,
                            take_prefix<Bytes<4>>(state.digest),
                            record.disk_generation,
-                           sender_.has_queued_open()};
+                           sender_.has_queued_open(),
+                           record.is_doubt_from_boot};
   const auto response =
       respond_to_hello(context_.crypto, context_.entropy, context_.identity, hello, offer);
   if (!response) return;
@@ -282,7 +283,12 @@ void PumpSession::handle_control(const UpHeader& header, MessageId id, ByteView 
     sender_.handle_disk_change();
   }
   if (control->report) record_report(*control->report, header.counter);
-  if (control->disk && control->report) sender_.confirm_disk();
+  if (control->disk && control->report && control->status) {
+    const std::uint32_t known_id = std::exchange(record_->mount_id, control->mount_id);
+    if (known_id != 0 && known_id != control->mount_id)
+      sender_.handle_mount_change(control->status->time);
+    sender_.confirm_disk();
+  }
   if (control->close_id) sender_.confirm_close(*control->close_id);
   if (control->status) {
     record_->is_backfill_only = false;

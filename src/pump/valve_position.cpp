@@ -72,7 +72,7 @@ ValveState infer_valve_state(const PumpStore& store, NodeId controller, bool is_
   // An order that this pump lacks may have moved a silent controller. A revoked one takes no
   // command, and reports no end of an opening.
   const bool is_unknown = is_revoked ? state.position != ValvePosition::kClosed
-                                     : std::chrono::abs(now - record.last_seen_at) > kMaxSilence;
+                                     : std::chrono::abs(now - record.last_seen_at) >= kMaxSilence;
   return is_unknown ? ValveState{ValvePosition::kUnknown, state.closes_at, is_overdue} : state;
 }
 

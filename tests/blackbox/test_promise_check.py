@@ -65,6 +65,7 @@ FILL_DISK = dict(t=29, event="fault", action="fill_disk", nodes=[2])
 POSITION = dict(t=23, event="valve_position", node=1, controller=2, position="open")
 RUN = OPEN_READ | {"has_opened": True}
 REPORT = POSITION | dict(event="valve_report", reply_s=23, epoch=1, commands={})
+EARLIER_REPORT = REPORT | dict(t=15, reply_s=15, position="closed")
 APPLIED_REPORT = REPORT | {"commands": {"a": ["applied", "duration"]}}
 RESTART_REPORT = REPORT | {"commands": {"a": ["applied", "restart"]}}
 SNAPSHOT = dict(t=24, event="fault", action="snapshot", nodes=[2])
@@ -215,6 +216,10 @@ def create_late_thief_read(disk_loss_s):
         ([SAMPLE, OUTCOME], [UNKNOWN, *OUTAGE], {"valve_outcome"}),
         ([SAMPLE, OUTCOME], [*FOREIGN_CLOSE, *OUTAGE, CANCELLED], {"valve_outcome"}),
         ([SAMPLE, OUTCOME], [*FOREIGN_CLOSE, CANCELLED], {"valve_outcome"}),
+        ([SAMPLE, OUTCOME], [MOVE | {"pump_id": 1}, *OUTAGE, CANCELLED], set()),
+        ([SAMPLE, OUTCOME], [MOVE | {"pump_id": 1}, CANCELLED], {"valve_outcome"}),
+        ([SAMPLE, OUTCOME], [UNKNOWN, LATER_START], set()),
+        ([SAMPLE, OUTCOME], [UNKNOWN, LATER_START, EARLIER_REPORT], {"valve_outcome"}),
         ([], [MOVE, POSITION], {"valve_position"}),
         ([], [MOVE, MOVE | {"pump_id": 1}, POSITION | {"position": "unknown"}], {"valve_position"}),
         ([SAMPLE, OUTCOME, OPEN], [EXPIRED, OPEN | {"expires_s": 320}], {"valve_outcome"}),

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -92,6 +93,26 @@ def test_open_that_a_restored_controller_may_have_run_is_not_repeated(
     assert get_command_state(pump, command) == expected_state
     is_open = local_mesh.connect_client(RELAY).call_method("valve_state")["open"]
     assert is_open == (expected_state == "applied")
+
+
+def test_open_that_may_have_run_before_a_new_mount_is_not_repeated(local_mesh):
+    namespace = ("unshare", "--map-root-user", "--mount")
+    if subprocess.run([*namespace, "true"], check=False).returncode != 0:
+        pytest.skip("a private mount namespace is not available")
+    local_mesh.start_nodes(PUMP, RELAY)
+    pump = local_mesh.connect_client(PUMP)
+    close = pump.call_method("valve_close", controller=RELAY)
+    wait_until(lambda: get_command_state(pump, close) == "applied")
+
+    local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
+    command = pump.call_method("valve_open", controller=RELAY, duration_s=3600)
+    local_mesh.stop_node(RELAY)
+    daemon_command = local_mesh.get_daemon_command(RELAY)
+    local_mesh.nodes[RELAY] = local_mesh.start_process(*namespace, *daemon_command)
+
+    wait_until(lambda: get_command_state(pump, command) not in ("queued", "stored"))
+    assert get_command_state(pump, command) == "unknown"
+    assert not local_mesh.connect_client(RELAY).call_method("valve_state")["open"]
 
 
 def test_database_copy_from_before_the_first_contact_cancels_no_applied_open(local_mesh, tmp_path):

@@ -57,7 +57,8 @@ bool is_final(ValveCommandState state) {
 
 class ValveCampaign : Testbed {
  public:
-  explicit ValveCampaign(std::uint64_t seed) : Testbed(seed) {
+  explicit ValveCampaign(std::uint64_t seed)
+      : Testbed(seed), has_controller_images_(seed % 2 == 0) {
     second_pump.emplace(environment, kBorrowerId).get_network().other_pump_ids.push_back(kPumpId);
     pump.get_network().other_pump_ids.push_back(kBorrowerId);
   }
@@ -101,7 +102,7 @@ class ValveCampaign : Testbed {
         {"toggle pause of controller", [this] { controller.is_paused ^= true; }},
         {"toggle pause of", [this] { draw_pump().is_paused ^= true; }},
         {"back up controller", [this] { controller_backup_ = copy_disk(controller.disk); }},
-        {"restore controller", [this] { replace_controller_disk(controller_backup_); }},
+        {"restore controller", [this] { restore_controller_disk(); }},
         {"erase controller", [this] { replace_controller_disk({}); }},
         {"back up", [this] { save_pump_disk(draw_pump()); }},
         {"restore", [this] { replace_pump_disk(draw_pump(), /*is_empty=*/false); }},
@@ -190,8 +191,17 @@ class ValveCampaign : Testbed {
     return disk;
   }
 
-  void replace_controller_disk(const Disk& disk) {
-    controller.restart_node(disk);
+  void restore_controller_disk() {
+    replace_controller_disk(controller_backup_, has_controller_images_ && draw_index(2) == 0);
+  }
+
+  void replace_controller_disk(const Disk& disk, bool is_image = false) {
+    if (is_image) {
+      trace_ << " from an image";
+      controller.restart_from_image(disk);
+    } else {
+      controller.restart_node(disk);
+    }
     cursor_ = controller.transport->get_last_inbox_cursor();
     apply_last_order(controller);
     for (OpenRequest& request : requests_) request.run_count = 0;
@@ -291,6 +301,8 @@ class ValveCampaign : Testbed {
   void stop_faults() {
     start_trace_line() << "stop faults";
     path.settings = {};
+    // A flash without power would refuse the last delivery of the order.
+    if (controller.disk.flash.has_lost_power()) controller.restart_node();
     resume_node(controller).disk.flash.inject_io_errors(0, 0);
     controller.stall_next_write({});
     controller.disk.flash.schedule_power_loss(UINT32_MAX);
@@ -305,11 +317,12 @@ class ValveCampaign : Testbed {
     const Instant end = environment.now + duration;
     while (environment.now <= end && !testing::Test::HasFailure()) {
       std::erase_if(path.in_flight, [this](const auto& entry) { return is_blocked(entry.second); });
-      for (const auto& [arrival, datagram] : path.in_flight) record_contact(datagram, arrival);
       const Instant step_start = environment.now;
       const bool was_open = controller.is_valve_open;
       const std::size_t open_count = controller.valve_open_count;
-      run_for(step_duration);
+      run_for({});  // What the timers send now can arrive within this step.
+      for (const auto& [arrival, datagram] : path.in_flight) record_contact(datagram, arrival);
+      run_for(step_start + step_duration - environment.now);
       record_controller_actions(step_start, was_open || controller.valve_open_count > open_count);
       for (auto& [id, command] : commands_) compare_command(id, command);
       for (Pump* node : list_pumps()) compare_position(*node);
@@ -400,6 +413,7 @@ class ValveCampaign : Testbed {
               controller.is_valve_open ? ValvePosition::kOpen : ValvePosition::kClosed);
   }
 
+  bool has_controller_images_;
   std::vector<OpenRequest> requests_;
   std::map<MessageId, AcceptedCommand> commands_;
   /// The last accepted command is a close, and no cancel has followed it.

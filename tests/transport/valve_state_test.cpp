@@ -77,8 +77,21 @@ TEST_F(ValveStateTest, OpenThatRanAfterAControllersBackupIsUnknownAndRunsOnce) {
   EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
 }
 
-// A known issue: nothing distinguishes the image from the disk of a controller that was off.
-TEST_F(ValveStateTest, KnownIssueOpenRunsAgainOnARolledBackControllerImage) {
+TEST_F(ValveStateTest, OpenThatRanAfterAControllersImageIsUnknownAndRunsOnce) {
+  for (const bool restarts_pump : {false, true}) {
+    controller.valve_open_count = 0;
+    const Disk image = controller.disk;
+    const MessageId id = run_unacknowledged_open();
+    if (restarts_pump) pump.restart_node();
+    controller.restart_from_image(image);
+    run_for(2min);
+    EXPECT_EQ(controller.valve_open_count, 1);
+    EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
+  }
+}
+
+// A known issue: see journal/restored-controller-repeats-open.md.
+TEST_F(ValveStateTest, KnownIssueOpenRunsAgainAfterARollbackThatKeepsTheMountId) {
   const Disk image = controller.disk;
   run_unacknowledged_open();
   ASSERT_EQ(controller.valve_open_count, 1);
@@ -86,6 +99,17 @@ TEST_F(ValveStateTest, KnownIssueOpenRunsAgainOnARolledBackControllerImage) {
   controller.restart_node();
   run_for(2min);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(controller.valve_open_count, 1), "valve_open_count");
+}
+
+TEST_F(ValveStateTest, OpenThatIsSentUnderTheOldSessionAfterTheControllersNewMountRuns) {
+  path.settings.drop_filter = drop_upward;
+  controller.restart_from_image(Disk(controller.disk));
+  run_for(1s);
+  const MessageId id = open_valve(1h, 1h);
+  run_for(5s);
+  path.settings.drop_filter = nullptr;
+  run_for(1min);
+  EXPECT_EQ(get_status(id).state, ValveCommandState::kApplied);
 }
 
 TEST_F(ValveStateTest, ValveIsUnknownAfterALoanThatAFullDiskHasNotRecorded) {
@@ -182,6 +206,17 @@ TEST_F(ValveStateTest, IdleControllerConfirmsItsPositionSoonAfterARestartOfThePu
     open_valve(1h);
     run_for(1s);
   }
+}
+
+TEST_F(ValveStateTest, ControllerWhoseHelloPrecedesARestartOfThePumpConfirmsItsPositionSoon) {
+  pump.is_paused = true;
+  controller.restart_node();
+  run_for(10s);
+  pump.restart_node();
+  path.history.clear();
+  while (path.count_segments(SegmentType::kHelloReply) == 0) run_for(100ms);
+  run_for(kMinPathRefreshSpread + 1s);
+  EXPECT_EQ(get_position(), ValvePosition::kClosed);
 }
 
 TEST_F(ValveStateTest, EndOfAnOpeningIsShownAgainOnceConfirmedAfterARestartOfThePump) {

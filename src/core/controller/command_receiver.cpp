@@ -95,7 +95,10 @@ StreamControl CommandReceiver::take_status() {
     if (status.echo == 0) status.echo = query_timestamp_.value_or(0);
     query_timestamp_.reset();
   }
-  return {.status = status, .close_id = valve_.get_unstored_close(), .valve_statement = statement};
+  return {.status = status,
+          .close_id = valve_.get_unstored_close(),
+          .valve_statement = statement,
+          .mount_id = mount_id_};
 }
 
 std::optional<InboxMark> CommandReceiver::find_closed_end(const StreamRequest& request) const {

@@ -27,6 +27,7 @@ class CommandReceiver {
   /// Takes an authenticated message of the open stream, or its SegmentType::kDownMessageTag.
   void handle_message(const DownHeader& header, MessageId id, const Payload& payload);
 
+  void set_mount_id(std::uint32_t id) { mount_id_ = id; }
   void schedule_status() { is_status_due_ = true; }
   /// Makes a status due once it can carry a ValveStatement. It echoes `timestamp`.
   void schedule_statement(std::uint32_t timestamp) { query_timestamp_ = timestamp; }
@@ -52,6 +53,7 @@ class CommandReceiver {
   bool is_status_due_ = false;
   std::optional<std::uint32_t> query_timestamp_;
   std::uint32_t echo_ = 0;
+  std::uint32_t mount_id_ = 0;
   std::optional<InboxMark> closed_end_;
   /// The message that `tag_` belongs to.
   std::optional<MessageId> tagged_id_;

@@ -276,8 +276,14 @@ void ControllerTransport::handle_reply(ByteView segment) {
       (offer->position != MessageId{} || context_.pump_id != context_.identity.pump_id);
   if (!outbox_.record_pump(receiver_.get_position().stream)) return session_.close_session();
   // Other handshakes probably congest the path, so the request replaces the first keepalive.
-  if (has_yielded)
-    request_deferred_until_ = context_.clock.get_time() + context_.add_jitter(kKeepaliveInterval);
+  if (has_yielded) {
+    // A restarted pump hears its other controllers within the same spread.
+    const Duration spread = std::max(get_spread_interval(context_), kMinPathRefreshSpread);
+    const Duration delay = context_.add_jitter(kKeepaliveInterval);
+    request_deferred_until_ =
+        context_.clock.get_time() +
+        (offer->needs_contact ? std::min(delay, context_.generate_delay(spread)) : delay);
+  }
   receiver_.start_session(offer->first_command, anchor, may_reopen);
   if (!offer->has_queued_open) valve_.confirm_open_order();
   if (const auto origin = session_.estimate_clock_origin(*offer)) outbox_.set_clock_origin(*origin);

@@ -47,6 +47,7 @@ class ControllerTransport {
   }
   void set_disk_copy_id(std::uint32_t id) { outbox_.set_disk_copy_id(id); }
   std::uint32_t get_disk_copy_id() const { return outbox_.get_disk_copy_id(); }
+  void set_mount_id(std::uint32_t id) { receiver_.set_mount_id(id); }
   bool has_orphan_ranges() { return !outbox_.get_orphans().get_entries().empty(); }
   bool has_lost_history() const {
     const DiskState disk = outbox_.get_disk_state();

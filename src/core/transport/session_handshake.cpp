@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kOfferBytes = 66;
 constexpr unsigned kHasAnchor = 0x01;
 constexpr unsigned kHasQueuedOpen = 0x02;
+constexpr unsigned kNeedsContact = 0x04;
 /// The controller knows the other fields of its pump's certificate.
 constexpr std::size_t kPumpCredentialBytes = sizeof(PublicKey) + sizeof(Signature);
 static_assert(1 + sizeof(PublicKey) + kPumpCredentialBytes + kOfferBytes + 2 * kTagBytes <=
@@ -86,7 +87,8 @@ ByteBuffer<kOfferBytes> encode_offer(const SessionOffer& offer) {
       .write_bytes(encode_pump_time(offer.opened_at))
       .write_bytes(encode_message_id(offer.first_command))
       .write_u8(static_cast<std::uint8_t>((offer.command_anchor ? kHasAnchor : 0) |
-                                          (offer.has_queued_open ? kHasQueuedOpen : 0)))
+                                          (offer.has_queued_open ? kHasQueuedOpen : 0) |
+                                          (offer.needs_contact ? kNeedsContact : 0)))
       .write_u64(to_underlying(offer.command_anchor.value_or(StreamId{})))
       .write_bytes(offer.state_prefix)
       .write_u32(to_underlying(offer.disk_generation));
@@ -101,6 +103,7 @@ SessionOffer parse_offer(const Bytes<kOfferBytes>& bytes) {
   const StreamId anchor{reader.read_u64()};
   if (flags & kHasAnchor) offer.command_anchor = anchor;
   offer.has_queued_open = (flags & kHasQueuedOpen) != 0;
+  offer.needs_contact = (flags & kNeedsContact) != 0;
   offer.state_prefix = reader.read_array<Bytes<4>>();
   offer.disk_generation = DiskGeneration{reader.read_u32()};
   return offer;

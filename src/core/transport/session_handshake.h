@@ -37,6 +37,8 @@ struct SessionOffer {
   DiskGeneration disk_generation{};
   /// If false, each open of this and later sessions is accepted after the hello was sent.
   bool has_queued_open = false;
+  /// The pump has restarted, and shows the valve as unknown until the next contact.
+  bool needs_contact = false;
 };
 
 /// The controller's side of one handshake.

@@ -169,6 +169,7 @@ Payload encode_stream_control(const StreamControl& control) {
     flags |= kHasDisk;
     writer.write_bytes(encode_disk_state(*control.disk))
         .write_u8(to_underlying(control.orphan_coverage));
+    if (control.status) writer.write_u32(control.mount_id);
   }
   std::ranges::copy(encode_integer<2>(flags), bytes.begin());
   return bytes;
@@ -218,6 +219,7 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
   if (flags & kHasDisk) {
     control.disk = read_disk_state(reader);
     control.orphan_coverage = OrphanCoverage{reader.read_u8()};
+    if (control.status) control.mount_id = reader.read_u32();
   }
   if (!reader.is_complete()) return std::nullopt;
   return control;

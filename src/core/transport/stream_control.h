@@ -119,11 +119,11 @@ DiskState read_disk_state(Reader& reader);
 enum class OrphanCoverage : std::uint8_t {
   /// It has all their ranges.
   kComplete,
-  /// It has never had a session with this pump, which is neither its first nor its provisioned one.
+  /// It has never had a session with this pump, which is not its first, provisioned or former one.
   kUnlikely,
   /// It has never had a session with this pump. So does the first disk of a new controller.
   kUnknown,
-  /// It lacks ranges of this pump, or has never had a session with its revoked provisioned pump.
+  /// It has had a session with this pump, but lacks some of its ranges.
   kIncomplete,
 };
 
@@ -197,6 +197,8 @@ struct StreamControl {
   std::optional<DiskState> disk;
   /// With a controller's `disk`.
   OrphanCoverage orphan_coverage{};
+  /// With a controller's `disk` and `status`. See ControllerNode::set_mount_id().
+  std::uint32_t mount_id = 0;
   /// `clock` then belongs to its message `first`. With a `request`, it only states the range of a
   /// refill, and gets no answer.
   std::optional<BackfillQuery> backfill_query;

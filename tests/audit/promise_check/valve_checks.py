@@ -159,6 +159,10 @@ class ValveChecker:
             return None
         if state == "unknown" and self.may_be_unconfirmed(command, read_s):
             return None
+        if state == "unknown" and self.precedes_first_contact(command):
+            return None
+        if state == "cancelled" and read_s <= deadline_s and self.spans_handover(command, read_s):
+            return None
         if state not in FINAL_STATES[command["action"]]:
             return f"the final state is {state}"
         if state == "cancelled" and (close_s == math.inf or close_s > read_s):
@@ -197,6 +201,54 @@ class ValveChecker:
             and command["t"] - ADOPTION_DEADLINE_S <= move["t"] <= end_s
             and self.history.is_moved(controller, pump, 0, move["t"])
             for move in self.history.moves
+        )
+
+    def list_confirmation_times(self, command: Event) -> list[float]:
+        """Returns when the pump of `command` has shown a position that its controller stated."""
+        return [
+            report["t"]
+            for report in self.history.by_type["valve_report"]
+            if (report["node"], report["controller"]) == (command["node"], command["controller"])
+            and report["position"] in ("open", "closed")
+        ]
+
+    def precedes_first_contact(self, command: Event) -> bool:
+        """The pump restarts with a queued open, before its disk has heard the controller."""
+        history, pump, accept_s = self.history, command["node"], command["t"]
+        restarts = [f for f in history.node_faults[pump] if f["action"] == "restart"]
+        restart_s = min((f["t"] for f in restarts if f["t"] > accept_s), default=math.inf)
+        return (
+            command["action"] == "open"
+            and restart_s < math.inf
+            and restart_s <= self.read_times.get(command["command"], math.inf)
+            and all(
+                time_s > restart_s or history.has_lost_disk(pump, time_s, accept_s)
+                for time_s in self.list_confirmation_times(command)
+            )
+        )
+
+    def spans_handover(self, command: Event, read_s: float) -> bool:
+        """A moved controller restarts with an open queued, before its pump has its position."""
+        history, controller, accept_s = self.history, command["controller"], command["t"]
+        moved_ids = {controller, history.identity_pumps.get(controller)}
+        doubt_times = [
+            move["t"]
+            for move in history.moves
+            if move["t"] <= read_s and moved_ids & set(move["nodes"])
+        ]
+        if command["action"] != "open" or not doubt_times:
+            return False
+        doubt_times += [
+            fault["t"]
+            for fault in history.node_faults[command["node"]]
+            if fault["action"] == "restart" and fault["t"] <= accept_s
+        ]
+        return any(
+            fault["action"] == "restart" and accept_s - READ_LAG_S <= fault["t"] <= read_s
+            for fault in history.node_faults[controller]
+        ) and not any(
+            max(doubt_times) + ADOPTION_DEADLINE_S < time_s < accept_s
+            for time_s in self.list_confirmation_times(command)
         )
 
     def may_be_unconfirmed(self, command: Event, read_s: float) -> bool:
