@@ -43,6 +43,11 @@ A command id in the reply would have been exact also with a queued open, but the
 **Cost.** An open that is queued between a move and the controller's first statement is cancelled if the controller restarts meanwhile, even if it followed the close. Each command is 5 or 6 bytes
 shorter, and a repeated close no longer writes the ledger.
 
+An independent test found that this also hits a controller that was never moved, once the farm has had more than 8 tables: the table's history no longer rules a move out, and the
+controller's own disk may be the lost one. That cost stays.
+
+**A twin.** The same test paused the borrower while the open waited at its socket. The open was dated from its acceptance, after the lender's close, and ran. It is now dated from its issue.
+
 **Limit.** After a change of identity file and a lost disk, neither node knows that another pump may have closed the valve.
 
 **Tests.** `PartitionedLoanTest`, `BlockedCloseTest` and `CloseUnderAnotherIdentityFileCancelsTheEarlierOpenDespiteTwoRestarts` in `tests/transport/valve_safety_test.cpp`, and `ValveFaultTest`.

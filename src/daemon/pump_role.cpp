@@ -245,6 +245,11 @@ class PumpRole final : public NodeRole {
     const auto id = node_.stage_valve_command(controller, command, request_id);
     if (!id) throw RequestFailure(id.error());
     if (!is_close) order_.record_command(controller, CommandOrder::Kind::kOpen, origin);
+    // Another pump may have closed the valve during the wait.
+    if (origin.issued_at) {
+      node_.get_staged_commands().set_last_wait_time(
+          std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - *origin.issued_at));
+    }
     return encode_new_command(node_.get_staged_commands().get_last_command());
   }
 

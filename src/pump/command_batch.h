@@ -26,6 +26,8 @@ class CommandBatch {
   bool has_cancel(NodeId destination) const;
   /// Requires size() > 0.
   const Command& get_last_command() const { return commands_.back(); }
+  /// Sets Command::wait_time of get_last_command().
+  void set_last_wait_time(Duration wait_time) { commands_.back().wait_time = wait_time; }
   std::size_t size() const { return commands_.size(); }
   std::size_t count_commands(NodeId destination) const;
   bool contains_request(std::string_view request_id) const;

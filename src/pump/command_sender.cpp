@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kMinOpenTransmissionLifetime = 2500ms;
 /// It bounds how long a withdrawn open can still run. No open passes a slower path.
 constexpr Duration kMaxOpenTransmissionLifetime = 30s;
+/// If an open has waited this long for the pump, its controller may have joined the pump meanwhile.
+constexpr Duration kMinHandoverTime = 1s;
 
 RequestTag get_request_tag(const Command& command) {
   return make_valve_status(command).command.request_tag;
@@ -46,7 +48,7 @@ void CommandSender::enqueue_command(const Command& command, bool may_precede_han
   const Instant now = context_.clock.get_time();
   if (queued.action == ValveAction::kOpen) {
     queued.expires_at = command.accepted_at + make_valve_status(command).command.expiry;
-    queued.may_precede_handover = may_precede_handover;
+    queued.may_precede_handover = may_precede_handover || command.wait_time >= kMinHandoverTime;
   } else if (queued.action == ValveAction::kClose) {
     withdraw_opens();
     if (window_.get_in_flight_count() > 0) probe_at_ = now;
@@ -378,7 +380,8 @@ Segment CommandSender::seal_command(const SessionKeys& keys, QueuedCommand& comm
   // The nonce holds the deadline in whole milliseconds, and must determine the payload.
   if (header.deadline >= Instant{1ms}) {
     valve.times = command.times = command.times.value_or(OpenTimes{
-        std::max(Instant{}, controller_clock_.get_lower_bound(command.accepted_at)),
+        std::max(Instant{},
+                 controller_clock_.get_lower_bound(command.accepted_at - command.wait_time)),
         controller_clock_.get_lower_bound(command.expires_at), command.may_precede_handover});
   }
   return seal_down_segment(context_.crypto, keys, header, command.id, encode_valve_command(valve));

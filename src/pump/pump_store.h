@@ -62,6 +62,8 @@ struct Command {
   WallTime updated_at{};
   /// `created_at` on the boot clock. It is not stored.
   Instant accepted_at{};
+  /// How long before `accepted_at` its client has issued it. It is not stored.
+  Duration wait_time{};
 };
 
 /// A client's request to withdraw the valve commands for `destination`.

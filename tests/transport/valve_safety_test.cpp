@@ -260,6 +260,16 @@ TEST_F(PartitionedLoanTest, LendersCloseCancelsTheEarlierOpenAfterARestartOfTheC
   EXPECT_EQ(controller.valve_open_count, 0);
 }
 
+TEST_F(PartitionedLoanTest, LendersCloseCancelsAnOpenThatWasWaitingForTheBorrower) {
+  close_at_lender();
+  open_id =
+      borrower.transport->stage_valve_command(kControllerId, {ValveAction::kOpen, 1h, 1h}).value();
+  borrower.transport->get_staged_commands().set_last_wait_time(10s);
+  ASSERT_TRUE(borrower.transport->commit_commands());
+  EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
+  EXPECT_EQ(controller.valve_open_count, 0);
+}
+
 TEST_F(PartitionedLoanTest, OpenAfterTheLendersCloseRuns) {
   close_at_lender();
   open_at_borrower();
