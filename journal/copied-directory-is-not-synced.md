@@ -6,8 +6,8 @@ loss within the kernel's writeback delay, `station.db` was empty.
 **Cause.** SQLite syncs a database in WAL mode only at a checkpoint, and the daemon synced only the log.
 
 **Fix.** `fieldmeshd` syncs every file in its data directory before it opens the stores. That also covers `node.json`, `sites.json` and
-a controller's files. A failure is logged and does not stop the node, which must still close valves.
+a controller's files. The first version omitted subdirectories, and so a controller's `inbox/`, as an independent test showed. A failure is logged and does not stop the node, which must still close valves.
 
 **Cost.** One sync for each file at each start.
 
-**Test.** `test_pump_syncs_a_copied_database_before_it_acknowledges` in `tests/blackbox/test_copied_directory.py`.
+**Test.** `tests/blackbox/test_copied_directory.py`.

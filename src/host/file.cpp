@@ -139,8 +139,9 @@ Result<> sync_directory(const fs::path& directory) { return sync_path(directory,
 Result<> sync_files(const fs::path& directory) {
   Result<> result;
   std::error_code ignored_error;
-  for (const auto& entry : fs::directory_iterator(directory, ignored_error)) {
-    if (!entry.is_regular_file(ignored_error)) continue;
+  for (const auto& entry : fs::recursive_directory_iterator(
+           directory, fs::directory_options::skip_permission_denied, ignored_error)) {
+    if (!entry.is_regular_file(ignored_error) && !entry.is_directory(ignored_error)) continue;
     if (Result<> file_result = sync_file(entry.path()); !file_result)
       result = std::move(file_result);
   }

@@ -69,8 +69,8 @@ struct WriteOptions {
 /// Makes the creation, renaming and removal of the entries of `directory` durable.
 [[nodiscard]] Result<> sync_directory(const std::filesystem::path& directory);
 
-/// Makes the regular files in `directory` durable, and returns the last failure. It releases the
-/// POSIX locks that this process holds on them.
+/// Makes the files and directories below `directory` durable, and returns the last failure. It
+/// releases the POSIX locks that this process holds on them.
 [[nodiscard]] Result<> sync_files(const std::filesystem::path& directory);
 
 /// Makes every write to the file system that holds `directory` durable.

@@ -13,10 +13,10 @@ LIBRARY_PATH = REPOSITORY_ROOT / "build/release/test_bin/libfaulty_disk.so"
 
 
 class FaultyDisk:
-    def __init__(self, mesh: LocalMesh, node_id: int) -> None:
+    def __init__(self, mesh: LocalMesh, node_id: int, subdirectory: str = "") -> None:
         self.mesh = mesh
         self.node_id = node_id
-        self.directory = mesh.get_data_directory(node_id).resolve()
+        self.directory = mesh.get_data_directory(node_id).resolve() / subdirectory
         self.control_directory = self.directory.with_suffix(".disk")
         (self.control_directory / "durable").mkdir(parents=True)
 
