@@ -7,7 +7,7 @@ other pump for a node that lacked the order too, and served the thief. A restore
 
 **Cause.** A status and a summary showed a state, but not that its sender doubted that state.
 
-**Fix.** The status and the acknowledgement of a summary have a flag for a pump that waits or blocks listed ids, and for any node that misses an order.
+**Fix.** The status and the acknowledgement of a summary have a flag for a pump that waits, blocks listed ids or has heard none of its listed controllers, and for any node that misses an order.
 Such a node is no witness. The waiting pump asks it again, so that it counts once it is confirmed. `submit` still counts it, because it does hold the order.
 
 Never counting a pump needed no flag, but would block a listed relay for good where only a pump is behind it.

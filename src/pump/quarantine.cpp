@@ -26,7 +26,6 @@ void Quarantine::start_quarantine(bool is_restored, FarmRecords records) {
   const bool is_store_empty = list_controllers_(/*includes_moved=*/true).empty();
   // A pump that has served a controller from this store is most likely waiting for a new order.
   is_active_ = is_restored || (is_store_empty && lacks_known_revocation());
-  context_.network.set_state_unconfirmed(is_active_ || !listed_ids_.empty());
   const std::size_t listed_controller_count =
       std::ranges::count_if(records_.provisioned_pumps, [this](const auto& entry) {
         return entry.second == context_.identity.get_id() &&
@@ -34,13 +33,15 @@ void Quarantine::start_quarantine(bool is_restored, FarmRecords records) {
       });
   is_awaiting_first_contact_ =
       is_store_empty && !is_restored && listed_controller_count >= kReplicaCount;
+  context_.network.set_state_unconfirmed(is_active_ || is_awaiting_first_contact_ ||
+                                         !listed_ids_.empty());
 }
 
 void Quarantine::unblock_payloads() {
   is_active_ = false;
   records_.revoked_ids.clear();
   listed_ids_.clear();
-  context_.network.set_state_unconfirmed(false);
+  context_.network.set_state_unconfirmed(is_awaiting_first_contact_);
 }
 
 void Quarantine::handle_first_contact(NodeId id, ByteView payload) {
@@ -49,6 +50,7 @@ void Quarantine::handle_first_contact(NodeId id, ByteView payload) {
   if (control->orphan_coverage == OrphanCoverage::kUnknown ||
       control->orphan_coverage == OrphanCoverage::kUnlikely) {
     is_awaiting_first_contact_ = is_active_;
+    context_.network.set_state_unconfirmed(is_active_ || !listed_ids_.empty());
     return;
   }
   is_awaiting_first_contact_ = false;

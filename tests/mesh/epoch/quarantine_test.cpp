@@ -153,6 +153,12 @@ TEST_P(UnconfirmedPumpTest, PumpThatLacksAListedRevocationUnblocksNoListedId) {
   expect_relay_blocked_until_confirmation();
 }
 
+TEST_P(UnconfirmedPumpTest, EmptyPumpUnblocksNoListedId) {
+  second_pump.get_pump().get_quarantine().start_quarantine(
+      false, {.provisioned_pumps = {{NodeId{8}, second_pump.id}, {NodeId{9}, second_pump.id}}});
+  expect_relay_blocked_until_confirmation();
+}
+
 TEST_F(QuarantineTest, RestoredPumpIsNoWitnessOfAnother) {
   auto& second_pump = mesh.add_device<NodeDevice>(kSecondMeshPumpId, {pump.id});
   mesh.disconnect_devices(relay.id, leaf.id);
