@@ -13,4 +13,6 @@ because a delayed reply and a delayed request look the same.
 
 **Cost.** After a slow first handshake, the first reading of a boot takes one more round trip, and up to three on a congested path.
 
+**Still open.** If the controller restarts before its retry, the pump keeps the delayed sample for that boot's backlog. An independent test of the fix showed 12 s. It has no test yet.
+
 **Test.** `tests/transport/send_time_test.cpp`: `IgnoresADelayedRequestAfterASlowHandshake`.

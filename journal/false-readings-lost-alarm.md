@@ -14,7 +14,13 @@ same gap without a count.
 Neither the list nor an identity has a time of issue, and a device can be installed long after that.
 
 **Cost.** A true loss of both disks raises `readings_unverified` if nothing shows that the controller was in service. A pump that has once lost its disk raises it
-for each later new device that its `sites.json` lists at the start, because an emptied controller may return at any time.
+for each later new device that its `sites.json` lists at the start, or for any without a list, because an emptied controller may return at any time.
+A pump that has lost its disk after borrowing one controller raises it for each revoked controller of the lender.
+
+An independent test of the fix showed the claim for a device that is installed while its dead pump is lent. `DeviceThatIsInstalledDuringTheLoanOfADeadPumpIsUnverified` covers that.
+
+**Still open.** After a pump's restore, the revocation of a listed device that was never switched on raises `readings_lost`. The pump takes a listed and revoked device to have been in service.
+`RevocationOfAnUninstalledDeviceAfterARestoreIsExpectedToClaimALoss` expects the failure.
 
 **Test.** `test_device_that_is_installed_after_a_restore_raises_no_loss`, and in `tests/transport/uncounted_gap_test.cpp`: `RevocationThatMayPrecedeABackupWithoutOrdersIsUnverified`,
 `OnlyTheSuccessorOfALentPumpClaimsTheLossOfAnOldRevokedController`, `SuccessorReportsAControllerWithAnEmptyDisk`, `ControllerPassesTheGapToTheNextPumpDiskAndToASuccessor`.

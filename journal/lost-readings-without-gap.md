@@ -42,6 +42,13 @@ The borrower's ranges first evicted the lender's from the controller's 13 entrie
 Cost: 21 bytes in the requests of a controller that has been moved, and an entry and an audit for each former pump of a new disk.
 Most of these gaps are [unverified](false-readings-lost-alarm.md).
 
+**Still open, with no attempt yet.** An independent test of these fixes found two more cases.
+
+| Loss | Cause | Expected failure |
+| --- | --- | --- |
+| A borrower is restored from before a loan, and the controller is revoked | The pump asks only the table in force, from which a return or a `replace` removes the controller. | `RestoredFormerBorrowerIsExpectedToMissARevokedController` |
+| A pump is rolled back to an image, and restarts between one controller's loss and another one's refill | Both facts are only in RAM. | `RestartBeforeTheProofOfARollbackIsExpectedToLeaveNoGap` |
+
 **Still open; no fix exists.** In each row, every surviving disk is the same as in a history that has lost nothing, so every node acts alike in both.
 A gap would have to accompany each installation, loan or restart.
 

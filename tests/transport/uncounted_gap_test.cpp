@@ -218,7 +218,7 @@ TEST_F(UncountedGapTest, BorrowerReportsALenderThatIsRevokedBeforeItHearsTheNewD
   replace_disk(controller);
   expect_no_gap();
   revoke_pump(pump);
-  expect_one_gap(borrower);
+  expect_unverified_gap(borrower);
 }
 
 TEST_F(UncountedGapTest, BorrowerReportsALenderThatIsRevokedWhileTheDiskIsReplaced) {
@@ -265,6 +265,56 @@ TEST_F(UncountedGapTest, LoanThatNoDiskRemembersIsExpectedToLeaveNoGap) {
   run_for(1h);
   const bool has_gap = has_uncounted_gap(pump) || has_uncounted_gap(borrower);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+}
+
+TEST_F(UncountedGapTest, DeviceThatIsInstalledDuringTheLoanOfADeadPumpIsUnverified) {
+  path.settings.is_reachable = false;
+  move_controller(borrower);
+  replace_disk(controller);
+  path.settings = {.drop_filter = drop_upward};
+  deliver_readings(1);
+  revoke_pump(pump);
+  expect_unverified_gap(borrower);
+}
+
+// A known issue: see journal/lost-readings-without-gap.md.
+TEST_F(UncountedGapTest, RestoredFormerBorrowerIsExpectedToMissARevokedController) {
+  const Disk backup = borrower.disk;
+  lend_controller(5);
+  revoke_id(kControllerId);
+  replace_disk(borrower, backup);
+  borrower.transport->set_listed_pumps({{kControllerId, kPumpId}});
+  borrower.transport->handle_restore();
+  run_for(10min);
+  const bool has_gap = has_uncounted_gap(pump) || has_uncounted_gap(borrower);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+}
+
+// A known issue: see journal/lost-readings-without-gap.md.
+TEST_F(UncountedGapTest, RestartBeforeTheProofOfARollbackIsExpectedToLeaveNoGap) {
+  constexpr NodeId kRevokedId{40};
+  add_idle_record(pump, kRevokedId);
+  const Disk image = pump.disk;
+  deliver_readings(5);
+  revoke_id(kRevokedId);
+  path.settings.is_reachable = false;
+  replace_disk(pump, image);
+  run_for(10s);
+  pump.restart_node();
+  path.settings = {};
+  run_for(10min);
+  const bool has_gap = has_uncounted_gap(pump, kRevokedId);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+}
+
+// A known issue: see journal/false-readings-lost-alarm.md.
+TEST_F(UncountedGapTest, RevocationOfAnUninstalledDeviceAfterARestoreIsExpectedToClaimALoss) {
+  constexpr NodeId kRevokedId{40};
+  restore_pump(pump, Disk(pump.disk));
+  pump.transport->set_listed_pumps({{kRevokedId, kPumpId}});
+  revoke_id(kRevokedId);
+  run_for(10min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(claims_loss(pump)), "claims_loss");
 }
 
 TEST_F(UncountedGapTest, LoanThatAnEarlierDiskHasMissedLeavesNoGap) {

@@ -163,9 +163,12 @@ bool Outbox::record_missed_orphans() {
   visit_unheard_pumps([&](NodeId id) {
     if (context_.revocations.is_revoked(id)) revoked_id = id;
   });
-  // An earlier disk may have been assigned to another pump without ever reaching it.
-  const MessageRange range =
-      revoked_id == context_.identity.pump_id ? kUncountedOrphans : kUnverifiedOrphans;
+  // Only a restored copy shows that an earlier disk has existed, and it may not have reached a
+  // borrower.
+  const bool is_restored = get_disk_state().copy_begin > SequenceNumber{};
+  const MessageRange range = is_restored && revoked_id == context_.identity.pump_id
+                                 ? kUncountedOrphans
+                                 : kUnverifiedOrphans;
   if (!copy_.has_pump() || revoked_id == kNoNode || !orphans_.save_entry({range, revoked_id}))
     return false;
   copy_.record_pump(revoked_id);
