@@ -125,12 +125,11 @@ def test_loop_on_an_unused_route_ends_within_30_s(bin_directory: Path, tmp_path:
         assert not run_simulation(bin_directory, path, "--seed", seed)["violations"]
 
 
-@mark_known_issue("the queries on a slow, weak link can outlast the 30 s")
 def test_loop_on_a_weak_link_ends_within_30_s(bin_directory: Path, tmp_path: Path) -> None:
     scenario = 'radio.profile = "oqpsk-250k"' + LOOP_SCENARIO.replace(" 300,", " 370,")
     path = write_scenario(tmp_path, scenario)
     for seed in range(1, 101):
-        check_violations(run_simulation(bin_directory, path, "--seed", seed), "routing_loop")
+        assert not run_simulation(bin_directory, path, "--seed", seed)["violations"]
 
 
 @mark_known_issue("the airtime of several revoked thieves adds up to jamming")

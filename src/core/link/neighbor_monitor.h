@@ -82,9 +82,10 @@ class NeighborMonitor final : public FrameSource {
 
   /// Sends statuses to the neighbour until it answers or is declared silent.
   void schedule_query(NeighborIndex index, Duration delay = {});
-  /// Queries the neighbour, unless that is under way.
-  void verify_link(NeighborIndex index) {
+  /// Queries the neighbour, unless that is under way. Returns when the queries began.
+  Instant verify_link(NeighborIndex index) {
     raise_phase(index, Phase::kQuery, environment_.get_time());
+    return phase_started_at_[index];
   }
   /// Sends one status, with link-level retries only.
   void schedule_status(NeighborIndex index);

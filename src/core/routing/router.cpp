@@ -208,14 +208,7 @@ void Router::report_next_hop_failures(NodeId pump_id, Evidence evidence) {
 
 void Router::handle_link_change(const LinkEvent& event) {
   for (Route& route : table_.get_routes()) route.polled_neighbors.erase(event.index);
-  if (!event.is_alive()) {
-    table_.clear_adverts(event.index);
-    for (Route& route : table_.get_routes()) {
-      route.requesters.erase(event.index);
-      if (route.next_hop == event.index) update_route(route);
-    }
-    return;
-  }
+  if (!event.is_alive()) return discard_adverts(event.index);
   update_link_cost(links_.neighbors[event.index]);
   if (event.previous_state < LinkState::kMismatched) awaiting_first_update_.insert(event.index);
   if (event.state == LinkState::kReady && awaiting_first_update_.contains(event.index)) {
@@ -351,12 +344,25 @@ void Router::verify_next_hops(Instant now) {
   const Duration timeout = kNextHopSilenceTimeout + 4 * links_.scheduler.get_beacon_delay();
   for (const Route& route : table_.get_routes()) {
     if (!route.is_reachable() || is_own(route)) continue;
-    const Instant deadline = links_.neighbors[route.next_hop].heard_at + timeout;
-    if (now >= deadline) {
-      monitor_.verify_link(route.next_hop);
-    } else {
+    const NeighborIndex index = route.next_hop;
+    Instant deadline = links_.neighbors[index].heard_at + timeout;
+    if (now >= deadline)
+      deadline = std::max(deadline, monitor_.verify_link(index)) + kReachabilityTimeout;
+    if (now < deadline) {
       verify_at_ = std::min(verify_at_, deadline);
+      continue;
     }
+    // A weak link outlasts these queries. If it recovers, it answers the update with its routes.
+    discard_adverts(index);
+    advertiser_.send_update(index);
+  }
+}
+
+void Router::discard_adverts(NeighborIndex index) {
+  table_.clear_adverts(index);
+  for (Route& route : table_.get_routes()) {
+    route.requesters.erase(index);
+    if (route.next_hop == index) update_route(route);
   }
 }
 

@@ -96,6 +96,7 @@ class Router final : public FrameSource {
   /// Queries the next hops that have been silent. One that has restarted unnoticed has lost its
   /// rank, and can select a route that leads back to it over this node.
   void verify_next_hops(Instant now);
+  void discard_adverts(NeighborIndex index);
   /// Keeps the pump ids that an insider invented from outliving it.
   void expire_unused_routes(Instant now);
 
