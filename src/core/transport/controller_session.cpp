@@ -47,6 +47,7 @@ void ControllerSession::close_session() {
 
 void ControllerSession::reset_session() {
   initiator_.reset();
+  demand_ = Demand::kNone;
   pump_epoch_ = {};
   earliest_hello_ = {};
   close_session();
