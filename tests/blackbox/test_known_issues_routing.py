@@ -132,6 +132,16 @@ def test_loop_on_a_weak_link_ends_within_30_s(bin_directory: Path, tmp_path: Pat
         assert not run_simulation(bin_directory, path, "--seed", seed)["violations"]
 
 
+@mark_known_issue("a dense layout postpones the queries to a silent next hop")
+def test_loop_beside_a_yard_ends_within_30_s(bin_directory: Path, tmp_path: Path) -> None:
+    yard = "".join(f'  [{10 + index}, "controller", {520 + index % 10}, {60 + index // 10}, 1],\n'
+                   for index in range(80))
+    scenario = LOOP_SCENARIO.replace("]\nevent", yard + "]\nevent")
+    path = write_scenario(tmp_path, scenario)
+    for seed in range(1, 21):
+        check_violations(run_simulation(bin_directory, path, "--seed", seed), "routing_loop")
+
+
 @mark_known_issue("the airtime of several revoked thieves adds up to jamming")
 def test_revoked_thieves_do_not_delay_a_yard(bin_directory: Path) -> None:
     for seed in THIEVES_SEEDS:
