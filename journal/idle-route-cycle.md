@@ -10,7 +10,15 @@ no packet can follow the cycle, and no cost rises.
 
 **Fix.** A node queries any next hop that it has not heard for 17 s, and the queries end the link within 12 s. In 30 seeds of the
 test's scenario, no cycle lasts 30 s; all 6 did before. On a congested channel or in a dense layout the limit grows with the beacon
-interval, because the queries would add to the contention, and a weak link gets more queries. A cycle can last longer there.
+interval, because the queries would add to the contention. That case is **open**: beside a yard of 80 nodes, a cycle lasts 30 s in 7 of 20 seeds.
+
+**Second fix.** A weak link outlasts the 12 s of queries, and 18 of 300 seeds kept a cycle. The router now discards the adverts of
+a next hop after those 12 s, and leaves the link to its own timers. None of the 300 fails. In 160 paired random seeds and 60 with `--moves`,
+no run fails, and the median current changes by less than 0.5%. In the test's scenario it rises by 1%.
+
+**Attempt at the open case.** With a limit of 17 s whatever the contention, none of the 20 seeds fails. In 14 random yards the p99 of the readings rose by
+17% (standard error 15), and the median current did not change. That does not exclude a regression in yards, which already miss deadlines, and very dense
+layouts were not measured. So it was not kept.
 
 **Cost.** Settled beacons are 32 s apart, so each idle next hop takes about one query in that time. With 600 nodes and 12 pumps,
 the median current rises from 0.089 to 0.099 mA, and the 99th percentile from 0.115 to 0.121 mA.
@@ -22,4 +30,5 @@ At 250 kbit/s with 6 to 12 pumps, an independent test measured a median that is 
 - A request for a new sequence number after each boot. After a mass restart, that is a [route storm](route-storms.md).
 - Ranks on flash. They change too often for its endurance.
 
-**Tests.** `test_loop_on_an_unused_route_ends_within_30_s`, and the expected failure `test_loop_on_a_weak_link_ends_within_30_s`.
+**Tests.** `test_loop_on_an_unused_route_ends_within_30_s`, `test_loop_on_a_weak_link_ends_within_30_s`, and the expected failure
+`test_loop_beside_a_yard_ends_within_30_s`.

@@ -29,6 +29,36 @@ Not all are strips. The six that 0.3.0 fails were traced:
 | 1404662, a yard | [A light pump shares a flow](pumps-share-a-flow.md) with an overloaded one. | They take turns now, but are still refused together. The seed still has late messages. |
 | 1404989, a strip | After a restart the pump has no path to an idle controller. Congestion discards that controller's first two hellos, the third arrives 68 s after the last fault, and four more crossings take up to 24 s each. | Open: the cause above |
 
+**Second trace.** A busy strip has a round trip of 30 to 60 s, and three mechanisms use up its 120 s:
+
+- A pump that restarts has lost its pending handshakes, and a restored one its sessions. Request, reject, hello, reply and request are five crossings of about 25 s.
+- The timers repeat segments that are still in transit. The pump limits its first round-trip sample to 1.5 s, and sent one command 9 times in 36 s.
+  Both ends measure the handshake from its last repetition. Each repeated command, solicitation and position query draws an answer, which can draw another.
+- Relays discard the hellos of an idle controller, five in a row in 1404989, while its pump has a command and no path.
+
+**Second failed attempt.** Hellos, commands and position queries waited for 36 frame times per unit of route cost, less 8 s, until a round trip was measured.
+Ten seeds that were chosen because they fail had 165 late messages instead of 348, and nine still failed. On ten fresh lossy strips, frames fell by 10% and late messages
+from 488 to 376, but the same four failed. The longer timeouts also delay the repair of real losses, so it was not kept. These additions did not help either:
+
+| Addition | Result |
+| --- | --- |
+| No hello is discardable | More late messages with the present timers, and no gain with the longer ones |
+| Detours during a backlog, after 4 failures | More late messages in all 5 seeds |
+| A new boot tag closes a session that the pump has not confirmed | The tag took 50 s to cross the strip, as long as the reject. |
+| In yards: the pump's first sample has no limit, and its timeout is at least four channel delays | More late messages |
+
+**Cost of another fix.** A controller [without a clock origin](delayed-request-shifts-send-times.md) sends no early messages. Across the changes that include that fix, the late messages of the ten
+fresh strips rose from 250 to 488, and the p99 of the readings by 19%.
+
+**Fresh seeds.** These failed at `cb01635`, among the first 3,500 from 3,000,000:
+
+| Seed | Mechanism |
+| --- | --- |
+| 3003250, 3003433, strips | A pump's restart or empty disk, and the five crossings |
+| 3003233, a strip | Not traced |
+| 3001716, a strip at 2 Mbit/s | A refill after a revoked pump precedes new readings. Each corrupt record in it costs a request, and a round trip takes 5 to 10 s. |
+| 3001742, 3002064, yards with revoked thieves | The channel is saturated, and a hop takes 2 to 15 s on average. |
+
 **Test.** `test_long_lossy_strips_deliver_on_time`, an expected failure.
 
 **Not traced.** Seed 31250900, one of 1,000 fresh ones, had late commands in one build. It passes at `cfb5c5b` and in a later one.
