@@ -15,6 +15,7 @@ interval, because the queries would add to the contention. That case is **open**
 **Second fix.** A weak link outlasts the 12 s of queries, and 18 of 300 seeds kept a cycle. The router now discards the adverts of
 a next hop after those 12 s, and leaves the link to its own timers. None of the 300 fails. In 160 paired random seeds and 60 with `--moves`,
 no run fails, and the median current changes by less than 0.5%. In the test's scenario it rises by 1%.
+At the [edge of an overloaded yard](adoption-deadline.md), 67 of 144 nodes adopted late instead of 57, which is within the error of 12 seeds.
 
 **Attempt at the open case.** With a limit of 17 s whatever the contention, none of the 20 seeds fails. In 14 random yards the p99 of the readings rose by
 17% (standard error 15), and the median current did not change. That does not exclude a regression in yards, which already miss deadlines, and very dense
