@@ -19,7 +19,8 @@ and `withdraw` now lowers each pump's count.
 
 **Second fix.** A controller's first request says whether it has had a session with this pump. An empty pump that hears so, and whose site list gives it
 several controllers, now exchanges no payload until one other node shows its state. That stops a single stolen device that runs unchanged, even if the
-revocation is newer than the site list. An earlier review had rejected this because a thief can omit the claim, which only limits it.
+revocation is newer than the site list. An earlier review had rejected this because a thief can omit the claim, which only limits it. Its first version did
+not count another pump beyond its neighbours, so a pump with one live controller waited for ever, as an independent test showed.
 
 **What cannot be fixed.** A pump decides by its files and the frames that it receives. Each row has the same files and frames as a case that it must serve:
 
@@ -37,4 +38,4 @@ Refusing the right-hand cases means that no pump starts or restarts without the 
 **Cost.** Identity version 3, which 0.2.0 cannot read, for a pump that is provisioned after a revocation. Such a pump waits if a
 revocation was signed and never submitted. An emptied pump that reaches only one of its listed controllers and no other node needs `confirm-restore`.
 
-**Test.** `tests/blackbox/test_outdated_pump.py`. The remaining case is in `test_known_issues_revocation.py`.
+**Test.** `tests/blackbox/test_outdated_pump.py` and `QuarantineTest`. The remaining case is in `test_known_issues_revocation.py`.

@@ -104,6 +104,8 @@ void Quarantine::run_timers() {
   }
   for (const NodeId id : context_.network.poll_witnesses({})) add_witness(id);
   evaluate_witnesses();
+  if (is_active_ && claimant_id_ != kNoNode && summaries_ != nullptr)
+    summaries_->probe_unconfirmed_pumps();
   if (is_active_ && !is_outdated_ && now >= solicit_at_) solicit_next_controller(now);
 }
 
@@ -146,7 +148,8 @@ void Quarantine::evaluate_witnesses() {
       witness_ids_.size() >= kReplicaCount && (awaited_ids_.empty() || has_majority);
   const bool has_other_witness = witness_ids_.size() > witness_ids_.count(claimant_id_);
   const bool is_confirmed =
-      is_restored_ ? has_quorum : claimant_id_ == kNoNode || has_other_witness;
+      is_restored_ ? has_quorum
+                   : claimant_id_ == kNoNode || has_other_witness || has_pump_witness();
   if (!is_outdated_ && !context_.revocations.has_lost_orders() && is_confirmed) unblock_payloads();
 }
 

@@ -159,6 +159,26 @@ TEST_P(UnconfirmedPumpTest, EmptyPumpUnblocksNoListedId) {
   expect_relay_blocked_until_confirmation();
 }
 
+TEST_F(QuarantineTest, ConfirmedPumpBehindTheFirstControllerIsTheWitnessOfAnEmptiedPump) {
+  mesh.disconnect_devices(relay.id, leaf.id);
+  auto& second_pump = mesh.add_device<NodeDevice>(kSecondMeshPumpId, {relay.id});
+  ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("before the loss")));
+  mesh.run_for(60s);
+  second_pump.get_pump().get_quarantine().start_quarantine(true);
+  pump.flash = {};
+  pump.get_pump_store() = {};
+  pump.restart_node();
+  pump.get_pump().get_quarantine().start_quarantine(
+      false, {.provisioned_pumps = {{relay.id, pump.id}, {leaf.id, pump.id}}});
+  ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("reading")));
+  mesh.run_for(120s);
+  EXPECT_FALSE(pump.get_node().read_inbox({}));
+
+  second_pump.get_pump().get_quarantine().end_quarantine();
+  mesh.run_for(120s);
+  EXPECT_TRUE(pump.get_node().read_inbox({}));
+}
+
 TEST_F(QuarantineTest, RestoredPumpIsNoWitnessOfAnother) {
   auto& second_pump = mesh.add_device<NodeDevice>(kSecondMeshPumpId, {pump.id});
   mesh.disconnect_devices(relay.id, leaf.id);
