@@ -32,10 +32,13 @@ of its own, so it now trusts no order among the commands that it reads together 
 an open that follows the reply to a long command [would be refused](own-work-taken-for-broker-stall.md). An independent test then resumed both at once, so that
 the close was read alone. A pause, which unlike a long command delays the return of `poll()`, now counts as a stall of the broker.
 
+**Fifth attempt.** A station that waited for a stalled daemon still let a close that was read alone pass, and refused an open that followed the response to a close.
+The two look alike, so the station now makes them differ: it distrusts every close after a stall, and holds the responses until the backlog has ended.
+
 **Limits.** A stall below 0.3 s is not detected, which has an expected failure in `tests/blackbox/test_known_issues_station.py`. A backlog that takes the broker
 longer than twice the stall, or than 2 s, is dated too late.
 
 **Cost.** A new open in that time counts as delayed, and is refused if its valve has had a close or a cancel since the stall
-began. So is one that has waited behind a close of its valve in a busy station, or that follows the reply to such a close within 0.2 s. An idle connection carries 10 probes a second instead of 2: by their size with TCP/IP headers, about 150 MB a day.
+began. So is one that has waited behind a close of its valve in a busy station. Responses in a backlog wait for up to 2 s. An idle connection carries 10 probes a second instead of 2: by their size with TCP/IP headers, about 150 MB a day.
 
 **Test.** The tests of a paused broker in `tests/blackbox/test_delayed_commands.py`.

@@ -252,6 +252,39 @@ def test_open_does_not_overtake_a_close_in_a_stall_that_the_station_missed(
     wait_until(lambda: "result" in broker.send_command("valve", **OPEN))
 
 
+def test_open_yields_to_a_close_that_a_busy_station_has_read_alone(station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    pause_process(station.mesh.nodes[PUMP])
+    publish_valve_command(station, broker, action="status", id="status")
+    time.sleep(0.2)
+    publish_valve_command(station, broker, action="close", id="close")
+    time.sleep(1)
+    pause_process(broker.process)
+    publish_behind_backlog(station, broker.client, **OPEN, id="open")
+    for process in (station.mesh.nodes[PUMP], broker.process):
+        process.send_signal(signal.SIGCONT)
+        time.sleep(0.05)
+    assert read_responses(broker, 3)["open"]["error"]["code"] == "superseded"
+
+
+def test_open_after_the_response_to_a_delayed_close_is_accepted(station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+
+    def is_open_accepted():
+        """False if the host's load has caused another stall."""
+        pause_process(station.mesh.nodes[PUMP])
+        for _ in range(3):
+            publish_valve_command(station, broker, action="close", id=uuid.uuid4().hex)
+            time.sleep(0.3)
+        station.mesh.nodes[PUMP].send_signal(signal.SIGCONT)
+        read_responses(broker, 3)
+        return "result" in broker.send_command("valve", **OPEN)
+
+    wait_until(lambda: is_open_accepted() and is_open_accepted(), timeout_s=30)
+
+
 def test_open_directly_after_a_close_is_accepted(station, broker):
     broker.start_bridge()
     broker.wait_for_bridge()

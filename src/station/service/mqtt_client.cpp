@@ -158,9 +158,6 @@ std::vector<MqttMessage> MqttClient::receive_messages(std::chrono::milliseconds 
   if (received_packet_count_ == 0 && !requests_.empty())
     unanswered_duration_ +=
         std::min(max_poll_duration, std::chrono::steady_clock::now() - start_time);
-  if (received_messages_.size() > 1) {
-    for (MqttMessage& message : received_messages_) message.may_have_overtaken = message.is_delayed;
-  }
   // After reading, so that the answer does not replace the receive time of a waiting message.
   if (std::chrono::steady_clock::now() >= probe_time) unsubscribe_topics(kProbeFilter);
   return std::exchange(received_messages_, {});
@@ -219,7 +216,9 @@ void MqttClient::set_callbacks() {
              read_connection_property(properties),
              stalls.empty() ? client.confirmed_time_ : stalls.front().start,
              get_receive_time(mosquitto_socket(handle)) + kArrivalResolution, !stalls.empty(),
-             std::ranges::any_of(stalls, &Stall::is_in_broker)});
+             std::ranges::any_of(stalls, &Stall::is_in_broker),
+             stalls.empty() ? client.confirmed_time_
+                            : std::ranges::max(stalls, {}, &Stall::backlog_end).backlog_end});
       });
 }
 

@@ -39,9 +39,9 @@ struct MqttMessage {
   bool is_delayed = false;
   /// After a stall, the broker may forward it after a later message of another publisher.
   bool is_from_backlog = false;
-  /// It is among several messages that have waited for this process, which cannot know whether the
-  /// broker has stalled and reordered them meanwhile.
-  bool may_have_overtaken = false;
+  /// If `is_delayed`, messages count as delayed until get_confirmed_time() reaches this. A response
+  /// waits until then, so that a command which follows it is not taken for a concurrent one.
+  std::chrono::steady_clock::time_point backlog_end;
 };
 
 /// Names a request until the broker has acknowledged it.

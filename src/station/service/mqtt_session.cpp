@@ -61,7 +61,8 @@ Json encode_unknown_command(const StoredMessage& stored, const ValveReport& repo
 
 CommandChannel select_channel(const MqttMessage& message) {
   if (message.is_from_backlog) return CommandChannel::kMqttBacklog;
-  return message.may_have_overtaken ? CommandChannel::kMqttOvertaking : CommandChannel::kMqtt;
+  // The broker may have stalled too while this process was busy.
+  return message.is_delayed ? CommandChannel::kMqttOvertaking : CommandChannel::kMqtt;
 }
 
 MessageKind parse_command_kind(const std::string& name) {
@@ -221,8 +222,11 @@ std::optional<MqttMessage> MqttSession::encode_event(const StoredMessage& stored
 
 // Responses and events alternate, so neither can starve the other.
 void MqttSession::publish_queued_messages() {
-  while (client_.has_send_quota() && !(responses_.empty() && events_.empty())) {
-    if (!responses_.empty() && (events_.empty() || is_response_next_)) {
+  const auto has_due_response = [this] {
+    return !responses_.empty() && responses_.front().backlog_end <= client_.get_confirmed_time();
+  };
+  while (client_.has_send_quota() && (has_due_response() || !events_.empty())) {
+    if (has_due_response() && (events_.empty() || is_response_next_)) {
       client_.publish_message(responses_.front());
       responses_.pop_front();
       is_response_next_ = false;
@@ -276,6 +280,7 @@ void MqttSession::handle_command(const MqttMessage& message) {
     response["error"] = describe_exception(exception);
   }
   MqttMessage event = make_event(levels.str(1), "response", response);
+  event.backlog_end = message.backlog_end;
   if (event.payload.size() > kMaxRepeatedResponseBytes && !response.at("id").is_null()) {
     const std::string prefix =
         fmt::format(R"({{"id":{},"result":)", serialize_json(response.at("id")));
