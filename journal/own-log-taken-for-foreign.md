@@ -12,6 +12,7 @@ renamed only if its own contents prove it foreign: its header page is in WAL mod
 that log, the pair must pass SQLite's integrity check, or the daemon refuses to start.
 
 A test of the fix failed the deletion of the log, which SQLite ignores. The new generation then reached only the log, and the next start refused it. That start now fails instead.
+A reader could also prevent the change of mode, and the next start then counted as another restore. A file with a generation no longer counts as a backup.
 
 **Limit.** An earlier version's log can be foreign, and yet give a consistent database with a backup of the same page count. It then looks like an own log in a copied directory, and is kept.
 

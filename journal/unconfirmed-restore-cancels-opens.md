@@ -9,6 +9,7 @@ The pump could not tell that start from the restore of a copy that was made duri
 
 **Fix.** Once the effects of a restore are committed, the pump writes an anchor that `node.json` marks as unconfirmed. A restart then continues the quarantine and
 repeats nothing, and a copy that was made during the quarantine is a new restore. The audit's exemption is gone.
-A test of the fix restored onto a full disk, which refused the close; such a restore now stays unhandled until the next start.
+A test of the fix restored onto a full disk, which refused the close; the restore now stays unhandled until the pump has stored it again. Leaving that
+to the next start was wrong, because an ordinary restart then closed valves that had been opened since.
 
-**Tests.** `test_unconfirmed_restore_closes_valves_once_for_each_copy` and `test_restore_whose_close_was_not_stored_is_handled_again`.
+**Tests.** `test_unconfirmed_restore_closes_valves_once_for_each_copy` and `test_refused_close_of_a_restore_is_stored_later`.

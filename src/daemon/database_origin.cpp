@@ -3,9 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <fstream>
-
 #include "host/file.h"
+#include "station/database_files.h"
 
 namespace fieldmesh::daemon {
 namespace {
@@ -15,13 +14,8 @@ std::filesystem::path get_marker_path(const DataDirectory& directory) {
 }
 
 bool is_database_replaced(const DataDirectory& directory) {
-  if (directory.get_boots().empty()) return false;
-  // The daemon sets WAL mode in the file's header when it first opens a database, and a backup is
-  // written without it.
-  constexpr int kWriteVersionOffset = 18;
-  constexpr int kWalWriteVersion = 2;
-  std::ifstream file(directory.get_database_path(), std::ios::binary);
-  return file.seekg(kWriteVersionOffset).get() != kWalWriteVersion;
+  return !directory.get_boots().empty() &&
+         station::is_unused_database(directory.get_database_path());
 }
 
 }  // namespace

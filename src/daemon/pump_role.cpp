@@ -126,7 +126,11 @@ class PumpRole final : public NodeRole {
   void archive_inbox() override {
     order_.record_table(node_.get_revocation_log().get_state().assignments.get_table_in_force());
     detect_succession();
-    if (is_replacement_pending_ && !has_unstored_restore_close_ && store_.has_cursor_range() &&
+    if (!unstored_close_ids_.empty() && !node_.has_storage_failure() &&
+        std::chrono::steady_clock::now() >= close_retry_at_) {
+      store_restore_closes();
+    }
+    if (is_replacement_pending_ && unstored_close_ids_.empty() && store_.has_cursor_range() &&
         !node_.has_storage_failure() &&
         (store_.has_written_controllers() || node_.list_controllers().empty())) {
       // After a failure, the next start handles the restore again.
@@ -245,6 +249,11 @@ class PumpRole final : public NodeRole {
     const auto id = node_.stage_valve_command(controller, command, request_id);
     if (!id) throw RequestFailure(id.error());
     if (!is_close) order_.record_command(controller, CommandOrder::Kind::kOpen, origin);
+    if (!is_close && unstored_close_ids_.contains(controller)) {
+      node_.get_staged_commands().await_commit([this, controller](bool is_stored) {
+        if (is_stored) unstored_close_ids_.erase(controller);
+      });
+    }
     // Another pump may have closed the valve during the wait.
     if (origin.issued_at) {
       node_.get_staged_commands().set_last_wait_time(
@@ -318,13 +327,24 @@ class PumpRole final : public NodeRole {
   /// The disk that a backup replaces may have held a close that was never delivered.
   void close_valves_in_doubt() {
     for (const ControllerStatus& controller : node_.list_controllers()) {
-      if (is_known_closed(controller.id)) continue;
+      if (!is_known_closed(controller.id)) unstored_close_ids_.insert(controller.id);
+    }
+    store_restore_closes();
+  }
+
+  void store_restore_closes() {
+    node_.commit_commands();  // A staged open replaces its controller's close.
+    for (const NodeId id : std::exchange(unstored_close_ids_, {})) {
       // A close is sent even if it cannot be stored, and a revoked controller needs none.
-      if (!node_.stage_valve_command(controller.id, kCloseCommand)) continue;
-      node_.get_staged_commands().await_commit(
-          [this](bool is_stored) { has_unstored_restore_close_ |= !is_stored; });
+      if (!node_.stage_valve_command(id, kCloseCommand)) continue;
+      node_.get_staged_commands().await_commit([this, id](bool is_stored) {
+        if (!is_stored) unstored_close_ids_.insert(id);
+      });
     }
     node_.commit_commands();
+    // Each attempt leaves another close in the queue.
+    close_retry_at_ =
+        std::chrono::steady_clock::now() + compute_backoff(1s, close_attempt_count_++, 24h);
   }
 
   bool is_known_closed(NodeId controller) const {
@@ -481,8 +501,10 @@ class PumpRole final : public NodeRole {
   Epoch checked_epoch_{};
   /// The database is replaced, and what follows from that is not committed yet.
   bool is_replacement_pending_ = false;
-  /// A restart would lose that close, so the next start must handle the replacement again.
-  bool has_unstored_restore_close_ = false;
+  /// The disk has refused the restore's close for these, and no stored open has replaced it.
+  std::set<NodeId> unstored_close_ids_;
+  SteadyTime close_retry_at_;
+  unsigned close_attempt_count_ = 0;
   CommandMarkFile command_mark_;
   CommandOrder order_;
   ExpiryConverter wall_clock_;

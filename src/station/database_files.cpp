@@ -22,6 +22,7 @@ constexpr std::size_t kFrameHeaderBytes = 24;
 constexpr std::uint32_t kLockBytePage = (1U << 30U) / kDatabasePageBytes + 1;
 /// In the file's header.
 constexpr int kWriteVersionOffset = 18;
+constexpr int kSchemaCookieOffset = 40;
 constexpr std::uint8_t kRollbackWriteVersion = 1;
 constexpr std::uint8_t kWalWriteVersion = 2;
 /// SQLite's default.
@@ -153,7 +154,6 @@ Bytes<Size> read_file_header(const Database& database, int offset) {
 }
 
 bool has_matching_generation(const Database& database) {
-  constexpr int kSchemaCookieOffset = 40;
   // The open query is a read transaction, which no checkpoint can pass.
   Query row = database.start_query("PRAGMA schema_version");
   row.fetch_row();
@@ -205,6 +205,14 @@ bool is_empty_log(const fs::path& path) {
 
 bool has_rollback_header(const Database& database) {
   return read_file_header<1>(database, kWriteVersionOffset)[0] == kRollbackWriteVersion;
+}
+
+bool is_unused_database(const fs::path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  Bytes<kSchemaCookieOffset + 4> header{};
+  return ::read(file.get(), header.data(), header.size()) != std::ssize(header) ||
+         (header[kWriteVersionOffset] != kWalWriteVersion &&
+          Reader(ByteView(header).last(4)).read_u32() >> kGenerationShift == 0);
 }
 
 bool has_foreign_log(const Database& database) {

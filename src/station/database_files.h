@@ -21,6 +21,10 @@ bool is_empty_log(const std::filesystem::path& path);
 /// write-ahead log that it finds, so the file may have one of its own.
 bool has_rollback_header(const Database& database);
 
+/// True if the file `path` is missing, or is a backup in which no daemon has completed a log
+/// generation. This process must have no connection to it, whose locks the call would release.
+bool is_unused_database(const std::filesystem::path& path);
+
 /// True if has_rollback_header(), and the write-ahead log proves to be that of another database.
 /// SQLite would apply it to this one. Call it before the first query.
 bool has_foreign_log(const Database& database);

@@ -46,7 +46,7 @@ bool is_outside_wal_mode(const Database& database) {
 }
 
 /// SQLite has entered WAL mode if a log exists, and sets the header only on a change of mode. If a
-/// reader or a full disk prevents that, the next start takes the file for a backup once more.
+/// reader or a full disk prevents that, the next start tries again.
 void try_leave_wal_mode(Database& database) {
   try_store_access(
       [&] { database.execute_script("PRAGMA synchronous = FULL; PRAGMA journal_mode = DELETE"); });
@@ -93,6 +93,8 @@ Result<Database> open_existing_database(const fs::path& path) {
   int is_persistent = 1;
   sqlite3_file_control(database.get_handle(), "main", SQLITE_FCNTL_PERSIST_WAL, &is_persistent);
   database.manage_files();
+  // The first generation then shows is_unused_database() that this backup has been opened.
+  if (has_rollback_header(database)) database.get_files().empty_log();
   migrate_schema(database, version);
   set_checkpoint_on_close(database, true);
   return database;

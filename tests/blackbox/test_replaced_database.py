@@ -207,7 +207,7 @@ def test_unconfirmed_restore_closes_valves_once_for_each_copy(local_mesh, statio
     assert list_commands()[0]["message_id"] != commands[0]["message_id"]
 
 
-def test_restore_whose_close_was_not_stored_is_handled_again(local_mesh, station, tmp_path):
+def test_refused_close_of_a_restore_is_stored_later(local_mesh, station, tmp_path):
     def get_last_command():
         return call_pump(station, "valve_status", controller=RELAY)["commands"][0]
 
@@ -222,9 +222,28 @@ def test_restore_whose_close_was_not_stored_is_handled_again(local_mesh, station
     disk.start_node()
     assert get_last_command()["action"] == "open"
     disk.clear_faults()
-    wait_until(lambda: local_mesh.get_status(PUMP)["storage_error"] is None)
+    wait_until(lambda: not (station.directory / "station.replaced").exists(), timeout_s=30)
+    close = get_last_command()
+    assert close["action"] == "close"
     disk.restart_node()
-    assert get_last_command()["action"] == "close"
+    assert get_last_command() == close
+
+
+def test_reader_during_a_restore_does_not_make_the_next_start_one(station, tmp_path):
+    station.deliver_readings(b"first")
+    station.run_command("backup", tmp_path / "backup")
+    station.mesh.stop_node(PUMP, signal.SIGTERM)
+    shutil.copy(tmp_path / "backup/station.db", station.directory)
+    uri = f"file:{station.directory}/station.db?mode=ro"
+    with closing(sqlite3.connect(uri, uri=True)) as reader:
+        reader.execute("SELECT count(*) FROM inbox").fetchall()
+        station.mesh.start_nodes(PUMP)
+        station.deliver_readings(b"second")
+    ranges = call_pump(station, "cursor_ranges")
+    station.mesh.stop_node(PUMP)
+    station.mesh.start_nodes(PUMP)
+    assert call_pump(station, "cursor_ranges") == ranges
+    assert export_payloads(station) == ["first", "second"]
 
 
 def test_copy_that_lacks_only_a_cancel_is_recognised(local_mesh, station, tmp_path):
