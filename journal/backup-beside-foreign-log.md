@@ -18,6 +18,10 @@ the file's generation or the next, or the daemon and `fieldmesh-station` refuse 
 
 **Limits.** The logs of earlier versions all have generation 0, and a copy that was torn by a checkpoint has the generation of the complete one.
 
+**Open.** Two histories that start from one plain copy count through the same generations, so the file of one is mixed with the log of the other if they are within one
+generation. A random step cannot be verified in the cookie's 23 bits without missing ordinary copies, and a new random value at each start needs a write outside the log, which a failing
+disk refuses (the expected failure `test_log_of_a_diverged_copy_is_refused`).
+
 **Cost.** One more page for each log, and each connection reads the schema again.
 
 **Tests.** `test_backup_beside_the_log_of_a_crashed_pump_loses_nothing` and `test_plain_copy_beside_a_newer_file_is_refused`.

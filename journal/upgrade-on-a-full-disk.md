@@ -8,5 +8,6 @@ migration before the deletion, in the same transaction.
 **Fix.** `prune` reads the earlier schema. The daemon commits each deletion without the migration, and then tries that, which reuses the freed pages. Opens work from then on.
 
 **What no program can do.** A durable deletion needs room for its pages in the log. If another program has taken even the space that the earlier version's log had, other files must be deleted.
+An independent test of the fix met that in 18 of 19 runs with small databases, whose log was full and held pages for which the file had no room.
 
-**Test.** `test_prune_completes_an_upgrade_on_a_full_disk`.
+**Test.** `test_prune_completes_an_upgrade_on_a_full_disk`, and its expected failure without a log.

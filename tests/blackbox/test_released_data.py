@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 import released_data
 from faulty_disk import MIB, FaultyDisk
+from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import LEAF, PUMP, RELAY, wait_until
 from local_station import LocalStation
 
@@ -125,7 +126,10 @@ def test_released_programs_cannot_take_new_records_for_their_own(mesh):
     assert json.loads((directory / "node.json").read_text())["version"] == 4
 
 
-def test_prune_completes_an_upgrade_on_a_full_disk(mesh):
+@pytest.mark.parametrize(
+    "log_bytes", [MIB, pytest.param(0, marks=mark_known_issue("no transaction has room"))]
+)
+def test_prune_completes_an_upgrade_on_a_full_disk(mesh, log_bytes):
     station = LocalStation(mesh)
     station.execute_sql(
         "station.db",
@@ -136,7 +140,7 @@ def test_prune_completes_an_upgrade_on_a_full_disk(mesh):
               FROM series""",
     )
     # The only space left is that of an emptied log and its index.
-    (station.directory / "station.db-wal").write_bytes(bytes(MIB))
+    (station.directory / "station.db-wal").write_bytes(bytes(log_bytes))
     (station.directory / "station.db-shm").write_bytes(bytes(32768))
     disk = FaultyDisk(mesh, PUMP)
     disk.set_capacity(0)
@@ -145,9 +149,12 @@ def test_prune_completes_an_upgrade_on_a_full_disk(mesh):
     pump.write_request("valve_open", controller=RELAY, duration_s=60)
     assert pump.read_object()["error"]["code"] == "storage_failure"
 
+    pump.write_request("prune", through=1)
+    if "error" in (reply := pump.read_object()):
+        raise KnownIssueError(reply["error"]["message"])
     cutoff = time.strftime("%FT%TZ", time.gmtime())
     result = station.run_command("prune", f"--before={cutoff}", "--yes", "--json")
-    assert json.loads(result.stdout)["deleted_count"] == 2000
+    assert json.loads(result.stdout)["deleted_count"] == 1999
     assert pump.call_method("valve_open", controller=RELAY, duration_s=60)["state"] == "queued"
     assert "after=2" in station.run_command("export", "--after=2", expected_status=1).stderr
 

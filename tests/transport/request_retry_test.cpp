@@ -193,6 +193,17 @@ TEST_F(RequestRetryTest, DuplicateCloseDoesNotHideANewOneBehindAFullInbox) {
   EXPECT_FALSE(controller.is_valve_open);
 }
 
+// The request names only the last close, and without its tag, as in the test above.
+TEST_F(RequestRetryTest, KnownIssueTwoRetriedClosesEndALaterOpening) {
+  send_close("b");
+  open_after_forgotten_close();
+  pump.restart_node();
+  send_close("b");
+  send_close("a");
+  run_for(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(controller.is_valve_open), "is_valve_open");
+}
+
 TEST_F(RequestRetryTest, DuplicateCloseDoesNotReplaceThatOfACancel) {
   open_after_forgotten_close();
   path.settings.drop_filter = drop_upward;
