@@ -44,7 +44,7 @@ A command id in the reply would have been exact also with a queued open, but the
 shorter, and a repeated close no longer writes the ledger.
 
 An independent test found that this also hits a controller that was never moved, once the farm has had more than 8 tables: the table's history no longer rules a move out, and the
-controller's own disk may be the lost one. That cost stays.
+controller's own disk may be the lost one. That is [partly fixed](unmoved-controller-cancels-open.md).
 
 **A twin.** The same test paused the borrower while the open waited at its socket. The open was dated from its acceptance, after the lender's close, and ran. It is now dated from its issue.
 

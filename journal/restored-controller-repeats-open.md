@@ -34,6 +34,9 @@ An open that was first sent after the boot still runs. The copy id is not used, 
 **Cost.** An open that is transmitted to a controller whose host is rebooting, or whose systemd unit is restarting, does not run and is `unknown`. 4 bytes in each stream request and in each
 controller record, which has version 5. Firmware states no mount, and is unchanged.
 
+**Not built.** Each start of a systemd unit has a new mount namespace, and so a new mount id. An id of the superblock would survive that, but `statx()` has none: the device number and
+the file system's id are the same after a remount of an image, and entries in `/sys/fs` exist only for some file systems.
+
 **Open.** A rollback can keep the mount id: Linux before 6.8 reuses it within one boot, and ZFS rolls back a mounted file system. The proof above then holds again. The second run stays within the
 open's expiry, after a restart has closed the valve.
 

@@ -45,7 +45,11 @@ PumpTransport::PumpTransport(const TransportContext& context, PumpStore& store,
   handle_state_change();
   // No boot can tell whether its file system was rolled back to an image.
   for (auto& [controller, session] : sessions_) {
-    if (!context_.revocations.is_revoked(controller)) session.record_boot_doubt();
+    if (context_.revocations.is_revoked(controller)) continue;
+    session.record_boot_doubt();
+    // The flash may hold a loan whose doubt the previous boot did not commit.
+    if (loans_.has_moved_since_stored_table(controller, get_assumed_pump(controller)))
+      session.record_valve_doubt();
   }
 }
 
@@ -373,8 +377,10 @@ bool PumpTransport::commit_commands() {
   for (const Command& command : commands) {
     if (!is_stored && !is_close_command(command.kind, command.payload)) continue;
     PumpSession& session = get_or_create_session(command.destination);
-    session.get_sender().enqueue_command(command,
-                                         !session.get_record() || session.is_valve_in_doubt());
+    // A restart of the pump is no handover: a loan since the last statement is a further doubt.
+    const bool may_precede_handover =
+        !session.get_record() || (session.is_valve_in_doubt() && !session.is_doubt_from_boot());
+    session.get_sender().enqueue_command(command, may_precede_handover);
     schedule_sender(command.destination, context_.clock.get_time());
   }
   // A failed write may have reached the disk, or a backup of it, so its ids must not be used again.

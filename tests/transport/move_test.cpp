@@ -421,6 +421,72 @@ TEST_F(MoveTest, ReturningControllerDoesNotReopenAnEvictedStream) {
   EXPECT_THAT(pump.failed, testing::ElementsAre(1));
 }
 
+/// The lender is cut off with message 0 queued.
+struct CutOffLenderTest : MoveTest {
+  void queue_first_message() {
+    path.settings.drop_filter = [](const Datagram& datagram) {
+      return datagram.origin == kPumpId || datagram.destination == kPumpId;
+    };
+    pump.send_messages(1);
+    run_for(1s);
+  }
+  /// The lender accepts messages 1 and 2 in two boots. The borrower then opens later streams.
+  void lend_and_return(std::size_t borrower_stream_count) {
+    is_old_pump_informed = false;
+    assign_pumps({{kControllerId, kNewPumpId}});
+    deliver_readings(1);
+    const SignedOrder order = environment.authority.sign_assignments({}, {}).value();
+    pump.apply_order(order);
+    for (int count = 0; count < 2; ++count) {
+      pump.send_messages(1);
+      pump.restart_node();
+      run_for(1s);
+    }
+    for (std::size_t count = 0; count < borrower_stream_count; ++count) {
+      new_pump.restart_node();
+      new_pump.send_messages(1);
+      run_for(2min);
+    }
+    ASSERT_EQ(new_pump.acknowledged.size(), borrower_stream_count);
+    path.settings.drop_filter = nullptr;
+    controller.apply_order(order);
+    run_for(5min);
+  }
+};
+
+TEST_F(CutOffLenderTest, MessagesReachAControllerThatWasEmptiedBeforeTheLoan) {
+  queue_first_message();
+  controller.restart_node(Disk{});
+  lend_and_return(1);
+  EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0, 1, 2));
+  EXPECT_THAT(controller.read_numbers(), testing::ElementsAre(0, 0, 1, 2));
+}
+
+TEST_F(CutOffLenderTest, MessagesReachAnEmptiedControllerAfterALoanWithManyStreams) {
+  queue_first_message();
+  controller.restart_node(Disk{});
+  lend_and_return(2 * kInboxMarkCount);
+  EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0, 1, 2));
+}
+
+TEST_F(CutOffLenderTest, MessagesReachAControllerThatWasRestoredBeforeTheLoan) {
+  const Disk backup = controller.disk;
+  pump.restart_node();
+  controller.restart_node();
+  run_for(2min);
+  queue_first_message();
+  controller.restart_node(backup);
+  lend_and_return(1);
+  EXPECT_THAT(pump.acknowledged, testing::ElementsAre(0, 1, 2));
+}
+
+TEST_F(CutOffLenderTest, EvictedStreamFailsNoMessageOfALaterStream) {
+  queue_first_message();
+  lend_and_return(2 * kInboxMarkCount);
+  EXPECT_THAT(pump.failed, testing::ElementsAre(0));
+  EXPECT_THAT(pump.acknowledged, testing::ElementsAre(1, 2));
+}
+
 TEST_F(MoveTest, MovesOfOtherControllersFailNoCommand) {
   for (std::uint32_t id = 100; id < 130; ++id) {
     pump.send_messages(1);

@@ -217,6 +217,62 @@ TEST_F(ValveSafetyTest, WriteErrorAfterAStalledOpenBlocksNoLaterOpen) {
 }
 
 /// Only the borrower has the loan's order, so the lender still commands the controller.
+/// The table's history no longer reaches the first table. No table has moved the controller.
+struct TruncatedHistoryTest : ValveSafetyTest {
+  TruncatedHistoryTest() {
+    for (int count = 0; count < 6; ++count) {
+      assign_pumps({{NodeId{50}, kBorrowerId}});
+      assign_pumps({});
+    }
+    run_for(3min);
+    path.settings.is_reachable = false;
+  }
+
+  void assign_pumps(const AssignmentMap& table) {
+    last_order = sign_table(table);
+    pump.apply_order(*last_order);
+    controller.apply_order(*last_order);
+    run_for(1s);
+  }
+  /// Returns the final state of an open that is accepted before the controller's boot.
+  ValveCommandState open_before_boot() {
+    const MessageId id = open_valve(1h, 1h);
+    run_for(5s);
+    controller.restart_node();
+    path.settings.is_reachable = true;
+    run_for(3min);
+    return get_status(id).state;
+  }
+
+  std::optional<SignedOrder> last_order;
+};
+
+TEST_F(TruncatedHistoryTest, OpenRunsAfterRestartsOfBothNodes) {
+  pump.restart_node();
+  EXPECT_EQ(open_before_boot(), ValveCommandState::kApplied);
+  EXPECT_TRUE(controller.is_valve_open);
+}
+
+TEST_F(TruncatedHistoryTest, OpenIsCancelledIfThePumpsStoreHasMissedALoan) {
+  const MemoryPumpStore store = pump.disk.pump_store;
+  assign_pumps({{kControllerId, kBorrowerId}});
+  assign_pumps({});
+  // As after a power loss before the commit: only the flash has the two tables.
+  pump.restart_node(Disk{pump.disk.flash, store});
+  run_for(1s);
+  pump.restart_node();
+  EXPECT_EQ(open_before_boot(), ValveCommandState::kCancelled);
+}
+
+TEST_F(TruncatedHistoryTest, KnownIssueOpenForANewControllerIsCancelled) {
+  pump.restart_node(Disk{pump.disk.flash, {}});
+  controller.restart_node(Disk{});
+  controller.apply_order(*last_order);
+  const ValveCommandState state = open_before_boot();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, ValveCommandState::kApplied), "kApplied");
+  EXPECT_EQ(state, ValveCommandState::kCancelled);
+}
+
 struct PartitionedLoanTest : ValveSafetyTest {
   PartitionedLoanTest() { borrower.apply_order(order); }
 

@@ -19,14 +19,17 @@ MessageId CommandReceiver::get_position() const {
 }
 
 void CommandReceiver::start_session(MessageId first, std::optional<StreamId> anchor,
-                                    bool may_reopen) {
+                                    std::optional<std::uint32_t> departure_bits) {
   valve_.start_session();
+  departure_bits_ = departure_bits;
+  const bool may_reopen = !anchor || departure_bits == 0U || is_departure_stream(first.stream);
   InboxMarks marks = store_.get_inbox_marks();
   const InboxMark* mark = find_mark(marks, first.stream);
   if (may_reopen && mark != nullptr && first.stream != get_position().stream) {
     InboxMark* reopened = marks.begin() + (mark - marks.begin());
     std::rotate(reopened, reopened + 1, marks.end());
     if (!store_.save_inbox_marks(marks)) return;
+    departure_bits_.reset();
   }
   // The reply is newer than the position, which cannot change without a session.
   handle_request({first, get_position(), anchor}, 0);
@@ -107,6 +110,8 @@ std::optional<InboxMark> CommandReceiver::find_closed_end(const StreamRequest& r
   const InboxMarks& marks = store_.get_inbox_marks();
   if (const InboxMark* mark = find_mark(marks, request.first.stream)) return *mark;
   if (!request.anchor || *request.anchor == open_stream) return std::nullopt;
+  // The streams of other pumps supersede none of this one's.
+  if (follows_departure(request.first.stream, *request.anchor)) return std::nullopt;
   // One of the two disks has been restored or replaced. Failing the stream's commands is safer
   // than applying them a second time or after later ones.
   const bool is_superseded = request.first.stream < open_stream;
@@ -115,11 +120,20 @@ std::optional<InboxMark> CommandReceiver::find_closed_end(const StreamRequest& r
   return std::nullopt;
 }
 
+bool CommandReceiver::follows_departure(StreamId stream, StreamId anchor) const {
+  // `departure_bits_` has only the low half of the id. An anchor or a mark supplies the rest.
+  const auto precedes_stream = [&](StreamId id) { return is_departure_stream(id) && id < stream; };
+  return departure_bits_ == 0U || precedes_stream(anchor) ||
+         std::ranges::any_of(store_.get_inbox_marks(), precedes_stream, &InboxMark::stream);
+}
+
 bool CommandReceiver::move_position(MessageId position) {
   InboxMarks marks = store_.get_inbox_marks();
   move_last_mark(marks, position);
   marks[marks.size() - 1].begin = position.sequence;
-  return store_.save_inbox_marks(marks);
+  if (!store_.save_inbox_marks(marks)) return false;
+  departure_bits_.reset();
+  return true;
 }
 
 bool CommandReceiver::lacks_tag(const DownHeader& header) const {

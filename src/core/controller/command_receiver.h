@@ -15,9 +15,10 @@ class CommandReceiver {
       : context_(context), store_(store), valve_(valve) {}
 
   MessageId get_position() const;
-  /// Takes the request in a handshake reply. If `may_reopen`, its pump has opened no later stream
-  /// on this disk, so a stream that another pump's has closed continues from its end.
-  void start_session(MessageId first, std::optional<StreamId> anchor, bool may_reopen);
+  /// Takes the request in a handshake reply, and Outbox::find_departure_bits(). If its pump has
+  /// opened no later stream on this disk, a stream that another pump's has closed is reopened.
+  void start_session(MessageId first, std::optional<StreamId> anchor,
+                     std::optional<std::uint32_t> departure_bits);
   /// `timestamp` is echoed in the next status.
   void handle_request(const StreamRequest& request, std::uint32_t timestamp);
   /// Takes StreamControl::close_id, before the `request` that it came with is handled.
@@ -40,6 +41,13 @@ class CommandReceiver {
  private:
   /// Returns the end of the requested stream if it is closed, or may have been.
   std::optional<InboxMark> find_closed_end(const StreamRequest& request) const;
+  /// True if `stream` was open when the controller last left the present pump.
+  bool is_departure_stream(StreamId stream) const {
+    return departure_bits_ == static_cast<std::uint32_t>(stream);
+  }
+  /// True if `stream` is later than the last one that the present pump has opened on this disk,
+  /// and only other pumps have opened streams since.
+  bool follows_departure(StreamId stream, StreamId anchor) const;
   [[nodiscard]] bool move_position(MessageId position);
   /// True if `header` is that of a tagged message, and its tag has not arrived.
   bool lacks_tag(const DownHeader& header) const;
@@ -55,6 +63,8 @@ class CommandReceiver {
   std::uint32_t echo_ = 0;
   std::uint32_t mount_id_ = 0;
   std::optional<InboxMark> closed_end_;
+  /// That of start_session(), until the present pump opens a stream.
+  std::optional<std::uint32_t> departure_bits_;
   /// The message that `tag_` belongs to.
   std::optional<MessageId> tagged_id_;
   MessageTag tag_{};

@@ -264,12 +264,7 @@ void ControllerTransport::handle_reply(ByteView segment) {
   // The pump's lost disk may have held an undelivered close.
   if (std::exchange(pump_disk_generation_, offer->disk_generation) != offer->disk_generation)
     valve_.abandon_opening();
-  // The streams of other pumps supersede none of this one's.
-  std::optional<StreamId> anchor = offer->command_anchor;
-  if (anchor && *anchor < offer->first_command.stream && outbox_.is_anchor_current(*anchor))
-    anchor.reset();
-  const bool may_reopen =
-      !offer->command_anchor || outbox_.is_anchor_current(offer->first_command.stream);
+  const auto departure_bits = outbox_.find_departure_bits();
   // A borrower cannot know whether the provisioned pump has heard an earlier disk.
   has_earlier_disk_ |=
       store_.get_pump_history().empty() &&
@@ -284,7 +279,7 @@ void ControllerTransport::handle_reply(ByteView segment) {
         context_.clock.get_time() +
         (offer->needs_contact ? std::min(delay, context_.generate_delay(spread)) : delay);
   }
-  receiver_.start_session(offer->first_command, anchor, may_reopen);
+  receiver_.start_session(offer->first_command, offer->command_anchor, departure_bits);
   if (!offer->has_queued_open) valve_.confirm_open_order();
   if (const auto origin = session_.estimate_clock_origin(*offer)) outbox_.set_clock_origin(*origin);
   sender_.start_session(*offer);

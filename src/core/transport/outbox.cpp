@@ -197,12 +197,13 @@ NodeId Outbox::get_recorded_pump() const {
   return history.empty() ? context_.identity.pump_id : history[history.size() - 1].pump_id;
 }
 
-bool Outbox::is_anchor_current(StreamId anchor) const {
-  if (get_recorded_pump() == context_.pump_id) return false;
+std::optional<std::uint32_t> Outbox::find_departure_bits() const {
+  if (get_recorded_pump() == context_.pump_id) return std::nullopt;
   const PumpHistory& history = store_.get_pump_history();
   const auto* interval = std::ranges::find(history, context_.pump_id, &PumpInterval::pump_id);
-  if (interval == history.end()) return !history.full();
-  return interval->command_stream_bits == static_cast<std::uint32_t>(anchor);
+  if (interval != history.end()) return interval->command_stream_bits;
+  if (history.full()) return std::nullopt;
+  return 0;
 }
 
 bool Outbox::record_pump(StreamId command_stream) {

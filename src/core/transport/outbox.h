@@ -82,8 +82,9 @@ class Outbox {
 
   /// The pump of the last session, in any boot.
   NodeId get_recorded_pump() const;
-  /// True if only other pumps can have opened a command stream on this disk after `anchor`.
-  bool is_anchor_current(StreamId anchor) const;
+  /// Returns the present pump's PumpInterval::command_stream_bits, or 0 if it has opened no stream
+  /// on this disk. Empty if the last session was with that pump, or if the history may lack it.
+  std::optional<std::uint32_t> find_departure_bits() const;
   /// Must succeed before the current pump settles a message or replaces `command_stream`. It also
   /// records a first pump, so that a new identity file with another pump counts as a move.
   [[nodiscard]] bool record_pump(StreamId command_stream);
