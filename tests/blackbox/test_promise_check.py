@@ -66,6 +66,10 @@ POSITION = dict(t=23, event="valve_position", node=1, controller=2, position="op
 RUN = OPEN_READ | {"has_opened": True}
 REPORT = POSITION | dict(event="valve_report", reply_s=23, epoch=1, commands={})
 EARLIER_REPORT = REPORT | dict(t=15, reply_s=15, position="closed")
+UNKNOWN_REPORT = REPORT | dict(
+    t=20.2, reply_s=20.2, position="unknown", commands={"a": ["unknown", None]}
+)
+WITHOUT_CONTACT = [SEND, DELIVER, ACK, SAMPLE, OUTCOME]
 APPLIED_REPORT = REPORT | {"commands": {"a": ["applied", "duration"]}}
 RESTART_REPORT = REPORT | {"commands": {"a": ["applied", "restart"]}}
 SNAPSHOT = dict(t=24, event="fault", action="snapshot", nodes=[2])
@@ -218,8 +222,15 @@ def create_late_thief_read(disk_loss_s):
         ([SAMPLE, OUTCOME], [*FOREIGN_CLOSE, CANCELLED], {"valve_outcome"}),
         ([SAMPLE, OUTCOME], [MOVE | {"pump_id": 1}, *OUTAGE, CANCELLED], set()),
         ([SAMPLE, OUTCOME], [MOVE | {"pump_id": 1}, CANCELLED], {"valve_outcome"}),
-        ([SAMPLE, OUTCOME], [UNKNOWN, LATER_START], set()),
-        ([SAMPLE, OUTCOME], [UNKNOWN, LATER_START, EARLIER_REPORT], {"valve_outcome"}),
+        (
+            [SAMPLE, OUTCOME],
+            [MOVE | {"pump_id": 1}, EARLIER_REPORT, *OUTAGE, CANCELLED],
+            {"valve_outcome"},
+        ),
+        (WITHOUT_CONTACT, [UNKNOWN, LATER_START], set()),
+        (WITHOUT_CONTACT, [UNKNOWN, LATER_START, EARLIER_REPORT], {"valve_outcome"}),
+        (WITHOUT_CONTACT, [UNKNOWN, LATER_START, UNKNOWN_REPORT], {"valve_outcome"}),
+        ([SAMPLE, OUTCOME], [UNKNOWN, LATER_START], {"valve_outcome"}),
         ([], [MOVE, POSITION], {"valve_position"}),
         ([], [MOVE, MOVE | {"pump_id": 1}, POSITION | {"position": "unknown"}], {"valve_position"}),
         ([SAMPLE, OUTCOME, OPEN], [EXPIRED, OPEN | {"expires_s": 320}], {"valve_outcome"}),

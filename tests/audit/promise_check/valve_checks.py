@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from history import ADOPTION_DEADLINE_S, READ_LAG_S, Event, History, Violation
 from liveness_checks import compute_deadline
-from valve_state_checks import PENDING_STATES
+from valve_state_checks import PENDING_STATES, knows_last_move
 
 # Covers the write between a controller's expiry check and the start of the duration.
 TOLERANCE_S = 0.1
@@ -203,10 +203,10 @@ class ValveChecker:
             for move in self.history.moves
         )
 
-    def list_confirmation_times(self, command: Event) -> list[float]:
-        """Returns when the pump of `command` has shown a position that its controller stated."""
+    def list_confirmations(self, command: Event) -> list[Event]:
+        """Returns the pump's reports with a position that the controller of `command` stated."""
         return [
-            report["t"]
+            report
             for report in self.history.by_type["valve_report"]
             if (report["node"], report["controller"]) == (command["node"], command["controller"])
             and report["position"] in ("open", "closed")
@@ -217,13 +217,24 @@ class ValveChecker:
         history, pump, accept_s = self.history, command["node"], command["t"]
         restarts = [f for f in history.node_faults[pump] if f["action"] == "restart"]
         restart_s = min((f["t"] for f in restarts if f["t"] > accept_s), default=math.inf)
+        contacts = self.list_confirmations(command) + [
+            delivery
+            for delivery in history.by_type["deliver"] + history.by_type["deliver_unordered"]
+            if (delivery["node"], delivery["source"]) == (pump, command["controller"])
+        ]
+        earlier_states = {
+            report["commands"][command["command"]][0]
+            for report in history.by_type["valve_report"]
+            if report["reply_s"] < restart_s and command["command"] in report["commands"]
+        }
         return (
             command["action"] == "open"
             and restart_s < math.inf
+            and earlier_states <= {"queued"}
             and restart_s <= self.read_times.get(command["command"], math.inf)
             and all(
-                time_s > restart_s or history.has_lost_disk(pump, time_s, accept_s)
-                for time_s in self.list_confirmation_times(command)
+                contact["t"] > restart_s or history.has_lost_disk(pump, contact["t"], accept_s)
+                for contact in contacts
             )
         )
 
@@ -247,8 +258,8 @@ class ValveChecker:
             fault["action"] == "restart" and accept_s - READ_LAG_S <= fault["t"] <= read_s
             for fault in history.node_faults[controller]
         ) and not any(
-            max(doubt_times) + ADOPTION_DEADLINE_S < time_s < accept_s
-            for time_s in self.list_confirmation_times(command)
+            max(doubt_times) < report["t"] < accept_s and knows_last_move(history, report)
+            for report in self.list_confirmations(command)
         )
 
     def may_be_unconfirmed(self, command: Event, read_s: float) -> bool:
