@@ -20,14 +20,15 @@ and `withdraw` now lowers each pump's count.
 **Second fix.** A controller's first request says whether it has had a session with this pump. An empty pump that hears so, and whose site list gives it
 several controllers, now exchanges no payload until one other node shows its state. That stops a single stolen device that runs unchanged, even if the
 revocation is newer than the site list. An earlier review had rejected this because a thief can omit the claim, which only limits it. Its first version did
-not count another pump beyond its neighbours, so a pump with one live controller waited for ever, as an independent test showed.
+not count another pump beyond its neighbours, so a pump with one live controller waited for ever, as an independent test showed. The same test
+found that a spare pump, which has only borrowed controllers, did not wait; it now does.
 
 **What cannot be fixed.** A pump decides by its files and the frames that it receives. Each row has the same files and frames as a case that it must serve:
 
 | A thief is served if | The same input in an honest farm |
 | --- | --- |
 | The pump is empty and has no site list | A farm with one controller, whose readings must return without the operator |
-| The pump is empty, and the thief has erased its own disk or omits the claim | The first controller of a new farm |
+| The pump is empty, and the thief has erased or copied its own disk, or omits the claim | The first controller of a new farm |
 | The pump is empty, and two thieves are in range | The refill from two of its controllers. A larger quorum only raises that number. |
 | The pump's file system is rolled back with its timestamps | A restart while the other nodes are off. The thief's state and positions can be rolled back too. |
 | A controller with such a disk hears only its revoked pump | The same controller before the revocation |

@@ -31,33 +31,41 @@ void Quarantine::start_quarantine(bool is_restored, FarmRecords records) {
         return entry.second == context_.identity.get_id() &&
                !records_.revoked_ids.contains(entry.first);
       });
-  is_awaiting_first_contact_ =
-      is_store_empty && !is_restored && listed_controller_count >= kReplicaCount;
-  context_.network.set_state_unconfirmed(is_active_ || is_awaiting_first_contact_ ||
-                                         !listed_ids_.empty());
+  has_several_controllers_ = listed_controller_count >= kReplicaCount;
+  is_awaiting_first_contact_ = is_store_empty && !is_restored;
+  publish_confirmation();
+}
+
+void Quarantine::publish_confirmation() {
+  context_.network.set_state_unconfirmed(is_active_ || !listed_ids_.empty() ||
+                                         (is_awaiting_first_contact_ && has_several_controllers_));
 }
 
 void Quarantine::unblock_payloads() {
   is_active_ = false;
   records_.revoked_ids.clear();
   listed_ids_.clear();
-  context_.network.set_state_unconfirmed(is_awaiting_first_contact_);
+  publish_confirmation();
 }
 
 void Quarantine::handle_first_contact(NodeId id, ByteView payload) {
   const std::optional<StreamControl> control = parse_stream_control(payload);
   if (!control || !control->disk) return;
+  const auto listed = records_.provisioned_pumps.find(id);
+  const bool is_borrowed =
+      listed != records_.provisioned_pumps.end() && listed->second != context_.identity.get_id();
   if (control->orphan_coverage == OrphanCoverage::kUnknown ||
-      control->orphan_coverage == OrphanCoverage::kUnlikely) {
+      control->orphan_coverage == OrphanCoverage::kUnlikely ||
+      (!has_several_controllers_ && !is_borrowed)) {
     is_awaiting_first_contact_ = is_active_;
-    context_.network.set_state_unconfirmed(is_active_ || !listed_ids_.empty());
+    publish_confirmation();
     return;
   }
   is_awaiting_first_contact_ = false;
   is_active_ = true;
   claimant_id_ = id;
   digest_.reset();
-  context_.network.set_state_unconfirmed(true);
+  publish_confirmation();
 }
 
 bool Quarantine::needs_witness(NodeId id) const {

@@ -51,10 +51,11 @@ class Quarantine {
   /// not revoked shows the same state. That order was then never submitted, or was withdrawn.
   bool blocks_payloads(NodeId id) const { return is_active_ || records_.revoked_ids.contains(id); }
 
-  /// True if the store knows no controller, although the site list gives the pump several.
+  /// True if the store knows no controller.
   bool is_awaiting_first_contact() const { return is_awaiting_first_contact_; }
   /// `payload` answers a handshake, and is not processed yet. If it shows that `id` has had a
-  /// session with this pump, the disk was lost, and the pump waits for another witness.
+  /// session with this pump, the disk was lost. If the site list shows that `id` is borrowed or one
+  /// of several, the pump then waits for another witness.
   void handle_first_contact(NodeId id, ByteView payload);
 
   /// True if the pump must make `id` start a handshake, and report its answer to add_witness().
@@ -68,6 +69,8 @@ class Quarantine {
 
  private:
   void unblock_payloads();
+  /// Tells the network whether this pump may be the witness of another.
+  void publish_confirmation();
   /// Starts the count again if the revocation state has changed.
   void refresh_state();
   bool lacks_known_revocation() const;
@@ -86,6 +89,7 @@ class Quarantine {
   bool is_active_ = false;
   bool is_restored_ = false;
   bool is_awaiting_first_contact_ = false;
+  bool has_several_controllers_ = false;
   /// The controller that has shown the loss of the disk. It may be a thief, so it is no witness.
   NodeId claimant_id_{};
   Instant started_at_{};

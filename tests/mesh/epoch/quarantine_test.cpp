@@ -179,6 +179,26 @@ TEST_F(QuarantineTest, ConfirmedPumpBehindTheFirstControllerIsTheWitnessOfAnEmpt
   EXPECT_TRUE(pump.get_node().read_inbox({}));
 }
 
+TEST_F(QuarantineTest, EmptiedPumpWaitsForASecondNodeUnlessItHearsItsOnlyListedController) {
+  mesh.disconnect_devices(relay.id, leaf.id);
+  ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("before the loss")));
+  mesh.run_for(60s);
+  // In the second list, `relay` is a borrowed controller.
+  for (const NodeId listed_pump_id : {pump.id, kSecondMeshPumpId}) {
+    pump.flash = {};
+    pump.get_pump_store() = {};
+    pump.restart_node();
+    pump.get_pump().get_quarantine().start_quarantine(
+        false, {.provisioned_pumps = {{relay.id, listed_pump_id}, {leaf.id, kSecondMeshPumpId}}});
+    ASSERT_TRUE(relay.get_node().send_message(pump.id, to_bytes("reading")));
+    mesh.run_for(120s);
+    EXPECT_EQ(pump.get_node().read_inbox({}).has_value(), listed_pump_id == pump.id);
+  }
+  mesh.connect_devices(pump.id, leaf.id);
+  mesh.run_for(120s);
+  EXPECT_TRUE(pump.get_node().read_inbox({}));
+}
+
 TEST_F(QuarantineTest, RestoredPumpIsNoWitnessOfAnother) {
   auto& second_pump = mesh.add_device<NodeDevice>(kSecondMeshPumpId, {pump.id});
   mesh.disconnect_devices(relay.id, leaf.id);
