@@ -13,6 +13,8 @@ because a delayed reply and a delayed request look the same.
 
 **Cost.** After a slow first handshake, the first reading of a boot takes one more round trip, and up to three on a congested path.
 
-**Still open.** If the controller restarts before its retry, the pump keeps the delayed sample for that boot's backlog. An independent test of the fix showed 12 s. It has no test yet.
+**A restart before the retry.** An independent test of the fix showed 12 s: the pump had stored the delayed sample, and dated the ended boot's backlog by it.
+A request's sample now becomes the origin only if a reading or a report follows in the same session. Otherwise `sent_us` is null.
+That also leaves a backlog undated if the pump restarts just after such a request.
 
-**Test.** `tests/transport/send_time_test.cpp`: `IgnoresADelayedRequestAfterASlowHandshake`.
+**Test.** `tests/transport/send_time_test.cpp`: `IgnoresADelayedRequestAfterASlowHandshake`, `IsUnknownIfTheControllerRestartsDuringADelayedRequest`.

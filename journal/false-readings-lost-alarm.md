@@ -19,8 +19,12 @@ A pump that has lost its disk after borrowing one controller raises it for each 
 
 An independent test of the fix showed the claim for a device that is installed while its dead pump is lent. `DeviceThatIsInstalledDuringTheLoanOfADeadPumpIsUnverified` covers that.
 
-**Still open.** After a pump's restore, the revocation of a listed device that was never switched on raises `readings_lost`. The pump takes a listed and revoked device to have been in service.
-`RevocationOfAnUninstalledDeviceAfterARestoreIsExpectedToClaimALoss` expects the failure.
+It also showed the claim for a listed device that is revoked before it was ever switched on. No list shows that a device has been in service, so the gap of
+a revoked controller without a record is now always unverified, at a successor too. `RevocationOfAnUninstalledDeviceAfterARestoreIsUnverified` covers that.
+
+**Still open.** A controller that has been lent and loses its disk between two queries of an audit raises `readings_lost`, even if its pump is intact. A new check in
+`random_holder_test.cpp` showed that. A pump that is rolled back to an image and lacks the unstated ranges is in the same state, so some gap must stay.
+No attempt has been made to store it as unverified. `InterruptedAuditOfAnIntactPumpIsExpectedToClaimALoss` expects the failure.
 
 **Test.** `test_device_that_is_installed_after_a_restore_raises_no_loss`, and in `tests/transport/uncounted_gap_test.cpp`: `RevocationThatMayPrecedeABackupWithoutOrdersIsUnverified`,
-`OnlyTheSuccessorOfALentPumpClaimsTheLossOfAnOldRevokedController`, `SuccessorReportsAControllerWithAnEmptyDisk`, `ControllerPassesTheGapToTheNextPumpDiskAndToASuccessor`.
+`OldRevokedControllerIsUnverifiedAtALentSuccessorAndItsBorrower`, `SuccessorReportsAControllerWithAnEmptyDisk`, `ControllerPassesTheGapToTheNextPumpDiskAndToASuccessor`.

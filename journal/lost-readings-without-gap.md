@@ -42,12 +42,17 @@ The borrower's ranges first evicted the lender's from the controller's 13 entrie
 Cost: 21 bytes in the requests of a controller that has been moved, and an entry and an audit for each former pump of a new disk.
 Most of these gaps are [unverified](false-readings-lost-alarm.md).
 
-**Still open, with no attempt yet.** An independent test of these fixes found two more cases.
+An independent test of these fixes found two more cases.
 
-| Loss | Cause | Expected failure |
-| --- | --- | --- |
-| A borrower is restored from before a loan, and the controller is revoked | The pump asks only the table in force, from which a return or a `replace` removes the controller. | `RestoredFormerBorrowerIsExpectedToMissARevokedController` |
-| A pump is rolled back to an image, and restarts between one controller's loss and another one's refill | Both facts are only in RAM. | `RestartBeforeTheProofOfARollbackIsExpectedToLeaveNoGap` |
+| Loss | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A borrower is restored from before a loan, and the controller is revoked | The pump asked only the table in force, from which a return or a `replace` removes the controller. | At the loss, it also reads the table's history since the epoch of its records, and stores the ids for a later revocation. | `BorrowerThatIsRestoredFromBeforeALoan...`, `RestoredPumpReportsBorrowedControllers...`, `RestoredPumpReportsARevokedControllerOfAPumpThatHasReturned` |
+| A pump is rolled back to an image, and restarts between one controller's loss and another one's refill | Both facts were only in RAM. The proof also cleared each first contact from before the restart. | The controller's row stores them. A first contact counts from the last contact of the controller that gives the proof. | `RestartBeforeTheProofOfARollback...`, `RestartAfterTheProofOfARollback...` |
+
+Rejected: reading the history at the revocation. It has only 8 versions, so a pump that has once lost its disk would in the end report every revoked controller of the farm.
+Cost: version 6 of a controller's row, with 8 more bytes. The history does not name the borrower, so a pump that loses its disk also raises an unverified gap for
+a revoked controller that was lent to another pump since the backup. If the history does not reach the backup, it does so for each controller that is revoked by then.
+A rollback also raises one for a controller that was emptied or revoked across a boot of the pump in the 7 days before, even if the image knows that.
 
 **Still open; no fix exists.** In each row, every surviving disk is the same as in a history that has lost nothing, so every node acts alike in both.
 A gap would have to accompany each installation, loan or restart.

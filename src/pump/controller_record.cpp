@@ -8,7 +8,7 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint8_t kVersion = 5;
+constexpr std::uint8_t kVersion = 6;
 /// The stored value of ControllerRecord::is_valve_in_doubt with `is_doubt_from_boot`.
 constexpr std::uint8_t kBootDoubt = 2;
 
@@ -26,6 +26,18 @@ MessageRangeSet read_range_set(Reader& reader) {
   for (std::size_t count = reader.read_u16(); count > 0 && reader.is_valid(); --count)
     set.add_range(read_message_range(reader));
   return set;
+}
+
+void append_id_set(const std::set<NodeId>& ids, ControllerRow& row) {
+  append_bytes(encode_integer<2>(ids.size()), row);
+  for (const NodeId id : ids) append_bytes(encode_integer<3>(to_underlying(id)), row);
+}
+
+std::set<NodeId> read_id_set(Reader& reader) {
+  std::set<NodeId> ids;
+  for (std::size_t count = reader.read_u16(); count > 0 && reader.is_valid(); --count)
+    ids.insert(reader.read_node_id());
+  return ids;
 }
 
 void append_reading_state(const ControllerRecord& record, ControllerRow& row) {
@@ -65,10 +77,8 @@ void append_loss_doubts(const LossAccount& losses, ControllerRow& row) {
   append_bytes(encode_integer<1>(losses.is_revoked), row);
   for (const PumpTime time : {losses.unverified_at, losses.disk_lost_at, losses.uncounted_at})
     append_bytes(encode_pump_time(time), row);
-  for (const std::set<NodeId>* ids : {&losses.other_pump_ids, &losses.orphan_pump_ids}) {
-    append_bytes(encode_integer<2>(ids->size()), row);
-    for (const NodeId id : *ids) append_bytes(encode_integer<3>(to_underlying(id)), row);
-  }
+  append_id_set(losses.other_pump_ids, row);
+  append_id_set(losses.orphan_pump_ids, row);
 }
 
 void read_loss_doubts(Reader& reader, LossAccount& losses) {
@@ -78,10 +88,8 @@ void read_loss_doubts(Reader& reader, LossAccount& losses) {
   losses.is_revoked = reader.read_u8() != 0;
   for (PumpTime* time : {&losses.unverified_at, &losses.disk_lost_at, &losses.uncounted_at})
     *time = read_pump_time(reader);
-  for (std::set<NodeId>* ids : {&losses.other_pump_ids, &losses.orphan_pump_ids}) {
-    for (std::size_t count = reader.read_u16(); count > 0 && reader.is_valid(); --count)
-      ids->insert(reader.read_node_id());
-  }
+  losses.other_pump_ids = read_id_set(reader);
+  losses.orphan_pump_ids = read_id_set(reader);
 }
 
 }  // namespace
@@ -119,6 +127,9 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
   append_reading_state(record, row);
   append_loss_doubts(record.losses, row);
   append_bytes(encode_integer<4>(record.mount_id), row);
+  append_bytes(encode_pump_time(record.losses.unheard_change_at), row);
+  append_bytes(encode_integer<1>(record.losses.may_be_rolled_back), row);
+  append_id_set(record.losses.lost_loan_ids, row);
   return row;
 }
 
@@ -157,6 +168,11 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
   record.losses.is_migrated = version < 4;
   if (version >= 4) read_loss_doubts(reader, record.losses);
   if (version >= 5) record.mount_id = reader.read_u32();
+  if (version >= 6) {
+    record.losses.unheard_change_at = read_pump_time(reader);
+    record.losses.may_be_rolled_back = reader.read_u8() != 0;
+    record.losses.lost_loan_ids = read_id_set(reader);
+  }
   if (version == 0 || version > kVersion || !reader.is_complete()) {
     throw std::runtime_error("the stored record of controller " +
                              std::to_string(to_underlying(row.id)) +

@@ -36,8 +36,15 @@ class DiskLossTracker {
   void check_session(PumpSession& session);
   /// Adds the pumps that the table lends to this one to `lender_ids_`.
   void record_lenders();
-  /// Checks the revoked controllers of `listed_pumps_` that have no record.
-  void check_revoked_controllers();
+  /// Returns a lower bound for the version of the last table that the records have seen.
+  std::uint16_t find_recorded_version() const;
+  /// Records what the tables after `intact_version_` may have lent to the disk that was just lost,
+  /// and checks the revoked controllers.
+  void check_lost_loans();
+  void store_lost_loans(PumpSession& session);
+  /// Checks the revoked controllers of `listed_pumps_` that have no record. `lost_order` has the
+  /// table at the time of a loss.
+  void check_revoked_controllers(const std::optional<StoredOrder>& lost_order = std::nullopt);
 
   const PumpContext& context_;
   GroupCommit& writes_;
@@ -54,6 +61,11 @@ class DiskLossTracker {
   bool has_revoked_entry_ = false;
   /// The pumps whose controllers the lost disk may have served.
   std::set<NodeId> lender_ids_;
+  /// The disk of this boot lacks nothing that was lent to it up to this table version.
+  std::optional<std::uint16_t> intact_version_;
+  /// The union of LossAccount::lost_loan_ids.
+  std::set<NodeId> lost_loan_ids_;
+  bool has_unstored_loans_ = false;
   /// A controller's provisioned pump is revoked.
   bool has_revoked_predecessor_ = false;
   /// The revoked controllers without a record for which this boot has staged a gap.

@@ -94,6 +94,14 @@ struct LossAccount {
   /// Those that may hold messages of a revoked controller, or of its earlier disks. `disk` does not
   /// know them.
   std::set<NodeId> orphan_pump_ids;
+  /// When the controller changed its disk or was revoked before it had sent anything to that boot
+  /// of the pump, or zero. The pump may have been rolled back meanwhile.
+  PumpTime unheard_change_at{};
+  /// The pump is proven to be rolled back, and has not heard the controller's known disk since.
+  bool may_be_rolled_back = false;
+  /// Other controllers that a table may have lent to a lost disk of the pump. They have no record,
+  /// so any one record stores them.
+  std::set<NodeId> lost_loan_ids;
 
  private:
   /// `disk` is the first boot of a branch, which another pump has asked for.

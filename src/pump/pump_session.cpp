@@ -39,6 +39,11 @@ void PumpSession::record_valve_doubt() {
   writes_.stage_controller(controller_, *record_);
 }
 
+void PumpSession::store_lost_loans(const std::set<NodeId>& ids) {
+  record_->losses.lost_loan_ids = ids;
+  writes_.stage_controller(controller_, *record_);
+}
+
 void PumpSession::record_boot_doubt() {
   if (!record_) return;
   const bool has_released = record_->losses.release_transferable();
@@ -259,6 +264,7 @@ std::optional<Payload> PumpSession::open_segment(const UpBinding& binding, ByteV
   unanswered_backfill_.reset();
   sender_.start_session(context_.clock.get_time() - handshake_->replied_at);
   valve_.start_session();
+  receiver_.start_session(*record_);
   handshake_.reset();
   return payload;
 }
@@ -343,7 +349,7 @@ void PumpSession::handle_stream_control(const StreamControl& control, std::uint1
   closed_stream_ = receiver_.handle_request(*control.request, clock, *record_);
   // Many controllers send requests at once, so a poor origin waits for the next report.
   if (record_->position.stream == control.request->first.stream)
-    receiver_.handle_clock(clock, *record_);
+    receiver_.handle_request_clock(clock, *record_);
   if (control.accepts_receipt && record_->position == control.request->first) {
     is_receipt_due_ = true;
   } else {

@@ -23,7 +23,11 @@ class PumpSession {
  public:
   PumpSession(const PumpContext& context, GroupCommit& writes, NodeId controller);
 
-  void restore_record(const ControllerRecord& record) { record_ = stated_record_ = record; }
+  void restore_record(const ControllerRecord& record) {
+    record_ = stated_record_ = record;
+    last_seen_before_boot_ = record.last_seen_at;
+  }
+  WallTime get_last_seen_before_boot() const { return last_seen_before_boot_; }
   /// Empty until a handshake has completed on this disk.
   const std::optional<ControllerRecord>& get_record() const { return record_; }
   /// True if get_record() has keys under which the controller takes commands.
@@ -35,6 +39,11 @@ class PumpSession {
   void record_unknown_pump() {
     if (record_) receiver_.record_unknown_pump(*record_);
   }
+  void handle_rollback(PumpTime earliest) {
+    if (record_) receiver_.handle_rollback(earliest, *record_);
+  }
+  /// Sets LossAccount::lost_loan_ids. The session must have a record.
+  void store_lost_loans(const std::set<NodeId>& ids);
   void verify_contact_before(PumpTime time) {
     if (record_) receiver_.verify_contact_before(time, *record_);
   }
@@ -127,6 +136,7 @@ class PumpSession {
   std::optional<ControllerRecord> record_;
   /// `record_` as of the last replies, which is durable and covers every acknowledgement.
   ControllerRecord stated_record_;
+  WallTime last_seen_before_boot_{};
   std::unique_ptr<Handshake> handshake_;
   SessionHello last_hello_;
   std::vector<EarlyMessage> early_messages_;

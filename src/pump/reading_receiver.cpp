@@ -32,7 +32,7 @@ MessageRange make_range(StreamBounds bounds, MessageId end) {
 
 void ReadingReceiver::handle_message(const UpHeader& header, SequenceNumber sequence,
                                      const Payload& payload, ControllerRecord& record) {
-  is_heard_ = true;
+  record_contact(record);
   const MessageId& position = record.position;
   if (sequence < position.sequence || sequence - position.sequence >= kMaxWindowSize ||
       !writes_.has_message_capacity()) {
@@ -62,8 +62,9 @@ void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage
   const bool is_other_copy = !record.losses.is_same_copy(disk);
   const bool has_missed_disk = std::exchange(record.losses.is_restored, false) && is_other_copy;
   is_record_new_ |= is_first_contact;
-  has_unheard_change_ |= !std::exchange(is_heard_, true) && is_other_copy && !is_first_disk &&
-                         coverage != OrphanCoverage::kComplete;
+  if (is_other_copy && !is_first_disk && coverage != OrphanCoverage::kComplete)
+    record_unheard_change(record);
+  record_contact(record);
   if (is_other_copy && (!is_first_disk || coverage == OrphanCoverage::kUnknown ||
                         coverage == OrphanCoverage::kIncomplete)) {
     copy_epoch_ = context_.revocations.get_state().epoch;
@@ -94,6 +95,26 @@ void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage
   }
   if (is_first_disk) record.losses.record_unnamed_disk(record.position.sequence);
   if (history) record.losses.inherit_history(*history, record.position.sequence);
+  writes_.stage_controller(controller_, record);
+}
+
+void ReadingReceiver::record_unheard_change(ControllerRecord& record) {
+  // The successor is not zero even if the wall clock is unset.
+  if (!is_heard_) record.losses.unheard_change_at = get_successor(context_.get_pump_time());
+}
+
+void ReadingReceiver::record_contact(ControllerRecord& record) {
+  is_heard_ = true;
+  LossAccount& losses = record.losses;
+  if (losses.unheard_change_at == PumpTime{} && std::exchange(losses.may_be_rolled_back, false))
+    writes_.stage_controller(controller_, record);
+}
+
+void ReadingReceiver::handle_rollback(PumpTime earliest, ControllerRecord& record) {
+  LossAccount& losses = record.losses;
+  if (losses.unheard_change_at < earliest) losses.unheard_change_at = {};
+  losses.may_be_rolled_back =
+      losses.unheard_change_at != PumpTime{} || (!is_heard_ && !losses.is_revoked);
   writes_.stage_controller(controller_, record);
 }
 
@@ -136,10 +157,10 @@ void ReadingReceiver::check_uncounted_losses(DiskLossScope scope, ControllerReco
   if (scope.includes_new_record && losses.unverified_at != PumpTime{})
     stage_first_contact_gap(record);
   const bool has_revoked_pump = std::erase_if(losses.orphan_pump_ids, is_revoked) > 0;
-  if ((scope.includes_unheard_change && std::exchange(has_unheard_change_, false)) ||
-      has_revoked_pump) {
-    stage_unverified_gap(record);
-  }
+  const bool has_unheard_change =
+      losses.unheard_change_at != PumpTime{} && std::exchange(losses.may_be_rolled_back, false);
+  if (has_unheard_change) losses.unheard_change_at = {};
+  if (has_unheard_change || has_revoked_pump) stage_unverified_gap(record);
 }
 
 bool ReadingReceiver::may_be_revoked(NodeId pump_id, DiskLossScope scope) const {
@@ -190,7 +211,7 @@ void ReadingReceiver::handle_revocation(ControllerRecord& record) {
   LossAccount& losses = record.losses;
   if (losses.is_revoked && !losses.is_restored) return;
   is_revocation_new_ |= !losses.is_revoked && !losses.is_migrated;
-  has_unheard_change_ |= is_revocation_new_ && !is_heard_;
+  if (is_revocation_new_) record_unheard_change(record);
   losses.release_transferable();  // The order for an earlier move may arrive later.
   if (const std::size_t lost_count = losses.record_revocation(); lost_count > 0)
     stage_gap({record.position.stream, losses.expected.get_ranges().back().end}, lost_count);
@@ -278,6 +299,16 @@ std::optional<ClosedStream> ReadingReceiver::handle_request(const StreamRequest&
   reorder_buffer_.clear();
   writes_.stage_controller(controller_, record);
   return std::nullopt;
+}
+
+void ReadingReceiver::handle_request_clock(const StreamClock& clock, ControllerRecord& record) {
+  if (record.clock_origin == PumpTime{}) record.clock_origin = clock.origin;
+  if (clock.now != Instant{}) origin_.add_sample(clock.now, context_.clock.get_time());
+  if (record.clock_origin != PumpTime{}) update_origin(record);
+}
+
+void ReadingReceiver::start_session(const ControllerRecord& record) {
+  if (record.clock_origin == PumpTime{}) origin_ = {};
 }
 
 bool ReadingReceiver::handle_clock(const StreamClock& clock, ControllerRecord& record) {

@@ -22,8 +22,6 @@ enum class DiskLoss : std::uint8_t {
 struct DiskLossScope {
   /// One that this disk has first heard with OrphanCoverage::kUnknown.
   bool includes_new_record = false;
-  /// One that has changed its disk or was revoked before it sent anything to this boot.
-  bool includes_unheard_change = false;
   /// One whose pump in a missed table is unknown, because some pump is revoked.
   bool includes_unknown_pump = false;
 };
@@ -43,6 +41,8 @@ class ReadingReceiver {
                    ControllerRecord& record);
   /// `record` is from a backup, so it may lack messages that the pump has acknowledged.
   void handle_restore(ControllerRecord& record);
+  /// Another controller, or this one, has proven a rollback that is not before `earliest`.
+  void handle_rollback(PumpTime earliest, ControllerRecord& record);
   /// The pump has missed a table that may have moved the controller.
   void record_unknown_pump(ControllerRecord& record);
   /// Returns what the controller has shown since the last call.
@@ -57,6 +57,11 @@ class ReadingReceiver {
   /// Returns the requested stream if it is closed and ends after `request.first`.
   std::optional<ClosedStream> handle_request(const StreamRequest& request, const StreamClock& clock,
                                              ControllerRecord& record);
+  /// Takes the clock of a request for the open stream. That request may have waited, so its sample
+  /// becomes the origin only if the same session continues. See OutboxSender::handle_status().
+  void handle_request_clock(const StreamClock& clock, ControllerRecord& record);
+  /// Drops the clock samples that have not become the origin.
+  void start_session(const ControllerRecord& record);
   /// Takes the clock of the open stream. Returns true if the controller needs a better origin.
   bool handle_clock(const StreamClock& clock, ControllerRecord& record);
 
@@ -90,6 +95,10 @@ class ReadingReceiver {
   };
 
   void stage_gap(MessageId next, std::size_t message_count);
+  /// Sets LossAccount::unheard_change_at, unless this boot has heard the controller.
+  void record_unheard_change(ControllerRecord& record);
+  /// Sets `is_heard_`.
+  void record_contact(ControllerRecord& record);
   /// Updates LossAccount::other_pump_ids.
   void track_other_pumps(DiskLossScope scope, ControllerRecord& record);
   /// `pump_id` is from LossAccount::other_pump_ids.
@@ -130,8 +139,6 @@ class ReadingReceiver {
   bool is_record_new_ = false;
   /// This boot has had a message or a DiskState from the controller.
   bool is_heard_ = false;
-  /// See DiskLossScope::includes_unheard_change.
-  bool has_unheard_change_ = false;
   DiskLoss disk_loss_ = DiskLoss::kNone;
 };
 

@@ -112,6 +112,7 @@ class HolderCampaign : HolderTestbed {
   /// The backup and the present disk change places, so that either can be the older one.
   void replace_controller_disk() {
     has_lost_controller_disk_ = true;
+    for (const auto& [id, number] : controller.accepted) earlier_disk_numbers_.insert(number);
     const Disk previous = copy_disk(controller.disk);
     replace_disk(controller, draw_index(3) == 0 ? Disk{} : controller_backup_);
     if (draw_index(2) == 0) controller_backup_ = previous;
@@ -187,14 +188,20 @@ class HolderCampaign : HolderTestbed {
     std::set<MessageNumber> stored;
     std::size_t gap_count = 0;
     bool has_unknown_count = false;
+    bool has_unverified_gap = false;
     for (Pump* node : pumps) {
       EXPECT_PRED1(is_strictly_increasing, node->read_numbers());
       EXPECT_PRED1(is_strictly_increasing, read_sorted_numbers(*node));
       if (is_revoked(*node)) continue;
       std::ranges::copy(read_sorted_numbers(*node), std::inserter(stored, stored.end()));
       gap_count += count_lost_messages(*node);
-      has_unknown_count |= has_uncounted_gap(*node);
+      for (const MessageGap& gap : node->disk.pump_store.get_gaps()) {
+        if (gap.message_count > 0) continue;
+        (gap.next.sequence == kUnverifiedGapSequence ? has_unverified_gap : has_unknown_count) =
+            true;
+      }
     }
+    check_false_gaps();
     std::size_t undelivered_count = uncertain_count_;
     std::size_t missing_count = 0;
     for (const auto& entry : controller.accepted) {
@@ -205,6 +212,8 @@ class HolderCampaign : HolderTestbed {
                node->has_stored(number, MessageKind::kUnordered);
       });
       undelivered_count += !was_stored && corrupt_record_count_ > 0;
+      // An unverified gap stands only for the readings of earlier disks.
+      if (has_unverified_gap && earlier_disk_numbers_.contains(number)) continue;
       missing_count +=
           controller.acknowledged.contains(number) || controller.unordered.contains(number);
     }
@@ -223,7 +232,22 @@ class HolderCampaign : HolderTestbed {
     }
   }
 
+  /// A gap without a count needs a lost or revoked pump, or a corrupt record.
+  void check_false_gaps() {
+    if (has_lost_pump_ || corrupt_record_count_ > 0) return;
+    for (const Pump* node : pumps) {
+      for (const MessageGap& gap : node->disk.pump_store.get_gaps()) {
+        // See journal/false-readings-lost-alarm.md.
+        const bool may_be_interrupted_audit = (has_lost_controller_disk_ || has_rolled_back_) &&
+                                              gap.next.sequence != kUnverifiedGapSequence;
+        EXPECT_TRUE(gap.message_count > 0 || may_be_interrupted_audit)
+            << "pump " << to_underlying(node->identity.get_id());
+      }
+    }
+  }
+
   void check_pumps() {
+    check_false_gaps();
     for (Pump* node : pumps) {
       SCOPED_TRACE("pump " + std::to_string(to_underlying(node->identity.get_id())));
       EXPECT_PRED1(is_strictly_increasing, node->read_numbers());
@@ -270,6 +294,8 @@ class HolderCampaign : HolderTestbed {
   std::vector<Disk> backups_;
   Disk controller_backup_;
   std::set<MessageNumber> queued_at_a_move_;
+  /// The readings from before the last replacement of the controller's disk.
+  std::set<MessageNumber> earlier_disk_numbers_;
   bool has_lost_pump_ = false;
   bool has_lost_controller_disk_ = false;
   std::size_t uncertain_count_ = 0;

@@ -12,6 +12,22 @@ struct SendTimeTest : SessionTest {
     }
   }
 
+  /// Leaves the pump paused, 15 s after the request that follows a new boot's slow handshake.
+  void delay_first_request(std::size_t reading_count) {
+    path.settings.is_reachable = false;
+    controller.restart_node();
+    send_readings(reading_count);
+    path.history.clear();
+    path.settings = {.latency = 2s};
+    const auto is_reply = [](const Datagram& datagram) {
+      return datagram.has_type(SegmentType::kHelloReply);
+    };
+    while (std::ranges::none_of(path.history, is_reply)) run_for(10ms);
+    pump.is_paused = true;
+    path.settings = {};
+    run_for(17s);
+  }
+
   void expect_send_times() {
     path.settings = {};
     run_for(5min);
@@ -80,20 +96,27 @@ TEST_F(SendTimeTest, IgnoresQueueingAfterRestartOfThePump) {
 }
 
 TEST_F(SendTimeTest, IgnoresADelayedRequestAfterASlowHandshake) {
-  path.settings.is_reachable = false;
-  controller.restart_node();
-  send_readings(10);
-  path.history.clear();
-  path.settings = {.latency = 2s};
-  const auto has_sent = [this](SegmentType type) {
-    return std::ranges::any_of(
-        path.history, [type](const Datagram& datagram) { return datagram.has_type(type); });
-  };
-  while (!has_sent(SegmentType::kHelloReply)) run_for(10ms);
-  pump.is_paused = true;
-  path.settings = {};
-  run_for(17s);
+  delay_first_request(10);
   pump.is_paused = false;
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, IsUnknownIfTheControllerRestartsDuringADelayedRequest) {
+  delay_first_request(10);
+  std::ranges::fill(expected_times, std::nullopt);
+  path.settings.drop_filter = drop_downward;
+  pump.is_paused = false;
+  run_for(100ms);
+  controller.restart_node();
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, IgnoresADelayedRequestThatPrecedesTheBacklog) {
+  delay_first_request(0);
+  pump.is_paused = false;
+  run_for(1s);
+  path.settings.is_reachable = false;
+  send_readings(2, 5s);
   expect_send_times();
 }
 

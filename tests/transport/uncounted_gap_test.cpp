@@ -40,7 +40,7 @@ struct UncountedGapTest : testing::Test, HolderTestbed {
   /// Returns the pump's disk with a controller record of version 3.
   Disk make_backup_of_version_3() {
     ControllerRow row = pump.disk.pump_store.load_controllers().at(0);
-    constexpr std::size_t kBytesSinceVersion3 = 28;
+    constexpr std::size_t kBytesSinceVersion3 = 36;
     row.bytes.resize(row.bytes.size() - kBytesSinceVersion3);
     row.bytes[0] = 3;
     Disk backup = pump.disk;
@@ -54,10 +54,19 @@ struct UncountedGapTest : testing::Test, HolderTestbed {
     ASSERT_TRUE(node.disk.pump_store.commit_batch({.controllers = {row}}));
     node.restart_node();
   }
+  /// No controller reaches the first boot on `image`.
+  void roll_back_and_restart_pump(const Disk& image) {
+    path.settings.is_reachable = false;
+    replace_disk(pump, image);
+    run_for(10s);
+    pump.restart_node();
+    path.settings = {};
+  }
   void lend_whole_pump(NodeId lender_id, Pump& destination) {
-    orders.push_back(
-        environment.authority.sign_assignments({{lender_id, destination.identity.get_id()}}, {})
-            .value());
+    apply_table({{lender_id, destination.identity.get_id()}});
+  }
+  void apply_table(const AssignmentMap& table) {
+    orders.push_back(environment.authority.sign_assignments(table, {}).value());
     for (Pump* node : pumps) node->apply_order(orders.back());
     controller.apply_order(orders.back());
   }
@@ -277,44 +286,110 @@ TEST_F(UncountedGapTest, DeviceThatIsInstalledDuringTheLoanOfADeadPumpIsUnverifi
   expect_unverified_gap(borrower);
 }
 
-// A known issue: see journal/lost-readings-without-gap.md.
-TEST_F(UncountedGapTest, RestoredFormerBorrowerIsExpectedToMissARevokedController) {
+TEST_F(UncountedGapTest, BorrowerThatIsRestoredFromBeforeALoanReportsARevokedController) {
   const Disk backup = borrower.disk;
   lend_controller(5);
   revoke_id(kControllerId);
   replace_disk(borrower, backup);
   borrower.transport->set_listed_pumps({{kControllerId, kPumpId}});
   borrower.transport->handle_restore();
-  run_for(10min);
-  const bool has_gap = has_uncounted_gap(pump) || has_uncounted_gap(borrower);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+  expect_unverified_gap(borrower);
 }
 
-// A known issue: see journal/lost-readings-without-gap.md.
-TEST_F(UncountedGapTest, RestartBeforeTheProofOfARollbackIsExpectedToLeaveNoGap) {
+TEST_F(UncountedGapTest, RestoredPumpReportsBorrowedControllersThatAreRevokedAfterARestart) {
+  constexpr NodeId kReturnedId{40};
+  constexpr NodeId kReplacedId{41};
+  constexpr NodeId kLaterId{42};
+  constexpr NodeId kUnmovedId{43};
+  const NodeId lender_id = borrower.identity.get_id();
+  const Disk backup = pump.disk;
+  apply_table({{kReturnedId, kPumpId}, {kReplacedId, kPumpId}});
+  apply_table({{kReplacedId, kPumpId}});
+  restore_pump(pump, backup);
+  run_for(1min);
+  pump.restart_node();
+  apply_table({{kLaterId, successor.identity.get_id()}});
+  apply_table({});
+  std::map<NodeId, NodeId> listed_pumps;
+  for (const NodeId id : {kReturnedId, kReplacedId, kLaterId, kUnmovedId}) {
+    listed_pumps[id] = lender_id;
+    revoke_id(id);
+  }
+  pump.transport->set_listed_pumps(listed_pumps);
+  run_for(10min);
+  EXPECT_TRUE(has_uncounted_gap(pump, kReturnedId));
+  EXPECT_TRUE(has_uncounted_gap(pump, kReplacedId));
+  EXPECT_EQ(pump.disk.pump_store.get_gaps().size(), 2U);
+}
+
+TEST_F(UncountedGapTest, RestoredPumpReportsARevokedControllerOfAPumpThatHasReturned) {
+  constexpr NodeId kRevokedId{40};
+  const NodeId lender_id = borrower.identity.get_id();
+  const Disk backup = pump.disk;
+  lend_whole_pump(lender_id, pump);
+  apply_table({});
+  revoke_id(kRevokedId);
+  replace_disk(pump, backup);
+  pump.transport->set_listed_pumps({{kRevokedId, lender_id}});
+  pump.transport->handle_restore();
+  expect_unverified_gap(pump, kRevokedId);
+}
+
+TEST_F(UncountedGapTest, LoanThatHasEndedBeforeTheBackupLeavesNoGap) {
+  constexpr NodeId kRevokedId{40};
+  apply_table({{kRevokedId, successor.identity.get_id()}});
+  apply_table({});
+  revoke_id(kRevokedId);
+  deliver_readings(1);
+  replace_disk(pump, Disk(pump.disk));
+  pump.transport->set_listed_pumps({{kRevokedId, borrower.identity.get_id()}});
+  pump.transport->handle_restore();
+  expect_no_gap();
+}
+
+TEST_F(UncountedGapTest, RestartBeforeTheProofOfARollbackKeepsTheGap) {
   constexpr NodeId kRevokedId{40};
   add_idle_record(pump, kRevokedId);
   const Disk image = pump.disk;
   deliver_readings(5);
   revoke_id(kRevokedId);
-  path.settings.is_reachable = false;
-  replace_disk(pump, image);
-  run_for(10s);
-  pump.restart_node();
-  path.settings = {};
-  run_for(10min);
-  const bool has_gap = has_uncounted_gap(pump, kRevokedId);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+  roll_back_and_restart_pump(image);
+  expect_unverified_gap(pump, kRevokedId);
 }
 
-// A known issue: see journal/false-readings-lost-alarm.md.
-TEST_F(UncountedGapTest, RevocationOfAnUninstalledDeviceAfterARestoreIsExpectedToClaimALoss) {
+TEST_F(UncountedGapTest, RestartAfterTheProofOfARollbackKeepsTheGap) {
+  constexpr NodeId kRevokedId{40};
+  add_idle_record(pump, kRevokedId);
+  const Disk image = pump.disk;
+  deliver_readings(5);
+  replace_disk(pump, image);
+  expect_no_gap();
+  pump.restart_node();
+  path.settings.is_reachable = false;
+  revoke_id(kControllerId);
+  revoke_id(kRevokedId);
+  expect_unverified_gap(pump, kRevokedId);
+}
+
+TEST_F(UncountedGapTest, RestartBeforeTheProofOfARollbackKeepsTheGapOfANewRecord) {
+  constexpr NodeId kEmptiedId{40};
+  Disk image = pump.disk;
+  deliver_readings(5);
+  // The first boot on the image hears a controller that only the lost disk has known.
+  ControllerRecord record = parse_controller_row(image.pump_store.load_controllers().at(0));
+  record.losses.unverified_at = to_pump_time(record.last_seen_at.time_since_epoch() + 30s);
+  ASSERT_TRUE(
+      image.pump_store.commit_batch({.controllers = {encode_controller_row(kEmptiedId, record)}}));
+  roll_back_and_restart_pump(image);
+  expect_unverified_gap(pump, kEmptiedId);
+}
+
+TEST_F(UncountedGapTest, RevocationOfAnUninstalledDeviceAfterARestoreIsUnverified) {
   constexpr NodeId kRevokedId{40};
   restore_pump(pump, Disk(pump.disk));
   pump.transport->set_listed_pumps({{kRevokedId, kPumpId}});
   revoke_id(kRevokedId);
-  run_for(10min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(claims_loss(pump)), "claims_loss");
+  expect_unverified_gap(pump, kRevokedId);
 }
 
 TEST_F(UncountedGapTest, LoanThatAnEarlierDiskHasMissedLeavesNoGap) {
@@ -345,6 +420,25 @@ TEST_F(UncountedGapTest, AuditThatALostControllerDiskInterruptsLeavesAGap) {
   run_for(1h);
   ASSERT_LT(count_lost_messages(pump), 20U);
   EXPECT_TRUE(has_uncounted_gap(pump));
+}
+
+// A known issue: see journal/false-readings-lost-alarm.md.
+TEST_F(UncountedGapTest, InterruptedAuditOfAnIntactPumpIsExpectedToClaimALoss) {
+  for (int loan_index = 0; loan_index < 4; ++loan_index) {
+    deliver_readings(5);
+    lend_controller(1);
+  }
+  controller.restart_node();
+  const auto is_audit_running = [this] {
+    return parse_controller_row(pump.disk.pump_store.load_controllers().at(0))
+        .losses.has_unstated_ranges;
+  };
+  for (int step = 0; step < 30'000 && !is_audit_running(); ++step) run_for(10ms);
+  ASSERT_TRUE(is_audit_running());
+  replace_disk(controller);
+  run_for(10min);
+  ASSERT_EQ(read_sorted_numbers(pump).size(), 20U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(claims_loss(pump)), "claims_loss");
 }
 
 TEST_F(UncountedGapTest, RefillRequestThatNoAuditFollowsLeavesAGap) {
@@ -694,7 +788,7 @@ TEST_F(UncountedGapTest, AnotherControllerShowsThatAnEmptyPumpHadBorrowedARevoke
   }
 }
 
-TEST_F(UncountedGapTest, OnlyTheSuccessorOfALentPumpClaimsTheLossOfAnOldRevokedController) {
+TEST_F(UncountedGapTest, OldRevokedControllerIsUnverifiedAtALentSuccessorAndItsBorrower) {
   constexpr NodeId kRevokedId{40};
   revoke_id(kRevokedId);
   revoke_pump(pump);
@@ -705,7 +799,7 @@ TEST_F(UncountedGapTest, OnlyTheSuccessorOfALentPumpClaimsTheLossOfAnOldRevokedC
     node->transport->set_listed_pumps({{kRevokedId, kPumpId}});
     node->apply_order(order);
   }
-  expect_one_gap(successor, kRevokedId);
+  expect_unverified_gap(successor, kRevokedId);
   expect_unverified_gap(borrower, kRevokedId);
 }
 
