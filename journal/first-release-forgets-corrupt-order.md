@@ -24,14 +24,24 @@ an outdated copy of the authority sign it, which let the thief in. The node then
 a copy that had signed enough other orders still passed: it [cannot know](outdated-authority-moves.md) that its statement is false. The search
 among the order's ids replaced that statement, and version 4 is no longer signed.
 
+**A third regression,** found by an independent test of that search, left a node without a key after `rotate --cumulative`. The loop over single
+ids spent its limit on the ids that were already stored, from about 500 of them. It now skips those. The lost order did not help afterwards either:
+it was redundant, and the cumulative order had replaced the intact orders that the digest also needs. While it waits, the node now refuses an order
+that would replace those without a proof, and stores a redundant order of version 1.
+
 | Rejected | Why |
 | --- | --- |
 | Only the search among whole orders | A cumulative order with further ids hides the subset, and the node would never get a key. |
 | Taking any order with enough ids for a cumulative one | A later revocation of two other devices looks the same. |
+| Only searching a redundant order | The intact orders may be erased by then, and two lost orders arrive one at a time. |
 | Testing each neighbour's id against the digest | It proves nothing if the order had several ids. |
 
-**Cost.** If the only order that still lists the lost ids has several of them among dozens that the node has never had, the search ends without a proof. The node then
-has no key until its flash is emptied. While it waits, each new order costs it up to about 16,000 short digests.
+**Still open.** If the only order that still lists the lost ids has several of them among newer ids that the node has never had, the search can end
+without a proof: 8 among 8, 5 among 20, or over 128 with one. A digest cannot be inverted, and the subsets grow exponentially. The node then has no
+key until the lost order is submitted to it. That fails too if it has stored more than 6 newer orders that the authority of 0.1.0 signed.
+`KnownIssueSeveralLostIdsAreNotFoundAmongNewerIds` shows the failed search.
+
+**Cost.** While it waits, each new order costs it up to about 16,000 short digests.
 
 **Test.** `FirstReleaseFloorTest` in `tests/mesh/epoch/state_floor_test.cpp`. The expected failure had imitated the old record by a current
-one with zeros; these tests write the record of 0.1.0.
+one with zeros; these tests write the record of 0.1.0. `tests/storage/awaited_state_test.cpp` has orders of version 1.

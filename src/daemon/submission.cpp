@@ -82,7 +82,8 @@ client::SubmitResult apply_order(NodeHost& host, ByteView order) {
                host.get_node().get_status().mesh.is_missing_orders) {
       message +=
           ". This node's order log is full, and it holds no key until it has stored the order's "
-          "revocations. Submit an order from `fieldmesh rotate --cumulative`";
+          "revocations. Submit an order from `fieldmesh rotate --cumulative`. If this is such an "
+          "order, the node may await a corrupt order of version 0.1.0: submit that one to it first";
     }
     throw RequestFailure(get_error_code(outcome.error()), message);
   }

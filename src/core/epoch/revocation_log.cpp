@@ -86,31 +86,37 @@ void visit_id_blocks(const OrderStore& store, const StoredOrder* new_order, Visi
 /// Returns the rotation count with which the ids of the orders that are not in `skipped_orders`
 /// reach the epoch of `state`, which has no table. It may be negative.
 std::int64_t compute_rotation_count(const OrderStore& store, const OrderSet& skipped_orders,
-                                    const RevocationState& state) {
+                                    const RevocationState& state,
+                                    const StoredOrder* new_order = nullptr) {
   std::int64_t rotation_count = to_underlying(state.epoch);
   const auto count_block = [&](const IdBlock& block) { rotation_count -= std::ssize(block); };
-  visit_id_blocks(store, nullptr, count_block, skipped_orders);
+  visit_id_blocks(store, new_order, count_block, skipped_orders);
   return rotation_count;
 }
 
 /// Returns the digest of a state without a table.
 StateDigest compute_digest(Crypto& crypto, const OrderStore& store, const OrderSet& skipped_orders,
-                           std::span<const EncodedId> extra_ids, std::int64_t rotation_count) {
+                           std::span<const EncodedId> extra_ids, std::int64_t rotation_count,
+                           const StoredOrder* new_order = nullptr) {
   Digest chain{};
   const auto hash_block = [&](const IdBlock& block) {
     chain = extend_digest(crypto, chain, static_cast<std::uint32_t>(rotation_count), block);
   };
-  visit_id_blocks(store, nullptr, hash_block, skipped_orders, extra_ids);
+  visit_id_blocks(store, new_order, hash_block, skipped_orders, extra_ids);
   return take_prefix<StateDigest>(chain);
 }
 
-/// True if `state`, which has no table, has exactly the ids of the stored orders that are not in
-/// `skipped_orders`. Its rotation count is the rest of its epoch, and at most `max_rotation_count`.
+/// True if `state`, which has no table, has exactly the ids of `new_order` and of the stored orders
+/// that are not in `skipped_orders`. Its rotation count is the rest of its epoch, and at most
+/// `max_rotation_count`.
 bool has_same_ids(Crypto& crypto, const OrderStore& store, const OrderSet& skipped_orders,
-                  const RevocationState& state, std::uint32_t max_rotation_count) {
-  const std::int64_t rotation_count = compute_rotation_count(store, skipped_orders, state);
+                  const RevocationState& state, std::uint32_t max_rotation_count,
+                  const StoredOrder* new_order = nullptr) {
+  const std::int64_t rotation_count =
+      compute_rotation_count(store, skipped_orders, state, new_order);
   return rotation_count >= 0 && rotation_count <= max_rotation_count &&
-         compute_digest(crypto, store, skipped_orders, {}, rotation_count) == state.digest;
+         compute_digest(crypto, store, skipped_orders, {}, rotation_count, new_order) ==
+             state.digest;
 }
 
 /// These are newer than any state of 0.1.0, but may have replaced some of its orders.
@@ -133,13 +139,17 @@ bool has_id(const OrderStore& store, const EncodedId& id, const OrderSet& skippe
 bool search_same_ids(Crypto& crypto, const OrderStore& store, const OrderSet& skipped_orders,
                      const StoredOrder& new_order, const RevocationState& state,
                      std::uint32_t max_rotation_count) {
+  if (has_same_ids(crypto, store, skipped_orders, state, max_rotation_count, &new_order))
+    return true;
   // The ids that no stored order lists are the likeliest, and come first.
   StaticVector<EncodedId, kMaxOptionalIdCount> optional_ids;
+  const auto is_optional = [&](const EncodedId& id, bool is_stored) {
+    return has_id(store, id) == is_stored && !has_id(store, id, skipped_orders);
+  };
   const auto collect_ids = [&](bool is_stored) {
     for (std::size_t index = 0; index < new_order.get_id_count() && !optional_ids.full(); ++index) {
       const EncodedId id = new_order.read_id(index);
-      if (has_id(store, id) == is_stored && !has_id(store, id, skipped_orders))
-        optional_ids.push_back(id);
+      if (is_optional(id, is_stored)) optional_ids.push_back(id);
     }
   };
   collect_ids(false);
@@ -172,10 +182,13 @@ bool search_same_ids(Crypto& crypto, const OrderStore& store, const OrderSet& sk
     }
     return false;
   };
-  if (search_subsets(unstored_count, 1)) return true;
+  if (search_subsets(0, 1) || search_subsets(unstored_count, 1)) return true;
   // Most orders revoke one id, which may be beyond the capacity of `optional_ids`.
-  for (std::size_t index = 0; index < new_order.get_id_count() && is_size_possible(1); ++index) {
-    if (is_match(std::array<EncodedId, 1>{new_order.read_id(index)})) return true;
+  for (const bool is_stored : {false, true}) {
+    for (std::size_t index = 0; index < new_order.get_id_count() && is_size_possible(1); ++index) {
+      const EncodedId id = new_order.read_id(index);
+      if (is_optional(id, is_stored) && is_match(std::span(&id, 1))) return true;
+    }
   }
   // The sizes with the fewest subsets come first.
   for (std::size_t size = 0; 2 * size <= optional_ids.size(); ++size) {
@@ -192,6 +205,12 @@ bool completes_state(Crypto& crypto, const OrderStore& store, const StoredOrder&
   return search_same_ids(crypto, store, later_versions, new_order, state, max_rotation_count) ||
          (later_versions.any() &&
           search_same_ids(crypto, store, {}, new_order, state, max_rotation_count));
+}
+
+/// True if `order` lists ids and may be one of the orders that produced `state`.
+bool may_belong_to_state(const StoredOrder& order, const RevocationState& state) {
+  return order.get_header().is_version_1() && order.get_id_count() != 0 &&
+         order.get_id_count() + order.get_rotation_count() <= to_underlying(state.epoch);
 }
 
 /// Calls `visit` with the ids in `bucket` of each order, oldest order first.
@@ -663,10 +682,31 @@ bool RevocationLog::should_write_order(const OrderHead& head) {
   return true;
 }
 
-/// An order that adds nothing still compacts the log if it replaces several others.
-bool RevocationLog::is_worth_storing(const StoredOrder& order, const RevocationState& next) const {
-  return next.epoch != state_.epoch ||
-         (store_.count_covered_orders(order) > 1 && store_.has_capacity_for(order));
+/// An order that adds nothing still compacts the log if it replaces several others. If it may
+/// belong to the awaited state, it shows which of the stored ids are old.
+bool RevocationLog::is_worth_storing(const OrderId& id, const StoredOrder& order,
+                                     const RevocationState& next) const {
+  if (next.epoch != state_.epoch) return true;
+  const bool is_evidence =
+      awaited_state_ && may_belong_to_state(order, *awaited_state_) && !find_order(id);
+  return (is_evidence || store_.count_covered_orders(order) > 1) && store_.has_capacity_for(order);
+}
+
+/// True if `order` would drop orders of the awaited state without completing it. The lost order
+/// could then no longer reproduce the digest.
+bool RevocationLog::would_hide_awaited_state(const StoredOrder& order,
+                                             const RevocationState& next) {
+  if (!awaited_state_ || may_belong_to_state(order, *awaited_state_)) return false;
+  for (std::size_t order_index = 0; order_index < get_order_count(); ++order_index) {
+    const StoredOrder stored = store_.get_order(order_index);
+    if (!may_belong_to_state(stored, *awaited_state_) || !order.covers_order(stored)) continue;
+    if (unproven_digest_ != next.digest &&
+        completes_state(crypto_, store_, order, *awaited_state_, next.rotation_count))
+      return false;
+    unproven_digest_ = next.digest;
+    return true;
+  }
+  return false;
 }
 
 bool RevocationLog::begin_order(const OrderHead& head) {
@@ -680,8 +720,9 @@ bool RevocationLog::begin_order(const OrderHead& head) {
 tl::expected<RevocationState, OrderError> RevocationLog::evaluate_order(const StoredOrder& order) {
   drop_corrupt_orders();
   const RevocationState next = compute_state(&order);
-  if (next.epoch != state_.epoch &&
-      (next.revoked_count > kMaxRevokedCount || !store_.has_capacity_for(order))) {
+  if ((next.epoch != state_.epoch &&
+       (next.revoked_count > kMaxRevokedCount || !store_.has_capacity_for(order))) ||
+      would_hide_awaited_state(order, next)) {
     speculative_write_count_ = 0;  // The order that compacts the log may add nothing.
     // No node can ever reach a state with too many ids.
     if (next.revoked_count <= kMaxRevokedCount) exclude_unstored_order(order, next);
@@ -694,7 +735,7 @@ RevocationLog::Result RevocationLog::add_verified_order(const OrderHead& head, B
   const StoredOrder order(head, bytes);
   const auto next = evaluate_order(order);
   if (!next) return tl::unexpected(next.error());
-  if (!is_worth_storing(order, *next)) return OrderOutcome::kRedundant;
+  if (!is_worth_storing(head.id, order, *next)) return OrderOutcome::kRedundant;
   bool is_stored = begin_order(head);
   for (std::size_t chunk_index = 0; is_stored && chunk_index < head.chunk_count; ++chunk_index) {
     is_stored = store_.append_chunk(head.get_layout().get_chunk(bytes, chunk_index));
@@ -728,7 +769,7 @@ RevocationLog::Result RevocationLog::store_verified_chunk(ByteView chunk) {
   const StoredOrder order = store_.view_new_order(chunk);
   const auto next = evaluate_order(order);
   if (!next) return tl::unexpected(next.error());
-  if (!is_worth_storing(order, *next)) return OrderOutcome::kRedundant;
+  if (!is_worth_storing(partial_order_->id, order, *next)) return OrderOutcome::kRedundant;
   if (store_.append_chunk(chunk)) return apply_order(order, *next);
   exclude_unstored_order(order, *next);
   return tl::unexpected(OrderError::kStorageFailure);
@@ -754,6 +795,7 @@ OrderOutcome RevocationLog::apply_order(const StoredOrder& order, const Revocati
       completes_state(crypto_, store_, order, *awaited_state_, next.rotation_count))
     awaited_state_.reset();
   store_.finish_order();
+  unproven_digest_.reset();
   oversized_orders_.clear();
   if (next.epoch == state_.epoch) {
     update_lost_orders();

@@ -162,7 +162,9 @@ class RevocationLog {
   bool is_known_redundant(const OrderHead& head) const;
   bool is_known_oversized(const OrderHead& head) const;
   bool should_write_order(const OrderHead& head);
-  bool is_worth_storing(const StoredOrder& order, const RevocationState& next) const;
+  bool is_worth_storing(const OrderId& id, const StoredOrder& order,
+                        const RevocationState& next) const;
+  bool would_hide_awaited_state(const StoredOrder& order, const RevocationState& next);
   Result search_verified_ids(ByteView ids);
   void set_state(const RevocationState& state);
   bool is_in_awaited_bucket(NodeId id) const {
@@ -214,6 +216,8 @@ class RevocationLog {
   bool is_flash_outdated_ = false;
   /// Only its epoch and digest are known.
   std::optional<RevocationState> awaited_state_;
+  /// The state of the last order whose search for awaited_state_ failed. Neighbours offer it again.
+  std::optional<StateDigest> unproven_digest_;
   UnstoredState unstored_;
   /// Orders written since the last change of state although their heads added nothing.
   unsigned speculative_write_count_ = 0;
