@@ -57,7 +57,10 @@ Result<NodeId> resolve_selector(const SiteRegistry& registry, const DeviceSelect
                                 bool allow_unknown_id) {
   NodeIdSet matches;
   if (selector.kind != Kind::kId) {
-    for (const NodeId id : registry.find_ids_by_name(selector.text)) matches.insert(id);
+    for (const NodeId id : registry.find_ids_by_name(selector.text)) {
+      if (fold_lookup_name(registry.find_site(id)->name) == fold_lookup_name(selector.text))
+        matches.insert(id);
+    }
   }
   // Outside a column of ids, "2.0" is a site name.
   const auto parse_id = selector.kind == Kind::kId ? parse_id_cell : parse_node_id;

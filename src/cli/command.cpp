@@ -59,24 +59,6 @@ void set_action(CLI::App& command, std::function<Result<>(Output&)> action) {
   });
 }
 
-namespace {
-
-/// An unset variable in a script would otherwise select the current directory, or no output.
-void refuse_empty_paths(CLI::App& app) {
-  std::vector<CLI::App*> commands{&app};
-  for (std::size_t index = 0; index < commands.size(); ++index) {
-    for (CLI::Option* option : commands[index]->get_options()) {
-      const std::string type = option->get_type_name();
-      if (type != "DIR" && type != "FILE" && type != "PATH") continue;
-      option->check(
-          [](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
-    }
-    std::ranges::copy(commands[index]->get_subcommands({}), std::back_inserter(commands));
-  }
-}
-
-}  // namespace
-
 int run_command_line(const char* program_name, const char* description,
                      void (*add_commands)(CLI::App&), int argument_count, char** arguments) {
   CLI::App app(description, program_name);
@@ -87,11 +69,7 @@ int run_command_line(const char* program_name, const char* description,
       return escape_control_characters(CLI::FailureMessage::simple(command, error));
     });
     add_commands(app);
-    refuse_empty_paths(app);
-    if (const Result<> result = check_option_values({arguments, arguments + argument_count});
-        !result)
-      throw CLI::ValidationError(result.error().message);
-    app.parse(argument_count, arguments);
+    parse_command_line(app, argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {

@@ -286,6 +286,7 @@ void add_replace_command(CLI::App& parent) {
   command
       .add_option("--public-key", options.public_key,
                   "The output of `fieldmesh device keygen`, as text or a file")
+      ->type_name("KEY")
       ->excludes(spare);
   command.add_flag("-y,--yes", options.is_confirmed, "Do not ask for confirmation");
   add_export_options(command, options);

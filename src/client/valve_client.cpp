@@ -78,14 +78,13 @@ bool contains_pump(const std::vector<Site>& sites, NodeId pump_id) {
 
 Reply<std::vector<const Site*>> select_group_sites(const ValveGroup& group,
                                                    const std::vector<Site>& sites) {
-  const auto search_key = fold_name(group.value_or(""));
+  const auto search_key = fold_lookup_name(group.value_or(""));
   std::map<std::wstring, std::vector<const Site*>> blocks;
   for (const Site& site : sites) {
     if (site.role != Role::kController) continue;
     if (!group) {
       blocks[{}].push_back(&site);
-    } else if (!site.block.empty() &&
-               (search_key.empty() ? site.block == *group : fold_name(site.block) == search_key)) {
+    } else if (!site.block.empty() && fold_lookup_name(site.block) == search_key) {
       blocks[fold_block_name(site.block)].push_back(&site);
     }
   }

@@ -60,10 +60,7 @@ tl::expected<DaemonOptions, int> parse_options(int argument_count, char** argume
       ->check(CLI::IsMember({"debug", "info", "warning", "error", "off"}))
       ->capture_default_str();
   try {
-    if (const Result<> result = check_option_values({arguments, arguments + argument_count});
-        !result)
-      throw CLI::ValidationError(result.error().message);
-    app.parse(argument_count, arguments);
+    parse_command_line(app, argument_count, arguments);
   } catch (const CLI::ParseError& error) {
     return tl::unexpected(app.exit(error) == 0 ? 0 : kExitBadInput);
   }

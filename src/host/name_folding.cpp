@@ -69,6 +69,11 @@ std::wstring fold_name(std::string_view name) {
   });
 }
 
+std::wstring fold_lookup_name(std::string_view name) {
+  const std::wstring key = fold_name(name);
+  return key.empty() ? std::wstring(name.begin(), name.end()) : key;
+}
+
 std::wstring fold_block_name(std::string_view name) {
   return build_key(decompose_name(name, u"'").foldCase(), [](UChar32 character) {
     return u_charType(character) == U_FORMAT_CHAR ? L"" : std::wstring(1, character);

@@ -38,10 +38,10 @@ Result<NodeId> resolve_device(std::string_view text, const std::vector<Site>& si
     if (const std::optional<NodeId> id = parse_node_id(text)) return *id;
     return make_input_error("{:?} is not an id from 1 to {}", text, kMaxNodeId);
   }
-  const std::wstring key = fold_name(text);
+  const std::wstring key = fold_lookup_name(text);
   std::vector<NodeId> matches;
   for (const Site& site : sites) {
-    if (!site.name.empty() && fold_name(site.name) == key) matches.push_back(site.id);
+    if (!site.name.empty() && fold_lookup_name(site.name) == key) matches.push_back(site.id);
   }
   if (matches.size() == 1) return matches.front();
   if (matches.empty()) return make_input_error("{:?} is not a node id or a site name", text);

@@ -44,6 +44,8 @@ std::size_t count_characters(std::string_view text);
 /// apostrophes, and the kind and number of spaces and dashes, as web/shared/search.js does. `name`
 /// is UTF-8; if it is invalid, the key matches no valid name.
 std::wstring fold_name(std::string_view name);
+/// As fold_name(), but a name of which nothing would remain, such as "-", matches only itself.
+std::wstring fold_lookup_name(std::string_view name);
 /// As fold_name(), but accents and apostrophes count, because B and B' may be different blocks.
 std::wstring fold_block_name(std::string_view name);
 

@@ -63,9 +63,9 @@ std::vector<Installation> SiteIndex::list_installations(NodeId device) const {
 }
 
 Result<SiteKey> SiteIndex::find_named_site(std::string_view name) const {
-  const std::wstring folded_name = fold_name(name);
+  const std::wstring folded_name = fold_lookup_name(name);
   const auto is_match = [&](const std::string& other) {
-    return !other.empty() && fold_name(other) == folded_name;
+    return !other.empty() && fold_lookup_name(other) == folded_name;
   };
   std::map<SiteKey, NodeId> matches;
   for (std::size_t index = 0; index < sites_.size(); ++index) {
