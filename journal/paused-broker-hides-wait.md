@@ -34,6 +34,7 @@ the close was read alone. A pause, which unlike a long command delays the return
 
 **Fifth attempt.** A station that waited for a stalled daemon still let a close that was read alone pass, and refused an open that followed the response to a close.
 The two look alike, so the station now makes them differ: it distrusts every close after a stall, and holds the responses until the backlog has ended.
+An independent test showed that a slow close is a second stall, which extends that backlog. A response now waits for every stall that began in it.
 
 **Limits.** A stall below 0.3 s is not detected, which has an expected failure in `tests/blackbox/test_known_issues_station.py`. A backlog that takes the broker
 longer than twice the stall, or than 2 s, is dated too late.

@@ -285,6 +285,25 @@ def test_open_after_the_response_to_a_delayed_close_is_accepted(station, broker)
     wait_until(lambda: is_open_accepted() and is_open_accepted(), timeout_s=30)
 
 
+def test_open_after_two_slow_commands_of_its_client_is_accepted(station, broker):
+    broker.start_bridge()
+    broker.wait_for_bridge()
+    daemon = station.mesh.nodes[PUMP]
+
+    def is_open_accepted():
+        """False if the host's load has caused another stall."""
+        time.sleep(1)
+        for action in ("status", "close"):
+            pause_process(daemon)
+            publish_valve_command(station, broker, action=action, id=uuid.uuid4().hex)
+            time.sleep(0.4)
+            daemon.send_signal(signal.SIGCONT)
+            read_responses(broker, 1)
+        return "result" in broker.send_command("valve", **OPEN)
+
+    wait_until(lambda: all(is_open_accepted() for _ in range(4)), timeout_s=40)
+
+
 def test_open_directly_after_a_close_is_accepted(station, broker):
     broker.start_bridge()
     broker.wait_for_bridge()

@@ -213,8 +213,7 @@ void MqttClient::set_callbacks() {
         const std::vector<Stall>& stalls = client.stalls_;
         client.received_messages_.push_back(
             {message->topic, std::string(payload), message->retain,
-             read_connection_property(properties),
-             stalls.empty() ? client.confirmed_time_ : stalls.front().start,
+             read_connection_property(properties), client.get_earliest_arrival_time(),
              get_receive_time(mosquitto_socket(handle)) + kArrivalResolution, !stalls.empty(),
              std::ranges::any_of(stalls, &Stall::is_in_broker),
              stalls.empty() ? client.confirmed_time_

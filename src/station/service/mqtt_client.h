@@ -39,8 +39,9 @@ struct MqttMessage {
   bool is_delayed = false;
   /// After a stall, the broker may forward it after a later message of another publisher.
   bool is_from_backlog = false;
-  /// If `is_delayed`, messages count as delayed until get_confirmed_time() reaches this. A response
-  /// waits until then, so that a command which follows it is not taken for a concurrent one.
+  /// If `is_delayed`, messages count as delayed until get_earliest_arrival_time() reaches this. A
+  /// response waits until then, so that a command which follows it is not taken for a concurrent
+  /// one.
   std::chrono::steady_clock::time_point backlog_end;
 };
 
@@ -74,6 +75,10 @@ class MqttClient {
   /// When the last request that the broker has answered was sent. While the connection works, this
   /// is at most 0.1 s and a round trip ago.
   std::chrono::steady_clock::time_point get_confirmed_time() const { return confirmed_time_; }
+  /// The `earliest_time` that a message would get if it arrived now.
+  std::chrono::steady_clock::time_point get_earliest_arrival_time() const {
+    return stalls_.empty() ? confirmed_time_ : stalls_.front().start;
+  }
 
  private:
   struct PendingRequest {

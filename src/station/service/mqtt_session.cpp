@@ -223,7 +223,8 @@ std::optional<MqttMessage> MqttSession::encode_event(const StoredMessage& stored
 // Responses and events alternate, so neither can starve the other.
 void MqttSession::publish_queued_messages() {
   const auto has_due_response = [this] {
-    return !responses_.empty() && responses_.front().backlog_end <= client_.get_confirmed_time();
+    return !responses_.empty() &&
+           responses_.front().backlog_end <= client_.get_earliest_arrival_time();
   };
   while (client_.has_send_quota() && (has_due_response() || !events_.empty())) {
     if (has_due_response() && (events_.empty() || is_response_next_)) {
