@@ -43,5 +43,7 @@ key until the lost order is submitted to it. That fails too if it has stored mor
 
 **Cost.** While it waits, each new order costs it up to about 16,000 short digests.
 
+Submitting the lost order also fails if newer orders have filled the node's log. That is from reading, and has no test.
+
 **Test.** `FirstReleaseFloorTest` in `tests/mesh/epoch/state_floor_test.cpp`. The expected failure had imitated the old record by a current
 one with zeros; these tests write the record of 0.1.0. `tests/storage/awaited_state_test.cpp` has orders of version 1.
