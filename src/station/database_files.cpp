@@ -290,9 +290,12 @@ DatabaseFiles::DatabaseFiles(sqlite3* connection)
   forget_partial_checkpoint();
   sqlite3_wal_hook(
       connection,
-      [](void* files, sqlite3* /*connection*/, const char* /*schema*/, int frame_count) {
-        if (frame_count >= kCheckpointFrameCount)
-          static_cast<DatabaseFiles*>(files)->run_checkpoint(SQLITE_CHECKPOINT_PASSIVE);
+      [](void* owner, sqlite3* /*connection*/, const char* /*schema*/, int frame_count) {
+        auto& files = *static_cast<DatabaseFiles*>(owner);
+        if ((files.is_checkpoint_due_ || frame_count >= kCheckpointFrameCount) &&
+            files.run_checkpoint(SQLITE_CHECKPOINT_PASSIVE)) {
+          files.is_checkpoint_due_ = false;
+        }
         return SQLITE_OK;
       },
       this);

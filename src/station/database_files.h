@@ -72,6 +72,8 @@ class DatabaseFiles {
   /// Copies the log to the database and empties it, unless a reader prevents that. It waits for no
   /// reader. Returns false if a part of the log is not copied.
   bool empty_log();
+  /// Calls empty_log(). If a reader prevents the copy, each commit tries it again.
+  void require_checkpoint() { is_checkpoint_due_ = !empty_log(); }
 
  private:
   bool run_checkpoint(int mode);
@@ -81,6 +83,7 @@ class DatabaseFiles {
   std::filesystem::path log_path_;
   FileDescriptor file_;
   std::uintmax_t allocated_bytes_ = 0;
+  bool is_checkpoint_due_ = false;
   bool is_log_reserved_ = false;
   bool is_log_rewritten_ = false;
   bool is_log_in_doubt_ = true;

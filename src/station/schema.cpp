@@ -94,7 +94,7 @@ Result<Database> open_existing_database(const fs::path& path) {
   sqlite3_file_control(database.get_handle(), "main", SQLITE_FCNTL_PERSIST_WAL, &is_persistent);
   database.manage_files();
   // The first generation then shows is_unused_database() that this backup has been opened.
-  if (has_rollback_header(database)) database.get_files().empty_log();
+  if (has_rollback_header(database)) database.get_files().require_checkpoint();
   migrate_schema(database, version);
   set_checkpoint_on_close(database, true);
   return database;

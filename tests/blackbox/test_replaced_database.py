@@ -229,15 +229,21 @@ def test_refused_close_of_a_restore_is_stored_later(local_mesh, station, tmp_pat
     assert get_last_command() == close
 
 
-def test_reader_during_a_restore_does_not_make_the_next_start_one(station, tmp_path):
+@pytest.mark.parametrize("is_in_transaction", [False, True])
+def test_reader_during_a_restore_does_not_make_the_next_start_one(
+    station, tmp_path, is_in_transaction
+):
     station.deliver_readings(b"first")
     station.run_command("backup", tmp_path / "backup")
     station.mesh.stop_node(PUMP, signal.SIGTERM)
     shutil.copy(tmp_path / "backup/station.db", station.directory)
     uri = f"file:{station.directory}/station.db?mode=ro"
     with closing(sqlite3.connect(uri, uri=True)) as reader:
+        if is_in_transaction:
+            reader.execute("BEGIN")
         reader.execute("SELECT count(*) FROM inbox").fetchall()
         station.mesh.start_nodes(PUMP)
+        reader.rollback()
         station.deliver_readings(b"second")
     ranges = call_pump(station, "cursor_ranges")
     station.mesh.stop_node(PUMP)
