@@ -371,6 +371,23 @@ TEST_F(PartitionedLoanTest, CloseThatIsLostWithTheControllersDiskCancelsTheEarli
   EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
 }
 
+// A known issue: see journal/emptied-controller-forgets-loan.md.
+TEST_F(PartitionedLoanTest, KnownIssueLendersOpenRunsIfNoNodeInRangeKnowsOfTheLoan) {
+  controller.apply_order(order);
+  pump.restart_node();
+  ASSERT_TRUE(pump.transport->send_valve_command(kControllerId, {ValveAction::kOpen, 1h, 1h}));
+  run_for(5s);
+  const MessageId id = borrower.transport->send_valve_command(kControllerId, kCloseCommand).value();
+  run_for(30s);
+  ASSERT_EQ(
+      make_valve_status(borrower.disk.pump_store.find_command(kControllerId, id).value()).state,
+      ValveCommandState::kApplied);
+  ASSERT_EQ(controller.valve_open_count, 0);
+  controller.restart_node(Disk{});
+  run_for(3min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(controller.valve_open_count, 0), "valve_open_count");
+}
+
 TEST_F(PartitionedLoanTest, CloseThatTheFlashHasRefusedCancelsTheEarlierOpenAfterARestart) {
   open_at_borrower();
   controller.disk.flash.inject_io_errors(0, UINT32_MAX);
