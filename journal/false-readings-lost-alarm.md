@@ -22,19 +22,13 @@ An independent test of the fix showed the claim for a device that is installed w
 It also showed the claim for a listed device that is revoked before it was ever switched on. No list shows that a device has been in service, so the gap of
 a revoked controller without a record is now always unverified, at a successor too. `RevocationOfAnUninstalledDeviceAfterARestoreIsUnverified` covers that.
 
-**Interrupted audits.** A new check in `random_holder_test.cpp` showed the claim for a controller that has been lent and loses its disk between two queries of an audit,
-although its pump is intact. A revocation at that moment did the same. A pump that is rolled back to an image and lacks the unstated ranges is in the same state, so a gap
-must stay. It is now unverified, unless the pump has evidence of a loss: it lacks messages of a revoked predecessor that the audit has named, or it has learned of its own
-lost disk in this boot and has had no complete audit since. What the audit has already shown to be missing is counted as before.
+**Still open.** A controller that has been lent and loses its disk between two queries of an audit raises `readings_lost`, even if its pump is intact. A new check in
+`random_holder_test.cpp` showed that. A pump that is rolled back to an image and lacks the unstated ranges is in the same state, so some gap must stay.
+`InterruptedAuditOfAnIntactPumpIsExpectedToClaimALoss` expects the failure.
 
-The first attempt took any missing message of another holder for evidence. Seed 36 of `EachReadingIsOnAnUnrevokedPumpOrInAGap` refuted that: an audit also names the messages of an
-unknown holder, which may be intact. A query does not tell those from a revoked borrower's, so an interrupted transfer of the latter can be unverified too.
-
-Making every such gap unverified was rejected: a restored pump whose first audit is interrupted would only warn. So was a stored flag for the evidence, which needs a new record version.
-The second attempt took a lost disk in the last 7 days for evidence, which kept the claim at a refilled pump after its restart.
-The cost: an undetected rollback, or a restart of a restored pump during its first audit, leaves only `readings_unverified` for the unstated ranges.
+**Undone attempt.** Commit 0ffab06 stored that gap as unverified unless the pump had evidence of a loss. An independent test showed two real losses, of 45 and 75 readings, that then
+raised only `readings_unverified`: a pump had restarted during its refill, or while it received a revoked borrower's readings, and the controller then lost its disk. The evidence was
+only in RAM, and omitted former borrowers. Storing it in the controller's row is left to try.
 
 **Test.** `test_device_that_is_installed_after_a_restore_raises_no_loss`, and in `tests/transport/uncounted_gap_test.cpp`: `RevocationThatMayPrecedeABackupWithoutOrdersIsUnverified`,
-`OldRevokedControllerIsUnverifiedAtALentSuccessorAndItsBorrower`, `SuccessorReportsAControllerWithAnEmptyDisk`, `ControllerPassesTheGapToTheNextPumpDiskAndToASuccessor`,
-`InterruptedAuditOfAnIntactPumpIsUnverified`, `RevocationDuringAnAuditOfAnIntactPumpIsUnverified`, `InterruptedAuditOfARefilledPumpIsUnverified`, `InterruptedFirstAuditOfARestoredPumpClaimsALoss`.
-`RandomHolderTest` accepts no claim of a loss while all pumps are intact and no record is corrupt.
+`OldRevokedControllerIsUnverifiedAtALentSuccessorAndItsBorrower`, `SuccessorReportsAControllerWithAnEmptyDisk`, `ControllerPassesTheGapToTheNextPumpDiskAndToASuccessor`.

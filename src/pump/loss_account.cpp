@@ -76,7 +76,6 @@ std::size_t LossAccount::record_disk(const DiskState& new_disk) {
     for (MessageRangeSet* set : {&accounted, &lost})
       inherit_ranges(*set, may_be_original ? disk.boot_begin : copied_end);
   }
-  transferable.truncate_stream({{}, shared_end});
   inherited_end = std::min(inherited_end, shared_end);
   return lost_count;
 }
@@ -158,15 +157,10 @@ bool LossAccount::release_transferable() {
   const std::size_t expected_count = count_expected();
   for (const MessageRange& range : transferable.get_ranges())
     expected.remove_range(make_range(range.first.sequence, range.end));
+  transferable.clear();
   const bool has_released = count_expected() < expected_count;
   has_unstated_ranges |= has_released;
   return has_released;
-}
-
-bool LossAccount::has_missing_transferable() const {
-  return std::ranges::any_of(transferable.get_ranges(), [this](const MessageRange& range) {
-    return accounted.count_missing(make_range(range.first.sequence, range.end)) > 0;
-  });
 }
 
 void LossAccount::record_uncounted_loss(MessageRange marker) {

@@ -40,8 +40,6 @@ struct LossAccount {
   /// Another pump may have got the `transferable` messages, so this one can no longer count them.
   /// Returns true if any were expected.
   bool release_transferable();
-  /// True if some `transferable` message of `disk` is neither stored nor counted as lost.
-  bool has_missing_transferable() const;
   /// Makes every later audit report a loss that no node can count.
   void record_uncounted_loss(MessageRange marker = kUncountedOrphans);
   void record_stored(SequenceNumber begin, SequenceNumber end);
@@ -71,8 +69,8 @@ struct LossAccount {
   /// the messages before a skip.
   SequenceNumber inherited_end{};
 
-  /// The messages of the last audit that a revoked or unknown pump acknowledged, so that they
-  /// follow the controller to its next pump. The stream is zero.
+  /// Those of `expected` that a revoked pump acknowledged, so that they follow the controller to
+  /// its next pump. The stream is zero.
   MessageRangeSet transferable;
   /// The pump may lack messages that `expected` omits: the last query had a successor, or
   /// release_transferable() has returned true since.

@@ -60,7 +60,6 @@ void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage
   const bool is_first_disk = record.losses.disk.id == DiskId{};
   const bool is_first_contact = is_first_disk && record.position == MessageId{};
   const bool is_other_copy = !record.losses.is_same_copy(disk);
-  has_unaudited_loss_ |= record.losses.is_restored;
   const bool has_missed_disk = std::exchange(record.losses.is_restored, false) && is_other_copy;
   is_record_new_ |= is_first_contact;
   if (is_other_copy && !is_first_disk && coverage != OrphanCoverage::kComplete)
@@ -71,7 +70,6 @@ void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage
     copy_epoch_ = context_.revocations.get_state().epoch;
   }
   const bool is_ancestry_unknown = record.losses.is_ancestry_unknown(disk);
-  const bool has_evidence = has_loss_evidence(record);  // It concerns the previous disk.
   stage_gap(next, record.losses.record_disk(disk));
   const NodeId provisioned_id = record.report.provisioned_pump_id;
   for (const NodeId id : record.losses.orphan_pump_ids) {
@@ -84,11 +82,11 @@ void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage
     if (record.losses.count_expected() > 0 || !record.losses.lost.get_ranges().empty())
       stage_uncounted_gap(record);
   }
-  if ((has_missed_disk && coverage != OrphanCoverage::kComplete) ||
+  if ((is_other_copy && std::exchange(record.losses.has_unstated_ranges, false)) ||
+      (has_missed_disk && coverage != OrphanCoverage::kComplete) ||
       (is_first_contact && coverage == OrphanCoverage::kIncomplete)) {
     stage_uncounted_gap(record);
   }
-  if (is_other_copy) stage_unstated_gap(has_evidence, record);
   if (is_first_contact && coverage == OrphanCoverage::kUnknown) {
     record.losses.unverified_at = context_.get_pump_time();
     if (follows_revoked_pump(record)) stage_first_contact_gap(record);
@@ -140,7 +138,6 @@ void ReadingReceiver::check_acknowledged_message(MessageId id, ControllerRecord&
 void ReadingReceiver::record_disk_loss(ControllerRecord& record) {
   disk_loss_ = is_record_new_ ? DiskLoss::kMissingRecord : DiskLoss::kRollback;
   record.losses.disk_lost_at = context_.get_pump_time();
-  has_unaudited_loss_ = true;
   writes_.stage_controller(controller_, record);
 }
 
@@ -218,11 +215,11 @@ void ReadingReceiver::handle_revocation(ControllerRecord& record) {
   losses.release_transferable();  // The order for an earlier move may arrive later.
   if (const std::size_t lost_count = losses.record_revocation(); lost_count > 0)
     stage_gap({record.position.stream, losses.expected.get_ranges().back().end}, lost_count);
-  if (losses.is_restored && !losses.is_migrated) stage_uncounted_gap(record);
-  stage_unstated_gap(has_loss_evidence(record), record);
+  if ((losses.is_restored && !losses.is_migrated) || losses.has_unstated_ranges)
+    stage_uncounted_gap(record);
   // A backup by version 0.2.0 has no orders, so the revocation may be older than the backup.
   if (losses.is_restored) stage_unverified_gap(record);
-  losses.is_restored = false;
+  losses.is_restored = losses.has_unstated_ranges = false;
   writes_.stage_controller(controller_, record);
 }
 
@@ -241,19 +238,6 @@ void ReadingReceiver::stage_unverified_gap(ControllerRecord& record) {
     return;
   record.losses.record_uncounted_loss(kUnverifiedOrphans);
   writes_.stage_gap({controller_, {record.position.stream, kUnverifiedGapSequence}});
-}
-
-bool ReadingReceiver::has_loss_evidence(const ControllerRecord& record) const {
-  // An audit also names the messages of an unknown holder, which may be intact.
-  return has_unaudited_loss_ ||
-         (record.losses.has_missing_transferable() && follows_revoked_pump(record));
-}
-
-void ReadingReceiver::stage_unstated_gap(bool has_evidence, ControllerRecord& record) {
-  if (!std::exchange(record.losses.has_unstated_ranges, false)) return;
-  if (has_evidence) return stage_uncounted_gap(record);
-  // An intact pump is in the same state as one with an undetected rollback.
-  stage_unverified_gap(record);
 }
 
 void ReadingReceiver::stage_first_contact_gap(ControllerRecord& record) {
@@ -351,7 +335,6 @@ void ReadingReceiver::handle_query(const BackfillQuery& query, const StreamClock
   const std::size_t lost_count = losses.record_query(query);
   if (query.is_refill && query.first.sequence < query.end)
     check_acknowledged_message(query.first, record);
-  has_unaudited_loss_ &= query.has_successor;
   stage_gap(query.is_orphan ? record.position : query.first, lost_count);
   if (query.is_refill && lost_count > 0) writes_.stage_message_loss(controller_);
   backfill_ = {};

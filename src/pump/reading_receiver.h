@@ -107,13 +107,8 @@ class ReadingReceiver {
   bool follows_revoked_pump(const ControllerRecord& record) const;
   /// The pump may lack messages that no node remembers.
   void stage_uncounted_gap(ControllerRecord& record);
-  /// As stage_uncounted_gap(), but nothing shows that such a message has existed.
+  /// As stage_uncounted_gap(), but the controller may never have sent such a message.
   void stage_unverified_gap(ControllerRecord& record);
-  /// True if the pump lacks messages of a revoked predecessor, or has lost its disk since the last
-  /// audit.
-  bool has_loss_evidence(const ControllerRecord& record) const;
-  /// Turns LossAccount::has_unstated_ranges into a gap. `has_evidence` is from has_loss_evidence().
-  void stage_unstated_gap(bool has_evidence, ControllerRecord& record);
   /// For a disk that has appeared after its pump has lost its own or was revoked.
   void stage_first_contact_gap(ControllerRecord& record);
   /// `id` is a message that this pump has acknowledged.
@@ -144,8 +139,6 @@ class ReadingReceiver {
   bool is_record_new_ = false;
   /// This boot has had a message or a DiskState from the controller.
   bool is_heard_ = false;
-  /// This boot has learned of a lost disk of the pump, and no audit has ended since.
-  bool has_unaudited_loss_ = false;
   DiskLoss disk_loss_ = DiskLoss::kNone;
 };
 

@@ -232,16 +232,15 @@ class HolderCampaign : HolderTestbed {
     }
   }
 
-  /// A gap without a count needs a lost or revoked pump, or a corrupt record. A lost
-  /// controller disk alone can interrupt an audit, which leaves an unverified gap.
+  /// A gap without a count needs a lost or revoked pump, or a corrupt record.
   void check_false_gaps() {
     if (has_lost_pump_ || corrupt_record_count_ > 0) return;
     for (const Pump* node : pumps) {
       for (const MessageGap& gap : node->disk.pump_store.get_gaps()) {
-        if (gap.message_count > 0) continue;
-        EXPECT_EQ(gap.next.sequence, kUnverifiedGapSequence)
-            << "pump " << to_underlying(node->identity.get_id());
-        EXPECT_TRUE(has_lost_controller_disk_ || has_rolled_back_)
+        // See journal/false-readings-lost-alarm.md.
+        const bool may_be_interrupted_audit = (has_lost_controller_disk_ || has_rolled_back_) &&
+                                              gap.next.sequence != kUnverifiedGapSequence;
+        EXPECT_TRUE(gap.message_count > 0 || may_be_interrupted_audit)
             << "pump " << to_underlying(node->identity.get_id());
       }
     }
