@@ -560,6 +560,26 @@ TEST_F(UncountedGapTest, OriginalThatReturnsAfterItsCopyAndAnEmptyDiskEndsTheCou
   EXPECT_EQ(count_lost_messages(pump), 0U);
 }
 
+// A known issue: see journal/returned-original-leaves-false-gap.md.
+TEST_F(UncountedGapTest, KnownIssueGapCountsTheReadingsOfAnOriginalThatHasReturned) {
+  deliver_readings(3);
+  const Disk original = controller.disk;
+  replace_disk(controller, original);
+  run_for(1min);
+  replace_disk(controller);
+  run_for(1min);
+  // The original keeps its copy id, as a directory does that is renamed back.
+  controller.transport.reset();
+  controller.disk = original;
+  controller.transport.emplace(controller.make_context(), controller.disk.flash);
+  run_for(1min);
+  replace_disk(pump);
+  deliver_readings(1);
+  run_for(10min);
+  ASSERT_EQ(read_sorted_numbers(pump), make_numbers(0, 4));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_lost_messages(pump), 0U), "count_lost_messages");
+}
+
 TEST_F(UncountedGapTest, NewReadingsBehindARestoredBacklogAreNotPromised) {
   controller.send_messages(100);
   const Disk backup = controller.disk;
