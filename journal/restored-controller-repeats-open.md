@@ -31,13 +31,18 @@ that is off ends as `unknown`. The wrong `expired` alone has the same proof.
 of the host's boot, and the pump stores it. After a change, the pump withdraws each open that it may have transmitted before that boot, which ends as `applied` or `unknown`.
 An open that was first sent after the boot still runs. The copy id is not used, because its change also starts a new range of inbox cursors.
 
-**Cost.** An open that is transmitted to a controller whose host is rebooting, or whose systemd unit is restarting, does not run and is `unknown`. 4 bytes in each stream request and in each
+**Cost.** An open that is transmitted to a controller whose host is rebooting does not run and is `unknown`. 4 bytes in each stream request and in each
 controller record, which has version 5. Firmware states no mount, and is unchanged.
 
-**Not built.** Each start of a systemd unit has a new mount namespace, and so a new mount id. An id of the superblock would survive that, but `statx()` has none: the device number and
-the file system's id are the same after a remount of an image, and entries in `/sys/fs` exist only for some file systems.
+**Regression.** Each start of a systemd unit has a new mount namespace, and so a new mount id. An open that met a plain restart of the unit did not run, although it had in 0.2.0.
 
-**Open.** A rollback can keep the mount id: Linux before 6.8 reuses it within one boot, and ZFS rolls back a mounted file system. The proof above then holds again. The second run stays within the
+**Third fix.** The id is now that of the superblock, which all namespaces share and which an unmount destroys. `statx()` has none: the device number and the file system's id are the same
+after a remount of an image. But ext4, XFS and F2FS create a directory in `/sys/fs` with each superblock, and the kernel gives it a new inode each time. That also holds before Linux 6.8.
+
+**Rejected.** A descriptor in systemd's store would pin the superblock on any file system, but is dropped at `systemctl stop`, and needs a notification socket. Btrfs has a directory too, but
+can replace a subvolume with its snapshot under the same superblock. There and on other file systems the mount's id is still used, so a restart of the unit still makes such an open `unknown`.
+
+**Open.** A rollback can keep the id: ZFS rolls back a mounted file system, and Linux before 6.8 reuses the id of a mount within one boot. The proof above then holds again. The second run stays within the
 open's expiry, after a restart has closed the valve.
 
 **Tests.** `OpenThatRanAfterAControllersBackupIsUnknownAndRunsOnce`, `OpenThatRanAfterAControllersImageIsUnknownAndRunsOnce`, the images of `ValveFaultTest`, `test_valve_states.py`, and the expected failure

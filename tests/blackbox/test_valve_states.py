@@ -1,5 +1,6 @@
 """Request ids and command states across restarts and restores of the daemons."""
 
+import os
 import shutil
 import signal
 import subprocess
@@ -95,24 +96,64 @@ def test_open_that_a_restored_controller_may_have_run_is_not_repeated(
     assert is_open == (expected_state == "applied")
 
 
-def test_open_that_may_have_run_before_a_new_mount_is_not_repeated(local_mesh):
-    namespace = ("unshare", "--map-root-user", "--mount")
-    if subprocess.run([*namespace, "true"], check=False).returncode != 0:
-        pytest.skip("a private mount namespace is not available")
+def run_or_skip(*command):
+    if subprocess.run(command, check=False).returncode != 0:
+        pytest.skip(f"{command[0]} is not available to this user")
+
+
+def transmit_open_to_stopped_controller(local_mesh):
     local_mesh.start_nodes(PUMP, RELAY)
     pump = local_mesh.connect_client(PUMP)
     close = pump.call_method("valve_close", controller=RELAY)
     wait_until(lambda: get_command_state(pump, close) == "applied")
-
     local_mesh.nodes[RELAY].send_signal(signal.SIGSTOP)
     command = pump.call_method("valve_open", controller=RELAY, duration_s=3600)
     local_mesh.stop_node(RELAY)
-    daemon_command = local_mesh.get_daemon_command(RELAY)
-    local_mesh.nodes[RELAY] = local_mesh.start_process(*namespace, *daemon_command)
+    return command
 
+
+def assert_final_open_state(local_mesh, command, expected_state):
+    pump = local_mesh.connect_client(PUMP)
     wait_until(lambda: get_command_state(pump, command) not in ("queued", "stored"))
-    assert get_command_state(pump, command) == "unknown"
-    assert not local_mesh.connect_client(RELAY).call_method("valve_state")["open"]
+    assert get_command_state(pump, command) == expected_state
+    is_open = local_mesh.connect_client(RELAY).call_method("valve_state")["open"]
+    assert is_open == (expected_state == "applied")
+
+
+@pytest.mark.parametrize(
+    ("setup_command", "expected_state"),
+    [("true", "applied"), ("mount -t tmpfs none /sys/fs", "unknown")],
+)
+def test_open_runs_in_a_new_mount_namespace_only_with_the_same_superblock_id(
+    local_mesh, tmp_path, setup_command, expected_state
+):
+    namespace = ("unshare", "--map-root-user", "--mount", "sh", "-c")
+    run_or_skip(*namespace, setup_command)
+    device_number = tmp_path.stat().st_dev
+    device = Path(f"/sys/dev/block/{os.major(device_number)}:{os.minor(device_number)}").resolve()
+    if not any(Path("/sys/fs").glob(f"*/{device.name}")):
+        expected_state = "unknown"
+    command = transmit_open_to_stopped_controller(local_mesh)
+    local_mesh.nodes[RELAY] = local_mesh.start_process(
+        *namespace, f'{setup_command} && exec "$@"', "sh", *local_mesh.get_daemon_command(RELAY)
+    )
+    assert_final_open_state(local_mesh, command, expected_state)
+
+
+def test_open_that_may_have_run_before_an_image_was_mounted_is_not_repeated(local_mesh, tmp_path):
+    directory = local_mesh.get_data_directory(RELAY)
+    directory.mkdir()
+    run_or_skip("mkfs.ext4", "-q", tmp_path / "disk", "16M")
+    run_or_skip("mount", "-o", "loop", tmp_path / "disk", directory)
+    local_mesh.resources.callback(subprocess.run, ["umount", directory], check=False)
+    (directory / "lost+found").rmdir()
+    command = transmit_open_to_stopped_controller(local_mesh)
+    subprocess.run(["sync", "--file-system", directory], check=True)
+    subprocess.run(["umount", directory], check=True)
+    shutil.copyfile(tmp_path / "disk", tmp_path / "image")
+    subprocess.run(["mount", "-o", "loop", tmp_path / "image", directory], check=True)
+    local_mesh.start_nodes(RELAY)
+    assert_final_open_state(local_mesh, command, "unknown")
 
 
 def test_database_copy_from_before_the_first_contact_cancels_no_applied_open(local_mesh, tmp_path):
