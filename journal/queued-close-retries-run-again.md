@@ -1,11 +1,22 @@
-# A retried close runs again if it is queued behind another close
+# A retried close ran again if it was queued behind another close
 
-**Found by** an independent test of the archive of request ids, in 14 of 480 retries after a lost pump disk. It is open.
+**Found by** an independent test of the archive of request ids, in 14 of 480 retries after a lost pump disk.
 
-**Cause.** A request names only the last queued close, so that it overtakes the stream. If an earlier close waits too, the request omits the tag: the last
-one may be a duplicate and the earlier one new. The controller then applies it, although both may be retries.
+**Cause.** A request named only the last queued close, so that it overtakes the stream. If an earlier close waited too, the request omitted the tag: the last
+one may be a duplicate and the earlier one new. The controller then applied it, although both may have been retries.
 
-**Not tried,** for lack of time: naming each queued close in turn with its own tag. Sending the tag regardless would leave a valve open behind a full inbox
-(`DuplicateCloseDoesNotHideANewOneBehindAFullInbox`).
+**Fix.** A request names up to 8 closes, each with its tag, and the controller applies the newest that is no duplicate. The last close is in every request.
+The earlier ones take turns, back to the last one without a tag. The pump records `applied` for whichever the controller names.
 
-**Test.** The expected failure `KnownIssueTwoRetriedClosesEndALaterOpening`.
+**Rejected.** Sending only the last tag would leave a valve open behind a full inbox. Naming the previous close only after the controller has answered
+"duplicate" needs a round trip, and a close must also pass a link that works only downwards.
+
+**A hole in the first design, and an older twin.** The controller applied a close only at the request's expected position. The first request moves that position, so without an upward
+path it ignored all further ones, and a close in a later turn never ran. Neither had any close that followed an unanswered request for a message. The requested position now counts too:
+no command from there on is stored, so the close cannot end a later opening.
+
+**Cost.** Radio protocol 6. A request with a close is 1 byte longer, and 20 more for each further close. A new close that is followed by over 7 retried ones needs
+one more request for each 7, if the stream cannot deliver it. A cancel no longer removes an earlier close that a request has named.
+
+**Tests.** `SeveralRetriedClosesDoNotEndALaterOpening`, `NewCloseIsAppliedInPlaceOfTheRetriesThatFollowIt`, `DuplicateClosesDoNotHideANewOneWithoutAnUpwardPath`
+and `CloseIsAppliedAfterAnUnansweredRequestHasMovedThePosition`.

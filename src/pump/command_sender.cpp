@@ -1,5 +1,6 @@
 #include "pump/command_sender.h"
 
+#include <span>
 #include <tuple>
 #include <utility>
 
@@ -234,8 +235,9 @@ void CommandSender::handle_status(const StreamStatus& status, std::uint16_t coun
 }
 
 void CommandSender::confirm_close(MessageId id) {
-  if (unconfirmed_close_ != id) return;
-  unconfirmed_close_.reset();
+  const auto close = std::ranges::find(queue_, id, &Command::id);
+  if (!unconfirmed_close_ || close == queue_.end() || close->action != ValveAction::kClose) return;
+  if (unconfirmed_close_ == id) unconfirmed_close_.reset();
   writes_.stage_valve_outcome(controller_, id, ValveOutcome::kApplied);
 }
 
@@ -290,20 +292,35 @@ void CommandSender::send_next_segment(const ControllerRecord& record) {
   window_.record_send();
 }
 
-Segment CommandSender::seal_request(const ControllerRecord& record) {
-  RequestTag close_tag{};
-  if (unconfirmed_close_) {
-    const auto close = std::ranges::find(queue_, *unconfirmed_close_, &Command::id);
-    close->may_have_arrived = true;
-    // Even a duplicate must be applied if it stands for an earlier close that waits in the queue.
-    if (std::ranges::find(queue_, ValveAction::kClose, &QueuedCommand::action) == close)
-      close_tag = get_request_tag(*close);
+QueuedCloses CommandSender::select_closes() {
+  QueuedCloses closes;
+  if (!unconfirmed_close_) return closes;
+  std::vector<QueuedCommand*> candidates;
+  for (QueuedCommand& command : queue_) {
+    if (command.action != ValveAction::kClose) continue;
+    // A close without a tag is never a duplicate, so it stands for the earlier ones.
+    if (get_request_tag(command) == RequestTag{}) candidates.clear();
+    candidates.push_back(&command);
   }
+  std::ranges::reverse(candidates);
+  const auto add_close = [&closes](QueuedCommand& command) {
+    command.may_have_arrived = true;
+    closes.push_back({command.id, get_request_tag(command)});
+  };
+  add_close(*candidates.front());
+  const auto earlier_closes = std::span(candidates).subspan(1);
+  if (close_offset_ >= earlier_closes.size()) close_offset_ = 0;
+  while (!closes.full() && close_offset_ < earlier_closes.size())
+    add_close(*earlier_closes[close_offset_++]);
+  return closes;
+}
+
+Segment CommandSender::seal_request(const ControllerRecord& record) {
+  const QueuedCloses closes = select_closes();
   return context_.seal_control(
       record.keys, {.request = make_request(record),
                     .accepts_receipt = !is_disk_confirmed_ && get_command(0).action.has_value(),
-                    .close_id = unconfirmed_close_,
-                    .close_tag = close_tag});
+                    .queued_closes = closes});
 }
 
 void CommandSender::send_segment(const Segment& segment) const {

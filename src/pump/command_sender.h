@@ -117,6 +117,9 @@ class CommandSender {
   bool can_seal(const QueuedCommand& command) const;
   bool has_unsent_segment() const;
   void settle_head(MessageState state);
+  /// Returns the closes for the next request, which count as transmitted: the last one, and in turn
+  /// the earlier ones that may be new although all later ones are duplicates.
+  QueuedCloses select_closes();
   Segment seal_request(const ControllerRecord& record);
   void send_segment(const Segment& segment) const;
   Segment seal_command(const SessionKeys& keys, QueuedCommand& command) const;
@@ -129,6 +132,8 @@ class CommandSender {
   std::list<QueuedCommand> queue_;  // Unlike a deque, it allocates nothing while empty.
   /// The last queued close, unless the controller has applied it.
   std::optional<MessageId> unconfirmed_close_;
+  /// How many of the closes before `unconfirmed_close_` the next request omits.
+  std::size_t close_offset_ = 0;
   /// The message whose tag was the last segment.
   std::optional<MessageId> announced_id_;
   SequenceNumber next_sequence_{};

@@ -23,6 +23,13 @@ struct RequestRetryTest : ValveTest {
   MessageId send_close(std::string_view request_id) {
     return pump.transport->send_valve_command(kControllerId, kCloseCommand, request_id).value();
   }
+  /// Sends more closes than two requests can name, with the same request ids in each call.
+  std::vector<MessageId> send_numbered_closes() {
+    std::vector<MessageId> ids(20);
+    for (std::size_t index = 0; index < ids.size(); ++index)
+      ids[index] = send_close(std::to_string(index));
+    return ids;
+  }
   /// Leaves the valve open under a pump disk that lacks the close "a".
   void open_after_forgotten_close() {
     send_close("a");
@@ -193,15 +200,55 @@ TEST_F(RequestRetryTest, DuplicateCloseDoesNotHideANewOneBehindAFullInbox) {
   EXPECT_FALSE(controller.is_valve_open);
 }
 
-// The request names only the last close, and without its tag, as in the test above.
-TEST_F(RequestRetryTest, KnownIssueTwoRetriedClosesEndALaterOpening) {
-  send_close("b");
+TEST_F(RequestRetryTest, SeveralRetriedClosesDoNotEndALaterOpening) {
+  send_numbered_closes();
   open_after_forgotten_close();
   pump.restart_node();
-  send_close("b");
-  send_close("a");
+  const std::vector<MessageId> retry_ids = send_numbered_closes();
   run_for(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(controller.is_valve_open), "is_valve_open");
+  EXPECT_TRUE(controller.is_valve_open);
+  for (const MessageId id : retry_ids)
+    EXPECT_EQ(get_status(id).state, ValveCommandState::kDuplicate);
+}
+
+TEST_F(RequestRetryTest, NewCloseIsAppliedInPlaceOfTheRetriesThatFollowIt) {
+  send_numbered_closes();
+  open_after_forgotten_close();
+  fill_inbox();
+  const MessageId new_id = send_close("b");
+  const std::vector<MessageId> retry_ids = send_numbered_closes();
+  run_for(5min);
+  EXPECT_FALSE(controller.is_valve_open);
+  EXPECT_EQ(get_status(new_id).state, ValveCommandState::kApplied);
+
+  controller.reads_inbox = true;
+  run_for(10min);
+  for (const MessageId id : retry_ids)
+    EXPECT_EQ(get_status(id).state, ValveCommandState::kDuplicate);
+}
+
+TEST_F(RequestRetryTest, DuplicateClosesDoNotHideANewOneWithoutAnUpwardPath) {
+  send_numbered_closes();
+  open_after_forgotten_close();
+  pump.restart_node();
+  path.settings.drop_filter = drop_upward;
+  send_close("b");
+  send_numbered_closes();
+  run_for(1min);
+  EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(RequestRetryTest, CloseIsAppliedAfterAnUnansweredRequestHasMovedThePosition) {
+  open_valve(1h);
+  run_for(10s);
+  pump.restart_node();
+  path.settings.drop_filter = drop_upward;
+  send_request(pump, 0);
+  run_for(1s);
+  ASSERT_TRUE(controller.is_valve_open);
+  send_close("a");
+  run_for(10s);
+  EXPECT_FALSE(controller.is_valve_open);
 }
 
 TEST_F(RequestRetryTest, DuplicateCloseDoesNotReplaceThatOfACancel) {

@@ -83,7 +83,8 @@ TEST_F(ValveSafetyTest, StoredCloseIsNotAppliedAgain) {
   const MessageId close_id = pump.disk.pump_store.list_valve_commands(kControllerId, 1).at(0).id;
   MessageId position = controller.read_messages(MessageKind::kValve).back().id;
   position.sequence = position.sequence + 1;
-  const StreamControl control{.request = StreamRequest{close_id, position}, .close_id = close_id};
+  StreamControl control{.request = StreamRequest{close_id, position}};
+  control.queued_closes.push_back({close_id});
   deliver_datagram(
       {kPumpId, kControllerId, false,
        seal_down_segment(environment.crypto, record.keys, {.type = SegmentType::kDownControl}, {},

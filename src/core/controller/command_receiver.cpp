@@ -44,14 +44,17 @@ void CommandReceiver::handle_request(const StreamRequest& request, std::uint32_t
   is_status_due_ = true;
 }
 
-void CommandReceiver::handle_close(MessageId id, RequestTag tag, const StreamRequest& request) {
+void CommandReceiver::handle_closes(const QueuedCloses& closes, const StreamRequest& request) {
   // Any open moves the position, so a delayed or replayed request cannot end a later opening.
-  if (request.expected_position != get_position()) return;
-  // A pump that has not committed the acknowledgement names a close that later opens may follow.
-  const MessageId* mark = find_mark(store_.get_inbox_marks(), id.stream);
-  if (mark != nullptr && id < *mark) return;
-  if (!valve_.is_duplicate_request(tag)) valve_.apply_close(id);
-  is_status_due_ = true;
+  // An earlier request, whose answer is lost, may have moved it to `first`.
+  if (request.expected_position != get_position() && request.first != get_position()) return;
+  for (const auto& [id, tag] : closes) {
+    // A pump that has not committed the acknowledgement names a close that later opens may follow.
+    const MessageId* mark = find_mark(store_.get_inbox_marks(), id.stream);
+    if (mark != nullptr && id < *mark) return;
+    is_status_due_ = true;
+    if (!valve_.is_duplicate_request(tag)) return valve_.apply_close(id);
+  }
 }
 
 bool CommandReceiver::is_segment_early(const DownHeader& header) const {

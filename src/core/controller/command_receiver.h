@@ -21,8 +21,8 @@ class CommandReceiver {
                      std::optional<std::uint32_t> departure_bits);
   /// `timestamp` is echoed in the next status.
   void handle_request(const StreamRequest& request, std::uint32_t timestamp);
-  /// Takes StreamControl::close_id, before the `request` that it came with is handled.
-  void handle_close(MessageId id, RequestTag tag, const StreamRequest& request);
+  /// Takes StreamControl::queued_closes, before the `request` that they came with is handled.
+  void handle_closes(const QueuedCloses& closes, const StreamRequest& request);
   /// True if the segment with `header` can be handled only after another one.
   bool is_segment_early(const DownHeader& header) const;
   /// Takes an authenticated message of the open stream, or its SegmentType::kDownMessageTag.

@@ -305,8 +305,7 @@ void ControllerTransport::handle_session_segment(const DownHeader& header, ByteV
 
   const auto control = parse_stream_control(*payload);
   if (!control) return;
-  if (control->request && control->close_id)
-    receiver_.handle_close(*control->close_id, control->close_tag, *control->request);
+  if (control->request) receiver_.handle_closes(control->queued_closes, *control->request);
   if (control->request) receiver_.handle_request(*control->request, header.timestamp);
   if (control->request && control->accepts_receipt) sender_.schedule_disk_report();
   if (control->is_valve_query) receiver_.schedule_statement(header.timestamp);

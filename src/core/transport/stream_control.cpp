@@ -138,7 +138,11 @@ Payload encode_stream_control(const StreamControl& control) {
   if (control.close_id) {
     flags |= kHasCloseId;
     writer.write_bytes(encode_message_id(*control.close_id));
-    if (!control.status) writer.write_u64(to_underlying(control.close_tag));
+  } else if (!control.queued_closes.empty()) {
+    flags |= kHasCloseId;
+    writer.write_u8(static_cast<std::uint8_t>(control.queued_closes.size()));
+    for (const auto& [id, tag] : control.queued_closes)
+      writer.write_bytes(encode_message_id(id)).write_u64(to_underlying(tag));
   }
   if (const auto& statement = control.valve_statement) {
     flags |= kHasValveStatement;
@@ -195,9 +199,14 @@ std::optional<StreamControl> parse_stream_control(ByteView bytes) {
     if (flags & kIsUnordered) control.request->earliest_send_time = read_pump_time(reader);
     if (flags & kHasAnchor) control.request->anchor = StreamId{reader.read_u64()};
   }
-  if (flags & kHasCloseId) {
+  if ((flags & kHasCloseId) && control.status) {
     control.close_id = read_message_id(reader);
-    if (!control.status) control.close_tag = RequestTag{reader.read_u64()};
+  } else if (flags & kHasCloseId) {
+    const std::size_t close_count = reader.read_u8();
+    if (close_count == 0 || close_count > QueuedCloses::capacity()) return std::nullopt;
+    control.queued_closes.resize(close_count);
+    for (QueuedClose& close : control.queued_closes)
+      close = {read_message_id(reader), RequestTag{reader.read_u64()}};
   }
   if (flags & kHasValveStatement) {
     control.valve_statement =

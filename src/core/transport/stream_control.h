@@ -169,6 +169,15 @@ struct BackfillAnswer {
   std::uint16_t echo = 0;
 };
 
+/// A close that a controller applies ahead of the stream, unless it knows `tag`.
+struct QueuedClose {
+  MessageId id;
+  RequestTag tag{};
+};
+
+/// Newest first.
+using QueuedCloses = StaticVector<QueuedClose, 8>;
+
 struct StreamControl {
   std::optional<StreamStatus> status;
   std::optional<StreamRequest> request;
@@ -176,12 +185,11 @@ struct StreamControl {
   /// Without a request, it asks the pump to confirm the report, which sets it in its answer.
   /// With a pump's request, it asks for `report` and `disk`.
   bool accepts_receipt = false;
-  /// With a pump's request: a queued close, which the controller applies ahead of the stream if it
-  /// is at the expected position. With a controller's status: a close that it has applied but not
-  /// stored.
+  /// With a controller's status: a close that it has applied but not stored.
   std::optional<MessageId> close_id;
-  /// With a pump's `close_id`: the controller does not apply the close if it knows this tag.
-  RequestTag close_tag{};
+  /// With a pump's request. At the expected or the requested position, the controller applies the
+  /// first that is no duplicate.
+  QueuedCloses queued_closes;
   /// With a controller's status, whenever it can make one.
   std::optional<ValveStatement> valve_statement;
   /// From a pump: asks for a status as soon as it can have a `valve_statement`.

@@ -32,7 +32,7 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
   const auto command = parse_valve_command(payload);
   ValveReport report{.command_id = id, .outcome = ValveOutcome::kRefused};
   if (command && command->action == ValveAction::kClose) {
-    // A request may have applied it already, in place of an earlier close.
+    // The pump has been told that the unstored close is applied.
     const bool is_duplicate = unstored_close_ != id && is_duplicate_request(command->request_tag);
     if (!is_duplicate) apply_close(id);
     report.outcome = is_duplicate ? ValveOutcome::kDuplicate : ValveOutcome::kApplied;

@@ -10,33 +10,33 @@
 
 namespace fieldmesh {
 
-/// The first byte of a frame: the wire version (5) in the top 3 bits, then the type.
+/// The first byte of a frame: the wire version (6) in the top 3 bits, then the type.
 enum class FrameType : std::uint8_t {
   // Built and consumed by the radio; see platform/radio.h.
-  kLinkAck = 0xA0,
-  kPhaseAck = 0xA1,
-  kLinkBusy = 0xA2,
-  kStrobe = 0xA3,
-  kBroadcastStrobe = 0xA4,
+  kLinkAck = 0xC0,
+  kPhaseAck = 0xC1,
+  kLinkBusy = 0xC2,
+  kStrobe = 0xC3,
+  kBroadcastStrobe = 0xC4,
   // Broadcast.
-  kBeacon = 0xA8,          // State summary and route advert, MACed under the epoch key.
-  kKeyOffer = 0xA9,        // Key wraps for several neighbours.
-  kOrderBroadcast = 0xAA,  // One chunk of an order.
-  kWake = 0xAB,            // The token that wakes the mesh for an order.
+  kBeacon = 0xC8,          // State summary and route advert, MACed under the epoch key.
+  kKeyOffer = 0xC9,        // Key wraps for several neighbours.
+  kOrderBroadcast = 0xCA,  // One chunk of an order.
+  kWake = 0xCB,            // The token that wakes the mesh for an order.
   // Neighbour handshake.
-  kHello = 0xAC,
-  kHelloReply = 0xAD,
-  kHelloConfirm = 0xAE,
+  kHello = 0xCC,
+  kHelloReply = 0xCD,
+  kHelloConfirm = 0xCE,
   // Encrypted under the pairwise key alone, so they work across any number of epochs.
-  kStatus = 0xB0,
-  kOrderRequest = 0xB1,
-  kOrderChunk = 0xB3,
-  kConfirmation = 0xB5,
+  kStatus = 0xD0,
+  kOrderRequest = 0xD1,
+  kOrderChunk = 0xD3,
+  kConfirmation = 0xD5,
   // Encrypted under the pairwise key mixed with the epoch key.
-  kPacket = 0xB8,
-  kReceipts = 0xB9,
-  kRouteUpdate = 0xBA,
-  kRouteRequest = 0xBB,
+  kPacket = 0xD8,
+  kReceipts = 0xD9,
+  kRouteUpdate = 0xDA,
+  kRouteRequest = 0xDB,
 };
 
 /// Returns the name used in reports, or "unknown".

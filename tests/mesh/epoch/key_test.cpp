@@ -63,7 +63,7 @@ TEST_F(KeyTest, SealedFrameMatchesTheSpecificationAndAuthenticatesEveryBit) {
       seal_link_frame(crypto, link_key, {FrameType::kPacket, kLowerId, kHigherId, KeyId{0xABCD}},
                       0x0A0B0C0D, to_bytes("payload"));
   EXPECT_EQ(ByteVector(sealed.begin(), sealed.end()),
-            parse_hex_fields("b8 010203 040506 abcd 0a0b0c0d 2a905119e5678f 03e9de9f8971a7cb"));
+            parse_hex_fields("d8 010203 040506 abcd 0a0b0c0d 2a905119e5678f 66f4758780ccbc3e"));
   LinkPayload payload;
   EXPECT_EQ(open_link_frame(crypto, link_key, parse_frame(sealed).value(), payload), 0x0A0B0C0DU);
   EXPECT_EQ(to_string_view(payload), "payload");
