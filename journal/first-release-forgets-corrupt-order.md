@@ -29,21 +29,30 @@ ids spent its limit on the ids that were already stored, from about 500 of them.
 it was redundant, and the cumulative order had replaced the intact orders that the digest also needs. While it waits, the node now refuses an order
 that would replace those without a proof, and stores a redundant order of version 1.
 
+**A fourth regression** remained from the removal of version 4: that search failed for several lost ids among newer ones, such as 8 among 8.
+But a corrupt record is still on the flash, and a flipped bit changes at most one of its ids. The node now first tries the ids of the new order whose
+bytes occur in the pages of 0.1.0, outside the intact orders, and then adds or removes one id, two, and so on, within a second limit of 262,144 hashed ids.
+These bytes are not trusted: only the digest ends the wait. The search alone was not enough, because maintenance discarded the page once a newer order
+was stored. The orders' maintenance now waits until the key of 0.1.0 is replaced, which also keeps the proof through a restart before the new key.
+
 | Rejected | Why |
 | --- | --- |
 | Only the search among whole orders | A cumulative order with further ids hides the subset, and the node would never get a key. |
 | Taking any order with enough ids for a cumulative one | A later revocation of two other devices looks the same. |
 | Only searching a redundant order | The intact orders may be erased by then, and two lost orders arrive one at a time. |
+| Taking a neighbour's word for the old state | If the cumulative order is from an outdated copy, that neighbour can be the thief. |
+| Digests of earlier states in the cumulative order | The authority of 0.1.0 kept no history, and the node may have had only some of its orders. |
 | Testing each neighbour's id against the digest | It proves nothing if the order had several ids. |
 
-**Still open.** If the only order that still lists the lost ids has several of them among newer ids that the node has never had, the search can end
-without a proof: 8 among 8, 5 among 20, or over 128 with one. A digest cannot be inverted, and the subsets grow exponentially. The node then has no
+**Still open.** If the damage has destroyed several of the ids, as a zeroed sector does, and the only order that still lists them also has newer ids
+that the node has never had, the search can end without a proof: 8 among 8, 5 among 20, or over 128 with one. A digest cannot be inverted, and the subsets grow exponentially. The node then has no
 key until the lost order is submitted to it. That fails too if it has stored more than 6 newer orders that the authority of 0.1.0 signed.
-`KnownIssueSeveralLostIdsAreNotFoundAmongNewerIds` shows the failed search.
+`KnownIssueIdsOfADestroyedOrderAreNotFoundAmongNewerIds` shows the failed search.
 
-**Cost.** While it waits, each new order costs it up to about 16,000 short digests.
+**Cost.** While it waits, each new order costs it up to about 32,000 short digests and two scans of its old pages, and a new order may wait for an erase.
 
 Submitting the lost order also fails if newer orders have filled the node's log. That is from reading, and has no test.
 
 **Test.** `FirstReleaseFloorTest` in `tests/mesh/epoch/state_floor_test.cpp`. The expected failure had imitated the old record by a current
 one with zeros; these tests write the record of 0.1.0. `tests/storage/awaited_state_test.cpp` has orders of version 1.
+`OrderRemnantTest` and `FirstReleaseRemnantTest` have corrupt records in pages of version 1.

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "storage/first_release_pages.h"
 #include "storage/revocation_fixture.h"
 
 namespace fieldmesh {
@@ -37,7 +38,7 @@ class AwaitedStateTest : public testing::Test {
   }
   void restart_log() {
     node.emplace(flash);
-    node->log.await_state(flash, awaited);
+    node->log.await_state(awaited);
   }
   bool has_recovered() const {
     return !node->log.has_lost_orders() && cumulative.matches_state(node->log.get_state());
@@ -98,8 +99,74 @@ TEST_F(AwaitedStateTest, OtherOrderOfVersion1DoesNotEndTheWait) {
   EXPECT_TRUE(node->log.has_lost_orders());
 }
 
+/// The flash has the corrupt orders, in pages of 0.1.0.
+class OrderRemnantTest : public AwaitedStateTest {
+ protected:
+  /// Stores `orders`, and then inverts `byte_count` bytes at `offset` in each of the first
+  /// `corrupt_order_count`.
+  void upgrade_corrupt_log(const std::vector<Revocations>& orders, std::size_t corrupt_order_count,
+                           std::size_t offset, std::size_t byte_count) {
+    node.emplace(flash);
+    std::vector<std::vector<std::uint8_t>> encoded_orders;
+    for (const Revocations& order : orders) {
+      encoded_orders.push_back(order.ids.size() <= 34 ? sign_version_1_order(order)
+                                                      : order.sign_order());
+      ASSERT_EQ(node->log.add_order(encoded_orders.back()), OrderOutcome::kApplied);
+      cumulative.merge_from(order);
+    }
+    awaited = node->log.get_state();
+    cumulative.rotation_count = 1;
+    downgrade_order_pages(flash);
+    const auto image = read_region(flash, {0, kFlashPageCount});
+    for (const ByteView order : std::span(encoded_orders).first(corrupt_order_count)) {
+      const auto address = std::ranges::search(image, order.first(70)).begin() - image.begin();
+      for (std::size_t index = 0; index < byte_count; ++index)
+        flash.corrupt_byte(address + offset + index, 0xFF);
+    }
+    restart_log();
+    ASSERT_TRUE(node->log.has_lost_orders());
+  }
+  void expect_recovery_with_newer_ids(const Revocations& newer) {
+    cumulative.merge_from(newer);
+    EXPECT_EQ(node->receive_order(cumulative.sign_order()), OrderOutcome::kApplied);
+    EXPECT_TRUE(has_recovered());
+    restart_log();
+    EXPECT_TRUE(has_recovered());
+  }
+};
+
+/// The parameter is the offset of two corrupt bytes in an order of 20 ids.
+class OrderRemnantOffsetTest : public OrderRemnantTest,
+                               public testing::WithParamInterface<std::size_t> {};
+INSTANTIATE_TEST_SUITE_P(Offsets, OrderRemnantOffsetTest, testing::Values(0, 4, 6, 8, 35, 65, 100));
+
+TEST_P(OrderRemnantOffsetTest, SeveralLostIdsAreFoundAmongNewerIds) {
+  upgrade_corrupt_log({make_id_range(30000, 20), make_id_range(1000, 30)}, 1, GetParam(), 2);
+  expect_recovery_with_newer_ids(make_id_range(20000, 20));
+}
+
+TEST_F(OrderRemnantTest, IdCountThatImitatesANewerIdIsRemoved) {
+  upgrade_corrupt_log({make_id_range(101, 20, 2)}, 1, 9, 3);
+  expect_recovery_with_newer_ids(make_id_range(2, 20, 2));
+}
+
+TEST_F(OrderRemnantTest, OrdersOfSeveralChunksAreFoundAmongHundredsOfNewerIds) {
+  upgrade_corrupt_log({make_id_range(30000, 500), make_id_range(40000, 200)}, 2, 150, 1);
+  expect_recovery_with_newer_ids(make_id_range(20000, 300));
+}
+
+TEST_F(OrderRemnantTest, OrderThatLacksTheDestroyedIdDoesNotEndTheWait) {
+  upgrade_corrupt_log({make_id_range(30000, 20)}, 1, 6, 3);
+  cumulative.ids.erase(NodeId{30000});
+  cumulative.merge_from(make_id_range(20000, 20));
+  ASSERT_TRUE(node->receive_order(cumulative.sign_order()));
+  EXPECT_TRUE(node->log.has_lost_orders());
+  restart_log();
+  EXPECT_TRUE(node->log.has_lost_orders());
+}
+
 // journal/first-release-forgets-corrupt-order.md
-TEST_F(AwaitedStateTest, KnownIssueSeveralLostIdsAreNotFoundAmongNewerIds) {
+TEST_F(AwaitedStateTest, KnownIssueIdsOfADestroyedOrderAreNotFoundAmongNewerIds) {
   upgrade_log(0, make_id_range(30000, 20));
   cumulative.merge_from(make_id_range(20000, 20));
   ASSERT_TRUE(node->receive_order(cumulative.sign_order()));

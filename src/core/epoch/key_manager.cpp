@@ -21,18 +21,19 @@ KeyManager::KeyManager(Environment& environment, Flash& flash, RevocationLog& re
       links_(links),
       listener_(listener),
       key_store_(flash) {
-  load_key(flash);
+  load_key();
   entered_revision_ = revocations_.get_revision();
   entered_at_ = environment_.get_time();
 }
 
-void KeyManager::load_key(Flash& flash) {
+void KeyManager::load_key() {
   const RevocationState& state = get_state();
   std::optional<StoredKey> stored = key_store_.load_key();
   load_count_ = revocations_.get_load_count();
   if (stored) revocations_.raise_floor(stored->get_floor(), stored->id_checksum);
+  has_key_without_summary_ = stored && !stored->has_id_summary;
   if (stored && !stored->has_id_summary)
-    revocations_.await_state(flash, {stored->epoch, stored->state_digest});
+    revocations_.await_state({stored->epoch, stored->state_digest});
   revocations_.await_ids(key_store_.load_checksum(),
                          stored ? stored->state_digest == state.digest : state.epoch == Epoch{0});
   if (revocations_.has_lost_orders()) return;
@@ -199,7 +200,7 @@ Instant KeyManager::run_timers(Instant now) {
 
 void KeyManager::run_maintenance(Instant now) {
   if (key_store_.step_maintenance() || (needs_checksum_ && save_checksum()) ||
-      revocations_.step_maintenance()) {
+      (!has_key_without_summary_ && revocations_.step_maintenance())) {
     maintain_at_ = now + kMaintenanceStepInterval;
   } else {
     const bool has_failed = key_store_.has_unwiped_keys() || needs_checksum_;
@@ -255,9 +256,12 @@ void KeyManager::adopt_key(const EpochKey& key) {
 
 bool KeyManager::save_key(const SymmetricKey& key) {
   const StateFloor& floor = revocations_.get_floor();
-  return save_checksum() &&
-         key_store_.save_key({get_state().epoch, get_state().digest, key, floor.rotation_count,
-                              floor.id_counts, revocations_.get_id_checksum()});
+  const bool is_saved =
+      save_checksum() &&
+      key_store_.save_key({get_state().epoch, get_state().digest, key, floor.rotation_count,
+                           floor.id_counts, revocations_.get_id_checksum()});
+  if (is_saved) has_key_without_summary_ = false;
+  return is_saved;
 }
 
 bool KeyManager::save_checksum() {

@@ -58,7 +58,7 @@ class KeyManager {
   Instant run_timers(Instant now);
 
  private:
-  void load_key(Flash& flash);
+  void load_key();
   RevocationLog::Result finish_merge(RevocationLog::Result result, Epoch sender_epoch);
   /// Returns false if the state has not changed since the last call.
   bool enter_state();
@@ -91,6 +91,9 @@ class KeyManager {
   std::uint32_t entered_revision_ = 0;
   std::uint32_t load_count_ = 0;  // That of the log when it was last checked against the key store.
   bool needs_checksum_ = true;
+  /// The stored key is that of 0.1.0. Until it is replaced, each boot needs the pages of the
+  /// corrupt and the covered orders to reproduce its digest, so maintenance must not discard them.
+  bool has_key_without_summary_ = false;
   RateLimiter<kOrderCheckRate> check_budget_;
   KeyStore key_store_;
   OrderRetry order_retry_;

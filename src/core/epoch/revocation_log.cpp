@@ -3,6 +3,7 @@
 #include <bitset>
 #include <utility>
 
+#include "core/epoch/order_remnants.h"
 #include "core/wire/codec.h"
 
 namespace fieldmesh {
@@ -56,25 +57,28 @@ bool insert_sorted_id(const EncodedId& id, IdBlock& ids) {
 }
 
 /// Inserts the ids of `order` above `after` into the sorted set `ids`, which keeps the smallest.
-void merge_ids(const StoredOrder& order, const EncodedId& after, IdBlock& ids) {
+/// `selected_ids` is null for all ids.
+void merge_ids(const StoredOrder& order, const EncodedId& after, IdBlock& ids,
+               const IdIndexSet* selected_ids = nullptr) {
   for (std::size_t index = order.find_upper_bound(after); index < order.get_id_count(); ++index) {
+    if (selected_ids != nullptr && !(*selected_ids)[index]) continue;
     if (!insert_sorted_id(order.read_id(index), ids)) return;
   }
 }
 
 /// Calls `visit` with the union of the stored ids and those of `new_order`, in ascending blocks.
-/// Every block is full except the last, which may be empty.
+/// Every block is full except the last, which may be empty. `selected_ids` restricts `new_order`.
 template <typename Visitor>
 void visit_id_blocks(const OrderStore& store, const StoredOrder* new_order, Visitor visit,
-                     const OrderSet& skipped_orders = {},
-                     std::span<const EncodedId> extra_ids = {}) {
+                     const OrderSet& skipped_orders = {}, std::span<const EncodedId> extra_ids = {},
+                     const IdIndexSet* selected_ids = nullptr) {
   IdBlock block;
   for (EncodedId after{};; after = block[block.size() - 1]) {
     block.clear();
     for (std::size_t order_index = 0; order_index < store.get_order_count(); ++order_index) {
       if (!skipped_orders[order_index]) merge_ids(store.get_order(order_index), after, block);
     }
-    if (new_order != nullptr) merge_ids(*new_order, after, block);
+    if (new_order != nullptr) merge_ids(*new_order, after, block, selected_ids);
     for (const EncodedId& id : extra_ids) {
       if (id > after) insert_sorted_id(id, block);
     }
@@ -87,22 +91,24 @@ void visit_id_blocks(const OrderStore& store, const StoredOrder* new_order, Visi
 /// reach the epoch of `state`, which has no table. It may be negative.
 std::int64_t compute_rotation_count(const OrderStore& store, const OrderSet& skipped_orders,
                                     const RevocationState& state,
-                                    const StoredOrder* new_order = nullptr) {
+                                    const StoredOrder* new_order = nullptr,
+                                    const IdIndexSet* selected_ids = nullptr) {
   std::int64_t rotation_count = to_underlying(state.epoch);
   const auto count_block = [&](const IdBlock& block) { rotation_count -= std::ssize(block); };
-  visit_id_blocks(store, new_order, count_block, skipped_orders);
+  visit_id_blocks(store, new_order, count_block, skipped_orders, {}, selected_ids);
   return rotation_count;
 }
 
 /// Returns the digest of a state without a table.
 StateDigest compute_digest(Crypto& crypto, const OrderStore& store, const OrderSet& skipped_orders,
                            std::span<const EncodedId> extra_ids, std::int64_t rotation_count,
-                           const StoredOrder* new_order = nullptr) {
+                           const StoredOrder* new_order = nullptr,
+                           const IdIndexSet* selected_ids = nullptr) {
   Digest chain{};
   const auto hash_block = [&](const IdBlock& block) {
     chain = extend_digest(crypto, chain, static_cast<std::uint32_t>(rotation_count), block);
   };
-  visit_id_blocks(store, new_order, hash_block, skipped_orders, extra_ids);
+  visit_id_blocks(store, new_order, hash_block, skipped_orders, extra_ids, selected_ids);
   return take_prefix<StateDigest>(chain);
 }
 
@@ -111,12 +117,13 @@ StateDigest compute_digest(Crypto& crypto, const OrderStore& store, const OrderS
 /// `max_rotation_count`.
 bool has_same_ids(Crypto& crypto, const OrderStore& store, const OrderSet& skipped_orders,
                   const RevocationState& state, std::uint32_t max_rotation_count,
-                  const StoredOrder* new_order = nullptr) {
+                  const StoredOrder* new_order = nullptr,
+                  const IdIndexSet* selected_ids = nullptr) {
   const std::int64_t rotation_count =
-      compute_rotation_count(store, skipped_orders, state, new_order);
+      compute_rotation_count(store, skipped_orders, state, new_order, selected_ids);
   return rotation_count >= 0 && rotation_count <= max_rotation_count &&
-         compute_digest(crypto, store, skipped_orders, {}, rotation_count, new_order) ==
-             state.digest;
+         compute_digest(crypto, store, skipped_orders, {}, rotation_count, new_order,
+                        selected_ids) == state.digest;
 }
 
 /// These are newer than any state of 0.1.0, but may have replaced some of its orders.
@@ -198,13 +205,64 @@ bool search_same_ids(Crypto& crypto, const OrderStore& store, const OrderSet& sk
   return false;
 }
 
+/// As search_same_ids(), but starts with the ids of `new_order` that remain of corrupt orders. It
+/// then adds or removes ever more ids, because corruption destroys some and other bytes imitate
+/// some.
+bool search_remnant_ids(Flash& flash, Crypto& crypto, const OrderStore& store,
+                        const OrderSet& skipped_orders, const StoredOrder& new_order,
+                        const RevocationState& state, std::uint32_t max_rotation_count) {
+  IdIndexSet selected_ids = find_remnant_ids(flash, new_order);
+  if (selected_ids.none()) return false;
+  std::int64_t id_budget = kMaxHashedIdCount;
+  const auto is_match = [&](std::span<const std::uint16_t> toggled_indexes) {
+    const auto toggle_ids = [&] {
+      for (const std::uint16_t index : toggled_indexes) selected_ids[index].flip();
+    };
+    id_budget -= 32 + std::int64_t{to_underlying(state.epoch)};
+    toggle_ids();
+    const bool is_same = has_same_ids(crypto, store, skipped_orders, state, max_rotation_count,
+                                      &new_order, &selected_ids);
+    toggle_ids();
+    return is_same;
+  };
+  if (is_match({})) return true;
+  StaticVector<std::uint16_t, kMaxOptionalIdCount> optional_indexes;
+  for (const bool is_selected : {false, true}) {
+    for (std::uint16_t index = 0; index < new_order.get_id_count() && id_budget > 0; ++index) {
+      if (selected_ids[index] != is_selected ||
+          has_id(store, new_order.read_id(index), skipped_orders))
+        continue;
+      if (is_match(std::span(&index, 1))) return true;
+      if (!optional_indexes.full()) optional_indexes.push_back(index);
+    }
+  }
+  for (std::size_t size = 2; size <= optional_indexes.size() && id_budget > 0; ++size) {
+    std::array<bool, kMaxOptionalIdCount> flags{};
+    const std::span is_toggled = std::span(flags).first(optional_indexes.size());
+    std::ranges::fill(is_toggled.first(size), true);
+    for (bool has_subset = true; has_subset && id_budget > 0;
+         has_subset = std::ranges::prev_permutation(is_toggled).found) {
+      StaticVector<std::uint16_t, kMaxOptionalIdCount> subset;
+      for (std::size_t index = 0; index < optional_indexes.size(); ++index) {
+        if (is_toggled[index]) subset.push_back(optional_indexes[index]);
+      }
+      if (is_match(subset)) return true;
+    }
+  }
+  return false;
+}
+
 /// True if the ids of `store` and of `new_order` provably include those of `state`.
-bool completes_state(Crypto& crypto, const OrderStore& store, const StoredOrder& new_order,
-                     const RevocationState& state, std::uint32_t max_rotation_count) {
+bool completes_state(Flash& flash, Crypto& crypto, const OrderStore& store,
+                     const StoredOrder& new_order, const RevocationState& state,
+                     std::uint32_t max_rotation_count) {
   const OrderSet later_versions = find_later_versions(store);
-  return search_same_ids(crypto, store, later_versions, new_order, state, max_rotation_count) ||
-         (later_versions.any() &&
-          search_same_ids(crypto, store, {}, new_order, state, max_rotation_count));
+  const auto search_ids = [&](const OrderSet& skipped_orders) {
+    return search_remnant_ids(flash, crypto, store, skipped_orders, new_order, state,
+                              max_rotation_count) ||
+           search_same_ids(crypto, store, skipped_orders, new_order, state, max_rotation_count);
+  };
+  return search_ids(later_versions) || (later_versions.any() && search_ids({}));
 }
 
 /// True if `order` lists ids and may be one of the orders that produced `state`.
@@ -265,7 +323,12 @@ bool verify_checksum(const OrderStore& store, Checksum& awaited) {
 
 RevocationLog::RevocationLog(Flash& flash, Crypto& crypto, const RootPublicKey& root_key,
                              Observer& observer, const StateFloor& floor)
-    : crypto_(crypto), root_key_(root_key), observer_(observer), store_(flash), floor_(floor) {
+    : flash_(flash),
+      crypto_(crypto),
+      root_key_(root_key),
+      observer_(observer),
+      store_(flash),
+      floor_(floor) {
   refresh_state();
   is_flash_outdated_ = state_.epoch < floor.epoch;
 }
@@ -277,15 +340,16 @@ void RevocationLog::raise_floor(const StateFloor& floor, const IdChecksum& id_ch
   update_lost_orders();
 }
 
-void RevocationLog::await_state(Flash& flash, const RevocationState& state) {
+void RevocationLog::await_state(const RevocationState& state) {
   if (state.digest == state_.digest) return;
   // If the node stopped between an order and its key, the log still has the orders that it covers.
   std::optional<LogPosition> end = store_.find_newest_position();
   for (std::size_t age = 0; end && age < kMaxNewerOrderCount; ++age) {
-    const OrderStore earlier(flash, end);
+    const OrderStore earlier(flash_, end);
     if (has_same_ids(crypto_, earlier, {}, state, state_.rotation_count)) return;
-    if (age == 0 && completes_state(crypto_, earlier, store_.get_order(get_order_count() - 1),
-                                    state, state_.rotation_count))
+    if (age == 0 &&
+        completes_state(flash_, crypto_, earlier, store_.get_order(get_order_count() - 1), state,
+                        state_.rotation_count))
       return;
     end = earlier.find_newest_position();
   }
@@ -701,7 +765,7 @@ bool RevocationLog::would_hide_awaited_state(const StoredOrder& order,
     const StoredOrder stored = store_.get_order(order_index);
     if (!may_belong_to_state(stored, *awaited_state_) || !order.covers_order(stored)) continue;
     if (unproven_digest_ != next.digest &&
-        completes_state(crypto_, store_, order, *awaited_state_, next.rotation_count))
+        completes_state(flash_, crypto_, store_, order, *awaited_state_, next.rotation_count))
       return false;
     unproven_digest_ = next.digest;
     return true;
@@ -792,7 +856,7 @@ OrderOutcome RevocationLog::apply_order(const StoredOrder& order, const Revocati
   // The orders that `order` covers show which of its ids are old, so the search precedes their
   // drop.
   if (awaited_state_ &&
-      completes_state(crypto_, store_, order, *awaited_state_, next.rotation_count))
+      completes_state(flash_, crypto_, store_, order, *awaited_state_, next.rotation_count))
     awaited_state_.reset();
   store_.finish_order();
   unproven_digest_.reset();

@@ -76,8 +76,9 @@ class RevocationLog {
   /// Reports a state that another store proves the node to have had.
   void raise_floor(const StateFloor& floor, const IdChecksum& id_checksum);
   /// Reports a state of version 0.1.0, whose ids no checksum describes. The node has lost orders
-  /// until the stored ones provably include that state.
-  void await_state(Flash& flash, const RevocationState& state);
+  /// until the stored ones provably include that state. step_maintenance() may discard the pages
+  /// that the proof needs.
+  void await_state(const RevocationState& state);
   /// Covers the stored and the identified ids, and keeps the sums of the other incomplete buckets.
   WideIdChecksum compute_wide_checksum() const;
   /// Reports a result of compute_wide_checksum(). `is_abandoned` says that the node has had a key
@@ -195,6 +196,7 @@ class RevocationLog {
   Result store_verified_chunk(ByteView chunk);
   OrderOutcome apply_order(const StoredOrder& order, const RevocationState& next);
 
+  Flash& flash_;
   Crypto& crypto_;
   RootPublicKey root_key_;
   Observer& observer_;

@@ -142,6 +142,12 @@ class RecordLog {
   std::optional<Record> find_record(LogPosition position) const;
   /// Reads part of the payload of the record at `position` without verifying its checksum.
   void read_payload(LogPosition position, std::size_t offset, MutableByteView output) const;
+  /// Reads bytes of one page, whether or not they belong to an intact record.
+  void read_bytes(LogPosition position, MutableByteView output) const {
+    flash_.read_bytes(get_address(position), output);
+  }
+  /// True if an earlier release opened `page`.
+  bool has_older_version(std::uint32_t page) const;
 
   /// Returns the status byte of the commit marker of `record`, if it is intact and has `number`.
   std::optional<std::uint8_t> read_marker_status(const Record& record, std::uint32_t number) const;
@@ -206,7 +212,6 @@ class RecordLog {
   /// page of the log.
   bool is_newer_page(std::uint32_t page) const;
   bool is_full_page(std::uint32_t page) const;
-  bool has_older_version(std::uint32_t page) const;
   /// Returns the format version for which the stored checksum is that of `page`'s header.
   std::optional<std::uint8_t> find_checksum_version(std::uint32_t page) const;
   /// Returns 2 if the stored checksum is that of `page`, 1 if only the sequence number is, or 0.

@@ -6,6 +6,7 @@
 #include "core/storage/page_map.h"
 #include "core/wire/codec.h"
 #include "mesh/node_device.h"
+#include "storage/first_release_pages.h"
 #include "storage/flash_faults.h"
 
 namespace fieldmesh::test {
@@ -411,7 +412,9 @@ TEST_F(StateFloorTest, RevokedPumpGetsNoReadingAfterTheLossOfItsOrderAndOfTheKey
 /// The pump alone has the order that revokes the thief, and a key record as 0.1.0 wrote it.
 class FirstReleaseFloorTest : public StateFloorTest {
  protected:
-  FirstReleaseFloorTest() {
+  /// The order revokes `id_count` consecutive ids, from the thief's on.
+  explicit FirstReleaseFloorTest(std::uint32_t id_count = 1)
+      : order(sign_id_range(to_underlying(thief.id), id_count)) {
     isolate_thief();
     mesh.disconnect_devices(pump.id, relay.id);
     submit_at_pump(order);
@@ -426,6 +429,11 @@ class FirstReleaseFloorTest : public StateFloorTest {
     EXPECT_TRUE(RecordLog(pages, kKeyRegion, 1).append_record(RecordType::kEpochKey, payload));
   }
 
+  ByteVector sign_id_range(std::uint32_t first_id, std::uint32_t id_count) {
+    std::vector<NodeId> ids;
+    while (ids.size() < id_count) ids.push_back(static_cast<NodeId>(first_id + ids.size()));
+    return mesh.authority.sign_revocation(ids)->bytes;
+  }
   void upgrade_with_corrupt_order() {
     corrupt_record(pump, order);
     pump.restart_node();
@@ -451,8 +459,22 @@ class FirstReleaseFloorTest : public StateFloorTest {
   }
 
   Authority earlier_copy = mesh.authority;
-  ByteVector order = mesh.sign_revocation(thief.id);
+  ByteVector order;
 };
+
+class FirstReleaseRemnantTest : public FirstReleaseFloorTest {
+ protected:
+  FirstReleaseRemnantTest() : FirstReleaseFloorTest(20) { downgrade_order_pages(pump.flash); }
+};
+
+TEST_F(FirstReleaseRemnantTest, CorruptOrderOutlastsNewerOrdersAndRestarts) {
+  upgrade_with_corrupt_order();
+  submit_at_relay(mesh.authority.sign_rotation());
+  expect_thief_refused();
+  sign_id_range(100, 20);
+  submit_at_relay(mesh.authority.sign_cumulative_rotation());
+  expect_recovery(pump);
+}
 
 TEST_F(FirstReleaseFloorTest, RotationsDoNotHideACorruptOrder) {
   upgrade_with_corrupt_order();
