@@ -39,4 +39,5 @@ Refusing the right-hand cases means that no pump starts or restarts without the 
 **Cost.** Identity version 3, which 0.2.0 cannot read, for a pump that is provisioned after a revocation. Such a pump waits if a
 revocation was signed and never submitted. An emptied pump that reaches only one of its listed controllers and no other node needs `confirm-restore`.
 
-**Test.** `tests/blackbox/test_outdated_pump.py` and `QuarantineTest`. The remaining case is in `test_known_issues_revocation.py`.
+**Test.** `tests/blackbox/test_outdated_pump.py` and `QuarantineTest`. The remaining case is the expected failure
+`test_empty_pump_refuses_a_thief_that_no_record_names`.

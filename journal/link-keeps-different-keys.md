@@ -28,4 +28,5 @@ revoked node learns either key, and a link uses both. Refusing the late key woul
 
 **Cost.** An insider can cause about 14 more replacements at each neighbour in the first day of a state.
 
-**Test.** `HonestLinkAgreesAlthoughInsidersHaveUsedUpItsQuota`. The late key is in `test_known_issues_revocation.py`.
+**Test.** `HonestLinkAgreesAlthoughInsidersHaveUsedUpItsQuota`. The late key is the expected failure
+`test_insider_cannot_replace_the_key_after_the_deadline`.

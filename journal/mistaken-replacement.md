@@ -10,7 +10,7 @@ the next `move` revoked a working pump.
 **Fix.** The ledger keeps the previous table. `withdraw` restores it and the site, and makes the new id a spare, so
 that id is still never reused. It is refused if a later table builds on the replacement.
 
-The same tester's leads gave two more refusals: `move --back` to a revoked pump, and a table with both an `ID` and
+The same test led to two more refusals: `move --back` to a revoked pump, and a table with both an `ID` and
 a `Device ID` column. The operations guide also said to skip a replacement's order if the old device was already
 revoked, which lost the site's move; it now says to submit it.
 

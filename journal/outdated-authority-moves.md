@@ -36,4 +36,4 @@ which is now refused. With `authority recover` added after the restore, the scri
 **Cost.** Submitting an old order whose moves a later one has ended now fails instead of changing nothing.
 
 **Tests.** `test_moves_of_a_copied_authority_are_never_reported_as_applied`, `test_copied_authority_ends_no_move_that_it_does_not_know` and the recovery test in
-`tests/blackbox/test_authority_recovery.py`. The site's name is in `test_known_issues_authority.py`.
+`tests/blackbox/test_authority_recovery.py`. The site's name is the expected failure `test_copied_authority_revokes_the_current_device_of_a_site`.

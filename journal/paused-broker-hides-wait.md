@@ -36,7 +36,7 @@ the close was read alone. A pause, which unlike a long command delays the return
 The two look alike, so the station now makes them differ: it distrusts every close after a stall, and holds the responses until the backlog has ended.
 An independent test showed that a slow close is a second stall, which extends that backlog. A response now waits for every stall that began in it.
 
-**Limits.** A stall below 0.3 s is not detected, which has an expected failure in `tests/blackbox/test_known_issues_station.py`. A backlog that takes the broker
+**Limits.** A stall below 0.3 s is not detected, as the expected failure `test_open_does_not_overtake_a_close_in_a_very_short_stall` shows. A backlog that takes the broker
 longer than twice the stall, or than 2 s, is dated too late.
 
 **Cost.** A new open in that time counts as delayed, and is refused if its valve has had a close or a cancel since the stall

@@ -12,7 +12,7 @@
 **Cost.** An order that the lost authority signed but nobody submitted can have a higher version than the next one, so
 it must be destroyed.
 
-The same tester found that the warning about an unsubmitted replacement advised `revoke`, which names no successor. It
+The same test found that the warning about an unsubmitted replacement advised `revoke`, which names no successor. It
 now gives the `replace` command.
 
 **Tests.** `test_first_move_after_a_recovery_closes_no_other_valve` and

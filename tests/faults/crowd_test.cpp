@@ -1,4 +1,4 @@
-// Generated dense layouts whose control channel used to collapse. See journal/crowds.md.
+// Generated dense layouts that overload the control channel. See journal/crowds.md.
 #include "faults/fault_mesh.h"
 #include "harness/random_scenario.h"
 
