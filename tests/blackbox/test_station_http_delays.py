@@ -1,5 +1,6 @@
 """The HTTP server with slow clients, and with requests that waited while it was paused."""
 
+import http.client
 import json
 import os
 import signal
@@ -50,6 +51,24 @@ def test_stalled_clients_delay_no_other_request(station, prefix):
     assert station.post_json(VALVE_PATH, action="close")["action"] == "close"
     assert "node_down" not in station.get_alarms()
     assert time.monotonic() - start_time < 20
+
+
+def test_export_times_out_only_for_a_client_that_reads_nothing(station):
+    station.insert_old_readings(20_000)  # The export exceeds the socket buffers.
+    station.start_server()
+    responses = []
+    for _ in range(2):
+        connection = station.mesh.resources.enter_context(closing(station.create_connection()))
+        connection.request("GET", "/api/v1/readings.csv")
+        responses.append(connection.getresponse())
+    slow_response, stalled_response = responses
+    content = b""
+    for _ in range(65):  # Exceeds the client timeout of 60 s.
+        content += slow_response.read(8000)
+        time.sleep(1)
+    assert (content + slow_response.read()).count(b"\r\n") == 20_001
+    with pytest.raises(http.client.IncompleteRead):
+        stalled_response.read()
 
 
 def test_commands_run_in_order_of_arrival_after_a_pause(station):

@@ -11,6 +11,8 @@ namespace {
 
 /// For the whole request, and for each part of the response.
 constexpr std::chrono::milliseconds kClientTimeout = std::chrono::seconds{60};
+/// POLLOUT needs a third of the send buffer to be free, which can take a slow client minutes.
+constexpr int kSendRetryIntervalMs = 1000;
 
 using ReceiveBuffer = std::array<char, 16'384>;
 
@@ -59,8 +61,9 @@ ssize_t HttpConnection::read(char* data, std::size_t size) {
 ssize_t HttpConnection::write(const char* data, std::size_t size) {
   output_.append(data, size);
   for (send_output(); is_streaming_ && !has_failed_ && get_unsent_size() > 0; send_output()) {
+    has_failed_ = is_timed_out(std::chrono::steady_clock::now());
     pollfd entry{socket(), POLLOUT, 0};
-    has_failed_ = ::poll(&entry, 1, kClientTimeout.count()) == 0;
+    if (!has_failed_) ::poll(&entry, 1, kSendRetryIntervalMs);
   }
   return has_failed_ ? -1 : static_cast<ssize_t>(size);
 }
