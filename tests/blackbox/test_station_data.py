@@ -172,3 +172,14 @@ def test_retention_keeps_a_day_and_an_hour_of_readings(station):
     wait_until(lambda: station.get_json("readings")["readings"][0]["cursor"] == 850)
     assert export_cursors(station) == list(range(850, 1001))
     assert "retention_failed" not in station.get_alarms()
+
+
+def test_export_of_a_former_site_skips_a_month_of_later_readings(station):
+    station.insert_old_readings(60_000, interval_s=60)
+    station.execute_sql("station.db", "UPDATE inbox SET sent_at_ms = received_at_ms")
+    former_site = {"id": RELAY, "site": "Former", "moved_ms": (1577836800 + 630) * 1000}
+    station.update_site(RELAY, site="Present", former_sites=[former_site])
+    output = station.run_command(
+        "export", "--site=Former", "--from=2020-01-01", "--sites", station.site_list_path
+    ).stdout
+    assert [line.split(",")[0] for line in output.splitlines()[1:]] == list(map(str, range(1, 11)))

@@ -145,16 +145,19 @@ void check_resume_cursor(const Database& database, const ReadingQuery& query) {
 std::vector<StoredMessage> query_readings(const Database& database, const SiteIndex& sites,
                                           ReadingQuery query) {
   std::vector<StoredMessage> readings;
+  const std::size_t max_reading_count = query.filter.max_count;
   while (true) {
     std::vector<StoredMessage> messages = query_messages(database, query);
     for (StoredMessage& stored : messages) {
       bound_send_time(database, sites, stored);
       if (query.site && find_installation(stored, sites).key != query.site->key) continue;
       if (stored.message.kind != MessageKind::kValve) readings.push_back(stored);
-      if (readings.size() == query.filter.max_count) return readings;
+      if (readings.size() == max_reading_count) return readings;
     }
     if (messages.size() < query.filter.max_count) return readings;
     query.advance_past(messages.back().message.cursor);
+    // Each query by time scans inbox_minutes, so skipped messages must not get a query each.
+    query.filter.max_count = std::min<std::size_t>(2 * query.filter.max_count, kMaxPageSize);
   }
 }
 
