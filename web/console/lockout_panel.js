@@ -93,6 +93,7 @@ export class LockoutPanel {
     const { controller_count, confirmed_count, unconfirmed_pumps, revoked } = lockout;
     const waitingCount = unconfirmed_pumps.length + controller_count - confirmed_count;
     const stragglers = listStragglers(lockout, table);
+    getElement("rotation", HTMLElement).classList.remove("stale");
     renderVerdict(lockout);
     renderProgress(lockout);
     setTextById("stragglers-heading", `Waiting for (${formatNumber(waitingCount)})`);
@@ -104,8 +105,10 @@ export class LockoutPanel {
       "A stolen device is not locked out until this pump has the order that revokes it.");
   }
 
-  clearVerdict() {
+  /** @param {string} reason */
+  clearVerdict(reason) {
+    getElement("rotation", HTMLElement).classList.add("stale");
     setTextById("verdict", "Unknown", "neutral");
-    setTextById("verdict-reason", "There is no current data.");
+    setTextById("verdict-reason", reason);
   }
 }

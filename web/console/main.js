@@ -58,7 +58,7 @@ function renderConnectionError(reason) {
   const age = lastUpdateUs ? ` The page shows the state at ${formatTime(lastUpdateUs)}.` : "";
   setTextById("connection-error", reason && `No live data: ${reason}.${age} Retrying…`);
   getElement("main", HTMLElement).classList.toggle("stale", Boolean(reason));
-  if (reason) lockoutPanel.clearVerdict();
+  if (reason) lockoutPanel.clearVerdict("There is no current data.");
 }
 
 function schedulePoll() {
@@ -74,11 +74,13 @@ async function pollStation() {
   const { signal } = pollCancellation;
   try {
     // The station reports alarms even while its node is down and the other requests fail.
-    const [table, lockout] = await Promise.all(
-      [fetchControllers(signal), fetchLockout(signal), fetchStatus().then(renderAlarms)]);
+    // Valves must stay operable without a lockout answer, which a damaged table can prevent.
+    const [table, lockout] = await Promise.all([fetchControllers(signal),
+      fetchLockout(signal).catch(formatError), fetchStatus().then(renderAlarms)]);
     if (signal.aborted) return;
     renderConnectionError("");
-    lockoutPanel.setLockout(lockout, table);
+    if (typeof lockout === "string") lockoutPanel.clearVerdict(`No answer: ${lockout}.`);
+    else lockoutPanel.setLockout(lockout, table);
     renderTable(table);
   } catch (error) {
     if (signal.aborted) return;

@@ -33,6 +33,23 @@ Json encode_last_valve_command(NodeId id, const PumpStore& store) {
   return command;
 }
 
+/// During a storage error, only the node knows whether the stored state is in doubt, as after a
+/// boot.
+Json encode_current_valve_state(NodeId id, const ControllerTable& table, const PumpStore& store,
+                                PumpClient& pump) {
+  const bool is_revoked = table.entries.at(id).state == ControllerState::kRevoked;
+  const ValveState state = infer_valve_state(store, id, is_revoked, get_system_time());
+  if (!table.has_storage_error || state.position == ValvePosition::kUnknown)
+    return encode_valve_state(state);
+  try {
+    return pump.call_method({{"method", "valve_status"}, {"controller", id}}).at("valve_state");
+  } catch (const ServiceError& error) {
+    if (error.get_code() != client::kStorageFailure) throw;
+    return encode_valve_state(
+        {.position = ValvePosition::kUnknown, .is_overdue = state.is_overdue});
+  }
+}
+
 /// Returns the columns up to `longitude`.
 Json encode_site_row(NodeId id, const SiteIndex& sites) {
   const Site* site = sites.find_site(id);
@@ -45,7 +62,7 @@ Json encode_site_row(NodeId id, const SiteIndex& sites) {
 }
 
 Json encode_controller_rows(const ControllerTable& table, const SiteIndex& sites,
-                            const PumpStore& store) {
+                            const PumpStore& store, PumpClient& pump) {
   Json rows = Json::array();
   for (const auto& [id, entry] : table.entries) {
     const Site* site = sites.find_site(id);
@@ -56,10 +73,7 @@ Json encode_controller_rows(const ControllerTable& table, const SiteIndex& sites
     row.push_back(encode_optional(entry.epoch));
     row.push_back(site && site->id == id ? Json(site->replaced_ids) : Json::array());
     row.push_back(encode_last_valve_command(id, store));
-    const bool is_revoked = entry.state == ControllerState::kRevoked;
-    const bool may_have_moved = table.has_storage_error && entry.state == ControllerState::kBehind;
-    row.push_back(encode_valve_state(
-        infer_valve_state(store, id, is_revoked, get_system_time(), may_have_moved)));
+    row.push_back(encode_current_valve_state(id, table, store, pump));
     row.push_back(site && site->id == id ? site->block : "");
     row.push_back(entry.diagnostics ? encode_diagnostics(*entry.diagnostics) : Json());
   }
@@ -91,17 +105,18 @@ Json encode_feature(const Json& row, Role role) {
 }  // namespace
 
 Json encode_controllers(const ControllerTable& table, const SiteIndex& sites,
-                        const PumpStore& store) {
+                        const PumpStore& store, PumpClient& pump) {
   return {{"time_us", client::to_microseconds(get_system_time())},
           {"epoch", table.epoch},
           {"pump", convert_to_object(encode_site_row(table.pump_id, sites))},
           {"columns", kColumnNames},
-          {"rows", encode_controller_rows(table, sites, store)}};
+          {"rows", encode_controller_rows(table, sites, store, pump)}};
 }
 
-Json encode_geojson(const ControllerTable& table, const SiteIndex& sites, const PumpStore& store) {
+Json encode_geojson(const ControllerTable& table, const SiteIndex& sites, const PumpStore& store,
+                    PumpClient& pump) {
   Json features = Json::array({encode_feature(encode_site_row(table.pump_id, sites), Role::kPump)});
-  for (const Json& row : encode_controller_rows(table, sites, store)) {
+  for (const Json& row : encode_controller_rows(table, sites, store, pump)) {
     features.push_back(encode_feature(row, Role::kController));
   }
   return {{"type", "FeatureCollection"}, {"features", std::move(features)}};

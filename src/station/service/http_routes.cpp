@@ -66,13 +66,15 @@ void serve_metrics(StationContext& station, const Request& /*request*/, Response
 }
 
 void serve_controllers(StationContext& station, const Request& /*request*/, Response& response) {
-  const ControllerSnapshot snapshot(station);
-  set_json_content(response, encode_controllers(snapshot.table, *snapshot.sites, snapshot.store));
+  ControllerSnapshot snapshot(station);
+  set_json_content(
+      response, encode_controllers(snapshot.table, *snapshot.sites, snapshot.store, snapshot.pump));
 }
 
 void serve_map(StationContext& station, const Request& /*request*/, Response& response) {
-  const ControllerSnapshot snapshot(station);
-  set_json_content(response, encode_geojson(snapshot.table, *snapshot.sites, snapshot.store),
+  ControllerSnapshot snapshot(station);
+  set_json_content(response,
+                   encode_geojson(snapshot.table, *snapshot.sites, snapshot.store, snapshot.pump),
                    "application/geo+json");
 }
 
