@@ -11,7 +11,8 @@ header stayed that of a backup for good. The daemon took that header as proof th
 renamed only if its own contents prove it foreign: its header page is in WAL mode, or it has none and another page count. Any other log is kept. If the file has changed since
 that log, the pair must pass SQLite's integrity check, or the daemon refuses to start.
 
-A test of the fix failed the deletion of the log, which SQLite ignores. The new generation then reached only the log, and the next start refused it. That start now fails instead.
+A test of the fix failed the deletion of the log, which SQLite ignores. The new generation then reached only the log, and the next start refused it. That start now fails instead
+(`test_disk_fault_at_the_first_start_of_a_restore_loses_nothing`).
 A reader could also prevent the change of mode, and the next start then counted as another restore. A file with a generation no longer counts as a backup.
 
 **Limit.** An earlier version's log can be foreign, and yet give a consistent database with a backup of the same page count. It then looks like an own log in a copied directory, and is kept.

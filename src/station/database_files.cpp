@@ -1,9 +1,11 @@
 #include "station/database_files.h"
 
+#include <endian.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cstring>
 #include <mutex>
 #include <random>
 #include <set>
@@ -22,6 +24,7 @@ constexpr std::size_t kFrameHeaderBytes = 24;
 constexpr std::uint32_t kLockBytePage = (1U << 30U) / kDatabasePageBytes + 1;
 /// In the file's header.
 constexpr int kWriteVersionOffset = 18;
+constexpr int kReadVersionOffset = 19;
 constexpr int kSchemaCookieOffset = 40;
 constexpr std::uint8_t kRollbackWriteVersion = 1;
 constexpr std::uint8_t kWalWriteVersion = 2;
@@ -254,6 +257,24 @@ void check_log_origin(const Database& database) {
 
 void randomize_log_generation(Database& database) {
   set_log_generation(database, std::random_device{}());
+}
+
+void overwrite_rollback_header(Database& database) {
+  // One write within one sector is atomic.
+  const auto old_header = read_file_header<kSchemaCookieOffset + 4>(database, 0);
+  auto header = old_header;
+  header[kWriteVersionOffset] = header[kReadVersionOffset] = kWalWriteVersion;
+  const std::uint32_t cookie =
+      htobe32((std::random_device{}() & kGenerationMask) << kGenerationShift);
+  std::memcpy(&header[kSchemaCookieOffset], &cookie, sizeof cookie);
+  sqlite3_file* file = get_main_file(database.get_handle());
+  if (file->pMethods->xWrite(file, header.data(), header.size(), 0) != SQLITE_OK ||
+      file->pMethods->xSync(file, SQLITE_SYNC_FULL) != SQLITE_OK) {
+    // The next start must not take a header that only the page cache has for a durable one.
+    file->pMethods->xWrite(file, old_header.data(), old_header.size(), 0);
+    throw DatabaseError(fmt::format("cannot write the header of {}",
+                                    sqlite3_db_filename(database.get_handle(), "main")));
+  }
 }
 
 void advance_log_generation(Database& database) {

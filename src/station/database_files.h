@@ -42,6 +42,11 @@ void check_log_origin(const Database& database);
 /// Requires that the file is not in WAL mode.
 void randomize_log_generation(Database& database);
 
+/// Gives the file's own header WAL mode and a random log generation, for which SQLite needs a lock
+/// that any reader prevents. Requires a connection in WAL mode, no transaction and an empty log.
+/// The connection's cache is outdated afterwards, so it must not be used again.
+void overwrite_rollback_header(Database& database);
+
 /// Increments the log generation if the file holds every committed transaction, because SQLite may
 /// then restart the log. The caller holds the write lock of a connection in WAL mode.
 void advance_log_generation(Database& database);

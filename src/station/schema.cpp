@@ -46,7 +46,7 @@ bool is_outside_wal_mode(const Database& database) {
 }
 
 /// SQLite has entered WAL mode if a log exists, and sets the header only on a change of mode. If a
-/// reader or a full disk prevents that, the next start tries again.
+/// reader or a full disk prevents that beside a log with data, the next start tries again.
 void try_leave_wal_mode(Database& database) {
   try_store_access(
       [&] { database.execute_script("PRAGMA synchronous = FULL; PRAGMA journal_mode = DELETE"); });
@@ -84,6 +84,10 @@ Result<Database> open_existing_database(const fs::path& path) {
     // A reader of the database that this one replaces may still be using the -shm file.
     fs::remove(path.native() + "-shm");
     randomize_log_generation(database);
+  } else if (has_rollback_header(database) && is_empty_log(path.native() + "-wal")) {
+    // Otherwise this run's log would look like the own log of the next backup that is restored.
+    overwrite_rollback_header(database);
+    return open_existing_database(path);
   }
   database.execute_script(
       "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 16777216;"

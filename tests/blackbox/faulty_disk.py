@@ -20,13 +20,12 @@ class FaultyDisk:
         self.control_directory = self.directory.with_suffix(".disk")
         (self.control_directory / "durable").mkdir(parents=True)
 
-    def start_node(self) -> None:
+    def get_environment(self) -> dict[str, str]:
         assert LIBRARY_PATH.exists()
-        environment = {
-            "LD_PRELOAD": str(LIBRARY_PATH),
-            "FIELDMESH_FAULTY_DIRECTORY": str(self.directory),
-        }
-        with patch.dict(os.environ, environment):
+        return {"LD_PRELOAD": str(LIBRARY_PATH), "FIELDMESH_FAULTY_DIRECTORY": str(self.directory)}
+
+    def start_node(self) -> None:
+        with patch.dict(os.environ, self.get_environment()):
             self.mesh.start_nodes(self.node_id)
 
     def restart_node(self, stop_signal: int = signal.SIGKILL) -> None:
@@ -48,7 +47,7 @@ class FaultyDisk:
         self.write_control_file("fail_sync", file_suffix)
 
     def clear_faults(self) -> None:
-        for name in ("capacity", "fail_sync", "kill"):
+        for name in ("capacity", "fail_sync", "fail_unlink", "kill"):
             (self.control_directory / name).unlink(missing_ok=True)
 
     def track_durable_contents(self) -> None:

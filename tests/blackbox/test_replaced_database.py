@@ -1,5 +1,6 @@
 """Only `station.db` is replaced, by a backup or a plain copy."""
 
+import os
 import shutil
 import signal
 import sqlite3
@@ -250,6 +251,71 @@ def test_reader_during_a_restore_does_not_make_the_next_start_one(
     station.mesh.start_nodes(PUMP)
     assert call_pump(station, "cursor_ranges") == ranges
     assert export_payloads(station) == ["first", "second"]
+
+
+def open_reader(station, is_in_transaction=False):
+    reader = sqlite3.connect(f"file:{station.directory}/station.db?mode=ro", uri=True)
+    if is_in_transaction:
+        reader.execute("BEGIN")
+    reader.execute("SELECT count(*) FROM inbox").fetchall()
+    return closing(reader)
+
+
+def restore_after_a_clean_stop(station, backup_directory):
+    """Leaves the pump stopped, with an emptied log."""
+    station.deliver_readings(b"first")
+    station.run_command("backup", backup_directory)
+    station.mesh.stop_node(PUMP, signal.SIGTERM)
+    shutil.copy(backup_directory / "station.db", station.directory)
+
+
+@pytest.mark.parametrize("is_in_transaction", [False, True])
+def test_restore_after_a_crash_follows_one_beside_a_reader(station, tmp_path, is_in_transaction):
+    restore_after_a_clean_stop(station, tmp_path / "backup")
+    with open_reader(station, is_in_transaction):
+        station.mesh.start_nodes(PUMP)
+        station.deliver_readings(b"second")
+        station.mesh.stop_node(RELAY)
+        station.mesh.stop_node(PUMP)
+    assert export_payloads(station) == ["first", "second"]
+    log = (station.directory / "station.db-wal").read_bytes()
+    shutil.copy(tmp_path / "backup/station.db", station.directory)
+
+    station.mesh.start_nodes(PUMP)
+    assert export_payloads(station) == ["first"]
+    assert (station.directory / "station.db-wal.replaced").read_bytes() == log
+    station.mesh.start_nodes(RELAY)
+    station.deliver_readings(b"third")
+    assert export_payloads(station) == ["first", "second", "third"]
+
+
+@pytest.mark.parametrize("has_reader", [False, True])
+def test_disk_fault_at_the_first_start_of_a_restore_loses_nothing(station, tmp_path, has_reader):
+    restore_after_a_clean_stop(station, tmp_path / "backup")
+    disk = FaultyDisk(station.mesh, PUMP)
+    if has_reader:
+        station.mesh.resources.enter_context(open_reader(station))
+        disk.fail_syncs("station.db")
+    else:
+        disk.write_control_file("fail_unlink", "station.db-wal")
+    result = subprocess.run(
+        station.mesh.get_daemon_command(PUMP),
+        env=os.environ | disk.get_environment(),
+        capture_output=True,
+        text=True,
+        timeout=30,
+    )
+    assert result.returncode == 1
+    assert ("cannot write the header" if has_reader else "cannot delete") in result.stderr
+
+    disk.clear_faults()
+    shutil.copy(tmp_path / "backup/station.db", disk.control_directory / "durable")
+    disk.start_node()
+    station.deliver_readings(b"second")
+    station.mesh.stop_node(RELAY)
+    disk.cut_power()
+    assert export_payloads(station) == ["first", "second"]
+    assert count_cursor_ranges(station) == 1
 
 
 def test_copy_that_lacks_only_a_cancel_is_recognised(local_mesh, station, tmp_path):

@@ -6,6 +6,7 @@
 //                As under Linux, their pages stay readable, and no later sync writes them.
 //   skip_syncs   This many of those syncs succeed first.
 //   kill         With it, a failed sync kills the process.
+//   fail_unlink  The file with this name cannot be deleted.
 //   durable/     Receives what each successful sync writes, for the files that exist in it.
 //   unsynced/    Names the files that another process has written and not synced.
 #include <fcntl.h>
@@ -133,6 +134,15 @@ int fallocate(int descriptor, int mode, off_t offset, off_t size) {
 
 int fsync(int descriptor) { return sync_blocks(descriptor); }
 int fdatasync(int descriptor) { return sync_blocks(descriptor); }
+
+int unlink(const char* path) noexcept {
+  std::string name;
+  if (std::ifstream(get_control_path("fail_unlink")) >> name && path == get_directory() / name) {
+    errno = EIO;
+    return -1;
+  }
+  return ::unlinkat(AT_FDCWD, path, 0);
+}
 
 int statvfs(const char* /*path*/, struct statvfs* status) noexcept {
   *status = {};
