@@ -298,9 +298,32 @@ bool PumpTransport::is_moved_away(NodeId controller) const {
   if (context_.revocations.has_lost_orders()) return false;
   const NodeId own_id = context_.identity.get_id();
   const NodeId provisioned_pump = get_assumed_pump(controller);
-  if (provisioned_pump == kNoNode && loans_.has_returned(controller, summaries_)) return true;
+  if (provisioned_pump == kNoNode &&
+      (loans_.has_returned(controller, summaries_) || is_reported_elsewhere(controller))) {
+    return true;
+  }
   return context_.revocations.resolve_pump(
              controller, provisioned_pump == kNoNode ? own_id : provisioned_pump) != own_id;
+}
+
+bool PumpTransport::is_reported_elsewhere(NodeId controller) const {
+  const auto session = sessions_.find(controller);
+  if (session != sessions_.end() && session->second.get_record()) return false;
+  const NodeId own_id = context_.identity.get_id();
+  const auto leads_here = [&](NodeId pump_id) {
+    return context_.revocations.resolve_pump(controller, pump_id) == own_id;
+  };
+  // A stolen pump must not be able to claim a controller that this one has borrowed.
+  if (const auto listed = listed_pumps_.find(controller);
+      listed != listed_pumps_.end() && leads_here(listed->second)) {
+    return false;
+  }
+  return std::ranges::any_of(summaries_.list_reports(), [&](const PumpReport* report) {
+    const auto entry = report->summary.controllers.find(controller);
+    return report->pump_id != own_id && !leads_here(report->pump_id) &&
+           report->summary.digest == context_.revocations.get_state().digest &&
+           entry != report->summary.controllers.end() && !entry->second;
+  });
 }
 
 PumpSession& PumpTransport::get_or_create_session(NodeId controller) {

@@ -111,6 +111,9 @@ class PumpTransport {
   /// As get_provisioned_pump(), but falls back to the site list if that names this pump. The
   /// list may be outdated, so it never causes a refusal.
   NodeId get_assumed_pump(NodeId controller) const;
+  /// True if this pump has never heard `controller`, which has confirmed the present state to
+  /// another pump, and neither the site list nor the table assigns it to this one.
+  bool is_reported_elsewhere(NodeId controller) const;
   /// Applies the moves that the pump can attribute to `controller` once it knows its identity's
   /// pump.
   void apply_loans(NodeId controller, PumpSession& session);

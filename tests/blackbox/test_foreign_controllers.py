@@ -1,0 +1,51 @@
+"""Commands on a pump's local socket for a controller of another pump."""
+
+import shutil
+
+import test_moves
+from local_mesh import LEAF, PUMP, RELAY, wait_until
+from test_moves import OLD_PUMP, ROSTER
+
+provisioned_network = test_moves.provisioned_network
+
+
+def test_commands_fail_once_the_other_pump_reports_the_controller(
+    local_mesh, run_fieldmesh, run_on_node
+):
+    def list_states():
+        commands = pump.call_method("valve_status", controller=RELAY)["commands"]
+        return [command["state"] for command in commands]
+
+    local_mesh.start_nodes(PUMP)
+    pump = local_mesh.connect_client(PUMP)
+    message_id = pump.send_message(b"misdirected", RELAY)
+    pump.call_method("valve_open", controller=RELAY, duration_s=600)
+    local_mesh.start_nodes(RELAY, LEAF, OLD_PUMP)
+    wait_until(lambda: list_states() == ["refused"], timeout_s=50)
+    result = pump.call_method("await", destination=RELAY, message_id=message_id)
+    assert result == {"state": "failed", "delivery": "none"}
+    pump.write_request("valve_close", controller=RELAY)
+    assert pump.read_object()["error"]["code"] == "invalid_destination"
+
+    run_on_node(PUMP, "submit", run_fieldmesh("move", RELAY, "--to", PUMP, "--yes").stdout)
+    assert pump.await_message(pump.send_message(b"borrowed", RELAY), RELAY) == "acknowledged"
+    assert local_mesh.connect_client(RELAY).read_inbox() == [b"borrowed"]
+
+
+def test_listed_controller_keeps_commands_until_it_has_its_new_identity(
+    local_mesh, run_fieldmesh, tmp_path
+):
+    local_mesh.start_nodes(RELAY, LEAF, OLD_PUMP)
+    roster = ROSTER.replace(f"180,0,{OLD_PUMP}", f"180,0,{PUMP}")
+    (tmp_path / "new_roster.csv").write_text(roster)
+    run_fieldmesh("provision", "new_roster.csv")
+    local_mesh.get_data_directory(PUMP).mkdir()
+    shutil.copy("identities/sites.json", local_mesh.get_data_directory(PUMP))
+    local_mesh.start_nodes(PUMP)
+    pump = local_mesh.connect_client(PUMP)
+    message_id = pump.send_message(b"waiting", RELAY)
+    wait_until(lambda: [RELAY, OLD_PUMP] in pump.call_method("heard_devices")["devices"])
+    pump.send_message(b"accepted", RELAY)
+    local_mesh.stop_node(RELAY)
+    local_mesh.start_nodes(RELAY)
+    assert pump.await_message(message_id, RELAY) == "acknowledged"
