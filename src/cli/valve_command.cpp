@@ -219,8 +219,8 @@ Result<> print_local_state(NodeConnection& connection, Output& output) {
 Result<> print_valve_status(NodeConnection& connection, const Json& request, Output& output) {
   FIELDMESH_TRY_ASSIGN(const Json status, send_request(connection, request));
   std::string text =
-      fmt::format("Valve {}: {}. Commands, newest first:", request.at("controller").dump(),
-                  describe_valve_state(status.at("valve_state")));
+      fmt::format("Valve {}: {}{}. Commands, newest first:", request.at("controller").dump(),
+                  describe_valve_state(status.at("valve_state")), describe_duplicate(status));
   for (const Json& command : status.at("commands")) text += '\n' + describe_valve_command(command);
   if (status.at("commands").empty()) text += " none";
   output.print_result(status, text);

@@ -19,6 +19,10 @@ std::string format_device(const Json& id, const std::string& site) {
 
 }  // namespace
 
+std::string describe_duplicate(const Json& reply) {
+  return reply.value("duplicate", false) ? " (duplicate request id: nothing new was done)" : "";
+}
+
 std::string describe_valve_command(const Json& command) {
   std::string text = format_local_time(command.at("created_us"));
   text += command.at("action") == "open"
@@ -30,7 +34,7 @@ std::string describe_valve_command(const Json& command) {
   if (command.at("closed_by") == "duration") text += ", closed at the end of its duration";
   if (command.at("closed_by") == "restart") text += ", closed by a restart of the controller";
   if (command.at("closed_by") == "failsafe") text += ", closed by the controller's fail-safe";
-  return text;
+  return text + describe_duplicate(command);
 }
 
 std::string describe_valve_state(const Json& state) {
@@ -50,9 +54,10 @@ std::string describe_valve_group(const Json& result) {
     ids.insert(valve.at("controller").get<NodeId>());
     text += format_device(valve.at("controller"), valve.at("site")) + ": ";
     if (valve.contains("error")) text += "error: " + valve["error"].value("message", "");
-    if (valve.contains("command")) text += valve["command"].value("state", "");
+    if (valve.contains("command"))
+      text += valve["command"].value("state", "") + describe_duplicate(valve["command"]);
     if (valve.contains("valve_state")) text += describe_valve_state(valve["valve_state"]);
-    text += '\n';
+    text += describe_duplicate(valve) + '\n';
   }
   for (const Json& pump : result.at("remaining_pumps")) {
     ids.merge(pump.at("controllers").get<std::set<NodeId>>());

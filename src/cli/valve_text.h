@@ -5,6 +5,8 @@
 
 namespace fieldmesh {
 
+/// Returns a suffix for a line about `reply`, which is empty unless the request was a retry.
+std::string describe_duplicate(const client::Json& reply);
 std::string describe_valve_command(const client::Json& command);
 std::string describe_valve_state(const client::Json& state);
 /// One line for each valve of a ValveClient's result, and one for the counts.

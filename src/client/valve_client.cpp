@@ -179,6 +179,7 @@ Reply<Json> ValveClient::send_to_group(const ValveGroup& group, const Json& requ
     Reply<Json>& reply = *next_reply++;
     if (reply && reply->contains("valve_state")) {
       valve["valve_state"] = std::move(reply->at("valve_state"));
+      if (reply->contains("duplicate")) valve["duplicate"] = true;
     } else if (reply) {
       valve["command"] = *std::move(reply);
     } else if (reply.error().code == "bad_request") {
@@ -207,8 +208,9 @@ Reply<void> ValveClient::update_outcomes(Json& result) {
   std::vector<Reply<Json>> replies = client_.send_requests(timeout_, requests);
   Reply<void> outcome;
   for (std::size_t index = 0; outcome && index < replies.size(); ++index) {
+    // update() keeps the fields that only the first reply has, such as `duplicate`.
     outcome = replies[index].map(
-        [&](const Json& status) { *commands[index] = status.at("commands").at(0); });
+        [&](const Json& status) { commands[index]->update(status.at("commands").at(0)); });
   }
   count_valves(result);
   return outcome;
