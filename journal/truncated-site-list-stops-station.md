@@ -5,8 +5,8 @@ served no close, no bridge and no alarm.
 
 **Cause.** `serve` refused an invalid file if `--sites` named it, and the unit always passes that option.
 
-**Fix.** It starts, and raises `site_list_unusable`. A path that does not exist is still refused, because that is a mistake in
-the command or the installation, which no interrupted copy causes.
+**Fix.** It starts, and raises `site_list_unusable`. A path that does not exist was still refused at first, which was
+[wrong too](missing-site-list-stops-station.md).
 
 **Cost.** None.
 

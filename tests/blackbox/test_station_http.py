@@ -232,7 +232,6 @@ def test_unsafe_configuration_is_refused(station):
     arguments = ("serve", "--listen=127.0.0.1:0")
     assert "only one station" in station.run_command(*arguments, expected_status=1).stderr
     station.stop_server()
-    assert "missing" in station.run_command(*arguments, "--sites=missing", expected_status=2).stderr
     (station.directory / "http.token").write_text("\n")
     assert "http.token" in station.run_command(*arguments, expected_status=2).stderr
 

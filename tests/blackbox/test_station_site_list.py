@@ -66,3 +66,15 @@ def test_station_starts_with_a_truncated_list(station):
     assert RELAY in [valve["controller"] for valve in result["valves"]]
     station.site_list_path.write_bytes(contents)
     wait_until(lambda: "site_list_unusable" not in station.get_alarms())
+
+
+def test_station_starts_without_the_list_that_its_option_names(station):
+    station.deliver_readings(b"first")
+    moved_path = station.site_list_path.rename(station.site_list_path.with_suffix(".old"))
+    station.start_server()
+    assert str(station.site_list_path) in station.get_alarms()["site_list_unusable"]
+    result = station.post_json("valves", action="close", all=True)
+    assert [valve["controller"] for valve in result["valves"]] == [RELAY]
+    assert not result["has_site_list"]
+    moved_path.rename(station.site_list_path)
+    wait_until(lambda: "site_list_unusable" not in station.get_alarms())

@@ -54,13 +54,10 @@ void run_serve(const ServeOptions& options, const PumpDirectory& directory, Outp
   spdlog::set_default_logger(spdlog::stderr_logger_mt("station"));
   StationContext station(directory,
                          options.site_list_path.value_or(directory.get_site_list_path()));
-  // The snapshot stays in use if the file becomes unusable. Invalid contents only raise an alarm,
-  // because the station must still close valves.
-  if (const auto error = station.sites.get_snapshot().error; error && options.site_list_path) {
-    if (!std::filesystem::exists(*options.site_list_path))
-      throw ServiceError(kBadRequest, "{}", *error);
+  // The snapshot stays in use if the file becomes unusable. A missing or invalid file only raises
+  // an alarm, because the station must still close valves.
+  if (const auto error = station.sites.get_snapshot().error; error && options.site_list_path)
     spdlog::warn("{}", *error);
-  }
   const BrokerOptions broker = load_broker_options(options);
   const AccessToken http_token(directory.get_http_token_path());
   const AccessToken mqtt_token(directory.get_mqtt_token_path());
