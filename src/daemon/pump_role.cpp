@@ -12,6 +12,7 @@
 #include "station/schema.h"
 #include "station/sqlite_pump_store.h"
 #include "station/system_wall_clock.h"
+#include "station/uptime_record.h"
 #include "station/valve_json.h"
 
 namespace fieldmesh::daemon {
@@ -139,6 +140,7 @@ class PumpRole final : public NodeRole {
       is_replacement_pending_ = false;
     }
     save_command_mark();
+    uptime_.update_record();
   }
   bool is_quarantined() override { return node_.get_quarantine().is_active(); }
 
@@ -506,6 +508,7 @@ class PumpRole final : public NodeRole {
   SteadyTime close_retry_at_;
   unsigned close_attempt_count_ = 0;
   CommandMarkFile command_mark_;
+  station::UptimeRecorder uptime_{directory_.get_database_path().parent_path()};
   CommandOrder order_;
   ExpiryConverter wall_clock_;
   station::SqlitePumpStore store_;

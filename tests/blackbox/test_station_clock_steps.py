@@ -1,7 +1,9 @@
 """Pruning and the clock alarm after a step of the pump's wall clock."""
 
 import json
+import os
 import time
+from unittest.mock import patch
 
 import pytest
 from local_mesh import PUMP
@@ -66,3 +68,25 @@ def test_long_silence_raises_the_alarm_only_if_the_uptime_lacks_it(station, is_s
     clock.set_offset(90 * DAY_S, uptime_offset_s=0 if is_step else 90 * DAY_S)
     clock.start_server()
     assert ("clock_wrong" in station.get_alarms()) == is_step
+
+
+@pytest.mark.parametrize("off_day_count, is_alarm_expected", [(0, False), (20, False), (40, True)])
+def test_reboot_after_a_long_silence_raises_the_alarm_only_after_a_long_outage(
+    station, off_day_count, is_alarm_expected
+):
+    clock = FakeClock(station)
+    clock.start_pump()
+    station.deliver_readings(b"autumn")
+    clock.set_offset(90 * DAY_S, uptime_offset_s=90 * DAY_S)
+    for _ in range(2):  # The daemon's timers run after each request.
+        station.mesh.get_status(PUMP)
+    station.mesh.stop_node(PUMP)
+    station.execute_sql("station.db", "UPDATE clock_runs SET host_boot = 1")  # An earlier boot.
+    uptime_s = int(time.clock_gettime(time.CLOCK_BOOTTIME))
+    clock.set_offset((90 + off_day_count) * DAY_S, uptime_offset_s=60 - uptime_s)
+    with patch.dict(os.environ, clock.environment):
+        station.mesh.start_nodes(PUMP)
+    clock.start_server()
+    assert ("clock_wrong" in station.get_alarms()) == is_alarm_expected
+    station.deliver_readings(b"spring")
+    assert ("clock_wrong" in station.get_alarms()) == is_alarm_expected

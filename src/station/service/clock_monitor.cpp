@@ -12,8 +12,6 @@ namespace fieldmesh::station {
 namespace {
 
 constexpr auto kMaxCorrection = 2min;
-/// Up to this length, an interval without messages is more likely an outage than a step.
-constexpr std::chrono::days kMaxOutage{30};
 constexpr std::chrono::minutes kAlarmDuration = 24h;
 
 std::string describe_step(WallTime before, WallTime after) {
@@ -44,8 +42,17 @@ std::optional<std::string> find_recorded_step(const Database& database) {
   return std::nullopt;
 }
 
+/// True if the host may have been off for over kMaxOutage between `message_time` and `booted_at`.
+bool may_have_long_outage(WallTime message_time, WallTime booted_at,
+                          const std::optional<UptimeRecord>& uptime) {
+  const bool is_covered =
+      uptime && uptime->begin <= message_time + kMaxOutage && booted_at - kMaxOutage <= uptime->end;
+  return booted_at > message_time + kMaxOutage && !is_covered;
+}
+
 /// Also finds a step that occurred while the host was off.
-std::optional<std::string> find_stored_step(const Database& database) {
+std::optional<std::string> find_stored_step(const Database& database,
+                                            const std::optional<UptimeRecord>& uptime) {
   const std::vector<ClockRun> runs = load_clock_runs(database, kAlarmDuration.count());
   auto run = runs.begin();
   WallTime after = get_system_time();
@@ -56,7 +63,7 @@ std::optional<std::string> find_stored_step(const Database& database) {
       kAlarmDuration.count());
   while (minutes.fetch_row()) {
     const WallTime before = minutes.get_time(0);
-    if (after < before - kMaxCorrection || booted_at > before + kMaxOutage) {
+    if (after < before - kMaxCorrection || may_have_long_outage(before, booted_at, uptime)) {
       return describe_step(before, after);
     }
     while (run != runs.end() && run->first_cursor > minutes.get_integer<InboxCursor>(1)) ++run;
@@ -68,13 +75,14 @@ std::optional<std::string> find_stored_step(const Database& database) {
 
 }  // namespace
 
-std::optional<std::string> ClockMonitor::find_fault(const Database& database) {
+std::optional<std::string> ClockMonitor::find_fault(const Database& database,
+                                                    const std::optional<UptimeRecord>& uptime) {
   if (const WallTime now = get_system_time(); now < kEarliestValidWallTime) {
     return fmt::format("the clock reads {}; set it", format_time(now));
   }
   if (auto step = find_observed_step()) return step;
   if (auto step = find_recorded_step(database)) return step;
-  return find_stored_step(database);
+  return find_stored_step(database, uptime);
 }
 
 std::optional<std::string> ClockMonitor::find_observed_step() {

@@ -5,6 +5,7 @@
 
 #include "station/database.h"
 #include "station/system_wall_clock.h"
+#include "station/uptime_record.h"
 
 namespace fieldmesh::station {
 
@@ -13,7 +14,8 @@ namespace fieldmesh::station {
 class ClockMonitor {
  public:
   /// Describes why the clock is wrong, or was wrong during the last day.
-  std::optional<std::string> find_fault(const Database& database);
+  std::optional<std::string> find_fault(const Database& database,
+                                        const std::optional<UptimeRecord>& uptime);
 
  private:
   using SteadyTime = std::chrono::steady_clock::time_point;

@@ -21,7 +21,7 @@ void inspect_database(StationContext& station, Health& health) {
       std::filesystem::space(directory.get_root()).available +
       page_bytes * database.query_integer<std::uintmax_t>("PRAGMA freelist_count");
   health.incidents = load_incidents(database, health.time);
-  health.clock_fault = station.clock.find_fault(database);
+  health.clock_fault = station.clock.find_fault(database, load_uptime_record(directory.get_root()));
 }
 
 void query_node(StationContext& station, Health& health) {
