@@ -116,8 +116,30 @@ void MqttSession::connect_to_pump() {
   }
   error_.reset();
   progress_.change_boot(pump_->get_greeting().boot, loaded_cursor_);
-  client_.subscribe_topics(topic_prefix_ + "/device/+/command/+");
+  client_.subscribe_topics(get_command_filter());
   online_packet_ = client_.publish_message(make_state_message("online"));
+}
+
+bool MqttSession::check_pump_connection() {
+  try {
+    pump_.value().get_status();
+    return true;
+  } catch (const ServiceError& error) {
+    error_ = error.what();
+  }
+  pump_.reset();
+  poll_time_ = get_steady_time() + kRetryInterval;
+  // If the node has restarted, the events may be from another history.
+  events_.clear();
+  loaded_change_serial_ = 0;
+  // In this order, so that no command is received that was published after `offline`.
+  client_.unsubscribe_topics(get_command_filter());
+  client_.publish_message(make_state_message("offline"));
+  return false;
+}
+
+std::string MqttSession::get_command_filter() const {
+  return topic_prefix_ + "/device/+/command/+";
 }
 
 void MqttSession::exchange_messages() {
@@ -133,14 +155,18 @@ void MqttSession::exchange_messages() {
   }
   record_progress();
   if (!pump_) {
-    if (get_steady_time() >= poll_time_) connect_to_pump();
+    publish_queued_messages();
+    // A later acknowledgement would advance the position by a cursor of the previous boot.
+    if (sent_events_.empty() && get_steady_time() >= poll_time_) connect_to_pump();
     return;
   }
-  for (const SteadyTime end = get_steady_time() + kCommandTimeSlice;
-       can_execute_command() && get_steady_time() < end; commands_.pop_front()) {
-    handle_command(commands_.front());
+  if (can_execute_command() && check_pump_connection()) {
+    for (const SteadyTime end = get_steady_time() + kCommandTimeSlice;
+         can_execute_command() && get_steady_time() < end; commands_.pop_front()) {
+      handle_command(commands_.front());
+    }
   }
-  if (events_.empty() && get_steady_time() >= poll_time_) load_events();
+  if (pump_ && events_.empty() && get_steady_time() >= poll_time_) load_events();
   publish_queued_messages();
 }
 
@@ -174,8 +200,7 @@ void MqttSession::load_events() {
     error_ = error.what();
     poll_time_ = get_steady_time() + kRetryInterval;
   }
-  // Throws if the node has restarted, in which case the events may be from another history.
-  pump_.value().get_status();
+  check_pump_connection();
 }
 
 // Each change precedes the next message, so the cursor of that message stands for it too.

@@ -11,8 +11,8 @@
 
 namespace fieldmesh::station {
 
-/// Relays between one connection to the broker and one boot of the node, for which it waits.
-/// Methods throw once either has ended.
+/// Relays between one connection to the broker and the node, for which it waits. Methods throw
+/// once the connection to the broker has ended.
 class MqttSession {
  public:
   MqttSession(StationContext& station, const BrokerOptions& broker, const AccessToken& token,
@@ -39,6 +39,10 @@ class MqttSession {
 
   std::optional<MqttMessage> read_retained_state();
   void connect_to_pump();
+  /// If the node has restarted or does not answer, goes offline and returns false. The commands
+  /// that have been received wait for connect_to_pump().
+  bool check_pump_connection();
+  std::string get_command_filter() const;
   void record_progress();
   void load_events();
   void append_events(const Database& database, std::vector<StoredMessage>& batch, InboxCursor last);
