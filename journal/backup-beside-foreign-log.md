@@ -22,6 +22,9 @@ the file's generation or the next, or the daemon and `fieldmesh-station` refuse 
 generation. A random step cannot be verified in the cookie's 23 bits without missing ordinary copies, and a new random value at each start needs a write outside the log, which a failing
 disk refuses (the expected failure `test_log_of_a_diverged_copy_is_refused`).
 
+The daemon can now [write the header itself](second-restore-refuses-to-start.md), and doing so at each start was considered again, by reading only. It is possible only beside an empty log, so two histories from a copy
+of a running or crashed pump would stay in step. After a failed sync the disk may hold either generation, so each start would have to fail, or risk the refusal of its own log.
+
 **Cost.** One more page for each log, and each connection reads the schema again.
 
 **Tests.** `test_backup_beside_the_log_of_a_crashed_pump_loses_nothing` and `test_plain_copy_beside_a_newer_file_is_refused`.
