@@ -166,6 +166,43 @@ def test_open_that_arrives_after_a_later_close_never_runs(
     wait_until(lambda: is_valve_open(station.mesh))
 
 
+def test_close_of_all_withdraws_an_open_before_the_table_has_loaded(console, station):
+    console.driver.execute_script(NETWORK_FAULT_SCRIPT, "held_request")
+    click_command(console, "#open-valve")
+    wait_for_failure(console, "may or may not have been sent")
+    (saved,) = console.driver.execute_script(
+        "return JSON.parse(sessionStorage['fieldmesh-unresolved-opens'])")
+    console.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": """
+        const fetchResource = window.fetch;
+        window.fetch = (url, options) =>
+          (url.endsWith("controllers") ? new Promise(() => {}) : fetchResource(url, options));"""})
+    console.driver.refresh()
+    click_command(console, "#close-all")
+    wait_until(lambda: "confirmed on this pump" in console.driver.page_source)
+    reply = console.driver.execute_script(
+        """return import("./api.js").then(({ postJson }) =>
+             postJson(arguments[0], arguments[1]).catch(({ code }) => code))""",
+        saved["path"], saved["request"] | {"id": saved["id"]},
+    )
+    assert reply == "id_conflict"
+    assert "open" not in list_actions(station)
+
+
+def test_open_that_waits_for_a_close_is_not_sent_after_a_second_close(console, station):
+    console.driver.execute_script("""
+        const sendRequest = window.fetch;
+        const release = new Promise((resolve) => { window.failCloses = resolve; });
+        window.fetch = (url, options) => (options.body?.includes('"close"')
+          ? release.then(() => { throw new TypeError("Failed to fetch"); })
+          : sendRequest(url, options));""")
+    click_command(console, "#close-block")
+    click_command(console, "#open-valve")
+    click_command(console, "#close-all")
+    console.driver.execute_script("failCloses()")
+    wait_for_failure(console, "was not sent: a later command has withdrawn it")
+    assert list_actions(station) == []
+
+
 def test_close_follows_an_open_across_a_station_pause(console, station):
     station.process.send_signal(signal.SIGSTOP)
     click_command(console, "#open-block")

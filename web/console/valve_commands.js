@@ -21,7 +21,7 @@ const INVALID_TARGET_CODES =
 
 let clockOffsetUs = 0;
 let lastCommand = { key: "", id: "", repeatsUntilMs: 0 };
-/** @type {Set<{controllerIds: number[], reply: Promise<unknown>}>} */
+/** @type {Set<Command & {reply: Promise<unknown>}>} */
 const pendingStops = new Set();
 
 /** @param {number} timeUs The station's time in a response that has just arrived. */
@@ -75,12 +75,17 @@ function getCommandKey({ path, request }) {
 }
 
 /**
- * @param {{controllerIds: number[]}} left
- * @param {{controllerIds: number[]}} right
+ * A stop of all valves has no `controllerIds` until the controller table has loaded.
+ * @param {Command} open
+ * @param {Command} stop
  */
-function hasCommonValve(left, right) {
-  const ids = new Set(left.controllerIds);
-  return right.controllerIds.some((id) => ids.has(id));
+function hasCommonValve(open, stop) {
+  const ids = new Set(open.controllerIds);
+  return "all" in stop.request || stop.controllerIds.some((id) => ids.has(id));
+}
+
+function createSupersededError() {
+  return new ApiError({ code: "superseded", message: "a later command has withdrawn it" });
 }
 
 /** @param {Command} open */
@@ -104,17 +109,23 @@ async function postOpen(open) {
   const expires_us = Math.floor(clockOffsetUs + deadlineMs * 1000);
   const body = { ...open.request, id: open.id };
   await Promise.allSettled(
-    [...pendingStops].filter((stop) => hasCommonValve(stop, open)).map(({ reply }) => reply));
+    [...pendingStops].filter((stop) => hasCommonValve(open, stop)).map(({ reply }) => reply));
   const getExpiryS = () => Math.floor((deadlineMs - performance.now()) / 1000);
   /** @param {unknown} error A pump whose clock was set back refuses current absolute times. */
   const isPremature = (error) => hasErrorCode(error, "expired") && getExpiryS() > 0;
+  /** @param {object} expiry */
+  const postUnlessWithdrawn = (expiry) => {
+    const saved = findUnresolvedOpen(open);
+    if (saved && saved.isWithdrawn) throw createSupersededError();
+    return postJson(open.path, { ...body, ...expiry });
+  };
   try {
-    const result = await postJson(open.path, { ...body, expires_us });
+    const result = await postUnlessWithdrawn({ expires_us });
     if (!listMemberErrors(result).some(isPremature)) return result;
   } catch (error) {
     if (!isPremature(error)) throw error;
   }
-  return postJson(open.path, { ...body, expiry_s: getExpiryS() });
+  return postUnlessWithdrawn({ expiry_s: getExpiryS() });
 }
 
 /**
@@ -136,7 +147,7 @@ async function sendOpen(open, isRetry) {
   } catch (error) {
     if (hasErrorCode(error, "id_conflict")) {
       saveOpenState(open, false);
-      throw new ApiError({ code: "superseded", message: "a later command has withdrawn it" });
+      throw createSupersededError();
     }
     if (!isRefusal(error)) throw error;
     const isOnlyAttempt = countAttempts(open) === 1;
@@ -182,7 +193,7 @@ async function sendStop(stop) {
     ...opens.map((open) => reserveOpenId(open, stop)),
   ]).then(([result, ...isStored]) => (isStored.includes(true)
     ? postJson(stop.path, { ...stop.request, id: generateId() }) : result));
-  const entry = { controllerIds: stop.controllerIds, reply };
+  const entry = { ...stop, reply };
   pendingStops.add(entry);
   try {
     return await reply;
