@@ -73,7 +73,9 @@ class Actuator:
         if is_open == self._is_open:
             return
         self._is_open = None  # Unknown if the write is interrupted.
-        self._path.write_text("1\n" if is_open else "0\n")
+        # A buffered 1 would be flushed after the 0 of a signal handler.
+        with self._path.open("wb", buffering=0) as device:
+            device.write(b"1\n" if is_open else b"0\n")
         self._is_open = is_open
         logging.info("valve %s", "open" if is_open else "closed")
 
@@ -174,7 +176,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def start_logging() -> None:
     """Logs from a thread, because a write to a terminal or a pipe can block."""
-    records: queue.Queue[logging.LogRecord] = queue.Queue()
+    # Unlike Queue, this is reentrant, so a signal handler can log.
+    records: queue.SimpleQueue[logging.LogRecord] = queue.SimpleQueue()
     QueueListener(records, logging.StreamHandler()).start()
     logging.basicConfig(
         level=logging.INFO, format="%(asctime)s %(message)s", handlers=[QueueHandler(records)]

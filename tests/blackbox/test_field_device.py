@@ -1,5 +1,6 @@
 """examples/field_device.py turns the actuator off, whatever its sensor does and however it ends."""
 
+import itertools
 import os
 import signal
 import subprocess
@@ -11,6 +12,26 @@ from local_mesh import PUMP, RELAY, TIMEOUT_S, wait_until
 from test_valves import open_valve
 
 device = test_valves.device
+
+# Runs a program, and raises SIGTERM at the line with the index argv[1] of its first open.
+INTERRUPT_SCRIPT = """
+import itertools, runpy, signal, sys
+line_index, *sys.argv = sys.argv[1:]
+line_counter = itertools.count()
+
+def trace_line(frame, event, argument):
+    if event == "line" and next(line_counter) == int(line_index):
+        print(frame.f_code.co_name, flush=True)
+        signal.raise_signal(signal.SIGTERM)
+    return trace_line
+
+def trace_call(frame, event, argument):
+    if frame.f_code.co_name == "set_position" and frame.f_locals["is_open"]:
+        sys.settrace(trace_line)
+        return trace_line
+
+sys.settrace(trace_call)
+runpy.run_path(sys.argv[0], run_name="__main__")"""
 
 
 def test_actuator_follows_the_daemon_while_the_sensor_blocks(local_mesh, run_on_node, device):
@@ -34,6 +55,21 @@ def test_actuator_is_off_after_each_stop_signal(local_mesh, run_on_node, device)
         assert device.actuator_path.read_text() == "0\n", stop_signal
         device.process = local_mesh.start_process(*device.process.args)
         device.wait_for_position(is_open=True)
+
+
+def test_signal_at_any_line_of_an_open_turns_the_actuator_off(run_on_node, device):
+    open_valve(run_on_node, device, "20m")
+    device.process.terminate()
+    device.process.wait(TIMEOUT_S)
+    interpreter, *arguments = device.process.args
+    for line_index in itertools.count():
+        function_name = subprocess.check_output(
+            [interpreter, "-c", INTERRUPT_SCRIPT, str(line_index), *arguments],
+            text=True, timeout=TIMEOUT_S,
+        ).strip()
+        assert device.actuator_path.read_text() == "0\n", function_name
+        if function_name == "send_due_reading":
+            break
 
 
 def test_close_is_repeated_after_a_write_error(run_on_node, device):
