@@ -88,6 +88,22 @@ def test_backup_has_the_orders_but_no_key_and_no_current_site_list(
     assert local_mesh.connect_client(PUMP).call_method("revocations")["revoked"] == [THIEF]
 
 
+def test_export_uses_the_site_list_of_a_backup_until_a_pump_starts_on_it(
+    local_mesh, station, tmp_path
+):
+    station.update_site(RELAY, site="Orchard")
+    shutil.copy(station.site_list_path, station.directory)
+    station.deliver_readings(b"moisture")
+    station.run_command("backup", tmp_path / "backup")
+    local_mesh.stop_node(PUMP)
+    shutil.rmtree(station.directory)
+    shutil.copytree(tmp_path / "backup", station.directory)
+    assert "Orchard" in station.run_command("export", "--site", "Orchard").stdout
+    local_mesh.start_nodes(PUMP)
+    result = station.run_command("export")
+    assert "Orchard" not in result.stdout and "without --sites" in result.stderr
+
+
 def test_station_that_starts_before_the_restored_node_has_tokens(local_mesh, station, tmp_path):
     station.run_command("backup", tmp_path / "backup")
     local_mesh.stop_node(PUMP)

@@ -3,6 +3,7 @@
 #include "cli/station/station_command.h"
 #include "cli/terminal.h"
 #include "station/service/csv_export.h"
+#include "station/service/node_files_copy.h"
 
 namespace fieldmesh::station {
 namespace {
@@ -14,7 +15,7 @@ struct ExportOptions {
 
 void run_export(const ExportOptions& options, const PumpDirectory& directory, Output& output) {
   if (output.is_json()) throw ServiceError(kBadRequest, "for JSON, use `fieldmesh inbox --json`");
-  const std::string path = options.site_list_path.value_or(directory.get_site_list_path());
+  const std::string path = options.site_list_path.value_or(find_site_list_for_export(directory));
   const auto [sites, error] = SiteListCache(path, directory).get_snapshot();
   if (error && (options.site_list_path || std::filesystem::exists(path))) {
     throw ServiceError(kBadRequest, "{}", *error);

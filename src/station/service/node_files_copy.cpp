@@ -12,6 +12,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kFlashFileName = "flash.bin";
+constexpr const char* kBackupSiteListName = "sites.backup.json";
+/// No anchor has this time, even if the backup is copied over the original directory.
+constexpr int kBackupAnchorTimeNs = -1;
 
 class ReadOnlyFlash final : public Flash {
  public:
@@ -65,15 +68,25 @@ void copy_node_files(const PumpDirectory& source, const PumpDirectory& target) {
   };
   if (const fs::path path = source.get_manifest_path(); fs::exists(path)) {
     auto manifest = nlohmann::ordered_json::parse(read_stable_file(path));
-    // No anchor has this time, even if the backup is copied over the original directory.
-    manifest["anchor_time_ns"] = -1;
+    manifest["anchor_time_ns"] = kBackupAnchorTimeNs;
     write_copy(path.filename(), manifest.dump(2) + '\n');
   }
   if (const fs::path path = source.get_root() / kFlashFileName; fs::exists(path))
     write_copy(kFlashFileName, extract_order_pages(path));
   // Under its own name, an outdated list would select the device that a site had then.
   if (const fs::path path = source.get_site_list_path(); fs::exists(path))
-    write_copy("sites.backup.json", unwrap_result(read_file(path)));
+    write_copy(kBackupSiteListName, unwrap_result(read_file(path)));
+}
+
+fs::path find_site_list_for_export(const PumpDirectory& directory) {
+  const fs::path backup_path = directory.get_root() / kBackupSiteListName;
+  if (fs::exists(directory.get_site_list_path()) || !fs::exists(backup_path))
+    return directory.get_site_list_path();
+  const auto manifest =
+      nlohmann::json::parse(read_file(directory.get_manifest_path()).value_or(""), nullptr, false);
+  const bool is_backup =
+      manifest.contains("anchor_time_ns") && manifest.at("anchor_time_ns") == kBackupAnchorTimeNs;
+  return is_backup ? backup_path : directory.get_site_list_path();
 }
 
 }  // namespace fieldmesh::station

@@ -8,4 +8,7 @@ namespace fieldmesh::station {
 /// backup. Call it after copying the database, so that the orders cover every state in that.
 void copy_node_files(const PumpDirectory& source, const PumpDirectory& target);
 
+/// Returns the site list of a backup on which no pump has started, and otherwise `sites.json`.
+std::filesystem::path find_site_list_for_export(const PumpDirectory& directory);
+
 }  // namespace fieldmesh::station
