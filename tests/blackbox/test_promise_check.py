@@ -227,6 +227,16 @@ def create_late_thief_read(disk_loss_s):
             [MOVE | {"pump_id": 1}, EARLIER_REPORT, *OUTAGE, CANCELLED],
             {"valve_outcome"},
         ),
+        (
+            [SAMPLE, OUTCOME],
+            [MOVE | {"pump_id": 1}, EARLIER_REPORT, LATER_START | {"t": 17}, *OUTAGE, CANCELLED],
+            {"valve_outcome"},
+        ),
+        (
+            [SAMPLE, OUTCOME],
+            [MOVE | {"pump_id": 1}, EARLIER_REPORT, *PUMP_RESTORE, *OUTAGE, CANCELLED],
+            set(),
+        ),
         (WITHOUT_CONTACT, [UNKNOWN, LATER_START], set()),
         (WITHOUT_CONTACT, [UNKNOWN, LATER_START, EARLIER_REPORT], {"valve_outcome"}),
         (WITHOUT_CONTACT, [UNKNOWN, LATER_START, UNKNOWN_REPORT], {"valve_outcome"}),

@@ -239,7 +239,10 @@ class ValveChecker:
         )
 
     def spans_handover(self, command: Event, read_s: float) -> bool:
-        """A moved controller restarts with an open queued, before its pump has its position."""
+        """A moved controller restarts with an open queued, before its pump has its position.
+
+        The pump needs the position again after a move or a lost disk, but not after a restart.
+        """
         history, controller, accept_s = self.history, command["controller"], command["t"]
         moved_ids = {controller, history.identity_pumps.get(controller)}
         doubt_times = [
@@ -252,7 +255,7 @@ class ValveChecker:
         doubt_times += [
             fault["t"]
             for fault in history.node_faults[command["node"]]
-            if fault["action"] == "restart" and fault["t"] <= accept_s
+            if fault.get("disk", "keep") != "keep" and fault["t"] <= accept_s
         ]
         return any(
             fault["action"] == "restart" and accept_s - READ_LAG_S <= fault["t"] <= read_s
