@@ -12,9 +12,17 @@ a lender that is cut off, and withdraws its opens when it gets the tables that i
 **A hole in the first design.** Tables are in the flash and doubts in the database, so a crash before the commit can lose the doubt of a loan. At its start the pump now checks the history since the
 database's table. If that cannot rule a move out, the doubt counts.
 
-**Open.** An open is still `cancelled` if it is accepted before the controller's boot by a pump that has never heard the controller, or has not heard it since a restore. The usual case is a new controller whose
-open is queued before it is switched on. Take a controller that a forgotten table has lent to a cut-off borrower. The lender accepts an open, the borrower applies a later close, and the controller loses its disk
-and reaches the lender. Its disk and the table equal those of a new controller, and the lender has no record of either. Only a list of every id that any table has moved could tell them apart. The table has no room for one.
-A pump could store one, which is a new stored format and was not built; it would not help a pump that has missed a table, lost its disk, or lent all its controllers once. The answer is true, the valve stays closed, and a new open runs.
+**Second fix.** The open was still `cancelled` at a pump that had never heard the controller, or not since a restore. The usual case is a new controller whose open is queued before it is switched on.
+The pump now stores each id that any table or history has listed, and the version up to which that list is complete. It claims no doubt if the controller's identity names this pump, and the list has neither of the two.
+That is decided at the transmission, because only then does the pump know the identity's pump.
 
-**Tests.** `TruncatedHistoryTest` in `tests/transport/valve_safety_test.cpp`, with the expected failure `KnownIssueOpenForANewControllerIsCancelled`.
+**A twin.** The database had a table version only once a message had been queued. Without one, a restart under a state that no controller had confirmed yet counted each loan in the history again.
+The version is now stored with each table. On a disk that is too full for readings it waits for the records that have the doubts.
+
+**Cost.** `station.db` has version 5, with 3 bytes for each id that was ever moved, and one commit for each table.
+
+**Open, with no fix.** The open is `cancelled` if the pump has missed tables that no history covers: its disk is empty, old or from an earlier release, or it was cut off for more than 8 tables. Take a controller that such a table has lent to
+a cut-off borrower. The lender accepts an open, the borrower applies a later close, and the controller loses its disk and reaches the lender. Both disks and the table equal those of a farm in which the table
+lent another controller. An order has no room for every id that was ever moved. The answer is true, the valve stays closed, and a new open runs.
+
+**Tests.** `TruncatedHistoryTest`, and `MoveHistoryTest` with the expected failure `KnownIssueOpenIsCancelledIfThePumpHasMissedTooManyTables`.

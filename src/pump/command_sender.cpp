@@ -287,7 +287,7 @@ void CommandSender::send_next_segment(const ControllerRecord& record) {
     }
     command.may_have_arrived = true;
     command.first_sent_at = std::min(command.first_sent_at, last_sent_at_);
-    send_segment(seal_command(record.keys, command));
+    send_segment(seal_command(record, command));
   }
   window_.record_send();
 }
@@ -383,7 +383,15 @@ void CommandSender::settle_head(MessageState state) {
   queue_.pop_front();
 }
 
-Segment CommandSender::seal_command(const SessionKeys& keys, QueuedCommand& command) const {
+bool CommandSender::may_have_had_other_pump(const ControllerRecord& record) const {
+  const NodeId own_id = context_.identity.get_id();
+  const AssignmentTableId table = context_.revocations.get_state().assignments.get_table_in_force();
+  return record.report.provisioned_pump_id != own_id ||
+         !context_.move_history.excludes_move(table.version, controller_, own_id);
+}
+
+Segment CommandSender::seal_command(const ControllerRecord& record, QueuedCommand& command) const {
+  const SessionKeys& keys = record.keys;
   DownHeader header{SegmentType::kDownApplication, truncate_sequence(command.id.sequence),
                     context_.get_timestamp()};
   if (has_message_tag(command)) header.type = SegmentType::kDownTaggedApplication;
@@ -399,7 +407,8 @@ Segment CommandSender::seal_command(const SessionKeys& keys, QueuedCommand& comm
     valve.times = command.times = command.times.value_or(OpenTimes{
         std::max(Instant{},
                  controller_clock_.get_lower_bound(command.accepted_at - command.wait_time)),
-        controller_clock_.get_lower_bound(command.expires_at), command.may_precede_handover});
+        controller_clock_.get_lower_bound(command.expires_at),
+        command.may_precede_handover && may_have_had_other_pump(record)});
   }
   return seal_down_segment(context_.crypto, keys, header, command.id, encode_valve_command(valve));
 }

@@ -122,7 +122,9 @@ class CommandSender {
   QueuedCloses select_closes();
   Segment seal_request(const ControllerRecord& record);
   void send_segment(const Segment& segment) const;
-  Segment seal_command(const SessionKeys& keys, QueuedCommand& command) const;
+  /// Requires confirm_disk(). False if no table has given the controller another pump.
+  bool may_have_had_other_pump(const ControllerRecord& record) const;
+  Segment seal_command(const ControllerRecord& record, QueuedCommand& command) const;
   Segment seal_message_tag(const SessionKeys& keys, const Command& command) const;
   Instant compute_valve_deadline(const QueuedCommand& command) const;
 

@@ -4,11 +4,12 @@
 #include <utility>
 
 namespace fieldmesh {
-LoanTracker::LoanTracker(const PumpContext& context, const PumpStore& store, GroupCommit& writes)
+LoanTracker::LoanTracker(PumpContext& context, const PumpStore& store, GroupCommit& writes)
     : context_(context),
       writes_(writes),
       borrowed_ids_(store.load_borrowed_ids()),
       stored_version_(store.load_table_version()) {
+  context.move_history = store.load_move_history();
   if (!initial_version_) initial_digest_ = find_highest_state(store).digest;
 }
 
@@ -40,7 +41,10 @@ void LoanTracker::update_loans() {
   if (checked_version < table_version_ && checked_version > initial_version_.value_or(0))
     initial_version_ = checked_version;
   if (initial_digest_ == context_.revocations.get_state().digest) initial_version_ = table_version_;
-  if (stored_version_) store_table_version();
+  if (table_version_ > 0) store_table_version();
+  if (const auto order = context_.revocations.find_assignment_order();
+      order && context_.move_history.add_table(*order, context_.identity.get_id()))
+    writes_.stage_move_history(context_.move_history);
   for (const auto& [id, pump_id] : loans) {
     // A chain of moves can lead one of this pump's own controllers back to it.
     borrowed_ids_.insert(pump_id == context_.identity.get_id() ? id : kNoNode);

@@ -12,7 +12,7 @@ namespace fieldmesh {
 /// therefore does not know the pump in their identities.
 class LoanTracker {
  public:
-  LoanTracker(const PumpContext& context, const PumpStore& store, GroupCommit& writes);
+  LoanTracker(PumpContext& context, const PumpStore& store, GroupCommit& writes);
 
   /// Reads the assignment table.
   void update_loans();
@@ -24,7 +24,8 @@ class LoanTracker {
   /// If an earlier loan of `controller` or `lender` has ended, returns the command stream from
   /// which on `controller` has been assigned to this pump without interruption.
   std::optional<StreamId> find_renewal_stream(NodeId controller, NodeId lender) const;
-  /// Called with each new message, so that a backup shows under which table it was still queued.
+  /// Called with each new table and message, so that a backup shows under which table a message was
+  /// still queued, and a start which moves the stored doubts cover.
   void store_table_version();
   /// True unless the table's history rules out a move of `controller` after the version that the
   /// store had at the start, or else after the first. `provisioned_pump` is kNoNode if it is
@@ -37,7 +38,7 @@ class LoanTracker {
   /// An entry whose removal has undone no move was for one of this pump's own controllers.
   void forget_own_controllers(const std::map<NodeId, NodeId>& loans);
 
-  const PumpContext& context_;
+  PumpContext& context_;
   GroupCommit& writes_;
   /// The controllers and pumps that any table has assigned directly to this pump, and kNoNode after
   /// a chain of moves or record_possible_loan().

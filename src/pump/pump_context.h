@@ -4,6 +4,7 @@
 #include "core/transport/stream_control.h"
 #include "core/transport/transport_context.h"
 #include "pump/demand_meter.h"
+#include "pump/move_history.h"
 #include "pump/wall_clock.h"
 
 namespace fieldmesh {
@@ -29,6 +30,8 @@ struct PumpContext : TransportContext {
   StreamId stream{};
   /// The first stream of this boot. Earlier ones may come from a restored backup.
   StreamId boot_stream{};
+  /// LoanTracker keeps it current.
+  MoveHistory move_history;
 
  private:
   std::uint32_t timestamp_origin_;

@@ -9,6 +9,7 @@
 #include "core/transport/stream_control.h"
 #include "core/valve/valve_message.h"
 #include "pump/heard_devices.h"
+#include "pump/move_history.h"
 #include "pump/wall_clock.h"
 
 namespace fieldmesh {
@@ -91,6 +92,8 @@ struct PumpBatch {
   std::optional<std::set<NodeId>> borrowed_ids;
   /// If set, it replaces the stored version. See LoanTracker::store_table_version().
   std::optional<std::uint16_t> table_version;
+  /// If set, it replaces the stored one.
+  std::optional<MoveHistory> move_history;
   /// Inserted or replaced by id.
   HeardDeviceMap heard_devices;
   /// These controllers have shown that the store lacks messages that this pump has acknowledged.
@@ -110,6 +113,7 @@ class PumpStore {
   virtual std::vector<Command> load_queued_commands() const = 0;
   virtual std::set<NodeId> load_borrowed_ids() const = 0;
   virtual std::optional<std::uint16_t> load_table_version() const = 0;
+  virtual MoveHistory load_move_history() const = 0;
   virtual HeardDeviceMap load_heard_devices() const = 0;
 
   virtual std::optional<ControllerRow> find_controller(NodeId id) const = 0;

@@ -139,8 +139,15 @@ inline constexpr const char* kMigrationToVersion4 = R"sql(
 CREATE TABLE assignment_table (version INTEGER NOT NULL) STRICT;
 )sql";
 
+inline constexpr const char* kMigrationToVersion5 = R"sql(
+-- The ids, of 3 bytes each, that the assignment tables up to `table_version` may have moved.
+-- It has one row once the pump has had a table.
+CREATE TABLE move_history (table_version INTEGER NOT NULL, moved_ids BLOB NOT NULL) STRICT;
+)sql";
+
 /// The script at index N migrates version N to version N + 1.
 inline constexpr std::array kMigrations{kMigrationToVersion1, kMigrationToVersion2,
-                                        kMigrationToVersion3, kMigrationToVersion4};
+                                        kMigrationToVersion3, kMigrationToVersion4,
+                                        kMigrationToVersion5};
 
 }  // namespace fieldmesh::station

@@ -116,7 +116,14 @@ def restart_with_damaged_page(local_mesh, station, run_on_node, name):
 
 @pytest.mark.parametrize(
     "name",
-    ["heard_devices", "borrowed_ids", "assignment_table", "inbox_pruning", "commands_by_state"],
+    [
+        "heard_devices",
+        "borrowed_ids",
+        "assignment_table",
+        "move_history",
+        "inbox_pruning",
+        "commands_by_state",
+    ],
 )
 def test_damaged_page_of_another_table_stops_no_reading(local_mesh, station, run_on_node, name):
     restart_with_damaged_page(local_mesh, station, run_on_node, name)

@@ -265,15 +265,6 @@ TEST_F(TruncatedHistoryTest, OpenIsCancelledIfThePumpsStoreHasMissedALoan) {
   EXPECT_EQ(open_before_boot(), ValveCommandState::kCancelled);
 }
 
-TEST_F(TruncatedHistoryTest, KnownIssueOpenForANewControllerIsCancelled) {
-  pump.restart_node(Disk{pump.disk.flash, {}});
-  controller.restart_node(Disk{});
-  controller.apply_order(*last_order);
-  const ValveCommandState state = open_before_boot();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, ValveCommandState::kApplied), "kApplied");
-  EXPECT_EQ(state, ValveCommandState::kCancelled);
-}
-
 struct PartitionedLoanTest : ValveSafetyTest {
   PartitionedLoanTest() { borrower.apply_order(order); }
 
