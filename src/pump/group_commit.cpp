@@ -148,7 +148,7 @@ void GroupCommit::retry_deferred_updates() {
 }
 
 std::vector<ValveCommandStatus> GroupCommit::list_valve_statuses(NodeId controller) const {
-  std::vector<Command> commands = store_.list_valve_commands(controller, kMaxSearchedCommandCount);
+  std::vector<Command> commands = list_relevant_commands(store_, controller);
   apply_staged_updates(commands);
   std::vector<ValveCommandStatus> statuses(commands.size());
   std::ranges::transform(commands, statuses.begin(), make_valve_status);

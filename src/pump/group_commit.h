@@ -49,7 +49,7 @@ class GroupCommit {
   std::vector<MessageRange> list_closed_ranges(NodeId source) const {
     return store_.list_closed_ranges(source);
   }
-  /// The last kMaxSearchedCommandCount, newest first, with the staged updates.
+  /// Those of list_relevant_commands(), with the staged updates.
   std::vector<ValveCommandStatus> list_valve_statuses(NodeId controller) const;
   /// As in PumpStore, with the staged updates.
   std::vector<Command> list_unreported_commands(NodeId controller) const;

@@ -27,29 +27,37 @@ ValveState infer_effect(const ValveCommandStatus& status, WallTime now) {
   return {is_overdue ? ValvePosition::kUnknown : ValvePosition::kOpen, closes_at, is_overdue};
 }
 
+bool has_final_effect(const Command& command) {
+  return !is_outcome_pending(command.valve_outcome) &&
+         !is_without_effect(make_valve_status(command).state);
+}
+
 }  // namespace
+
+std::vector<Command> list_relevant_commands(const PumpStore& store, NodeId controller) {
+  // The last command nearly always decides.
+  for (std::size_t count = 1;; count *= 8) {
+    std::vector<Command> commands = store.list_valve_commands(controller, count);
+    const auto last_final = std::ranges::find_if(commands, has_final_effect);
+    if (last_final == commands.end() && commands.size() == count) continue;
+    if (last_final != commands.end()) commands.erase(last_final + 1, commands.end());
+    return commands;
+  }
+}
 
 // The newest pending command gives the position, but ends no wait for a confirmation.
 ValveState infer_commanded_state(const PumpStore& store, NodeId controller, WallTime now) {
   std::optional<ValvePosition> pending_position;
   bool is_command_overdue = false;
-  ValveState confirmed{ValvePosition::kUnknown};
-  // The last command nearly always decides.
-  for (const std::size_t count : {std::size_t{1}, kMaxSearchedCommandCount}) {
-    const std::vector<Command> commands = store.list_valve_commands(controller, count);
-    const auto last_final = std::ranges::find_if(commands, [&](const Command& command) {
-      const ValveCommandStatus status = make_valve_status(command);
-      if (!is_outcome_pending(status.outcome)) return !is_without_effect(status.state);
-      const bool is_open = status.command.action == ValveAction::kOpen;
-      if (!pending_position)
-        pending_position = is_open ? ValvePosition::kOpening : ValvePosition::kClosing;
-      is_command_overdue |= now > status.expires_at || has_stepped_back(status.created_at, now);
-      return false;
-    });
-    if (last_final == commands.end() && commands.size() == count) continue;
-    confirmed = last_final == commands.end() ? ValveState{}
-                                             : infer_effect(make_valve_status(*last_final), now);
-    break;
+  ValveState confirmed;
+  for (const Command& command : list_relevant_commands(store, controller)) {
+    const ValveCommandStatus status = make_valve_status(command);
+    if (has_final_effect(command)) confirmed = infer_effect(status, now);
+    if (!is_outcome_pending(status.outcome)) continue;
+    const bool is_open = status.command.action == ValveAction::kOpen;
+    if (!pending_position)
+      pending_position = is_open ? ValvePosition::kOpening : ValvePosition::kClosing;
+    is_command_overdue |= now > status.expires_at || has_stepped_back(status.created_at, now);
   }
   if (!pending_position) return confirmed;
   return {.position = *pending_position, .is_overdue = is_command_overdue || confirmed.is_overdue};

@@ -5,9 +5,6 @@
 
 namespace fieldmesh {
 
-/// Behind this many commands without effect, the position is reported as unknown.
-inline constexpr std::size_t kMaxSearchedCommandCount = 64;
-
 enum class ValvePosition : std::uint8_t { kClosed, kOpen, kOpening, kClosing, kUnknown };
 inline constexpr std::array kValvePositionNames{"closed", "open", "opening", "closing", "unknown"};
 
@@ -19,6 +16,9 @@ struct ValveState {
   bool is_overdue = false;
 };
 
+/// Returns the valve commands, newest first, back to the last final one that may have had an
+/// effect.
+std::vector<Command> list_relevant_commands(const PumpStore& store, NodeId controller);
 /// Assumes that `store` has every command that the controller has received.
 ValveState infer_commanded_state(const PumpStore& store, NodeId controller, WallTime now);
 /// `is_revoked` means that the controller will send no more reports. `has_unstored_doubt` means

@@ -487,7 +487,7 @@ TEST_F(ValveStateTest, StoredCommandBecomesUnknownWhenItsReportIsLostWithADisk) 
   controller.send_messages(100);
   const Disk backup = controller.disk;
   std::vector<MessageId> ids;
-  while (ids.size() < 2 * kMaxSearchedCommandCount) ids.push_back(open_valve(1h, 1h));
+  while (ids.size() < 128) ids.push_back(open_valve(1h, 1h));
   run_for(1min);
   ASSERT_EQ(get_status(ids.back()).state, ValveCommandState::kStored);
   controller.restart_node(backup);
@@ -495,6 +495,21 @@ TEST_F(ValveStateTest, StoredCommandBecomesUnknownWhenItsReportIsLostWithADisk) 
   run_for(1min);
   for (const MessageId id : ids) EXPECT_EQ(get_status(id).state, ValveCommandState::kUnknown);
   EXPECT_EQ(get_position(), ValvePosition::kClosed);
+}
+
+TEST_F(ValveStateTest, ManyCommandsWithoutEffectNeitherHideNorEndAnOpening) {
+  open_valve(2h);
+  run_for(10s);
+  path.settings.is_reachable = false;
+  for (int count = 0; count < 600; ++count) open_valve(1h, 1s);
+  run_for(10s);
+  path.settings.is_reachable = true;
+  run_for(10min);
+  EXPECT_EQ(get_position(), ValvePosition::kOpen);
+  pump.restart_node();
+  run_for(5min);
+  EXPECT_TRUE(controller.is_valve_open);
+  EXPECT_EQ(get_position(), ValvePosition::kOpen);
 }
 
 TEST_F(ValveStateTest, CancelThatCannotBeStoredHasNoEffect) {
