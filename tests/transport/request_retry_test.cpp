@@ -45,6 +45,21 @@ struct RequestRetryTest : ValveTest {
     pump.send_messages(200);
     run_for(2min);
   }
+  /// The closes "0", "1" and so on run behind a full inbox. Leaves the valve open.
+  void apply_closes_and_erase_pump_disk(int close_count) {
+    fill_inbox();
+    for (int index = 0; index < close_count; ++index) {
+      const MessageId id = send_close(std::to_string(index));
+      run_for(1min);
+      ASSERT_EQ(get_status(id).state, ValveCommandState::kApplied);
+    }
+    controller.restart_node();
+    erase_pump_disk();
+    controller.reads_inbox = true;
+    open_valve(1h);
+    run_for(30s);
+    ASSERT_TRUE(controller.is_valve_open);
+  }
   void erase_pump_disk() {
     pump.restart_node(Disk{});
     run_for(2min);
@@ -249,6 +264,36 @@ TEST_F(RequestRetryTest, CloseIsAppliedAfterAnUnansweredRequestHasMovedThePositi
   send_close("a");
   run_for(10s);
   EXPECT_FALSE(controller.is_valve_open);
+}
+
+TEST_F(RequestRetryTest, CloseThatRanWithoutBeingStoredDoesNotRunAgain) {
+  apply_closes_and_erase_pump_disk(4);
+  for (const bool needs_request : {false, true}) {
+    if (needs_request) pump.restart_node();
+    const MessageId retry_id = send_close(needs_request ? "3" : "0");
+    run_for(1min);
+    EXPECT_EQ(get_status(retry_id).state, ValveCommandState::kDuplicate);
+    EXPECT_TRUE(controller.is_valve_open);
+  }
+}
+
+TEST_F(RequestRetryTest, KnownIssueOldestOfFiveUnstoredClosesRunsAgain) {
+  apply_closes_and_erase_pump_disk(5);
+  send_close("0");
+  run_for(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(controller.is_valve_open), "is_valve_open");
+}
+
+TEST_F(RequestRetryTest, UnstoredCloseIsNoDuplicateOfItselfAfterARestart) {
+  fill_inbox();
+  const MessageId id = send_close("a");
+  run_for(1min);
+  controller.restart_node();
+  controller.reads_inbox = true;
+  run_for(10min);
+  const InboxMessage message = controller.read_messages(MessageKind::kValve).at(0);
+  EXPECT_EQ(message.id, id);
+  EXPECT_EQ(parse_valve_report(message.payload).value().outcome, ValveOutcome::kApplied);
 }
 
 TEST_F(RequestRetryTest, DuplicateCloseDoesNotReplaceThatOfACancel) {

@@ -482,6 +482,24 @@ TEST_F(PartitionedLoanTest, LedgerRecordOfVersion1KeepsItsClose) {
   EXPECT_EQ(heal_partition(), ValveCommandState::kCancelled);
 }
 
+TEST_F(ValveSafetyTest, LedgerRecordOfVersion2KeepsItsCloseAndItsCorrection) {
+  open_valve(1h);
+  run_for(10s);
+  const InboxCursor cursor = controller.transport->get_last_inbox_cursor();
+  LedgerRecord record;
+  Writer writer(record);
+  writer.write_u8(2).write_node_id(kBorrowerId).write_node_id(kNoNode).write_node_id(kNoNode);
+  writer.write_u64(0).write_u64(to_underlying(cursor));
+  writer.write_u8(to_underlying(ValveOutcome::kExpired));
+  FlashMessageStore store(controller.disk.flash);
+  ASSERT_TRUE(store.save_ledger_record(LedgerKind::kValve, record));
+
+  const ValveLedger ledger(store, cursor);
+  EXPECT_TRUE(ledger.has_unordered_close(kPumpId));
+  EXPECT_EQ(parse_valve_report(ledger.read_inbox({}).value().payload).value().outcome,
+            ValveOutcome::kExpired);
+}
+
 struct BlockedCloseTest : PartitionedLoanTest {
   BlockedCloseTest() {
     controller.reads_inbox = false;

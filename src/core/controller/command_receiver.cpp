@@ -48,12 +48,12 @@ void CommandReceiver::handle_closes(const QueuedCloses& closes, const StreamRequ
   // Any open moves the position, so a delayed or replayed request cannot end a later opening.
   // An earlier request, whose answer is lost, may have moved it to `first`.
   if (request.expected_position != get_position() && request.first != get_position()) return;
-  for (const auto& [id, tag] : closes) {
+  for (const QueuedClose& close : closes) {
     // A pump that has not committed the acknowledgement names a close that later opens may follow.
-    const MessageId* mark = find_mark(store_.get_inbox_marks(), id.stream);
-    if (mark != nullptr && id < *mark) return;
+    const MessageId* mark = find_mark(store_.get_inbox_marks(), close.id.stream);
+    if (mark != nullptr && close.id < *mark) return;
     is_status_due_ = true;
-    if (!valve_.is_duplicate_request(tag)) return valve_.apply_close(id);
+    if (valve_.apply_queued_close(close)) return;
   }
 }
 

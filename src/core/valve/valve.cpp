@@ -33,7 +33,7 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
   ValveReport report{.command_id = id, .outcome = ValveOutcome::kRefused};
   if (command && command->action == ValveAction::kClose) {
     // The pump has been told that the unstored close is applied.
-    const bool is_duplicate = unstored_close_ != id && is_duplicate_request(command->request_tag);
+    const bool is_duplicate = unstored_close_ != id && is_duplicate_close(id, command->request_tag);
     if (!is_duplicate) apply_close(id);
     report.outcome = is_duplicate ? ValveOutcome::kDuplicate : ValveOutcome::kApplied;
     report.request_tag = command->request_tag;
@@ -52,6 +52,7 @@ bool Valve::store_command(MessageId id, ByteView payload, Instant deadline) {
   }
   report_deadline_ = now;
   if (unstored_close_ == id) unstored_close_.reset();
+  ledger_.remove_unstored_tag(report.request_tag);
   if (!command || !opens) return true;
   const Instant expires_at = command->times.value_or(OpenTimes{}).expires_at;
   if (context_.clock.get_time() >= std::clamp(expires_at, deadline, deadline + kMaxWriteOverrun)) {
@@ -76,11 +77,23 @@ bool Valve::is_duplicate_request(RequestTag tag) const {
   return tag != RequestTag{} && store_.has_request_tag(tag, parse_tag);
 }
 
+bool Valve::is_duplicate_close(MessageId id, RequestTag tag) const {
+  return ledger_.is_unstored_duplicate(id, tag) || is_duplicate_request(tag);
+}
+
+bool Valve::apply_queued_close(const QueuedClose& close) {
+  if (is_duplicate_close(close.id, close.tag)) return false;
+  ledger_.add_unstored_tag(close.id, close.tag);
+  apply_close(close.id);
+  return true;
+}
+
 void Valve::apply_close(MessageId id) {
   set_close_time(std::nullopt);
-  if (unstored_close_ > id) return;
-  unstored_close_ = id;
-  ledger_.record_close(context_.pump_id, context_.clock.get_time());
+  if (unstored_close_ <= id) {
+    unstored_close_ = id;
+    ledger_.record_close(context_.pump_id, context_.clock.get_time());
+  }
   save_ledger();
 }
 

@@ -28,10 +28,8 @@ class Valve {
   /// Appends the outcome of the command `payload` to the inbox, and acts on it. Returns false
   /// if the write fails, in which case only a close has taken effect.
   [[nodiscard]] bool store_command(MessageId id, ByteView payload, Instant deadline);
-  /// True if a stored command had `tag`. A pump deduplicates requests too, but only on one disk.
-  bool is_duplicate_request(RequestTag tag) const;
-  /// Closes the valve for the command `id`, and cancels the earlier opens of every stream.
-  void apply_close(MessageId id);
+  /// Applies `close` ahead of its stream. Returns false if it is a duplicate.
+  [[nodiscard]] bool apply_queued_close(const QueuedClose& close);
   /// The greatest argument of apply_close() in this session, until that command is in the inbox.
   std::optional<MessageId> get_unstored_close() const { return unstored_close_; }
   /// No segment that was sealed before a close opens in a later session, and the ids of another
@@ -61,6 +59,12 @@ class Valve {
   };
 
   static ReportProgress parse_progress(ByteView record);
+  /// True if a stored command had `tag`. A pump deduplicates requests too, but only on one disk.
+  bool is_duplicate_request(RequestTag tag) const;
+  /// Also true if another close with `tag` has run without being stored.
+  bool is_duplicate_close(MessageId id, RequestTag tag) const;
+  /// Closes the valve for the command `id`, and cancels the earlier opens of every stream.
+  void apply_close(MessageId id);
   ValveOutcome judge_open(MessageId id, const ValveCommand& command, Instant deadline) const;
   /// True if a close from another pump may have followed the acceptance of the open.
   bool may_have_later_close(const OpenTimes& times) const;

@@ -8,7 +8,9 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint8_t kRecordVersion = 2;
+constexpr std::uint8_t kRecordVersion = 3;
+/// Up to this version, a record has no unstored closes.
+constexpr std::uint8_t kUntaggedRecordVersion = 2;
 /// In a record of this version, an unused time follows the pump id of each close.
 constexpr std::uint8_t kTimedRecordVersion = 1;
 
@@ -43,6 +45,25 @@ bool ValveLedger::has_unordered_close(NodeId pump_id) const {
   return ordered_pump_id_ != pump_id && std::ranges::any_of(closes_, [&](const Close& close) {
            return close.is_foreign(pump_id) && !close.applied_at;
          });
+}
+
+void ValveLedger::add_unstored_tag(MessageId id, RequestTag tag) {
+  if (tag == RequestTag{} ||
+      std::ranges::find(unstored_closes_, tag, &QueuedClose::tag) != unstored_closes_.end())
+    return;
+  unstored_closes_.push_back_evicting({id, tag});
+  has_changes_ = true;
+}
+
+void ValveLedger::remove_unstored_tag(RequestTag tag) {
+  QueuedClose* close = std::ranges::find(unstored_closes_, tag, &QueuedClose::tag);
+  // An outdated entry in the record is harmless, so this waits for the next write.
+  if (close != unstored_closes_.end()) unstored_closes_.erase(close);
+}
+
+bool ValveLedger::is_unstored_duplicate(MessageId id, RequestTag tag) const {
+  const QueuedClose* close = std::ranges::find(unstored_closes_, tag, &QueuedClose::tag);
+  return close != unstored_closes_.end() && close->id != id;
 }
 
 bool ValveLedger::reserve_correction(InboxCursor reported_cursor) {
@@ -84,6 +105,9 @@ bool ValveLedger::save_changes() {
   writer.write_u8(kRecordVersion);
   for (const Close& close : closes_) writer.write_node_id(close.pump_id);
   writer.write_node_id(ordered_pump_id_).write_u64(to_underlying(confirmed_cursor_));
+  writer.write_u8(static_cast<std::uint8_t>(unstored_closes_.size()));
+  for (const auto& [id, tag] : unstored_closes_)
+    writer.write_bytes(encode_message_id(id)).write_bytes(encode_request_tag(tag));
   for (const auto& [cursor, outcome] : corrections_)
     writer.write_u64(to_underlying(cursor)).write_u8(to_underlying(outcome));
   has_changes_ = !store_.save_ledger_record(LedgerKind::kValve, record);
@@ -93,13 +117,15 @@ bool ValveLedger::save_changes() {
 void ValveLedger::parse_record(ByteView record) {
   Reader reader(record);
   const std::uint8_t version = reader.read_u8();
-  if (version != kRecordVersion && version != kTimedRecordVersion) return;
+  if (version < kTimedRecordVersion || version > kRecordVersion) return;
   for (Close& close : closes_) {
     close.pump_id = reader.read_node_id();
     if (version == kTimedRecordVersion) read_instant(reader);
   }
   ordered_pump_id_ = reader.read_node_id();
   confirmed_cursor_ = InboxCursor{reader.read_u64()};
+  for (int count = version > kUntaggedRecordVersion ? reader.read_u8() : 0; count > 0; --count)
+    unstored_closes_.push_back_evicting({read_message_id(reader), RequestTag{reader.read_u64()}});
   while (reader.get_remaining_size() > sizeof(InboxCursor))
     corrections_.push_back_evicting(
         {InboxCursor{reader.read_u64()}, ValveOutcome{reader.read_u8()}});

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "core/transport/message_store.h"
+#include "core/transport/stream_control.h"
 #include "core/valve/valve_message.h"
 
 namespace fieldmesh {
@@ -25,6 +26,13 @@ class ValveLedger {
   /// confirm_open_order() for `pump_id` has followed it.
   bool has_unordered_close(NodeId pump_id) const;
 
+  /// The close `id` has run ahead of its stream, so the inbox lacks `tag`.
+  void add_unstored_tag(MessageId id, RequestTag tag);
+  /// The inbox now has `tag`.
+  void remove_unstored_tag(RequestTag tag);
+  /// True if add_unstored_tag() has had `tag` with an id other than `id`.
+  bool is_unstored_duplicate(MessageId id, RequestTag tag) const;
+
   /// Makes room for one correct_outcome(). Returns false if no correction is reported yet.
   [[nodiscard]] bool reserve_correction(InboxCursor reported_cursor);
   /// The open at `cursor` has `outcome`, although its inbox record says kApplied.
@@ -40,6 +48,7 @@ class ValveLedger {
 
  private:
   static constexpr std::size_t kMaxCorrectionCount = 8;
+  static constexpr std::size_t kMaxUnstoredTagCount = 4;
 
   struct Close {
     NodeId pump_id = kNoNode;
@@ -65,6 +74,8 @@ class ValveLedger {
   InboxCursor confirmed_cursor_{};
   /// Oldest first.
   StaticVector<Correction, kMaxCorrectionCount> corrections_;
+  /// Oldest first.
+  StaticVector<QueuedClose, kMaxUnstoredTagCount> unstored_closes_;
   bool has_changes_ = false;
 };
 
