@@ -19,5 +19,7 @@ would make a crash between that and the manifest look like a restore.
 small files. `test_released_data.py` works on a copy, so its 0.1.0 pump now needs `confirm_restore`.
 
 **Left.** A copy of a running pump that is put back in place is not detected if the pump was killed within that minute, at the same epoch.
+It then acts like [an image](pump-image-drops-close.md). A shorter interval would only narrow that window. No other fix was tried.
 
-**Tests.** `UnanchoredDirectoryTest`, `test_restore_in_place_is_detected` and `test_released_data.py`.
+**Tests.** `UnanchoredDirectoryTest`, `test_restore_in_place_is_detected` and `test_released_data.py`. The expected failure is
+`test_restore_in_place_is_detected[kill]`.

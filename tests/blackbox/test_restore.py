@@ -23,7 +23,11 @@ def restore_changed_files(copy, directory):
             shutil.copyfile(path, target)
 
 
-@pytest.mark.parametrize("later_event", ["restart", "revocation", "stop"])
+@pytest.mark.parametrize("later_event", [
+    "restart", "revocation", "stop",
+    pytest.param("kill", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="journal/restored-copy-not-detected.md")),
+])
 def test_restore_in_place_is_detected(local_mesh, station, run_on_node, tmp_path, later_event):
     station.deliver_readings(b"first")
     local_mesh.nodes[PUMP].send_signal(signal.SIGSTOP)
