@@ -7,6 +7,7 @@ import subprocess
 import time
 
 import pytest
+from known_issues import KnownIssueError, mark_known_issue
 from local_mesh import PUMP, RELAY, THIEF, wait_until
 
 SOCKET_PATTERN = shutil.ignore_patterns("node.sock")
@@ -25,8 +26,7 @@ def restore_changed_files(copy, directory):
 
 @pytest.mark.parametrize("later_event", [
     "restart", "revocation", "stop",
-    pytest.param("kill", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="journal/restored-copy-not-detected.md")),
+    pytest.param("kill", marks=mark_known_issue("rsync skips the unchanged anchor")),
 ])
 def test_restore_in_place_is_detected(local_mesh, station, run_on_node, tmp_path, later_event):
     station.deliver_readings(b"first")
@@ -43,7 +43,8 @@ def test_restore_in_place_is_detected(local_mesh, station, run_on_node, tmp_path
     local_mesh.stop_node(RELAY)
     restore_changed_files(tmp_path / "copy", station.directory)
     local_mesh.start_nodes(PUMP)
-    assert local_mesh.get_status(PUMP)["quarantined"]
+    if not local_mesh.get_status(PUMP)["quarantined"]:
+        raise KnownIssueError("the restored pump is not quarantined")
 
 
 @pytest.mark.parametrize(
