@@ -119,7 +119,9 @@ class OrderRemnantTest : public AwaitedStateTest {
     downgrade_order_pages(flash);
     const auto image = read_region(flash, {0, kFlashPageCount});
     for (const ByteView order : std::span(encoded_orders).first(corrupt_order_count)) {
-      const auto address = std::ranges::search(image, order.first(70)).begin() - image.begin();
+      const auto address =
+          std::search(image.begin(), image.end(), order.begin(), order.begin() + 70) -
+          image.begin();
       for (std::size_t index = 0; index < byte_count; ++index)
         flash.corrupt_byte(address + offset + index, 0xFF);
     }
