@@ -12,7 +12,6 @@
 namespace fieldmesh::daemon {
 namespace {
 
-/// Below the number of valve commands that the flash keeps, so that a restart loses none.
 constexpr std::size_t kSegmentMessageCount = 16;
 constexpr std::size_t kMaxSegmentCount = 512;
 constexpr int kSegmentVersion = 1;
@@ -73,6 +72,7 @@ InboxArchive::InboxArchive(std::filesystem::path directory, Node& node)
       std::ignore = sync_directory(directory_);
     }
   }
+  load_partial_segment(inbox_end);
   saved_read_cursor_ = parse_cursor_prefix(read_file(get_read_cursor_path()).value_or(""));
   release_messages(std::min(saved_read_cursor_, inbox_end));
 }
@@ -82,6 +82,7 @@ void InboxArchive::archive_messages(Instant now) {
     if (open_segment_.size() == kMaxSegmentCount * kSegmentMessageCount)
       open_segment_.erase(open_segment_.begin());
     open_segment_.push_back(*message);
+    if (message->kind == MessageKind::kValve) valve_cursor_ = message->cursor;
   }
   while (open_segment_.size() >= kSegmentMessageCount && now >= next_save_at_) {
     if (const Result<> result = save_open_segment(); result) {
@@ -91,7 +92,8 @@ void InboxArchive::archive_messages(Instant now) {
       next_save_at_ = now + kSegmentRetryInterval;
     }
   }
-  if (error_) release_messages(read_cursor_);
+  if (error_) return release_messages(read_cursor_);
+  save_partial_segment(now);
 }
 
 std::optional<InboxMessage> InboxArchive::read_message(InboxCursor after) {
@@ -130,9 +132,7 @@ InboxCursor InboxArchive::get_copied_cursor() const {
 Result<> InboxArchive::save_open_segment() {
   const Segment segment(open_segment_.begin(), open_segment_.begin() + kSegmentMessageCount);
   const InboxCursor last = segment.back().cursor;
-  FIELDMESH_TRY(ensure_directory(directory_, kSecretDirectoryMode));
-  FIELDMESH_TRY(write_file_atomically(get_segment_path(last), encode_segment(segment),
-                                      {.mode = kSecretFileMode}));
+  FIELDMESH_TRY(write_segment(get_segment_path(last), segment));
   segment_ends_.insert(last);
   open_segment_.erase(open_segment_.begin(), open_segment_.begin() + kSegmentMessageCount);
   release_messages(read_cursor_);
@@ -142,6 +142,39 @@ Result<> InboxArchive::save_open_segment() {
     segment_ends_.erase(segment_ends_.begin());
   }
   return {};
+}
+
+Result<> InboxArchive::write_segment(const std::filesystem::path& path, const Segment& segment) {
+  FIELDMESH_TRY(ensure_directory(directory_, kSecretDirectoryMode));
+  return write_file_atomically(path, encode_segment(segment), {.mode = kSecretFileMode});
+}
+
+void InboxArchive::load_partial_segment(InboxCursor inbox_end) {
+  // Without the file, the messages come from the flash, and a reader learns of each missing one.
+  const Segment segment =
+      read_file(get_partial_path()).and_then(decode_segment).value_or(Segment{});
+  if (segment.empty()) return;
+  if (std::error_code ignored; segment.back().cursor > inbox_end) {
+    if (std::filesystem::remove(get_partial_path(), ignored))
+      std::ignore = sync_directory(directory_);
+    return;
+  }
+  partial_cursor_ = segment.back().cursor;
+  open_segment_.assign(
+      std::ranges::upper_bound(segment, get_saved_cursor(), {}, &InboxMessage::cursor),
+      segment.end());
+}
+
+void InboxArchive::save_partial_segment(Instant now) {
+  if (valve_cursor_ <= std::max(partial_cursor_, get_saved_cursor())) return partial_error_.reset();
+  if (now < next_partial_save_at_) return;
+  if (const Result<> result = write_segment(get_partial_path(), open_segment_); result) {
+    partial_cursor_ = get_copied_cursor();
+    partial_error_.reset();
+  } else {
+    partial_error_ = result.error().message;
+    next_partial_save_at_ = now + kSegmentRetryInterval;
+  }
 }
 
 const InboxArchive::Segment& InboxArchive::load_segment(InboxCursor last) {

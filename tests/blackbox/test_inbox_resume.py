@@ -49,6 +49,39 @@ def test_unread_valve_commands_are_kept(local_mesh, pump):
     assert len(restart_controller(local_mesh).read_inbox()) == len(commands)
 
 
+def deliver_closes(pump, count):
+    commands = [pump.call_method("valve_close", controller=RELAY) for _ in range(count)]
+    assert pump.await_message(commands[-1]["message_id"], RELAY) == "acknowledged"
+
+
+def test_valve_commands_outlast_their_flash_records(local_mesh, pump):
+    deliver_closes(pump, 3)
+    deliver_messages(pump, [b"message"])
+    payloads = local_mesh.connect_client(RELAY).read_inbox()
+    assert len(payloads) == 4
+    flash_path = local_mesh.get_data_directory(RELAY) / "flash.bin"
+    local_mesh.stop_node(RELAY)
+    image = flash_path.read_bytes()
+    assert payloads[0] in image
+    # A command is missing from the flash whether its record is evicted or corrupt.
+    flash_path.write_bytes(image.replace(payloads[0], b"\x55" * len(payloads[0])))
+    local_mesh.start_nodes(RELAY)
+    assert local_mesh.connect_client(RELAY).read_inbox() == payloads
+    deliver_messages(pump, PAYLOADS[:20])
+    assert restart_controller(local_mesh).read_inbox() == payloads + PAYLOADS[:20]
+
+
+def test_valve_commands_of_a_lost_flash_are_discarded(local_mesh, pump):
+    deliver_closes(pump, 3)
+    local_mesh.stop_node(RELAY)
+    (local_mesh.get_data_directory(RELAY) / "flash.bin").unlink()
+    local_mesh.start_nodes(RELAY)
+    controller = local_mesh.connect_client(RELAY)
+    assert controller.await_message(controller.send_message(b"second")) == "acknowledged"
+    assert controller.read_inbox() == []
+    assert not (local_mesh.get_data_directory(RELAY) / "inbox/partial.json").exists()
+
+
 def test_damaged_segment_is_reported(local_mesh, pump, run_on_node):
     boot = overflow_flash(local_mesh, pump)
     path = local_mesh.get_data_directory(RELAY) / "inbox/32.json"
