@@ -205,6 +205,19 @@ TEST_F(HolderTest, UpgradeAfterFiveLoansIsExpectedToCopyReadings) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stored_count, 10U), "stored_count");
 }
 
+// A known issue: see journal/identity-change-at-upgrade.md.
+TEST_F(HolderTest, KnownIssueIdentityThatChangesAtTheUpgradeCopiesReadings) {
+  deliver_readings(5);
+  // Versions 0.1.0 and 0.2.0 recorded no pump before the first move.
+  FlashMessageStore store(controller.disk.flash);
+  ASSERT_TRUE(store.save_pump_history({}));
+  controller.identity.pump_id = borrower.identity.get_id();
+  restart_without_ledger();
+  run_for(5min);
+  const MessageNumbers copied_numbers = read_sorted_numbers(borrower);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(copied_numbers, IsEmpty()), "copied_numbers");
+}
+
 TEST_F(HolderTest, ChangeOfPumpByIdentityCopiesNoReading) {
   deliver_readings(5);
   controller.identity.pump_id = borrower.identity.get_id();
