@@ -22,13 +22,21 @@ An independent test of the fix showed the claim for a device that is installed w
 It also showed the claim for a listed device that is revoked before it was ever switched on. No list shows that a device has been in service, so the gap of
 a revoked controller without a record is now always unverified, at a successor too. `RevocationOfAnUninstalledDeviceAfterARestoreIsUnverified` covers that.
 
-**Still open.** A controller that has been lent and loses its disk between two queries of an audit raises `readings_lost`, even if its pump is intact. A new check in
-`random_holder_test.cpp` showed that. A pump that is rolled back to an image and lacks the unstated ranges is in the same state, so some gap must stay.
-`InterruptedAuditOfAnIntactPumpIsExpectedToClaimALoss` expects the failure.
+**Interrupted audits.** A check in `random_holder_test.cpp` showed the claim for a controller that has been lent and loses its disk between two queries of an audit,
+although its pump is intact. A revocation at that moment did the same. A pump that is rolled back to an image and lacks the unstated ranges is in the same state, so a gap must stay.
 
 **Undone attempt.** Commit 0ffab06 stored that gap as unverified unless the pump had evidence of a loss. An independent test showed two real losses, of 45 and 75 readings, that then
 raised only `readings_unverified`: a pump had restarted during its refill, or while it received a revoked borrower's readings, and the controller then lost its disk. The evidence was
-only in RAM, and omitted former borrowers. Storing it in the controller's row is left to try.
+only in RAM, and omitted former borrowers.
+
+**Second attempt.** The gap is unverified unless the controller's row has evidence: a restore, a proven rollback, a new record or a missing message, until an audit has stated every range.
+A pump cannot tell which revoked pumps have had readings: it may have missed the loan, or its record may be older than the revocation. So the controller says in each query whether
+the pump has yet to get a revoked one's messages. That costs a flag in the query and version 7 of the row. A rollback that nothing has shown yet leaves only `readings_unverified`, as it does without an audit.
+
+**`readings_unverified` without a loss** is no wrong answer. It says that the pump cannot know, and each case has a twin that loses readings and leaves every surviving disk the same.
 
 **Test.** `test_device_that_is_installed_after_a_restore_raises_no_loss`, and in `tests/transport/uncounted_gap_test.cpp`: `RevocationThatMayPrecedeABackupWithoutOrdersIsUnverified`,
-`OldRevokedControllerIsUnverifiedAtALentSuccessorAndItsBorrower`, `SuccessorReportsAControllerWithAnEmptyDisk`, `ControllerPassesTheGapToTheNextPumpDiskAndToASuccessor`.
+`OldRevokedControllerIsUnverifiedAtALentSuccessorAndItsBorrower`, `SuccessorReportsAControllerWithAnEmptyDisk`, `ControllerPassesTheGapToTheNextPumpDiskAndToASuccessor`,
+`InterruptedAuditOfAnIntactPumpIsUnverified`, `RevocationDuringAnAuditOfAnIntactPumpIsUnverified`, `InterruptedAuditOfARefilledPumpIsUnverified`, `InterruptedAuditAfterACompleteTransferIsUnverified`.
+The real losses are `InterruptedFirstAuditOfARestoredPumpClaimsALoss`, `RestartOfAPumpBetweenTwoRefilledRangesKeepsTheClaim`, `InterruptedTransferOfARevokedBorrowersReadingsClaimsALoss` and
+`AuditThatEndsBeforeTheRangeOfARevokedBorrowerClaimsALoss`.

@@ -16,5 +16,9 @@ if a restored copy names such a range in the epoch in which it first appears.
 
 **Cost.** One ledger write for each such range. A controller that is restored while a pump is being revoked gets no count for that pump.
 
+**Still open.** In the third case, the restored copy makes the second successor the holder. If that pump then loses its disk, it counts the range as its own, so two pumps count the same lost readings.
+The upper bound of `RandomHolderTest` showed that. There was no time for an attempt; the ledger would need a holder that stands for an unknown count.
+`KnownIssueEmptiedSecondSuccessorRepeatsTheCountOfTheFirst` expects the failure.
+
 **Test.** `RestartDuringABackfillLeavesTheGapWithTheFirstSuccessor`, `MoveBeforeTheAuditsAnswerDoesNotRepeatTheGap`, `PumpThatMissesTheAuditCountsTheGapAfterTheMove`,
 `MoveBeforeTheAnswerDoesNotRepeatTheGapOfARefillOrAnOrphanRange`, `ControllerRestoreAfterASecondMoveDoesNotRepeatTheCount`.

@@ -1,10 +1,15 @@
-# A gap counts readings that the pump has
+# A gap counted readings that the pump had
 
-**Found by** an independent test of the gap fixes. It is open, and there was no time for an attempt.
-
-**How it showed.** A controller ran from a copy of its directory, then from an empty one, and then from the original. Later its pump lost its disk.
+**Found by** an independent test of the gap fixes. A controller ran from a copy of its directory, then from an empty one, and then from the original. Later its pump lost its disk.
 All 3 readings were refilled, and a gap counted 3.
 
-**Cause,** from reading. `LossAccount::update_orphans` keeps the copy's range as an orphan when the original returns, and the controller reports it after the pump's loss.
+**Cause.** The pump knew where a copy had begun only while the controller ran on it. After the empty disk, it took all of the copy's range for an orphan, although the original shares its start.
+The same mistake gave a gap without a count for a backup that followed an empty disk.
 
-**Test.** The expected failure `KnownIssueGapCountsTheReadingsOfAnOriginalThatHasReturned`.
+**Fix.** The controller's row keeps the last copy of each of 13 earlier disks. A disk that returns is compared with that copy, as if no other had come between.
+
+**Wrong guess.** The sets of ranges seemed to show where the copy began. They do not if the original had queued readings then.
+
+**Cost.** 20 bytes in the row for each replaced disk.
+
+**Test.** `OriginalThatHasReturnedLeavesNoOrphanRange`, `OriginalThatHasReturnedCountsOnlyTheReadingsOfItsCopyAndTheEmptyDisk`, `BackupThatFollowsAnEmptyDiskLeavesAnExactCount`.

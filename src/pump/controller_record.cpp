@@ -8,7 +8,7 @@
 namespace fieldmesh {
 namespace {
 
-constexpr std::uint8_t kVersion = 6;
+constexpr std::uint8_t kVersion = 7;
 /// The stored value of ControllerRecord::is_valve_in_doubt with `is_doubt_from_boot`.
 constexpr std::uint8_t kBootDoubt = 2;
 
@@ -92,6 +92,22 @@ void read_loss_doubts(Reader& reader, LossAccount& losses) {
   losses.orphan_pump_ids = read_id_set(reader);
 }
 
+void append_loss_evidence(const LossAccount& losses, ControllerRow& row) {
+  append_bytes(encode_integer<1>(losses.has_unaudited_loss), row);
+  append_bytes(encode_integer<1>(losses.has_revoked_holder), row);
+  append_bytes(encode_integer<1>(losses.is_contact_restored), row);
+  append_bytes(encode_integer<1>(losses.previous_disks.size()), row);
+  for (const DiskState& disk : losses.previous_disks) append_bytes(encode_disk_state(disk), row);
+}
+
+void read_loss_evidence(Reader& reader, LossAccount& losses) {
+  losses.has_unaudited_loss = reader.read_u8() != 0;
+  losses.has_revoked_holder = reader.read_u8() != 0;
+  losses.is_contact_restored = reader.read_u8() != 0;
+  for (std::size_t count = reader.read_u8(); count > 0 && reader.is_valid(); --count)
+    losses.previous_disks.push_back(read_disk_state(reader));
+}
+
 }  // namespace
 
 ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
@@ -130,6 +146,7 @@ ControllerRow encode_controller_row(NodeId id, const ControllerRecord& record) {
   append_bytes(encode_pump_time(record.losses.unheard_change_at), row);
   append_bytes(encode_integer<1>(record.losses.may_be_rolled_back), row);
   append_id_set(record.losses.lost_loan_ids, row);
+  append_loss_evidence(record.losses, row);
   return row;
 }
 
@@ -173,6 +190,9 @@ ControllerRecord parse_controller_row(const ControllerRow& row) {
     record.losses.may_be_rolled_back = reader.read_u8() != 0;
     record.losses.lost_loan_ids = read_id_set(reader);
   }
+  // An earlier version has not stored why it awaits an audit.
+  record.losses.has_unaudited_loss = record.losses.awaits_audit();
+  if (version >= 7) read_loss_evidence(reader, record.losses);
   if (version == 0 || version > kVersion || !reader.is_complete()) {
     throw std::runtime_error("the stored record of controller " +
                              std::to_string(to_underlying(row.id)) +

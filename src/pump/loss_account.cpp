@@ -8,6 +8,9 @@
 namespace fieldmesh {
 namespace {
 
+/// Stands for the earlier disks of a record that named none. No disk has this id.
+constexpr DiskId kUnnamedDisksId{4};
+
 StreamId make_account_key(const DiskState& disk) {
   return StreamId{std::uint64_t{disk.copy_id} << 32U | to_underlying(disk.id)};
 }
@@ -43,14 +46,29 @@ bool LossAccount::is_rolled_back(const DiskState& new_disk) const {
 }
 
 bool LossAccount::is_ancestry_unknown(const DiskState& new_disk) const {
-  if (new_disk.id != disk.id) return may_be_returning_original(*this, new_disk);
-  if (is_same_copy(new_disk) || accounted.contains_stream(make_account_key(new_disk))) return false;
-  // The new copy has either these messages, or those of `disk` that have reused their numbers.
-  const auto is_reused = [&](const MessageRange& range) {
-    return is_of_disk(range, disk.id) && range.first.sequence < new_disk.copy_begin;
-  };
-  return new_disk.copy_begin < std::min(disk.copy_begin, new_disk.boot_begin) ||
-         std::ranges::any_of(orphans.get_ranges(), is_reused);
+  if (may_be_returning_original(*this, new_disk)) return true;
+  const DiskState* last_copy = find_last_copy(new_disk.id);
+  if (last_copy == nullptr || last_copy->copy_id == new_disk.copy_id ||
+      accounted.contains_stream(make_account_key(new_disk))) {
+    return false;
+  }
+  return new_disk.copy_begin < std::min(last_copy->copy_begin, new_disk.boot_begin) ||
+         has_reused_numbers(*last_copy, new_disk, new_disk.copy_begin);
+}
+
+const DiskState* LossAccount::find_last_copy(DiskId disk_id) const {
+  if (disk_id == disk.id) return &disk;
+  const auto copy = std::ranges::find(previous_disks, disk_id, &DiskState::id);
+  return copy == previous_disks.end() ? nullptr : &*copy;
+}
+
+bool LossAccount::has_reused_numbers(const DiskState& last_copy, const DiskState& new_disk,
+                                     SequenceNumber end) const {
+  // `new_disk` has either these messages, or those of `last_copy` that have reused their numbers.
+  return std::ranges::any_of(orphans.get_ranges(), [&](const MessageRange& range) {
+    return is_of_disk(range, new_disk.id) && range.first.stream != make_account_key(last_copy) &&
+           range.first.stream != make_account_key(new_disk) && range.first.sequence < end;
+  });
 }
 
 std::size_t LossAccount::record_disk(const DiskState& new_disk) {
@@ -60,7 +78,10 @@ std::size_t LossAccount::record_disk(const DiskState& new_disk) {
   }
   if (new_disk.id == disk.id && new_disk.boot_id == disk.boot_id) return 0;
   const bool may_be_original = may_be_returning_original(*this, new_disk);
+  const DiskState* known_copy = find_last_copy(new_disk.id);
+  const DiskState last_copy = known_copy != nullptr ? *known_copy : new_disk;
   const DiskState previous = std::exchange(disk, new_disk);
+  record_previous_disk(previous);
   const SequenceNumber shared_end = find_shared_end(previous);
   std::size_t lost_count = 0;
   const MessageRangeSet previously_expected = std::exchange(expected, {});
@@ -70,14 +91,25 @@ std::size_t LossAccount::record_disk(const DiskState& new_disk) {
     lost_count += count_as_lost(range);
   }
   if (make_account_key(previous) != make_account_key(disk)) {
-    const SequenceNumber copied_end = std::max(shared_end, disk.copy_begin);
+    SequenceNumber copied_end =
+        is_same_copy(last_copy) ? disk.copy_begin : find_shared_end(last_copy);
+    if (may_be_original) copied_end = disk.boot_begin;
+    if (has_reused_numbers(last_copy, disk, copied_end)) orphans.add_range(kUncountedOrphans);
     update_orphans(previous, copied_end);
-    orphan_pump_ids.insert(other_pump_ids.begin(), other_pump_ids.end());
-    for (MessageRangeSet* set : {&accounted, &lost})
-      inherit_ranges(*set, may_be_original ? disk.boot_begin : copied_end);
+    // An upgraded log is the one that a record without a disk has known.
+    if (previous.id != DiskId{} || !is_younger_than_log(disk.id))
+      orphan_pump_ids.insert(other_pump_ids.begin(), other_pump_ids.end());
+    for (MessageRangeSet* set : {&accounted, &lost}) inherit_ranges(*set, copied_end);
   }
   inherited_end = std::min(inherited_end, shared_end);
   return lost_count;
+}
+
+void LossAccount::record_previous_disk(const DiskState& previous) {
+  if (previous.id == disk.id || previous.id == DiskId{}) return;
+  std::erase_if(previous_disks, [this](const DiskState& copy) { return copy.id == disk.id; });
+  if (previous_disks.size() == kMaxOrphanRangeCount) previous_disks.erase(previous_disks.begin());
+  previous_disks.push_back(previous);
 }
 
 void LossAccount::move_boot_to_branch() {
@@ -108,24 +140,61 @@ void LossAccount::inherit_history(const std::vector<MessageRange>& ranges,
     record_stored(range.first.sequence, std::min(range.end, inherited_end));
 }
 
+void LossAccount::record_unnamed_orphans(std::vector<MessageRange> ranges, NodeId pump_id,
+                                         bool is_disk_informed) {
+  // The ranges of one stream may overlap.
+  std::ranges::sort(ranges, {}, &MessageRange::first);
+  const SequenceNumber log_end = is_younger_than_log(disk.id) ? disk.boot_begin : SequenceNumber{};
+  MessageRangeSet log_numbers;
+  std::size_t total_count = 0;
+  MessageId counted_end;
+  for (const auto& [first, end] : ranges) {
+    const MessageId begin = std::max(first, counted_end);
+    if (end <= begin.sequence) continue;
+    total_count += end - begin.sequence;
+    counted_end = {first.stream, end};
+    log_numbers.add_range({{{}, begin.sequence}, std::min(end, log_end)});
+  }
+  // One log has each sequence number once, so the other messages are from other disks.
+  const std::size_t log_count = to_underlying(log_end) - log_numbers.count_missing({{}, log_end});
+  const MessageId first{
+      make_account_key({.id = kUnnamedDisksId, .copy_id = to_underlying(pump_id)})};
+  // After the restore of such a record, the controller states the range of an earlier upgrade.
+  accounted.add_range({first, SequenceNumber{} + total_count});
+  if (is_disk_informed) return;
+  for (MessageRangeSet* set : {&orphans, &unconfirmed_orphans})
+    set->add_range({first, SequenceNumber{} + (total_count - log_count)});
+}
+
 void LossAccount::record_unnamed_disk(SequenceNumber position) {
   accounted.add_range({{make_account_key({}), {}}, position});
 }
 
 std::size_t LossAccount::record_query(const BackfillQuery& query) {
-  if (query.is_orphan) return record_orphan(query.get_range());
+  const bool had_loss = has_unaudited_loss || count_expected() > 0;
+  const std::size_t lost_count =
+      query.is_orphan ? record_orphan(query.get_range()) : record_range(query);
+  has_unaudited_loss = query.has_successor && (had_loss || lost_count > 0 || count_expected() > 0);
+  has_revoked_holder = query.has_revoked_holder;
+  return lost_count;
+}
+
+std::size_t LossAccount::record_range(const BackfillQuery& query) {
   if (query.is_refill) record_stored(query.begin, std::min(query.end, inherited_end));
   if (query.is_first) {
     expected.clear();
     transferable.clear();
   }
   const SequenceNumber lost_end = std::min(query.first.sequence, query.end);
-  const MessageRange held = make_range(lost_end, query.end);
+  // A restored disk also offers queued messages that the pump has skipped. Another pump may have
+  // acknowledged them.
+  const bool is_promised = query.is_refill || query.has_revoked_holder;
+  const MessageRange held = make_range(lost_end, is_promised ? query.end : lost_end);
   if (accounted.count_missing(held) > 0) expected.add_range(held);
   if (query.is_refill) {
     transferable.remove_range({{{}, lost_end}, query.end});
   } else {
-    transferable.add_range({{{}, lost_end}, query.end});
+    transferable.add_range({{{}, lost_end}, held.end});
   }
   return count_as_lost(make_range(query.begin, lost_end));
 }
@@ -215,13 +284,6 @@ SequenceNumber LossAccount::find_shared_end(const DiskState& previous) const {
 }
 
 void LossAccount::update_orphans(const DiskState& previous, SequenceNumber copied_end) {
-  // A copy of an earlier copy has that one's messages, and lacks the ones that reused their
-  // numbers.
-  const bool is_origin_unknown = std::ranges::any_of(orphans.get_ranges(), [&](const auto& range) {
-    return is_of_disk(range, disk.id) && range.first.stream != make_account_key(disk) &&
-           range.first.sequence < copied_end;
-  });
-  if (is_origin_unknown) orphans.add_range(kUncountedOrphans);
   for (const MessageRange& range : accounted.get_ranges()) {
     if (range.first.stream == make_account_key(previous)) orphans.add_range(range);
   }

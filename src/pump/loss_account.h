@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <vector>
 
 #include "core/transport/orphan_ledger.h"
 #include "pump/message_range_set.h"
@@ -15,7 +16,8 @@ struct LossAccount {
   /// True if `new_disk` has lost messages that its copy id names. It would reuse their numbers, so
   /// the controller must start a branch before record_disk().
   bool is_rolled_back(const DiskState& new_disk) const;
-  /// True if `disk` may or may not have been copied from `new_disk`. record_disk() assumes so.
+  /// True if the last copy of `new_disk` may or may not have been made from it. record_disk()
+  /// assumes so.
   bool is_ancestry_unknown(const DiskState& new_disk) const;
   bool is_same_copy(const DiskState& other) const {
     return other.id == disk.id && other.copy_id == disk.copy_id;
@@ -30,6 +32,10 @@ struct LossAccount {
   void inherit_history(const std::vector<MessageRange>& ranges, SequenceNumber position);
   /// Takes the position of a record that named no disk, after its first record_disk().
   void record_unnamed_disk(SequenceNumber position);
+  /// Takes the streams of such a record, and makes those of other disks an orphan range of
+  /// `pump_id`, unless `disk` has that pump's orphan ranges from a later record.
+  void record_unnamed_orphans(std::vector<MessageRange> ranges, NodeId pump_id,
+                              bool is_disk_informed);
   /// Takes a query from `disk`. Returns the number of messages that it shows to be lost.
   [[nodiscard]] std::size_t record_query(const BackfillQuery& query);
   /// True if `query` shows a loss that record_query() will not count.
@@ -53,6 +59,10 @@ struct LossAccount {
   /// The messages that the controller has yet to send again.
   std::size_t count_expected() const;
   bool awaits_audit() const { return is_restored || has_unstated_ranges || count_expected() > 0; }
+  /// True if the pump is known to lack messages, so that `has_unstated_ranges` probably hides more.
+  bool has_loss_evidence() const {
+    return has_unaudited_loss || has_revoked_holder || count_expected() > 0;
+  }
 
   DiskState disk;
   /// Stored, or counted as lost.
@@ -84,6 +94,8 @@ struct LossAccount {
   /// When this account began with OrphanCoverage::kUnknown, or zero. If the pump had lost its disk
   /// before, that may have held messages of the controller's earlier disks.
   PumpTime unverified_at{};
+  /// `unverified_at` precedes a restore, so only the proof of a further loss concerns it.
+  bool is_contact_restored = false;
   /// When the pump last learned that it has lost its disk, or zero.
   PumpTime disk_lost_at{};
   /// When the last gap without a count was stored, or zero.
@@ -103,7 +115,23 @@ struct LossAccount {
   /// so any one record stores them.
   std::set<NodeId> lost_loan_ids;
 
+  /// The pump has lost its disk, had no record or lacked messages, and no audit has stated every
+  /// range since.
+  bool has_unaudited_loss = false;
+  /// The last BackfillQuery::has_revoked_holder.
+  bool has_revoked_holder = false;
+  /// The last copy of each disk other than `disk`, oldest first.
+  std::vector<DiskState> previous_disks;
+
  private:
+  /// Returns the copy of `disk_id` that the controller has last run on, or nullptr.
+  const DiskState* find_last_copy(DiskId disk_id) const;
+  /// True if `orphans` has messages before `end` from a third copy of the same disk.
+  bool has_reused_numbers(const DiskState& last_copy, const DiskState& new_disk,
+                          SequenceNumber end) const;
+  void record_previous_disk(const DiskState& previous);
+  /// Returns the number of messages in `query` that are newly counted as lost.
+  std::size_t record_range(const BackfillQuery& query);
   /// `disk` is the first boot of a branch, which another pump has asked for.
   void move_boot_to_branch();
   /// Returns the part of `orphan` that the pump cannot have from another copy of its disk.

@@ -342,8 +342,12 @@ void PumpSession::handle_stream_control(const StreamControl& control, std::uint1
   const bool is_first_request = record_->losses.is_restored || record_->losses.disk.id == DiskId{};
   if (control.disk)
     receiver_.handle_disk(*control.disk, control.orphan_coverage, control.request->first, *record_);
-  if (is_first_request && control.backfill_query && control.backfill_query->has_successor)
-    record_->losses.has_unstated_ranges = true;
+  if (const auto& query = control.backfill_query) {
+    record_->losses.has_unstated_ranges |=
+        query->has_successor && (is_first_request || query->has_revoked_holder);
+  } else if (is_first_request) {
+    record_->losses.has_unaudited_loss = false;  // The controller has no range to state.
+  }
   if (control.disk && control.backfill_query && counter == request_counter_)
     receiver_.handle_query(*control.backfill_query, clock, *record_);
   closed_stream_ = receiver_.handle_request(*control.request, clock, *record_);

@@ -46,22 +46,25 @@ void ReadingReceiver::handle_message(const UpHeader& header, SequenceNumber sequ
 
 void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage, MessageId next,
                                   ControllerRecord& record) {
-  std::optional<std::vector<MessageRange>> history;
-  if (record.losses.is_history_unknown(disk.id)) {
+  const bool is_first_disk = record.losses.disk.id == DiskId{};
+  const bool is_first_contact = is_first_disk && record.position == MessageId{};
+  const bool is_upgrade = is_first_disk && !is_first_contact;
+  const bool is_history_unknown = record.losses.is_history_unknown(disk.id);
+  std::vector<MessageRange> history;
+  if (is_history_unknown || is_upgrade) {
     history = writes_.list_closed_ranges(controller_);
-    std::ranges::copy(record.stored_ranges.get_ranges(), std::back_inserter(*history));
-    history->push_back(make_range(record.open_bounds, record.position));
+    std::ranges::copy(record.stored_ranges.get_ranges(), std::back_inserter(history));
+    history.push_back(make_range(record.open_bounds, record.position));
   }
   // A record of version 2 or earlier names no disk.
   if (record.position_disk_id == DiskId{} && is_younger_than_log(disk.id)) {
     record.position_disk_id = record.last_stored_disk_id = disk.id;
     record.last_stored_origin = record.opened_at;
   }
-  const bool is_first_disk = record.losses.disk.id == DiskId{};
-  const bool is_first_contact = is_first_disk && record.position == MessageId{};
   const bool is_other_copy = !record.losses.is_same_copy(disk);
   const bool has_missed_disk = std::exchange(record.losses.is_restored, false) && is_other_copy;
   is_record_new_ |= is_first_contact;
+  disk_state_digest_ = record.state_digest;
   if (is_other_copy && !is_first_disk && coverage != OrphanCoverage::kComplete)
     record_unheard_change(record);
   record_contact(record);
@@ -70,6 +73,7 @@ void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage
     copy_epoch_ = context_.revocations.get_state().epoch;
   }
   const bool is_ancestry_unknown = record.losses.is_ancestry_unknown(disk);
+  const bool has_loss_evidence = record.losses.has_loss_evidence();
   stage_gap(next, record.losses.record_disk(disk));
   const NodeId provisioned_id = record.report.provisioned_pump_id;
   for (const NodeId id : record.losses.orphan_pump_ids) {
@@ -82,19 +86,24 @@ void ReadingReceiver::handle_disk(const DiskState& disk, OrphanCoverage coverage
     if (record.losses.count_expected() > 0 || !record.losses.lost.get_ranges().empty())
       stage_uncounted_gap(record);
   }
-  if ((is_other_copy && std::exchange(record.losses.has_unstated_ranges, false)) ||
-      (has_missed_disk && coverage != OrphanCoverage::kComplete) ||
+  if ((has_missed_disk && coverage != OrphanCoverage::kComplete) ||
       (is_first_contact && coverage == OrphanCoverage::kIncomplete)) {
     stage_uncounted_gap(record);
   }
+  if (is_other_copy) stage_unstated_gap(has_loss_evidence, record);
   if (is_first_contact && coverage == OrphanCoverage::kUnknown) {
     record.losses.unverified_at = context_.get_pump_time();
     if (follows_revoked_pump(record)) stage_first_contact_gap(record);
   } else if (is_first_contact && coverage != OrphanCoverage::kUnlikely) {
     record_disk_loss(record);
   }
+  record.losses.has_unaudited_loss |= is_first_disk;
   if (is_first_disk) record.losses.record_unnamed_disk(record.position.sequence);
-  if (history) record.losses.inherit_history(*history, record.position.sequence);
+  if (is_history_unknown) record.losses.inherit_history(history, record.position.sequence);
+  if (is_upgrade) {
+    const bool is_informed = !is_younger_than_log(disk.id) && coverage == OrphanCoverage::kComplete;
+    record.losses.record_unnamed_orphans(history, context_.identity.get_id(), is_informed);
+  }
   writes_.stage_controller(controller_, record);
 }
 
@@ -112,6 +121,7 @@ void ReadingReceiver::record_contact(ControllerRecord& record) {
 
 void ReadingReceiver::handle_rollback(PumpTime earliest, ControllerRecord& record) {
   LossAccount& losses = record.losses;
+  losses.has_unaudited_loss = true;
   if (losses.unheard_change_at < earliest) losses.unheard_change_at = {};
   losses.may_be_rolled_back =
       losses.unheard_change_at != PumpTime{} || (!is_heard_ && !losses.is_revoked);
@@ -121,7 +131,8 @@ void ReadingReceiver::handle_rollback(PumpTime earliest, ControllerRecord& recor
 void ReadingReceiver::handle_restore(ControllerRecord& record) {
   LossAccount& losses = record.losses;
   losses.is_restored = !losses.is_revoked || is_revocation_new_;
-  losses.unverified_at = {};
+  losses.has_unaudited_loss = true;
+  losses.is_contact_restored = losses.unverified_at != PumpTime{};
   losses.disk_lost_at = context_.get_pump_time();
   if (losses.is_revoked) handle_revocation(record);
 }
@@ -142,8 +153,9 @@ void ReadingReceiver::record_disk_loss(ControllerRecord& record) {
 }
 
 void ReadingReceiver::verify_contact_before(PumpTime time, ControllerRecord& record) {
-  if (record.losses.unverified_at == PumpTime{} || record.losses.unverified_at >= time) return;
-  record.losses.unverified_at = {};
+  if (record.losses.unverified_at == PumpTime{}) return;
+  if (record.losses.unverified_at < time) record.losses.unverified_at = {};
+  record.losses.is_contact_restored = false;
   writes_.stage_controller(controller_, record);
 }
 
@@ -154,7 +166,8 @@ void ReadingReceiver::check_uncounted_losses(DiskLossScope scope, ControllerReco
   const NodeId provisioned_id = record.report.provisioned_pump_id;
   if (losses.orphan_pump_ids.contains(provisioned_id) && is_revoked(provisioned_id))
     stage_uncounted_gap(record);
-  if (scope.includes_new_record && losses.unverified_at != PumpTime{})
+  if (scope.includes_new_record && losses.unverified_at != PumpTime{} &&
+      !losses.is_contact_restored)
     stage_first_contact_gap(record);
   const bool has_revoked_pump = std::erase_if(losses.orphan_pump_ids, is_revoked) > 0;
   const bool has_unheard_change =
@@ -201,8 +214,9 @@ void ReadingReceiver::track_other_pumps(DiskLossScope scope, ControllerRecord& r
   if (!is_own) is_changed |= ids.erase(provisioned_id) > 0;
   if (!revocations.is_revoked(provisioned_id))
     is_changed |= record.losses.orphan_pump_ids.erase(provisioned_id) > 0;
-  // A disk that knows of the revocation names that pump's messages in its audit.
-  if (record.state_digest == revocations.get_state().digest && !record.losses.is_restored)
+  // A disk that knows of the revocation names that pump's messages in its audit. A reading under
+  // the new state may overtake that.
+  if (disk_state_digest_ == revocations.get_state().digest && !record.losses.is_restored)
     is_changed |= std::erase_if(ids, [&](NodeId id) { return may_be_revoked(id, scope); }) > 0;
   if (is_changed) writes_.stage_controller(controller_, record);
 }
@@ -212,14 +226,15 @@ void ReadingReceiver::handle_revocation(ControllerRecord& record) {
   if (losses.is_revoked && !losses.is_restored) return;
   is_revocation_new_ |= !losses.is_revoked && !losses.is_migrated;
   if (is_revocation_new_) record_unheard_change(record);
+  const bool has_loss_evidence = losses.has_loss_evidence();
   losses.release_transferable();  // The order for an earlier move may arrive later.
   if (const std::size_t lost_count = losses.record_revocation(); lost_count > 0)
     stage_gap({record.position.stream, losses.expected.get_ranges().back().end}, lost_count);
-  if ((losses.is_restored && !losses.is_migrated) || losses.has_unstated_ranges)
-    stage_uncounted_gap(record);
+  if (losses.is_restored && !losses.is_migrated) stage_uncounted_gap(record);
+  stage_unstated_gap(has_loss_evidence, record);
   // A backup by version 0.2.0 has no orders, so the revocation may be older than the backup.
   if (losses.is_restored) stage_unverified_gap(record);
-  losses.is_restored = losses.has_unstated_ranges = false;
+  losses.is_restored = false;
   writes_.stage_controller(controller_, record);
 }
 
@@ -238,6 +253,13 @@ void ReadingReceiver::stage_unverified_gap(ControllerRecord& record) {
     return;
   record.losses.record_uncounted_loss(kUnverifiedOrphans);
   writes_.stage_gap({controller_, {record.position.stream, kUnverifiedGapSequence}});
+}
+
+void ReadingReceiver::stage_unstated_gap(bool has_loss_evidence, ControllerRecord& record) {
+  if (!std::exchange(record.losses.has_unstated_ranges, false)) return;
+  if (has_loss_evidence) return stage_uncounted_gap(record);
+  // An intact pump is in the same state as one with an undetected rollback.
+  stage_unverified_gap(record);
 }
 
 void ReadingReceiver::stage_first_contact_gap(ControllerRecord& record) {

@@ -47,7 +47,8 @@ class ReadingReceiver {
   void record_unknown_pump(ControllerRecord& record);
   /// Returns what the controller has shown since the last call.
   DiskLoss take_disk_loss() { return std::exchange(disk_loss_, DiskLoss::kNone); }
-  /// The pump's lost disk has no part in a first contact before `time`.
+  /// The pump's lost disk has no part in a first contact before `time`, and may have in a later
+  /// one.
   void verify_contact_before(PumpTime time, ControllerRecord& record);
   /// Reports a loss without a count if a pump may have lost messages of the controller's earlier
   /// disks: this one within `scope`, or another one by its revocation.
@@ -107,8 +108,11 @@ class ReadingReceiver {
   bool follows_revoked_pump(const ControllerRecord& record) const;
   /// The pump may lack messages that no node remembers.
   void stage_uncounted_gap(ControllerRecord& record);
-  /// As stage_uncounted_gap(), but the controller may never have sent such a message.
+  /// As stage_uncounted_gap(), but nothing shows that such a message has existed.
   void stage_unverified_gap(ControllerRecord& record);
+  /// Turns LossAccount::has_unstated_ranges into a gap. `has_loss_evidence` is from before the
+  /// controller's disk was lost or revoked.
+  void stage_unstated_gap(bool has_loss_evidence, ControllerRecord& record);
   /// For a disk that has appeared after its pump has lost its own or was revoked.
   void stage_first_contact_gap(ControllerRecord& record);
   /// `id` is a message that this pump has acknowledged.
@@ -133,6 +137,8 @@ class ReadingReceiver {
   OrderedMark ordered_mark_;
   /// The epoch in which the controller has appeared with a new copy of its disk.
   std::optional<Epoch> copy_epoch_;
+  /// The state of the last request or query in this boot.
+  std::optional<StateDigest> disk_state_digest_;
   /// This boot has set LossAccount::is_revoked, which it does before handle_restore().
   bool is_revocation_new_ = false;
   /// This boot has created the record.

@@ -14,6 +14,11 @@ struct HolderTestbed : Testbed {
     run_for(10s);
   }
 
+  void apply_order(const SignedOrder& order) {
+    orders.push_back(order);
+    for (Pump* node : pumps) node->apply_order(order);
+    controller.apply_order(order);
+  }
   void move_controller(const Pump& destination) {
     current_pump_id = destination.identity.get_id();
     AssignmentMap table;
@@ -66,11 +71,6 @@ struct HolderTestbed : Testbed {
   std::vector<SignedOrder> orders;
 
  private:
-  void apply_order(const SignedOrder& order) {
-    orders.push_back(order);
-    for (Pump* node : pumps) node->apply_order(order);
-    controller.apply_order(order);
-  }
   void deliver_batch(std::size_t count) {
     controller.send_messages(count);
     run_for(1min);

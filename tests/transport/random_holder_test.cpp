@@ -13,6 +13,7 @@ class HolderCampaign : HolderTestbed {
 
   void run_campaign() {
     run_actions(make_actions());
+    check_gaps();
     check_pumps();
     check_readings();
   }
@@ -54,7 +55,7 @@ class HolderCampaign : HolderTestbed {
         [this] { move_to_random_pump(); },
         [this] { revoke_random_pump(); },
         [this] { controller.restart_node(); },
-        [this] { pumps[draw_index(pumps.size())]->restart_node(); },
+        [this] { restart_random_pump(); },
         [this] { back_up_pumps(); },
         [this] { replace_pump_disk(/*is_empty=*/true); },
         [this] { replace_pump_disk(/*is_empty=*/false); },
@@ -77,6 +78,11 @@ class HolderCampaign : HolderTestbed {
     for (const auto& [id, number] : controller.accepted) {
       if (!controller.acknowledged.contains(number)) queued_at_a_move_.insert(number);
     }
+    assign_controller(destination);
+  }
+
+  void assign_controller(const Pump& destination) {
+    assigned_pumps_.insert(&destination);
     move_controller(destination);
   }
 
@@ -85,7 +91,15 @@ class HolderCampaign : HolderTestbed {
     if (is_revoked(revoked)) return;
     has_lost_pump_ = true;
     revoke_pump(revoked);
-    if (revoked.identity.get_id() == current_pump_id) move_controller(*pumps.back());
+    if (revoked.identity.get_id() == current_pump_id) assign_controller(*pumps.back());
+  }
+
+  void restart_random_pump() {
+    Pump& node = *pumps[draw_index(pumps.size())];
+    // Only a controller's record stores that the host has noticed a lost disk.
+    if (emptied_pumps_.contains(&node) && node.disk.pump_store.load_controllers().empty())
+      rolled_back_pumps_.insert(&node);
+    node.restart_node();
   }
 
   Disk copy_disk(Disk disk) {
@@ -101,12 +115,16 @@ class HolderCampaign : HolderTestbed {
   void replace_pump_disk(bool is_empty) {
     const std::size_t index = draw_index(pumps.size());
     has_lost_pump_ = true;
-    has_emptied_borrower_ |=
-        index > 0 && (is_empty || backups_[index].pump_store.load_controllers().empty());
-    has_lost_lender_disk_ |= index == 0;
+    replaced_pumps_.insert(pumps[index]);
+    if (is_empty || backups_[index].pump_store.load_controllers().empty())
+      emptied_pumps_.insert(pumps[index]);
     replace_disk(*pumps[index], is_empty ? Disk{} : backups_[index]);
     // The host does not notice a rollback of the whole disk image.
-    if (draw_index(2) == 0 || notices_restores_) pumps[index]->transport->handle_restore();
+    if (draw_index(2) == 0 || notices_restores_) {
+      pumps[index]->transport->handle_restore();
+    } else {
+      rolled_back_pumps_.insert(pumps[index]);
+    }
   }
 
   /// The backup and the present disk change places, so that either can be the older one.
@@ -123,6 +141,7 @@ class HolderCampaign : HolderTestbed {
     // The test node keeps the host's copy id.
     if (read_disk_ids(previous) != read_disk_ids(controller_backup_)) return;
     has_rolled_back_ = true;
+    for (const auto& [id, number] : controller.accepted) earlier_disk_numbers_.insert(number);
     controller.disk = controller_backup_;
     controller.restart_node();
     for (const SignedOrder& order : orders) controller.apply_order(order);
@@ -147,6 +166,7 @@ class HolderCampaign : HolderTestbed {
                            position % (region.page_count * kFlashPageBytes) + kRecordHeaderBytes,
                        1);
     ++corrupt_record_count_;
+    has_corrupt_control_record_ |= region.first_page == kInboxControlRegion.first_page;
   }
 
   /// Ends the faults. The controller gets the orders that it could not store again.
@@ -176,85 +196,125 @@ class HolderCampaign : HolderTestbed {
       const MessageNumber number = entry.second;
       return !std::ranges::binary_search(stored, number) &&
              std::ranges::any_of(pumps, [&](Pump* holder) {
-               return (holder == &node || is_revoked(*holder)) &&
-                      (holder->has_stored(number, MessageKind::kApplication) ||
-                       holder->has_stored(number, MessageKind::kUnordered));
+               return (holder == &node || is_revoked(*holder)) && has_ever_stored(*holder, number);
              });
     });
   }
 
+  static bool has_ever_stored(Pump& node, MessageNumber number) {
+    return node.has_stored(number, MessageKind::kApplication) ||
+           node.has_stored(number, MessageKind::kUnordered);
+  }
+
+  std::set<MessageNumber> read_stored_numbers() const {
+    std::set<MessageNumber> stored;
+    for (const Pump* node : pumps) {
+      if (!is_revoked(*node))
+        std::ranges::copy(read_sorted_numbers(*node), std::inserter(stored, stored.end()));
+    }
+    return stored;
+  }
+
   /// No pump counts a reading that it has or that belongs to another, and no loss is silent.
   void check_gaps() {
-    std::set<MessageNumber> stored;
-    std::size_t gap_count = 0;
-    bool has_unknown_count = false;
-    bool has_unverified_gap = false;
     for (Pump* node : pumps) {
       EXPECT_PRED1(is_strictly_increasing, node->read_numbers());
       EXPECT_PRED1(is_strictly_increasing, read_sorted_numbers(*node));
-      if (is_revoked(*node)) continue;
-      std::ranges::copy(read_sorted_numbers(*node), std::inserter(stored, stored.end()));
-      gap_count += count_lost_messages(*node);
-      for (const MessageGap& gap : node->disk.pump_store.get_gaps()) {
-        if (gap.message_count > 0) continue;
-        (gap.next.sequence == kUnverifiedGapSequence ? has_unverified_gap : has_unknown_count) =
-            true;
-      }
     }
     check_false_gaps();
+    check_excess_counts();
+    check_silent_losses();
+  }
+
+  /// A gap without a count needs a loss at both ends, because either one alone can count.
+  void check_false_gaps() {
+    const bool has_revoked_pump =
+        std::ranges::any_of(assigned_pumps_, [](const Pump* node) { return is_revoked(*node); });
+    for (Pump* node : pumps) {
+      SCOPED_TRACE("pump " + std::to_string(to_underlying(node->identity.get_id())));
+      const bool may_lack_readings =
+          assigned_pumps_.contains(node) && (replaced_pumps_.contains(node) || has_revoked_pump);
+      for (const MessageGap& gap : node->disk.pump_store.get_gaps()) {
+        if (gap.message_count > 0) continue;
+        EXPECT_TRUE(has_lost_controller_disk_ || has_rolled_back_ || has_corrupt_control_record_);
+        // A pump cannot tell its disk from an image, so an interrupted audit is unverified.
+        if (gap.next.sequence == kUnverifiedGapSequence) continue;
+        EXPECT_TRUE(may_lack_readings || has_corrupt_control_record_);
+      }
+    }
+  }
+
+  /// The gaps count each reading at most once, and only if no unrevoked pump has it.
+  void check_excess_counts() {
+    const std::set<MessageNumber> stored = read_stored_numbers();
     std::size_t undelivered_count = uncertain_count_;
     std::size_t missing_count = 0;
     for (const auto& entry : controller.accepted) {
       const MessageNumber number = entry.second;
-      if (stored.contains(number)) continue;
-      const bool was_stored = std::ranges::any_of(pumps, [number](Pump* node) {
-        return node->has_stored(number, MessageKind::kApplication) ||
-               node->has_stored(number, MessageKind::kUnordered);
-      });
-      undelivered_count += !was_stored && corrupt_record_count_ > 0;
-      // An unverified gap stands only for the readings of earlier disks.
-      if (has_unverified_gap && earlier_disk_numbers_.contains(number)) continue;
-      missing_count +=
-          controller.acknowledged.contains(number) || controller.unordered.contains(number);
+      std::size_t copy_count = 0;
+      for (Pump* node : pumps) copy_count += has_ever_stored(*node, number);
+      undelivered_count += copy_count == 0 && corrupt_record_count_ > 0;
+      // See journal/reading-in-flight-at-a-move.md. A restored disk also repeats its readings.
+      if (!queued_at_a_move_.contains(number) && !earlier_disk_numbers_.contains(number))
+        copy_count = std::min<std::size_t>(copy_count, 1);
+      missing_count += copy_count - stored.contains(number);
+      // See journal/gap-on-two-successors.md.
+      const auto is_revoked_holder = [number](Pump* node) {
+        return is_revoked(*node) && has_ever_stored(*node, number);
+      };
+      if (earlier_disk_numbers_.contains(number) && std::ranges::any_of(pumps, is_revoked_holder))
+        missing_count += replaced_pumps_.size();
     }
     // See journal/gap-counts-unreadable-messages-of-another-pump.md.
     if (has_lost_controller_disk_ || has_rolled_back_) undelivered_count += corrupt_record_count_;
+    std::size_t gap_count = 0;
     for (Pump* node : pumps) {
       if (is_revoked(*node)) continue;
+      gap_count += count_lost_messages(*node);
       EXPECT_LE(count_lost_messages(*node), count_missing_readings(*node) + undelivered_count)
           << "pump " << to_underlying(node->identity.get_id());
     }
-    // See journal/lost-readings-without-gap.md.
-    const bool may_be_forgotten_loan = has_lost_controller_disk_ && has_emptied_borrower_ &&
-                                       (has_lost_lender_disk_ || is_revoked(pump));
-    if (!has_unknown_count && !has_rolled_back_ && !may_be_forgotten_loan) {
-      EXPECT_GE(gap_count, missing_count);
-    }
+    EXPECT_LE(gap_count, missing_count + undelivered_count);
   }
 
-  /// A gap without a count needs a lost or revoked pump, or a corrupt record.
-  void check_false_gaps() {
-    if (has_lost_pump_ || corrupt_record_count_ > 0) return;
-    for (const Pump* node : pumps) {
-      for (const MessageGap& gap : node->disk.pump_store.get_gaps()) {
-        // See journal/false-readings-lost-alarm.md.
-        const bool may_be_interrupted_audit = (has_lost_controller_disk_ || has_rolled_back_) &&
-                                              gap.next.sequence != kUnverifiedGapSequence;
-        EXPECT_TRUE(gap.message_count > 0 || may_be_interrupted_audit)
-            << "pump " << to_underlying(node->identity.get_id());
-      }
+  /// True if `holder`, or a successor, need not count a lost reading of an earlier disk.
+  bool may_omit_earlier_disks(Pump* holder) const {
+    const auto has_gap = [](const Pump* node) {
+      return !is_revoked(*node) && has_uncounted_gap(*node);
+    };
+    if (is_revoked(*holder) ? std::ranges::any_of(pumps, has_gap) : has_gap(holder)) return true;
+    // See journal/lost-readings-without-gap.md.
+    const bool may_be_forgotten_loan =
+        holder != &pump && emptied_pumps_.contains(holder) &&
+        (replaced_pumps_.contains(pumps.front()) || is_revoked(pump));
+    return may_be_forgotten_loan || rolled_back_pumps_.contains(holder) || has_rolled_back_;
+  }
+
+  /// The gaps count each acknowledged reading that no unrevoked pump has.
+  void check_silent_losses() {
+    const std::set<MessageNumber> stored = read_stored_numbers();
+    std::set<Pump*> exempt_pumps;
+    std::size_t gap_count = 0;
+    for (Pump* node : pumps) {
+      if (may_omit_earlier_disks(node)) exempt_pumps.insert(node);
+      if (!is_revoked(*node)) gap_count += count_lost_messages(*node);
     }
+    std::size_t missing_count = 0;
+    for (const auto& entry : controller.accepted) {
+      const MessageNumber number = entry.second;
+      if (stored.contains(number)) continue;
+      const auto is_holder = [number](Pump* node) { return has_ever_stored(*node, number); };
+      if (earlier_disk_numbers_.contains(number) && std::ranges::any_of(exempt_pumps, is_holder))
+        continue;
+      missing_count +=
+          controller.acknowledged.contains(number) || controller.unordered.contains(number);
+    }
+    EXPECT_GE(gap_count, missing_count);
   }
 
   void check_pumps() {
-    check_false_gaps();
     for (Pump* node : pumps) {
       SCOPED_TRACE("pump " + std::to_string(to_underlying(node->identity.get_id())));
-      EXPECT_PRED1(is_strictly_increasing, node->read_numbers());
-      EXPECT_PRED1(is_strictly_increasing, read_sorted_numbers(*node));
-      if (!is_revoked(*node)) {
-        EXPECT_LE(count_lost_messages(*node), count_missing_readings(*node));
-      }
       if (has_lost_pump_) continue;
       EXPECT_EQ(count_lost_messages(*node), 0U);
       if (has_lost_controller_disk_) continue;
@@ -301,8 +361,14 @@ class HolderCampaign : HolderTestbed {
   std::size_t uncertain_count_ = 0;
   std::size_t corrupt_record_count_ = 0;
   bool has_rolled_back_ = false;
-  bool has_emptied_borrower_ = false;
-  bool has_lost_lender_disk_ = false;
+  bool has_corrupt_control_record_ = false;
+  /// The pumps that any table has given the controller.
+  std::set<const Pump*> assigned_pumps_{&pump};
+  /// The pumps that have lost a disk; of those, the ones that lost the controller's record, and the
+  /// ones that do not know of the loss.
+  std::set<const Pump*> replaced_pumps_;
+  std::set<const Pump*> emptied_pumps_;
+  std::set<const Pump*> rolled_back_pumps_;
   bool notices_restores_ = false;
 };
 

@@ -24,6 +24,30 @@ struct UncountedGapTest : testing::Test, HolderTestbed {
     move_controller(pump);
     run_for(1min);
   }
+  /// Gives the pump 20 readings in four ranges, so that an audit takes several queries.
+  void deliver_readings_between_loans() {
+    for (int loan_index = 0; loan_index < 4; ++loan_index) {
+      deliver_readings(5);
+      lend_controller(1);
+    }
+  }
+  static LossAccount read_losses(const Pump& node) {
+    return parse_controller_row(node.disk.pump_store.load_controllers().at(0)).losses;
+  }
+  /// Starts the controller from `disk` with its own copy id, like a directory that is renamed back.
+  void return_original(const Disk& disk) {
+    controller.transport.reset();
+    controller.disk = disk;
+    controller.transport.emplace(controller.make_context(), controller.disk.flash);
+  }
+  /// Returns false if no audit of the pump is between two queries within 5 minutes.
+  bool wait_for_unstated_ranges() {
+    for (int step = 0; step < 30'000; ++step) {
+      if (read_losses(pump).has_unstated_ranges) return true;
+      run_for(10ms);
+    }
+    return false;
+  }
   void expect_no_gap() {
     run_for(10min);
     for (const Pump* node : pumps) EXPECT_THAT(node->disk.pump_store.get_gaps(), IsEmpty());
@@ -40,7 +64,7 @@ struct UncountedGapTest : testing::Test, HolderTestbed {
   /// Returns the pump's disk with a controller record of version 3.
   Disk make_backup_of_version_3() {
     ControllerRow row = pump.disk.pump_store.load_controllers().at(0);
-    constexpr std::size_t kBytesSinceVersion3 = 36;
+    constexpr std::size_t kBytesSinceVersion3 = 40;
     row.bytes.resize(row.bytes.size() - kBytesSinceVersion3);
     row.bytes[0] = 3;
     Disk backup = pump.disk;
@@ -404,10 +428,7 @@ TEST_F(UncountedGapTest, LoanThatAnEarlierDiskHasMissedLeavesNoGap) {
 
 TEST_F(UncountedGapTest, AuditThatALostControllerDiskInterruptsLeavesAGap) {
   const Disk backup = pump.disk;
-  for (int loan_index = 0; loan_index < 4; ++loan_index) {
-    deliver_readings(5);
-    lend_controller(1);
-  }
+  deliver_readings_between_loans();
   move_controller(borrower);
   run_for(1min);
   restore_pump(pump, backup);
@@ -422,23 +443,146 @@ TEST_F(UncountedGapTest, AuditThatALostControllerDiskInterruptsLeavesAGap) {
   EXPECT_TRUE(has_uncounted_gap(pump));
 }
 
-// A known issue: see journal/false-readings-lost-alarm.md.
-TEST_F(UncountedGapTest, InterruptedAuditOfAnIntactPumpIsExpectedToClaimALoss) {
-  for (int loan_index = 0; loan_index < 4; ++loan_index) {
-    deliver_readings(5);
-    lend_controller(1);
-  }
+TEST_F(UncountedGapTest, InterruptedAuditOfAnIntactPumpIsUnverified) {
+  deliver_readings_between_loans();
   controller.restart_node();
-  const auto is_audit_running = [this] {
-    return parse_controller_row(pump.disk.pump_store.load_controllers().at(0))
-        .losses.has_unstated_ranges;
-  };
-  for (int step = 0; step < 30'000 && !is_audit_running(); ++step) run_for(10ms);
-  ASSERT_TRUE(is_audit_running());
+  ASSERT_TRUE(wait_for_unstated_ranges());
   replace_disk(controller);
-  run_for(10min);
+  expect_unverified_gap(pump);
+  EXPECT_EQ(read_sorted_numbers(pump).size(), 20U);
+}
+
+TEST_F(UncountedGapTest, RevocationDuringAnAuditOfAnIntactPumpIsUnverified) {
+  deliver_readings_between_loans();
+  controller.restart_node();
+  ASSERT_TRUE(wait_for_unstated_ranges());
+  revoke_id(kControllerId);
+  expect_unverified_gap(pump);
+}
+
+TEST_F(UncountedGapTest, InterruptedAuditOfARefilledPumpIsUnverified) {
+  const Disk backup = pump.disk;
+  deliver_readings_between_loans();
+  restore_pump(pump, backup);
+  run_for(1h);
   ASSERT_EQ(read_sorted_numbers(pump).size(), 20U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(claims_loss(pump)), "claims_loss");
+  pump.restart_node();
+  controller.restart_node();
+  ASSERT_TRUE(wait_for_unstated_ranges());
+  replace_disk(controller);
+  expect_unverified_gap(pump);
+}
+
+TEST_F(UncountedGapTest, InterruptedFirstAuditOfARestoredPumpClaimsALoss) {
+  deliver_readings_between_loans();
+  const Disk backup = pump.disk;
+  deliver_readings_between_loans();
+  move_controller(borrower);
+  run_for(1min);
+  restore_pump(pump, backup);
+  ASSERT_TRUE(wait_for_unstated_ranges());
+  replace_disk(controller);
+  run_for(1h);
+  ASSERT_EQ(read_sorted_numbers(pump).size(), 20U);
+  expect_one_gap(pump);
+}
+
+TEST_F(UncountedGapTest, RestartOfAPumpBetweenTwoRefilledRangesKeepsTheClaim) {
+  const Disk backup = pump.disk;
+  deliver_readings_between_loans();
+  restore_pump(pump, backup);
+  // The request announces further ranges, and the refill in order needs no query.
+  path.settings.drop_filter = [this](const Datagram& datagram) {
+    return drop_upward(datagram) && datagram.has_type(SegmentType::kUpControl) &&
+           read_losses(pump).has_unstated_ranges;
+  };
+  run_for(5min);
+  ASSERT_EQ(read_sorted_numbers(pump).size(), 5U);
+  ASSERT_EQ(read_losses(pump).count_expected(), 0U);
+  pump.restart_node();
+  replace_disk(controller);
+  path.settings = {};
+  expect_one_gap(pump);
+}
+
+TEST_F(UncountedGapTest, InterruptedTransferOfARevokedBorrowersReadingsClaimsALoss) {
+  for (const bool is_revoked : {false, true}) {
+    HolderTestbed testbed;
+    testbed.move_controller(*testbed.pumps[1]);
+    testbed.deliver_readings(80);
+    testbed.move_controller(testbed.pump);
+    testbed.deliver_readings(1);
+    testbed.revoke_pump(*testbed.pumps[1]);
+    while (read_sorted_numbers(testbed.pump).size() < 5) testbed.run_for(10ms);
+    testbed.path.settings.is_reachable = false;
+    testbed.pump.restart_node();
+    if (is_revoked) {
+      testbed.pump.apply_order(
+          testbed.environment.authority.sign_revocation({&kControllerId, 1}).value());
+    } else {
+      testbed.replace_disk(testbed.controller);
+    }
+    testbed.path.settings = {};
+    testbed.run_for(10min);
+    ASSERT_LT(read_sorted_numbers(testbed.pump).size(), 81U);
+    EXPECT_TRUE(claims_loss(testbed.pump)) << is_revoked;
+  }
+}
+
+TEST_F(UncountedGapTest, AuditThatEndsBeforeTheRangeOfARevokedBorrowerClaimsALoss) {
+  deliver_readings(5);
+  lend_controller(5);
+  revoke_pump(borrower);
+  ASSERT_TRUE(wait_for_unstated_ranges());
+  ASSERT_EQ(read_losses(pump).count_expected(), 0U);
+  replace_disk(controller);
+  expect_one_gap(pump);
+}
+
+TEST_F(UncountedGapTest, RequestThatAnnouncesTheReadingsOfARevokedBorrowerLeavesAGap) {
+  lend_controller(5);
+  deliver_readings(1);
+  path.settings.is_reachable = false;
+  revoke_pump(borrower);
+  controller.restart_node();
+  // Only the session's first control segment arrives, which is the request.
+  int control_count = 0;
+  path.settings = {.drop_filter = [&](const Datagram& datagram) {
+    return drop_upward(datagram) && datagram.has_type(SegmentType::kUpControl) &&
+           control_count++ > 0;
+  }};
+  run_for(1min);
+  replace_disk(controller);
+  path.settings = {};
+  expect_one_gap(pump);
+}
+
+TEST_F(UncountedGapTest, ReadingThatOvertakesTheAuditOfARevokedBorrowerKeepsTheGap) {
+  lend_controller(5);
+  deliver_readings(1);
+  path.settings.drop_filter = [](const Datagram& datagram) {
+    return datagram.has_type(SegmentType::kUpControl);
+  };
+  revoke_pump(borrower);
+  deliver_readings(1);
+  ASSERT_EQ(read_sorted_numbers(pump), make_numbers(5, 7));
+  replace_disk(controller);
+  path.settings = {};
+  expect_unverified_gap(pump);
+}
+
+TEST_F(UncountedGapTest, InterruptedAuditAfterACompleteTransferIsUnverified) {
+  deliver_readings_between_loans();
+  lend_controller(1);
+  move_controller(successor);
+  deliver_readings(1);
+  revoke_pump(successor);
+  move_controller(pump);
+  run_for(10min);
+  controller.restart_node();
+  ASSERT_TRUE(wait_for_unstated_ranges());
+  replace_disk(controller);
+  expect_unverified_gap(pump);
 }
 
 TEST_F(UncountedGapTest, RefillRequestThatNoAuditFollowsLeavesAGap) {
@@ -525,6 +669,24 @@ TEST_F(UncountedGapTest, CopiesThatHaveReusedNumbersAreReported) {
   }
 }
 
+// A known issue: see journal/unheard-copy-hides-gap.md.
+TEST_F(UncountedGapTest, KnownIssueCopyOfAnUnheardCopyLeavesNoGap) {
+  deliver_readings(3);
+  const Disk backup = controller.disk;
+  deliver_readings(2);
+  path.settings.is_reachable = false;
+  replace_disk(controller, backup);
+  deliver_readings(2);
+  replace_disk(controller, Disk(controller.disk));
+  path.settings = {};
+  run_for(5min);
+  replace_disk(pump);
+  run_for(10min);
+  ASSERT_THAT(read_sorted_numbers(pump), testing::ElementsAre(0, 1, 2, 5, 6));
+  const bool has_gap = !pump.disk.pump_store.get_gaps().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+}
+
 TEST_F(UncountedGapTest, RefillOfReusedNumbersFromAFurtherCopyLeavesAGap) {
   deliver_readings(300);
   const Disk first_copy = controller.disk;
@@ -551,33 +713,60 @@ TEST_F(UncountedGapTest, OriginalThatReturnsAfterItsCopyAndAnEmptyDiskEndsTheCou
   replace_disk(controller);
   run_for(1min);
   ASSERT_GT(count_lost_messages(pump), 0U);
-  // The original keeps its copy id, as a directory does that is renamed back.
-  controller.transport.reset();
-  controller.disk = original;
-  controller.transport.emplace(controller.make_context(), controller.disk.flash);
+  return_original(original);
   run_for(1h);
   EXPECT_EQ(read_sorted_numbers(pump), make_numbers(0, 300));
   EXPECT_EQ(count_lost_messages(pump), 0U);
 }
 
-// A known issue: see journal/returned-original-leaves-false-gap.md.
-TEST_F(UncountedGapTest, KnownIssueGapCountsTheReadingsOfAnOriginalThatHasReturned) {
+TEST_F(UncountedGapTest, OriginalThatHasReturnedLeavesNoOrphanRange) {
   deliver_readings(3);
   const Disk original = controller.disk;
   replace_disk(controller, original);
   run_for(1min);
   replace_disk(controller);
   run_for(1min);
-  // The original keeps its copy id, as a directory does that is renamed back.
-  controller.transport.reset();
-  controller.disk = original;
-  controller.transport.emplace(controller.make_context(), controller.disk.flash);
+  return_original(original);
   run_for(1min);
   replace_disk(pump);
   deliver_readings(1);
   run_for(10min);
   ASSERT_EQ(read_sorted_numbers(pump), make_numbers(0, 4));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_lost_messages(pump), 0U), "count_lost_messages");
+  expect_no_gap();
+}
+
+TEST_F(UncountedGapTest, OriginalThatHasReturnedCountsOnlyTheReadingsOfItsCopyAndTheEmptyDisk) {
+  deliver_readings(3);
+  const Disk backup = controller.disk;
+  deliver_readings(10);
+  const Disk original = controller.disk;
+  replace_disk(controller, backup);
+  deliver_readings(4);
+  replace_disk(controller);
+  deliver_readings(2);
+  pump.restart_node();
+  return_original(original);
+  run_for(5min);
+  replace_disk(pump);
+  run_for(10min);
+  ASSERT_EQ(read_sorted_numbers(pump), make_numbers(0, 13));
+  EXPECT_EQ(count_lost_messages(pump), 6U);
+  EXPECT_FALSE(has_uncounted_gap(pump));
+}
+
+TEST_F(UncountedGapTest, BackupThatFollowsAnEmptyDiskLeavesAnExactCount) {
+  deliver_readings(3);
+  const Disk backup = controller.disk;
+  deliver_readings(2);
+  replace_disk(controller);
+  run_for(1min);
+  replace_disk(controller, backup);
+  run_for(5min);
+  replace_disk(pump);
+  run_for(10min);
+  ASSERT_EQ(read_sorted_numbers(pump), make_numbers(0, 3));
+  EXPECT_EQ(count_lost_messages(pump), 2U);
+  EXPECT_FALSE(has_uncounted_gap(pump));
 }
 
 TEST_F(UncountedGapTest, NewReadingsBehindARestoredBacklogAreNotPromised) {
@@ -592,6 +781,52 @@ TEST_F(UncountedGapTest, NewReadingsBehindARestoredBacklogAreNotPromised) {
   replace_disk(controller, backup);
   run_for(10min);
   EXPECT_EQ(count_lost_messages(pump), 0U);
+}
+
+TEST_F(UncountedGapTest, SkippedReadingsThatAnotherPumpHasAreNotPromised) {
+  deliver_readings(1);
+  move_controller(borrower);
+  controller.send_messages(20);
+  const Disk backup = controller.disk;
+  run_for(1min);
+  // The pump's stream skips the borrower's readings.
+  move_controller(pump);
+  deliver_readings(1);
+  replace_disk(controller, backup);
+  while (read_sorted_numbers(pump).size() < 4) run_for(1ms);
+  replace_disk(controller);
+  run_for(10min);
+  ASSERT_EQ(read_sorted_numbers(borrower), make_numbers(1, 21));
+  EXPECT_FALSE(claims_loss(pump));
+}
+
+TEST_F(UncountedGapTest, RestoreKeepsTheDoubtOfAFirstContactForALaterProof) {
+  constexpr NodeId kEmptiedId{40};
+  deliver_readings(1);
+  // The emptied pump has only heard another controller, which has an empty disk.
+  ControllerRow row = pump.disk.pump_store.load_controllers().at(0);
+  row.id = kEmptiedId;
+  Disk backup;
+  ASSERT_TRUE(backup.pump_store.commit_batch({.controllers = {row}}));
+  path.settings.is_reachable = false;
+  restore_pump(pump, backup);
+  expect_no_gap();
+  pump.restart_node();
+  expect_no_gap();
+  path.settings = {};
+  expect_unverified_gap(pump, kEmptiedId);
+}
+
+// A known issue: see journal/restore-forgets-first-contact.md.
+TEST_F(UncountedGapTest, KnownIssueSecondLossOfAPumpForgetsTheFirstContactOfAnEmptyDisk) {
+  deliver_readings(5);
+  replace_disk(pump);
+  replace_disk(controller);
+  deliver_readings(1);
+  restore_pump(pump, {});
+  run_for(10min);
+  const bool has_gap = has_uncounted_gap(pump);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
 }
 
 TEST_F(UncountedGapTest, SuccessorCountsNoReadingThatMayHaveFollowedTheController) {
@@ -618,6 +853,25 @@ TEST_F(UncountedGapTest, SuccessorCountsNoReadingThatMayHaveFollowedTheControlle
     EXPECT_EQ(count_lost_messages(first_successor), 0U) << is_revoked;
     EXPECT_TRUE(has_uncounted_gap(first_successor)) << is_revoked;
   }
+}
+
+// A known issue: see journal/gap-on-two-successors.md.
+TEST_F(UncountedGapTest, KnownIssueEmptiedSecondSuccessorRepeatsTheCountOfTheFirst) {
+  deliver_readings(5);
+  replace_disk(controller);
+  run_for(1min);
+  const Disk backup = controller.disk;
+  revoke_pump(pump);
+  move_controller(successor);
+  run_for(5min);
+  ASSERT_EQ(count_lost_messages(successor), 5U);
+  move_controller(borrower);
+  replace_disk(controller, backup);
+  run_for(5min);
+  ASSERT_EQ(count_lost_messages(borrower), 0U);
+  replace_disk(borrower);
+  run_for(10min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_lost_messages(borrower), 0U), "count_lost_messages");
 }
 
 TEST_F(UncountedGapTest, SuccessorReportsARevokedController) {

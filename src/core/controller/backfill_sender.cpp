@@ -187,6 +187,7 @@ void BackfillSender::send_next_segment() {
   }
   query_ = *query;
   query_.has_successor = has_unstated_range();
+  query_.has_revoked_holder |= is_current_pump() && outbox_.has_revoked_holder();
   const auto message = expected_id_ ? outbox_.read_message_at(query_.first.sequence) : std::nullopt;
   if (message) {
     outbox_.get_ledger().require_audits();

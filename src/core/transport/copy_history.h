@@ -15,6 +15,8 @@ class CopyHistory {
 
   /// Takes the host's id for this boot.
   void record_copy(std::uint32_t copy_id);
+  /// True if the next id is no sign of a restore, because the disk has just been upgraded.
+  bool is_first_id_pending() const { return is_first_id_pending_; }
   /// Makes `boot` the first one of a new copy, after a rollback that the host has not noticed.
   void start_branch(const DiskState& boot);
   /// Replaces the host's copy in `disk` with the branch, if there is one.

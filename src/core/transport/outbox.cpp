@@ -126,6 +126,7 @@ std::optional<BackfillQuery> Outbox::find_refill_query() const {
   if (!query) return query;
   query->offers_messages = false;
   query->has_successor = has_successor;
+  query->has_revoked_holder |= has_revoked_holder();
   return query;
 }
 
@@ -147,8 +148,9 @@ OrphanCoverage Outbox::get_orphan_coverage(NodeId pump_id) const {
 }
 
 void Outbox::set_disk_copy_id(std::uint32_t id) {
+  const SequenceNumber copy_begin = copy_.is_first_id_pending() ? SequenceNumber{} : end_at_boot_;
   copy_.record_copy(id);
-  streams_.record_copy(id, end_at_boot_);
+  streams_.record_copy(id, copy_begin);
 }
 
 void Outbox::confirm_orphans(NodeId pump_id) {
@@ -235,7 +237,8 @@ std::optional<BackfillQuery> Outbox::find_backfill_query(NodeId pump_id, Sequenc
       return BackfillQuery{.begin = begin,
                            .first = find_held_message(std::max(begin, oldest)),
                            .end = std::min(holder_end, end),
-                           .is_refill = holder == pump_id};
+                           .is_refill = holder == pump_id,
+                           .has_revoked_holder = holder != pump_id};
     }
     begin = holder_end;
   }
@@ -398,6 +401,22 @@ bool Outbox::is_sendable(const OutboxMessage& message) const {
 bool Outbox::is_responsible(NodeId pump_id, NodeId holder) const {
   return holder == pump_id || (pump_id == get_pump_id() &&
                                (holder == kNoNode || context_.revocations.is_revoked(holder)));
+}
+
+bool Outbox::has_revoked_holder() const {
+  const auto is_revoked = [this](NodeId id) { return context_.revocations.is_revoked(id); };
+  for (const auto& [range, pump_id] : orphans_.get_entries()) {
+    const bool is_loss = range == kUncountedOrphans || !is_orphan_marker(range);
+    if (is_loss && (pump_id == kNoNode || is_revoked(pump_id))) return true;
+  }
+  if (!ledger_.has_holder(is_revoked)) return false;
+  // The last interval may contain no settled message.
+  for (SequenceNumber begin{}; begin < get_first_queued();) {
+    const auto [holder, end] = ledger_.find_interval(begin);
+    if (is_revoked(holder)) return true;
+    begin = end;
+  }
+  return false;
 }
 
 MessageId Outbox::find_held_message(SequenceNumber sequence) const {

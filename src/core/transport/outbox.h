@@ -104,6 +104,8 @@ class Outbox {
   }
   /// The current pump is also responsible for the messages of a revoked or unknown `holder`.
   bool is_responsible(NodeId pump_id, NodeId holder) const;
+  /// See BackfillQuery::has_revoked_holder, for the current pump.
+  bool has_revoked_holder() const;
   /// Returns the first range in [begin, end) for which `pump_id` is responsible.
   std::optional<BackfillQuery> find_backfill_query(NodeId pump_id, SequenceNumber begin,
                                                    SequenceNumber end) const;

@@ -27,6 +27,7 @@ constexpr unsigned kIsFirstQuery = 0x02;
 constexpr unsigned kOffersMessages = 0x04;
 constexpr unsigned kIsOrphanQuery = 0x08;
 constexpr unsigned kHasSuccessor = 0x10;
+constexpr unsigned kHasRevokedHolder = 0x20;
 
 ByteBuffer<21> encode_backfill_query(const BackfillQuery& query) {
   ByteBuffer<21> bytes;
@@ -36,7 +37,8 @@ ByteBuffer<21> encode_backfill_query(const BackfillQuery& query) {
       .write_u8(static_cast<std::uint8_t>(
           (query.is_refill ? kIsRefillQuery : 0) | (query.is_first ? kIsFirstQuery : 0) |
           (query.offers_messages ? kOffersMessages : 0) | (query.is_orphan ? kIsOrphanQuery : 0) |
-          (query.has_successor ? kHasSuccessor : 0)));
+          (query.has_successor ? kHasSuccessor : 0) |
+          (query.has_revoked_holder ? kHasRevokedHolder : 0)));
   return bytes;
 }
 
@@ -51,7 +53,8 @@ BackfillQuery read_backfill_query(Reader& reader) {
           .is_first = (flags & kIsFirstQuery) != 0,
           .offers_messages = (flags & kOffersMessages) != 0,
           .is_orphan = (flags & kIsOrphanQuery) != 0,
-          .has_successor = (flags & kHasSuccessor) != 0};
+          .has_successor = (flags & kHasSuccessor) != 0,
+          .has_revoked_holder = (flags & kHasRevokedHolder) != 0};
 }
 
 }  // namespace

@@ -144,6 +144,9 @@ struct BackfillQuery {
   bool is_orphan = false;
   /// The audit has yet to state further ranges.
   bool has_successor = false;
+  /// This pump has yet to store or count some of a revoked pump's messages, or this range has an
+  /// unknown holder.
+  bool has_revoked_holder = false;
 
   MessageRange get_range() const { return {{first.stream, begin}, end}; }
 };

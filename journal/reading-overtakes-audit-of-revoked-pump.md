@@ -1,0 +1,11 @@
+# A revoked borrower's readings were lost without a gap
+
+**Found by** a review of the [interrupted audits](false-readings-lost-alarm.md). A borrower was revoked, the controller's first query was lost, and so was its disk before the retry.
+
+**Cause.** The lender forgot the borrower at any segment under the new state, because an audit would follow. A reading or a request could come first.
+
+**Fix.** It forgets the borrower only at a request or query under that state. A request that announces a revoked pump's messages counts as the start of an audit.
+
+**Cost.** If the revoked pump has had no reading of the controller, no audit follows. A new disk before the next session then raises `readings_unverified`.
+
+**Test.** `ReadingThatOvertakesTheAuditOfARevokedBorrowerKeepsTheGap`, `RequestThatAnnouncesTheReadingsOfARevokedBorrowerLeavesAGap`.

@@ -1,0 +1,15 @@
+# A second fault of an emptied pump hid an emptied controller's loss
+
+**Found by** an independent test of the core. A pump and a controller lost their disks, and the controller reached the pump first. The pump was restored, and only then did
+an intact controller prove the first loss. 3 readings had no gap.
+
+**Cause.** A restore cleared the time of every first contact. Otherwise it would have raised a gap for each controller of the farm.
+
+**Fix.** The time stays, and counts only when a controller proves a loss within 7 days of it.
+
+**Cost.** A restore whose backup lacks a controller gives that proof too. It raises `readings_unverified` for the devices that were installed in the last 7 days.
+
+**Still open; no fix exists** if the pump is emptied again instead. Its first disk was the only one that knew of the readings, and the second the only one that knew of the first contact.
+The other disks are then the same as after one loss and the installation of a new device. `KnownIssueSecondLossOfAPumpForgetsTheFirstContactOfAnEmptyDisk` expects the failure.
+
+**Test.** `RestoreKeepsTheDoubtOfAFirstContactForALaterProof`.
