@@ -204,7 +204,7 @@ std::optional<std::uint32_t> Outbox::find_departure_bits() const {
   const PumpHistory& history = store_.get_pump_history();
   const auto* interval = std::ranges::find(history, context_.pump_id, &PumpInterval::pump_id);
   if (interval != history.end()) return interval->command_stream_bits;
-  if (history.full()) return std::nullopt;
+  if (may_lack_pump(history)) return std::nullopt;
   return 0;
 }
 
