@@ -28,6 +28,20 @@ struct SendTimeTest : SessionTest {
     run_for(17s);
   }
 
+  /// Starts a boot with a backlog on a route whose estimate is 10 s. Every hello is lost so far.
+  void start_on_long_route(std::size_t reading_count) {
+    path.settings = {.route_cost = 100, .drop_filter = drop_upward};
+    controller.restart_node();
+    send_readings(reading_count);
+    path.settings.drop_filter = nullptr;
+    path.history.clear();
+  }
+
+  void run_until_sent(SegmentType type) {
+    for (int step = 0; step < 30'000 && path.count_segments(type) == 0; ++step) run_for(10ms);
+    ASSERT_GT(path.count_segments(type), 0U);
+  }
+
   void expect_send_times() {
     path.settings = {};
     run_for(5min);
@@ -101,6 +115,15 @@ TEST_F(SendTimeTest, IgnoresADelayedRequestAfterASlowHandshake) {
   expect_send_times();
 }
 
+TEST_F(SendTimeTest, IgnoresTheDelayOfTheLastRepeatedRequest) {
+  for (Duration pause{}; pause < 10s; pause += 500ms) {
+    delay_first_request(2);
+    run_for(pause);
+    pump.is_paused = false;
+    expect_send_times();
+  }
+}
+
 TEST_F(SendTimeTest, IsUnknownIfTheControllerRestartsDuringADelayedRequest) {
   delay_first_request(10);
   std::ranges::fill(expected_times, std::nullopt);
@@ -118,6 +141,56 @@ TEST_F(SendTimeTest, IgnoresADelayedRequestThatPrecedesTheBacklog) {
   path.settings.is_reachable = false;
   send_readings(2, 5s);
   expect_send_times();
+}
+
+TEST_F(SendTimeTest, ReadingsFollowTheRequestAtOnceOnACongestedLongRoute) {
+  start_on_long_route(4);
+  path.settings.latency = 15s;
+  run_until_sent(SegmentType::kUpControl);
+  run_for(16s);
+  EXPECT_EQ(pump.read_messages().size(), 4U);
+}
+
+TEST_F(SendTimeTest, HelloDatesTheReadingsThatFollowADelayedRequestOnALongRoute) {
+  start_on_long_route(10);
+  run_until_sent(SegmentType::kHello);
+  path.settings.latency = 10s;
+  run_until_sent(SegmentType::kUpControl);
+  pump.is_paused = true;
+  run_for(1min);
+  EXPECT_GT(path.count_segments(SegmentType::kUpApplication), 0U);
+  pump.is_paused = false;
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, IgnoresADelayedHelloAndADelayedRequestOnALongRoute) {
+  start_on_long_route(10);
+  pump.is_paused = true;
+  run_for(2min);
+  pump.is_paused = false;
+  run_until_sent(SegmentType::kUpControl);
+  pump.is_paused = true;
+  run_for(1min);
+  pump.is_paused = false;
+  expect_send_times();
+}
+
+TEST_F(SendTimeTest, ReplyDatesTheAnsweredHelloOrElseTheFirst) {
+  SessionInitiator initiator(environment.crypto, environment, controller.identity);
+  std::vector<SessionHello> hellos;
+  for (int second = 1; second <= 20; ++second)
+    hellos.push_back(parse_session_hello(initiator.make_hello(Instant{1s * second})).value());
+  const auto find_send_time = [&](const SessionHello& hello) {
+    const auto response =
+        respond_to_hello(environment.crypto, environment, pump.identity, hello, {});
+    return initiator.open_reply(response.value().reply, pump.identity.get_id())
+        .value()
+        .hello_sent_at;
+  };
+  EXPECT_EQ(find_send_time(hellos[15]), Instant{16s});
+  EXPECT_EQ(find_send_time(hellos[5]), Instant{1s}) << "a copy that the initiator has forgotten";
+  hellos[15].token[0] ^= 1;
+  EXPECT_EQ(find_send_time(hellos[15]), Instant{1s}) << "a token that a relay has changed";
 }
 
 TEST_F(SendTimeTest, FollowsCorrectionOfTheWallClock) {

@@ -27,6 +27,7 @@ void OutboxSender::start_session(const SessionOffer& offer) {
   pump_bounds_ = {};
   is_confirmed_ = false;
   highest_echo_ = 0;
+  clock_retry_count_ = 0;
   window_.record_round_trip(context_.clock.get_time() - session_.get_last_send_time());
   restart_window();
 }
@@ -65,10 +66,9 @@ void OutboxSender::handle_status(const StreamStatus& status) {
   if (settled_count > 0) window_.record_progress(settled_count);
   // The pump would date the whole backlog by a request that may have waited, so it gets another.
   const bool is_clock_delayed =
-      !was_stream_open && is_stream_open() && outbox_.lacks_clock_origin() &&
+      !was_stream_open && is_stream_open() && is_request_only_clock_sample() &&
       outbox_.get_backlog_count() > 0 && clock_retry_count_ < kMaxClockRetryCount &&
-      echo_age.value_or(Duration::max()) >
-          kMaxClockRoundTrip + context_.network.estimate_round_trip(context_.pump_id);
+      echo_age.value_or(Duration::max()) > context_.network.estimate_round_trip(context_.pump_id);
   if (is_clock_delayed) {
     ++clock_retry_count_;
     is_confirmed_ = false;
@@ -195,9 +195,13 @@ bool OutboxSender::has_unsent_segment() const {
   const bool has_room = is_stream_open()
                             ? window_.has_room() && !is_resuming_
                             : early_count_ < kMaxEarlyMessageCount && !outbox_.is_refilling() &&
-                                  !outbox_.lacks_clock_origin() &&
+                                  !is_request_only_clock_sample() &&
                                   (is_confirmed_ || session_.has_pump_state());
   return has_room && !is_stream_exhausted_ && get_sent_count() < outbox_.get_backlog_count();
+}
+
+bool OutboxSender::is_request_only_clock_sample() const {
+  return outbox_.lacks_clock_origin() && session_.get_origin_bound() == PumpTime{};
 }
 
 void OutboxSender::send_request(SegmentPriority priority) {
@@ -211,6 +215,8 @@ void OutboxSender::send_request(SegmentPriority priority) {
   is_disk_report_due_ = false;
   control.accepts_receipt = request_accepts_receipt_;
   control.clock = outbox_.get_head_clock();
+  // The pump lowers the bound to its least delayed sample. The outbox could not, so it stores none.
+  if (outbox_.lacks_clock_origin()) control.clock->origin = session_.get_origin_bound();
   control.report = take_report();
   session_.send_segment(SegmentType::kUpControl, {}, encode_stream_control(control), priority);
 }

@@ -54,6 +54,8 @@ class OutboxSender {
     return is_stream_open() ? window_.get_in_flight_count() : early_count_;
   }
   bool has_unsent_segment() const;
+  /// True if the pump would date the head by the request alone, however long that has waited.
+  bool is_request_only_clock_sample() const;
   /// When the next request or message may be sent, or kNever if there is none.
   Instant get_send_time() const;
   void send_request(SegmentPriority priority);
@@ -92,7 +94,7 @@ class OutboxSender {
   bool is_window_repeated_ = false;
   /// Timeouts since the last answer that have repeated a message.
   std::uint8_t repeat_count_ = 0;
-  /// The requests that this boot has repeated to give the pump a less delayed StreamClock.
+  /// The requests that this session has repeated to give the pump a less delayed StreamClock.
   std::uint8_t clock_retry_count_ = 0;
 };
 

@@ -14,6 +14,8 @@ constexpr int kFirstPromotionFactor = 2;
 constexpr unsigned kPromptPromotionCount = 3;
 /// Enough for a reject, a handshake and a stream request.
 constexpr Duration kExpediteTime = 6s;
+/// While all its controllers open sessions, a route takes up to this many times its estimate.
+constexpr int kMaxCongestionFactor = 4;
 
 /// Assumes a field that is filled in every direction.
 std::int64_t estimate_nearer_count(const TransportContext& context) {
@@ -49,6 +51,7 @@ void ControllerSession::reset_session() {
   initiator_.reset();
   demand_ = Demand::kNone;
   pump_epoch_ = {};
+  origin_bound_ = {};
   earliest_hello_ = {};
   close_session();
 }
@@ -84,11 +87,8 @@ void ControllerSession::send_hello() {
   const auto priority =
       demand_ == Demand::kNew ? SegmentPriority::kNormal : choose_retry_priority(std::nullopt);
   if (demand_ == Demand::kNew) demand_ = Demand::kHelloSent;
-  if (!initiator_) {
-    initiator_.emplace(context_.crypto, context_.entropy, context_.identity);
-    first_hello_at_ = context_.clock.get_time();
-  }
-  transmit_segment(initiator_->encode_hello(), priority);
+  if (!initiator_) initiator_.emplace(context_.crypto, context_.entropy, context_.identity);
+  transmit_segment(initiator_->make_hello(context_.clock.get_time()), priority);
   reply_budget_ = kRepliesPerHello;
   hello_deadline_ = compute_hello_deadline();
   ++hello_timeout_count_;
@@ -109,6 +109,12 @@ std::optional<SessionOffer> ControllerSession::handle_reply(ByteView segment) {
   if (now > earliest_hello_ + kMaxSessionInterval) short_session_count_ = 0;
   earliest_hello_ =
       now + compute_backoff(kMinSessionInterval, short_session_count_++, kMaxSessionInterval);
+  hello_sent_at_ = result->hello_sent_at;
+  if (now - hello_sent_at_ <=
+      kMaxCongestionFactor * context_.network.estimate_round_trip(context_.pump_id)) {
+    origin_bound_ =
+        to_pump_time(to_unix_time(result->offer.time) - hello_sent_at_.time_since_epoch());
+  }
   keys_ = result->keys;
   pump_epoch_ = result->offer.epoch;
   pump_state_prefix_ = result->offer.state_prefix;
@@ -118,10 +124,10 @@ std::optional<SessionOffer> ControllerSession::handle_reply(ByteView segment) {
 }
 
 std::optional<PumpTime> ControllerSession::estimate_clock_origin(const SessionOffer& offer) const {
-  // The pump read its clock between the first hello and now.
-  const Duration round_trip = context_.clock.get_time() - first_hello_at_;
+  // The pump read its clock between the hello that it has answered and now.
+  const Duration round_trip = context_.clock.get_time() - hello_sent_at_;
   if (round_trip > kMaxClockRoundTrip) return std::nullopt;
-  return to_pump_time(to_unix_time(offer.time) - first_hello_at_.time_since_epoch() -
+  return to_pump_time(to_unix_time(offer.time) - hello_sent_at_.time_since_epoch() -
                       round_trip / 2);
 }
 

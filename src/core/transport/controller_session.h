@@ -65,6 +65,9 @@ class ControllerSession {
   /// Returns StreamClock::origin from the offer that has just opened the session, unless the
   /// handshake was too slow to tell.
   std::optional<PumpTime> estimate_clock_origin(const SessionOffer& offer) const;
+  /// The latest possible StreamClock::origin, which is late by the transit of a hello. It is
+  /// unknown until a handshake has been no slower than congestion explains on its route.
+  PumpTime get_origin_bound() const { return origin_bound_; }
   /// Closes the session if `segment` quotes a recent segment of it.
   void handle_reject(ByteView segment);
   /// The pump is about to leave the stream of the segments sent so far, and will reject copies.
@@ -104,7 +107,9 @@ class ControllerSession {
   Instant earliest_hello_{};
   Instant expedited_until_{};
   Demand demand_ = Demand::kNone;
-  Instant first_hello_at_{};
+  /// See SessionInitiator::Result.
+  Instant hello_sent_at_{};
+  PumpTime origin_bound_{};
   /// Consecutive sessions that ended soon after they opened.
   unsigned short_session_count_ = 0;
   unsigned hello_timeout_count_ = 0;

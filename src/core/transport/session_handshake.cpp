@@ -1,13 +1,15 @@
 #include "core/transport/session_handshake.h"
 
+#include <algorithm>
+
 #include "core/transport/field_codec.h"
 
 namespace fieldmesh {
 namespace {
 
 /// Epoch 3, three message ids 36, two times 10, flags 1, anchor 8, state prefix 4,
-/// disk generation 4.
-constexpr std::size_t kOfferBytes = 66;
+/// disk generation 4, token 3.
+constexpr std::size_t kOfferBytes = 69;
 constexpr unsigned kHasAnchor = 0x01;
 constexpr unsigned kHasQueuedOpen = 0x02;
 constexpr unsigned kNeedsContact = 0x04;
@@ -68,6 +70,7 @@ class SymmetricState {
   Secret<32> chaining_key_;
 };
 
+/// Omits the token, which differs between the copies.
 Segment encode_session_hello(const SessionHello& hello) {
   Segment segment;
   Writer(segment)
@@ -77,7 +80,7 @@ Segment encode_session_hello(const SessionHello& hello) {
   return segment;
 }
 
-ByteBuffer<kOfferBytes> encode_offer(const SessionOffer& offer) {
+ByteBuffer<kOfferBytes> encode_offer(const SessionOffer& offer, const HelloToken& token) {
   ByteBuffer<kOfferBytes> bytes;
   Writer(bytes)
       .write_u24(to_underlying(offer.epoch))
@@ -91,12 +94,12 @@ ByteBuffer<kOfferBytes> encode_offer(const SessionOffer& offer) {
                                           (offer.needs_contact ? kNeedsContact : 0)))
       .write_u64(to_underlying(offer.command_anchor.value_or(StreamId{})))
       .write_bytes(offer.state_prefix)
-      .write_u32(to_underlying(offer.disk_generation));
+      .write_u32(to_underlying(offer.disk_generation))
+      .write_bytes(token);
   return bytes;
 }
 
-SessionOffer parse_offer(const Bytes<kOfferBytes>& bytes) {
-  Reader reader(bytes);
+SessionOffer read_offer(Reader& reader) {
   SessionOffer offer{Epoch{reader.read_u24()}, read_message_id(reader), read_message_id(reader),
                      read_pump_time(reader),   read_pump_time(reader),  read_message_id(reader)};
   const std::uint8_t flags = reader.read_u8();
@@ -113,12 +116,17 @@ SessionOffer parse_offer(const Bytes<kOfferBytes>& bytes) {
 
 SessionInitiator::SessionInitiator(Crypto& crypto, Entropy& entropy, const Identity& identity)
     : crypto_(crypto),
+      entropy_(entropy),
       identity_(identity),
       ephemeral_private_key_(entropy.generate_array<PrivateKey>()),
       ephemeral_public_key_(crypto.derive_public_key(ephemeral_private_key_)) {}
 
-Segment SessionInitiator::encode_hello() const {
-  return encode_session_hello({ephemeral_public_key_, identity_.certificate});
+Segment SessionInitiator::make_hello(Instant now) {
+  if (sent_hellos_.full()) sent_hellos_.erase(sent_hellos_.begin() + 1);
+  const SentHello& sent = sent_hellos_.push_back({entropy_.generate_array<HelloToken>(), now});
+  Segment segment = encode_session_hello({ephemeral_public_key_, identity_.certificate});
+  Writer(segment).write_bytes(sent.token);
+  return segment;
 }
 
 std::optional<SessionInitiator::Result> SessionInitiator::open_reply(ByteView reply,
@@ -130,7 +138,8 @@ std::optional<SessionInitiator::Result> SessionInitiator::open_reply(ByteView re
   const ByteView sealed_offer = reader.read_view(kOfferBytes + kTagBytes);
   if (type != SegmentType::kHelloReply || !reader.is_complete()) return std::nullopt;
 
-  SymmetricState state(crypto_, identity_.root_key, encode_hello(), pump_ephemeral_key);  // e
+  const Segment hello = encode_session_hello({ephemeral_public_key_, identity_.certificate});
+  SymmetricState state(crypto_, identity_.root_key, hello, pump_ephemeral_key);  // e
   Bytes<kPumpCredentialBytes> certificate_bytes{};
   if (!state.mix_shared_secret(ephemeral_private_key_, pump_ephemeral_key) ||  // ee
       !state.mix_shared_secret(identity_.private_key, pump_ephemeral_key) ||   // se
@@ -148,16 +157,22 @@ std::optional<SessionInitiator::Result> SessionInitiator::open_reply(ByteView re
       !state.decrypt_and_hash(sealed_offer, offer_bytes)) {
     return std::nullopt;
   }
-  return Result{state.split_keys(), parse_offer(offer_bytes)};
+  Reader offer_reader(offer_bytes);
+  const SessionOffer offer = read_offer(offer_reader);
+  const auto* sent =
+      std::ranges::find(sent_hellos_, offer_reader.read_array<HelloToken>(), &SentHello::token);
+  if (sent == sent_hellos_.end()) sent = sent_hellos_.begin();
+  return Result{state.split_keys(), offer, sent->sent_at};
 }
 
 std::optional<SessionHello> parse_session_hello(ByteView segment) {
   Reader reader(segment);
   if (SegmentType{reader.read_u8()} != SegmentType::kHello) return std::nullopt;
   const auto ephemeral_key = reader.read_array<PublicKey>();
-  const auto certificate = parse_certificate(reader.read_remaining());
-  if (!certificate) return std::nullopt;
-  return SessionHello{ephemeral_key, *certificate};
+  const auto certificate = parse_certificate(reader.read_view(kCertificateBytes));
+  const auto token = reader.read_array<HelloToken>();
+  if (!certificate || !reader.is_complete()) return std::nullopt;
+  return SessionHello{ephemeral_key, *certificate, token};
 }
 
 std::optional<SessionResponse> respond_to_hello(Crypto& crypto, Entropy& entropy,
@@ -185,7 +200,7 @@ std::optional<SessionResponse> respond_to_hello(Crypto& crypto, Entropy& entropy
   if (!state.mix_shared_secret(identity.private_key, hello.ephemeral_key)) {  // es
     return std::nullopt;
   }
-  state.encrypt_and_hash(encode_offer(offer), reply);
+  state.encrypt_and_hash(encode_offer(offer, hello.token), reply);
   return SessionResponse{state.split_keys(), reply};
 }
 

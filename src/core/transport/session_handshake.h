@@ -41,33 +41,52 @@ struct SessionOffer {
   bool needs_contact = false;
 };
 
+/// Random in each copy of a hello. The reply echoes that of the copy that it was made for, so a
+/// relay cannot make a reply seem to answer a later copy.
+using HelloToken = Bytes<3>;
+
 /// The controller's side of one handshake.
 class SessionInitiator {
  public:
   struct Result {
     SessionKeys keys;
     SessionOffer offer;
+    /// The pump has read SessionOffer::time after this instant.
+    Instant hello_sent_at{};
   };
 
   SessionInitiator(Crypto& crypto, Entropy& entropy, const Identity& identity);
 
-  /// Returns the same bytes on each call, without public-key work.
-  Segment encode_hello() const;
+  /// Returns a copy that is sent at `now`. Copies differ only in the token, and need no public-key
+  /// work.
+  Segment make_hello(Instant now);
   /// Succeeds only for a reply to this hello from `pump_id`.
   [[nodiscard]] std::optional<Result> open_reply(ByteView reply, NodeId pump_id) const;
 
  private:
+  struct SentHello {
+    HelloToken token{};
+    Instant sent_at{};
+  };
+
   Crypto& crypto_;
+  Entropy& entropy_;
   const Identity& identity_;
   PrivateKey ephemeral_private_key_;
   PublicKey ephemeral_public_key_;
+  /// The first copy and the latest ones.
+  StaticVector<SentHello, 8> sent_hellos_;
 };
 
 struct SessionHello {
   PublicKey ephemeral_key{};
   Certificate certificate;  // Unverified.
+  HelloToken token{};
 
-  bool operator==(const SessionHello&) const = default;
+  /// True for all copies of one hello.
+  bool operator==(const SessionHello& other) const {
+    return ephemeral_key == other.ephemeral_key && certificate == other.certificate;
+  }
 };
 
 [[nodiscard]] std::optional<SessionHello> parse_session_hello(ByteView segment);
