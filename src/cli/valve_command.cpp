@@ -19,6 +19,7 @@ using client::Json;
 constexpr auto kPollInterval = 100ms;
 /// Leaves the pump most of its time while a large block is polled.
 constexpr auto kPollIntervalPerValve = 1ms;
+constexpr auto kMaxDatingMargin = 2s;
 
 struct ValveOptions {
   std::vector<std::string> socket_paths;
@@ -91,6 +92,15 @@ Json build_request(const ValveOptions& options, const NodeConnection& connection
   return request;
 }
 
+/// From another host, the next command is dated too early by up to the duration of its connect. It
+/// must not start before that has passed, or the command that has just ended would supersede it.
+void wait_for_dating_margin(const ValveOptions& options, const NodeConnection& connection) {
+  if (options.method == "valve_status") return;
+  const auto [earliest, latest] = connection.get_accept_time();
+  std::this_thread::sleep_for(
+      std::min<std::chrono::nanoseconds>(2 * (latest - earliest), kMaxDatingMargin));
+}
+
 /// A missing or damaged default site list, or another farm's, must not prevent a close by id or of
 /// all valves.
 Result<std::vector<Site>> load_sites(const ValveOptions& options, const NodeConnection& connection,
@@ -133,6 +143,7 @@ Result<Json> command_pump_group(const ValveOptions& options, const std::string& 
                        valves.send_to_group(options.block, build_request(options, connection))
                            .map_error(NodeConnection::convert_error));
   if (options.should_wait) wait_for_outcomes(valves, options.timeout_s, progress, result);
+  wait_for_dating_margin(options, connection);
   return result;
 }
 
@@ -250,10 +261,11 @@ Result<> run_valve_command(const ValveOptions& options, Output& output) {
   request["controller"] = *controller;
   FIELDMESH_TRY(
       valves.check_controller(*controller, request).map_error(NodeConnection::convert_error));
-  if (options.method == "valve_status" || options.method == "valve_cancel") {
-    return print_valve_status(connection, request, output);
-  }
-  return send_command(options, connection, valves, request, output);
+  Result<> result = options.method == "valve_status" || options.method == "valve_cancel"
+                        ? print_valve_status(connection, request, output)
+                        : send_command(options, connection, valves, request, output);
+  wait_for_dating_margin(options, connection);
+  return result;
 }
 
 /// Returns the seconds in a sequence of numbers with units, such as "90s" or "1h30m".
